@@ -5,6 +5,7 @@ import org.guardmesh.core.api.VideoApi;
 import org.guardmesh.core.api.VoiceApi;
 import org.guardmesh.core.gradient.CommandGradient;
 import org.guardmesh.core.link.LinkLayer;
+import org.guardmesh.core.media.stream.CommandSites;
 import org.guardmesh.core.media.stream.Transport;
 import org.guardmesh.core.media.video.VideoService;
 import org.guardmesh.core.media.voice.VoiceService;
@@ -26,7 +27,9 @@ public final class MediaService {
       UplinkService uplink,
       Keyring keyring,
       ClientListener listener) {
-    Transport transport = new Transport(context, link, routing.getFlooder(), gradient, uplink);
+    CommandSites sites = new CommandSites(context, link, routing.getFlooder(), keyring);
+    Transport transport =
+        new Transport(context, link, routing.getFlooder(), gradient, sites, uplink);
     video = new VideoService(context, link, routing.getFlooder(), transport, keyring, listener);
     voice = new VoiceService(context, transport, keyring, listener);
     transport.setListeners(video, voice);

@@ -207,7 +207,7 @@ final class Repairer {
           && chunk.layer <= stream.forwarder.getAllowedLayer()
           && (CustodyRecord.isOffered(chunk)
               || chunk.layer <= stream.leases.getLayer(nowUs)
-              || (stream.hasConsumer() && !transport.gradient.isCommand()));
+              || (stream.hasConsumer() && !transport.isServedByPush()));
     }
     return CustodyRecord.isOffered(chunk)
         || (chunk.sequence >= firstSequence
@@ -304,7 +304,7 @@ final class Repairer {
   private void onHolderMissing(Chunk chunk, long nowUs) {
     Upstream parent = stream.subscription.getParent();
     boolean isParentExpected =
-        parent == null ? transport.gradient.isCommand() : !parent.isUnresponsive(nowUs);
+        parent == null ? transport.isServedByPush() : !parent.isUnresponsive(nowUs);
     long graceUs = isParentExpected ? stream.getParentGraceUs() : 0;
     if (chunk.layer > 0 || nowUs < chunk.discoveredUs + graceUs || nowUs < solicitAllowedUs) {
       chunk.nextRequestUs = nowUs + 10_000 + transport.channel.drawUs(10_000);

@@ -127,10 +127,9 @@ final class Subscription {
   }
 
   private boolean isNeeded(long nowUs) {
-    // Data reaches command by push, so a screen subscribes only on behalf of children.
     return !stream.isSource
         && stream.isFlowing()
-        && (stream.hasChildren(nowUs) || (stream.hasConsumer() && !transport.gradient.isCommand()));
+        && (stream.hasChildren(nowUs) || (stream.hasConsumer() && !transport.isServedByPush()));
   }
 
   private int getRequiredLayer(long nowUs) {

@@ -40,6 +40,7 @@ public final class Transport {
   final Flooder flooder;
   final CommandGradient gradient;
   final UplinkService uplink;
+  private final CommandSites sites;
   final Counters<MediaCounter> counters;
   final ChannelAccess channel;
   final TransitFeeds transit = new TransitFeeds();
@@ -60,11 +61,13 @@ public final class Transport {
       LinkLayer link,
       Flooder flooder,
       CommandGradient gradient,
+      CommandSites sites,
       UplinkService uplink) {
     this.context = context;
     this.link = link;
     this.flooder = flooder;
     this.gradient = gradient;
+    this.sites = sites;
     this.uplink = uplink;
     counters = context.getCounters(MediaCounter.class);
     channel = new ChannelAccess(context, link);
@@ -108,6 +111,15 @@ public final class Transport {
               + getNowUs()
               + " us");
     }
+  }
+
+  public CommandSites getSites() {
+    return sites;
+  }
+
+  /** Returns whether streams reach this node by push, so that it needs no place in their trees. */
+  boolean isServedByPush() {
+    return gradient.isCommand() && !sites.isSplit();
   }
 
   long getNowUs() {

@@ -3,6 +3,7 @@ package org.guardmesh.core.media.video;
 import org.guardmesh.core.airtime.TrafficClass;
 import org.guardmesh.core.api.Medium;
 import org.guardmesh.core.link.LinkLayer;
+import org.guardmesh.core.media.stream.CommandSites;
 import org.guardmesh.core.media.stream.Stream;
 import org.guardmesh.core.neighbor.Neighbor;
 import org.guardmesh.core.routing.Flooder;
@@ -21,12 +22,19 @@ final class CommandPost {
   private final NodeContext context;
   private final LinkLayer link;
   private final Flooder flooder;
+  private final CommandSites sites;
   private final CommandAdmission admission;
   private final Timer interestTimer;
   private final Timer demandTimer;
   private long lowerScreenUs = Stream.LONG_AGO_US;
 
-  CommandPost(VideoService service, NodeContext context, LinkLayer link, Flooder flooder) {
+  CommandPost(
+      VideoService service,
+      NodeContext context,
+      LinkLayer link,
+      Flooder flooder,
+      CommandSites sites) {
+    this.sites = sites;
     this.service = service;
     this.context = context;
     this.link = link;
@@ -89,9 +97,13 @@ final class CommandPost {
     demandTimer.scheduleAt(nowUs + INTERVAL_US);
     if (nowUs - lowerScreenUs > INTEREST_TIMEOUT_US) {
 
-      Demand demand = admission.createDemand(service.getPins(), nowUs);
+      // The screens of a split command join the feeds' trees, which a push would only duplicate.
+      Demand demand =
+          sites.isSplit()
+              ? new Demand(new int[0], new int[0], service.getPins())
+              : admission.createDemand(service.getPins(), nowUs);
       service.applyDemand(demand);
-      if (demand.sources().length > 0 || service.hasRecentPinChange()) {
+      if (demand.sources().length > 0 || service.hasPinnedFeed() || service.hasRecentPinChange()) {
         flooder.flood(TrafficClass.SIGNAL, demand, Flooder.UNLIMITED_HOPS);
       }
     }

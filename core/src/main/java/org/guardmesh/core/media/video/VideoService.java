@@ -65,7 +65,7 @@ public final class VideoService implements VideoApi, Transport.Listener {
     this.listener = listener;
     commandPost =
         context.getConfig().role() == Role.SCREEN
-            ? new CommandPost(this, context, link, flooder)
+            ? new CommandPost(this, context, link, flooder, transport.getSites())
             : null;
     flooder.register(
         FeedQuery.TYPE,
@@ -279,6 +279,10 @@ public final class VideoService implements VideoApi, Transport.Listener {
     return pins;
   }
 
+  boolean hasPinnedFeed() {
+    return pins != null && pins.sources().length > 0;
+  }
+
   boolean hasRecentPinChange() {
     return context.getNowUs() - pinsChangedUs < DEMAND_TIMEOUT_US;
   }
@@ -345,6 +349,7 @@ public final class VideoService implements VideoApi, Transport.Listener {
 
   private void onDemand(int origin, Demand copy) {
     if (keyring.isCommand(origin)) {
+      transport.getSites().onScreenFlood(origin);
       applyDemand(copy);
       if (commandPost != null) {
         commandPost.onDemand(origin, copy);

@@ -1,0 +1,54 @@
+package org.guardmesh.lab.media;
+
+import java.util.Map;
+import org.guardmesh.core.api.AlertApi;
+import org.guardmesh.core.api.Datagram;
+import org.guardmesh.core.api.Medium;
+import org.guardmesh.core.api.PingApi;
+import org.guardmesh.core.api.Protocol;
+import org.guardmesh.core.api.VideoApi;
+import org.guardmesh.core.api.VoiceApi;
+
+/** Passes every call to a node. A subclass adds a fault that the network model does not have. */
+class ForwardingProtocol implements Protocol {
+  private final Protocol node;
+
+  ForwardingProtocol(Protocol node) {
+    this.node = node;
+  }
+
+  @Override
+  public void onDatagram(Medium medium, long address, Datagram datagram) {
+    node.onDatagram(medium, address, datagram);
+  }
+
+  @Override
+  public long poll() {
+    return node.poll();
+  }
+
+  @Override
+  public AlertApi getAlerts() {
+    return node.getAlerts();
+  }
+
+  @Override
+  public VideoApi getVideo() {
+    return node.getVideo();
+  }
+
+  @Override
+  public VoiceApi getVoice() {
+    return node.getVoice();
+  }
+
+  @Override
+  public PingApi getPing() {
+    return node.getPing();
+  }
+
+  @Override
+  public Map<String, Long> getCounters() {
+    return node.getCounters();
+  }
+}
