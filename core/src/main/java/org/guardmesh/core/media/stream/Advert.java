@@ -25,7 +25,13 @@ record Advert(
     int heldMask,
     int keySequence,
     long keyLifetimeUs) {
+  /**
+   * The exclusive limit of a chunk's sequence, so a message that names an existing chunk is bounded
+   * at {@code MAX_SEQUENCE - 1}. {@link Join} and {@link Solicit} can name the successor of the
+   * newest chunk, so they are bounded at {@code MAX_SEQUENCE}.
+   */
   static final int MAX_SEQUENCE = 1 << 27;
+
   private static final int LIFETIME_UNIT_US = 8_000;
 
   static Advert decode(WireReader reader) {

@@ -16,7 +16,7 @@ record RepairRequest(long stream, int holder, int layer, int sequence, int count
                   reader.readUnsigned(StreamId.BYTES),
                   reader.readU16(),
                   reader.readVarint(VideoFrame.MAX_LAYER),
-                  reader.readVarint(Advert.MAX_SEQUENCE),
+                  reader.readVarint(Advert.MAX_SEQUENCE - 1),
                   reader.readVarint(ChunkHeader.MAX_SYMBOL_COUNT)));
 
   @Override
