@@ -62,7 +62,9 @@ final class DatagramSender {
     DatagramCodec.writeMessage(resetBuffer(), message);
     byte[] datagram =
         codec.seal(medium, DatagramCodec.ANY_DEVICE, 0, epoch, getKey(epoch), nowUs, buffer);
-    transmit(medium, address, AccessClass.BE, datagram);
+    // A neighbor without the current key can read nothing else, so video must not delay recovery.
+    boolean isRecovery = epoch == Keyring.RECOVERY_EPOCH;
+    transmit(medium, address, isRecovery ? AccessClass.VI : AccessClass.BE, datagram);
   }
 
   private byte[] getKey(int epoch) {

@@ -37,7 +37,8 @@ public final class LinkLayer {
 
   /** Hears of a datagram whose key epoch this node does not hold. Nothing is authenticated. */
   public interface UnknownEpochListener {
-    void onUnknownEpoch(Medium medium, long address);
+    /** Returns whether the listener buffered {@code datagram}, to pass it in again later. */
+    boolean onUnknownEpoch(Medium medium, long address, Datagram datagram);
   }
 
   private static final int FIRST_MEDIA_CODE = 48;

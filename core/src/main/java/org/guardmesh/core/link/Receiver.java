@@ -36,7 +36,8 @@ final class Receiver {
   private final MessageDispatcher dispatcher;
   private final HopLatency latency = new HopLatency();
 
-  private LinkLayer.UnknownEpochListener unknownEpochListener = (medium, address) -> {};
+  private LinkLayer.UnknownEpochListener unknownEpochListener =
+      (medium, address, datagram) -> false;
 
   // Copies of the keyring's state. Reading the originals costs three cache misses for each
   // datagram.
@@ -84,8 +85,9 @@ final class Receiver {
     boolean isRecovery = epoch == Keyring.RECOVERY_EPOCH;
     byte[] key = epoch == cachedEpoch ? cachedKey : findKey(epoch);
     if (key == null) {
-      counters.increment(LinkCounter.DATAGRAM_EPOCH_DROPS);
-      unknownEpochListener.onUnknownEpoch(medium, address);
+      if (!unknownEpochListener.onUnknownEpoch(medium, address, datagram)) {
+        counters.increment(LinkCounter.DATAGRAM_EPOCH_DROPS);
+      }
       return;
     }
     try {

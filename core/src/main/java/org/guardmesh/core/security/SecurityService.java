@@ -3,6 +3,7 @@ package org.guardmesh.core.security;
 import java.util.List;
 import java.util.function.Consumer;
 import org.guardmesh.core.airtime.TrafficClass;
+import org.guardmesh.core.api.Datagram;
 import org.guardmesh.core.api.Medium;
 import org.guardmesh.core.api.RefusedException;
 import org.guardmesh.core.api.Storage;
@@ -173,7 +174,7 @@ public final class SecurityService {
   }
 
   /** Either side may be the one that is behind, or the datagram may be from another venue. */
-  private void onUnknownEpoch(Medium medium, long address) {
+  private boolean onUnknownEpoch(Medium medium, long address, Datagram datagram) {
     long nowUs = context.getNowUs();
     // A guard that is behind hears nothing from a relay, so the relay prompts each one.
     if ((medium == Medium.UPLINK || nowUs >= nextRecoveryUs) && recoveryBudget.tryTake(1, nowUs)) {
@@ -182,6 +183,7 @@ public final class SecurityService {
       counters.increment(SecurityCounter.VENUE_RECOVERY_REQUESTS);
       link.sendRecovery(medium, address, createVersion(true));
     }
+    return false;
   }
 
   private void onRecoveryVersion(Medium medium, long address, VenueVersion message) {
