@@ -117,8 +117,8 @@ class RealInterfacesTest {
     for (int id = 1; id <= SCREEN; id++) {
       int deviceId = id;
       waitUntil(
-          "device " + id + " sends with the new key",
-          () -> venue.call(deviceId, "get_status").get("active_key_epoch").asInt() == 1);
+          "device " + id + " reports the revocation",
+          () -> venue.call(deviceId, "get_status").get("key_epoch").asInt() == 1);
     }
     assertExcluded(LOST_GUARD, 3, "datagram_revoked_drops", "datagram_epoch_drops");
     venue.stopNode(LOST_GUARD);

@@ -108,28 +108,26 @@ public final class Keyring {
     changeListener = listener;
   }
 
-  /** Adopts {@code next}, and returns whether it brings a new venue key, which is now accepted. */
+  /**
+   * Adopts {@code next}, and returns whether it brings a new venue key. All later datagrams are
+   * sealed with that key, and the previous keys stay accepted until {@link #retireOldKeys}.
+   */
   boolean setRoster(Roster next) {
     boolean isNewEpoch = next.getEpoch() != roster.getEpoch();
     byte[] key = isNewEpoch ? credentials.unwrapVenueKey(next, next.getEpoch()) : null;
     roster = next;
     if (key != null) {
+      sendKey = new EpochKey(next.getEpoch(), key);
       acceptedKeys = new ArrayList<>(acceptedKeys);
-      acceptedKeys.add(new EpochKey(next.getEpoch(), key));
+      acceptedKeys.add(sendKey);
     }
     changeListener.run();
     return key != null;
   }
 
-  /** Sends with the newest accepted key from now on. */
-  void activateNewestKey() {
-    sendKey = acceptedKeys.get(acceptedKeys.size() - 1);
-    changeListener.run();
-  }
-
-  /** Sends with the newest key and accepts no other from now on. */
+  /** Accepts only the send key from now on. */
   void retireOldKeys() {
-    acceptedKeys = List.of(acceptedKeys.get(acceptedKeys.size() - 1));
-    activateNewestKey();
+    acceptedKeys = List.of(sendKey);
+    changeListener.run();
   }
 }

@@ -20,15 +20,15 @@ import org.guardmesh.core.wire.WireReader;
 /**
  * Spreads the venue authority's updates from neighbor to neighbor, and applies them to the keyring.
  *
- * <p>A key changes in three steps, so that no traffic is lost: a node accepts the new key at once,
- * sends with it once the update has had time to reach everyone, and later stops accepting the old
- * one. A device that missed all this hears an unknown epoch, and asks under the recovery key.
+ * <p>A node sends with a new key as soon as it holds it. Every device that can read such a datagram
+ * holds the key too, so its content is never forwarded under an old one. No traffic is lost: {@link
+ * RevocationPusher} floods the update, a neighbor that lags keeps the datagrams in its {@link
+ * NewEpochBuffer}, and the old key stays accepted for datagrams in flight. A device that was away
+ * hears an unknown epoch, and asks under the recovery key.
  */
 public final class SecurityService {
-  private static final long ACTIVATION_DELAY_US = 10_000_000;
-
-  /** A neighbor can get the update just before this node activates, and then waits as long. */
-  private static final long RETIREMENT_DELAY_US = 2 * ACTIVATION_DELAY_US + 5_000_000;
+  /** Covers a peer behind a choked cell: the update, one retry, and its datagrams in flight. */
+  private static final long RETIREMENT_DELAY_US = 3_000_000;
 
   /** The version is in every beacon for this long after a difference, and in few otherwise. */
   private static final long ADVERTISE_US = 3_000_000;
@@ -44,7 +44,8 @@ public final class SecurityService {
   private final Keyring keyring;
   private final UpdateFiles files;
   private final Counters<SecurityCounter> counters;
-  private final Timer activationTimer;
+  private final RevocationPusher pusher;
+  private final NewEpochBuffer buffer;
   private final Timer retirementTimer;
   private final TokenBucket replyBudget = new TokenBucket(200, 200);
 
@@ -64,16 +65,18 @@ public final class SecurityService {
     this.keyring = keyring;
     this.files = new UpdateFiles(context, storage, keyring);
     this.counters = context.getCounters(SecurityCounter.class);
-    this.activationTimer = context.createTimer(keyring::activateNewestKey);
+    this.pusher = new RevocationPusher(context, link);
+    this.buffer = new NewEpochBuffer(context, link, keyring, this::requestUpdates);
     this.retirementTimer = context.createTimer(this::retireOldKeys);
     this.advertiseUntilUs = context.getNowUs() + ADVERTISE_US;
     restore(files.load());
     link.addBeaconSource(this::appendVersion);
     link.register(VenueVersion.TYPE, this::onVersion);
-    link.registerReplaySafe(VenueUpdate.TYPE, (sender, update) -> onUpdate(update, false));
+    link.registerReplaySafe(
+        VenueUpdate.TYPE, (sender, update) -> onUpdate(update, sender.getMedium()));
     link.setUnknownEpochListener(this::onUnknownEpoch);
     link.registerRecovery(VenueVersion.TYPE, this::onRecoveryVersion);
-    link.registerRecovery(VenueUpdate.TYPE, (medium, address, update) -> onUpdate(update, true));
+    link.registerRecovery(VenueUpdate.TYPE, (medium, address, update) -> onUpdate(update, medium));
   }
 
   public Keyring getKeyring() {
@@ -90,7 +93,7 @@ public final class SecurityService {
     try {
       VenueUpdate update = VenueUpdate.decode(new WireReader(encodedUpdate));
       if (update.getIndex() >= roster.getVersion()) {
-        apply(update, false);
+        apply(update);
       } else if (!update.hasSameSignature(roster.getUpdates().get(update.getIndex()))) {
         throw new RefusedException(
             "invalid", "the node has a different venue update " + update.getIndex());
@@ -100,11 +103,10 @@ public final class SecurityService {
     }
   }
 
-  /** Resumes a key change that a restart interrupted. Neighbors have the new key by now. */
+  /** Resumes a key change that a restart interrupted. */
   private void restore(List<VenueUpdate> updates) {
     for (VenueUpdate update : updates) {
       if (keyring.setRoster(keyring.getRoster().apply(List.of(update)))) {
-        keyring.activateNewestKey();
         if (files.wasRetiredBefore(keyring.getRoster().getEpoch())) {
           keyring.retireOldKeys();
           retirementTimer.cancel();
@@ -115,25 +117,33 @@ public final class SecurityService {
     }
   }
 
-  private void onUpdate(VenueUpdate update, boolean isRecovery) {
+  private void onUpdate(VenueUpdate update, Medium medium) {
     if (update.getIndex() == keyring.getRoster().getVersion()) {
       try {
-        apply(update, isRecovery);
+        apply(update);
       } catch (MalformedException invalid) {
         counters.increment(SecurityCounter.VENUE_UPDATE_DROPPED_INVALID);
+        return;
       }
     }
+    pusher.onCopyReceived(update, medium);
   }
 
-  private void apply(VenueUpdate update, boolean isRecovery) {
+  private void apply(VenueUpdate update) {
     long nowUs = context.getNowUs();
-    if (keyring.setRoster(keyring.getRoster().apply(List.of(update)))) {
-      counters.increment(SecurityCounter.VENUE_KEY_CHANGES);
-      activationTimer.scheduleAt(nowUs + (isRecovery ? 0 : ACTIVATION_DELAY_US));
-      retirementTimer.scheduleAt(nowUs + RETIREMENT_DELAY_US);
-    }
+    Roster previous = keyring.getRoster();
+    boolean hasNewKey = keyring.setRoster(previous.apply(List.of(update)));
     counters.increment(SecurityCounter.VENUE_UPDATES_APPLIED);
-    files.scheduleWrite();
+    pusher.onApplied(previous, keyring.getRoster(), hasNewKey);
+    if (hasNewKey) {
+      counters.increment(SecurityCounter.VENUE_KEY_CHANGES);
+      retirementTimer.scheduleAt(nowUs + RETIREMENT_DELAY_US);
+      buffer.onKeyChanged();
+      // Storage keeps call order, so no restart finds a later alert on the disk without this key.
+      files.write();
+    } else {
+      files.scheduleWrite();
+    }
     nextRequestUs = 0;
     recoveryIntervalUs = REQUEST_INTERVAL_US;
     advertiseUntilUs = nowUs + ADVERTISE_US;
@@ -175,15 +185,22 @@ public final class SecurityService {
 
   /** Either side may be the one that is behind, or the datagram may be from another venue. */
   private boolean onUnknownEpoch(Medium medium, long address, Datagram datagram) {
+    if (buffer.offer(medium, address, datagram)) {
+      return true;
+    }
     long nowUs = context.getNowUs();
     // A guard that is behind hears nothing from a relay, so the relay prompts each one.
     if ((medium == Medium.UPLINK || nowUs >= nextRecoveryUs) && recoveryBudget.tryTake(1, nowUs)) {
       nextRecoveryUs = nowUs + recoveryIntervalUs;
       recoveryIntervalUs = Math.min(2 * recoveryIntervalUs, MAX_RECOVERY_INTERVAL_US);
-      counters.increment(SecurityCounter.VENUE_RECOVERY_REQUESTS);
-      link.sendRecovery(medium, address, createVersion(true));
+      requestUpdates(medium, address);
     }
     return false;
+  }
+
+  private void requestUpdates(Medium medium, long address) {
+    counters.increment(SecurityCounter.VENUE_RECOVERY_REQUESTS);
+    link.sendRecovery(medium, address, createVersion(true));
   }
 
   private void onRecoveryVersion(Medium medium, long address, VenueVersion message) {

@@ -92,7 +92,9 @@ final class UpdateFiles {
     }
   }
 
-  private void write() {
+  /** Stores the keyring's new updates now. */
+  void write() {
+    timer.cancel();
     List<VenueUpdate> updates = keyring.getRoster().getUpdates();
     int firstIndex = storedVersion;
     WireWriter writer = new WireWriter();

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.guardmesh.core.api.Datagram;
 import org.guardmesh.core.api.Medium;
 import org.guardmesh.core.api.Position;
 import org.guardmesh.core.api.RefusedException;
@@ -15,6 +16,7 @@ import org.guardmesh.core.testing.AlertClient;
 import org.guardmesh.core.testing.TestDevice;
 import org.guardmesh.core.testing.TestNetwork;
 import org.guardmesh.core.testing.TestNetwork.Link;
+import org.guardmesh.core.wire.DatagramCodec;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -62,7 +64,7 @@ final class RevocationTest {
     revoked.send("before");
     network.runForMs(1000);
     revoke();
-    network.runForMs(12_000);
+    network.runForMs(100);
     revoked.restart();
     revoked.send("after");
     clients.get(0).send("secret");
@@ -72,6 +74,85 @@ final class RevocationTest {
     assertThat(getKeyring(revoked).getVenueKey(1)).isNull();
     assertThat(clients.get(5).readTexts()).containsExactly("before", "secret");
     assertThat(clients.get(2).readTexts()).containsExactlyInAnyOrder("before", "secret");
+  }
+
+  @Test
+  void neverSendsAnAlertUnderTheOldKeyOnceItsSenderHasTheRevocation() throws Exception {
+    revoke();
+    clients.get(0).send("secret");
+    network.runForMs(100);
+    assertThat(clients.get(5).readTexts()).containsExactly("secret");
+    clients.get(6).send("from the revoked device");
+    network.runForMs(30_000);
+
+    assertThat(clients.get(6).readTexts()).containsExactly("from the revoked device");
+    for (AlertClient client : clients.subList(0, 6)) {
+      assertThat(client.readTexts()).containsExactly("secret");
+    }
+  }
+
+  @Test
+  void buffersDatagramsUntilItHasFetchedAnUpdateThatTheFloodDidNotDeliver() throws Exception {
+    network.connect(Medium.RADIO, devices.get(4), devices.get(5), new Link(1, 300, 0));
+    revoke();
+    network.runForMs(40);
+    assertThat(getKeyring(clients.get(4)).getSendEpoch()).isOne();
+    assertThat(getKeyring(clients.get(5)).getSendEpoch()).isZero();
+    network.connect(devices.get(4), devices.get(5));
+    clients.get(4).send("alert");
+    network.runForMs(50);
+
+    AlertClient lagging = clients.get(5);
+    assertThat(lagging.readTexts()).containsExactly("alert");
+    assertThat(lagging.getCounter("venue_buffered_datagrams")).isPositive();
+    assertThat(lagging.getCounter("datagram_epoch_drops")).isZero();
+    assertThat(lagging.getCounter("alert_fetches")).isZero();
+  }
+
+  @Test
+  void floodsAKeyChangeThatSpansSeveralUpdates() throws Exception {
+    List<Integer> absentIds = IntStream.rangeClosed(1, 12).map(id -> 1000 * id).boxed().toList();
+    authority.enroll(
+        absentIds.stream()
+            .map(id -> new Member(id, "guard " + id, Role.GUARD, new Position(0, 0), List.of()))
+            .toList());
+    publish();
+    network.runForMs(5000);
+    int version = authority.getRoster().getVersion();
+    authority.revoke(absentIds);
+    publish();
+    network.runForMs(40);
+
+    assertThat(authority.getRoster().getVersion()).isGreaterThan(version + 1);
+    assertThat(getKeyring(clients.get(5)).getSendEpoch()).isOne();
+  }
+
+  @Test
+  void storesTheNewKeyBeforeAnyLaterAlert() throws Exception {
+    revoke();
+    clients.get(0).send("secret");
+    while (clients.get(0).readTexts().isEmpty()) {
+      network.runForMs(1);
+    }
+    clients.get(0).restart();
+
+    assertThat(getKeyring(clients.get(0)).getSendEpoch()).isOne();
+  }
+
+  @Test
+  void dropsBufferedDatagramsWhoseKeyNeverArrives() throws Exception {
+    byte[] datagram = new byte[DatagramCodec.OVERHEAD_BYTES];
+    datagram[0] = 0x10;
+    datagram[1] = 1;
+    for (int count = 0; count < 1000; count++) {
+      devices.get(0).receive(Medium.RADIO, 99, new Datagram(datagram));
+    }
+    network.runForMs(100);
+    assertThat(clients.get(0).getCounter("venue_buffered_datagram_drops")).isEqualTo(1000 - 256);
+    network.runForMs(5000);
+
+    assertThat(clients.get(0).getCounter("venue_buffered_datagram_drops")).isEqualTo(1000);
+    assertThat(clients.get(0).getCounter("venue_recovery_requests")).isOne();
   }
 
   @Test

@@ -22,6 +22,7 @@ import org.guardmesh.lab.sim.Simulation;
 /** Events that involve every device of a simulation, which scripted clients do not perform. */
 final class VenueWideEvents {
   private static final long STEP_US = 100_000;
+  private static final long SWITCH_STEP_US = 2_000;
 
   private final Scenario scenario;
   private final Simulation simulation;
@@ -48,8 +49,11 @@ final class VenueWideEvents {
     return runUntilAll(List.of(screenId), id -> listConfirmedIds(id).containsAll(guardIds));
   }
 
-  /** Revokes a guard through a screen, and returns the seconds until every other device knows. */
-  double revokeGuard(int guardId) throws RefusedException {
+  /**
+   * Revokes a guard through a screen. Returns, in ascending order, the milliseconds after which
+   * each other running device sent with the new key; a device that never did is missing.
+   */
+  List<Long> revokeGuard(int guardId) throws RefusedException {
     VenueAuthority authority = scenario.createAuthority();
     int version = authority.getRoster().getVersion();
     authority.revoke(List.of(guardId));
@@ -57,9 +61,20 @@ final class VenueWideEvents {
     byte[] update = authority.getRoster().getUpdates().get(version).toByteArray();
     getNode(screenId).getSecurity().submitUpdate(update);
     simulation.requestPoll(screenId);
-    return runUntilAll(
-        scenario.devices().stream().map(Device::id).filter(id -> id != guardId).toList(),
-        id -> getNode(id).getSecurity().getKeyring().getRoster().isRevoked(guardId));
+    List<Device> pending = new ArrayList<>(scenario.devices());
+    pending.removeIf(device -> device.id() == guardId);
+    List<Long> delaysMs = new ArrayList<>();
+    long startUs = getNowUs();
+    while (!pending.isEmpty() && getNowUs() + SWITCH_STEP_US < scenario.getEndUs()) {
+      advance(SWITCH_STEP_US);
+      pending.removeIf(device -> getNode(device.id()) == null);
+      int previousCount = pending.size();
+      pending.removeIf(
+          device -> getNode(device.id()).getSecurity().getKeyring().getSendEpoch() > 0);
+      delaysMs.addAll(
+          Collections.nCopies(previousCount - pending.size(), (getNowUs() - startUs) / 1000));
+    }
+    return delaysMs;
   }
 
   private Set<Integer> listConfirmedIds(int screenId) {

@@ -31,16 +31,20 @@ final class VenueWideEventsTest {
     VenueWideEvents events = new VenueWideEvents(scenario, run.getSimulation());
     assertThat(events.confirmOrder(1)).isLessThan(10);
     run.runUntil(13);
-    assertThat(events.revokeGuard(30)).isLessThan(5);
+    assertThat(events.revokeGuard(30)).hasSize(60).allMatch(delayMs -> delayMs < 500);
     run.finish();
 
     assertThat(run.getEvents(HistoryEvent.VoicePlay.class))
         .filteredOn(play -> play.device() == 1)
         .hasSizeGreaterThan(run.getEvents(HistoryEvent.VoiceCapture.class).size() * 95 / 100);
     assertThat(run.getCounter("venue_key_changes")).isEqualTo(60);
+    assertThat(run.getEvents(HistoryEvent.VoicePlay.class))
+        .filteredOn(play -> play.device() == 30)
+        .isNotEmpty()
+        .allMatch(play -> play.timeMs() < 13_500);
   }
 
-  /** Prints the figures in docs/alerts.md and docs/security.md. */
+  /** Prints the figures in docs/alerts.md. */
   @Test
   @EnabledIfSystemProperty(named = "venue", matches = ".+", disabledReason = "takes minutes")
   void measuresAWholeVenue() throws Exception {
@@ -48,9 +52,8 @@ final class VenueWideEventsTest {
     TestRun run = new TestRun(scenario, MeshNode::new).runUntil(0);
     VenueWideEvents events = new VenueWideEvents(scenario, run.getSimulation());
     double confirmationS = events.confirmOrder(10);
-    double revocationS = events.revokeGuard(1);
-    System.out.printf("confirmations: %.1f s; revocation: %.1f s%n", confirmationS, revocationS);
+    System.out.printf("confirmations: %.1f s%n", confirmationS);
     run.getEvents(HistoryEvent.Airtime.class).forEach(System.out::println);
-    assertThat(confirmationS + revocationS).isFinite();
+    assertThat(confirmationS).isFinite();
   }
 }
