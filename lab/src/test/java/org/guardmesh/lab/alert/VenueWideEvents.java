@@ -50,17 +50,18 @@ final class VenueWideEvents {
   }
 
   /**
-   * Revokes a guard through a screen. Returns, in ascending order, the milliseconds after which
+   * Revokes a guard through a screen, or through the last guard if there is none. Returns, in ascending order, the milliseconds after which
    * each other running device sent with the new key; a device that never did is missing.
    */
   List<Long> revokeGuard(int guardId) throws RefusedException {
     VenueAuthority authority = scenario.createAuthority();
     int version = authority.getRoster().getVersion();
     authority.revoke(List.of(guardId));
-    int screenId = listIds(Role.SCREEN).get(0);
+    List<Integer> screenIds = listIds(Role.SCREEN);
+    int entryId = screenIds.isEmpty() ? Collections.max(listIds(Role.GUARD)) : screenIds.get(0);
     byte[] update = authority.getRoster().getUpdates().get(version).toByteArray();
-    getNode(screenId).getSecurity().submitUpdate(update);
-    simulation.requestPoll(screenId);
+    getNode(entryId).getSecurity().submitUpdate(update);
+    simulation.requestPoll(entryId);
     List<Device> pending = new ArrayList<>(scenario.devices());
     pending.removeIf(device -> device.id() == guardId);
     List<Long> delaysMs = new ArrayList<>();
