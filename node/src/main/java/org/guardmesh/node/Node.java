@@ -12,6 +12,7 @@ import org.guardmesh.node.config.NodeSettings;
 import org.guardmesh.node.evidence.Recorder;
 import org.guardmesh.node.loop.EventLoop;
 import org.guardmesh.node.loop.NodeCounter;
+import org.guardmesh.node.loop.TimerSlack;
 import org.guardmesh.node.net.Network;
 import org.guardmesh.node.rtp.RtpGateway;
 import org.guardmesh.node.session.ProtocolEvents;
@@ -26,6 +27,7 @@ public final class Node implements AutoCloseable {
 
   private final DataDirectory dataDirectory;
   private final EventLoop loop = new EventLoop();
+  private final TimerSlack timerSlack = new TimerSlack();
   private final FileStorage storage;
   private final Network network;
   private final MeshNode mesh;
@@ -76,21 +78,26 @@ public final class Node implements AutoCloseable {
   /** Runs the node until {@link #stop}. A defect in the protocol ends it with an exception. */
   public void run() {
     while (!isStopping) {
-      long deadlineUs = pollProtocol();
-      // A listener may have called the protocol, or have more alerts to read.
-      boolean hasMoreWork = sessions.dispatchEvents();
-      long timeoutUs = hasMoreWork ? 0 : deadlineUs - network.getTimeUs();
-      long receiveDelayUs = network.getReceiveDelayUs();
-      if (receiveDelayUs > 0) {
-        loop.runAfterSleep(Math.min(timeoutUs, receiveDelayUs));
-      } else {
-        loop.runOnce(timeoutUs);
-      }
-      counters.increment(NodeCounter.LOOP_ITERATIONS);
+      runIteration();
     }
     // Neighbors learn at once that the feed and the talk have ended.
     sessions.closeAll();
     pollProtocol();
+  }
+
+  /** The JVM would interpret this for minutes if it were the body of the loop in {@link #run}. */
+  private void runIteration() {
+    long deadlineUs = pollProtocol();
+    // A listener may have called the protocol, or have more alerts to read.
+    boolean hasMoreWork = sessions.dispatchEvents();
+    long timeoutUs = hasMoreWork ? 0 : timerSlack.getTimeoutUs(deadlineUs, network.getTimeUs());
+    long receiveDelayUs = network.getReceiveDelayUs();
+    if (receiveDelayUs > 0) {
+      loop.runAfterSleep(Math.min(timeoutUs, receiveDelayUs));
+    } else {
+      loop.runOnce(timeoutUs);
+    }
+    counters.increment(NodeCounter.LOOP_ITERATIONS);
   }
 
   private long pollProtocol() {

@@ -20,16 +20,13 @@ public final class EventLoop implements Executor {
   /** For a node's few connections, Netty's default pool would only add 3 MB. */
   public static final ByteBufAllocator ALLOCATOR = UnpooledByteBufAllocator.DEFAULT;
 
-  private static final long SELECTOR_RESOLUTION_US = 1_000;
-
-  /** A longer timeout is rounded up to the selector's resolution, which saves a wake-up. */
-  private static final long MAX_PRECISE_TIMEOUT_US = 20_000;
+  static final long SELECTOR_RESOLUTION_US = 1_000;
 
   /** A parked thread does not see its sockets, so this bounds the delay of an arriving datagram. */
   private static final long MAX_PARK_US = 400;
 
   /** The selector's timeout does not count suspend, so the deadline is rechecked this often. */
-  private static final long MAX_TIMEOUT_US = 1_000_000;
+  static final long MAX_TIMEOUT_US = 1_000_000;
 
   private final ManualIoEventLoop selectorLoop =
       new ManualIoEventLoop(Thread.currentThread(), NioIoHandler.newFactory());
@@ -75,10 +72,9 @@ public final class EventLoop implements Executor {
    * Waits for at most {@code timeoutUs}, and handles the socket events and tasks that are ready.
    */
   public void runOnce(long timeoutUs) {
-    if (timeoutUs > MAX_PRECISE_TIMEOUT_US) {
-      selectorLoop.run(1_000 * Math.min(timeoutUs, MAX_TIMEOUT_US));
-    } else if (timeoutUs >= SELECTOR_RESOLUTION_US) {
-      selectorLoop.run(1_000 * (timeoutUs - timeoutUs % SELECTOR_RESOLUTION_US));
+    if (timeoutUs >= SELECTOR_RESOLUTION_US) {
+      selectorLoop.run(
+          1_000 * Math.min(timeoutUs - timeoutUs % SELECTOR_RESOLUTION_US, MAX_TIMEOUT_US));
     } else if (selectorLoop.runNow() == 0 && timeoutUs > 0) {
       LockSupport.parkNanos(1_000 * Math.min(timeoutUs, MAX_PARK_US));
     }
