@@ -97,6 +97,11 @@ final class CommandPush {
               ? CustodyRecord.Phase.OBSERVING
               : record.phase;
     }
+    if (isSettled(record) && timed.size() == 1 && timed.remove(chunk)) {
+      // The timer has nothing left to check, and would only wake the host.
+      record.isTimed = false;
+      timer.cancel();
+    }
   }
 
   /** Schedules the claim of a chunk that is now complete, or at command shares it on the LAN. */
@@ -149,6 +154,11 @@ final class CommandPush {
       chunk.custody = new CustodyRecord();
     }
     return chunk.custody;
+  }
+
+  /** Returns whether this node neither awaits a claim nor owes one. */
+  private static boolean isSettled(CustodyRecord record) {
+    return record.phase != CustodyRecord.Phase.HOLDING && record.offerer == null;
   }
 
   private void schedule(Chunk chunk, CustodyRecord record, long timeUs) {
@@ -285,8 +295,7 @@ final class CommandPush {
       if (record.offerer != null && record.slotUs <= nowUs && chunk.isComplete()) {
         claim(chunk, record, nowUs);
       }
-      if (chunk.expiryUs <= nowUs
-          || (record.phase != CustodyRecord.Phase.HOLDING && record.offerer == null)) {
+      if (chunk.expiryUs <= nowUs || isSettled(record)) {
         record.isTimed = false;
         timed.remove(index);
         continue;

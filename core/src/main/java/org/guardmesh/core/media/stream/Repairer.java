@@ -113,6 +113,14 @@ final class Repairer {
     }
   }
 
+  /** Cancels the request for a chunk that is now complete, which saves the host a wake-up. */
+  void onComplete(Chunk chunk) {
+    if (pending.size() == 1 && pending.remove(chunk)) {
+      chunk.isQueuedForRepair = false;
+      timer.cancel();
+    }
+  }
+
   /** Lets a chunk that had no known holder be requested at once. */
   void onStatus(Advert advert, long nowUs) {
     for (Chunk chunk : pending) {

@@ -390,6 +390,7 @@ public final class Stream {
     if (chunk.layer == 0) {
       onBaseComplete(chunk, nowUs);
     }
+    repairer.onComplete(chunk);
     push.onComplete(chunk, nowUs);
     forwarder.onComplete(chunk, nowUs);
     if (consumer != null) {
