@@ -28,6 +28,7 @@ public final class UplinkPacer implements Pacer {
   private final RatePacer video = new RatePacer(MAX_RATE_KBPS, BURST_US);
   private boolean isCongested;
   private boolean isFast;
+  private long lastRoundTripUs;
   private long adjustedUs;
   private long totalBytes;
   private long videoBytes;
@@ -73,9 +74,15 @@ public final class UplinkPacer implements Pacer {
         : backlogUs;
   }
 
+  /** Returns the round trip of the last {@link #onFeedback}, or 0. */
+  public long getRoundTripUs() {
+    return lastRoundTripUs;
+  }
+
   /** Adjusts the rates, at most once in the round trip that a change takes to show. */
   public void onFeedback(boolean showsQueue, long roundTripUs, long nowUs) {
     isCongested = showsQueue;
+    lastRoundTripUs = roundTripUs;
     isFast = roundTripUs < FAST_ROUND_TRIP_US;
     if (isFast) {
       video.setRateKbps(MAX_RATE_KBPS);

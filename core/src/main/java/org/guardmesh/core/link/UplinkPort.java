@@ -84,6 +84,11 @@ public final class UplinkPort {
     scheduler.getUplinkPacer(peer).onFeedback(isCongested, roundTripUs, context.getNowUs());
   }
 
+  /** Returns the round trip that the probes measure to {@code peer}, or 0 before the first. */
+  public long getRoundTripUs(Neighbor peer) {
+    return peer.isRemoved() ? 0 : scheduler.getUplinkPacer(peer).getRoundTripUs();
+  }
+
   public void removeSilentPeers() {
     table.removeSilent(Medium.UPLINK, context.getNowUs());
   }
