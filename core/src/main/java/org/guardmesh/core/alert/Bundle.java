@@ -35,6 +35,11 @@ record Bundle(List<AlertRecord> records) implements Message {
     return new Bundle(records);
   }
 
+  /** Returns the encoded size in bytes. */
+  int getSize() {
+    return records.stream().mapToInt(AlertRecord::getSize).sum();
+  }
+
   @Override
   public MessageType<?> getType() {
     return TYPE;

@@ -18,9 +18,6 @@ import org.guardmesh.core.wire.Message;
 final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.BeaconSource {
   private static final int MAX_RECENT_HEADS = 12;
 
-  /** Lets an uplink peer that may differ work out the difference without a further round trip. */
-  private static final int MAX_UPLINK_HEADS = 32;
-
   /** Bounds the search for distinct streams at the end of the log. */
   private static final int MAX_SCANNED_ENTRIES = 256;
 
@@ -49,8 +46,6 @@ final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.BeaconSource
   private final long[] historyTimesUs = new long[HISTORY_SIZE];
   private long appendCount;
   private long lagUntilUs;
-  private long uplinkAgreesUntilUs;
-  private long uplinkDiffersUntilUs;
   private long repeatUs;
   private long earliestRepeatUs;
   private long lastRadioDigestUs;
@@ -86,14 +81,6 @@ final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.BeaconSource
     }
   }
 
-  void onUplinkDigest(boolean isEqual) {
-    if (isEqual) {
-      uplinkAgreesUntilUs = context.getNowUs() + RECENT_US;
-    } else {
-      uplinkDiffersUntilUs = context.getNowUs() + RECENT_US;
-    }
-  }
-
   /** Notes that records arrived outside a flood, so that the LAN has not seen them. */
   void onRepaired() {
     isLanDue = true;
@@ -111,7 +98,7 @@ final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.BeaconSource
     if (medium == Medium.RADIO) {
       lastRadioDigestUs = context.getNowUs();
     }
-    beacon.add(createDigest(medium));
+    beacon.add(createDigest());
   }
 
   private void startRepeats() {
@@ -147,29 +134,27 @@ final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.BeaconSource
 
   private void announce(Medium medium) {
     if (!linkLayer.getNeighbors(medium).isEmpty()) {
-      link.broadcast(medium, TrafficClass.ALERT, createDigest(medium));
+      link.broadcast(medium, TrafficClass.ALERT, createDigest());
     }
   }
 
-  private Digest createDigest(Medium medium) {
+  private Digest createDigest() {
     long nowUs = context.getNowUs();
     List<RecordId> heads;
-    if (medium == Medium.UPLINK && (nowUs < uplinkDiffersUntilUs || nowUs >= uplinkAgreesUntilUs)) {
-      heads = listLastHeads(MAX_SCANNED_ENTRIES, MAX_UPLINK_HEADS);
-    } else if (nowUs < lagUntilUs) {
-      heads = listLastHeads(MAX_SCANNED_ENTRIES, MAX_RECENT_HEADS);
+    if (nowUs < lagUntilUs) {
+      heads = listLastHeads(MAX_SCANNED_ENTRIES);
     } else {
       int entryCount = 0;
       while (entryCount < HISTORY_SIZE && hasAppended(entryCount + 1, RECENT_US)) {
         entryCount++;
       }
-      heads = listLastHeads(entryCount, MAX_RECENT_HEADS);
+      heads = listLastHeads(entryCount);
     }
     return new Digest(streams.getDigestCount(), streams.getDigestHash(), heads);
   }
 
   /** Returns the heads of the streams that the last {@code entryCount} entries belong to. */
-  private List<RecordId> listLastHeads(int entryCount, int maxHeadCount) {
+  private List<RecordId> listLastHeads(int entryCount) {
     if (entryCount == 0) {
       return List.of();
     }
@@ -177,7 +162,7 @@ final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.BeaconSource
     List<RecordId> heads = new ArrayList<>();
     int firstIndex = Math.max(0, entries.size() - entryCount);
     for (int index = entries.size() - 1;
-        index >= firstIndex && heads.size() < maxHeadCount;
+        index >= firstIndex && heads.size() < MAX_RECENT_HEADS;
         index--) {
       RecordId id = entries.get(index).record().getId();
       if (streams.isPublished(id)

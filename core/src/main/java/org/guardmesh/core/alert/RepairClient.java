@@ -111,21 +111,25 @@ final class RepairClient {
     return !gaps.isEmpty();
   }
 
-  /** Notes that {@code source} holds its stream through {@code head}, which is missing here. */
-  void request(RecordId head, Neighbor source) {
+  /**
+   * Notes that {@code source} holds its stream through {@code head}, which is missing here.
+   *
+   * @param pushWaitUs the time in which {@code source} is expected to send it unasked
+   */
+  void request(RecordId head, Neighbor source, long pushWaitUs) {
     Gap gap = gaps.get(head.stream());
     if (gap == null) {
       if (gaps.size() == MAX_GAP_COUNT) {
         counters.increment(AlertCounter.ALERT_DROPPED_FETCH_TABLE_FULL);
         return;
       }
-      gap = new Gap(source, context.getNowUs() + drawWaitUs(source));
+      gap = new Gap(source, context.getNowUs() + pushWaitUs + drawWaitUs(source));
       gaps.put(head.stream(), gap);
       schedule(gap.dueUs);
     } else if ((head.sequence() >= gap.lastSequence || gap.timeoutCount > 0)
         && isBetterSource(source, gap)) {
       gap.source = source;
-      gap.dueUs = Math.min(gap.dueUs, context.getNowUs() + drawWaitUs(source));
+      gap.dueUs = Math.min(gap.dueUs, context.getNowUs() + pushWaitUs + drawWaitUs(source));
       schedule(gap.dueUs);
     }
     gap.lastSequence = Math.max(gap.lastSequence, head.sequence());
@@ -134,18 +138,18 @@ final class RepairClient {
   void onInventory(Neighbor source, Inventory inventory) {
     for (RecordId head : inventory.heads()) {
       if (!streams.contains(head)) {
-        request(head, source);
+        request(head, source, 0);
       }
     }
     inventoryExpiryUs = context.getNowUs() + INVENTORY_LIFETIME_US;
   }
 
   /** Notes that {@code source} holds missing records that it has not named. */
-  void reconcile(Neighbor source) {
+  void reconcile(Neighbor source, long pushWaitUs) {
     if (summaryPeer == null || source.getCost() < summaryPeer.getCost()) {
       summaryPeer = source;
       summaryTimer.scheduleNoLaterThan(
-          Math.max(nextSummaryUs, context.getNowUs() + drawWaitUs(source)));
+          Math.max(nextSummaryUs, context.getNowUs() + pushWaitUs + drawWaitUs(source)));
     }
   }
 

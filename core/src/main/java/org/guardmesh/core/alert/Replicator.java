@@ -15,7 +15,8 @@ import org.guardmesh.core.security.Keyring;
  * Brings every record to this node: from floods, and by anti-entropy for those that it missed.
  *
  * <p>Repair is pulled. Of two neighbors with different logs, the one with the lower or equal digest
- * count provably lacks a record and fetches it, until the two are equal.
+ * count provably lacks a record and fetches it, until the two are equal. Across a bridge the {@link
+ * UplinkPusher} goes first, and the pull repairs what it leaves.
  */
 final class Replicator {
   /** How long neighbors must show no unnamed records before this node counts as current. */
@@ -30,7 +31,7 @@ final class Replicator {
   private final Inbox inbox;
   private final DigestAnnouncer announcer;
   private final RepairSpreader spreader;
-  private final SuffixPusher suffixPusher;
+  private final UplinkPusher uplinkPusher;
   private final RepairServer server;
   private final Map<Medium, RepairClient> clients = new EnumMap<>(Medium.class);
   private final Counters<AlertCounter> counters;
@@ -56,15 +57,18 @@ final class Replicator {
     this.inbox = new Inbox(context, keyring, log, this::request);
     this.announcer = new DigestAnnouncer(context, linkLayer, link, log);
     this.spreader = new RepairSpreader(context, link, flooder);
-    this.suffixPusher = new SuffixPusher(context, link, log);
+    this.uplinkPusher = new UplinkPusher(context, linkLayer.getUplinkPort(), link, log);
     this.server = new RepairServer(link, streams);
     log.addObserver(announcer);
+    log.addObserver(uplinkPusher);
     linkLayer.addBeaconSource(announcer);
+    linkLayer.addBeaconSource(uplinkPusher);
     flooder.register(Bundle.TYPE, this::onFlood);
     linkLayer.registerReplaySafe(Bundle.TYPE, this::onPush);
     linkLayer.registerReplaySafe(FetchReply.TYPE, this::onFetchReply);
     link.registerRequest(Digest.TYPE, this::onDigest);
     link.registerRequest(Summary.TYPE, this::onSummary);
+    link.registerRequest(BridgeSummary.TYPE, uplinkPusher::onSummary);
     link.registerRequest(Inventory.TYPE, this::onInventory);
     link.registerRequest(Fetch.TYPE, server::answerFetch);
   }
@@ -92,12 +96,13 @@ final class Replicator {
   /** Fetches the stream of {@code head} from {@code source}, unless it arrives otherwise. */
   void request(RecordId head, Neighbor source) {
     if (!streams.contains(head)) {
-      getClient(source).request(head, source);
+      getClient(source).request(head, source, 0);
     }
   }
 
   private void onFlood(int origin, Bundle bundle, Neighbor sender, int cost, boolean isFirstCopy) {
     if (isFirstCopy) {
+      uplinkPusher.onFlooded(bundle.records());
       inbox.accept(bundle.records(), sender);
     }
   }
@@ -106,7 +111,7 @@ final class Replicator {
     List<AlertRecord> newRecords = inbox.accept(bundle.records(), sender);
     if (!newRecords.isEmpty()) {
       spreader.onDemand();
-      passOn(newRecords);
+      passOn(newRecords, sender);
     }
   }
 
@@ -115,11 +120,12 @@ final class Replicator {
     counters.add(AlertCounter.ALERT_REPAIRED, newRecords.size());
     getClient(sender).onReply(sender, reply, newRecords.size());
     if (!newRecords.isEmpty()) {
-      passOn(newRecords);
+      passOn(newRecords, sender);
     }
   }
 
-  private void passOn(List<AlertRecord> records) {
+  private void passOn(List<AlertRecord> records, Neighbor source) {
+    uplinkPusher.onRepaired(records, source);
     announcer.onRepaired();
     spreader.spread(records);
   }
@@ -129,7 +135,7 @@ final class Replicator {
     boolean isEqual =
         digest.count() == streams.getDigestCount() && digest.hash() == streams.getDigestHash();
     if (sender.getMedium() == Medium.UPLINK) {
-      announcer.onUplinkDigest(isEqual);
+      uplinkPusher.onDigest(sender, isEqual);
     } else if (sender.getMedium() == Medium.RADIO) {
       link.getContention().onRadioDigest(digest);
     }
@@ -155,23 +161,21 @@ final class Replicator {
         && sender.isVerified()) {
       link.onNeighborAhead(expectedCount, digest.count());
     }
+    long pushWaitUs = uplinkPusher.getTimeoutUs(sender);
     for (RecordId head : digest.recentHeads()) {
       int count = streams.getCount(head.stream());
       if (head.sequence() > count) {
-        getClient(sender).request(head, sender);
+        getClient(sender).request(head, sender, pushWaitUs);
         expectedCount += head.sequence() - count;
         expectedHash += head.stream().computeHash(head.sequence());
         expectedHash -= head.stream().computeHash(count);
       }
     }
-    if (digest.count() < expectedCount && sender.getMedium() == Medium.UPLINK) {
-      suffixPusher.onLag(sender, digest, expectedCount - digest.count());
-    }
     if (digest.count() < expectedCount
         || (digest.count() == expectedCount && digest.hash() == expectedHash)) {
       return false;
     }
-    getClient(sender).reconcile(sender);
+    getClient(sender).reconcile(sender, pushWaitUs);
     return true;
   }
 
@@ -187,7 +191,7 @@ final class Replicator {
   private void onSummary(Neighbor sender, Summary summary) {
     // In a storm, records in flight can keep the requester's total below this node's indefinitely.
     if (server.answerSummary(sender, summary)) {
-      getClient(sender).reconcile(sender);
+      getClient(sender).reconcile(sender, 0);
     }
   }
 

@@ -1,5 +1,6 @@
 package org.guardmesh.core.alert;
 
+import java.util.Arrays;
 import org.guardmesh.core.wire.Message;
 import org.guardmesh.core.wire.MessageType;
 import org.guardmesh.core.wire.WireReader;
@@ -14,6 +15,8 @@ final class Summary implements Message {
   /** Balances the 5 bytes of a bucket here against the 11 bytes of each stream in the reply. */
   private static final int STREAMS_PER_BUCKET = 6;
 
+  private static final int DETAILED_BUCKETS_PER_STREAM = 6;
+
   private final long[] counts;
   private final int[] hashes;
 
@@ -24,6 +27,12 @@ final class Summary implements Message {
 
   static Summary compute(StreamTable streams) {
     int bucketCount = 1 + streams.getStreams().size() / STREAMS_PER_BUCKET;
+    return compute(streams, Math.min(bucketCount, MAX_BUCKET_COUNT));
+  }
+
+  /** Returns a summary in which few senders share a bucket. */
+  static Summary computeDetailed(StreamTable streams) {
+    int bucketCount = 1 + streams.getStreams().size() * DETAILED_BUCKETS_PER_STREAM;
     return compute(streams, Math.min(bucketCount, MAX_BUCKET_COUNT));
   }
 
@@ -46,6 +55,22 @@ final class Summary implements Message {
     return false;
   }
 
+  int getBucketCount() {
+    return counts.length;
+  }
+
+  long getCount(int bucket) {
+    return counts[bucket];
+  }
+
+  int getHash(int bucket) {
+    return hashes[bucket];
+  }
+
+  long getRecordCount() {
+    return Arrays.stream(counts).sum();
+  }
+
   @Override
   public MessageType<?> getType() {
     return TYPE;
@@ -60,7 +85,7 @@ final class Summary implements Message {
     }
   }
 
-  private static Summary decode(WireReader reader) {
+  static Summary decode(WireReader reader) {
     Summary summary = new Summary(1 + reader.readVarint(MAX_BUCKET_COUNT - 1));
     for (int bucket = 0; bucket < summary.counts.length; bucket++) {
       summary.counts[bucket] = reader.readVarint();

@@ -75,9 +75,10 @@ final class BridgeElection {
     if (isIsolated) {
       isolatedUs = nowUs;
     }
-    if (isBridge) {
-      isBridge = grade != PathGrade.DOWN && nowUs - isolatedUs < LINGER_US;
+    if (isBridge && grade == PathGrade.DOWN) {
+      resign(nowUs);
     }
+    isBridge &= nowUs - isolatedUs < LINGER_US;
     if (isBridge || !isIsolated || grade.compareTo(getLeaderGrade(nowUs)) >= 0) {
       electionUs = Protocol.NEVER;
       return;
@@ -106,7 +107,8 @@ final class BridgeElection {
         || sender.getStableCost() == Neighbor.UNUSABLE_COST) {
       return;
     }
-    if (findLeader(nowUs) == null && !isBridge) {
+    boolean isDown = announcement.grade() == PathGrade.DOWN;
+    if (!isBridge && isDown != (getLeaderGrade(nowUs) == PathGrade.DOWN)) {
       link.requestBeacon(Medium.RADIO);
     }
     leader = announcement;
@@ -127,6 +129,18 @@ final class BridgeElection {
     }
     return new BridgeAnnouncement(
         current.bridgeId(), current.grade(), current.hopCount() + 1, nowUs - leaderOriginUs);
+  }
+
+  /**
+   * Announces that the path is down, so that the others need not wait for this bridge to expire.
+   */
+  private void resign(long nowUs) {
+    isBridge = false;
+    if (findLeader(nowUs) == null) {
+      leader = new BridgeAnnouncement(context.getDeviceId(), PathGrade.DOWN, 0, 0);
+      leaderOriginUs = nowUs;
+      link.requestBeacon(Medium.RADIO);
+    }
   }
 
   private boolean isImprovement(BridgeAnnouncement announcement, long originUs, long nowUs) {

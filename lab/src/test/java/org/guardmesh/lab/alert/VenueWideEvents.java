@@ -50,8 +50,9 @@ final class VenueWideEvents {
   }
 
   /**
-   * Revokes a guard through a screen, or through the last guard if there is none. Returns, in ascending order, the milliseconds after which
-   * each other running device sent with the new key; a device that never did is missing.
+   * Revokes a guard through a screen, or through the last guard if there is none. Returns, in
+   * ascending order, the milliseconds after which each other running device sent with the new key;
+   * a device that never did is missing.
    */
   List<Long> revokeGuard(int guardId) throws RefusedException {
     VenueAuthority authority = scenario.createAuthority();
