@@ -20,6 +20,12 @@ public final class LoadMonitor {
   /** The maximum of many noisy inferences is biased upwards, which this factor offsets. */
   private static final double INFERRED_REPORT_FACTOR = 0.88;
 
+  /** If foreign traffic leaves less than this, each hop takes several attempts. */
+  private static final double SATURATED_SHARE = 0.3;
+
+  /** From about this many contenders on, most frames collide in the gaps of foreign traffic. */
+  private static final int CROWD_NEIGHBOR_COUNT = 12;
+
   private static final double QUIET_SHARE = 0.1;
 
   private final Host host;
@@ -75,6 +81,20 @@ public final class LoadMonitor {
   /** Returns the share of time that foreign traffic leaves to the mesh; at least 0.02. */
   public double getAvailableShare() {
     return Math.max(0.02, getMeshShare() + 1 - getBusyShare());
+  }
+
+  /** Returns whether foreign traffic leaves so little that early retries only add collisions. */
+  public boolean isSaturated() {
+    return getAvailableShare() < SATURATED_SHARE;
+  }
+
+  /**
+   * Returns whether {@code neighborCount} devices on a saturated channel are so many that each
+   * optional frame costs more deliveries than it adds. Utilization cannot show this, because
+   * collided frames look like foreign traffic.
+   */
+  public boolean isCrowded(int neighborCount) {
+    return neighborCount >= CROWD_NEIGHBOR_COUNT && isSaturated();
   }
 
   /** Returns the highest utilization that this node or a neighbor reports. */

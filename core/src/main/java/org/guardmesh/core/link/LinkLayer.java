@@ -41,6 +41,7 @@ public final class LinkLayer {
     boolean onUnknownEpoch(Medium medium, long address, Datagram datagram);
   }
 
+  private static final int FIRST_ALERT_CODE = 32;
   private static final int FIRST_MEDIA_CODE = 48;
   private static final int LAST_MEDIA_CODE = 71;
 
@@ -110,10 +111,13 @@ public final class LinkLayer {
     beaconSources.add(source);
   }
 
-  /** Brings the next radio or LAN beacon forward to within about 40 ms, if the budget allows. */
+  /**
+   * Brings the next radio or LAN beacon forward to within about 40 ms, if the budget allows and the
+   * radio is not {@link #isCrowded crowded}.
+   */
   public void requestBeacon(Medium medium) {
     BeaconSender beaconSender = beaconSenders[medium.ordinal()];
-    if (beaconSender != null) {
+    if (beaconSender != null && !(medium == Medium.RADIO && isCrowded())) {
       beaconSender.sendSoon();
     }
   }
@@ -131,7 +135,7 @@ public final class LinkLayer {
       Medium medium, TrafficClass trafficClass, Message message, long deadlineUs) {
     if (medium == Medium.UPLINK) {
       uplinkPort.broadcast(trafficClass, message, deadlineUs);
-    } else if (medium == Medium.RADIO && isSuspended(trafficClass, message)) {
+    } else if (medium == Medium.RADIO && isSuspended(trafficClass, message.getType().code())) {
       context
           .getCounters(SchedulerCounter.class)
           .increment(SchedulerCounter.SEND_MEDIA_SUSPENDED_DROPS);
@@ -140,9 +144,13 @@ public final class LinkLayer {
     }
   }
 
-  /** Drops radio broadcasts of video and voice until {@code untilUs}, to make room for alerts. */
+  /**
+   * Makes room for alerts on the radio until {@code untilUs}: drops broadcasts of video, voice and
+   * probes, and holds the control class back.
+   */
   public void suspendMediaUntil(long untilUs) {
     mediaSuspendedUntilUs = untilUs;
+    scheduler.suspendControlUntil(untilUs);
   }
 
   /** Drops radio broadcasts of video until {@code untilUs}. */
@@ -150,15 +158,23 @@ public final class LinkLayer {
     videoSuspendedUntilUs = untilUs;
   }
 
-  private boolean isSuspended(TrafficClass trafficClass, Message message) {
+  /** Returns whether a radio broadcast of message type {@code code} now yields to alerts. */
+  public boolean isSuspended(TrafficClass trafficClass, int code) {
     long nowUs = context.getNowUs();
     if (trafficClass == TrafficClass.BASE_VIDEO
         || trafficClass == TrafficClass.ENHANCEMENT_VIDEO
         || trafficClass == TrafficClass.VIDEO_SIGNAL) {
       return nowUs < Math.max(videoSuspendedUntilUs, mediaSuspendedUntilUs);
     }
-    int code = message.getType().code();
-    return nowUs < mediaSuspendedUntilUs && code >= FIRST_MEDIA_CODE && code <= LAST_MEDIA_CODE;
+    boolean isAlert = code >= FIRST_ALERT_CODE && code < FIRST_MEDIA_CODE;
+    boolean isMedia = code >= FIRST_MEDIA_CODE && code <= LAST_MEDIA_CODE;
+    return nowUs < mediaSuspendedUntilUs
+        && (isMedia || (trafficClass == TrafficClass.BULK && !isAlert));
+  }
+
+  /** Returns {@link LoadMonitor#isCrowded} for this node's radio neighbors. */
+  public boolean isCrowded() {
+    return load.isCrowded(table.getNeighbors(Medium.RADIO).size());
   }
 
   /** Queues a unicast, which the radio retries and no other device overhears. */

@@ -71,6 +71,12 @@ final class Scheduler {
     controlBudget.setRate(CONTROL_US_PER_SECOND * fraction, context.getNowUs());
   }
 
+  void suspendControlUntil(long untilUs) {
+    if (radio != null) {
+      radio.suspendControlUntil(untilUs);
+    }
+  }
+
   UplinkPacer getUplinkPacer(Neighbor peer) {
     return getUplinkPeer(peer).pacer();
   }

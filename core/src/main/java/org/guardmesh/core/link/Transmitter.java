@@ -32,6 +32,7 @@ final class Transmitter {
   private final Counters<SchedulerCounter> counters;
   private final NodeContext context;
   private int sequence;
+  private long controlSuspendedUntilUs;
 
   /** Creates a transmitter; {@code controlBudget} limits the control class's airtime. */
   Transmitter(
@@ -51,6 +52,10 @@ final class Transmitter {
 
   void enqueue(TrafficClass trafficClass, SendQueue.Entry entry) {
     queue.add(trafficClass, entry);
+  }
+
+  void suspendControlUntil(long untilUs) {
+    controlSuspendedUntilUs = untilUs;
   }
 
   long getBacklogUs(TrafficClass trafficClass) {
@@ -85,7 +90,7 @@ final class Transmitter {
 
   private long getBudgetWaitUs(TrafficClass trafficClass, long nowUs) {
     return trafficClass == TrafficClass.CONTROL && controlBudget != null
-        ? controlBudget.getDebtFreeUs() - nowUs
+        ? Math.max(controlSuspendedUntilUs, controlBudget.getDebtFreeUs()) - nowUs
         : 0;
   }
 

@@ -173,14 +173,16 @@ final class FloodScheduler {
   }
 
   /**
-   * An origin that nobody answered is exempt, and half of the budget is kept for a stalled flood.
+   * An origin that nobody answered is exempt, and half of the budget is kept for a stalled flood. A
+   * crowded channel has no budget.
    */
   private boolean takeBackupBudget(PendingFlood pending, long nowUs) {
     double amount =
         (relaySet.isRelay() ? 1 : NON_RELAY_BACKUP_TOKENS) * getLoadFactor(link.getLoadMonitor());
     int reserve = pending.getCopyCount() <= MAX_STALLED_COPIES ? 0 : BACKUP_BURST / 2;
     if (pending.getCopyCount() == 0
-        || (backupBudget.getTokens(nowUs) >= reserve + amount
+        || (!link.isCrowded()
+            && backupBudget.getTokens(nowUs) >= reserve + amount
             && backupBudget.tryTake(amount, nowUs))) {
       return true;
     }
@@ -191,6 +193,10 @@ final class FloodScheduler {
   /** Returns whether neighbors will forward the copy, so that their silence indicates a loss. */
   private boolean transmit(PendingFlood pending, long nowUs) {
     Flood flood = pending.flood;
+    if (link.isSuspended(flood.trafficClass(), flood.payload().code())) {
+      counters.increment(RoutingCounter.FLOOD_DROPPED_SUSPENDED);
+      return false;
+    }
     link.broadcast(Medium.RADIO, flood.trafficClass(), flood, nowUs + QUEUE_LIFETIME_US);
     pending.transmissionCount++;
     pending.isForwardDue = false;

@@ -20,6 +20,8 @@ public enum RoutingCounter implements Counter {
   FLOOD_DROPPED_FILTER_FULL,
   /** Floods delivered but not forwarded, because too many were awaiting transmission. */
   FLOOD_DROPPED_QUEUE_FULL,
+  /** Floods of media signals or probes that this node did not send, as alerts were overdue. */
+  FLOOD_DROPPED_SUSPENDED,
   /** Versions of this node's link-state record. */
   LINK_STATE_ORIGINATED,
   /** Bytes of link state that this node sent. */
