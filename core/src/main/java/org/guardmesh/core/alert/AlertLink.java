@@ -61,8 +61,8 @@ final class AlertLink {
   }
 
   /** Notes that a verified radio neighbor lacks {@code lagCount} records, some of them overdue. */
-  void onNeighborOverdue(long lagCount) {
-    preemption.onOverdue(lagCount, isSaturated());
+  void onNeighborOverdue(Neighbor neighbor, long lagCount) {
+    preemption.onOverdue(neighbor.getId(), lagCount, isSaturated());
   }
 
   /** Notes that a verified radio neighbor holds more records than this node. */

@@ -71,7 +71,7 @@ final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.BeaconSource
     long nowUs = context.getNowUs();
     int count = (int) Math.min(lagCount, HISTORY_SIZE);
     if (neighbor.isVerified() && !hasAppended(count, MediaPreemption.OVERDUE_US)) {
-      link.onNeighborOverdue(lagCount);
+      link.onNeighborOverdue(neighbor, lagCount);
     }
     if (!hasAppended(count, IN_FLIGHT_US)) {
       lagUntilUs = nowUs + RECENT_US;

@@ -1,5 +1,7 @@
 package org.guardmesh.core.alert;
 
+import java.util.HashMap;
+import java.util.Map;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.runtime.NodeContext;
 import org.guardmesh.core.runtime.TokenBucket;
@@ -9,7 +11,8 @@ import org.guardmesh.core.runtime.TokenBucket;
  *
  * <p>Access classes do not protect alerts from hidden terminals, and without interface signals a
  * node can misjudge the load. A lag that persists is direct evidence, so video stops first, and
- * voice if that does not help.
+ * voice if that does not help. It must be one device's lag: devices that restart one after another
+ * each lag briefly, whatever the media does.
  */
 final class MediaPreemption {
   /** A record that a neighbor has held for this long should have arrived. */
@@ -29,15 +32,17 @@ final class MediaPreemption {
 
   private static final long SUSPENSION_US = 700_000;
 
+  /** One device's lag, from its first report to its latest. */
+  private record Episode(long startUs, long reportedUs) {}
+
   private final NodeContext context;
   private final LinkLayer link;
 
   /** In microseconds: 5 s in 30, so that a neighbor that never catches up cannot silence media. */
   private final TokenBucket budget = new TokenBucket(5e6 / 30, 5e6);
 
+  private final Map<Integer, Episode> episodesByDeviceId = new HashMap<>();
   private long suspendedUntilUs;
-  private long episodeStartUs;
-  private long reportedUs = Long.MIN_VALUE / 2;
   private long expectedCount;
   private long expectedSinceUs;
 
@@ -53,18 +58,20 @@ final class MediaPreemption {
       expectedSinceUs = nowUs;
       expectedCount = neighborCount;
     } else if (nowUs - expectedSinceUs > OVERDUE_US) {
-      onOverdue(neighborCount - ownCount, isSaturated);
+      onOverdue(context.getDeviceId(), neighborCount - ownCount, isSaturated);
     }
   }
 
-  /** Notes that this node or a neighbor lacks {@code lagCount} records, some of them overdue. */
-  void onOverdue(long lagCount, boolean isSaturated) {
+  /** Notes that {@code deviceId} lacks {@code lagCount} records, some of them overdue. */
+  void onOverdue(int deviceId, long lagCount, boolean isSaturated) {
     long nowUs = context.getNowUs();
-    if (nowUs - reportedUs > REPORT_GAP_US) {
-      episodeStartUs = nowUs;
+    episodesByDeviceId.values().removeIf(episode -> nowUs - episode.reportedUs() > REPORT_GAP_US);
+    Episode previous = episodesByDeviceId.get(deviceId);
+    long startUs = previous == null ? nowUs : previous.startUs();
+    if (lagCount <= MAX_LAG_COUNT) {
+      episodesByDeviceId.put(deviceId, new Episode(startUs, nowUs));
     }
-    reportedUs = lagCount <= MAX_LAG_COUNT ? nowUs : reportedUs;
-    long lagUs = nowUs - episodeStartUs;
+    long lagUs = nowUs - startUs;
     boolean isPersistent =
         lagUs > VIDEO_LAG_US && link.getLoadMonitor().getBusyShare() > MIN_BUSY_SHARE;
     long untilUs = nowUs + SUSPENSION_US;

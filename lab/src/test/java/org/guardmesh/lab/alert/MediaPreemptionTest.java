@@ -1,0 +1,34 @@
+package org.guardmesh.lab.alert;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.guardmesh.lab.testing.TestRun;
+import org.guardmesh.lab.testing.TestVenue;
+import org.junit.jupiter.api.Test;
+
+class MediaPreemptionTest {
+  @Test
+  void devicesThatRestartOneAfterAnotherDoNotSuspendVideo() {
+    StringBuilder scenario =
+        new StringBuilder(
+            """
+            warmup_s: 6
+            duration_s: 12
+            events:
+              - {at_s: 0, action: jam, x_m: 0, y_m: 0, radius_m: 100, share: 0.2, duration_s: 12}
+              - {at_s: 0, action: publish, devices: 1, duration_s: 12}
+              - {at_s: 0, action: watch, devices: 2-10, source: 1, duration_s: 12}
+              - {at_s: 2, action: alert, devices: 2-10, text: Missed while down}
+            """);
+    for (int deviceId = 11; deviceId <= 30; deviceId++) {
+      scenario.append(
+          "  - {at_s: 1, action: crash, devices: %d, down_s: %s}\n"
+              .formatted(deviceId, 4 + (deviceId - 11) / 5.0));
+    }
+
+    TestRun run = new TestVenue().addGuardGrid(6, 5, 3).simulate(scenario.toString());
+
+    assertThat(run.assertPassed().metrics().get("video_freeze_max_ms")).isLessThan(500);
+    assertThat(run.getCounter("send_media_suspended_drops")).isZero();
+  }
+}
