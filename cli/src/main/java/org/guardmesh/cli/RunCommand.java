@@ -46,7 +46,8 @@ final class RunCommand implements Callable<Integer> {
   @Option(
       names = "--port",
       paramLabel = "N",
-      description = "The first host's TCP port (default: ${DEFAULT-VALUE}).")
+      description =
+          "The first host's TCP port (default: ${DEFAULT-VALUE}). The hosts also use the following ports, one each.")
   private int port = 8600;
 
   @Option(names = "--dedicated-arbiter", description = "Run no devices on the first host.")
@@ -77,7 +78,7 @@ final class RunCommand implements Callable<Integer> {
       throw new InputException(
           "--host must be this machine's name in --hosts: one of " + String.join(", ", hostNames));
     }
-    OptionRanges.checkRange("--port", port, 1, OptionRanges.MAX_PORT);
+    OptionRanges.checkRange("--port", port, 1, OptionRanges.MAX_PORT - hostNames.size() + 1);
     return new Hosts(hostNames, hostNames.indexOf(hostName), port, isArbiterDedicated);
   }
 }

@@ -103,7 +103,7 @@ class RunCommandTest {
         "--dedicated-arbiter|at least two hosts",
         "--hosts a,a --host a|lists a host twice",
         "--hosts a,b|--host must be this machine's name",
-        "--hosts a,b --host a --port 70000|--port must be from 1 to 65535"
+        "--hosts a,b --host a --port 70000|--port must be from 1 to 65534"
       })
   void badHostOptionsAreNamed(String options, String message) {
     List<String> arguments =

@@ -25,6 +25,12 @@ public final class Network<P> {
   public static final int MAX_PAYLOAD_BYTES = 1472;
   public static final int MAX_STATIONS = 65_535;
 
+  /** The interval for {@link #updatePositions}. Positions change at every tenth multiple of it. */
+  public static final long UPDATE_PERIOD_US = Mobility.STEP_US / 10;
+
+  /** About 0.3 ms of work, which covers 2,500 radios in two steps of the positions. */
+  private static final int RADIOS_PER_UPDATE = 128;
+
   private final Venue venue;
   private final Scheduler scheduler;
   private final Reachability reachability;
@@ -56,11 +62,6 @@ public final class Network<P> {
     uplinks = new Uplinks<>(venue, scheduler, mobility, reachability, random.split(), sockets);
     airtime = new AirtimeSampler(venue, radio, reachability, startUs);
     jamRandom = random.split();
-  }
-
-  /** Returns the time on air of a radio frame with a UDP payload of {@code sizeBytes}. */
-  public static int getFrameUs(int sizeBytes) {
-    return Timing.getFrameUs(sizeBytes);
   }
 
   public long getTimeUs() {
@@ -228,6 +229,16 @@ public final class Network<P> {
   /** Returns the radio load since the previous call, or since the start. */
   public AirtimeSample sampleAirtime() {
     return airtime.takeSample(getTimeUs());
+  }
+
+  /**
+   * Evaluates the positions and part of what follows from them, which otherwise happens on demand
+   * and in one piece. Networks with one seed and the same moves that call this at every multiple of
+   * {@link #UPDATE_PERIOD_US} agree on each pair's shadowing, whatever their traffic.
+   */
+  public void updatePositions() {
+    propagation.advanceTo(getTimeUs());
+    propagation.mergeCandidates(RADIOS_PER_UPDATE);
   }
 
   public Point getPosition(int station) {

@@ -11,21 +11,19 @@ import java.util.stream.IntStream;
  * <p>Each radio has a list of candidates within the interference range plus a margin (a Verlet
  * list), rebuilt when any radio has moved half the margin. A sender's {@link LinkTable} is derived
  * from its candidates when it transmits, and reused until a position, shadow or fault changes.
+ *
+ * <p>A rebuild only records the positions. Each list follows when it is first needed, or at the
+ * latest before the next rebuild, with the same result; so a real-time driver can spread the work.
  */
 final class Propagation {
   private static final double MARGIN_M = 3;
 
   /** One radio's surroundings at the last rebuild. {@code stations} is in ascending order. */
   private record Candidates(
-      double xM,
-      double yM,
-      int[] stations,
-      long[] shadows,
-      boolean[] isDirectionLost,
-      Wall[] walls) {}
+      long rebuildUs, int[] stations, long[] shadows, boolean[] isDirectionLost, Wall[] walls) {}
 
   private static final Candidates NO_CANDIDATES =
-      new Candidates(0, 0, new int[0], new long[0], new boolean[0], new Wall[0]);
+      new Candidates(Long.MIN_VALUE, new int[0], new long[0], new boolean[0], new Wall[0]);
 
   private final Venue venue;
   private final Mobility mobility;
@@ -33,7 +31,13 @@ final class Propagation {
   private final PairModel pairs;
   private final int[] radios;
   private final Candidates[] candidates;
+  private final double reachM;
   private long positionsExpiryUs;
+  private PairGrid grid;
+  private long rebuildUs;
+
+  /** The candidates of this many leading {@link #radios} are known to be current. */
+  private int mergedCount;
 
   Propagation(Venue venue, Mobility mobility, Reachability reachability, long seed, long startUs) {
     this.venue = venue;
@@ -47,7 +51,9 @@ final class Propagation {
             .filter(i -> venue.stations().get(i).hasRadio())
             .toArray();
     positionsExpiryUs = mobility.advanceTo(startUs);
-    rebuildCandidates(startUs);
+    reachM = venue.radio().computeInterferenceRangeM() + MARGIN_M;
+    grid = new PairGrid(mobility, radios, reachM);
+    rebuildUs = startUs;
   }
 
   void advanceTo(long timeUs) {
@@ -56,12 +62,23 @@ final class Propagation {
     }
     positionsExpiryUs = mobility.advanceTo(timeUs);
     for (int station : radios) {
-      double dx = mobility.xM[station] - candidates[station].xM();
-      double dy = mobility.yM[station] - candidates[station].yM();
+      double dx = mobility.xM[station] - grid.xM[station];
+      double dy = mobility.yM[station] - grid.yM[station];
       if (dx * dx + dy * dy > MARGIN_M * MARGIN_M / 4) {
-        rebuildCandidates(timeUs);
+        mergeCandidates(radios.length);
+        grid = new PairGrid(mobility, radios, reachM);
+        rebuildUs = timeUs;
+        mergedCount = 0;
         return;
       }
+    }
+  }
+
+  /** Brings the candidates of up to {@code radioCount} more radios up to date. */
+  void mergeCandidates(int radioCount) {
+    int endIndex = Math.min(mergedCount + radioCount, radios.length);
+    while (mergedCount < endIndex) {
+      getCurrentCandidates(radios[mergedCount++]);
     }
   }
 
@@ -72,14 +89,14 @@ final class Propagation {
     }
     advanceTo(timeUs);
     RadioParameters radio = venue.radio();
-    Candidates near = candidates[sender];
+    Candidates near = getCurrentCandidates(sender);
     int[] stations = near.stations();
     long[] shadows = near.shadows();
     if (table.stations.length < stations.length) {
       table.stations = new int[stations.length];
       table.lossThresholds = new int[stations.length];
     }
-    double senseRangeM = radio.getInterferenceRangeM();
+    double senseRangeM = radio.computeInterferenceRangeM();
     long expiryUs = positionsExpiryUs;
     int count = 0;
     for (int i = 0; i < stations.length; i++) {
@@ -109,7 +126,7 @@ final class Propagation {
 
   /** Returns a superset of the radios in range of {@code station}. */
   int[] getCandidates(int station) {
-    return candidates[station].stations();
+    return getCurrentCandidates(station).stations();
   }
 
   /**
@@ -117,7 +134,7 @@ final class Propagation {
    */
   boolean isTwoWay(int first, int second) {
     return getSquaredDistance(first, second) <= venue.radio().rangeM() * venue.radio().rangeM()
-        && !isWallBetween(candidates[first], first, second)
+        && !isWallBetween(getCurrentCandidates(first), first, second)
         && !pairs.isDirectionLost(first, second)
         && !pairs.isDirectionLost(second, first);
   }
@@ -138,16 +155,15 @@ final class Propagation {
     return false;
   }
 
-  private void rebuildCandidates(long timeUs) {
-    double reachM = venue.radio().getInterferenceRangeM() + MARGIN_M;
-    int[][] lists = new PairGrid(mobility, radios, reachM).findNeighbors();
-    for (int station : radios) {
-      candidates[station] = mergeCandidates(station, lists[station], reachM, timeUs);
+  private Candidates getCurrentCandidates(int station) {
+    if (candidates[station].rebuildUs() != rebuildUs && venue.stations().get(station).hasRadio()) {
+      candidates[station] = createCandidates(station, grid.findNeighbors(station));
     }
+    return candidates[station];
   }
 
   /** Carries over the state of the pairs that remain, and draws that of the new ones. */
-  private Candidates mergeCandidates(int station, int[] stations, double reachM, long timeUs) {
+  private Candidates createCandidates(int station, int[] stations) {
     Candidates old = candidates[station];
     long[] shadows = new long[stations.length];
     boolean[] isDirectionLost = new boolean[stations.length];
@@ -160,18 +176,17 @@ final class Propagation {
         shadows[i] = old.shadows()[oldIndex];
         isDirectionLost[i] = old.isDirectionLost()[oldIndex];
       } else {
-        shadows[i] = pairs.drawShadow(station, stations[i], timeUs);
+        shadows[i] = pairs.drawShadow(station, stations[i], rebuildUs);
         isDirectionLost[i] = pairs.isDirectionLost(station, stations[i]);
       }
     }
-    double x = mobility.xM[station];
-    double y = mobility.yM[station];
     List<Wall> walls = new ArrayList<>();
     for (Wall wall : venue.walls()) {
-      if (wall.isNear(x, y, reachM)) {
+      if (wall.isNear(grid.xM[station], grid.yM[station], reachM)) {
         walls.add(wall);
       }
     }
-    return new Candidates(x, y, stations, shadows, isDirectionLost, walls.toArray(Wall[]::new));
+    return new Candidates(
+        rebuildUs, stations, shadows, isDirectionLost, walls.toArray(Wall[]::new));
   }
 }

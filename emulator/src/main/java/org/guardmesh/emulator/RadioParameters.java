@@ -33,7 +33,8 @@ public record RadioParameters(
     return baseLoss + (edgeLoss - baseLoss) * Math.max(excess, 0);
   }
 
-  double getInterferenceRangeM() {
+  /** Returns the distance up to which a frame has any effect. */
+  public double computeInterferenceRangeM() {
     return Math.max(rangeM, senseRangeM);
   }
 }

@@ -12,7 +12,7 @@ public record Station(Kind kind, Point post, boolean hasRadio) {
     RELAY
   }
 
-  boolean isWired() {
+  public boolean isWired() {
     return kind != Kind.GUARD;
   }
 }

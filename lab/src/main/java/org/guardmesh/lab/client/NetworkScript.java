@@ -29,6 +29,7 @@ public final class NetworkScript {
   private final HistorySink history;
   private final Map<Integer, Integer> stationIndexes;
   private List<List<Integer>> components = List.of();
+  private boolean isRecording;
   private boolean isComponentUpdatePending;
 
   public NetworkScript(
@@ -42,11 +43,22 @@ public final class NetworkScript {
 
   /** Schedules the changes and the periodic records. */
   public void start() {
+    scheduleChanges();
+    startRecording();
+  }
+
+  /** Schedules the scenario's changes, and records nothing. */
+  public void scheduleChanges() {
     for (Action action : scenario.events()) {
       if (action instanceof Action.NetworkChange change) {
         scheduleAction(change);
       }
     }
+  }
+
+  /** Records the components and the airtime from time 0 on. */
+  public void startRecording() {
+    isRecording = true;
     clock.schedulePeriodically(0, COMPONENTS_PERIOD_US, this::recordComponents);
     clock.schedule(0, network::sampleAirtime);
     clock.schedulePeriodically(AIRTIME_PERIOD_US, AIRTIME_PERIOD_US, this::recordAirtime);
@@ -65,7 +77,7 @@ public final class NetworkScript {
 
   /** Evaluates the components once, after every fault of the current instant. */
   private void requestComponentUpdate() {
-    if (!isComponentUpdatePending && clock.getTimeUs() >= 0) {
+    if (isRecording && !isComponentUpdatePending && clock.getTimeUs() >= 0) {
       isComponentUpdatePending = true;
       clock.schedule(clock.getTimeUs(), this::recordComponents);
     }

@@ -1,292 +1,228 @@
 package org.guardmesh.lab.run;
 
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.locks.LockSupport;
-import org.guardmesh.emulator.AccessCategory;
-import org.guardmesh.emulator.LinkType;
+import java.util.function.Function;
+import org.HdrHistogram.Histogram;
 import org.guardmesh.emulator.PowerState;
-import org.guardmesh.lab.history.HistoryEvent;
-import org.guardmesh.lab.history.HistorySink;
 import org.guardmesh.lab.scenario.Action;
 import org.guardmesh.lab.scenario.Device;
-import org.guardmesh.lab.scenario.DeviceIds;
-import org.guardmesh.lab.scenario.Disk;
+import org.guardmesh.node.net.EmulatorSignals;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The one authority over the medium. It admits the shards, starts the scenario when all of them are
- * on standby, runs the {@link RealTimeNetwork}, and collects the history and the results.
+ * Drives this host's {@link NetworkReplica} from the wall clock, on one thread. On each tick it
+ * takes the input of the distributors and the other hosts, runs the model up to the present, and
+ * sends the output. Any thread may call its methods.
  */
 final class Arbiter implements AutoCloseable {
-  /** The time from the start message to the first boot. */
-  private static final long START_DELAY_US = 200_000;
+  /** The interval at which the model runs. A node is woken at most once for each tick. */
+  static final long TICK_US = 500;
 
   private static final long WATERMARK_PERIOD_US = 100_000;
 
-  private static final int IO_THREAD_COUNT = 3;
-  private static final LinkType[] LINK_TYPES = LinkType.values();
-  private static final AccessCategory[] CATEGORIES = AccessCategory.values();
-
   private final RunPlan plan;
-  private final CompletableFuture<RunResult> outcome;
-  private final HistoryMerger history;
-  private final EventLoopGroup loops;
-  private final Channel server;
-  private final Thread modelThread;
-
+  private final SharedClock clock;
+  private final @Nullable HistoryMerger history;
+  private final NetworkReplica replica;
+  private final PeerLinks peers;
+  private final Thread thread;
   private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
-  private final Map<Integer, Peer> peers = new ConcurrentSkipListMap<>();
-  private final Set<Integer> standbyIndexes = ConcurrentHashMap.newKeySet();
-  private final Map<Integer, ShardResult> results = new TreeMap<>();
-  private final List<RunResult.HostLoss> hostLosses = new ArrayList<>();
-  private @Nullable RealTimeNetwork network;
-  private volatile long epochUs = Long.MAX_VALUE;
-  private volatile boolean isClosed;
+  private final Map<Integer, Distributor> distributorsByShard = new ConcurrentHashMap<>();
+  private final Histogram modelLagUs = new Histogram(2);
+  private final List<String> lostPeers = new ArrayList<>();
+  private long modelTimeUs = Long.MIN_VALUE;
   private long watermarkUs = Long.MIN_VALUE / 2;
+  private volatile boolean isClosed;
 
-  Arbiter(RunPlan plan, HistorySink sink, CompletableFuture<RunResult> outcome) throws IOException {
+  /** Starts the thread, which runs the model once {@code clock} has its epoch. */
+  Arbiter(
+      RunPlan plan,
+      SharedClock clock,
+      EmulatorSignals signals,
+      @Nullable HistoryMerger history,
+      CompletableFuture<?> outcome)
+      throws IOException {
     this.plan = plan;
-    this.outcome = outcome;
-    int shardCount = plan.shards().size();
-
-    history = new HistoryMerger(shardCount + 1, plan.scenario().getEndUs() / 1000.0, sink, outcome);
-    loops = Threads.createEventLoops("arbiter-io", Math.min(shardCount, IO_THREAD_COUNT));
-    InetSocketAddress address = plan.resolveArbiterAddress();
-    ChannelFuture binding =
-        new ServerBootstrap()
-            .group(loops)
-            .channel(NioServerSocketChannel.class)
-            .childHandler(
-                new ChannelInitializer<>() {
-                  @Override
-                  protected void initChannel(Channel channel) {
-                    channel.pipeline().addLast(new Peer(channel).connection);
-                  }
-                })
-            .bind(address)
-            .awaitUninterruptibly();
-    if (!binding.isSuccess()) {
-      Threads.stopEventLoops(loops);
-      throw new IOException("cannot listen on " + address + ": " + binding.cause().getMessage());
-    }
-    server = binding.channel();
-    modelThread = Threads.startThread("arbiter-model", Threads.wrapTask(outcome, this::runModel));
+    this.clock = clock;
+    this.history = history;
+    replica =
+        new NetworkReplica(
+            plan, signals, history == null ? event -> {} : history::addEvent, new ReplicaOutput());
+    peers = new PeerLinks(plan, new PeerInput());
+    thread = Threads.startThread("arbiter", Threads.wrapTask(outcome, this::runTicks));
   }
 
-  InetSocketAddress getAddress() {
-    return (InetSocketAddress) server.localAddress();
+  void addDistributor(int shardIndex, Distributor distributor) {
+    distributorsByShard.put(shardIndex, distributor);
   }
 
-  /** Returns the scenario's time, or {@link Long#MIN_VALUE} before the start. */
-  long getTimeUs() {
-    return epochUs == Long.MAX_VALUE ? Long.MIN_VALUE : SharedClock.getLocalTimeUs() - epochUs;
+  /** See {@link PeerLinks#connect}. */
+  CompletableFuture<Void> connectPeers() {
+    return peers.connect();
   }
 
-  /** Returns the hosts whose processes are not all on standby yet. */
-  List<String> listPendingHosts() {
-    return plan.shards().stream()
-        .filter(shard -> !standbyIndexes.contains(shard.index()))
-        .map(plan::getHostName)
-        .distinct()
-        .toList();
+  void submit(Submission submission) {
+    inbox.add(() -> replica.submitLocal(submission));
   }
 
-  /** Returns the model's lag so far, read on the thread that records it. */
-  CompletableFuture<RunResult.Lag> measureModelLag() {
-    return CompletableFuture.supplyAsync(
-        () -> RunResult.Lag.of(getNetwork().getModelLagUs()), inbox::add);
+  /** Changes the state of a device of this host, in every host's model. */
+  void setPowerState(int deviceId, PowerState state) {
+    inbox.add(
+        () -> {
+          replica.setPowerState(deviceId, state);
+          peers.writeToAll(
+              MessageKind.POWER, body -> body.writeShort(deviceId).writeByte(state.ordinal()));
+        });
   }
 
   void scheduleAction(Action.NetworkChange change) {
-    inbox.add(() -> getNetwork().scheduleAction(change));
+    inbox.add(() -> replica.scheduleAction(change));
+  }
+
+  /** Applies {@code function} to the replica on the model's thread. */
+  <T> CompletableFuture<T> callReplica(Function<NetworkReplica, T> function) {
+    return CompletableFuture.supplyAsync(() -> function.apply(replica), inbox::add);
+  }
+
+  CompletableFuture<ArbiterResult> measure() {
+    return callReplica(
+        model ->
+            new ArbiterResult(
+                Histograms.encode(modelLagUs),
+                Histograms.encode(model.getTransitUs()),
+                model.getLocalReceptionCount(),
+                model.getTotalReceptionCount(),
+                List.copyOf(lostPeers)));
   }
 
   @Override
   public void close() {
     isClosed = true;
-    LockSupport.unpark(modelThread);
+    LockSupport.unpark(thread);
     try {
-      modelThread.join();
+      thread.join();
     } catch (InterruptedException interrupt) {
       Thread.currentThread().interrupt();
     }
-    Threads.stopEventLoops(loops);
-    history.close();
+    peers.close();
   }
 
-  private RealTimeNetwork getNetwork() {
-    return Objects.requireNonNull(network, "the scenario has not started");
-  }
-
-  private void runModel() {
+  private void runTicks() {
     long tickEndNs = System.nanoTime();
     while (!isClosed) {
       for (Runnable task = inbox.poll(); task != null; task = inbox.poll()) {
         task.run();
       }
-      long timeUs = Math.min(getTimeUs(), plan.scenario().getEndUs());
-      if (timeUs >= plan.scenario().getStartUs()) {
-        getNetwork().runUntil(timeUs);
-        getNetwork().flush(this::getTimeUs);
-        if (timeUs >= watermarkUs + WATERMARK_PERIOD_US) {
-          watermarkUs = timeUs;
-          history.setWatermark(plan.shards().size(), timeUs / 1000.0);
-        }
+      // Before the model too, so that the other hosts do not wait for this one's work.
+      peers.flush();
+      if (clock.hasEpoch()) {
+        runModel(Math.min(clock.getTimeUs(), plan.scenario().getEndUs()));
       }
-      tickEndNs = Math.max(tickEndNs + plan.getTickUs() * 1000, System.nanoTime());
+      tickEndNs = Math.max(tickEndNs + TICK_US * 1000, System.nanoTime());
       LockSupport.parkNanos(tickEndNs - System.nanoTime());
     }
   }
 
-  private void onStandby(ShardPlan shard) {
-    standbyIndexes.add(shard.index());
-    if (standbyIndexes.size() < plan.shards().size()) {
+  private void runModel(long timeUs) {
+    if (timeUs <= Math.max(modelTimeUs, plan.scenario().getStartUs())) {
       return;
     }
-    List<Connection> connections = peers.values().stream().map(peer -> peer.connection).toList();
-    network = new RealTimeNetwork(plan, connections, history::addEvent);
-    epochUs = SharedClock.getLocalTimeUs() + START_DELAY_US - plan.scenario().getStartUs();
-    connections.forEach(
-        connection -> connection.send(MessageKind.START, body -> body.writeLong(epochUs)));
-  }
-
-  /** Records a lost shard's devices as crashed when it was last heard, and carries on. */
-  private void handleLoss(ShardPlan shard, long lastHeardUs) {
-    if (network == null || lastHeardUs < 0) {
-      outcome.completeExceptionally(
-          new IOException(
-              "host " + plan.getHostName(shard) + " left before time 0; see its output"));
-      return;
+    replica.runUntil(timeUs);
+    distributorsByShard.values().forEach(Distributor::flush);
+    peers.flush();
+    if (modelTimeUs >= 0) {
+      // Each tick that a stall has replaced counts as a sample of its own.
+      modelLagUs.recordValueWithExpectedInterval(
+          Math.max(clock.getTimeUs() - modelTimeUs, 0), TICK_US);
     }
-    List<Integer> ids = shard.devices().stream().map(Device::id).sorted().toList();
-    for (int id : ids) {
-      if (network.getPowerState(id) != PowerState.OFF) {
-        history.addEvent(new HistoryEvent.Crash(lastHeardUs / 1000.0, id, Disk.KEEP));
-        network.setPowerState(id, PowerState.OFF);
-      }
-    }
-    hostLosses.add(
-        new RunResult.HostLoss(plan.getHostName(shard), lastHeardUs / 1e6, new DeviceIds(ids)));
-    endShard(shard);
-  }
-
-  private void endShard(ShardPlan shard) {
-    history.setWatermark(shard.index(), Double.POSITIVE_INFINITY);
-    if (results.size() + hostLosses.size() == plan.shards().size()) {
-      RunResult result = RunResult.combine(plan, results, hostLosses, getNetwork());
-      history.finish(() -> outcome.complete(result));
+    modelTimeUs = timeUs;
+    if (history != null && timeUs >= watermarkUs + WATERMARK_PERIOD_US) {
+      watermarkUs = timeUs;
+      history.setWatermark(plan.shards().size(), timeUs / 1000.0);
     }
   }
 
-  /** One shard's connection. Its methods run on an I/O thread and post work to the model thread. */
-  private final class Peer implements Connection.Listener {
-    final Connection connection;
-    private @Nullable ShardPlan shard;
-    private boolean hasResult;
+  private Distributor getDistributor(int shardIndex) {
+    return Objects.requireNonNull(distributorsByShard.get(shardIndex));
+  }
 
-    /** The latest time that the shard has reported; its history is complete up to there. */
-    private long lastHeardUs = Long.MIN_VALUE;
-
-    Peer(Channel channel) {
-      connection = new Connection(channel, this);
+  /** Routes the replica's output, on the model's thread. */
+  private final class ReplicaOutput implements NetworkReplica.Output {
+    @Override
+    public void forward(int hostIndex, Submission submission) {
+      peers.write(hostIndex, MessageKind.SUBMISSION, submission::write, submission.hasPayload());
     }
 
     @Override
-    public void onMessage(MessageKind kind, ByteBuf body) throws IOException {
-      ShardPlan joined = shard;
-      if (joined == null) {
-        if (kind == MessageKind.JOIN) {
-          join(body.readInt(), body.readInt());
-        }
+    public void deliver(int shardIndex, Delivery delivery) {
+      int hostIndex = plan.shards().get(shardIndex).hostIndex();
+      if (hostIndex == plan.hosts().localIndex()) {
+        getDistributor(shardIndex).add(delivery);
         return;
       }
+      long lagUs = clock.getTimeUs() - delivery.arrivalUs();
+      for (int receiverId : delivery.receiverIds()) {
+        peers.write(
+            hostIndex,
+            MessageKind.DELIVERY,
+            body ->
+                delivery
+                    .datagram()
+                    .write(body.writeLong(lagUs).writeInt(shardIndex).writeShort(receiverId)),
+            true);
+      }
+    }
+  }
+
+  /** Takes the other hosts' messages on their event loop, and posts them to the model's thread. */
+  private final class PeerInput implements PeerLinks.Listener {
+    @Override
+    public void onMessage(MessageKind kind, ByteBuf body) throws IOException {
       switch (kind) {
-        case SEND -> {
-          RealTimeNetwork.Submission submission =
-              new RealTimeNetwork.Submission(
-                  body.readLong(),
-                  body.readUnsignedShort(),
-                  LINK_TYPES[body.readByte()],
-                  CATEGORIES[body.readByte()],
-                  body.readUnsignedShort(),
-                  ByteBufUtil.getBytes(body));
-          inbox.add(() -> getNetwork().submit(submission));
+        case SUBMISSION -> {
+          Submission submission = Submission.read(body);
+          inbox.add(() -> replica.submitRemote(submission));
         }
-        case EVENT -> {
-          lastHeardUs = body.readLong();
-          history.addEncodedEvent(ByteBufUtil.getBytes(body));
-        }
-        case WATERMARK -> {
-          lastHeardUs = body.readLong();
-          history.setWatermark(joined.index(), lastHeardUs / 1000.0);
+        case DELIVERY -> {
+          // The first host's lag counts, and the transit does not.
+          long arrivalUs = clock.getTimeUs() - body.readLong();
+          Distributor distributor = getDistributor(body.readInt());
+          int[] receiverIds = {body.readUnsignedShort()};
+          Delivery delivery = new Delivery(arrivalUs, Submission.read(body), receiverIds);
+          inbox.add(() -> distributor.add(delivery));
         }
         case POWER -> {
           int deviceId = body.readUnsignedShort();
           PowerState state = PowerState.values()[body.readByte()];
-          inbox.add(() -> getNetwork().setPowerState(deviceId, state));
+          inbox.add(() -> replica.setPowerState(deviceId, state));
         }
-        case CLOCK ->
-            connection.send(
-                kind,
-                reply -> reply.writeLong(body.readLong()).writeLong(SharedClock.getLocalTimeUs()));
-        case STANDBY -> inbox.add(() -> onStandby(joined));
-        case RESULT -> {
-          ShardResult result = ShardResult.decode(ByteBufUtil.getBytes(body));
-          hasResult = true;
-          inbox.add(
-              () -> {
-                results.put(joined.index(), result);
-                endShard(joined);
-              });
-        }
-        default -> throw new IOException("a shard cannot send " + kind);
-      }
-    }
-
-    private void join(int index, int fingerprint) {
-      if (fingerprint != plan.fingerprint()) {
-        connection.abort("their scenarios, seeds or host options differ");
-      } else if (peers.putIfAbsent(index, this) != null) {
-        connection.abort("another host has joined with the same --host");
-      } else {
-        shard = plan.shards().get(index);
-        if (shard.hostIndex() != 0) {
-          connection.enableTimeout();
-        }
+        default -> throw new IOException("an arbiter cannot send " + kind);
       }
     }
 
     @Override
-    public void onInputDrained() {
-      // The model thread polls its inbox on every tick.
-    }
-
-    @Override
-    public void onClose(@Nullable Throwable cause) {
-      ShardPlan joined = shard;
-      if (joined != null && !hasResult) {
-        inbox.add(() -> handleLoss(joined, lastHeardUs));
-      }
+    public void onPeerLost(int hostIndex) {
+      inbox.add(
+          () -> {
+            lostPeers.add(plan.hosts().names().get(hostIndex));
+            // On the first host, the coordinator powers the devices off as it records their crash.
+            if (history == null) {
+              plan.listShards(hostIndex).stream()
+                  .flatMap(shard -> shard.devices().stream())
+                  .map(Device::id)
+                  .forEach(id -> replica.setPowerState(id, PowerState.OFF));
+            }
+          });
     }
   }
 }

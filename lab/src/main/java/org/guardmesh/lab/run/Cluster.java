@@ -16,6 +16,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.guardmesh.lab.history.HistoryJson;
 import org.guardmesh.lab.history.HistorySink;
 import org.guardmesh.lab.scenario.Action;
@@ -41,13 +42,17 @@ public final class Cluster implements AutoCloseable {
   private final List<Shard> shards = new CopyOnWriteArrayList<>();
   private final Thread shutdownHook = new Thread(this::stop, "cluster-shutdown");
   private final HostResources host;
+  private final SharedClock clock;
+  private @Nullable HistoryMerger history;
   private @Nullable Arbiter arbiter;
+  private @Nullable Coordinator coordinator;
   private boolean isStopped;
 
   private Cluster(
       RunPlan plan, Path directory, RunOptions options, IntFunction<List<String>> jvmOptions)
       throws IOException {
     host = new HostResources(plan, directory, options, jvmOptions, outcome);
+    clock = new SharedClock(plan.hosts().isFirstLocal());
     Runtime.getRuntime().addShutdownHook(shutdownHook);
   }
 
@@ -132,25 +137,21 @@ public final class Cluster implements AutoCloseable {
     }
   }
 
-  /**
-   * Returns the scenario's time on the first host: negative in the warm-up, and infinitely so
-   * before.
-   */
+  /** Returns the scenario's time: negative in the warm-up, and infinitely so before. */
   public double getTimeS() {
-    long timeUs = getArbiter().getTimeUs();
-    return timeUs == Long.MIN_VALUE ? Double.NEGATIVE_INFINITY : timeUs / 1e6;
+    return clock.hasEpoch() ? clock.getTimeUs() / 1e6 : Double.NEGATIVE_INFINITY;
   }
 
   /** Returns the hosts that the start of the scenario waits for. Only the first host knows them. */
   public List<String> listPendingHosts() {
-    return getArbiter().listPendingHosts();
+    return Objects.requireNonNull(coordinator, "this is not the first host").listPendingHosts();
   }
 
-  /** Returns how far the model has been behind real time, on the first host and before the end. */
+  /** Returns how far this host's model has been behind real time, before the end. */
   public RunResult.Lag measureModelLag() throws IOException {
-    CompletableFuture<RunResult.Lag> lag = getArbiter().measureModelLag();
-    waitFor(lag, START_TIMEOUT);
-    return lag.join();
+    CompletableFuture<ArbiterResult> result = getArbiter().measure();
+    waitFor(result, START_TIMEOUT);
+    return RunResult.Lag.of(Stream.of(result.join().modelLag()));
   }
 
   /** Adds an action, usually at {@link #getTimeS}, to a scenario that is running on one host. */
@@ -165,7 +166,7 @@ public final class Cluster implements AutoCloseable {
   /** Returns whether the scenario has ended on this host within {@code timeout}. */
   public boolean waitForEnd(Duration timeout) throws IOException {
     return waitFor(
-        arbiter != null
+        coordinator != null
             ? outcome
             : CompletableFuture.allOf(
                 shards.stream().map(Shard::getEnd).toArray(CompletableFuture<?>[]::new)),
@@ -187,12 +188,20 @@ public final class Cluster implements AutoCloseable {
     }
   }
 
-  private void startParts(RunPlan plan, HistorySink history) throws IOException {
-    arbiter = plan.hosts().isArbiterLocal() ? new Arbiter(plan, history, outcome) : null;
+  private void startParts(RunPlan plan, HistorySink sink) throws IOException {
+    if (plan.hosts().isFirstLocal()) {
+      history =
+          new HistoryMerger(
+              plan.shards().size() + 1, plan.scenario().getEndUs() / 1000.0, sink, outcome);
+    }
+    arbiter = new Arbiter(plan, clock, host.getSignals(), history, outcome);
+    if (history != null) {
+      coordinator = new Coordinator(plan, clock, arbiter, history, outcome);
+    }
     InetSocketAddress address =
-        arbiter != null ? arbiter.getAddress() : plan.resolveArbiterAddress();
+        coordinator != null ? coordinator.getAddress() : plan.hosts().resolveCoordinator();
     for (ShardPlan shardPlan : plan.listLocalShards()) {
-      Shard shard = new Shard(plan, shardPlan, address, host);
+      Shard shard = new Shard(plan, shardPlan, address, host, clock, arbiter);
       shards.add(shard);
       shardPlan.devices().forEach(device -> shardsByDeviceId.put(device.id(), shard));
     }
@@ -204,15 +213,21 @@ public final class Cluster implements AutoCloseable {
     }
     isStopped = true;
     outcome.completeExceptionally(new IOException("the run was interrupted"));
+    if (coordinator != null) {
+      coordinator.close();
+    }
     if (arbiter != null) {
       arbiter.close();
+    }
+    if (history != null) {
+      history.close();
     }
     shards.forEach(Shard::close);
     host.close();
   }
 
   private Arbiter getArbiter() {
-    return Objects.requireNonNull(arbiter, "this is not the first host");
+    return Objects.requireNonNull(arbiter);
   }
 
   /**

@@ -15,23 +15,22 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One end of the TCP stream between the arbiter and a shard. A message is a 32-bit length, a kind
- * and a body. Any thread may write; messages collect in one buffer until {@link #flush}.
+ * One end of the TCP stream between two parts of a run. A message is a 32-bit length, a kind and a
+ * body. Any thread may write; messages collect in one buffer until {@link #flush}.
  */
 final class Connection extends ByteToMessageDecoder {
   private static final int MAX_MESSAGE_BYTES = 16 << 20;
   private static final MessageKind[] KINDS = MessageKind.values();
 
-  /** A peer on another host sends several messages a second, so this much silence is its death. */
+  /**
+   * A peer on another host sends at least one message a second, so this much silence is its death.
+   */
   private static final int READ_TIMEOUT_S = 5;
 
   /** Receives a connection's input on its event loop. */
   interface Listener {
     /** Handles one message. {@code body} is valid only during the call. */
     void onMessage(MessageKind kind, ByteBuf body) throws IOException;
-
-    /** Called when no more input is available for now. */
-    void onInputDrained();
 
     void onClose(@Nullable Throwable cause);
   }
@@ -106,12 +105,6 @@ final class Connection extends ByteToMessageDecoder {
   }
 
   @Override
-  public void channelReadComplete(ChannelHandlerContext context) throws Exception {
-    listener.onInputDrained();
-    super.channelReadComplete(context);
-  }
-
-  @Override
   public void channelInactive(ChannelHandlerContext context) throws Exception {
     super.channelInactive(context);
     ReferenceCountUtil.release(takePending());
@@ -124,7 +117,7 @@ final class Connection extends ByteToMessageDecoder {
     var unused = context.close();
   }
 
-  synchronized boolean hasPending() {
+  private synchronized boolean hasPending() {
     return pending != null;
   }
 

@@ -1,6 +1,9 @@
 package org.guardmesh.lab.run;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.StandardSocketOptions;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -27,6 +30,7 @@ final class HostResources implements AutoCloseable {
   private final NodeLauncher launcher;
   private final String relayIds;
   private final List<NodeProcess> processes = new ArrayList<>();
+  private final List<SocketChannel> portReservations = new ArrayList<>();
   private boolean isClosed;
 
   /**
@@ -89,6 +93,17 @@ final class HostResources implements AutoCloseable {
     return relayIds;
   }
 
+  /**
+   * Returns a TCP port for a node's API. A socket that never listens holds it for the whole run, so
+   * that the system does not assign it to another process while the node is down.
+   */
+  synchronized int reservePort() throws IOException {
+    SocketChannel reservation = SocketChannel.open();
+    portReservations.add(reservation);
+    reservation.setOption(StandardSocketOptions.SO_REUSEADDR, true).bind(null);
+    return reservation.socket().getLocalPort();
+  }
+
   synchronized void initializeDevice(int deviceId, DeviceFiles files) throws IOException {
     files.initialize(authority.issueCredentials(deviceId), options.keepsDisks());
   }
@@ -120,5 +135,12 @@ final class HostResources implements AutoCloseable {
         .join();
     processes.forEach(NodeProcess::kill);
     processes.forEach(NodeProcess::waitForExit);
+    for (SocketChannel reservation : portReservations) {
+      try {
+        reservation.close();
+      } catch (IOException failure) {
+        throw new UncheckedIOException(failure);
+      }
+    }
   }
 }

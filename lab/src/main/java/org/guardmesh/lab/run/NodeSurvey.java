@@ -53,11 +53,12 @@ final class NodeSurvey {
     clock.schedule(clock.getTimeUs() + REPLY_WAIT_US, next);
   }
 
-  ShardResult createResult(LagMeter.Result lag, double clockErrorUs, long lastStartUs) {
+  ShardResult createResult(
+      byte[] lag, ArbiterResult arbiter, double clockErrorUs, long lastStartUs) {
     List<ProcessUsage> measured = usages.stream().map(CompletableFuture::join).toList();
     List<ShardResult.Forwarding> feeds = new ArrayList<>();
     feedSampleCounts.forEach((feed, count) -> feeds.addAll(Collections.nCopies(count, feed)));
-    return new ShardResult(lag, clockErrorUs, lastStartUs, measured, counters, feeds);
+    return new ShardResult(lag, arbiter, clockErrorUs, lastStartUs, measured, counters, feeds);
   }
 
   private void restartUsage(RealDevice device) {

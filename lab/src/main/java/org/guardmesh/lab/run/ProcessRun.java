@@ -43,7 +43,7 @@ public final class ProcessRun {
       PrintWriter progress,
       PrintWriter out)
       throws IOException {
-    if (!options.hosts().isArbiterLocal()) {
+    if (!options.hosts().isFirstLocal()) {
       progress.println(
           "Starting this host's nodes. The results appear on "
               + options.hosts().names().get(0)
@@ -83,12 +83,13 @@ public final class ProcessRun {
     }
     out.println("Emulator lag, p50 / p99 / max: " + formatLag(result.lag()));
     if (result.clockErrorMs() > 0) {
+      out.println("Transit between the hosts: " + formatLag(result.transit()));
       out.println(
-          "With the network between the hosts: "
-              + formatLag(result.submissionDelay())
-              + " from a node, "
-              + formatLag(result.deliveryDelay())
-              + " to a node");
+          String.format(
+              Locale.ROOT,
+              "Radio receptions: %,d, against %,d in one model of all frames",
+              result.receptionCount(),
+              result.replayedReceptionCount()));
       out.println(
           String.format(
               Locale.ROOT,
@@ -108,6 +109,12 @@ public final class ProcessRun {
             100 * cpu.getMax(),
             memory.getAverage(),
             memory.getMax()));
+    if (!result.brokenLinks().isEmpty()) {
+      out.println(
+          "Frames were lost with the connection from "
+              + String.join(", ", result.brokenLinks())
+              + ": this run's results are not valid.");
+    }
     if (result.lastStartS() > 0) {
       out.println(
           String.format(
@@ -150,8 +157,10 @@ public final class ProcessRun {
     harness.put("lag", result.lag());
     harness.put("model_lag", result.modelLag());
     harness.put("lag_by_host", result.lagsByHost());
-    harness.put("submission_delay", result.submissionDelay());
-    harness.put("delivery_delay", result.deliveryDelay());
+    harness.put("transit", result.transit());
+    harness.put("receptions", result.receptionCount());
+    harness.put("replayed_receptions", result.replayedReceptionCount());
+    harness.put("broken_links", result.brokenLinks());
     harness.put("clock_error_ms", result.clockErrorMs());
     harness.put("last_start_s", result.lastStartS());
     harness.put("lost_hosts", result.hostLosses());
@@ -172,16 +181,13 @@ public final class ProcessRun {
       return;
     }
     List<Action> events = new ArrayList<>(scenario.events());
+    Map<String, Integer> deviceCountsByHost = new LinkedHashMap<>();
     for (RunResult.HostLoss loss : losses) {
-      out.println(
-          String.format(
-              Locale.ROOT,
-              "Lost %d devices on %s at %.1f s",
-              loss.devices().ids().size(),
-              loss.host(),
-              loss.timeS()));
+      deviceCountsByHost.merge(loss.host(), loss.devices().ids().size(), Integer::sum);
       events.add(new Action.Crash(loss.timeS(), loss.devices(), null, Disk.KEEP));
     }
+    deviceCountsByHost.forEach(
+        (host, count) -> out.println("Lost host " + host + " with " + count + " devices"));
     Path file =
         ScenarioWriter.writeScenario(
             scenario.withEvents(events), outputDirectory.resolve(LOST_HOSTS_DIRECTORY));

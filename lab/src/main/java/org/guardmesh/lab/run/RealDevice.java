@@ -44,6 +44,7 @@ final class RealDevice {
   private final Environment environment;
   private final DeviceFiles files;
   private final InetSocketAddress emulatorAddress;
+  private final int apiPort;
   private final SplittableRandom random;
   private final double driftPpm;
   private final int wallClockOffsetMs;
@@ -52,10 +53,12 @@ final class RealDevice {
   private @Nullable Boot boot;
   private long wallClockStepMs;
 
-  RealDevice(Device device, InetSocketAddress emulatorAddress, Environment environment) {
+  RealDevice(Device device, InetSocketAddress emulatorAddress, Environment environment)
+      throws IOException {
     this.device = device;
     this.environment = environment;
     this.emulatorAddress = emulatorAddress;
+    apiPort = environment.host().reservePort();
     files = DeviceFiles.of(environment.host().getDirectory(), device.id());
     random =
         Seeds.createRandom(
@@ -144,7 +147,7 @@ final class RealDevice {
 
   private Map<String, Object> createSettings(long clockOriginUs) {
     Map<String, Object> settings = new LinkedHashMap<>();
-    settings.put("api_port", endpoint.isDone() ? endpoint.join().port() : 0);
+    settings.put("api_port", apiPort);
     settings.put("api_token", token);
     settings.put("emulator", Endpoint.HOST + ":" + emulatorAddress.getPort());
     settings.put(
@@ -195,8 +198,8 @@ final class RealDevice {
     }
 
     @Override
-    public void onReady(int apiPort) {
-      Endpoint address = new Endpoint(apiPort, token);
+    public void onReady(int boundPort) {
+      Endpoint address = new Endpoint(boundPort, token);
       runIfCurrent(
           () ->
               new WebSocketSession(

@@ -1,11 +1,13 @@
 package org.guardmesh.lab.run;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.guardmesh.core.api.VideoApi;
 import org.guardmesh.lab.report.VenueSurvey;
@@ -14,13 +16,15 @@ import org.guardmesh.lab.scenario.DeviceIds;
 /**
  * How well the harness kept real time, and what the nodes used.
  *
- * @param lag how far the emulator fell behind real time: {@code deliveryDelay} without the transit
- *     between hosts
- * @param modelLag how far the arbiter's model alone was behind real time, sampled over time
+ * @param lag how far the emulator fell behind real time: from a transmission's arrival in a model
+ *     to its write to the nodes' sockets
+ * @param modelLag how far the hosts' models alone were behind real time, sampled over time
  * @param lagsByHost {@code lag} for the deliveries on each host
- * @param submissionDelay from a datagram's arrival at its distributor to its entry into the model
- * @param deliveryDelay from a transmission's arrival in the model to its write to the nodes'
- *     sockets
+ * @param transit from a datagram's arrival at its distributor to its entry into another host's
+ *     model
+ * @param receptionCount the radio frames that the hosts handed to their nodes
+ * @param replayedReceptionCount the same in the first host's model, which saw every frame
+ * @param brokenLinks the pairs of hosts that both finished, but lost the connection between them
  * @param clockErrorMs the largest bound on the error of any host's history clock
  * @param lastStartS the time at which the last node first answered its API
  * @param counters the sums over the nodes that were running at the end
@@ -29,8 +33,10 @@ public record RunResult(
     Lag lag,
     Lag modelLag,
     Map<String, Lag> lagsByHost,
-    Lag submissionDelay,
-    Lag deliveryDelay,
+    Lag transit,
+    long receptionCount,
+    long replayedReceptionCount,
+    List<String> brokenLinks,
     double clockErrorMs,
     double lastStartS,
     List<HostLoss> hostLosses,
@@ -42,7 +48,8 @@ public record RunResult(
 
   /** A distribution of delays that the harness added, from time 0 on. */
   public record Lag(double p50Ms, double p99Ms, double maxMs) {
-    static Lag of(Histogram lagUs) {
+    static Lag of(Stream<byte[]> encodedHistograms) {
+      Histogram lagUs = Histograms.sum(encodedHistograms);
       return new Lag(
           lagUs.getValueAtPercentile(50) / 1000.0,
           lagUs.getValueAtPercentile(99) / 1000.0,
@@ -57,25 +64,29 @@ public record RunResult(
       RunPlan plan,
       Map<Integer, ShardResult> resultsByShard,
       List<HostLoss> hostLosses,
-      RealTimeNetwork network) {
+      ArbiterResult firstArbiter,
+      VenueSurvey survey) {
     Collection<ShardResult> shards = resultsByShard.values();
-    VenueSurvey survey = network.getSurvey();
-    Map<String, Histogram> lagsByHostUs = new LinkedHashMap<>();
+    Map<String, List<byte[]>> lagHistogramsByHost = new LinkedHashMap<>();
+    Map<String, ArbiterResult> arbitersByHost = new LinkedHashMap<>();
+    arbitersByHost.put(plan.hosts().names().get(0), firstArbiter);
     resultsByShard.forEach(
-        (index, shard) ->
-            shard
-                .lag()
-                .addTo(
-                    lagsByHostUs.computeIfAbsent(
-                        plan.getHostName(plan.shards().get(index)), unused -> new Histogram(2)),
-                    new Histogram(2)));
+        (index, shard) -> {
+          String host = plan.getHostName(plan.shards().get(index));
+          lagHistogramsByHost.computeIfAbsent(host, unused -> new ArrayList<>()).add(shard.lag());
+          arbitersByHost.putIfAbsent(host, shard.arbiter());
+        });
+    Collection<ArbiterResult> arbiters = arbitersByHost.values();
     Map<String, Lag> lagsByHost = new LinkedHashMap<>();
-    lagsByHostUs.forEach((host, histogram) -> lagsByHost.put(host, Lag.of(histogram)));
-    Histogram lagUs = new Histogram(2);
-    Histogram deliveryDelayUs = new Histogram(2);
+    lagHistogramsByHost.forEach((host, lags) -> lagsByHost.put(host, Lag.of(lags.stream())));
+    List<String> brokenLinks = new ArrayList<>();
+    arbitersByHost.forEach(
+        (host, arbiter) ->
+            arbiter.lostPeers().stream()
+                .filter(arbitersByHost::containsKey)
+                .forEach(peer -> brokenLinks.add(host + " to " + peer)));
     Map<String, Long> counters = new TreeMap<>();
     for (ShardResult shard : shards) {
-      shard.lag().addTo(lagUs, deliveryDelayUs);
       shard.counters().forEach((name, value) -> counters.merge(name, value, Long::sum));
       for (ShardResult.Forwarding feed : shard.feeds()) {
         survey.recordFeeds(
@@ -83,11 +94,13 @@ public record RunResult(
       }
     }
     return new RunResult(
-        Lag.of(lagUs),
-        Lag.of(network.getModelLagUs()),
+        Lag.of(shards.stream().map(ShardResult::lag)),
+        Lag.of(arbiters.stream().map(ArbiterResult::modelLag)),
         lagsByHost,
-        Lag.of(network.getSubmissionDelayUs()),
-        Lag.of(deliveryDelayUs),
+        Lag.of(arbiters.stream().map(ArbiterResult::transit)),
+        arbiters.stream().mapToLong(ArbiterResult::localReceptionCount).sum(),
+        firstArbiter.totalReceptionCount(),
+        brokenLinks,
         shards.stream().mapToDouble(ShardResult::clockErrorUs).max().orElse(0) / 1000,
         shards.stream().mapToLong(ShardResult::lastStartUs).max().orElse(0) / 1e6,
         List.copyOf(hostLosses),

@@ -1,12 +1,9 @@
 package org.guardmesh.lab.run;
 
-import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.timeout.ReadTimeoutException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -22,8 +19,8 @@ import org.guardmesh.lab.scenario.Device;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one {@link ShardPlan}: the connection to the arbiter and the {@link Distributor} on one
- * event loop, and the scripted clients on another, so that client work never delays a datagram.
+ * Runs one {@link ShardPlan}: the {@link Distributor} on one event loop, and the scripted clients
+ * on another, so that client work never delays a datagram.
  */
 final class Shard implements Connection.Listener, AutoCloseable {
   private static final long CONNECT_TIMEOUT_MS = 120_000;
@@ -32,42 +29,52 @@ final class Shard implements Connection.Listener, AutoCloseable {
 
   private final HostResources host;
   private final SharedClock clock;
-  private final EventLoop networkLoop = Threads.createEventLoops("distributor", 1).next();
-  private final EventLoop clientLoop = Threads.createEventLoops("clients", 1).next();
+  private final EventLoop networkLoop = Threads.createEventLoop("distributor");
+  private final EventLoop clientLoop = Threads.createEventLoop("clients");
   private final ExecutorService worker = Threads.createWorker("processes");
-  private final Connection arbiter;
+  private final Connection coordinator;
+  private final Arbiter arbiter;
   private final Distributor distributor;
   private final ShardDevices devices;
   private final CompletableFuture<Void> end = new CompletableFuture<>();
   private volatile boolean hasSentResult;
 
-  /** Joins the arbiter, waiting for it to listen, and starts the shard's JVMs. */
-  Shard(RunPlan run, ShardPlan plan, InetSocketAddress arbiterAddress, HostResources host)
+  /** Joins the coordinator, waiting for it to listen, and starts the shard's JVMs. */
+  Shard(
+      RunPlan run,
+      ShardPlan plan,
+      InetSocketAddress coordinatorAddress,
+      HostResources host,
+      SharedClock clock,
+      Arbiter arbiter)
       throws IOException {
     this.host = host;
-    clock = new SharedClock(run.hosts().isArbiterLocal());
-    Channel channel = connect(networkLoop, arbiterAddress);
-    arbiter = new Connection(channel, this);
-    distributor = new Distributor(run, networkLoop, arbiter, clock, host.getSignals());
+    this.clock = clock;
+    this.arbiter = arbiter;
+    Channel channel = connect(clientLoop, coordinatorAddress);
+    coordinator = new Connection(channel, this);
+    distributor = new Distributor(networkLoop, clock, arbiter::submit);
     Map<Device, InetSocketAddress> addresses = new LinkedHashMap<>();
     plan.devices().forEach(device -> addresses.put(device, distributor.openPort(device.id())));
-    devices = new ShardDevices(host, addresses, arbiter, clock, clientLoop, worker);
-    channel.pipeline().addLast(arbiter);
-    if (!run.hosts().isArbiterLocal()) {
-      arbiter.enableTimeout();
+    arbiter.addDistributor(plan.index(), distributor);
+    devices = new ShardDevices(host, addresses, coordinator, arbiter, clock, clientLoop, worker);
+    channel.pipeline().addLast(coordinator);
+    if (!run.hosts().isFirstLocal()) {
+      coordinator.enableTimeout();
     }
-    arbiter.send(MessageKind.JOIN, body -> body.writeInt(plan.index()).writeInt(run.fingerprint()));
+    coordinator.send(
+        MessageKind.JOIN, body -> body.writeInt(plan.index()).writeInt(run.fingerprint()));
     var unused =
-        networkLoop.scheduleWithFixedDelay(
+        clientLoop.scheduleWithFixedDelay(
             this::requestClock, 0, CLOCK_PERIOD_MS, TimeUnit.MILLISECONDS);
     runOnClientLoop(
         () -> {
           var unusedStandby =
-              devices.prepare().thenRun(() -> arbiter.send(MessageKind.STANDBY, body -> {}));
+              devices.prepare().thenRun(() -> coordinator.send(MessageKind.STANDBY, body -> {}));
         });
   }
 
-  /** Completes when the arbiter closes the connection after the shard has sent its result. */
+  /** Completes when the coordinator closes the connection after the shard has sent its result. */
   CompletableFuture<Void> getEnd() {
     return end;
   }
@@ -83,10 +90,10 @@ final class Shard implements Connection.Listener, AutoCloseable {
   @Override
   public void onMessage(MessageKind kind, ByteBuf body) throws IOException {
     switch (kind) {
-      case DELIVER -> distributor.onDeliver(body);
-      case BATCH_END -> distributor.onBatchEnd(body);
-      case QUEUE -> distributor.onQueue(body);
-      case CHANNEL -> distributor.onChannel(body);
+      case CONNECT ->
+          Threads.propagateFailure(
+              arbiter.connectPeers().thenRun(() -> coordinator.send(kind, reply -> {})),
+              host.getOutcome());
       case CLOCK -> clock.addSample(body.readLong(), body.readLong(), SharedClock.getLocalTimeUs());
       case START -> {
         clock.setEpochUs(body.readLong());
@@ -97,13 +104,8 @@ final class Shard implements Connection.Listener, AutoCloseable {
               .completeExceptionally(
                   new IOException(
                       "the first host refused this one: " + body.toString(StandardCharsets.UTF_8)));
-      default -> throw new IOException("the arbiter cannot send " + kind);
+      default -> throw new IOException("the coordinator cannot send " + kind);
     }
-  }
-
-  @Override
-  public void onInputDrained() {
-    distributor.flush();
   }
 
   @Override
@@ -122,26 +124,15 @@ final class Shard implements Connection.Listener, AutoCloseable {
 
   @Override
   public void close() {
-    Threads.stopEventLoops(clientLoop);
-    Threads.stopEventLoops(networkLoop);
+    Threads.stopEventLoop(clientLoop);
+    Threads.stopEventLoop(networkLoop);
     worker.shutdownNow();
   }
 
   private static Channel connect(EventLoop loop, InetSocketAddress address) throws IOException {
-    Bootstrap bootstrap =
-        new Bootstrap()
-            .group(loop)
-            .channel(NioSocketChannel.class)
-            .handler(
-                new ChannelInboundHandlerAdapter() {
-                  @Override
-                  public boolean isSharable() {
-                    return true;
-                  }
-                });
     long deadlineNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(CONNECT_TIMEOUT_MS);
     while (true) {
-      ChannelFuture attempt = bootstrap.connect(address).awaitUninterruptibly();
+      ChannelFuture attempt = Sockets.connect(loop, address).awaitUninterruptibly();
       if (attempt.isSuccess()) {
         return attempt.channel();
       }
@@ -155,18 +146,20 @@ final class Shard implements Connection.Listener, AutoCloseable {
   }
 
   private void requestClock() {
-    arbiter.send(MessageKind.CLOCK, body -> body.writeLong(SharedClock.getLocalTimeUs()));
+    coordinator.send(MessageKind.CLOCK, body -> body.writeLong(SharedClock.getLocalTimeUs()));
   }
 
   private void sendResult(NodeSurvey survey) {
-    LagMeter.Result lag =
-        CompletableFuture.supplyAsync(distributor.getLagMeter()::encodeResult, networkLoop).join();
+    byte[] lag = distributor.measureLag().join();
+    ArbiterResult arbiterResult = arbiter.measure().join();
     runOnClientLoop(
         () -> {
           byte[] json =
-              survey.createResult(lag, clock.getMaxErrorUs(), devices.getLastStartUs()).encode();
+              survey
+                  .createResult(lag, arbiterResult, clock.getMaxErrorUs(), devices.getLastStartUs())
+                  .encode();
           hasSentResult = true;
-          arbiter.send(MessageKind.RESULT, body -> body.writeBytes(json));
+          coordinator.send(MessageKind.RESULT, body -> body.writeBytes(json));
         });
   }
 

@@ -27,7 +27,8 @@ final class ShardDevices implements DeviceControl, RealDevice.Listener {
   private static final long WATERMARK_PERIOD_US = 100_000;
 
   private final HostResources host;
-  private final Connection arbiter;
+  private final Connection coordinator;
+  private final Arbiter arbiter;
   private final Executor worker;
   private final RealTimeClock clock;
   private final ScenarioDriver driver;
@@ -38,18 +39,22 @@ final class ShardDevices implements DeviceControl, RealDevice.Listener {
   ShardDevices(
       HostResources host,
       Map<Device, InetSocketAddress> emulatorAddresses,
-      Connection arbiter,
+      Connection coordinator,
+      Arbiter arbiter,
       SharedClock sharedClock,
       EventLoop clientLoop,
-      Executor worker) {
+      Executor worker)
+      throws IOException {
     this.host = host;
+    this.coordinator = coordinator;
     this.arbiter = arbiter;
     this.worker = worker;
     clock = new RealTimeClock(sharedClock, clientLoop, host.getOutcome());
     RealDevice.Environment environment = new RealDevice.Environment(host, clientLoop, worker, this);
-    emulatorAddresses.forEach(
-        (device, address) ->
-            devices.put(device.id(), new RealDevice(device, address, environment)));
+    for (Map.Entry<Device, InetSocketAddress> entry : emulatorAddresses.entrySet()) {
+      devices.put(
+          entry.getKey().id(), new RealDevice(entry.getKey(), entry.getValue(), environment));
+    }
     driver =
         new ScenarioDriver(
             host.getScenario(),
@@ -125,7 +130,7 @@ final class ShardDevices implements DeviceControl, RealDevice.Listener {
 
   @Override
   public void onPowerState(int deviceId, PowerState state) {
-    arbiter.send(MessageKind.POWER, body -> body.writeShort(deviceId).writeByte(state.ordinal()));
+    arbiter.setPowerState(deviceId, state);
   }
 
   @Override
@@ -146,8 +151,9 @@ final class ShardDevices implements DeviceControl, RealDevice.Listener {
   }
 
   /**
-   * Queues an event on the stream that also carries the shard's datagrams. It therefore reaches the
-   * arbiter before any datagram that it causes, even if this host dies.
+   * Sends an event to the coordinator before the node gets the request that it records, so that the
+   * history has the cause of another host's event even if this host dies. Shown and played frames
+   * are many and cause nothing, so they wait for the next message.
    */
   private void recordEvent(HistoryEvent event) {
     if (hasEnded) {
@@ -155,7 +161,11 @@ final class ShardDevices implements DeviceControl, RealDevice.Listener {
     }
     try {
       byte[] json = HistoryJson.encodeEvent(event);
-      arbiter.write(MessageKind.EVENT, body -> body.writeLong(clock.getTimeUs()).writeBytes(json));
+      coordinator.write(
+          MessageKind.EVENT, body -> body.writeLong(clock.getTimeUs()).writeBytes(json));
+      if (!(event instanceof HistoryEvent.VideoShow || event instanceof HistoryEvent.VoicePlay)) {
+        coordinator.flush();
+      }
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -163,7 +173,7 @@ final class ShardDevices implements DeviceControl, RealDevice.Listener {
 
   private void sendWatermark() {
     if (!hasEnded) {
-      arbiter.send(MessageKind.WATERMARK, body -> body.writeLong(clock.getTimeUs()));
+      coordinator.send(MessageKind.WATERMARK, body -> body.writeLong(clock.getTimeUs()));
     }
   }
 }

@@ -13,12 +13,12 @@ import org.guardmesh.lab.scenario.Device;
 import org.guardmesh.lab.scenario.Scenario;
 
 /**
- * A group of devices with one distributor and one connection to the arbiter. Its devices are near
- * each other, so the arbiter sends a transmission to few shards.
+ * A group of devices with one distributor and one connection to the coordinator. A host's devices
+ * are near each other, so that few other hosts need their frames.
  */
 record ShardPlan(int index, int hostIndex, List<Device> devices) {
   /** The load that one distributor thread serves with a lag well under a millisecond. */
-  private static final int MAX_SHARD_WEIGHT = 100;
+  private static final int MAX_SHARD_WEIGHT = 30;
 
   private static final int MAX_DEVICE_WEIGHT = 3;
 
@@ -29,10 +29,12 @@ record ShardPlan(int index, int hostIndex, List<Device> devices) {
     int shardsPerHost =
         (sumWeights(scenario.devices(), weights) - 1) / (hostCount * MAX_SHARD_WEIGHT) + 1;
     List<ShardPlan> plans = new ArrayList<>();
-    for (List<Device> group : bisect(scenario.devices(), weights, hostCount * shardsPerHost)) {
-      plans.add(
-          new ShardPlan(
-              plans.size(), hosts.getFirstNodeHostIndex() + plans.size() / shardsPerHost, group));
+    int hostIndex = hosts.getFirstNodeHostIndex();
+    for (List<Device> hostDevices : bisect(scenario.devices(), weights, hostCount)) {
+      for (List<Device> shardDevices : bisect(hostDevices, weights, shardsPerHost)) {
+        plans.add(new ShardPlan(plans.size(), hostIndex, shardDevices));
+      }
+      hostIndex++;
     }
     return plans;
   }

@@ -6,12 +6,15 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * A shard's measurements, which it sends to the arbiter at the end.
+ * A shard's measurements, which it sends to the coordinator at the end.
  *
+ * @param lag a histogram in microseconds, as {@link Histograms#encode} writes it
+ * @param arbiter the measurements of the shard's host
  * @param feeds one entry each time that a device reported forwarding a feed
  */
 record ShardResult(
-    LagMeter.Result lag,
+    byte[] lag,
+    ArbiterResult arbiter,
     double clockErrorUs,
     long lastStartUs,
     List<ProcessUsage> usages,

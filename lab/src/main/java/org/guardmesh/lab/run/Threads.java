@@ -1,6 +1,6 @@
 package org.guardmesh.lab.run;
 
-import io.netty.channel.EventLoopGroup;
+import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -14,9 +14,10 @@ import java.util.concurrent.TimeUnit;
 final class Threads {
   private Threads() {}
 
-  static EventLoopGroup createEventLoops(String name, int threadCount) {
+  static EventLoop createEventLoop(String name) {
     return new MultiThreadIoEventLoopGroup(
-        threadCount, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
+            1, new DefaultThreadFactory(name, true), NioIoHandler.newFactory())
+        .next();
   }
 
   static ExecutorService createWorker(String name) {
@@ -30,8 +31,18 @@ final class Threads {
     return thread;
   }
 
-  static void stopEventLoops(EventLoopGroup loops) {
-    loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  static void stopEventLoop(EventLoop loop) {
+    loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  /** Ends the run with any failure of {@code future}. */
+  static void propagateFailure(CompletableFuture<?> future, CompletableFuture<?> outcome) {
+    var unused =
+        future.exceptionally(
+            failure -> {
+              outcome.completeExceptionally(failure);
+              return null;
+            });
   }
 
   /** A task that does file or process I/O. */

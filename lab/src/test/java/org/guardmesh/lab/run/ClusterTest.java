@@ -5,13 +5,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import java.io.IOException;
+import java.net.BindException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.guardmesh.lab.history.HistoryEvent;
 import org.guardmesh.lab.scenario.Action;
@@ -28,6 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(300)
 class ClusterTest {
   private static final String ENDLESS = "warmup_s: 0\nduration_s: 3600\n";
+  private static final List<String> HOST_NAMES = List.of("127.0.0.1", "localhost", "LOCALHOST");
 
   @TempDir private Path directory;
   private final List<HistoryEvent> history = new CopyOnWriteArrayList<>();
@@ -101,28 +106,40 @@ class ClusterTest {
   }
 
   @Test
-  void secondHostSharesTheMeshAndTheHistoryUntilItIsLost() throws IOException {
-    Scenario scenario = new TestVenue().addGuardGrid(2, 1, 10).parseScenario(ENDLESS);
-    int port = findFreePort();
+  void hostsShareTheMeshAndTheHistoryAndOutliveALostOne() throws IOException {
+    Scenario scenario = new TestVenue().addGuardGrid(3, 1, 8).parseScenario(ENDLESS);
+    int port = findFreePorts();
     try (Cluster first = launchHost(scenario, 0, port)) {
       try (Cluster mismatchedHost = launchHost(scenario.withSeed(2), 1, port)) {
         assertThatThrownBy(mismatchedHost::waitForNodes)
             .hasMessageContaining("seeds or host options differ");
       }
-      try (Cluster second = launchHost(scenario, 1, port)) {
-        first.waitForNodes();
-        second
-            .getEndpoint(2)
-            .createClient()
-            .post("/alerts", Map.of("text", "From the second host"));
-        ApiClient node = first.getEndpoint(1).createClient();
-        waitUntil(first, () -> countAlerts(node) == 1);
+      try (Cluster third = launchHost(scenario, 2, port)) {
+        try (Cluster second = launchHost(scenario, 1, port)) {
+          sendAlert(second, 2);
+          waitForAlerts(first, 1, 1);
+          waitForAlerts(third, 3, 1);
+        }
+        waitUntil(first, () -> countEvents(HistoryEvent.Crash.class) == 1);
+        sendAlert(third, 3);
+        waitForAlerts(first, 1, 2);
       }
-      waitUntil(first, () -> countEvents(HistoryEvent.Crash.class) == 1);
     }
     assertThat(history).isSortedAccordingTo(Comparator.comparingDouble(HistoryEvent::timeMs));
     assertThat(history)
         .anyMatch(event -> event instanceof HistoryEvent.Crash crash && crash.device() == 2);
+  }
+
+  @Test
+  void apiPortStaysReservedWhileItsNodeIsDown() throws IOException {
+    try (Cluster cluster = launch(new TestVenue().addGuard(0, 0), RunOptions.DEFAULTS);
+        Socket other = new Socket()) {
+      InetSocketAddress address = new InetSocketAddress(cluster.getEndpoint(1).port());
+      cluster.scheduleAction(
+          new Action.Crash(cluster.getTimeS(), DeviceIds.of(1), null, Disk.KEEP));
+      waitUntil(cluster, () -> listJavaChildren().isEmpty());
+      assertThatThrownBy(() -> other.bind(address)).isInstanceOf(BindException.class);
+    }
   }
 
   private Cluster launch(TestVenue venue, RunOptions options) throws IOException {
@@ -138,7 +155,7 @@ class ClusterTest {
   }
 
   private Cluster launchHost(Scenario scenario, int index, int port) throws IOException {
-    Hosts hosts = new Hosts(List.of("127.0.0.1", "localhost"), index, port, false);
+    Hosts hosts = new Hosts(HOST_NAMES, index, port, false);
     return Cluster.launch(
         scenario,
         directory.resolve("host-" + index),
@@ -176,10 +193,26 @@ class ClusterTest {
     return ((List<?>) node.get("/alerts", Map.of()).get("alerts")).size();
   }
 
-  private static int findFreePort() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
+  private static void sendAlert(Cluster cluster, int deviceId) throws IOException {
+    cluster.getEndpoint(deviceId).createClient().post("/alerts", Map.of("text", "Test"));
+  }
+
+  private static void waitForAlerts(Cluster cluster, int deviceId, int count) throws IOException {
+    ApiClient node = cluster.getEndpoint(deviceId).createClient();
+    waitUntil(cluster, () -> countAlerts(node) == count);
+  }
+
+  /** Returns the first of a free port for each host, below the range that the system assigns. */
+  private static int findFreePorts() {
+    int port = 10_000 + new SplittableRandom().nextInt(5_000);
+    for (int index = 0; index < HOST_NAMES.size(); index++) {
+      try {
+        new ServerSocket(port + index, 1, InetAddress.getLoopbackAddress()).close();
+      } catch (IOException inUse) {
+        return findFreePorts();
+      }
     }
+    return port;
   }
 
   private interface Condition {

@@ -12,12 +12,12 @@ class ShardPlanTest {
 
   @Test
   void everyDeviceIsInOneShardAndTheHostsGetEqualShares() {
-    Scenario scenario = new TestVenue().addGuardGrid(30, 20, 5).parseScenario("duration_s: 1");
+    Scenario scenario = new TestVenue().addGuardGrid(18, 10, 5).parseScenario("duration_s: 1");
     List<ShardPlan> plans = ShardPlan.createPlans(scenario, hosts);
     assertThat(plans.stream().flatMap(plan -> plan.devices().stream()))
         .containsExactlyInAnyOrderElementsOf(scenario.devices());
     assertThat(plans).extracting(ShardPlan::hostIndex).containsExactly(1, 1, 2, 2, 3, 3);
-    assertThat(plans).allMatch(plan -> plan.devices().size() == 100);
+    assertThat(plans).allMatch(plan -> plan.devices().size() == 30);
   }
 
   @Test

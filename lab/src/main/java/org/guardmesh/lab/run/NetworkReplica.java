@@ -1,0 +1,217 @@
+package org.guardmesh.lab.run;
+
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import org.HdrHistogram.Histogram;
+import org.guardmesh.emulator.LinkType;
+import org.guardmesh.emulator.Network;
+import org.guardmesh.emulator.PowerState;
+import org.guardmesh.emulator.Venue;
+import org.guardmesh.lab.client.NetworkScript;
+import org.guardmesh.lab.history.HistorySink;
+import org.guardmesh.lab.report.VenueSurvey;
+import org.guardmesh.lab.run.InterestMap.Interest;
+import org.guardmesh.lab.scenario.Action;
+import org.guardmesh.lab.scenario.Scenario;
+import org.guardmesh.lab.sim.VirtualClock;
+import org.guardmesh.node.net.EmulatorSignals;
+
+/**
+ * One host's copy of the {@link Network}, which decides what that host's devices receive.
+ *
+ * <p>All copies have the same seed and script, and therefore the same positions, shadowing and
+ * faults. Each also gets the datagrams of the other hosts' nearby senders, which contend, collide
+ * and are lost in it like those of its own. The first host's copy gets every frame's airtime, and
+ * decides the uplinks for all. This class has no clock and no sockets, and is not thread-safe.
+ */
+final class NetworkReplica {
+  /**
+   * The delay of a frame without its payload. Such frames travel in batches, and one delay that
+   * exceeds the batching and the transit keeps their relative times exact.
+   */
+  static final long AIRTIME_DELAY_US = 30_000;
+
+  private static final long SURVEY_PERIOD_US = 1_000_000;
+
+  /** Takes what a replica has for other hosts and for nodes. */
+  interface Output {
+    void forward(int hostIndex, Submission submission);
+
+    /** Takes a delivery for a shard of this host or, from an uplink, of any host. */
+    void deliver(int shardIndex, Delivery delivery);
+  }
+
+  private final Scenario scenario;
+  private final int hostIndex;
+  private final Output output;
+  private final Placement placement;
+  private final VirtualClock clock;
+  private final Network<Submission> network;
+  private final NetworkScript script;
+  private final InterestMap interests;
+  private final SignalWriter signals;
+
+  /** For each shard, the spacer of its datagrams with a payload, and of those without. */
+  private final LateFrameSpacer[][] spacers;
+
+  private final int[][] receiverIdsByShard;
+  private final int[] receiverCountsByShard;
+  private final Histogram transitUs = new Histogram(2);
+  private final VenueSurvey survey = new VenueSurvey();
+  private long localReceptionCount;
+  private long totalReceptionCount;
+
+  /** Creates a replica. That of the first host records components and airtime in history. */
+  NetworkReplica(RunPlan plan, EmulatorSignals signalFile, HistorySink history, Output output) {
+    this.output = output;
+    scenario = plan.scenario();
+    hostIndex = plan.hosts().localIndex();
+    placement = new Placement(plan);
+    clock = new VirtualClock(scenario.getStartUs());
+    Venue venue = scenario.createVenue();
+    network = new Network<>(venue, scenario.seed(), scenario.getStartUs(), this::onDelivery);
+    script = new NetworkScript(scenario, network, clock, history);
+    interests = new InterestMap(venue, network, placement, plan.hosts().names().size());
+    signals = new SignalWriter(network, placement, hostIndex, signalFile);
+    SplittableRandom random = new SplittableRandom(scenario.seed() + hostIndex);
+    spacers = new LateFrameSpacer[plan.shards().size()][2];
+    for (LateFrameSpacer[] pair : spacers) {
+      Arrays.setAll(pair, unused -> new LateFrameSpacer(random));
+    }
+    receiverIdsByShard =
+        plan.shards().stream().map(shard -> new int[shard.devices().size()]).toArray(int[][]::new);
+    receiverCountsByShard = new int[plan.shards().size()];
+    clock.schedulePeriodically(
+        scenario.getStartUs() - Math.floorMod(scenario.getStartUs(), Network.UPDATE_PERIOD_US),
+        Network.UPDATE_PERIOD_US,
+        network::updatePositions);
+    script.scheduleChanges();
+    if (plan.hosts().isFirstLocal()) {
+      script.startRecording();
+      clock.schedulePeriodically(0, SURVEY_PERIOD_US, () -> survey.sampleLoad(scenario, network));
+    }
+  }
+
+  /** Takes a datagram from a node of this host, and forwards it to the hosts that need it. */
+  void submitLocal(Submission submission) {
+    Interest[] interestsByHost =
+        interests.findInterests(placement.getStation(submission.senderId()), submission.linkType());
+    for (int index = 0; index < interestsByHost.length; index++) {
+      if (interestsByHost[index] == Interest.NONE) {
+        continue;
+      }
+      if (index == hostIndex) {
+        scheduleEntry(submission);
+      } else {
+        output.forward(
+            index,
+            interestsByHost[index] == Interest.PAYLOAD ? submission : submission.withoutPayload());
+      }
+    }
+  }
+
+  /** Takes a datagram that another host forwarded. */
+  void submitRemote(Submission submission) {
+    long entryUs = scheduleEntry(submission);
+    if (entryUs >= 0 && submission.hasPayload()) {
+      transitUs.recordValue(entryUs - submission.sendTimeUs());
+    }
+  }
+
+  void setPowerState(int deviceId, PowerState state) {
+    script.setPowerState(placement.getStation(deviceId), state);
+  }
+
+  PowerState getPowerState(int deviceId) {
+    return network.getPowerState(placement.getStation(deviceId));
+  }
+
+  void scheduleAction(Action.NetworkChange change) {
+    script.scheduleAction(change);
+  }
+
+  /** Runs the model up to {@code timeUs}, and updates the interface signals. */
+  void runUntil(long timeUs) {
+    for (long taskUs = clock.getNextTaskUs(); taskUs <= timeUs; taskUs = clock.getNextTaskUs()) {
+      network.advanceTo(taskUs);
+      clock.setTimeUs(taskUs);
+      clock.runNextTask();
+    }
+    network.advanceTo(timeUs);
+    clock.setTimeUs(timeUs);
+    signals.writeSignals();
+  }
+
+  /** Returns the delays from a node on another host to this model, from time 0 on. */
+  Histogram getTransitUs() {
+    return transitUs;
+  }
+
+  /** Returns the radio frames handed to this host's devices, from time 0 on. */
+  long getLocalReceptionCount() {
+    return localReceptionCount;
+  }
+
+  /** Returns the radio frames that any station received in this model, from time 0 on. */
+  long getTotalReceptionCount() {
+    return totalReceptionCount;
+  }
+
+  VenueSurvey getSurvey() {
+    return survey;
+  }
+
+  private long scheduleEntry(Submission submission) {
+    int sender = placement.getStation(submission.senderId());
+    LateFrameSpacer[] pair = spacers[placement.getShardIndex(sender)];
+    long entryUs =
+        submission.hasPayload()
+            ? pair[0].chooseEntryUs(submission.sendTimeUs(), clock.getTimeUs())
+            : pair[1].chooseEntryUs(submission.sendTimeUs() + AIRTIME_DELAY_US, clock.getTimeUs());
+    clock.schedule(entryUs, () -> send(sender, submission));
+    return entryUs;
+  }
+
+  private void send(int sender, Submission submission) {
+    int destinationId = submission.destinationId();
+    if (destinationId == 0 || placement.getStation(destinationId) != Placement.NO_STATION) {
+      network.send(
+          sender,
+          submission.linkType(),
+          destinationId == 0 ? Network.BROADCAST : placement.getStation(destinationId),
+          submission.category(),
+          submission,
+          submission.sizeBytes());
+    }
+    if (submission.linkType() == LinkType.RADIO && placement.getHostIndex(sender) == hostIndex) {
+      signals.onFrameOffered(sender, submission.category());
+    }
+  }
+
+  /** Delivers a transmission once to each shard for which this replica decides its reception. */
+  private void onDelivery(
+      LinkType linkType, int sender, Submission datagram, int[] receivers, int count) {
+    int decidedCount = 0;
+    for (int i = 0; i < count && datagram.hasPayload(); i++) {
+      if (linkType == LinkType.UPLINK || placement.getHostIndex(receivers[i]) == hostIndex) {
+        int shardIndex = placement.getShardIndex(receivers[i]);
+        receiverIdsByShard[shardIndex][receiverCountsByShard[shardIndex]++] =
+            placement.getDeviceId(receivers[i]);
+        decidedCount++;
+      }
+    }
+    for (int i = 0; i < count; i++) {
+      int shardIndex = placement.getShardIndex(receivers[i]);
+      if (receiverCountsByShard[shardIndex] > 0) {
+        int[] ids =
+            Arrays.copyOf(receiverIdsByShard[shardIndex], receiverCountsByShard[shardIndex]);
+        receiverCountsByShard[shardIndex] = 0;
+        output.deliver(shardIndex, new Delivery(network.getTimeUs(), datagram, ids));
+      }
+    }
+    if (linkType == LinkType.RADIO && network.getTimeUs() >= 0) {
+      localReceptionCount += decidedCount;
+      totalReceptionCount += count;
+    }
+  }
+}
