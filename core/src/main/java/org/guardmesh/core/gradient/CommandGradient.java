@@ -34,6 +34,12 @@ public final class CommandGradient {
   /** An uplink with a longer round trip cannot carry voice, and serves only without a mesh path. */
   private static final long MAX_LIVE_ROUND_TRIP_US = 250_000;
 
+  /**
+   * A node that has just booted or resumed lacks a mesh path only because it has not listened. It
+   * listens this long before it draws the neighbors' feeds to a slow uplink.
+   */
+  private static final long PATH_SEARCH_US = 700_000;
+
   /** Hop costs added at full utilization. */
   private static final double LOAD_WEIGHT = 6;
 
@@ -54,8 +60,10 @@ public final class CommandGradient {
   private @Nullable GradientAdvert[] advertsBySlot = new GradientAdvert[64];
 
   private final CommandTicks ticks = new CommandTicks();
+  private final FloodGradient flood = new FloodGradient();
   private long screenHeardUs = Long.MIN_VALUE / 2;
   private long uplinkConfirmedUs = Long.MIN_VALUE / 2;
+  private long pathSearchEndUs = Long.MAX_VALUE;
   private double load;
   private int meshCost = NO_PATH;
   private int loadedCost = NO_PATH;
@@ -94,7 +102,11 @@ public final class CommandGradient {
 
   /** Returns this node's cost to command over {@code route}, or {@link #NO_PATH}. */
   public int getCost(Route route) {
-    return route == Route.MESH ? meshCost : uplinkCost;
+    return switch (route) {
+      case MESH -> meshCost;
+      case UPLINK -> uplinkCost;
+      case FLOOD -> flood.getOwnCost(context.getNowUs());
+    };
   }
 
   /** Returns the best next hop to command on any medium, or null at command or without a path. */
@@ -148,9 +160,21 @@ public final class CommandGradient {
 
   /** Penalizes a candidate until its next beacon, after {@code retryCount} unanswered retries. */
   public void onUnanswered(Neighbor neighbor, int retryCount) {
+    int penalty = UNANSWERED_PENALTY * Math.min(retryCount, 4);
+    flood.addPenalty(neighbor, penalty);
     GradientAdvert advert = findAdvert(neighbor);
     if (advert != null && advert.meshCost() != NO_PATH) {
-      storeAdvert(neighbor, advert.raise(UNANSWERED_PENALTY * Math.min(retryCount, 4)));
+      storeAdvert(neighbor, advert.raise(penalty));
+    }
+  }
+
+  /** Records a copy of a flood that a screen originated, with its sender's cost from there. */
+  public void onCommandFlood(Neighbor sender, int senderCost, boolean isFirstCopy) {
+    if (isFirstCopy) {
+      flood.startFlood(context.getNowUs());
+    }
+    if (sender.getMedium() == Medium.RADIO) {
+      flood.addCopy(sender, senderCost);
     }
   }
 
@@ -206,11 +230,14 @@ public final class CommandGradient {
   }
 
   private int getAdvertisedCost(Route route, Neighbor neighbor) {
+    if (route == Route.FLOOD) {
+      return flood.getCost(neighbor);
+    }
     if (neighbor.getMedium() == Medium.UPLINK) {
       boolean isUsable =
           route == Route.UPLINK
               && neighbor.equals(relay)
-              && (relayRoundTripUs <= MAX_LIVE_ROUND_TRIP_US || !hasMeshPath());
+              && (relayRoundTripUs <= MAX_LIVE_ROUND_TRIP_US || isCutOff());
       return isUsable ? 0 : NO_PATH;
     }
     GradientAdvert advert = findAdvert(neighbor);
@@ -218,6 +245,10 @@ public final class CommandGradient {
       return advert == null ? NO_PATH : advert.uplinkCost();
     }
     return ticks.isStale(advert.sequence(), context.getNowUs()) ? NO_PATH : advert.meshCost();
+  }
+
+  private boolean isCutOff() {
+    return !hasMeshPath() && context.getNowUs() >= pathSearchEndUs;
   }
 
   private static int getLinkCost(Neighbor neighbor) {
@@ -233,6 +264,10 @@ public final class CommandGradient {
     meshCost = hasMeshPath() ? computeCost(Route.MESH, false) : NO_PATH;
     loadedCost = computeCost(Route.MESH, true);
     long nowUs = context.getNowUs();
+    pathSearchEndUs =
+        getMeshPathAgeUs() < CommandTicks.PATH_TIMEOUT_US / 2
+            ? Long.MAX_VALUE
+            : Math.min(pathSearchEndUs, nowUs + PATH_SEARCH_US);
     if (relay != null && getAdvertisedCost(Route.UPLINK, relay) == 0) {
       uplinkConfirmedUs = nowUs;
     }
@@ -278,6 +313,9 @@ public final class CommandGradient {
   }
 
   private int getLoadedCost(Route route, Neighbor neighbor) {
+    if (route == Route.FLOOD) {
+      return flood.getPenalizedCost(neighbor);
+    }
     GradientAdvert advert = route == Route.MESH ? findAdvert(neighbor) : null;
     return advert == null ? getAdvertisedCost(route, neighbor) : advert.loadedCost();
   }

@@ -85,7 +85,84 @@ class CommandPathTest {
           - {at_s: 3, action: crash, devices: 3-6}
         """);
 
-    assertThat(run.assertPassed().metrics().get("video_freeze_max_ms")).isLessThan(3000);
+    assertThat(run.assertPassed().metrics().get("video_freeze_max_ms")).isLessThan(1000);
+  }
+
+  @Test
+  void chunksLeaveADeadEndThatIsFullOfGuards() {
+    // A ring that is three guards wide, in which costs behind a break rise slowly.
+    TestVenue venue = new TestVenue();
+    for (int index = 0; index < 240; index++) {
+      int columnIndex = index / 3;
+      double radiusM = 90 + 8 * (index % 3);
+      double angle = columnIndex * Math.PI / 40;
+      venue.addGuard(radiusM * Math.cos(angle), radiusM * Math.sin(angle));
+    }
+    TestRun run =
+        venue
+            .addScreen(110, 0)
+            .simulate(
+                """
+        warmup_s: 8
+        duration_s: 6
+        events:
+          - {at_s: 0, action: publish, devices: 76, duration_s: 6}
+          - {at_s: 0, action: watch, devices: 241, source: 76, duration_s: 6}
+          - {at_s: 2, action: crash, devices: 13-27}
+        """);
+
+    assertThat(run.assertPassed().metrics().get("video_freeze_max_ms")).isLessThan(800);
+    assertThat(run.getCounter("media_dead_ends")).isPositive();
+  }
+
+  @Test
+  void everyFeedReturnsAtOnceAfterCommandWasCutOff() {
+    StringBuilder scenario = new StringBuilder("warmup_s: 6\nduration_s: 12\nevents:\n");
+    for (int source = 1; source <= 7; source++) {
+      scenario.append(
+          """
+            - {at_s: 0, action: publish, devices: %1$d, duration_s: 12}
+            - {at_s: 0, action: watch, devices: 9, source: %1$d, duration_s: 12}
+          """
+              .formatted(source));
+    }
+    scenario.append("  - {at_s: 3, action: partition, devices: 9, duration_s: 5}");
+
+    TestRun run =
+        new TestVenue().addGuardGrid(4, 2, 4).addScreen(16, 2).simulate(scenario.toString());
+
+    run.assertPassed();
+    assertThat(run.getEvents(HistoryEvent.VideoRefused.class))
+        .filteredOn(refusal -> refusal.timeMs() > 5_600 && refusal.timeMs() < 8_000)
+        .noneMatch(refusal -> refusal.reason().equals("no_airtime"));
+    assertThat(
+            run.getEvents(HistoryEvent.VideoShow.class).stream()
+                .filter(show -> show.timeMs() > 8_000 && show.timeMs() < 10_000)
+                .map(HistoryEvent.VideoShow::source)
+                .distinct())
+        .hasSize(7);
+  }
+
+  @Test
+  void resumedGuardsDoNotDrawTheFeedToTheirChokedUplinks() {
+    TestRun run =
+        new TestVenue()
+            .addGuardGrid(24, 3, 10)
+            .addScreen(240, 10)
+            .addRelay()
+            .simulate(
+                """
+        warmup_s: 10
+        duration_s: 9
+        cells:
+          - {name: choked, x_m: 0, y_m: 0, radius_m: 300, up_kbps: 1500, down_kbps: 4500, delay_ms: 250, jitter_ms: 300, buffer_ms: 3000, loss: 0.1}
+        events:
+          - {at_s: 0, action: publish, devices: 1, duration_s: 9}
+          - {at_s: 0, action: watch, devices: 73, source: 1, duration_s: 9}
+          - {at_s: 2, action: pause, devices: '3,26-27,51', duration_s: 4}
+        """);
+
+    assertThat(run.assertPassed().metrics().get("video_freeze_max_ms")).isLessThan(400);
   }
 
   @Test

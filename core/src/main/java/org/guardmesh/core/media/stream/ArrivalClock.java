@@ -39,6 +39,11 @@ final class ArrivalClock {
     return Math.max(queueingDelayUs, nowUs - progressUs - intervalUs);
   }
 
+  /** Returns how much later the next chunk is than the usual jitter explains. */
+  long getOverdueUs(long nowUs) {
+    return nowUs - progressUs - intervalUs - 2 * queueingDelayUs;
+  }
+
   /** Returns the queueing delay relative to the path's length, as a long path varies more. */
   double getCongestion(long nowUs) {
     return (double) getQueueingDelayUs(nowUs)

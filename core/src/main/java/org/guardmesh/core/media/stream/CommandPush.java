@@ -29,6 +29,11 @@ final class CommandPush {
   private static final int MAX_UPLINK_ATTEMPTS = 2;
   private static final long UPLINK_HOLD_DOWN_US = 3_000_000;
 
+  /** A chunk is in a dead end once its custodian's cost exceeds the chunk's lowest by this much. */
+  private static final int DEAD_END_COST = 2 * Neighbor.UNIT_COST;
+
+  private static final int MESH_ATTEMPT_PERIOD = 3;
+
   private final Stream stream;
   private final Transport transport;
   private final CommandGradient gradient;
@@ -62,10 +67,14 @@ final class CommandPush {
     gradient.onCostHeard(sender, custody.gradientCost());
     int rank = custody.getRank(transport.context.getDeviceId());
     if (custody.route() != record.route) {
-      if (custody.route() == Route.UPLINK && record.cost != Integer.MAX_VALUE) {
+      if (!custody.route().isFallbackFor(record.route) && record.cost != Integer.MAX_VALUE) {
+        if (rank >= 0 && record.route == Route.FLOOD && record.offerer == null) {
+          // The answer tells the sender that the chunk has left its route.
+          sendClaim(sender, chunk, record);
+        }
         return;
       }
-      // A chunk whose uplink has failed starts again on the mesh, even through earlier custodians.
+      // A chunk whose route has failed starts again on the next, even through earlier custodians.
       record.route = custody.route();
       record.cost = Integer.MAX_VALUE;
       record.phase = CustodyRecord.Phase.OBSERVING;
@@ -193,12 +202,16 @@ final class CommandPush {
             && stream.isVoice
             && offerer.getMedium() == Medium.RADIO
             && record.candidates.get(0).getMedium() == Medium.RADIO)) {
-      transport.signal(
-          stream,
-          Outlet.toward(offerer),
-          MediaCounter.MEDIA_CLAIMS_SENT,
-          new Handoff(stream.id, chunk.layer, chunk.sequence, createCustody(record, List.of())));
+      sendClaim(offerer, chunk, record);
     }
+  }
+
+  private void sendClaim(Neighbor offerer, Chunk chunk, CustodyRecord record) {
+    transport.signal(
+        stream,
+        Outlet.toward(offerer),
+        MediaCounter.MEDIA_CLAIMS_SENT,
+        new Handoff(stream.id, chunk.layer, chunk.sequence, createCustody(record, List.of())));
   }
 
   private Custody createCustody(CustodyRecord record, List<Neighbor> candidates) {
@@ -211,7 +224,7 @@ final class CommandPush {
 
   /** Offers a chunk to the current candidates, and returns whether there are any. */
   private boolean passOn(Chunk chunk, CustodyRecord record, long nowUs) {
-    record.candidates = selectCandidates(record, nowUs);
+    record.candidates = selectCandidates(chunk, record, nowUs);
     if (record.candidates.isEmpty()
         || record.attemptCount++
             == (chunk.layer == 0 ? MAX_BASE_ATTEMPTS : MAX_ENHANCEMENT_ATTEMPTS)) {
@@ -254,12 +267,13 @@ final class CommandPush {
         1 + (int) Math.round(count / Math.max(0.5, first.getOutboundDelivery() - PARITY_MARGIN)));
   }
 
-  private List<Neighbor> selectCandidates(CustodyRecord record, long nowUs) {
+  private List<Neighbor> selectCandidates(Chunk chunk, CustodyRecord record, long nowUs) {
     int count = Custody.MAX_CANDIDATE_COUNT;
     if (record.route == Route.UPLINK) {
       boolean isHeldDown =
           nowUs - uplinkFailedUs < UPLINK_HOLD_DOWN_US
-              || record.attemptCount >= 2 * MAX_UPLINK_ATTEMPTS;
+              || record.attemptCount >= 2 * MAX_UPLINK_ATTEMPTS
+              || isInDeadEnd(record);
       List<Neighbor> candidates =
           gradient.findCandidates(
               Route.UPLINK, count, record.attemptCount, stream.isLatencyBound());
@@ -269,7 +283,26 @@ final class CommandPush {
       record.route = Route.MESH;
       record.cost = gradient.getCost(Route.MESH);
     }
+    // A flood leaves few candidates, so the mesh's take turns with those that do not answer.
+    if (record.route == Route.FLOOD
+        ? record.attemptCount % MESH_ATTEMPT_PERIOD != MESH_ATTEMPT_PERIOD - 1
+        : chunk.layer == 0 && isInDeadEnd(record)) {
+      List<Neighbor> candidates =
+          gradient.findCandidates(Route.FLOOD, count, record.attemptCount, stream.isLatencyBound());
+      if (!candidates.isEmpty()) {
+        if (record.route != Route.FLOOD) {
+          transport.counters.increment(MediaCounter.MEDIA_DEAD_ENDS);
+          record.route = Route.FLOOD;
+          record.cost = gradient.getCost(Route.FLOOD);
+        }
+        return candidates;
+      }
+    }
     return gradient.findCandidates(Route.MESH, count, record.attemptCount, stream.isLatencyBound());
+  }
+
+  private boolean isInDeadEnd(CustodyRecord record) {
+    return gradient.getCost(record.route) > record.cost + DEAD_END_COST;
   }
 
   private long getSlotUs() {

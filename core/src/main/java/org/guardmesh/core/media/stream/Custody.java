@@ -16,7 +16,7 @@ record Custody(Route route, int[] candidates, int cost, int gradientCost) {
   static final int MAX_CANDIDATE_COUNT = 3;
 
   static Custody decode(WireReader reader) {
-    Route route = Route.values()[reader.readVarint(1)];
+    Route route = Route.values()[reader.readVarint(Route.FLOOD.ordinal())];
     int cost = reader.readU16();
     int gradientCost = reader.readU16();
     int[] candidates = new int[reader.readVarint(MAX_CANDIDATE_COUNT)];

@@ -24,6 +24,8 @@ public enum MediaCounter implements Counter {
   MEDIA_CLAIMS_SENT,
   /** Custody offers that no candidate was heard to claim. */
   MEDIA_CLAIM_TIMEOUTS,
+  /** Command-bound chunks that left a dead end along command's latest flood. */
+  MEDIA_DEAD_ENDS,
   /** Keyframes published by this device's camera. */
   MEDIA_KEYFRAMES_PUBLISHED,
   /** Chunks not sent because their deadline passed in the queue. */

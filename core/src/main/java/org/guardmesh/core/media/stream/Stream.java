@@ -163,6 +163,11 @@ public final class Stream {
     return arrivals.getCongestion(nowUs);
   }
 
+  /** Returns how much later the next base chunk is than the usual jitter explains. */
+  public long getOverdueUs(long nowUs) {
+    return arrivals.getOverdueUs(nowUs);
+  }
+
   /** Returns how much later than at best the base layer usually arrives. */
   public long getJitterUs() {
     return arrivals.getJitterUs();

@@ -113,6 +113,10 @@ public final class Transport {
     }
   }
 
+  public CommandGradient getGradient() {
+    return gradient;
+  }
+
   public CommandSites getSites() {
     return sites;
   }

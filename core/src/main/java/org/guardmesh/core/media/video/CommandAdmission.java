@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.guardmesh.core.api.VideoFrame;
 import org.guardmesh.core.media.stream.Announcement;
 import org.guardmesh.core.media.stream.LayerGovernor;
@@ -30,7 +31,10 @@ final class CommandAdmission {
   private static final double ENHANCEMENT_CONGESTION = 0.5;
   private static final double OVERLOAD_CONGESTION = 1.3;
 
-  /** So few base feeds fill no healthy path, so they are refused only at thrice that congestion. */
+  /**
+   * So few base feeds fill no healthy path, so they are refused only at thrice that congestion, and
+   * not while they stall, which a broken path explains better.
+   */
   private static final int FEW_FEEDS = 5;
 
   /** Queues take this long to show the effect of a change. */
@@ -44,6 +48,8 @@ final class CommandAdmission {
     final int source;
     int layer = LayerGovernor.SUSPENDED;
     double congestion;
+    boolean isStalled;
+    boolean isSilent;
     long lastWatchedUs;
     long raisedUs = Stream.LONG_AGO_US;
     long holdUs = MIN_HOLD_US;
@@ -66,6 +72,7 @@ final class CommandAdmission {
 
   private int liveCount;
   private int feedLimit = INITIAL_FEED_LIMIT;
+  private long limitLoweredUs = Stream.LONG_AGO_US;
   private long limitChangedUs = Stream.LONG_AGO_US;
 
   CommandAdmission(VideoService service) {
@@ -104,7 +111,16 @@ final class CommandAdmission {
     List<Feed> live = new ArrayList<>();
     for (Feed feed : feeds.values()) {
       Stream stream = service.findStream(feed.source);
-      if (stream == null || stream.getState() != Announcement.State.LIVE) {
+      boolean isSilent =
+          stream != null && nowUs - stream.getAliveUs() > VideoService.SILENCE_TIMEOUT_US;
+      if (isSilent
+          && !feed.isSilent
+          && nowUs - limitLoweredUs < 2 * VideoService.SILENCE_TIMEOUT_US) {
+        // Announcements outrank video, so it was a lost path that looked like congestion.
+        feedLimit = Math.max(feedLimit, Math.min(INITIAL_FEED_LIMIT, feedLimit + 1));
+      }
+      feed.isSilent = isSilent;
+      if (stream == null || isSilent || stream.getState() != Announcement.State.LIVE) {
         // It uses no airtime now, and can start without waiting for command.
         feed.layer = liveCount < feedLimit ? 0 : LayerGovernor.SUSPENDED;
         feed.congestion = 0;
@@ -113,6 +129,7 @@ final class CommandAdmission {
             feed.layer < 0 || (feed.layer == 0 && nowUs - feed.raisedUs < SETTLING_US)
                 ? 0
                 : stream.getCongestion(nowUs);
+        feed.isStalled = stream.getOverdueUs(nowUs) > 0;
         live.add(feed);
       }
     }
@@ -135,14 +152,18 @@ final class CommandAdmission {
    */
   private void adjustFeedLimit(List<Feed> live, long nowUs) {
     long admittedCount = live.stream().filter(feed -> feed.layer >= 0).count();
-    double threshold = OVERLOAD_CONGESTION * (admittedCount <= FEW_FEEDS ? 3 : 1);
-    long slowCount = live.stream().filter(feed -> feed.congestion > threshold).count();
+    Predicate<Feed> isSlow =
+        admittedCount <= FEW_FEEDS
+            ? feed -> feed.congestion > 3 * OVERLOAD_CONGESTION && !feed.isStalled
+            : feed -> feed.congestion > OVERLOAD_CONGESTION;
+    long slowCount = live.stream().filter(isSlow).count();
     boolean isOverloaded =
         slowCount >= Math.max(2, (admittedCount + 2) / 3)
             && live.stream().allMatch(feed -> feed.layer <= 0);
     if (isOverloaded && nowUs - limitChangedUs > SETTLING_US) {
       feedLimit = (int) Math.max(1, Math.min(feedLimit, admittedCount) - 1 - slowCount / 5);
       limitChangedUs = nowUs;
+      limitLoweredUs = nowUs;
       demoteSlowest(live, (int) admittedCount - feedLimit);
     } else if (!isOverloaded
         && slowCount <= 1

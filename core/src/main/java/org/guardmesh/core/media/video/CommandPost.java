@@ -1,5 +1,6 @@
 package org.guardmesh.core.media.video;
 
+import java.util.Objects;
 import org.guardmesh.core.airtime.TrafficClass;
 import org.guardmesh.core.api.Medium;
 import org.guardmesh.core.link.LinkLayer;
@@ -9,6 +10,7 @@ import org.guardmesh.core.neighbor.Neighbor;
 import org.guardmesh.core.routing.Flooder;
 import org.guardmesh.core.runtime.NodeContext;
 import org.guardmesh.core.runtime.Timer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A screen's part in asking for feeds. Screens share their interests on the LAN, and the interested
@@ -18,6 +20,11 @@ final class CommandPost {
   private static final long INTERVAL_US = 400_000;
   private static final long INTEREST_TIMEOUT_US = 1_000_000;
 
+  /** A feed that is this much overdue may have lost its path. */
+  private static final long STALL_US = 50_000;
+
+  private static final long STALL_CHECK_INTERVAL_US = 25_000;
+
   private final VideoService service;
   private final NodeContext context;
   private final LinkLayer link;
@@ -26,6 +33,9 @@ final class CommandPost {
   private final CommandAdmission admission;
   private final Timer interestTimer;
   private final Timer demandTimer;
+  private final Timer stallTimer;
+  private @Nullable Demand sentDemand;
+  private long sentUs;
   private long lowerScreenUs = Stream.LONG_AGO_US;
 
   CommandPost(
@@ -42,6 +52,7 @@ final class CommandPost {
     admission = new CommandAdmission(service);
     interestTimer = context.createTimer(this::sendInterest);
     demandTimer = context.createTimer(this::sendDemand);
+    stallTimer = context.createTimer(this::repeatDemandIfStalled);
     link.register(Interest.TYPE, this::onInterest);
   }
 
@@ -105,7 +116,31 @@ final class CommandPost {
       service.applyDemand(demand);
       if (demand.sources().length > 0 || service.hasPinnedFeed() || service.hasRecentPinChange()) {
         flooder.flood(TrafficClass.SIGNAL, demand, Flooder.UNLIMITED_HOPS);
+        sentDemand = demand;
+        sentUs = nowUs;
+        stallTimer.scheduleAt(nowUs + 3 * STALL_CHECK_INTERVAL_US);
       }
+    }
+  }
+
+  /**
+   * Chunks that wait at a break follow the next flood out, so a feed that has just stalled gets one
+   * early. There is at most one between two regular floods.
+   */
+  private void repeatDemandIfStalled() {
+    long nowUs = context.getNowUs();
+    Demand demand = Objects.requireNonNull(sentDemand);
+    for (Stream stream : service.getStreams()) {
+      long overdueUs = stream.getOverdueUs(nowUs);
+      if (overdueUs > STALL_US
+          && overdueUs < INTERVAL_US
+          && demand.getLayer(stream.getSource()) >= 0) {
+        flooder.flood(TrafficClass.SIGNAL, demand, Flooder.UNLIMITED_HOPS);
+        return;
+      }
+    }
+    if (nowUs - sentUs < INTERVAL_US - 3 * STALL_CHECK_INTERVAL_US) {
+      stallTimer.scheduleAt(nowUs + STALL_CHECK_INTERVAL_US);
     }
   }
 }

@@ -44,6 +44,9 @@ final class Publisher {
   private static final long DEMAND_TIMEOUT_US = 3_000_000;
   private static final long WATCHED_ANNOUNCEMENT_US = 1_500_000;
 
+  /** Viewers that are cut off cannot renew, and rejoin on the first announcement that they hear. */
+  private static final long VIEWER_MEMORY_US = 20_000_000;
+
   private static final long CROWDED_ANNOUNCEMENT_US = 500_000;
   private static final long MIN_ANNOUNCEMENT_INTERVAL_US = 200_000;
 
@@ -67,6 +70,7 @@ final class Publisher {
   private boolean isSuspended;
   private boolean isAnnouncedSuspended;
   private boolean isAnnouncedWatched;
+  private long watchedUs = Stream.LONG_AGO_US;
   private long queriedUs = Stream.LONG_AGO_US;
   private boolean needsKeyframe = true;
   private boolean isCommandDecodable;
@@ -271,8 +275,10 @@ final class Publisher {
         0,
         contentionTimer.isPending() ? 1 : Flooder.UNLIMITED_HOPS);
     isAnnouncedWatched = isWatched(nowUs) || nowUs < speculationEndUs;
+    // The viewers of a suspended feed are silent too.
+    watchedUs = isAnnouncedWatched || isAnnouncedSuspended ? nowUs : watchedUs;
     long intervalUs =
-        isAnnouncedWatched
+        nowUs - watchedUs < VIEWER_MEMORY_US
             ? WATCHED_ANNOUNCEMENT_US
             : Transport.getIdleAnnouncementIntervalUs(service.getStreams().size());
     announcementTimer.scheduleAt(nowUs + intervalUs - context.getRandom().nextLong(intervalUs / 4));

@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 public final class VideoService implements VideoApi, Transport.Listener {
   static final int MAX_WATCH_COUNT = 128;
 
+  /** A watched source that has sent no data and no announcement for this long is unreachable. */
+  static final long SILENCE_TIMEOUT_US = 2_000_000;
+
   /** Command repeats its demand several times a second; without it, pins lapse at guards. */
   private static final long DEMAND_TIMEOUT_US = 5_000_000;
 
@@ -79,8 +82,11 @@ public final class VideoService implements VideoApi, Transport.Listener {
     flooder.register(
         Demand.TYPE,
         (origin, copy, sender, cost, isFirstCopy) -> {
-          if (isFirstCopy) {
-            onDemand(origin, copy);
+          if (keyring.isCommand(origin)) {
+            transport.getGradient().onCommandFlood(sender, cost, isFirstCopy);
+            if (isFirstCopy) {
+              onDemand(origin, copy);
+            }
           }
         });
   }
@@ -348,12 +354,10 @@ public final class VideoService implements VideoApi, Transport.Listener {
   }
 
   private void onDemand(int origin, Demand copy) {
-    if (keyring.isCommand(origin)) {
-      transport.getSites().onScreenFlood(origin);
-      applyDemand(copy);
-      if (commandPost != null) {
-        commandPost.onDemand(origin, copy);
-      }
+    transport.getSites().onScreenFlood(origin);
+    applyDemand(copy);
+    if (commandPost != null) {
+      commandPost.onDemand(origin, copy);
     }
   }
 

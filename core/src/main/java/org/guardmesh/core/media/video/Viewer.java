@@ -30,6 +30,9 @@ final class Viewer implements Stream.Consumer {
   private static final long OUTAGE_US = 1_000_000;
   private static final long STREAM_SWITCH_SILENCE_US = 400_000;
 
+  /** A source that is refused or suspended keeps announcing itself; this allows for one loss. */
+  private static final long SUSPENSION_TIMEOUT_US = 3_200_000;
+
   private final VideoService service;
   private final NodeContext context;
   private final int source;
@@ -173,8 +176,10 @@ final class Viewer implements Stream.Consumer {
       playout.advance(null);
     }
     boolean isShed =
-        (stream != null && stream.getState() == Announcement.State.SUSPENDED)
-            || service.isRefusedAtCommand(source);
+        stream != null
+            && nowUs - stream.getAliveUs() < SUSPENSION_TIMEOUT_US
+            && (stream.getState() == Announcement.State.SUSPENDED
+                || service.isRefusedAtCommand(source));
     if (!isShed) {
       sendQueryIfStuck(nowUs);
     }
@@ -196,7 +201,8 @@ final class Viewer implements Stream.Consumer {
       return "not_publishing";
     }
     return stream != null
-            && stream.getAliveUs() > Math.max(frameUs + OUTAGE_US / 2, nowUs - 3 * OUTAGE_US)
+            && stream.getAliveUs()
+                > Math.max(frameUs + OUTAGE_US / 2, nowUs - VideoService.SILENCE_TIMEOUT_US)
         ? "no_airtime"
         : "unreachable";
   }
