@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 class ReplayWindowTest {
   @Property
   void shouldAcceptNoDatagramTwiceInAnyOrder(
-      @ForAll List<@IntRange(max = 200) Integer> numbers,
+      @ForAll List<@IntRange(max = 600) Integer> numbers,
       @ForAll @IntRange(max = 0xffff) int firstSequence) {
     ReplayWindow window = new ReplayWindow();
     Set<Integer> accepted = new HashSet<>();
@@ -30,6 +30,21 @@ class ReplayWindowTest {
     assertThat(window.accept(100, 0xfffe)).isTrue();
     assertThat(window.accept(300, 0)).isTrue();
     assertThat(window.accept(200, 0xffff)).isTrue();
+  }
+
+  @Test
+  void shouldAcceptOnceEachDatagramThatFewerThan256HaveOvertaken() {
+    ReplayWindow window = new ReplayWindow();
+    window.accept(1, 1);
+    window.accept(257, 257);
+    window.accept(258, 258);
+    window.accept(513, 513);
+    for (int number = 259; number < 513; number++) {
+      assertThat(window.accept(number, number)).isTrue();
+    }
+    for (int number = 1; number <= 513; number++) {
+      assertThat(window.accept(number, number)).isFalse();
+    }
   }
 
   @Test
