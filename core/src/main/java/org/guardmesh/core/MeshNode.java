@@ -56,7 +56,9 @@ public final class MeshNode implements Protocol {
 
   @Override
   public long poll() {
-    context.getTimers().runDueTimers(context.getNowUs());
+    long nowUs = context.getNowUs();
+    link.getLoadMonitor().onPoll(context.getTimers().getNextDeadlineUs(), nowUs);
+    context.getTimers().runDueTimers(nowUs);
     link.flush();
     return context.getTimers().getNextDeadlineUs();
   }

@@ -6,7 +6,9 @@ package org.guardmesh.core.airtime;
  * the traffic, so they sample it without bias. The constants are from journal/channel-load.md.
  *
  * <p>A real host's scheduling delays a beacon as much as a half-busy channel does. The usual delay
- * is therefore learned as noise, and the noisier the host, the more delay it takes to count.
+ * is therefore learned as noise, and the noisier the host, the more delay it takes to count. What
+ * can be learned is capped, as it may be a jam. The lateness of the node's own timers cannot be, so
+ * it counts as noise in full.
  */
 final class ForeignLoadEstimator {
   /** The odds of a busy channel are (delay / this value) to the power of {@link #EXPONENT}. */
@@ -41,6 +43,9 @@ final class ForeignLoadEstimator {
    */
   private static final double MESH_DELAY_US = 400;
 
+  /** A host may round a longer wait to milliseconds, which says nothing about its load. */
+  private static final long MAX_PRECISE_WAIT_US = 2_000;
+
   private static final int HISTORY_SIZE = 32;
 
   private final long[] frameEndsUs = new long[HISTORY_SIZE];
@@ -51,6 +56,8 @@ final class ForeignLoadEstimator {
   private double slowLogDelay;
   private int slowSampleCount;
   private double noiseUs = MAX_NOISE_US;
+  private long polledUs;
+  private double logLateness;
 
   /** Records a mesh frame that was sent or heard. */
   void onFrame(int airtimeUs, long nowUs) {
@@ -79,6 +86,18 @@ final class ForeignLoadEstimator {
     slowLogDelay += (logDelay - slowLogDelay) / slowSampleCount;
   }
 
+  /** Adds the lateness of a timer that is due, which only the host can cause. */
+  void onPoll(long deadlineUs, long nowUs) {
+    if (deadlineUs <= nowUs
+        && deadlineUs > polledUs
+        && deadlineUs - polledUs < MAX_PRECISE_WAIT_US) {
+      logLateness +=
+          (StrictMath.log1p((double) (nowUs - deadlineUs) / LOG_SCALE_US) - logLateness)
+              / NOISE_WINDOW_COUNT;
+    }
+    polledUs = nowUs;
+  }
+
   /** Returns the estimate, and then discounts the samples so far by {@code weight}. */
   double sample(double meshShare, double weight, double elapsedUs) {
     double delayUs = toDelayUs(logDelaySum / Math.max(1, sampleCount));
@@ -92,9 +111,10 @@ final class ForeignLoadEstimator {
             ? MAX_NOISE_US
             : Math.min(MAX_NOISE_US, noiseUs * (1 + MAX_NOISE_GROWTH * elapsedUs / 1e6));
     noiseUs = Math.max(MIN_NOISE_US, Math.min(noiseLimitUs, toDelayUs(slowLogDelay)));
+    double hostUs = Math.max(noiseUs, toDelayUs(logLateness));
     double excessUs =
-        Math.max(0, delayUs - NOISE_MARGIN * noiseUs - MESH_DELAY_US * meshShare * meshShare);
-    double odds = StrictMath.pow(excessUs / (DELAY_SCALE_US + NOISE_SCALE * noiseUs), EXPONENT);
+        Math.max(0, delayUs - NOISE_MARGIN * hostUs - MESH_DELAY_US * meshShare * meshShare);
+    double odds = StrictMath.pow(excessUs / (DELAY_SCALE_US + NOISE_SCALE * hostUs), EXPONENT);
     return odds / (1 + odds);
   }
 

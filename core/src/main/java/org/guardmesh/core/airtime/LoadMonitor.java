@@ -145,6 +145,13 @@ public final class LoadMonitor {
     }
   }
 
+  /** Records that the host runs the node, whose earliest timer is set for {@code deadlineUs}. */
+  public void onPoll(long deadlineUs, long nowUs) {
+    if (estimator != null) {
+      estimator.onPoll(deadlineUs, nowUs);
+    }
+  }
+
   /** Records a neighbor's reported utilization, and how long its beacon waited for the channel. */
   public void onBeacon(double utilization, long accessDelayUs, long nowUs) {
     if (utilization >= peakReport || nowUs >= peakReportExpiryUs) {
