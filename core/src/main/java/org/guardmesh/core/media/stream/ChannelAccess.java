@@ -23,6 +23,11 @@ final class ChannelAccess {
 
   private static final long VIDEO_SIGNAL_GAP_US = 20_000;
 
+  /**
+   * Behind a full bottleneck, most missing symbols are still queued, and a repair displaces others.
+   */
+  private static final long BOTTLENECK_SIGNAL_GAP_US = 400_000;
+
   /** Under one frame interval, so that frames stay in order. */
   private static final long MAX_SOURCE_DELAY_US = 28_000;
 
@@ -33,12 +38,15 @@ final class ChannelAccess {
   private final NodeContext context;
   private final LinkLayer link;
   private final LoadMonitor load;
+  private final Bottleneck bottleneck;
   private long quietUs;
   private long clearAheadUs;
   private long signalUs = Stream.LONG_AGO_US;
+  private long videoSignalUs = Stream.LONG_AGO_US;
   private long rivalUs = Stream.LONG_AGO_US;
 
-  ChannelAccess(NodeContext context, LinkLayer link) {
+  ChannelAccess(NodeContext context, LinkLayer link, Bottleneck bottleneck) {
+    this.bottleneck = bottleneck;
     this.link = link;
     this.context = context;
     load = link.getLoadMonitor();
@@ -119,7 +127,7 @@ final class ChannelAccess {
                 / load.getAvailableShare()));
   }
 
-  /** Returns when this node may send its next join, solicit or repair request. */
+  /** Returns when this node may send its next join. */
   long getSignalUs(boolean isVoice) {
     double excess = load.getUtilization() - RATIONING_UTILIZATION;
     return signalUs
@@ -128,7 +136,15 @@ final class ChannelAccess {
             : scaleByLoad((long) (excess * (isVoice ? VOICE_SIGNAL_GAP_US : VIDEO_SIGNAL_GAP_US))));
   }
 
-  void onSignal(long nowUs) {
+  /** Returns when this node may send its next solicit or repair request. */
+  long getRepairUs(boolean isVoice) {
+    return !isVoice && bottleneck.isFull()
+        ? videoSignalUs + BOTTLENECK_SIGNAL_GAP_US
+        : getSignalUs(isVoice);
+  }
+
+  void onSignal(boolean isVoice, long nowUs) {
+    videoSignalUs = isVoice ? videoSignalUs : nowUs;
     signalUs = nowUs;
   }
 }

@@ -79,7 +79,12 @@ final class Dispatcher {
     }
     chunk.isOnLan |= sender.getMedium() == Medium.LAN;
     if (sender.isVerified()) {
-      onAdvert(stream, sender, symbol.advert, nowUs).sentDataUs = nowUs;
+      Upstream entry = onAdvert(stream, sender, symbol.advert, nowUs);
+      entry.sentDataUs = nowUs;
+      if (!stream.isVoice && chunk.layer == 0 && sender.getMedium() == Medium.RADIO) {
+        transport.bottleneck.onSymbol(
+            sender, entry.onBaseSymbol(chunk.sequence, symbol.remaining), nowUs);
+      }
       if (symbol.custody != null) {
         stream.push.onCustody(sender, chunk, symbol.custody, burstEndUs, nowUs);
       }

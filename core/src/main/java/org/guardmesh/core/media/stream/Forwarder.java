@@ -47,11 +47,7 @@ final class Forwarder {
       // The source adds layers one at a time; forwarders pass on what arrives until they must shed.
       governor =
           new LayerGovernor(
-              transport.context,
-              transport.link.getLoadMonitor(),
-              0,
-              VideoFrame.MAX_LAYER,
-              stream.isSource ? 1 : VideoFrame.MAX_LAYER);
+              transport, 0, VideoFrame.MAX_LAYER, stream.isSource ? 1 : VideoFrame.MAX_LAYER);
     }
     int transitCount = transport.transit.countOthers(stream.id, transport.getNowUs());
     governor.setReserve(Math.min(MAX_TRANSIT_RESERVE, TRANSIT_RESERVE * transitCount));

@@ -41,6 +41,7 @@ public final class LayerGovernor {
 
   private final NodeContext context;
   private final LoadMonitor load;
+  private final Bottleneck bottleneck;
   private final int minLayer;
   private final int maxLayer;
   private int layer;
@@ -54,10 +55,10 @@ public final class LayerGovernor {
   private long holdUntilUs;
 
   /** Creates a governor that moves between {@code minLayer} and {@code maxLayer}. */
-  public LayerGovernor(
-      NodeContext context, LoadMonitor load, int minLayer, int maxLayer, int initialLayer) {
-    this.context = context;
-    this.load = load;
+  public LayerGovernor(Transport transport, int minLayer, int maxLayer, int initialLayer) {
+    context = transport.context;
+    load = transport.link.getLoadMonitor();
+    bottleneck = transport.bottleneck;
     this.minLayer = minLayer;
     this.maxLayer = maxLayer;
     updatedUs = context.getNowUs();
@@ -90,8 +91,12 @@ public final class LayerGovernor {
   /**
    * The base layer may fill most of what foreign traffic leaves. Enhancement answers to all busy
    * time, because distant mesh frames that are sensed but not decoded look like foreign traffic.
+   * Only enhancement answers to a bottleneck, so that one slow receiver cannot stop a feed.
    */
   private double sampleLoad() {
+    if (maxLayer > 0 && bottleneck.affectsAny()) {
+      return 1;
+    }
     return Math.max(load.getNeighborhoodUtilization(), maxLayer > 0 ? load.getBusyShare() : 0);
   }
 

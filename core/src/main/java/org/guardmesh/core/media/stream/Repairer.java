@@ -160,10 +160,10 @@ final class Repairer {
 
   void solicit(Solicit solicit) {
     long nowUs = transport.getNowUs();
-    if (nowUs < transport.channel.getSignalUs(stream.isVoice)) {
+    if (nowUs < transport.channel.getRepairUs(stream.isVoice)) {
       return;
     }
-    transport.channel.onSignal(nowUs);
+    transport.channel.onSignal(stream.isVoice, nowUs);
     solicitAllowedUs = nowUs + transport.channel.getAnswerTimeoutUs(10_000);
     transport.signal(stream, Outlet.RADIO, MediaCounter.MEDIA_SOLICITS_SENT, solicit);
   }
@@ -244,11 +244,11 @@ final class Repairer {
         Upstream holder = selectHolder(chunk, asked, nowUs);
         if (holder == null) {
           onHolderMissing(chunk, nowUs);
-        } else if (requestCount == 0
-            && !CustodyRecord.isOffered(chunk)
-            && nowUs < transport.channel.getSignalUs(stream.isVoice)) {
+        } else if (((requestCount == 0 && !CustodyRecord.isOffered(chunk))
+                || (!stream.isVoice && transport.bottleneck.isFull()))
+            && nowUs < transport.channel.getRepairUs(stream.isVoice)) {
           chunk.nextRequestUs =
-              transport.channel.getSignalUs(stream.isVoice) + transport.channel.drawBackoffUs();
+              transport.channel.getRepairUs(stream.isVoice) + transport.channel.drawBackoffUs();
         } else if (requestCount == MAX_REQUESTS_PER_ROUND) {
           chunk.nextRequestUs = nowUs + 30_000;
         } else {
@@ -268,7 +268,7 @@ final class Repairer {
 
   private void request(Chunk chunk, Upstream holder, int queueIndex, long nowUs) {
     int count = chunk.getMissingCount();
-    transport.channel.onSignal(nowUs);
+    transport.channel.onSignal(stream.isVoice, nowUs);
     transport.signal(
         stream,
         Outlet.toward(holder.neighbor),

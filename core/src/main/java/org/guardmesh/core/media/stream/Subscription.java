@@ -206,7 +206,7 @@ final class Subscription {
     }
     best.onAsked(nowUs);
     joined = best;
-    transport.channel.onSignal(nowUs);
+    transport.channel.onSignal(stream.isVoice, nowUs);
     transport.signal(
         stream,
         Outlet.toward(best.neighbor),

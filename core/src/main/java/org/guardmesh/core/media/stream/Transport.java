@@ -42,6 +42,7 @@ public final class Transport {
   final UplinkService uplink;
   private final CommandSites sites;
   final Counters<MediaCounter> counters;
+  final Bottleneck bottleneck;
   final ChannelAccess channel;
   final TransitFeeds transit = new TransitFeeds();
 
@@ -70,7 +71,8 @@ public final class Transport {
     this.sites = sites;
     this.uplink = uplink;
     counters = context.getCounters(MediaCounter.class);
-    channel = new ChannelAccess(context, link);
+    bottleneck = new Bottleneck(context, link);
+    channel = new ChannelAccess(context, link, bottleneck);
     sweepTimer = context.createTimer(this::sweep);
     new Dispatcher(this).register(link, flooder);
   }
@@ -121,7 +123,7 @@ public final class Transport {
     return sites;
   }
 
-  /** Returns whether streams reach this node by push, so that it needs no place in their trees. */
+  /** Returns whether streams reach this node by push, so that it need not join their trees. */
   boolean isServedByPush() {
     return gradient.isCommand() && !sites.isSplit();
   }

@@ -75,14 +75,19 @@ final class Publisher {
   private boolean needsKeyframe = true;
   private boolean isCommandDecodable;
 
-  Publisher(VideoService service, NodeContext context, LoadMonitor load, Stream stream) {
+  Publisher(
+      VideoService service,
+      NodeContext context,
+      LoadMonitor load,
+      Transport transport,
+      Stream stream) {
     this.service = service;
     this.context = context;
     this.load = load;
     this.stream = stream;
     startUs = context.getNowUs();
     pausedUntilUs = startUs + START_PAUSE_US;
-    governor = new LayerGovernor(context, load, LayerGovernor.SUSPENDED, 0, 0);
+    governor = new LayerGovernor(transport, LayerGovernor.SUSPENDED, 0, 0);
     isSuspended = isShed();
     announcementTimer = context.createTimer(this::announce);
     contentionTimer = context.createTimer(this::endContention);

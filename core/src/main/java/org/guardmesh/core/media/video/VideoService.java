@@ -96,7 +96,7 @@ public final class VideoService implements VideoApi, Transport.Listener {
     Announcement.checkLabel("codec", codec);
     stopPublishing();
     Stream stream = transport.open(false, codec);
-    publisher = new Publisher(this, context, link.getLoadMonitor(), stream);
+    publisher = new Publisher(this, context, link.getLoadMonitor(), transport, stream);
     if (demand != null && context.getNowUs() - demandUs < DEMAND_TIMEOUT_US) {
       passDemandToCamera(demand);
     }
