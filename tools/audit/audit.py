@@ -80,6 +80,9 @@ def print_summary(record: Record, timeline: Timeline) -> None:
         (f"at {rate_kbps} kbps", media.get_shortage_shares()),
     ):
         print(f"shown {period}:", ", ".join(f"{name} {x:.3f}" for name, x in shares.items()))
+    for name in ("base", "voice"):
+        viewer_shares = [x for flow, x in media.get_viewer_shares().items() if flow[0] == name]
+        print(f"worst viewer's share of one source's {name}: {min(viewer_shares, default=0):.3f}")
     outage_count = len(list(media.find_long_outages()))
     print(f"video outages of {LONG_OUTAGE_S} s or more while connected: {outage_count}")
     lag_s = max((event["lag_s"] for event in record.select_events("lag")), default=0.05)

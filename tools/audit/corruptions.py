@@ -5,6 +5,7 @@ from typing import Any
 
 from media_client import VIDEO, VOICE
 from record import Event
+from venue import SCREEN_IDS
 
 Corruption = Callable[[list[Event]], list[Event]]
 
@@ -95,6 +96,7 @@ CORRUPTIONS: dict[str, Corruption] = {
     "media_leak": change_event("frame", lambda e: {"source": 99}, type=VIDEO),
     "video_silent_refusal": remove_events("video_refused"),
     "media_progress": remove_events("frame"),
+    "viewer_progress": remove_events("frame", device=SCREEN_IDS[1], type=VIDEO),
     "talk_silent_refusal": remove_events("talk_granted"),
     "shed_order": lose_voice_in_shortage,
     "node_error": change_event("fault", lambda e: {"event": "error"}),

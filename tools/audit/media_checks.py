@@ -15,11 +15,15 @@ TALKER_DEADLINE_S = 1
 UNWATCH_TRAIL_S = 0.1
 LONG_OUTAGE_S = 5
 MIN_SHOWN_SHARE = 0.5
+# About 10 s of base video, or 1.5 s of voice.
+MIN_DUE_COUNT = 75
 # The loss order may be inverted for this long after the load changes.
 SHED_DELAY_S = 2
 SHED_TOLERANCE = 0.05
 
 Watch = tuple[str, int]
+# A class of frames, the device at which they are due, and their source.
+Flow = tuple[str, int, int]
 
 
 def get_watch(event: Event) -> Watch:
@@ -150,6 +154,24 @@ class MediaChecks:
             if shares.get(name, 0) < MIN_SHOWN_SHARE:
                 yield f"only {shares.get(name, 0):.3f} of {name} frames were shown while connected"
 
+    def check_viewer_progress(self) -> Iterator[str]:
+        """Each viewer counts by itself, because the total hides one that is starved."""
+        for (name, device, source), share in self.get_viewer_shares().items():
+            if share < MIN_SHOWN_SHARE:
+                yield f"device {device} was shown only {share:.3f} of {source}'s {name} frames"
+
+    def get_viewer_shares(self) -> dict[Flow, float]:
+        """Leaves out the shortage, in which a feed may be refused, and flows with few frames."""
+        shortage = next(self.record.select_events("shortage_end"))
+        outcomes = self.get_outcomes(0, shortage["start_time"])
+        for flow, values in self.get_outcomes(shortage["t"], math.inf).items():
+            outcomes[flow] += values
+        return {
+            flow: sum(values) / len(values)
+            for flow, values in sorted(outcomes.items())
+            if flow[0] != "enhancement" and len(values) >= MIN_DUE_COUNT
+        }
+
     def find_long_outages(self) -> Iterator[Event]:
         """Yields the start of each wait in which a viewer was connected for LONG_OUTAGE_S."""
         for start, end in self.find_waits(is_refusal_sufficient=False):
@@ -184,9 +206,16 @@ class MediaChecks:
 
     def get_shown_shares(self, start_time: float, end_time: float) -> dict[str, float]:
         """For each class from the lowest, frames shown over frames due at connected devices."""
+        totals: dict[str, list[bool]] = {"enhancement": [], "base": [], "voice": []}
+        for (name, _, _), values in self.get_outcomes(start_time, end_time).items():
+            totals[name] += values
+        return {name: sum(values) / len(values) for name, values in totals.items() if values}
+
+    def get_outcomes(self, start_time: float, end_time: float) -> dict[Flow, list[bool]]:
+        """For each flow, whether each frame that was due at the connected device was shown."""
         shown = {(f["device"], f["source"], f["frame"]) for f in self.frames if f["shown"]}
         watches = self.find_watch_intervals()
-        outcomes: dict[str, list[bool]] = {"enhancement": [], "base": [], "voice": []}
+        outcomes: dict[Flow, list[bool]] = defaultdict(list)
         for (source, number), capture in self.captures.items():
             start, end = capture["t"] - 1, capture["t"] + 1
             if not start_time <= capture["t"] <= end_time:
@@ -197,12 +226,10 @@ class MediaChecks:
             else:
                 name = "enhancement" if capture["layer"] else "base"
                 devices = [d for d, first, last in watches[source] if first < start and end < last]
-            outcomes[name] += [
-                (device, source, number) in shown
-                for device in devices
-                if device != source and self.timeline.is_connected(device, source, start, end)
-            ]
-        return {name: sum(values) / len(values) for name, values in outcomes.items() if values}
+            for device in devices:
+                if device != source and self.timeline.is_connected(device, source, start, end):
+                    outcomes[name, device, source].append((device, source, number) in shown)
+        return outcomes
 
     def find_watch_intervals(self) -> dict[int, list[tuple[int, float, float]]]:
         """For each source, its prompt viewers' devices with the start and end of each watch."""
