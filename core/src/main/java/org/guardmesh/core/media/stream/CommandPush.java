@@ -328,7 +328,7 @@ final class CommandPush {
       if (record.offerer != null && record.slotUs <= nowUs && chunk.isComplete()) {
         claim(chunk, record, nowUs);
       }
-      if (chunk.expiryUs <= nowUs || isSettled(record)) {
+      if (chunk.expiryUs <= nowUs || stream.isAbandoned(chunk, nowUs) || isSettled(record)) {
         record.isTimed = false;
         timed.remove(index);
         continue;

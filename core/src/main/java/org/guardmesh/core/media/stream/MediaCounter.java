@@ -30,7 +30,7 @@ public enum MediaCounter implements Counter {
   MEDIA_CONGESTION_REPORTS_SENT,
   /** Keyframes published by this device's camera. */
   MEDIA_KEYFRAMES_PUBLISHED,
-  /** Chunks not sent because their deadline passed in the queue. */
+  /** Chunks not sent because their deadline passed in the queue, or a keyframe replaced them. */
   MEDIA_DROPPED_EXPIRED,
   /** Video not sent for lack of airtime or uplink capacity. */
   MEDIA_DROPPED_SHED,

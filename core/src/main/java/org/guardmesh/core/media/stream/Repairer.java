@@ -206,6 +206,7 @@ final class Repairer {
   private boolean isNeeded(Chunk chunk, long nowUs) {
     if (chunk.isComplete()
         || chunk.expiryUs < nowUs
+        || stream.isAbandoned(chunk, nowUs)
         || stream.getState() == Announcement.State.SUSPENDED) {
       return false;
     }

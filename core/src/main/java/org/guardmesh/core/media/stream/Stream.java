@@ -27,6 +27,9 @@ public final class Stream {
 
   private static final long SUSPENSION_REPEAT_US = 300_000;
 
+  /** How long a base chunk may wait at one hop once a later keyframe is there. */
+  private static final long SUPERSEDED_DELAY_LIMIT_US = 100_000;
+
   /** Receives a stream's complete chunks, in any order. */
   public interface Consumer {
     void onChunk(Chunk chunk);
@@ -346,6 +349,13 @@ public final class Stream {
    */
   boolean isSuperseded(int sequence) {
     return sequence < keySequence && findComplete(0, keySequence) != null;
+  }
+
+  /** Returns whether a base chunk has waited so long that it only delays a later keyframe. */
+  boolean isAbandoned(Chunk chunk, long nowUs) {
+    return chunk.layer == 0
+        && nowUs - chunk.discoveredUs > SUPERSEDED_DELAY_LIMIT_US
+        && isSuperseded(chunk.sequence);
   }
 
   int getMaxLayer() {

@@ -147,6 +147,7 @@ final class Transmitter {
   private boolean isObsolete(Job job, long nowUs) {
     Chunk chunk = job.chunk;
     if (chunk.expiryUs < nowUs
+        || stream.isAbandoned(chunk, nowUs)
         || (chunk.layer > 0 && nowUs - job.readyUs > Stream.ENHANCEMENT_DELAY_LIMIT_US)) {
       transport.counters.increment(MediaCounter.MEDIA_DROPPED_EXPIRED);
       return true;
