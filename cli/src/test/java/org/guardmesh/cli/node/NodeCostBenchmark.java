@@ -156,9 +156,9 @@ class NodeCostBenchmark {
     double firstShare = measureCpuShare(node);
     double secondShare = measureCpuShare(node);
     String memory =
-        Files.readAllLines(Path.of("/proc/" + node.pid() + "/smaps_rollup")).stream()
-            .filter(line -> line.matches("(Rss|Anonymous):.*"))
-            .map(line -> line.replaceAll(" +", " "))
+        Files.readAllLines(Path.of("/proc/" + node.pid() + "/status")).stream()
+            .filter(line -> line.matches("(VmHWM|VmRSS|RssAnon):.*"))
+            .map(line -> line.replaceAll("\\s+", " "))
             .collect(Collectors.joining(", "));
     System.out.printf(
         "cost: %s: %.2f%% then %.2f%% of a core, %s%n",
