@@ -20,8 +20,10 @@ enum AlertCounter implements Counter {
   ALERT_FETCH_TIMEOUTS,
   /** Bucket summaries sent, because a digest showed a difference that it did not name. */
   ALERT_SUMMARIES,
-  /** Bundles sent unasked: repaired records passed on, or the end of the log to an uplink peer. */
+  /** Bundles sent unasked: repaired records passed on, or what a bridging peer lacks. */
   ALERT_PUSHES,
+  /** Times that an overdue record started or extended a suspension of media. */
+  ALERT_MEDIA_SUSPENSIONS,
   /** Rounds of receipt requests to nearby devices. */
   ALERT_WITNESS_ROUNDS,
   /** Receipt requests sent towards command. */

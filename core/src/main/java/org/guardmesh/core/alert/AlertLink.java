@@ -15,8 +15,8 @@ import org.guardmesh.core.wire.MessageType;
 final class AlertLink {
   private static final long QUEUE_LIFETIME_US = 500_000;
 
-  /** If foreign traffic leaves less than this, only the highest access class still gets through. */
-  private static final double SATURATED_SHARE = 0.3;
+  /** With no more neighbors than this, requests seldom collide with each other. */
+  private static final int SPARSE_NEIGHBOR_COUNT = 6;
 
   private final NodeContext context;
   private final LinkLayer link;
@@ -52,17 +52,41 @@ final class AlertLink {
 
   /** Returns whether each hop takes so long that early retries would only add collisions. */
   boolean isSaturated() {
-    return link.getLoadMonitor().getAvailableShare() < SATURATED_SHARE;
+    return link.getLoadMonitor().isSaturated();
   }
 
-  /** Returns the class to use for {@code trafficClass}, so that alerts are the last to starve. */
+  boolean isSparse() {
+    return link.getNeighbors(Medium.RADIO).size() <= SPARSE_NEIGHBOR_COUNT;
+  }
+
+  /**
+   * Returns whether this node and {@code neighbor} are both in a crowd on a saturated radio. A
+   * unicast then mostly collides, and the radio repeats that collision up to seven times.
+   */
+  boolean sharesCrowd(Neighbor neighbor) {
+    return neighbor.getMedium() == Medium.RADIO
+        && link.isCrowded()
+        && link.getLoadMonitor().isCrowded(neighbor.getNeighborIds().length);
+  }
+
+  /**
+   * Returns the class to use for {@code trafficClass}, so that alerts are the last to starve. The
+   * highest access class has only four backoff slots, which is too few for a crowd.
+   */
   TrafficClass promote(TrafficClass trafficClass) {
-    return isSaturated() && trafficClass == TrafficClass.ALERT ? TrafficClass.SIGNAL : trafficClass;
+    return trafficClass == TrafficClass.ALERT && isSaturated() && !link.isCrowded()
+        ? TrafficClass.SIGNAL
+        : trafficClass;
   }
 
   /** Notes that a verified radio neighbor lacks {@code lagCount} records, some of them overdue. */
   void onNeighborOverdue(Neighbor neighbor, long lagCount) {
     preemption.onOverdue(neighbor.getId(), lagCount, isSaturated());
+  }
+
+  /** Notes that a verified radio neighbor has left this node's fetches unanswered. */
+  void onRepairStalled() {
+    preemption.onOverdue(context.getDeviceId(), 1, isSaturated());
   }
 
   /** Notes that a verified radio neighbor holds more records than this node. */

@@ -34,7 +34,6 @@ final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.BeaconSource
   private static final long MAX_REPEAT_US = 800_000;
 
   private static final long SLOW_BEACON_US = 500_000;
-  private static final int SPARSE_NEIGHBOR_COUNT = 6;
 
   private final NodeContext context;
   private final LinkLayer linkLayer;
@@ -128,8 +127,7 @@ final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.BeaconSource
   }
 
   private boolean isRadioDigestDue(long nowUs) {
-    return linkLayer.getNeighbors(Medium.RADIO).size() <= SPARSE_NEIGHBOR_COUNT
-        || nowUs - lastRadioDigestUs > SLOW_BEACON_US;
+    return link.isSparse() || nowUs - lastRadioDigestUs > SLOW_BEACON_US;
   }
 
   private void announce(Medium medium) {

@@ -38,7 +38,7 @@ record Fetch(int round, int window, boolean isShared, List<Range> ranges) implem
     }
   }
 
-  private static Fetch decode(WireReader reader) {
+  static Fetch decode(WireReader reader) {
     Fetch fetch =
         new Fetch(
             reader.readU8(),

@@ -2,7 +2,10 @@ package org.guardmesh.core.alert;
 
 import java.util.HashMap;
 import java.util.Map;
+import org.guardmesh.core.airtime.TrafficClass;
+import org.guardmesh.core.api.Medium;
 import org.guardmesh.core.link.LinkLayer;
+import org.guardmesh.core.neighbor.Neighbor;
 import org.guardmesh.core.runtime.NodeContext;
 import org.guardmesh.core.runtime.TokenBucket;
 
@@ -13,6 +16,9 @@ import org.guardmesh.core.runtime.TokenBucket;
  * node can misjudge the load. A lag that persists is direct evidence, so video stops first, and
  * voice if that does not help. It must be one device's lag: devices that restart one after another
  * each lag briefly, whatever the media does.
+ *
+ * <p>A notice extends the suspension to the neighbors, whose frames collide with the repair here
+ * although they may not hear the device that lags.
  */
 final class MediaPreemption {
   /** A record that a neighbor has held for this long should have arrived. */
@@ -32,23 +38,30 @@ final class MediaPreemption {
 
   private static final long SUSPENSION_US = 700_000;
 
+  /** Outlasts the gaps between the few digests that a collapsed channel delivers. */
+  private static final long FULL_SUSPENSION_US = 1_500_000;
+
+  private static final long NOTICE_INTERVAL_US = 300_000;
+
   /** One device's lag, from its first report to its latest. */
   private record Episode(long startUs, long reportedUs) {}
 
   private final NodeContext context;
   private final LinkLayer link;
 
-  /** In microseconds: 5 s in 30, so that a neighbor that never catches up cannot silence media. */
-  private final TokenBucket budget = new TokenBucket(5e6 / 30, 5e6);
+  /** In microseconds: 10 s in 60, so that a neighbor that never catches up cannot silence media. */
+  private final TokenBucket budget = new TokenBucket(10e6 / 60, 10e6);
 
   private final Map<Integer, Episode> episodesByDeviceId = new HashMap<>();
   private long suspendedUntilUs;
+  private long nextNoticeUs;
   private long expectedCount;
   private long expectedSinceUs;
 
   MediaPreemption(NodeContext context, LinkLayer link) {
     this.context = context;
     this.link = link;
+    link.register(OverdueNotice.TYPE, this::onNotice);
   }
 
   /** Notes that this node holds {@code ownCount} records, and a neighbor {@code neighborCount}. */
@@ -74,14 +87,34 @@ final class MediaPreemption {
     long lagUs = nowUs - startUs;
     boolean isPersistent =
         lagUs > VIDEO_LAG_US && link.getLoadMonitor().getBusyShare() > MIN_BUSY_SHARE;
-    long untilUs = nowUs + SUSPENSION_US;
+    boolean stopsVoice = isSaturated || lagUs > VOICE_LAG_US;
     if ((isSaturated || isPersistent)
-        && budget.tryTake((double) (untilUs - Math.max(nowUs, suspendedUntilUs)), nowUs)) {
-      suspendedUntilUs = untilUs;
-      link.suspendVideoUntil(untilUs);
-      if (isSaturated || lagUs > VOICE_LAG_US) {
-        link.suspendMediaUntil(untilUs);
-      }
+        && trySuspend(stopsVoice)
+        && lagCount <= MAX_LAG_COUNT
+        && nowUs >= nextNoticeUs) {
+      nextNoticeUs = nowUs + NOTICE_INTERVAL_US;
+      link.broadcast(Medium.RADIO, TrafficClass.ALERT, new OverdueNotice(stopsVoice), nextNoticeUs);
     }
+  }
+
+  /** A notice is not passed on, and replaces this node's own for a while. */
+  private void onNotice(Neighbor sender, OverdueNotice notice) {
+    nextNoticeUs = context.getNowUs() + NOTICE_INTERVAL_US;
+    trySuspend(notice.stopsVoice());
+  }
+
+  private boolean trySuspend(boolean stopsVoice) {
+    long nowUs = context.getNowUs();
+    long untilUs = nowUs + (stopsVoice ? FULL_SUSPENSION_US : SUSPENSION_US);
+    if (!budget.tryTake((double) Math.max(0, untilUs - Math.max(nowUs, suspendedUntilUs)), nowUs)) {
+      return false;
+    }
+    context.getCounters(AlertCounter.class).increment(AlertCounter.ALERT_MEDIA_SUSPENSIONS);
+    suspendedUntilUs = Math.max(suspendedUntilUs, untilUs);
+    link.suspendVideoUntil(suspendedUntilUs);
+    if (stopsVoice) {
+      link.suspendMediaUntil(untilUs);
+    }
+    return true;
   }
 }

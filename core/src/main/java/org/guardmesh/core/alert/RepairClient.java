@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.guardmesh.core.airtime.TrafficClass;
 import org.guardmesh.core.api.Medium;
 import org.guardmesh.core.neighbor.Neighbor;
 import org.guardmesh.core.runtime.Counters;
@@ -76,7 +77,6 @@ final class RepairClient {
   private final Timer summaryTimer;
   private final Medium medium;
   private final long timeoutUs;
-  private final int maxTimeoutCount;
   private final Map<StreamId, Gap> gaps = new LinkedHashMap<>();
   private final List<StreamId> requestedStreams = new ArrayList<>();
   private @Nullable Neighbor peer;
@@ -85,7 +85,10 @@ final class RepairClient {
   private int replyCount;
   private boolean hasProgress;
   private boolean isShared;
-  private boolean wasUnanswered;
+
+  /** The consecutive rounds that timed out without a new record. */
+  private int unansweredCount;
+
   private long inventoryExpiryUs;
   private long nextFetchUs;
   private @Nullable Neighbor summaryPeer;
@@ -104,7 +107,6 @@ final class RepairClient {
     this.summaryTimer = context.createTimer(this::sendSummary);
     // A cell loses datagrams without retrying them, and its round trip can take seconds.
     this.timeoutUs = medium == Medium.UPLINK ? 900_000 : 100_000;
-    this.maxTimeoutCount = medium == Medium.UPLINK ? 8 : 3;
   }
 
   boolean hasGaps() {
@@ -177,7 +179,7 @@ final class RepairClient {
       window = Math.min(2 * window, Fetch.MAX_WINDOW);
     }
     peer = null;
-    wasUnanswered = false;
+    unansweredCount = 0;
     round = (round + 1) & 0xff;
     nextFetchUs = nowUs + replyCount * PAUSE_PER_REPLY_US + drawBackoffUs();
     timer.scheduleAt(nextFetchUs);
@@ -189,7 +191,7 @@ final class RepairClient {
 
   private long drawWaitUs(Neighbor source) {
     boolean isPoor = source.getMedium() == Medium.RADIO && source.getCost() > POOR_LINK_COST;
-    long waitUs = link.isSaturated() ? SATURATED_FLOOD_WAIT_US : FLOOD_WAIT_US;
+    long waitUs = isContended() ? SATURATED_FLOOD_WAIT_US : FLOOD_WAIT_US;
     return waitUs
         + drawBackoffUs()
         + link.getExtraLatencyUs(FLOOD_WAIT_HOPS)
@@ -203,8 +205,17 @@ final class RepairClient {
     return context.getRandom().nextLong(1 + backoffUs);
   }
 
+  private boolean isContended() {
+    return link.isSaturated() && !link.isSparse();
+  }
+
+  /** A node persists wherever the next digest may take seconds to arrive. */
+  private int getMaxTimeoutCount() {
+    return medium == Medium.UPLINK || link.isSparse() || link.isSaturated() ? 8 : 3;
+  }
+
   private long getTimeoutUs() {
-    return Math.max(timeoutUs, link.isSaturated() ? SATURATED_TIMEOUT_US : 0);
+    return Math.max(timeoutUs, isContended() ? SATURATED_TIMEOUT_US : 0);
   }
 
   private void schedule(long deadlineUs) {
@@ -228,13 +239,17 @@ final class RepairClient {
     counters.increment(AlertCounter.ALERT_FETCH_TIMEOUTS);
     Neighbor failedPeer = Objects.requireNonNull(peer);
     peer = null;
-    wasUnanswered = !hasProgress;
+    unansweredCount = hasProgress ? 0 : unansweredCount + 1;
+    // While records keep arriving, the digests' counts hide one that stays missing.
+    if (medium == Medium.RADIO && unansweredCount >= 2 && failedPeer.isVerified()) {
+      link.onRepairStalled();
+    }
     window = Math.max(2, window / 2);
     for (Iterator<Gap> iterator = gaps.values().iterator(); iterator.hasNext(); ) {
       Gap gap = iterator.next();
       if (gap.source.equals(failedPeer)) {
         gap.timeoutCount = hasProgress ? 0 : gap.timeoutCount + 1;
-        if (gap.timeoutCount >= maxTimeoutCount) {
+        if (gap.timeoutCount >= getMaxTimeoutCount()) {
           iterator.remove();
         }
       }
@@ -247,7 +262,7 @@ final class RepairClient {
     requestedStreams.clear();
     Neighbor source = null;
     // After an unanswered round, the reply needs the retries of a unicast.
-    isShared = medium == Medium.RADIO && !wasUnanswered && link.getContention().isHigh();
+    isShared = medium == Medium.RADIO && unansweredCount == 0 && link.getContention().isHigh();
     if (isShared) {
       window = SHARED_WINDOW;
     }
@@ -271,15 +286,28 @@ final class RepairClient {
         budget -= range.length();
       }
     }
-    if (source != null) {
-      counters.increment(AlertCounter.ALERT_FETCHES);
-      link.unicast(source, new Fetch(round, window, isShared, ranges));
+    if (source == null) {
+      unansweredCount = gaps.isEmpty() ? 0 : unansweredCount;
+    } else {
+      transmitFetch(source, ranges);
       peer = source;
       replyCount = 0;
       hasProgress = false;
       boolean isSmall = window * RECORDS_PER_REPLY - budget <= RECORDS_PER_REPLY;
       timer.scheduleAt(
           nowUs + (isSmall ? Math.min(getTimeoutUs(), MAX_SMALL_TIMEOUT_US) : getTimeoutUs()));
+    }
+  }
+
+  /** In a crowd, only every second retry is a unicast, whose own retries suit a lone requester. */
+  private void transmitFetch(Neighbor source, List<Fetch.Range> ranges) {
+    counters.increment(AlertCounter.ALERT_FETCHES);
+    if (link.sharesCrowd(source) && (unansweredCount == 0 || unansweredCount % 2 == 1)) {
+      isShared = true;
+      Fetch fetch = new Fetch(round, Math.min(window, SHARED_WINDOW), true, ranges);
+      link.broadcast(medium, TrafficClass.ALERT, new BroadcastFetch(source.getId(), fetch));
+    } else {
+      link.unicast(source, new Fetch(round, window, isShared, ranges));
     }
   }
 

@@ -71,6 +71,7 @@ final class Replicator {
     link.registerRequest(BridgeSummary.TYPE, uplinkPusher::onSummary);
     link.registerRequest(Inventory.TYPE, this::onInventory);
     link.registerRequest(Fetch.TYPE, server::answerFetch);
+    link.registerRequest(BroadcastFetch.TYPE, this::onBroadcastFetch);
   }
 
   Inbox getInbox() {
@@ -192,6 +193,12 @@ final class Replicator {
     // In a storm, records in flight can keep the requester's total below this node's indefinitely.
     if (server.answerSummary(sender, summary)) {
       getClient(sender).reconcile(sender, 0);
+    }
+  }
+
+  private void onBroadcastFetch(Neighbor sender, BroadcastFetch message) {
+    if (message.holder() == context.getDeviceId()) {
+      server.answerFetch(sender, message.fetch());
     }
   }
 
