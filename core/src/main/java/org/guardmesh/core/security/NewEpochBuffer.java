@@ -31,9 +31,6 @@ final class NewEpochBuffer {
   /** A larger lead is a device's long absence, a retired key, or another venue. */
   private static final int MAX_EPOCH_LEAD = 8;
 
-  /** The time in which the pushed update normally arrives; as much again spreads the requests. */
-  private static final long PUSH_WAIT_US = 6_000;
-
   private static final long MIN_RETRY_US = 20_000;
   private static final long MIN_UPLINK_RETRY_US = 200_000;
   private static final long MAX_RETRY_US = 1_600_000;
@@ -78,7 +75,9 @@ final class NewEpochBuffer {
     entries.add(new Entry(medium, address, datagram, nowUs + LIFETIME_US));
     drainTimer.scheduleNoLaterThan(nowUs + LIFETIME_US);
     if (!requestTimer.isPending()) {
-      long waitUs = PUSH_WAIT_US + context.getRandom().nextLong(PUSH_WAIT_US);
+      // The pushed update normally arrives first. The random part spreads the neighbors' requests.
+      long pushDelayUs = RevocationPusher.getMaxDelayUs(link);
+      long waitUs = pushDelayUs + context.getRandom().nextLong(pushDelayUs);
       requestTimer.scheduleAt(Math.max(nextRequestUs, nowUs + waitUs));
     }
     return true;

@@ -60,7 +60,13 @@ final class RevocationPusher {
     firstIndex = NONE;
     radioCopyCount = 0;
     hasLanCopy = false;
-    timer.scheduleNoLaterThan(context.getNowUs() + context.getRandom().nextLong(MAX_DELAY_US));
+    timer.scheduleNoLaterThan(
+        context.getNowUs() + context.getRandom().nextLong(getMaxDelayUs(link)));
+  }
+
+  /** Returns the longest wait before a push, which stretches with foreign traffic. */
+  static long getMaxDelayUs(LinkLayer link) {
+    return (long) (MAX_DELAY_US / link.getLoadMonitor().getAvailableShare());
   }
 
   void onCopyReceived(VenueUpdate update, Medium medium) {
