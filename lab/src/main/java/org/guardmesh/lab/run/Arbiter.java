@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Arbiter implements AutoCloseable {
   /** The interval at which the model runs. A node is woken at most once for each tick. */
-  static final long TICK_US = 500;
+  static final long TICK_US = 250;
 
   private static final long WATERMARK_PERIOD_US = 100_000;
 
