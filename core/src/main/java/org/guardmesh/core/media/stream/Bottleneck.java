@@ -6,32 +6,29 @@ import org.guardmesh.core.neighbor.Neighbor;
 import org.guardmesh.core.runtime.NodeContext;
 
 /**
- * Detects that base video is lost or queued on its way to this node, and tells the neighbors.
+ * Detects that base video queues on its way to this node, and tells the neighbors.
  *
- * <p>A slow driver, a bridge or a policer adds no busy time and lets beacons overtake, so the
- * channel's load does not show it, and only the receiver can. See journal/receiver-bottleneck.md.
+ * <p>A slow driver, a bridge or a shaper adds no busy time and lets beacons overtake, so the
+ * channel's load does not show it, and only the receiver can. Loss is no signal, as collisions
+ * cause as much: see journal/receiver-bottleneck.md.
  */
 final class Bottleneck {
-  /** A link that delivers fewer beacons explains its own loss. */
-  private static final double CLEAN_LINK_DELIVERY = 0.8;
-
-  /** A symbol that took this much longer than the link's fastest datagram counts as failed. */
+  /** A symbol is late if it took this much longer than the link's fastest datagram. */
   private static final long MAX_DELAY_US = 100_000;
 
-  /** Collisions on a clean link seldom make this share of the symbols fail. */
-  private static final double MAX_FAILED_SHARE = 0.5;
+  private static final double MAX_LATE_SHARE = 0.5;
 
-  /** The failed share is an average over about this many symbols. */
-  private static final double WINDOW_COUNT = 24;
+  /** The late share is an average over about this many symbols. */
+  private static final int WINDOW_COUNT = 24;
 
   /** A detection or a report holds for two beacon intervals. */
   private static final long HOLD_US = 600_000;
 
   private final NodeContext context;
   private final LinkLayer link;
+  private double lateShare;
+  private long detectedUs = Stream.LONG_AGO_US;
   private long reportedUs = Stream.LONG_AGO_US;
-  private double failedShare;
-  private long fullUntilUs = Stream.LONG_AGO_US;
 
   Bottleneck(NodeContext context, LinkLayer link) {
     this.context = context;
@@ -39,7 +36,7 @@ final class Bottleneck {
     link.register(Congestion.TYPE, (sender, message) -> reportedUs = context.getNowUs());
     link.addBeaconSource(
         (medium, beacon) -> {
-          if (medium == Medium.RADIO && isFull()) {
+          if (medium == Medium.RADIO && isQueueing()) {
             context
                 .getCounters(MediaCounter.class)
                 .increment(MediaCounter.MEDIA_CONGESTION_REPORTS_SENT);
@@ -48,30 +45,26 @@ final class Bottleneck {
         });
   }
 
-  /** Returns whether most base video to this node is late or lost. */
-  boolean isFull() {
-    return context.getNowUs() < fullUntilUs;
+  /** Returns whether most base video reaches this node late, so that what is missing may follow. */
+  boolean isQueueing() {
+    return context.getNowUs() - detectedUs < HOLD_US;
   }
 
-  /** Returns whether this node or any neighbor is behind a full bottleneck. */
+  /** Returns whether this node or any neighbor {@link #isQueueing}. */
   boolean affectsAny() {
-    return isFull() || context.getNowUs() - reportedUs < HOLD_US;
+    return isQueueing() || context.getNowUs() - reportedUs < HOLD_US;
   }
 
-  /** Records a base symbol, and {@code lostCount} that its sender announced before it. */
-  void onSymbol(Neighbor sender, int lostCount, long nowUs) {
-    boolean isLate = sender.getAccessDelayUs() > MAX_DELAY_US;
-    if (lostCount > 0 && sender.getInboundDelivery() > CLEAN_LINK_DELIVERY) {
-      failedShare += (1 - failedShare) * lostCount / (WINDOW_COUNT + lostCount);
-    }
-    failedShare += ((isLate ? 1 : 0) - failedShare) / WINDOW_COUNT;
-    if (failedShare > MAX_FAILED_SHARE) {
-      if (!isFull()) {
+  /** Records that the last datagram of a radio neighbor has brought a base symbol. */
+  void onBaseSymbol(Neighbor sender) {
+    lateShare += ((sender.getAccessDelayUs() > MAX_DELAY_US ? 1 : 0) - lateShare) / WINDOW_COUNT;
+    if (lateShare > MAX_LATE_SHARE) {
+      if (!isQueueing()) {
         link.requestBeacon(Medium.RADIO);
       }
-      fullUntilUs = nowUs + HOLD_US;
+      detectedUs = context.getNowUs();
       // Each renewal needs new evidence.
-      failedShare = MAX_FAILED_SHARE / 2;
+      lateShare = MAX_LATE_SHARE / 2;
     }
   }
 }

@@ -23,9 +23,7 @@ final class ChannelAccess {
 
   private static final long VIDEO_SIGNAL_GAP_US = 20_000;
 
-  /**
-   * Behind a full bottleneck, most missing symbols are still queued, and a repair displaces others.
-   */
+  /** Behind a long queue, most missing symbols are still queued, and a repair displaces others. */
   private static final long BOTTLENECK_SIGNAL_GAP_US = 400_000;
 
   /** Under one frame interval, so that frames stay in order. */
@@ -138,7 +136,7 @@ final class ChannelAccess {
 
   /** Returns when this node may send its next solicit or repair request. */
   long getRepairUs(boolean isVoice) {
-    return !isVoice && bottleneck.isFull()
+    return !isVoice && bottleneck.isQueueing()
         ? videoSignalUs + BOTTLENECK_SIGNAL_GAP_US
         : getSignalUs(isVoice);
   }

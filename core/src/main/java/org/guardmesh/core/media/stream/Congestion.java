@@ -4,7 +4,7 @@ import org.guardmesh.core.wire.Message;
 import org.guardmesh.core.wire.MessageType;
 import org.guardmesh.core.wire.WireWriter;
 
-/** The beacon entry of a node that is behind a full {@link Bottleneck}. */
+/** The beacon entry of a node that is behind a {@link Bottleneck}. */
 record Congestion() implements Message {
   static final MessageType<Congestion> TYPE = new MessageType<>(61, reader -> new Congestion());
 

@@ -79,11 +79,9 @@ final class Dispatcher {
     }
     chunk.isOnLan |= sender.getMedium() == Medium.LAN;
     if (sender.isVerified()) {
-      Upstream entry = onAdvert(stream, sender, symbol.advert, nowUs);
-      entry.sentDataUs = nowUs;
+      onAdvert(stream, sender, symbol.advert, nowUs).sentDataUs = nowUs;
       if (!stream.isVoice && chunk.layer == 0 && sender.getMedium() == Medium.RADIO) {
-        transport.bottleneck.onSymbol(
-            sender, entry.onBaseSymbol(chunk.sequence, symbol.remaining), nowUs);
+        transport.bottleneck.onBaseSymbol(sender);
       }
       if (symbol.custody != null) {
         stream.push.onCustody(sender, chunk, symbol.custody, burstEndUs, nowUs);

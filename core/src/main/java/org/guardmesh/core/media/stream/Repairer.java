@@ -246,7 +246,7 @@ final class Repairer {
         if (holder == null) {
           onHolderMissing(chunk, nowUs);
         } else if (((requestCount == 0 && !CustodyRecord.isOffered(chunk))
-                || (!stream.isVoice && transport.bottleneck.isFull()))
+                || (!stream.isVoice && transport.bottleneck.isQueueing()))
             && nowUs < transport.channel.getRepairUs(stream.isVoice)) {
           chunk.nextRequestUs =
               transport.channel.getRepairUs(stream.isVoice) + transport.channel.drawBackoffUs();

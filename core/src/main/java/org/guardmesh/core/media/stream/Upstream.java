@@ -31,11 +31,6 @@ final class Upstream {
   private int unansweredCount;
   private long askedUs;
 
-  /** The chunk of the neighbor's last base symbol, and how many symbols were to follow it. */
-  private int burstSequence;
-
-  private int dueCount;
-
   Upstream(Neighbor neighbor) {
     this.neighbor = neighbor;
   }
@@ -44,15 +39,6 @@ final class Upstream {
     advert = newAdvert;
     advertUs = nowUs;
     unansweredCount = 0;
-  }
-
-  /** Records a base symbol, and returns how many that the previous one announced were lost. */
-  int onBaseSymbol(int sequence, int remainingCount) {
-    boolean isSameBurst = sequence == burstSequence && remainingCount < dueCount;
-    int lostCount = isSameBurst ? dueCount - 1 - remainingCount : dueCount;
-    burstSequence = sequence;
-    dueCount = remainingCount;
-    return lostCount;
   }
 
   /** Returns the neighbor's advert if it is recent. */
