@@ -1,6 +1,7 @@
 package org.guardmesh.core.media.stream;
 
 import org.guardmesh.core.api.Medium;
+import org.guardmesh.core.api.Protocol;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.neighbor.Neighbor;
 import org.guardmesh.core.runtime.NodeContext;
@@ -14,19 +15,18 @@ import org.guardmesh.core.runtime.NodeContext;
  */
 final class Bottleneck {
   /** A symbol is late if it took this much longer than the link's fastest datagram. */
-  private static final long MAX_DELAY_US = 100_000;
+  private static final long MAX_DELAY_US = 50_000;
 
-  private static final double MAX_LATE_SHARE = 0.5;
-
-  /** The late share is an average over about this many symbols. */
-  private static final int WINDOW_COUNT = 24;
+  /** As in CoDel, only a delay that lasts this long is a queue. A host's stall ends at once. */
+  private static final long MIN_DURATION_US = 30_000;
 
   /** A detection or a report holds for two beacon intervals. */
   private static final long HOLD_US = 600_000;
 
   private final NodeContext context;
   private final LinkLayer link;
-  private double lateShare;
+  private long lateSinceUs = Protocol.NEVER;
+  private long lateUs = Stream.LONG_AGO_US;
   private long detectedUs = Stream.LONG_AGO_US;
   private long reportedUs = Stream.LONG_AGO_US;
 
@@ -45,7 +45,9 @@ final class Bottleneck {
         });
   }
 
-  /** Returns whether most base video reaches this node late, so that what is missing may follow. */
+  /**
+   * Returns whether base video keeps reaching this node late, so that what is missing may follow.
+   */
   boolean isQueueing() {
     return context.getNowUs() - detectedUs < HOLD_US;
   }
@@ -57,14 +59,18 @@ final class Bottleneck {
 
   /** Records that the last datagram of a radio neighbor has brought a base symbol. */
   void onBaseSymbol(Neighbor sender) {
-    lateShare += ((sender.getAccessDelayUs() > MAX_DELAY_US ? 1 : 0) - lateShare) / WINDOW_COUNT;
-    if (lateShare > MAX_LATE_SHARE) {
+    if (sender.getAccessDelayUs() <= MAX_DELAY_US) {
+      lateSinceUs = Protocol.NEVER;
+      return;
+    }
+    long nowUs = context.getNowUs();
+    lateSinceUs = nowUs - lateUs < HOLD_US ? Math.min(lateSinceUs, nowUs) : nowUs;
+    lateUs = nowUs;
+    if (nowUs - lateSinceUs >= MIN_DURATION_US) {
       if (!isQueueing()) {
         link.requestBeacon(Medium.RADIO);
       }
-      detectedUs = context.getNowUs();
-      // Each renewal needs new evidence.
-      lateShare = MAX_LATE_SHARE / 2;
+      detectedUs = nowUs;
     }
   }
 }

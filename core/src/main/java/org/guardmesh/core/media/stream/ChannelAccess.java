@@ -24,7 +24,7 @@ final class ChannelAccess {
   private static final long VIDEO_SIGNAL_GAP_US = 20_000;
 
   /** Behind a long queue, most missing symbols are still queued, and a repair displaces others. */
-  private static final long BOTTLENECK_SIGNAL_GAP_US = 400_000;
+  private static final long BOTTLENECK_SIGNAL_GAP_US = 150_000;
 
   /** Under one frame interval, so that frames stay in order. */
   private static final long MAX_SOURCE_DELAY_US = 28_000;

@@ -26,7 +26,7 @@ public enum MediaCounter implements Counter {
   MEDIA_CLAIM_TIMEOUTS,
   /** Command-bound chunks that left a dead end along command's latest flood. */
   MEDIA_DEAD_ENDS,
-  /** Beacons that said that most base video reaches this device late. */
+  /** Beacons that said that base video keeps reaching this device late. */
   MEDIA_CONGESTION_REPORTS_SENT,
   /** Keyframes published by this device's camera. */
   MEDIA_KEYFRAMES_PUBLISHED,

@@ -280,10 +280,9 @@ final class Publisher {
         0,
         contentionTimer.isPending() ? 1 : Flooder.UNLIMITED_HOPS);
     isAnnouncedWatched = isWatched(nowUs) || nowUs < speculationEndUs;
-    // The viewers of a suspended feed are silent too.
-    watchedUs = isAnnouncedWatched || isAnnouncedSuspended ? nowUs : watchedUs;
+    watchedUs = isAnnouncedWatched ? nowUs : watchedUs;
     long intervalUs =
-        nowUs - watchedUs < VIEWER_MEMORY_US
+        isAnnouncedWatched || (!isAnnouncedSuspended && nowUs - watchedUs < VIEWER_MEMORY_US)
             ? WATCHED_ANNOUNCEMENT_US
             : Transport.getIdleAnnouncementIntervalUs(service.getStreams().size());
     announcementTimer.scheduleAt(nowUs + intervalUs - context.getRandom().nextLong(intervalUs / 4));

@@ -30,9 +30,6 @@ final class Viewer implements Stream.Consumer {
   private static final long OUTAGE_US = 1_000_000;
   private static final long STREAM_SWITCH_SILENCE_US = 400_000;
 
-  /** A source that is refused or suspended keeps announcing itself; this allows for one loss. */
-  private static final long SUSPENSION_TIMEOUT_US = 3_200_000;
-
   private final VideoService service;
   private final NodeContext context;
   private final int source;
@@ -177,9 +174,9 @@ final class Viewer implements Stream.Consumer {
     }
     boolean isShed =
         stream != null
-            && nowUs - stream.getAliveUs() < SUSPENSION_TIMEOUT_US
             && (stream.getState() == Announcement.State.SUSPENDED
-                || service.isRefusedAtCommand(source));
+                || (service.isRefusedAtCommand(source)
+                    && nowUs - stream.getAliveUs() < VideoService.SILENCE_TIMEOUT_US));
     if (!isShed) {
       sendQueryIfStuck(nowUs);
     }
