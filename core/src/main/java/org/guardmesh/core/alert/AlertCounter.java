@@ -20,7 +20,10 @@ enum AlertCounter implements Counter {
   ALERT_FETCH_TIMEOUTS,
   /** Bucket summaries sent, because a digest showed a difference that it did not name. */
   ALERT_SUMMARIES,
-  /** Bundles sent unasked: repaired records passed on, or what a bridging peer lacks. */
+  /**
+   * Bundles sent unasked: repaired records passed on, answers to overheard fetches, or what a
+   * bridging peer lacks.
+   */
   ALERT_PUSHES,
   /** Times that an overdue record started or extended a suspension of media. */
   ALERT_MEDIA_SUSPENSIONS,

@@ -55,8 +55,16 @@ final class AlertLink {
     return link.getLoadMonitor().isSaturated();
   }
 
+  boolean isCrowded() {
+    return link.isCrowded();
+  }
+
+  int getRadioNeighborCount() {
+    return link.getNeighbors(Medium.RADIO).size();
+  }
+
   boolean isSparse() {
-    return link.getNeighbors(Medium.RADIO).size() <= SPARSE_NEIGHBOR_COUNT;
+    return getRadioNeighborCount() <= SPARSE_NEIGHBOR_COUNT;
   }
 
   /**

@@ -13,7 +13,7 @@ import org.guardmesh.core.wire.Message;
 /**
  * Puts the log's digest in each beacon. After the log grows it also sends the digest by itself
  * wherever beacons are too rare to reveal a loss quickly: among few neighbors, on the LAN, and on a
- * channel so full that beacons have slowed down.
+ * channel so full that beacons have slowed down, unless a crowd sends enough of them.
  */
 final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.BeaconSource {
   private static final int MAX_RECENT_HEADS = 12;
@@ -127,7 +127,7 @@ final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.BeaconSource
   }
 
   private boolean isRadioDigestDue(long nowUs) {
-    return link.isSparse() || nowUs - lastRadioDigestUs > SLOW_BEACON_US;
+    return link.isSparse() || (nowUs - lastRadioDigestUs > SLOW_BEACON_US && !link.isCrowded());
   }
 
   private void announce(Medium medium) {

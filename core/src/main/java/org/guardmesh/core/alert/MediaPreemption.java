@@ -1,6 +1,7 @@
 package org.guardmesh.core.alert;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.guardmesh.core.airtime.TrafficClass;
 import org.guardmesh.core.api.Medium;
@@ -8,6 +9,7 @@ import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.neighbor.Neighbor;
 import org.guardmesh.core.runtime.NodeContext;
 import org.guardmesh.core.runtime.TokenBucket;
+import org.guardmesh.core.wire.Message;
 
 /**
  * Takes this node's share of the radio from media while alerts around it are overdue.
@@ -43,6 +45,9 @@ final class MediaPreemption {
 
   private static final long NOTICE_INTERVAL_US = 300_000;
 
+  /** In a crowd each frame counts, and the neighbors' beacons carry most of the notices. */
+  private static final long CROWD_NOTICE_INTERVAL_US = 1_200_000;
+
   /** One device's lag, from its first report to its latest. */
   private record Episode(long startUs, long reportedUs) {}
 
@@ -55,6 +60,7 @@ final class MediaPreemption {
   private final Map<Integer, Episode> episodesByDeviceId = new HashMap<>();
   private long suspendedUntilUs;
   private long nextNoticeUs;
+  private long beaconNoticeUntilUs;
   private long expectedCount;
   private long expectedSinceUs;
 
@@ -62,6 +68,7 @@ final class MediaPreemption {
     this.context = context;
     this.link = link;
     link.register(OverdueNotice.TYPE, this::onNotice);
+    link.addBeaconSource(this::appendNotice);
   }
 
   /** Notes that this node holds {@code ownCount} records, and a neighbor {@code neighborCount}. */
@@ -87,20 +94,34 @@ final class MediaPreemption {
     long lagUs = nowUs - startUs;
     boolean isPersistent =
         lagUs > VIDEO_LAG_US && link.getLoadMonitor().getBusyShare() > MIN_BUSY_SHARE;
+    if (isSaturated && lagCount <= MAX_LAG_COUNT) {
+      beaconNoticeUntilUs = nowUs + REPORT_GAP_US;
+    }
     boolean stopsVoice = isSaturated || lagUs > VOICE_LAG_US;
     if ((isSaturated || isPersistent)
         && trySuspend(stopsVoice)
         && lagCount <= MAX_LAG_COUNT
         && nowUs >= nextNoticeUs) {
-      nextNoticeUs = nowUs + NOTICE_INTERVAL_US;
+      postponeNotice();
       link.broadcast(Medium.RADIO, TrafficClass.ALERT, new OverdueNotice(stopsVoice), nextNoticeUs);
     }
   }
 
   /** A notice is not passed on, and replaces this node's own for a while. */
   private void onNotice(Neighbor sender, OverdueNotice notice) {
-    nextNoticeUs = context.getNowUs() + NOTICE_INTERVAL_US;
+    postponeNotice();
     trySuspend(notice.stopsVoice());
+  }
+
+  private void postponeNotice() {
+    nextNoticeUs =
+        context.getNowUs() + (link.isCrowded() ? CROWD_NOTICE_INTERVAL_US : NOTICE_INTERVAL_US);
+  }
+
+  private void appendNotice(Medium medium, List<Message> beacon) {
+    if (medium == Medium.RADIO && context.getNowUs() < beaconNoticeUntilUs) {
+      beacon.add(new OverdueNotice(true));
+    }
   }
 
   private boolean trySuspend(boolean stopsVoice) {

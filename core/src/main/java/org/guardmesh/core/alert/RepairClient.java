@@ -205,6 +205,10 @@ final class RepairClient {
     return context.getRandom().nextLong(1 + backoffUs);
   }
 
+  private boolean isCrowdStorm() {
+    return medium == Medium.RADIO && link.getContention().isCrowdStorm();
+  }
+
   private boolean isContended() {
     return link.isSaturated() && !link.isSparse();
   }
@@ -263,7 +267,7 @@ final class RepairClient {
     Neighbor source = null;
     // After an unanswered round, the reply needs the retries of a unicast.
     isShared = medium == Medium.RADIO && unansweredCount == 0 && link.getContention().isHigh();
-    if (isShared) {
+    if (isShared || isCrowdStorm()) {
       window = SHARED_WINDOW;
     }
     int budget = window * RECORDS_PER_REPLY;
@@ -299,10 +303,13 @@ final class RepairClient {
     }
   }
 
-  /** In a crowd, only every second retry is a unicast, whose own retries suit a lone requester. */
+  /** A lone requester in a crowd sends every second retry as a unicast, which the radio retries. */
   private void transmitFetch(Neighbor source, List<Fetch.Range> ranges) {
     counters.increment(AlertCounter.ALERT_FETCHES);
-    if (link.sharesCrowd(source) && (unansweredCount == 0 || unansweredCount % 2 == 1)) {
+    boolean isUnicastDue = unansweredCount > 0 && unansweredCount % 2 == 0;
+    if (isCrowdStorm()
+        ? link.sharesCrowd(source) || !source.isVerified()
+        : link.sharesCrowd(source) && !isUnicastDue) {
       isShared = true;
       Fetch fetch = new Fetch(round, Math.min(window, SHARED_WINDOW), true, ranges);
       link.broadcast(medium, TrafficClass.ALERT, new BroadcastFetch(source.getId(), fetch));
@@ -325,12 +332,12 @@ final class RepairClient {
     return length == 0 ? null : new Fetch.Range(new RecordId(stream, first), length);
   }
 
-  /** Does nothing while the gaps that a recent inventory revealed are being fetched. */
+  /** Does nothing while the gaps that a recent inventory or a storm revealed are being fetched. */
   private void sendSummary() {
     Neighbor source = Objects.requireNonNull(summaryPeer);
     summaryPeer = null;
     long nowUs = context.getNowUs();
-    if (hasGaps() && nowUs < inventoryExpiryUs) {
+    if (hasGaps() && (nowUs < inventoryExpiryUs || isCrowdStorm())) {
       return;
     }
     counters.increment(AlertCounter.ALERT_SUMMARIES);

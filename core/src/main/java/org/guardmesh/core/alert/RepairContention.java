@@ -22,6 +22,15 @@ final class RepairContention {
   /** From this backoff on, replies are broadcast, since other neighbors lack the same records. */
   private static final long SHARING_BACKOFF_US = 30_000;
 
+  /** A crowded channel delivers only about ten digests a second. */
+  private static final double CROWD_GAIN = 1.0 / 4;
+
+  /** A crowded channel delivers some tens of frames a second, of which requests may be ten. */
+  private static final long CROWD_SLOT_US = 100_000;
+
+  private static final long MAX_CROWD_BACKOFF_US = 3_000_000;
+  private static final double STORM_DISAGREEMENT = 0.5;
+
   private final LinkLayer link;
   private int previousHash;
   private double disagreement;
@@ -31,15 +40,26 @@ final class RepairContention {
   }
 
   void onRadioDigest(Digest digest) {
-    disagreement += GAIN * ((digest.hash() == previousHash ? 0 : 1) - disagreement);
+    double gain = link.isCrowded() ? CROWD_GAIN : GAIN;
+    disagreement += gain * ((digest.hash() == previousHash ? 0 : 1) - disagreement);
     previousHash = digest.hash();
   }
 
   /** Returns the length of the interval over which this node spreads its next radio request. */
   long getBackoffUs() {
-    double load = link.getLoadMonitor().getUtilization() / NOMINAL_UTILIZATION;
     double contenders = disagreement * disagreement * link.getNeighbors(Medium.RADIO).size();
+    if (link.isCrowded()) {
+      return Math.min(MAX_CROWD_BACKOFF_US, (long) (CROWD_SLOT_US * contenders));
+    }
+    double load = link.getLoadMonitor().getUtilization() / NOMINAL_UTILIZATION;
     return Math.min(MAX_BACKOFF_US, (long) (SLOT_US * contenders * load * load));
+  }
+
+  /**
+   * Returns whether most neighbors need repair on a {@link LinkLayer#isCrowded crowded} channel.
+   */
+  boolean isCrowdStorm() {
+    return disagreement > STORM_DISAGREEMENT && link.isCrowded();
   }
 
   boolean isHigh() {

@@ -50,7 +50,8 @@ final class RepairServer {
     return summary.hasMoreThan(local);
   }
 
-  void answerFetch(Neighbor requester, Fetch fetch) {
+  /** Returns the requested records that this node can supply, about as many as the window holds. */
+  ArrayDeque<AlertRecord> listRecords(Fetch fetch) {
     ArrayDeque<AlertRecord> records = new ArrayDeque<>();
     for (Fetch.Range range : fetch.ranges()) {
       StreamState stream = streams.findStream(range.first().stream());
@@ -62,6 +63,11 @@ final class RepairServer {
         }
       }
     }
+    return records;
+  }
+
+  void answerFetch(Neighbor requester, Fetch fetch) {
+    ArrayDeque<AlertRecord> records = listRecords(fetch);
     List<Bundle> bundles = new ArrayList<>();
     do {
       bundles.add(Bundle.take(records));

@@ -22,6 +22,7 @@ final class RepairSpreader {
 
   private static final long SPACING_US = 4_000;
   private static final long CONTENDED_HOLD_US = 40_000;
+  private static final long CROWD_HOLD_US = 400_000;
   private static final long DEMAND_LIFETIME_US = 300_000;
   private static final long DEMAND_POLL_US = 20_000;
 
@@ -56,17 +57,19 @@ final class RepairSpreader {
       return;
     }
     if (queue.isEmpty()) {
-      discardAtUs = context.getNowUs() + DEMAND_LIFETIME_US;
-      timer.scheduleAt(context.getNowUs() + drawHoldUs());
+      long sendUs = context.getNowUs() + context.getRandom().nextLong(getMaxHoldUs());
+      discardAtUs = sendUs + DEMAND_LIFETIME_US;
+      timer.scheduleAt(sendUs);
     }
     queue.addAll(records);
   }
 
   /** Under contention, records gather into full datagrams. */
-  private long drawHoldUs() {
-    return context
-        .getRandom()
-        .nextLong(link.getContention().isHigh() ? CONTENDED_HOLD_US : SPACING_US);
+  private long getMaxHoldUs() {
+    if (link.getContention().isCrowdStorm()) {
+      return CROWD_HOLD_US;
+    }
+    return link.getContention().isHigh() ? CONTENDED_HOLD_US : SPACING_US;
   }
 
   private void onTimer() {

@@ -33,6 +33,7 @@ final class Replicator {
   private final RepairSpreader spreader;
   private final UplinkPusher uplinkPusher;
   private final RepairServer server;
+  private final CrowdResponder responder;
   private final Map<Medium, RepairClient> clients = new EnumMap<>(Medium.class);
   private final Counters<AlertCounter> counters;
   private long settledAtUs = UNSET;
@@ -59,6 +60,7 @@ final class Replicator {
     this.spreader = new RepairSpreader(context, link, flooder);
     this.uplinkPusher = new UplinkPusher(context, linkLayer.getUplinkPort(), link, log);
     this.server = new RepairServer(link, streams);
+    this.responder = new CrowdResponder(context, link, server);
     log.addObserver(announcer);
     log.addObserver(uplinkPusher);
     linkLayer.addBeaconSource(announcer);
@@ -109,6 +111,7 @@ final class Replicator {
   }
 
   private void onPush(Neighbor sender, Bundle bundle) {
+    responder.onRecordsOverheard(bundle.records());
     List<AlertRecord> newRecords = inbox.accept(bundle.records(), sender);
     if (!newRecords.isEmpty()) {
       spreader.onDemand();
@@ -117,6 +120,7 @@ final class Replicator {
   }
 
   private void onFetchReply(Neighbor sender, FetchReply reply) {
+    responder.onRecordsOverheard(reply.bundle().records());
     List<AlertRecord> newRecords = inbox.accept(reply.bundle().records(), sender);
     counters.add(AlertCounter.ALERT_REPAIRED, newRecords.size());
     getClient(sender).onReply(sender, reply, newRecords.size());
@@ -199,6 +203,8 @@ final class Replicator {
   private void onBroadcastFetch(Neighbor sender, BroadcastFetch message) {
     if (message.holder() == context.getDeviceId()) {
       server.answerFetch(sender, message.fetch());
+    } else {
+      responder.onFetchOverheard(message.fetch());
     }
   }
 

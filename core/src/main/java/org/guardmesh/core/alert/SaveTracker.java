@@ -23,6 +23,12 @@ final class SaveTracker implements AlertLog.Observer {
 
   private static final long FIRST_WITNESS_RETRY_US = 40_000;
   private static final long MAX_WITNESS_RETRY_US = 500_000;
+  private static final long CROWD_RETRY_SPREAD_US = 1_000_000;
+
+  /** On a crowded channel routes fail and each query floods, so few records are a storm. */
+  private static final int CROWD_STORM_RECORD_COUNT = 3;
+
+  private static final long CROWD_STORM_PERIOD_US = 2_000_000;
 
   /** Keeps the query off the path to command while an incident's first keyframe is on it. */
   private static final long QUERY_DELAY_US = 250_000;
@@ -256,14 +262,19 @@ final class SaveTracker implements AlertLog.Observer {
     counters.increment(AlertCounter.ALERT_WITNESS_ROUNDS);
     progress.witnessRetry.onAttempt(context);
     if (parts.link().isSaturated() || parts.link().getContention().isHigh()) {
-      progress.witnessRetry.setDueUs(context.getNowUs() + MAX_WITNESS_RETRY_US);
+      long spreadUs = parts.link().getContention().isCrowdStorm() ? CROWD_RETRY_SPREAD_US : 0;
+      progress.witnessRetry.setDueUs(
+          context.getNowUs() + MAX_WITNESS_RETRY_US + context.getRandom().nextLong(1 + spreadUs));
     }
   }
 
   private void askCommand(Progress progress, long nowUs) {
     boolean isStorm =
         announcer.hasAppended(StormReceipts.STORM_RECORD_COUNT, StormReceipts.PERIOD_US);
-    boolean isContended = parts.link().getContention().isHigh();
+    boolean isContended =
+        parts.link().getContention().isHigh()
+            || (parts.link().isCrowded()
+                && announcer.hasAppended(CROWD_STORM_RECORD_COUNT, CROWD_STORM_PERIOD_US));
     if ((isStorm && progress.queryDeferralCount == 0)
         || (isContended && progress.queryDeferralCount < MAX_QUERY_DEFERRALS)) {
       progress.queryDeferralCount++;

@@ -48,6 +48,7 @@ public final class TestDevice implements Host, Storage {
   private boolean isPaused;
   private long clockOriginUs;
   private long wallClockStepMs;
+  private boolean isUplinkDetached;
   private double driftPpm;
   private long wakeUpUs = Protocol.NEVER;
 
@@ -128,6 +129,11 @@ public final class TestDevice implements Host, Storage {
     wallClockStepMs += stepMs;
   }
 
+  /** Makes the uplink interface report that it has no cell. */
+  public void detachUplink() {
+    isUplinkDetached = true;
+  }
+
   public Member getMember() {
     return member;
   }
@@ -171,7 +177,7 @@ public final class TestDevice implements Host, Storage {
 
   @Override
   public boolean isUplinkAttached() {
-    return hasMedium(Medium.UPLINK);
+    return hasMedium(Medium.UPLINK) && !isUplinkDetached;
   }
 
   @Override

@@ -196,6 +196,19 @@ class UplinkServiceTest {
   }
 
   @Test
+  void shouldReplaceABridgeThatLosesItsCellBeforeItsAnnouncementExpires() {
+    bootVenue(20, 10, FAST_CELL);
+    guards.forEach(guard -> guard.hasMeshPath = false);
+    network.runForMs(6000);
+    Station detached = getBridges().get(0);
+
+    detached.device.detachUplink();
+    network.runForMs(700);
+
+    assertThat(getBridges()).isNotEmpty().doesNotContain(detached);
+  }
+
+  @Test
   void shouldFindTheOnlyWorkingUplinkAmongBlackHoles() {
     bootVenue(40, 10, null);
     guards.forEach(guard -> guard.hasMeshPath = false);

@@ -33,4 +33,29 @@ final class RepairUnderLoadTest {
     assertThat(run.getEvents(HistoryEvent.AlertShow.class)).hasSize(250 * 251);
     assertThat(run.getCounter("alert_fetches")).as("fetches").isLessThan(10 * 251);
   }
+
+  @Test
+  void deliversABurstToAJammedCrowdThatAlsoCarriesMedia() {
+    TestRun run =
+        new TestVenue()
+            .addGuardGrid(15, 8, 6)
+            .addScreen(0, -5)
+            .simulate(
+                """
+                warmup_s: 6
+                duration_s: 12
+                radio: {sense_range_m: 40}
+                events:
+                  - {at_s: 0, action: publish, devices: 50, duration_s: 12}
+                  - {at_s: 0, action: watch, devices: 60-121, source: 50, duration_s: 12}
+                  - {at_s: 0, action: talk, devices: 10, talkgroup: all, duration_s: 12}
+                  - {at_s: 1, action: jam, x_m: 40, y_m: 20, radius_m: 80, share: 0.88,
+                     duration_s: 11}
+                  - {at_s: 2, action: alert, devices: 1-60, text: Crush, spread_s: 2}
+                """);
+
+    run.assertPassed();
+    assertThat(run.getEvents(HistoryEvent.AlertShow.class)).hasSize(60 * 121);
+    assertThat(run.getCounter("alert_media_suspensions")).isPositive();
+  }
 }

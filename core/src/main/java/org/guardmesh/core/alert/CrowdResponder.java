@@ -1,0 +1,70 @@
+package org.guardmesh.core.alert;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.guardmesh.core.airtime.TrafficClass;
+import org.guardmesh.core.api.Medium;
+import org.guardmesh.core.runtime.NodeContext;
+import org.guardmesh.core.runtime.Timer;
+
+/**
+ * Answers the broadcast fetches that this node overhears, several with one datagram.
+ *
+ * <p>On a crowded channel a frame reaches a given neighbor about one time in three, so a request
+ * and its reply seldom both arrive. Some holder does hear each request. It waits a random time, and
+ * then broadcasts the requested records that it has not heard another holder send.
+ */
+final class CrowdResponder {
+  /** Overheard requests past this are ignored; their senders repeat them. */
+  private static final int MAX_RECORD_COUNT = 64;
+
+  /** The longest wait for each neighbor, which bounds the responses of a neighborhood. */
+  private static final long SLOT_US = 30_000;
+
+  private final NodeContext context;
+  private final AlertLink link;
+  private final RepairServer server;
+  private final Timer timer;
+  private final Map<RecordId, AlertRecord> requested = new LinkedHashMap<>();
+
+  CrowdResponder(NodeContext context, AlertLink link, RepairServer server) {
+    this.context = context;
+    this.link = link;
+    this.server = server;
+    this.timer = context.createTimer(this::sendBundle);
+  }
+
+  void onFetchOverheard(Fetch fetch) {
+    for (AlertRecord record : server.listRecords(fetch)) {
+      if (requested.size() < MAX_RECORD_COUNT) {
+        requested.put(record.getId(), record);
+      }
+    }
+    if (!requested.isEmpty() && !timer.isPending()) {
+      long maxWaitUs = SLOT_US * link.getRadioNeighborCount();
+      timer.scheduleAt(context.getNowUs() + context.getRandom().nextLong(1 + maxWaitUs));
+    }
+  }
+
+  void onRecordsOverheard(List<AlertRecord> records) {
+    if (!requested.isEmpty()) {
+      records.forEach(record -> requested.remove(record.getId()));
+    }
+  }
+
+  /** Starts at a random record, so that holders who cannot hear each other send different ones. */
+  private void sendBundle() {
+    if (requested.isEmpty()) {
+      return;
+    }
+    List<AlertRecord> records = new ArrayList<>(requested.values());
+    requested.clear();
+    Collections.rotate(records, context.getRandom().nextInt(records.size()));
+    context.getCounters(AlertCounter.class).increment(AlertCounter.ALERT_PUSHES);
+    link.broadcast(Medium.RADIO, TrafficClass.ALERT, Bundle.take(new ArrayDeque<>(records)));
+  }
+}
