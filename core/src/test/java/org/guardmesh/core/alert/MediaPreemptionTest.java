@@ -40,7 +40,8 @@ final class MediaPreemptionTest {
 
     assertThat(links).map(MediaPreemptionTest::isVoiceSuspended).containsExactly(true, true, false);
     assertThat(links.get(1).isSuspended(TrafficClass.BULK, Bundle.TYPE.code())).isFalse();
-    network.runForMs(1500);
+    // Beacons repeat the notice for 1 s, and the last one lasts 1.5 s.
+    network.runForMs(2500);
     assertThat(links).noneMatch(MediaPreemptionTest::isVoiceSuspended);
   }
 
