@@ -77,11 +77,29 @@ Giving command-bound chunks class VI gave 0.42 and 0.40 against 0.38 and 0.40 of
 ## Slow hosts
 
 With processes on many machines, a hop took about 9 ms, not 0.3 ms, and fixed timers tripled the airtime. Timers now add the measured
-latency. Above 2 ms, a custodian prefers long hops and adds parity, as a repair then costs more time than a burst. East with 7 ms plus 3 ms of
+latency. Above a threshold, a custodian prefers long hops and adds parity, as a repair then costs more time than a burst. East with 7 ms plus 3 ms of
 jitter, join max on two seeds: 1,115 and 1,277 ms with little parity; 931 and 747 with more parity and normal hops; 821 and 675 with both.
 
 Voice from 23 hops cannot arrive there. Transit takes 23 x 10 ms, and the safe age bound adds one least one-way delay for each hop,
 23 x 7 ms. Together that is 391 of the 400 ms before any bundling.
+
+The threshold was 2 ms of extra latency, chosen for those 9 ms hops. Once [each host decided its own medium](distributed-medium.md), a hop took 2 to
+3 ms, right at the threshold. East, with a camera and a talker, as means over 8 seeds (4 in the last group):
+
+| Delay + jitter, ms | Variant | Screen join, ms | Base age p50, ms | Enhancement | Time on air, s | Voice age p50, ms |
+|---|---|---|---|---|---|---|
+| 0.6 + 0.6 | Normal hops | 196 | 194 | 0.85 | 29.3 | 107 |
+| | Long hops and parity | 182 | 175 | 0.79 | 30.9 | 89 |
+| 1 + 1 | Normal hops | 286 | 271 | 0.79 | 28.5 | 140 |
+| | Long hops and parity | 227 | 223 | 0.67 | 31.3 | 129 |
+| 1.5 + 1.5 | Normal hops | 382 | 356 | 0.75 | 27.6 | 182 |
+| | Long hops and parity | 258 | 275 | 0.59 | 29.0 | 163 |
+| | ... and pacing that allows for the latency | 320 | 279 | 0.56 | 29.4 | 163 |
+| | ... and slots with half the latency | 288 | 272 | 0.57 | 32.3 | 156 |
+| | ... and less parity | 336 | 274 | 0.65 | 27.5 | 158 |
+
+The threshold is now 1 ms: from there on the mode saves a fifth of the join and of the age, for a tenth more airtime. The other three variants
+gained nothing. At the model's own 0.2 ms, four scenarios' histories were unchanged byte for byte.
 
 ## Next
 

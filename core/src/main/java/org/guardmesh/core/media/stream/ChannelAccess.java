@@ -66,7 +66,7 @@ final class ChannelAccess {
 
   /** Returns whether a round trip costs more time than sending a whole chunk again. */
   boolean isLatencyBound() {
-    return getLatencyUs() > 2_000;
+    return getLatencyUs() > 1_000;
   }
 
   /**
