@@ -26,3 +26,13 @@ catch-up is paced anyway, and a node suspends for at most 5 s in 30. With the fi
 `alert-storm.yaml` and `crush.yaml`, and voice at 0.998 or more in `backlog.yaml` (3 seeds each).
 
 Seeds 1 to 2,000 guided these changes, so a clean run of them overstates the result; [chaos.md](chaos.md) has fresh seeds.
+
+## One device's lag
+
+`sector.yaml` as real processes froze all 150 viewers for 750 to 1,040 ms at about 20 s, in three runs of three (wall clock), and never in the simulator.
+Ten devices are paused at 20 s, so I first blamed a paused forwarder. But even the camera's own neighbors got nothing, and for close to 700 ms,
+which is the length of a suspension. Ten other devices crash at 12 s. Their JVMs come back spread over 1.4 s, where the simulator's all return in one
+instant. Each caught up in about 100 ms, but their lags chained into one episode, and the camera stopped.
+
+An episode now belongs to one device. `MediaPreemptionTest` restarts 20 devices 200 ms apart: its longest freeze fell from 1,015 ms to under 500. In
+six more runs with real processes the freeze p99 was 262 to 376 ms.

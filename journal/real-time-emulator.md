@@ -4,7 +4,8 @@ All figures are wall-clock time unless they say simulated. "Hosts" are 8-core AM
 2x, joined by a tunnelled network.
 
 **Problem.** 2,462 JVMs need about 140 cores, so they span many machines, yet the medium is one shared thing that must be decided in one
-place, in real time.
+place, in real time. That premise was wrong: this entry describes the single arbiter (last at commit ae90fb1), which
+[distributed-medium.md](distributed-medium.md) replaced. Standby, the signals file and the stamping of send times remain.
 
 ## Design
 
@@ -52,7 +53,8 @@ hosts, `sector.yaml` had joins of 7 s and an alert p99 of 540 ms. With the warm-
 
 ## The gap to the simulator
 
-docs/running.md has the final figures. Every gap over 25% but that of the slowest alert save has one cause, the 9 ms that the harness adds to each of up to 23 hops: the
+The last runs (cb910f2) held every promise, but had a freeze p99 of 1,208 and 1,346 ms, a voice share of 0.86 and 0.80, a worst talker at 0, and a
+join p99 of 760 and 748 ms. Every gap over 25% but that of the slowest alert save has one cause, the 9 ms that the harness adds to each of up to 23 hops: the
 simulator with a processing delay of 7 ms plus 4 ms of jitter reproduces them. Its worst joins are even longer (6.9 s; 1.9 s at 6 + 3 ms on
 an earlier commit), because a frame that is over 500 ms old does not count as a join, and command's frames are near that age. Voice from the far end spends about 210 ms in
 transit, and its safe age bound adds up to another minimum delay for each hop, so it is dropped at the 400 ms limit, as promised.
