@@ -26,6 +26,9 @@ final class Transmitter {
 
   private static final long COPY_SPACING_US = 300;
 
+  /** On slow hosts a retry takes 40 ms, so copies are spaced to outlast a hidden node's burst. */
+  private static final long PARITY_SPACING_US = 3_500;
+
   /** Why a burst is sent. When requests merge, the last in this order prevails. */
   private enum Purpose {
     PUSH,
@@ -135,9 +138,8 @@ final class Transmitter {
       jobs.remove(next);
       if (next.count > 1 && next.chunk.getHeader().getSymbolCount() == 1) {
         // Copies that were queued together would share one datagram, and its fate.
-        jobs.add(
-            new Job(
-                next.chunk, next.outlet, next.count - 1, nowUs + COPY_SPACING_US, next.purpose));
+        long spacingUs = stream.isLatencyBound() ? PARITY_SPACING_US : COPY_SPACING_US;
+        jobs.add(new Job(next.chunk, next.outlet, next.count - 1, nowUs + spacingUs, next.purpose));
         next.count = 1;
       }
       sendBurst(next, nowUs);
