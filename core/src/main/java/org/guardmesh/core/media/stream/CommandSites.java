@@ -16,7 +16,8 @@ import org.guardmesh.core.security.Keyring;
  *
  * <p>A pushed chunk stops at the nearest screen and reaches the others over the LAN, so a split
  * command cannot rely on push. The lowest screen of each LAN, or <i>site</i>, floods a {@link
- * SiteAnnouncement}, at intervals that double from each change. See journal/split-command.md.
+ * SiteAnnouncement}, at intervals that double from each change, unless every enrolled screen is on
+ * that LAN. See journal/split-command.md.
  */
 public final class CommandSites {
   private static final long CHECK_INTERVAL_US = 500_000;
@@ -84,6 +85,12 @@ public final class CommandSites {
     return context.getNowUs() - neighbor.getLastHeardUs() < LAN_TIMEOUT_US;
   }
 
+  private long countEnrolledScreens() {
+    return keyring.getRoster().listMembers().stream()
+        .filter(member -> keyring.isCommand(member.id()))
+        .count();
+  }
+
   private void resetInterval() {
     intervalUs = CHECK_INTERVAL_US;
     nextAnnouncementUs = context.getNowUs();
@@ -108,7 +115,9 @@ public final class CommandSites {
     }
     lanScreenCount = screenCount;
     if (isLowest && nowUs >= nextAnnouncementUs) {
-      flooder.flood(TrafficClass.SIGNAL, new SiteAnnouncement(), Flooder.UNLIMITED_HOPS);
+      if (screenCount + 1 < countEnrolledScreens()) {
+        flooder.flood(TrafficClass.SIGNAL, new SiteAnnouncement(), Flooder.UNLIMITED_HOPS);
+      }
       nextAnnouncementUs = nowUs + intervalUs;
       intervalUs = Math.min(2 * intervalUs, MAX_ANNOUNCEMENT_INTERVAL_US);
     }
