@@ -83,8 +83,11 @@ def print_summary(record: Record, timeline: Timeline) -> None:
     for name in ("base", "voice"):
         viewer_shares = [x for flow, x in media.get_viewer_shares().items() if flow[0] == name]
         print(f"worst viewer's share of one source's {name}: {min(viewer_shares, default=0):.3f}")
-    outage_count = len(list(media.find_long_outages()))
-    print(f"video outages of {LONG_OUTAGE_S} s or more while connected: {outage_count}")
+    outages = list(media.find_long_outages())
+    print(
+        f"video outages of {LONG_OUTAGE_S} s or more while connected: {len(outages)},"
+        f" {sum(outages)} of them in the shortage"
+    )
     lag_s = max((event["lag_s"] for event in record.select_events("lag")), default=0.05)
     print(f"longest stall of the clients' process: at most {lag_s * 1000:.0f} ms")
 

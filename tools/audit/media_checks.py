@@ -172,13 +172,14 @@ class MediaChecks:
             if flow[0] != "enhancement" and len(values) >= MIN_DUE_COUNT
         }
 
-    def find_long_outages(self) -> Iterator[Event]:
-        """Yields the start of each wait in which a viewer was connected for LONG_OUTAGE_S."""
+    def find_long_outages(self) -> Iterator[bool]:
+        """For each wait of LONG_OUTAGE_S while connected, yields whether it met the shortage."""
+        shortage = next(self.record.select_events("shortage_end"))
         for start, end in self.find_waits(is_refusal_sufficient=False):
             viewer, source = start["device"], start["source"]
             times = self.timeline.find_window_ends(viewer, source, start["t"], LONG_OUTAGE_S)
             if times and times[0] < end["t"]:
-                yield start
+                yield start["t"] < shortage["t"] and end["t"] > shortage["start_time"]
 
     def check_talk_silent_refusal(self) -> Iterator[str]:
         presses: dict[str, Event] = {}
