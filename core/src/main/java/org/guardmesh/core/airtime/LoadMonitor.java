@@ -23,6 +23,11 @@ public final class LoadMonitor {
   /** If foreign traffic leaves less than this, each hop takes several attempts. */
   private static final double SATURATED_SHARE = 0.3;
 
+  /** The slow average falls below this about a second after heavy foreign traffic starts. */
+  private static final double JAMMED_SLOW_SHARE = 0.5;
+
+  private static final double SLOW_TIME_CONSTANT_US = 1_000_000;
+
   /** From about this many contenders on, most frames collide in the gaps of foreign traffic. */
   private static final int CROWD_NEIGHBOR_COUNT = 12;
 
@@ -45,6 +50,7 @@ public final class LoadMonitor {
   private double ownShare;
   private double heardShare;
   private double busyShare;
+  private double slowAvailableShare = 1;
 
   private double peakReport;
   private long peakReportExpiryUs;
@@ -89,12 +95,20 @@ public final class LoadMonitor {
   }
 
   /**
-   * Returns whether {@code neighborCount} devices on a saturated channel are so many that each
+   * Returns whether the channel has been saturated for about a second. The collisions of a burst of
+   * the mesh's own traffic also read as saturation, but end sooner.
+   */
+  public boolean isJammed() {
+    return isSaturated() && slowAvailableShare < JAMMED_SLOW_SHARE;
+  }
+
+  /**
+   * Returns whether {@code neighborCount} devices on a jammed channel are so many that each
    * optional frame costs more deliveries than it adds. Utilization cannot show this, because
    * collided frames look like foreign traffic.
    */
   public boolean isCrowded(int neighborCount) {
-    return neighborCount >= CROWD_NEIGHBOR_COUNT && isSaturated();
+    return neighborCount >= CROWD_NEIGHBOR_COUNT && isJammed();
   }
 
   /** Returns the highest utilization that this node or a neighbor reports. */
@@ -189,5 +203,7 @@ public final class LoadMonitor {
     sampledUs = nowUs;
     sampledSentUs = totalSentUs;
     heardUs = 0;
+    double slowWeight = elapsedUs / (elapsedUs + SLOW_TIME_CONSTANT_US);
+    slowAvailableShare += slowWeight * (getAvailableShare() - slowAvailableShare);
   }
 }

@@ -68,8 +68,8 @@ final class AlertLink {
   }
 
   /**
-   * Returns whether this node and {@code neighbor} are both in a crowd on a saturated radio. A
-   * unicast then mostly collides, and the radio repeats that collision up to seven times.
+   * Returns whether this node and {@code neighbor} are both in a crowd on a jammed radio. A unicast
+   * then mostly collides, and the radio repeats that collision up to seven times.
    */
   boolean sharesCrowd(Neighbor neighbor) {
     return neighbor.getMedium() == Medium.RADIO
@@ -94,7 +94,7 @@ final class AlertLink {
 
   /** Notes that a verified radio neighbor has left this node's fetches unanswered. */
   void onRepairStalled() {
-    preemption.onOverdue(context.getDeviceId(), 1, isSaturated());
+    preemption.onOverdue(context.getDeviceId(), 1, link.getLoadMonitor().isJammed());
   }
 
   /** Notes that a verified radio neighbor holds more records than this node. */

@@ -2,17 +2,20 @@ package org.guardmesh.core.alert;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.guardmesh.core.airtime.TrafficClass;
 import org.guardmesh.core.api.Medium;
 import org.guardmesh.core.runtime.NodeContext;
 import org.guardmesh.core.runtime.Timer;
 
 /**
- * Answers the broadcast fetches that this node overhears, several with one datagram.
+ * Answers the broadcast fetches and lagging digests that this node overhears, several with one
+ * datagram.
  *
  * <p>On a crowded channel a frame reaches a given neighbor about one time in three, so a request
  * and its reply seldom both arrive. Some holder does hear each request. It waits a random time, and
@@ -23,15 +26,17 @@ final class CrowdResponder {
   private static final int MAX_RECORD_COUNT = 64;
 
   /** The longest wait for each neighbor, which bounds the responses of a neighborhood. */
-  private static final long SLOT_US = 30_000;
+  private static final long SLOT_US = 100_000;
 
   private final NodeContext context;
   private final AlertLink link;
   private final RepairServer server;
+  private final AlertLog log;
   private final Timer timer;
   private final Map<RecordId, AlertRecord> requested = new LinkedHashMap<>();
 
-  CrowdResponder(NodeContext context, AlertLink link, RepairServer server) {
+  CrowdResponder(NodeContext context, AlertLink link, RepairServer server, AlertLog log) {
+    this.log = log;
     this.context = context;
     this.link = link;
     this.server = server;
@@ -39,7 +44,25 @@ final class CrowdResponder {
   }
 
   void onFetchOverheard(Fetch fetch) {
-    for (AlertRecord record : server.listRecords(fetch)) {
+    addRecords(server.listRecords(fetch));
+  }
+
+  /**
+   * Offers the end of the log to a neighbor that has {@code lagCount} fewer records. It is twice as
+   * long as the lag, since neighbors store records in different orders.
+   */
+  void onNeighborLagging(long lagCount) {
+    List<LogFrame.Entry> entries = log.getEntries();
+    int count = (int) Math.min(Math.min(entries.size(), MAX_RECORD_COUNT), 2 * lagCount);
+    addRecords(
+        entries.subList(entries.size() - count, entries.size()).stream()
+            .map(LogFrame.Entry::record)
+            .filter(record -> log.getStreams().isPublished(record.getId()))
+            .collect(Collectors.toList()));
+  }
+
+  private void addRecords(Collection<AlertRecord> records) {
+    for (AlertRecord record : records) {
       if (requested.size() < MAX_RECORD_COUNT) {
         requested.put(record.getId(), record);
       }

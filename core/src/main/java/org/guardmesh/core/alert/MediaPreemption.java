@@ -40,8 +40,8 @@ final class MediaPreemption {
 
   private static final long SUSPENSION_US = 700_000;
 
-  /** Outlasts the gaps between the few digests that a collapsed channel delivers. */
-  private static final long FULL_SUSPENSION_US = 1_500_000;
+  /** Outlasts the gaps between the few digests that a jammed channel delivers. */
+  private static final long JAMMED_SUSPENSION_US = 1_500_000;
 
   private static final long NOTICE_INTERVAL_US = 300_000;
 
@@ -94,16 +94,18 @@ final class MediaPreemption {
     long lagUs = nowUs - startUs;
     boolean isPersistent =
         lagUs > VIDEO_LAG_US && link.getLoadMonitor().getBusyShare() > MIN_BUSY_SHARE;
-    if (isSaturated && lagCount <= MAX_LAG_COUNT) {
+    boolean isJammed = isSaturated && link.getLoadMonitor().isJammed();
+    if (isJammed && lagCount <= MAX_LAG_COUNT) {
       beaconNoticeUntilUs = nowUs + REPORT_GAP_US;
     }
     boolean stopsVoice = isSaturated || lagUs > VOICE_LAG_US;
     if ((isSaturated || isPersistent)
         && trySuspend(stopsVoice)
+        && (isJammed || isPersistent)
         && lagCount <= MAX_LAG_COUNT
         && nowUs >= nextNoticeUs) {
       postponeNotice();
-      link.broadcast(Medium.RADIO, TrafficClass.ALERT, new OverdueNotice(stopsVoice), nextNoticeUs);
+      link.broadcast(Medium.RADIO, TrafficClass.ALERT, new OverdueNotice(isJammed), nextNoticeUs);
     }
   }
 
@@ -126,7 +128,8 @@ final class MediaPreemption {
 
   private boolean trySuspend(boolean stopsVoice) {
     long nowUs = context.getNowUs();
-    long untilUs = nowUs + (stopsVoice ? FULL_SUSPENSION_US : SUSPENSION_US);
+    long untilUs =
+        nowUs + (link.getLoadMonitor().isJammed() ? JAMMED_SUSPENSION_US : SUSPENSION_US);
     if (!budget.tryTake((double) Math.max(0, untilUs - Math.max(nowUs, suspendedUntilUs)), nowUs)) {
       return false;
     }

@@ -155,6 +155,18 @@ final class RepairClient {
     }
   }
 
+  /** Shortens the waits that were drawn for a crowded channel, once the jamming has ended. */
+  void onChannelCleared() {
+    long dueUs = context.getNowUs() + drawBackoffUs();
+    nextFetchUs = Math.min(nextFetchUs, dueUs);
+    nextSummaryUs = Math.min(nextSummaryUs, dueUs);
+    gaps.values().forEach(gap -> gap.dueUs = Math.min(gap.dueUs, dueUs));
+    schedule(dueUs);
+    if (summaryPeer != null) {
+      summaryTimer.scheduleNoLaterThan(dueUs);
+    }
+  }
+
   /** Handles a reply that held {@code newCount} new records. */
   void onReply(Neighbor sender, FetchReply reply, int newCount) {
     long nowUs = context.getNowUs();

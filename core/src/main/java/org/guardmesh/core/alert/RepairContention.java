@@ -25,24 +25,33 @@ final class RepairContention {
   /** A crowded channel delivers only about ten digests a second. */
   private static final double CROWD_GAIN = 1.0 / 4;
 
-  /** A crowded channel delivers some tens of frames a second, of which requests may be ten. */
-  private static final long CROWD_SLOT_US = 100_000;
+  /** A crowded channel delivers some tens of frames a second, and most must carry records. */
+  private static final long CROWD_SLOT_US = 150_000;
 
   private static final long MAX_CROWD_BACKOFF_US = 3_000_000;
   private static final double STORM_DISAGREEMENT = 0.5;
 
+  /** Well above saturation, so that noise in the estimate does not cancel the backoffs. */
+  private static final double CLEAR_SHARE = 0.5;
+
   private final LinkLayer link;
   private int previousHash;
   private double disagreement;
+  private boolean wasCrowded;
 
   RepairContention(LinkLayer link) {
     this.link = link;
   }
 
-  void onRadioDigest(Digest digest) {
-    double gain = link.isCrowded() ? CROWD_GAIN : GAIN;
+  /** Returns whether a crowded channel has just cleared, so that earlier backoffs are too long. */
+  boolean onRadioDigest(Digest digest) {
+    boolean isCrowded = link.isCrowded();
+    double gain = isCrowded ? CROWD_GAIN : GAIN;
     disagreement += gain * ((digest.hash() == previousHash ? 0 : 1) - disagreement);
     previousHash = digest.hash();
+    boolean hasCleared = wasCrowded && link.getLoadMonitor().getAvailableShare() > CLEAR_SHARE;
+    wasCrowded = isCrowded || (wasCrowded && !hasCleared);
+    return hasCleared;
   }
 
   /** Returns the length of the interval over which this node spreads its next radio request. */

@@ -60,7 +60,7 @@ final class Replicator {
     this.spreader = new RepairSpreader(context, link, flooder);
     this.uplinkPusher = new UplinkPusher(context, linkLayer.getUplinkPort(), link, log);
     this.server = new RepairServer(link, streams);
-    this.responder = new CrowdResponder(context, link, server);
+    this.responder = new CrowdResponder(context, link, server, log);
     log.addObserver(announcer);
     log.addObserver(uplinkPusher);
     linkLayer.addBeaconSource(announcer);
@@ -142,7 +142,9 @@ final class Replicator {
     if (sender.getMedium() == Medium.UPLINK) {
       uplinkPusher.onDigest(sender, isEqual);
     } else if (sender.getMedium() == Medium.RADIO) {
-      link.getContention().onRadioDigest(digest);
+      if (link.getContention().onRadioDigest(digest)) {
+        getClient(sender).onChannelCleared();
+      }
     }
     if (isEqual) {
       hasMatched |= sender.isVerified();
@@ -161,6 +163,9 @@ final class Replicator {
     if (digest.count() < expectedCount && sender.getMedium() == Medium.RADIO) {
       announcer.onNeighborLagging(sender, expectedCount - digest.count());
       spreader.onDemand();
+      if (link.getContention().isCrowdStorm()) {
+        responder.onNeighborLagging(expectedCount - digest.count());
+      }
     } else if (digest.count() > expectedCount
         && sender.getMedium() == Medium.RADIO
         && sender.isVerified()) {

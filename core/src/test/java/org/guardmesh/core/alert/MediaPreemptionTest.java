@@ -11,7 +11,7 @@ import org.guardmesh.core.testing.TestNetwork;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The reach and the limit of a suspension, on a chain of three devices. */
+/** The reach and the limit of a suspension, on a jammed chain of three devices. */
 final class MediaPreemptionTest {
   private static final int MEDIA_CODE = 48;
   private static final int LAGGING_ID = 99;
@@ -26,6 +26,7 @@ final class MediaPreemptionTest {
     network.connect(devices.get(0), devices.get(1));
     network.connect(devices.get(1), devices.get(2));
     for (TestDevice device : devices) {
+      device.reportJamming();
       TestDevice.LinkStack stack = device.bootLinkStack();
       links.add(stack.link());
       preemptions.add(new MediaPreemption(stack.context(), stack.link()));

@@ -49,6 +49,7 @@ public final class TestDevice implements Host, Storage {
   private long clockOriginUs;
   private long wallClockStepMs;
   private boolean isUplinkDetached;
+  private boolean reportsJamming;
   private double driftPpm;
   private long wakeUpUs = Protocol.NEVER;
 
@@ -134,6 +135,11 @@ public final class TestDevice implements Host, Storage {
     isUplinkDetached = true;
   }
 
+  /** Makes the radio report a channel that is 90% busy. Links are not affected. */
+  public void reportJamming() {
+    reportsJamming = true;
+  }
+
   public Member getMember() {
     return member;
   }
@@ -172,7 +178,7 @@ public final class TestDevice implements Host, Storage {
 
   @Override
   public long getRadioBusyUs() {
-    return UNAVAILABLE;
+    return reportsJamming ? getTimeUs() * 9 / 10 : UNAVAILABLE;
   }
 
   @Override
