@@ -29,8 +29,11 @@ public final class VoiceService implements VoiceApi, Transport.Listener {
   /** Time left for the client to receive and play a frame. */
   private static final long DELIVERY_MARGIN_US = 10_000;
 
-  /** The stream and the source-clock time of the last frame played from a device. */
-  private record Played(long stream, long sourceTimeUs) {}
+  /**
+   * The stream and the source-clock time of the last frame played from a device. It outlives its
+   * stream, which can expire while its announcements are lost, and then return with cached chunks.
+   */
+  private record Played(long stream, long sourceTimeUs, boolean isStreamRemoved) {}
 
   private final NodeContext context;
   private final Transport transport;
@@ -148,7 +151,8 @@ public final class VoiceService implements VoiceApi, Transport.Listener {
     closePlayer(stream);
     Played played = playedBySource.get(stream.getSource());
     if (played != null && played.stream() == stream.getId()) {
-      playedBySource.remove(stream.getSource());
+      playedBySource.put(
+          stream.getSource(), new Played(played.stream(), played.sourceTimeUs(), true));
     }
   }
 
@@ -191,7 +195,7 @@ public final class VoiceService implements VoiceApi, Transport.Listener {
       Played played = playedBySource.get(stream.getSource());
       boolean isPassed =
           played != null
-              && played.stream() != stream.getId()
+              && (played.isStreamRemoved() || played.stream() != stream.getId())
               && StreamId.isSameBoot(played.stream(), stream.getId())
               && sourceTimeUs <= played.sourceTimeUs();
       // A frame from before this boot may have been played before a crash.
@@ -200,7 +204,7 @@ public final class VoiceService implements VoiceApi, Transport.Listener {
           || context.getNowUs() + DELIVERY_MARGIN_US > frame.getDeadlineUs()) {
         counters.increment(MediaCounter.MEDIA_DROPPED_LATE_FRAME);
       } else {
-        playedBySource.put(stream.getSource(), new Played(stream.getId(), sourceTimeUs));
+        playedBySource.put(stream.getSource(), new Played(stream.getId(), sourceTimeUs, false));
         listener.onVoiceFrame(stream.getSource(), stream.getLabel(), frame);
       }
     }
