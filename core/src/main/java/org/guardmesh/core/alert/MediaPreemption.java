@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Map;
 import org.guardmesh.core.airtime.TrafficClass;
 import org.guardmesh.core.api.Medium;
+import org.guardmesh.core.api.VideoFrame;
+import org.guardmesh.core.api.VoiceFrame;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.neighbor.Neighbor;
 import org.guardmesh.core.runtime.NodeContext;
@@ -40,8 +42,14 @@ final class MediaPreemption {
 
   private static final long SUSPENSION_US = 700_000;
 
-  /** Outlasts the gaps between the few digests that a jammed channel delivers. */
-  private static final long JAMMED_SUSPENSION_US = 1_500_000;
+  /** Outlasts the gaps between the few digests that a crowded channel delivers. */
+  private static final long CROWD_SUSPENSION_US = 1_500_000;
+
+  /**
+   * Video stays off this much longer than voice. It would otherwise be repaired afterwards, within
+   * its longer age limit, and so survive an interval in which voice was lost.
+   */
+  private static final long VIDEO_EXTENSION_US = VideoFrame.MAX_AGE_US - VoiceFrame.MAX_AGE_US;
 
   private static final long NOTICE_INTERVAL_US = 300_000;
 
@@ -59,6 +67,7 @@ final class MediaPreemption {
 
   private final Map<Integer, Episode> episodesByDeviceId = new HashMap<>();
   private long suspendedUntilUs;
+  private long videoUntilUs;
   private long nextNoticeUs;
   private long beaconNoticeUntilUs;
   private long expectedCount;
@@ -95,7 +104,7 @@ final class MediaPreemption {
     boolean isPersistent =
         lagUs > VIDEO_LAG_US && link.getLoadMonitor().getBusyShare() > MIN_BUSY_SHARE;
     boolean isJammed = isSaturated && link.getLoadMonitor().isJammed();
-    if (isJammed && lagCount <= MAX_LAG_COUNT) {
+    if (link.isCrowded() && lagCount <= MAX_LAG_COUNT) {
       beaconNoticeUntilUs = nowUs + REPORT_GAP_US;
     }
     boolean stopsVoice = isSaturated || lagUs > VOICE_LAG_US;
@@ -128,17 +137,17 @@ final class MediaPreemption {
 
   private boolean trySuspend(boolean stopsVoice) {
     long nowUs = context.getNowUs();
-    long untilUs =
-        nowUs + (link.getLoadMonitor().isJammed() ? JAMMED_SUSPENSION_US : SUSPENSION_US);
+    long untilUs = nowUs + (link.isCrowded() ? CROWD_SUSPENSION_US : SUSPENSION_US);
     if (!budget.tryTake((double) Math.max(0, untilUs - Math.max(nowUs, suspendedUntilUs)), nowUs)) {
       return false;
     }
     context.getCounters(AlertCounter.class).increment(AlertCounter.ALERT_MEDIA_SUSPENSIONS);
     suspendedUntilUs = Math.max(suspendedUntilUs, untilUs);
-    link.suspendVideoUntil(suspendedUntilUs);
     if (stopsVoice) {
       link.suspendMediaUntil(untilUs);
     }
+    videoUntilUs = Math.max(videoUntilUs, untilUs + (stopsVoice ? VIDEO_EXTENSION_US : 0));
+    link.suspendVideoUntil(videoUntilUs);
     return true;
   }
 }

@@ -41,9 +41,11 @@ final class MediaPreemptionTest {
 
     assertThat(links).map(MediaPreemptionTest::isVoiceSuspended).containsExactly(true, true, false);
     assertThat(links.get(1).isSuspended(TrafficClass.BULK, Bundle.TYPE.code())).isFalse();
-    // Beacons repeat the notice for 1 s, and the last one lasts 1.5 s.
-    network.runForMs(2500);
+    network.runForMs(700);
     assertThat(links).noneMatch(MediaPreemptionTest::isVoiceSuspended);
+    assertThat(links.get(1).isSuspended(TrafficClass.BASE_VIDEO, MEDIA_CODE)).isTrue();
+    network.runForMs(1100);
+    assertThat(links).noneMatch(link -> link.isSuspended(TrafficClass.BASE_VIDEO, MEDIA_CODE));
   }
 
   @Test
