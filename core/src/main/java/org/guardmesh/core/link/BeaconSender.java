@@ -149,7 +149,7 @@ final class BeaconSender {
     for (Neighbor neighbor : neighbors) {
       Handshake handshake = neighbor.getHandshake();
       boolean isDue =
-          handshake.isEchoDue(neighbor.getLastHeardUs(), nowUs)
+          neighbor.isEchoDue(nowUs)
               || (nowUs - handshake.getEchoSentUs() > ECHO_REFRESH_US && refreshCount-- > 0);
       if (isDue && echoTargets.size() < MAX_ECHO_COUNT) {
         echoTargets.add(neighbor);

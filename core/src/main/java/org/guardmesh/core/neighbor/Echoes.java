@@ -44,7 +44,7 @@ public final class Echoes implements Message {
       long offsetUs =
           target.inboundClock.getOffsetUs(nowUs + MAX_QUEUE_US)
               - 2 * ClockBound.MAX_TIMESTAMP_LEAD_US;
-      boolean isRequest = target.getHandshake().onEchoSent(nowUs);
+      boolean isRequest = target.getHandshake().onEchoSent(offsetUs, nowUs);
       entries[size++] = getTarget(target.getId(), target.bootIdHigh);
       entries[size++] = (offsetUs >> OFFSET_SHIFT) << 1 | (isRequest ? 1 : 0);
     }

@@ -205,6 +205,16 @@ public final class Neighbor {
     return accessDelayUs;
   }
 
+  /**
+   * Returns whether the next beacon must carry an echo. The first ones can derive from datagrams
+   * that a booting host delayed, and a loose bound makes all media on the link seem that much
+   * older.
+   */
+  public boolean isEchoDue(long nowUs) {
+    return handshake.isEchoDue(lastHeardUs, nowUs)
+        || handshake.isBoundOutdated(inboundClock.getOffsetUs(nowUs));
+  }
+
   public Handshake getHandshake() {
     return handshake;
   }

@@ -51,6 +51,18 @@ class LinkLayerTest {
   }
 
   @Test
+  void shouldTightenTheClockBoundSoonAfterASlowHandshake() {
+    network.connectAll(devices, new Link(0, 60_000, 0));
+    bootReceiver();
+    network.runForMs(1_000);
+    network.connectAll(devices, Link.CLEAN);
+    network.runForMs(1_000);
+
+    long boundUs = receiver.findNeighbor(Medium.RADIO, 1).toLocalTimeUs(senderDevice.getTimeUs());
+    assertThat(receiverDevice.getTimeUs() - boundUs).isBetween(0L, 3_000L);
+  }
+
+  @Test
   void shouldAggregateQueuedMessagesInPriorityOrder() {
     sent.clear();
     broadcast(TrafficClass.BASE_VIDEO, "video");
