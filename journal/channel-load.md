@@ -44,3 +44,12 @@ cap of 1 ms, 4 with 120 us, and 1 with **60 us**. That last failure has not been
 
 The cap costs some quality on real hosts: the camera on the idle bridge read 0.44 busy and delivered 26.7 frames a second (one run, on a loaded machine). Delay
 alone cannot separate the two cases; a driver's busy time can.
+
+## The host's own timers
+
+The node's timers can separate them: a loaded host makes them late, and a jam cannot. On 20 real processes with video at a load average of 27, the mean lateness
+was 80 to 170 us while beacons were 30 to 270 us late. The noise is now the larger of the learned value and that lateness, which needs no cap and
+follows the load both ways. Only waits under 2 ms count, as the event loop rounds long ones.
+
+One pair of real runs gave enhancement shares of 0.95 and 0.83 with it, and 0.82 and 0.78 without, at load averages of 27 and 32. That is too few runs to size the gain.
+Simulated timers are never late, so no scenario changes. The sender's lateness is still unknown to the receiver; a beacon could carry it.

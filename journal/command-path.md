@@ -53,6 +53,8 @@ counter, and a guard accepts any value after 4 s without a path.
 
 The uplink cost counted to infinity too, for 6 to 11 s after a black hole. It now carries the age of the last guard's confirmation.
 
+The freezes that remained had other causes: see [dead-ends.md](dead-ends.md).
+
 ## Capacity at the command radios
 
 20 base feeds from both sides, only screens watching, admission off (866 devices, one seed). The channel collapses, and none of these

@@ -18,10 +18,11 @@ on one 32-core machine that other work kept at a load average of 30 to 95.
 | Stale media on real interfaces | In 3 of 6 runs, deadlines were up to 450 ms too late, and voice was played 572 ms old. | Fixed. `BootClock` measured its offset too low when preempted at start, and later stepped forward. Forwarding loops then amplified the error in `SourceClock`. A step was reproduced by pausing nodes as they start; the failing runs did not record one directly. |
 | Silent refusal of a node's second viewer | 2.54 s under faults, and the whole 4 s of a test with a camera that ignores keyframe requests | Fixed: refused after 0.51 s. |
 | A request ID makes a second alert after a lost disk | Two IDs for one request | The manual now says so. |
-| Refusal reasons lag | `no_airtime` for up to 3 s after a source dies, and `not_publishing` after it is back | The manual now says so. |
-| Video collapses behind a bottleneck that drops packets but does not delay beacons | With 1.5 to 4 Mbps for each receiver, 0 to 10% of base frames were shown, and 93 to 100% of voice. | Open. The loss order and refusals hold. A shared radio is a different bottleneck. |
-| Host load reads as a busy channel | Enhancement share 0.005 to 0.08 on an unlimited link; 0.18 to 0.36 once the estimator discounted host noise | Open in part. Video also takes several seconds to start when 20 nodes boot together on a loaded host. |
-| A screen is starved of video on an unlimited link | Seed 3 on 11f5a87, on a quiet host: a screen two hops from the source was shown 59 frames, and its neighbor 410. It was mostly refused with `no_airtime`. | Open, cause unknown. No check fails, as the half-of-all-frames check averages over viewers. Next: trace the shedding estimate on that seed, and check each viewer's share. |
+| Refusal reasons lag | `no_airtime` for up to 3 s after a source dies, and `not_publishing` after it is back | `no_airtime` now ends after 2 s, unless the feed was suspended. The manual says that reasons can lag. |
+| Video collapses behind a bottleneck that drops packets but does not delay beacons | With 1.5 to 4 Mbps for each receiver, 0 to 10% of base frames were shown, and 93 to 100% of voice. | Fixed where the base layers fit: [receiver-bottleneck.md](receiver-bottleneck.md). |
+| Host load reads as a busy channel | Enhancement share 0.005 to 0.08 on an unlimited link; 0.18 to 0.36 once the estimator discounted host noise | Reduced further by [the host's own timers](channel-load.md#the-hosts-own-timers). Video still takes several seconds to start when 20 nodes boot together on a loaded host. |
+| A screen is starved of video on an unlimited link | Seed 3 on 11f5a87, on a quiet host: a screen two hops from the source was shown 59 frames, and its neighbor 410. It was mostly refused with `no_airtime`. | Fixed: the screens had no LAN, [split-command.md](split-command.md). No check had failed, so `viewer_progress` now checks each viewer; it fails on that record. |
+| Far voice is lost for 8 s after a boot | `viewer_progress` failed on seeds 1 and 2: listeners six hops away got 0.27 of a talker, and nothing in the first seconds. | Fixed. A cold JVM delays its first datagrams, so the first echo gave a loose clock bound, which stayed until the refresh and made voice seem too old. A bound is now echoed when it tightens: 0.27 became 0.95, and 0.32 became 0.98. The loose bounds were inferred from the pattern and reproduced in a test, not logged. |
 
 ## Runs
 
@@ -32,6 +33,15 @@ one talk press was answered after 1.04 s, 5 s after its node started, at a load 
 
 Seeds 2 and 3 were repeated on the final core, 11f5a87, at a load average of 3 to 9. Both pass all 22 checks, also with client stalls counted:
 51 faults, 1,366 alerts, 56,627 video frames and 133,446 voice frames. They had 16 and 32 video outages of 5 s or more while connected.
+
+After the fixes for screens, bottlenecks and clock bounds, seeds 1 to 3 pass all 23 checks, at load averages of 50 to 60:
+
+| Seed | Worst viewer's base and voice share | Shortage | Base share in it | Outages of 5 s, in it and outside |
+|---|---|---|---|---|
+| 1 | 0.96, 0.95 | 2.5 Mbps | 0.29 | 11, 0 |
+| 2 | 0.98, 0.98 | 4 Mbps | 0.99 | 0, 0 |
+| 3 | 0.93, 0.77 | 1.5 Mbps | 0.18 | 20, 0 |
+| 3 on 11f5a87 | 0.13, 0.06 | 1.5 Mbps | 0.06 | 27, 5 |
 
 ## Changes to the check after it failed
 
