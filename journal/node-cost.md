@@ -1,7 +1,8 @@
 # A node's CPU and memory
 
-Goals: under 1% of a core when idle, under 5% when forwarding a feed, under 80 MB, and no growth beyond the retained alerts. **The CPU goals
-are missed; memory is at its goal until alerts accumulate.**
+Goals: under 1% of a core when idle, under 5% when forwarding a feed, under 80 MB, and no growth beyond the retained alerts. **Idle CPU misses its
+goal by a factor of two, forwarding is at its goal without margin, and memory meets its goal apart from brief peaks and retained alerts.** The
+[second round](#second-round) has the latest figures; the sections before it describe release 0.2.0.
 
 Figures are wall-clock time on a 32-core AMD EPYC virtual machine that other jobs shared, at load averages of 25 to 190. The rows of one table ran
 side by side on one bridge with about 40 neighbors, so compare within a table only. The roster has 2,462 devices.
@@ -28,8 +29,6 @@ Batching brings the thread to the goal, but the first alert or join pays about h
 25 ms, which is most of the join budget. It stays off by default. It also had a cost that I first missed: without interface signals, the protocol
 estimates channel load from beacon delay. Batched beacons are now left out of that estimate.
 
-Not tried: sending beacons to a second port that is read lazily. It would not delay alerts, but the simulator would have to model it.
-
 Lower compile thresholds (`CompileThresholdScaling=0.1`) gave 3.5% against 3.7% for 4 MB more, and were dropped.
 
 ## Memory
@@ -45,7 +44,7 @@ Resident set in KiB, about 20,000 of it shared file pages. Each row is a side-by
 | No Netty flight recorder events | 82,560 | 82,272 | No |
 | C1 only | 74,604 | 66,660 | No: half as much CPU time again |
 
-## Result
+## Result at 0.2.0
 
 `NodeCostBenchmark`, whole process, second of two equal periods:
 
@@ -79,3 +78,111 @@ The collector's thread took under 0.1% of a core, so this was left alone.
 That is 0.6 to 0.75 kB for each alert and device, the simulated disk's copy included. No real process has run for 12 hours. To cover the process's own layer, one
 node served 15,000 WebSocket connections that each published, watched and talked. What stayed on the heap was the protocol's record of each
 ended feed, about 1.2 kB, and those had begun to expire 45 s later.
+
+## Second round
+
+Six nodes ran side by side with the same 39 neighbors, each with its own camera, at load averages of 13 to 150. A forwarding node there also hears the
+claims for the other feeds, 120 to 180 datagrams a second, so it costs more than in the benchmark. Thread times are from `schedstat`. Each variant is one
+process unless a row gives several values. The C program took 0.44% to 0.90%, mostly 0.5%.
+
+### Wake-ups
+
+| Change, cumulative | Idle: event loop thread, wake-ups a second | Forwarding |
+|---|---|---|
+| 0.2.0 | 2.21% and 2.16%, 187 | 5.67% and 5.58%, 548 |
+| `TimerSlack`, and the loop's body as a method | 2.09% and 2.03%, 177 | 5.55% and 5.44%, 534 |
+| Media timers are canceled when nothing is pending | 2.09% and 2.03%, 179 | 5.30% and 5.15%, 476 |
+
+The values are two consecutive periods of 30 s.
+
+- I had believed that timeouts over 20 ms were rounded up. Beacons interrupt the wait, so the remainder always became short, and each timer ended in a
+  precise wait. The loop's body was also still interpreted after minutes.
+- Counting expiries by timer showed two for each frame that found nothing to do: the repair request for a chunk that had since completed, and the
+  timeout of a claim that had arrived.
+
+Canceling changes the order of events, so histories differ. Over 12 seeds of `sector.yaml`, before and after:
+
+| Figure, median (worst) | Before | After |
+|---|---|---|
+| Simulator's CPU time | 54.4 s (58.4) | 51.7 s (56.4) |
+| Join p99, simulated | 163 ms (263) | 175 ms (244) |
+| Freeze p99, simulated | 237 ms (361) | 251 ms (1,081 on seed 2; the next is 319) |
+
+I found no path on which a canceled timer would have sent anything, and did not trace the freeze on seed 2.
+
+### Collector
+
+I had dismissed the collector too early, from a feed that had shed its upper layers. A whole 1.2 Mbps feed allocates 2.6 MB/s, and its chunks outlive a
+192 kB survivor space. Their promotion caused a full collection about every 9 s, and the one that I looked at paused voice and alerts for 23 ms.
+
+| Young generation | Collector thread, forwarding | Full collections, start-up included | Resident KiB |
+|---|---|---|---|
+| 2 MB | 0.27% | 12 | 77,472 |
+| 4 MB (another run, against 0.41% and 77,108) | 0.21% | | 79,344 |
+| **3 MB, `SurvivorRatio=2`, `TargetSurvivorRatio=90`** | 0.15% | 4 | 79,128 |
+| 4 MB, `SurvivorRatio=3`, `TargetSurvivorRatio=90` | 0.09% | 4 | 80,284 |
+
+A node that carries several feeds will still promote them. Of the allocation, erasure coding is 42%, cipher initialization 10%, opening 9%, the socket copy
+7% and sealing 7%. Removing all of it would save the collector's 0.15% and little else, so buffers are still not pooled: in the simulator, receivers share them.
+
+### Memory
+
+| Option, alone | Resident KiB, idle, without / with | Kept |
+|---|---|---|
+| `javac -XDstringConcat=inline` | 76,580 / 75,100 | Yes |
+| `ReservedCodeCacheSize=32m` and `StringTableSize=4096` | 76,580 / 74,544 | Yes |
+| Less inlining in C1 | 76,580 / 74,860 | No: 500 KiB on top of the others |
+| C2 only, `CompileThreshold=500` | 76,580 / 71,424 | No: rare paths, such as alerts, would stay interpreted for longer |
+| A class-data archive of the node's own classes | 74,648 / 70,100 | No: 25 MB that is specific to the JVM build, and the installation is read-only |
+| `-Xshare:off` | 74,648 / 73,744 | No: it slows the start |
+| Temurin 25 | 75,992 / 80,260 | |
+
+The first round never looked at the peak, which C2's scratch memory took over 100,000 KiB for a few seconds. Limits on inlining lower it. These ran idle for
+8 minutes, with every other change:
+
+| `InlineSmallCode` / `FreqInlineSize` | Event loop thread, minutes 4 to 6 and 7 to 8 | Peak KiB |
+|---|---|---|
+| 0.2.0 | 1.83%, 1.77% | 105,480 |
+| Defaults | 1.66%, 1.68% | 91,188 |
+| Default / 150 | 1.73%, 1.75% | 84,088 |
+| **1,000 / 200** | 1.72%, 1.75% | 81,812 |
+| 500 / 150 | 1.83%, 1.84% | 79,976 |
+| Defaults, `MaxNodeLimit=12000` | 1.77%, 1.77% | 83,620 |
+
+I first chose 500 / 150 from runs of a few minutes, in which the compiler's own time hid the slower code. In minutes 21 to 25, three such processes took 1.88% to 1.95%
+against 1.73% to 1.76% for 0.2.0. The limits that remain give back most of the idle gain, in exchange for 9 MB of peak.
+
+### No gain
+
+- Transparent huge pages (2.09%) and pinning to one core (2.14%), against 2.23%: too little for 1.5 MB more and a fixed core.
+- Lower tier thresholds: the same thread time, and 3 to 9 MB more.
+- Another cipher implementation. With warm caches, in µs for each datagram, C2 / C1:
+
+  | Implementation | 128 bytes | 1,400 bytes | Bytes allocated |
+  |---|---|---|---|
+  | **BouncyCastle's XChaCha20-Poly1305** | 1.9 / 2.1 | 7.8 / 9.9 | 448 |
+  | Its stream cipher and MAC, composed by hand | 1.4 / 1.8 | 6.9 / 11.4 | 336 |
+  | JDK 17's ChaCha20-Poly1305 behind HChaCha20 | 1.5 / 3.0 | 6.4 / 9.4 | 1,328 |
+
+  Decryption is 9% of the idle profile, so the best of these would save about 2% of it.
+- Under `guardmesh run`, with 60 devices around a feed, the profile is as flat: 35% waiting and the selector, 14% decryption, 7% `receive`. Three alternating
+  pairs of runs say nothing about these changes, because other jobs pushed the emulator's lag to between 16 and 49 ms.
+
+### Why beacons are still read at once
+
+Only fewer wake-ups can halve the idle cost. Periodic beacons could go to the limited broadcast address, whose socket a receiver drains only when it wakes
+for another reason. `idle_batch_ms` bounds the gain, as an idle node in this topology receives nothing else:
+
+| Batch | Wake-ups a second | Event loop thread | Process, minutes 2 to 6 |
+|---|---|---|---|
+| 50 ms | 27 | 0.75% to 0.87% | 0.90% to 1.68% |
+| 100 ms, with the limit lifted | 18 | 0.74% to 0.81% | 1.02% to 1.13% |
+
+So the design would reach about 1%, and more in a venue, where link state also wakes a node. Against that, by reading and not by measurement:
+
+- Java 17 has no kernel timestamps, so a late read loses the arrival time. The foreign load estimate, the hop latency and the clock bounds all come from it.
+  Timing a sample of the beacons does not work either: a neighbor's clock bound loosens by 244 µs a second, and the estimator's scale is 120 µs.
+- Command ticks and presence reports travel in beacons, and would wait at every hop.
+- Release 0.2.0 would not hear such beacons, so it needs a capability flag, and the emulator would have to model the delay.
+
+I did not build it. A real radio interrupts the kernel for each frame in any case, so the battery would gain less than the process's figure suggests.
