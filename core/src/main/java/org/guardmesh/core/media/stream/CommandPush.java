@@ -59,6 +59,25 @@ final class CommandPush {
   }
 
   /**
+   * Pushes a chunk that has left its source on the mesh once more. The flood route supersedes what
+   * the nodes on the way remember of the first attempt.
+   */
+  void restart(Chunk chunk, long nowUs) {
+    CustodyRecord record = chunk.custody;
+    int cost = gradient.getCost(Route.FLOOD);
+    if (record != null
+        && record.route == Route.MESH
+        && record.phase == CustodyRecord.Phase.OBSERVING
+        && cost != CommandGradient.NO_PATH) {
+      transport.counters.increment(MediaCounter.MEDIA_CHUNKS_RESENT);
+      record.route = Route.FLOOD;
+      record.cost = cost;
+      record.attemptCount = 0;
+      passOn(chunk, record, nowUs);
+    }
+  }
+
+  /**
    * Handles a custody statement from a {@link Handoff}, or from a burst that ends at {@code endUs}.
    */
   void onCustody(Neighbor sender, Chunk chunk, Custody custody, long endUs, long nowUs) {

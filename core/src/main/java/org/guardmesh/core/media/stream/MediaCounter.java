@@ -28,6 +28,8 @@ public enum MediaCounter implements Counter {
   MEDIA_DEAD_ENDS,
   /** Beacons that said that base video keeps reaching this device late. */
   MEDIA_CONGESTION_REPORTS_SENT,
+  /** Base chunks that this device's camera pushed again, because command found them overdue. */
+  MEDIA_CHUNKS_RESENT,
   /** Keyframes published by this device's camera. */
   MEDIA_KEYFRAMES_PUBLISHED,
   /** Chunks not sent because their deadline passed in the queue, or a keyframe replaced them. */

@@ -141,6 +141,11 @@ public final class Stream {
     return knownSequence;
   }
 
+  /** Returns the newest complete base chunk, or -1. */
+  public int getNewestSequence() {
+    return window.getNewestSequence();
+  }
+
   /** Returns the first chunk of the newest keyframe that is known, usable or not, or -1. */
   public int getKeySequence() {
     return keySequence;
@@ -268,6 +273,14 @@ public final class Stream {
       push.start(chunk, nowUs);
     }
     onComplete(chunk, nowUs);
+  }
+
+  /** Pushes a base chunk to command again from the source, if it is still of use. */
+  public void resend(int sequence) {
+    Chunk chunk = findComplete(0, sequence);
+    if (chunk != null && !isSuperseded(sequence)) {
+      push.restart(chunk, transport.getNowUs());
+    }
   }
 
   /** Adopts {@code copy} and returns true if it is newer than the current announcement. */

@@ -52,7 +52,7 @@ final class CommandPost {
     admission = new CommandAdmission(service);
     interestTimer = context.createTimer(this::sendInterest);
     demandTimer = context.createTimer(this::sendDemand);
-    stallTimer = context.createTimer(this::repeatDemandIfStalled);
+    stallTimer = context.createTimer(this::recoverStalledFeed);
     link.register(Interest.TYPE, this::onInterest);
   }
 
@@ -118,17 +118,22 @@ final class CommandPost {
         flooder.flood(TrafficClass.SIGNAL, demand, Flooder.UNLIMITED_HOPS);
         sentDemand = demand;
         sentUs = nowUs;
-        stallTimer.scheduleAt(nowUs + 3 * STALL_CHECK_INTERVAL_US);
+        if (!stallTimer.isPending()) {
+          stallTimer.scheduleAt(nowUs + STALL_CHECK_INTERVAL_US);
+        }
       }
     }
   }
 
   /**
    * Chunks that wait at a break follow the next flood out, so a feed that has just stalled gets one
-   * early. There is at most one between two regular floods.
+   * early. Its next chunk may have died with its custodian, so its source is asked for it again.
    */
-  private void repeatDemandIfStalled() {
+  private void recoverStalledFeed() {
     long nowUs = context.getNowUs();
+    if (nowUs - sentUs > 2 * INTERVAL_US) {
+      return;
+    }
     Demand demand = Objects.requireNonNull(sentDemand);
     for (Stream stream : service.getStreams()) {
       long overdueUs = stream.getOverdueUs(nowUs);
@@ -136,11 +141,14 @@ final class CommandPost {
           && overdueUs < INTERVAL_US
           && demand.getLayer(stream.getSource()) >= 0) {
         flooder.flood(TrafficClass.SIGNAL, demand, Flooder.UNLIMITED_HOPS);
+        flooder.flood(
+            TrafficClass.SIGNAL,
+            new ResendRequest(stream.getSource(), stream.getNewestSequence() + 1),
+            Flooder.UNLIMITED_HOPS);
+        stallTimer.scheduleAt(nowUs + INTERVAL_US);
         return;
       }
     }
-    if (nowUs - sentUs < INTERVAL_US - 3 * STALL_CHECK_INTERVAL_US) {
-      stallTimer.scheduleAt(nowUs + STALL_CHECK_INTERVAL_US);
-    }
+    stallTimer.scheduleAt(nowUs + STALL_CHECK_INTERVAL_US);
   }
 }

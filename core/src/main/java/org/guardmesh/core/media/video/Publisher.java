@@ -122,6 +122,10 @@ final class Publisher {
     }
   }
 
+  void onResendRequest(int sequence) {
+    stream.resend(sequence);
+  }
+
   void onQuery(FeedQuery query) {
     long nowUs = context.getNowUs();
     queriedUs = nowUs;

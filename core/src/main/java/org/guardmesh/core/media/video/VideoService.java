@@ -78,6 +78,16 @@ public final class VideoService implements VideoApi, Transport.Listener {
           }
         });
     flooder.register(
+        ResendRequest.TYPE,
+        (origin, request, sender, cost, isFirstCopy) -> {
+          if (isFirstCopy
+              && publisher != null
+              && request.source() == context.getDeviceId()
+              && keyring.isCommand(origin)) {
+            publisher.onResendRequest(request.sequence());
+          }
+        });
+    flooder.register(
         CameraOff.TYPE, (origin, message, sender, cost, isFirstCopy) -> onCameraOff(origin));
     flooder.register(
         Demand.TYPE,
