@@ -116,6 +116,26 @@ class CommandPathTest {
   }
 
   @Test
+  void chunkThatDiesWithItsCustodianIsResent() {
+    TestRun run =
+        new TestVenue()
+            .addGuardGrid(30, 3, 8)
+            .addScreen(240, 8)
+            .simulate(
+                """
+        warmup_s: 8
+        duration_s: 4
+        events:
+          - {at_s: 0, action: publish, devices: 1, duration_s: 4}
+          - {at_s: 0, action: watch, devices: 91, source: 1, duration_s: 4}
+          - {at_s: 2.015, action: crash, devices: '3-12,33-42,63-72', down_s: 0.01}
+        """);
+
+    run.assertPassed();
+    assertThat(run.getCounter("media_chunks_resent")).isPositive();
+  }
+
+  @Test
   void everyFeedReturnsAtOnceAfterCommandWasCutOff() {
     StringBuilder scenario = new StringBuilder("warmup_s: 6\nduration_s: 12\nevents:\n");
     for (int source = 1; source <= 7; source++) {

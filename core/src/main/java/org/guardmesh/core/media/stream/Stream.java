@@ -275,11 +275,13 @@ public final class Stream {
     onComplete(chunk, nowUs);
   }
 
-  /** Pushes a base chunk to command again from the source, if it is still of use. */
+  /** Pushes a base chunk to command again, and the next, which has probably met the same break. */
   public void resend(int sequence) {
-    Chunk chunk = findComplete(0, sequence);
-    if (chunk != null && !isSuperseded(sequence)) {
-      push.restart(chunk, transport.getNowUs());
+    for (int offset = 0; offset < 2; offset++) {
+      Chunk chunk = findComplete(0, sequence + offset);
+      if (chunk != null && !isSuperseded(chunk.sequence)) {
+        push.restart(chunk, transport.getNowUs());
+      }
     }
   }
 

@@ -139,6 +139,7 @@ final class CommandPost {
       long overdueUs = stream.getOverdueUs(nowUs);
       if (overdueUs > STALL_US
           && overdueUs < INTERVAL_US
+          && !link.getLoadMonitor().isJammed()
           && demand.getLayer(stream.getSource()) >= 0) {
         flooder.flood(TrafficClass.SIGNAL, demand, Flooder.UNLIMITED_HOPS);
         flooder.flood(

@@ -123,7 +123,10 @@ final class Publisher {
   }
 
   void onResendRequest(int sequence) {
-    stream.resend(sequence);
+    // A jam explains the delay, and has no room for a second copy.
+    if (!load.isJammed()) {
+      stream.resend(sequence);
+    }
   }
 
   void onQuery(FeedQuery query) {
