@@ -59,7 +59,21 @@ unanswered offer cost 40 ms, two or three times on the way. A voice chunk's two 
 In a 10 s excerpt (two seeds), spacing them by 3.5 ms raised that talker's share from 0.90 and 0.89 to 0.96 and 0.95. A third copy gave 0.97 and 0.93,
 and was dropped. The whole scenario then gave 0.93 to 0.94 on three seeds.
 
+## A chunk that dies with its custodian
+
+The 901 ms above was such a chunk, as was a freeze of 681 ms in one `match-night.yaml` run; the next build froze for 1,097 ms on seed 1, over the limit again. Screens
+noticed only when the next chunk arrived, and a keyframe then had to cross the detour. Command now names the overdue chunk as it floods early, and the
+source pushes it again on the flood route. A trace showed that the chunk after it took 600 ms to crawl out of the dead end, so that one is resent too.
+
+| Freeze p99 in `festival.yaml`, ms | Seed 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| No resend | 1,097 | 452 | 495 | | | |
+| One chunk | 381 | 401 | 735 | 1,200 | 468 | 604 |
+| **Two chunks** | 389 | 409 | 504 | 810 | | 491 |
+
+Under jamming, resending made `pinned.yaml` miss on 5 of 12 seeds, so a jammed source does not.
+
 ## What is left
 
-The 901 ms above is a chunk that died with its custodian; so was a freeze of 681 ms in one `match-night.yaml` run. Screens notice only when the next
-chunk arrives, and a keyframe must then cross the detour. The previous custodian still has the chunk, and could offer it again if it never overhears it move on.
+The flood route is slow: its few candidates need many retries, and duplicates multiply on it. The goal of 500 ms is missed on some seeds.
+`pinned.yaml` misses its limit on 7 of 24 seeds of the final build (mean 0.954), with or without resending; the 3 above was partly luck, or later changes cost some of it.
