@@ -28,6 +28,9 @@ public final class ProcessRun {
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
   private static final String LOST_HOSTS_DIRECTORY = "with-lost-hosts";
 
+  /** Half of the shortest time limit in a promise, that on a voice frame's age. */
+  private static final double MAX_STALL_MS = 200;
+
   private ProcessRun() {}
 
   /**
@@ -84,12 +87,15 @@ public final class ProcessRun {
     out.println("Emulator lag, p50 / p99 / max: " + formatLag(result.lag()));
     if (result.clockErrorMs() > 0) {
       out.println("Transit between the hosts: " + formatLag(result.transit()));
-      out.println(
-          String.format(
-              Locale.ROOT,
-              "Radio receptions: %,d, against %,d in one model of all frames",
-              result.receptionCount(),
-              result.replayedReceptionCount()));
+      // A lost host takes its count with it.
+      if (result.hostLosses().isEmpty()) {
+        out.println(
+            String.format(
+                Locale.ROOT,
+                "Radio receptions: %,d, against %,d in one model of all frames",
+                result.receptionCount(),
+                result.replayedReceptionCount()));
+      }
       out.println(
           String.format(
               Locale.ROOT,
@@ -109,6 +115,13 @@ public final class ProcessRun {
             100 * cpu.getMax(),
             memory.getAverage(),
             memory.getMax()));
+    if (result.modelLag().maxMs() > MAX_STALL_MS) {
+      out.println(
+          String.format(
+              Locale.ROOT,
+              "The emulator stalled for %.0f ms, which can break a promise that has a time limit.",
+              result.modelLag().maxMs()));
+    }
     if (!result.brokenLinks().isEmpty()) {
       out.println(
           "Frames were lost with the connection from "

@@ -116,7 +116,9 @@ final class Shard implements Connection.Listener, AutoCloseable {
         || cause instanceof ReadTimeoutException
         || cause == null) {
       String reason = cause instanceof IOException ? cause.getMessage() : "see its output";
-      host.getOutcome().completeExceptionally(new IOException("lost the first host: " + reason));
+      host.getOutcome()
+          .completeExceptionally(
+              new IOException("lost the connection to the first host: " + reason));
     } else {
       host.getOutcome().completeExceptionally(cause);
     }
