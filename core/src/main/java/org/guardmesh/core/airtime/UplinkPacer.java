@@ -29,6 +29,12 @@ public final class UplinkPacer implements Pacer {
   private boolean isCongested;
   private boolean isFast;
   private long lastRoundTripUs;
+
+  /**
+   * On a choked cell, media waits one round trip after an alert, so that no retry meets a queue.
+   */
+  private long mediaResumeUs;
+
   private long adjustedUs;
   private long totalBytes;
   private long videoBytes;
@@ -40,6 +46,9 @@ public final class UplinkPacer implements Pacer {
   @Override
   public long getWaitUs(TrafficClass trafficClass, long nowUs) {
     long waitUs = total.getWaitUs(trafficClass, nowUs);
+    if (nowUs < mediaResumeUs && (trafficClass == TrafficClass.VOICE || isVideo(trafficClass))) {
+      return mediaResumeUs - nowUs;
+    }
     if (!isVideo(trafficClass)) {
       return waitUs;
     }
@@ -60,6 +69,9 @@ public final class UplinkPacer implements Pacer {
   public void onSent(TrafficClass trafficClass, int datagramBytes, long nowUs) {
     total.onSent(trafficClass, datagramBytes, nowUs);
     totalBytes += datagramBytes;
+    if (trafficClass == TrafficClass.ALERT && !isFast) {
+      mediaResumeUs = nowUs + lastRoundTripUs;
+    }
     if (isVideo(trafficClass)) {
       video.onSent(trafficClass, datagramBytes, nowUs);
       videoBytes += datagramBytes;

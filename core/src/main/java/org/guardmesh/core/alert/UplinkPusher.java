@@ -37,6 +37,9 @@ final class UplinkPusher implements AlertLog.Observer, LinkLayer.BeaconSource {
   /** How long one digest is evidence that the logs are equal, or differ. */
   private static final long EVIDENCE_US = 1_000_000;
 
+  /** Lets the beacon content for both relays share one turn. */
+  private static final long SUMMARY_TURN_US = 1_000;
+
   private static final long TIMEOUT_MARGIN_US = 100_000;
 
   /** Lets the datagrams of one repair arrive, so that they are passed on in full bundles. */
@@ -70,6 +73,7 @@ final class UplinkPusher implements AlertLog.Observer, LinkLayer.BeaconSource {
   private final Timer timer;
   private final Map<Neighbor, Peer> peers = new HashMap<>();
   private @Nullable Summary cachedSummary;
+  private long summaryTurnUs;
   private long equalUntilUs;
   private long differentUntilUs;
 
@@ -92,7 +96,7 @@ final class UplinkPusher implements AlertLog.Observer, LinkLayer.BeaconSource {
 
   @Override
   public void appendTo(Medium medium, List<Message> beacon) {
-    if (medium == Medium.UPLINK && isSummaryDue()) {
+    if (medium == Medium.UPLINK && isSummaryDue() && tryTakeSummaryTurn()) {
       beacon.add(new BridgeSummary(getLocalSummary()));
     }
   }
@@ -144,6 +148,18 @@ final class UplinkPusher implements AlertLog.Observer, LinkLayer.BeaconSource {
     if (setSummary(sender, message.summary())) {
       pushMissing(sender);
     }
+  }
+
+  /** A cell's upstream is its narrowest part, so a guard sends two summaries in a round trip. */
+  private boolean tryTakeSummaryTurn() {
+    long nowUs = context.getNowUs();
+    if (context.getConfig().role() == Role.RELAY || port.getBridges().isEmpty()) {
+      return true;
+    }
+    if (nowUs - summaryTurnUs >= port.getRoundTripUs(port.getBridges().get(0)) / 2) {
+      summaryTurnUs = nowUs;
+    }
+    return nowUs - summaryTurnUs <= SUMMARY_TURN_US;
   }
 
   private boolean isSummaryDue() {
