@@ -38,6 +38,43 @@ trip, and several rounds: fetch the named heads, summary, inventory, fetch.
 - Naming 32 heads on uplinks, skipping what the peer names, and repeating a small fetch after 350 ms instead of 900 left 3 of 9 known seeds failing.
 - In one of those, video filled the cell's 3 s buffer: it passed without its `watch` events. That was fixed in the uplink's pacer.
 
+### Second round
+
+Two of chaos seeds 2,001 to 4,000 still missed the deadline here. Traces of eight slow seeds showed four causes:
+
+- The pushed suffix was sized by the difference of two totals. When both sides had new records, it was too short or wrong, and the pull needed three more round trips.
+- Large datagrams were not repeated. A push of eight loses one more often than not, and each loss cost over a second.
+- A relay passed repaired records on to another island only once they were 1 to 2 s old.
+- A bridge that walked into a dead zone fell silent, and the others waited for its announcement to expire.
+
+Misses are too rare to tune on, so I recorded each run's longest wait for an alert while connected (a wait under 1.5 s counts as 0). The set is 33 slow
+scenarios with a choked cell, four other seeds each:
+
+| Variant, cumulative | Mean longest wait, ms | Over 4 s, of 132 | Over 5 s |
+|---|---|---|---|
+| Before | 2,813 | 22 | 6 |
+| A summary with each digest; push each bucket's surplus; repeat what the next summary lacks | 2,464 | 12 | 4 |
+| Send a push of up to 10 datagrams twice | 2,313 | 10 | 2 |
+| Take records until the bucket's hash matches; answer a first difference at once; a bridge announces its resignation | 2,242 | 5 | 2 |
+
+I first took shared buckets to be rare. With 40 new senders on one side and 30 on the other, about nine of 128 are shared, and equal counts hide both records.
+In both remaining misses the bridge crashed during the transfer, so the 5 s had to hold two elections.
+
+That set had no cell near the 256 kbps at which it stops counting as connected. Seed 4269 had one of 262 kbps, shared by two islands with a feed and a talker,
+and there my summaries made things worse. Reseeded:
+
+| Variant | Mean longest wait, ms | Over 5 s |
+|---|---|---|
+| Before this round | 5,425 | 8 of 12 |
+| After it | 7,036 | 9 of 12 |
+| Fetch timeouts that follow the round trip (rejected) | 7,981 | 11 of 12 |
+| No second copy while the round trip is over 1.1 s (rejected) | 7,860 | 8 of 9 |
+| A guard sends two summaries in a round trip | 5,415 | 7 of 9 |
+| Also video waits one round trip after each alert datagram | 5,204 | 5 of 9 |
+| Also voice, which is too old to play through such a cell anyway | 4,394 | 4 of 9 |
+
+The last variant leaves the larger set where it was (2,361 ms, 1 of 135 over 5 s). Its price is that a steady flow of alerts keeps video off a choked cell.
+
 ## Poor links
 
 A lone guard on a link with 35% loss stayed unverified for 7 s, and its fetches were ignored. Alert messages are idempotent, so radio repair no
@@ -84,4 +121,4 @@ as much offered as the free airtime: a third flood copies, a third voice and its
 
 Priority inside one node was not enough: voice kept three quarters of its frames while alerts were overdue. The suspension is limited to 5 s in 30,
 so that one broken neighbor cannot silence media. These scenarios remain close to the limit. Next to try: suppress the flood's backups under jamming,
-which by itself took the two from 14 of 16 to 7 of 12.
+which by itself took the two from 14 of 16 to 7 of 12. [jammed-crowds.md](jammed-crowds.md) continues from there.

@@ -59,4 +59,4 @@ After the fixes for screens, bottlenecks and clock bounds, seeds 1 to 3 pass all
 | The same: jamming ramps from 70% to 85% | It still requires 20 consecutive base-only frames and bit-exact pictures. It no longer shows that a steady load gives a steady base layer, which the overload scenarios cover. |
 | `BaselinesTest`: allows `silent_refusal` | Sound, as the baselines have no refusals. It also removes the only bound on a single freeze. |
 | The same: `selector_hold_ms=2500` | Weaker: it no longer tests the OLSR setting that `compare` uses. On a like grid, seeds 1 to 5, the default had a live share of 0.75 to 0.93, with a gap over 2 s in two seeds; the hold gave 0.88 to 0.98. It hides no fault of the product. |
-| `RealInterfacesTest`: starts at the active epoch | Weaker, but it matches docs/security.md. In a separate run, a revoked device read new alerts until 10 s, and none of its own was accepted from 0.5 s on. No longer does this test cover that immediate rejection. |
+| `RealInterfacesTest`: starts at the active epoch | Weaker, but it matches docs/security.md. In a separate run, a revoked device read new alerts until 10 s, and none of its own was accepted from 0.5 s on. The 10 s were then [removed](revocation.md), and the test again starts when the nodes report the revocation. |

@@ -25,7 +25,8 @@ A lag is evidence that needs no estimate. Two guards keep it from costing media 
 catch-up is paced anyway, and a node suspends for at most 5 s in 30. With the first change, video's live share stayed at 1.000 in
 `alert-storm.yaml` and `crush.yaml`, and voice at 0.998 or more in `backlog.yaml` (3 seeds each).
 
-Seeds 1 to 2,000 guided these changes, so a clean run of them overstates the result; [chaos.md](chaos.md) has fresh seeds.
+Seeds 1 to 2,000 guided these changes, so a clean run of them overstates the result; [chaos.md](chaos.md) has fresh seeds, and
+[jammed-crowds.md](jammed-crowds.md) the later changes to the suspension.
 
 ## One device's lag
 

@@ -20,9 +20,38 @@ comparing a version in beacons, with no flood. In the simulated 2,462-device ven
 
 ## Switching
 
-Switching on receipt would cut off each neighbor for as long as it lags, and an island behind a choked cell lags by seconds. So a node accepts at once,
-sends after 10 s and retires the old key after 25 s. A test checks that no other device drops a datagram. The price is 10 s in which the revoked device still
-overhears, against the minutes that it takes to notice a loss.
+All figures are simulated.
+
+Release 0.2.0 accepted a new key at once, sent with it after 10 s, and retired the old one after 25 s, because switching on receipt seemed to cut off each
+neighbor for as long as it lags. The price was 10 s in which the revoked device read everything. The independent check saw that, and the test on
+real interfaces had been changed to start after it.
+
+Switching on receipt has a property that no timer gives: whoever can read a datagram holds the new key, and so forwards it under the new key. Content is
+never re-sealed under the old one. The remaining work was to make the lag short and harmless. `match-night.yaml`, 2,462 devices, seed 1, revocation at
+17.9 s; deliveries of the frames captured in the following second:
+
+| Variant | Sends with the new key: p50 / max, ms | Voice frames | Video frames | Oldest voice / video, ms |
+|---|---|---|---|---|
+| No revocation, 0.2.0 | | 16,518 | 15,942 | 181 / 146 |
+| 0.2.0 | 10,282 / 10,684 | 16,518 | 13,828 | 196 / 278 |
+| No revocation, new build | | 16,518 | 16,998 | 212 / 184 |
+| Switch at once; a lagging node asks | 374 / 1,082 | 16,497 | 12,261 | 378 / 644 |
+| Also buffer the datagrams of the new epoch | 348 / 1,068 | 16,516 | 12,973 | 385 / 378 |
+| Flood the update, without the buffer | 20 / 50 | 16,518 | 17,015 | 192 / 168 |
+| Flood and buffer (chosen) | 20 / 66 | 16,518 | 16,738 | 213 / 173 |
+
+I expected the buffer to matter most. It is the flood: with it only about 700 datagrams in the venue arrive before their key, and media repair hides
+their loss. The buffer stays for the nodes that the flood misses, above all behind a cell, where asking takes a round trip and nothing repairs voice.
+The old design also cost 13% of that second's video, probably because 2,400 nodes each fetched the update by unicast.
+
+The flood is counter-based, with no relay set, because the revoked device may be a relay. Its first version waited up to 6 ms whatever the load.
+Under 96% jamming (`overload.yaml` at 41.9 s, five seeds) the copies collided: 1,052 voice frames were played, against 2,060 without a revocation, and the
+slowest device took 1.3 s. Dividing the wait by the free share of the channel gave 1,716 frames and 0.6 s. Under 90% jamming neither version lost voice.
+
+The old key is now accepted for 3 s, not 25, which covers a choked cell's round trip and one retry. A peer that lags longer recovers as an absent one does.
+The update is written at once, not after the 20 ms batch: storage keeps call order, so no restart finds a new alert on disk without the key that protects it.
+
+## Absent devices
 
 A device that missed the change needs a channel that works across epochs. Keeping every old venue key would do, but a device that was enrolled later
 lacks them. A fixed recovery key is simpler. A revoked device has that key too, so it carries only signed updates. Encrypting each update under
