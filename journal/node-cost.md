@@ -85,6 +85,20 @@ Six nodes ran side by side with the same 39 neighbors, each with its own camera,
 claims for the other feeds, 120 to 180 datagrams a second, so it costs more than in the benchmark. Thread times are from `schedstat`. Each variant is one
 process unless a row gives several values. The C program took 0.44% to 0.90%, mostly 0.5%.
 
+### Result
+
+`NodeCostBenchmark`, second of two periods of 90 s, every run. The first three runs of 0.2.0 each ran beside one with the lower inlining limits, and the
+fourth beside the three final runs, at a load average of up to 128. The newer builds also contain unrelated protocol changes.
+
+| Build | Idle, % | Forwarding, % | Resident KiB, forwarding | With 10,000 alerts | Peak |
+|---|---|---|---|---|---|
+| 0.2.0 | 2.07, 2.30, 1.90, 1.90 | 5.84, 6.63, 5.40, 6.21 | 76,876 to 77,712 | 82,156 to 84,300 | 100,304 to 105,984 |
+| c228cca, inlining 500 / 150 | 1.92, 2.33, 1.83 | 4.87, 5.49, 4.38 | 74,712 to 75,164 | 78,500 to 78,832 | 81,304 to 82,564 |
+| **0c9d1c6** | 1.91, 1.84, 1.97 | 4.69, 4.88, 4.44 | 74,752 to 74,912 | 78,308 to 78,736 | 86,672 to 87,668 |
+
+Idle CPU is unchanged within the noise. The final runs were simultaneous, so they do not sample the machine's variation, which moved the other rows by
+over a point. At 0c9d1c6 the simulated night's heap stayed between 27,291 and 27,302 kB without alerts, and grew by 0.58 kB for each alert and device.
+
 ### Wake-ups
 
 | Change, cumulative | Idle: event loop thread, wake-ups a second | Forwarding |
@@ -173,7 +187,7 @@ against 1.73% to 1.76% for 0.2.0. The limits that remain give back most of the i
 Only fewer wake-ups can halve the idle cost. Periodic beacons could go to the limited broadcast address, whose socket a receiver drains only when it wakes
 for another reason. `idle_batch_ms` bounds the gain, as an idle node in this topology receives nothing else:
 
-| Batch | Wake-ups a second | Event loop thread | Process, minutes 2 to 6 |
+| Batch | Wake-ups a second | Event loop thread | Process, after the first minute |
 |---|---|---|---|
 | 50 ms | 27 | 0.75% to 0.87% | 0.90% to 1.68% |
 | 100 ms, with the limit lifted | 18 | 0.74% to 0.81% | 1.02% to 1.13% |
