@@ -29,7 +29,7 @@ within the noise of three seeds. On a ring three guards wide that is cut in one 
 `faults.yaml` froze for 1,305 ms on seed 2, just after paused guards resumed. The late chunks were on the uplink route, with every cell choked. A slow
 uplink serves when there is no mesh path, and a guard that has slept for 4 s has heard of none, so its first beacon drew the feed. It now listens
 for 700 ms first, and a chunk that goes uphill on the uplink route returns to the mesh. With the dead-end rule, seeds 1 and 2 went from 842 and 1,305 ms to 428 and 455 ms.
-A later build gave 353, 387 and 941 ms on seeds 1 to 3; the last was not traced.
+A later build gave 353, 387 and 941 ms on seeds 1 to 3. Seed 3 on the final build gave 956 ms, which is the restart after a 10 s partition.
 
 ## A partition read as overload
 
