@@ -52,10 +52,14 @@ also observes each simulated disk, and compares every saved report with the byte
 | Later routing and media changes | 1 to 2,000 | 6 |
 | [Media yields to overdue alerts](media-preemption.md); repair in the alert class | 1 to 2,000 | 0 |
 | The same build | 2,001 to 4,000, not seen before | 5 |
-| Final: cameras suspend more gradually | 1 to 2,000, and 2,001 to 4,000 | 0, and 5 |
+| Release 0.2.0: cameras suspend more gradually | 1 to 2,000, and 2,001 to 4,000 | 0, and 5 |
+| [Jammed crowds](jammed-crowds.md); [pushes from summaries](alert-repair.md#second-round) (90fcd29) | 4,001 to 6,000, not seen before | 2 |
+| The same build | 1 to 300 (stopped there) | 1 |
+| Media and summaries yield on a choked cell, after seed 4269 (3cec855) | 6,001 to 8,000, not seen before | 2 |
 
-**Seeds 1 to 2,000 are clean, but the rate on fresh seeds is not zero.** Every failure in these campaigns since the media fixes is a late alert, never
-a wrong one. Any change to the core shifts all histories, so a seed that passes after a fix proves little. Running a failing
+**The rate on fresh seeds is about 1 in 1,000, and not zero.** Two against five is weak evidence by itself; the reseeded sets in the linked entries are stronger.
+Seeds 1 to 2,000 were clean in 0.2.0 because they had guided it, and were not rerun on the last build. The five seeds that failed in 0.2.0 pass on it, with longest
+waits of 2.1 to 3.9 s. Every failure in these campaigns since the media fixes is a late alert, never a wrong one. Any change to the core shifts all histories, so a seed that passes after a fix proves little. Running a failing
 scenario with 8 or 16 other seeds tells a structural fault from a rare one: the one-way tick failed 16 of 16, and none after
 its fix.
 
@@ -63,9 +67,10 @@ its fix.
 
 | Seed | Condition | Next |
 |---|---|---|
-| 3212, 3957 | One device inside two or three jammers of 63% to 88%, with a 40 m sense range, falls behind neighbors a few metres away: up to 1.8 s late. | Find why its own fetches stall; push to a lagging radio neighbor unasked. |
-| 3377 | Three devices behind a 24 m link with about 45% loss, under 77% jamming: 0.2 s late. | Repeat replies on a poor link. |
-| 2163, 2993 | 30 to 42 devices catch up on 50 to 90 alerts through a choked cell: 0.1 s late. | A larger first push, or a second bridge. |
+| 4269 | Two islands share a cell of 262 kbps upstream with a feed and a talker: 0.4 s late, and 4 of 9 reseeded runs miss. | Flood bundles and fetch replies still go twice; one erasure code for the whole backlog would be cheaper. |
+| 6400 | After three power losses, an island elects its first bridge 4.4 s after it is connected, though its cell is fast: 1.7 s late. | Not traced to a cause. Find why its guards do not search earlier. |
+| 7499 | A relay and the guards with coverage restart, and the cell has 336 kbps: 0.7 s late. | Not traced to a cause. |
+| 5406 (fails on 90fcd29 only) | Behind a one-way partition, a device keeps fetching from neighbors that cannot hear it, instead of its one poor two-way link. | Stop choosing an unverified source that has never answered. |
 
 An experiment with broadcast repair replies on a saturated channel, with no other change, gained nothing: 10 of 18 runs of
-six jammed scenarios failed, against 9.
+six jammed scenarios failed, against 9. Broadcasts help only once media has yielded.
