@@ -60,3 +60,91 @@ After the fixes for screens, bottlenecks and clock bounds, seeds 1 to 3 pass all
 | `BaselinesTest`: allows `silent_refusal` | Sound, as the baselines have no refusals. It also removes the only bound on a single freeze. |
 | The same: `selector_hold_ms=2500` | Weaker: it no longer tests the OLSR setting that `compare` uses. On a like grid, seeds 1 to 5, the default had a live share of 0.75 to 0.93, with a gap over 2 s in two seeds; the hold gave 0.88 to 0.98. It hides no fault of the product. |
 | `RealInterfacesTest`: starts at the active epoch | Weaker, but it matches docs/security.md. In a separate run, a revoked device read new alerts until 10 s, and none of its own was accepted from 0.5 s on. The 10 s were then [removed](revocation.md), and the test again starts when the nodes report the revocation. |
+
+## The second check, after 0.2.0
+
+Commit 8341c15 unless another is named, at load averages of 20 to 35. No failed run was repeated, and no check was loosened.
+
+### The audit on unused seeds
+
+Seeds 11 to 13 pass all 23 checks, and each check detects its corruption. They had 78 faults and 2,159 alerts (2,136 reported saved,
+49,643 shown), and showed 127,702 video frames and 240,635 voice frames.
+
+| Seed | Worst viewer's base and voice share | Shortage | Base share in it | Outages of 5 s, in it and outside |
+|---|---|---|---|---|
+| 11 | 0.94, 0.97 | 4 Mbps | 0.87 | 0, 1 |
+| 12 | 0.94, 0.94 | 4 Mbps | 0.99 | 0, 0 |
+| 13 | 0.90, 0.96 | 2.5 Mbps | 0.33 | 11, 0 |
+
+### A one-way neighbor suspends media
+
+The outage in seed 11 failed no check, because the viewer was refused with `no_airtime`. It fell in a one-way split, as did those of two more runs.
+A device that is heard but cannot hear never catches up on alerts. `MediaPreemption` takes that lag for a sign that media delays the repair, and
+suspends media among the devices that are well connected. The channel need only read as 25% busy, which host noise achieves.
+
+The first attempts to reproduce it, simulated and with processes, sent no alerts and showed nothing. With alerts, real processes lost the feed
+in three of three one-way splits, and not in a two-way one. In the simulator, 20 devices stand in two rows, 16 m between columns, under 20%
+jamming. Device 3 sends two alerts a second, and devices 1 to 16 are partitioned for 8 s. This is the longest freeze of viewers 7 and 11 of
+feed 15, in simulated time, for seeds 1 to 3:
+
+| Commit | One-way partition | Two-way partition |
+|---|---|---|
+| 0.2.0 | 1.5, 2.0, 2.2 s | 0.3, 0.2, 0.4 s |
+| 8341c15 | **4.3, 7.0, 5.8 s** | 0.3, 0.6, 0.5 s |
+
+### Promises that the audit does not check
+
+A script outside the repository added to the audit's run: two revocations under load, the second while devices were paused, killed and cut off;
+an interface that goes down and returns with another address; and a SIGTERM. It also recorded the key epoch of every datagram that a revoked
+device overheard. Seeds 14 and 15, the second with `idle_batch_ms = 25`:
+
+| Promise | Result |
+|---|---|
+| A revoked device reads nothing from a sender that has the revocation | 0 of 3,010 alerts, at its client or on its disk, and 0 of 88,701 frames. None of 487,914 overheard datagrams had an older key. |
+| It sends nothing | 0 of 360 alerts and 0 of 7,754 frames were shown elsewhere. It ran unmodified software. |
+| The key change is fast, and survives restarts | Each reachable device had the key within 130 ms of the first, polled every 50 ms. Those that were away caught up, and none went back with a kept disk. |
+| The others are not interrupted | Base video and voice shares were 1.00 in the 3 s after each revocation, and all 23 checks pass for the remaining devices. |
+
+As a control, the script ran on 0.2.0, and found 142 alerts and 2,127 frames that the revoked devices had read. One node of that run was stopped by
+a signal from outside the schedule, so its other checks were not used. Two earlier runs on a7afaff, at load averages of 50 to 180, found:
+
+- **A gap in voice.** A talk that began 0.7 s after a forwarder's revocation lost its first 1.18 s at the three listeners beyond it. All checks
+  passed. It happened once in six revocations, and the cause was not isolated.
+- **Revocation during an upgrade.** With half the nodes on 0.2.0, a revocation entered at an old screen delayed that screen's alerts by up to 7.1 s:
+  68 violations of `alert_missed`, and nothing lost. The old release keeps the old key for 10 s, and the new one retires it after 3 s. The manual says to finish
+  the upgrade first. `viewer_progress` failed 7 times in that run too, probably from 0.2.0's known faults.
+
+Alert repair under jamming was checked in simulated time only. Chaos seeds 30,001 to 30,400 pass, with 37,335 saved alerts. So do nine runs of a new
+venue, by a second checker: 181 devices with video and voice, 11 restarts and 60 alerts, under 75%, 85% and 90% jamming. The slowest alert took 4.05 s.
+
+Not checked with real processes: uplinks and relays under load, a LAN that fails during a run, a modified revoked device, and power loss.
+
+### Several hosts
+
+`gate.yaml` ran on three loopback addresses at 13c7971, on a host too busy for valid timings. No case left a process behind.
+
+| Case | Outcome |
+|---|---|
+| Hosts started in five orders | The run starts. The one run without a fault passes both checkers. |
+| SIGKILL of the second host, or SIGSTOP of the third for 9 s | Only `unexpected_downtime` breaks. For the killed host, both checkers find every promise held with `with-lost-hosts/scenario.yaml`; `connected_share` misses its limit. |
+| SIGKILL or SIGSTOP of the first host, or a host killed before time 0 | The others exit 2 and name the lost host, after 5 s for SIGSTOP. |
+| An occupied port | That host exits 2 and names the address. The first host keeps waiting for it, which the manual now says. |
+| SIGSTOP of a host for 3 s | `silent_refusal` breaks, and the lag's p99 can stay under its limit (4.3 ms), so the mesh got the blame. Fixed: the run reports the stall. |
+
+After a lost host, the run compared the survivors' receptions with all; it now omits that line. A host that was dropped for its silence says
+"lost the first host", which is misleading.
+
+### Tests changed since 0.2.0
+
+None is weaker without a matching change in the product.
+
+| Test | Review |
+|---|---|
+| `RealInterfacesTest`, `RevocationTest` | Stricter. Exclusion is required as soon as a node has the key, and after 0.1 s instead of 12 s. |
+| `CommandPathTest`, `ReplayWindowTest` | Stricter: a freeze under 1 s instead of 3 s, and a range that covers the wider window. |
+| `VenueWideEventsTest` | Stricter: 0.5 s instead of 5 s, and the revoked guard must stop hearing voice. Its optional whole-venue case no longer revokes; `RevocationBenchmark` does. |
+| `ClusterTest` | Stricter: three hosts, and traffic after one is lost. |
+| `RunCommandTest`, `ShardPlanTest` | As strict. They follow the new port range and shard size. |
+| `QueuePredictorTest` | Deleted with its class. `NetworkReplicaTest` covers the design that replaced it. |
+| `MediaPreemptionTest` in core, which is new | One wait grew from 1.5 s to 2.5 s with the protocol. It was then replaced by a lower and an upper bound. |
+| `tools/audit` | Stricter: `viewer_progress` is new, and the other checks compute what they did. Its limit of one half does not catch an outage of seconds, such as the one above. |
