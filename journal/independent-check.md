@@ -125,14 +125,14 @@ Not checked with real processes: uplinks and relays under load, a LAN that fails
 
 | Case | Outcome |
 |---|---|
-| Hosts started in five orders | The run starts. The one run without a fault passes both checkers. |
+| Hosts started in all six orders | The run starts. The one run without a fault passes both checkers. |
 | SIGKILL of the second host, or SIGSTOP of the third for 9 s | Only `unexpected_downtime` breaks. For the killed host, both checkers find every promise held with `with-lost-hosts/scenario.yaml`; `connected_share` misses its limit. |
 | SIGKILL or SIGSTOP of the first host, or a host killed before time 0 | The others exit 2 and name the lost host, after 5 s for SIGSTOP. |
 | An occupied port | That host exits 2 and names the address. The first host keeps waiting for it, which the manual now says. |
 | SIGSTOP of a host for 3 s | `silent_refusal` breaks, and the lag's p99 can stay under its limit (4.3 ms), so the mesh got the blame. Fixed: the run reports the stall. |
 
-After a lost host, the run compared the survivors' receptions with all; it now omits that line. A host that was dropped for its silence says
-"lost the first host", which is misleading.
+After a lost host, the run compared the survivors' receptions with all; it now omits that line. A host that was dropped for its silence said
+"lost the first host"; it now says that it lost the connection.
 
 ### Tests changed since 0.2.0
 
