@@ -89,7 +89,11 @@ final class AlertLink {
 
   /** Notes that a verified radio neighbor lacks {@code lagCount} records, some of them overdue. */
   void onNeighborOverdue(Neighbor neighbor, long lagCount) {
-    preemption.onOverdue(neighbor.getId(), lagCount, isSaturated());
+    // A neighbor that cannot hear this node lags whatever the media does, unless the cause of both
+    // is a saturated channel.
+    if (isSaturated() || neighbor.getOutboundDelivery() > 0) {
+      preemption.onOverdue(neighbor.getId(), lagCount, isSaturated());
+    }
   }
 
   /** Notes that a verified radio neighbor has left this node's fetches unanswered. */

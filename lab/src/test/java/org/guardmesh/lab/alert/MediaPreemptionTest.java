@@ -8,6 +8,27 @@ import org.junit.jupiter.api.Test;
 
 class MediaPreemptionTest {
   @Test
+  void neighborThatCannotHearDoesNotKeepVideoSuspended() {
+    TestRun run =
+        new TestVenue()
+            .addGuardGrid(3, 2, 5)
+            .simulate(
+                """
+                warmup_s: 6
+                duration_s: 14
+                events:
+                  - {at_s: 0, action: jam, x_m: 0, y_m: 0, radius_m: 100, share: 0.3, duration_s: 14}
+                  - {at_s: 0, action: publish, devices: 1, duration_s: 14}
+                  - {at_s: 0, action: watch, devices: 2-5, source: 1, duration_s: 14}
+                  - {at_s: 1, action: partition, devices: 1-5, one_way: true, duration_s: 13}
+                  - {at_s: 4, action: alert, devices: 2, text: Device 6 never gets this}
+                """);
+
+    assertThat(run.assertPassed().metrics().get("video_freeze_max_ms")).isLessThan(500);
+    assertThat(run.getCounter("alert_media_suspensions")).isZero();
+  }
+
+  @Test
   void devicesThatRestartOneAfterAnotherDoNotSuspendVideo() {
     StringBuilder scenario =
         new StringBuilder(
