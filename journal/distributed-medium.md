@@ -73,6 +73,20 @@ p99 allows. A rebuild now records only the positions, and the lists follow in sl
 
 I expected the longer tick to save the nodes' CPU through fewer wake-ups. It does not, even at 1 ms (8.4% against 8.5% in an earlier pair).
 
+## Repeated runs
+
+`match-night.yaml` on 64 hosts and a first host, seeds 1 to 3, on three separate sets of machines. The cores differ only in small changes to alerts. All nine runs
+pass, and each set also held the promises with a host destroyed.
+
+| Commit | Lag p99, ms | Join p99, ms | Freeze p99, ms | Worst talker |
+|---|---|---|---|---|
+| 33237c3 | 4.5, 3.1, 3.3 | 397, 346, 393 | 481, 376, 363 | 0.98, 0.98, 1.00 |
+| 8341c15 | 3.3, 3.3, 3.5 | 325, 404, 364 | 383, 418, 291 | 0.97, 0.99, 1.00 |
+| 26599df | 4.5, 3.9, 3.7 | 460, 564, 382 | 740, 355, 336 | 0.97, 1.00, 0.99 |
+
+The lag has little margin: one slow machine, at 36 ms by itself, took the first run to 4.5 ms. To try next for the join: time a keyframe inside each node on
+the path, to separate the transit from cold code and from waiting for a core.
+
 ## Faults that these runs found
 
 - Staggered restarts suspended a camera: [media-preemption.md](media-preemption.md).

@@ -37,3 +37,18 @@ instant. Each caught up in about 100 ms, but their lags chained into one episode
 
 An episode now belongs to one device. `MediaPreemptionTest` restarts 20 devices 200 ms apart: its longest freeze fell from 1,015 ms to under 500. In
 six more runs with real processes the freeze p99 was 262 to 376 ms.
+
+## A neighbor that cannot hear
+
+The [independent check](independent-check.md) found that a device which is heard but cannot hear never catches up, so its healthy neighbors suspended
+video until their budget ran out. The larger budget and the notices had made that worse than in 0.2.0. Such a lag now counts only on a saturated
+channel, where a neighbor may have lost this node to the very collisions that the suspension removes.
+
+| Longest freeze, seeds 1 to 3 of the check's scenario | |
+|---|---|
+| Before | 4.3, 7.0, 5.8 s |
+| Never count a one-way neighbor | 0.9, 2.4, 1.7 s |
+| **Count it on a saturated channel** | 0.9, 1.4, 1.7 s |
+
+What remains is the 1.5 to 2 s until the neighbor's link report drops this node. The metrics of all 98 scenario runs were unchanged. Chaos seeds 6,001 to
+8,000 had one late alert, not two; seed 6400's cause was not addressed, so its history has merely shifted.

@@ -76,6 +76,7 @@ radio losing every frame, to read each disk alone, and one with a working radio.
 | 7 | normal | 775 | 768 | 0 | 0 of 166,138 | 0 |
 | 7 | 400 IOPS for the last 5 s | 609 | 563 | 0 | 0 of 125,750 | 0 |
 | 19 (commit cb910f2) | normal | 1,113 | 1,112 | 0 | 0 of 270,825 | 0 |
+| 10 (commit 8341c15) | normal | 1,054 | 1,053 | 0 | 0 of 256,799 | 0 |
 
 In the first two runs, two and nine unsaved alerts were on no disk, so the cut did catch alerts in flight. In both runs on 7 hosts the CPUs were overloaded before the
 cut (70 to 95% busy in the first), airtime was twice the simulator's, and the checker reported `alert_missed` (1,072 and 30 times): alerts
