@@ -91,6 +91,7 @@ feed 15, in simulated time, for seeds 1 to 3:
 |---|---|---|
 | 0.2.0 | 1.5, 2.0, 2.2 s | 0.3, 0.2, 0.4 s |
 | 8341c15 | **4.3, 7.0, 5.8 s** | 0.3, 0.6, 0.5 s |
+| 26599df, with [the fix](#the-third-check-after-the-one-way-fix) | 0.9, 1.4, 1.7 s | 0.3, 0.6, 0.5 s |
 
 ### Promises that the audit does not check
 
@@ -148,3 +149,41 @@ None is weaker without a matching change in the product.
 | `QueuePredictorTest` | Deleted with its class. `NetworkReplicaTest` covers the design that replaced it. |
 | `MediaPreemptionTest` in core, which is new | One wait grew from 1.5 s to 2.5 s with the protocol. It was then replaced by a lower and an upper bound. |
 | `tools/audit` | Stricter: `viewer_progress` is new, and the other checks compute what they did. Its limit of one half does not catch an outage of seconds, such as the one above. |
+
+## The third check, after the one-way fix
+
+Commit 26599df ignores the lag of a neighbor that cannot hear this node, unless the channel is saturated. This shortens the outage, but does not
+remove it. No failed run was repeated, and no check was loosened.
+
+### One-way splits with real processes
+
+Each run uses the audit's venue and workload of seed 14, and cuts devices 1 to 16 off for 7 s: three times one-way, and once two-way. The two commits
+ran alternately, in the order below. Freezes are those of viewers 7 and 11 of feed 15, which stay connected to it, while they watch. Suspensions are
+those of device 16, in each one-way split.
+
+| Commit | Load average | One-way splits with a refusal | Longest freeze | Suspensions |
+|---|---|---|---|---|
+| 26599df | 42 to 44 | 1 of 3 | 1.7 s | 1, 7, 0 |
+| 8341c15 | 21 to 22 | 3 of 3 | 6.2 s | 15, 25, 17 |
+| 26599df | 22 to 23 | 1 of 3 | 2.0 s | 0, 5, 0 |
+| 8341c15 | 14 to 23 | 3 of 3 | 4.9 s | 15, 27, 14 |
+| 26599df | 10 to 14 | 1 of 3 | 1.9 s | 0, 9, 0 |
+| 8341c15 | 6 to 10 | 3 of 3 | 5.5 s | 10, 26, 13 |
+
+No two-way split caused a refusal, or a suspension at devices 14 to 16.
+
+**What remains.** In each run with the fix, the second one-way split froze both viewers once, from about 1.3 s after the cut. They were refused with
+`no_airtime`, and recovered during the split. The simulated case above shows the same: 2 to 8 suspensions instead of 29 to 36, and a refusal in two
+of three seeds. The likely cause is that a node counts the neighbor as hearing it until the neighbor's link report says otherwise; this was not
+isolated. A one-way neighbor on a saturated channel still suspends media by design, and was not tested.
+
+### The audit
+
+Seeds 11 and 14 pass all 23 checks, and each check detects its corruption. They had 49 faults and 1,267 alerts (1,249 reported saved, 29,050 shown),
+and showed 94,362 video frames and 155,021 voice frames. Seed 11 no longer has the outage in its one-way split. Seed 14 was new to the unmodified
+audit, but the scripts of the second check had used it.
+
+| Seed | Load average | Worst viewer's base and voice share | Shortage | Base share in it | Outages of 5 s, in it and outside |
+|---|---|---|---|---|---|
+| 11 | 25 to 42 | 0.91, 0.98 | 4 Mbps | 0.96 | 0, 0 |
+| 14 | 22 to 29 | 0.93, 0.94 | 1.5 Mbps | 0.14 | 21, 0 |
