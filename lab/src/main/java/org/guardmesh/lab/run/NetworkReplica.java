@@ -14,6 +14,7 @@ import org.guardmesh.lab.run.InterestMap.Interest;
 import org.guardmesh.lab.scenario.Action;
 import org.guardmesh.lab.scenario.Scenario;
 import org.guardmesh.lab.sim.VirtualClock;
+import org.guardmesh.node.net.EmulatorRecords;
 import org.guardmesh.node.net.EmulatorSignals;
 
 /**
@@ -174,11 +175,14 @@ final class NetworkReplica {
 
   private void send(int sender, Submission submission) {
     int destinationId = submission.destinationId();
-    if (destinationId == 0 || placement.getStation(destinationId) != Placement.NO_STATION) {
+    if (destinationId == EmulatorRecords.BROADCAST_PEER
+        || placement.getStation(destinationId) != Placement.NO_STATION) {
       network.send(
           sender,
           submission.linkType(),
-          destinationId == 0 ? Network.BROADCAST : placement.getStation(destinationId),
+          destinationId == EmulatorRecords.BROADCAST_PEER
+              ? Network.BROADCAST
+              : placement.getStation(destinationId),
           submission.category(),
           submission,
           submission.sizeBytes());

@@ -28,7 +28,7 @@ public final class ProcessRun {
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
   private static final String LOST_HOSTS_DIRECTORY = "with-lost-hosts";
 
-  /** Half of the shortest time limit in a promise, that on a voice frame's age. */
+  /** Half of the limit on a voice frame's age. */
   private static final double MAX_STALL_MS = 200;
 
   private ProcessRun() {}

@@ -4,11 +4,12 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import org.guardmesh.emulator.AccessCategory;
 import org.guardmesh.emulator.LinkType;
+import org.guardmesh.node.net.EmulatorRecords;
 
 /**
  * A datagram that a distributor took from a node at {@code sendTimeUs}.
  *
- * @param destinationId a device ID, or 0 for a broadcast
+ * @param destinationId a device ID, or {@link EmulatorRecords#BROADCAST_PEER}
  * @param payload {@code sizeBytes} long, or empty for a host that needs only the frame's airtime
  */
 record Submission(
