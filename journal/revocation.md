@@ -58,3 +58,10 @@ lacks them. A fixed recovery key is simpler. A revoked device has that key too, 
 the epoch that it belongs to would hide later roster changes from a revoked device; that is not done.
 
 A restart during the change must not reopen the old key later, nor close it early. A marker file records the retirement.
+
+## A voice gap that was not reproduced
+
+With real processes, a talk that began 0.7 s after a revocation lost its first 1.18 s at three listeners beyond the revoked guard, once in six
+revocations ([independent-check.md](independent-check.md)). My guess was that the guard stays a neighbor and a relay until its timeout. The simulator did not
+confirm it, with a talk 0.3 s after revoking a forwarder: on a ring of 16 devices, five listeners played every frame in each of six seeds, and on
+a grid of 8 by 2, all 2,175 frames were played for each of 12 revoked guards. Dropping a revoked neighbor at once was therefore not built; it is the first thing to try.
