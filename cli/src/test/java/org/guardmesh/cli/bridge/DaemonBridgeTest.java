@@ -11,7 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.guardmesh.cli.console.Programs;
-import org.guardmesh.core.api.Role;
+import org.guardmesh.core.platform.Role;
 import org.guardmesh.lab.bridge.DaemonRun;
 import org.guardmesh.lab.scenario.Device;
 import org.guardmesh.lab.scenario.ScenarioReader;

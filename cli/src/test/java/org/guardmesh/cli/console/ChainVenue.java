@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import org.guardmesh.core.api.Role;
+import org.guardmesh.core.platform.Role;
 import org.guardmesh.lab.run.Cluster;
 import org.guardmesh.lab.run.Endpoint;
 import org.guardmesh.lab.scenario.Action;

@@ -13,7 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import org.guardmesh.core.api.Host;
+import org.guardmesh.core.platform.Host;
 
 /**
  * A process without keys that records the broadcasts of a test's nodes. For each line of input it

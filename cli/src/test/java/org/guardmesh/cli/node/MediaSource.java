@@ -9,8 +9,8 @@ import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import org.guardmesh.core.api.VideoFrame;
-import org.guardmesh.core.api.VoiceFrame;
+import org.guardmesh.core.service.video.VideoFrame;
+import org.guardmesh.core.service.voice.VoiceFrame;
 import org.guardmesh.node.client.MediaFrames;
 
 /** A camera or microphone on a {@link SocketClient}. A frame's number determines its payload. */

@@ -17,8 +17,8 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
-import org.guardmesh.core.api.VideoFrame;
-import org.guardmesh.core.api.VoiceFrame;
+import org.guardmesh.core.service.video.VideoFrame;
+import org.guardmesh.core.service.voice.VoiceFrame;
 import org.guardmesh.node.api.Json;
 import org.guardmesh.node.client.MediaFrames;
 

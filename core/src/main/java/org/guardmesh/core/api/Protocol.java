@@ -1,6 +1,15 @@
 package org.guardmesh.core.api;
 
 import java.util.Map;
+import org.guardmesh.core.platform.Datagram;
+import org.guardmesh.core.platform.Host;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.NodeConfig;
+import org.guardmesh.core.platform.Storage;
+import org.guardmesh.core.routing.PingApi;
+import org.guardmesh.core.service.alert.AlertApi;
+import org.guardmesh.core.service.video.VideoApi;
+import org.guardmesh.core.service.voice.VoiceApi;
 
 /**
  * One device's protocol state machine. It is single-threaded and does no I/O.

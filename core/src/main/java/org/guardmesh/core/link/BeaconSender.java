@@ -2,18 +2,10 @@ package org.guardmesh.core.link;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.guardmesh.core.airtime.Airtime;
-import org.guardmesh.core.airtime.LoadMonitor;
-import org.guardmesh.core.airtime.TrafficClass;
-import org.guardmesh.core.api.Medium;
-import org.guardmesh.core.neighbor.Beacon;
-import org.guardmesh.core.neighbor.Echoes;
-import org.guardmesh.core.neighbor.Handshake;
-import org.guardmesh.core.neighbor.Neighbor;
-import org.guardmesh.core.neighbor.NeighborTable;
-import org.guardmesh.core.runtime.NodeContext;
-import org.guardmesh.core.runtime.Timer;
-import org.guardmesh.core.runtime.TokenBucket;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.platform.TokenBucket;
 import org.guardmesh.core.wire.DatagramCodec;
 import org.guardmesh.core.wire.Message;
 

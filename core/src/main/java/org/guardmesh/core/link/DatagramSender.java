@@ -1,14 +1,12 @@
 package org.guardmesh.core.link;
 
 import java.util.Objects;
-import org.guardmesh.core.airtime.SchedulerCounter;
-import org.guardmesh.core.api.AccessClass;
-import org.guardmesh.core.api.Host;
-import org.guardmesh.core.api.Medium;
-import org.guardmesh.core.neighbor.ClockBound;
-import org.guardmesh.core.runtime.Counters;
-import org.guardmesh.core.runtime.NodeContext;
-import org.guardmesh.core.security.Keyring;
+import org.guardmesh.core.crypto.Keyring;
+import org.guardmesh.core.platform.AccessClass;
+import org.guardmesh.core.platform.Counters;
+import org.guardmesh.core.platform.Host;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.wire.DatagramCodec;
 import org.guardmesh.core.wire.Message;
 import org.guardmesh.core.wire.WireWriter;

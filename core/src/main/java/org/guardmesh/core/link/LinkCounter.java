@@ -1,6 +1,6 @@
 package org.guardmesh.core.link;
 
-import org.guardmesh.core.runtime.Counter;
+import org.guardmesh.core.platform.Counter;
 
 /** The counters of the receive path and the neighbor table. */
 public enum LinkCounter implements Counter {

@@ -2,10 +2,9 @@ package org.guardmesh.core.link;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.guardmesh.core.api.Medium;
-import org.guardmesh.core.neighbor.Neighbor;
-import org.guardmesh.core.runtime.Counters;
-import org.guardmesh.core.runtime.NodeContext;
+import org.guardmesh.core.platform.Counters;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.wire.MalformedException;
 import org.guardmesh.core.wire.Message;
 import org.guardmesh.core.wire.MessageType;

@@ -1,20 +1,13 @@
 package org.guardmesh.core.link;
 
 import java.util.function.Consumer;
-import org.guardmesh.core.airtime.Airtime;
-import org.guardmesh.core.airtime.LoadMonitor;
-import org.guardmesh.core.api.Datagram;
-import org.guardmesh.core.api.Host;
-import org.guardmesh.core.api.Medium;
-import org.guardmesh.core.neighbor.Beacon;
-import org.guardmesh.core.neighbor.Echoes;
-import org.guardmesh.core.neighbor.LinkReport;
-import org.guardmesh.core.neighbor.Neighbor;
-import org.guardmesh.core.neighbor.NeighborTable;
-import org.guardmesh.core.runtime.Counters;
-import org.guardmesh.core.runtime.NodeContext;
-import org.guardmesh.core.security.Keyring;
-import org.guardmesh.core.security.Roster;
+import org.guardmesh.core.crypto.Keyring;
+import org.guardmesh.core.crypto.Roster;
+import org.guardmesh.core.platform.Counters;
+import org.guardmesh.core.platform.Datagram;
+import org.guardmesh.core.platform.Host;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.wire.DatagramCodec;
 import org.guardmesh.core.wire.MalformedException;
 import org.guardmesh.core.wire.OpenedDatagram;

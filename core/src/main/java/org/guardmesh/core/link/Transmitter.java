@@ -1,18 +1,12 @@
 package org.guardmesh.core.link;
 
-import org.guardmesh.core.airtime.Airtime;
-import org.guardmesh.core.airtime.Pacer;
-import org.guardmesh.core.airtime.SchedulerCounter;
-import org.guardmesh.core.airtime.SendQueue;
-import org.guardmesh.core.airtime.TrafficClass;
-import org.guardmesh.core.api.AccessClass;
-import org.guardmesh.core.api.Host;
-import org.guardmesh.core.api.Medium;
 import org.guardmesh.core.api.Protocol;
-import org.guardmesh.core.neighbor.Neighbor;
-import org.guardmesh.core.runtime.Counters;
-import org.guardmesh.core.runtime.NodeContext;
-import org.guardmesh.core.runtime.TokenBucket;
+import org.guardmesh.core.platform.AccessClass;
+import org.guardmesh.core.platform.Counters;
+import org.guardmesh.core.platform.Host;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.TokenBucket;
 import org.guardmesh.core.wire.DatagramCodec;
 import org.guardmesh.core.wire.WireWriter;
 import org.jspecify.annotations.Nullable;

@@ -2,13 +2,8 @@ package org.guardmesh.core.link;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.guardmesh.core.airtime.TrafficClass;
-import org.guardmesh.core.airtime.UplinkPacer;
-import org.guardmesh.core.api.Medium;
-import org.guardmesh.core.neighbor.Echoes;
-import org.guardmesh.core.neighbor.Neighbor;
-import org.guardmesh.core.neighbor.NeighborTable;
-import org.guardmesh.core.runtime.NodeContext;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.wire.Message;
 
 /**

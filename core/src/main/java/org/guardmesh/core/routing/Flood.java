@@ -1,6 +1,6 @@
 package org.guardmesh.core.routing;
 
-import org.guardmesh.core.airtime.TrafficClass;
+import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.wire.Message;
 import org.guardmesh.core.wire.MessageType;
 import org.guardmesh.core.wire.WireReader;

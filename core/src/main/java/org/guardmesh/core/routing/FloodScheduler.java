@@ -2,14 +2,14 @@ package org.guardmesh.core.routing;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.guardmesh.core.airtime.LoadMonitor;
-import org.guardmesh.core.api.Medium;
 import org.guardmesh.core.link.LinkLayer;
-import org.guardmesh.core.neighbor.Neighbor;
-import org.guardmesh.core.runtime.Counters;
-import org.guardmesh.core.runtime.NodeContext;
-import org.guardmesh.core.runtime.Timer;
-import org.guardmesh.core.runtime.TokenBucket;
+import org.guardmesh.core.link.LoadMonitor;
+import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.platform.Counters;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.platform.TokenBucket;
 
 /**
  * Decides when this node sends a flood on the radio.

@@ -1,11 +1,11 @@
 package org.guardmesh.core.routing;
 
-import org.guardmesh.core.airtime.TrafficClass;
-import org.guardmesh.core.api.Medium;
 import org.guardmesh.core.link.LinkLayer;
-import org.guardmesh.core.neighbor.Neighbor;
-import org.guardmesh.core.runtime.Counters;
-import org.guardmesh.core.runtime.NodeContext;
+import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.link.TrafficClass;
+import org.guardmesh.core.platform.Counters;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.wire.Message;
 import org.guardmesh.core.wire.MessageType;
 

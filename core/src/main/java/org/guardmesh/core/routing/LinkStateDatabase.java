@@ -1,7 +1,7 @@
 package org.guardmesh.core.routing;
 
 import java.util.Arrays;
-import org.guardmesh.core.runtime.NodeContext;
+import org.guardmesh.core.platform.NodeContext;
 import org.jspecify.annotations.Nullable;
 
 /**

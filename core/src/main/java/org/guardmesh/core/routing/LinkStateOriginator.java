@@ -4,10 +4,10 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import org.guardmesh.core.api.Medium;
 import org.guardmesh.core.link.LinkLayer;
-import org.guardmesh.core.neighbor.Neighbor;
-import org.guardmesh.core.runtime.NodeContext;
+import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.NodeContext;
 import org.jspecify.annotations.Nullable;
 
 /** Builds this node's link-state record, and decides when a new version is worth sending. */

@@ -1,7 +1,7 @@
 package org.guardmesh.core.routing;
 
 import java.util.Arrays;
-import org.guardmesh.core.neighbor.Neighbor;
+import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.wire.IdList;
 import org.guardmesh.core.wire.MalformedException;
 import org.guardmesh.core.wire.WireReader;

@@ -2,7 +2,7 @@ package org.guardmesh.core.routing;
 
 import java.util.Arrays;
 import org.guardmesh.core.link.LinkLayer;
-import org.guardmesh.core.neighbor.Neighbor;
+import org.guardmesh.core.link.Neighbor;
 
 /**
  * The last {@link RelayStatus} of each neighbor, packed by slot so that a beacon costs one store.

@@ -3,10 +3,10 @@ package org.guardmesh.core.routing;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
-import org.guardmesh.core.airtime.LoadMonitor;
-import org.guardmesh.core.runtime.Counters;
-import org.guardmesh.core.runtime.NodeContext;
-import org.guardmesh.core.runtime.TokenBucket;
+import org.guardmesh.core.link.LoadMonitor;
+import org.guardmesh.core.platform.Counters;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.TokenBucket;
 import org.guardmesh.core.wire.MessageType;
 
 /**

@@ -2,7 +2,7 @@ package org.guardmesh.core.routing;
 
 import java.util.HashMap;
 import java.util.Map;
-import org.guardmesh.core.airtime.TrafficClass;
+import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.wire.MalformedException;
 import org.guardmesh.core.wire.MessageType;
 import org.guardmesh.core.wire.WireReader;

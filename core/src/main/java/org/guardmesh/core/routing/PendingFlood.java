@@ -1,8 +1,8 @@
 package org.guardmesh.core.routing;
 
 import java.util.List;
-import org.guardmesh.core.api.Medium;
-import org.guardmesh.core.neighbor.Neighbor;
+import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.platform.Medium;
 
 /** A flood that this node may still send on the radio, with the evidence of who has it. */
 final class PendingFlood {

@@ -1,10 +1,9 @@
 package org.guardmesh.core.routing;
 
-import org.guardmesh.core.airtime.TrafficClass;
-import org.guardmesh.core.api.PingApi;
-import org.guardmesh.core.api.RefusedException;
-import org.guardmesh.core.runtime.NodeContext;
-import org.guardmesh.core.runtime.TokenBucket;
+import org.guardmesh.core.link.TrafficClass;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.RefusedException;
+import org.guardmesh.core.platform.TokenBucket;
 
 /** Sends and answers probes over the {@link Router}. */
 final class PingService implements PingApi {

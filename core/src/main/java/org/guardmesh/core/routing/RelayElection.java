@@ -2,7 +2,7 @@ package org.guardmesh.core.routing;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.guardmesh.core.neighbor.Neighbor;
+import org.guardmesh.core.link.Neighbor;
 
 /**
  * The rule that prunes multipoint relays to a connected set, as a function of two-hop knowledge.

@@ -2,13 +2,13 @@ package org.guardmesh.core.routing;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.guardmesh.core.airtime.TrafficClass;
-import org.guardmesh.core.api.Medium;
 import org.guardmesh.core.link.LinkLayer;
-import org.guardmesh.core.neighbor.Neighbor;
-import org.guardmesh.core.runtime.Counters;
-import org.guardmesh.core.runtime.NodeContext;
-import org.guardmesh.core.runtime.Timer;
+import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.link.TrafficClass;
+import org.guardmesh.core.platform.Counters;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Timer;
 
 /**
  * Keeps this node's membership of the relay set current, and selects the relay that advertises it.

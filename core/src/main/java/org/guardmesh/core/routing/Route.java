@@ -1,6 +1,6 @@
 package org.guardmesh.core.routing;
 
-import org.guardmesh.core.neighbor.Neighbor;
+import org.guardmesh.core.link.Neighbor;
 
 /**
  * This node's best known path to one device.

@@ -1,6 +1,6 @@
 package org.guardmesh.core.routing;
 
-import org.guardmesh.core.runtime.Counter;
+import org.guardmesh.core.platform.Counter;
 
 /** The counters of relay election, flooding, link state and unicast. */
 public enum RoutingCounter implements Counter {

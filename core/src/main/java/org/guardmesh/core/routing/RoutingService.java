@@ -1,10 +1,9 @@
 package org.guardmesh.core.routing;
 
 import java.util.List;
-import org.guardmesh.core.api.PingApi;
 import org.guardmesh.core.link.LinkLayer;
-import org.guardmesh.core.neighbor.Neighbor;
-import org.guardmesh.core.runtime.NodeContext;
+import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.platform.NodeContext;
 
 /** Relay selection, flooding, link state and unicast of one node. */
 public final class RoutingService {

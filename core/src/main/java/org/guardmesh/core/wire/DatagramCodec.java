@@ -5,9 +5,9 @@ import org.bouncycastle.crypto.InvalidCipherTextException;
 import org.bouncycastle.crypto.modes.XChaCha20Poly1305;
 import org.bouncycastle.crypto.params.KeyParameter;
 import org.bouncycastle.crypto.params.ParametersWithIV;
-import org.guardmesh.core.api.Datagram;
-import org.guardmesh.core.api.Host;
-import org.guardmesh.core.api.Medium;
+import org.guardmesh.core.platform.Datagram;
+import org.guardmesh.core.platform.Host;
+import org.guardmesh.core.platform.Medium;
 import org.jspecify.annotations.Nullable;
 
 /** Encrypts and authenticates datagrams in the format of docs/wire-format.md. */

@@ -4,12 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.guardmesh.core.airtime.TrafficClass;
-import org.guardmesh.core.api.Datagram;
-import org.guardmesh.core.api.Medium;
 import org.guardmesh.core.api.Protocol;
-import org.guardmesh.core.neighbor.Neighbor;
-import org.guardmesh.core.runtime.NodeContext;
+import org.guardmesh.core.platform.Datagram;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.testing.TestDevice;
 import org.guardmesh.core.testing.TestNetwork;
 import org.guardmesh.core.testing.TestNetwork.Link;

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashSet;
 import java.util.List;
-import org.guardmesh.core.airtime.TrafficClass;
-import org.guardmesh.core.api.Medium;
-import org.guardmesh.core.api.Role;
-import org.guardmesh.core.neighbor.Neighbor;
+import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.link.TrafficClass;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.testing.TestNetwork;
 import org.junit.jupiter.api.Test;
 

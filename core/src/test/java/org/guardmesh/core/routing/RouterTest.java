@@ -2,9 +2,9 @@ package org.guardmesh.core.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.guardmesh.core.api.Medium;
-import org.guardmesh.core.api.Role;
-import org.guardmesh.core.neighbor.Neighbor;
+import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.testing.TestDevice;
 import org.guardmesh.core.testing.TestNetwork;
 import org.junit.jupiter.api.Test;

@@ -6,7 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
-import org.guardmesh.core.airtime.TrafficClass;
+import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.testing.MessageAssertions;
 import org.guardmesh.core.wire.Message;
 import org.junit.jupiter.api.Test;

@@ -2,11 +2,11 @@ package org.guardmesh.core.routing;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.guardmesh.core.airtime.TrafficClass;
-import org.guardmesh.core.api.Medium;
-import org.guardmesh.core.api.Role;
-import org.guardmesh.core.neighbor.Neighbor;
-import org.guardmesh.core.runtime.NodeContext;
+import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.link.TrafficClass;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.testing.TestDevice;
 import org.guardmesh.core.testing.TestNetwork;
 import org.guardmesh.core.wire.Message;

@@ -5,13 +5,13 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.guardmesh.core.MeshNode;
-import org.guardmesh.core.api.AlertApi;
-import org.guardmesh.core.api.AlertApi.Draft;
-import org.guardmesh.core.api.AlertApi.Kind;
-import org.guardmesh.core.api.AlertApi.Status;
 import org.guardmesh.core.api.ClientListener;
-import org.guardmesh.core.api.RefusedException;
+import org.guardmesh.core.api.MeshNode;
+import org.guardmesh.core.platform.RefusedException;
+import org.guardmesh.core.service.alert.AlertApi;
+import org.guardmesh.core.service.alert.AlertApi.Draft;
+import org.guardmesh.core.service.alert.AlertApi.Kind;
+import org.guardmesh.core.service.alert.AlertApi.Status;
 
 /** A device's alert client, which keeps its cursor across the node's restarts. */
 public final class AlertClient {

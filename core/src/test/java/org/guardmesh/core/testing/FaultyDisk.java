@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
-import org.guardmesh.core.api.Storage;
+import org.guardmesh.core.platform.Storage;
 
 /** A device's disk that can be full, stall, or lose power in the middle of a chosen operation. */
 public final class FaultyDisk implements Storage {

@@ -9,19 +9,19 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
-import org.guardmesh.core.MeshNode;
-import org.guardmesh.core.api.AccessClass;
 import org.guardmesh.core.api.ClientListener;
-import org.guardmesh.core.api.Datagram;
-import org.guardmesh.core.api.Host;
-import org.guardmesh.core.api.Medium;
-import org.guardmesh.core.api.NodeConfig;
+import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.core.api.Protocol;
-import org.guardmesh.core.api.Storage;
+import org.guardmesh.core.crypto.Keyring;
+import org.guardmesh.core.crypto.Member;
 import org.guardmesh.core.link.LinkLayer;
-import org.guardmesh.core.runtime.NodeContext;
-import org.guardmesh.core.security.Keyring;
-import org.guardmesh.core.security.Member;
+import org.guardmesh.core.platform.AccessClass;
+import org.guardmesh.core.platform.Datagram;
+import org.guardmesh.core.platform.Host;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.NodeConfig;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Storage;
 
 /** One device of a {@link TestNetwork}: a host with a drifting clock and an in-memory disk. */
 public final class TestDevice implements Host, Storage {

@@ -11,14 +11,14 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.guardmesh.core.api.ClientListener;
-import org.guardmesh.core.api.Datagram;
-import org.guardmesh.core.api.Host;
-import org.guardmesh.core.api.Medium;
-import org.guardmesh.core.api.NodeConfig;
-import org.guardmesh.core.api.Position;
-import org.guardmesh.core.api.Role;
-import org.guardmesh.core.security.Member;
-import org.guardmesh.core.security.VenueAuthority;
+import org.guardmesh.core.crypto.Member;
+import org.guardmesh.core.crypto.VenueAuthority;
+import org.guardmesh.core.platform.Datagram;
+import org.guardmesh.core.platform.Host;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.NodeConfig;
+import org.guardmesh.core.platform.Position;
+import org.guardmesh.core.platform.Role;
 
 /**
  * In-memory devices on an explicit link graph, in virtual time. Links have loss and delay, and no

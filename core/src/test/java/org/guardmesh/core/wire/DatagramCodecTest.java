@@ -7,9 +7,9 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.Size;
-import org.guardmesh.core.api.Datagram;
-import org.guardmesh.core.api.Medium;
-import org.guardmesh.core.runtime.NodeContext;
+import org.guardmesh.core.platform.Datagram;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.NodeContext;
 import org.junit.jupiter.api.Test;
 
 class DatagramCodecTest {

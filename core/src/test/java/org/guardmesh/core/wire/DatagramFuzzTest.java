@@ -2,7 +2,7 @@ package org.guardmesh.core.wire;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import java.util.Arrays;
-import org.guardmesh.core.api.RefusedException;
+import org.guardmesh.core.platform.RefusedException;
 import org.junit.jupiter.api.BeforeAll;
 
 /** Coverage-guided fuzzing of the receive path; docs/wire-format.md has the command. */

@@ -1,6 +1,6 @@
 package org.guardmesh.lab.baseline;
 
-import org.guardmesh.core.runtime.Counter;
+import org.guardmesh.core.platform.Counter;
 
 /** The baselines' counters. */
 enum BaselineCounter implements Counter {

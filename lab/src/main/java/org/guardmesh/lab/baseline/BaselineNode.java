@@ -1,16 +1,16 @@
 package org.guardmesh.lab.baseline;
 
 import java.util.Map;
-import org.guardmesh.core.api.AlertApi;
 import org.guardmesh.core.api.ClientListener;
-import org.guardmesh.core.api.Datagram;
-import org.guardmesh.core.api.Medium;
-import org.guardmesh.core.api.PingApi;
 import org.guardmesh.core.api.Protocol;
-import org.guardmesh.core.api.RefusedException;
-import org.guardmesh.core.api.VideoApi;
-import org.guardmesh.core.api.VoiceApi;
-import org.guardmesh.core.runtime.NodeContext;
+import org.guardmesh.core.platform.Datagram;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.RefusedException;
+import org.guardmesh.core.routing.PingApi;
+import org.guardmesh.core.service.alert.AlertApi;
+import org.guardmesh.core.service.video.VideoApi;
+import org.guardmesh.core.service.voice.VoiceApi;
 import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
 

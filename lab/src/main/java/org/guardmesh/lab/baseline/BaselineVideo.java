@@ -5,11 +5,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import org.guardmesh.core.api.RefusedException;
-import org.guardmesh.core.api.VideoApi;
-import org.guardmesh.core.api.VideoFrame;
-import org.guardmesh.core.runtime.NodeContext;
-import org.guardmesh.core.runtime.Timer;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.RefusedException;
+import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.service.video.VideoApi;
+import org.guardmesh.core.service.video.VideoFrame;
 
 /**
  * Video with periodic keyframes and no admission control. A protocol with unicast routes sends one

@@ -5,10 +5,10 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.guardmesh.core.api.VoiceApi;
-import org.guardmesh.core.api.VoiceFrame;
-import org.guardmesh.core.runtime.NodeContext;
-import org.guardmesh.core.security.Member;
+import org.guardmesh.core.crypto.Member;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.service.voice.VoiceApi;
+import org.guardmesh.core.service.voice.VoiceFrame;
 import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
 

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
 import org.guardmesh.core.api.Protocol;
-import org.guardmesh.core.runtime.NodeContext;
+import org.guardmesh.core.platform.NodeContext;
 import org.jspecify.annotations.Nullable;
 
 /** The published protocols that guardmesh is compared with. They run only in the simulator. */

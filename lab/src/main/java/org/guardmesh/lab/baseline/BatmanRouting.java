@@ -3,8 +3,8 @@ package org.guardmesh.lab.baseline;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.guardmesh.core.api.Medium;
-import org.guardmesh.core.runtime.Timer;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.Timer;
 import org.guardmesh.lab.baseline.Neighborhood.Link;
 import org.jspecify.annotations.Nullable;
 

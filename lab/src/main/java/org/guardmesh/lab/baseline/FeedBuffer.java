@@ -3,8 +3,8 @@ package org.guardmesh.lab.baseline;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
-import org.guardmesh.core.api.VideoApi;
-import org.guardmesh.core.api.VideoFrame;
+import org.guardmesh.core.service.video.VideoApi;
+import org.guardmesh.core.service.video.VideoFrame;
 
 /**
  * Reassembles one source's frames and plays those that are decodable, in order.

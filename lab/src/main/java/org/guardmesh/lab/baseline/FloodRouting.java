@@ -1,6 +1,6 @@
 package org.guardmesh.lab.baseline;
 
-import org.guardmesh.core.api.Medium;
+import org.guardmesh.core.platform.Medium;
 
 /** Classical flooding: no control traffic, and every node rebroadcasts every message once. */
 final class FloodRouting implements Routing {

@@ -4,7 +4,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.guardmesh.core.api.Medium;
+import org.guardmesh.core.platform.Medium;
 import org.jspecify.annotations.Nullable;
 
 /** Link sensing and two-hop knowledge from periodic hellos (RFC 3626, sections 6 to 8 and 14). */

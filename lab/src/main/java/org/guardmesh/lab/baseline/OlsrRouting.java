@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import org.guardmesh.core.api.Medium;
+import org.guardmesh.core.platform.Medium;
 import org.guardmesh.lab.baseline.Neighborhood.Link;
 import org.jspecify.annotations.Nullable;
 

@@ -2,7 +2,7 @@ package org.guardmesh.lab.baseline;
 
 import java.util.List;
 import java.util.stream.Stream;
-import org.guardmesh.core.MeshNode;
+import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.core.api.Protocol;
 import org.guardmesh.node.input.InputException;
 

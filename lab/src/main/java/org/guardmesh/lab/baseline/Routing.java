@@ -1,6 +1,6 @@
 package org.guardmesh.lab.baseline;
 
-import org.guardmesh.core.api.Medium;
+import org.guardmesh.core.platform.Medium;
 import org.jspecify.annotations.Nullable;
 
 /** The part in which the baselines differ: who relays a flood, and how unicast is routed. */

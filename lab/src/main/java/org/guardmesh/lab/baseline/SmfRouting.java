@@ -1,6 +1,6 @@
 package org.guardmesh.lab.baseline;
 
-import org.guardmesh.core.api.Medium;
+import org.guardmesh.core.platform.Medium;
 
 /** Simplified Multicast Forwarding (RFC 6621), with the E-CDS or the S-MPR relay set. */
 final class SmfRouting implements Routing {

@@ -6,12 +6,12 @@ import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import org.guardmesh.core.api.AccessClass;
-import org.guardmesh.core.api.Host;
-import org.guardmesh.core.api.Medium;
-import org.guardmesh.core.runtime.Counters;
-import org.guardmesh.core.runtime.NodeContext;
-import org.guardmesh.core.runtime.Timer;
+import org.guardmesh.core.platform.AccessClass;
+import org.guardmesh.core.platform.Counters;
+import org.guardmesh.core.platform.Host;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.wire.WireWriter;
 
 /** A baseline node's clock, timers and interfaces: aggregated broadcast and queued unicast. */

@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.guardmesh.core.MeshNode;
+import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.lab.check.CheckResult;
 import org.guardmesh.lab.check.Checker;
 import org.guardmesh.lab.history.HistoryEvent;

@@ -2,7 +2,7 @@ package org.guardmesh.lab.chaos;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.guardmesh.core.api.Role;
+import org.guardmesh.core.platform.Role;
 import org.guardmesh.lab.scenario.Action;
 import org.guardmesh.lab.scenario.Device;
 import org.guardmesh.lab.scenario.DeviceIds;

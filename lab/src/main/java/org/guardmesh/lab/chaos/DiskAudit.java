@@ -9,10 +9,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.guardmesh.core.api.NodeConfig;
 import org.guardmesh.core.api.Protocol;
-import org.guardmesh.core.api.Role;
-import org.guardmesh.core.api.Storage;
+import org.guardmesh.core.platform.NodeConfig;
+import org.guardmesh.core.platform.Role;
+import org.guardmesh.core.platform.Storage;
 import org.guardmesh.lab.history.HistoryEvent;
 import org.guardmesh.lab.history.HistorySink;
 

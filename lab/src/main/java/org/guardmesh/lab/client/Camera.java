@@ -1,6 +1,6 @@
 package org.guardmesh.lab.client;
 
-import org.guardmesh.core.api.VideoFrame;
+import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.lab.history.HistoryEvent;
 import org.jspecify.annotations.Nullable;
 

@@ -3,7 +3,7 @@ package org.guardmesh.lab.client;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.Set;
-import org.guardmesh.core.api.VideoFrame;
+import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.lab.clip.DemoClip;
 
 /** The demo's decodable video and speech. It ignores the keyframe scale. */

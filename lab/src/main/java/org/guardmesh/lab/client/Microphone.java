@@ -4,7 +4,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import org.guardmesh.core.api.VoiceFrame;
+import org.guardmesh.core.service.voice.VoiceFrame;
 import org.guardmesh.lab.history.HistoryEvent;
 
 /** The talk buttons of one device, and the speech that follows a grant. */

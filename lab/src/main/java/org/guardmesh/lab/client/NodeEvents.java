@@ -1,7 +1,7 @@
 package org.guardmesh.lab.client;
 
-import org.guardmesh.core.api.VideoApi;
-import org.guardmesh.core.api.VoiceApi;
+import org.guardmesh.core.service.video.VideoApi;
+import org.guardmesh.core.service.voice.VoiceApi;
 
 /**
  * What a node reports to its client. A refused {@link NodeSession#pressTalk} is reported through

@@ -1,7 +1,7 @@
 package org.guardmesh.lab.client;
 
-import org.guardmesh.core.api.VideoFrame;
-import org.guardmesh.core.api.VoiceFrame;
+import org.guardmesh.core.service.video.VideoFrame;
+import org.guardmesh.core.service.voice.VoiceFrame;
 
 /**
  * A client's connection to one boot of its node. No method blocks or calls back: results arrive

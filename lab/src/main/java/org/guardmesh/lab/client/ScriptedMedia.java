@@ -1,6 +1,6 @@
 package org.guardmesh.lab.client;
 
-import org.guardmesh.core.api.VideoFrame;
+import org.guardmesh.core.service.video.VideoFrame;
 
 /** What the scripted cameras and microphones send, and how a receiver verifies it. */
 public interface ScriptedMedia {

@@ -1,7 +1,7 @@
 package org.guardmesh.lab.client;
 
 import java.util.BitSet;
-import org.guardmesh.core.api.VideoFrame;
+import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.lab.history.HistoryEvent;
 
 /**

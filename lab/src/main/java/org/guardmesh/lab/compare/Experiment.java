@@ -11,7 +11,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.guardmesh.core.api.Protocol;
-import org.guardmesh.core.api.Role;
+import org.guardmesh.core.platform.Role;
 import org.guardmesh.emulator.LinkType;
 import org.guardmesh.lab.baseline.Protocols;
 import org.guardmesh.lab.check.CheckResult;

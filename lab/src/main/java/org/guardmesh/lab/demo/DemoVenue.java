@@ -5,7 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.guardmesh.core.api.Role;
+import org.guardmesh.core.platform.Role;
 import org.guardmesh.emulator.Cell;
 import org.guardmesh.emulator.Patrol;
 import org.guardmesh.emulator.RadioParameters;

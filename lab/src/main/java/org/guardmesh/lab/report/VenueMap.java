@@ -8,7 +8,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import org.guardmesh.core.api.Role;
+import org.guardmesh.core.platform.Role;
 import org.guardmesh.lab.scenario.Action;
 import org.guardmesh.lab.scenario.Device;
 import org.guardmesh.lab.scenario.Scenario;

@@ -4,7 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.guardmesh.core.api.VideoApi;
+import org.guardmesh.core.service.video.VideoApi;
 import org.guardmesh.emulator.Network;
 import org.guardmesh.lab.scenario.Device;
 import org.guardmesh.lab.scenario.Scenario;

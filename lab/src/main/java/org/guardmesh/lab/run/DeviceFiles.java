@@ -7,7 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.guardmesh.core.security.Credentials;
+import org.guardmesh.core.crypto.Credentials;
 import org.guardmesh.lab.scenario.Disk;
 
 /** One device's directory: its configuration, credentials, log and disk. */

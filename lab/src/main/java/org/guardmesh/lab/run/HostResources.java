@@ -12,8 +12,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
-import org.guardmesh.core.api.Role;
-import org.guardmesh.core.security.VenueAuthority;
+import org.guardmesh.core.crypto.VenueAuthority;
+import org.guardmesh.core.platform.Role;
 import org.guardmesh.lab.scenario.Scenario;
 import org.guardmesh.node.net.EmulatorSignals;
 

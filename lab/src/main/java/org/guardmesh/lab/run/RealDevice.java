@@ -11,7 +11,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
-import org.guardmesh.core.api.Medium;
+import org.guardmesh.core.platform.Medium;
 import org.guardmesh.emulator.PowerState;
 import org.guardmesh.lab.scenario.ClockErrors;
 import org.guardmesh.lab.scenario.Device;

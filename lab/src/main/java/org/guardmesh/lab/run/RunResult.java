@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
-import org.guardmesh.core.api.VideoApi;
+import org.guardmesh.core.service.video.VideoApi;
 import org.guardmesh.lab.report.VenueSurvey;
 import org.guardmesh.lab.scenario.DeviceIds;
 

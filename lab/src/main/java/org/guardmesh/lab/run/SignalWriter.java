@@ -1,7 +1,7 @@
 package org.guardmesh.lab.run;
 
 import java.util.BitSet;
-import org.guardmesh.core.api.AccessClass;
+import org.guardmesh.core.platform.AccessClass;
 import org.guardmesh.emulator.AccessCategory;
 import org.guardmesh.emulator.Network;
 import org.guardmesh.node.net.EmulatorSignals;

@@ -5,8 +5,8 @@ import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.guardmesh.core.api.Role;
-import org.guardmesh.core.security.Member;
+import org.guardmesh.core.crypto.Member;
+import org.guardmesh.core.platform.Role;
 import org.guardmesh.emulator.Cell;
 import org.guardmesh.node.input.YamlMapping;
 

@@ -3,10 +3,10 @@ package org.guardmesh.lab.scenario;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
-import org.guardmesh.core.api.Medium;
-import org.guardmesh.core.api.Position;
-import org.guardmesh.core.api.Role;
-import org.guardmesh.core.security.Member;
+import org.guardmesh.core.crypto.Member;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.Position;
+import org.guardmesh.core.platform.Role;
 
 /** One row of a scenario's device file. */
 public record Device(

@@ -3,7 +3,7 @@ package org.guardmesh.lab.scenario;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.guardmesh.core.security.VenueAuthority;
+import org.guardmesh.core.crypto.VenueAuthority;
 import org.guardmesh.emulator.Cell;
 import org.guardmesh.emulator.DeadZone;
 import org.guardmesh.emulator.Patrol;

@@ -2,7 +2,7 @@ package org.guardmesh.lab.scenario;
 
 import java.nio.file.Path;
 import java.util.List;
-import org.guardmesh.core.security.Member;
+import org.guardmesh.core.crypto.Member;
 import org.guardmesh.emulator.Wall;
 import org.guardmesh.node.enrollment.RosterFile;
 import org.guardmesh.node.input.CsvTable;

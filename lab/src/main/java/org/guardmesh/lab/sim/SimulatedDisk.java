@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.guardmesh.core.api.Storage;
+import org.guardmesh.core.platform.Storage;
 import org.guardmesh.lab.client.HarnessClock;
 import org.guardmesh.lab.scenario.Disk;
 import org.jspecify.annotations.Nullable;

@@ -2,7 +2,7 @@ package org.guardmesh.lab.alert;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.guardmesh.core.MeshNode;
+import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.lab.check.Checker;
 import org.guardmesh.lab.history.HistoryEvent;
 import org.guardmesh.lab.scenario.Scenario;

@@ -3,7 +3,7 @@ package org.guardmesh.lab.alert;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
-import org.guardmesh.core.MeshNode;
+import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.lab.history.HistoryEvent;
 import org.guardmesh.lab.scenario.Scenario;
 import org.guardmesh.lab.scenario.ScenarioReader;

@@ -3,7 +3,7 @@ package org.guardmesh.lab.check;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import org.guardmesh.core.api.Role;
+import org.guardmesh.core.platform.Role;
 import org.guardmesh.lab.history.HistoryEvent;
 import org.guardmesh.lab.scenario.Device;
 import org.guardmesh.lab.scenario.Scenario;

@@ -2,7 +2,7 @@ package org.guardmesh.lab.media;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.guardmesh.core.MeshNode;
+import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.lab.history.HistoryEvent;
 import org.guardmesh.lab.testing.TestRun;
 import org.guardmesh.lab.testing.TestVenue;

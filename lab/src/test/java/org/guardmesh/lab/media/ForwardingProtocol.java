@@ -1,13 +1,13 @@
 package org.guardmesh.lab.media;
 
 import java.util.Map;
-import org.guardmesh.core.api.AlertApi;
-import org.guardmesh.core.api.Datagram;
-import org.guardmesh.core.api.Medium;
-import org.guardmesh.core.api.PingApi;
 import org.guardmesh.core.api.Protocol;
-import org.guardmesh.core.api.VideoApi;
-import org.guardmesh.core.api.VoiceApi;
+import org.guardmesh.core.platform.Datagram;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.routing.PingApi;
+import org.guardmesh.core.service.alert.AlertApi;
+import org.guardmesh.core.service.video.VideoApi;
+import org.guardmesh.core.service.voice.VoiceApi;
 
 /** Passes every call to a node. A subclass adds a fault that the network model does not have. */
 class ForwardingProtocol implements Protocol {

@@ -9,15 +9,15 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.WeakHashMap;
 import java.util.stream.Stream;
-import org.guardmesh.core.MeshNode;
-import org.guardmesh.core.api.AccessClass;
 import org.guardmesh.core.api.ClientListener;
-import org.guardmesh.core.api.Datagram;
-import org.guardmesh.core.api.Host;
-import org.guardmesh.core.api.Medium;
-import org.guardmesh.core.api.NodeConfig;
+import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.core.api.Protocol;
-import org.guardmesh.core.api.Storage;
+import org.guardmesh.core.platform.AccessClass;
+import org.guardmesh.core.platform.Datagram;
+import org.guardmesh.core.platform.Host;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.NodeConfig;
+import org.guardmesh.core.platform.Storage;
 
 /**
  * Creates nodes that receive at a limited rate, through a tail-drop queue for each access class, in

@@ -2,10 +2,10 @@ package org.guardmesh.lab.media;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.guardmesh.core.MeshNode;
-import org.guardmesh.core.api.Datagram;
-import org.guardmesh.core.api.Medium;
-import org.guardmesh.core.api.Role;
+import org.guardmesh.core.api.MeshNode;
+import org.guardmesh.core.platform.Datagram;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.Role;
 import org.guardmesh.lab.testing.TestRun;
 import org.guardmesh.lab.testing.TestVenue;
 import org.junit.jupiter.api.Test;

@@ -10,7 +10,7 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.guardmesh.core.api.VideoApi;
+import org.guardmesh.core.service.video.VideoApi;
 import org.guardmesh.lab.check.TestHistory;
 import org.guardmesh.lab.history.HistoryEvent;
 import org.junit.jupiter.api.Test;

@@ -2,7 +2,7 @@ package org.guardmesh.lab.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.guardmesh.core.presence.PresenceService;
+import org.guardmesh.core.service.presence.PresenceService;
 import org.guardmesh.lab.testing.TestRun;
 import org.guardmesh.lab.testing.TestVenue;
 import org.junit.jupiter.api.Test;

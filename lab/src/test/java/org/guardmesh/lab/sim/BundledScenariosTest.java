@@ -1,7 +1,7 @@
 package org.guardmesh.lab.sim;
 
 import java.nio.file.Path;
-import org.guardmesh.core.MeshNode;
+import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.lab.scenario.Scenario;
 import org.guardmesh.lab.scenario.ScenarioReader;
 import org.guardmesh.lab.testing.TestRun;

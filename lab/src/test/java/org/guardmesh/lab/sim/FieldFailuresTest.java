@@ -3,8 +3,8 @@ package org.guardmesh.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.guardmesh.core.MeshNode;
-import org.guardmesh.core.api.RefusedException;
+import org.guardmesh.core.api.MeshNode;
+import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.lab.history.HistoryEvent;
 import org.guardmesh.lab.testing.TestRun;
 import org.guardmesh.lab.testing.TestVenue;

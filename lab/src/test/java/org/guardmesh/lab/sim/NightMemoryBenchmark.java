@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.management.ManagementFactory;
 import java.util.Locale;
-import org.guardmesh.core.MeshNode;
+import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.lab.testing.TestVenue;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -2,8 +2,8 @@ package org.guardmesh.lab.testing;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.guardmesh.core.MeshNode;
-import org.guardmesh.core.api.Role;
+import org.guardmesh.core.api.MeshNode;
+import org.guardmesh.core.platform.Role;
 import org.guardmesh.lab.scenario.Device;
 import org.guardmesh.lab.scenario.Scenario;
 import org.guardmesh.lab.scenario.ScenarioReader;

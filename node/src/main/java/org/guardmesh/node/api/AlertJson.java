@@ -2,8 +2,8 @@ package org.guardmesh.node.api;
 
 import java.util.List;
 import java.util.Map;
-import org.guardmesh.core.api.AlertApi;
-import org.guardmesh.core.api.Position;
+import org.guardmesh.core.platform.Position;
+import org.guardmesh.core.service.alert.AlertApi;
 import org.jspecify.annotations.Nullable;
 
 /** The API's representation of alerts and positions. */

@@ -1,7 +1,7 @@
 package org.guardmesh.node.api;
 
 import java.util.Map;
-import org.guardmesh.core.api.RefusedException;
+import org.guardmesh.core.platform.RefusedException;
 import org.jspecify.annotations.Nullable;
 
 /** A failed API request, with the stable reason and the HTTP status that the client gets. */

@@ -3,7 +3,7 @@ package org.guardmesh.node.api;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.guardmesh.core.api.RefusedException;
+import org.guardmesh.core.platform.RefusedException;
 
 /** One API operation and the request fields that it accepts. */
 record Operation(List<String> fieldNames, Handler handler) {

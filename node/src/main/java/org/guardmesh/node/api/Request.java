@@ -8,7 +8,7 @@ import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.guardmesh.core.security.Member;
+import org.guardmesh.core.crypto.Member;
 import org.jspecify.annotations.Nullable;
 
 /** The fields of an API request, with typed getters whose errors name the field. */

@@ -2,8 +2,8 @@ package org.guardmesh.node.client;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import org.guardmesh.core.api.VideoFrame;
-import org.guardmesh.core.api.VoiceFrame;
+import org.guardmesh.core.service.video.VideoFrame;
+import org.guardmesh.core.service.voice.VoiceFrame;
 
 /** The API's binary messages, each one video or voice frame; see docs/api.md. */
 public final class MediaFrames {

@@ -7,7 +7,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import org.guardmesh.core.api.Medium;
+import org.guardmesh.core.platform.Medium;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
-import org.guardmesh.core.api.Medium;
+import org.guardmesh.core.platform.Medium;
 import org.jspecify.annotations.Nullable;
 
 /**

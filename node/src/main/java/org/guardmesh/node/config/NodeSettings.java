@@ -2,7 +2,7 @@ package org.guardmesh.node.config;
 
 import java.nio.file.Path;
 import java.util.Locale;
-import org.guardmesh.core.api.Role;
+import org.guardmesh.core.platform.Role;
 import org.guardmesh.node.evidence.RecorderSettings;
 import org.guardmesh.node.input.InputException;
 import org.guardmesh.node.rtp.RtpSettings;

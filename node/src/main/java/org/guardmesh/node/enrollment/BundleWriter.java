@@ -8,8 +8,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.guardmesh.core.api.Role;
-import org.guardmesh.core.security.Credentials;
+import org.guardmesh.core.crypto.Credentials;
+import org.guardmesh.core.platform.Role;
 import org.guardmesh.node.input.InputException;
 
 /**

@@ -3,7 +3,7 @@ package org.guardmesh.node.enrollment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.guardmesh.core.security.Credentials;
+import org.guardmesh.core.crypto.Credentials;
 import org.guardmesh.core.wire.MalformedException;
 import org.guardmesh.node.input.InputException;
 

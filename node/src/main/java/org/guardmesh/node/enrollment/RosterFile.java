@@ -6,9 +6,9 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.guardmesh.core.api.Position;
-import org.guardmesh.core.api.Role;
-import org.guardmesh.core.security.Member;
+import org.guardmesh.core.crypto.Member;
+import org.guardmesh.core.platform.Position;
+import org.guardmesh.core.platform.Role;
 import org.guardmesh.node.input.CsvTable;
 import org.guardmesh.node.input.InputException;
 

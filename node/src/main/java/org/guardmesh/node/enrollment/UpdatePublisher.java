@@ -3,8 +3,8 @@ package org.guardmesh.node.enrollment;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.Map;
-import org.guardmesh.core.security.Roster;
-import org.guardmesh.core.security.VenueUpdate;
+import org.guardmesh.core.crypto.Roster;
+import org.guardmesh.core.crypto.VenueUpdate;
 import org.guardmesh.node.client.ApiClient;
 import org.guardmesh.node.input.InputException;
 

@@ -6,7 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
-import org.guardmesh.core.security.VenueAuthority;
+import org.guardmesh.core.crypto.VenueAuthority;
 import org.guardmesh.core.wire.MalformedException;
 import org.guardmesh.node.input.InputException;
 

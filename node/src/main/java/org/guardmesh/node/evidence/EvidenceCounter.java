@@ -1,6 +1,6 @@
 package org.guardmesh.node.evidence;
 
-import org.guardmesh.core.runtime.Counter;
+import org.guardmesh.core.platform.Counter;
 
 /** The recorder's counters. */
 enum EvidenceCounter implements Counter {

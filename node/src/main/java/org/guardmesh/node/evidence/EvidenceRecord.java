@@ -2,7 +2,7 @@ package org.guardmesh.node.evidence;
 
 import java.util.List;
 import java.util.stream.Stream;
-import org.guardmesh.core.api.VideoFrame;
+import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.wire.MalformedException;
 import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;

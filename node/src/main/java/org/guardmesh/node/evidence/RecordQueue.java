@@ -7,7 +7,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import org.guardmesh.core.runtime.Counters;
+import org.guardmesh.core.platform.Counters;
 import org.guardmesh.node.loop.Log;
 import org.guardmesh.node.storage.IoErrors;
 import org.jspecify.annotations.Nullable;

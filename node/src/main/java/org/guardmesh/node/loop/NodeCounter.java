@@ -1,6 +1,6 @@
 package org.guardmesh.node.loop;
 
-import org.guardmesh.core.runtime.Counter;
+import org.guardmesh.core.platform.Counter;
 
 /** The counters of the node process, which it exports together with the protocol's. */
 public enum NodeCounter implements Counter {

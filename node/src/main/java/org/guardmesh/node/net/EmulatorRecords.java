@@ -1,8 +1,8 @@
 package org.guardmesh.node.net;
 
 import java.nio.ByteBuffer;
-import org.guardmesh.core.api.AccessClass;
-import org.guardmesh.core.api.Medium;
+import org.guardmesh.core.platform.AccessClass;
+import org.guardmesh.core.platform.Medium;
 
 /**
  * The encapsulation between a node and the emulator. In both directions, a UDP datagram holds one

@@ -6,7 +6,7 @@ import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import org.guardmesh.core.api.AccessClass;
+import org.guardmesh.core.platform.AccessClass;
 
 /**
  * The emulated interface signals of one host's devices, in a memory-mapped file that the emulator

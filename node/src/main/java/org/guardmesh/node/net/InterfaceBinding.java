@@ -8,7 +8,7 @@ import java.net.InterfaceAddress;
 import java.net.NetworkInterface;
 import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
-import org.guardmesh.core.api.Medium;
+import org.guardmesh.core.platform.Medium;
 
 /** The IPv4 address of a network interface, and its subnet's broadcast address. */
 public record InterfaceBinding(InetAddress address, InetAddress broadcastAddress, int mtu) {

@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import org.guardmesh.core.api.VideoFrame;
-import org.guardmesh.core.runtime.Counters;
+import org.guardmesh.core.platform.Counters;
+import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.wire.MalformedException;
 
 /**

@@ -2,7 +2,7 @@ package org.guardmesh.node.rtp;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.guardmesh.core.api.VideoFrame;
+import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.wire.WireWriter;
 import org.guardmesh.node.codec.H264Units;
 import org.guardmesh.node.codec.VideoCodec;

@@ -1,6 +1,6 @@
 package org.guardmesh.node.rtp;
 
-import org.guardmesh.core.runtime.Counter;
+import org.guardmesh.core.platform.Counter;
 
 /** The RTP gateway's counters. */
 enum RtpCounter implements Counter {

@@ -1,8 +1,8 @@
 package org.guardmesh.node.rtp;
 
 import java.io.IOException;
-import org.guardmesh.core.api.RefusedException;
-import org.guardmesh.core.api.VideoFrame;
+import org.guardmesh.core.platform.RefusedException;
+import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.node.codec.VideoCodec;
 import org.guardmesh.node.loop.Log;
 import org.guardmesh.node.session.SessionListener;

@@ -1,7 +1,7 @@
 package org.guardmesh.node.rtp;
 
 import java.io.IOException;
-import org.guardmesh.core.api.VoiceFrame;
+import org.guardmesh.core.service.voice.VoiceFrame;
 import org.guardmesh.node.codec.OpusPackets;
 import org.guardmesh.node.session.SessionListener;
 

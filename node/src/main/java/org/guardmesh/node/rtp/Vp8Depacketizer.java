@@ -1,7 +1,7 @@
 package org.guardmesh.node.rtp;
 
 import java.util.List;
-import org.guardmesh.core.api.VideoFrame;
+import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.wire.MalformedException;
 import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;

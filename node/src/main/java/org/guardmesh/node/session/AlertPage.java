@@ -1,7 +1,7 @@
 package org.guardmesh.node.session;
 
 import java.util.List;
-import org.guardmesh.core.api.AlertApi;
+import org.guardmesh.core.service.alert.AlertApi;
 
 /**
  * One read of the alert log.

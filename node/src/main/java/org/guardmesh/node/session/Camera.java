@@ -1,8 +1,8 @@
 package org.guardmesh.node.session;
 
-import org.guardmesh.core.api.RefusedException;
-import org.guardmesh.core.api.VideoApi;
-import org.guardmesh.core.api.VideoFrame;
+import org.guardmesh.core.platform.RefusedException;
+import org.guardmesh.core.service.video.VideoApi;
+import org.guardmesh.core.service.video.VideoFrame;
 import org.jspecify.annotations.Nullable;
 
 /** The device's one outgoing feed, which one client at a time publishes. */

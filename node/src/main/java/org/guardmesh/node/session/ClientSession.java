@@ -1,9 +1,9 @@
 package org.guardmesh.node.session;
 
-import org.guardmesh.core.api.AlertApi;
-import org.guardmesh.core.api.RefusedException;
-import org.guardmesh.core.api.VideoFrame;
-import org.guardmesh.core.api.VoiceFrame;
+import org.guardmesh.core.platform.RefusedException;
+import org.guardmesh.core.service.alert.AlertApi;
+import org.guardmesh.core.service.video.VideoFrame;
+import org.guardmesh.core.service.voice.VoiceFrame;
 import org.jspecify.annotations.Nullable;
 
 /** One client's subscriptions, watches, camera and talk buttons. Closing it releases them all. */

@@ -5,8 +5,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import org.guardmesh.core.api.PingApi;
-import org.guardmesh.core.api.RefusedException;
+import org.guardmesh.core.platform.RefusedException;
+import org.guardmesh.core.routing.PingApi;
 
 /** Matches ping replies to the requests that wait for them. */
 public final class Pings {

@@ -2,10 +2,10 @@ package org.guardmesh.node.session;
 
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
-import org.guardmesh.core.api.AlertApi;
 import org.guardmesh.core.api.ClientListener;
-import org.guardmesh.core.api.VideoFrame;
-import org.guardmesh.core.api.VoiceFrame;
+import org.guardmesh.core.service.alert.AlertApi;
+import org.guardmesh.core.service.video.VideoFrame;
+import org.guardmesh.core.service.voice.VoiceFrame;
 
 /**
  * Queues the protocol's events, because their handlers may call the protocol and it forbids that.

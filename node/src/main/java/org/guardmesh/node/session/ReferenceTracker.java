@@ -1,7 +1,7 @@
 package org.guardmesh.node.session;
 
 import java.util.Arrays;
-import org.guardmesh.core.api.VideoFrame;
+import org.guardmesh.core.service.video.VideoFrame;
 
 /** The frames that one viewer was given, which decide whether it can decode the next one. */
 final class ReferenceTracker {

@@ -1,9 +1,9 @@
 package org.guardmesh.node.session;
 
 import java.util.List;
-import org.guardmesh.core.api.AlertApi;
-import org.guardmesh.core.api.VideoFrame;
-import org.guardmesh.core.api.VoiceFrame;
+import org.guardmesh.core.service.alert.AlertApi;
+import org.guardmesh.core.service.video.VideoFrame;
+import org.guardmesh.core.service.voice.VoiceFrame;
 
 /**
  * The events of one {@link ClientSession}. They run on the event loop, outside any protocol call,

@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongSupplier;
 import org.guardmesh.core.api.Protocol;
-import org.guardmesh.core.api.VoiceFrame;
-import org.guardmesh.core.runtime.Counters;
+import org.guardmesh.core.platform.Counters;
+import org.guardmesh.core.service.voice.VoiceFrame;
 import org.guardmesh.node.loop.NodeCounter;
 
 /**

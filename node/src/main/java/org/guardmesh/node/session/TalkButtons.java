@@ -3,9 +3,9 @@ package org.guardmesh.node.session;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.guardmesh.core.api.RefusedException;
-import org.guardmesh.core.api.VoiceApi;
-import org.guardmesh.core.api.VoiceFrame;
+import org.guardmesh.core.platform.RefusedException;
+import org.guardmesh.core.service.voice.VoiceApi;
+import org.guardmesh.core.service.voice.VoiceFrame;
 
 /** The device's talk buttons. One client at a time holds the button of a talkgroup. */
 final class TalkButtons {

@@ -6,10 +6,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongSupplier;
-import org.guardmesh.core.api.RefusedException;
-import org.guardmesh.core.api.VideoApi;
-import org.guardmesh.core.api.VideoFrame;
-import org.guardmesh.core.runtime.Counters;
+import org.guardmesh.core.platform.Counters;
+import org.guardmesh.core.platform.RefusedException;
+import org.guardmesh.core.service.video.VideoApi;
+import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.node.loop.NodeCounter;
 import org.jspecify.annotations.Nullable;
 

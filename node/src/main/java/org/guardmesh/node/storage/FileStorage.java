@@ -14,7 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
-import org.guardmesh.core.api.Storage;
+import org.guardmesh.core.platform.Storage;
 import org.guardmesh.node.loop.Log;
 import org.jspecify.annotations.Nullable;
 

@@ -4,10 +4,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import org.guardmesh.core.api.Position;
-import org.guardmesh.core.api.Role;
-import org.guardmesh.core.security.Member;
-import org.guardmesh.core.security.VenueAuthority;
+import org.guardmesh.core.crypto.Member;
+import org.guardmesh.core.crypto.VenueAuthority;
+import org.guardmesh.core.platform.Position;
+import org.guardmesh.core.platform.Role;
 import org.guardmesh.node.loop.EventLoop;
 
 /**

@@ -1,0 +1,44 @@
+package org.guardmesh.core.api;
+
+import org.guardmesh.core.crypto.Keyring;
+import org.guardmesh.core.link.LinkLayer;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.routing.RoutingService;
+import org.guardmesh.core.routing.gradient.CommandGradient;
+import org.guardmesh.core.routing.uplink.UplinkService;
+import org.guardmesh.core.service.video.VideoApi;
+import org.guardmesh.core.service.video.VideoService;
+import org.guardmesh.core.service.voice.VoiceApi;
+import org.guardmesh.core.service.voice.VoiceService;
+import org.guardmesh.core.transport.CommandSites;
+import org.guardmesh.core.transport.Transport;
+
+/** Video and voice of one node, over one stream transport. */
+public final class MediaService {
+  private final VideoService video;
+  private final VoiceService voice;
+
+  public MediaService(
+      NodeContext context,
+      LinkLayer link,
+      RoutingService routing,
+      CommandGradient gradient,
+      UplinkService uplink,
+      Keyring keyring,
+      ClientListener listener) {
+    CommandSites sites = new CommandSites(context, link, routing.getFlooder(), keyring);
+    Transport transport =
+        new Transport(context, link, routing.getFlooder(), gradient, sites, uplink);
+    video = new VideoService(context, link, routing.getFlooder(), transport, keyring, listener);
+    voice = new VoiceService(context, transport, keyring, listener);
+    transport.setListeners(video, voice);
+  }
+
+  public VideoApi getVideo() {
+    return video;
+  }
+
+  public VoiceApi getVoice() {
+    return voice;
+  }
+}

@@ -1,0 +1,115 @@
+package org.guardmesh.core.api;
+
+import java.util.Map;
+import org.guardmesh.core.crypto.Keyring;
+import org.guardmesh.core.link.LinkLayer;
+import org.guardmesh.core.platform.Datagram;
+import org.guardmesh.core.platform.Host;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.NodeConfig;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Storage;
+import org.guardmesh.core.routing.PingApi;
+import org.guardmesh.core.routing.RoutingService;
+import org.guardmesh.core.routing.gradient.CommandGradient;
+import org.guardmesh.core.routing.uplink.UplinkService;
+import org.guardmesh.core.service.alert.AlertService;
+import org.guardmesh.core.service.presence.PresenceService;
+import org.guardmesh.core.service.revocation.SecurityService;
+import org.guardmesh.core.service.video.VideoApi;
+import org.guardmesh.core.service.voice.VoiceApi;
+
+/** The guardmesh protocol: the composition of one device's services. */
+public final class MeshNode implements Protocol {
+  private final NodeContext context;
+  private final Keyring keyring;
+  private final LinkLayer link;
+  private final RoutingService routing;
+  private final CommandGradient commandGradient;
+  private final SecurityService security;
+  private final AlertService alerts;
+  private final MediaService media;
+  private final PresenceService presence;
+
+  /** Boots a node; see {@link Protocol.Factory#create}. */
+  public MeshNode(
+      NodeConfig config, Host host, Storage storage, ClientListener listener, byte[] entropy) {
+    context = new NodeContext(config, host, entropy);
+    keyring = new Keyring(config.credentials());
+    link = new LinkLayer(context, keyring);
+    routing = new RoutingService(context, link, listener);
+    commandGradient = new CommandGradient(context, link);
+    UplinkService uplink = new UplinkService(context, link, commandGradient);
+    security = new SecurityService(context, link, keyring, storage);
+    alerts = new AlertService(context, link, routing, commandGradient, keyring, storage, listener);
+    media = new MediaService(context, link, routing, commandGradient, uplink, keyring, listener);
+    presence = new PresenceService(context, link, commandGradient);
+  }
+
+  @Override
+  public void onDatagram(Medium medium, long address, Datagram datagram) {
+    link.onDatagram(medium, address, datagram);
+  }
+
+  @Override
+  public long poll() {
+    long nowUs = context.getNowUs();
+    link.getLoadMonitor().onPoll(context.getTimers().getNextDeadlineUs(), nowUs);
+    context.getTimers().runDueTimers(nowUs);
+    link.flush();
+    return context.getTimers().getNextDeadlineUs();
+  }
+
+  @Override
+  public AlertService getAlerts() {
+    return alerts;
+  }
+
+  @Override
+  public VideoApi getVideo() {
+    return media.getVideo();
+  }
+
+  @Override
+  public VoiceApi getVoice() {
+    return media.getVoice();
+  }
+
+  @Override
+  public PingApi getPing() {
+    return routing.getPing();
+  }
+
+  @Override
+  public Map<String, Long> getCounters() {
+    return context.exportCounters();
+  }
+
+  public NodeContext getContext() {
+    return context;
+  }
+
+  public Keyring getKeyring() {
+    return keyring;
+  }
+
+  public LinkLayer getLink() {
+    return link;
+  }
+
+  public RoutingService getRouting() {
+    return routing;
+  }
+
+  public CommandGradient getCommandGradient() {
+    return commandGradient;
+  }
+
+  public SecurityService getSecurity() {
+    return security;
+  }
+
+  public PresenceService getPresence() {
+    return presence;
+  }
+}

@@ -1,4 +1,0 @@
-package org.guardmesh.core.api;
-
-/** A point in venue coordinates, in metres. */
-public record Position(double xM, double yM) {}

@@ -1,8 +1,0 @@
-package org.guardmesh.core.api;
-
-/** What a device is enrolled as. */
-public enum Role {
-  GUARD,
-  SCREEN,
-  RELAY
-}

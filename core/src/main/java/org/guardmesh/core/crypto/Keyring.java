@@ -1,0 +1,133 @@
+package org.guardmesh.core.crypto;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.guardmesh.core.platform.Role;
+import org.jspecify.annotations.Nullable;
+
+/** The venue keys, roster and policy that are in force on this node. */
+public final class Keyring {
+  /**
+   * The epoch of the recovery key, which every device ever enrolled holds, revoked ones included.
+   * It carries only the authority's signed updates to a device that missed a key change.
+   */
+  public static final int RECOVERY_EPOCH = 255;
+
+  private final Credentials credentials;
+  private Roster roster;
+  private byte @Nullable [] recoveryKey;
+  private EpochKey sendKey;
+  private List<EpochKey> acceptedKeys;
+  private Runnable changeListener = () -> {};
+
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record EpochKey(int epoch, byte[] key) {
+    int getWireEpoch() {
+      return epoch % RECOVERY_EPOCH;
+    }
+  }
+
+  /** Creates the keyring of a device that the roster in its credentials does not revoke. */
+  public Keyring(Credentials credentials) {
+    this.credentials = credentials;
+    this.roster = credentials.getRoster();
+    byte[] key = credentials.unwrapVenueKey(roster, roster.getEpoch());
+    if (key == null) {
+      throw new IllegalArgumentException("device " + credentials.getDeviceId() + " is revoked");
+    }
+    this.sendKey = new EpochKey(roster.getEpoch(), key);
+    this.acceptedKeys = List.of(sendKey);
+  }
+
+  public Roster getRoster() {
+    return roster;
+  }
+
+  /** Returns the epoch, 0 to 254, of the venue key that outgoing datagrams use. */
+  public int getSendEpoch() {
+    return sendKey.getWireEpoch();
+  }
+
+  /** Returns the 32-byte venue key of {@code epoch}, or null if it is not accepted. */
+  public byte @Nullable [] getVenueKey(int epoch) {
+    if (epoch == sendKey.getWireEpoch()) {
+      return sendKey.key();
+    }
+    for (EpochKey accepted : acceptedKeys) {
+      if (epoch == accepted.getWireEpoch()) {
+        return accepted.key();
+      }
+    }
+    return null;
+  }
+
+  /** Returns the 32-byte key of {@link #RECOVERY_EPOCH}. */
+  public byte[] getRecoveryKey() {
+    if (recoveryKey == null) {
+      recoveryKey = credentials.deriveRecoveryKey();
+    }
+    return recoveryKey;
+  }
+
+  /** Returns whether venue policy lets {@code deviceId} watch video. */
+  public boolean mayWatch(int deviceId) {
+    return roster.isPermitted(deviceId, Roster.VIDEO);
+  }
+
+  /** Returns whether venue policy lets {@code deviceId} talk on {@code talkgroup}. */
+  public boolean mayTalk(int deviceId, String talkgroup) {
+    return roster.isPermitted(deviceId, talkgroup);
+  }
+
+  /** Returns whether {@code deviceId} is enrolled as a screen and not revoked. */
+  public boolean isCommand(int deviceId) {
+    Member member = roster.findMember(deviceId);
+    return member != null && member.role() == Role.SCREEN && !roster.isRevoked(deviceId);
+  }
+
+  /** Signs {@code payload} as this device. {@code purpose} names the kind of message. */
+  public Signed sign(String purpose, byte[] payload) {
+    return credentials.getSigningKey().sign(purpose, credentials.getDeviceId(), payload);
+  }
+
+  /**
+   * Returns whether the claimed signer signed {@code signed} for {@code purpose}. A revoked signer
+   * passes, because the alerts that it saved earlier must still be delivered.
+   */
+  public boolean verify(String purpose, Signed signed) {
+    return roster.verify(purpose, signed);
+  }
+
+  /** Returns whether a device for which {@link #isCommand} holds signed {@code signed}. */
+  public boolean verifyCommand(String purpose, Signed signed) {
+    return isCommand(signed.getSigner()) && verify(purpose, signed);
+  }
+
+  /** Sets the listener that runs after each change of the roster, send key or accepted keys. */
+  public void setChangeListener(Runnable listener) {
+    changeListener = listener;
+  }
+
+  /**
+   * Adopts {@code next}, and returns whether it brings a new venue key. All later datagrams are
+   * sealed with that key, and the previous keys stay accepted until {@link #retireOldKeys}.
+   */
+  public boolean setRoster(Roster next) {
+    boolean isNewEpoch = next.getEpoch() != roster.getEpoch();
+    byte[] key = isNewEpoch ? credentials.unwrapVenueKey(next, next.getEpoch()) : null;
+    roster = next;
+    if (key != null) {
+      sendKey = new EpochKey(next.getEpoch(), key);
+      acceptedKeys = new ArrayList<>(acceptedKeys);
+      acceptedKeys.add(sendKey);
+    }
+    changeListener.run();
+    return key != null;
+  }
+
+  /** Accepts only the send key from now on. */
+  public void retireOldKeys() {
+    acceptedKeys = List.of(sendKey);
+    changeListener.run();
+  }
+}

@@ -1,0 +1,68 @@
+package org.guardmesh.core.crypto;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import org.guardmesh.core.platform.Position;
+import org.guardmesh.core.platform.Role;
+import org.guardmesh.core.wire.WireReader;
+import org.guardmesh.core.wire.WireWriter;
+
+/**
+ * A device's entry in the venue's roster.
+ *
+ * @param id 1 to {@link #MAX_ID}
+ * @param post the assigned post, for display only
+ */
+public record Member(int id, String name, Role role, Position post, List<String> talkgroups) {
+  public static final int MAX_ID = 0xffff;
+  public static final int MAX_NAME_BYTES = 128;
+  public static final int MAX_TALKGROUP_BYTES = 32;
+  public static final int MAX_TALKGROUPS = 14;
+
+  /** Checks the limits that let an entry fit in one {@link VenueUpdate}. */
+  public Member {
+    if (id < 1 || id > MAX_ID) {
+      throw new IllegalArgumentException("id " + id + " is outside 1 to " + MAX_ID);
+    }
+    checkLength("name", name, MAX_NAME_BYTES);
+    if (talkgroups.size() > MAX_TALKGROUPS) {
+      throw new IllegalArgumentException(
+          "talkgroups has " + talkgroups.size() + " entries; the limit is " + MAX_TALKGROUPS);
+    }
+    talkgroups.forEach(talkgroup -> checkLength("talkgroup", talkgroup, MAX_TALKGROUP_BYTES));
+    talkgroups = List.copyOf(talkgroups);
+  }
+
+  static void checkLength(String field, String value, int maxBytes) {
+    int length = value.getBytes(StandardCharsets.UTF_8).length;
+    if (length > maxBytes) {
+      throw new IllegalArgumentException(
+          field + " has " + length + " bytes; the limit is " + maxBytes);
+    }
+  }
+
+  void encode(WireWriter writer) {
+    writer.writeU16(id);
+    writer.writeString(name);
+    writer.writeU8(role.ordinal());
+    writer.writeLong(Double.doubleToLongBits(post.xM()));
+    writer.writeLong(Double.doubleToLongBits(post.yM()));
+    writer.writeVarint(talkgroups.size());
+    talkgroups.forEach(writer::writeString);
+  }
+
+  static Member decode(WireReader reader) {
+    int id = reader.readU16();
+    String name = reader.readString(MAX_NAME_BYTES);
+    Role role = Role.values()[reader.readVarint(Role.values().length - 1)];
+    Position post =
+        new Position(
+            Double.longBitsToDouble(reader.readLong()), Double.longBitsToDouble(reader.readLong()));
+    List<String> talkgroups = new ArrayList<>();
+    for (int remaining = reader.readVarint(MAX_TALKGROUPS); remaining > 0; remaining--) {
+      talkgroups.add(reader.readString(MAX_TALKGROUP_BYTES));
+    }
+    return new Member(id, name, role, post, talkgroups);
+  }
+}

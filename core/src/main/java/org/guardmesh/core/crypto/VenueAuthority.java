@@ -1,0 +1,190 @@
+package org.guardmesh.core.crypto;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.TreeSet;
+import org.guardmesh.core.crypto.VenueChange.Enrollment;
+import org.guardmesh.core.crypto.VenueChange.EpochStart;
+import org.guardmesh.core.crypto.VenueChange.Permission;
+import org.guardmesh.core.crypto.VenueChange.Revocation;
+import org.guardmesh.core.crypto.VenueChange.WrappedKey;
+import org.guardmesh.core.platform.Role;
+import org.guardmesh.core.wire.WireReader;
+import org.guardmesh.core.wire.WireWriter;
+
+/**
+ * Enrolls and revokes a venue's devices. Every key derives from one secret seed, so the same seed
+ * and calls give the same bytes. The authority takes no part in the running mesh.
+ */
+public final class VenueAuthority {
+  private static final String MAGIC = "guardmesh authority 1";
+
+  private final byte[] seed;
+  private final SigningKey authorityKey;
+  private Roster roster;
+
+  private VenueAuthority(byte[] seed) {
+    this.seed = seed.clone();
+    this.authorityKey = new SigningKey(KeyTree.deriveKey(seed, "authority", 0));
+    this.roster = new Roster(authorityKey.getPublicKey());
+  }
+
+  /** Creates a venue without devices. A real venue's {@code seed} is 32 secret random bytes. */
+  public static VenueAuthority create(byte[] seed) {
+    VenueAuthority authority = new VenueAuthority(seed);
+    authority.publish(authority.createEpoch(0, List.of()));
+    return authority;
+  }
+
+  public Roster getRoster() {
+    return roster;
+  }
+
+  /**
+   * Adds new devices and updates the name, post and talkgroups of known ones.
+   *
+   * @throws IllegalArgumentException if {@link #checkEnrollment} rejects a member
+   */
+  public void enroll(List<Member> members) {
+    List<VenueChange> changes = new ArrayList<>();
+    for (Member member : members) {
+      checkEnrollment(member);
+      if (!member.equals(roster.findMember(member.id()))) {
+        SigningKey key = new SigningKey(deriveSigningSecret(member.id()));
+        changes.add(new Enrollment(member, key.getPublicKey()));
+      }
+    }
+    publish(changes);
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException} if the member's ID is revoked or has another role. A
+   * role is permanent because it decides whether the device's stored records are valid.
+   */
+  public void checkEnrollment(Member member) {
+    if (roster.isRevoked(member.id())) {
+      throw new IllegalArgumentException(
+          "id " + member.id() + " is revoked; give the replacement device a new id");
+    }
+    Member previous = roster.findMember(member.id());
+    if (previous != null && previous.role() != member.role()) {
+      throw new IllegalArgumentException(
+          String.format(
+              "id %d is enrolled as a %s; revoke it and use a new id for another role",
+              member.id(), previous.role().name().toLowerCase(Locale.ROOT)));
+    }
+  }
+
+  /** Excludes devices, and starts a new epoch whose key only the other devices can unwrap. */
+  public void revoke(Collection<Integer> deviceIds) {
+    List<VenueChange> changes = new ArrayList<>();
+    Set<Integer> revokedIds = new TreeSet<>(roster.listRevokedIds());
+    for (int deviceId : deviceIds) {
+      checkEnrolled(deviceId);
+      if (revokedIds.add(deviceId)) {
+        changes.add(new Revocation(deviceId));
+      }
+    }
+    if (!changes.isEmpty()) {
+      changes.addAll(createEpoch(roster.getEpoch() + 1, revokedIds));
+      publish(changes);
+    }
+  }
+
+  /** Lets only {@code roles} watch video. */
+  public void restrictWatching(Set<Role> roles) {
+    setPermission(Roster.VIDEO, roles);
+  }
+
+  /** Lets only {@code roles} talk on {@code talkgroup}. */
+  public void restrictTalking(String talkgroup, Set<Role> roles) {
+    if (talkgroup.isEmpty()) {
+      throw new IllegalArgumentException("talkgroup is empty");
+    }
+    Member.checkLength("talkgroup", talkgroup, Member.MAX_TALKGROUP_BYTES);
+    setPermission(talkgroup, roles);
+  }
+
+  /** Returns an enrolled device's credentials. All results share the current {@link Roster}. */
+  public Credentials issueCredentials(int deviceId) {
+    checkEnrolled(deviceId);
+    return new Credentials(
+        deviceId,
+        deriveSigningSecret(deviceId),
+        depth -> deriveTreeKey(KeyTree.getAncestor(deviceId, depth)),
+        roster);
+  }
+
+  /** Returns the contents of the authority's file, which are secret. */
+  public byte[] encode() {
+    WireWriter writer = new WireWriter();
+    writer.writeVarint(seed.length);
+    writer.writeBytes(seed);
+    roster.encode(writer);
+    return KeyFile.wrap(MAGIC, writer.toByteArray());
+  }
+
+  /** Parses what {@link #encode} returned, or throws {@link MalformedException}. */
+  public static VenueAuthority decode(byte[] bytes) {
+    WireReader reader = KeyFile.unwrap(MAGIC, bytes);
+    VenueAuthority authority =
+        new VenueAuthority(reader.readBytes(reader.readVarint(reader.getRemaining())));
+    authority.roster = Roster.decode(reader);
+    return authority;
+  }
+
+  private void checkEnrolled(int deviceId) {
+    if (roster.findMember(deviceId) == null) {
+      throw new IllegalArgumentException("device " + deviceId + " is not enrolled");
+    }
+  }
+
+  private void setPermission(String talkgroup, Set<Role> roles) {
+    int roleMask = roles.stream().mapToInt(role -> 1 << role.ordinal()).sum();
+    if (roleMask != roster.getRoleMask(talkgroup)) {
+      publish(List.of(new Permission(talkgroup, roleMask)));
+    }
+  }
+
+  private List<VenueChange> createEpoch(int epoch, Collection<Integer> revokedIds) {
+    byte[] venueKey = KeyTree.deriveKey(seed, "venue key", epoch);
+    List<VenueChange> changes = new ArrayList<>();
+    for (int treeIndex : KeyTree.computeCover(revokedIds)) {
+      byte[] wrappedKey = KeyTree.applyPad(deriveTreeKey(treeIndex), epoch, venueKey);
+      changes.add(new WrappedKey(epoch, treeIndex, wrappedKey));
+    }
+    changes.add(new EpochStart(epoch));
+    return changes;
+  }
+
+  /** Packs {@code changes} into as few updates as hold them, and applies those. */
+  private void publish(List<VenueChange> changes) {
+    List<VenueUpdate> updates = new ArrayList<>();
+    int nextIndex = 0;
+    while (nextIndex < changes.size()) {
+      WireWriter batch = new WireWriter();
+      for (; nextIndex < changes.size(); nextIndex++) {
+        int previousSize = batch.getSize();
+        changes.get(nextIndex).encode(batch);
+        if (batch.getSize() > VenueUpdate.MAX_CHANGE_BYTES) {
+          batch.truncate(previousSize);
+          break;
+        }
+      }
+      int index = roster.getVersion() + updates.size();
+      updates.add(VenueUpdate.sign(authorityKey, index, batch.toByteArray()));
+    }
+    roster = roster.apply(updates);
+  }
+
+  private byte[] deriveSigningSecret(int deviceId) {
+    return KeyTree.deriveKey(seed, "device", deviceId);
+  }
+
+  private byte[] deriveTreeKey(int treeIndex) {
+    return KeyTree.deriveKey(seed, "tree", treeIndex);
+  }
+}

@@ -1,0 +1,209 @@
+package org.guardmesh.core.link;
+
+import org.guardmesh.core.platform.Host;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Estimates how full the radio channel is, here and at the neighbors.
+ *
+ * <p>Mesh airtime is counted from the frames sent and heard, plus what neighbors report having sent
+ * beyond that (unicasts and lost frames). Total busy time comes from the driver or, without that
+ * signal, from how long the neighbors' beacons wait for the channel.
+ */
+public final class LoadMonitor {
+  private static final long SAMPLE_INTERVAL_US = 50_000;
+  private static final double TIME_CONSTANT_US = 110_000;
+
+  /** How long a neighbor's report stays the maximum: more than one beacon interval. */
+  private static final long REPORT_LIFETIME_US = 400_000;
+
+  /** The maximum of many noisy inferences is biased upwards, which this factor offsets. */
+  private static final double INFERRED_REPORT_FACTOR = 0.88;
+
+  /** If foreign traffic leaves less than this, each hop takes several attempts. */
+  private static final double SATURATED_SHARE = 0.3;
+
+  /** The slow average falls below this about a second after heavy foreign traffic starts. */
+  private static final double JAMMED_SLOW_SHARE = 0.5;
+
+  private static final double SLOW_TIME_CONSTANT_US = 1_000_000;
+
+  /** From about this many contenders on, most frames collide in the gaps of foreign traffic. */
+  private static final int CROWD_NEIGHBOR_COUNT = 12;
+
+  private static final double QUIET_SHARE = 0.1;
+
+  private final Host host;
+
+  /** Null while the radio reports its busy time. */
+  private @Nullable ForeignLoadEstimator estimator;
+
+  private long sampledUs;
+  private long sampledBusyUs;
+
+  private long totalSentUs;
+  private long sampledSentUs;
+  private long enhancementSentUs = Long.MIN_VALUE / 2;
+  private long heardUs;
+  private double unheardShare;
+
+  private double ownShare;
+  private double heardShare;
+  private double busyShare;
+  private double slowAvailableShare = 1;
+
+  private double peakReport;
+  private long peakReportExpiryUs;
+
+  public LoadMonitor(Host host) {
+    this.host = host;
+    sampledUs = host.getTimeUs();
+    sampledBusyUs = host.getRadioBusyUs();
+  }
+
+  /** Returns the share of time that the channel is busy here, foreign traffic included. */
+  public double getBusyShare() {
+    sampleIfDue();
+    return busyShare;
+  }
+
+  /** Returns the share of time that mesh frames occupy here. */
+  public double getMeshShare() {
+    sampleIfDue();
+    return Math.min(busyShare, ownShare + heardShare);
+  }
+
+  /** Returns the share of time that this node transmits. */
+  public double getOwnShare() {
+    return Math.min(getMeshShare(), ownShare);
+  }
+
+  /** Returns mesh airtime over the airtime that foreign traffic leaves, 0 to 1. */
+  public double getUtilization() {
+    double meshShare = getMeshShare();
+    return meshShare == 0 ? 0 : meshShare / (meshShare + 1 - busyShare);
+  }
+
+  /** Returns the share of time that foreign traffic leaves to the mesh; at least 0.02. */
+  public double getAvailableShare() {
+    return Math.max(0.02, getMeshShare() + 1 - getBusyShare());
+  }
+
+  /** Returns whether foreign traffic leaves so little that early retries only add collisions. */
+  public boolean isSaturated() {
+    return getAvailableShare() < SATURATED_SHARE;
+  }
+
+  /**
+   * Returns whether the channel has been saturated for about a second. The collisions of a burst of
+   * the mesh's own traffic also read as saturation, but end sooner.
+   */
+  public boolean isJammed() {
+    return isSaturated() && slowAvailableShare < JAMMED_SLOW_SHARE;
+  }
+
+  /**
+   * Returns whether {@code neighborCount} devices on a jammed channel are so many that each
+   * optional frame costs more deliveries than it adds. Utilization cannot show this, because
+   * collided frames look like foreign traffic.
+   */
+  public boolean isCrowded(int neighborCount) {
+    return neighborCount >= CROWD_NEIGHBOR_COUNT && isJammed();
+  }
+
+  /** Returns the highest utilization that this node or a neighbor reports. */
+  public double getNeighborhoodUtilization() {
+    double reported = estimator == null ? peakReport : INFERRED_REPORT_FACTOR * peakReport;
+    return Math.max(getUtilization(), host.getTimeUs() < peakReportExpiryUs ? reported : 0);
+  }
+
+  /** Returns whether the channel was last seen so idle that few frames wait for it. */
+  public boolean isQuiet() {
+    return busyShare < QUIET_SHARE;
+  }
+
+  /** Returns this node's time on air since boot. */
+  public long getTotalSentUs() {
+    return totalSentUs;
+  }
+
+  /** Returns when this node last handed enhancement video to the radio. */
+  public long getEnhancementSentUs() {
+    return enhancementSentUs;
+  }
+
+  void onSent(TrafficClass trafficClass, int airtimeUs, long nowUs) {
+    if (trafficClass == TrafficClass.ENHANCEMENT_VIDEO) {
+      enhancementSentUs = nowUs;
+    }
+    totalSentUs += airtimeUs;
+    if (estimator != null) {
+      estimator.onFrame(airtimeUs, nowUs + airtimeUs);
+    }
+  }
+
+  /** Sets the airtime share that the neighbors report beyond the frames that arrived here. */
+  public void setUnheardShare(double share) {
+    unheardShare = share;
+  }
+
+  public void addUnheardShare(double change) {
+    unheardShare += change;
+  }
+
+  /** Counts the airtime of a frame that arrived. */
+  public void onHeard(int airtimeUs, long nowUs) {
+    heardUs += airtimeUs;
+    if (estimator != null) {
+      estimator.onFrame(airtimeUs, nowUs);
+    }
+  }
+
+  /** Records that the host runs the node, whose earliest timer is set for {@code deadlineUs}. */
+  public void onPoll(long deadlineUs, long nowUs) {
+    if (estimator != null) {
+      estimator.onPoll(deadlineUs, nowUs);
+    }
+  }
+
+  /** Records a neighbor's reported utilization, and how long its beacon waited for the channel. */
+  public void onBeacon(double utilization, long accessDelayUs, long nowUs) {
+    if (utilization >= peakReport || nowUs >= peakReportExpiryUs) {
+      peakReport = utilization;
+      peakReportExpiryUs = nowUs + REPORT_LIFETIME_US;
+    }
+    if (estimator != null && host.getReceiveDelayUs() == 0) {
+      estimator.onBeacon(accessDelayUs, nowUs);
+    }
+  }
+
+  private void sampleIfDue() {
+    long nowUs = host.getTimeUs();
+    double elapsedUs = (double) (nowUs - sampledUs);
+    if (elapsedUs < SAMPLE_INTERVAL_US) {
+      return;
+    }
+    double weight = elapsedUs / (elapsedUs + TIME_CONSTANT_US);
+    ownShare += weight * ((double) (totalSentUs - sampledSentUs) / elapsedUs - ownShare);
+    heardShare += weight * ((double) heardUs / elapsedUs + Math.max(0, unheardShare) - heardShare);
+    long busyUs = host.getRadioBusyUs();
+    if (busyUs == Host.UNAVAILABLE || sampledBusyUs == Host.UNAVAILABLE) {
+      if (estimator == null) {
+        estimator = new ForeignLoadEstimator();
+      }
+      double meshShare = Math.min(1, ownShare + heardShare);
+      double foreignShare = estimator.sample(meshShare, weight, elapsedUs);
+      busyShare = foreignShare + meshShare * (1 - foreignShare);
+    } else {
+      estimator = null;
+      double sample = (double) (busyUs - sampledBusyUs) / elapsedUs;
+      busyShare += weight * (Math.max(0, Math.min(1, sample)) - busyShare);
+    }
+    sampledBusyUs = busyUs;
+    sampledUs = nowUs;
+    sampledSentUs = totalSentUs;
+    heardUs = 0;
+    double slowWeight = elapsedUs / (elapsedUs + SLOW_TIME_CONSTANT_US);
+    slowAvailableShare += slowWeight * (getAvailableShare() - slowAvailableShare);
+  }
+}

@@ -1,0 +1,46 @@
+package org.guardmesh.core.platform;
+
+import org.guardmesh.core.api.Protocol;
+
+/**
+ * The clocks and network interfaces that a driver lends to a {@link Protocol}. No method may block
+ * or call back into the protocol.
+ */
+public interface Host {
+  /** The address of every device in range on {@link Medium#RADIO} or {@link Medium#LAN}. */
+  long BROADCAST = -1;
+
+  /** The result of an interface signal that the driver cannot read. */
+  int UNAVAILABLE = -1;
+
+  /** The largest UDP payload. */
+  int MAX_DATAGRAM_BYTES = 1472;
+
+  /** Returns the monotonic clock: non-negative, with an arbitrary origin, and counting suspend. */
+  long getTimeUs();
+
+  /** Returns the wall clock in Unix milliseconds. It can be wrong and can step. */
+  long getWallTimeMs();
+
+  /**
+   * Queues {@code bytes} on an interface. The protocol does not modify the array afterwards.
+   *
+   * @param address {@link #BROADCAST}, a configured relay address, or an address that was passed to
+   *     {@link Protocol#onDatagram}
+   */
+  void send(Medium medium, long address, AccessClass accessClass, byte[] bytes);
+
+  /** Returns the frames waiting in the radio's queue for one class, or {@link #UNAVAILABLE}. */
+  int getRadioQueueLength(AccessClass accessClass);
+
+  /** Returns the radio's cumulative channel busy time, or {@link #UNAVAILABLE}. */
+  long getRadioBusyUs();
+
+  /** Returns whether the uplink interface is attached, which does not imply that it works. */
+  boolean isUplinkAttached();
+
+  /** Returns how long the driver now lets datagrams wait, so that one wake-up reads several. */
+  default long getReceiveDelayUs() {
+    return 0;
+  }
+}

@@ -1,0 +1,37 @@
+package org.guardmesh.core.platform;
+
+import java.io.IOException;
+import java.util.List;
+import org.guardmesh.core.api.Protocol;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Append-only files in the device's data directory. Operations take effect in call order, and the
+ * driver runs each completion later on the protocol's thread, followed by {@link Protocol#poll}.
+ */
+public interface Storage {
+  /** Receives the outcome of a write. */
+  interface Completion {
+    /** Called with null once the operation is durable, or with the cause of its failure. */
+    void onComplete(@Nullable IOException failure);
+  }
+
+  /** Returns the file names in ascending order. Blocks, so it is for start-up only. */
+  List<String> listFiles() throws IOException;
+
+  /**
+   * Syncs a file, which a killed process may have left unsynced, and returns its contents. Blocks,
+   * so it is for start-up only.
+   */
+  byte[] readFile(String name) throws IOException;
+
+  /**
+   * Appends {@code bytes} to a file, creating it if necessary, and syncs the file and its directory
+   * entry. A crash or failure before the completion can leave any prefix of the bytes, or garbage
+   * in their place. The caller does not modify the array afterwards.
+   */
+  void append(String name, byte[] bytes, Completion completion);
+
+  /** Deletes a file. */
+  void delete(String name, Completion completion);
+}

@@ -1,0 +1,391 @@
+package org.guardmesh.core.routing.gradient;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.guardmesh.core.link.LinkLayer;
+import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Role;
+import org.guardmesh.core.wire.Message;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's path cost and next hops to the command post: a distance vector in the beacons.
+ *
+ * <p>As in BATMAN, command is an originator whose sequence number proves that a path exists, and a
+ * node keeps only its neighbors' costs. Unlike BATMAN's, the number rides on beacons, so it costs
+ * no transmission.
+ *
+ * <p>A chunk moves only to a neighbor of lower cost. Among those it prefers the lowest loaded cost,
+ * which spreads feeds over the approaches. Load stays out of the first metric because it changes
+ * faster than a distance vector converges: see journal/command-path.md.
+ */
+public final class CommandGradient {
+  public static final int NO_PATH = Neighbor.UNUSABLE_COST;
+
+  private static final long SCREEN_TIMEOUT_US = 6_000_000;
+  private static final long UPLINK_TIMEOUT_US = 700_000;
+  private static final long UPLINK_TIMEOUT_PER_COST_US = 3_000;
+  private static final int MAX_UPLINK_DETOUR_COST = 48 * Neighbor.UNIT_COST;
+
+  /** An uplink with a longer round trip cannot carry voice, and serves only without a mesh path. */
+  private static final long MAX_LIVE_ROUND_TRIP_US = 250_000;
+
+  /**
+   * A node that has just booted or resumed lacks a mesh path only because it has not listened. It
+   * listens this long before it draws the neighbors' feeds to a slow uplink.
+   */
+  private static final long PATH_SEARCH_US = 700_000;
+
+  /** Hop costs added at full utilization. */
+  private static final double LOAD_WEIGHT = 6;
+
+  /** Gain for each beacon. Load is smoothed over seconds, so that paths do not follow bursts. */
+  private static final double LOAD_GAIN = 0.15;
+
+  /** With other candidates to fall back on, a lossy link counts for less than its cost. */
+  private static final double CANDIDATE_LINK_WEIGHT = 0.75;
+
+  private static final double LONG_HOP_LINK_WEIGHT = 0.25;
+  private static final int MAX_COST_BETWEEN_CANDIDATES = 24;
+  private static final int UNANSWERED_PENALTY = 24;
+  private static final int AVERAGED_NEIGHBOR_COUNT = 4;
+
+  private final int[] bestCosts = new int[AVERAGED_NEIGHBOR_COUNT];
+  private final NodeContext context;
+  private final LinkLayer link;
+  private @Nullable GradientAdvert[] advertsBySlot = new GradientAdvert[64];
+
+  private final CommandTicks ticks = new CommandTicks();
+  private final FloodGradient flood = new FloodGradient();
+  private long screenHeardUs = Long.MIN_VALUE / 2;
+  private long uplinkConfirmedUs = Long.MIN_VALUE / 2;
+  private long pathSearchEndUs = Long.MAX_VALUE;
+  private double load;
+  private int meshCost = NO_PATH;
+  private int loadedCost = NO_PATH;
+  private int uplinkCost = NO_PATH;
+  private @Nullable Neighbor relay;
+  private long relayRoundTripUs;
+
+  public CommandGradient(NodeContext context, LinkLayer link) {
+    this.context = context;
+    this.link = link;
+    link.register(GradientAdvert.TYPE, this::onAdvert);
+    link.addRemovalListener(neighbor -> storeAdvert(neighbor, null));
+    link.addBeaconSource(this::appendAdvert);
+  }
+
+  /** Returns whether this node is a screen, or a relay that hears one. */
+  public boolean isCommand() {
+    return context.getConfig().role() == Role.SCREEN
+        || context.getNowUs() - screenHeardUs < SCREEN_TIMEOUT_US;
+  }
+
+  /** Returns whether radio and LAN links alone lead to command. */
+  public boolean hasMeshPath() {
+    return getMeshPathAgeUs() < CommandTicks.PATH_TIMEOUT_US;
+  }
+
+  /** Returns the time since the last proof of a mesh path. */
+  public long getMeshPathAgeUs() {
+    return isCommand() ? 0 : ticks.getAgeUs(context.getNowUs());
+  }
+
+  /** Returns the route that costs less now. */
+  public Route getBestRoute() {
+    return uplinkCost < meshCost ? Route.UPLINK : Route.MESH;
+  }
+
+  /** Returns this node's cost to command over {@code route}, or {@link #NO_PATH}. */
+  public int getCost(Route route) {
+    return switch (route) {
+      case MESH -> meshCost;
+      case UPLINK -> uplinkCost;
+      case FLOOD -> flood.getOwnCost(context.getNowUs());
+    };
+  }
+
+  /** Returns the best next hop to command on any medium, or null at command or without a path. */
+  public @Nullable Neighbor getNextHop() {
+    List<Neighbor> ranked = rankNeighbors(getBestRoute(), 1);
+    return ranked.isEmpty() ? null : ranked.get(0);
+  }
+
+  /**
+   * Returns up to {@code count} next hops on {@code route} that hear each other, closest to command
+   * first. A later {@code attempt} prefers reliable links to long ones.
+   */
+  public List<Neighbor> findCandidates(
+      Route route, int count, int attempt, boolean prefersLongHops) {
+    List<Neighbor> ranked =
+        rankNeighbors(
+            route,
+            attempt >= 2 ? 1 : prefersLongHops ? LONG_HOP_LINK_WEIGHT : CANDIDATE_LINK_WEIGHT);
+    List<Neighbor> candidates = new ArrayList<>(count);
+    if (ranked.isEmpty()) {
+      return candidates;
+    }
+    if (ranked.get(0).getMedium() != Medium.RADIO) {
+      return List.of(ranked.get(0));
+    }
+
+    for (Neighbor neighbor : ranked) {
+      if (candidates.size() < count
+          && neighbor.getMedium() == Medium.RADIO
+          && hearsAll(neighbor, candidates)
+          && (candidates.isEmpty()
+              || getAdvertisedCost(route, neighbor) <= getCost(route) - Neighbor.UNIT_COST / 2)) {
+        candidates.add(neighbor);
+      }
+    }
+    candidates.sort(Comparator.comparingInt(neighbor -> getLoadedCost(route, neighbor)));
+    return candidates;
+  }
+
+  /**
+   * Adopts a higher mesh cost that {@code neighbor} has sent with data. A chunk that enters a dead
+   * end raises the cost of each node that it visits, and so leaves in milliseconds instead of
+   * beacon periods.
+   */
+  public void onCostHeard(Neighbor neighbor, int cost) {
+    GradientAdvert advert = findAdvert(neighbor);
+    if (advert != null && cost > advert.meshCost() + Neighbor.UNIT_COST / 4) {
+      storeAdvert(neighbor, advert.raise(cost - advert.meshCost()));
+    }
+  }
+
+  /** Penalizes a candidate until its next beacon, after {@code retryCount} unanswered retries. */
+  public void onUnanswered(Neighbor neighbor, int retryCount) {
+    int penalty = UNANSWERED_PENALTY * Math.min(retryCount, 4);
+    flood.addPenalty(neighbor, penalty);
+    GradientAdvert advert = findAdvert(neighbor);
+    if (advert != null && advert.meshCost() != NO_PATH) {
+      storeAdvert(neighbor, advert.raise(penalty));
+    }
+  }
+
+  /** Records a copy of a flood that a screen originated, with its sender's cost from there. */
+  public void onCommandFlood(Neighbor sender, int senderCost, boolean isFirstCopy) {
+    if (isFirstCopy) {
+      flood.startFlood(context.getNowUs());
+    }
+    if (sender.getMedium() == Medium.RADIO) {
+      flood.addCopy(sender, senderCost);
+    }
+  }
+
+  /** Offers this guard's uplink to the gradient, or withdraws it with null. */
+  public void setUplink(@Nullable Neighbor relay, long roundTripUs) {
+    this.relay = relay;
+    this.relayRoundTripUs = roundTripUs;
+    updateCosts();
+  }
+
+  /** Returns the round trip of this guard's uplink, or 0 if it has not been measured. */
+  public long getUplinkRoundTripUs() {
+    return relayRoundTripUs;
+  }
+
+  private static boolean hearsAll(Neighbor neighbor, List<Neighbor> others) {
+    for (Neighbor other : others) {
+      if (neighbor.getCostTo(other.getId()) > MAX_COST_BETWEEN_CANDIDATES) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Returns the neighbors that are closer to command, by their cost plus the weighted link cost.
+   */
+  private List<Neighbor> rankNeighbors(Route route, double linkWeight) {
+    List<Neighbor> ranked = new ArrayList<>();
+    if (isCommand()) {
+      return ranked;
+    }
+    updateCosts();
+    double linkFactor = linkWeight * (route == Route.MESH ? getLoadFactor() : 1);
+    List<Neighbor> neighbors = link.getNeighbors();
+    long[] keys = new long[neighbors.size()];
+    int keyCount = 0;
+    for (int index = 0; index < keys.length && getCost(route) != NO_PATH; index++) {
+      int cost = getAdvertisedCost(route, neighbors.get(index));
+      int linkCost = cost < getCost(route) ? getLinkCost(neighbors.get(index)) : NO_PATH;
+      if (linkCost < NO_PATH) {
+        keys[keyCount++] =
+            (long) (getLoadedCost(route, neighbors.get(index)) + linkCost * linkFactor)
+                    << Integer.SIZE
+                | index;
+      }
+    }
+    Arrays.sort(keys, 0, keyCount);
+    for (int index = 0; index < keyCount; index++) {
+      ranked.add(neighbors.get((int) keys[index]));
+    }
+    return ranked;
+  }
+
+  private int getAdvertisedCost(Route route, Neighbor neighbor) {
+    if (route == Route.FLOOD) {
+      return flood.getCost(neighbor);
+    }
+    if (neighbor.getMedium() == Medium.UPLINK) {
+      boolean isUsable =
+          route == Route.UPLINK
+              && neighbor.equals(relay)
+              && (relayRoundTripUs <= MAX_LIVE_ROUND_TRIP_US || isCutOff());
+      return isUsable ? 0 : NO_PATH;
+    }
+    GradientAdvert advert = findAdvert(neighbor);
+    if (advert == null || route == Route.UPLINK) {
+      return advert == null ? NO_PATH : advert.uplinkCost();
+    }
+    return ticks.isStale(advert.sequence(), context.getNowUs()) ? NO_PATH : advert.meshCost();
+  }
+
+  private boolean isCutOff() {
+    return !hasMeshPath() && context.getNowUs() >= pathSearchEndUs;
+  }
+
+  private static int getLinkCost(Neighbor neighbor) {
+    return neighbor.getMedium() == Medium.UPLINK ? 2 * Neighbor.UNIT_COST : neighbor.getCost();
+  }
+
+  private void updateCosts() {
+    if (isCommand()) {
+      meshCost = 0;
+      loadedCost = 0;
+      return;
+    }
+    meshCost = hasMeshPath() ? computeCost(Route.MESH, false) : NO_PATH;
+    loadedCost = computeCost(Route.MESH, true);
+    long nowUs = context.getNowUs();
+    pathSearchEndUs =
+        getMeshPathAgeUs() < CommandTicks.PATH_TIMEOUT_US / 2
+            ? Long.MAX_VALUE
+            : Math.min(pathSearchEndUs, nowUs + PATH_SEARCH_US);
+    if (relay != null && getAdvertisedCost(Route.UPLINK, relay) == 0) {
+      uplinkConfirmedUs = nowUs;
+    }
+    int cost = computeCost(Route.UPLINK, false);
+    // Without the age limit, costs would count to infinity after the last uplink has failed.
+    uplinkCost =
+        cost < MAX_UPLINK_DETOUR_COST
+                && nowUs - uplinkConfirmedUs < UPLINK_TIMEOUT_US + cost * UPLINK_TIMEOUT_PER_COST_US
+            ? cost
+            : NO_PATH;
+  }
+
+  /**
+   * Returns the mean cost through the best few neighbors. The minimum alone would follow whichever
+   * long link has been lucky, whereas the mean grows smoothly with distance and favors redundancy.
+   */
+  private int computeCost(Route route, boolean isLoaded) {
+    Arrays.fill(bestCosts, NO_PATH);
+    double linkFactor = isLoaded ? getLoadFactor() : 1;
+    for (Neighbor neighbor : link.getNeighbors()) {
+      int cost = getAdvertisedCost(route, neighbor);
+      if (isLoaded) {
+        cost = cost < meshCost ? getLoadedCost(route, neighbor) : NO_PATH;
+      }
+      int index = bestCosts.length - 1;
+      cost += cost < bestCosts[index] ? (int) (linkFactor * getLinkCost(neighbor)) : 0;
+      if (cost < bestCosts[index]) {
+        for (; index > 0 && bestCosts[index - 1] > cost; index--) {
+          bestCosts[index] = bestCosts[index - 1];
+        }
+        bestCosts[index] = cost;
+      }
+    }
+    int sum = 0;
+    for (int cost : bestCosts) {
+      sum += Math.min(cost, bestCosts[0] + (int) (linkFactor * Neighbor.UNIT_COST));
+    }
+    return Math.min(NO_PATH, sum / bestCosts.length);
+  }
+
+  private double getLoadFactor() {
+    return 1 + LOAD_WEIGHT * load * load;
+  }
+
+  private int getLoadedCost(Route route, Neighbor neighbor) {
+    if (route == Route.FLOOD) {
+      return flood.getPenalizedCost(neighbor);
+    }
+    GradientAdvert advert = route == Route.MESH ? findAdvert(neighbor) : null;
+    return advert == null ? getAdvertisedCost(route, neighbor) : advert.loadedCost();
+  }
+
+  private @Nullable GradientAdvert findAdvert(Neighbor neighbor) {
+    int slot = neighbor.getSlot();
+    return slot < advertsBySlot.length ? advertsBySlot[slot] : null;
+  }
+
+  private void onAdvert(Neighbor sender, GradientAdvert advert) {
+    storeAdvert(sender, advert);
+    if (advert.uplinkCost() != NO_PATH) {
+      uplinkConfirmedUs = Math.max(uplinkConfirmedUs, context.getNowUs() - advert.uplinkAgeUs());
+    }
+    if (advert.meshCost() == 0
+        && sender.getMedium() == Medium.LAN
+        && context.getConfig().role() == Role.RELAY) {
+      screenHeardUs = context.getNowUs();
+    }
+    boolean hasPath = advert.meshCost() != NO_PATH && sender.getStableCost() != NO_PATH;
+    if (context.getConfig().role() == Role.SCREEN) {
+      // After all screens were down, only the guards remember how far the counter had got.
+      ticks.catchUp(advert.sequence());
+    } else if (hasPath) {
+      ticks.onTick(advert.sequence(), context.getNowUs());
+      followTick(advert, context.getNowUs());
+    }
+  }
+
+  /**
+   * After a break, the costs behind it would rise by one hop for each beacon until they reach the
+   * detour's. Dropping the neighbors with stale ticks takes one pass instead.
+   */
+  private void followTick(GradientAdvert advert, long nowUs) {
+    int tick = advert.sequence();
+    int previousCost = meshCost;
+    if (meshCost == NO_PATH || isCommand()) {
+      ticks.onPathTick(tick, nowUs);
+      updateCosts();
+    } else if (advert.meshCost() < meshCost && ticks.isFresherThanPath(tick)) {
+      ticks.onPathTick(tick, nowUs);
+    } else if (ticks.revealsBreak(tick, nowUs)) {
+      ticks.onBreak(tick, nowUs);
+      updateCosts();
+    }
+    if (Math.abs(meshCost - previousCost) > 3 * Neighbor.UNIT_COST) {
+      link.requestBeacon(Medium.RADIO);
+    }
+  }
+
+  private void storeAdvert(Neighbor neighbor, @Nullable GradientAdvert advert) {
+    int slot = neighbor.getSlot();
+    if (slot >= advertsBySlot.length) {
+      advertsBySlot = Arrays.copyOf(advertsBySlot, 2 * slot);
+    }
+    advertsBySlot[slot] = advert;
+  }
+
+  private void appendAdvert(Medium medium, List<Message> beacon) {
+    Role role = context.getConfig().role();
+    if (medium == Medium.UPLINK || (role == Role.RELAY && medium == Medium.LAN)) {
+      return;
+    }
+    if (medium == Medium.RADIO) {
+      load += LOAD_GAIN * (link.getLoadMonitor().getBusyShare() - load);
+    }
+    updateCosts();
+    int tick = role == Role.SCREEN ? ticks.advance() : ticks.getPathTick();
+    beacon.add(
+        new GradientAdvert(
+            tick, meshCost, loadedCost, uplinkCost, context.getNowUs() - uplinkConfirmedUs));
+  }
+}

@@ -1,0 +1,86 @@
+package org.guardmesh.core.routing.gradient;
+
+/**
+ * Tracks command's counter, whose advance proves that a mesh path exists. The counter wraps, so it
+ * is compared as a serial number (RFC 1982).
+ */
+final class CommandTicks {
+  /** A path that has brought no new tick for this long does not exist. */
+  static final long PATH_TIMEOUT_US = 2_000_000;
+
+  /** Cheaper neighbors that are this silent and this far behind a dearer one lead to a break. */
+  private static final long BREAK_TIMEOUT_US = 450_000;
+
+  private static final int MIN_BREAK_TICKS = 4;
+  private static final long LONG_AGO_US = Long.MIN_VALUE / 2;
+
+  /** The newest tick from any neighbor, which proves that some path exists. */
+  private int newestTick;
+
+  private long newestUs = LONG_AGO_US;
+
+  /** The newest tick from a cheaper neighbor, which proves that this node's own paths exist. */
+  private int pathTick;
+
+  private long pathUs;
+
+  /** The last tick that came over a path that then broke. */
+  private int staleTick;
+
+  private long breakUs = LONG_AGO_US;
+
+  long getAgeUs(long nowUs) {
+    return nowUs - newestUs;
+  }
+
+  int getPathTick() {
+    return pathTick;
+  }
+
+  /** Returns a screen's next tick. Screens share the counter by taking the maximum. */
+  int advance() {
+    return ++newestTick;
+  }
+
+  /** Moves a screen's counter up to a neighbor's. */
+  void catchUp(int tick) {
+    newestTick = tick - newestTick > 0 ? tick : newestTick;
+  }
+
+  /**
+   * Records the tick of a neighbor that has a path. After a long silence any tick counts, as the
+   * counter may have restarted and every remnant of the old path has timed out.
+   */
+  void onTick(int tick, long nowUs) {
+    if (tick - newestTick > 0 || getAgeUs(nowUs) > 2 * PATH_TIMEOUT_US) {
+      newestTick = tick;
+      newestUs = nowUs;
+    }
+  }
+
+  /** Records a tick from a cheaper neighbor. */
+  void onPathTick(int tick, long nowUs) {
+    pathTick = tick;
+    pathUs = nowUs;
+  }
+
+  boolean isFresherThanPath(int tick) {
+    return tick - pathTick > 0;
+  }
+
+  /** Returns whether {@code tick}, from a neighbor that is not cheaper, reveals a break. */
+  boolean revealsBreak(int tick, long nowUs) {
+    return nowUs - pathUs >= BREAK_TIMEOUT_US && tick - pathTick >= MIN_BREAK_TICKS;
+  }
+
+  /** Marks the ticks so far as stale, and follows the path that has brought {@code tick}. */
+  void onBreak(int tick, long nowUs) {
+    staleTick = pathTick;
+    breakUs = nowUs;
+    onPathTick(tick, nowUs);
+  }
+
+  boolean isStale(int tick, long nowUs) {
+    return tick - staleTick <= 0 && nowUs - breakUs < PATH_TIMEOUT_US;
+  }
+}

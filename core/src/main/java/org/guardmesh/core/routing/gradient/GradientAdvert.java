@@ -1,0 +1,53 @@
+package org.guardmesh.core.routing.gradient;
+
+import org.guardmesh.core.wire.Message;
+import org.guardmesh.core.wire.MessageType;
+import org.guardmesh.core.wire.WireWriter;
+
+/**
+ * A beacon's entry for the command gradient.
+ *
+ * @param sequence the newest tick of command's shared counter that reached the sender over the mesh
+ * @param loadedCost the mesh cost with each link weighted by its sender's load
+ * @param uplinkAgeUs how long ago a guard last vouched for its own uplink, as far as the sender
+ *     knows
+ */
+record GradientAdvert(int sequence, int meshCost, int loadedCost, int uplinkCost, long uplinkAgeUs)
+    implements Message {
+  private static final long AGE_UNIT_US = 20_000;
+  static final MessageType<GradientAdvert> TYPE =
+      new MessageType<>(
+          48,
+          reader ->
+              new GradientAdvert(
+                  reader.readInt(),
+                  reader.readU16(),
+                  reader.readU16(),
+                  reader.readU16(),
+                  reader.readU8() * AGE_UNIT_US));
+
+  /** Returns a copy whose mesh and loaded costs are higher by {@code increase}. */
+  GradientAdvert raise(int increase) {
+    int limit = CommandGradient.NO_PATH - 1;
+    return new GradientAdvert(
+        sequence,
+        Math.min(limit, meshCost + increase),
+        Math.min(limit, loadedCost + increase),
+        uplinkCost,
+        uplinkAgeUs);
+  }
+
+  @Override
+  public MessageType<?> getType() {
+    return TYPE;
+  }
+
+  @Override
+  public void encode(WireWriter writer) {
+    writer.writeInt(sequence);
+    writer.writeU16(meshCost);
+    writer.writeU16(loadedCost);
+    writer.writeU16(uplinkCost);
+    writer.writeU8((int) Math.min(255, uplinkAgeUs / AGE_UNIT_US + 1));
+  }
+}

@@ -1,0 +1,16 @@
+package org.guardmesh.core.routing.gradient;
+
+/** The ways to command. Each has its own gradient, so one stays ready while another is used. */
+public enum Route {
+  /** Radio and LAN links only. */
+  MESH,
+  /** Radio links to a guard with a working uplink, then that uplink to a relay. */
+  UPLINK,
+  /** The radio links over which command's latest flood came; see {@link FloodGradient}. */
+  FLOOD;
+
+  /** Returns whether a chunk may leave {@code failed} for this route. It never returns. */
+  public boolean isFallbackFor(Route failed) {
+    return this != failed && (this == FLOOD || failed == UPLINK);
+  }
+}

@@ -1,0 +1,38 @@
+package org.guardmesh.core.routing.uplink;
+
+import org.guardmesh.core.wire.Message;
+import org.guardmesh.core.wire.MessageType;
+import org.guardmesh.core.wire.WireReader;
+import org.guardmesh.core.wire.WireWriter;
+
+/**
+ * Names, in a beacon, the best bridge that the sender knows.
+ *
+ * @param ageUs the time since the bridge itself announced it; rounded up on the wire, so that a
+ *     copy which loops back never looks newer
+ */
+record BridgeAnnouncement(int bridgeId, PathGrade grade, int hopCount, long ageUs)
+    implements Message {
+  static final MessageType<BridgeAnnouncement> TYPE =
+      new MessageType<>(75, BridgeAnnouncement::decode);
+
+  private static final long AGE_UNIT_US = 16_000;
+
+  private static BridgeAnnouncement decode(WireReader reader) {
+    return new BridgeAnnouncement(
+        reader.readU16(), PathGrade.decode(reader), reader.readU8(), reader.readU8() * AGE_UNIT_US);
+  }
+
+  @Override
+  public MessageType<?> getType() {
+    return TYPE;
+  }
+
+  @Override
+  public void encode(WireWriter writer) {
+    writer.writeU16(bridgeId);
+    grade.encode(writer);
+    writer.writeU8(hopCount);
+    writer.writeU8((int) Math.min(0xff, ageUs / AGE_UNIT_US + 2));
+  }
+}

@@ -1,0 +1,166 @@
+package org.guardmesh.core.routing.uplink;
+
+import org.guardmesh.core.api.Protocol;
+import org.guardmesh.core.link.LinkLayer;
+import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.NodeContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Elects the guard whose uplink carries the broadcasts of a radio component that has no mesh path
+ * to command. Beacons spread the best known bridge, and any other bridge that hears of it resigns.
+ */
+final class BridgeElection {
+  /** A bridge expires after this time without an announcement, plus an allowance for each hop. */
+  private static final long TIMEOUT_US = 1_000_000;
+
+  private static final long TIMEOUT_PER_HOP_US = 80_000;
+
+  /** A wider component has several bridges, which bounds the time to replace a failed one. */
+  private static final int MAX_HOP_COUNT = 16;
+
+  /** A bridge outlasts the mesh path's return by this time, in case that path is not stable. */
+  private static final long LINGER_US = 2_000_000;
+
+  /** Candidates wait a random time up to this value for each neighbor, so that few are first. */
+  private static final long BACKOFF_PER_NEIGHBOR_US = 25_000;
+
+  private static final long MAX_BACKOFF_US = 300_000;
+
+  /** Without a reply for this long a path counts as poor, so the others go on searching. */
+  private static final long CONFIRMATION_TIMEOUT_US = 800_000;
+
+  private final NodeContext context;
+  private final LinkLayer link;
+
+  /** The best other bridge, and when it originated that announcement. */
+  private @Nullable BridgeAnnouncement leader;
+
+  private long leaderOriginUs;
+  private long confirmedUntilUs;
+  private long isolatedUs = -LINGER_US;
+  private long electionUs = Protocol.NEVER;
+  private PathGrade ownGrade = PathGrade.DOWN;
+  private boolean isBridge;
+
+  BridgeElection(NodeContext context, LinkLayer link) {
+    this.context = context;
+    this.link = link;
+  }
+
+  boolean isBridge() {
+    return isBridge;
+  }
+
+  /** Returns when this guard becomes the bridge unless it hears of one, or {@code NEVER}. */
+  long getElectionUs() {
+    return electionUs;
+  }
+
+  /** Returns the grade of the best other bridge, or {@code DOWN} if none is known. */
+  PathGrade getLeaderGrade(long nowUs) {
+    BridgeAnnouncement current = findLeader(nowUs);
+    return current == null ? PathGrade.DOWN : current.grade();
+  }
+
+  void onReply(long nowUs) {
+    confirmedUntilUs = Math.max(confirmedUntilUs, nowUs + CONFIRMATION_TIMEOUT_US);
+  }
+
+  void update(boolean isIsolated, @Nullable RelayPath path, long nowUs) {
+    PathGrade grade =
+        path == null ? PathGrade.DOWN : nowUs < confirmedUntilUs ? path.getGrade() : PathGrade.POOR;
+    ownGrade = grade;
+    if (isIsolated) {
+      isolatedUs = nowUs;
+    }
+    if (isBridge && grade == PathGrade.DOWN) {
+      resign(nowUs);
+    }
+    isBridge &= nowUs - isolatedUs < LINGER_US;
+    if (isBridge || !isIsolated || grade.compareTo(getLeaderGrade(nowUs)) >= 0) {
+      electionUs = Protocol.NEVER;
+      return;
+    }
+    if (electionUs == Protocol.NEVER) {
+      long backoffUs = BACKOFF_PER_NEIGHBOR_US * link.getNeighbors(Medium.RADIO).size();
+      electionUs = nowUs + context.getRandom().nextLong(1 + Math.min(MAX_BACKOFF_US, backoffUs));
+    }
+    if (nowUs >= electionUs) {
+      electionUs = Protocol.NEVER;
+      isBridge = true;
+      if (path != null && nowUs < confirmedUntilUs) {
+        // The replies to a bridge's more frequent probes begin one round trip from now.
+        onReply(nowUs + path.getRoundTripUs());
+      }
+      context.getCounters(UplinkCounter.class).increment(UplinkCounter.UPLINK_BRIDGE_ELECTIONS);
+      link.requestBeacon(Medium.RADIO);
+    }
+  }
+
+  void onAnnouncement(Neighbor sender, BridgeAnnouncement announcement, long nowUs) {
+    long originUs = nowUs - announcement.ageUs();
+    if (announcement.bridgeId() == context.getDeviceId()
+        || isExpired(announcement, originUs, nowUs)
+        || !isImprovement(announcement, originUs, nowUs)
+        || sender.getStableCost() == Neighbor.UNUSABLE_COST) {
+      return;
+    }
+    boolean isDown = announcement.grade() == PathGrade.DOWN;
+    if (!isBridge && isDown != (getLeaderGrade(nowUs) == PathGrade.DOWN)) {
+      link.requestBeacon(Medium.RADIO);
+    }
+    leader = announcement;
+    leaderOriginUs = originUs;
+    if (getRank(announcement) < ownGrade.getRank(context.getDeviceId())) {
+      isBridge = false;
+    }
+  }
+
+  /** Returns what this guard's beacon says, or null. */
+  @Nullable BridgeAnnouncement createAnnouncement(long nowUs) {
+    if (isBridge) {
+      return new BridgeAnnouncement(context.getDeviceId(), ownGrade, 0, 0);
+    }
+    BridgeAnnouncement current = findLeader(nowUs);
+    if (current == null || current.hopCount() >= MAX_HOP_COUNT || nowUs - isolatedUs > LINGER_US) {
+      return null;
+    }
+    return new BridgeAnnouncement(
+        current.bridgeId(), current.grade(), current.hopCount() + 1, nowUs - leaderOriginUs);
+  }
+
+  /**
+   * Announces that the path is down, so that the others need not wait for this bridge to expire.
+   */
+  private void resign(long nowUs) {
+    isBridge = false;
+    if (findLeader(nowUs) == null) {
+      leader = new BridgeAnnouncement(context.getDeviceId(), PathGrade.DOWN, 0, 0);
+      leaderOriginUs = nowUs;
+      link.requestBeacon(Medium.RADIO);
+    }
+  }
+
+  private boolean isImprovement(BridgeAnnouncement announcement, long originUs, long nowUs) {
+    if (leader != null && leader.bridgeId() == announcement.bridgeId()) {
+      return originUs > leaderOriginUs;
+    }
+    BridgeAnnouncement current = findLeader(nowUs);
+    return current == null || getRank(announcement) < getRank(current);
+  }
+
+  private @Nullable BridgeAnnouncement findLeader(long nowUs) {
+    return leader == null || isExpired(leader, leaderOriginUs, nowUs) ? null : leader;
+  }
+
+  private static boolean isExpired(BridgeAnnouncement announcement, long originUs, long nowUs) {
+    return nowUs - originUs
+        > TIMEOUT_US + TIMEOUT_PER_HOP_US * Math.min(MAX_HOP_COUNT, announcement.hopCount());
+  }
+
+  private static int getRank(BridgeAnnouncement announcement) {
+    return announcement.grade().getRank(announcement.bridgeId());
+  }
+}

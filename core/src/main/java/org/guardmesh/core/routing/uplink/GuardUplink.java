@@ -1,0 +1,320 @@
+package org.guardmesh.core.routing.uplink;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.guardmesh.core.api.Protocol;
+import org.guardmesh.core.link.LinkLayer;
+import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.link.UplinkPort;
+import org.guardmesh.core.platform.Counters;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.wire.Message;
+import org.jspecify.annotations.Nullable;
+
+/** A guard's side of the uplink: decides when to probe, chooses a relay, and offers the path. */
+final class GuardUplink {
+  /** Why the guard probes, from the most to the least urgent reason. */
+  private enum Mode {
+    /** Its link carries the broadcasts of its radio component. */
+    BRIDGE,
+    /** Its radio component has neither a mesh path to command nor a usable bridge. */
+    SEARCH,
+    /** It has media for command. */
+    ACTIVE,
+    /** It keeps a path ready for its neighborhood. */
+    STANDBY,
+    OFF
+  }
+
+  private static final long ACTIVE_PERIOD_US = 2_000_000;
+
+  private static final long CHECK_INTERVAL_US = 250_000;
+
+  /** Three probes at this interval detect a failure within about 300 ms. */
+  private static final long FAST_PROBE_INTERVAL_US = 60_000;
+
+  private static final long BRIDGE_PROBE_INTERVAL_US = 250_000;
+  private static final long STANDBY_PROBE_INTERVAL_US = 1_000_000;
+  private static final long MAX_PROBE_INTERVAL_US = 3_000_000;
+
+  /** The relays that are not selected are probed this many times less often. */
+  private static final int ALTERNATE_FACTOR = 3;
+
+  /** A search interval grows with the neighbor count, which bounds a neighborhood's probe rate. */
+  private static final long SEARCH_INTERVAL_PER_NEIGHBOR_US = 50_000;
+
+  private static final long MIN_SEARCH_INTERVAL_US = 200_000;
+  private static final long MAX_SEARCH_INTERVAL_US = 1_500_000;
+
+  /** After a boot, the time in which a mesh path normally appears. */
+  private static final long BOOT_GRACE_US = 400_000;
+
+  /** Shorter than the gradient's own timeout, because a needless bridge costs little. */
+  private static final long ISOLATION_TIMEOUT_US = 900_000;
+
+  private static final long MAX_SEARCH_DELAY_US = 400_000;
+  private static final long SWITCH_MARGIN_US = 20_000;
+
+  private final NodeContext context;
+  private final LinkLayer link;
+  private final UplinkPort port;
+  private final UplinkService.Gradient gradient;
+  private final Counters<UplinkCounter> counters;
+  private final ProberElection proberElection;
+  private final BridgeElection bridgeElection;
+  private final Timer timer;
+
+  /** Empty until the first probe, because most guards never send one. */
+  private final List<RelayPath> paths = new ArrayList<>();
+
+  private Mode mode = Mode.OFF;
+  private @Nullable RelayPath selected;
+
+  private boolean isOffered;
+  private long activeEndUs;
+  private long searchStartUs = Protocol.NEVER;
+
+  GuardUplink(NodeContext context, LinkLayer link, UplinkService.Gradient gradient) {
+    this.context = context;
+    this.link = link;
+    this.port = link.getUplinkPort();
+    this.gradient = gradient;
+    counters = context.getCounters(UplinkCounter.class);
+    proberElection = new ProberElection(context);
+    bridgeElection = new BridgeElection(context, link);
+    timer = context.createTimer(this::update);
+    timer.scheduleAt(context.getNowUs() + BOOT_GRACE_US);
+    link.register(ProbeReply.TYPE, this::onReply);
+    link.register(
+        ProberAnnouncement.TYPE,
+        (sender, message) ->
+            proberElection.onAnnouncement(sender, message.grade(), getGrade(), context.getNowUs()));
+    link.register(
+        BridgeAnnouncement.TYPE,
+        (sender, message) -> bridgeElection.onAnnouncement(sender, message, context.getNowUs()));
+    link.addBeaconSource(this::appendAnnouncements);
+  }
+
+  void activate() {
+    long nowUs = context.getNowUs();
+    if (nowUs >= activeEndUs) {
+      timer.scheduleNoLaterThan(nowUs);
+    }
+    activeEndUs = nowUs + ACTIVE_PERIOD_US;
+  }
+
+  boolean isBridge() {
+    return bridgeElection.isBridge();
+  }
+
+  private void appendAnnouncements(Medium medium, List<Message> beacon) {
+    if (medium != Medium.RADIO) {
+      return;
+    }
+    if (proberElection.isProber()) {
+      beacon.add(new ProberAnnouncement(getGrade()));
+    }
+    BridgeAnnouncement announcement = bridgeElection.createAnnouncement(context.getNowUs());
+    if (announcement != null) {
+      beacon.add(announcement);
+    }
+  }
+
+  private void onReply(Neighbor sender, ProbeReply reply) {
+    for (RelayPath path : paths) {
+      if (sender.getMedium() == Medium.UPLINK && path.getAddress() == sender.getAddress()) {
+        Neighbor previousRelay = path.getRelay();
+        boolean isNewPeer = previousRelay != sender;
+        path.onReply(sender, reply, context.getNowUs());
+        port.adaptRate(sender, path.isCongested(), path.getRoundTripUs());
+        if (selected == null || selected == path || isBridged(path)) {
+          bridgeElection.onReply(context.getNowUs());
+        }
+        if (isNewPeer) {
+          if (previousRelay != null) {
+            port.setBridge(previousRelay, false);
+          }
+          // The relay accepts nothing from this guard until it has an echo.
+          sendProbe(path);
+        }
+        update();
+      }
+    }
+  }
+
+  private void update() {
+    long nowUs = context.getNowUs();
+    boolean isAttached =
+        context.getHost().isUplinkAttached() && !context.getConfig().relayAddresses().isEmpty();
+    long pathAgeUs = gradient.getMeshPathAgeUs();
+    boolean isIsolated = pathAgeUs > ISOLATION_TIMEOUT_US;
+    port.removeSilentPeers();
+    proberElection.update(isAttached, nowUs);
+    for (RelayPath path : paths) {
+      path.evaluate(nowUs);
+    }
+    select(isAttached, nowUs);
+    bridgeElection.update(isIsolated, selected, nowUs);
+    mode = isAttached ? chooseMode(isIsolated, nowUs) : Mode.OFF;
+    updateBridgePeers();
+    updateOffer(nowUs);
+
+    // An idle guard sleeps until its mesh path could time out.
+    timer.scheduleAt(
+        nowUs + (isIsolated ? CHECK_INTERVAL_US : ISOLATION_TIMEOUT_US + 1000 - pathAgeUs));
+    if (mode != Mode.OFF) {
+      timer.scheduleNoLaterThan(nowUs + CHECK_INTERVAL_US);
+    }
+    if (searchStartUs > nowUs) {
+      timer.scheduleNoLaterThan(searchStartUs);
+    }
+    timer.scheduleNoLaterThan(bridgeElection.getElectionUs());
+    if (mode != Mode.OFF) {
+      sendDueProbes(nowUs);
+    }
+  }
+
+  private Mode chooseMode(boolean isIsolated, long nowUs) {
+    if (bridgeElection.isBridge()) {
+      return Mode.BRIDGE;
+    }
+    if (!isIsolated || bridgeElection.getLeaderGrade(nowUs).compareTo(PathGrade.POOR) < 0) {
+      searchStartUs = Protocol.NEVER;
+    } else if (searchStartUs == Protocol.NEVER) {
+      long maxDelayUs =
+          Math.min(MAX_SEARCH_DELAY_US, getSearchIntervalUs() - MIN_SEARCH_INTERVAL_US);
+      searchStartUs = nowUs + context.getRandom().nextLong(1 + maxDelayUs);
+    }
+    if (nowUs < activeEndUs && (nowUs < searchStartUs || getGrade() == PathGrade.FAST)) {
+      return Mode.ACTIVE;
+    }
+    if (nowUs >= searchStartUs) {
+      return Mode.SEARCH;
+    }
+    return proberElection.isProber() ? Mode.STANDBY : Mode.OFF;
+  }
+
+  /** Keeps the selected relay unless it has failed or another is clearly better. */
+  private void select(boolean isAttached, long nowUs) {
+    RelayPath best = isAttached && getGrade() != PathGrade.DOWN ? selected : null;
+    for (RelayPath path : paths) {
+      if (isAttached
+          && path.getGrade() != PathGrade.DOWN
+          && (best == null || isClearlyBetter(path, best, nowUs))) {
+        best = path;
+      }
+    }
+    if (best != selected) {
+      counters.increment(UplinkCounter.UPLINK_RELAY_CHANGES);
+      selected = best;
+    }
+  }
+
+  private static boolean isClearlyBetter(RelayPath path, RelayPath other, long nowUs) {
+    if (path.reachesCommand() != other.reachesCommand()) {
+      return path.reachesCommand();
+    }
+    return !path.isSuspect()
+        && path.getEffectiveRoundTripUs(nowUs) * 3 / 2 + SWITCH_MARGIN_US
+            < other.getEffectiveRoundTripUs(nowUs);
+  }
+
+  /** A bridge uses a second relay too, because a failover on a choked cell takes seconds. */
+  private void updateBridgePeers() {
+    int spareCount = 1;
+    for (RelayPath path : paths) {
+      Neighbor relay = path.getRelay();
+      boolean isBridge =
+          mode == Mode.BRIDGE
+              && path.getGrade() != PathGrade.DOWN
+              && (path == selected || spareCount-- > 0);
+      if (relay != null && isBridge != port.getBridges().contains(relay)) {
+        port.setBridge(relay, isBridge);
+        // The probe's flag tells the relay.
+        sendProbe(path);
+      }
+    }
+  }
+
+  private void updateOffer(long nowUs) {
+    RelayPath path = selected;
+    if (mode != Mode.OFF && path != null && path.reachesCommand()) {
+      isOffered = true;
+      gradient.setUplink(path.getRelay(), path.getEffectiveRoundTripUs(nowUs));
+    } else if (isOffered) {
+      isOffered = false;
+      gradient.setUplink(null, 0);
+    }
+  }
+
+  private void sendDueProbes(long nowUs) {
+    if (paths.isEmpty()) {
+      for (long address : context.getConfig().relayAddresses()) {
+        paths.add(new RelayPath(address, counters));
+      }
+    }
+    for (RelayPath path : paths) {
+      long intervalUs = getProbeIntervalUs(path);
+      if (nowUs >= path.getProbeDueUs(intervalUs)) {
+        sendProbe(path);
+      }
+      timer.scheduleNoLaterThan(path.getProbeDueUs(intervalUs));
+    }
+  }
+
+  private long getProbeIntervalUs(RelayPath path) {
+    RelayPath current = selected;
+    boolean isFast = path.getGrade() == PathGrade.FAST;
+    boolean isInDoubt = path.isSuspect() || (current != null && current.isSuspect());
+    if (isFast && isInDoubt) {
+      return FAST_PROBE_INTERVAL_US;
+    }
+    long intervalUs;
+    if (isFast && context.getNowUs() < activeEndUs) {
+      intervalUs = FAST_PROBE_INTERVAL_US;
+    } else {
+      intervalUs =
+          switch (mode) {
+            case BRIDGE -> BRIDGE_PROBE_INTERVAL_US;
+            case SEARCH -> getSearchIntervalUs();
+            // Hundreds of guards may go live at once in one choked cell.
+            case ACTIVE -> Math.max(STANDBY_PROBE_INTERVAL_US / 2, 2 * path.getRoundTripUs());
+            case STANDBY, OFF -> isFast ? STANDBY_PROBE_INTERVAL_US : MAX_PROBE_INTERVAL_US;
+          };
+    }
+    boolean isAlternate = current != null && current != path && !isBridged(path);
+    return Math.min(
+        MAX_PROBE_INTERVAL_US, isAlternate ? ALTERNATE_FACTOR * intervalUs : intervalUs);
+  }
+
+  private long getSearchIntervalUs() {
+    long intervalUs = SEARCH_INTERVAL_PER_NEIGHBOR_US * link.getNeighbors(Medium.RADIO).size();
+    return Math.max(MIN_SEARCH_INTERVAL_US, Math.min(MAX_SEARCH_INTERVAL_US, intervalUs));
+  }
+
+  private void sendProbe(RelayPath path) {
+    long nowUs = context.getNowUs();
+    Neighbor relay = path.getRelay();
+    Probe probe = path.createProbe(isBridged(path), nowUs);
+    counters.increment(UplinkCounter.UPLINK_PROBES_SENT);
+    if (relay == null) {
+      port.sendFirstContact(path.getAddress(), probe);
+      return;
+    }
+    port.sendKeepalive(relay, probe);
+    if (probe.isBridge() && nowUs >= path.beaconContentDueUs) {
+      path.beaconContentDueUs = nowUs + UplinkService.BEACON_CONTENT_SPACING_US;
+      port.sendBeaconContent(relay);
+    }
+  }
+
+  private boolean isBridged(RelayPath path) {
+    return port.getBridges().contains(path.getRelay());
+  }
+
+  private PathGrade getGrade() {
+    return selected == null ? PathGrade.DOWN : selected.getGrade();
+  }
+}

@@ -1,0 +1,37 @@
+package org.guardmesh.core.routing.uplink;
+
+import org.guardmesh.core.wire.Message;
+import org.guardmesh.core.wire.MessageType;
+import org.guardmesh.core.wire.WireReader;
+import org.guardmesh.core.wire.WireWriter;
+
+/**
+ * A guard's request for a {@link ProbeReply}. It also keeps the cell's NAT mapping open.
+ *
+ * @param isBridge whether this link carries broadcasts
+ * @param isCongested whether the round trip shows a queue, so that the relay slows down too
+ */
+record Probe(int sequence, boolean isBridge, boolean isCongested, int roundTripMs)
+    implements Message {
+  static final MessageType<Probe> TYPE = new MessageType<>(72, Probe::decode);
+  static final int MAX_ROUND_TRIP_MS = 10_000;
+
+  private static Probe decode(WireReader reader) {
+    int sequence = reader.readU16();
+    int flags = reader.readU8();
+    return new Probe(
+        sequence, (flags & 1) != 0, (flags & 2) != 0, reader.readVarint(MAX_ROUND_TRIP_MS));
+  }
+
+  @Override
+  public MessageType<?> getType() {
+    return TYPE;
+  }
+
+  @Override
+  public void encode(WireWriter writer) {
+    writer.writeU16(sequence);
+    writer.writeU8((isBridge ? 1 : 0) | (isCongested ? 2 : 0));
+    writer.writeVarint(roundTripMs);
+  }
+}

@@ -1,0 +1,44 @@
+package org.guardmesh.core.routing.uplink;
+
+import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.platform.NodeContext;
+
+/**
+ * Elects about one attached guard in each neighborhood to keep an uplink measured: a guard that
+ * hears no prober becomes one, and of two close probers the worse one resigns.
+ */
+final class ProberElection {
+  private static final long ANNOUNCEMENT_TIMEOUT_US = 2_000_000;
+  private static final long MAX_BACKOFF_US = 3_000_000;
+
+  /** Probers that are further apart than this cost both stay, so that patrols cause no churn. */
+  private static final int MAX_CONFLICT_COST = Neighbor.UNIT_COST;
+
+  private final int deviceId;
+  private final long delayUs;
+  private long electionUs;
+  private boolean isProber;
+
+  ProberElection(NodeContext context) {
+    deviceId = context.getDeviceId();
+    delayUs = ANNOUNCEMENT_TIMEOUT_US + context.getRandom().nextLong(MAX_BACKOFF_US);
+    electionUs = context.getNowUs() + delayUs;
+  }
+
+  boolean isProber() {
+    return isProber;
+  }
+
+  void update(boolean isAttached, long nowUs) {
+    isProber = isAttached && (isProber || nowUs >= electionUs);
+  }
+
+  void onAnnouncement(Neighbor sender, PathGrade grade, PathGrade ownGrade, long nowUs) {
+    electionUs = nowUs + delayUs;
+    if (isProber
+        && grade.getRank(sender.getId()) < ownGrade.getRank(deviceId)
+        && sender.getCost() <= MAX_CONFLICT_COST) {
+      isProber = false;
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package org.guardmesh.core.routing.uplink;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.guardmesh.core.link.LinkLayer;
+import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.link.UplinkPort;
+import org.guardmesh.core.platform.Counters;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Timer;
+
+/** A relay's side of the uplink: answers probes, and bridges to the guards that ask for it. */
+final class RelayUplink {
+  private static final long SWEEP_INTERVAL_US = 1_000_000;
+  private static final long BRIDGE_TIMEOUT_US = 4_000_000;
+
+  /** One bridging guard's timers. */
+  private static final class Bridge {
+    long requestedUs;
+    long beaconContentDueUs;
+  }
+
+  private final NodeContext context;
+  private final UplinkPort port;
+  private final UplinkService.Gradient gradient;
+  private final Counters<UplinkCounter> counters;
+  private final Map<Neighbor, Bridge> bridges = new LinkedHashMap<>();
+  private final Timer sweepTimer;
+
+  RelayUplink(NodeContext context, LinkLayer link, UplinkService.Gradient gradient) {
+    this.context = context;
+    this.port = link.getUplinkPort();
+    this.gradient = gradient;
+    counters = context.getCounters(UplinkCounter.class);
+    sweepTimer = context.createTimer(this::sweep);
+    sweepTimer.scheduleAt(context.getNowUs() + SWEEP_INTERVAL_US);
+    // The reply carries the challenge, so a guard's first probe is necessarily unverified.
+    link.registerReplaySafe(Probe.TYPE, this::onProbe);
+  }
+
+  private void onProbe(Neighbor guard, Probe probe) {
+    if (guard.getMedium() != Medium.UPLINK) {
+      return;
+    }
+    counters.increment(UplinkCounter.UPLINK_PROBES_ANSWERED);
+    port.sendKeepalive(guard, new ProbeReply(probe.sequence(), gradient.isCommand()));
+    if (!guard.isVerified()) {
+      return;
+    }
+    port.adaptRate(guard, probe.isCongested(), 1000L * probe.roundTripMs());
+    port.setBridge(guard, probe.isBridge());
+    if (!probe.isBridge()) {
+      bridges.remove(guard);
+      return;
+    }
+    long nowUs = context.getNowUs();
+    Bridge bridge = bridges.computeIfAbsent(guard, unused -> new Bridge());
+    bridge.requestedUs = nowUs;
+    if (nowUs >= bridge.beaconContentDueUs) {
+      bridge.beaconContentDueUs = nowUs + UplinkService.BEACON_CONTENT_SPACING_US;
+      port.sendBeaconContent(guard);
+    }
+  }
+
+  private void sweep() {
+    long nowUs = context.getNowUs();
+    port.removeSilentPeers();
+    for (Neighbor guard : List.copyOf(port.getBridges())) {
+      if (nowUs - Objects.requireNonNull(bridges.get(guard)).requestedUs > BRIDGE_TIMEOUT_US) {
+        port.setBridge(guard, false);
+      }
+    }
+    bridges.keySet().retainAll(port.getBridges());
+    sweepTimer.scheduleAt(nowUs + SWEEP_INTERVAL_US);
+  }
+}

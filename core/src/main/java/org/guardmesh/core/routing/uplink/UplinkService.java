@@ -1,0 +1,77 @@
+package org.guardmesh.core.routing.uplink;
+
+import org.guardmesh.core.link.LinkLayer;
+import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Role;
+import org.guardmesh.core.routing.gradient.CommandGradient;
+import org.jspecify.annotations.Nullable;
+
+/** Measures the uplink, and elects the guards that keep one open for their neighbors. */
+public final class UplinkService {
+  /** What the uplink needs of the command gradient; see {@link CommandGradient}. */
+  interface Gradient {
+    boolean isCommand();
+
+    long getMeshPathAgeUs();
+
+    void setUplink(@Nullable Neighbor relay, long roundTripUs);
+  }
+
+  /** Beacon content crosses a bridge with the probes, but no more often than on the radio. */
+  static final long BEACON_CONTENT_SPACING_US = 150_000;
+
+  private final @Nullable GuardUplink guard;
+
+  public UplinkService(NodeContext context, LinkLayer link, CommandGradient gradient) {
+    this(
+        context,
+        link,
+        new Gradient() {
+          @Override
+          public boolean isCommand() {
+            return gradient.isCommand();
+          }
+
+          @Override
+          public long getMeshPathAgeUs() {
+            return gradient.getMeshPathAgeUs();
+          }
+
+          @Override
+          public void setUplink(@Nullable Neighbor relay, long roundTripUs) {
+            gradient.setUplink(relay, roundTripUs);
+          }
+        });
+  }
+
+  UplinkService(NodeContext context, LinkLayer link, Gradient gradient) {
+    if (context.getConfig().role() == Role.RELAY) {
+      new RelayUplink(context, link, gradient);
+      guard = null;
+    } else {
+      // A device without an uplink still passes the bridge announcements on.
+      guard = new GuardUplink(context, link, gradient);
+    }
+  }
+
+  /** Signals that this guard has media for command, so its own uplink is worth probing for 2 s. */
+  public void activate() {
+    if (guard != null) {
+      guard.activate();
+    }
+  }
+
+  /**
+   * Signals that {@code relay} did not acknowledge data in time. The probes decide whether the path
+   * has failed, so a false report never withdraws an island's only path.
+   */
+  public void reportFailure(Neighbor relay) {
+    activate();
+  }
+
+  /** Returns whether this guard's uplink carries the broadcasts of its radio component. */
+  public boolean isBridge() {
+    return guard != null && guard.isBridge();
+  }
+}

@@ -1,9 +1,0 @@
-package org.guardmesh.core.runtime;
-
-/**
- * A named event count. Each package lists its counters in one documented enum that implements this
- * interface; the exported name is the constant's name in lower case.
- */
-public interface Counter {
-  String name();
-}

@@ -1,0 +1,114 @@
+package org.guardmesh.core.service.alert;
+
+import java.util.List;
+import org.guardmesh.core.platform.Position;
+import org.guardmesh.core.platform.RefusedException;
+import org.jspecify.annotations.Nullable;
+
+/** Durable, ordered alerts, and the records that acknowledge and resolve them. */
+public interface AlertApi {
+  /** The limit of {@link Draft#text}, in UTF-8. With the other limits, a record fits a datagram. */
+  int MAX_TEXT_BYTES = 700;
+
+  /** The limit of {@link Draft#type} and {@link ReportedPosition#source}, in UTF-8. */
+  int MAX_LABEL_BYTES = 32;
+
+  /** The limit of {@link Draft#subject}, in UTF-8. */
+  int MAX_SUBJECT_BYTES = 64;
+
+  /** Alert events. */
+  interface Listener {
+    /** Signals that {@link #readAlerts} has new entries. */
+    void onAlertsAvailable();
+
+    /** Reports progress of an alert that this device submitted. */
+    void onAlertStatus(String id, Status status);
+  }
+
+  /** What a record means. */
+  enum Kind {
+    ALERT,
+    /** Command's order to a zone or to everyone. */
+    ORDER,
+    /**
+     * An operator's acknowledgement of the alert {@code subject}. From a guard it confirms the
+     * order {@code subject}, and then appears only as part of a {@link #CONFIRMED} entry.
+     */
+    ACKNOWLEDGE,
+    /** Closes the alert or order {@code subject}: by command, or by its sender as a false alarm. */
+    RESOLVE,
+    /**
+     * Guards that confirmed the order {@code subject}, as space-separated device IDs in {@code
+     * text}. A screen's node writes it; a client cannot.
+     */
+    CONFIRMED
+  }
+
+  /** How far a submitted alert has got. Both {@code SAVED} and {@code DELIVERED} mean saved. */
+  enum Status {
+    SENDING,
+    SAVED,
+    DELIVERED
+  }
+
+  /**
+   * A record's content.
+   *
+   * @param type a short label, such as {@code fight} or {@code medical}
+   * @param subject the ID that an acknowledgement or resolution refers to, an order's talkgroup, or
+   *     empty
+   * @param position the position that the client reports, if any
+   * @param requestId a client-chosen key, or 0; resubmitting it returns the first ID
+   */
+  record Draft(
+      Kind kind,
+      String type,
+      boolean isEmergency,
+      String text,
+      String subject,
+      @Nullable ReportedPosition position,
+      long requestId) {
+    /** Returns a plain alert with {@code text}. */
+    public static Draft ofText(String text, boolean isEmergency) {
+      return new Draft(Kind.ALERT, "", isEmergency, text, "", null, 0);
+    }
+  }
+
+  /** A position with its {@code source}, such as {@code gps}, and its age when it was reported. */
+  record ReportedPosition(Position position, String source, long ageMs) {}
+
+  /**
+   * A stored record.
+   *
+   * @param cursor the value to pass to {@link #readAlerts} to continue after this entry
+   * @param isLate whether a record of the same sender that may be later was shown before this one
+   */
+  record Entry(
+      String cursor,
+      String id,
+      int sender,
+      long createdAtMs,
+      Position post,
+      Draft content,
+      boolean isLate) {}
+
+  /**
+   * Accepts a record, which is then never dropped, and returns its stable ID.
+   *
+   * @throws RefusedException with the reason {@code invalid}, {@code too_large}, {@code forbidden}
+   *     or {@code rate_limit}
+   */
+  String submitAlert(Draft draft) throws RefusedException;
+
+  /**
+   * Returns up to {@code limit} synced entries after {@code cursor}. An empty cursor, or one that
+   * this disk did not issue, reads from the start.
+   */
+  List<Entry> readAlerts(String cursor, int limit);
+
+  /** Returns the progress of a record that this device submitted, or null for any other ID. */
+  @Nullable Status getAlertStatus(String id);
+
+  /** Returns whether the node has caught up with a peer since it booted. */
+  boolean isCurrent();
+}

@@ -1,0 +1,128 @@
+package org.guardmesh.core.service.alert;
+
+import org.guardmesh.core.link.LinkLayer;
+import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.link.TrafficClass;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.wire.Message;
+import org.guardmesh.core.wire.MessageType;
+
+/**
+ * Sends the alert service's messages in the class that suits the channel's state. Whatever expires
+ * in a queue is retried end to end.
+ */
+final class AlertLink {
+  private static final long QUEUE_LIFETIME_US = 500_000;
+
+  /** With no more neighbors than this, requests seldom collide with each other. */
+  private static final int SPARSE_NEIGHBOR_COUNT = 6;
+
+  private final NodeContext context;
+  private final LinkLayer link;
+  private final RepairContention contention;
+
+  private final MediaPreemption preemption;
+
+  AlertLink(NodeContext context, LinkLayer link) {
+    this.context = context;
+    this.link = link;
+    this.preemption = new MediaPreemption(context, link);
+    this.contention = new RepairContention(link);
+  }
+
+  RepairContention getContention() {
+    return contention;
+  }
+
+  /**
+   * Registers a handler that answers its sender. It also hears radio and LAN neighbors whose
+   * handshake is incomplete, which can take seconds on a poor link: a replay there only wastes
+   * airtime. On an uplink, a replay could direct the answer at any address on the Internet.
+   */
+  <M extends Message> void registerRequest(MessageType<M> type, LinkLayer.Handler<M> handler) {
+    link.registerReplaySafe(
+        type,
+        (sender, message) -> {
+          if (sender.getMedium() != Medium.UPLINK || sender.isVerified()) {
+            handler.onMessage(sender, message);
+          }
+        });
+  }
+
+  /** Returns whether each hop takes so long that early retries would only add collisions. */
+  boolean isSaturated() {
+    return link.getLoadMonitor().isSaturated();
+  }
+
+  boolean isCrowded() {
+    return link.isCrowded();
+  }
+
+  int getRadioNeighborCount() {
+    return link.getNeighbors(Medium.RADIO).size();
+  }
+
+  boolean isSparse() {
+    return getRadioNeighborCount() <= SPARSE_NEIGHBOR_COUNT;
+  }
+
+  /**
+   * Returns whether this node and {@code neighbor} are both in a crowd on a jammed radio. A unicast
+   * then mostly collides, and the radio repeats that collision up to seven times.
+   */
+  boolean sharesCrowd(Neighbor neighbor) {
+    return neighbor.getMedium() == Medium.RADIO
+        && link.isCrowded()
+        && link.getLoadMonitor().isCrowded(neighbor.getNeighborIds().length);
+  }
+
+  /**
+   * Returns the class to use for {@code trafficClass}, so that alerts are the last to starve. The
+   * highest access class has only four backoff slots, which is too few for a crowd.
+   */
+  TrafficClass promote(TrafficClass trafficClass) {
+    return trafficClass == TrafficClass.ALERT && isSaturated() && !link.isCrowded()
+        ? TrafficClass.SIGNAL
+        : trafficClass;
+  }
+
+  /** Notes that a verified radio neighbor lacks {@code lagCount} records, some of them overdue. */
+  void onNeighborOverdue(Neighbor neighbor, long lagCount) {
+    // A neighbor that cannot hear this node lags whatever the media does, unless the cause of both
+    // is a saturated channel.
+    if (isSaturated() || neighbor.getOutboundDelivery() > 0) {
+      preemption.onOverdue(neighbor.getId(), lagCount, isSaturated());
+    }
+  }
+
+  /** Notes that a verified radio neighbor has left this node's fetches unanswered. */
+  void onRepairStalled() {
+    preemption.onOverdue(context.getDeviceId(), 1, link.getLoadMonitor().isJammed());
+  }
+
+  /** Notes that a verified radio neighbor holds more records than this node. */
+  void onNeighborAhead(long ownCount, long neighborCount) {
+    preemption.onNeighborAhead(ownCount, neighborCount, isSaturated());
+  }
+
+  /** Returns the time that drivers and process scheduling add to {@code hopCount} hops. */
+  long getExtraLatencyUs(int hopCount) {
+    return hopCount * link.getExtraLatencyUs();
+  }
+
+  void unicast(Neighbor neighbor, Message message) {
+    unicast(neighbor, TrafficClass.ALERT, message);
+  }
+
+  void unicast(Neighbor neighbor, TrafficClass trafficClass, Message message) {
+    if (!neighbor.isRemoved()) {
+      link.unicast(
+          neighbor, promote(trafficClass), message, context.getNowUs() + QUEUE_LIFETIME_US);
+    }
+  }
+
+  void broadcast(Medium medium, TrafficClass trafficClass, Message message) {
+    link.broadcast(medium, promote(trafficClass), message, context.getNowUs() + QUEUE_LIFETIME_US);
+  }
+}

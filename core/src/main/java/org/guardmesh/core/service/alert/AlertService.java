@@ -1,0 +1,115 @@
+package org.guardmesh.core.service.alert;
+
+import java.util.List;
+import org.guardmesh.core.crypto.Keyring;
+import org.guardmesh.core.link.LinkLayer;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.RefusedException;
+import org.guardmesh.core.platform.Role;
+import org.guardmesh.core.platform.Storage;
+import org.guardmesh.core.routing.Flooder;
+import org.guardmesh.core.routing.RoutingService;
+import org.guardmesh.core.routing.gradient.CommandGradient;
+import org.jspecify.annotations.Nullable;
+
+/** The alert logs of one node. docs/alerts.md describes how the parts keep the promises. */
+public final class AlertService implements AlertApi {
+  private final NodeContext context;
+  private final AlertLog log;
+  private final Replicator replicator;
+  private final SaveTracker tracker;
+  private final Outbox outbox;
+  private final Admission admission;
+  private final ConfirmationSender confirmations;
+  private final Retention retention;
+
+  /** Loads the log from {@code storage} and registers the service's messages. */
+  public AlertService(
+      NodeContext context,
+      LinkLayer linkLayer,
+      RoutingService routing,
+      CommandGradient gradient,
+      Keyring keyring,
+      Storage storage,
+      AlertApi.Listener listener) {
+    this.context = context;
+    Flooder flooder = routing.getFlooder();
+    AlertLink link = new AlertLink(context, linkLayer);
+    PeerSelector peers = new PeerSelector(context, linkLayer, routing, gradient, keyring);
+    log = new AlertLog(context, storage, listener);
+    AlertParts parts =
+        new AlertParts(
+            context, linkLayer, link, flooder, routing.getRouter(), peers, keyring, log, listener);
+    replicator = new Replicator(context, linkLayer, link, flooder, keyring, log);
+    tracker = new SaveTracker(parts, replicator.getAnnouncer());
+    outbox = new Outbox(parts, tracker);
+    admission = new Admission(context);
+    ConfirmationCollector collector = new ConfirmationCollector(parts, outbox);
+    confirmations = new ConfirmationSender(parts, collector);
+    retention = new Retention(context, log, replicator, outbox);
+    StormReceipts stormReceipts = new StormReceipts(parts, replicator);
+    boolean isScreen = context.getConfig().role() == Role.SCREEN;
+    flooder.register(
+        Receipt.TYPE,
+        (origin, receipt, sender, cost, isFirstCopy) -> {
+          if (isFirstCopy) {
+            tracker.onReceipt(receipt);
+            if (isScreen) {
+              stormReceipts.onOtherReceipt(receipt);
+            }
+          }
+        });
+    if (isScreen) {
+      log.addObserver(stormReceipts);
+    }
+    Witness witness = new Witness(parts, replicator, tracker::onReceipt);
+    CloneDetector cloneDetector = new CloneDetector(context, replicator, outbox);
+    List.of(tracker, outbox, admission, witness, collector, confirmations, cloneDetector)
+        .forEach(log::addObserver);
+    log.load();
+  }
+
+  /** Sets how long records are kept. It has an effect on screens, which decide for the venue. */
+  public void setRetentionS(long periodS) {
+    retention.setPeriodS(periodS);
+  }
+
+  @Override
+  public String submitAlert(Draft draft) throws RefusedException {
+    Role role = context.getConfig().role();
+    RecordPolicy.checkDraft(role, context.getDeviceId(), draft);
+    if (role == Role.GUARD && draft.kind() == Kind.ACKNOWLEDGE) {
+      return confirmations.confirm(draft.subject());
+    }
+    RecordId id = admission.findRequest(draft.requestId());
+    if (id == null) {
+      admission.admit(draft.isEmergency());
+      id = outbox.add(draft);
+      admission.addRequest(draft.requestId(), id);
+      context.getCounters(AlertCounter.class).increment(AlertCounter.ALERT_SUBMITTED);
+    }
+    return id.toString();
+  }
+
+  @Override
+  public List<Entry> readAlerts(String cursor, int limit) {
+    return log.read(cursor, limit);
+  }
+
+  @Override
+  public @Nullable Status getAlertStatus(String id) {
+    RecordId recordId = RecordId.parse(id);
+    if (recordId == null) {
+      return confirmations.findStatus(id);
+    }
+    boolean isOwn =
+        recordId.getSender() == context.getDeviceId()
+            && (outbox.isAssigned(recordId) || log.getStreams().contains(recordId));
+    return isOwn ? tracker.getStatus(recordId) : null;
+  }
+
+  @Override
+  public boolean isCurrent() {
+    return replicator.isCurrent();
+  }
+}

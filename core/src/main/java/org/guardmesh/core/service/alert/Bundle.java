@@ -1,0 +1,52 @@
+package org.guardmesh.core.service.alert;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.guardmesh.core.routing.Flooder;
+import org.guardmesh.core.wire.Message;
+import org.guardmesh.core.wire.MessageType;
+import org.guardmesh.core.wire.WireReader;
+import org.guardmesh.core.wire.WireWriter;
+
+/** Records that travel together: flooded by their sender, or pushed one hop after a repair. */
+record Bundle(List<AlertRecord> records) implements Message {
+  static final MessageType<Bundle> TYPE = new MessageType<>(32, Bundle::decode);
+
+  /** Leaves room for the header of a flood or a {@link FetchReply}. */
+  static final int MAX_BYTES = Flooder.MAX_PAYLOAD_BYTES - 2;
+
+  /** Removes from the front of {@code queue} as many records as fit in one message. */
+  static Bundle take(Queue<AlertRecord> queue) {
+    List<AlertRecord> records = new ArrayList<>();
+    int size = 0;
+    while (!queue.isEmpty() && size + queue.element().getSize() <= MAX_BYTES) {
+      size += queue.element().getSize();
+      records.add(queue.remove());
+    }
+    return new Bundle(records);
+  }
+
+  static Bundle decode(WireReader reader) {
+    List<AlertRecord> records = new ArrayList<>(1);
+    while (reader.getRemaining() > 0) {
+      records.add(AlertRecord.decode(reader));
+    }
+    return new Bundle(records);
+  }
+
+  /** Returns the encoded size in bytes. */
+  int getSize() {
+    return records.stream().mapToInt(AlertRecord::getSize).sum();
+  }
+
+  @Override
+  public MessageType<?> getType() {
+    return TYPE;
+  }
+
+  @Override
+  public void encode(WireWriter writer) {
+    records.forEach(record -> record.encode(writer));
+  }
+}

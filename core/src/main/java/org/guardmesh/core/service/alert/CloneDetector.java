@@ -1,0 +1,56 @@
+package org.guardmesh.core.service.alert;
+
+import org.guardmesh.core.platform.NodeContext;
+
+/**
+ * Tells a cloned device from one that lost its disk, and reports the clone.
+ *
+ * <p>Both produce a stream of this device that this boot did not write. The node answers one with a
+ * {@link RecordBody.Merge} that names it. A record that names <em>this</em> boot's stream, from
+ * another stream, can only come from a second device that runs with the same credentials now.
+ */
+final class CloneDetector implements AlertLog.Observer {
+  static final String ALERT_TYPE = "cloned_device";
+
+  private static final long MERGE_INTERVAL_US = 60_000_000;
+
+  private final NodeContext context;
+  private final Replicator replicator;
+  private final Outbox outbox;
+  private long nextMergeUs;
+  private boolean isReported;
+
+  CloneDetector(NodeContext context, Replicator replicator, Outbox outbox) {
+    this.context = context;
+    this.replicator = replicator;
+    this.outbox = outbox;
+  }
+
+  @Override
+  public void onAppended(AlertRecord record) {
+    RecordId id = record.getId();
+    if (id.getSender() != context.getDeviceId()
+        || id.stream().equals(outbox.getStream())
+        || record.isExpiry()
+        || isReported) {
+      return;
+    }
+    if (record.getHeads().stream().anyMatch(head -> head.stream().equals(outbox.getStream()))) {
+      report();
+    } else if (replicator.isCurrent() && context.getNowUs() >= nextMergeUs) {
+      nextMergeUs = context.getNowUs() + MERGE_INTERVAL_US;
+      outbox.add(new RecordBody.Merge());
+    }
+  }
+
+  private void report() {
+    isReported = true;
+    context.getCounters(AlertCounter.class).increment(AlertCounter.ALERT_CLONES_DETECTED);
+    String text =
+        String.format(
+            "Two devices are running with the credentials of device %d. Revoke it, and enroll each"
+                + " under a new ID.",
+            context.getDeviceId());
+    outbox.add(new AlertApi.Draft(AlertApi.Kind.ALERT, ALERT_TYPE, false, text, "", null, 0));
+  }
+}

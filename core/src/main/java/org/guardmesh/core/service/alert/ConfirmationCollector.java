@@ -1,0 +1,127 @@
+package org.guardmesh.core.service.alert;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.guardmesh.core.crypto.Member;
+import org.guardmesh.core.platform.Counters;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Role;
+import org.guardmesh.core.platform.Timer;
+
+/**
+ * Knows who has confirmed each order. A screen verifies the confirmations that it receives and
+ * publishes the guards' IDs in {@code CONFIRMED} records, which costs the venue 5 bytes for each
+ * guard instead of one flood.
+ */
+final class ConfirmationCollector implements AlertLog.Observer {
+
+  private static final long PUBLISH_DELAY_US = 1_000_000;
+
+  /** Five digits and a space each. */
+  private static final int IDS_PER_RECORD = AlertApi.MAX_TEXT_BYTES / 6;
+
+  private final AlertParts parts;
+  private final NodeContext context;
+  private final Outbox outbox;
+  private final Counters<AlertCounter> counters;
+
+  private final Timer publishTimer;
+
+  private final Map<RecordId, BitSet> publishedByOrder = new HashMap<>();
+  private final Map<RecordId, Set<Integer>> unpublishedByOrder = new LinkedHashMap<>();
+
+  ConfirmationCollector(AlertParts parts, Outbox outbox) {
+    this.parts = parts;
+    this.context = parts.context();
+    this.outbox = outbox;
+    this.counters = context.getCounters(AlertCounter.class);
+
+    this.publishTimer = context.createTimer(this::publish);
+    parts
+        .router()
+        .register(
+            OrderConfirmation.TYPE, (origin, confirmation, hopCount) -> collect(confirmation));
+  }
+
+  /** Returns whether a {@code CONFIRMED} record lists {@code guardId}. */
+  boolean isPublished(RecordId order, int guardId) {
+    BitSet guardIds = publishedByOrder.get(order);
+    return guardIds != null && guardIds.get(guardId);
+  }
+
+  boolean isOrder(RecordId id) {
+    AlertRecord record = parts.log().getStreams().findRecord(id);
+    return record != null && record.getKind() == AlertApi.Kind.ORDER;
+  }
+
+  @Override
+  public void onRestored(LogFrame frame) {
+    if (frame instanceof LogFrame.Entry entry) {
+      onAppended(entry.record());
+    }
+  }
+
+  @Override
+  public void onAppended(AlertRecord record) {
+    if (record.isExpiry()) {
+      StreamTable streams = parts.log().getStreams();
+      publishedByOrder.keySet().removeIf(order -> streams.contains(order) && !isOrder(order));
+    } else if (record.getKind() == AlertApi.Kind.CONFIRMED) {
+      AlertApi.Draft draft = record.decodeContent().draft();
+      RecordId order = RecordId.parse(draft.subject());
+      if (order != null) {
+        addGuardIds(draft.text(), publishedByOrder.computeIfAbsent(order, id -> new BitSet()));
+      }
+    }
+  }
+
+  /** Ignores what is not a device ID, because the text is only known to come from a screen. */
+  private static void addGuardIds(String text, BitSet guardIds) {
+    int id = 0;
+    for (int index = 0; index <= text.length(); index++) {
+      int digit = index < text.length() ? Character.digit(text.charAt(index), 10) : -1;
+      if (digit >= 0) {
+        id = Math.min(10 * id + digit, Member.MAX_ID + 1);
+      } else {
+        guardIds.set(id);
+        id = 0;
+      }
+    }
+  }
+
+  private void collect(OrderConfirmation confirmation) {
+    RecordId order = confirmation.order();
+    int guardId = confirmation.signed().getSigner();
+    if (context.getConfig().role() != Role.SCREEN
+        || !isOrder(order)
+        || isPublished(order, guardId)) {
+      return;
+    }
+    if (!parts.keyring().verify(OrderConfirmation.PURPOSE, confirmation.signed())) {
+      counters.increment(AlertCounter.ALERT_DROPPED_SIGNATURE);
+      return;
+    }
+    unpublishedByOrder.computeIfAbsent(order, id -> new TreeSet<>()).add(guardId);
+    publishTimer.scheduleNoLaterThan(context.getNowUs() + PUBLISH_DELAY_US);
+  }
+
+  private void publish() {
+    unpublishedByOrder.forEach(
+        (order, guardIds) -> {
+          List<String> ids = guardIds.stream().map(String::valueOf).collect(Collectors.toList());
+          for (List<String> page : Pages.split(ids, IDS_PER_RECORD)) {
+            String text = String.join(" ", page);
+            outbox.add(
+                new AlertApi.Draft(
+                    AlertApi.Kind.CONFIRMED, "", false, text, order.toString(), null, 0));
+          }
+        });
+    unpublishedByOrder.clear();
+  }
+}

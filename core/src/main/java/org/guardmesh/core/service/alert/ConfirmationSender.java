@@ -1,0 +1,115 @@
+package org.guardmesh.core.service.alert;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.guardmesh.core.link.TrafficClass;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.RefusedException;
+import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.service.alert.AlertApi.Status;
+import org.jspecify.annotations.Nullable;
+
+/** Repeats this guard's confirmations, across restarts, until a screen's record lists them. */
+final class ConfirmationSender implements AlertLog.Observer {
+  private static final String ID_PREFIX = "confirm-";
+  private static final long FIRST_RETRY_US = 4_000_000;
+  private static final long MAX_RETRY_US = 16_000_000;
+
+  private final AlertParts parts;
+  private final NodeContext context;
+  private final ConfirmationCollector collector;
+  private final Timer timer;
+  private final Map<RecordId, Backoff> pendingOrders = new LinkedHashMap<>();
+
+  ConfirmationSender(AlertParts parts, ConfirmationCollector collector) {
+    this.parts = parts;
+    this.context = parts.context();
+    this.collector = collector;
+    this.timer = context.createTimer(this::onTimer);
+  }
+
+  /** Confirms the order {@code subject}, and returns an ID for {@link #findStatus}. */
+  String confirm(String subject) throws RefusedException {
+    RecordId order = RecordId.parse(subject);
+    if (order == null || !collector.isOrder(order)) {
+      throw new RefusedException(
+          "forbidden", "a guard can acknowledge only an order, and has no order " + subject);
+    }
+    if (addPending(order, context.getNowUs())) {
+      parts.log().getFiles().append(new LogFrame.Confirmation(order));
+    }
+    return ID_PREFIX + order;
+  }
+
+  @Nullable Status findStatus(String id) {
+    RecordId order =
+        id.startsWith(ID_PREFIX) ? RecordId.parse(id.substring(ID_PREFIX.length())) : null;
+    if (order == null) {
+      return null;
+    }
+    if (isPublished(order)) {
+      return Status.DELIVERED;
+    }
+    return pendingOrders.containsKey(order) ? Status.SENDING : null;
+  }
+
+  @Override
+  public void onRestored(LogFrame frame) {
+    if (frame instanceof LogFrame.Confirmation confirmation) {
+      addPending(confirmation.order(), context.getNowUs() + FIRST_RETRY_US);
+    }
+  }
+
+  @Override
+  public void onAppended(AlertRecord record) {
+    if (record.getKind() == AlertApi.Kind.CONFIRMED) {
+      for (RecordId order : new ArrayList<>(pendingOrders.keySet())) {
+        if (isPublished(order)) {
+          pendingOrders.remove(order);
+          parts.listener().onAlertStatus(ID_PREFIX + order, Status.DELIVERED);
+        }
+      }
+    }
+  }
+
+  @Override
+  public void saveState(List<LogFrame> frames) {
+    pendingOrders.keySet().forEach(order -> frames.add(new LogFrame.Confirmation(order)));
+  }
+
+  private boolean isPublished(RecordId order) {
+    return collector.isPublished(order, context.getDeviceId());
+  }
+
+  private boolean addPending(RecordId order, long dueUs) {
+    if (isPublished(order) || pendingOrders.containsKey(order)) {
+      return false;
+    }
+    Backoff retry = new Backoff(FIRST_RETRY_US, MAX_RETRY_US);
+    retry.setDueUs(dueUs);
+    pendingOrders.put(order, retry);
+    timer.scheduleNoLaterThan(dueUs);
+    return true;
+  }
+
+  private void onTimer() {
+    pendingOrders.keySet().removeIf(order -> !collector.isOrder(order));
+    pendingOrders.forEach(
+        (order, retry) -> {
+          if (retry.getDueUs() <= context.getNowUs()) {
+            Integer screen = parts.peers().selectScreen(retry.getAttemptCount());
+            if (screen == null) {
+              retry.resetAttempts();
+            } else {
+              parts
+                  .router()
+                  .send(screen, TrafficClass.BULK, OrderConfirmation.sign(parts.keyring(), order));
+            }
+            retry.onAttempt(context);
+          }
+          timer.scheduleNoLaterThan(retry.getDueUs());
+        });
+  }
+}

@@ -1,0 +1,178 @@
+package org.guardmesh.core.service.alert;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.guardmesh.core.link.LinkLayer;
+import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.link.TrafficClass;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.wire.Message;
+
+/**
+ * Puts the log's digest in each beacon. After the log grows it also sends the digest by itself
+ * wherever beacons are too rare to reveal a loss quickly: among few neighbors, on the LAN, and on a
+ * channel so full that beacons have slowed down, unless a crowd sends enough of them.
+ */
+final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.BeaconSource {
+  private static final int MAX_RECENT_HEADS = 12;
+
+  /** Bounds the search for distinct streams at the end of the log. */
+  private static final int MAX_SCANNED_ENTRIES = 256;
+
+  private static final int HISTORY_SIZE = 48;
+
+  /** How long digests name a new record, or keep naming the last ones for a neighbor that lags. */
+  private static final long RECENT_US = 1_000_000;
+
+  /** A lag that the records of this last period explain is a flood in progress. */
+  private static final long IN_FLIGHT_US = 300_000;
+
+  private static final long FIRST_DELAY_US = 30_000;
+  private static final long MIN_REPEAT_US = 100_000;
+  private static final long MAX_REPEAT_US = 800_000;
+
+  private static final long SLOW_BEACON_US = 500_000;
+
+  private final NodeContext context;
+  private final LinkLayer linkLayer;
+  private final AlertLink link;
+  private final AlertLog log;
+  private final StreamTable streams;
+  private final Timer timer;
+
+  private final long[] historyTimesUs = new long[HISTORY_SIZE];
+  private long appendCount;
+  private long lagUntilUs;
+  private long repeatUs;
+  private long earliestRepeatUs;
+  private long lastRadioDigestUs;
+
+  private boolean isLanDue;
+
+  DigestAnnouncer(NodeContext context, LinkLayer linkLayer, AlertLink link, AlertLog log) {
+    this.context = context;
+    this.linkLayer = linkLayer;
+    this.link = link;
+    this.log = log;
+    this.streams = log.getStreams();
+    this.timer = context.createTimer(this::onTimer);
+  }
+
+  /** Returns whether at least {@code count} records, at most 48, arrived in {@code periodUs}. */
+  boolean hasAppended(int count, long periodUs) {
+    return appendCount >= count && historyTimesUs[getSlot(count)] > context.getNowUs() - periodUs;
+  }
+
+  /** Notes that the radio {@code neighbor} has {@code lagCount} fewer records than this node. */
+  void onNeighborLagging(Neighbor neighbor, long lagCount) {
+    long nowUs = context.getNowUs();
+    int count = (int) Math.min(lagCount, HISTORY_SIZE);
+    if (neighbor.isVerified() && !hasAppended(count, MediaPreemption.OVERDUE_US)) {
+      link.onNeighborOverdue(neighbor, lagCount);
+    }
+    if (!hasAppended(count, IN_FLIGHT_US)) {
+      lagUntilUs = nowUs + RECENT_US;
+      if (isRadioDigestDue(nowUs)) {
+        startRepeats();
+      }
+    }
+  }
+
+  /** Notes that records arrived outside a flood, so that the LAN has not seen them. */
+  void onRepaired() {
+    isLanDue = true;
+  }
+
+  @Override
+  public void onAppended(AlertRecord record) {
+    appendCount++;
+    historyTimesUs[getSlot(1)] = context.getNowUs();
+    startRepeats();
+  }
+
+  @Override
+  public void appendTo(Medium medium, List<Message> beacon) {
+    if (medium == Medium.RADIO) {
+      lastRadioDigestUs = context.getNowUs();
+    }
+    beacon.add(createDigest());
+  }
+
+  private void startRepeats() {
+    if (repeatUs != MIN_REPEAT_US) {
+      repeatUs = MIN_REPEAT_US;
+      long delayUs = FIRST_DELAY_US + context.getRandom().nextLong(FIRST_DELAY_US);
+      timer.scheduleNoLaterThan(Math.max(earliestRepeatUs, context.getNowUs() + delayUs));
+    }
+  }
+
+  private void onTimer() {
+    long nowUs = context.getNowUs();
+    if (isRadioDigestDue(nowUs)) {
+      lastRadioDigestUs = nowUs;
+      announce(Medium.RADIO);
+    }
+    if (isLanDue) {
+      isLanDue = false;
+      announce(Medium.LAN);
+    }
+
+    earliestRepeatUs = nowUs + MIN_REPEAT_US;
+    if (repeatUs <= MAX_REPEAT_US) {
+      timer.scheduleAt(nowUs + repeatUs + context.getRandom().nextLong(FIRST_DELAY_US));
+      repeatUs *= 2;
+    }
+  }
+
+  private boolean isRadioDigestDue(long nowUs) {
+    return link.isSparse() || (nowUs - lastRadioDigestUs > SLOW_BEACON_US && !link.isCrowded());
+  }
+
+  private void announce(Medium medium) {
+    if (!linkLayer.getNeighbors(medium).isEmpty()) {
+      link.broadcast(medium, TrafficClass.ALERT, createDigest());
+    }
+  }
+
+  private Digest createDigest() {
+    long nowUs = context.getNowUs();
+    List<RecordId> heads;
+    if (nowUs < lagUntilUs) {
+      heads = listLastHeads(MAX_SCANNED_ENTRIES);
+    } else {
+      int entryCount = 0;
+      while (entryCount < HISTORY_SIZE && hasAppended(entryCount + 1, RECENT_US)) {
+        entryCount++;
+      }
+      heads = listLastHeads(entryCount);
+    }
+    return new Digest(streams.getDigestCount(), streams.getDigestHash(), heads);
+  }
+
+  /** Returns the heads of the streams that the last {@code entryCount} entries belong to. */
+  private List<RecordId> listLastHeads(int entryCount) {
+    if (entryCount == 0) {
+      return List.of();
+    }
+    List<LogFrame.Entry> entries = log.getEntries();
+    List<RecordId> heads = new ArrayList<>();
+    int firstIndex = Math.max(0, entries.size() - entryCount);
+    for (int index = entries.size() - 1;
+        index >= firstIndex && heads.size() < MAX_RECENT_HEADS;
+        index--) {
+      RecordId id = entries.get(index).record().getId();
+      if (streams.isPublished(id)
+          && heads.stream().noneMatch(head -> head.stream().equals(id.stream()))) {
+        heads.add(id);
+      }
+    }
+    return heads;
+  }
+
+  /** Returns the history slot of the newest record for {@code age} 1, and so on. */
+  private int getSlot(int age) {
+    return (int) ((appendCount - age) % HISTORY_SIZE);
+  }
+}

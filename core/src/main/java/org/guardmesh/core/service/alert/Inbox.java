@@ -1,0 +1,137 @@
+package org.guardmesh.core.service.alert;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.guardmesh.core.crypto.Keyring;
+import org.guardmesh.core.crypto.Member;
+import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.platform.Counters;
+import org.guardmesh.core.platform.NodeContext;
+import org.jspecify.annotations.Nullable;
+
+/** Verifies received records, and appends each to the log once its predecessors are there. */
+final class Inbox {
+  private static final int MAX_PENDING_COUNT = 8192;
+
+  /** Learns of records that are missing here. */
+  interface GapListener {
+    /** Reports that {@code sender} passed on a successor of {@code missing}. */
+    void onGap(RecordId missing, Neighbor sender);
+  }
+
+  private final Keyring keyring;
+  private final AlertLog log;
+  private final StreamTable streams;
+  private final GapListener gapListener;
+  private final Counters<AlertCounter> counters;
+  private final Map<RecordId, AlertRecord> pending = new LinkedHashMap<>();
+  private final Map<RecordId, List<AlertRecord>> pendingByPredecessor = new HashMap<>();
+
+  Inbox(NodeContext context, Keyring keyring, AlertLog log, GapListener gapListener) {
+    this.keyring = keyring;
+    this.log = log;
+    this.streams = log.getStreams();
+    this.gapListener = gapListener;
+    this.counters = context.getCounters(AlertCounter.class);
+  }
+
+  /** Returns whether the record is in the log, has expired, or waits for a predecessor. */
+  boolean isKnown(RecordId id) {
+    return streams.contains(id) || pending.containsKey(id);
+  }
+
+  /** Accepts the valid records among {@code records}, and returns those that were new. */
+  List<AlertRecord> accept(List<AlertRecord> records, Neighbor sender) {
+    List<AlertRecord> newRecords = selectNewAuthentic(records);
+    for (AlertRecord record : newRecords) {
+      RecordId missing = insert(record);
+      if (missing != null && !pending.containsKey(missing)) {
+        gapListener.onGap(missing, sender);
+      }
+    }
+    return newRecords;
+  }
+
+  /** Works backwards, so that one signature check covers a run of hash-chained records. */
+  private List<AlertRecord> selectNewAuthentic(List<AlertRecord> records) {
+    List<AlertRecord> selected = new ArrayList<>(0);
+    AlertRecord successor = null;
+    for (int index = records.size() - 1; index >= 0; index--) {
+      AlertRecord record = records.get(index);
+      if (isKnown(record.getId())) {
+        continue;
+      }
+      Member author = keyring.getRoster().findMember(record.getId().getSender());
+      boolean isChained = successor != null && successor.isSuccessorOf(record);
+      if (author == null
+          || !(isChained || keyring.verify(AlertRecord.PURPOSE, record.getSigned()))) {
+        counters.increment(AlertCounter.ALERT_DROPPED_SIGNATURE);
+      } else if (!RecordPolicy.isPermitted(author.role(), record)) {
+        counters.increment(AlertCounter.ALERT_DROPPED_ROLE);
+      } else {
+        selected.add(record);
+        successor = record;
+      }
+    }
+    Collections.reverse(selected);
+    return selected;
+  }
+
+  /**
+   * Appends {@code record} and all that waited for it, or returns the predecessor that it lacks.
+   */
+  private @Nullable RecordId insert(AlertRecord record) {
+    RecordId missing = streams.findMissingPredecessor(record);
+    if (missing != null) {
+      defer(record, missing);
+      return missing;
+    }
+    ArrayDeque<AlertRecord> candidates = new ArrayDeque<>(2);
+    for (AlertRecord next = record; next != null; next = candidates.poll()) {
+      if (!pending.isEmpty()) {
+        pending.remove(next.getId());
+      }
+      RecordId stillMissing = streams.findMissingPredecessor(next);
+      if (stillMissing != null) {
+        defer(next, stillMissing);
+      } else if (!streams.contains(next.getId())) {
+        log.append(next, true);
+        releaseSuccessors(next, candidates);
+      }
+    }
+    return null;
+  }
+
+  private void releaseSuccessors(AlertRecord appended, Collection<AlertRecord> candidates) {
+    if (appended.isExpiry()) {
+      candidates.addAll(pending.values());
+      clearPending();
+    } else if (!pendingByPredecessor.isEmpty()) {
+      List<AlertRecord> successors = pendingByPredecessor.remove(appended.getId());
+      if (successors != null) {
+        candidates.addAll(successors);
+      }
+    }
+  }
+
+  private void defer(AlertRecord record, RecordId missing) {
+    if (pending.size() == MAX_PENDING_COUNT) {
+      counters.add(AlertCounter.ALERT_DROPPED_PENDING_FULL, pending.size());
+      clearPending();
+    }
+    if (pending.put(record.getId(), record) == null) {
+      pendingByPredecessor.computeIfAbsent(missing, id -> new ArrayList<>(1)).add(record);
+    }
+  }
+
+  private void clearPending() {
+    pending.clear();
+    pendingByPredecessor.clear();
+  }
+}

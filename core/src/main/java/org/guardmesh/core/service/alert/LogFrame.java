@@ -1,0 +1,135 @@
+package org.guardmesh.core.service.alert;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.zip.CRC32;
+import org.guardmesh.core.wire.MalformedException;
+import org.guardmesh.core.wire.WireReader;
+import org.guardmesh.core.wire.WireWriter;
+
+/** One checksummed unit of a log file; docs/log-format.md is the specification. */
+sealed interface LogFrame {
+  void encodeBody(WireWriter writer);
+
+  /**
+   * A record's position in this device's log.
+   *
+   * @param index the position in the order that clients read, from 1
+   * @param writerId the boot of this device that assigned {@code index}
+   * @param storedAtS the run clock: seconds that the device has run with this disk
+   */
+  record Entry(long index, long writerId, long storedAtS, boolean isLate, AlertRecord record)
+      implements LogFrame {
+    private static final int CODE = 1;
+
+    @Override
+    public void encodeBody(WireWriter writer) {
+      writer.writeU8(CODE);
+      writer.writeVarint(index);
+      writer.writeLong(writerId);
+      writer.writeVarint(storedAtS);
+      writer.writeU8(isLate ? 1 : 0);
+      record.encode(writer);
+    }
+  }
+
+  /** Preserves a boot's last index and the run clock, after the entries that show them expire. */
+  record Checkpoint(long writerId, long lastIndex, long runClockS) implements LogFrame {
+    private static final int CODE = 2;
+
+    @Override
+    public void encodeBody(WireWriter writer) {
+      writer.writeU8(CODE);
+      writer.writeLong(writerId);
+      writer.writeVarint(lastIndex);
+      writer.writeVarint(runClockS);
+    }
+  }
+
+  /** How far one of this device's own streams is saved, and how far it is delivered. */
+  record Progress(RecordId saved, int deliveredCount) implements LogFrame {
+    private static final int CODE = 3;
+
+    @Override
+    public void encodeBody(WireWriter writer) {
+      writer.writeU8(CODE);
+      saved.encode(writer);
+      writer.writeVarint(deliveredCount);
+    }
+  }
+
+  /** This guard's confirmation of an order. */
+  record Confirmation(RecordId order) implements LogFrame {
+    private static final int CODE = 4;
+
+    @Override
+    public void encodeBody(WireWriter writer) {
+      writer.writeU8(CODE);
+      order.encode(writer);
+    }
+  }
+
+  static byte[] encodeAll(List<? extends LogFrame> frames) {
+    WireWriter file = new WireWriter();
+    WireWriter body = new WireWriter();
+    for (LogFrame frame : frames) {
+      body.truncate(0);
+      frame.encodeBody(body);
+      int start = file.getSize();
+      file.writeU16(body.getSize());
+      file.writeBytes(body.getBuffer(), 0, body.getSize());
+      file.writeInt(computeChecksum(file.getBuffer(), start, file.getSize() - start));
+    }
+    return file.toByteArray();
+  }
+
+  /**
+   * Passes each frame before the first damaged one to {@code sink}, and returns the bytes that they
+   * occupy. It never searches past damage, where an alert's text could imitate a frame.
+   */
+  static int decodeAll(byte[] bytes, Consumer<LogFrame> sink) {
+    WireReader file = new WireReader(bytes);
+    int intactLength = 0;
+    while (file.getRemaining() > 0) {
+      LogFrame frame;
+      try {
+        WireReader body = file.readSlice(file.readU16());
+        int checksum = computeChecksum(bytes, intactLength, Short.BYTES + body.getRemaining());
+        if (file.readInt() != checksum) {
+          break;
+        }
+        frame = decodeBody(body);
+      } catch (MalformedException tornFrame) {
+        break;
+      }
+      sink.accept(frame);
+      intactLength = bytes.length - file.getRemaining();
+    }
+    return intactLength;
+  }
+
+  private static LogFrame decodeBody(WireReader reader) {
+    int code = reader.readU8();
+    return switch (code) {
+      case Entry.CODE ->
+          new Entry(
+              reader.readVarint(),
+              reader.readLong(),
+              reader.readVarint(),
+              reader.readU8() != 0,
+              AlertRecord.decode(reader));
+      case Checkpoint.CODE ->
+          new Checkpoint(reader.readLong(), reader.readVarint(), reader.readVarint());
+      case Progress.CODE ->
+          new Progress(RecordId.decode(reader), reader.readVarint(RecordId.MAX_SEQUENCE));
+      case Confirmation.CODE -> new Confirmation(RecordId.decode(reader));
+      default -> throw new MalformedException("unknown log frame " + code);
+    };
+  }
+
+  private static int computeChecksum(byte[] bytes, int offset, int length) {
+    CRC32 checksum = new CRC32();
+    checksum.update(bytes, offset, length);
+    return (int) checksum.getValue();
+  }
+}

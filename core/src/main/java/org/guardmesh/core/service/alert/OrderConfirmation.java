@@ -1,0 +1,36 @@
+package org.guardmesh.core.service.alert;
+
+import org.guardmesh.core.crypto.Keyring;
+import org.guardmesh.core.crypto.Signed;
+import org.guardmesh.core.wire.Message;
+import org.guardmesh.core.wire.MessageType;
+import org.guardmesh.core.wire.WireReader;
+import org.guardmesh.core.wire.WireWriter;
+
+/** A guard's confirmation, routed to a screen. The signed payload is the ID {@code order}. */
+record OrderConfirmation(Signed signed, RecordId order) implements Message {
+  static final MessageType<OrderConfirmation> TYPE =
+      new MessageType<>(42, OrderConfirmation::decode);
+  static final String PURPOSE = "order confirmation";
+
+  static OrderConfirmation sign(Keyring keyring, RecordId order) {
+    WireWriter payload = new WireWriter();
+    order.encode(payload);
+    return new OrderConfirmation(keyring.sign(PURPOSE, payload.toByteArray()), order);
+  }
+
+  @Override
+  public MessageType<?> getType() {
+    return TYPE;
+  }
+
+  @Override
+  public void encode(WireWriter writer) {
+    signed.encode(writer);
+  }
+
+  private static OrderConfirmation decode(WireReader reader) {
+    Signed signed = Signed.decode(reader);
+    return new OrderConfirmation(signed, RecordId.decode(new WireReader(signed.getPayload())));
+  }
+}

@@ -1,0 +1,107 @@
+package org.guardmesh.core.service.alert;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.guardmesh.core.crypto.Keyring;
+import org.guardmesh.core.crypto.Member;
+import org.guardmesh.core.link.LinkLayer;
+import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Role;
+import org.guardmesh.core.routing.Route;
+import org.guardmesh.core.routing.RoutingService;
+import org.guardmesh.core.routing.gradient.CommandGradient;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the devices that receipt requests and confirmations go to. */
+final class PeerSelector {
+  /** Ranks a link that is not known to work, or a relay, just behind the poorest usable guard. */
+  private static final int MAX_SCORE = 12 * Neighbor.UNIT_COST;
+
+  private final NodeContext context;
+  private final LinkLayer link;
+  private final RoutingService routing;
+  private final CommandGradient gradient;
+  private final Keyring keyring;
+
+  private record Candidate(Neighbor neighbor, int score) {}
+
+  PeerSelector(
+      NodeContext context,
+      LinkLayer link,
+      RoutingService routing,
+      CommandGradient gradient,
+      Keyring keyring) {
+    this.context = context;
+    this.link = link;
+    this.routing = routing;
+    this.gradient = gradient;
+    this.keyring = keyring;
+  }
+
+  /**
+   * Returns the ID of a reachable screen other than this node, or null. It is the nearest on {@code
+   * attempt} 0 and a random one after that, in case the nearest has failed.
+   */
+  @Nullable Integer selectScreen(int attempt) {
+    // The gradient is free to read, whereas listing the routes computes them all.
+    if (!gradient.isCommand() && gradient.getNextHop() == null) {
+      return null;
+    }
+    List<Route> routes = new ArrayList<>(routing.listRoutes());
+    routes.removeIf(
+        route ->
+            route.destination() == context.getDeviceId()
+                || !keyring.isCommand(route.destination()));
+    if (routes.isEmpty()) {
+      return null;
+    }
+    return attempt == 0
+        ? Collections.min(routes, Comparator.comparingInt(Route::cost)).destination()
+        : routes.get(context.getRandom().nextInt(routes.size())).destination();
+  }
+
+  /**
+   * Returns up to {@code count} neighbors outside {@code path}. The choice is nearly by link cost
+   * on {@code attempt} 0 and ever more random after that, so that a neighbor with a failing disk or
+   * a false cost cannot block a save.
+   */
+  List<Neighbor> selectWitnesses(int count, int attempt, ReturnPath path) {
+    int noise = (Neighbor.UNIT_COST / 4) << (2 * Math.min(attempt, 4));
+    List<Candidate> candidates = new ArrayList<>();
+    for (Neighbor neighbor : link.getNeighbors()) {
+      int id = neighbor.getId();
+      if ((attempt > 0 || neighbor.isVerified())
+          && id != context.getDeviceId()
+          && !path.contains(id)) {
+        candidates.add(
+            new Candidate(neighbor, score(neighbor) + context.getRandom().nextInt(noise)));
+      }
+    }
+    return candidates.stream()
+        .sorted(Comparator.comparingInt(Candidate::score))
+        .limit(count)
+        .map(Candidate::neighbor)
+        .collect(Collectors.toList());
+  }
+
+  /** Returns whether the receipt of {@code deviceId} counts towards a save. */
+  boolean isWitness(int deviceId) {
+    Member member = keyring.getRoster().findMember(deviceId);
+    return member != null
+        && member.role() != Role.RELAY
+        && !keyring.getRoster().isRevoked(deviceId);
+  }
+
+  private int score(Neighbor neighbor) {
+    if (!isWitness(neighbor.getId())) {
+      return MAX_SCORE;
+    }
+    // One screen's receipt is enough, and also confirms delivery.
+    int bonus = keyring.isCommand(neighbor.getId()) ? Neighbor.UNIT_COST : 0;
+    return Math.min(neighbor.getCost(), MAX_SCORE) - bonus;
+  }
+}

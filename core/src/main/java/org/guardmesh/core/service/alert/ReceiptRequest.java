@@ -1,0 +1,40 @@
+package org.guardmesh.core.service.alert;
+
+import org.guardmesh.core.wire.Message;
+import org.guardmesh.core.wire.MessageType;
+import org.guardmesh.core.wire.WireReader;
+import org.guardmesh.core.wire.WireWriter;
+
+/**
+ * Asks nearby devices for a {@link Receipt} of {@code head}.
+ *
+ * @param witnessCount how many devices along a random walk are to answer
+ * @param records the record {@code head} if this is the first hop, in case the flood missed it
+ */
+record ReceiptRequest(RecordId head, int witnessCount, ReturnPath path, Bundle records)
+    implements Message {
+  static final MessageType<ReceiptRequest> TYPE = new MessageType<>(39, ReceiptRequest::decode);
+
+  static final int MAX_WITNESS_COUNT = 3;
+
+  @Override
+  public MessageType<?> getType() {
+    return TYPE;
+  }
+
+  @Override
+  public void encode(WireWriter writer) {
+    head.encode(writer);
+    writer.writeVarint(witnessCount);
+    path.encode(writer);
+    records.encode(writer);
+  }
+
+  private static ReceiptRequest decode(WireReader reader) {
+    RecordId head = RecordId.decode(reader);
+    int witnessCount = reader.readVarint(MAX_WITNESS_COUNT);
+    ReturnPath path = ReturnPath.decode(reader);
+
+    return new ReceiptRequest(head, witnessCount, path, Bundle.decode(reader));
+  }
+}

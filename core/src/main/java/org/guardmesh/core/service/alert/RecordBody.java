@@ -1,0 +1,110 @@
+package org.guardmesh.core.service.alert;
+
+import java.util.List;
+import org.guardmesh.core.platform.Position;
+import org.guardmesh.core.service.alert.AlertApi.Draft;
+import org.guardmesh.core.service.alert.AlertApi.Kind;
+import org.guardmesh.core.service.alert.AlertApi.ReportedPosition;
+import org.guardmesh.core.wire.MalformedException;
+import org.guardmesh.core.wire.WireReader;
+import org.guardmesh.core.wire.WireWriter;
+
+/** What a record says. Clients see only {@link Content}. */
+sealed interface RecordBody {
+  void encode(WireWriter writer);
+
+  static RecordBody decode(WireReader reader) {
+    int code = reader.readU8();
+    return switch (code) {
+      case Merge.CODE -> new Merge();
+      case Expiry.CODE -> new Expiry(RecordId.decodeAll(reader));
+      default -> Content.decode(code, reader);
+    };
+  }
+
+  /** Says nothing, and only names the sender's other heads; see {@link CloneDetector}. */
+  record Merge() implements RecordBody {
+    private static final int CODE = 16;
+
+    @Override
+    public void encode(WireWriter writer) {
+      writer.writeU8(CODE);
+    }
+  }
+
+  /** A screen's statement that each stream has expired through the given record. */
+  record Expiry(List<RecordId> watermarks) implements RecordBody {
+    private static final int CODE = 17;
+
+    @Override
+    public void encode(WireWriter writer) {
+      writer.writeU8(CODE);
+      RecordId.encodeAll(watermarks, writer);
+    }
+  }
+
+  /** A client's draft with the sender's wall clock and post. Its code is the kind's ordinal. */
+  record Content(long createdAtMs, Position post, Draft draft) implements RecordBody {
+    private static final int EMERGENCY_FLAG = 1;
+    private static final int POSITION_FLAG = 2;
+    private static final int REQUEST_ID_FLAG = 4;
+    private static final double CENTIMETRES_PER_METRE = 100;
+
+    @Override
+    public void encode(WireWriter writer) {
+      ReportedPosition position = draft.position();
+      writer.writeU8(draft.kind().ordinal());
+      writer.writeU8(
+          (draft.isEmergency() ? EMERGENCY_FLAG : 0)
+              | (position != null ? POSITION_FLAG : 0)
+              | (draft.requestId() != 0 ? REQUEST_ID_FLAG : 0));
+      writer.writeVarint(Math.max(0, createdAtMs));
+      encodePosition(post, writer);
+      writer.writeString(draft.type());
+      writer.writeString(draft.text());
+      writer.writeString(draft.subject());
+      if (position != null) {
+        encodePosition(position.position(), writer);
+        writer.writeString(position.source());
+        writer.writeVarint(position.ageMs());
+      }
+      if (draft.requestId() != 0) {
+        writer.writeLong(draft.requestId());
+      }
+    }
+
+    private static Content decode(int code, WireReader reader) {
+      Kind[] kinds = Kind.values();
+      if (code >= kinds.length) {
+        throw new MalformedException("unknown record kind " + code);
+      }
+      int flags = reader.readU8();
+      long createdAtMs = reader.readVarint();
+      Position post = decodePosition(reader);
+      String type = reader.readString(AlertApi.MAX_LABEL_BYTES);
+      String text = reader.readString(AlertApi.MAX_TEXT_BYTES);
+      String subject = reader.readString(AlertApi.MAX_SUBJECT_BYTES);
+      ReportedPosition position =
+          (flags & POSITION_FLAG) == 0
+              ? null
+              : new ReportedPosition(
+                  decodePosition(reader),
+                  reader.readString(AlertApi.MAX_LABEL_BYTES),
+                  reader.readVarint());
+      long requestId = (flags & REQUEST_ID_FLAG) == 0 ? 0 : reader.readLong();
+      boolean isEmergency = (flags & EMERGENCY_FLAG) != 0;
+      Draft draft = new Draft(kinds[code], type, isEmergency, text, subject, position, requestId);
+      return new Content(createdAtMs, post, draft);
+    }
+
+    private static void encodePosition(Position position, WireWriter writer) {
+      writer.writeInt((int) Math.rint(position.xM() * CENTIMETRES_PER_METRE));
+      writer.writeInt((int) Math.rint(position.yM() * CENTIMETRES_PER_METRE));
+    }
+
+    private static Position decodePosition(WireReader reader) {
+      return new Position(
+          reader.readInt() / CENTIMETRES_PER_METRE, reader.readInt() / CENTIMETRES_PER_METRE);
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package org.guardmesh.core.service.alert;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.guardmesh.core.wire.MalformedException;
+import org.guardmesh.core.wire.WireReader;
+import org.guardmesh.core.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A record's stable ID. As a <em>head</em> it stands for that record and all before it.
+ *
+ * @param sequence the position in the stream, from 1
+ */
+record RecordId(StreamId stream, int sequence) {
+  static final int MAX_SEQUENCE = 999_999_999;
+
+  /** The number of IDs that fit in one message beside a signature. */
+  static final int MAX_LIST_SIZE = 80;
+
+  private static final Pattern TEXT =
+      Pattern.compile("([1-9][0-9]{0,4})-([0-9a-f]{16})-([1-9][0-9]{0,8})");
+
+  /** Parses the result of {@link #toString}, or returns null. */
+  static @Nullable RecordId parse(String text) {
+    Matcher matcher = TEXT.matcher(text);
+    if (!matcher.matches()) {
+      return null;
+    }
+    int sender = Integer.parseInt(matcher.group(1));
+    long bootId = Long.parseUnsignedLong(matcher.group(2), 16);
+    return new RecordId(new StreamId(sender, bootId), Integer.parseInt(matcher.group(3)));
+  }
+
+  int getSender() {
+    return stream.sender();
+  }
+
+  void encode(WireWriter writer) {
+    writer.writeU16(stream.sender());
+    encodeWithoutSender(writer);
+  }
+
+  void encodeWithoutSender(WireWriter writer) {
+    writer.writeLong(stream.bootId());
+    writer.writeVarint(sequence);
+  }
+
+  static RecordId decode(WireReader reader) {
+    return decode(reader.readU16(), reader);
+  }
+
+  static RecordId decode(int sender, WireReader reader) {
+    StreamId stream = new StreamId(sender, reader.readLong());
+    int sequence = reader.readVarint(MAX_SEQUENCE);
+    if (sequence == 0) {
+      throw new MalformedException("sequence is 0");
+    }
+    return new RecordId(stream, sequence);
+  }
+
+  static void encodeAll(List<RecordId> ids, WireWriter writer) {
+    ids.forEach(id -> id.encode(writer));
+  }
+
+  /** Reads IDs up to the end of {@code reader}. */
+  static List<RecordId> decodeAll(WireReader reader) {
+    List<RecordId> ids = new ArrayList<>();
+    while (reader.getRemaining() > 0) {
+      ids.add(decode(reader));
+    }
+    return ids;
+  }
+
+  /** Splits {@code ids} into lists of at most {@link #MAX_LIST_SIZE}. */
+  static List<List<RecordId>> partition(List<RecordId> ids) {
+    return Pages.split(ids, MAX_LIST_SIZE);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof RecordId id && sequence == id.sequence && stream.equals(id.stream);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * stream.hashCode() + sequence;
+  }
+
+  @Override
+  public String toString() {
+    String hex = Long.toHexString(stream.bootId());
+    return stream.sender()
+        + "-"
+        + "0000000000000000".substring(hex.length())
+        + hex
+        + "-"
+        + sequence;
+  }
+}

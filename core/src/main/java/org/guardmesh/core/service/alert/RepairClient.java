@@ -1,0 +1,360 @@
+package org.guardmesh.core.service.alert;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.link.TrafficClass;
+import org.guardmesh.core.platform.Counters;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Timer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches missing records on one medium, from one neighbor at a time. Each medium has its own
+ * client, so that a slow uplink does not delay repair over the radio.
+ */
+final class RepairClient {
+  private static final int MAX_GAP_COUNT = 16_384;
+
+  /** The window for broadcast replies, which the radio does not retry. */
+  private static final int SHARED_WINDOW = 4;
+
+  /** A typical number, which sizes a request to its window. */
+  private static final int RECORDS_PER_REPLY = 10;
+
+  /** Gives the flood, which is often a few hops away, or another node's repair time to arrive. */
+  private static final long FLOOD_WAIT_US = 20_000;
+
+  private static final long SATURATED_FLOOD_WAIT_US = 200_000;
+  private static final int FLOOD_WAIT_HOPS = 3;
+
+  /** The further wait for a better source, if the link to the first is poor. */
+  private static final long POOR_LINK_WAIT_US = 40_000;
+
+  /** The further wait if the source may not hear this node at all. */
+  private static final long UNVERIFIED_WAIT_US = 400_000;
+
+  private static final int POOR_LINK_COST = 3 * Neighbor.UNIT_COST;
+
+  /** The pause after each reply datagram: about its airtime, which leaves half the channel free. */
+  private static final long PAUSE_PER_REPLY_US = 600;
+
+  /**
+   * A request for one datagram is repeated within a cell's round trip, as a duplicate costs little.
+   */
+  private static final long MAX_SMALL_TIMEOUT_US = 350_000;
+
+  private static final long SATURATED_TIMEOUT_US = 300_000;
+
+  private static final long MIN_SUMMARY_INTERVAL_US = 100_000;
+  private static final long MAX_SUMMARY_INTERVAL_US = 300_000;
+  private static final long INVENTORY_LIFETIME_US = 1_500_000;
+
+  /** The missing suffix of a stream. */
+  private static final class Gap {
+    int lastSequence;
+    Neighbor source;
+    long dueUs;
+    int timeoutCount;
+
+    Gap(Neighbor source, long dueUs) {
+      this.source = source;
+      this.dueUs = dueUs;
+    }
+  }
+
+  private final NodeContext context;
+  private final AlertLink link;
+  private final StreamTable streams;
+  private final Inbox inbox;
+  private final Counters<AlertCounter> counters;
+  private final Timer timer;
+  private final Timer summaryTimer;
+  private final Medium medium;
+  private final long timeoutUs;
+  private final Map<StreamId, Gap> gaps = new LinkedHashMap<>();
+  private final List<StreamId> requestedStreams = new ArrayList<>();
+  private @Nullable Neighbor peer;
+  private int round;
+  private int window = Fetch.MAX_WINDOW / 2;
+  private int replyCount;
+  private boolean hasProgress;
+  private boolean isShared;
+
+  /** The consecutive rounds that timed out without a new record. */
+  private int unansweredCount;
+
+  private long inventoryExpiryUs;
+  private long nextFetchUs;
+  private @Nullable Neighbor summaryPeer;
+  private long nextSummaryUs;
+  private long summaryIntervalUs = MIN_SUMMARY_INTERVAL_US;
+
+  RepairClient(
+      NodeContext context, AlertLink link, StreamTable streams, Inbox inbox, Medium medium) {
+    this.context = context;
+    this.link = link;
+    this.streams = streams;
+    this.inbox = inbox;
+    this.medium = medium;
+    this.counters = context.getCounters(AlertCounter.class);
+    this.timer = context.createTimer(this::onTimer);
+    this.summaryTimer = context.createTimer(this::sendSummary);
+    // A cell loses datagrams without retrying them, and its round trip can take seconds.
+    this.timeoutUs = medium == Medium.UPLINK ? 900_000 : 100_000;
+  }
+
+  boolean hasGaps() {
+    return !gaps.isEmpty();
+  }
+
+  /**
+   * Notes that {@code source} holds its stream through {@code head}, which is missing here.
+   *
+   * @param pushWaitUs the time in which {@code source} is expected to send it unasked
+   */
+  void request(RecordId head, Neighbor source, long pushWaitUs) {
+    Gap gap = gaps.get(head.stream());
+    if (gap == null) {
+      if (gaps.size() == MAX_GAP_COUNT) {
+        counters.increment(AlertCounter.ALERT_DROPPED_FETCH_TABLE_FULL);
+        return;
+      }
+      gap = new Gap(source, context.getNowUs() + pushWaitUs + drawWaitUs(source));
+      gaps.put(head.stream(), gap);
+      schedule(gap.dueUs);
+    } else if ((head.sequence() >= gap.lastSequence || gap.timeoutCount > 0)
+        && isBetterSource(source, gap)) {
+      gap.source = source;
+      gap.dueUs = Math.min(gap.dueUs, context.getNowUs() + pushWaitUs + drawWaitUs(source));
+      schedule(gap.dueUs);
+    }
+    gap.lastSequence = Math.max(gap.lastSequence, head.sequence());
+  }
+
+  void onInventory(Neighbor source, Inventory inventory) {
+    for (RecordId head : inventory.heads()) {
+      if (!streams.contains(head)) {
+        request(head, source, 0);
+      }
+    }
+    inventoryExpiryUs = context.getNowUs() + INVENTORY_LIFETIME_US;
+  }
+
+  /** Notes that {@code source} holds missing records that it has not named. */
+  void reconcile(Neighbor source, long pushWaitUs) {
+    if (summaryPeer == null || source.getCost() < summaryPeer.getCost()) {
+      summaryPeer = source;
+      summaryTimer.scheduleNoLaterThan(
+          Math.max(nextSummaryUs, context.getNowUs() + pushWaitUs + drawWaitUs(source)));
+    }
+  }
+
+  /** Shortens the waits that were drawn for a crowded channel, once the jamming has ended. */
+  void onChannelCleared() {
+    long dueUs = context.getNowUs() + drawBackoffUs();
+    nextFetchUs = Math.min(nextFetchUs, dueUs);
+    nextSummaryUs = Math.min(nextSummaryUs, dueUs);
+    gaps.values().forEach(gap -> gap.dueUs = Math.min(gap.dueUs, dueUs));
+    schedule(dueUs);
+    if (summaryPeer != null) {
+      summaryTimer.scheduleNoLaterThan(dueUs);
+    }
+  }
+
+  /** Handles a reply that held {@code newCount} new records. */
+  void onReply(Neighbor sender, FetchReply reply, int newCount) {
+    long nowUs = context.getNowUs();
+    if (newCount > 0) {
+      summaryIntervalUs = MIN_SUMMARY_INTERVAL_US;
+    }
+    if (reply.requester() != context.getDeviceId()
+        || !sender.equals(peer)
+        || reply.round() != round) {
+      return;
+    }
+    replyCount++;
+    hasProgress |= newCount > 0 || (isShared && !reply.bundle().records().isEmpty());
+    if (replyCount < reply.replyCount()) {
+      timer.scheduleAt(nowUs + getTimeoutUs());
+      return;
+    }
+    if (!hasProgress) {
+      requestedStreams.forEach(gaps::remove);
+    }
+    if (replyCount >= window) {
+      window = Math.min(2 * window, Fetch.MAX_WINDOW);
+    }
+    peer = null;
+    unansweredCount = 0;
+    round = (round + 1) & 0xff;
+    nextFetchUs = nowUs + replyCount * PAUSE_PER_REPLY_US + drawBackoffUs();
+    timer.scheduleAt(nextFetchUs);
+  }
+
+  private static boolean isBetterSource(Neighbor source, Gap gap) {
+    return (gap.timeoutCount > 0 && source.isVerified()) || source.getCost() < gap.source.getCost();
+  }
+
+  private long drawWaitUs(Neighbor source) {
+    boolean isPoor = source.getMedium() == Medium.RADIO && source.getCost() > POOR_LINK_COST;
+    long waitUs = isContended() ? SATURATED_FLOOD_WAIT_US : FLOOD_WAIT_US;
+    return waitUs
+        + drawBackoffUs()
+        + link.getExtraLatencyUs(FLOOD_WAIT_HOPS)
+        + context.getRandom().nextLong(waitUs)
+        + (isPoor ? POOR_LINK_WAIT_US : 0)
+        + (source.isVerified() ? 0 : UNVERIFIED_WAIT_US);
+  }
+
+  private long drawBackoffUs() {
+    long backoffUs = medium == Medium.RADIO ? link.getContention().getBackoffUs() : 0;
+    return context.getRandom().nextLong(1 + backoffUs);
+  }
+
+  private boolean isCrowdStorm() {
+    return medium == Medium.RADIO && link.getContention().isCrowdStorm();
+  }
+
+  private boolean isContended() {
+    return link.isSaturated() && !link.isSparse();
+  }
+
+  /** A node persists wherever the next digest may take seconds to arrive. */
+  private int getMaxTimeoutCount() {
+    return medium == Medium.UPLINK || link.isSparse() || link.isSaturated() ? 8 : 3;
+  }
+
+  private long getTimeoutUs() {
+    return Math.max(timeoutUs, isContended() ? SATURATED_TIMEOUT_US : 0);
+  }
+
+  private void schedule(long deadlineUs) {
+    if (peer == null) {
+      timer.scheduleNoLaterThan(Math.max(deadlineUs, nextFetchUs));
+    }
+  }
+
+  private void onTimer() {
+    if (peer != null) {
+      onTimeout();
+      nextFetchUs = context.getNowUs() + drawBackoffUs();
+      timer.scheduleAt(nextFetchUs);
+      return;
+    }
+    sendFetch();
+  }
+
+  /** Keeps the round number, so that a late reply still completes the round. */
+  private void onTimeout() {
+    counters.increment(AlertCounter.ALERT_FETCH_TIMEOUTS);
+    Neighbor failedPeer = Objects.requireNonNull(peer);
+    peer = null;
+    unansweredCount = hasProgress ? 0 : unansweredCount + 1;
+    // While records keep arriving, the digests' counts hide one that stays missing.
+    if (medium == Medium.RADIO && unansweredCount >= 2 && failedPeer.isVerified()) {
+      link.onRepairStalled();
+    }
+    window = Math.max(2, window / 2);
+    for (Iterator<Gap> iterator = gaps.values().iterator(); iterator.hasNext(); ) {
+      Gap gap = iterator.next();
+      if (gap.source.equals(failedPeer)) {
+        gap.timeoutCount = hasProgress ? 0 : gap.timeoutCount + 1;
+        if (gap.timeoutCount >= getMaxTimeoutCount()) {
+          iterator.remove();
+        }
+      }
+    }
+  }
+
+  private void sendFetch() {
+    long nowUs = context.getNowUs();
+    List<Fetch.Range> ranges = new ArrayList<>();
+    requestedStreams.clear();
+    Neighbor source = null;
+    // After an unanswered round, the reply needs the retries of a unicast.
+    isShared = medium == Medium.RADIO && unansweredCount == 0 && link.getContention().isHigh();
+    if (isShared || isCrowdStorm()) {
+      window = SHARED_WINDOW;
+    }
+    int budget = window * RECORDS_PER_REPLY;
+    Iterator<Map.Entry<StreamId, Gap>> iterator = gaps.entrySet().iterator();
+    while (iterator.hasNext() && budget > 0 && ranges.size() < RecordId.MAX_LIST_SIZE) {
+      Map.Entry<StreamId, Gap> entry = iterator.next();
+      Gap gap = entry.getValue();
+      Fetch.Range range = findMissingRange(entry.getKey(), gap.lastSequence);
+      if (range == null || gap.source.isRemoved()) {
+        iterator.remove();
+      } else if (source == null && gap.dueUs > nowUs) {
+        schedule(gap.dueUs);
+      } else if (source == null || source.equals(gap.source) || gap.dueUs <= nowUs) {
+        // A source often has the records that others advertised, which saves a round.
+        source = source == null ? gap.source : source;
+        ranges.add(range);
+        if (source.equals(gap.source)) {
+          requestedStreams.add(entry.getKey());
+        }
+        budget -= range.length();
+      }
+    }
+    if (source == null) {
+      unansweredCount = gaps.isEmpty() ? 0 : unansweredCount;
+    } else {
+      transmitFetch(source, ranges);
+      peer = source;
+      replyCount = 0;
+      hasProgress = false;
+      boolean isSmall = window * RECORDS_PER_REPLY - budget <= RECORDS_PER_REPLY;
+      timer.scheduleAt(
+          nowUs + (isSmall ? Math.min(getTimeoutUs(), MAX_SMALL_TIMEOUT_US) : getTimeoutUs()));
+    }
+  }
+
+  /** A lone requester in a crowd sends every second retry as a unicast, which the radio retries. */
+  private void transmitFetch(Neighbor source, List<Fetch.Range> ranges) {
+    counters.increment(AlertCounter.ALERT_FETCHES);
+    boolean isUnicastDue = unansweredCount > 0 && unansweredCount % 2 == 0;
+    if (isCrowdStorm()
+        ? link.sharesCrowd(source) || !source.isVerified()
+        : link.sharesCrowd(source) && !isUnicastDue) {
+      isShared = true;
+      Fetch fetch = new Fetch(round, Math.min(window, SHARED_WINDOW), true, ranges);
+      link.broadcast(medium, TrafficClass.ALERT, new BroadcastFetch(source.getId(), fetch));
+    } else {
+      link.unicast(source, new Fetch(round, window, isShared, ranges));
+    }
+  }
+
+  private Fetch.@Nullable Range findMissingRange(StreamId stream, int lastSequence) {
+    int first = streams.getCount(stream) + 1;
+    while (first <= lastSequence && inbox.isKnown(new RecordId(stream, first))) {
+      first++;
+    }
+    int length = 0;
+    while (first + length <= lastSequence
+        && length < Fetch.MAX_RANGE_LENGTH
+        && !inbox.isKnown(new RecordId(stream, first + length))) {
+      length++;
+    }
+    return length == 0 ? null : new Fetch.Range(new RecordId(stream, first), length);
+  }
+
+  /** Does nothing while the gaps that a recent inventory or a storm revealed are being fetched. */
+  private void sendSummary() {
+    Neighbor source = Objects.requireNonNull(summaryPeer);
+    summaryPeer = null;
+    long nowUs = context.getNowUs();
+    if (hasGaps() && (nowUs < inventoryExpiryUs || isCrowdStorm())) {
+      return;
+    }
+    counters.increment(AlertCounter.ALERT_SUMMARIES);
+    link.unicast(source, Summary.compute(streams));
+    nextSummaryUs = nowUs + summaryIntervalUs + drawBackoffUs();
+    summaryIntervalUs = Math.min(2 * summaryIntervalUs, MAX_SUMMARY_INTERVAL_US);
+  }
+}

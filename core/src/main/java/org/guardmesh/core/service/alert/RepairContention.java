@@ -1,0 +1,77 @@
+package org.guardmesh.core.service.alert;
+
+import org.guardmesh.core.link.LinkLayer;
+import org.guardmesh.core.platform.Medium;
+
+/**
+ * Estimates how many radio neighbors need repair at once, so that together they stay within a share
+ * of the channel. Without it, their requests collide with the flood and cause more losses.
+ *
+ * <p>The measure is how often two successive digests differ. One node that catches up hears equal
+ * digests and runs at full speed, whereas in a storm nearly all differ.
+ */
+final class RepairContention {
+  private static final double GAIN = 1.0 / 16;
+
+  /** The channel time that one repair round may claim, at {@link #NOMINAL_UTILIZATION}. */
+  private static final long SLOT_US = 15_000;
+
+  private static final double NOMINAL_UTILIZATION = 0.4;
+  private static final long MAX_BACKOFF_US = 250_000;
+
+  /** From this backoff on, replies are broadcast, since other neighbors lack the same records. */
+  private static final long SHARING_BACKOFF_US = 30_000;
+
+  /** A crowded channel delivers only about ten digests a second. */
+  private static final double CROWD_GAIN = 1.0 / 4;
+
+  /** A crowded channel delivers some tens of frames a second, and most must carry records. */
+  private static final long CROWD_SLOT_US = 150_000;
+
+  private static final long MAX_CROWD_BACKOFF_US = 3_000_000;
+  private static final double STORM_DISAGREEMENT = 0.5;
+
+  /** Well above saturation, so that noise in the estimate does not cancel the backoffs. */
+  private static final double CLEAR_SHARE = 0.5;
+
+  private final LinkLayer link;
+  private int previousHash;
+  private double disagreement;
+  private boolean wasCrowded;
+
+  RepairContention(LinkLayer link) {
+    this.link = link;
+  }
+
+  /** Returns whether a crowded channel has just cleared, so that earlier backoffs are too long. */
+  boolean onRadioDigest(Digest digest) {
+    boolean isCrowded = link.isCrowded();
+    double gain = isCrowded ? CROWD_GAIN : GAIN;
+    disagreement += gain * ((digest.hash() == previousHash ? 0 : 1) - disagreement);
+    previousHash = digest.hash();
+    boolean hasCleared = wasCrowded && link.getLoadMonitor().getAvailableShare() > CLEAR_SHARE;
+    wasCrowded = isCrowded || (wasCrowded && !hasCleared);
+    return hasCleared;
+  }
+
+  /** Returns the length of the interval over which this node spreads its next radio request. */
+  long getBackoffUs() {
+    double contenders = disagreement * disagreement * link.getNeighbors(Medium.RADIO).size();
+    if (link.isCrowded()) {
+      return Math.min(MAX_CROWD_BACKOFF_US, (long) (CROWD_SLOT_US * contenders));
+    }
+    double load = link.getLoadMonitor().getUtilization() / NOMINAL_UTILIZATION;
+    return Math.min(MAX_BACKOFF_US, (long) (SLOT_US * contenders * load * load));
+  }
+
+  /**
+   * Returns whether most neighbors need repair on a {@link LinkLayer#isCrowded crowded} channel.
+   */
+  boolean isCrowdStorm() {
+    return disagreement > STORM_DISAGREEMENT && link.isCrowded();
+  }
+
+  boolean isHigh() {
+    return getBackoffUs() >= SHARING_BACKOFF_US;
+  }
+}

@@ -1,0 +1,224 @@
+package org.guardmesh.core.service.alert;
+
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.guardmesh.core.crypto.Keyring;
+import org.guardmesh.core.link.LinkLayer;
+import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.platform.Counters;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.routing.Flooder;
+
+/**
+ * Brings every record to this node: from floods, and by anti-entropy for those that it missed.
+ *
+ * <p>Repair is pulled. Of two neighbors with different logs, the one with the lower or equal digest
+ * count provably lacks a record and fetches it, until the two are equal. Across a bridge the {@link
+ * UplinkPusher} goes first, and the pull repairs what it leaves.
+ */
+final class Replicator {
+  /** How long neighbors must show no unnamed records before this node counts as current. */
+  private static final long SETTLE_US = 600_000;
+
+  private static final long UNSET = Long.MAX_VALUE;
+
+  private final NodeContext context;
+  private final AlertLink link;
+  private final AlertLog log;
+  private final StreamTable streams;
+  private final Inbox inbox;
+  private final DigestAnnouncer announcer;
+  private final RepairSpreader spreader;
+  private final UplinkPusher uplinkPusher;
+  private final RepairServer server;
+  private final CrowdResponder responder;
+  private final Map<Medium, RepairClient> clients = new EnumMap<>(Medium.class);
+  private final Counters<AlertCounter> counters;
+  private long settledAtUs = UNSET;
+
+  /** The log's last index when this node first had all of its neighbors' records. */
+  private long caughtUpIndex = UNSET;
+
+  private boolean hasMatched;
+
+  Replicator(
+      NodeContext context,
+      LinkLayer linkLayer,
+      AlertLink link,
+      Flooder flooder,
+      Keyring keyring,
+      AlertLog log) {
+    this.context = context;
+    this.link = link;
+    this.log = log;
+    this.streams = log.getStreams();
+    this.counters = context.getCounters(AlertCounter.class);
+    this.inbox = new Inbox(context, keyring, log, this::request);
+    this.announcer = new DigestAnnouncer(context, linkLayer, link, log);
+    this.spreader = new RepairSpreader(context, link, flooder);
+    this.uplinkPusher = new UplinkPusher(context, linkLayer.getUplinkPort(), link, log);
+    this.server = new RepairServer(link, streams);
+    this.responder = new CrowdResponder(context, link, server, log);
+    log.addObserver(announcer);
+    log.addObserver(uplinkPusher);
+    linkLayer.addBeaconSource(announcer);
+    linkLayer.addBeaconSource(uplinkPusher);
+    flooder.register(Bundle.TYPE, this::onFlood);
+    linkLayer.registerReplaySafe(Bundle.TYPE, this::onPush);
+    linkLayer.registerReplaySafe(FetchReply.TYPE, this::onFetchReply);
+    link.registerRequest(Digest.TYPE, this::onDigest);
+    link.registerRequest(Summary.TYPE, this::onSummary);
+    link.registerRequest(BridgeSummary.TYPE, uplinkPusher::onSummary);
+    link.registerRequest(Inventory.TYPE, this::onInventory);
+    link.registerRequest(Fetch.TYPE, server::answerFetch);
+    link.registerRequest(BroadcastFetch.TYPE, this::onBroadcastFetch);
+  }
+
+  Inbox getInbox() {
+    return inbox;
+  }
+
+  DigestAnnouncer getAnnouncer() {
+    return announcer;
+  }
+
+  /** Implements {@link AlertApi#isCurrent}. */
+  boolean isCurrent() {
+    return log.getSyncedIndex() >= caughtUpIndex;
+  }
+
+  /** Returns whether a neighbor has had exactly this node's records since the previous call. */
+  boolean pollDigestMatch() {
+    boolean result = hasMatched;
+    hasMatched = false;
+    return result;
+  }
+
+  /** Fetches the stream of {@code head} from {@code source}, unless it arrives otherwise. */
+  void request(RecordId head, Neighbor source) {
+    if (!streams.contains(head)) {
+      getClient(source).request(head, source, 0);
+    }
+  }
+
+  private void onFlood(int origin, Bundle bundle, Neighbor sender, int cost, boolean isFirstCopy) {
+    if (isFirstCopy) {
+      uplinkPusher.onFlooded(bundle.records());
+      inbox.accept(bundle.records(), sender);
+    }
+  }
+
+  private void onPush(Neighbor sender, Bundle bundle) {
+    responder.onRecordsOverheard(bundle.records());
+    List<AlertRecord> newRecords = inbox.accept(bundle.records(), sender);
+    if (!newRecords.isEmpty()) {
+      spreader.onDemand();
+      passOn(newRecords, sender);
+    }
+  }
+
+  private void onFetchReply(Neighbor sender, FetchReply reply) {
+    responder.onRecordsOverheard(reply.bundle().records());
+    List<AlertRecord> newRecords = inbox.accept(reply.bundle().records(), sender);
+    counters.add(AlertCounter.ALERT_REPAIRED, newRecords.size());
+    getClient(sender).onReply(sender, reply, newRecords.size());
+    if (!newRecords.isEmpty()) {
+      passOn(newRecords, sender);
+    }
+  }
+
+  private void passOn(List<AlertRecord> records, Neighbor source) {
+    uplinkPusher.onRepaired(records, source);
+    announcer.onRepaired();
+    spreader.spread(records);
+  }
+
+  private void onDigest(Neighbor sender, Digest digest) {
+    boolean hasUnnamedRecords = false;
+    boolean isEqual =
+        digest.count() == streams.getDigestCount() && digest.hash() == streams.getDigestHash();
+    if (sender.getMedium() == Medium.UPLINK) {
+      uplinkPusher.onDigest(sender, isEqual);
+    } else if (sender.getMedium() == Medium.RADIO) {
+      if (link.getContention().onRadioDigest(digest)) {
+        getClient(sender).onChannelCleared();
+      }
+    }
+    if (isEqual) {
+      hasMatched |= sender.isVerified();
+    } else {
+      hasUnnamedRecords = onDifferentDigest(sender, digest);
+    }
+    if (caughtUpIndex == UNSET && sender.isVerified()) {
+      updateCaughtUp(hasUnnamedRecords);
+    }
+  }
+
+  /** Returns whether {@code sender} has missing records besides its recent heads. */
+  private boolean onDifferentDigest(Neighbor sender, Digest digest) {
+    long expectedCount = streams.getDigestCount();
+    int expectedHash = streams.getDigestHash();
+    if (digest.count() < expectedCount && sender.getMedium() == Medium.RADIO) {
+      announcer.onNeighborLagging(sender, expectedCount - digest.count());
+      spreader.onDemand();
+      if (link.getContention().isCrowdStorm()) {
+        responder.onNeighborLagging(expectedCount - digest.count());
+      }
+    } else if (digest.count() > expectedCount
+        && sender.getMedium() == Medium.RADIO
+        && sender.isVerified()) {
+      link.onNeighborAhead(expectedCount, digest.count());
+    }
+    long pushWaitUs = uplinkPusher.getTimeoutUs(sender);
+    for (RecordId head : digest.recentHeads()) {
+      int count = streams.getCount(head.stream());
+      if (head.sequence() > count) {
+        getClient(sender).request(head, sender, pushWaitUs);
+        expectedCount += head.sequence() - count;
+        expectedHash += head.stream().computeHash(head.sequence());
+        expectedHash -= head.stream().computeHash(count);
+      }
+    }
+    if (digest.count() < expectedCount
+        || (digest.count() == expectedCount && digest.hash() == expectedHash)) {
+      return false;
+    }
+    getClient(sender).reconcile(sender, pushWaitUs);
+    return true;
+  }
+
+  private void updateCaughtUp(boolean hasUnnamedRecords) {
+    long nowUs = context.getNowUs();
+    if (hasUnnamedRecords || settledAtUs == UNSET) {
+      settledAtUs = nowUs + SETTLE_US;
+    } else if (nowUs >= settledAtUs && clients.values().stream().noneMatch(RepairClient::hasGaps)) {
+      caughtUpIndex = log.getLastIndex();
+    }
+  }
+
+  private void onSummary(Neighbor sender, Summary summary) {
+    // In a storm, records in flight can keep the requester's total below this node's indefinitely.
+    if (server.answerSummary(sender, summary)) {
+      getClient(sender).reconcile(sender, 0);
+    }
+  }
+
+  private void onBroadcastFetch(Neighbor sender, BroadcastFetch message) {
+    if (message.holder() == context.getDeviceId()) {
+      server.answerFetch(sender, message.fetch());
+    } else {
+      responder.onFetchOverheard(message.fetch());
+    }
+  }
+
+  private void onInventory(Neighbor sender, Inventory inventory) {
+    getClient(sender).onInventory(sender, inventory);
+  }
+
+  private RepairClient getClient(Neighbor neighbor) {
+    return clients.computeIfAbsent(
+        neighbor.getMedium(), medium -> new RepairClient(context, link, streams, inbox, medium));
+  }
+}

@@ -1,0 +1,298 @@
+package org.guardmesh.core.service.alert;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.guardmesh.core.api.Protocol;
+import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.link.TrafficClass;
+import org.guardmesh.core.platform.Counters;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Role;
+import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.service.alert.AlertApi.Status;
+
+/**
+ * Obtains receipts for this device's own records, of this boot and earlier ones, until each is
+ * saved and delivered to command.
+ */
+final class SaveTracker implements AlertLog.Observer {
+  /** Two must answer. The third hides one slow sync or lost request. */
+  private static final int WITNESS_COUNT = 3;
+
+  private static final long FIRST_WITNESS_RETRY_US = 40_000;
+  private static final long MAX_WITNESS_RETRY_US = 500_000;
+  private static final long CROWD_RETRY_SPREAD_US = 1_000_000;
+
+  /** On a crowded channel routes fail and each query floods, so few records are a storm. */
+  private static final int CROWD_STORM_RECORD_COUNT = 3;
+
+  private static final long CROWD_STORM_PERIOD_US = 2_000_000;
+
+  /** Keeps the query off the path to command while an incident's first keyframe is on it. */
+  private static final long QUERY_DELAY_US = 250_000;
+
+  private static final long FIRST_QUERY_RETRY_US = 1_000_000;
+  private static final long MAX_QUERY_RETRY_US = 16_000_000;
+
+  /** How long a sender waits for {@link StormReceipts} before it asks for itself. */
+  private static final long STORM_QUERY_DELAY_US = 2_500_000;
+
+  private static final int MAX_QUERY_DEFERRALS = 3;
+
+  /** The wait before records of an earlier boot are followed up, and the poll for a route. */
+  private static final long IDLE_POLL_US = 1_000_000;
+
+  /** The receipts for one stream. Each count is a prefix of it. */
+  private static final class Progress {
+    final StreamState stream;
+    final Backoff witnessRetry = new Backoff(FIRST_WITNESS_RETRY_US, MAX_WITNESS_RETRY_US);
+    final Backoff queryRetry = new Backoff(FIRST_QUERY_RETRY_US, MAX_QUERY_RETRY_US);
+    int bestWitness;
+    int bestWitnessCount;
+    int secondWitnessCount;
+    int savedCount;
+    int deliveredCount;
+    int queryDeferralCount;
+
+    Progress(StreamState stream) {
+      this.stream = stream;
+    }
+
+    void addWitness(int witness, int count) {
+      if (witness != bestWitness) {
+        secondWitnessCount = Math.max(secondWitnessCount, Math.min(count, bestWitnessCount));
+      }
+      if (count > bestWitnessCount) {
+        bestWitness = witness;
+        bestWitnessCount = count;
+      }
+    }
+
+    LogFrame toFrame() {
+      return new LogFrame.Progress(new RecordId(stream.id, savedCount), deliveredCount);
+    }
+  }
+
+  private final AlertParts parts;
+  private final NodeContext context;
+  private final StreamTable streams;
+  private final DigestAnnouncer announcer;
+  private final Counters<AlertCounter> counters;
+  private final Timer timer;
+  private final Map<StreamId, Progress> progressByStream = new LinkedHashMap<>();
+
+  SaveTracker(AlertParts parts, DigestAnnouncer announcer) {
+    this.parts = parts;
+    this.context = parts.context();
+    this.streams = parts.log().getStreams();
+    this.announcer = announcer;
+    this.counters = context.getCounters(AlertCounter.class);
+    this.timer = context.createTimer(this::onTimer);
+  }
+
+  /** Returns the status of one of this device's records. */
+  Status getStatus(RecordId id) {
+    StreamState stream = streams.findStream(id.stream());
+    Progress progress = progressByStream.get(id.stream());
+    // A screen signed the watermark of an expired record, so the record had reached command.
+    if ((stream != null && id.sequence() <= stream.expiredCount)
+        || (progress != null && id.sequence() <= progress.deliveredCount)) {
+      return Status.DELIVERED;
+    }
+    return progress != null && id.sequence() <= progress.savedCount ? Status.SAVED : Status.SENDING;
+  }
+
+  /** Asks for receipts now that the published records of {@code stream} are flooded. */
+  void onFlooded(StreamId stream) {
+    Progress progress = progressByStream.get(stream);
+    if (progress != null) {
+      long nowUs = context.getNowUs();
+      progress.witnessRetry.setDueUs(nowUs);
+      if (progress.queryRetry.getAttemptCount() == 0 && progress.queryDeferralCount == 0) {
+        progress.queryRetry.advanceTo(nowUs + QUERY_DELAY_US);
+      } else {
+        progress.queryRetry.advanceTo(nowUs + STORM_QUERY_DELAY_US);
+      }
+      timer.scheduleAt(nowUs);
+    }
+  }
+
+  void onReceipt(Receipt receipt) {
+    int signer = receipt.signed().getSigner();
+    for (RecordId head : receipt.heads()) {
+      Progress progress = progressByStream.get(head.stream());
+      if (progress == null || !isUseful(progress, signer, head.sequence())) {
+        continue;
+      }
+      if (!parts.keyring().verify(Receipt.PURPOSE, receipt.signed())) {
+        counters.increment(AlertCounter.ALERT_DROPPED_SIGNATURE);
+        return;
+      }
+      int count = Math.min(head.sequence(), progress.stream.publishedCount);
+      progress.addWitness(signer, count);
+      update(progress, parts.keyring().isCommand(signer) ? count : 0);
+    }
+  }
+
+  @Override
+  public void onRestored(LogFrame frame) {
+    if (frame instanceof LogFrame.Entry entry) {
+      onAppended(entry.record());
+    } else if (frame instanceof LogFrame.Progress saved) {
+      Progress progress = progressByStream.get(saved.saved().stream());
+      if (progress != null) {
+        progress.savedCount = Math.max(progress.savedCount, saved.saved().sequence());
+        progress.deliveredCount = Math.max(progress.deliveredCount, saved.deliveredCount());
+      }
+    }
+  }
+
+  @Override
+  public void onAppended(AlertRecord record) {
+    if (record.getId().getSender() == context.getDeviceId() && !record.isExpiry()) {
+      Progress progress =
+          progressByStream.computeIfAbsent(
+              record.getId().stream(),
+              id -> new Progress(Objects.requireNonNull(streams.findStream(id))));
+      long dueUs = context.getNowUs() + IDLE_POLL_US;
+      progress.witnessRetry.advanceTo(dueUs);
+      progress.queryRetry.advanceTo(dueUs + STORM_QUERY_DELAY_US);
+      timer.scheduleNoLaterThan(dueUs);
+    }
+  }
+
+  @Override
+  public void onSynced(AlertRecord record) {
+    if (record.getId().getSender() == context.getDeviceId()) {
+      Progress progress = progressByStream.get(record.getId().stream());
+      if (progress != null) {
+        update(progress, 0);
+      }
+    }
+  }
+
+  @Override
+  public void saveState(List<LogFrame> frames) {
+    progressByStream.values().removeIf(progress -> progress.stream.isExpired());
+    for (Progress progress : progressByStream.values()) {
+      if (progress.savedCount > 0) {
+        frames.add(progress.toFrame());
+      }
+    }
+  }
+
+  private boolean isUseful(Progress progress, int signer, int count) {
+    boolean isCommand = parts.keyring().isCommand(signer);
+    return count > (isCommand ? progress.deliveredCount : progress.savedCount)
+        && signer != context.getDeviceId()
+        && parts.peers().isWitness(signer);
+  }
+
+  /** Applies the rule for saving, after command has confirmed {@code commandCount} records. */
+  private void update(Progress progress, int commandCount) {
+    int replicatedCount = Math.min(progress.secondWitnessCount, progress.stream.syncedCount);
+    int savedCount = Math.max(progress.savedCount, Math.max(replicatedCount, commandCount));
+    boolean isScreen = context.getConfig().role() == Role.SCREEN;
+    int deliveredCount = Math.max(progress.deliveredCount, isScreen ? savedCount : commandCount);
+    if (savedCount == progress.savedCount && deliveredCount == progress.deliveredCount) {
+      return;
+    }
+    int previousSavedCount = progress.savedCount;
+    int previousDeliveredCount = progress.deliveredCount;
+    progress.savedCount = savedCount;
+    progress.deliveredCount = deliveredCount;
+    progress.witnessRetry.resetAttempts();
+    if (deliveredCount > previousDeliveredCount) {
+      progress.queryRetry.resetAttempts();
+      progress.queryDeferralCount = 0;
+    }
+    if (!parts.log().getFiles().isFailing()) {
+      parts.log().getFiles().appendDeferred(progress.toFrame());
+    }
+    report(progress.stream, previousDeliveredCount, deliveredCount, Status.DELIVERED);
+    report(progress.stream, Math.max(previousSavedCount, deliveredCount), savedCount, Status.SAVED);
+  }
+
+  private void report(StreamState stream, int previousCount, int count, Status status) {
+    for (int sequence = previousCount + 1; sequence <= count; sequence++) {
+      AlertRecord record = stream.findRecord(sequence);
+      if (record != null && record.getKind() != null) {
+        parts.listener().onAlertStatus(record.getId().toString(), status);
+      }
+    }
+  }
+
+  private void onTimer() {
+    long nowUs = context.getNowUs();
+    for (Progress progress : progressByStream.values()) {
+      StreamState stream = progress.stream;
+      int settledCount = Math.max(progress.savedCount, progress.secondWitnessCount);
+      if (stream.publishedCount <= Math.max(settledCount, stream.expiredCount)) {
+        progress.witnessRetry.setDueUs(Protocol.NEVER);
+      } else if (progress.witnessRetry.getDueUs() <= nowUs) {
+        askWitnesses(progress);
+      }
+      if (stream.publishedCount <= Math.max(progress.deliveredCount, stream.expiredCount)) {
+        progress.queryRetry.setDueUs(Protocol.NEVER);
+      } else if (progress.queryRetry.getDueUs() <= nowUs) {
+        askCommand(progress, nowUs);
+      }
+      long dueUs = Math.min(progress.witnessRetry.getDueUs(), progress.queryRetry.getDueUs());
+      if (dueUs != Protocol.NEVER) {
+        timer.scheduleNoLaterThan(dueUs);
+      }
+    }
+  }
+
+  /** Asks neighbors, and through them further devices if they are too few or did not answer. */
+  private void askWitnesses(Progress progress) {
+    int attempt = progress.witnessRetry.getAttemptCount();
+    List<Neighbor> witnesses =
+        parts.peers().selectWitnesses(WITNESS_COUNT, attempt, ReturnPath.EMPTY);
+    boolean isWalk = witnesses.size() < 2 || attempt >= 2;
+    RecordId head = progress.stream.getPublishedHead();
+    Bundle records = new Bundle(List.of(Objects.requireNonNull(streams.findRecord(head))));
+    int witnessCount = isWalk ? 2 + attempt % 2 : 1;
+    ReceiptRequest request = new ReceiptRequest(head, witnessCount, ReturnPath.EMPTY, records);
+    for (Neighbor witness : witnesses) {
+      parts.link().unicast(witness, request);
+    }
+    counters.increment(AlertCounter.ALERT_WITNESS_ROUNDS);
+    progress.witnessRetry.onAttempt(context);
+    if (parts.link().isSaturated() || parts.link().getContention().isHigh()) {
+      long spreadUs = parts.link().getContention().isCrowdStorm() ? CROWD_RETRY_SPREAD_US : 0;
+      progress.witnessRetry.setDueUs(
+          context.getNowUs() + MAX_WITNESS_RETRY_US + context.getRandom().nextLong(1 + spreadUs));
+    }
+  }
+
+  private void askCommand(Progress progress, long nowUs) {
+    boolean isStorm =
+        announcer.hasAppended(StormReceipts.STORM_RECORD_COUNT, StormReceipts.PERIOD_US);
+    boolean isContended =
+        parts.link().getContention().isHigh()
+            || (parts.link().isCrowded()
+                && announcer.hasAppended(CROWD_STORM_RECORD_COUNT, CROWD_STORM_PERIOD_US));
+    if ((isStorm && progress.queryDeferralCount == 0)
+        || (isContended && progress.queryDeferralCount < MAX_QUERY_DEFERRALS)) {
+      progress.queryDeferralCount++;
+      progress.queryRetry.setDueUs(
+          nowUs + STORM_QUERY_DELAY_US + context.getRandom().nextLong(STORM_QUERY_DELAY_US));
+      return;
+    }
+    Integer screen = parts.peers().selectScreen(progress.queryRetry.getAttemptCount());
+    if (screen == null) {
+      progress.queryRetry.resetAttempts();
+      progress.queryRetry.setDueUs(
+          nowUs + IDLE_POLL_US + context.getRandom().nextLong(IDLE_POLL_US));
+      return;
+    }
+    counters.increment(AlertCounter.ALERT_DELIVERY_QUERIES);
+    parts
+        .router()
+        .send(screen, TrafficClass.ALERT, new DeliveryQuery(progress.stream.getPublishedHead()));
+    progress.queryRetry.onAttempt(context);
+  }
+}

@@ -1,0 +1,34 @@
+package org.guardmesh.core.service.alert;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Names the records that one boot of one sender wrote. The boot ID is random, so a lost,
+ * rolled-back or cloned disk never continues an existing stream.
+ */
+record StreamId(int sender, long bootId) {
+  /**
+   * Returns the term that {@code count} records of this stream contribute to an additive digest.
+   */
+  int computeHash(int count) {
+    return count == 0 ? 0 : (int) mix(mix(bootId) + ((long) sender << Integer.SIZE | count));
+  }
+
+  /** The finalizer of SplitMix64. */
+  private static long mix(long value) {
+    long mixed = (value ^ (value >>> 30)) * 0xbf58476d1ce4e5b9L;
+    mixed = (mixed ^ (mixed >>> 27)) * 0x94d049bb133111ebL;
+    return mixed ^ (mixed >>> 31);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof StreamId id && sender == id.sender && bootId == id.bootId;
+  }
+
+  /** Written out because the generated method is slow without the optimizing compiler. */
+  @Override
+  public int hashCode() {
+    return Long.hashCode(bootId) ^ sender;
+  }
+}

@@ -1,0 +1,53 @@
+package org.guardmesh.core.service.alert;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What this node holds of one stream. Each count is a prefix, and includes expired records. */
+final class StreamState {
+  final StreamId id;
+
+  /** The records that have expired. */
+  int expiredCount;
+
+  /** The records that are on disk. */
+  int syncedCount;
+
+  /** The records that peers can obtain: all, except this node's own while they await their sync. */
+  int publishedCount;
+
+  private final List<AlertRecord> records = new ArrayList<>(1);
+
+  StreamState(StreamId id) {
+    this.id = id;
+  }
+
+  int getCount() {
+    return expiredCount + records.size();
+  }
+
+  boolean isExpired() {
+    return records.isEmpty();
+  }
+
+  RecordId getPublishedHead() {
+    return new RecordId(id, publishedCount);
+  }
+
+  @Nullable AlertRecord findRecord(int sequence) {
+    boolean isHeld = sequence > expiredCount && sequence <= getCount();
+    return isHeld ? records.get(sequence - expiredCount - 1) : null;
+  }
+
+  void add(AlertRecord record) {
+    records.add(record);
+  }
+
+  void expireThrough(int sequence) {
+    if (sequence > expiredCount) {
+      records.subList(0, Math.min(records.size(), sequence - expiredCount)).clear();
+      expiredCount = sequence;
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package org.guardmesh.core.service.alert;
+
+import java.util.Arrays;
+import org.guardmesh.core.wire.Message;
+import org.guardmesh.core.wire.MessageType;
+import org.guardmesh.core.wire.WireReader;
+import org.guardmesh.core.wire.WireWriter;
+
+/** A digest for each bucket of senders. It asks for the {@link Inventory} of those that differ. */
+final class Summary implements Message {
+  static final MessageType<Summary> TYPE = new MessageType<>(34, Summary::decode);
+
+  private static final int MAX_BUCKET_COUNT = 128;
+
+  /** Balances the 5 bytes of a bucket here against the 11 bytes of each stream in the reply. */
+  private static final int STREAMS_PER_BUCKET = 6;
+
+  private static final int DETAILED_BUCKETS_PER_STREAM = 6;
+
+  private final long[] counts;
+  private final int[] hashes;
+
+  private Summary(int bucketCount) {
+    counts = new long[bucketCount];
+    hashes = new int[bucketCount];
+  }
+
+  static Summary compute(StreamTable streams) {
+    int bucketCount = 1 + streams.getStreams().size() / STREAMS_PER_BUCKET;
+    return compute(streams, Math.min(bucketCount, MAX_BUCKET_COUNT));
+  }
+
+  /** Returns a summary in which few senders share a bucket. */
+  static Summary computeDetailed(StreamTable streams) {
+    int bucketCount = 1 + streams.getStreams().size() * DETAILED_BUCKETS_PER_STREAM;
+    return compute(streams, Math.min(bucketCount, MAX_BUCKET_COUNT));
+  }
+
+  /** Returns the summary of {@code streams} with the same buckets as this one. */
+  Summary computeCounterpart(StreamTable streams) {
+    return compute(streams, counts.length);
+  }
+
+  boolean differsFor(StreamId stream, Summary other) {
+    return differsAt(getBucket(stream), other);
+  }
+
+  /** Returns whether this summary proves that its node has a record that {@code other} lacks. */
+  boolean hasMoreThan(Summary other) {
+    for (int bucket = 0; bucket < counts.length; bucket++) {
+      if (counts[bucket] >= other.counts[bucket] && differsAt(bucket, other)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  int getBucketCount() {
+    return counts.length;
+  }
+
+  long getCount(int bucket) {
+    return counts[bucket];
+  }
+
+  int getHash(int bucket) {
+    return hashes[bucket];
+  }
+
+  long getRecordCount() {
+    return Arrays.stream(counts).sum();
+  }
+
+  @Override
+  public MessageType<?> getType() {
+    return TYPE;
+  }
+
+  @Override
+  public void encode(WireWriter writer) {
+    writer.writeU8(counts.length - 1);
+    for (int bucket = 0; bucket < counts.length; bucket++) {
+      writer.writeVarint(counts[bucket]);
+      writer.writeInt(hashes[bucket]);
+    }
+  }
+
+  static Summary decode(WireReader reader) {
+    Summary summary = new Summary(1 + reader.readVarint(MAX_BUCKET_COUNT - 1));
+    for (int bucket = 0; bucket < summary.counts.length; bucket++) {
+      summary.counts[bucket] = reader.readVarint();
+      summary.hashes[bucket] = reader.readInt();
+    }
+    return summary;
+  }
+
+  private static Summary compute(StreamTable streams, int bucketCount) {
+    Summary summary = new Summary(bucketCount);
+    for (StreamState stream : streams.getStreams()) {
+      int bucket = summary.getBucket(stream.id);
+      summary.counts[bucket] += stream.publishedCount;
+      summary.hashes[bucket] += stream.id.computeHash(stream.publishedCount);
+    }
+    return summary;
+  }
+
+  int getBucket(StreamId stream) {
+    return stream.sender() % counts.length;
+  }
+
+  private boolean differsAt(int bucket, Summary other) {
+    return counts[bucket] != other.counts[bucket] || hashes[bucket] != other.hashes[bucket];
+  }
+}

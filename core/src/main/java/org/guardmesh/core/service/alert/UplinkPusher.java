@@ -1,0 +1,220 @@
+package org.guardmesh.core.service.alert;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.guardmesh.core.link.LinkLayer;
+import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.link.UplinkPacer;
+import org.guardmesh.core.link.UplinkPort;
+import org.guardmesh.core.platform.Counters;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Role;
+import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.wire.Message;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends a bridging peer the records that it lacks, unasked.
+ *
+ * <p>Pulling takes two round trips, and a choked cell needs a second for each. Instead, both ends
+ * send a detailed summary with each digest while they may differ. The {@link SuffixDifference} from
+ * it is pushed. Each later summary is a selective acknowledgement, so a loss costs one round trip.
+ * If the guess is wrong, the pull still repairs the difference.
+ */
+final class UplinkPusher implements AlertLog.Observer, LinkLayer.BeaconSource {
+  /** Bounds each peer's table of sent records. */
+  private static final int MAX_SENT_COUNT = 4096;
+
+  /** On a choked cell a loss costs a second, so a push up to this size is sent twice. */
+  private static final int MAX_REPEATED_BUNDLES = 10;
+
+  /** How long one digest is evidence that the logs are equal, or differ. */
+  private static final long EVIDENCE_US = 1_000_000;
+
+  /** Lets the beacon content for both relays share one turn. */
+  private static final long SUMMARY_TURN_US = 1_000;
+
+  private static final long TIMEOUT_MARGIN_US = 100_000;
+
+  /** Lets the datagrams of one repair arrive, so that they are passed on in full bundles. */
+  private static final long BATCH_DELAY_US = 20_000;
+
+  /** What this node knows of one bridging peer. */
+  private static final class Peer {
+    /** When each record was flooded or pushed to the peer, oldest first. */
+    final Map<RecordId, Long> sentUsById = new LinkedHashMap<>();
+
+    @Nullable Summary summary;
+    long summaryUs;
+
+    void markSent(Collection<AlertRecord> records, long nowUs) {
+      for (AlertRecord record : records) {
+        sentUsById.remove(record.getId());
+        sentUsById.put(record.getId(), nowUs);
+        if (sentUsById.size() > MAX_SENT_COUNT) {
+          sentUsById.remove(sentUsById.keySet().iterator().next());
+        }
+      }
+    }
+  }
+
+  private final NodeContext context;
+  private final UplinkPort port;
+  private final AlertLink link;
+  private final AlertLog log;
+  private final StreamTable streams;
+  private final Counters<AlertCounter> counters;
+  private final Timer timer;
+  private final Map<Neighbor, Peer> peers = new HashMap<>();
+  private @Nullable Summary cachedSummary;
+  private long summaryTurnUs;
+  private long equalUntilUs;
+  private long differentUntilUs;
+
+  UplinkPusher(NodeContext context, UplinkPort port, AlertLink link, AlertLog log) {
+    this.context = context;
+    this.port = port;
+    this.link = link;
+    this.log = log;
+    this.streams = log.getStreams();
+    this.counters = context.getCounters(AlertCounter.class);
+    this.timer = context.createTimer(() -> port.getBridges().forEach(this::pushMissing));
+  }
+
+  /** Returns the time in which a record sent to {@code neighbor} shows in its summary, or 0. */
+  long getTimeoutUs(Neighbor neighbor) {
+    return neighbor.getMedium() == Medium.UPLINK
+        ? port.getRoundTripUs(neighbor) * 5 / 4 + TIMEOUT_MARGIN_US
+        : 0;
+  }
+
+  @Override
+  public void appendTo(Medium medium, List<Message> beacon) {
+    if (medium == Medium.UPLINK && isSummaryDue() && tryTakeSummaryTurn()) {
+      beacon.add(new BridgeSummary(getLocalSummary()));
+    }
+  }
+
+  /** Passes on what arrived outside a flood. This device's own records are about to be flooded. */
+  @Override
+  public void onAppended(AlertRecord record) {
+    if (record.getId().getSender() == context.getDeviceId()) {
+      onFlooded(List.of(record));
+    } else if (!port.getBridges().isEmpty()) {
+      timer.scheduleNoLaterThan(context.getNowUs() + BATCH_DELAY_US);
+    }
+  }
+
+  /** Notes records that a flood carries to every bridge. */
+  void onFlooded(List<AlertRecord> records) {
+    for (Neighbor bridge : port.getBridges()) {
+      getPeer(bridge).markSent(records, context.getNowUs());
+    }
+  }
+
+  /** Notes records from {@code source}. A guard's relays serve each other over the LAN. */
+  void onRepaired(List<AlertRecord> records, Neighbor source) {
+    if (source.getMedium() != Medium.UPLINK) {
+      return;
+    }
+    if (context.getConfig().role() != Role.RELAY) {
+      onFlooded(records);
+    } else if (port.getBridges().contains(source)) {
+      getPeer(source).markSent(records, context.getNowUs());
+    }
+  }
+
+  void onDigest(Neighbor sender, boolean isEqual) {
+    if (isEqual) {
+      equalUntilUs = context.getNowUs() + EVIDENCE_US;
+      if (setSummary(sender, getLocalSummary())) {
+        getPeer(sender).sentUsById.clear();
+      }
+    } else {
+      if (!isSummaryDue()) {
+        link.unicast(sender, new BridgeSummary(getLocalSummary()));
+      }
+      differentUntilUs = context.getNowUs() + EVIDENCE_US;
+    }
+  }
+
+  void onSummary(Neighbor sender, BridgeSummary message) {
+    if (setSummary(sender, message.summary())) {
+      pushMissing(sender);
+    }
+  }
+
+  /** A cell's upstream is its narrowest part, so a guard sends two summaries in a round trip. */
+  private boolean tryTakeSummaryTurn() {
+    long nowUs = context.getNowUs();
+    if (context.getConfig().role() == Role.RELAY || port.getBridges().isEmpty()) {
+      return true;
+    }
+    if (nowUs - summaryTurnUs >= port.getRoundTripUs(port.getBridges().get(0)) / 2) {
+      summaryTurnUs = nowUs;
+    }
+    return nowUs - summaryTurnUs <= SUMMARY_TURN_US;
+  }
+
+  private boolean isSummaryDue() {
+    return context.getNowUs() < differentUntilUs || context.getNowUs() >= equalUntilUs;
+  }
+
+  /** Returns false if {@code sender} is no bridge, or the cell reordered its summaries. */
+  private boolean setSummary(Neighbor sender, Summary summary) {
+    if (!port.getBridges().contains(sender)) {
+      return false;
+    }
+    Peer peer = getPeer(sender);
+    if (peer.summary != null && summary.getRecordCount() < peer.summary.getRecordCount()) {
+      return false;
+    }
+    peer.summary = summary;
+    peer.summaryUs = context.getNowUs();
+    return true;
+  }
+
+  private void pushMissing(Neighbor bridge) {
+    Peer peer = getPeer(bridge);
+    if (peer.summary == null) {
+      return;
+    }
+    long lostBeforeUs = peer.summaryUs - getTimeoutUs(bridge);
+    ArrayDeque<AlertRecord> records = SuffixDifference.listMissing(log, peer.summary);
+    records.removeIf(
+        record -> peer.sentUsById.getOrDefault(record.getId(), Long.MIN_VALUE) > lostBeforeUs);
+    peer.markSent(records, context.getNowUs());
+    List<Bundle> bundles = new ArrayList<>();
+    while (!records.isEmpty()) {
+      bundles.add(Bundle.take(records));
+    }
+    counters.add(AlertCounter.ALERT_PUSHES, bundles.size());
+    bundles.forEach(bundle -> link.unicast(bridge, bundle));
+    if (bundles.size() <= MAX_REPEATED_BUNDLES
+        && port.getRoundTripUs(bridge) >= UplinkPacer.FAST_ROUND_TRIP_US) {
+      // The pacer repeats small datagrams itself.
+      bundles.removeIf(bundle -> bundle.getSize() <= Bundle.MAX_BYTES / 2);
+      bundles.forEach(bundle -> link.unicast(bridge, bundle));
+    }
+  }
+
+  private Summary getLocalSummary() {
+    if (cachedSummary == null || cachedSummary.getRecordCount() != streams.getDigestCount()) {
+      cachedSummary = Summary.computeDetailed(streams);
+    }
+    return cachedSummary;
+  }
+
+  private Peer getPeer(Neighbor bridge) {
+    if (!peers.containsKey(bridge)) {
+      peers.keySet().retainAll(port.getBridges());
+    }
+    return peers.computeIfAbsent(bridge, unused -> new Peer());
+  }
+}

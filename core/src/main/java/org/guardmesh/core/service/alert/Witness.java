@@ -1,0 +1,134 @@
+package org.guardmesh.core.service.alert;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.guardmesh.core.crypto.Keyring;
+import org.guardmesh.core.link.LinkLayer;
+import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.link.TrafficClass;
+import org.guardmesh.core.platform.Counters;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Role;
+import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.routing.Router;
+
+/** Forwards other devices' receipt requests and replies, and signs a receipt after the sync. */
+final class Witness implements AlertLog.Observer {
+  private static final int MAX_WAITING_COUNT = 512;
+  private static final long MAX_WAIT_US = 3_000_000;
+
+  /** Separates the replies of witnesses that heard one broadcast and synced at the same instant. */
+  private static final long REPLY_JITTER_US = 1_500;
+
+  /** Makes a walk's next hop random enough that repeated walks find every device in reach. */
+  private static final int WALK_ATTEMPT = 3;
+
+  private record Waiting(RecordId head, Consumer<Receipt> reply, long deadlineUs) {}
+
+  private final NodeContext context;
+  private final LinkLayer linkLayer;
+  private final AlertLink link;
+  private final Router router;
+  private final Keyring keyring;
+  private final PeerSelector peers;
+  private final StreamTable streams;
+  private final Replicator replicator;
+  private final Consumer<Receipt> receiptHandler;
+  private final Counters<AlertCounter> counters;
+  private final Timer timer;
+  private final List<Waiting> waiting = new ArrayList<>();
+
+  Witness(AlertParts parts, Replicator replicator, Consumer<Receipt> receiptHandler) {
+    this.context = parts.context();
+    this.linkLayer = parts.linkLayer();
+    this.link = parts.link();
+    this.router = parts.router();
+    this.keyring = parts.keyring();
+    this.peers = parts.peers();
+    this.streams = parts.log().getStreams();
+    this.replicator = replicator;
+    this.receiptHandler = receiptHandler;
+    this.counters = context.getCounters(AlertCounter.class);
+    this.timer = context.createTimer(this::answerSynced);
+    link.registerRequest(ReceiptRequest.TYPE, this::onRequest);
+    link.registerRequest(ReceiptReply.TYPE, (sender, reply) -> forward(reply));
+    router.register(DeliveryQuery.TYPE, (origin, query, hopCount) -> onQuery(origin, query));
+    router.register(Receipt.TYPE, (origin, receipt, hopCount) -> receiptHandler.accept(receipt));
+  }
+
+  @Override
+  public void onSynced(AlertRecord record) {
+    if (!waiting.isEmpty() && !timer.isPending()) {
+      timer.scheduleAt(context.getNowUs() + context.getRandom().nextLong(REPLY_JITTER_US));
+    }
+  }
+
+  private void onRequest(Neighbor sender, ReceiptRequest request) {
+    replicator.getInbox().accept(request.records().records(), sender);
+    if (request.path().contains(context.getDeviceId())
+        || request.path().hops().size() == ReturnPath.MAX_LENGTH) {
+      counters.increment(AlertCounter.ALERT_DROPPED_NO_ROUTE);
+      return;
+    }
+    ReturnPath path = request.path().append(sender);
+    Role role = context.getConfig().role();
+    int remainingCount = request.witnessCount();
+    if (role != Role.RELAY) {
+      replicator.request(request.head(), sender);
+      enqueue(request.head(), receipt -> forward(new ReceiptReply(path, receipt)));
+      remainingCount = role == Role.SCREEN ? 0 : remainingCount - 1;
+    }
+    if (remainingCount > 0) {
+      Bundle noRecords = new Bundle(List.of());
+      for (Neighbor next : peers.selectWitnesses(1, WALK_ATTEMPT, path)) {
+        link.unicast(next, new ReceiptRequest(request.head(), remainingCount, path, noRecords));
+      }
+    }
+  }
+
+  private void onQuery(int origin, DeliveryQuery query) {
+    enqueue(query.head(), receipt -> router.send(origin, TrafficClass.ALERT, receipt));
+  }
+
+  private void enqueue(RecordId head, Consumer<Receipt> reply) {
+    long nowUs = context.getNowUs();
+    Waiting request = new Waiting(head, reply, nowUs + MAX_WAIT_US);
+    if (answerIfSynced(request)) {
+      return;
+    }
+    waiting.removeIf(older -> older.deadlineUs() < nowUs);
+    if (waiting.size() == MAX_WAITING_COUNT) {
+      counters.increment(AlertCounter.ALERT_DROPPED_REQUEST_QUEUE_FULL);
+    } else {
+      waiting.add(request);
+    }
+  }
+
+  private void answerSynced() {
+    long nowUs = context.getNowUs();
+    waiting.removeIf(request -> request.deadlineUs() < nowUs || answerIfSynced(request));
+  }
+
+  private boolean answerIfSynced(Waiting request) {
+    if (!streams.isSynced(request.head())) {
+      return false;
+    }
+    request.reply().accept(Receipt.sign(keyring, List.of(request.head())));
+    return true;
+  }
+
+  private void forward(ReceiptReply reply) {
+    if (reply.path().hops().isEmpty()) {
+      receiptHandler.accept(reply.receipt());
+      return;
+    }
+    ReturnPath.Hop hop = reply.path().getLast();
+    Neighbor neighbor = linkLayer.findNeighbor(hop.medium(), hop.deviceId());
+    if (neighbor == null) {
+      counters.increment(AlertCounter.ALERT_DROPPED_NO_ROUTE);
+    } else {
+      link.unicast(neighbor, new ReceiptReply(reply.path().removeLast(), reply.receipt()));
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package org.guardmesh.core.service.presence;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.guardmesh.core.link.LinkLayer;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Position;
+import org.guardmesh.core.platform.Role;
+import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.routing.gradient.CommandGradient;
+import org.guardmesh.core.service.alert.AlertApi;
+import org.jspecify.annotations.Nullable;
+
+/** Roll call: reports this device to command, and on a screen collects the reports. */
+public final class PresenceService {
+  /** Three reports fit in {@link Report#MAX_AGE_US}, with time for the longest path. */
+  private static final long MEAN_INTERVAL_US = 6_000_000;
+
+  /** A position multiplies a report's size by five, so only one report in this many has it. */
+  private static final int POSITION_PERIOD = 3;
+
+  /**
+   * What command knows of one device.
+   *
+   * @param silenceMs the time since the last evidence that the device was in contact
+   * @param position the position that its client last reported, if any, with its current age
+   * @param utilization the radio load around the device, 0 to 1
+   */
+  public record Contact(
+      int deviceId,
+      long silenceMs,
+      boolean isInContact,
+      AlertApi.@Nullable ReportedPosition position,
+      double utilization) {}
+
+  private final NodeContext context;
+  private final LinkLayer link;
+  private final ReportForwarder forwarder;
+  private final Timer timer;
+  private final Map<Integer, Report> latestReports = new HashMap<>();
+
+  /** Holds the client's position and the time at which it was set. */
+  private @Nullable Report positionReport;
+
+  private int reportsUntilPosition;
+
+  public PresenceService(NodeContext context, LinkLayer link, CommandGradient gradient) {
+    this.context = context;
+    this.link = link;
+    this.forwarder = new ReportForwarder(context, link, gradient, this::collect);
+    this.timer = context.createTimer(this::submitOwnReport);
+    timer.scheduleAt(context.getNowUs() + context.getRandom().nextLong(MEAN_INTERVAL_US));
+  }
+
+  /**
+   * Sets the position that this device reports. Only the first 16 ASCII letters, digits, hyphens
+   * and underscores of its source are kept.
+   *
+   * @throws IllegalArgumentException if a coordinate is not finite or the age is negative
+   */
+  public void setPosition(AlertApi.ReportedPosition position) {
+    Position point = position.position();
+    if (!Float.isFinite((float) point.xM()) || !Float.isFinite((float) point.yM())) {
+      throw new IllegalArgumentException("position " + point + " is not finite");
+    }
+    if (position.ageMs() < 0) {
+      throw new IllegalArgumentException("position ageMs " + position.ageMs() + " is negative");
+    }
+    String source = position.source().replaceAll("[^A-Za-z0-9_-]", "");
+    source = source.substring(0, Math.min(source.length(), Report.MAX_SOURCE_BYTES));
+    long ageMs = Math.min(position.ageMs(), Integer.MAX_VALUE);
+    AlertApi.ReportedPosition stored = new AlertApi.ReportedPosition(point, source, ageMs);
+    positionReport = new Report(context.getDeviceId(), context.getNowUs(), 0, stored);
+  }
+
+  /** Returns, on a screen, every device that has reported since this node booted, by ID. */
+  public List<Contact> getContacts() {
+    long nowUs = context.getNowUs();
+    List<Contact> contacts = new ArrayList<>(latestReports.size());
+    for (Report report : latestReports.values()) {
+      long silenceUs = nowUs - report.createdUs();
+      contacts.add(
+          new Contact(
+              report.deviceId(),
+              silenceUs / 1000,
+              silenceUs < Report.MAX_AGE_US,
+              report.getPositionAt(nowUs),
+              report.utilizationPercent() / 100.0));
+    }
+    contacts.sort(Comparator.comparingInt(Contact::deviceId));
+    return contacts;
+  }
+
+  private void submitOwnReport() {
+    long nowUs = context.getNowUs();
+    long jitterUs = context.getRandom().nextLong(MEAN_INTERVAL_US / 5);
+    timer.scheduleAt(nowUs + MEAN_INTERVAL_US * 9 / 10 + jitterUs);
+    AlertApi.ReportedPosition position = null;
+    if (positionReport != null && reportsUntilPosition-- == 0) {
+      reportsUntilPosition = POSITION_PERIOD - 1;
+      position = positionReport.getPositionAt(nowUs);
+    }
+    int percent = (int) Math.round(100 * Math.min(1, link.getLoadMonitor().getUtilization()));
+    forwarder.submit(new Report(context.getDeviceId(), nowUs, percent, position));
+  }
+
+  private void collect(Report report) {
+    if (context.getConfig().role() == Role.SCREEN) {
+      latestReports.merge(report.deviceId(), report, Report::merge);
+    }
+  }
+}

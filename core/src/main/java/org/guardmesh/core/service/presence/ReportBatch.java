@@ -1,0 +1,47 @@
+package org.guardmesh.core.service.presence;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.guardmesh.core.wire.IdList;
+import org.guardmesh.core.wire.Message;
+import org.guardmesh.core.wire.MessageType;
+import org.guardmesh.core.wire.WireReader;
+import org.guardmesh.core.wire.WireWriter;
+
+/**
+ * Reports on one hop towards command.
+ *
+ * @param receiverId the next hop, or {@link #ALL_SCREENS} on the LAN
+ * @param sequence 8 bits that the acknowledgement repeats
+ * @param reports in ascending order of device ID
+ */
+record ReportBatch(int receiverId, int sequence, List<Report> reports) implements Message {
+  static final MessageType<ReportBatch> TYPE = new MessageType<>(88, ReportBatch::decode);
+  static final int ALL_SCREENS = 0;
+
+  /** Leaves room for the header in a datagram. */
+  static final int MAX_REPORT_BYTES = 1400;
+
+  @Override
+  public MessageType<?> getType() {
+    return TYPE;
+  }
+
+  @Override
+  public void encode(WireWriter writer) {
+    writer.writeU16(receiverId);
+    writer.writeU8(sequence);
+    IdList.write(writer, reports.stream().mapToInt(Report::deviceId).toArray());
+    reports.forEach(report -> report.encode(writer));
+  }
+
+  private static ReportBatch decode(WireReader reader) {
+    int receiverId = reader.readU16();
+    int sequence = reader.readU8();
+    List<Report> reports = new ArrayList<>();
+    for (int deviceId : IdList.read(reader, MAX_REPORT_BYTES)) {
+      reports.add(Report.decode(deviceId, reader));
+    }
+    return new ReportBatch(receiverId, sequence, reports);
+  }
+}

@@ -1,0 +1,218 @@
+package org.guardmesh.core.service.presence;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.guardmesh.core.link.LinkLayer;
+import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.link.TrafficClass;
+import org.guardmesh.core.platform.Counters;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.platform.TokenBucket;
+import org.guardmesh.core.routing.gradient.CommandGradient;
+import org.guardmesh.core.wire.Message;
+import org.guardmesh.core.wire.WireWriter;
+
+/**
+ * Moves reports towards command, hop by hop with acknowledgements, and shares them on the LAN.
+ *
+ * <p>A small batch and its acknowledgement ride in radio beacons, which costs no frames. A large
+ * batch, a retransmission, and anything that waits too long for a beacon go by unicast.
+ */
+final class ReportForwarder {
+  private static final long MAX_HOLD_US = 320_000;
+  private static final long RADIO_TIMEOUT_US = 700_000;
+  private static final long UPLINK_TIMEOUT_US = 3_000_000;
+  private static final int MAX_BEACON_REPORTS = 40;
+  private static final int MAX_BEACON_ACKNOWLEDGEMENTS = 32;
+  private static final int MAX_UNACKNOWLEDGED = 64;
+
+  /** 0.4% of a radio's airtime: a roll call of 10,000 devices through one node. */
+  private static final int BYTES_PER_SECOND = 12_000;
+
+  private record Transmission(int sequence, List<Report> reports, long deadlineUs) {}
+
+  private final NodeContext context;
+  private final LinkLayer link;
+  private final CommandGradient gradient;
+  private final Consumer<Report> collector;
+  private final Counters<PresenceCounter> counters;
+  private final TokenBucket budget = new TokenBucket(BYTES_PER_SECOND, BYTES_PER_SECOND / 2.0);
+  private final Timer timer;
+
+  /** At most one report for each device, oldest first. */
+  private final Map<Integer, Report> queued = new LinkedHashMap<>();
+
+  private final List<Transmission> unacknowledged = new ArrayList<>();
+  private final List<BatchAcknowledgement> beaconAcknowledgements = new ArrayList<>();
+  private int nextSequence;
+
+  /** Creates a forwarder that passes every report that reaches command to {@code collector}. */
+  ReportForwarder(
+      NodeContext context, LinkLayer link, CommandGradient gradient, Consumer<Report> collector) {
+    this.context = context;
+    this.link = link;
+    this.gradient = gradient;
+    this.collector = collector;
+    this.counters = context.getCounters(PresenceCounter.class);
+    this.timer = context.createTimer(this::onTimer);
+    link.register(ReportBatch.TYPE, this::onBatch);
+    link.register(BatchAcknowledgement.TYPE, this::onAcknowledgement);
+    link.addBeaconSource(this::appendToBeacon);
+  }
+
+  void submit(Report report) {
+    queued.merge(report.deviceId(), report, Report::merge);
+    timer.scheduleNoLaterThan(context.getNowUs() + MAX_HOLD_US);
+  }
+
+  private void onBatch(Neighbor sender, ReportBatch batch) {
+    boolean isShared = batch.receiverId() == ReportBatch.ALL_SCREENS;
+    if (!isShared && batch.receiverId() != context.getDeviceId()) {
+      return;
+    }
+    long nowUs = context.getNowUs();
+    Consumer<Report> receiver = isShared ? collector : this::submit;
+    batch.reports().forEach(report -> receiver.accept(report.shiftClock(nowUs)));
+    if (!isShared) {
+      acknowledge(sender, new BatchAcknowledgement(sender.getId(), batch.sequence()));
+    }
+  }
+
+  private void acknowledge(Neighbor sender, BatchAcknowledgement acknowledgement) {
+    if (sender.getMedium() == Medium.RADIO
+        && beaconAcknowledgements.size() < MAX_BEACON_ACKNOWLEDGEMENTS) {
+      beaconAcknowledgements.add(acknowledgement);
+    } else {
+      long deadlineUs = context.getNowUs() + RADIO_TIMEOUT_US;
+      link.unicast(sender, TrafficClass.CONTROL, acknowledgement, deadlineUs);
+    }
+  }
+
+  private void onAcknowledgement(Neighbor sender, BatchAcknowledgement acknowledgement) {
+    if (acknowledgement.senderId() == context.getDeviceId()) {
+      unacknowledged.removeIf(sent -> sent.sequence() == acknowledgement.sequence());
+    }
+  }
+
+  private void appendToBeacon(Medium medium, List<Message> beacon) {
+    if (medium != Medium.RADIO) {
+      return;
+    }
+    if (!beaconAcknowledgements.isEmpty()) {
+      beacon.addAll(beaconAcknowledgements);
+      beaconAcknowledgements.clear();
+    }
+    Neighbor nextHop = queued.isEmpty() ? null : gradient.getNextHop();
+    if (nextHop != null && nextHop.getMedium() == medium && queued.size() <= MAX_BEACON_REPORTS) {
+      sendBatch(nextHop, beacon::add);
+      scheduleTimer();
+    }
+  }
+
+  private void onTimer() {
+    long nowUs = context.getNowUs();
+    requeueTimedOut(nowUs);
+    Neighbor nextHop = gradient.getNextHop();
+    if (gradient.isCommand()) {
+      shareOnLan(nowUs);
+    } else if (nextHop == null) {
+      removeExpired(nowUs);
+    } else {
+      long deadlineUs = nowUs + RADIO_TIMEOUT_US;
+      boolean isSent = true;
+      while (isSent) {
+        isSent =
+            sendBatch(
+                nextHop, batch -> link.unicast(nextHop, TrafficClass.CONTROL, batch, deadlineUs));
+      }
+    }
+    scheduleTimer();
+  }
+
+  private void scheduleTimer() {
+    timer.cancel();
+    if (!queued.isEmpty()) {
+      timer.scheduleAt(context.getNowUs() + MAX_HOLD_US);
+    }
+    unacknowledged.forEach(sent -> timer.scheduleNoLaterThan(sent.deadlineUs()));
+  }
+
+  private void requeueTimedOut(long nowUs) {
+    for (Iterator<Transmission> iterator = unacknowledged.iterator(); iterator.hasNext(); ) {
+      Transmission sent = iterator.next();
+      if (sent.deadlineUs() <= nowUs) {
+        iterator.remove();
+        counters.increment(PresenceCounter.PRESENCE_BATCH_TIMED_OUT);
+        sent.reports().forEach(this::submit);
+      }
+    }
+  }
+
+  private void shareOnLan(long nowUs) {
+    removeExpired(nowUs);
+    while (!queued.isEmpty()) {
+      List<Report> reports = takeReports();
+      reports.forEach(collector);
+      ReportBatch batch = createBatch(ReportBatch.ALL_SCREENS, reports, nowUs);
+      link.broadcast(Medium.LAN, TrafficClass.CONTROL, batch, nowUs + RADIO_TIMEOUT_US);
+    }
+  }
+
+  /** Passes one batch to {@code sender}, unless nothing is queued or a limit forbids it. */
+  private boolean sendBatch(Neighbor nextHop, Consumer<Message> sender) {
+    long nowUs = context.getNowUs();
+    removeExpired(nowUs);
+    if (queued.isEmpty()
+        || unacknowledged.size() == MAX_UNACKNOWLEDGED
+        || budget.getTokens(nowUs) < ReportBatch.MAX_REPORT_BYTES) {
+      return false;
+    }
+    List<Report> reports = takeReports();
+    ReportBatch batch = createBatch(nextHop.getId(), reports, nowUs);
+    WireWriter writer = new WireWriter();
+    batch.encode(writer);
+    budget.take(writer.getSize(), nowUs);
+    counters.add(PresenceCounter.PRESENCE_BYTES_SENT, writer.getSize());
+    long timeoutUs = nextHop.getMedium() == Medium.UPLINK ? UPLINK_TIMEOUT_US : RADIO_TIMEOUT_US;
+    unacknowledged.add(new Transmission(batch.sequence(), reports, nowUs + timeoutUs));
+    sender.accept(batch);
+    return true;
+  }
+
+  private void removeExpired(long nowUs) {
+    int countBefore = queued.size();
+    queued.values().removeIf(report -> nowUs - report.createdUs() >= Report.MAX_AGE_US);
+    counters.add(PresenceCounter.PRESENCE_DROPPED_EXPIRED, countBefore - queued.size());
+  }
+
+  /** Removes the oldest reports that fit in one batch, and sorts them by device ID. */
+  private List<Report> takeReports() {
+    List<Report> reports = new ArrayList<>();
+    int byteCount = 0;
+    for (Iterator<Report> iterator = queued.values().iterator(); iterator.hasNext(); ) {
+      Report report = iterator.next();
+      byteCount += report.getMaxEncodedBytes();
+      if (byteCount > ReportBatch.MAX_REPORT_BYTES) {
+        break;
+      }
+      reports.add(report);
+      iterator.remove();
+    }
+    reports.sort(Comparator.comparingInt(Report::deviceId));
+    return reports;
+  }
+
+  private ReportBatch createBatch(int receiverId, List<Report> reports, long nowUs) {
+    List<Report> relativeReports = new ArrayList<>(reports);
+    relativeReports.replaceAll(report -> report.shiftClock(-nowUs));
+    nextSequence = (nextSequence + 1) & 0xff;
+    return new ReportBatch(receiverId, nextSequence, relativeReports);
+  }
+}

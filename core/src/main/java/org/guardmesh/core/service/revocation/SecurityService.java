@@ -1,0 +1,237 @@
+package org.guardmesh.core.service.revocation;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.guardmesh.core.crypto.Keyring;
+import org.guardmesh.core.crypto.Roster;
+import org.guardmesh.core.crypto.VenueUpdate;
+import org.guardmesh.core.crypto.VenueVersion;
+import org.guardmesh.core.link.LinkLayer;
+import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.link.TrafficClass;
+import org.guardmesh.core.platform.Counters;
+import org.guardmesh.core.platform.Datagram;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.RefusedException;
+import org.guardmesh.core.platform.Storage;
+import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.platform.TokenBucket;
+import org.guardmesh.core.wire.MalformedException;
+import org.guardmesh.core.wire.Message;
+import org.guardmesh.core.wire.WireReader;
+
+/**
+ * Spreads the venue authority's updates from neighbor to neighbor, and applies them to the keyring.
+ *
+ * <p>A node sends with a new key as soon as it holds it. Every device that can read such a datagram
+ * holds the key too, so its content is never forwarded under an old one. No traffic is lost: {@link
+ * RevocationPusher} floods the update, a neighbor that lags keeps the datagrams in its {@link
+ * NewEpochBuffer}, and the old key stays accepted for datagrams in flight. A device that was away
+ * hears an unknown epoch, and asks under the recovery key.
+ */
+public final class SecurityService {
+  /** Covers a peer behind a choked cell: the update, one retry, and its datagrams in flight. */
+  private static final long RETIREMENT_DELAY_US = 3_000_000;
+
+  /** The version is in every beacon for this long after a difference, and in few otherwise. */
+  private static final long ADVERTISE_US = 3_000_000;
+
+  private static final int IDLE_BEACON_PERIOD = 8;
+  private static final int UPDATES_PER_REPLY = 8;
+  private static final long REQUEST_INTERVAL_US = 100_000;
+  private static final long MAX_RECOVERY_INTERVAL_US = 1_600_000;
+  private static final long QUEUE_LIFETIME_US = 500_000;
+
+  private final NodeContext context;
+  private final LinkLayer link;
+  private final Keyring keyring;
+  private final UpdateFiles files;
+  private final Counters<SecurityCounter> counters;
+  private final RevocationPusher pusher;
+  private final NewEpochBuffer buffer;
+  private final Timer retirementTimer;
+  private final TokenBucket replyBudget = new TokenBucket(200, 200);
+
+  /** Separate and small, because a revoked device or a replay can draw on it. */
+  private final TokenBucket recoveryBudget = new TokenBucket(20, 40);
+
+  private int beaconCount;
+  private long advertiseUntilUs;
+  private long nextRequestUs;
+  private long nextRecoveryUs;
+  private long recoveryIntervalUs = REQUEST_INTERVAL_US;
+
+  /** Applies the updates in {@code storage} to {@code keyring}, and joins the exchange. */
+  public SecurityService(NodeContext context, LinkLayer link, Keyring keyring, Storage storage) {
+    this.context = context;
+    this.link = link;
+    this.keyring = keyring;
+    this.files = new UpdateFiles(context, storage, keyring);
+    this.counters = context.getCounters(SecurityCounter.class);
+    this.pusher = new RevocationPusher(context, link);
+    this.buffer = new NewEpochBuffer(context, link, keyring, this::requestUpdates);
+    this.retirementTimer = context.createTimer(this::retireOldKeys);
+    this.advertiseUntilUs = context.getNowUs() + ADVERTISE_US;
+    restore(files.load());
+    link.addBeaconSource(this::appendVersion);
+    link.register(VenueVersion.TYPE, this::onVersion);
+    link.registerReplaySafe(
+        VenueUpdate.TYPE, (sender, update) -> onUpdate(update, sender.getMedium()));
+    link.setUnknownEpochListener(this::onUnknownEpoch);
+    link.registerRecovery(VenueVersion.TYPE, this::onRecoveryVersion);
+    link.registerRecovery(VenueUpdate.TYPE, (medium, address, update) -> onUpdate(update, medium));
+  }
+
+  public Keyring getKeyring() {
+    return keyring;
+  }
+
+  /**
+   * Applies an update that an administrator supplies, unless this node has it, and spreads it.
+   *
+   * @throws RefusedException if it is not this venue's, or is out of order
+   */
+  public void submitUpdate(byte[] encodedUpdate) throws RefusedException {
+    Roster roster = keyring.getRoster();
+    try {
+      VenueUpdate update = VenueUpdate.decode(new WireReader(encodedUpdate));
+      if (update.getIndex() >= roster.getVersion()) {
+        apply(update);
+      } else if (!update.hasSameSignature(roster.getUpdates().get(update.getIndex()))) {
+        throw new RefusedException(
+            "invalid", "the node has a different venue update " + update.getIndex());
+      }
+    } catch (MalformedException invalid) {
+      throw new RefusedException("invalid", String.valueOf(invalid.getMessage()));
+    }
+  }
+
+  /** Resumes a key change that a restart interrupted. */
+  private void restore(List<VenueUpdate> updates) {
+    for (VenueUpdate update : updates) {
+      if (keyring.setRoster(keyring.getRoster().apply(List.of(update)))) {
+        if (files.wasRetiredBefore(keyring.getRoster().getEpoch())) {
+          keyring.retireOldKeys();
+          retirementTimer.cancel();
+        } else {
+          retirementTimer.scheduleAt(context.getNowUs() + RETIREMENT_DELAY_US);
+        }
+      }
+    }
+  }
+
+  private void onUpdate(VenueUpdate update, Medium medium) {
+    if (update.getIndex() == keyring.getRoster().getVersion()) {
+      try {
+        apply(update);
+      } catch (MalformedException invalid) {
+        counters.increment(SecurityCounter.VENUE_UPDATE_DROPPED_INVALID);
+        return;
+      }
+    }
+    pusher.onCopyReceived(update, medium);
+  }
+
+  private void apply(VenueUpdate update) {
+    long nowUs = context.getNowUs();
+    Roster previous = keyring.getRoster();
+    boolean hasNewKey = keyring.setRoster(previous.apply(List.of(update)));
+    counters.increment(SecurityCounter.VENUE_UPDATES_APPLIED);
+    pusher.onApplied(previous, keyring.getRoster(), hasNewKey);
+    if (hasNewKey) {
+      counters.increment(SecurityCounter.VENUE_KEY_CHANGES);
+      retirementTimer.scheduleAt(nowUs + RETIREMENT_DELAY_US);
+      buffer.onKeyChanged();
+      // Storage keeps call order, so no restart finds a later alert on the disk without this key.
+      files.write();
+    } else {
+      files.scheduleWrite();
+    }
+    nextRequestUs = 0;
+    recoveryIntervalUs = REQUEST_INTERVAL_US;
+    advertiseUntilUs = nowUs + ADVERTISE_US;
+    link.requestBeacon(Medium.RADIO);
+    link.requestBeacon(Medium.LAN);
+  }
+
+  private void retireOldKeys() {
+    keyring.retireOldKeys();
+    files.markRetiredBefore(keyring.getRoster().getEpoch());
+  }
+
+  private void appendVersion(Medium medium, List<Message> beacon) {
+    if (medium != Medium.RADIO
+        || ++beaconCount % IDLE_BEACON_PERIOD == 0
+        || context.getNowUs() < advertiseUntilUs) {
+      beacon.add(createVersion(false));
+    }
+  }
+
+  private void onVersion(Neighbor sender, VenueVersion message) {
+    int version = keyring.getRoster().getVersion();
+    if (message.version() == version) {
+      return;
+    }
+    long nowUs = context.getNowUs();
+    Consumer<Message> reply =
+        answer -> link.unicast(sender, TrafficClass.BULK, answer, nowUs + QUEUE_LIFETIME_US);
+    if (message.version() < version) {
+      advertiseUntilUs = nowUs + ADVERTISE_US;
+      if (message.isRequest()) {
+        sendUpdates(message.version(), replyBudget, reply);
+      }
+    } else if (nowUs >= nextRequestUs) {
+      nextRequestUs = nowUs + REQUEST_INTERVAL_US;
+      reply.accept(createVersion(true));
+    }
+  }
+
+  /** Either side may be the one that is behind, or the datagram may be from another venue. */
+  private boolean onUnknownEpoch(Medium medium, long address, Datagram datagram) {
+    if (buffer.offer(medium, address, datagram)) {
+      return true;
+    }
+    long nowUs = context.getNowUs();
+    // A guard that is behind hears nothing from a relay, so the relay prompts each one.
+    if ((medium == Medium.UPLINK || nowUs >= nextRecoveryUs) && recoveryBudget.tryTake(1, nowUs)) {
+      nextRecoveryUs = nowUs + recoveryIntervalUs;
+      recoveryIntervalUs = Math.min(2 * recoveryIntervalUs, MAX_RECOVERY_INTERVAL_US);
+      requestUpdates(medium, address);
+    }
+    return false;
+  }
+
+  private void requestUpdates(Medium medium, long address) {
+    counters.increment(SecurityCounter.VENUE_RECOVERY_REQUESTS);
+    link.sendRecovery(medium, address, createVersion(true));
+  }
+
+  private void onRecoveryVersion(Medium medium, long address, VenueVersion message) {
+    int version = keyring.getRoster().getVersion();
+    if (message.version() < version && message.isRequest()) {
+      sendUpdates(
+          message.version(), recoveryBudget, answer -> link.sendRecovery(medium, address, answer));
+    } else if (message.version() > version && recoveryBudget.tryTake(1, context.getNowUs())) {
+      link.sendRecovery(medium, address, createVersion(true));
+    }
+  }
+
+  /** Ends an incomplete reply with this node's version, which prompts the next request. */
+  private void sendUpdates(int firstIndex, TokenBucket budget, Consumer<Message> reply) {
+    List<VenueUpdate> updates = keyring.getRoster().getUpdates();
+    int endIndex = Math.min(updates.size(), firstIndex + UPDATES_PER_REPLY);
+    if (!budget.tryTake(endIndex - firstIndex, context.getNowUs())) {
+      counters.add(SecurityCounter.VENUE_UPDATE_DROPPED_RATE_LIMIT, endIndex - firstIndex);
+      return;
+    }
+    updates.subList(firstIndex, endIndex).forEach(reply);
+    if (endIndex < updates.size()) {
+      reply.accept(createVersion(false));
+    }
+  }
+
+  private VenueVersion createVersion(boolean isRequest) {
+    return new VenueVersion(keyring.getRoster().getVersion(), isRequest);
+  }
+}

@@ -1,0 +1,56 @@
+package org.guardmesh.core.service.video;
+
+import java.util.List;
+import org.guardmesh.core.platform.RefusedException;
+
+/** Publishing this device's camera and watching others. */
+public interface VideoApi {
+  /** Video events. */
+  interface Listener {
+    /** Delivers a frame of a watched source: in order, before its deadline, and decodable. */
+    void onVideoFrame(int source, VideoFrame frame);
+
+    /**
+     * Reports that a watched source gives no video. The request stays in force, and the next frame
+     * ends the refusal.
+     *
+     * @param reason {@code not_publishing}, {@code unreachable}, {@code no_airtime} or {@code
+     *     forbidden}
+     */
+    void onVideoRefused(int source, String reason);
+
+    /** Asks the camera to make its next frame a keyframe. */
+    void onKeyframeRequest();
+  }
+
+  /**
+   * A live camera that this device knows of.
+   *
+   * @param codec the publisher's label for the payload format, such as {@code vp8}
+   * @param isForwarding whether this device transmits the feed
+   */
+  record Feed(int source, String codec, boolean isPinned, boolean isForwarding) {}
+
+  /** Turns the camera on. {@code codec} has at most 32 bytes. The first frame is a keyframe. */
+  void startPublishing(String codec) throws RefusedException;
+
+  void publishFrame(VideoFrame frame) throws RefusedException;
+
+  void stopPublishing();
+
+  /** Requests a source's video. Repeating the call restarts delivery from a keyframe. */
+  void watch(int source);
+
+  void unwatch(int source);
+
+  /**
+   * Asks a watched source for a keyframe, without interrupting delivery. The source limits the
+   * rate.
+   */
+  void requestKeyframe(int source);
+
+  /** Pins a feed, so that it preempts unpinned ones and is the last video shed. Screens only. */
+  void setPinned(int source, boolean isPinned) throws RefusedException;
+
+  List<Feed> getFeeds();
+}

@@ -1,0 +1,38 @@
+package org.guardmesh.core.service.voice;
+
+import java.util.Collection;
+import java.util.List;
+import org.guardmesh.core.platform.RefusedException;
+
+/** Push-to-talk. A device holds at most one talk button for each talkgroup. */
+public interface VoiceApi {
+  /** Voice events. */
+  interface Listener {
+    void onTalkGranted(String talkgroup);
+
+    /**
+     * Reports that the floor is refused or taken away. A grant may follow until the release.
+     *
+     * @param reason {@code busy}, {@code preempted}, {@code time_limit} or {@code forbidden}
+     */
+    void onTalkRefused(String talkgroup, String reason);
+
+    /**
+     * Delivers a frame of a talkgroup that the device listens to: in order, before its deadline.
+     */
+    void onVoiceFrame(int source, String talkgroup, VoiceFrame frame);
+  }
+
+  /** Presses the talk button. {@code talkgroup} has 1 to 32 bytes. */
+  void pressTalk(String talkgroup, boolean isEmergency) throws RefusedException;
+
+  /** Sends speech. A frame that is sent without the floor is counted and dropped. */
+  void sendVoice(String talkgroup, VoiceFrame frame) throws RefusedException;
+
+  void releaseTalk(String talkgroup);
+
+  /** Replaces the talkgroups that this device listens to. */
+  void setTalkgroups(Collection<String> talkgroups) throws RefusedException;
+
+  List<String> getTalkgroups();
+}

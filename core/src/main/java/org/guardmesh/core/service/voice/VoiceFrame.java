@@ -1,0 +1,17 @@
+package org.guardmesh.core.service.voice;
+
+/**
+ * One encoded frame of speech. The mesh never looks inside {@code payload}.
+ *
+ * @param number non-negative, and increasing while a talker speaks
+ * @param captureTimeUs on this device's monotonic clock; for a received frame, a lower bound
+ */
+public record VoiceFrame(long number, long captureTimeUs, byte[] payload) {
+  public static final int MAX_PAYLOAD_BYTES = 400;
+  public static final long MAX_AGE_US = 400_000;
+
+  /** Returns the time on this device's clock after which the frame must not be played. */
+  public long getDeadlineUs() {
+    return captureTimeUs + MAX_AGE_US;
+  }
+}

@@ -1,0 +1,237 @@
+package org.guardmesh.core.service.voice;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.guardmesh.core.crypto.Keyring;
+import org.guardmesh.core.platform.Counters;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.RefusedException;
+import org.guardmesh.core.transport.Announcement;
+import org.guardmesh.core.transport.Chunk;
+import org.guardmesh.core.transport.MediaCounter;
+import org.guardmesh.core.transport.Stream;
+import org.guardmesh.core.transport.StreamId;
+import org.guardmesh.core.transport.Transport;
+import org.guardmesh.core.wire.MalformedException;
+
+/** The voice API of one node: its talk buttons, its talkgroups and the claims that it has heard. */
+public final class VoiceService implements VoiceApi, Transport.Listener {
+  private static final int MAX_TALKGROUP_COUNT = 256;
+
+  /** Time left for the client to receive and play a frame. */
+  private static final long DELIVERY_MARGIN_US = 10_000;
+
+  /**
+   * The stream and the source-clock time of the last frame played from a device. It outlives its
+   * stream, which can expire while its announcements are lost, and then return with cached chunks.
+   */
+  private record Played(long stream, long sourceTimeUs, boolean isStreamRemoved) {}
+
+  private final NodeContext context;
+  private final Transport transport;
+  private final Keyring keyring;
+  private final VoiceApi.Listener listener;
+  private final Counters<MediaCounter> counters;
+  private final long bootUs;
+  private final Set<String> talkgroups;
+  private final Map<String, Talker> talkers = new LinkedHashMap<>();
+  private final Set<Stream> claims = new LinkedHashSet<>();
+  private final Map<Stream, Player> players = new HashMap<>();
+  private final Map<Integer, Played> playedBySource = new HashMap<>();
+
+  public VoiceService(
+      NodeContext context, Transport transport, Keyring keyring, VoiceApi.Listener listener) {
+    this.context = context;
+    this.transport = transport;
+    this.keyring = keyring;
+    this.listener = listener;
+    counters = context.getCounters(MediaCounter.class);
+    bootUs = context.getNowUs();
+    talkgroups = new LinkedHashSet<>(context.getConfig().talkgroups());
+  }
+
+  @Override
+  public void pressTalk(String talkgroup, boolean isEmergency) throws RefusedException {
+    Announcement.checkLabel("talkgroup", talkgroup);
+    releaseTalk(talkgroup);
+    if (talkers.size() >= MAX_TALKGROUP_COUNT) {
+      throw new RefusedException(
+          "too_large", "at most " + MAX_TALKGROUP_COUNT + " talk buttons can be held");
+    }
+    if (keyring.mayTalk(context.getDeviceId(), talkgroup)) {
+      int emergencyLevel =
+          keyring.isCommand(context.getDeviceId()) ? Claim.COMMAND_EMERGENCY : Claim.EMERGENCY;
+      talkers.put(
+          talkgroup,
+          new Talker(this, context, talkgroup, isEmergency ? emergencyLevel : Claim.NORMAL));
+    } else {
+      listener.onTalkRefused(talkgroup, "forbidden");
+    }
+  }
+
+  @Override
+  public void sendVoice(String talkgroup, VoiceFrame frame) throws RefusedException {
+    if (frame.payload().length > VoiceFrame.MAX_PAYLOAD_BYTES) {
+      throw new RefusedException(
+          "too_large",
+          "voice frame has "
+              + frame.payload().length
+              + " bytes; the limit is "
+              + VoiceFrame.MAX_PAYLOAD_BYTES);
+    }
+    if (frame.number() < 0) {
+      throw new RefusedException("invalid", "frame number " + frame.number() + " is negative");
+    }
+    transport.checkCaptureTime(frame.captureTimeUs());
+    Talker talker = talkers.get(talkgroup);
+    if (talker == null || !talker.send(frame)) {
+      counters.increment(MediaCounter.MEDIA_DROPPED_NO_FLOOR);
+    }
+  }
+
+  @Override
+  public void releaseTalk(String talkgroup) {
+    Talker talker = talkers.remove(talkgroup);
+    if (talker != null) {
+      talker.release();
+    }
+  }
+
+  @Override
+  public void setTalkgroups(Collection<String> newTalkgroups) throws RefusedException {
+    if (newTalkgroups.size() > MAX_TALKGROUP_COUNT) {
+      throw new RefusedException(
+          "too_large",
+          newTalkgroups.size() + " talkgroups exceed the limit of " + MAX_TALKGROUP_COUNT);
+    }
+    for (String talkgroup : newTalkgroups) {
+      Announcement.checkLabel("talkgroup", talkgroup);
+    }
+    talkgroups.clear();
+    talkgroups.addAll(newTalkgroups);
+    claims.forEach(this::updatePlayer);
+  }
+
+  @Override
+  public List<String> getTalkgroups() {
+    return new ArrayList<>(talkgroups);
+  }
+
+  @Override
+  public void onStreamUpdated(Stream stream) {
+    String talkgroup = stream.getLabel();
+    if (talkgroup.isEmpty()
+        || stream.getSource() == context.getDeviceId()
+        || !keyring.mayTalk(stream.getSource(), talkgroup)) {
+      return;
+    }
+    claims.add(stream);
+    if (isAudible(stream)) {
+      claims.forEach(this::updatePlayer);
+    }
+    talkers.forEach(
+        (group, talker) -> {
+          if (contendsFor(stream, group)) {
+            talker.onRivalUpdated(stream);
+          }
+        });
+  }
+
+  @Override
+  public void onStreamRemoved(Stream stream) {
+    claims.remove(stream);
+    closePlayer(stream);
+    Played played = playedBySource.get(stream.getSource());
+    if (played != null && played.stream() == stream.getId()) {
+      playedBySource.put(
+          stream.getSource(), new Played(played.stream(), played.sourceTimeUs(), true));
+    }
+  }
+
+  VoiceApi.Listener getListener() {
+    return listener;
+  }
+
+  Stream openStream(String talkgroup) {
+    return transport.open(true, talkgroup);
+  }
+
+  /**
+   * Returns whether a live claim on {@code talkgroup} precedes that of {@code rank} and {@code
+   * deviceId}.
+   */
+  boolean isOutranked(String talkgroup, int rank, int deviceId) {
+    long nowUs = context.getNowUs();
+    for (Stream claim : claims) {
+      if (contendsFor(claim, talkgroup)
+          && Claim.isAlive(claim, nowUs)
+          && Claim.precedes(Claim.getRank(claim, keyring), claim.getSource(), rank, deviceId)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Delivers a chunk's frames, except those that are late or older than the source's last one. */
+  void play(Stream stream, Chunk chunk) {
+    List<VoiceFrame> frames;
+    try {
+      frames = Bundler.unpack(chunk.getData(), chunk.getCaptureUs());
+    } catch (MalformedException e) {
+      counters.increment(MediaCounter.MEDIA_DROPPED_MALFORMED);
+      return;
+    }
+    for (VoiceFrame frame : frames) {
+      long sourceTimeUs =
+          chunk.getHeader().sourceTimeUs() + frame.captureTimeUs() - chunk.getCaptureUs();
+      Played played = playedBySource.get(stream.getSource());
+      boolean isPassed =
+          played != null
+              && (played.isStreamRemoved() || played.stream() != stream.getId())
+              && StreamId.isSameBoot(played.stream(), stream.getId())
+              && sourceTimeUs <= played.sourceTimeUs();
+      // A frame from before this boot may have been played before a crash.
+      if (isPassed
+          || frame.captureTimeUs() < bootUs
+          || context.getNowUs() + DELIVERY_MARGIN_US > frame.getDeadlineUs()) {
+        counters.increment(MediaCounter.MEDIA_DROPPED_LATE_FRAME);
+      } else {
+        playedBySource.put(stream.getSource(), new Played(stream.getId(), sourceTimeUs, false));
+        listener.onVoiceFrame(stream.getSource(), stream.getLabel(), frame);
+      }
+    }
+  }
+
+  private boolean contendsFor(Stream claim, String talkgroup) {
+    return claim.getLabel().equals(talkgroup) || Claim.isAllCall(claim, keyring);
+  }
+
+  private boolean isAudible(Stream claim) {
+    return talkgroups.contains(claim.getLabel()) || Claim.isAllCall(claim, keyring);
+  }
+
+  /** Listeners join while a claim is pending, so that its tree is ready by the grant. */
+  private void updatePlayer(Stream stream) {
+    boolean isLosing =
+        stream.getState() == Announcement.State.PENDING
+            && isOutranked(stream.getLabel(), Claim.getRank(stream, keyring), stream.getSource());
+    if (isLosing || !isAudible(stream)) {
+      closePlayer(stream);
+    } else if (!players.containsKey(stream) && stream.getState() != Announcement.State.ENDED) {
+      players.put(stream, new Player(this, context, stream));
+    }
+  }
+
+  private void closePlayer(Stream stream) {
+    Player player = players.remove(stream);
+    if (player != null) {
+      player.close();
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package org.guardmesh.core.transport;
+
+import org.guardmesh.core.service.video.VideoFrame;
+import org.guardmesh.core.wire.WireReader;
+import org.guardmesh.core.wire.WireWriter;
+
+/**
+ * What a node tells its neighbors about its position in one stream. Every symbol carries one, so
+ * all overhearers have a fresh gradient and know who can repair what.
+ *
+ * @param cost the sender's path cost from the source
+ * @param parent the device that the sender subscribes to, or 0
+ * @param leasedLayer the highest layer that the sender forwards and needs no renewal for, or -1
+ * @param newestSequence the sender's newest complete base chunk, or -1
+ * @param heldMask bit i is set if the sender holds base chunk {@code newestSequence - 1 - i}
+ * @param keySequence the first chunk of a keyframe that a new viewer can start from, or -1
+ * @param keyLifetimeUs how much longer that keyframe is of use
+ */
+record Advert(
+    long stream,
+    int cost,
+    int parent,
+    int leasedLayer,
+    int newestSequence,
+    int heldMask,
+    int keySequence,
+    long keyLifetimeUs) {
+  /**
+   * The exclusive limit of a chunk's sequence, so a message that names an existing chunk is bounded
+   * at {@code MAX_SEQUENCE - 1}. {@link Join} and {@link Solicit} can name the successor of the
+   * newest chunk, so they are bounded at {@code MAX_SEQUENCE}.
+   */
+  static final int MAX_SEQUENCE = 1 << 27;
+
+  private static final int LIFETIME_UNIT_US = 8_000;
+
+  static Advert decode(WireReader reader) {
+    return new Advert(
+        reader.readUnsigned(StreamId.BYTES),
+        reader.readU16(),
+        reader.readU16(),
+        reader.readVarint(VideoFrame.MAX_LAYER + 1) - 1,
+        reader.readVarint(MAX_SEQUENCE) - 1,
+        reader.readInt(),
+        reader.readVarint(MAX_SEQUENCE) - 1,
+        (long) reader.readU8() * LIFETIME_UNIT_US);
+  }
+
+  void encode(WireWriter writer) {
+    writer.writeUnsigned(stream, StreamId.BYTES);
+    writer.writeU16(cost);
+    writer.writeU16(parent);
+    writer.writeVarint(leasedLayer + 1L);
+    writer.writeVarint(newestSequence + 1L);
+    writer.writeInt(heldMask);
+    writer.writeVarint(keySequence + 1L);
+    writer.writeU8((int) (keyLifetimeUs / LIFETIME_UNIT_US));
+  }
+
+  /** Returns whether the sender holds base chunk {@code sequence}; past the mask, it may. */
+  boolean holds(int sequence) {
+    int distance = newestSequence - sequence;
+    return distance == 0
+        || distance > Integer.SIZE
+        || (distance > 0 && (heldMask >>> (distance - 1) & 1) != 0);
+  }
+}

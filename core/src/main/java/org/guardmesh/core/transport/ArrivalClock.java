@@ -1,0 +1,74 @@
+package org.guardmesh.core.transport;
+
+import org.guardmesh.core.service.video.VideoFrame;
+
+/**
+ * The timing of a stream's base chunks at this node: when the next is due, and how late they run.
+ */
+final class ArrivalClock {
+  private static final long MAX_INTERVAL_US = 500_000;
+
+  /** The least delay rises by this much with each chunk, so that it follows a change of route. */
+  private static final long BASELINE_DRIFT_US = 500;
+
+  private static final long SHORT_PATH_US = 100_000;
+
+  private long intervalUs;
+  private long newestSourceTimeUs = -1;
+  private long progressUs = Stream.LONG_AGO_US;
+  private boolean isMoreExpected;
+  private long minDelayUs = VideoFrame.MAX_AGE_US;
+  private long queueingDelayUs;
+
+  ArrivalClock(long intervalUs) {
+    this.intervalUs = intervalUs;
+  }
+
+  /** Returns when a chunk that was newer than all before it was completed. */
+  long getProgressUs() {
+    return progressUs;
+  }
+
+  /** Returns the time after {@link #getProgressUs} in which the next chunk is due. */
+  long getExpectedGapUs() {
+    return isMoreExpected ? 0 : intervalUs;
+  }
+
+  /** Returns the smoothed delay above the least that was seen, or how overdue the next chunk is. */
+  private long getQueueingDelayUs(long nowUs) {
+    return Math.max(queueingDelayUs, nowUs - progressUs - intervalUs);
+  }
+
+  /** Returns how much later the next chunk is than the usual jitter explains. */
+  long getOverdueUs(long nowUs) {
+    return nowUs - progressUs - intervalUs - 2 * queueingDelayUs;
+  }
+
+  /** Returns the queueing delay relative to the path's length, as a long path varies more. */
+  double getCongestion(long nowUs) {
+    return (double) getQueueingDelayUs(nowUs)
+        / (SHORT_PATH_US + Math.min(minDelayUs, MAX_INTERVAL_US));
+  }
+
+  /** Returns the smoothed delay above the least that was seen. */
+  long getJitterUs() {
+    return queueingDelayUs;
+  }
+
+  /** Records a complete chunk whose sequence is {@code distance} above the newest before it. */
+  void onChunk(Chunk chunk, int distance, long nowUs) {
+    long delayUs = nowUs - chunk.getCaptureUs();
+    minDelayUs = Math.min(minDelayUs + BASELINE_DRIFT_US, delayUs);
+    queueingDelayUs += (delayUs - minDelayUs - queueingDelayUs) / 4;
+    if (distance > 0) {
+      ChunkHeader header = chunk.getHeader();
+      long gapUs = header.sourceTimeUs() - newestSourceTimeUs;
+      if (distance == 1 && newestSourceTimeUs >= 0 && gapUs > 0 && gapUs < MAX_INTERVAL_US) {
+        intervalUs = Math.max(gapUs, intervalUs - (intervalUs - gapUs) / 8);
+      }
+      newestSourceTimeUs = header.sourceTimeUs();
+      isMoreExpected = header.hasMore();
+      progressUs = nowUs;
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package org.guardmesh.core.transport;
+
+import java.util.Arrays;
+import org.guardmesh.core.routing.gradient.Route;
+import org.guardmesh.core.wire.WireReader;
+import org.guardmesh.core.wire.WireWriter;
+
+/**
+ * States that the sender is responsible for taking a chunk to command.
+ *
+ * @param candidates the devices that may take over, closest to command first; empty in a claim
+ * @param cost the chunk's progress: see {@link CustodyRecord#cost}
+ * @param gradientCost the sender's mesh cost to command now, which may be newer than its beacon's
+ */
+record Custody(Route route, int[] candidates, int cost, int gradientCost) {
+  static final int MAX_CANDIDATE_COUNT = 3;
+
+  static Custody decode(WireReader reader) {
+    Route route = Route.values()[reader.readVarint(Route.FLOOD.ordinal())];
+    int cost = reader.readU16();
+    int gradientCost = reader.readU16();
+    int[] candidates = new int[reader.readVarint(MAX_CANDIDATE_COUNT)];
+    Arrays.setAll(candidates, index -> reader.readU16());
+    return new Custody(route, candidates, cost, gradientCost);
+  }
+
+  void encode(WireWriter writer) {
+    writer.writeVarint(route.ordinal());
+    writer.writeU16(cost);
+    writer.writeU16(gradientCost);
+    writer.writeVarint(candidates.length);
+    for (int candidate : candidates) {
+      writer.writeU16(candidate);
+    }
+  }
+
+  /** Returns the index of {@code deviceId} among the candidates, or -1. */
+  int getRank(int deviceId) {
+    int rank = candidates.length - 1;
+    while (rank >= 0 && candidates[rank] != deviceId) {
+      rank--;
+    }
+    return rank;
+  }
+}

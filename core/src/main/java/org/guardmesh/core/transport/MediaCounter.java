@@ -1,0 +1,51 @@
+package org.guardmesh.core.transport;
+
+import org.guardmesh.core.platform.Counter;
+
+/** The counters of video and voice. */
+public enum MediaCounter implements Counter {
+  /** Coded symbols sent as a chunk's first transmission on a link. */
+  MEDIA_SYMBOLS_FORWARDED,
+  /** Coded symbols sent in answer to a repair request. */
+  MEDIA_SYMBOLS_REPAIRED,
+  /** Subscription requests sent. */
+  MEDIA_JOINS_SENT,
+  /** Repair requests sent. */
+  MEDIA_REPAIR_REQUESTS_SENT,
+  /** Calls for any neighbor that holds a missing chunk. */
+  MEDIA_SOLICITS_SENT,
+  /** Answers to joins and solicits. */
+  MEDIA_STATUSES_SENT,
+  /** Floods that ask a source for a fresh gradient or a keyframe. */
+  MEDIA_QUERIES_SENT,
+  /** Custody offers that were sent without the chunk. */
+  MEDIA_HANDOFFS_SENT,
+  /** Claims of a command-bound chunk. */
+  MEDIA_CLAIMS_SENT,
+  /** Custody offers that no candidate was heard to claim. */
+  MEDIA_CLAIM_TIMEOUTS,
+  /** Command-bound chunks that left a dead end along command's latest flood. */
+  MEDIA_DEAD_ENDS,
+  /** Beacons that said that base video keeps reaching this device late. */
+  MEDIA_CONGESTION_REPORTS_SENT,
+  /** Base chunks that this device's camera pushed again, because command found them overdue. */
+  MEDIA_CHUNKS_RESENT,
+  /** Keyframes published by this device's camera. */
+  MEDIA_KEYFRAMES_PUBLISHED,
+  /** Chunks not sent because their deadline passed in the queue, or a keyframe replaced them. */
+  MEDIA_DROPPED_EXPIRED,
+  /** Video not sent for lack of airtime or uplink capacity. */
+  MEDIA_DROPPED_SHED,
+  /** Command-bound chunks for which no next hop remained. */
+  MEDIA_DROPPED_NO_ROUTE,
+  /** Symbols whose age could not be bounded, or was past the deadline. */
+  MEDIA_DROPPED_STALE,
+  /** Messages of a new stream that arrived while the stream table was full. */
+  MEDIA_DROPPED_TABLE_FULL,
+  /** Decoded chunks whose content did not parse. */
+  MEDIA_DROPPED_MALFORMED,
+  /** Whole frames that were too late, or out of order, for the client. */
+  MEDIA_DROPPED_LATE_FRAME,
+  /** Voice frames that a client sent without the floor. */
+  MEDIA_DROPPED_NO_FLOOR
+}

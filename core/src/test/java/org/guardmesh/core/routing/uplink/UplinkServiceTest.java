@@ -1,0 +1,253 @@
+package org.guardmesh.core.routing.uplink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import org.guardmesh.core.api.Protocol;
+import org.guardmesh.core.link.LinkLayer;
+import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.link.TrafficClass;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.Role;
+import org.guardmesh.core.testing.TestDevice;
+import org.guardmesh.core.testing.TestNetwork;
+import org.guardmesh.core.testing.TestNetwork.Link;
+import org.guardmesh.core.wire.Message;
+import org.guardmesh.core.wire.MessageType;
+import org.guardmesh.core.wire.WireWriter;
+import org.junit.jupiter.api.Test;
+
+/** Probing, failover and bridge election, with the command gradient replaced by a recorder. */
+class UplinkServiceTest {
+  private static final Link FAST_CELL = new Link(0, 25_000, 10_000);
+  private static final Link CHOKED_CELL = new Link(0.1, 250_000, 300_000);
+
+  private record Note(int value) implements Message {
+    static final MessageType<Note> TYPE =
+        new MessageType<>(15, reader -> new Note(reader.readU8()));
+
+    @Override
+    public MessageType<?> getType() {
+      return TYPE;
+    }
+
+    @Override
+    public void encode(WireWriter writer) {
+      writer.writeU8(value);
+    }
+  }
+
+  private static final class Station implements UplinkService.Gradient {
+    final TestDevice device;
+    final List<Integer> notes = new ArrayList<>();
+    LinkLayer link;
+    UplinkService service;
+    boolean hasMeshPath = true;
+    Neighbor offeredRelay;
+    long offeredRoundTripUs;
+
+    Station(TestDevice device) {
+      this.device = device;
+    }
+
+    void boot() {
+      TestDevice.LinkStack stack = device.bootLinkStack();
+      link = stack.link();
+      service = new UplinkService(stack.context(), link, this);
+      link.register(Note.TYPE, (sender, note) -> notes.add(note.value()));
+    }
+
+    @Override
+    public boolean isCommand() {
+      return true;
+    }
+
+    @Override
+    public long getMeshPathAgeUs() {
+      return hasMeshPath ? 0 : Long.MAX_VALUE;
+    }
+
+    @Override
+    public void setUplink(Neighbor relay, long roundTripUs) {
+      offeredRelay = relay;
+      offeredRoundTripUs = roundTripUs;
+    }
+  }
+
+  private final TestNetwork network = new TestNetwork(1);
+  private final List<Station> guards = new ArrayList<>();
+  private final List<Station> relays = new ArrayList<>();
+
+  @Test
+  void shouldElectOneProberInANeighborhood() {
+    bootVenue(30, 30, FAST_CELL);
+    network.runForMs(15_000);
+    assertThat(guards).filteredOn(guard -> guard.offeredRelay != null).hasSize(1);
+    assertThat(getBridges()).isEmpty();
+  }
+
+  @Test
+  void shouldOfferAPathOneRoundTripAfterActivation() {
+    bootVenue(1, 0, FAST_CELL);
+    runActiveForMs(100);
+    assertThat(guards.get(0).offeredRoundTripUs).isBetween(50_000L, 71_000L);
+  }
+
+  @Test
+  void shouldFailOverToTheOtherRelayWithin400Ms() {
+    bootVenue(1, 0, FAST_CELL);
+    runActiveForMs(3000);
+    int failedId = guards.get(0).offeredRelay.getId();
+    relays.get(failedId - 101).device.crash();
+    runActiveForMs(400);
+    assertThat(guards.get(0).offeredRelay.getId()).isNotEqualTo(failedId);
+  }
+
+  @Test
+  void shouldWithdrawAPathThatFailsInEitherDirectionAndReturnToIt() {
+    bootVenue(1, 0, FAST_CELL);
+    Station guard = guards.get(0);
+    for (boolean isUpstream : new boolean[] {true, false}) {
+      runActiveForMs(5000);
+      assertThat(guard.offeredRelay).isNotNull();
+      assertThat(guard.offeredRoundTripUs).isLessThan(100_000);
+      for (Station relay : relays) {
+        TestDevice sender = isUpstream ? guard.device : relay.device;
+        network.setLink(Medium.UPLINK, sender, isUpstream ? relay.device : guard.device, null);
+      }
+      runActiveForMs(500);
+      assertThat(guard.offeredRelay).isNull();
+      setCell(guard, FAST_CELL);
+    }
+  }
+
+  @Test
+  void shouldStopPreferringAFlappingPath() {
+    bootVenue(1, 0, FAST_CELL);
+    Station guard = guards.get(0);
+    int preferredCount = 0;
+    for (int cycle = 0; cycle < 20; cycle++) {
+      setCell(guard, FAST_CELL);
+      runActiveForMs(3000);
+      assertThat(guard.offeredRelay).isNotNull();
+      preferredCount += guard.offeredRoundTripUs < 100_000 ? 1 : 0;
+      setCell(guard, null);
+      runActiveForMs(1000);
+    }
+    assertThat(preferredCount).isBetween(1, 3);
+    setCell(guard, FAST_CELL);
+    runActiveForMs(18_000);
+    assertThat(guard.offeredRoundTripUs).isLessThan(100_000);
+  }
+
+  @Test
+  void shouldBridgeALoneGuardThroughAChokedCell() {
+    bootVenue(1, 0, CHOKED_CELL);
+    Station guard = guards.get(0);
+    guard.hasMeshPath = false;
+    network.runForMs(2500);
+    for (int value = 0; value < 100; value++) {
+      for (Station station : List.of(guard, relays.get(0), relays.get(1))) {
+        station.link.broadcast(Medium.UPLINK, TrafficClass.ALERT, new Note(value), Protocol.NEVER);
+      }
+      network.runForMs(200);
+      assertThat(guard.service.isBridge()).isTrue();
+    }
+    assertThat(new HashSet<>(guard.notes).size()).isGreaterThan(75);
+    assertThat(relays.get(0).notes.size() + relays.get(1).notes.size()).isGreaterThan(75);
+  }
+
+  @Test
+  void shouldCarryBroadcastsWithoutAGapWhenOneRelayCrashes() {
+    bootVenue(1, 0, FAST_CELL);
+    guards.get(0).hasMeshPath = false;
+    for (int failedIndex = 0; failedIndex < 2; failedIndex++) {
+      network.runForMs(5000);
+      relays.get(failedIndex).device.crash();
+      guards
+          .get(0)
+          .link
+          .broadcast(Medium.UPLINK, TrafficClass.ALERT, new Note(failedIndex), Protocol.NEVER);
+      network.runForMs(50);
+      assertThat(relays.get(1 - failedIndex).notes).contains(failedIndex);
+      relays.get(failedIndex).boot();
+    }
+  }
+
+  @Test
+  void shouldKeepOneBridgeInAnIslandAndReplaceItWithinThreeSeconds() {
+    bootVenue(60, 10, FAST_CELL);
+    guards.forEach(guard -> guard.hasMeshPath = false);
+    network.runForMs(6000);
+    assertThat(getBridges()).hasSize(1);
+
+    Station failed = getBridges().get(0);
+    failed.device.crash();
+    guards.remove(failed);
+    network.runForMs(3000);
+    assertThat(getBridges()).isNotEmpty();
+
+    guards.forEach(guard -> guard.hasMeshPath = true);
+    network.runForMs(8000);
+    assertThat(getBridges()).isEmpty();
+    assertThat(relays).allMatch(relay -> relay.link.getUplinkPort().getBridges().isEmpty());
+  }
+
+  @Test
+  void shouldReplaceABridgeThatLosesItsCellBeforeItsAnnouncementExpires() {
+    bootVenue(20, 10, FAST_CELL);
+    guards.forEach(guard -> guard.hasMeshPath = false);
+    network.runForMs(6000);
+    Station detached = getBridges().get(0);
+
+    detached.device.detachUplink();
+    network.runForMs(700);
+
+    assertThat(getBridges()).isNotEmpty().doesNotContain(detached);
+  }
+
+  @Test
+  void shouldFindTheOnlyWorkingUplinkAmongBlackHoles() {
+    bootVenue(40, 10, null);
+    guards.forEach(guard -> guard.hasMeshPath = false);
+    network.runForMs(10_000);
+    setCell(guards.get(27), FAST_CELL);
+    network.runForMs(2000);
+    assertThat(getBridges()).containsExactly(guards.get(27));
+  }
+
+  /** Boots a line of guards, where each hears the {@code reach} nearest on either side. */
+  private void bootVenue(int guardCount, int reach, Link cell) {
+    for (int relayId = 101; relayId <= 102; relayId++) {
+      relays.add(new Station(network.addDevice(relayId, Role.RELAY, Medium.LAN, Medium.UPLINK)));
+    }
+    for (int index = 0; index < guardCount; index++) {
+      Station guard =
+          new Station(network.addDevice(index + 1, Role.GUARD, Medium.RADIO, Medium.UPLINK));
+      for (Station other : guards.subList(Math.max(0, index - reach), index)) {
+        network.connect(guard.device, other.device);
+      }
+      setCell(guard, cell);
+      guards.add(guard);
+    }
+    relays.forEach(Station::boot);
+    guards.forEach(Station::boot);
+  }
+
+  private void setCell(Station guard, Link cell) {
+    relays.forEach(relay -> network.connect(Medium.UPLINK, guard.device, relay.device, cell));
+  }
+
+  private void runActiveForMs(int durationMs) {
+    for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 100) {
+      guards.get(0).service.activate();
+      network.runForMs(100);
+    }
+  }
+
+  private List<Station> getBridges() {
+    return guards.stream().filter(guard -> guard.service.isBridge()).toList();
+  }
+}

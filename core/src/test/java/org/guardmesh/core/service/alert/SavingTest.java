@@ -1,0 +1,179 @@
+package org.guardmesh.core.service.alert;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.Role;
+import org.guardmesh.core.service.alert.AlertApi.Status;
+import org.guardmesh.core.testing.AlertClient;
+import org.guardmesh.core.testing.TestDevice;
+import org.guardmesh.core.testing.TestNetwork;
+import org.guardmesh.core.testing.TestNetwork.Link;
+import org.junit.jupiter.api.Test;
+
+/** When an alert counts as saved and as delivered. */
+final class SavingTest {
+  private final TestNetwork network = new TestNetwork(1);
+
+  @Test
+  void savesOnlyAfterTwoOtherDevicesHaveSynced() throws Exception {
+    List<AlertClient> clients = bootGuardClique(3);
+    clients.get(2).getDisk().setStalled(true);
+    String id = clients.get(0).send("fight");
+    network.runForMs(3000);
+    assertThat(clients.get(0).getAlerts().getAlertStatus(id)).isEqualTo(Status.SENDING);
+    assertThat(clients.get(1).readTexts()).containsExactly("fight");
+    assertThat(clients.get(2).readTexts()).isEmpty();
+
+    clients.get(2).getDisk().setStalled(false);
+    network.runForMs(1000);
+    assertThat(clients.get(0).getReportedStatuses()).containsExactly(Map.entry(id, Status.SAVED));
+  }
+
+  @Test
+  void sendsNothingBeforeTheSendersOwnSync() throws Exception {
+    List<AlertClient> clients = bootGuardClique(3);
+    clients.get(0).getDisk().setStalled(true);
+    clients.get(0).send("fight");
+    network.runForMs(3000);
+    assertThat(clients).allSatisfy(client -> assertThat(client.readTexts()).isEmpty());
+  }
+
+  @Test
+  void findsTheSecondWitnessTwoHopsAway() throws Exception {
+    List<TestDevice> guards = network.addGuards(3);
+    network.connect(guards.get(0), guards.get(1));
+    network.connect(guards.get(1), guards.get(2));
+    AlertClient sender = AlertClient.bootAll(guards).get(0);
+    network.runForMs(3000);
+    String id = sender.send("fight");
+    network.runForMs(500);
+    assertThat(sender.getAlerts().getAlertStatus(id)).isEqualTo(Status.SAVED);
+  }
+
+  @Test
+  void doesNotCountARelaysCopy() throws Exception {
+    List<TestDevice> devices = new ArrayList<>(network.addGuards(2));
+    devices.add(network.addDevice(3, Role.RELAY, Medium.RADIO));
+    network.connectAll(devices, Link.CLEAN);
+    List<AlertClient> clients = AlertClient.bootAll(devices);
+    network.runForMs(3000);
+    String id = clients.get(0).send("fight");
+    network.runForMs(5000);
+    assertThat(clients.get(2).readTexts()).containsExactly("fight");
+    assertThat(clients.get(0).getAlerts().getAlertStatus(id)).isEqualTo(Status.SENDING);
+  }
+
+  @Test
+  void reportsDeliveryAfterARestartAndAHealedPartition() throws Exception {
+    List<TestDevice> devices = new ArrayList<>(network.addGuards(4));
+    network.connectAll(devices.subList(0, 3), Link.CLEAN);
+    network.connect(devices.get(2), devices.get(3));
+    devices.add(network.addDevice(5, Role.SCREEN, Medium.RADIO, Medium.LAN));
+    AlertClient sender = AlertClient.bootAll(devices).get(0);
+    network.runForMs(3000);
+    String id = sender.send("fight");
+    network.runForMs(3000);
+    sender.restart();
+    assertThat(sender.getAlerts().getAlertStatus(id)).isEqualTo(Status.SAVED);
+
+    network.runForMs(60_000);
+    network.connect(devices.get(3), devices.get(4));
+    network.runForMs(8000);
+    assertThat(sender.getReportedStatuses()).containsEntry(id, Status.DELIVERED);
+    sender.restart();
+    assertThat(sender.getAlerts().getAlertStatus(id)).isEqualTo(Status.DELIVERED);
+  }
+
+  @Test
+  void doesNotReportDeliveryWhenOnlyARelayHasTheAlert() throws Exception {
+    TestDevice guard = network.addDevice(1, Role.GUARD, Medium.RADIO, Medium.UPLINK);
+    TestDevice relay = network.addDevice(2, Role.RELAY, Medium.LAN, Medium.UPLINK);
+    TestDevice screen = network.addDevice(3, Role.SCREEN, Medium.LAN);
+    network.connect(Medium.UPLINK, guard, relay, new Link(0.1, 150_000, 100_000));
+    List<AlertClient> clients = AlertClient.bootAll(List.of(guard, relay, screen));
+    network.runForMs(10_000);
+    clients.get(2).getDisk().setStalled(true);
+    String id = clients.get(0).send("fight");
+    network.runForMs(5000);
+    assertThat(clients.get(1).readTexts()).containsExactly("fight");
+    assertThat(clients.get(0).getAlerts().getAlertStatus(id)).isEqualTo(Status.SENDING);
+
+    clients.get(2).getDisk().setStalled(false);
+    network.runForMs(3000);
+    assertThat(clients.get(0).getAlerts().getAlertStatus(id)).isEqualTo(Status.DELIVERED);
+  }
+
+  @Test
+  void confirmsAStormWithFloodedReceiptsInsteadOfQueries() throws Exception {
+    List<TestDevice> devices = new ArrayList<>(network.addGuards(31));
+    network.connectAll(devices, Link.CLEAN);
+    TestDevice gateway = network.addDevice(32, Role.GUARD, Medium.RADIO);
+    TestDevice screen = network.addDevice(33, Role.SCREEN, Medium.RADIO, Medium.LAN);
+    network.connect(devices.get(30), gateway);
+    network.connect(gateway, screen);
+    devices.addAll(List.of(gateway, screen));
+    List<AlertClient> senders = AlertClient.bootAll(devices).subList(0, 30);
+    network.runForMs(5000);
+    for (AlertClient sender : senders) {
+      sender.send("crush");
+    }
+    network.runForMs(4000);
+    for (AlertClient sender : senders) {
+      assertThat(sender.getReportedStatuses().values()).containsExactly(Status.DELIVERED);
+      assertThat(sender.getCounter("alert_delivery_queries")).isZero();
+    }
+  }
+
+  @Test
+  void forwardsWithAFullDiskButGivesNoReceiptAndKeepsEarlierAlerts() throws Exception {
+    List<TestDevice> guards = network.addGuards(3);
+    network.connect(guards.get(0), guards.get(1));
+    network.connect(guards.get(1), guards.get(2));
+    List<AlertClient> clients = AlertClient.bootAll(guards);
+    AlertClient middle = clients.get(1);
+    network.runForMs(3000);
+    clients.get(0).send("before");
+    network.runForMs(500);
+    middle.getDisk().setFull(true);
+    String id = clients.get(0).send("during");
+    network.runForMs(30_000);
+    assertThat(clients.get(2).readTexts()).containsExactly("before", "during");
+    assertThat(middle.readTexts()).containsExactly("before");
+    assertThat(middle.getCounter("alert_write_failures")).isPositive();
+    assertThat(middle.getDevice().getFiles()).hasSizeLessThanOrEqualTo(3);
+    assertThat(clients.get(0).getAlerts().getAlertStatus(id)).isEqualTo(Status.SENDING);
+
+    middle.getDisk().setFull(false);
+    network.runForMs(3000);
+    assertThat(clients.get(0).getAlerts().getAlertStatus(id)).isEqualTo(Status.SAVED);
+    middle.restart();
+    assertThat(middle.readTexts()).containsExactly("before", "during");
+    assertThat(middle.listStoredTexts()).containsExactly("before", "during");
+  }
+
+  @Test
+  void sendsFromAFullDiskButIsSavedOnlyOnceItsOwnCopyIsSynced() throws Exception {
+    List<AlertClient> clients = bootGuardClique(3);
+    clients.get(0).getDisk().setFull(true);
+    String id = clients.get(0).send("fight");
+    network.runForMs(3000);
+    assertThat(clients.get(1).readTexts()).containsExactly("fight");
+    assertThat(clients.get(0).getAlerts().getAlertStatus(id)).isEqualTo(Status.SENDING);
+
+    clients.get(0).getDisk().setFull(false);
+    network.runForMs(2000);
+    assertThat(clients.get(0).getAlerts().getAlertStatus(id)).isEqualTo(Status.SAVED);
+  }
+
+  private List<AlertClient> bootGuardClique(int count) {
+    List<TestDevice> guards = network.addGuards(count);
+    network.connectAll(guards, Link.CLEAN);
+    List<AlertClient> clients = AlertClient.bootAll(guards);
+    network.runForMs(3000);
+    return clients;
+  }
+}

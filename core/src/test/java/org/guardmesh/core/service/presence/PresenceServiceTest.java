@@ -1,0 +1,118 @@
+package org.guardmesh.core.service.presence;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.util.List;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.Position;
+import org.guardmesh.core.platform.Role;
+import org.guardmesh.core.service.alert.AlertApi;
+import org.guardmesh.core.testing.MessageAssertions;
+import org.guardmesh.core.testing.TestDevice;
+import org.guardmesh.core.testing.TestNetwork;
+import org.junit.jupiter.api.Test;
+
+class PresenceServiceTest {
+  private static final int GUARD_COUNT = 10;
+  private static final AlertApi.ReportedPosition POSITION =
+      new AlertApi.ReportedPosition(new Position(12.5, -80.25), "gps", 2000);
+
+  private final TestNetwork network = new TestNetwork(1);
+  private final List<TestDevice> guards = network.addGuards(GUARD_COUNT);
+  private final TestDevice radioScreen =
+      network.addDevice(101, Role.SCREEN, Medium.RADIO, Medium.LAN);
+  private final TestDevice wiredScreen = network.addDevice(102, Role.SCREEN, Medium.LAN);
+  private PresenceService farthestGuard;
+  private PresenceService wall;
+
+  @Test
+  void shouldShowEveryDeviceOnAWiredScreen() {
+    bootChain(TestNetwork.Link.CLEAN);
+    assertThat(wall.getContacts())
+        .hasSize(GUARD_COUNT + 2)
+        .allMatch(PresenceService.Contact::isInContact);
+    assertThat(farthestGuard.getContacts()).isEmpty();
+  }
+
+  @Test
+  void shouldShowGuardsBehindABreakAsOutOfContactUntilItHeals() {
+    bootChain(TestNetwork.Link.CLEAN);
+    network.connect(Medium.RADIO, guards.get(6), guards.get(7), null);
+    network.runForMs(31_000);
+    assertThat(listOutOfContact()).containsExactly(8, 9, 10);
+    network.connect(guards.get(6), guards.get(7));
+    network.runForMs(12_000);
+    assertThat(listOutOfContact()).isEmpty();
+  }
+
+  @Test
+  void shouldKeepEveryoneInContactOverLossyLinks() {
+    bootChain(new TestNetwork.Link(0.2, 300, 0));
+    for (int count = 0; count < 100; count++) {
+      network.runForMs(2000);
+      assertThat(listOutOfContact()).isEmpty();
+    }
+    assertThat(wall.getContacts()).hasSize(GUARD_COUNT + 2);
+  }
+
+  @Test
+  void shouldShowAPositionWithItsCurrentAge() {
+    bootChain(TestNetwork.Link.CLEAN);
+    farthestGuard.setPosition(POSITION);
+    network.runForMs(40_000);
+    AlertApi.ReportedPosition shown = wall.getContacts().get(GUARD_COUNT - 1).position();
+    assertThat(shown.position()).isEqualTo(POSITION.position());
+    assertThat(shown.source()).isEqualTo("gps");
+    assertThat(shown.ageMs()).isBetween(40_000L, 44_000L);
+    assertThat(wall.getContacts().get(0).position()).isNull();
+  }
+
+  @Test
+  void shouldRefillARestartedScreen() {
+    bootChain(TestNetwork.Link.CLEAN);
+    farthestGuard.setPosition(POSITION);
+    network.runForMs(10_000);
+    wall = wiredScreen.bootNode().getPresence();
+    network.runForMs(25_000);
+    assertThat(wall.getContacts()).hasSize(GUARD_COUNT + 2);
+    assertThat(wall.getContacts().get(GUARD_COUNT - 1).position()).isNotNull();
+  }
+
+  @Test
+  void shouldRejectAPositionThatIsNotFinite() {
+    PresenceService presence = guards.get(0).bootNode().getPresence();
+    Position position = new Position(Double.NaN, 0);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> presence.setPosition(new AlertApi.ReportedPosition(position, "gps", 0)));
+  }
+
+  @Property(tries = 2000, seed = "1")
+  void shouldRejectOrPreserveACorruptedBatch(@ForAll long seed) {
+    List<Report> reports =
+        List.of(new Report(3, -250_000, 40, POSITION), new Report(65_535, 0, 100, null));
+    MessageAssertions.assertRoundTrip(new ReportBatch(7, 255, reports));
+    MessageAssertions.assertCorruptionIsHandled(new ReportBatch(7, 255, reports), seed);
+  }
+
+  private void bootChain(TestNetwork.Link link) {
+    radioScreen.bootNode();
+    wall = wiredScreen.bootNode().getPresence();
+    TestDevice previous = radioScreen;
+    for (TestDevice guard : guards) {
+      network.connect(Medium.RADIO, previous, guard, link);
+      farthestGuard = guard.bootNode().getPresence();
+      previous = guard;
+    }
+    network.runForMs(15_000);
+  }
+
+  private List<Integer> listOutOfContact() {
+    return wall.getContacts().stream()
+        .filter(contact -> !contact.isInContact())
+        .map(PresenceService.Contact::deviceId)
+        .toList();
+  }
+}
