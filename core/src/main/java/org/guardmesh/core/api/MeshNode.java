@@ -36,6 +36,7 @@ public final class MeshNode implements Protocol {
       NodeConfig config, Host host, Storage storage, ClientListener listener, byte[] entropy) {
     context = new NodeContext(config, host, entropy);
     keyring = new Keyring(config.credentials());
+    keyring.setSignatureListener(host::onSignatureOperation);
     link = new LinkLayer(context, keyring);
     routing = new RoutingService(context, link, listener);
     commandGradient = new CommandGradient(context, link);
@@ -47,7 +48,7 @@ public final class MeshNode implements Protocol {
   }
 
   @Override
-  public void onDatagram(Medium medium, long address, Datagram datagram) {
+  public void onDatagram(Medium medium, long address, Datagram datagram, int signalDbm) {
     link.onDatagram(medium, address, datagram);
   }
 

@@ -32,8 +32,18 @@ public interface Protocol {
         NodeConfig config, Host host, Storage storage, ClientListener listener, byte[] entropy);
   }
 
-  /** Handles a datagram. {@code address} is opaque, non-negative, and valid for replies. */
-  void onDatagram(Medium medium, long address, Datagram datagram);
+  /**
+   * Handles a datagram.
+   *
+   * @param address opaque, non-negative, and valid for replies
+   * @param signalDbm the radio frame's received power, or {@link Host#SIGNAL_UNAVAILABLE}
+   */
+  void onDatagram(Medium medium, long address, Datagram datagram, int signalDbm);
+
+  /** Handles a datagram whose interface reports no signal strength. */
+  default void onDatagram(Medium medium, long address, Datagram datagram) {
+    onDatagram(medium, address, datagram, Host.SIGNAL_UNAVAILABLE);
+  }
 
   /** Runs due timers, transmits what is ready, and returns the next deadline on the host clock. */
   long poll();

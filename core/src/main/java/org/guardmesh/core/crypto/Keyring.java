@@ -19,6 +19,7 @@ public final class Keyring {
   private EpochKey sendKey;
   private List<EpochKey> acceptedKeys;
   private Runnable changeListener = () -> {};
+  private Runnable signatureListener = () -> {};
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record EpochKey(int epoch, byte[] key) {
@@ -87,6 +88,7 @@ public final class Keyring {
 
   /** Signs {@code payload} as this device. {@code purpose} names the kind of message. */
   public Signed sign(String purpose, byte[] payload) {
+    signatureListener.run();
     return credentials.getSigningKey().sign(purpose, credentials.getDeviceId(), payload);
   }
 
@@ -95,12 +97,18 @@ public final class Keyring {
    * passes, because the alerts that it saved earlier must still be delivered.
    */
   public boolean verify(String purpose, Signed signed) {
+    signatureListener.run();
     return roster.verify(purpose, signed);
   }
 
   /** Returns whether a device for which {@link #isCommand} holds signed {@code signed}. */
   public boolean verifyCommand(String purpose, Signed signed) {
     return isCommand(signed.getSigner()) && verify(purpose, signed);
+  }
+
+  /** Sets the listener that runs for each signature that this keyring makes or verifies. */
+  public void setSignatureListener(Runnable listener) {
+    signatureListener = listener;
   }
 
   /** Sets the listener that runs after each change of the roster, send key or accepted keys. */

@@ -13,6 +13,9 @@ public interface Host {
   /** The result of an interface signal that the driver cannot read. */
   int UNAVAILABLE = -1;
 
+  /** The signal strength of a datagram whose interface reports none. */
+  int SIGNAL_UNAVAILABLE = Byte.MIN_VALUE;
+
   /** The largest UDP payload. */
   int MAX_DATAGRAM_BYTES = 1472;
 
@@ -43,4 +46,7 @@ public interface Host {
   default long getReceiveDelayUs() {
     return 0;
   }
+
+  /** Reports that the protocol made or verified a signature. A simulator charges time for it. */
+  default void onSignatureOperation() {}
 }

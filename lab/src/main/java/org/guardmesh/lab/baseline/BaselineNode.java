@@ -35,7 +35,7 @@ final class BaselineNode implements Protocol, PingApi {
   }
 
   @Override
-  public void onDatagram(Medium medium, long address, Datagram datagram) {
+  public void onDatagram(Medium medium, long address, Datagram datagram, int signalDbm) {
     Packet packet = Packet.decode(datagram);
     for (Packet.Part part : packet.parts()) {
       if (part instanceof Packet.Data data) {

@@ -18,8 +18,8 @@ class ForwardingProtocol implements Protocol {
   }
 
   @Override
-  public void onDatagram(Medium medium, long address, Datagram datagram) {
-    node.onDatagram(medium, address, datagram);
+  public void onDatagram(Medium medium, long address, Datagram datagram, int signalDbm) {
+    node.onDatagram(medium, address, datagram, signalDbm);
   }
 
   @Override

@@ -72,9 +72,9 @@ final class ReceiverBottleneck implements Protocol.Factory {
     }
 
     @Override
-    public void onDatagram(Medium medium, long address, Datagram datagram) {
+    public void onDatagram(Medium medium, long address, Datagram datagram, int signalDbm) {
       if (medium != Medium.RADIO) {
-        super.onDatagram(medium, address, datagram);
+        super.onDatagram(medium, address, datagram, signalDbm);
         return;
       }
       Queue<Arrival> queue =
@@ -92,7 +92,8 @@ final class ReceiverBottleneck implements Protocol.Factory {
           Arrival arrival = queue.remove();
           idleUs =
               nowUs + 8_000L * (arrival.datagram().getBytes().length + HEADER_BYTES) / rateKbps;
-          super.onDatagram(Medium.RADIO, arrival.address(), arrival.datagram());
+          super.onDatagram(
+              Medium.RADIO, arrival.address(), arrival.datagram(), Host.SIGNAL_UNAVAILABLE);
         }
       }
       return Math.min(super.poll(), queues.stream().allMatch(Queue::isEmpty) ? NEVER : idleUs);

@@ -80,11 +80,12 @@ class SplitCommandTest {
             (config, host, storage, listener, entropy) ->
                 new ForwardingProtocol(new MeshNode(config, host, storage, listener, entropy)) {
                   @Override
-                  public void onDatagram(Medium medium, long address, Datagram datagram) {
+                  public void onDatagram(
+                      Medium medium, long address, Datagram datagram, int signalDbm) {
                     // The address of a simulated device is its index.
                     if (medium != Medium.LAN
                         || (config.deviceId() != screenId && address != screenId - 1)) {
-                      super.onDatagram(medium, address, datagram);
+                      super.onDatagram(medium, address, datagram, signalDbm);
                     }
                   }
                 })
