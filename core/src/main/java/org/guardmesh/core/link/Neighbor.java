@@ -141,6 +141,11 @@ public final class Neighbor {
     return medium == Medium.RADIO ? 1 - quality.getOutboundLoss() : 1;
   }
 
+  /** Returns the predicted share of this node's full-size broadcasts that arrive under load. */
+  public double getDeliveryRatio() {
+    return getOutboundDelivery();
+  }
+
   /** Returns the two-way link cost, which rises steeply with loss and with current silence. */
   public int getCost() {
     int cost = getStableCost();

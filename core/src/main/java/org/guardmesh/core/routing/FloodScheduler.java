@@ -14,8 +14,8 @@ import org.guardmesh.core.platform.TokenBucket;
 /**
  * Decides when this node sends a flood on the radio.
  *
- * <p>A relay forwards after a short jitter, and takes every other flood that awaits forwarding
- * along, so concurrent floods share datagrams from then on. Every node, relay or not, then listens
+ * <p>A member forwards after a short jitter, and takes every other flood that awaits forwarding
+ * along, so concurrent floods share datagrams from then on. Every node, member or not, then listens
  * for a while and transmits only if {@link PendingFlood#isBackupNeeded}.
  */
 final class FloodScheduler {
@@ -24,7 +24,7 @@ final class FloodScheduler {
 
   private static final int MAX_PENDING = 512;
 
-  /** Separates relays that heard the same copy, some of which cannot sense each other. */
+  /** Separates members that heard the same copy, some of which cannot sense each other. */
   private static final long FORWARD_JITTER_US = 2_500;
 
   /** The extra wait for a better copy when the first one came over a weak link. */
@@ -32,13 +32,13 @@ final class FloodScheduler {
 
   private static final int WEAK_LINK_COST = 3 * Neighbor.UNIT_COST;
 
-  /** Near the hop limit, copies are few because relays stop forwarding, not because of loss. */
+  /** Near the hop limit, copies are few because members stop forwarding, not because of loss. */
   private static final int MIN_BACKUP_HOPS = 3;
 
   private static final int UNBATCHED_FLOODS_PER_SECOND = 60;
   private static final long BATCH_HOLD_US = 6_000;
 
-  /** Long enough for the relays around a node to have forwarded. */
+  /** Long enough for the members around a node to have forwarded. */
   private static final long BACKUP_DELAY_US = 10_000;
 
   /** Lets the first backup suppress the others. */
@@ -53,15 +53,15 @@ final class FloodScheduler {
   private static final int BACKUP_BURST = 30;
   private static final int MAX_STALLED_COPIES = 2;
 
-  /** Non-relays outnumber relays by about this factor. */
-  private static final int NON_RELAY_BACKUP_TOKENS = 5;
+  /** Non-members outnumber members by about this factor. */
+  private static final int NON_MEMBER_BACKUP_TOKENS = 5;
 
   private static final double LIGHT_UTILIZATION = 0.3;
   private static final double LOAD_FACTOR_SLOPE = 10;
 
   private final NodeContext context;
   private final LinkLayer link;
-  private final RelaySet relaySet;
+  private final Backbone backbone;
   private final Counters<RoutingCounter> counters;
   private final Timer timer;
   private final TokenBucket backupBudget = new TokenBucket(BACKUPS_PER_SECOND, BACKUP_BURST);
@@ -69,10 +69,10 @@ final class FloodScheduler {
       new TokenBucket(UNBATCHED_FLOODS_PER_SECOND, UNBATCHED_FLOODS_PER_SECOND / 2.0);
   private final List<PendingFlood> pendingFloods = new ArrayList<>();
 
-  FloodScheduler(NodeContext context, LinkLayer link, RelaySet relaySet) {
+  FloodScheduler(NodeContext context, LinkLayer link, Backbone backbone) {
     this.context = context;
     this.link = link;
-    this.relaySet = relaySet;
+    this.backbone = backbone;
     this.counters = context.getCounters(RoutingCounter.class);
     this.timer = context.createTimer(this::onTimer);
   }
@@ -91,7 +91,7 @@ final class FloodScheduler {
 
   void onFirstCopy(Neighbor sender, Flood copy, int linkCost) {
     boolean isFromRadio = sender.getMedium() == Medium.RADIO;
-    boolean isForwarding = relaySet.isRelay() || !isFromRadio;
+    boolean isForwarding = backbone.isBackbone() || !isFromRadio;
     if (!isForwarding && copy.remainingHops() < MIN_BACKUP_HOPS) {
       return;
     }
@@ -163,7 +163,7 @@ final class FloodScheduler {
     }
     if (pending.isForwardDue) {
       counters.increment(RoutingCounter.FLOOD_FORWARDED);
-    } else if (pending.isBackupNeeded(relaySet.getDependents())
+    } else if (pending.isBackupNeeded(backbone.getDependents())
         && takeBackupBudget(pending, nowUs)) {
       counters.increment(RoutingCounter.FLOOD_BACKUP_SENT);
     } else {
@@ -178,7 +178,8 @@ final class FloodScheduler {
    */
   private boolean takeBackupBudget(PendingFlood pending, long nowUs) {
     double amount =
-        (relaySet.isRelay() ? 1 : NON_RELAY_BACKUP_TOKENS) * getLoadFactor(link.getLoadMonitor());
+        (backbone.isBackbone() ? 1 : NON_MEMBER_BACKUP_TOKENS)
+            * getLoadFactor(link.getLoadMonitor());
     int reserve = pending.getCopyCount() <= MAX_STALLED_COPIES ? 0 : BACKUP_BURST / 2;
     if (pending.getCopyCount() == 0
         || (!link.isCrowded()

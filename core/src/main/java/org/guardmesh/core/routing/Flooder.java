@@ -9,7 +9,7 @@ import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.wire.Message;
 import org.guardmesh.core.wire.MessageType;
 
-/** Floods messages through the relay set, over the radio, the LAN and bridging uplinks. */
+/** Floods messages through the backbone, over the radio, the LAN and bridging uplinks. */
 public final class Flooder {
   /** A hop limit that covers any venue. */
   public static final int UNLIMITED_HOPS = 255;
@@ -33,7 +33,7 @@ public final class Flooder {
 
   private final NodeContext context;
   private final LinkLayer link;
-  private final RelaySet relaySet;
+  private final Backbone backbone;
   private final FloodScheduler scheduler;
   private final Counters<RoutingCounter> counters;
   private final PayloadRegistry<Handler<Message>> payloads = new PayloadRegistry<>();
@@ -43,11 +43,11 @@ public final class Flooder {
   private final boolean hasLan;
   private int nextSequence;
 
-  Flooder(NodeContext context, LinkLayer link, RelaySet relaySet) {
+  Flooder(NodeContext context, LinkLayer link, Backbone backbone) {
     this.context = context;
     this.link = link;
-    this.relaySet = relaySet;
-    this.scheduler = new FloodScheduler(context, link, relaySet);
+    this.backbone = backbone;
+    this.scheduler = new FloodScheduler(context, link, backbone);
     this.counters = context.getCounters(RoutingCounter.class);
     this.hasRadio = context.getConfig().media().contains(Medium.RADIO);
     this.hasLan = context.getConfig().media().contains(Medium.LAN);
@@ -80,9 +80,9 @@ public final class Flooder {
     }
   }
 
-  /** Returns whether this node is in the connected relay set. */
-  public boolean isRelay() {
-    return relaySet.isRelay();
+  /** Returns whether this node is in the backbone. */
+  public boolean isBackbone() {
+    return backbone.isBackbone();
   }
 
   private void onCopy(Neighbor sender, Flood copy) {
@@ -115,7 +115,7 @@ public final class Flooder {
     if (hasLan && sender.getMedium() != Medium.LAN) {
       broadcast(Medium.LAN, copy.advance(linkCost));
     }
-    // A relay server passes an uplink's copy to the other bridges; a guard does not echo it.
+    // A relay passes an uplink's copy to the other bridges; a guard does not echo it.
     if (!hasRadio || sender.getMedium() != Medium.UPLINK) {
       broadcast(Medium.UPLINK, copy.advance(linkCost));
     }

@@ -5,7 +5,7 @@ import org.guardmesh.core.platform.NodeContext;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The newest known record of every relay, and the relay that last advertised each other node.
+ * The newest known record of every member, and the member that last advertised each other node.
  *
  * <p>State lives in arrays indexed by device ID, which bounds it at 1.2 MB and lets a simulator
  * share the records themselves among nodes.
@@ -32,7 +32,7 @@ final class LinkStateDatabase {
   private @Nullable LinkStateRecord[] records = new LinkStateRecord[0];
   private int[] originationTicks = {};
 
-  /** The relay in the low half, and in the high half the epoch in which it listed the device. */
+  /** The member in the low half, and in the high half the epoch in which it listed the device. */
   private int[] locations = {};
 
   private int deviceCount;
@@ -69,9 +69,9 @@ final class LinkStateDatabase {
   }
 
   /**
-   * Returns the relay that last advertised {@code deviceId} (a relay advertises itself), or 0. The
-   * answer outlives the advertisement: a distant node can learn that a device left one relay long
-   * before it learns of the next, and the old relay is still the right direction.
+   * Returns the member that last advertised {@code deviceId} (a member advertises itself), or 0.
+   * The answer outlives the advertisement: a distant node can learn that a device left one member
+   * long before it learns of the next, and the old member is still the right direction.
    */
   int getLocation(int deviceId) {
     return deviceId < locations.length ? locations[deviceId] & LinkStateRecord.MAX_ID : 0;
@@ -97,7 +97,7 @@ final class LinkStateDatabase {
     LinkStateRecord record = entry.record();
     int origin = record.origin();
     ensureCapacity(
-        Math.max(origin, Math.max(getLast(record.relayIds()), getLast(record.selectorIds()))));
+        Math.max(origin, Math.max(getLast(record.memberIds()), getLast(record.selectorIds()))));
     headers[origin] =
         record.sequence()
             | PRESENT
@@ -144,16 +144,16 @@ final class LinkStateDatabase {
     return getNowTicks() - originationTicks[origin];
   }
 
-  private boolean updateLocation(int deviceId, int relayId, int epoch) {
-    int oldRelayId = getLocation(deviceId);
-    if (oldRelayId == 0
-        || oldRelayId == relayId
-        || originationTicks[oldRelayId] <= originationTicks[relayId]
+  private boolean updateLocation(int deviceId, int memberId, int epoch) {
+    int oldMemberId = getLocation(deviceId);
+    if (oldMemberId == 0
+        || oldMemberId == memberId
+        || originationTicks[oldMemberId] <= originationTicks[memberId]
         || !isAdvertised(deviceId)) {
-      locations[deviceId] = epoch << Character.SIZE | relayId;
+      locations[deviceId] = epoch << Character.SIZE | memberId;
     }
-    deviceCount += oldRelayId == 0 ? 1 : 0;
-    return oldRelayId == 0;
+    deviceCount += oldMemberId == 0 ? 1 : 0;
+    return oldMemberId == 0;
   }
 
   private static int getLast(int[] ids) {

@@ -28,7 +28,7 @@ final class LinkStateOriginator {
   private final NodeContext context;
   private final LinkLayer link;
   private final NeighborStatuses statuses;
-  private final RelaySet relaySet;
+  private final Backbone backbone;
   private final LinkStateDatabase database;
   private LinkStateRecord record;
   private long originatedUs = NEVER;
@@ -39,12 +39,12 @@ final class LinkStateOriginator {
       NodeContext context,
       LinkLayer link,
       NeighborStatuses statuses,
-      RelaySet relaySet,
+      Backbone backbone,
       LinkStateDatabase database) {
     this.context = context;
     this.link = link;
     this.statuses = statuses;
-    this.relaySet = relaySet;
+    this.backbone = backbone;
     this.database = database;
     this.record = LinkStateRecord.createWithdrawal(context.getDeviceId(), 0, 0);
     // A random start keeps a version of this boot from equalling a different one of the last.
@@ -59,9 +59,9 @@ final class LinkStateOriginator {
     }
   }
 
-  /** Returns whether this node is no relay and has nothing to withdraw. */
+  /** Returns whether this node is no member and has nothing to withdraw. */
   boolean isIdle() {
-    return !relaySet.isRelay() && record.isWithdrawal() && !isSuperseded;
+    return !backbone.isBackbone() && record.isWithdrawal() && !isSuperseded;
   }
 
   /** Returns a new version of the record, or null if the last one still serves. */
@@ -71,10 +71,10 @@ final class LinkStateOriginator {
       return null;
     }
     LinkStateRecord candidate =
-        relaySet.isRelay()
+        backbone.isBackbone()
             ? buildRecord()
             : LinkStateRecord.createWithdrawal(
-                context.getDeviceId(), nextSequence, relaySet.getSelectedRelay());
+                context.getDeviceId(), nextSequence, backbone.getAdvertiserId());
     if (!isWorthSending(candidate) && !isSuperseded && elapsedUs < REFRESH_INTERVAL_US) {
       return null;
     }
@@ -90,9 +90,9 @@ final class LinkStateOriginator {
    * that returns is still listed, but other nodes now locate it elsewhere.
    */
   private boolean isWorthSending(LinkStateRecord candidate) {
-    for (int relayId : candidate.relayIds()) {
-      LinkStateRecord other = database.findRecord(relayId);
-      if (!record.hasRelay(relayId) && (other == null || !other.hasRelay(record.origin()))) {
+    for (int memberId : candidate.memberIds()) {
+      LinkStateRecord other = database.findRecord(memberId);
+      if (!record.hasMember(memberId) && (other == null || !other.hasMember(record.origin()))) {
         return true;
       }
     }
@@ -104,10 +104,10 @@ final class LinkStateOriginator {
 
   /** Returns whether an advertised link has gone, or now costs far more than others assume. */
   private boolean hasDegradedLink(LinkStateRecord candidate) {
-    for (int index = 0; index < record.relayIds().length; index++) {
-      int newIndex = Arrays.binarySearch(candidate.relayIds(), record.relayIds()[index]);
+    for (int index = 0; index < record.memberIds().length; index++) {
+      int newIndex = Arrays.binarySearch(candidate.memberIds(), record.memberIds()[index]);
       if (newIndex < 0
-          || candidate.relayCosts()[newIndex] >= MAX_COST_RATIO * record.relayCosts()[index]) {
+          || candidate.memberCosts()[newIndex] >= MAX_COST_RATIO * record.memberCosts()[index]) {
         return true;
       }
     }
@@ -115,14 +115,14 @@ final class LinkStateOriginator {
   }
 
   private LinkStateRecord buildRecord() {
-    TreeMap<Integer, Integer> relayCosts = new TreeMap<>();
+    TreeMap<Integer, Integer> memberCosts = new TreeMap<>();
     TreeSet<Integer> selectorIds = new TreeSet<>();
     for (Neighbor neighbor : link.getNeighbors()) {
-      if (statuses.isRelay(neighbor)) {
-        if (isAdvertisable(neighbor) && relayCosts.size() < LinkStateRecord.MAX_RELAYS) {
-          relayCosts.merge(neighbor.getId(), neighbor.getStableCost(), Math::min);
+      if (statuses.isBackbone(neighbor)) {
+        if (isAdvertisable(neighbor) && memberCosts.size() < LinkStateRecord.MAX_MEMBERS) {
+          memberCosts.merge(neighbor.getId(), neighbor.getStableCost(), Math::min);
         }
-      } else if (statuses.getSelectedRelay(neighbor) == context.getDeviceId()
+      } else if (statuses.getAdvertiserId(neighbor) == context.getDeviceId()
           && neighbor.getStableCost() < Neighbor.UNUSABLE_COST
           && selectorIds.size() < LinkStateRecord.MAX_SELECTORS) {
         selectorIds.add(neighbor.getId());
@@ -132,17 +132,17 @@ final class LinkStateOriginator {
         context.getDeviceId(),
         nextSequence,
         false,
-        toArray(relayCosts.keySet()),
-        toArray(relayCosts.values()),
+        toArray(memberCosts.keySet()),
+        toArray(memberCosts.values()),
         toArray(selectorIds));
   }
 
-  private boolean isAdvertisable(Neighbor relay) {
-    int cost = RelaySet.getSettledCost(relay);
+  private boolean isAdvertisable(Neighbor member) {
+    int cost = Backbone.getSettledCost(member);
     return cost <= MAX_NEW_LINK_COST
-        || (cost <= MAX_OLD_LINK_COST && record.hasRelay(relay.getId()))
+        || (cost <= MAX_OLD_LINK_COST && record.hasMember(member.getId()))
         || (cost < Neighbor.UNUSABLE_COST
-            && (relay.getMedium() != Medium.RADIO || relaySet.getDependents().contains(relay)));
+            && (member.getMedium() != Medium.RADIO || backbone.getDependents().contains(member)));
   }
 
   private static int[] toArray(Collection<Integer> values) {

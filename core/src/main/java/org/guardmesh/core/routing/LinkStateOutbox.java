@@ -8,11 +8,11 @@ import java.util.SplittableRandom;
 import org.guardmesh.core.wire.WireWriter;
 
 /**
- * Chooses the records that a relay sends next.
+ * Chooses the records that a member sends next.
  *
- * <p>A relay passes on one origin's changes no more often than an interval that grows with the
+ * <p>A member passes on one origin's changes no more often than an interval that grows with the
  * square of the distance, and a version that is overtaken while it waits is never sent. A ring of
- * the venue holds relays in proportion to its distance, so the total rate grows with the logarithm
+ * the venue holds members in proportion to its distance, so the total rate grows with the logarithm
  * of the venue's size. A record that advertises a device for the first time does not wait.
  */
 final class LinkStateOutbox {
@@ -48,7 +48,7 @@ final class LinkStateOutbox {
     changedOrigins.set(origin);
   }
 
-  /** Frees the state of a node that has left the relay set. */
+  /** Frees the state of a node that has left the backbone. */
   void clear() {
     changedOrigins.clear();
     urgentOrigins.clear();

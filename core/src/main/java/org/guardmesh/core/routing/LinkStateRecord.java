@@ -8,38 +8,38 @@ import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
 
 /**
- * What one relay advertises.
+ * What one member advertises.
  *
  * @param sequence a 16-bit serial number
- * @param isWithdrawal whether the origin has left the relay set. Its one link then leads to the
- *     relay that it selected, so the devices that distant nodes locate at it stay reachable
- * @param relayIds the adjacent relays, ascending
- * @param relayCosts the link cost to each of {@code relayIds}
- * @param selectorIds the nodes that selected this relay to advertise them, ascending
+ * @param isWithdrawal whether the origin has left the backbone. Its one link then leads to the
+ *     member that it selected, so the devices that distant nodes locate at it stay reachable
+ * @param memberIds the adjacent members, ascending
+ * @param memberCosts the link cost to each of {@code memberIds}
+ * @param selectorIds the nodes that selected this member to advertise them, ascending
  */
 record LinkStateRecord(
     int origin,
     int sequence,
     boolean isWithdrawal,
-    int[] relayIds,
-    int[] relayCosts,
+    int[] memberIds,
+    int[] memberCosts,
     int[] selectorIds) {
   // Together these keep a record within one update.
-  static final int MAX_RELAYS = 32;
+  static final int MAX_MEMBERS = 32;
   static final int MAX_SELECTORS = 300;
 
-  /** The cost of a link to a former relay, which can still forward but may have moved. */
+  /** The cost of a link to a former member, which can still forward but may have moved. */
   static final int WITHDRAWAL_COST = 3 * Neighbor.UNIT_COST;
 
   static final int MAX_ID = 0xffff;
   private static final int[] NONE = {};
 
-  /** Creates a withdrawal; {@code selectedRelay} is 0 if the origin has none. */
-  static LinkStateRecord createWithdrawal(int origin, int sequence, int selectedRelay) {
-    return selectedRelay == 0
+  /** Creates a withdrawal; {@code advertiserId} is 0 if the origin has none. */
+  static LinkStateRecord createWithdrawal(int origin, int sequence, int advertiserId) {
+    return advertiserId == 0
         ? new LinkStateRecord(origin, sequence, true, NONE, NONE, NONE)
         : new LinkStateRecord(
-            origin, sequence, true, new int[] {selectedRelay}, new int[] {WITHDRAWAL_COST}, NONE);
+            origin, sequence, true, new int[] {advertiserId}, new int[] {WITHDRAWAL_COST}, NONE);
   }
 
   /** Compares 16-bit serial numbers, which wrap around. */
@@ -47,8 +47,8 @@ record LinkStateRecord(
     return (short) (sequence - otherSequence) > 0;
   }
 
-  boolean hasRelay(int deviceId) {
-    return Arrays.binarySearch(relayIds, deviceId) >= 0;
+  boolean hasMember(int deviceId) {
+    return Arrays.binarySearch(memberIds, deviceId) >= 0;
   }
 
   boolean hasSelector(int deviceId) {
@@ -59,8 +59,8 @@ record LinkStateRecord(
     writer.writeU16(origin);
     writer.writeU16(sequence);
     writer.writeU8(isWithdrawal ? 1 : 0);
-    IdList.write(writer, relayIds);
-    for (int cost : relayCosts) {
+    IdList.write(writer, memberIds);
+    for (int cost : memberCosts) {
       writer.writeVarint(cost);
     }
     IdList.write(writer, selectorIds);
@@ -73,12 +73,12 @@ record LinkStateRecord(
     }
     int sequence = reader.readU16();
     boolean isWithdrawal = reader.readVarint(1) == 1;
-    int[] relayIds = IdList.read(reader, MAX_RELAYS);
-    int[] relayCosts = new int[relayIds.length];
-    for (int index = 0; index < relayCosts.length; index++) {
-      relayCosts[index] = reader.readVarint(Neighbor.UNUSABLE_COST);
+    int[] memberIds = IdList.read(reader, MAX_MEMBERS);
+    int[] memberCosts = new int[memberIds.length];
+    for (int index = 0; index < memberCosts.length; index++) {
+      memberCosts[index] = reader.readVarint(Neighbor.UNUSABLE_COST);
     }
     return new LinkStateRecord(
-        origin, sequence, isWithdrawal, relayIds, relayCosts, IdList.read(reader, MAX_SELECTORS));
+        origin, sequence, isWithdrawal, memberIds, memberCosts, IdList.read(reader, MAX_SELECTORS));
   }
 }

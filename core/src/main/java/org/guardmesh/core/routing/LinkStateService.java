@@ -12,21 +12,21 @@ import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.platform.TokenBucket;
 
-/** Exchanges link state among the relays, inside a fixed byte budget. */
+/** Exchanges link state among the members, inside a fixed byte budget. */
 final class LinkStateService {
   private static final int BYTES_PER_SECOND = 2500;
 
   /** Lets a cold start or a healed partition move a whole database at the size limit of updates. */
   private static final int BURST_BYTES = 64_000;
 
-  private static final int USUAL_RELAY_NEIGHBORS = 8;
+  private static final int USUAL_MEMBER_NEIGHBORS = 8;
   private static final int MAX_UPDATE_BYTES = 1400;
   private static final long MEAN_UPDATE_INTERVAL_US = 250_000;
 
   /** Each update repeats this much of the database in rotation, to repair losses. */
   private static final int REPAIR_BYTES = 20;
 
-  /** The same while a neighboring relay knows fewer devices, and the budget has a reserve. */
+  /** The same while a neighboring member knows fewer devices, and the budget has a reserve. */
   private static final int CATCH_UP_BYTES = 600;
 
   private static final int CATCH_UP_RESERVE_BYTES = 4000;
@@ -42,7 +42,7 @@ final class LinkStateService {
 
   private final NodeContext context;
   private final LinkLayer link;
-  private final RelaySet relaySet;
+  private final Backbone backbone;
   private final LinkStateDatabase database;
   private final LinkStateOriginator originator;
   private final LinkStateOutbox outbox;
@@ -59,13 +59,13 @@ final class LinkStateService {
       NodeContext context,
       LinkLayer link,
       NeighborStatuses statuses,
-      RelaySet relaySet,
+      Backbone backbone,
       LinkStateDatabase database) {
     this.context = context;
     this.link = link;
-    this.relaySet = relaySet;
+    this.backbone = backbone;
     this.database = database;
-    this.originator = new LinkStateOriginator(context, link, statuses, relaySet, database);
+    this.originator = new LinkStateOriginator(context, link, statuses, backbone, database);
     this.outbox = new LinkStateOutbox(database);
     this.counters = context.getCounters(RoutingCounter.class);
     this.updateTimer = context.createTimer(this::sendUpdate);
@@ -75,7 +75,7 @@ final class LinkStateService {
   void start() {
     expiryTimer.scheduleAt(context.getNowUs() + EXPIRY_INTERVAL_US);
     link.register(LinkStateUpdate.TYPE, this::onUpdate);
-    relaySet.setChangeListener(this::scheduleUpdate);
+    backbone.setChangeListener(this::scheduleUpdate);
   }
 
   private void removeExpired() {
@@ -84,7 +84,7 @@ final class LinkStateService {
   }
 
   private void onUpdate(Neighbor sender, LinkStateUpdate update) {
-    boolean isDownlink = sender.getMedium() == Medium.UPLINK && !isRelayServer();
+    boolean isDownlink = sender.getMedium() == Medium.UPLINK && !isRelay();
     isNeighborBehind |= update.deviceCount() < database.getDeviceCount();
     List<LinkStateUpdate.Entry> entries = update.entries();
     for (int index = 0; index < entries.size(); index++) {
@@ -98,7 +98,7 @@ final class LinkStateService {
         if (hasNewDevice) {
           newDeviceUs = context.getNowUs();
         }
-        if (relaySet.isRelay()) {
+        if (backbone.isBackbone()) {
           outbox.markChanged(record.origin(), hasNewDevice);
         }
       } else if (entry.distance() == 0) {
@@ -112,7 +112,7 @@ final class LinkStateService {
     LinkStateUpdate.Entry stored = database.createEntry(record.origin());
     long nowUs = context.getNowUs();
     if (stored != null
-        && relaySet.isRelay()
+        && backbone.isBackbone()
         && LinkStateRecord.isNewer(stored.record().sequence(), record.sequence())
         && budget.tryTake(MAX_UPDATE_BYTES / 4.0, nowUs)) {
       LinkStateUpdate correction = createUpdate(List.of(stored));
@@ -128,9 +128,9 @@ final class LinkStateService {
     }
   }
 
-  /** Loss and movement multiply the relays, which then share the budget of the usual number. */
+  /** Loss and movement multiply the members, which then share the budget of the usual number. */
   private double getCrowdingFactor() {
-    return Math.max(1, (double) relaySet.getRelayNeighborCount() / USUAL_RELAY_NEIGHBORS);
+    return Math.max(1, (double) backbone.getMemberNeighborCount() / USUAL_MEMBER_NEIGHBORS);
   }
 
   /** Updates are not sent in beacons, whose interval would stretch with their size. */
@@ -143,7 +143,7 @@ final class LinkStateService {
       counters.increment(RoutingCounter.LINK_STATE_ORIGINATED);
       database.store(new LinkStateUpdate.Entry(ownRecord, 0, false, 0));
       outbox.markChanged(ownRecord.origin(), true);
-    } else if (!relaySet.isRelay()) {
+    } else if (!backbone.isBackbone()) {
       return;
     }
     long nowUs = context.getNowUs();
@@ -156,7 +156,7 @@ final class LinkStateService {
     int repairBytes = isCatchingUp ? CATCH_UP_BYTES : REPAIR_BYTES;
     List<LinkStateUpdate.Entry> entries =
         outbox.takeEntries(maxBytes, repairBytes, context.getRandom());
-    if (!relaySet.isRelay()) {
+    if (!backbone.isBackbone()) {
       outbox.clear();
     }
     if (!entries.isEmpty()) {
@@ -165,7 +165,7 @@ final class LinkStateService {
       LinkStateUpdate update = createUpdate(entries);
       link.broadcast(Medium.RADIO, TrafficClass.CONTROL, update, nowUs + UPDATE_LIFETIME_US);
       link.broadcast(Medium.LAN, TrafficClass.CONTROL, update, nowUs + UPDATE_LIFETIME_US);
-      if (relaySet.getBridgeCount() > 0) {
+      if (backbone.getBridgeCount() > 0) {
         sendOverBridges(update, nowUs);
       }
     }
@@ -173,14 +173,14 @@ final class LinkStateService {
 
   private void sendOverBridges(LinkStateUpdate update, long nowUs) {
     List<LinkStateUpdate.Entry> entries = new ArrayList<>(update.entries());
-    if (!isRelayServer()) {
+    if (!isRelay()) {
       entries.removeIf(LinkStateUpdate.Entry::isFromDownlink);
     }
     if (entries.isEmpty()) {
       return;
     }
     if (uplinkBudget.tryTake(
-        (double) outbox.getEncodedBytes() * relaySet.getBridgeCount(), nowUs)) {
+        (double) outbox.getEncodedBytes() * backbone.getBridgeCount(), nowUs)) {
       link.broadcast(
           Medium.UPLINK, TrafficClass.CONTROL, createUpdate(entries), nowUs + UPDATE_LIFETIME_US);
     } else {
@@ -192,7 +192,7 @@ final class LinkStateService {
     return new LinkStateUpdate(database.getDeviceCount(), entries);
   }
 
-  private boolean isRelayServer() {
+  private boolean isRelay() {
     return context.getConfig().role() == Role.RELAY;
   }
 }

@@ -8,7 +8,7 @@ import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
 
 /**
- * A batch of link-state records that a relay passes to its neighbors.
+ * A batch of link-state records that a member passes to its neighbors.
  *
  * @param deviceCount how many devices the sender can locate, by which neighbors see that it lags
  */
@@ -26,7 +26,7 @@ record LinkStateUpdate(int deviceCount, List<Entry> entries) implements Message 
    * A record with what its sender knows about it.
    *
    * @param distance the hops that the record took to the sender
-   * @param isFromDownlink whether a relay server passed it to a guard, which must not send it back
+   * @param isFromDownlink whether a relay passed it to a guard, which must not send it back
    */
   record Entry(LinkStateRecord record, int distance, boolean isFromDownlink, int ageTicks) {
     /** Returns the entry as its receiver holds it. */

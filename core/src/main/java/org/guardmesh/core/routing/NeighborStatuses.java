@@ -5,18 +5,19 @@ import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
 
 /**
- * The last {@link RelayStatus} of each neighbor, packed by slot so that a beacon costs one store.
+ * The last {@link BackboneStatus} of each neighbor, packed by slot so that a beacon costs one
+ * store.
  */
 final class NeighborStatuses {
-  private static final int SELECTED_RELAY_MASK = 0xffff;
+  private static final int ADVERTISER_ID_MASK = 0xffff;
   private static final int KNOWN = 1 << 16;
-  private static final int RELAY = 1 << 17;
+  private static final int MEMBER = 1 << 17;
   private static final int SPARSE = 1 << 18;
 
   private int[] statuses = new int[64];
 
   NeighborStatuses(LinkLayer link) {
-    link.register(RelayStatus.TYPE, this::onStatus);
+    link.register(BackboneStatus.TYPE, this::onStatus);
     link.addRemovalListener(neighbor -> store(neighbor, 0));
   }
 
@@ -25,25 +26,25 @@ final class NeighborStatuses {
     return load(neighbor) != 0;
   }
 
-  boolean isRelay(Neighbor neighbor) {
-    return (load(neighbor) & RELAY) != 0;
+  boolean isBackbone(Neighbor neighbor) {
+    return (load(neighbor) & MEMBER) != 0;
   }
 
   boolean isSparse(Neighbor neighbor) {
     return (load(neighbor) & SPARSE) != 0;
   }
 
-  int getSelectedRelay(Neighbor neighbor) {
-    return load(neighbor) & SELECTED_RELAY_MASK;
+  int getAdvertiserId(Neighbor neighbor) {
+    return load(neighbor) & ADVERTISER_ID_MASK;
   }
 
-  private void onStatus(Neighbor sender, RelayStatus status) {
+  private void onStatus(Neighbor sender, BackboneStatus status) {
     store(
         sender,
         KNOWN
-            | (status.isRelay() ? RELAY : 0)
+            | (status.isBackbone() ? MEMBER : 0)
             | (status.isSparse() ? SPARSE : 0)
-            | status.selectedRelay());
+            | status.advertiserId());
   }
 
   private int load(Neighbor neighbor) {

@@ -30,7 +30,7 @@ final class PendingFlood {
 
   long deadlineUs;
 
-  /** Whether the next deadline transmits unconditionally, as a relay's first one does. */
+  /** Whether the next deadline transmits unconditionally, as a member's first one does. */
   boolean isForwardDue;
 
   int transmissionCount;
@@ -65,7 +65,7 @@ final class PendingFlood {
     if (transmissionCount >= MAX_TRANSMISSIONS || senderCount == MAX_SENDERS) {
       return false;
     }
-    // This test needs no topology, so it also holds while the relay set is stale or absent.
+    // This test needs no topology, so it also holds while the backbone is stale or absent.
     if (copyCount == 0 || copyCount + transmissionCount < MIN_COPIES) {
       return true;
     }

@@ -69,10 +69,10 @@ final class RouteFinder {
     return computeTable(excludedIds).findRoute(destination);
   }
 
-  /** Returns the cheapest relay outside {@code excludedIds}, whose database may be fuller. */
+  /** Returns the cheapest member outside {@code excludedIds}, whose database may be fuller. */
   @Nullable Neighbor findDefaultHop(int[] excludedIds) {
     return link.getNeighbors().stream()
-        .filter(neighbor -> statuses.isRelay(neighbor) && isUsable(neighbor))
+        .filter(neighbor -> statuses.isBackbone(neighbor) && isUsable(neighbor))
         .filter(neighbor -> Arrays.stream(excludedIds).noneMatch(id -> id == neighbor.getId()))
         .min(Comparator.comparingInt(this::getCost))
         .orElse(null);

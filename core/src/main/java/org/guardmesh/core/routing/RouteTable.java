@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Shortest paths from this node at one instant.
  *
- * <p>The first two hops use the neighbors' beacons, which are fresh and include non-relays. The
+ * <p>The first two hops use the neighbors' beacons, which are fresh and include non-members. The
  * rest uses link state, taking a link as two-way if either end advertises it: distant records
- * differ in age, and a new relay's record arrives before those of its neighbors mention it.
+ * differ in age, and a new member's record arrives before those of its neighbors mention it.
  */
 final class RouteTable {
   /** Added to a link that the newer record of its two ends omits, leaving it as a last resort. */
@@ -123,25 +123,25 @@ final class RouteTable {
     }
   }
 
-  private RelayGraph buildGraph() {
-    RelayGraph graph = new RelayGraph(costs.length);
+  private BackboneGraph buildGraph() {
+    BackboneGraph graph = new BackboneGraph(costs.length);
     for (int origin = 1; origin < database.getCapacity(); origin++) {
       LinkStateRecord record = database.findRecord(origin);
       // A withdrawal is never updated: with the origin's new location it would form a false path.
       if (record == null || (record.isWithdrawal() && database.getLocation(origin) != origin)) {
         continue;
       }
-      for (int index = 0; index < record.relayIds().length; index++) {
-        int relayId = record.relayIds()[index];
-        graph.addLink(origin, relayId, getLinkCost(origin, relayId, record.relayCosts()[index]));
+      for (int index = 0; index < record.memberIds().length; index++) {
+        int memberId = record.memberIds()[index];
+        graph.addLink(origin, memberId, getLinkCost(origin, memberId, record.memberCosts()[index]));
       }
     }
-    // Former relays, and new ones whose record is yet to come, would otherwise be dead ends.
+    // Former members, and new ones whose record is yet to come, would otherwise be dead ends.
     for (int deviceId = 1; deviceId < database.getCapacity(); deviceId++) {
       int location = database.getLocation(deviceId);
       if (location != deviceId
           && location != 0
-          && (graph.getFirstEdge(deviceId) != RelayGraph.NO_EDGE
+          && (graph.getFirstEdge(deviceId) != BackboneGraph.NO_EDGE
               || database.findRecord(deviceId) != null)) {
         graph.addLink(deviceId, location, LinkStateRecord.WITHDRAWAL_COST);
       }
@@ -149,11 +149,11 @@ final class RouteTable {
     return graph;
   }
 
-  private int getLinkCost(int origin, int relayId, int advertisedCost) {
-    LinkStateRecord other = database.findRecord(relayId);
+  private int getLinkCost(int origin, int memberId, int advertisedCost) {
+    LinkStateRecord other = database.findRecord(memberId);
     if (other == null
-        || other.hasRelay(origin)
-        || database.getOriginationTicks(relayId) - database.getOriginationTicks(origin)
+        || other.hasMember(origin)
+        || database.getOriginationTicks(memberId) - database.getOriginationTicks(origin)
             <= CONTRADICTION_TICKS) {
       return advertisedCost;
     }
@@ -163,10 +163,10 @@ final class RouteTable {
   }
 
   /** Runs Dijkstra's algorithm onwards from the two-hop paths. */
-  private void addLinkStatePaths(RelayGraph graph) {
+  private void addLinkStatePaths(BackboneGraph graph) {
     PriorityQueue<Long> queue = new PriorityQueue<>();
     for (int deviceId = 1; deviceId < costs.length; deviceId++) {
-      if (isReached(deviceId) && graph.getFirstEdge(deviceId) != RelayGraph.NO_EDGE) {
+      if (isReached(deviceId) && graph.getFirstEdge(deviceId) != BackboneGraph.NO_EDGE) {
         queue.add((long) costs[deviceId] << ID_BITS | deviceId);
       }
     }
@@ -177,7 +177,7 @@ final class RouteTable {
         continue;
       }
       for (int edge = graph.getFirstEdge(deviceId);
-          edge != RelayGraph.NO_EDGE;
+          edge != BackboneGraph.NO_EDGE;
           edge = graph.getNextEdge(edge)) {
         int targetId = graph.getTarget(edge);
         int cost = costs[deviceId] + graph.getCost(edge);

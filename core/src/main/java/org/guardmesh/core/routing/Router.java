@@ -86,6 +86,11 @@ public final class Router {
     }
   }
 
+  /** Returns the next hop and cost towards {@code destination}, or null without a known path. */
+  public @Nullable Route findRoute(int destination) {
+    return routes.findRoute(destination);
+  }
+
   private void onPacket(Neighbor sender, Packet packet) {
     hopSender.acknowledge(packet, sender);
     if (isNew(packet)) {
@@ -153,7 +158,7 @@ public final class Router {
         packet = received.addDetour(isNearby ? HEAVY_DETOUR_WEIGHT : isNewHop ? RETRY_WEIGHT : 1);
       }
     } else if (!isNearby) {
-      // A node that has just booted has no link state, but the relays around it do.
+      // A node that has just booted has no link state, but the members around it do.
       nextHop = routes.findDefaultHop(received.recentIds());
       packet = received.addDetour(HEAVY_DETOUR_WEIGHT);
     }

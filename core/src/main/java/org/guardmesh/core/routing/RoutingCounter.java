@@ -2,15 +2,15 @@ package org.guardmesh.core.routing;
 
 import org.guardmesh.core.platform.Counter;
 
-/** The counters of relay election, flooding, link state and unicast. */
+/** The counters of backbone election, flooding, link state and unicast. */
 public enum RoutingCounter implements Counter {
-  /** This node joined or left the relay set. */
-  RELAY_STATUS_CHANGED,
+  /** This node joined or left the backbone. */
+  BACKBONE_STATUS_CHANGED,
   /** Floods that this node originated. */
   FLOOD_ORIGINATED,
   /** Floods received for the first time. */
   FLOOD_RECEIVED,
-  /** Floods that this node forwarded on the radio as a relay. */
+  /** Floods that this node forwarded on the radio as a member. */
   FLOOD_FORWARDED,
   /** Delayed radio transmissions of a flood, for a neighbor that probably missed it. */
   FLOOD_BACKUP_SENT,
@@ -20,7 +20,7 @@ public enum RoutingCounter implements Counter {
   FLOOD_DROPPED_FILTER_FULL,
   /** Floods delivered but not forwarded, because too many were awaiting transmission. */
   FLOOD_DROPPED_QUEUE_FULL,
-  /** Floods of media signals or probes that this node did not send, as alerts were overdue. */
+  /** Floods of media signals or pings that this node did not send, as alerts were overdue. */
   FLOOD_DROPPED_SUSPENDED,
   /** Versions of this node's link-state record. */
   LINK_STATE_ORIGINATED,

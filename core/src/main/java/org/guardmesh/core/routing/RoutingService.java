@@ -5,10 +5,10 @@ import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.NodeContext;
 
-/** Relay selection, flooding, link state and unicast of one node. */
+/** Backbone election, flooding, link state and unicast of one node. */
 public final class RoutingService {
   private final NeighborStatuses statuses;
-  private final RelaySet relaySet;
+  private final Backbone backbone;
   private final Flooder flooder;
   private final RouteFinder routes;
   private final Router router;
@@ -16,10 +16,10 @@ public final class RoutingService {
 
   public RoutingService(NodeContext context, LinkLayer link, PingApi.Listener listener) {
     statuses = new NeighborStatuses(link);
-    relaySet = new RelaySet(context, link, statuses);
-    flooder = new Flooder(context, link, relaySet);
+    backbone = new Backbone(context, link, statuses);
+    flooder = new Flooder(context, link, backbone);
     LinkStateDatabase database = new LinkStateDatabase(context);
-    new LinkStateService(context, link, statuses, relaySet, database).start();
+    new LinkStateService(context, link, statuses, backbone, database).start();
     routes = new RouteFinder(context, link, statuses, database);
     router = new Router(context, link, flooder, routes);
     ping = new PingService(context, router, listener);
@@ -42,18 +42,18 @@ public final class RoutingService {
     return routes.listRoutes();
   }
 
-  /** Returns whether this node is in the relay set. */
-  public boolean isRelay() {
-    return relaySet.isRelay();
+  /** Returns whether this node is in the backbone. */
+  public boolean isBackbone() {
+    return backbone.isBackbone();
   }
 
-  /** Returns whether {@code neighbor} last announced that it is in the relay set. */
-  public boolean isRelay(Neighbor neighbor) {
-    return statuses.isRelay(neighbor);
+  /** Returns whether {@code neighbor} last announced that it is in the backbone. */
+  public boolean isBackbone(Neighbor neighbor) {
+    return statuses.isBackbone(neighbor);
   }
 
-  /** Returns the relay that advertises this node, or 0 if it is a relay itself or hears none. */
-  public int getSelectedRelay() {
-    return relaySet.getSelectedRelay();
+  /** Returns the member that advertises this node, or 0 if it is a member itself or hears none. */
+  public int getAdvertiserId() {
+    return backbone.getAdvertiserId();
   }
 }

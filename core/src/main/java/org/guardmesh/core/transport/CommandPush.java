@@ -7,7 +7,7 @@ import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.routing.gradient.CommandGradient;
-import org.guardmesh.core.routing.gradient.Route;
+import org.guardmesh.core.routing.gradient.CommandPath;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +53,7 @@ final class CommandPush {
   void start(Chunk chunk, long nowUs) {
     commandBoundUs = nowUs;
     CustodyRecord record = getRecord(chunk);
-    record.route = gradient.getBestRoute();
+    record.route = gradient.getBestPath();
     record.phase = CustodyRecord.Phase.OFFERED;
     transport.uplink.activate();
   }
@@ -64,13 +64,13 @@ final class CommandPush {
    */
   void restart(Chunk chunk, long nowUs) {
     CustodyRecord record = chunk.custody;
-    int cost = gradient.getCost(Route.FLOOD);
+    int cost = gradient.getCost(CommandPath.FLOOD);
     if (record != null
-        && record.route == Route.MESH
+        && record.route == CommandPath.MESH
         && record.phase == CustodyRecord.Phase.OBSERVING
         && cost != CommandGradient.NO_PATH) {
       transport.counters.increment(MediaCounter.MEDIA_CHUNKS_RESENT);
-      record.route = Route.FLOOD;
+      record.route = CommandPath.FLOOD;
       record.cost = cost;
       record.attemptCount = 0;
       passOn(chunk, record, nowUs);
@@ -87,7 +87,7 @@ final class CommandPush {
     int rank = custody.getRank(transport.context.getDeviceId());
     if (custody.route() != record.route) {
       if (!custody.route().isFallbackFor(record.route) && record.cost != Integer.MAX_VALUE) {
-        if (rank >= 0 && record.route == Route.FLOOD && record.offerer == null) {
+        if (rank >= 0 && record.route == CommandPath.FLOOD && record.offerer == null) {
           // The answer tells the sender that the chunk has left its route.
           sendClaim(sender, chunk, record);
         }
@@ -238,7 +238,10 @@ final class CommandPush {
     int[] ids = new int[candidates.size()];
     Arrays.setAll(ids, index -> candidates.get(index).getId());
     return new Custody(
-        record.route, ids, gradient.isCommand() ? 0 : record.cost, gradient.getCost(Route.MESH));
+        record.route,
+        ids,
+        gradient.isCommand() ? 0 : record.cost,
+        gradient.getCost(CommandPath.MESH));
   }
 
   /** Offers a chunk to the current candidates, and returns whether there are any. */
@@ -288,36 +291,38 @@ final class CommandPush {
 
   private List<Neighbor> selectCandidates(Chunk chunk, CustodyRecord record, long nowUs) {
     int count = Custody.MAX_CANDIDATE_COUNT;
-    if (record.route == Route.UPLINK) {
+    if (record.route == CommandPath.UPLINK) {
       boolean isHeldDown =
           nowUs - uplinkFailedUs < UPLINK_HOLD_DOWN_US
               || record.attemptCount >= 2 * MAX_UPLINK_ATTEMPTS
               || isInDeadEnd(record);
       List<Neighbor> candidates =
           gradient.findCandidates(
-              Route.UPLINK, count, record.attemptCount, stream.isLatencyBound());
+              CommandPath.UPLINK, count, record.attemptCount, stream.isLatencyBound());
       if (!gradient.hasMeshPath() || !(isHeldDown || candidates.isEmpty())) {
         return candidates;
       }
-      record.route = Route.MESH;
-      record.cost = gradient.getCost(Route.MESH);
+      record.route = CommandPath.MESH;
+      record.cost = gradient.getCost(CommandPath.MESH);
     }
     // A flood leaves few candidates, so the mesh's take turns with those that do not answer.
-    if (record.route == Route.FLOOD
+    if (record.route == CommandPath.FLOOD
         ? record.attemptCount % MESH_ATTEMPT_PERIOD != MESH_ATTEMPT_PERIOD - 1
         : chunk.layer == 0 && isInDeadEnd(record)) {
       List<Neighbor> candidates =
-          gradient.findCandidates(Route.FLOOD, count, record.attemptCount, stream.isLatencyBound());
+          gradient.findCandidates(
+              CommandPath.FLOOD, count, record.attemptCount, stream.isLatencyBound());
       if (!candidates.isEmpty()) {
-        if (record.route != Route.FLOOD) {
+        if (record.route != CommandPath.FLOOD) {
           transport.counters.increment(MediaCounter.MEDIA_DEAD_ENDS);
-          record.route = Route.FLOOD;
-          record.cost = gradient.getCost(Route.FLOOD);
+          record.route = CommandPath.FLOOD;
+          record.cost = gradient.getCost(CommandPath.FLOOD);
         }
         return candidates;
       }
     }
-    return gradient.findCandidates(Route.MESH, count, record.attemptCount, stream.isLatencyBound());
+    return gradient.findCandidates(
+        CommandPath.MESH, count, record.attemptCount, stream.isLatencyBound());
   }
 
   private boolean isInDeadEnd(CustodyRecord record) {

@@ -1,7 +1,7 @@
 package org.guardmesh.core.transport;
 
 import java.util.Arrays;
-import org.guardmesh.core.routing.gradient.Route;
+import org.guardmesh.core.routing.gradient.CommandPath;
 import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
 
@@ -12,11 +12,11 @@ import org.guardmesh.core.wire.WireWriter;
  * @param cost the chunk's progress: see {@link CustodyRecord#cost}
  * @param gradientCost the sender's mesh cost to command now, which may be newer than its beacon's
  */
-record Custody(Route route, int[] candidates, int cost, int gradientCost) {
+record Custody(CommandPath route, int[] candidates, int cost, int gradientCost) {
   static final int MAX_CANDIDATE_COUNT = 3;
 
   static Custody decode(WireReader reader) {
-    Route route = Route.values()[reader.readVarint(Route.FLOOD.ordinal())];
+    CommandPath route = CommandPath.values()[reader.readVarint(CommandPath.FLOOD.ordinal())];
     int cost = reader.readU16();
     int gradientCost = reader.readU16();
     int[] candidates = new int[reader.readVarint(MAX_CANDIDATE_COUNT)];

@@ -2,7 +2,7 @@ package org.guardmesh.core.transport;
 
 import java.util.List;
 import org.guardmesh.core.link.Neighbor;
-import org.guardmesh.core.routing.gradient.Route;
+import org.guardmesh.core.routing.gradient.CommandPath;
 import org.jspecify.annotations.Nullable;
 
 /** This node's part in taking one chunk to command. */
@@ -19,7 +19,7 @@ final class CustodyRecord {
   }
 
   Phase phase = Phase.OBSERVING;
-  Route route = Route.MESH;
+  CommandPath route = CommandPath.MESH;
 
   /**
    * The lowest cost on {@link #route} at which the chunk is known to have had a custodian. Costs in

@@ -21,7 +21,7 @@ public final class DatagramCodec {
   /** The bytes of a datagram that are not messages. */
   public static final int OVERHEAD_BYTES = 44;
 
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final int ADDRESSED_FLAG = 0x08;
   private static final int EPOCH_OFFSET = 1;
   private static final int NONCE_OFFSET = 2;

@@ -15,7 +15,7 @@ class FlooderTest {
   private final RoutingNetwork network = new RoutingNetwork();
 
   @Test
-  void shouldReachEveryNodeOnceThroughFewRelays() {
+  void shouldReachEveryNodeOnceThroughFewMembers() {
     network.addGrid(8, 8, TestNetwork.Link.CLEAN);
     network.bootAndSettle();
     network.getNode(1).flood(7);
@@ -50,7 +50,7 @@ class FlooderTest {
   }
 
   @Test
-  void shouldNotSuppressTheOnlyRelayIntoATunnel() {
+  void shouldNotSuppressTheOnlyMemberIntoATunnel() {
     network.addGrid(4, 4, TestNetwork.Link.CLEAN);
     network.addChain(5);
     network.setLink(6, 17, TestNetwork.Link.CLEAN);
@@ -61,7 +61,7 @@ class FlooderTest {
   }
 
   @Test
-  void shouldRepeatAFloodThatTheNextRelayMissed() {
+  void shouldRepeatAFloodThatTheNextMemberMissed() {
     network.addChain(5);
     network.bootAndSettle();
     network.setLink(2, 3, null);
@@ -73,11 +73,11 @@ class FlooderTest {
   }
 
   @Test
-  void shouldBypassARelayThatHasJustCrashed() {
+  void shouldBypassAMemberThatHasJustCrashed() {
     network.addGrid(7, 2, TestNetwork.Link.CLEAN);
     network.bootAndSettle();
-    RoutingNetwork.Node relay = network.getNode(network.getNode(4).routing.isRelay() ? 4 : 11);
-    relay.device.crash();
+    RoutingNetwork.Node member = network.getNode(network.getNode(4).routing.isBackbone() ? 4 : 11);
+    member.device.crash();
     network.getNode(1).flood(7);
     network.runForMs(300);
     assertThat(network.getNode(7).floodedValues).containsExactly(7);

@@ -19,7 +19,7 @@ class LinkStateDatabaseTest {
   }
 
   @Test
-  void shouldKeepALocationUntilAnotherRelayAdvertisesTheDevice() {
+  void shouldKeepALocationUntilAnotherMemberAdvertisesTheDevice() {
     assertThat(store(10, 1, 20, 5)).isTrue();
     assertThat(store(10, 2, 10, 6)).isTrue();
     assertThat(database.getLocation(5)).isEqualTo(10);

@@ -30,7 +30,7 @@ class PingServiceTest implements PingApi.Listener {
 
   @Override
   public void onPing(int source, long sequence, byte[] payload) {
-    events.add("probe " + sequence + " from " + source + ": " + Arrays.toString(payload));
+    events.add("ping " + sequence + " from " + source + ": " + Arrays.toString(payload));
   }
 
   @Override
@@ -45,11 +45,11 @@ class PingServiceTest implements PingApi.Listener {
     network.runForMs(100);
     assertThat(events)
         .containsExactly(
-            "probe 10 from 1: [1, 2]", "probe 11 from 1: []", "reply 11 from 4 after 3 hops");
+            "ping 10 from 1: [1, 2]", "ping 11 from 1: []", "reply 11 from 4 after 3 hops");
   }
 
   @Test
-  void shouldRefuseAnInvalidProbe() {
+  void shouldRefuseAnInvalidPing() {
     assertRefused(0, 0, "invalid_target");
     assertRefused(65_536, 0, "invalid_target");
     assertRefused(4, 257, "too_large");

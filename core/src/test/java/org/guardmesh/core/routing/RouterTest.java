@@ -126,18 +126,18 @@ class RouterTest {
   }
 
   @Test
-  void shouldAcceptTheLinkStateOfARestartedRelay() {
+  void shouldAcceptTheLinkStateOfARestartedMember() {
     network.addChain(9);
     network.bootAndSettle();
     for (int count = 0; count < 8; count++) {
-      int relayId = count % 2 == 0 ? 3 : 8;
-      network.getNode(relayId).boot();
-      network.setLink(11 - relayId, 9, null);
-      network.setLink(relayId, 9, TestNetwork.Link.CLEAN);
+      int memberId = count % 2 == 0 ? 3 : 8;
+      network.getNode(memberId).boot();
+      network.setLink(11 - memberId, 9, null);
+      network.setLink(memberId, 9, TestNetwork.Link.CLEAN);
       network.runForMs(RoutingNetwork.SETTLE_MS);
-      assertThat(network.getNode(relayId).listDestinations()).hasSize(8);
+      assertThat(network.getNode(memberId).listDestinations()).hasSize(8);
       Route route = network.getNode(5).routing.listRoutes().get(7);
-      assertThat(route.nextHop().getId()).isEqualTo(relayId == 3 ? 4 : 6);
+      assertThat(route.nextHop().getId()).isEqualTo(memberId == 3 ? 4 : 6);
     }
   }
 

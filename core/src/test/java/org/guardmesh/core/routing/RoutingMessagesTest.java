@@ -31,8 +31,8 @@ class RoutingMessagesTest {
             1,
             0,
             false,
-            createSpreadIds(LinkStateRecord.MAX_RELAYS),
-            createSpreadIds(LinkStateRecord.MAX_RELAYS),
+            createSpreadIds(LinkStateRecord.MAX_MEMBERS),
+            createSpreadIds(LinkStateRecord.MAX_MEMBERS),
             createSpreadIds(LinkStateRecord.MAX_SELECTORS));
     Message update =
         new LinkStateUpdate(0, List.of(new LinkStateUpdate.Entry(record, 127, true, 1000)));
@@ -47,21 +47,21 @@ class RoutingMessagesTest {
 
   private static List<Message> createSamples() {
     PayloadRegistry<String> payloads = new PayloadRegistry<>();
-    payloads.register(Probe.TYPE, "handler");
-    Payload probe = Payload.create(new Probe(Probe.Kind.REQUEST, -5, new byte[] {1, 2, 3}), 100);
+    payloads.register(Ping.TYPE, "handler");
+    Payload ping = Payload.create(new Ping(Ping.Kind.REQUEST, -5, new byte[] {1, 2, 3}), 100);
     LinkStateRecord record =
         new LinkStateRecord(7, 65_535, false, IDS, new int[] {1, 16, 128, 3072}, IDS);
     return List.of(
-        new RelayStatus(true, true, 0),
-        new RelayStatus(false, false, 65_535),
+        new BackboneStatus(true, true, 0),
+        new BackboneStatus(false, false, 65_535),
         new LinkStateUpdate(
             9,
             List.of(
                 new LinkStateUpdate.Entry(record, 3, true, 500),
                 new LinkStateUpdate.Entry(LinkStateRecord.createWithdrawal(8, 0, 7), 0, false, 0))),
-        new Flood(new Flood.Codec(payloads).type, 1, -1, TrafficClass.ALERT, 254, 900, probe),
+        new Flood(new Flood.Codec(payloads).type, 1, -1, TrafficClass.ALERT, 254, 900, ping),
         new Packet(
-            new Packet.Codec(19, payloads).type, 1, -1, 2, TrafficClass.BULK, 4, 1, IDS, probe),
+            new Packet.Codec(19, payloads).type, 1, -1, 2, TrafficClass.BULK, 4, 1, IDS, ping),
         new HopAcknowledgement(1, -1));
   }
 }

@@ -15,7 +15,7 @@ import org.guardmesh.core.wire.WireWriter;
 
 /** Devices that run only the link layer and routing, and record the notes that they receive. */
 final class RoutingNetwork {
-  /** Long enough for the relay set and link state of a small network to settle. */
+  /** Long enough for the backbone and link state of a small network to settle. */
   static final long SETTLE_MS = 10_000;
 
   /** A payload for floods and packets. */

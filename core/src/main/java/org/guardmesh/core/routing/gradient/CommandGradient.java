@@ -95,14 +95,14 @@ public final class CommandGradient {
     return isCommand() ? 0 : ticks.getAgeUs(context.getNowUs());
   }
 
-  /** Returns the route that costs less now. */
-  public Route getBestRoute() {
-    return uplinkCost < meshCost ? Route.UPLINK : Route.MESH;
+  /** Returns the path that costs less now. */
+  public CommandPath getBestPath() {
+    return uplinkCost < meshCost ? CommandPath.UPLINK : CommandPath.MESH;
   }
 
-  /** Returns this node's cost to command over {@code route}, or {@link #NO_PATH}. */
-  public int getCost(Route route) {
-    return switch (route) {
+  /** Returns this node's cost to command over {@code path}, or {@link #NO_PATH}. */
+  public int getCost(CommandPath path) {
+    return switch (path) {
       case MESH -> meshCost;
       case UPLINK -> uplinkCost;
       case FLOOD -> flood.getOwnCost(context.getNowUs());
@@ -111,19 +111,19 @@ public final class CommandGradient {
 
   /** Returns the best next hop to command on any medium, or null at command or without a path. */
   public @Nullable Neighbor getNextHop() {
-    List<Neighbor> ranked = rankNeighbors(getBestRoute(), 1);
+    List<Neighbor> ranked = rankNeighbors(getBestPath(), 1);
     return ranked.isEmpty() ? null : ranked.get(0);
   }
 
   /**
-   * Returns up to {@code count} next hops on {@code route} that hear each other, closest to command
+   * Returns up to {@code count} next hops on {@code path} that hear each other, closest to command
    * first. A later {@code attempt} prefers reliable links to long ones.
    */
   public List<Neighbor> findCandidates(
-      Route route, int count, int attempt, boolean prefersLongHops) {
+      CommandPath path, int count, int attempt, boolean prefersLongHops) {
     List<Neighbor> ranked =
         rankNeighbors(
-            route,
+            path,
             attempt >= 2 ? 1 : prefersLongHops ? LONG_HOP_LINK_WEIGHT : CANDIDATE_LINK_WEIGHT);
     List<Neighbor> candidates = new ArrayList<>(count);
     if (ranked.isEmpty()) {
@@ -138,11 +138,11 @@ public final class CommandGradient {
           && neighbor.getMedium() == Medium.RADIO
           && hearsAll(neighbor, candidates)
           && (candidates.isEmpty()
-              || getAdvertisedCost(route, neighbor) <= getCost(route) - Neighbor.UNIT_COST / 2)) {
+              || getAdvertisedCost(path, neighbor) <= getCost(path) - Neighbor.UNIT_COST / 2)) {
         candidates.add(neighbor);
       }
     }
-    candidates.sort(Comparator.comparingInt(neighbor -> getLoadedCost(route, neighbor)));
+    candidates.sort(Comparator.comparingInt(neighbor -> getLoadedCost(path, neighbor)));
     return candidates;
   }
 
@@ -202,22 +202,22 @@ public final class CommandGradient {
   /**
    * Returns the neighbors that are closer to command, by their cost plus the weighted link cost.
    */
-  private List<Neighbor> rankNeighbors(Route route, double linkWeight) {
+  private List<Neighbor> rankNeighbors(CommandPath path, double linkWeight) {
     List<Neighbor> ranked = new ArrayList<>();
     if (isCommand()) {
       return ranked;
     }
     updateCosts();
-    double linkFactor = linkWeight * (route == Route.MESH ? getLoadFactor() : 1);
+    double linkFactor = linkWeight * (path == CommandPath.MESH ? getLoadFactor() : 1);
     List<Neighbor> neighbors = link.getNeighbors();
     long[] keys = new long[neighbors.size()];
     int keyCount = 0;
-    for (int index = 0; index < keys.length && getCost(route) != NO_PATH; index++) {
-      int cost = getAdvertisedCost(route, neighbors.get(index));
-      int linkCost = cost < getCost(route) ? getLinkCost(neighbors.get(index)) : NO_PATH;
+    for (int index = 0; index < keys.length && getCost(path) != NO_PATH; index++) {
+      int cost = getAdvertisedCost(path, neighbors.get(index));
+      int linkCost = cost < getCost(path) ? getLinkCost(neighbors.get(index)) : NO_PATH;
       if (linkCost < NO_PATH) {
         keys[keyCount++] =
-            (long) (getLoadedCost(route, neighbors.get(index)) + linkCost * linkFactor)
+            (long) (getLoadedCost(path, neighbors.get(index)) + linkCost * linkFactor)
                     << Integer.SIZE
                 | index;
       }
@@ -229,19 +229,19 @@ public final class CommandGradient {
     return ranked;
   }
 
-  private int getAdvertisedCost(Route route, Neighbor neighbor) {
-    if (route == Route.FLOOD) {
+  private int getAdvertisedCost(CommandPath path, Neighbor neighbor) {
+    if (path == CommandPath.FLOOD) {
       return flood.getCost(neighbor);
     }
     if (neighbor.getMedium() == Medium.UPLINK) {
       boolean isUsable =
-          route == Route.UPLINK
+          path == CommandPath.UPLINK
               && neighbor.equals(relay)
               && (relayRoundTripUs <= MAX_LIVE_ROUND_TRIP_US || isCutOff());
       return isUsable ? 0 : NO_PATH;
     }
     GradientAdvert advert = findAdvert(neighbor);
-    if (advert == null || route == Route.UPLINK) {
+    if (advert == null || path == CommandPath.UPLINK) {
       return advert == null ? NO_PATH : advert.uplinkCost();
     }
     return ticks.isStale(advert.sequence(), context.getNowUs()) ? NO_PATH : advert.meshCost();
@@ -261,17 +261,17 @@ public final class CommandGradient {
       loadedCost = 0;
       return;
     }
-    meshCost = hasMeshPath() ? computeCost(Route.MESH, false) : NO_PATH;
-    loadedCost = computeCost(Route.MESH, true);
+    meshCost = hasMeshPath() ? computeCost(CommandPath.MESH, false) : NO_PATH;
+    loadedCost = computeCost(CommandPath.MESH, true);
     long nowUs = context.getNowUs();
     pathSearchEndUs =
         getMeshPathAgeUs() < CommandTicks.PATH_TIMEOUT_US / 2
             ? Long.MAX_VALUE
             : Math.min(pathSearchEndUs, nowUs + PATH_SEARCH_US);
-    if (relay != null && getAdvertisedCost(Route.UPLINK, relay) == 0) {
+    if (relay != null && getAdvertisedCost(CommandPath.UPLINK, relay) == 0) {
       uplinkConfirmedUs = nowUs;
     }
-    int cost = computeCost(Route.UPLINK, false);
+    int cost = computeCost(CommandPath.UPLINK, false);
     // Without the age limit, costs would count to infinity after the last uplink has failed.
     uplinkCost =
         cost < MAX_UPLINK_DETOUR_COST
@@ -284,13 +284,13 @@ public final class CommandGradient {
    * Returns the mean cost through the best few neighbors. The minimum alone would follow whichever
    * long link has been lucky, whereas the mean grows smoothly with distance and favors redundancy.
    */
-  private int computeCost(Route route, boolean isLoaded) {
+  private int computeCost(CommandPath path, boolean isLoaded) {
     Arrays.fill(bestCosts, NO_PATH);
     double linkFactor = isLoaded ? getLoadFactor() : 1;
     for (Neighbor neighbor : link.getNeighbors()) {
-      int cost = getAdvertisedCost(route, neighbor);
+      int cost = getAdvertisedCost(path, neighbor);
       if (isLoaded) {
-        cost = cost < meshCost ? getLoadedCost(route, neighbor) : NO_PATH;
+        cost = cost < meshCost ? getLoadedCost(path, neighbor) : NO_PATH;
       }
       int index = bestCosts.length - 1;
       cost += cost < bestCosts[index] ? (int) (linkFactor * getLinkCost(neighbor)) : 0;
@@ -312,12 +312,12 @@ public final class CommandGradient {
     return 1 + LOAD_WEIGHT * load * load;
   }
 
-  private int getLoadedCost(Route route, Neighbor neighbor) {
-    if (route == Route.FLOOD) {
+  private int getLoadedCost(CommandPath path, Neighbor neighbor) {
+    if (path == CommandPath.FLOOD) {
       return flood.getPenalizedCost(neighbor);
     }
-    GradientAdvert advert = route == Route.MESH ? findAdvert(neighbor) : null;
-    return advert == null ? getAdvertisedCost(route, neighbor) : advert.loadedCost();
+    GradientAdvert advert = path == CommandPath.MESH ? findAdvert(neighbor) : null;
+    return advert == null ? getAdvertisedCost(path, neighbor) : advert.loadedCost();
   }
 
   private @Nullable GradientAdvert findAdvert(Neighbor neighbor) {

@@ -12,12 +12,12 @@ final class CommandTicks {
   private static final long BREAK_TIMEOUT_US = 450_000;
 
   private static final int MIN_BREAK_TICKS = 4;
-  private static final long LONG_AGO_US = Long.MIN_VALUE / 2;
+  private static final long NEVER_US = Long.MIN_VALUE / 2;
 
   /** The newest tick from any neighbor, which proves that some path exists. */
   private int newestTick;
 
-  private long newestUs = LONG_AGO_US;
+  private long newestUs = NEVER_US;
 
   /** The newest tick from a cheaper neighbor, which proves that this node's own paths exist. */
   private int pathTick;
@@ -27,7 +27,7 @@ final class CommandTicks {
   /** The last tick that came over a path that then broke. */
   private int staleTick;
 
-  private long breakUs = LONG_AGO_US;
+  private long breakUs = NEVER_US;
 
   long getAgeUs(long nowUs) {
     return nowUs - newestUs;

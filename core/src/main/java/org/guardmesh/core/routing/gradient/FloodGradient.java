@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The costs to command that the copies of its latest flood carried.
  *
- * <p>They lead along the relay set and ignore load, so their paths are worse than the beacons'. But
+ * <p>They lead along the backbone and ignore load, so their paths are worse than the beacons'. But
  * one flood replaces all of them, so they contain no dead end that is older than that flood,
  * whereas the beacons' costs take seconds to rise behind a break. See journal/dead-ends.md.
  */

@@ -10,7 +10,7 @@ import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.routing.Flooder;
 
 /**
- * Restarts a flood that stopped. A member of the relay set broadcasts the records that it obtained
+ * Restarts a flood that stopped. A member of the backbone broadcasts the records that it obtained
  * outside a flood, and so does each member for which they are new. After a partition heals, records
  * thus cross the other side in milliseconds for each hop, instead of one beacon interval.
  */
@@ -49,7 +49,7 @@ final class RepairSpreader {
   }
 
   void spread(List<AlertRecord> records) {
-    if (records.isEmpty() || !flooder.isRelay()) {
+    if (records.isEmpty() || !flooder.isBackbone()) {
       return;
     }
     if (queue.size() >= MAX_QUEUE_SIZE) {

@@ -11,20 +11,20 @@ import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
 
 /**
- * Keeps this node's membership of the relay set current, and selects the relay that advertises it.
+ * Keeps this node's membership of the backbone current, and selects the member that advertises it.
  *
- * <p>Nodes apply {@link RelayElection} at random times and announce a change at once, so two
+ * <p>Nodes apply {@link BackboneElection} at random times and announce a change at once, so two
  * neighbors rarely act on the same view; when they do, the next evaluation corrects it.
  */
-final class RelaySet {
+final class Backbone {
   private static final long MEAN_INTERVAL_US = 500_000;
   private static final long STATUS_LIFETIME_US = 100_000;
-  private static final int MIN_GOOD_RELAYS = 2;
+  private static final int MIN_GOOD_MEMBERS = 2;
   private static final int MAX_SILENCE_FACTOR = 4;
 
   /** A neighbor with its cost and status sampled once for an evaluation. */
-  private record Sample(Neighbor neighbor, int cost, boolean isRelay)
-      implements RelayElection.Link {
+  private record Sample(Neighbor neighbor, int cost, boolean isBackbone)
+      implements BackboneElection.Link {
     @Override
     public int getId() {
       return neighbor.getId();
@@ -47,12 +47,12 @@ final class RelaySet {
   private final Counters<RoutingCounter> counters;
   private final Timer timer;
   private final List<Neighbor> dependents = new ArrayList<>();
-  private RelayStatus status = RelayStatus.INITIAL;
+  private BackboneStatus status = BackboneStatus.INITIAL;
   private int bridgeCount;
-  private int relayNeighborCount;
+  private int memberNeighborCount;
   private Runnable changeListener = () -> {};
 
-  RelaySet(NodeContext context, LinkLayer link, NeighborStatuses statuses) {
+  Backbone(NodeContext context, LinkLayer link, NeighborStatuses statuses) {
     this.context = context;
     this.link = link;
     this.statuses = statuses;
@@ -71,31 +71,31 @@ final class RelaySet {
     return neighbor.getCost() > MAX_SILENCE_FACTOR * cost ? Neighbor.UNUSABLE_COST : cost;
   }
 
-  /** Sets the action that runs when this node joins or leaves the relay set. */
+  /** Sets the action that runs when this node joins or leaves the backbone. */
   void setChangeListener(Runnable listener) {
     changeListener = listener;
   }
 
-  boolean isRelay() {
-    return status.isRelay();
+  boolean isBackbone() {
+    return status.isBackbone();
   }
 
-  /** Returns the relay that advertises this node, or 0 if it is a relay itself or hears none. */
-  int getSelectedRelay() {
-    return status.selectedRelay();
+  /** Returns the member that advertises this node, or 0 if it is a member itself or hears none. */
+  int getAdvertiserId() {
+    return status.advertiserId();
   }
 
   /**
-   * Returns the radio neighbors for which a missed flood matters: relays, and nodes that hear few
-   * relays. Some may have left the neighbor table since the last evaluation.
+   * Returns the radio neighbors for which a missed flood matters: members, and nodes that hear few
+   * members. Some may have left the neighbor table since the last evaluation.
    */
   List<Neighbor> getDependents() {
     return dependents;
   }
 
-  /** Returns the number of relays in radio range at the last evaluation. */
-  int getRelayNeighborCount() {
-    return relayNeighborCount;
+  /** Returns the number of members in radio range at the last evaluation. */
+  int getMemberNeighborCount() {
+    return memberNeighborCount;
   }
 
   /** Returns the number of bridging uplinks at the last evaluation. */
@@ -116,7 +116,7 @@ final class RelaySet {
     for (Neighbor neighbor : link.getNeighbors()) {
       int cost = getSettledCost(neighbor);
       if (cost < Neighbor.UNUSABLE_COST && statuses.isKnown(neighbor)) {
-        Sample sample = new Sample(neighbor, cost, statuses.isRelay(neighbor));
+        Sample sample = new Sample(neighbor, cost, statuses.isBackbone(neighbor));
         switch (neighbor.getMedium()) {
           case RADIO -> radioLinks.add(sample);
           case LAN -> lanLinks.add(sample);
@@ -124,53 +124,55 @@ final class RelaySet {
         }
       }
     }
-    List<Sample> backbone = RelayElection.findBackboneLinks(radioLinks);
-    relayNeighborCount = (int) radioLinks.stream().filter(Sample::isRelay).count();
+    List<Sample> essentialLinks = BackboneElection.findEssentialLinks(radioLinks);
+    memberNeighborCount = (int) radioLinks.stream().filter(Sample::isBackbone).count();
     boolean isGateway = bridgeCount > 0 || (!radioLinks.isEmpty() && !lanLinks.isEmpty());
     if (radioLinks.isEmpty()) {
       updateStatus(isGateway || isNeededOnLan(lanLinks), false, lanLinks);
     } else {
-      boolean isNeeded = RelayElection.isNeeded(radioLinks, backbone, isRelay());
+      boolean isNeeded = BackboneElection.isNeeded(radioLinks, essentialLinks, isBackbone());
       updateStatus(isGateway || isNeeded, isSparse(radioLinks), radioLinks);
     }
-    updateDependents(radioLinks, backbone);
+    updateDependents(radioLinks, essentialLinks);
   }
 
-  /** A LAN is a clique, so it needs one relay, which a gateway usually is. */
+  /** A LAN is a clique, so it needs one member, which a gateway usually is. */
   private static boolean isNeededOnLan(List<Sample> lanLinks) {
-    return !lanLinks.isEmpty() && lanLinks.stream().noneMatch(Sample::isRelay);
+    return !lanLinks.isEmpty() && lanLinks.stream().noneMatch(Sample::isBackbone);
   }
 
   private static boolean isSparse(List<Sample> radioLinks) {
-    int goodRelayCount = 0;
+    int goodMemberCount = 0;
     for (Sample sample : radioLinks) {
-      if (sample.isRelay() && sample.cost() <= RelayElection.FAIR_COST) {
-        goodRelayCount++;
+      if (sample.isBackbone() && sample.cost() <= BackboneElection.FAIR_COST) {
+        goodMemberCount++;
       }
     }
-    return goodRelayCount < MIN_GOOD_RELAYS;
+    return goodMemberCount < MIN_GOOD_MEMBERS;
   }
 
-  private void updateDependents(List<Sample> radioLinks, List<Sample> backbone) {
+  private void updateDependents(List<Sample> radioLinks, List<Sample> essentialLinks) {
     dependents.clear();
-    // A relay's weak link to another matters unless a third relay, not just any node, bypasses it.
-    List<Sample> relayLinks = new ArrayList<>(isRelay() ? radioLinks : backbone);
-    relayLinks.removeIf(sample -> !sample.isRelay());
-    for (Sample sample : isRelay() ? RelayElection.findBackboneLinks(relayLinks) : relayLinks) {
+    // A member's weak link to another matters unless a third member, not just any node, bypasses
+    // it.
+    List<Sample> memberLinks = new ArrayList<>(isBackbone() ? radioLinks : essentialLinks);
+    memberLinks.removeIf(sample -> !sample.isBackbone());
+    for (Sample sample :
+        isBackbone() ? BackboneElection.findEssentialLinks(memberLinks) : memberLinks) {
       dependents.add(sample.neighbor());
     }
-    for (Sample sample : backbone) {
-      if (!sample.isRelay() && statuses.isSparse(sample.neighbor())) {
+    for (Sample sample : essentialLinks) {
+      if (!sample.isBackbone() && statuses.isSparse(sample.neighbor())) {
         dependents.add(sample.neighbor());
       }
     }
   }
 
-  private void updateStatus(boolean isRelay, boolean isSparse, List<Sample> links) {
-    boolean isChanged = isRelay != status.isRelay();
-    status = new RelayStatus(isRelay, isSparse, isRelay ? 0 : selectRelay(links));
+  private void updateStatus(boolean isBackbone, boolean isSparse, List<Sample> links) {
+    boolean isChanged = isBackbone != status.isBackbone();
+    status = new BackboneStatus(isBackbone, isSparse, isBackbone ? 0 : selectAdvertiser(links));
     if (isChanged) {
-      counters.increment(RoutingCounter.RELAY_STATUS_CHANGED);
+      counters.increment(RoutingCounter.BACKBONE_STATUS_CHANGED);
       long deadlineUs = context.getNowUs() + STATUS_LIFETIME_US;
       link.broadcast(Medium.RADIO, TrafficClass.CONTROL, status, deadlineUs);
       link.broadcast(Medium.LAN, TrafficClass.CONTROL, status, deadlineUs);
@@ -179,14 +181,14 @@ final class RelaySet {
   }
 
   /** Keeps the current selection while its link is fair, because each change costs link state. */
-  private int selectRelay(List<Sample> links) {
+  private int selectAdvertiser(List<Sample> links) {
     int bestId = 0;
     int bestCost = Neighbor.UNUSABLE_COST;
     for (Sample sample : links) {
-      if (!sample.isRelay()) {
+      if (!sample.isBackbone()) {
         continue;
       }
-      if (sample.getId() == status.selectedRelay() && sample.cost() <= RelayElection.FAIR_COST) {
+      if (sample.getId() == status.advertiserId() && sample.cost() <= BackboneElection.FAIR_COST) {
         return sample.getId();
       }
       if (sample.cost() < bestCost) {

@@ -7,12 +7,12 @@ import org.guardmesh.core.link.Neighbor;
 /**
  * The rule that prunes multipoint relays to a connected set, as a function of two-hop knowledge.
  *
- * <p>A node is redundant when one connected group of the relays that it hears reaches the node
+ * <p>A node is redundant when one connected group of the members that it hears reaches the node
  * itself and every neighbor that it could serve: any path through the node then has a detour
- * through that group. Where the rule holds at every non-relay, the relays are connected and
+ * through that group. Where the rule holds at every non-member, the members are connected and
  * dominate the network.
  */
-final class RelayElection {
+final class BackboneElection {
   /** What the rule reads of one neighbor. */
   interface Link {
     int getId();
@@ -21,7 +21,7 @@ final class RelayElection {
 
     int getCostTo(int deviceId);
 
-    boolean isRelay();
+    boolean isBackbone();
   }
 
   /** The highest cost of a link that floods rely on wherever such links suffice. */
@@ -30,20 +30,20 @@ final class RelayElection {
   /** The highest cost of a detour that keeps a node out of the set; the gap is the hysteresis. */
   static final int FAIR_COST = 6 * Neighbor.UNIT_COST;
 
-  private RelayElection() {}
+  private BackboneElection() {}
 
   /**
-   * Returns the neighbors that this node must serve unless relays do: those over good links, and
+   * Returns the neighbors that this node must serve unless members do: those over good links, and
    * those over a weak link that no common neighbor bypasses with two cheaper links.
    */
-  static <L extends Link> List<L> findBackboneLinks(List<L> links) {
-    List<L> backbone = new ArrayList<>(links.size());
+  static <L extends Link> List<L> findEssentialLinks(List<L> links) {
+    List<L> essentialLinks = new ArrayList<>(links.size());
     for (L link : links) {
       if (link.getCost() <= GOOD_COST || !isBypassed(link, links)) {
-        backbone.add(link);
+        essentialLinks.add(link);
       }
     }
-    return backbone;
+    return essentialLinks;
   }
 
   private static boolean isBypassed(Link weakLink, List<? extends Link> links) {
@@ -57,34 +57,35 @@ final class RelayElection {
   }
 
   /**
-   * Returns whether no connected group of relays serves both this node and all of {@code backbone}.
+   * Returns whether no connected group of members serves both this node and all of {@code
+   * essentialLinks}.
    *
-   * @param isRelay whether this node is a relay now, which it stays until good links replace it
+   * @param isBackbone whether this node is a member now, which it stays until good links replace it
    */
   static boolean isNeeded(
-      List<? extends Link> links, List<? extends Link> backbone, boolean isRelay) {
+      List<? extends Link> links, List<? extends Link> essentialLinks, boolean isBackbone) {
     int bestCost = Neighbor.UNUSABLE_COST;
     List<Link> ungrouped = new ArrayList<>();
     for (Link link : links) {
       bestCost = Math.min(bestCost, link.getCost());
-      if (link.isRelay()) {
+      if (link.isBackbone()) {
         ungrouped.add(link);
       }
     }
     // Where interference degrades every link, the best that there is counts as good.
-    int maxCost = isRelay ? Math.min(FAIR_COST, Math.max(GOOD_COST, bestCost)) : FAIR_COST;
+    int maxCost = isBackbone ? Math.min(FAIR_COST, Math.max(GOOD_COST, bestCost)) : FAIR_COST;
     for (Link link : links) {
-      if (link.isRelay()
+      if (link.isBackbone()
           && link.getCost() <= Math.max(maxCost, bestCost)
           && ungrouped.remove(link)
-          && isServingAll(extractGroup(link, ungrouped, maxCost), backbone, maxCost)) {
+          && isServingAll(extractGroup(link, ungrouped, maxCost), essentialLinks, maxCost)) {
         return false;
       }
     }
-    return !backbone.isEmpty();
+    return !essentialLinks.isEmpty();
   }
 
-  /** Moves the relays that are connected to {@code first} out of {@code ungrouped}. */
+  /** Moves the members that are connected to {@code first} out of {@code ungrouped}. */
   private static List<Link> extractGroup(Link first, List<Link> ungrouped, int maxCost) {
     List<Link> group = new ArrayList<>();
     group.add(first);
@@ -99,8 +100,8 @@ final class RelayElection {
   }
 
   private static boolean isServingAll(
-      List<Link> group, List<? extends Link> backbone, int maxCost) {
-    for (Link link : backbone) {
+      List<Link> group, List<? extends Link> essentialLinks, int maxCost) {
+    for (Link link : essentialLinks) {
       if (!isServed(link, group, Math.max(maxCost, link.getCost()))) {
         return false;
       }
@@ -110,8 +111,8 @@ final class RelayElection {
 
   private static boolean isServed(Link link, List<Link> group, int maxCost) {
     for (int index = 0; index < group.size(); index++) {
-      Link relay = group.get(index);
-      if (relay.getId() == link.getId() || relay.getCostTo(link.getId()) <= maxCost) {
+      Link member = group.get(index);
+      if (member.getId() == link.getId() || member.getCostTo(link.getId()) <= maxCost) {
         return true;
       }
     }

@@ -15,11 +15,11 @@ import net.jqwik.api.constraints.IntRange;
 import org.guardmesh.core.link.Neighbor;
 import org.junit.jupiter.api.Test;
 
-class RelayElectionTest {
+class BackboneElectionTest {
   private static final int MAX_ROUNDS = 30;
 
-  private record MatrixLink(int[][] costs, int selfId, int id, boolean isRelay)
-      implements RelayElection.Link {
+  private record MatrixLink(int[][] costs, int selfId, int id, boolean isBackbone)
+      implements BackboneElection.Link {
     @Override
     public int getId() {
       return id;
@@ -37,28 +37,28 @@ class RelayElectionTest {
   }
 
   @Property(tries = 200, seed = "1")
-  void relaysShouldConnectEveryPairThatTheLinksConnect(
+  void membersShouldConnectEveryPairThatTheLinksConnect(
       @ForAll long seed,
       @ForAll @IntRange(min = 2, max = 80) int nodeCount,
       @ForAll @IntRange(min = 10, max = 150) int sideM) {
     int[][] costs = createCosts(new SplittableRandom(seed), nodeCount, sideM);
-    boolean[] isRelay = electRelays(costs);
+    boolean[] isBackbone = electMembers(costs);
     boolean[] allNodes = new boolean[nodeCount];
     Arrays.fill(allNodes, true);
     for (int origin = 0; origin < nodeCount; origin++) {
-      assertThat(findReached(costs, isRelay, origin))
+      assertThat(findReached(costs, isBackbone, origin))
           .isEqualTo(findReached(costs, allNodes, origin));
     }
   }
 
   @Test
-  void shouldElectFewRelaysInADenseVenue() {
-    boolean[] isRelay = electRelays(createCosts(new SplittableRandom(1), 400, 140));
-    int relayCount = 0;
-    for (boolean value : isRelay) {
-      relayCount += value ? 1 : 0;
+  void shouldElectFewMembersInADenseVenue() {
+    boolean[] isBackbone = electMembers(createCosts(new SplittableRandom(1), 400, 140));
+    int memberCount = 0;
+    for (boolean value : isBackbone) {
+      memberCount += value ? 1 : 0;
     }
-    assertThat(relayCount).isBetween(20, 100);
+    assertThat(memberCount).isBetween(20, 100);
   }
 
   /** Scatters nodes on a square. Links are clean to 18 m and reach 25 m; a tenth are missing. */
@@ -79,22 +79,23 @@ class RelayElectionTest {
     return costs;
   }
 
-  private static boolean[] electRelays(int[][] costs) {
-    boolean[] isRelay = new boolean[costs.length];
+  private static boolean[] electMembers(int[][] costs) {
+    boolean[] isBackbone = new boolean[costs.length];
     for (int round = 0; round < MAX_ROUNDS; round++) {
-      boolean[] before = isRelay.clone();
+      boolean[] before = isBackbone.clone();
       for (int selfId = 0; selfId < costs.length; selfId++) {
         List<MatrixLink> links = new ArrayList<>();
         for (int id = 0; id < costs.length; id++) {
           if (costs[selfId][id] < Neighbor.UNUSABLE_COST) {
-            links.add(new MatrixLink(costs, selfId, id, isRelay[id]));
+            links.add(new MatrixLink(costs, selfId, id, isBackbone[id]));
           }
         }
-        isRelay[selfId] =
-            RelayElection.isNeeded(links, RelayElection.findBackboneLinks(links), isRelay[selfId]);
+        isBackbone[selfId] =
+            BackboneElection.isNeeded(
+                links, BackboneElection.findEssentialLinks(links), isBackbone[selfId]);
       }
-      if (Arrays.equals(before, isRelay)) {
-        return isRelay;
+      if (Arrays.equals(before, isBackbone)) {
+        return isBackbone;
       }
     }
     throw new AssertionError("the election did not converge in " + MAX_ROUNDS + " rounds");

@@ -3,7 +3,7 @@ package org.guardmesh.core.routing;
 import java.util.Arrays;
 
 /** An undirected weighted graph on device IDs, as adjacency lists in flat arrays. */
-final class RelayGraph {
+final class BackboneGraph {
   static final int NO_EDGE = 0;
 
   // An edge is an index into edges, which holds the next edge, the target and the cost.
@@ -13,7 +13,7 @@ final class RelayGraph {
   private int[] edges = new int[1024 * EDGE_INTS];
   private int lastEdge = NO_EDGE;
 
-  RelayGraph(int capacity) {
+  BackboneGraph(int capacity) {
     firstEdges = new int[capacity];
   }
 

@@ -6,8 +6,8 @@ import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
 
 /** A ping request or reply. */
-record Probe(Kind kind, long sequence, byte[] payload) implements Message {
-  static final MessageType<Probe> TYPE = new MessageType<>(23, Probe::decode);
+record Ping(Kind kind, long sequence, byte[] payload) implements Message {
+  static final MessageType<Ping> TYPE = new MessageType<>(23, Ping::decode);
   static final int MAX_PAYLOAD_BYTES = 256;
 
   /** What the receiver does; the ordinal is the wire code. */
@@ -30,9 +30,9 @@ record Probe(Kind kind, long sequence, byte[] payload) implements Message {
     writer.writeBytes(payload);
   }
 
-  private static Probe decode(WireReader reader) {
+  private static Ping decode(WireReader reader) {
     Kind[] kinds = Kind.values();
-    return new Probe(
+    return new Ping(
         kinds[reader.readVarint(kinds.length - 1)],
         reader.readLong(),
         reader.readBytes(reader.readVarint(MAX_PAYLOAD_BYTES)));
