@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The captured frames of one medium, and the checks that apply to each delivered frame. */
@@ -14,7 +15,6 @@ final class CaptureLog {
   private final double maxAgeMs;
   private final Promise stalePromise;
   private final Findings findings;
-  private final ShedOrder shedOrder;
   private final Map<Integer, Map<Long, Capture>> capturesBySource = new TreeMap<>();
   private final Samples agesMs = new Samples();
 
@@ -24,17 +24,11 @@ final class CaptureLog {
     private long latestFrame = Long.MIN_VALUE;
   }
 
-  CaptureLog(
-      String medium,
-      double maxAgeMs,
-      Promise stalePromise,
-      Findings findings,
-      ShedOrder shedOrder) {
+  CaptureLog(String medium, double maxAgeMs, Promise stalePromise, Findings findings) {
     this.medium = medium;
     this.maxAgeMs = maxAgeMs;
     this.stalePromise = stalePromise;
     this.findings = findings;
-    this.shedOrder = shedOrder;
   }
 
   void add(
@@ -84,17 +78,19 @@ final class CaptureLog {
   }
 
   /**
-   * Adds to {@code share} and to the shed order whether {@code decoder} received each of {@code
-   * captures} whose whole lifetime lies in {@code eligible}.
+   * Tells {@code consumer} whether {@code decoder} received each of {@code captures} whose whole
+   * lifetime lies in {@code eligible}.
    */
-  void countDeliveries(Collection<Capture> captures, Spans eligible, Decoder decoder, Share share) {
+  void forEachDueFrame(
+      Collection<Capture> captures,
+      Spans eligible,
+      Decoder decoder,
+      BiConsumer<Capture, Boolean> consumer) {
     for (int span = 0; span < eligible.getCount(); span++) {
       for (Capture capture : captures) {
         if (eligible.getStartMs(span) <= capture.timeMs()
             && capture.timeMs() < eligible.getEndMs(span) - maxAgeMs) {
-          boolean isDelivered = decoder.receivedIndexes.get(capture.index());
-          share.add(isDelivered);
-          shedOrder.add(capture, isDelivered);
+          consumer.accept(capture, decoder.receivedIndexes.get(capture.index()));
         }
       }
     }

@@ -55,7 +55,7 @@ final class RequestLog<S, R extends Request> {
     return requests;
   }
 
-  private List<R> getRequests(int device, S subject) {
+  List<R> getRequests(int device, S subject) {
     return requestsByDevice.getOrDefault(device, Map.of()).getOrDefault(subject, List.of());
   }
 }

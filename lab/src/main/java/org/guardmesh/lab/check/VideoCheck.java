@@ -2,6 +2,7 @@ package org.guardmesh.lab.check;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,10 @@ final class VideoCheck {
   /** A viewing that is shorter than this and gets no live frame gives no join sample. */
   private static final double MIN_VIEWING_MS = 1000;
 
+  /** A served feed is live for this share of the requested time, less an allowance per request. */
+  private static final double MIN_SERVED_SHARE = 0.93;
+
+  private static final double JOIN_ALLOWANCE_MS = 1000;
   private static final int FRAMES_PER_SECOND = 30;
   private static final int MIN_CAMERA_KBPS = 900;
   private static final int MIN_BITRATE_FRAME_COUNT = 300;
@@ -30,12 +35,14 @@ final class VideoCheck {
   private final Connectivity connectivity;
   private final Findings findings;
   private final CaptureLog captures;
+  private final ShedOrder shedOrder;
   private final Samples joinsMs = new Samples();
   private final Samples screenJoinsMs = new Samples();
   private final Samples freezesMs = new Samples();
   private final Share liveShare = new Share();
   private final Share screenLiveShare = new Share();
   private final Map<Audience, Share> liveShareByAudience = new HashMap<>();
+  private final Map<Audience, Share> servedShareByAudience = new HashMap<>();
   private long capturedBytes;
   private long capturedFrameCount;
 
@@ -59,7 +66,8 @@ final class VideoCheck {
     this.roster = roster;
     this.connectivity = connectivity;
     this.findings = findings;
-    this.captures = new CaptureLog("video", MAX_AGE_MS, Promise.VIDEO_STALE, findings, shedOrder);
+    this.captures = new CaptureLog("video", MAX_AGE_MS, Promise.VIDEO_STALE, findings);
+    this.shedOrder = shedOrder;
   }
 
   void onPublish(int device, double timeMs) {
@@ -125,6 +133,21 @@ final class VideoCheck {
     liveShareByAudience
         .values()
         .forEach(share -> findings.addWorstShare("video_worst_feed_share", share));
+    if (liveShare.hasSamples()) {
+      findings.metrics.put("video_served_feed_count", (double) countServedFeeds());
+    }
+  }
+
+  private int countServedFeeds() {
+    Map<Integer, Boolean> isServedBySource = new HashMap<>();
+    servedShareByAudience.forEach(
+        (audience, share) -> {
+          if (share.hasSamples()) {
+            isServedBySource.merge(
+                audience.source(), share.getValue() >= MIN_SERVED_SHARE, Boolean::logicalAnd);
+          }
+        });
+    return Collections.frequency(isServedBySource.values(), true);
   }
 
   /** Silence runs from the request or a frame to the next frame or refusal. */
@@ -177,11 +200,13 @@ final class VideoCheck {
     if (isScreen) {
       screenLiveShare.add(liveMs, viewingMs);
     }
-    liveShareByAudience
-        .computeIfAbsent(new Audience(viewing.source, isScreen), unused -> new Share())
-        .add(liveMs, viewingMs);
-    captures.countDeliveries(
-        captures.getCaptures(viewing.source), eligible, viewing.decoder, new Share());
+    Audience audience = new Audience(viewing.source, isScreen);
+    liveShareByAudience.computeIfAbsent(audience, unused -> new Share()).add(liveMs, viewingMs);
+    servedShareByAudience
+        .computeIfAbsent(audience, unused -> new Share())
+        .add(liveMs, Math.max(0, eligible.getTotalMs() - JOIN_ALLOWANCE_MS));
+    captures.forEachDueFrame(
+        captures.getCaptures(viewing.source), eligible, viewing.decoder, shedOrder::add);
   }
 
   private static double findJoinMs(Viewing viewing, double[] waitsMs) {

@@ -1,15 +1,21 @@
 package org.guardmesh.lab.check;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 
 /** The push-to-talk promises and metrics. */
 final class VoiceCheck {
   private static final double MAX_AGE_MS = 400;
   private static final double MAX_REPLY_MS = 1000;
+  private static final double GRANT_ALLOWANCE_MS = 500;
   private static final int FRAMES_PER_SECOND = 50;
 
   final RequestLog<String, Press> presses = new RequestLog<>();
@@ -20,6 +26,7 @@ final class VoiceCheck {
   private final Connectivity connectivity;
   private final Findings findings;
   private final CaptureLog captures;
+  private final ShedOrder shedOrder;
 
   /** One press of a talk button and the node's replies. */
   static final class Press extends Request {
@@ -50,7 +57,8 @@ final class VoiceCheck {
     this.roster = roster;
     this.connectivity = connectivity;
     this.findings = findings;
-    this.captures = new CaptureLog("voice", MAX_AGE_MS, Promise.VOICE_STALE, findings, shedOrder);
+    this.captures = new CaptureLog("voice", MAX_AGE_MS, Promise.VOICE_STALE, findings);
+    this.shedOrder = shedOrder;
   }
 
   void onPress(int device, String talkgroup, boolean isEmergency, double timeMs) {
@@ -113,11 +121,9 @@ final class VoiceCheck {
   void finish() {
     checkPresses();
     checkHolds();
-    for (int talker : captures.getSources()) {
-      captures.getCaptures(talker).stream()
-          .collect(Collectors.groupingBy(Capture::talkgroup))
-          .forEach((talkgroup, speech) -> measureSpeech(talker, talkgroup, speech));
-    }
+    measureSpeech((talker, capture) -> true, shedOrder::add)
+        .ifPresent(share -> findings.metrics.put("voice_worst_talker_share", share));
+    measureFloors();
     captures.finish();
   }
 
@@ -187,19 +193,68 @@ final class VoiceCheck {
     findings.metrics.put("talk_overlap_max_ms", overlapMs);
   }
 
-  private void measureSpeech(int talker, String talkgroup, List<Capture> speech) {
+  private void measureFloors() {
+    Share floorShare = new Share();
+    List<Double> emergencyShares = new ArrayList<>();
+    for (Press press : presses.getRequests()) {
+      Spans due =
+          connectivity
+              .getRunning(press.device)
+              .clip(press.startMs + GRANT_ALLOWANCE_MS, press.endMs);
+      double heldMs = due.intersect(holds.getSpans(press.device, press.talkgroup)).getTotalMs();
+      floorShare.add(heldMs, due.getTotalMs());
+      if (press.isEmergency && !due.isEmpty()) {
+        emergencyShares.add(heldMs / due.getTotalMs());
+      }
+    }
+    findings.addShare("talk_floor_share", floorShare);
+    if (!emergencyShares.isEmpty()) {
+      double deliveredShare =
+          measureSpeech(this::isEmergencySpeech, (capture, isDelivered) -> {}).orElse(0);
+      findings.metrics.put(
+          "voice_emergency_share", deliveredShare * Collections.min(emergencyShares));
+    }
+  }
+
+  private boolean isEmergencySpeech(int talker, Capture capture) {
+    return presses.getRequests(talker, capture.talkgroup()).stream()
+        .anyMatch(
+            press ->
+                press.isEmergency && press.getSpan().covers(capture.timeMs(), capture.timeMs()));
+  }
+
+  /**
+   * Returns the lowest delivered share of any talker's frames that pass {@code filter}, at guards
+   * or at screens. {@code observer} is told whether each listener got each of those frames.
+   */
+  private OptionalDouble measureSpeech(
+      BiPredicate<Integer, Capture> filter, BiConsumer<Capture, Boolean> observer) {
+    List<Share> shares = new ArrayList<>();
+    for (int talker : captures.getSources()) {
+      captures.getCaptures(talker).stream()
+          .filter(capture -> filter.test(talker, capture))
+          .collect(Collectors.groupingBy(Capture::talkgroup))
+          .forEach(
+              (talkgroup, speech) ->
+                  shares.addAll(measureTalker(talker, talkgroup, speech, observer)));
+    }
+    return shares.stream().filter(Share::hasSamples).mapToDouble(Share::getValue).min();
+  }
+
+  private List<Share> measureTalker(
+      int talker, String talkgroup, List<Capture> speech, BiConsumer<Capture, Boolean> observer) {
     Share atGuards = new Share();
     Share atScreens = new Share();
     for (int listener : roster.getMembers(talkgroup)) {
       if (listener != talker) {
-        captures.countDeliveries(
+        Share share = roster.isScreen(listener) ? atScreens : atGuards;
+        captures.forEachDueFrame(
             speech,
             connectivity.getConnected(talker, listener),
             getDecoder(talker, listener),
-            roster.isScreen(listener) ? atScreens : atGuards);
+            observer.andThen((capture, isDelivered) -> share.add(isDelivered)));
       }
     }
-    findings.addWorstShare("voice_worst_talker_share", atGuards);
-    findings.addWorstShare("voice_worst_talker_share", atScreens);
+    return List.of(atGuards, atScreens);
   }
 }

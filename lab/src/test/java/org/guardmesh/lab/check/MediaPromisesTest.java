@@ -7,9 +7,11 @@ import org.guardmesh.lab.history.HistoryEvent.Components;
 import org.guardmesh.lab.history.HistoryEvent.Corrupt;
 import org.guardmesh.lab.history.HistoryEvent.Talk;
 import org.guardmesh.lab.history.HistoryEvent.TalkEnd;
+import org.guardmesh.lab.history.HistoryEvent.TalkGrant;
 import org.guardmesh.lab.history.HistoryEvent.Unwatch;
 import org.guardmesh.lab.history.HistoryEvent.VideoRefused;
 import org.guardmesh.lab.history.HistoryEvent.VideoShow;
+import org.guardmesh.lab.history.HistoryEvent.VoiceCapture;
 import org.guardmesh.lab.history.HistoryEvent.VoicePlay;
 import org.guardmesh.lab.history.HistoryEvent.Watch;
 import org.junit.jupiter.api.Test;
@@ -138,5 +140,38 @@ class MediaPromisesTest {
     assertThat(history.check().metrics())
         .containsEntry("talk_grant_share", 0.0)
         .containsEntry("talk_emergency_grant_max_ms", Double.POSITIVE_INFINITY);
+  }
+
+  @Test
+  void feedIsServedOnlyIfLiveAtGuardsAndAtScreens() {
+    TestHistory history = createViewing().showVideo(2, 40, 200, 1, 0);
+
+    assertThat(history.check().metrics()).containsEntry("video_served_feed_count", 1.0);
+    history.add(new Watch(0, 5, 1)).showVideo(5, 60, 200, 1, 0);
+    assertThat(history.check().metrics()).containsEntry("video_served_feed_count", 0.0);
+  }
+
+  @Test
+  void emergencyShareIsDeliveredShareTimesFloorShare() {
+    TestHistory history =
+        new TestHistory()
+            .add(
+                new Talk(0, 1, "ops", true),
+                new TalkGrant(1500, 1, "ops"),
+                new TalkEnd(2500, 1, "ops"));
+    for (int frame = 0; frame < 50; frame++) {
+      double timeMs = 1500 + 20 * frame;
+      history.add(new VoiceCapture(timeMs, 1, "ops", frame), new VoicePlay(timeMs, 2, 1, frame));
+      if (frame < 40) {
+        history.add(new VoicePlay(timeMs, 5, 1, frame));
+      }
+    }
+
+    assertThat(history.check().metrics())
+        .containsEntry("talk_floor_share", 0.5)
+        .containsEntry("voice_emergency_share", 0.4);
+    assertThat(history.speak(2, 5000).check().metrics())
+        .containsEntry("voice_worst_talker_share", 0.0)
+        .containsEntry("voice_emergency_share", 0.4);
   }
 }
