@@ -12,11 +12,12 @@
     <module>node</module>
     <module>lab</module>
     <module>cli</module>
+    <module>system-tests</module>
     <module>dist</module>
   </modules>
 
   <properties>
-    <revision>0.3.0</revision>
+    <revision>0.4.0</revision>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
   </properties>
@@ -63,6 +64,12 @@
         <groupId>org.guardmesh</groupId>
         <artifactId>guardmesh-lab</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.guardmesh</groupId>
+        <artifactId>guardmesh-node</artifactId>
+        <version>${project.version}</version>
+        <type>test-jar</type>
       </dependency>
       <dependency>
         <groupId>org.bouncycastle</groupId>

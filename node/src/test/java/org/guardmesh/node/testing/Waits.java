@@ -1,0 +1,23 @@
+package org.guardmesh.node.testing;
+
+import static org.assertj.core.api.Assertions.fail;
+
+import java.time.Duration;
+import java.util.concurrent.Callable;
+
+/** Polls for a condition. The timeout only ends a test that has already failed. */
+public final class Waits {
+  public static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  private Waits() {}
+
+  public static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
+    long deadlineNs = System.nanoTime() + TIMEOUT.toNanos();
+    while (!condition.call()) {
+      if (System.nanoTime() > deadlineNs) {
+        fail("timed out waiting until " + description);
+      }
+      Thread.sleep(20);
+    }
+  }
+}

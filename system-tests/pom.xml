@@ -1,0 +1,43 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.guardmesh</groupId>
+    <artifactId>guardmesh-parent</artifactId>
+    <version>${revision}</version>
+  </parent>
+  <artifactId>guardmesh-system-tests</artifactId>
+  <description>Tests of node processes with browsers, ffmpeg and network namespaces.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.guardmesh</groupId>
+      <artifactId>guardmesh-cli</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.guardmesh</groupId>
+      <artifactId>guardmesh-node</artifactId>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.seleniumhq.selenium</groupId>
+      <artifactId>selenium-chrome-driver</artifactId>
+      <version>4.53.0</version>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <skipIfEmpty>true</skipIfEmpty>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
+</project>

@@ -1,0 +1,194 @@
+package org.guardmesh.system.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import org.guardmesh.system.testing.Polling;
+import org.guardmesh.system.testing.Programs;
+import org.openqa.selenium.By;
+import org.openqa.selenium.OutputType;
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.interactions.Actions;
+import org.openqa.selenium.logging.LogEntry;
+import org.openqa.selenium.logging.LogType;
+
+/** One headless Chromium with one page, driven by real pointer and keyboard input. */
+final class Browser implements AutoCloseable {
+  /** A viewport in CSS pixels. */
+  record Viewport(int width, int height) {}
+
+  static final Viewport PHONE = new Viewport(390, 780);
+  static final Viewport WALL = new Viewport(1920, 1080);
+
+  /** Selenium warns that it has no typed DevTools binding, which these tests do not use. */
+  private static final Logger SELENIUM_LOGGER = Logger.getLogger("org.openqa.selenium");
+
+  private final ChromeDriver driver;
+
+  Browser(Viewport viewport, List<String> arguments) throws IOException {
+    SELENIUM_LOGGER.setLevel(Level.SEVERE);
+    ChromeOptions options = new ChromeOptions();
+    options.setBinary(Programs.findProgram("chromium").toFile());
+    options.addArguments(
+        "--headless",
+        "--disable-gpu",
+        "--disable-quic",
+        "--disable-component-update",
+        "--disable-dev-shm-usage",
+        "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1");
+    options.addArguments(arguments);
+    if (System.getProperty("user.name").equals("root")) {
+      options.addArguments("--no-sandbox"); // Chromium refuses to start as root without it.
+    }
+    options.setScriptTimeout(Polling.TIMEOUT);
+    driver =
+        new ChromeDriver(
+            new ChromeDriverService.Builder()
+                .usingDriverExecutable(Programs.findProgram("chromedriver").toFile())
+                .withTimeout(Polling.TIMEOUT)
+                .build(),
+            options);
+    setViewport(viewport);
+    try (InputStream probe = Browser.class.getResourceAsStream("probe.js")) {
+      addStartupScript(new String(probe.readAllBytes(), StandardCharsets.UTF_8));
+    }
+  }
+
+  void setViewport(Viewport viewport) {
+    driver.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of(
+            "width",
+            viewport.width(),
+            "height",
+            viewport.height(),
+            "deviceScaleFactor",
+            1,
+            "mobile",
+            false));
+  }
+
+  /** Runs {@code source} before the scripts of every page that loads afterwards. */
+  void addStartupScript(String source) {
+    driver.executeCdpCommand("Page.addScriptToEvaluateOnNewDocument", Map.of("source", source));
+  }
+
+  /** Opens a node's console, and taps it once so that the browser allows sound. */
+  void openConsole(int port, String token) {
+    driver.get("http://127.0.0.1:%d/#token=%s".formatted(port, token));
+    enableSound();
+  }
+
+  void reloadPage() {
+    driver.navigate().refresh();
+    enableSound();
+  }
+
+  /** Leaves the console, which closes its connection and devices. */
+  void closePage() {
+    driver.get("about:blank");
+    assertNoPageErrors();
+  }
+
+  /** Returns the value of a JavaScript expression, awaiting it if it is a promise. */
+  Object evaluate(String expression, Object... arguments) {
+    return driver.executeScript("return " + expression, arguments);
+  }
+
+  long evaluateLong(String expression) {
+    return ((Number) evaluate(expression)).longValue();
+  }
+
+  double[] evaluateNumbers(String expression) {
+    return ((List<?>) evaluate(expression))
+        .stream().mapToDouble(value -> ((Number) value).doubleValue()).toArray();
+  }
+
+  /** Returns the rendered text of each visible element that matches {@code selector}. */
+  List<String> getTexts(String selector) {
+    String script =
+        "[...document.querySelectorAll(arguments[0])]"
+            + ".filter(element => element.checkVisibility()).map(element => element.innerText)";
+    return ((List<?>) evaluate(script, selector)).stream().map(String::valueOf).toList();
+  }
+
+  void waitForText(String selector, String expected) {
+    Polling.waitUntil(
+        () ->
+            assertThat(getTexts(selector)).as(selector).anyMatch(text -> text.contains(expected)));
+  }
+
+  void waitForCount(String selector, int expected) {
+    Polling.waitUntil(() -> assertThat(getTexts(selector)).as(selector).hasSize(expected));
+  }
+
+  void waitForCondition(String expression) {
+    Polling.waitUntil(() -> assertThat(evaluate(expression)).as(expression).isEqualTo(true));
+  }
+
+  void click(String selector) {
+    findElement(selector).click();
+  }
+
+  void type(String selector, CharSequence text) {
+    findElement(selector).sendKeys(text);
+  }
+
+  /** Holds the pointer down on an element until {@link #release}. */
+  void press(String selector) {
+    new Actions(driver, Duration.ZERO).clickAndHold(findElement(selector)).perform();
+  }
+
+  void release() {
+    new Actions(driver).release().perform();
+  }
+
+  void saveScreenshot(Path file) throws IOException {
+    Files.write(file, driver.getScreenshotAs(OutputType.BYTES));
+  }
+
+  @Override
+  public void close() {
+    try {
+      assertNoPageErrors();
+    } finally {
+      driver.quit();
+    }
+  }
+
+  private void enableSound() {
+    waitForText("#link-status", "");
+    waitForCount("#startup", 0);
+    click("#link-status");
+    waitForCount("#muted", 0);
+  }
+
+  private WebElement findElement(String selector) {
+    waitForText(selector, "");
+    return driver.findElements(By.cssSelector(selector)).stream()
+        .filter(WebElement::isDisplayed)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Uncaught exceptions and Content Security Policy violations fail every test. */
+  private void assertNoPageErrors() {
+    assertThat(driver.manage().logs().get(LogType.BROWSER).getAll())
+        .filteredOn(entry -> entry.getLevel().equals(Level.SEVERE))
+        .map(LogEntry::getMessage)
+        .filteredOn(message -> !message.matches(".*(Failed to load|WebSocket connection).*"))
+        .isEmpty();
+  }
+}

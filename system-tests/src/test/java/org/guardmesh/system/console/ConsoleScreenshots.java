@@ -1,0 +1,78 @@
+package org.guardmesh.system.console;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Writes screenshots to {@code cli/target/screenshots}. It runs only when it is named. */
+class ConsoleScreenshots {
+  private static final Path OUTPUT_DIRECTORY = Path.of("target/screenshots");
+
+  @Test
+  void captureWall() throws Exception {
+    Files.createDirectories(OUTPUT_DIRECTORY);
+    try (StubNode node = new StubNode(StubNode.SCREEN_ID);
+        Browser wall = new Browser(Browser.WALL, List.of())) {
+      new MatchNight(node).addHistory();
+      node.openIn(wall);
+      wall.waitForCount(".feed[data-state=live]", MatchNight.CAMERAS.size());
+      wall.type("#operator", "Okafor");
+      wall.click(".feed[data-source='1310'] [data-slot=pin]");
+      wall.click("#incidents [data-action=select]");
+      wall.waitForText("#escalation", "not acknowledged");
+      wall.saveScreenshot(OUTPUT_DIRECTORY.resolve("wall.png"));
+      wall.setViewport(new Browser.Viewport(1366, 700));
+      wall.click("#enlarge-map");
+      wall.saveScreenshot(OUTPUT_DIRECTORY.resolve("wall-laptop.png"));
+      wall.click("#enlarge-map");
+      wall.setViewport(Browser.PHONE);
+      wall.saveScreenshot(OUTPUT_DIRECTORY.resolve("wall-phone.png"));
+    }
+  }
+
+  @Test
+  void captureHandheld(@TempDir Path directory) throws Exception {
+    Files.createDirectories(OUTPUT_DIRECTORY);
+    TestMedia media = TestMedia.create(directory, "null");
+    try (StubNode node = new StubNode(1300);
+        Browser handheld = new Browser(Browser.PHONE, media.getBrowserArguments())) {
+      node.addEntry(640, "type", "crowd", "text", "Queue is backing up at the turnstiles");
+      node.startCamera(1310);
+      node.addEntry(1310, "type", "fight", "emergency", true, "text", "Two men fighting at gate B");
+      node.openIn(handheld);
+      handheld.click("#alerts [data-slot=watch]");
+      handheld.waitForText("#feed", "All layers");
+      handheld.saveScreenshot(OUTPUT_DIRECTORY.resolve("handheld-watching.png"));
+      handheld.click("#close-feed");
+
+      handheld.press("#emergency");
+      handheld.waitForText("#live", "LIVE");
+      handheld.release();
+      node.sendEvent("talk_granted", "talkgroup", node.getRequests("talk").get(0).get("talkgroup"));
+      node.addEntry(
+          StubNode.SCREEN_ID, "kind", "acknowledge", "subject", "1300-2", "text", "Okafor");
+      handheld.waitForText("#alerts", "Acknowledged");
+      handheld.waitForText("#talk", "Speak now");
+      handheld.saveScreenshot(OUTPUT_DIRECTORY.resolve("handheld-emergency.png"));
+      handheld.click("#stop");
+
+      node.setStatusField("command_reachable", false);
+      String text = "Evacuate now. Use the nearest exit.";
+      node.addEntry(StubNode.SCREEN_ID, "kind", "order", "subject", "all", "text", text);
+      handheld.waitForText("#link-status", "not reachable");
+      handheld.saveScreenshot(OUTPUT_DIRECTORY.resolve("handheld-order.png"));
+      handheld.click("#orders button");
+
+      handheld.setViewport(new Browser.Viewport(320, 568));
+      handheld.click("#toggle-report");
+      handheld.saveScreenshot(OUTPUT_DIRECTORY.resolve("handheld-small.png"));
+      handheld.setViewport(new Browser.Viewport(780, 390));
+      node.setRunning(false);
+      handheld.click("#report [value=medical]");
+      handheld.waitForText("#unsent", "Medical");
+      handheld.saveScreenshot(OUTPUT_DIRECTORY.resolve("handheld-landscape.png"));
+    }
+  }
+}

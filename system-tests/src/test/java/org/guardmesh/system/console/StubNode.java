@@ -1,0 +1,282 @@
+package org.guardmesh.system.console;
+
+import static org.guardmesh.node.api.Json.createObject;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+import org.guardmesh.core.service.video.VideoFrame;
+import org.guardmesh.core.service.voice.VoiceFrame;
+import org.guardmesh.lab.clip.DemoClip;
+import org.guardmesh.node.client.MediaFrames;
+
+/**
+ * A scripted stand-in for one node of the 2,462-device venue. It gives a page what a real node
+ * cannot on demand: frames past their deadline, chosen refusals, and a whole venue on two cores.
+ */
+final class StubNode implements AutoCloseable {
+  static final int SCREEN_ID = 2401;
+
+  private static final Path DEVICE_FILE = Path.of("../scenarios/pemberton/devices.csv");
+  private static final int PAGE_ENTRIES = 500;
+
+  private final int deviceId;
+  private final Map<Integer, Map<String, Object>> devices = new LinkedHashMap<>();
+  private final Map<String, Object> status;
+  private final List<Map<String, Object>> entries = new ArrayList<>();
+  private final List<Map<String, Object>> requests = new ArrayList<>();
+  private final Map<Integer, Boolean> pinsBySource = new TreeMap<>();
+  private final Map<Integer, DemoClip.Camera> watchedCameras = new TreeMap<>();
+  private final DemoClip clip = DemoClip.load();
+  private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+  private final ScheduledFuture<?> videoTask;
+  private final StubServer server = new StubServer(this::onRequest);
+  private List<?> contacts = List.of();
+  private boolean isSubscribed;
+  private long videoAgeUs;
+  private long frameNumber;
+
+  StubNode(int deviceId) throws IOException {
+    this.deviceId = deviceId;
+    for (String line : Files.readAllLines(DEVICE_FILE).stream().skip(1).toList()) {
+      String[] fields = line.split(",", -1);
+      int id = Integer.parseInt(fields[0]);
+      var post = createObject("x_m", Double.valueOf(fields[3]), "y_m", Double.valueOf(fields[4]));
+      List<String> talkgroups = fields[6].isEmpty() ? List.of() : List.of(fields[6].split(" "));
+      devices.put(
+          id,
+          createObject(
+              "id",
+              id,
+              "name",
+              fields[1],
+              "role",
+              fields[2],
+              "post",
+              post,
+              "talkgroups",
+              talkgroups));
+    }
+    status = new LinkedHashMap<>(devices.get(deviceId));
+    status.putAll(
+        Map.of(
+            "neighbor_count",
+            30,
+            "command_reachable",
+            true,
+            "mesh_path",
+            true,
+            "alerts_current",
+            true));
+    videoTask = timer.scheduleAtFixedRate(this::sendVideo, 0, 33_333, TimeUnit.MICROSECONDS);
+  }
+
+  void openIn(Browser browser) {
+    browser.openConsole(server.getPort(), "stub");
+  }
+
+  Map<String, Object> getDevice(int id) {
+    return devices.get(id);
+  }
+
+  /** Returns the page's requests for one operation, oldest first. */
+  synchronized List<Map<String, Object>> getRequests(String op) {
+    return requests.stream().filter(request -> request.get("op").equals(op)).toList();
+  }
+
+  synchronized void setStatusField(String name, Object value) {
+    status.put(name, value);
+  }
+
+  synchronized void setContacts(List<?> contacts) {
+    this.contacts = contacts;
+  }
+
+  void setRunning(boolean isRunning) {
+    synchronized (this) {
+      isSubscribed = false;
+    }
+    server.setAccepting(isRunning);
+  }
+
+  synchronized void startCamera(int source) {
+    pinsBySource.put(source, false);
+  }
+
+  /** Stops a feed, and refuses it to a page that is watching. */
+  synchronized void stopCamera(int source, String reason) {
+    pinsBySource.remove(source);
+    if (watchedCameras.remove(source) != null) {
+      sendEvent("video_refused", "source", source, "reason", reason);
+    }
+  }
+
+  /** Sets how old video frames are when they are sent. */
+  synchronized void setVideoAgeMs(long ageMs) {
+    videoAgeUs = ageMs * 1000;
+  }
+
+  /** Appends an alert, or whatever {@code namesAndValues} make of it, and returns its ID. */
+  synchronized String addEntry(int sender, Object... namesAndValues) {
+    String id = sender + "-" + entries.size();
+    Map<String, Object> entry =
+        createObject(
+            "id",
+            id,
+            "sender",
+            sender,
+            "created_at_ms",
+            System.currentTimeMillis(),
+            "post",
+            devices.get(sender).get("post"),
+            "kind",
+            "alert",
+            "type",
+            "",
+            "emergency",
+            false,
+            "text",
+            "",
+            "subject",
+            "");
+    entry.putAll(createObject(namesAndValues));
+    entries.add(entry);
+    if (isSubscribed) {
+      sendEntries(entries.size() - 1);
+    }
+    return id;
+  }
+
+  void sendEvent(String event, Object... namesAndValues) {
+    Map<String, Object> message = createObject(namesAndValues);
+    message.put("event", event);
+    server.sendJson(message);
+  }
+
+  synchronized void sendKeyframe(int source, byte[] payload) {
+    VideoFrame frame =
+        new VideoFrame(++frameNumber, 0, VideoFrame.NO_REFERENCE, getTimeUs(), payload);
+    server.sendFrame(MediaFrames.encodeVideo(source, frame));
+  }
+
+  void sendVoice(int source, String talkgroup, long number, long ageMs) {
+    VoiceFrame frame =
+        new VoiceFrame(number, getTimeUs() - ageMs * 1000, clip.getSpeechFrame(number));
+    server.sendFrame(MediaFrames.encodeVoice(source, talkgroup, frame));
+  }
+
+  @Override
+  public void close() {
+    videoTask.cancel(false);
+    timer.shutdown();
+    server.close();
+  }
+
+  private synchronized void onRequest(Map<String, Object> request) {
+    requests.add(request);
+    server.sendJson(createObject("call", request.get("call"), "result", runOperation(request)));
+  }
+
+  private Map<String, ?> runOperation(Map<String, Object> request) {
+    Integer source = (Integer) request.get("source");
+    String op = (String) request.get("op");
+    switch (op) {
+      case "subscribe_alerts" -> {
+        isSubscribed = true;
+        sendEntries(Integer.parseInt("0" + request.get("cursor")));
+      }
+      case "set_pinned" -> pinsBySource.put(source, (Boolean) request.get("pinned"));
+      case "watch" -> startWatch(source);
+      case "unwatch" -> watchedCameras.remove(source);
+      default -> {}
+    }
+    return switch (op) {
+      case "get_clock" -> Map.of("time_us", getTimeUs());
+      case "get_status" -> status;
+      case "get_roster" ->
+          Map.of("devices", List.copyOf(devices.values()), "talkgroups", listTalkgroups());
+      case "get_contacts" -> Map.of("contacts", contacts);
+      case "get_feeds" -> Map.of("feeds", listFeeds());
+      case "get_alert_status" -> Map.of("id", request.get("id"), "status", "sending");
+      case "submit_alert" -> Map.of("id", submitAlert(request), "status", "sending");
+      default -> Map.of();
+    };
+  }
+
+  private List<?> listFeeds() {
+    return pinsBySource.entrySet().stream()
+        .map(pin -> Map.of("source", pin.getKey(), "pinned", pin.getValue()))
+        .toList();
+  }
+
+  private List<?> listTalkgroups() {
+    return devices.values().stream()
+        .flatMap(device -> ((List<?>) device.get("talkgroups")).stream())
+        .distinct()
+        .map(name -> Map.of("name", name, "may_talk", true))
+        .toList();
+  }
+
+  private Object submitAlert(Map<String, Object> request) {
+    for (Map<String, Object> entry : entries) {
+      if (Objects.equals(entry.get("request_id"), request.get("request_id"))) {
+        return entry.get("id");
+      }
+    }
+    return addEntry(
+        deviceId,
+        request.entrySet().stream()
+            .flatMap(field -> List.of(field.getKey(), field.getValue()).stream())
+            .toArray());
+  }
+
+  private void sendEntries(int startIndex) {
+    int index = startIndex;
+    do {
+      List<?> page = entries.subList(index, Math.min(index + PAGE_ENTRIES, entries.size()));
+      index += page.size();
+      sendEvent("alerts", "alerts", page, "cursor", "" + index, "current", index == entries.size());
+    } while (index < entries.size());
+  }
+
+  private void startWatch(int source) {
+    if (pinsBySource.containsKey(source)) {
+      sendEvent("video_codec", "source", source, "codec", DemoClip.CODEC);
+      watchedCameras.put(source, clip.openCamera());
+    } else {
+      sendEvent("video_refused", "source", source, "reason", "not_publishing");
+    }
+  }
+
+  private synchronized void sendVideo() {
+    frameNumber++;
+    watchedCameras.forEach(
+        (source, camera) -> {
+          DemoClip.Frame frame = camera.readFrame();
+          long reference =
+              frame.isKeyframe()
+                  ? VideoFrame.NO_REFERENCE
+                  : frameNumber - frame.referenceDistance();
+          long captureTimeUs = getTimeUs() - videoAgeUs;
+          server.sendFrame(
+              MediaFrames.encodeVideo(
+                  source,
+                  new VideoFrame(
+                      frameNumber, frame.layer(), reference, captureTimeUs, frame.payload())));
+        });
+  }
+
+  private static long getTimeUs() {
+    return System.nanoTime() / 1000;
+  }
+}

@@ -1,0 +1,115 @@
+package org.guardmesh.system.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.guardmesh.system.testing.Polling;
+import org.junit.jupiter.api.Test;
+
+class WallPageTest extends PageTestBase {
+  WallPageTest() {
+    super(StubNode.SCREEN_ID, Browser.WALL);
+  }
+
+  @Test
+  void shouldEscalateAnEmergencyUntilItIsAcknowledged() {
+    node.openIn(page);
+    node.addEntry(1, "text", "first");
+    node.addEntry(2, "emergency", true, "text", MARKUP);
+    page.waitForText("#incidents", MARKUP);
+    assertThat(page.getTexts("#incidents li")).singleElement().asString().contains("2 alerts");
+
+    page.evaluate("probe.advanceClock(15000)");
+    page.waitForText("#escalation", "Emergency in zone-1 not acknowledged");
+    page.waitForCondition("probe.toneFrequenciesHz.length > 0");
+    page.click("#escalation");
+    page.click("#acknowledge");
+    page.waitForCount("#escalation", 0);
+    page.waitForText("#incidents", "Acknowledged by screen-1");
+    page.click("#resolve");
+    page.waitForText("#incident-summary", "0 open");
+    assertThat(
+            node.getRequests("submit_alert").stream()
+                .map(request -> request.get("request_id"))
+                .distinct())
+        .hasSize(4);
+  }
+
+  @Test
+  void shouldOpenANewIncidentsFeedWithoutDisplacingAPinnedOne() {
+    node.openIn(page);
+    int pinnedSource = MatchNight.CAMERAS.get(0);
+    node.addEntry(pinnedSource, "emergency", true);
+    page.click(".feed [data-slot=pin]");
+    page.waitForCount(".feed.pinned", 1);
+    MatchNight.CAMERAS.stream().skip(1).forEach(source -> node.addEntry(source, "emergency", true));
+    page.waitForCount(".feed", 12);
+
+    int newSource = 2400;
+    node.startCamera(newSource);
+    node.addEntry(newSource, "type", "fight");
+    page.waitForText(".feed[data-state=live]", "guard-2400");
+    assertThat(page.getTexts(".feed")).hasSize(12);
+    assertThat(page.getTexts(".feed.pinned"))
+        .singleElement()
+        .asString()
+        .contains("guard-" + pinnedSource);
+    waitForRequest("unwatch", 1);
+  }
+
+  @Test
+  void shouldSendAnOrderAndListWhoHasNotConfirmed() {
+    node.openIn(page);
+    page.type("#order-text", "Close the gates.");
+    page.type("#order-target", "zone-1");
+    page.press("#send-order");
+    assertThat(waitForRequest("submit_alert", 1))
+        .containsAllEntriesOf(Map.of("kind", "order", "subject", "zone-1"));
+    page.release();
+    page.waitForText("#orders", "79 of 79 not confirmed");
+
+    node.addEntry(StubNode.SCREEN_ID, "kind", "confirmed", "subject", "2401-0", "text", "1 3");
+    page.waitForText("#orders", "77 of 79 not confirmed");
+    page.click("#orders summary");
+    page.waitForText("#orders", "guard-2, guard-4,");
+  }
+
+  @Test
+  void shouldSearchAWholeNightAndTakeTheRollCall() {
+    node.addEntry(77, "text", "Lost child in a yellow coat", "created_at_ms", 0);
+    MatchNight night = new MatchNight(node);
+    night.addHistory();
+    MatchNight.CAMERAS.forEach(source -> node.stopCamera(source, "not_publishing"));
+    node.openIn(page);
+    page.waitForText("#incident-summary", "13 open");
+    page.type("#search", "YELLOW child");
+    page.waitForCount("#incidents li", 1);
+    page.waitForText("#incidents", "guard-77");
+
+    page.waitForText("#roll-summary", "2383 of 2400 in contact");
+    page.waitForCount("#roll-call [data-state=missing]", 17);
+    page.type("#guard-search", "guard-4");
+    page.waitForText("#roll-call", "gps position");
+    page.type("#guard-search", "1");
+    page.waitForText("#roll-call", "at assigned post");
+  }
+
+  @Test
+  void shouldListenToChosenTalkgroupsAndToAnEmergencysZone() {
+    node.openIn(page);
+    page.click("#talkgroups li:nth-child(4) button");
+    node.addEntry(1310, "emergency", true);
+    Polling.waitUntil(
+        () ->
+            assertThat(node.getRequests("set_talkgroups"))
+                .last()
+                .extracting(request -> request.get("talkgroups"))
+                .isEqualTo(List.of("all", "zone-1", "zone-22", "zone-3")));
+
+    page.press("#emergency-call");
+    assertThat(waitForRequest("talk", 1))
+        .containsAllEntriesOf(Map.of("talkgroup", "all", "emergency", true));
+    page.release();
+  }
+}
