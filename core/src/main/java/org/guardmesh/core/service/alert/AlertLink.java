@@ -7,6 +7,7 @@ import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.wire.Message;
 import org.guardmesh.core.wire.MessageType;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the alert service's messages in the class that suits the channel's state. Whatever expires
@@ -57,6 +58,10 @@ final class AlertLink {
 
   boolean isCrowded() {
     return link.isCrowded();
+  }
+
+  @Nullable Neighbor findNeighbor(Medium medium, int deviceId) {
+    return link.findNeighbor(medium, deviceId);
   }
 
   int getRadioNeighborCount() {

@@ -40,7 +40,7 @@ final class AlertLog implements LogFiles.Listener {
   private final Counters<AlertCounter> counters;
   private final AlertApi.Listener listener;
   private final LogFiles files;
-  private final StreamTable streams = new StreamTable();
+  private final ChainTable chains = new ChainTable();
   private final Cursors cursors = new Cursors();
   private final List<Entry> entries = new ArrayList<>();
   private final List<Observer> observers = new ArrayList<>();
@@ -83,7 +83,7 @@ final class AlertLog implements LogFiles.Listener {
     for (Entry entry : entriesByIndex.values()) {
       restoreClocks(entry.writerId(), entry.index(), entry.storedAtS());
       if (entry.record().isExpiry()) {
-        streams.expire(entry.record());
+        chains.expire(entry.record());
       }
     }
     entriesByIndex.values().forEach(this::restoreEntry);
@@ -91,8 +91,8 @@ final class AlertLog implements LogFiles.Listener {
     otherFrames.forEach(frame -> observers.forEach(observer -> observer.onRestored(frame)));
   }
 
-  StreamTable getStreams() {
-    return streams;
+  ChainTable getChains() {
+    return chains;
   }
 
   LogFiles getFiles() {
@@ -128,17 +128,17 @@ final class AlertLog implements LogFiles.Listener {
    * @param isPublished false for this node's own record, which peers must not see before its sync
    */
   void append(AlertRecord record, boolean isPublished) {
-    Entry entry = new Entry(++lastIndex, writerId, getRunClockS(), streams.add(record), record);
+    Entry entry = new Entry(++lastIndex, writerId, getRunClockS(), chains.add(record), record);
     entries.add(entry);
     files.append(entry);
     counters.increment(AlertCounter.ALERT_STORED);
     if (isPublished) {
-      streams.publish(record.getId());
+      chains.publish(record.getId());
     }
     if (record.isExpiry()) {
-      streams.expire(record);
+      chains.expire(record);
       int previousSize = entries.size();
-      entries.removeIf(held -> streams.findRecord(held.record().getId()) == null);
+      entries.removeIf(held -> chains.findRecord(held.record().getId()) == null);
       obsoleteCount += previousSize - entries.size();
       counters.add(AlertCounter.ALERT_EXPIRED, previousSize - entries.size());
     }
@@ -188,7 +188,7 @@ final class AlertLog implements LogFiles.Listener {
     for (LogFrame frame : frames) {
       if (frame instanceof Entry entry) {
         syncedIndex = entry.index();
-        streams.markSynced(entry.record().getId());
+        chains.markSynced(entry.record().getId());
         for (Observer observer : observers) {
           observer.onSynced(entry.record());
         }
@@ -216,13 +216,13 @@ final class AlertLog implements LogFiles.Listener {
   /** Skips an entry that has expired, or whose predecessor is corrupt in both copies. */
   private void restoreEntry(Entry entry) {
     AlertRecord record = entry.record();
-    if (streams.contains(record.getId()) || streams.findMissingPredecessor(record) != null) {
+    if (chains.contains(record.getId()) || chains.findMissingPredecessor(record) != null) {
       obsoleteCount++;
       return;
     }
-    streams.add(record);
-    streams.publish(record.getId());
-    streams.markSynced(record.getId());
+    chains.add(record);
+    chains.publish(record.getId());
+    chains.markSynced(record.getId());
     entries.add(entry);
     observers.forEach(observer -> observer.onRestored(entry));
   }

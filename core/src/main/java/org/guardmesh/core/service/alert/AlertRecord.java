@@ -54,8 +54,8 @@ final class AlertRecord {
   /**
    * Signs the record {@code id}.
    *
-   * @param previous the record before it in its stream, or null for the first
-   * @param heads the last known records of the sender's other streams
+   * @param previous the record before it in its chain, or null for the first
+   * @param heads the last known records of the sender's other chains
    */
   static AlertRecord sign(
       Keyring keyring,
@@ -96,7 +96,7 @@ final class AlertRecord {
     return id;
   }
 
-  /** Returns the predecessors in the sender's other streams. */
+  /** Returns the predecessors in the sender's other chains. */
   List<RecordId> getHeads() {
     return heads;
   }
@@ -126,7 +126,7 @@ final class AlertRecord {
    */
   boolean isSuccessorOf(AlertRecord previous) {
     return id.sequence() == previous.id.sequence() + 1
-        && id.stream().equals(previous.id.stream())
+        && id.chain().equals(previous.id.chain())
         && Arrays.equals(
             previous.computeHash(),
             new WireReader(signed.getPayload(), previousHashOffset, HASH_BYTES)

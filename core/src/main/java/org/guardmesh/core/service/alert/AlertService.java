@@ -8,6 +8,7 @@ import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.platform.Storage;
 import org.guardmesh.core.routing.Flooder;
+import org.guardmesh.core.routing.Router;
 import org.guardmesh.core.routing.RoutingService;
 import org.guardmesh.core.routing.gradient.CommandGradient;
 import org.jspecify.annotations.Nullable;
@@ -34,20 +35,22 @@ public final class AlertService implements AlertApi {
       AlertApi.Listener listener) {
     this.context = context;
     Flooder flooder = routing.getFlooder();
+    Router router = routing.getRouter();
     AlertLink link = new AlertLink(context, linkLayer);
     PeerSelector peers = new PeerSelector(context, linkLayer, routing, gradient, keyring);
     log = new AlertLog(context, storage, listener);
-    AlertParts parts =
-        new AlertParts(
-            context, linkLayer, link, flooder, routing.getRouter(), peers, keyring, log, listener);
     replicator = new Replicator(context, linkLayer, link, flooder, keyring, log);
-    tracker = new SaveTracker(parts, replicator.getAnnouncer());
-    outbox = new Outbox(parts, tracker);
+    tracker =
+        new SaveTracker(
+            context, link, router, peers, keyring, log, listener, replicator.getAnnouncer());
+    outbox = new Outbox(context, link, flooder, keyring, log, tracker);
     admission = new Admission(context);
-    ConfirmationCollector collector = new ConfirmationCollector(parts, outbox);
-    confirmations = new ConfirmationSender(parts, collector);
+    ConfirmationCollector collector =
+        new ConfirmationCollector(context, router, keyring, log, outbox);
+    confirmations =
+        new ConfirmationSender(context, router, peers, keyring, log, listener, collector);
     retention = new Retention(context, log, replicator, outbox);
-    StormReceipts stormReceipts = new StormReceipts(parts, replicator);
+    StormReceipts stormReceipts = new StormReceipts(context, flooder, keyring, replicator);
     boolean isScreen = context.getConfig().role() == Role.SCREEN;
     flooder.register(
         Receipt.TYPE,
@@ -62,7 +65,8 @@ public final class AlertService implements AlertApi {
     if (isScreen) {
       log.addObserver(stormReceipts);
     }
-    Witness witness = new Witness(parts, replicator, tracker::onReceipt);
+    Witness witness =
+        new Witness(context, link, router, peers, keyring, log, replicator, tracker::onReceipt);
     CloneDetector cloneDetector = new CloneDetector(context, replicator, outbox);
     List.of(tracker, outbox, admission, witness, collector, confirmations, cloneDetector)
         .forEach(log::addObserver);
@@ -104,7 +108,7 @@ public final class AlertService implements AlertApi {
     }
     boolean isOwn =
         recordId.getSender() == context.getDeviceId()
-            && (outbox.isAssigned(recordId) || log.getStreams().contains(recordId));
+            && (outbox.isAssigned(recordId) || log.getChains().contains(recordId));
     return isOwn ? tracker.getStatus(recordId) : null;
   }
 

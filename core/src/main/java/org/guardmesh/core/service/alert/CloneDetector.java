@@ -5,9 +5,9 @@ import org.guardmesh.core.platform.NodeContext;
 /**
  * Tells a cloned device from one that lost its disk, and reports the clone.
  *
- * <p>Both produce a stream of this device that this boot did not write. The node answers one with a
- * {@link RecordBody.Merge} that names it. A record that names <em>this</em> boot's stream, from
- * another stream, can only come from a second device that runs with the same credentials now.
+ * <p>Both produce a chain of this device that this boot did not write. The node answers one with a
+ * {@link RecordBody.Merge} that names it. A record that names <em>this</em> boot's chain, from
+ * another chain, can only come from a second device that runs with the same credentials now.
  */
 final class CloneDetector implements AlertLog.Observer {
   static final String ALERT_TYPE = "cloned_device";
@@ -30,12 +30,12 @@ final class CloneDetector implements AlertLog.Observer {
   public void onAppended(AlertRecord record) {
     RecordId id = record.getId();
     if (id.getSender() != context.getDeviceId()
-        || id.stream().equals(outbox.getStream())
+        || id.chain().equals(outbox.getChain())
         || record.isExpiry()
         || isReported) {
       return;
     }
-    if (record.getHeads().stream().anyMatch(head -> head.stream().equals(outbox.getStream()))) {
+    if (record.getHeads().stream().anyMatch(head -> head.chain().equals(outbox.getChain()))) {
       report();
     } else if (replicator.isCurrent() && context.getNowUs() >= nextMergeUs) {
       nextMergeUs = context.getNowUs() + MERGE_INTERVAL_US;

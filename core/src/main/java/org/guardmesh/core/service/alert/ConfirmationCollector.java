@@ -8,11 +8,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.crypto.Member;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.routing.Router;
 
 /**
  * Knows who has confirmed each order. A screen verifies the confirmations that it receives and
@@ -26,8 +28,9 @@ final class ConfirmationCollector implements AlertLog.Observer {
   /** Five digits and a space each. */
   private static final int IDS_PER_RECORD = AlertApi.MAX_TEXT_BYTES / 6;
 
-  private final AlertParts parts;
   private final NodeContext context;
+  private final Keyring keyring;
+  private final AlertLog log;
   private final Outbox outbox;
   private final Counters<AlertCounter> counters;
 
@@ -36,17 +39,17 @@ final class ConfirmationCollector implements AlertLog.Observer {
   private final Map<RecordId, BitSet> publishedByOrder = new HashMap<>();
   private final Map<RecordId, Set<Integer>> unpublishedByOrder = new LinkedHashMap<>();
 
-  ConfirmationCollector(AlertParts parts, Outbox outbox) {
-    this.parts = parts;
-    this.context = parts.context();
+  ConfirmationCollector(
+      NodeContext context, Router router, Keyring keyring, AlertLog log, Outbox outbox) {
+    this.context = context;
+    this.keyring = keyring;
+    this.log = log;
     this.outbox = outbox;
     this.counters = context.getCounters(AlertCounter.class);
 
     this.publishTimer = context.createTimer(this::publish);
-    parts
-        .router()
-        .register(
-            OrderConfirmation.TYPE, (origin, confirmation, hopCount) -> collect(confirmation));
+    router.register(
+        OrderConfirmation.TYPE, (origin, confirmation, hopCount) -> collect(confirmation));
   }
 
   /** Returns whether a {@code CONFIRMED} record lists {@code guardId}. */
@@ -56,7 +59,7 @@ final class ConfirmationCollector implements AlertLog.Observer {
   }
 
   boolean isOrder(RecordId id) {
-    AlertRecord record = parts.log().getStreams().findRecord(id);
+    AlertRecord record = log.getChains().findRecord(id);
     return record != null && record.getKind() == AlertApi.Kind.ORDER;
   }
 
@@ -70,8 +73,8 @@ final class ConfirmationCollector implements AlertLog.Observer {
   @Override
   public void onAppended(AlertRecord record) {
     if (record.isExpiry()) {
-      StreamTable streams = parts.log().getStreams();
-      publishedByOrder.keySet().removeIf(order -> streams.contains(order) && !isOrder(order));
+      ChainTable chains = log.getChains();
+      publishedByOrder.keySet().removeIf(order -> chains.contains(order) && !isOrder(order));
     } else if (record.getKind() == AlertApi.Kind.CONFIRMED) {
       AlertApi.Draft draft = record.decodeContent().draft();
       RecordId order = RecordId.parse(draft.subject());
@@ -103,7 +106,7 @@ final class ConfirmationCollector implements AlertLog.Observer {
         || isPublished(order, guardId)) {
       return;
     }
-    if (!parts.keyring().verify(OrderConfirmation.PURPOSE, confirmation.signed())) {
+    if (!keyring.verify(OrderConfirmation.PURPOSE, confirmation.signed())) {
       counters.increment(AlertCounter.ALERT_DROPPED_SIGNATURE);
       return;
     }

@@ -4,10 +4,12 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.routing.Router;
 import org.guardmesh.core.service.alert.AlertApi.Status;
 import org.jspecify.annotations.Nullable;
 
@@ -17,15 +19,30 @@ final class ConfirmationSender implements AlertLog.Observer {
   private static final long FIRST_RETRY_US = 4_000_000;
   private static final long MAX_RETRY_US = 16_000_000;
 
-  private final AlertParts parts;
   private final NodeContext context;
+  private final Router router;
+  private final PeerSelector peers;
+  private final Keyring keyring;
+  private final AlertLog log;
+  private final AlertApi.Listener listener;
   private final ConfirmationCollector collector;
   private final Timer timer;
   private final Map<RecordId, Backoff> pendingOrders = new LinkedHashMap<>();
 
-  ConfirmationSender(AlertParts parts, ConfirmationCollector collector) {
-    this.parts = parts;
-    this.context = parts.context();
+  ConfirmationSender(
+      NodeContext context,
+      Router router,
+      PeerSelector peers,
+      Keyring keyring,
+      AlertLog log,
+      AlertApi.Listener listener,
+      ConfirmationCollector collector) {
+    this.context = context;
+    this.router = router;
+    this.peers = peers;
+    this.keyring = keyring;
+    this.log = log;
+    this.listener = listener;
     this.collector = collector;
     this.timer = context.createTimer(this::onTimer);
   }
@@ -38,7 +55,7 @@ final class ConfirmationSender implements AlertLog.Observer {
           "forbidden", "a guard can acknowledge only an order, and has no order " + subject);
     }
     if (addPending(order, context.getNowUs())) {
-      parts.log().getFiles().append(new LogFrame.Confirmation(order));
+      log.getFiles().append(new LogFrame.Confirmation(order));
     }
     return ID_PREFIX + order;
   }
@@ -68,7 +85,7 @@ final class ConfirmationSender implements AlertLog.Observer {
       for (RecordId order : new ArrayList<>(pendingOrders.keySet())) {
         if (isPublished(order)) {
           pendingOrders.remove(order);
-          parts.listener().onAlertStatus(ID_PREFIX + order, Status.DELIVERED);
+          listener.onAlertStatus(ID_PREFIX + order, Status.DELIVERED);
         }
       }
     }
@@ -99,13 +116,11 @@ final class ConfirmationSender implements AlertLog.Observer {
     pendingOrders.forEach(
         (order, retry) -> {
           if (retry.getDueUs() <= context.getNowUs()) {
-            Integer screen = parts.peers().selectScreen(retry.getAttemptCount());
+            Integer screen = peers.selectScreen(retry.getAttemptCount());
             if (screen == null) {
               retry.resetAttempts();
             } else {
-              parts
-                  .router()
-                  .send(screen, TrafficClass.BULK, OrderConfirmation.sign(parts.keyring(), order));
+              router.send(screen, TrafficClass.BULK, OrderConfirmation.sign(keyring, order));
             }
             retry.onAttempt(context);
           }

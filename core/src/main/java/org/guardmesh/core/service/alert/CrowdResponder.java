@@ -57,7 +57,7 @@ final class CrowdResponder {
     addRecords(
         entries.subList(entries.size() - count, entries.size()).stream()
             .map(LogFrame.Entry::record)
-            .filter(record -> log.getStreams().isPublished(record.getId()))
+            .filter(record -> log.getChains().isPublished(record.getId()))
             .collect(Collectors.toList()));
   }
 

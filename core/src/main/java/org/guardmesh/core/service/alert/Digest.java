@@ -8,7 +8,7 @@ import org.guardmesh.core.wire.WireWriter;
 /**
  * The state of a node's log, in each beacon.
  *
- * @param recentHeads the streams that grew last, so that a neighbor can fetch in one round trip
+ * @param recentHeads the chains that grew last, so that a neighbor can fetch in one round trip
  */
 record Digest(long count, int hash, List<RecordId> recentHeads) implements Message {
   static final MessageType<Digest> TYPE =

@@ -18,7 +18,7 @@ import org.guardmesh.core.wire.Message;
 final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.BeaconSource {
   private static final int MAX_RECENT_HEADS = 12;
 
-  /** Bounds the search for distinct streams at the end of the log. */
+  /** Bounds the search for distinct chains at the end of the log. */
   private static final int MAX_SCANNED_ENTRIES = 256;
 
   private static final int HISTORY_SIZE = 48;
@@ -39,7 +39,7 @@ final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.BeaconSource
   private final LinkLayer linkLayer;
   private final AlertLink link;
   private final AlertLog log;
-  private final StreamTable streams;
+  private final ChainTable chains;
   private final Timer timer;
 
   private final long[] historyTimesUs = new long[HISTORY_SIZE];
@@ -56,7 +56,7 @@ final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.BeaconSource
     this.linkLayer = linkLayer;
     this.link = link;
     this.log = log;
-    this.streams = log.getStreams();
+    this.chains = log.getChains();
     this.timer = context.createTimer(this::onTimer);
   }
 
@@ -148,10 +148,10 @@ final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.BeaconSource
       }
       heads = listLastHeads(entryCount);
     }
-    return new Digest(streams.getDigestCount(), streams.getDigestHash(), heads);
+    return new Digest(chains.getDigestCount(), chains.getDigestHash(), heads);
   }
 
-  /** Returns the heads of the streams that the last {@code entryCount} entries belong to. */
+  /** Returns the heads of the chains that the last {@code entryCount} entries belong to. */
   private List<RecordId> listLastHeads(int entryCount) {
     if (entryCount == 0) {
       return List.of();
@@ -163,8 +163,8 @@ final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.BeaconSource
         index >= firstIndex && heads.size() < MAX_RECENT_HEADS;
         index--) {
       RecordId id = entries.get(index).record().getId();
-      if (streams.isPublished(id)
-          && heads.stream().noneMatch(head -> head.stream().equals(id.stream()))) {
+      if (chains.isPublished(id)
+          && heads.stream().noneMatch(head -> head.chain().equals(id.chain()))) {
         heads.add(id);
       }
     }

@@ -19,7 +19,7 @@ record Fetch(int round, int window, boolean isShared, List<Range> ranges) implem
   static final int MAX_WINDOW = 16;
   static final int MAX_RANGE_LENGTH = 255;
 
-  /** Consecutive records of one stream. */
+  /** Consecutive records of one chain. */
   record Range(RecordId first, int length) {}
 
   @Override

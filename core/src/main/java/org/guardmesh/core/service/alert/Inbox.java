@@ -27,7 +27,7 @@ final class Inbox {
 
   private final Keyring keyring;
   private final AlertLog log;
-  private final StreamTable streams;
+  private final ChainTable chains;
   private final GapListener gapListener;
   private final Counters<AlertCounter> counters;
   private final Map<RecordId, AlertRecord> pending = new LinkedHashMap<>();
@@ -36,14 +36,14 @@ final class Inbox {
   Inbox(NodeContext context, Keyring keyring, AlertLog log, GapListener gapListener) {
     this.keyring = keyring;
     this.log = log;
-    this.streams = log.getStreams();
+    this.chains = log.getChains();
     this.gapListener = gapListener;
     this.counters = context.getCounters(AlertCounter.class);
   }
 
   /** Returns whether the record is in the log, has expired, or waits for a predecessor. */
   boolean isKnown(RecordId id) {
-    return streams.contains(id) || pending.containsKey(id);
+    return chains.contains(id) || pending.containsKey(id);
   }
 
   /** Accepts the valid records among {@code records}, and returns those that were new. */
@@ -87,7 +87,7 @@ final class Inbox {
    * Appends {@code record} and all that waited for it, or returns the predecessor that it lacks.
    */
   private @Nullable RecordId insert(AlertRecord record) {
-    RecordId missing = streams.findMissingPredecessor(record);
+    RecordId missing = chains.findMissingPredecessor(record);
     if (missing != null) {
       defer(record, missing);
       return missing;
@@ -97,10 +97,10 @@ final class Inbox {
       if (!pending.isEmpty()) {
         pending.remove(next.getId());
       }
-      RecordId stillMissing = streams.findMissingPredecessor(next);
+      RecordId stillMissing = chains.findMissingPredecessor(next);
       if (stillMissing != null) {
         defer(next, stillMissing);
-      } else if (!streams.contains(next.getId())) {
+      } else if (!chains.contains(next.getId())) {
         log.append(next, true);
         releaseSuccessors(next, candidates);
       }

@@ -46,7 +46,7 @@ sealed interface LogFrame {
     }
   }
 
-  /** How far one of this device's own streams is saved, and how far it is delivered. */
+  /** How far one of this device's own chains is saved, and how far it is delivered. */
   record Progress(RecordId saved, int deliveredCount) implements LogFrame {
     private static final int CODE = 3;
 

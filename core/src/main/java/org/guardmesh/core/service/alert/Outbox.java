@@ -2,6 +2,7 @@ package org.guardmesh.core.service.alert;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
@@ -25,26 +26,28 @@ final class Outbox implements AlertLog.Observer {
   /** Keeps full bundles several hops apart, where they do not collide at hidden terminals. */
   private static final long FULL_BUNDLE_SPACING_US = 12_000;
 
-  /** The end of a stream that this boot writes. */
+  /** The end of a chain that this boot writes. */
   private static final class Tail {
-    final StreamId stream;
+    final ChainId chain;
     int assignedCount;
     @Nullable AlertRecord lastRecord;
 
-    Tail(StreamId stream) {
-      this.stream = stream;
+    Tail(ChainId chain) {
+      this.chain = chain;
     }
   }
 
   private record Unsigned(Tail tail, RecordId id, RecordBody body) {}
 
-  private final AlertParts parts;
   private final NodeContext context;
+  private final AlertLink link;
+  private final Flooder flooder;
+  private final Keyring keyring;
   private final AlertLog log;
   private final SaveTracker tracker;
   private final Tail mainTail;
 
-  /** Watermarks are kept forever, so they have a stream that does not depend on any alert. */
+  /** Watermarks are kept forever, so they have a chain that does not depend on any alert. */
   private final Tail expiryTail;
 
   private final long holdUntilUs;
@@ -59,25 +62,33 @@ final class Outbox implements AlertLog.Observer {
 
   private long lastFloodUs;
 
-  Outbox(AlertParts parts, SaveTracker tracker) {
-    this.parts = parts;
-    this.context = parts.context();
-    this.log = parts.log();
+  Outbox(
+      NodeContext context,
+      AlertLink link,
+      Flooder flooder,
+      Keyring keyring,
+      AlertLog log,
+      SaveTracker tracker) {
+    this.context = context;
+    this.link = link;
+    this.flooder = flooder;
+    this.keyring = keyring;
+    this.log = log;
     this.tracker = tracker;
-    this.mainTail = new Tail(new StreamId(context.getDeviceId(), log.getWriterId()));
-    this.expiryTail = new Tail(new StreamId(context.getDeviceId(), log.getWriterId() + 1));
+    this.mainTail = new Tail(new ChainId(context.getDeviceId(), log.getWriterId()));
+    this.expiryTail = new Tail(new ChainId(context.getDeviceId(), log.getWriterId() + 1));
     this.holdUntilUs = context.getNowUs() + BOOT_HOLD_US;
     this.signTimer = context.createTimer(this::signNext);
     this.floodTimer = context.createTimer(this::floodNext);
   }
 
-  StreamId getStream() {
-    return mainTail.stream;
+  ChainId getChain() {
+    return mainTail.chain;
   }
 
   /** Returns whether {@link #add} has returned {@code id}. */
   boolean isAssigned(RecordId id) {
-    return id.stream().equals(mainTail.stream) && id.sequence() <= mainTail.assignedCount;
+    return id.chain().equals(mainTail.chain) && id.sequence() <= mainTail.assignedCount;
   }
 
   /** Queues a record with this device's wall clock and post, and returns its ID. */
@@ -89,7 +100,7 @@ final class Outbox implements AlertLog.Observer {
   /** Queues a record and returns its ID. */
   RecordId add(RecordBody body) {
     Tail tail = body instanceof RecordBody.Expiry ? expiryTail : mainTail;
-    RecordId id = new RecordId(tail.stream, ++tail.assignedCount);
+    RecordId id = new RecordId(tail.chain, ++tail.assignedCount);
     unsigned.add(new Unsigned(tail, id, body));
     signTimer.scheduleNoLaterThan(Math.max(holdUntilUs, context.getNowUs()));
     return id;
@@ -114,10 +125,9 @@ final class Outbox implements AlertLog.Observer {
     for (Unsigned next = unsigned.poll(); next != null; next = unsigned.poll()) {
       Tail tail = next.tail();
       List<RecordId> heads =
-          tail.equals(mainTail) ? log.getStreams().listOtherHeads(tail.stream) : List.of();
-      tail.lastRecord =
-          AlertRecord.sign(parts.keyring(), next.id(), tail.lastRecord, heads, next.body());
-      if (!log.getStreams().contains(next.id())) {
+          tail.equals(mainTail) ? log.getChains().listOtherHeads(tail.chain) : List.of();
+      tail.lastRecord = AlertRecord.sign(keyring, next.id(), tail.lastRecord, heads, next.body());
+      if (!log.getChains().contains(next.id())) {
         unsynced.add(tail.lastRecord);
         log.append(tail.lastRecord, false);
       }
@@ -128,11 +138,11 @@ final class Outbox implements AlertLog.Observer {
   }
 
   private void publish(AlertRecord record) {
-    log.getStreams().publish(record.getId());
+    log.getChains().publish(record.getId());
     unsent.add(record);
     if (!floodTimer.isPending()) {
       long earliestUs =
-          parts.link().isSaturated()
+          link.isSaturated()
               ? lastFloodUs + SATURATED_FLOOD_INTERVAL_US
               : nominalFloodUs - (FLOOD_BURST - 1) * FLOOD_INTERVAL_US;
       floodTimer.scheduleAt(Math.max(context.getNowUs(), earliestUs));
@@ -141,12 +151,12 @@ final class Outbox implements AlertLog.Observer {
 
   private void floodNext() {
     long nowUs = context.getNowUs();
-    TrafficClass trafficClass = parts.link().promote(TrafficClass.ALERT);
-    parts.flooder().flood(trafficClass, Bundle.take(unsent), Flooder.UNLIMITED_HOPS);
+    TrafficClass trafficClass = link.promote(TrafficClass.ALERT);
+    flooder.flood(trafficClass, Bundle.take(unsent), Flooder.UNLIMITED_HOPS);
     lastFloodUs = nowUs;
     if (unsent.isEmpty()) {
       nominalFloodUs = Math.max(nominalFloodUs, nowUs) + FLOOD_INTERVAL_US;
-      tracker.onFlooded(mainTail.stream);
+      tracker.onFlooded(mainTail.chain);
     } else {
       floodTimer.scheduleAt(nowUs + FULL_BUNDLE_SPACING_US);
     }

@@ -32,7 +32,7 @@ sealed interface RecordBody {
     }
   }
 
-  /** A screen's statement that each stream has expired through the given record. */
+  /** A screen's statement that each chain has expired through the given record. */
   record Expiry(List<RecordId> watermarks) implements RecordBody {
     private static final int CODE = 17;
 

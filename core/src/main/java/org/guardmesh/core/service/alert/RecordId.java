@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * A record's stable ID. As a <em>head</em> it stands for that record and all before it.
  *
- * @param sequence the position in the stream, from 1
+ * @param sequence the position in the chain, from 1
  */
-record RecordId(StreamId stream, int sequence) {
+record RecordId(ChainId chain, int sequence) {
   static final int MAX_SEQUENCE = 999_999_999;
 
   /** The number of IDs that fit in one message beside a signature. */
@@ -31,20 +31,20 @@ record RecordId(StreamId stream, int sequence) {
     }
     int sender = Integer.parseInt(matcher.group(1));
     long bootId = Long.parseUnsignedLong(matcher.group(2), 16);
-    return new RecordId(new StreamId(sender, bootId), Integer.parseInt(matcher.group(3)));
+    return new RecordId(new ChainId(sender, bootId), Integer.parseInt(matcher.group(3)));
   }
 
   int getSender() {
-    return stream.sender();
+    return chain.sender();
   }
 
   void encode(WireWriter writer) {
-    writer.writeU16(stream.sender());
+    writer.writeU16(chain.sender());
     encodeWithoutSender(writer);
   }
 
   void encodeWithoutSender(WireWriter writer) {
-    writer.writeLong(stream.bootId());
+    writer.writeLong(chain.bootId());
     writer.writeVarint(sequence);
   }
 
@@ -53,12 +53,12 @@ record RecordId(StreamId stream, int sequence) {
   }
 
   static RecordId decode(int sender, WireReader reader) {
-    StreamId stream = new StreamId(sender, reader.readLong());
+    ChainId chain = new ChainId(sender, reader.readLong());
     int sequence = reader.readVarint(MAX_SEQUENCE);
     if (sequence == 0) {
       throw new MalformedException("sequence is 0");
     }
-    return new RecordId(stream, sequence);
+    return new RecordId(chain, sequence);
   }
 
   static void encodeAll(List<RecordId> ids, WireWriter writer) {
@@ -81,22 +81,17 @@ record RecordId(StreamId stream, int sequence) {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof RecordId id && sequence == id.sequence && stream.equals(id.stream);
+    return other instanceof RecordId id && sequence == id.sequence && chain.equals(id.chain);
   }
 
   @Override
   public int hashCode() {
-    return 31 * stream.hashCode() + sequence;
+    return 31 * chain.hashCode() + sequence;
   }
 
   @Override
   public String toString() {
-    String hex = Long.toHexString(stream.bootId());
-    return stream.sender()
-        + "-"
-        + "0000000000000000".substring(hex.length())
-        + hex
-        + "-"
-        + sequence;
+    String hex = Long.toHexString(chain.bootId());
+    return chain.sender() + "-" + "0000000000000000".substring(hex.length()) + hex + "-" + sequence;
   }
 }

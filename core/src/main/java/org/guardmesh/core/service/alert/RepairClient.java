@@ -55,7 +55,7 @@ final class RepairClient {
   private static final long MAX_SUMMARY_INTERVAL_US = 300_000;
   private static final long INVENTORY_LIFETIME_US = 1_500_000;
 
-  /** The missing suffix of a stream. */
+  /** The missing suffix of a chain. */
   private static final class Gap {
     int lastSequence;
     Neighbor source;
@@ -70,15 +70,15 @@ final class RepairClient {
 
   private final NodeContext context;
   private final AlertLink link;
-  private final StreamTable streams;
+  private final ChainTable chains;
   private final Inbox inbox;
   private final Counters<AlertCounter> counters;
   private final Timer timer;
   private final Timer summaryTimer;
   private final Medium medium;
   private final long timeoutUs;
-  private final Map<StreamId, Gap> gaps = new LinkedHashMap<>();
-  private final List<StreamId> requestedStreams = new ArrayList<>();
+  private final Map<ChainId, Gap> gaps = new LinkedHashMap<>();
+  private final List<ChainId> requestedChains = new ArrayList<>();
   private @Nullable Neighbor peer;
   private int round;
   private int window = Fetch.MAX_WINDOW / 2;
@@ -95,11 +95,10 @@ final class RepairClient {
   private long nextSummaryUs;
   private long summaryIntervalUs = MIN_SUMMARY_INTERVAL_US;
 
-  RepairClient(
-      NodeContext context, AlertLink link, StreamTable streams, Inbox inbox, Medium medium) {
+  RepairClient(NodeContext context, AlertLink link, ChainTable chains, Inbox inbox, Medium medium) {
     this.context = context;
     this.link = link;
-    this.streams = streams;
+    this.chains = chains;
     this.inbox = inbox;
     this.medium = medium;
     this.counters = context.getCounters(AlertCounter.class);
@@ -114,19 +113,19 @@ final class RepairClient {
   }
 
   /**
-   * Notes that {@code source} holds its stream through {@code head}, which is missing here.
+   * Notes that {@code source} holds its chain through {@code head}, which is missing here.
    *
    * @param pushWaitUs the time in which {@code source} is expected to send it unasked
    */
   void request(RecordId head, Neighbor source, long pushWaitUs) {
-    Gap gap = gaps.get(head.stream());
+    Gap gap = gaps.get(head.chain());
     if (gap == null) {
       if (gaps.size() == MAX_GAP_COUNT) {
         counters.increment(AlertCounter.ALERT_DROPPED_FETCH_TABLE_FULL);
         return;
       }
       gap = new Gap(source, context.getNowUs() + pushWaitUs + drawWaitUs(source));
-      gaps.put(head.stream(), gap);
+      gaps.put(head.chain(), gap);
       schedule(gap.dueUs);
     } else if ((head.sequence() >= gap.lastSequence || gap.timeoutCount > 0)
         && isBetterSource(source, gap)) {
@@ -139,7 +138,7 @@ final class RepairClient {
 
   void onInventory(Neighbor source, Inventory inventory) {
     for (RecordId head : inventory.heads()) {
-      if (!streams.contains(head)) {
+      if (!chains.contains(head)) {
         request(head, source, 0);
       }
     }
@@ -185,7 +184,7 @@ final class RepairClient {
       return;
     }
     if (!hasProgress) {
-      requestedStreams.forEach(gaps::remove);
+      requestedChains.forEach(gaps::remove);
     }
     if (replyCount >= window) {
       window = Math.min(2 * window, Fetch.MAX_WINDOW);
@@ -275,7 +274,7 @@ final class RepairClient {
   private void sendFetch() {
     long nowUs = context.getNowUs();
     List<Fetch.Range> ranges = new ArrayList<>();
-    requestedStreams.clear();
+    requestedChains.clear();
     Neighbor source = null;
     // After an unanswered round, the reply needs the retries of a unicast.
     isShared = medium == Medium.RADIO && unansweredCount == 0 && link.getContention().isHigh();
@@ -283,9 +282,9 @@ final class RepairClient {
       window = SHARED_WINDOW;
     }
     int budget = window * RECORDS_PER_REPLY;
-    Iterator<Map.Entry<StreamId, Gap>> iterator = gaps.entrySet().iterator();
+    Iterator<Map.Entry<ChainId, Gap>> iterator = gaps.entrySet().iterator();
     while (iterator.hasNext() && budget > 0 && ranges.size() < RecordId.MAX_LIST_SIZE) {
-      Map.Entry<StreamId, Gap> entry = iterator.next();
+      Map.Entry<ChainId, Gap> entry = iterator.next();
       Gap gap = entry.getValue();
       Fetch.Range range = findMissingRange(entry.getKey(), gap.lastSequence);
       if (range == null || gap.source.isRemoved()) {
@@ -297,7 +296,7 @@ final class RepairClient {
         source = source == null ? gap.source : source;
         ranges.add(range);
         if (source.equals(gap.source)) {
-          requestedStreams.add(entry.getKey());
+          requestedChains.add(entry.getKey());
         }
         budget -= range.length();
       }
@@ -330,18 +329,18 @@ final class RepairClient {
     }
   }
 
-  private Fetch.@Nullable Range findMissingRange(StreamId stream, int lastSequence) {
-    int first = streams.getCount(stream) + 1;
-    while (first <= lastSequence && inbox.isKnown(new RecordId(stream, first))) {
+  private Fetch.@Nullable Range findMissingRange(ChainId chain, int lastSequence) {
+    int first = chains.getCount(chain) + 1;
+    while (first <= lastSequence && inbox.isKnown(new RecordId(chain, first))) {
       first++;
     }
     int length = 0;
     while (first + length <= lastSequence
         && length < Fetch.MAX_RANGE_LENGTH
-        && !inbox.isKnown(new RecordId(stream, first + length))) {
+        && !inbox.isKnown(new RecordId(chain, first + length))) {
       length++;
     }
-    return length == 0 ? null : new Fetch.Range(new RecordId(stream, first), length);
+    return length == 0 ? null : new Fetch.Range(new RecordId(chain, first), length);
   }
 
   /** Does nothing while the gaps that a recent inventory or a storm revealed are being fetched. */
@@ -353,7 +352,7 @@ final class RepairClient {
       return;
     }
     counters.increment(AlertCounter.ALERT_SUMMARIES);
-    link.unicast(source, Summary.compute(streams));
+    link.unicast(source, Summary.compute(chains));
     nextSummaryUs = nowUs + summaryIntervalUs + drawBackoffUs();
     summaryIntervalUs = Math.min(2 * summaryIntervalUs, MAX_SUMMARY_INTERVAL_US);
   }

@@ -21,27 +21,27 @@ final class RepairServer {
   private static final int MAX_RECORDS_PER_REPLY = 16;
 
   private final AlertLink link;
-  private final StreamTable streams;
+  private final ChainTable chains;
 
-  RepairServer(AlertLink link, StreamTable streams) {
+  RepairServer(AlertLink link, ChainTable chains) {
     this.link = link;
-    this.streams = streams;
+    this.chains = chains;
   }
 
   /** Replies to {@code summary}, and returns whether the requester has records that this lacks. */
   boolean answerSummary(Neighbor requester, Summary summary) {
-    Summary local = summary.computeCounterpart(streams);
+    Summary local = summary.computeCounterpart(chains);
     List<RecordId> heads = new ArrayList<>();
-    for (StreamState stream : streams.getStreams()) {
-      if (stream.publishedCount > stream.expiredCount && local.differsFor(stream.id, summary)) {
-        heads.add(stream.getPublishedHead());
+    for (Chain chain : chains.getChains()) {
+      if (chain.publishedCount > chain.expiredCount && local.differsFor(chain.id, summary)) {
+        heads.add(chain.getPublishedHead());
       }
     }
     // A restarted requester needs its own heads first, to name them in its next record.
     // The rest go by bucket, so that a truncated reply completes some and the next omits those.
     heads.sort(
         Comparator.comparingInt(
-            head -> head.getSender() == requester.getId() ? -1 : summary.getBucket(head.stream())));
+            head -> head.getSender() == requester.getId() ? -1 : summary.getBucket(head.chain())));
     int replyIndex = 0;
     for (List<RecordId> page :
         RecordId.partition(heads.subList(0, Math.min(heads.size(), MAX_INVENTORY_HEADS)))) {
@@ -54,12 +54,12 @@ final class RepairServer {
   ArrayDeque<AlertRecord> listRecords(Fetch fetch) {
     ArrayDeque<AlertRecord> records = new ArrayDeque<>();
     for (Fetch.Range range : fetch.ranges()) {
-      StreamState stream = streams.findStream(range.first().stream());
-      if (stream != null && records.size() < fetch.window() * MAX_RECORDS_PER_REPLY) {
-        int first = Math.max(range.first().sequence(), stream.expiredCount + 1);
-        int last = Math.min(range.first().sequence() + range.length() - 1, stream.publishedCount);
+      Chain chain = chains.findChain(range.first().chain());
+      if (chain != null && records.size() < fetch.window() * MAX_RECORDS_PER_REPLY) {
+        int first = Math.max(range.first().sequence(), chain.expiredCount + 1);
+        int last = Math.min(range.first().sequence() + range.length() - 1, chain.publishedCount);
         for (int sequence = first; sequence <= last; sequence++) {
-          records.add(Objects.requireNonNull(stream.findRecord(sequence)));
+          records.add(Objects.requireNonNull(chain.findRecord(sequence)));
         }
       }
     }

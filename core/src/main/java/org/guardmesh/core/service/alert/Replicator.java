@@ -27,7 +27,7 @@ final class Replicator {
   private final NodeContext context;
   private final AlertLink link;
   private final AlertLog log;
-  private final StreamTable streams;
+  private final ChainTable chains;
   private final Inbox inbox;
   private final DigestAnnouncer announcer;
   private final RepairSpreader spreader;
@@ -53,13 +53,13 @@ final class Replicator {
     this.context = context;
     this.link = link;
     this.log = log;
-    this.streams = log.getStreams();
+    this.chains = log.getChains();
     this.counters = context.getCounters(AlertCounter.class);
     this.inbox = new Inbox(context, keyring, log, this::request);
     this.announcer = new DigestAnnouncer(context, linkLayer, link, log);
     this.spreader = new RepairSpreader(context, link, flooder);
     this.uplinkPusher = new UplinkPusher(context, linkLayer.getUplinkPort(), link, log);
-    this.server = new RepairServer(link, streams);
+    this.server = new RepairServer(link, chains);
     this.responder = new CrowdResponder(context, link, server, log);
     log.addObserver(announcer);
     log.addObserver(uplinkPusher);
@@ -96,9 +96,9 @@ final class Replicator {
     return result;
   }
 
-  /** Fetches the stream of {@code head} from {@code source}, unless it arrives otherwise. */
+  /** Fetches the chain of {@code head} from {@code source}, unless it arrives otherwise. */
   void request(RecordId head, Neighbor source) {
-    if (!streams.contains(head)) {
+    if (!chains.contains(head)) {
       getClient(source).request(head, source, 0);
     }
   }
@@ -115,7 +115,7 @@ final class Replicator {
     List<AlertRecord> newRecords = inbox.accept(bundle.records(), sender);
     if (!newRecords.isEmpty()) {
       spreader.onDemand();
-      passOn(newRecords, sender);
+      forwardRepaired(newRecords, sender);
     }
   }
 
@@ -125,11 +125,11 @@ final class Replicator {
     counters.add(AlertCounter.ALERT_REPAIRED, newRecords.size());
     getClient(sender).onReply(sender, reply, newRecords.size());
     if (!newRecords.isEmpty()) {
-      passOn(newRecords, sender);
+      forwardRepaired(newRecords, sender);
     }
   }
 
-  private void passOn(List<AlertRecord> records, Neighbor source) {
+  private void forwardRepaired(List<AlertRecord> records, Neighbor source) {
     uplinkPusher.onRepaired(records, source);
     announcer.onRepaired();
     spreader.spread(records);
@@ -138,7 +138,7 @@ final class Replicator {
   private void onDigest(Neighbor sender, Digest digest) {
     boolean hasUnnamedRecords = false;
     boolean isEqual =
-        digest.count() == streams.getDigestCount() && digest.hash() == streams.getDigestHash();
+        digest.count() == chains.getDigestCount() && digest.hash() == chains.getDigestHash();
     if (sender.getMedium() == Medium.UPLINK) {
       uplinkPusher.onDigest(sender, isEqual);
     } else if (sender.getMedium() == Medium.RADIO) {
@@ -158,8 +158,8 @@ final class Replicator {
 
   /** Returns whether {@code sender} has missing records besides its recent heads. */
   private boolean onDifferentDigest(Neighbor sender, Digest digest) {
-    long expectedCount = streams.getDigestCount();
-    int expectedHash = streams.getDigestHash();
+    long expectedCount = chains.getDigestCount();
+    int expectedHash = chains.getDigestHash();
     if (digest.count() < expectedCount && sender.getMedium() == Medium.RADIO) {
       announcer.onNeighborLagging(sender, expectedCount - digest.count());
       spreader.onDemand();
@@ -173,12 +173,12 @@ final class Replicator {
     }
     long pushWaitUs = uplinkPusher.getTimeoutUs(sender);
     for (RecordId head : digest.recentHeads()) {
-      int count = streams.getCount(head.stream());
+      int count = chains.getCount(head.chain());
       if (head.sequence() > count) {
         getClient(sender).request(head, sender, pushWaitUs);
         expectedCount += head.sequence() - count;
-        expectedHash += head.stream().computeHash(head.sequence());
-        expectedHash -= head.stream().computeHash(count);
+        expectedHash += head.chain().computeHash(head.sequence());
+        expectedHash -= head.chain().computeHash(count);
       }
     }
     if (digest.count() < expectedCount
@@ -219,6 +219,6 @@ final class Replicator {
 
   private RepairClient getClient(Neighbor neighbor) {
     return clients.computeIfAbsent(
-        neighbor.getMedium(), medium -> new RepairClient(context, link, streams, inbox, medium));
+        neighbor.getMedium(), medium -> new RepairClient(context, link, chains, inbox, medium));
   }
 }

@@ -61,7 +61,7 @@ final class Retention {
 
   private void expireOldRecords() {
     long cutoffS = log.getRunClockS() - periodS;
-    Map<StreamId, RecordId> watermarks = new LinkedHashMap<>();
+    Map<ChainId, RecordId> watermarks = new LinkedHashMap<>();
     boolean isRoundDue = false;
     for (LogFrame.Entry entry : log.getEntries()) {
       if (entry.storedAtS() >= cutoffS) {
@@ -69,7 +69,7 @@ final class Retention {
       }
       if (!entry.record().isExpiry()) {
         isRoundDue |= entry.storedAtS() < cutoffS - periodS / ROUNDS_PER_PERIOD;
-        watermarks.put(entry.record().getId().stream(), entry.record().getId());
+        watermarks.put(entry.record().getId().chain(), entry.record().getId());
       }
     }
     if (isRoundDue) {

@@ -5,12 +5,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.guardmesh.core.api.Protocol;
+import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.routing.Router;
 import org.guardmesh.core.service.alert.AlertApi.Status;
 
 /**
@@ -44,9 +46,9 @@ final class SaveTracker implements AlertLog.Observer {
   /** The wait before records of an earlier boot are followed up, and the poll for a route. */
   private static final long IDLE_POLL_US = 1_000_000;
 
-  /** The receipts for one stream. Each count is a prefix of it. */
+  /** The receipts for one chain. Each count is a prefix of it. */
   private static final class Progress {
-    final StreamState stream;
+    final Chain chain;
     final Backoff witnessRetry = new Backoff(FIRST_WITNESS_RETRY_US, MAX_WITNESS_RETRY_US);
     final Backoff queryRetry = new Backoff(FIRST_QUERY_RETRY_US, MAX_QUERY_RETRY_US);
     int bestWitness;
@@ -56,8 +58,8 @@ final class SaveTracker implements AlertLog.Observer {
     int deliveredCount;
     int queryDeferralCount;
 
-    Progress(StreamState stream) {
-      this.stream = stream;
+    Progress(Chain chain) {
+      this.chain = chain;
     }
 
     void addWitness(int witness, int count) {
@@ -71,22 +73,40 @@ final class SaveTracker implements AlertLog.Observer {
     }
 
     LogFrame toFrame() {
-      return new LogFrame.Progress(new RecordId(stream.id, savedCount), deliveredCount);
+      return new LogFrame.Progress(new RecordId(chain.id, savedCount), deliveredCount);
     }
   }
 
-  private final AlertParts parts;
   private final NodeContext context;
-  private final StreamTable streams;
+  private final AlertLink link;
+  private final Router router;
+  private final PeerSelector peers;
+  private final Keyring keyring;
+  private final AlertLog log;
+  private final AlertApi.Listener listener;
+  private final ChainTable chains;
   private final DigestAnnouncer announcer;
   private final Counters<AlertCounter> counters;
   private final Timer timer;
-  private final Map<StreamId, Progress> progressByStream = new LinkedHashMap<>();
+  private final Map<ChainId, Progress> progressByChain = new LinkedHashMap<>();
 
-  SaveTracker(AlertParts parts, DigestAnnouncer announcer) {
-    this.parts = parts;
-    this.context = parts.context();
-    this.streams = parts.log().getStreams();
+  SaveTracker(
+      NodeContext context,
+      AlertLink link,
+      Router router,
+      PeerSelector peers,
+      Keyring keyring,
+      AlertLog log,
+      AlertApi.Listener listener,
+      DigestAnnouncer announcer) {
+    this.context = context;
+    this.link = link;
+    this.router = router;
+    this.peers = peers;
+    this.keyring = keyring;
+    this.log = log;
+    this.listener = listener;
+    this.chains = log.getChains();
     this.announcer = announcer;
     this.counters = context.getCounters(AlertCounter.class);
     this.timer = context.createTimer(this::onTimer);
@@ -94,19 +114,19 @@ final class SaveTracker implements AlertLog.Observer {
 
   /** Returns the status of one of this device's records. */
   Status getStatus(RecordId id) {
-    StreamState stream = streams.findStream(id.stream());
-    Progress progress = progressByStream.get(id.stream());
+    Chain chain = chains.findChain(id.chain());
+    Progress progress = progressByChain.get(id.chain());
     // A screen signed the watermark of an expired record, so the record had reached command.
-    if ((stream != null && id.sequence() <= stream.expiredCount)
+    if ((chain != null && id.sequence() <= chain.expiredCount)
         || (progress != null && id.sequence() <= progress.deliveredCount)) {
       return Status.DELIVERED;
     }
     return progress != null && id.sequence() <= progress.savedCount ? Status.SAVED : Status.SENDING;
   }
 
-  /** Asks for receipts now that the published records of {@code stream} are flooded. */
-  void onFlooded(StreamId stream) {
-    Progress progress = progressByStream.get(stream);
+  /** Asks for receipts now that the published records of {@code chain} are flooded. */
+  void onFlooded(ChainId chain) {
+    Progress progress = progressByChain.get(chain);
     if (progress != null) {
       long nowUs = context.getNowUs();
       progress.witnessRetry.setDueUs(nowUs);
@@ -122,17 +142,17 @@ final class SaveTracker implements AlertLog.Observer {
   void onReceipt(Receipt receipt) {
     int signer = receipt.signed().getSigner();
     for (RecordId head : receipt.heads()) {
-      Progress progress = progressByStream.get(head.stream());
+      Progress progress = progressByChain.get(head.chain());
       if (progress == null || !isUseful(progress, signer, head.sequence())) {
         continue;
       }
-      if (!parts.keyring().verify(Receipt.PURPOSE, receipt.signed())) {
+      if (!keyring.verify(Receipt.PURPOSE, receipt.signed())) {
         counters.increment(AlertCounter.ALERT_DROPPED_SIGNATURE);
         return;
       }
-      int count = Math.min(head.sequence(), progress.stream.publishedCount);
+      int count = Math.min(head.sequence(), progress.chain.publishedCount);
       progress.addWitness(signer, count);
-      update(progress, parts.keyring().isCommand(signer) ? count : 0);
+      update(progress, keyring.isCommand(signer) ? count : 0);
     }
   }
 
@@ -141,7 +161,7 @@ final class SaveTracker implements AlertLog.Observer {
     if (frame instanceof LogFrame.Entry entry) {
       onAppended(entry.record());
     } else if (frame instanceof LogFrame.Progress saved) {
-      Progress progress = progressByStream.get(saved.saved().stream());
+      Progress progress = progressByChain.get(saved.saved().chain());
       if (progress != null) {
         progress.savedCount = Math.max(progress.savedCount, saved.saved().sequence());
         progress.deliveredCount = Math.max(progress.deliveredCount, saved.deliveredCount());
@@ -153,9 +173,9 @@ final class SaveTracker implements AlertLog.Observer {
   public void onAppended(AlertRecord record) {
     if (record.getId().getSender() == context.getDeviceId() && !record.isExpiry()) {
       Progress progress =
-          progressByStream.computeIfAbsent(
-              record.getId().stream(),
-              id -> new Progress(Objects.requireNonNull(streams.findStream(id))));
+          progressByChain.computeIfAbsent(
+              record.getId().chain(),
+              id -> new Progress(Objects.requireNonNull(chains.findChain(id))));
       long dueUs = context.getNowUs() + IDLE_POLL_US;
       progress.witnessRetry.advanceTo(dueUs);
       progress.queryRetry.advanceTo(dueUs + STORM_QUERY_DELAY_US);
@@ -166,7 +186,7 @@ final class SaveTracker implements AlertLog.Observer {
   @Override
   public void onSynced(AlertRecord record) {
     if (record.getId().getSender() == context.getDeviceId()) {
-      Progress progress = progressByStream.get(record.getId().stream());
+      Progress progress = progressByChain.get(record.getId().chain());
       if (progress != null) {
         update(progress, 0);
       }
@@ -175,8 +195,8 @@ final class SaveTracker implements AlertLog.Observer {
 
   @Override
   public void saveState(List<LogFrame> frames) {
-    progressByStream.values().removeIf(progress -> progress.stream.isExpired());
-    for (Progress progress : progressByStream.values()) {
+    progressByChain.values().removeIf(progress -> progress.chain.isExpired());
+    for (Progress progress : progressByChain.values()) {
       if (progress.savedCount > 0) {
         frames.add(progress.toFrame());
       }
@@ -184,15 +204,15 @@ final class SaveTracker implements AlertLog.Observer {
   }
 
   private boolean isUseful(Progress progress, int signer, int count) {
-    boolean isCommand = parts.keyring().isCommand(signer);
+    boolean isCommand = keyring.isCommand(signer);
     return count > (isCommand ? progress.deliveredCount : progress.savedCount)
         && signer != context.getDeviceId()
-        && parts.peers().isWitness(signer);
+        && peers.isWitness(signer);
   }
 
   /** Applies the rule for saving, after command has confirmed {@code commandCount} records. */
   private void update(Progress progress, int commandCount) {
-    int replicatedCount = Math.min(progress.secondWitnessCount, progress.stream.syncedCount);
+    int replicatedCount = Math.min(progress.secondWitnessCount, progress.chain.syncedCount);
     int savedCount = Math.max(progress.savedCount, Math.max(replicatedCount, commandCount));
     boolean isScreen = context.getConfig().role() == Role.SCREEN;
     int deliveredCount = Math.max(progress.deliveredCount, isScreen ? savedCount : commandCount);
@@ -208,36 +228,36 @@ final class SaveTracker implements AlertLog.Observer {
       progress.queryRetry.resetAttempts();
       progress.queryDeferralCount = 0;
     }
-    if (!parts.log().getFiles().isFailing()) {
-      parts.log().getFiles().appendDeferred(progress.toFrame());
+    if (!log.getFiles().isFailing()) {
+      log.getFiles().appendDeferred(progress.toFrame());
     }
-    report(progress.stream, previousDeliveredCount, deliveredCount, Status.DELIVERED);
-    report(progress.stream, Math.max(previousSavedCount, deliveredCount), savedCount, Status.SAVED);
+    report(progress.chain, previousDeliveredCount, deliveredCount, Status.DELIVERED);
+    report(progress.chain, Math.max(previousSavedCount, deliveredCount), savedCount, Status.SAVED);
   }
 
-  private void report(StreamState stream, int previousCount, int count, Status status) {
+  private void report(Chain chain, int previousCount, int count, Status status) {
     for (int sequence = previousCount + 1; sequence <= count; sequence++) {
-      AlertRecord record = stream.findRecord(sequence);
+      AlertRecord record = chain.findRecord(sequence);
       if (record != null && record.getKind() != null) {
-        parts.listener().onAlertStatus(record.getId().toString(), status);
+        listener.onAlertStatus(record.getId().toString(), status);
       }
     }
   }
 
   private void onTimer() {
     long nowUs = context.getNowUs();
-    for (Progress progress : progressByStream.values()) {
-      StreamState stream = progress.stream;
+    for (Progress progress : progressByChain.values()) {
+      Chain chain = progress.chain;
       int settledCount = Math.max(progress.savedCount, progress.secondWitnessCount);
-      if (stream.publishedCount <= Math.max(settledCount, stream.expiredCount)) {
+      if (chain.publishedCount <= Math.max(settledCount, chain.expiredCount)) {
         progress.witnessRetry.setDueUs(Protocol.NEVER);
       } else if (progress.witnessRetry.getDueUs() <= nowUs) {
-        askWitnesses(progress);
+        requestReceipts(progress);
       }
-      if (stream.publishedCount <= Math.max(progress.deliveredCount, stream.expiredCount)) {
+      if (chain.publishedCount <= Math.max(progress.deliveredCount, chain.expiredCount)) {
         progress.queryRetry.setDueUs(Protocol.NEVER);
       } else if (progress.queryRetry.getDueUs() <= nowUs) {
-        askCommand(progress, nowUs);
+        sendDeliveryQuery(progress, nowUs);
       }
       long dueUs = Math.min(progress.witnessRetry.getDueUs(), progress.queryRetry.getDueUs());
       if (dueUs != Protocol.NEVER) {
@@ -247,33 +267,32 @@ final class SaveTracker implements AlertLog.Observer {
   }
 
   /** Asks neighbors, and through them further devices if they are too few or did not answer. */
-  private void askWitnesses(Progress progress) {
+  private void requestReceipts(Progress progress) {
     int attempt = progress.witnessRetry.getAttemptCount();
-    List<Neighbor> witnesses =
-        parts.peers().selectWitnesses(WITNESS_COUNT, attempt, ReturnPath.EMPTY);
+    List<Neighbor> witnesses = peers.selectWitnesses(WITNESS_COUNT, attempt, ReturnPath.EMPTY);
     boolean isWalk = witnesses.size() < 2 || attempt >= 2;
-    RecordId head = progress.stream.getPublishedHead();
-    Bundle records = new Bundle(List.of(Objects.requireNonNull(streams.findRecord(head))));
+    RecordId head = progress.chain.getPublishedHead();
+    Bundle records = new Bundle(List.of(Objects.requireNonNull(chains.findRecord(head))));
     int witnessCount = isWalk ? 2 + attempt % 2 : 1;
     ReceiptRequest request = new ReceiptRequest(head, witnessCount, ReturnPath.EMPTY, records);
     for (Neighbor witness : witnesses) {
-      parts.link().unicast(witness, request);
+      link.unicast(witness, request);
     }
     counters.increment(AlertCounter.ALERT_WITNESS_ROUNDS);
     progress.witnessRetry.onAttempt(context);
-    if (parts.link().isSaturated() || parts.link().getContention().isHigh()) {
-      long spreadUs = parts.link().getContention().isCrowdStorm() ? CROWD_RETRY_SPREAD_US : 0;
+    if (link.isSaturated() || link.getContention().isHigh()) {
+      long spreadUs = link.getContention().isCrowdStorm() ? CROWD_RETRY_SPREAD_US : 0;
       progress.witnessRetry.setDueUs(
           context.getNowUs() + MAX_WITNESS_RETRY_US + context.getRandom().nextLong(1 + spreadUs));
     }
   }
 
-  private void askCommand(Progress progress, long nowUs) {
+  private void sendDeliveryQuery(Progress progress, long nowUs) {
     boolean isStorm =
         announcer.hasAppended(StormReceipts.STORM_RECORD_COUNT, StormReceipts.PERIOD_US);
     boolean isContended =
-        parts.link().getContention().isHigh()
-            || (parts.link().isCrowded()
+        link.getContention().isHigh()
+            || (link.isCrowded()
                 && announcer.hasAppended(CROWD_STORM_RECORD_COUNT, CROWD_STORM_PERIOD_US));
     if ((isStorm && progress.queryDeferralCount == 0)
         || (isContended && progress.queryDeferralCount < MAX_QUERY_DEFERRALS)) {
@@ -282,7 +301,7 @@ final class SaveTracker implements AlertLog.Observer {
           nowUs + STORM_QUERY_DELAY_US + context.getRandom().nextLong(STORM_QUERY_DELAY_US));
       return;
     }
-    Integer screen = parts.peers().selectScreen(progress.queryRetry.getAttemptCount());
+    Integer screen = peers.selectScreen(progress.queryRetry.getAttemptCount());
     if (screen == null) {
       progress.queryRetry.resetAttempts();
       progress.queryRetry.setDueUs(
@@ -290,9 +309,7 @@ final class SaveTracker implements AlertLog.Observer {
       return;
     }
     counters.increment(AlertCounter.ALERT_DELIVERY_QUERIES);
-    parts
-        .router()
-        .send(screen, TrafficClass.ALERT, new DeliveryQuery(progress.stream.getPublishedHead()));
+    router.send(screen, TrafficClass.ALERT, new DeliveryQuery(progress.chain.getPublishedHead()));
     progress.queryRetry.onAttempt(context);
   }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
@@ -22,24 +23,28 @@ final class StormReceipts implements AlertLog.Observer {
   /** More heads than this in one period are a catch-up, whose senders have asked by now. */
   private static final int MAX_HEAD_COUNT = 8 * RecordId.MAX_LIST_SIZE;
 
-  private final AlertParts parts;
+  private final NodeContext context;
+  private final Flooder flooder;
+  private final Keyring keyring;
   private final Replicator replicator;
   private final Timer timer;
-  private final Map<StreamId, RecordId> heads = new LinkedHashMap<>();
+  private final Map<ChainId, RecordId> heads = new LinkedHashMap<>();
   private int recordCount;
 
-  StormReceipts(AlertParts parts, Replicator replicator) {
-    this.parts = parts;
+  StormReceipts(NodeContext context, Flooder flooder, Keyring keyring, Replicator replicator) {
+    this.context = context;
+    this.flooder = flooder;
+    this.keyring = keyring;
     this.replicator = replicator;
-    this.timer = parts.context().createTimer(this::onTimer);
+    this.timer = context.createTimer(this::onTimer);
   }
 
   /** Leaves out what another screen has confirmed. The random timer makes one screen the first. */
   void onOtherReceipt(Receipt receipt) {
     for (RecordId head : receipt.heads()) {
-      RecordId pending = heads.get(head.stream());
+      RecordId pending = heads.get(head.chain());
       if (pending != null && pending.sequence() <= head.sequence()) {
-        heads.remove(head.stream());
+        heads.remove(head.chain());
       }
     }
     recordCount = heads.size();
@@ -50,14 +55,13 @@ final class StormReceipts implements AlertLog.Observer {
   @Override
   public void onSynced(AlertRecord record) {
     if (replicator.isCurrent() && heads.size() < MAX_HEAD_COUNT) {
-      heads.put(record.getId().stream(), record.getId());
+      heads.put(record.getId().chain(), record.getId());
       recordCount++;
       startTimer();
     }
   }
 
   private void startTimer() {
-    NodeContext context = parts.context();
     if (!timer.isPending()) {
       timer.scheduleAt(context.getNowUs() + PERIOD_US + context.getRandom().nextLong(PERIOD_US));
     }
@@ -66,8 +70,8 @@ final class StormReceipts implements AlertLog.Observer {
   private void onTimer() {
     if (recordCount >= STORM_RECORD_COUNT) {
       for (List<RecordId> page : RecordId.partition(new ArrayList<>(heads.values()))) {
-        Receipt receipt = Receipt.sign(parts.keyring(), page);
-        parts.flooder().flood(TrafficClass.ALERT, receipt, Flooder.UNLIMITED_HOPS);
+        Receipt receipt = Receipt.sign(keyring, page);
+        flooder.flood(TrafficClass.ALERT, receipt, Flooder.UNLIMITED_HOPS);
       }
     }
     heads.clear();

@@ -22,7 +22,7 @@ final class SuffixDifference {
 
   /** Returns, in log order, the records that the node of {@code remote} probably lacks. */
   static ArrayDeque<AlertRecord> listMissing(AlertLog log, Summary remote) {
-    Summary local = remote.computeCounterpart(log.getStreams());
+    Summary local = remote.computeCounterpart(log.getChains());
     long[] allowances = new long[remote.getBucketCount()];
     int[] hashDifferences = new int[allowances.length];
     long totalSurplus = 0;
@@ -45,11 +45,11 @@ final class SuffixDifference {
     for (int index = entries.size() - 1; index >= firstIndex && openCount > 0; index--) {
       AlertRecord record = entries.get(index).record();
       RecordId id = record.getId();
-      int bucket = remote.getBucket(id.stream());
-      if (allowances[bucket] > 0 && log.getStreams().isPublished(id)) {
+      int bucket = remote.getBucket(id.chain());
+      if (allowances[bucket] > 0 && log.getChains().isPublished(id)) {
         records.addFirst(record);
         hashDifferences[bucket] -=
-            id.stream().computeHash(id.sequence()) - id.stream().computeHash(id.sequence() - 1);
+            id.chain().computeHash(id.sequence()) - id.chain().computeHash(id.sequence() - 1);
         allowances[bucket] = hashDifferences[bucket] == 0 ? 0 : allowances[bucket] - 1;
         openCount -= allowances[bucket] == 0 ? 1 : 0;
       }

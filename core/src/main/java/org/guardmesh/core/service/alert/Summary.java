@@ -12,10 +12,10 @@ final class Summary implements Message {
 
   private static final int MAX_BUCKET_COUNT = 128;
 
-  /** Balances the 5 bytes of a bucket here against the 11 bytes of each stream in the reply. */
-  private static final int STREAMS_PER_BUCKET = 6;
+  /** Balances the 5 bytes of a bucket here against the 11 bytes of each chain in the reply. */
+  private static final int CHAINS_PER_BUCKET = 6;
 
-  private static final int DETAILED_BUCKETS_PER_STREAM = 6;
+  private static final int DETAILED_BUCKETS_PER_CHAIN = 6;
 
   private final long[] counts;
   private final int[] hashes;
@@ -25,24 +25,24 @@ final class Summary implements Message {
     hashes = new int[bucketCount];
   }
 
-  static Summary compute(StreamTable streams) {
-    int bucketCount = 1 + streams.getStreams().size() / STREAMS_PER_BUCKET;
-    return compute(streams, Math.min(bucketCount, MAX_BUCKET_COUNT));
+  static Summary compute(ChainTable chains) {
+    int bucketCount = 1 + chains.getChains().size() / CHAINS_PER_BUCKET;
+    return compute(chains, Math.min(bucketCount, MAX_BUCKET_COUNT));
   }
 
   /** Returns a summary in which few senders share a bucket. */
-  static Summary computeDetailed(StreamTable streams) {
-    int bucketCount = 1 + streams.getStreams().size() * DETAILED_BUCKETS_PER_STREAM;
-    return compute(streams, Math.min(bucketCount, MAX_BUCKET_COUNT));
+  static Summary computeDetailed(ChainTable chains) {
+    int bucketCount = 1 + chains.getChains().size() * DETAILED_BUCKETS_PER_CHAIN;
+    return compute(chains, Math.min(bucketCount, MAX_BUCKET_COUNT));
   }
 
-  /** Returns the summary of {@code streams} with the same buckets as this one. */
-  Summary computeCounterpart(StreamTable streams) {
-    return compute(streams, counts.length);
+  /** Returns the summary of {@code chains} with the same buckets as this one. */
+  Summary computeCounterpart(ChainTable chains) {
+    return compute(chains, counts.length);
   }
 
-  boolean differsFor(StreamId stream, Summary other) {
-    return differsAt(getBucket(stream), other);
+  boolean differsFor(ChainId chain, Summary other) {
+    return differsAt(getBucket(chain), other);
   }
 
   /** Returns whether this summary proves that its node has a record that {@code other} lacks. */
@@ -94,18 +94,18 @@ final class Summary implements Message {
     return summary;
   }
 
-  private static Summary compute(StreamTable streams, int bucketCount) {
+  private static Summary compute(ChainTable chains, int bucketCount) {
     Summary summary = new Summary(bucketCount);
-    for (StreamState stream : streams.getStreams()) {
-      int bucket = summary.getBucket(stream.id);
-      summary.counts[bucket] += stream.publishedCount;
-      summary.hashes[bucket] += stream.id.computeHash(stream.publishedCount);
+    for (Chain chain : chains.getChains()) {
+      int bucket = summary.getBucket(chain.id);
+      summary.counts[bucket] += chain.publishedCount;
+      summary.hashes[bucket] += chain.id.computeHash(chain.publishedCount);
     }
     return summary;
   }
 
-  int getBucket(StreamId stream) {
-    return stream.sender() % counts.length;
+  int getBucket(ChainId chain) {
+    return chain.sender() % counts.length;
   }
 
   private boolean differsAt(int bucket, Summary other) {

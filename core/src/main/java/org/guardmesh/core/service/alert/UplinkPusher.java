@@ -68,7 +68,7 @@ final class UplinkPusher implements AlertLog.Observer, LinkLayer.BeaconSource {
   private final UplinkPort port;
   private final AlertLink link;
   private final AlertLog log;
-  private final StreamTable streams;
+  private final ChainTable chains;
   private final Counters<AlertCounter> counters;
   private final Timer timer;
   private final Map<Neighbor, Peer> peers = new HashMap<>();
@@ -82,7 +82,7 @@ final class UplinkPusher implements AlertLog.Observer, LinkLayer.BeaconSource {
     this.port = port;
     this.link = link;
     this.log = log;
-    this.streams = log.getStreams();
+    this.chains = log.getChains();
     this.counters = context.getCounters(AlertCounter.class);
     this.timer = context.createTimer(() -> port.getBridges().forEach(this::pushMissing));
   }
@@ -205,8 +205,8 @@ final class UplinkPusher implements AlertLog.Observer, LinkLayer.BeaconSource {
   }
 
   private Summary getLocalSummary() {
-    if (cachedSummary == null || cachedSummary.getRecordCount() != streams.getDigestCount()) {
-      cachedSummary = Summary.computeDetailed(streams);
+    if (cachedSummary == null || cachedSummary.getRecordCount() != chains.getDigestCount()) {
+      cachedSummary = Summary.computeDetailed(chains);
     }
     return cachedSummary;
   }

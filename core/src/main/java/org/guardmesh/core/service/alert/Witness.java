@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.guardmesh.core.crypto.Keyring;
-import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Counters;
@@ -27,26 +26,33 @@ final class Witness implements AlertLog.Observer {
   private record Waiting(RecordId head, Consumer<Receipt> reply, long deadlineUs) {}
 
   private final NodeContext context;
-  private final LinkLayer linkLayer;
+
   private final AlertLink link;
   private final Router router;
   private final Keyring keyring;
   private final PeerSelector peers;
-  private final StreamTable streams;
+  private final ChainTable chains;
   private final Replicator replicator;
   private final Consumer<Receipt> receiptHandler;
   private final Counters<AlertCounter> counters;
   private final Timer timer;
   private final List<Waiting> waiting = new ArrayList<>();
 
-  Witness(AlertParts parts, Replicator replicator, Consumer<Receipt> receiptHandler) {
-    this.context = parts.context();
-    this.linkLayer = parts.linkLayer();
-    this.link = parts.link();
-    this.router = parts.router();
-    this.keyring = parts.keyring();
-    this.peers = parts.peers();
-    this.streams = parts.log().getStreams();
+  Witness(
+      NodeContext context,
+      AlertLink link,
+      Router router,
+      PeerSelector peers,
+      Keyring keyring,
+      AlertLog log,
+      Replicator replicator,
+      Consumer<Receipt> receiptHandler) {
+    this.context = context;
+    this.link = link;
+    this.router = router;
+    this.keyring = keyring;
+    this.peers = peers;
+    this.chains = log.getChains();
     this.replicator = replicator;
     this.receiptHandler = receiptHandler;
     this.counters = context.getCounters(AlertCounter.class);
@@ -111,7 +117,7 @@ final class Witness implements AlertLog.Observer {
   }
 
   private boolean answerIfSynced(Waiting request) {
-    if (!streams.isSynced(request.head())) {
+    if (!chains.isSynced(request.head())) {
       return false;
     }
     request.reply().accept(Receipt.sign(keyring, List.of(request.head())));
@@ -124,7 +130,7 @@ final class Witness implements AlertLog.Observer {
       return;
     }
     ReturnPath.Hop hop = reply.path().getLast();
-    Neighbor neighbor = linkLayer.findNeighbor(hop.medium(), hop.deviceId());
+    Neighbor neighbor = link.findNeighbor(hop.medium(), hop.deviceId());
     if (neighbor == null) {
       counters.increment(AlertCounter.ALERT_DROPPED_NO_ROUTE);
     } else {

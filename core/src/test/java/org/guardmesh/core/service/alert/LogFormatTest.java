@@ -104,7 +104,7 @@ final class LogFormatTest {
       @ForAll @IntRange(min = 1, max = 65_535) int sender,
       @ForAll long bootId,
       @ForAll @IntRange(min = 1, max = RecordId.MAX_SEQUENCE) int sequence) {
-    RecordId id = new RecordId(new StreamId(sender, bootId), sequence);
+    RecordId id = new RecordId(new ChainId(sender, bootId), sequence);
     assertThat(RecordId.parse(id.toString())).isEqualTo(id);
   }
 }

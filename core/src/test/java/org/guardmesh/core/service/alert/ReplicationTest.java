@@ -96,7 +96,7 @@ final class ReplicationTest {
       Keyring keyring = new Keyring(authority.issueCredentials(sender));
       AlertRecord record = null;
       for (int sequence = 1; sequence <= (sender < 200 ? 71 : 1); sequence++) {
-        RecordId id = new RecordId(new StreamId(sender, sender), sequence);
+        RecordId id = new RecordId(new ChainId(sender, sender), sequence);
         record = AlertRecord.sign(keyring, id, record, List.of(), body);
         frames.add(new LogFrame.Entry(frames.size() + 1, 1, 0, false, record));
       }

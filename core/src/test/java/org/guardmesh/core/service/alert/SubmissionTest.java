@@ -191,7 +191,7 @@ final class SubmissionTest {
 
   private AlertRecord signAsGuard(int sequence, AlertRecord previous, RecordBody body) {
     Keyring keyring = guard.getNode().getSecurity().getKeyring();
-    RecordId id = new RecordId(new StreamId(1, 77), sequence);
+    RecordId id = new RecordId(new ChainId(1, 77), sequence);
     return AlertRecord.sign(keyring, id, previous, List.of(), body);
   }
 

@@ -4,9 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What this node holds of one stream. Each count is a prefix, and includes expired records. */
-final class StreamState {
-  final StreamId id;
+/** What this node holds of one chain. Each count is a prefix, and includes expired records. */
+final class Chain {
+  final ChainId id;
 
   /** The records that have expired. */
   int expiredCount;
@@ -19,7 +19,7 @@ final class StreamState {
 
   private final List<AlertRecord> records = new ArrayList<>(1);
 
-  StreamState(StreamId id) {
+  Chain(ChainId id) {
     this.id = id;
   }
 

@@ -4,12 +4,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Names the records that one boot of one sender wrote. The boot ID is random, so a lost,
- * rolled-back or cloned disk never continues an existing stream.
+ * rolled-back or cloned disk never continues an existing chain.
  */
-record StreamId(int sender, long bootId) {
-  /**
-   * Returns the term that {@code count} records of this stream contribute to an additive digest.
-   */
+record ChainId(int sender, long bootId) {
+  /** Returns the term that {@code count} records of this chain contribute to an additive digest. */
   int computeHash(int count) {
     return count == 0 ? 0 : (int) mix(mix(bootId) + ((long) sender << Integer.SIZE | count));
   }
@@ -23,7 +21,7 @@ record StreamId(int sender, long bootId) {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof StreamId id && sender == id.sender && bootId == id.bootId;
+    return other instanceof ChainId id && sender == id.sender && bootId == id.bootId;
   }
 
   /** Written out because the generated method is slow without the optimizing compiler. */
