@@ -20,7 +20,11 @@ public enum TrafficClass {
   BASE_VIDEO(AccessClass.BE),
   /** Alert catch-up and other transfers that their sender paces. */
   BULK(AccessClass.BE),
-  ENHANCEMENT_VIDEO(AccessClass.BK);
+  ENHANCEMENT_VIDEO(AccessClass.BK),
+  /**
+   * Stored footage and photos. Only the two ends repair a loss, and they slow down when they do.
+   */
+  UPLOAD(AccessClass.BK);
 
   private final AccessClass accessClass;
 

@@ -58,7 +58,7 @@ final class HopSender {
     long nowUs = context.getNowUs();
     long deadlineUs =
         nowUs + link.getBacklogUs(nextHop, packet.trafficClass()) + getTimeoutUs(nextHop);
-    if (isAcknowledging(nextHop)) {
+    if (isAcknowledging(nextHop) && !packet.isUpload()) {
       link.unicast(nextHop, packet.trafficClass(), packet, deadlineUs);
       unacknowledged.add(new Transmission(packet, nextHop, deadlineUs));
       timer.scheduleNoLaterThan(deadlineUs);
@@ -68,7 +68,7 @@ final class HopSender {
   }
 
   void acknowledge(Packet packet, Neighbor sender) {
-    if (isAcknowledging(sender)) {
+    if (isAcknowledging(sender) && !packet.isUpload()) {
       HopAcknowledgement message = new HopAcknowledgement(packet.origin(), packet.sequence());
       link.unicast(sender, TrafficClass.SIGNAL, message, context.getNowUs() + getTimeoutUs(sender));
     }

@@ -66,6 +66,10 @@ record Packet(
     return DuplicateFilter.toKey(origin, sequence);
   }
 
+  boolean isUpload() {
+    return trafficClass == TrafficClass.UPLOAD;
+  }
+
   boolean hasVisited(int deviceId) {
     return Arrays.stream(recentIds).anyMatch(id -> id == deviceId);
   }

@@ -14,6 +14,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each hop is acknowledged. A forwarder whose next hop is silent, or has already had the packet,
  * takes a detour; after too many detours it hands the packet to the {@link PacketFlooder}.
+ *
+ * <p>An {@link TrafficClass#UPLOAD} packet is never acknowledged, flooded or entered in the
+ * duplicate filter: its loss is the congestion signal, and its volume must not displace other
+ * packets.
  */
 public final class Router {
   /** The largest encoded body of a routed message. */
@@ -110,6 +114,9 @@ public final class Router {
   }
 
   private boolean isNew(Packet packet) {
+    if (packet.isUpload()) {
+      return true;
+    }
     DuplicateFilter.Result result = duplicates.add(packet.getKey(), context.getNowUs());
     if (result == DuplicateFilter.Result.DUPLICATE) {
       counters.increment(RoutingCounter.PACKET_DROPPED_DUPLICATE);
@@ -164,6 +171,8 @@ public final class Router {
     }
     if (nextHop != null && packet.detourWeight() < MAX_DETOUR_WEIGHT) {
       hopSender.send(packet, nextHop);
+    } else if (packet.isUpload()) {
+      counters.increment(RoutingCounter.PACKET_DROPPED_NO_ROUTE);
     } else if (isNearby) {
       packetFlooder.floodNearby(packet);
     } else {

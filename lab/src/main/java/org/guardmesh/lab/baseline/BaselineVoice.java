@@ -25,6 +25,7 @@ final class BaselineVoice implements VoiceApi {
   private final Map<String, List<VoiceFrame>> pendingByTalkgroup = new HashMap<>();
   private final Map<Integer, Long> latestFrameBySource = new HashMap<>();
   private List<String> talkgroups;
+  private boolean isMonitoring;
 
   BaselineVoice(NodeContext context, Forwarder forwarder, Listener listener) {
     this.context = context;
@@ -71,7 +72,7 @@ final class BaselineVoice implements VoiceApi {
 
   void onBundle(int source, WireReader reader) {
     String talkgroup = reader.readString(Member.MAX_TALKGROUP_BYTES);
-    while (talkgroups.contains(talkgroup) && reader.getRemaining() > 0) {
+    while ((isMonitoring || talkgroups.contains(talkgroup)) && reader.getRemaining() > 0) {
       long number = reader.readVarint();
       byte[] payload = reader.readBytes(reader.readVarint(VoiceFrame.MAX_PAYLOAD_BYTES));
       if (number > latestFrameBySource.getOrDefault(source, -1L)) {
@@ -85,6 +86,11 @@ final class BaselineVoice implements VoiceApi {
   @Override
   public void setTalkgroups(Collection<String> newTalkgroups) {
     talkgroups = List.copyOf(newTalkgroups);
+  }
+
+  @Override
+  public void setMonitoring(boolean isMonitoring) {
+    this.isMonitoring = isMonitoring;
   }
 
   @Override

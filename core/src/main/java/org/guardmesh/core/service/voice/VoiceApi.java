@@ -35,4 +35,7 @@ public interface VoiceApi {
   void setTalkgroups(Collection<String> talkgroups) throws RefusedException;
 
   List<String> getTalkgroups();
+
+  /** Also delivers every other talkgroup that this device may hear, as a recorder needs. */
+  void setMonitoring(boolean isMonitoring);
 }

@@ -44,6 +44,7 @@ public final class VoiceService implements VoiceApi, Transport.Listener {
   private final Set<Stream> claims = new LinkedHashSet<>();
   private final Map<Stream, Player> players = new HashMap<>();
   private final Map<Integer, Played> playedBySource = new HashMap<>();
+  private boolean isMonitoring;
 
   public VoiceService(
       NodeContext context, Transport transport, Keyring keyring, VoiceApi.Listener listener) {
@@ -121,6 +122,12 @@ public final class VoiceService implements VoiceApi, Transport.Listener {
   @Override
   public List<String> getTalkgroups() {
     return new ArrayList<>(talkgroups);
+  }
+
+  @Override
+  public void setMonitoring(boolean isMonitoring) {
+    this.isMonitoring = isMonitoring;
+    claims.forEach(this::updatePlayer);
   }
 
   @Override
@@ -213,7 +220,7 @@ public final class VoiceService implements VoiceApi, Transport.Listener {
   }
 
   private boolean isAudible(Stream claim) {
-    return talkgroups.contains(claim.getLabel()) || Claim.isAllCall(claim, keyring);
+    return isMonitoring || talkgroups.contains(claim.getLabel()) || Claim.isAllCall(claim, keyring);
   }
 
   /** Listeners join while a claim is pending, so that its tree is ready by the grant. */
