@@ -41,14 +41,16 @@ final class SimCommand implements Callable<Integer> {
   @Option(
       names = "--processing-delay-ms",
       paramLabel = "MS",
-      description = "From a datagram's arrival until the node sees it (default and minimum: 0.2).")
-  private double processingDelayMs = ProcessingDelay.MIN_FIXED_US / 1000.0;
+      description =
+          "From a datagram's arrival until the node sees it (default: 0.2, or 0.5 on the field profile).")
+  private @Nullable Double processingDelayMs;
 
   @Option(
       names = "--processing-jitter-ms",
       paramLabel = "MS",
-      description = "The mean of an exponential time that is added to that delay (default: 0).")
-  private double processingJitterMs;
+      description =
+          "The mean of an exponential time that is added to that delay (default: 0, or 1 on the field profile).")
+  private @Nullable Double processingJitterMs;
 
   @Option(
       names = "--threads",
@@ -72,17 +74,17 @@ final class SimCommand implements Callable<Integer> {
   }
 
   private RecordedRun.Options createOptions(Scenario scenario) {
+    ProcessingDelay defaults = ProcessingDelay.of(scenario.getProfile());
+    double delayMs = processingDelayMs == null ? defaults.fixedUs() / 1000.0 : processingDelayMs;
+    double jitterMs =
+        processingJitterMs == null ? defaults.jitterUs() / 1000.0 : processingJitterMs;
     OptionRanges.checkRange(
-        "--processing-delay-ms",
-        processingDelayMs,
-        ProcessingDelay.MIN_FIXED_US / 1000.0,
-        MAX_DELAY_MS);
-    OptionRanges.checkRange("--processing-jitter-ms", processingJitterMs, 0.0, MAX_DELAY_MS);
+        "--processing-delay-ms", delayMs, ProcessingDelay.MIN_FIXED_US / 1000.0, MAX_DELAY_MS);
+    OptionRanges.checkRange("--processing-jitter-ms", jitterMs, 0.0, MAX_DELAY_MS);
     int threads = threadCount == null ? chooseThreadCount(scenario) : threadCount;
     OptionRanges.checkRange("--threads", threads, 1, MAX_THREADS);
     return new RecordedRun.Options(
-        new ProcessingDelay(
-            Math.round(processingDelayMs * 1000), Math.round(processingJitterMs * 1000)),
+        new ProcessingDelay(Math.round(delayMs * 1000), Math.round(jitterMs * 1000)),
         threads,
         hasDeviceCounters);
   }

@@ -18,7 +18,7 @@ final class ComponentSearch {
 
   private final Venue venue;
   private final Reachability reachability;
-  private final Propagation propagation;
+  private final Topology topology;
   private final Uplinks<?> uplinks;
   private final int[] wiredStations;
   private final int[] usableRelays;
@@ -28,14 +28,10 @@ final class ComponentSearch {
   private final int[] parents;
 
   ComponentSearch(
-      Venue venue,
-      Reachability reachability,
-      Propagation propagation,
-      Lan<?> lan,
-      Uplinks<?> uplinks) {
+      Venue venue, Reachability reachability, Topology topology, Lan<?> lan, Uplinks<?> uplinks) {
     this.venue = venue;
     this.reachability = reachability;
-    this.propagation = propagation;
+    this.topology = topology;
     this.uplinks = uplinks;
     wiredStations = lan.getMembers();
     usableRelays = uplinks.findUsableRelays();
@@ -49,7 +45,7 @@ final class ComponentSearch {
       return List.of();
     }
     for (int station : runningStations) {
-      int[] candidates = propagation.getCandidates(station);
+      int[] candidates = topology.getCandidates(station);
       for (int sample = 0; sample < SAMPLED_LINK_COUNT && sample < candidates.length; sample++) {
         joinByRadio(
             station,
@@ -84,7 +80,7 @@ final class ComponentSearch {
   }
 
   private void joinAllLinks(int station) {
-    for (int other : propagation.getCandidates(station)) {
+    for (int other : topology.getCandidates(station)) {
       joinByRadio(station, other);
     }
     if (venue.stations().get(station).isWired()) {
@@ -106,7 +102,7 @@ final class ComponentSearch {
   }
 
   private void joinByRadio(int station, int other) {
-    if (findRoot(station) != findRoot(other) && propagation.isTwoWay(station, other)) {
+    if (findRoot(station) != findRoot(other) && topology.isTwoWay(station, other)) {
       join(station, other);
     }
   }

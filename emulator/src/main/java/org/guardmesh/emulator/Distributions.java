@@ -17,6 +17,11 @@ final class Distributions {
     return bits ^ (bits >>> 31);
   }
 
+  /** Returns a hash that does not depend on the order of {@code first} and {@code second}. */
+  static long hashPair(long seed, int first, int second) {
+    return hash(seed + ((long) Math.min(first, second) << 32 | Math.max(first, second)));
+  }
+
   static double toExponential(double uniform, double mean) {
     return -mean * StrictMath.log(1 - uniform);
   }

@@ -13,7 +13,7 @@ final class Lan<P> {
   private final Receiver<P> receiver;
   private final Map<Integer, RateLimitedQueue> ports = new TreeMap<>();
   private final int[] members;
-  private final int[] receivers;
+  private final Receptions receptions;
 
   Lan(Venue venue, Scheduler scheduler, Reachability reachability, Receiver<P> receiver) {
     this.scheduler = scheduler;
@@ -25,7 +25,7 @@ final class Lan<P> {
       }
     }
     members = ports.keySet().stream().mapToInt(Integer::intValue).toArray();
-    receivers = new int[members.length];
+    receptions = new Receptions(members.length);
   }
 
   int[] getMembers() {
@@ -41,13 +41,13 @@ final class Lan<P> {
   }
 
   private void deliver(int sender, int destination, P payload) {
-    int count = 0;
+    receptions.clear();
     for (int member : members) {
       boolean isAddressed = destination == Network.BROADCAST || destination == member;
       if (isAddressed && member != sender && reachability.canDeliver(sender, member)) {
-        receivers[count++] = member;
+        receptions.add(member, Receptions.NO_SIGNAL);
       }
     }
-    receiver.onDelivery(LinkType.LAN, sender, payload, receivers, count);
+    receiver.onDelivery(LinkType.LAN, sender, payload, receptions);
   }
 }

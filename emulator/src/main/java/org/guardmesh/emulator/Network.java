@@ -2,6 +2,7 @@ package org.guardmesh.emulator;
 
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntToLongFunction;
 
 /**
  * A venue's radio, LAN and uplinks as a deterministic discrete-event model with no I/O. It never
@@ -35,9 +36,11 @@ public final class Network<P> {
   private final Scheduler scheduler;
   private final Reachability reachability;
   private final Mobility mobility;
-  private final Propagation propagation;
+  private final Topology topology;
+  private final StationTables<P> stationTables;
   private final SocketBuffers<P> sockets;
   private final Radio<P> radio;
+  private final IntToLongFunction busyTimeReader;
   private final Lan<P> lan;
   private final Uplinks<P> uplinks;
   private final AirtimeSampler airtime;
@@ -45,6 +48,16 @@ public final class Network<P> {
   private TransmissionObserver<P> observer = (linkType, sender, payload, sizeBytes) -> {};
 
   public Network(Venue venue, long seed, long startUs, Receiver<P> receiver) {
+    this(
+        venue,
+        venue.radio() instanceof FieldParameters ? AccessMode.IBSS : AccessMode.EDCA,
+        seed,
+        startUs,
+        receiver);
+  }
+
+  /** Creates a network whose radios use {@code mode} in either profile, as a calibration needs. */
+  Network(Venue venue, AccessMode mode, long seed, long startUs, Receiver<P> receiver) {
     int count = venue.stations().size();
     if (count > MAX_STATIONS) {
       throw new IllegalArgumentException(count + " stations exceed the limit of " + MAX_STATIONS);
@@ -54,10 +67,41 @@ public final class Network<P> {
     scheduler = new Scheduler(startUs);
     reachability = new Reachability(count);
     mobility = new Mobility(venue, random.split(), startUs);
-    propagation = new Propagation(venue, mobility, reachability, random.nextLong(), startUs);
+    long propagationSeed = random.nextLong();
+    SplittableRandom radioRandom = random.split();
+    Transceiver<P>[] transceivers = Transceiver.createArray(count, mode, startUs);
+    Channel channel;
+    if (venue.radio() instanceof FieldParameters field) {
+      FieldPropagation propagation =
+          new FieldPropagation(venue, field, mobility, propagationSeed, startUs);
+      channel = new FieldChannel(field, propagation, reachability, transceivers, radioRandom);
+      busyTimeReader = new ChannelSurvey(scheduler, transceivers)::getBusyUs;
+      topology = propagation;
+    } else {
+      DiscPropagation propagation =
+          new DiscPropagation(
+              venue,
+              (RadioParameters) venue.radio(),
+              mobility,
+              reachability,
+              propagationSeed,
+              startUs);
+      channel = new DiscChannel(propagation, transceivers, radioRandom);
+      busyTimeReader = station -> transceivers[station].getChannelBusyUs(getTimeUs());
+      topology = propagation;
+    }
     sockets = new SocketBuffers<>(receiver, reachability);
+    stationTables = new StationTables<>(venue.radio().maxStations(), scheduler, sockets);
     radio =
-        new Radio<>(count, scheduler, propagation, random.split(), sockets, this::notifyObserver);
+        new Radio<>(
+            transceivers,
+            scheduler,
+            channel,
+            mode,
+            venue.radio().broadcastMbps(),
+            radioRandom,
+            stationTables,
+            this::notifyObserver);
     lan = new Lan<>(venue, scheduler, reachability, sockets);
     uplinks = new Uplinks<>(venue, scheduler, mobility, reachability, random.split(), sockets);
     airtime = new AirtimeSampler(venue, radio, reachability, startUs);
@@ -124,18 +168,19 @@ public final class Network<P> {
     }
   }
 
-  /** Returns the frames in a radio queue, the one on the air included, or {@link #UNAVAILABLE}. */
+  /**
+   * Returns the queued frames that were sent with {@code category}, the one on the air included, or
+   * {@link #UNAVAILABLE}.
+   */
   public int getQueueLength(int station, AccessCategory category) {
     return hasSignals(station)
-        ? radio.getTransceiver(station).queues.get(category.ordinal()).frames.size()
+        ? radio.getTransceiver(station).countsByMark[category.ordinal()]
         : UNAVAILABLE;
   }
 
   /** Returns a radio's cumulative busy time, jamming included, or {@link #UNAVAILABLE}. */
   public long getChannelBusyUs(int station) {
-    return hasSignals(station)
-        ? radio.getTransceiver(station).getChannelBusyUs(getTimeUs())
-        : UNAVAILABLE;
+    return hasSignals(station) ? busyTimeReader.applyAsLong(station) : UNAVAILABLE;
   }
 
   /** Returns whether a guard is attached to a cell. A relay is always attached. */
@@ -154,6 +199,7 @@ public final class Network<P> {
     reachability.setState(station, state);
     if (state == PowerState.OFF) {
       radio.getTransceiver(station).powerOff();
+      stationTables.clearTable(station);
     }
     if (state != PowerState.PAUSED) {
       sockets.release(station);
@@ -221,9 +267,8 @@ public final class Network<P> {
    * an uplink with at least 256 kbps each way and a loss under 0.5.
    */
   public List<List<Integer>> findMinorComponents() {
-    propagation.advanceTo(getTimeUs());
-    return new ComponentSearch(venue, reachability, propagation, lan, uplinks)
-        .findMinorComponents();
+    topology.advanceTo(getTimeUs());
+    return new ComponentSearch(venue, reachability, topology, lan, uplinks).findMinorComponents();
   }
 
   /** Returns the radio load since the previous call, or since the start. */
@@ -237,8 +282,8 @@ public final class Network<P> {
    * {@link #UPDATE_PERIOD_US} agree on each pair's shadowing, whatever their traffic.
    */
   public void updatePositions() {
-    propagation.advanceTo(getTimeUs());
-    propagation.mergeCandidates(RADIOS_PER_UPDATE);
+    topology.advanceTo(getTimeUs());
+    topology.mergeCandidates(RADIOS_PER_UPDATE);
   }
 
   public Point getPosition(int station) {

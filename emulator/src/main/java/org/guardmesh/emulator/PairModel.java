@@ -62,7 +62,6 @@ final class PairModel {
   }
 
   private long getKey(int first, int second) {
-    return Distributions.hash(
-        seed + ((long) Math.min(first, second) << 32 | Math.max(first, second)));
+    return Distributions.hashPair(seed, first, second);
   }
 }

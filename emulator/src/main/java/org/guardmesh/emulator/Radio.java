@@ -1,6 +1,5 @@
 package org.guardmesh.emulator;
 
-import java.util.Arrays;
 import java.util.SplittableRandom;
 
 /**
@@ -25,32 +24,36 @@ final class Radio<P> {
   private static final int KIND_BITS = 3;
 
   private final Scheduler clock;
-  private final Propagation propagation;
+  private final Channel channel;
+  private final AccessMode mode;
+  private final int broadcastMbps;
   private final SplittableRandom random;
   private final Receiver<P> receiver;
   private final TransmissionObserver<P> observer;
   private final Transceiver<P>[] transceivers;
-  private final int[] receivers;
+  private final Receptions decoders;
 
   /** Keys hold time, kind and station, so the order of events is total and needs no objects. */
   private final LongHeap events = new LongHeap();
 
-  @SuppressWarnings("unchecked") // Java cannot create an array of a generic type.
   Radio(
-      int stationCount,
+      Transceiver<P>[] transceivers,
       Scheduler clock,
-      Propagation propagation,
+      Channel channel,
+      AccessMode mode,
+      int broadcastMbps,
       SplittableRandom random,
       Receiver<P> receiver,
       TransmissionObserver<P> observer) {
+    this.transceivers = transceivers;
     this.clock = clock;
-    this.propagation = propagation;
+    this.channel = channel;
+    this.mode = mode;
+    this.broadcastMbps = broadcastMbps;
     this.random = random;
     this.receiver = receiver;
     this.observer = observer;
-    receivers = new int[stationCount];
-    transceivers = (Transceiver<P>[]) new Transceiver<?>[stationCount];
-    Arrays.setAll(transceivers, station -> new Transceiver<P>(clock.getTimeUs()));
+    decoders = new Receptions(transceivers.length);
   }
 
   Transceiver<P> getTransceiver(int station) {
@@ -60,7 +63,7 @@ final class Radio<P> {
   /** Queues a frame, or drops it if the queue is full. */
   void send(int sender, int destination, AccessCategory category, P payload, int sizeBytes) {
     Transceiver<P> radio = transceivers[sender];
-    AccessQueue<P> queue = radio.queues.get(category.ordinal());
+    AccessQueue<P> queue = radio.queues.get(mode.selectQueue(category, destination).ordinal());
     if (queue.frames.size() == AccessQueue.CAPACITY) {
       return;
     }
@@ -69,7 +72,7 @@ final class Radio<P> {
         && radio.isChannelBusy(clock.getTimeUs())) {
       radio.drawBackoff(queue, random);
     }
-    queue.frames.add(new AccessQueue.Frame<>(payload, sizeBytes, destination));
+    queue.addFrame(new AccessQueue.Frame<>(payload, sizeBytes, destination, category));
     scheduleAccess(sender);
   }
 
@@ -82,7 +85,7 @@ final class Radio<P> {
     int station = key & ((1 << STATION_BITS) - 1);
     switch (EVENT_KINDS[(key >> STATION_BITS) & ((1 << KIND_BITS) - 1)]) {
       case ACCESS -> onAccess(station);
-      case DETECT -> onDetect(station);
+      case DETECT -> channel.detectFrame(station, clock.getTimeUs());
       case END -> onEnd(station);
       case ACKNOWLEDGE -> onAcknowledge(station);
       case TIMEOUT -> onTimeout(station);
@@ -124,7 +127,8 @@ final class Radio<P> {
     }
     radio.activeQueue = radio.queues.get(Integer.numberOfTrailingZeros(expiredMask));
     AccessQueue.Frame<P> frame = radio.activeQueue.frames.element();
-    transmit(station, Timing.getFrameUs(frame.sizeBytes()));
+    int rateMbps = frame.destination() == Network.BROADCAST ? broadcastMbps : Timing.UNICAST_MBPS;
+    transmit(station, rateMbps, Timing.getFrameBits(frame.sizeBytes()));
     for (int mask = expiredMask & (expiredMask - 1); mask != 0; mask &= mask - 1) {
       onInternalCollision(radio, radio.queues.get(Integer.numberOfTrailingZeros(mask)));
     }
@@ -139,97 +143,66 @@ final class Radio<P> {
     radio.drawBackoff(queue, random);
   }
 
-  private void transmit(int station, int durationUs) {
+  private void transmit(int station, int rateMbps, int frameBits) {
     Transceiver<P> radio = transceivers[station];
     long timeUs = clock.getTimeUs();
-    propagation.updateLinks(station, radio.links, timeUs);
-    radio.startTransmission(timeUs, durationUs);
+    radio.startTransmission(timeUs, Timing.getFrameUs(frameBits, rateMbps));
+    channel.startFrame(station, rateMbps, frameBits);
     schedule(timeUs + Timing.DETECTION_US, EventKind.DETECT, station);
     schedule(radio.transmitEndUs + Timing.DETECTION_US, EventKind.END, station);
   }
 
-  private void onDetect(int sender) {
-    Transceiver<P> radio = transceivers[sender];
-    int[] neighbors = radio.links.stations;
-    long timeUs = clock.getTimeUs();
-    for (int i = 0; i < radio.links.count; i++) {
-      transceivers[neighbors[i]].senseFrame(
-          sender, radio.transmitStartUs, radio.transmitEndUs, timeUs);
-    }
-  }
-
   private void onEnd(int sender) {
     Transceiver<P> radio = transceivers[sender];
-    int count = collectDecoders(sender);
+    decoders.clear();
+    channel.endFrame(sender, decoders);
     AccessQueue<P> queue = radio.activeQueue;
     if (radio.acknowledging != Transceiver.NONE) {
       int addressee = radio.acknowledging;
       radio.acknowledging = Transceiver.NONE;
-      if (isDecoder(addressee, count)) {
+      if (decoders.indexOf(addressee) >= 0) {
         endExchange(addressee, true);
       }
     } else if (queue != null) {
       AccessQueue.Frame<P> frame = queue.frames.element();
       if (frame.destination() != Network.BROADCAST) {
-        endUnicastFrame(sender, queue, count);
+        endUnicastFrame(sender, queue);
         return;
       }
       endExchange(sender, true);
-      receiver.onDelivery(LinkType.RADIO, sender, frame.payload(), receivers, count);
+      receiver.onDelivery(LinkType.RADIO, sender, frame.payload(), decoders);
     }
   }
 
-  /** Fills {@link #receivers} with the radios that decode the frame, and returns their number. */
-  private int collectDecoders(int sender) {
-    LinkTable links = transceivers[sender].links;
-    long endUs = transceivers[sender].transmitEndUs;
-    int count = 0;
-    for (int i = 0; i < links.count; i++) {
-      Transceiver<P> neighbor = transceivers[links.stations[i]];
-      if (neighbor.receivingFrom == sender) {
-        neighbor.receivingFrom = Transceiver.NONE;
-        if (neighbor.isReceptionCorrupt
-            || (random.nextInt() & (LinkTable.ALWAYS_LOST - 1)) < links.lossThresholds[i]) {
-          neighbor.deferUntil(endUs + Timing.EIFS_US);
-        } else {
-          receivers[count++] = links.stations[i];
-        }
-      }
-    }
-    return count;
-  }
-
-  private boolean isDecoder(int station, int count) {
-    return Arrays.binarySearch(receivers, 0, count, station) >= 0;
-  }
-
-  private void endUnicastFrame(int sender, AccessQueue<P> queue, int decoderCount) {
+  private void endUnicastFrame(int sender, AccessQueue<P> queue) {
     Transceiver<P> radio = transceivers[sender];
     AccessQueue.Frame<P> frame = queue.frames.element();
     long endUs = radio.transmitEndUs;
-    for (int i = 0; i < decoderCount; i++) {
-      if (receivers[i] != frame.destination()) {
-        transceivers[receivers[i]].navUntilUs = endUs + Timing.NAV_US;
-        transceivers[receivers[i]].deferUntil(endUs + Timing.NAV_US);
+    for (int i = 0; i < decoders.getCount(); i++) {
+      if (decoders.getStation(i) != frame.destination()) {
+        transceivers[decoders.getStation(i)].navUntilUs = endUs + Timing.NAV_US;
+        transceivers[decoders.getStation(i)].deferUntil(endUs + Timing.NAV_US);
       }
     }
     radio.timeoutEventUs = endUs + Timing.ACK_TIMEOUT_US + Timing.DETECTION_US;
     schedule(radio.timeoutEventUs, EventKind.TIMEOUT, sender);
-    if (!isDecoder(frame.destination(), decoderCount)) {
+    int addresseeIndex = decoders.indexOf(frame.destination());
+    if (addresseeIndex < 0) {
       return;
     }
     transceivers[frame.destination()].acknowledging = sender;
     schedule(endUs + Timing.SIFS_US, EventKind.ACKNOWLEDGE, frame.destination());
     if (!queue.isHeadDelivered) {
       queue.isHeadDelivered = true;
-      receivers[0] = frame.destination();
-      receiver.onDelivery(LinkType.RADIO, sender, frame.payload(), receivers, 1);
+      Receptions addressee =
+          Receptions.of(frame.destination(), decoders.getSignalDbm(addresseeIndex));
+      receiver.onDelivery(LinkType.RADIO, sender, frame.payload(), addressee);
     }
   }
 
   private void onAcknowledge(int station) {
     if (transceivers[station].acknowledging != Transceiver.NONE) {
-      transmit(station, Timing.ACK_US);
+      transmit(station, Timing.UNICAST_MBPS, Timing.ACK_BITS);
     }
   }
 

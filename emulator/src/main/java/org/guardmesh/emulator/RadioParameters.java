@@ -1,7 +1,7 @@
 package org.guardmesh.emulator;
 
 /**
- * The adjustable part of the radio model.
+ * The ideal profile: a disc radio with opaque walls, and no interference beyond its sense range.
  *
  * @param rangeM the distance up to which a frame can be decoded
  * @param senseRangeM the distance up to which a frame defers and interferes; a value below {@code
@@ -21,7 +21,8 @@ public record RadioParameters(
     double shadowMs,
     double shadowShare,
     double oneWayShare,
-    boolean signals) {
+    boolean signals)
+    implements RadioProfile {
   public static final RadioParameters DEFAULTS =
       new RadioParameters(25, 25, 0.02, 0.5, 200, 0.02, 0.02, true);
 
@@ -33,7 +34,7 @@ public record RadioParameters(
     return baseLoss + (edgeLoss - baseLoss) * Math.max(excess, 0);
   }
 
-  /** Returns the distance up to which a frame has any effect. */
+  @Override
   public double computeInterferenceRangeM() {
     return Math.max(rangeM, senseRangeM);
   }

@@ -9,7 +9,7 @@ import java.util.Map;
 final class SocketBuffers<P> implements Receiver<P> {
   private static final int CAPACITY = 256;
 
-  private record Waiting<P>(LinkType linkType, int sender, P payload) {}
+  private record Waiting<P>(LinkType linkType, int sender, P payload, int signalDbm) {}
 
   private final Receiver<P> driver;
   private final Reachability reachability;
@@ -21,22 +21,20 @@ final class SocketBuffers<P> implements Receiver<P> {
   }
 
   @Override
-  public void onDelivery(LinkType linkType, int sender, P payload, int[] receivers, int count) {
-    int runningCount = 0;
-    for (int i = 0; i < count; i++) {
-      PowerState state = reachability.getState(receivers[i]);
-      if (state == PowerState.RUNNING) {
-        receivers[runningCount++] = receivers[i];
-      } else if (state == PowerState.PAUSED) {
-        List<Waiting<P>> buffer =
-            buffers.computeIfAbsent(receivers[i], station -> new ArrayList<>());
-        if (buffer.size() < CAPACITY) {
-          buffer.add(new Waiting<>(linkType, sender, payload));
-        }
-      }
-    }
-    if (runningCount > 0) {
-      driver.onDelivery(linkType, sender, payload, receivers, runningCount);
+  public void onDelivery(LinkType linkType, int sender, P payload, Receptions receptions) {
+    receptions.retainIf(
+        (station, signalDbm) -> {
+          PowerState state = reachability.getState(station);
+          if (state == PowerState.PAUSED) {
+            List<Waiting<P>> buffer = buffers.computeIfAbsent(station, unused -> new ArrayList<>());
+            if (buffer.size() < CAPACITY) {
+              buffer.add(new Waiting<>(linkType, sender, payload, signalDbm));
+            }
+          }
+          return state == PowerState.RUNNING;
+        });
+    if (receptions.getCount() > 0) {
+      driver.onDelivery(linkType, sender, payload, receptions);
     }
   }
 
@@ -45,7 +43,11 @@ final class SocketBuffers<P> implements Receiver<P> {
     List<Waiting<P>> buffer = buffers.remove(station);
     if (buffer != null) {
       for (Waiting<P> entry : buffer) {
-        onDelivery(entry.linkType(), entry.sender(), entry.payload(), new int[] {station}, 1);
+        onDelivery(
+            entry.linkType(),
+            entry.sender(),
+            entry.payload(),
+            Receptions.of(station, entry.signalDbm()));
       }
     }
   }

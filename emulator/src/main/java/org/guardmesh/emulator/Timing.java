@@ -1,6 +1,6 @@
 package org.guardmesh.emulator;
 
-/** The timing of 802.11a at 24 Mbps. */
+/** The timing of 802.11a. */
 final class Timing {
   static final int SLOT_US = 9;
   static final int SIFS_US = 16;
@@ -17,16 +17,24 @@ final class Timing {
    */
   static final int DETECTION_US = 4;
 
-  private static final int PREAMBLE_US = 20;
+  static final int PREAMBLE_US = 20;
+  static final int UNICAST_MBPS = 24;
+  static final int ACK_BITS = 8 * 14;
+
   private static final int SYMBOL_US = 4;
-  private static final int BITS_PER_SYMBOL = 96;
   private static final int SERVICE_AND_TAIL_BITS = 22;
   private static final int HEADER_BYTES = 66;
 
   private Timing() {}
 
-  static int getFrameUs(int payloadBytes) {
-    int bits = SERVICE_AND_TAIL_BITS + 8 * (payloadBytes + HEADER_BYTES);
-    return PREAMBLE_US + SYMBOL_US * ((bits + BITS_PER_SYMBOL - 1) / BITS_PER_SYMBOL);
+  /** Returns the size of the MAC frame that carries a UDP payload of {@code payloadBytes}. */
+  static int getFrameBits(int payloadBytes) {
+    return 8 * (payloadBytes + HEADER_BYTES);
+  }
+
+  static int getFrameUs(int frameBits, int rateMbps) {
+    int bitsPerSymbol = SYMBOL_US * rateMbps;
+    int symbolCount = (SERVICE_AND_TAIL_BITS + frameBits + bitsPerSymbol - 1) / bitsPerSymbol;
+    return PREAMBLE_US + SYMBOL_US * symbolCount;
   }
 }

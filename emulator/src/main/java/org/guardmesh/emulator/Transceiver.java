@@ -48,19 +48,32 @@ final class Transceiver<P> {
   long timeoutEventUs = Network.NEVER;
 
   final LinkTable links = new LinkTable();
-  final List<AccessQueue<P>> queues =
-      Arrays.stream(AccessCategory.values()).map(AccessQueue<P>::new).toList();
+  final List<AccessQueue<P>> queues;
+
+  /** The queued frames with each mark, by its ordinal, whichever queue holds them. */
+  final int[] countsByMark = new int[AccessCategory.values().length];
 
   private long meshBusyTotalUs;
   private long channelBusyTotalUs;
   private long transmitTotalUs;
 
-  Transceiver(long startUs) {
+  Transceiver(AccessMode mode, long startUs) {
+    queues =
+        Arrays.stream(AccessCategory.values())
+            .map(category -> new AccessQueue<P>(mode.getContention(category), countsByMark))
+            .toList();
     meshBusyUntilUs = startUs;
     channelBusyUntilUs = startUs;
     navUntilUs = startUs;
     idleFromUs = startUs;
     transmitEndUs = startUs;
+  }
+
+  @SuppressWarnings("unchecked") // Java cannot create an array of a generic type.
+  static <P> Transceiver<P>[] createArray(int count, AccessMode mode, long startUs) {
+    Transceiver<P>[] transceivers = (Transceiver<P>[]) new Transceiver<?>[count];
+    Arrays.setAll(transceivers, station -> new Transceiver<P>(mode, startUs));
+    return transceivers;
   }
 
   /** Handles the preamble of a neighbor's frame, detected at {@code timeUs}. */
@@ -148,7 +161,7 @@ final class Transceiver<P> {
     return transmitTotalUs - Math.max(transmitEndUs - timeUs, 0);
   }
 
-  private void addMeshBusy(long startUs, long endUs, long timeUs) {
+  void addMeshBusy(long startUs, long endUs, long timeUs) {
     if (endUs > meshBusyUntilUs) {
       meshBusyTotalUs += endUs - Math.max(startUs, meshBusyUntilUs);
       meshBusyUntilUs = endUs;

@@ -40,7 +40,6 @@ final class Uplinks<P> {
   private final Receiver<P> receiver;
   private final CellState[] cells;
   private final Map<Integer, Relay> relays = new TreeMap<>();
-  private final int[] receivers = new int[1];
 
   Uplinks(
       Venue venue,
@@ -152,8 +151,8 @@ final class Uplinks<P> {
 
   private void deliver(int sender, int destination, P payload) {
     if (reachability.canDeliver(sender, destination) && isAttached(destination)) {
-      receivers[0] = destination;
-      receiver.onDelivery(LinkType.UPLINK, sender, payload, receivers, 1);
+      receiver.onDelivery(
+          LinkType.UPLINK, sender, payload, Receptions.of(destination, Receptions.NO_SIGNAL));
     }
   }
 

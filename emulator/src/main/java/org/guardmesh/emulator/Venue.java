@@ -6,7 +6,7 @@ import java.util.List;
 public record Venue(
     List<Station> stations,
     List<Wall> walls,
-    RadioParameters radio,
+    RadioProfile radio,
     Patrol patrol,
     List<Cell> cells,
     List<DeadZone> deadZones) {}

@@ -5,7 +5,17 @@ public record Wall(double x1M, double y1M, double x2M, double y2M) {
   /** Returns whether the segment from (ax, ay) to (bx, by) crosses this wall. */
   boolean isCrossedBy(double ax, double ay, double bx, double by) {
     return isLeft(x1M, y1M, x2M, y2M, ax, ay) != isLeft(x1M, y1M, x2M, y2M, bx, by)
-        && getSide(ax, ay, bx, by, x1M, y1M) * getSide(ax, ay, bx, by, x2M, y2M) <= 0;
+        && isCrossedByLine(ax, ay, bx, by);
+  }
+
+  /** Returns whether the infinite line through (ax, ay) and (bx, by) crosses this wall. */
+  boolean isCrossedByLine(double ax, double ay, double bx, double by) {
+    return getSide(ax, ay, bx, by, x1M, y1M) * getSide(ax, ay, bx, by, x2M, y2M) <= 0;
+  }
+
+  /** Returns the signed distance of (x, y) from this wall's line, or NaN if its length is 0. */
+  double getLeftOffsetM(double x, double y) {
+    return getSide(x1M, y1M, x2M, y2M, x, y) / new Point(x1M, y1M).getDistanceM(x2M, y2M);
   }
 
   /** Returns whether (x, y) is within {@code marginM} of this wall's bounding box. */

@@ -127,17 +127,18 @@ final class CalibrationCase {
     }
   }
 
-  private void onDelivery(
-      LinkType linkType, int sender, Packet packet, int[] receivers, int count) {
+  private void onDelivery(LinkType linkType, int sender, Packet packet, Receptions receptions) {
+    int count = receptions.getCount();
     long timeUs = network.getTimeUs();
     for (int i = 0; i < count; i++) {
-      if (receivers[i] == sink) {
+      if (receptions.getStation(i) == sink) {
         receivedByCategory[packet.category().ordinal()] += isMeasured(timeUs) ? 1 : 0;
         if (isMeasured(packet.createdUs())) {
           latenciesUs.add(timeUs - packet.createdUs());
         }
-      } else if (parameters.containsKey("hops") && receivers[i] == sender + 1) {
-        forwards.add(new Forward(timeUs + getInt("forward_delay_us"), receivers[i], packet));
+      } else if (parameters.containsKey("hops") && receptions.getStation(i) == sender + 1) {
+        forwards.add(
+            new Forward(timeUs + getInt("forward_delay_us"), receptions.getStation(i), packet));
       }
     }
   }

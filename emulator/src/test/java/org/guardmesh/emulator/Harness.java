@@ -15,7 +15,7 @@ final class Harness {
     TestVenues.powerOn(network, venue);
   }
 
-  Harness(RadioParameters radio, List<Station> stations) {
+  Harness(RadioProfile radio, List<Station> stations) {
     this(TestVenues.createVenue(radio, stations), 1);
   }
 
@@ -50,9 +50,11 @@ final class Harness {
     return deliveries.stream().filter(delivery -> delivery.receiver() == receiver).count();
   }
 
-  private void onDelivery(LinkType linkType, int sender, Long sentUs, int[] receivers, int count) {
+  private void onDelivery(LinkType linkType, int sender, Long sentUs, Receptions receptions) {
+    int count = receptions.getCount();
     for (int i = 0; i < count; i++) {
-      deliveries.add(new Delivery(network.getTimeUs(), linkType, sender, receivers[i], sentUs));
+      deliveries.add(
+          new Delivery(network.getTimeUs(), linkType, sender, receptions.getStation(i), sentUs));
     }
   }
 }

@@ -17,7 +17,7 @@ final class TestVenues {
     return IntStream.range(0, count).mapToObj(i -> createGuard(i * spacingM, 0)).toList();
   }
 
-  static Venue createVenue(RadioParameters radio, List<Station> stations) {
+  static Venue createVenue(RadioProfile radio, List<Station> stations) {
     return new Venue(stations, List.of(), radio, Patrol.NONE, List.of(), List.of());
   }
 

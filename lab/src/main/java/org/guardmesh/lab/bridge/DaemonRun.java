@@ -13,6 +13,7 @@ import org.guardmesh.emulator.AccessCategory;
 import org.guardmesh.emulator.LinkType;
 import org.guardmesh.emulator.Network;
 import org.guardmesh.emulator.PowerState;
+import org.guardmesh.emulator.Receptions;
 import org.guardmesh.lab.check.CheckResult;
 import org.guardmesh.lab.check.Checker;
 import org.guardmesh.lab.client.NetworkScript;
@@ -200,8 +201,8 @@ public final class DaemonRun {
   }
 
   @SuppressWarnings("UnusedVariable") // The signature is the emulator's.
-  private void deliverFrame(
-      LinkType linkType, int sender, byte[] frame, int[] receivers, int count) {
+  private void deliverFrame(LinkType linkType, int sender, byte[] frame, Receptions receptions) {
+    int count = receptions.getCount();
     if (network.getTimeUs() >= 0) {
       deliveryCount++;
       long lagUs = readRealTimeUs() - network.getTimeUs();
@@ -209,7 +210,7 @@ public final class DaemonRun {
       worstLagUs = Math.max(worstLagUs, lagUs);
     }
     for (int index = 0; index < count; index++) {
-      bridges.write(receivers[index], false, frame);
+      bridges.write(receptions.getStation(index), false, frame);
     }
   }
 

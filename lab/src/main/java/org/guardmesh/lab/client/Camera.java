@@ -1,5 +1,6 @@
 package org.guardmesh.lab.client;
 
+import java.util.ArrayDeque;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.lab.history.HistoryEvent;
 import org.jspecify.annotations.Nullable;
@@ -9,10 +10,14 @@ final class Camera {
   private static final double FRAME_PERIOD_US = 1e6 / 30;
 
   private final ClientContext context;
+
+  /** For each pending keyframe request, the time from which the encoder serves it. */
+  private final ArrayDeque<Long> keyframeDueTimesUs = new ArrayDeque<>();
+
   private ClientContext.@Nullable Ticker ticker;
   private double keyframeScale;
   private long nextNumber;
-  private boolean isKeyframeRequested;
+  private boolean isKeyframeDue;
 
   Camera(ClientContext context) {
     this.context = context;
@@ -23,7 +28,7 @@ final class Camera {
     context.history.accept(new HistoryEvent.Publish(context.clock.getTimeMs(), context.deviceId));
     if (ticker == null) {
       ScriptedMedia.Encoder encoder = context.media.openEncoder(context.deviceId, nextNumber);
-      isKeyframeRequested = true;
+      isKeyframeDue = true;
       context.getSession().startPublishing(context.media.getCodec());
       ticker = context.startTicker(FRAME_PERIOD_US, () -> captureFrame(encoder));
     }
@@ -44,14 +49,18 @@ final class Camera {
   }
 
   void requestKeyframe() {
-    isKeyframeRequested = true;
+    keyframeDueTimesUs.add(context.clock.getTimeUs() + context.keyframeDelayUs);
   }
 
   private void captureFrame(ScriptedMedia.Encoder encoder) {
+    while (!keyframeDueTimesUs.isEmpty()
+        && keyframeDueTimesUs.element() <= context.clock.getTimeUs()) {
+      keyframeDueTimesUs.remove();
+      isKeyframeDue = true;
+    }
     long number = nextNumber++;
-    ScriptedMedia.Picture picture =
-        encoder.encodePicture(number, isKeyframeRequested, keyframeScale);
-    isKeyframeRequested = false;
+    ScriptedMedia.Picture picture = encoder.encodePicture(number, isKeyframeDue, keyframeScale);
+    isKeyframeDue = false;
     // The device's timestamp precedes the history's, so that it never understates a frame's age.
     long captureTimeUs = context.getSession().getTimeUs();
     VideoFrame frame =

@@ -3,12 +3,14 @@ package org.guardmesh.lab.client;
 import java.util.Objects;
 import org.guardmesh.lab.history.HistoryEvent;
 import org.guardmesh.lab.history.HistorySink;
+import org.guardmesh.lab.scenario.Scenario;
 import org.jspecify.annotations.Nullable;
 
 /** What the parts of one device's scripted client share. It outlives the device's crashes. */
 final class ClientContext {
   final int deviceId;
   final long seed;
+  final long keyframeDelayUs;
   final HarnessClock clock;
   final HistorySink history;
   final ScriptedMedia media;
@@ -16,9 +18,14 @@ final class ClientContext {
   private boolean isPaused;
 
   ClientContext(
-      int deviceId, long seed, ScriptedMedia media, HarnessClock clock, HistorySink history) {
+      int deviceId,
+      Scenario scenario,
+      ScriptedMedia media,
+      HarnessClock clock,
+      HistorySink history) {
     this.deviceId = deviceId;
-    this.seed = seed;
+    seed = scenario.seed();
+    keyframeDelayUs = scenario.getProfile().getKeyframeDelayUs();
     this.clock = clock;
     this.history = history;
     this.media = media;

@@ -78,8 +78,7 @@ public final class ScenarioDriver {
       }
     }
     for (Device device : scenario.devices()) {
-      ClientContext context =
-          new ClientContext(device.id(), scenario.seed(), media, clock, history);
+      ClientContext context = new ClientContext(device.id(), scenario, media, clock, history);
       devices.put(
           device.id(), new DeviceState(device.id(), new ScriptedClient(context, alertMessages)));
     }

@@ -6,6 +6,7 @@ import org.HdrHistogram.Histogram;
 import org.guardmesh.emulator.LinkType;
 import org.guardmesh.emulator.Network;
 import org.guardmesh.emulator.PowerState;
+import org.guardmesh.emulator.Receptions;
 import org.guardmesh.emulator.Venue;
 import org.guardmesh.lab.client.NetworkScript;
 import org.guardmesh.lab.history.HistorySink;
@@ -194,18 +195,20 @@ final class NetworkReplica {
 
   /** Delivers a transmission once to each shard for which this replica decides its reception. */
   private void onDelivery(
-      LinkType linkType, int sender, Submission datagram, int[] receivers, int count) {
+      LinkType linkType, int sender, Submission datagram, Receptions receptions) {
+    int count = receptions.getCount();
     int decidedCount = 0;
     for (int i = 0; i < count && datagram.hasPayload(); i++) {
-      if (linkType == LinkType.UPLINK || placement.getHostIndex(receivers[i]) == hostIndex) {
-        int shardIndex = placement.getShardIndex(receivers[i]);
+      if (linkType == LinkType.UPLINK
+          || placement.getHostIndex(receptions.getStation(i)) == hostIndex) {
+        int shardIndex = placement.getShardIndex(receptions.getStation(i));
         receiverIdsByShard[shardIndex][receiverCountsByShard[shardIndex]++] =
-            placement.getDeviceId(receivers[i]);
+            placement.getDeviceId(receptions.getStation(i));
         decidedCount++;
       }
     }
     for (int i = 0; i < count; i++) {
-      int shardIndex = placement.getShardIndex(receivers[i]);
+      int shardIndex = placement.getShardIndex(receptions.getStation(i));
       if (receiverCountsByShard[shardIndex] > 0) {
         int[] ids =
             Arrays.copyOf(receiverIdsByShard[shardIndex], receiverCountsByShard[shardIndex]);

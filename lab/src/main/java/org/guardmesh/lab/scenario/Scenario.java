@@ -6,9 +6,10 @@ import java.util.Map;
 import org.guardmesh.core.crypto.VenueAuthority;
 import org.guardmesh.emulator.Cell;
 import org.guardmesh.emulator.DeadZone;
+import org.guardmesh.emulator.FieldParameters;
 import org.guardmesh.emulator.Patrol;
 import org.guardmesh.emulator.Point;
-import org.guardmesh.emulator.RadioParameters;
+import org.guardmesh.emulator.RadioProfile;
 import org.guardmesh.emulator.Station;
 import org.guardmesh.emulator.Venue;
 import org.guardmesh.emulator.Wall;
@@ -27,7 +28,7 @@ public record Scenario(
     double durationS,
     List<Device> devices,
     List<Wall> walls,
-    RadioParameters radio,
+    RadioProfile radio,
     Patrol patrol,
     List<Cell> cells,
     List<DeadZone> deadZones,
@@ -46,6 +47,16 @@ public record Scenario(
 
   public long getEndUs() {
     return toMicroseconds(durationS);
+  }
+
+  public Profile getProfile() {
+    return radio instanceof FieldParameters ? Profile.FIELD : Profile.IDEAL;
+  }
+
+  public Scenario withRadio(RadioProfile newRadio) {
+    return new Scenario(
+        name, seed, warmupS, durationS, devices, walls, newRadio, patrol, cells, deadZones, events,
+        require, goal);
   }
 
   public Scenario withSeed(long newSeed) {

@@ -9,14 +9,11 @@ import java.util.Set;
 import org.guardmesh.emulator.Cell;
 import org.guardmesh.emulator.DeadZone;
 import org.guardmesh.emulator.Patrol;
-import org.guardmesh.emulator.RadioParameters;
 import org.guardmesh.emulator.Wall;
 import org.guardmesh.node.input.YamlMapping;
 
 /** Reads scenarios. Invalid input raises an {@link InputException} with the file and line. */
 public final class ScenarioReader {
-  private static final double MAX_RANGE_M = 10_000;
-
   private ScenarioReader() {}
 
   /** Reads a scenario file, and the device and wall files that it names. */
@@ -46,7 +43,7 @@ public final class ScenarioReader {
         durationS,
         devices,
         walls,
-        root.getMapping("radio", ScenarioReader::parseRadio, RadioParameters.DEFAULTS),
+        RadioProfiles.parseProfile(root),
         root.getMapping("patrol", ScenarioReader::parsePatrol, Patrol.NONE),
         cells,
         root.getMappings("dead_zones", ScenarioReader::parseDeadZone),
@@ -68,23 +65,10 @@ public final class ScenarioReader {
         });
   }
 
-  private static RadioParameters parseRadio(YamlMapping radio) {
-    RadioParameters defaults = RadioParameters.DEFAULTS;
-    double rangeM = radio.getDouble("range_m", 1, MAX_RANGE_M, defaults.rangeM());
-    return new RadioParameters(
-        rangeM,
-        radio.getDouble("sense_range_m", rangeM, MAX_RANGE_M, rangeM),
-        radio.getDouble("base_loss", 0, 1, defaults.baseLoss()),
-        radio.getDouble("edge_loss", 0, 1, defaults.edgeLoss()),
-        radio.getDouble("shadow_ms", 1, 3_600_000, defaults.shadowMs()),
-        radio.getDouble("shadow_share", 0, 0.99, defaults.shadowShare()),
-        radio.getDouble("one_way_share", 0, 1, defaults.oneWayShare()),
-        radio.getBoolean("signals", defaults.signals()));
-  }
-
   private static Patrol parsePatrol(YamlMapping patrol) {
     return new Patrol(
-        patrol.getDouble("speed_mps", 0, 100), patrol.getDouble("radius_m", 0, MAX_RANGE_M));
+        patrol.getDouble("speed_mps", 0, 100),
+        patrol.getDouble("radius_m", 0, RadioProfiles.MAX_RANGE_M));
   }
 
   private static DeadZone parseDeadZone(YamlMapping zone) {

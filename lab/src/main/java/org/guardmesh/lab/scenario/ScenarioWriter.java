@@ -48,6 +48,7 @@ public final class ScenarioWriter {
     root.put("duration_s", scenario.durationS());
     root.put("devices", DEVICES_FILE_NAME);
     root.put("walls", WALLS_FILE_NAME);
+    root.put("profile", scenario.getProfile());
     root.put("radio", scenario.radio());
     root.put("patrol", scenario.patrol());
     root.put("cells", scenario.cells());

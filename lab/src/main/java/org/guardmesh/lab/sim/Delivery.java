@@ -1,6 +1,7 @@
 package org.guardmesh.lab.sim;
 
 import org.guardmesh.core.platform.Medium;
+import org.guardmesh.emulator.Receptions;
 
-/** One transmission, and the time at which the nodes of the stations {@code receivers} see it. */
-record Delivery(long timeUs, Medium medium, int sender, byte[] bytes, int[] receivers) {}
+/** One transmission, and the time at which the nodes of its {@code receptions} see it. */
+record Delivery(long timeUs, Medium medium, int sender, byte[] bytes, Receptions receptions) {}

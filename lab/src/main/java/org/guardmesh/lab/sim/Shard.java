@@ -14,6 +14,7 @@ import org.guardmesh.core.platform.Position;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.emulator.Network;
 import org.guardmesh.emulator.PowerState;
+import org.guardmesh.emulator.Receptions;
 import org.guardmesh.lab.client.DeviceControl;
 import org.guardmesh.lab.client.NetworkScript;
 import org.guardmesh.lab.client.ScenarioDriver;
@@ -158,17 +159,16 @@ final class Shard implements DeviceControl {
   /** The shard's receivers share one {@link Datagram}, so that it is decoded once. */
   private void deliver(Delivery delivery, long jitterUs) {
     Datagram datagram = new Datagram(delivery.bytes());
-    for (int station : delivery.receivers()) {
-      SimulatedDevice device = devicesByStation[station];
-      if (device == null) {
-        continue;
-      }
-      if (jitterUs == 0) {
-        device.receiveDatagram(delivery.medium(), delivery.sender(), datagram);
-      } else {
-        clock.schedule(
-            device.drawReceiveTimeUs(jitterUs),
-            () -> device.receiveDatagram(delivery.medium(), delivery.sender(), datagram));
+    Receptions receptions = delivery.receptions();
+    for (int index = 0; index < receptions.getCount(); index++) {
+      SimulatedDevice device = devicesByStation[receptions.getStation(index)];
+      if (device != null) {
+        device.receiveDatagram(
+            delivery.medium(),
+            delivery.sender(),
+            datagram,
+            receptions.getSignalDbm(index),
+            jitterUs);
       }
     }
   }
@@ -193,8 +193,7 @@ final class Shard implements DeviceControl {
               row.getMedia(),
               relayAddresses,
               authority.issueCredentials(row.id()));
-      SimulatedDevice device =
-          new SimulatedDevice(config, station, scenario.seed(), this, devices.size());
+      SimulatedDevice device = new SimulatedDevice(config, station, scenario, this, devices.size());
       devices.add(device);
       devicesById.put(row.id(), device);
       devicesByStation[station] = device;

@@ -1,9 +1,8 @@
 package org.guardmesh.lab.sim;
 
 import java.time.Instant;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -19,6 +18,8 @@ import org.guardmesh.emulator.LinkType;
 import org.guardmesh.emulator.Network;
 import org.guardmesh.lab.scenario.ClockErrors;
 import org.guardmesh.lab.scenario.Disk;
+import org.guardmesh.lab.scenario.Profile;
+import org.guardmesh.lab.scenario.Scenario;
 import org.guardmesh.lab.scenario.Seeds;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedDevice implements Host {
   private static final int ENTROPY_BYTES = 32;
   private static final long UNKNOWN_DEADLINE = Long.MIN_VALUE;
+  private static final long FIELD_SIGNATURE_US = 1000;
 
   /** The true wall clock at time 0. It is a constant so that a seed determines the history. */
   private static final long EPOCH_MS = Instant.parse("2026-05-02T19:00:00Z").toEpochMilli();
@@ -33,7 +35,11 @@ final class SimulatedDevice implements Host {
   private static final LinkType[] LINK_TYPES = LinkType.values();
   private static final AccessCategory[] CATEGORIES = AccessCategory.values();
 
+  /** A datagram that the node sees no sooner than {@code dueUs}. */
+  private record Arrival(long dueUs, Medium medium, int sender, Datagram datagram, int signalDbm) {}
+
   private final NodeConfig config;
+  private final Profile profile;
   private final int station;
   private final VirtualClock clock;
   private final Network<byte[]> network;
@@ -45,8 +51,14 @@ final class SimulatedDevice implements Host {
   private final int[] windowSendCounts = new int[CATEGORIES.length];
   private final Map<String, Long> countersOfPastBoots = new TreeMap<>();
 
-  /** Disk completions and datagrams that a pause interrupted. */
-  private final List<Runnable> deferredInputs = new ArrayList<>();
+  /** The radio frames of each class that wait for the end of a signature operation. */
+  private final int[] postponedSendCounts = new int[CATEGORIES.length];
+
+  /** The completions that arrived while the node was paused or busy. */
+  private final ArrayDeque<Runnable> diskCompletions = new ArrayDeque<>();
+
+  /** In order of arrival, so a datagram also waits for those before it. */
+  private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
 
   private @Nullable Protocol node;
   private @Nullable InProcessSession session;
@@ -56,10 +68,15 @@ final class SimulatedDevice implements Host {
   private long bootTimeUs;
   private long clockOriginUs;
   private long wallClockOffsetMs;
-  private long lastReceiveTimeUs = Long.MIN_VALUE;
+  private long busyUntilUs = Long.MIN_VALUE;
+  private long pollTimeUs = WakeupQueue.NEVER;
+  private long wakeupUs = WakeupQueue.NEVER;
   private long deadlineUs = UNKNOWN_DEADLINE;
 
-  SimulatedDevice(NodeConfig config, int station, long seed, Shard shard, int indexInShard) {
+  SimulatedDevice(
+      NodeConfig config, int station, Scenario scenario, Shard shard, int indexInShard) {
+    long seed = scenario.seed();
+    profile = scenario.getProfile();
     this.config = config;
     this.station = station;
     this.shard = shard;
@@ -71,7 +88,9 @@ final class SimulatedDevice implements Host {
     wallClockOffsetMs = ClockErrors.drawWallClockOffsetMs(random);
     disk =
         new SimulatedDisk(
-            clock, Seeds.createRandom(seed, Seeds.Stream.DISK, config.deviceId()), this::runInput);
+            clock,
+            Seeds.createRandom(seed, Seeds.Stream.DISK, config.deviceId()),
+            this::onDiskCompletion);
   }
 
   NodeConfig getConfig() {
@@ -118,20 +137,23 @@ final class SimulatedDevice implements Host {
     session = null;
     isPaused = false;
     hasClientWork = false;
-    deferredInputs.clear();
+    busyUntilUs = Long.MIN_VALUE;
+    diskCompletions.clear();
+    arrivals.clear();
     disk.crash(diskState);
-    shard.wakeups.setWakeup(indexInShard, WakeupQueue.NEVER);
+    scheduleWakeup();
   }
 
   void pause() {
     isPaused = true;
-    shard.wakeups.setWakeup(indexInShard, WakeupQueue.NEVER);
+    scheduleWakeup();
   }
 
   void resume() {
     isPaused = false;
-    deferredInputs.forEach(Runnable::run);
-    deferredInputs.clear();
+    if (node != null) {
+      runDueInputs(node);
+    }
     requestPoll();
   }
 
@@ -139,37 +161,61 @@ final class SimulatedDevice implements Host {
     wallClockOffsetMs += stepMs;
   }
 
-  /** Returns a time after an exponential delay, but not before the previous result. */
-  long drawReceiveTimeUs(long meanDelayUs) {
-    long delayUs = (long) (random.nextExponential() * meanDelayUs);
-    lastReceiveTimeUs = Math.max(lastReceiveTimeUs, clock.getTimeUs() + delayUs);
-    return lastReceiveTimeUs;
-  }
-
-  void receiveDatagram(Medium medium, int sender, Datagram datagram) {
+  /** Passes a datagram to the node after an exponential delay with the mean {@code jitterUs}. */
+  void receiveDatagram(Medium medium, int sender, Datagram datagram, int signalDbm, long jitterUs) {
     Protocol receiver = node;
     if (receiver == null) {
       return;
     }
-    if (isPaused) {
-      deferredInputs.add(() -> receiver.onDatagram(medium, sender, datagram));
-    } else {
-      receiver.onDatagram(medium, sender, datagram);
+    if (jitterUs == 0 && !isPaused && !isBusy() && arrivals.isEmpty()) {
+      receiver.onDatagram(medium, sender, datagram, signalDbm);
       pollNode(receiver);
+      return;
+    }
+    long delayUs = jitterUs == 0 ? 0 : (long) (random.nextExponential() * jitterUs);
+    arrivals.add(new Arrival(clock.getTimeUs() + delayUs, medium, sender, datagram, signalDbm));
+    scheduleWakeup();
+  }
+
+  /** Runs the node at the time that it, its client or a waiting input requested. */
+  void wakeUp() {
+    Protocol runningNode = Objects.requireNonNull(node);
+    runDueInputs(runningNode);
+    deadlineUs = UNKNOWN_DEADLINE;
+    pollNode(runningNode);
+  }
+
+  /** Makes the node run as soon as it is not busy, unless the device is down or paused. */
+  void requestPoll() {
+    deadlineUs = UNKNOWN_DEADLINE;
+    pollTimeUs = clock.getTimeUs();
+    scheduleWakeup();
+  }
+
+  private boolean isBusy() {
+    return busyUntilUs > clock.getTimeUs();
+  }
+
+  private void scheduleWakeup() {
+    long timeUs = WakeupQueue.NEVER;
+    if (node != null && !isPaused) {
+      timeUs = arrivals.isEmpty() ? pollTimeUs : Math.min(pollTimeUs, arrivals.element().dueUs());
+      timeUs = Math.max(timeUs, Math.max(busyUntilUs, clock.getTimeUs()));
+    }
+    if (timeUs != wakeupUs) {
+      wakeupUs = timeUs;
+      shard.wakeups.setWakeup(indexInShard, timeUs);
     }
   }
 
-  /** Runs the node at the time that it or its client requested. */
-  void wakeUp() {
-    deadlineUs = UNKNOWN_DEADLINE;
-    pollNode(Objects.requireNonNull(node));
-  }
-
-  /** Makes the node run at the current time, unless the device is down or paused. */
-  void requestPoll() {
-    deadlineUs = UNKNOWN_DEADLINE;
-    if (node != null && !isPaused) {
-      shard.wakeups.setWakeup(indexInShard, clock.getTimeUs());
+  private void runDueInputs(Protocol runningNode) {
+    while (!isBusy() && !diskCompletions.isEmpty()) {
+      diskCompletions.remove().run();
+    }
+    while (!isBusy() && !arrivals.isEmpty() && arrivals.element().dueUs() <= clock.getTimeUs()) {
+      Arrival arrival = arrivals.remove();
+      runningNode.onDatagram(
+          arrival.medium(), arrival.sender(), arrival.datagram(), arrival.signalDbm());
     }
   }
 
@@ -180,28 +226,33 @@ final class SimulatedDevice implements Host {
     }
   }
 
-  private void runInput(Runnable input) {
-    if (isPaused) {
-      deferredInputs.add(input);
+  private void onDiskCompletion(Runnable completion) {
+    if (isPaused || isBusy() || !diskCompletions.isEmpty()) {
+      diskCompletions.add(completion);
     } else {
-      input.run();
-      requestPoll();
+      completion.run();
     }
+    requestPoll();
   }
 
+  /** Alternates between the client and the node. A signature postpones the remaining steps. */
   private void pollNode(Protocol runningNode) {
     long nextDeadlineUs;
     do {
-      if (hasClientWork) {
+      if (hasClientWork && !isBusy()) {
         Objects.requireNonNull(session).runPending(runningNode);
         hasClientWork = false;
+      }
+      if (isBusy()) {
+        requestPoll();
+        return;
       }
       nextDeadlineUs = runningNode.poll();
     } while (hasClientWork);
     if (nextDeadlineUs != deadlineUs) {
       deadlineUs = nextDeadlineUs;
-      shard.wakeups.setWakeup(
-          indexInShard, Math.max(toHarnessTimeUs(deadlineUs), clock.getTimeUs() + 1));
+      pollTimeUs = Math.max(toHarnessTimeUs(deadlineUs), clock.getTimeUs() + 1);
+      scheduleWakeup();
     }
   }
 
@@ -233,6 +284,24 @@ final class SimulatedDevice implements Host {
 
   @Override
   public void send(Medium medium, long address, AccessClass accessClass, byte[] bytes) {
+    if (isBusy()) {
+      int radioFrameCount = medium == Medium.RADIO ? 1 : 0;
+      postponedSendCounts[accessClass.ordinal()] += radioFrameCount;
+      long senderBootTimeUs = bootTimeUs;
+      clock.schedule(
+          busyUntilUs,
+          () -> {
+            postponedSendCounts[accessClass.ordinal()] -= radioFrameCount;
+            if (bootTimeUs == senderBootTimeUs) {
+              transmit(medium, address, accessClass, bytes);
+            }
+          });
+    } else {
+      transmit(medium, address, accessClass, bytes);
+    }
+  }
+
+  private void transmit(Medium medium, long address, AccessClass accessClass, byte[] bytes) {
     int destination = address == BROADCAST ? Network.BROADCAST : Math.toIntExact(address);
     LinkType linkType = LINK_TYPES[medium.ordinal()];
     AccessCategory category = CATEGORIES[accessClass.ordinal()];
@@ -245,11 +314,19 @@ final class SimulatedDevice implements Host {
   }
 
   @Override
+  public void onSignatureOperation() {
+    if (profile == Profile.FIELD) {
+      busyUntilUs = Math.max(busyUntilUs, clock.getTimeUs()) + FIELD_SIGNATURE_US;
+    }
+  }
+
+  @Override
   public int getRadioQueueLength(AccessClass accessClass) {
-    int length = network.getQueueLength(station, CATEGORIES[accessClass.ordinal()]);
+    int index = accessClass.ordinal();
+    int length = network.getQueueLength(station, CATEGORIES[index]);
     return length == Network.UNAVAILABLE
         ? UNAVAILABLE
-        : length + getWindowSendCounts()[accessClass.ordinal()];
+        : length + getWindowSendCounts()[index] + postponedSendCounts[index];
   }
 
   /**

@@ -2,7 +2,6 @@ package org.guardmesh.lab.sim;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +12,7 @@ import org.guardmesh.core.api.Protocol;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.emulator.LinkType;
 import org.guardmesh.emulator.Network;
+import org.guardmesh.emulator.Receptions;
 import org.guardmesh.lab.client.HarnessClock;
 import org.guardmesh.lab.client.NetworkScript;
 import org.guardmesh.lab.history.HistoryEvent;
@@ -31,7 +31,6 @@ import org.jspecify.annotations.Nullable;
  * its interface signals as they were at the start of the window.
  */
 public final class Simulation {
-  private static final long WINDOW_US = ProcessingDelay.MIN_FIXED_US;
   private static final Medium[] MEDIA = Medium.values();
 
   private final Scenario scenario;
@@ -41,6 +40,7 @@ public final class Simulation {
   private final List<Shard> shards;
   private final Map<Integer, Integer> stationIndexes;
   private final ProcessingDelay processingDelay;
+  private final long windowUs;
 
   /** In time order, because every delivery has the same fixed delay. */
   private final ArrayDeque<Delivery> futureDeliveries = new ArrayDeque<>();
@@ -53,7 +53,7 @@ public final class Simulation {
 
   /** Prepares a run on the calling thread, with the model's processing delay. */
   public Simulation(Scenario scenario, Protocol.Factory factory, HistorySink history) {
-    this(scenario, factory, history, ProcessingDelay.DEFAULT, 1);
+    this(scenario, factory, history, ProcessingDelay.of(scenario.getProfile()), 1);
   }
 
   /** Prepares a run in which every device runs the protocol of {@code factory}. */
@@ -66,6 +66,8 @@ public final class Simulation {
     this.scenario = scenario;
     this.history = history;
     this.processingDelay = processingDelay;
+    windowUs =
+        Math.min(processingDelay.fixedUs(), ProcessingDelay.of(scenario.getProfile()).fixedUs());
     horizonUs = scenario.getStartUs();
     clock = new VirtualClock(horizonUs);
     network =
@@ -101,9 +103,9 @@ public final class Simulation {
     }
     try (LockstepPool pool = new LockstepPool(tasks)) {
       for (long nextUs = getNextEventUs(); nextUs < endUs; nextUs = getNextEventUs()) {
-        long windowStartUs = nextUs - Math.floorMod(nextUs, WINDOW_US);
+        long windowStartUs = nextUs - Math.floorMod(nextUs, windowUs);
         prepareWindow(
-            Math.max(horizonUs, windowStartUs), Math.min(windowStartUs + WINDOW_US, endUs));
+            Math.max(horizonUs, windowStartUs), Math.min(windowStartUs + windowUs, endUs));
         pool.runRound();
         applyEffects();
       }
@@ -154,7 +156,7 @@ public final class Simulation {
     if (!futureDeliveries.isEmpty()) {
       nextUs = Math.min(nextUs, futureDeliveries.element().timeUs());
     }
-    if (Math.floorDiv(nextUs, WINDOW_US) == Math.floorDiv(horizonUs, WINDOW_US)) {
+    if (Math.floorDiv(nextUs, windowUs) == Math.floorDiv(horizonUs, windowUs)) {
       return horizonUs; // This saves reading other cores' cache lines.
     }
     for (Shard shard : shards) {
@@ -205,15 +207,14 @@ public final class Simulation {
     shards.forEach(shard -> shard.clock.setTimeUs(horizonUs));
   }
 
-  private void queueDelivery(
-      LinkType linkType, int sender, byte[] bytes, int[] receivers, int count) {
+  private void queueDelivery(LinkType linkType, int sender, byte[] bytes, Receptions receptions) {
     futureDeliveries.add(
         new Delivery(
             network.getTimeUs() + processingDelay.fixedUs(),
             MEDIA[linkType.ordinal()],
             sender,
             bytes,
-            Arrays.copyOf(receivers, count)));
+            receptions.copy()));
   }
 
   private SimulatedDevice getDevice(int deviceId) {

@@ -3,19 +3,13 @@ package org.guardmesh.emulator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
- * Decides which radios sense and decode each other.
- *
- * <p>Each radio has a list of candidates within the interference range plus a margin (a Verlet
- * list), rebuilt when any radio has moved half the margin. A sender's {@link LinkTable} is derived
- * from its candidates when it transmits, and reused until a position, shadow or fault changes.
- *
- * <p>A rebuild only records the positions. Each list follows when it is first needed, or at the
- * latest before the next rebuild, with the same result; so a real-time driver can spread the work.
+ * Decides which radios of the ideal profile sense and decode each other. A sender's {@link
+ * LinkTable} is derived from its candidates when it transmits, and reused until a position, shadow
+ * or fault changes.
  */
-final class Propagation {
+final class DiscPropagation extends Topology {
   private static final double MARGIN_M = 3;
 
   /** One radio's surroundings at the last rebuild. {@code stations} is in ascending order. */
@@ -26,60 +20,25 @@ final class Propagation {
       new Candidates(Long.MIN_VALUE, new int[0], new long[0], new boolean[0], new Wall[0]);
 
   private final Venue venue;
-  private final Mobility mobility;
+  private final RadioParameters radio;
   private final Reachability reachability;
   private final PairModel pairs;
-  private final int[] radios;
   private final Candidates[] candidates;
-  private final double reachM;
-  private long positionsExpiryUs;
-  private PairGrid grid;
-  private long rebuildUs;
 
-  /** The candidates of this many leading {@link #radios} are known to be current. */
-  private int mergedCount;
-
-  Propagation(Venue venue, Mobility mobility, Reachability reachability, long seed, long startUs) {
+  DiscPropagation(
+      Venue venue,
+      RadioParameters radio,
+      Mobility mobility,
+      Reachability reachability,
+      long seed,
+      long startUs) {
+    super(venue, mobility, radio.computeInterferenceRangeM(), MARGIN_M, startUs);
     this.venue = venue;
-    this.mobility = mobility;
+    this.radio = radio;
     this.reachability = reachability;
-    pairs = new PairModel(venue.radio(), seed);
+    pairs = new PairModel(radio, seed);
     candidates = new Candidates[venue.stations().size()];
     Arrays.fill(candidates, NO_CANDIDATES);
-    radios =
-        IntStream.range(0, candidates.length)
-            .filter(i -> venue.stations().get(i).hasRadio())
-            .toArray();
-    positionsExpiryUs = mobility.advanceTo(startUs);
-    reachM = venue.radio().computeInterferenceRangeM() + MARGIN_M;
-    grid = new PairGrid(mobility, radios, reachM);
-    rebuildUs = startUs;
-  }
-
-  void advanceTo(long timeUs) {
-    if (timeUs < positionsExpiryUs) {
-      return;
-    }
-    positionsExpiryUs = mobility.advanceTo(timeUs);
-    for (int station : radios) {
-      double dx = mobility.xM[station] - grid.xM[station];
-      double dy = mobility.yM[station] - grid.yM[station];
-      if (dx * dx + dy * dy > MARGIN_M * MARGIN_M / 4) {
-        mergeCandidates(radios.length);
-        grid = new PairGrid(mobility, radios, reachM);
-        rebuildUs = timeUs;
-        mergedCount = 0;
-        return;
-      }
-    }
-  }
-
-  /** Brings the candidates of up to {@code radioCount} more radios up to date. */
-  void mergeCandidates(int radioCount) {
-    int endIndex = Math.min(mergedCount + radioCount, radios.length);
-    while (mergedCount < endIndex) {
-      getCurrentCandidates(radios[mergedCount++]);
-    }
   }
 
   /** Makes {@code table} valid for a frame that {@code sender} starts at {@code timeUs}. */
@@ -88,7 +47,6 @@ final class Propagation {
       return;
     }
     advanceTo(timeUs);
-    RadioParameters radio = venue.radio();
     Candidates near = getCurrentCandidates(sender);
     int[] stations = near.stations();
     long[] shadows = near.shadows();
@@ -124,25 +82,17 @@ final class Propagation {
     table.reachabilityVersion = reachability.getVersion();
   }
 
-  /** Returns a superset of the radios in range of {@code station}. */
+  @Override
   int[] getCandidates(int station) {
     return getCurrentCandidates(station).stations();
   }
 
-  /**
-   * Returns whether two radios decode each other in both directions, shadowing and faults aside.
-   */
+  @Override
   boolean isTwoWay(int first, int second) {
-    return getSquaredDistance(first, second) <= venue.radio().rangeM() * venue.radio().rangeM()
+    return getSquaredDistance(first, second) <= radio.rangeM() * radio.rangeM()
         && !isWallBetween(getCurrentCandidates(first), first, second)
         && !pairs.isDirectionLost(first, second)
         && !pairs.isDirectionLost(second, first);
-  }
-
-  private double getSquaredDistance(int first, int second) {
-    double dx = mobility.xM[first] - mobility.xM[second];
-    double dy = mobility.yM[first] - mobility.yM[second];
-    return dx * dx + dy * dy;
   }
 
   private boolean isWallBetween(Candidates near, int first, int second) {
