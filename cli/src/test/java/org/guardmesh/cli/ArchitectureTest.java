@@ -1,18 +1,33 @@
 package org.guardmesh.cli;
 
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.fields;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
   private static final String CORE = "org.guardmesh.core..";
   private static final String EMULATOR = "org.guardmesh.emulator..";
+  private static final List<String> CORE_LAYERS =
+      List.of(
+          "platform",
+          "wire",
+          "crypto",
+          "link",
+          "airtime",
+          "routing",
+          "transport",
+          "service",
+          "api");
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
           .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
@@ -41,6 +56,29 @@ class ArchitectureTest {
         .whereLayer("lab")
         .mayOnlyAccessLayers("core", "emulator", "node")
         .check(CLASSES);
+  }
+
+  @Test
+  void corePackagesDependOnlyOnLowerLayers() {
+    String[] layers =
+        CORE_LAYERS.stream()
+            .map(name -> "org.guardmesh.core." + name + "..")
+            .toArray(String[]::new);
+    classes().that().resideInAPackage(CORE).should().resideInAnyPackage(layers).check(CLASSES);
+    for (int count = 1; count < layers.length; count++) {
+      noClasses()
+          .that()
+          .resideInAnyPackage(Arrays.copyOf(layers, count))
+          .should()
+          .dependOnClassesThat()
+          .resideInAnyPackage(Arrays.copyOfRange(layers, count, layers.length))
+          .check(CLASSES);
+    }
+  }
+
+  @Test
+  void packagesFormNoCycle() {
+    slices().matching("org.guardmesh.(**)").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test

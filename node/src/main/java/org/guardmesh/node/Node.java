@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.concurrent.TimeUnit;
 import org.guardmesh.core.api.MeshNode;
+import org.guardmesh.core.api.session.ProtocolEvents;
+import org.guardmesh.core.api.session.Sessions;
 import org.guardmesh.core.crypto.Credentials;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.node.api.ApiServer;
@@ -15,8 +17,6 @@ import org.guardmesh.node.loop.NodeCounter;
 import org.guardmesh.node.loop.TimerSlack;
 import org.guardmesh.node.net.Network;
 import org.guardmesh.node.rtp.RtpGateway;
-import org.guardmesh.node.session.ProtocolEvents;
-import org.guardmesh.node.session.Sessions;
 import org.guardmesh.node.storage.DataDirectory;
 import org.guardmesh.node.storage.FileStorage;
 import org.jspecify.annotations.Nullable;
@@ -47,11 +47,13 @@ public final class Node implements AutoCloseable {
     ProtocolEvents events = new ProtocolEvents();
     byte[] entropy = new byte[ENTROPY_BYTES];
     new SecureRandom().nextBytes(entropy);
-    mesh = new MeshNode(network.createNodeConfig(credentials), network, storage, events, entropy);
+    mesh =
+        new MeshNode(
+            network.createNodeConfig(credentials), credentials, network, storage, events, entropy);
     mesh.getAlerts().setRetentionS(TimeUnit.HOURS.toSeconds(settings.retentionHours()));
     storage.checkWrites();
     counters = mesh.getContext().getCounters(NodeCounter.class);
-    sessions = new Sessions(mesh, events, network::getTimeUs, counters);
+    sessions = new Sessions(mesh, events);
     api =
         new ApiServer(
             settings.api(),
@@ -67,7 +69,7 @@ public final class Node implements AutoCloseable {
     recorder =
         settings.recorder() == null
             ? null
-            : new Recorder(settings.recorder(), mesh.getContext(), sessions, loop);
+            : new Recorder(settings.recorder(), mesh.getKeyring(), sessions, loop);
     network.start(loop, mesh::onDatagram, counters);
   }
 

@@ -1,6 +1,7 @@
 package org.guardmesh.core.api;
 
 import java.util.Map;
+import org.guardmesh.core.crypto.Credentials;
 import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.platform.Datagram;
@@ -33,9 +34,14 @@ public final class MeshNode implements Protocol {
 
   /** Boots a node; see {@link Protocol.Factory#create}. */
   public MeshNode(
-      NodeConfig config, Host host, Storage storage, ClientListener listener, byte[] entropy) {
+      NodeConfig config,
+      Credentials credentials,
+      Host host,
+      Storage storage,
+      ClientListener listener,
+      byte[] entropy) {
     context = new NodeContext(config, host, entropy);
-    keyring = new Keyring(config.credentials());
+    keyring = new Keyring(credentials);
     keyring.setSignatureListener(host::onSignatureOperation);
     link = new LinkLayer(context, keyring);
     routing = new RoutingService(context, link, listener);
@@ -86,6 +92,7 @@ public final class MeshNode implements Protocol {
     return context.exportCounters();
   }
 
+  @Override
   public NodeContext getContext() {
     return context;
   }

@@ -1,10 +1,12 @@
 package org.guardmesh.core.api;
 
 import java.util.Map;
+import org.guardmesh.core.crypto.Credentials;
 import org.guardmesh.core.platform.Datagram;
 import org.guardmesh.core.platform.Host;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeConfig;
+import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Storage;
 import org.guardmesh.core.routing.PingApi;
 import org.guardmesh.core.service.alert.AlertApi;
@@ -18,9 +20,6 @@ import org.guardmesh.core.service.voice.VoiceApi;
  * returned deadline passes, the driver calls {@link #poll}.
  */
 public interface Protocol {
-  /** The deadline of a protocol that has no timer pending. */
-  long NEVER = Long.MAX_VALUE;
-
   /** Creates a protocol instance for one boot of a device. */
   interface Factory {
     /**
@@ -29,7 +28,12 @@ public interface Protocol {
      * @param entropy 32 bytes that are unique to this boot; all randomness derives from them
      */
     Protocol create(
-        NodeConfig config, Host host, Storage storage, ClientListener listener, byte[] entropy);
+        NodeConfig config,
+        Credentials credentials,
+        Host host,
+        Storage storage,
+        ClientListener listener,
+        byte[] entropy);
   }
 
   /**
@@ -47,6 +51,8 @@ public interface Protocol {
 
   /** Runs due timers, transmits what is ready, and returns the next deadline on the host clock. */
   long poll();
+
+  NodeContext getContext();
 
   AlertApi getAlerts();
 

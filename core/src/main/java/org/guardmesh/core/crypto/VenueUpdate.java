@@ -3,7 +3,6 @@ package org.guardmesh.core.crypto;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.guardmesh.core.service.revocation.SecurityService;
 import org.guardmesh.core.wire.Message;
 import org.guardmesh.core.wire.MessageType;
 import org.guardmesh.core.wire.WireReader;
@@ -55,7 +54,7 @@ public final class VenueUpdate implements Message {
     signed.encode(writer);
   }
 
-  /** Returns the input of {@link SecurityService#submitUpdate}. */
+  /** Returns the encoded update, as it is published to a node. */
   public byte[] toByteArray() {
     WireWriter writer = new WireWriter();
     encode(writer);

@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.guardmesh.core.api.Protocol;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
@@ -122,7 +121,7 @@ final class Scheduler {
     for (int index = 0; index < active.size(); index++) {
       Transmitter transmitter = active.get(index);
       long retryUs = transmitter.flush(nowUs);
-      if (retryUs != Protocol.NEVER) {
+      if (retryUs != Timer.NEVER) {
         retryTimer.scheduleNoLaterThan(retryUs);
         active.set(keptCount++, transmitter);
       }

@@ -1,11 +1,11 @@
 package org.guardmesh.core.link;
 
-import org.guardmesh.core.api.Protocol;
 import org.guardmesh.core.platform.AccessClass;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.Host;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.platform.TokenBucket;
 import org.guardmesh.core.wire.DatagramCodec;
 import org.guardmesh.core.wire.WireWriter;
@@ -56,9 +56,9 @@ final class Transmitter {
     return pacer.getBacklogUs(trafficClass, queue.getBytesAhead(trafficClass), context.getNowUs());
   }
 
-  /** Sends what is ready, and returns when to call again, or {@link Protocol#NEVER}. */
+  /** Sends what is ready, and returns when to call again, or {@link Timer#NEVER}. */
   long flush(long nowUs) {
-    long retryUs = Protocol.NEVER;
+    long retryUs = Timer.NEVER;
     int index = 0;
     while (index < CLASSES.length && !queue.isEmpty()) {
       TrafficClass trafficClass = CLASSES[index];

@@ -1,10 +1,8 @@
 package org.guardmesh.core.platform;
 
-import org.guardmesh.core.api.Protocol;
-
 /**
- * The clocks and network interfaces that a driver lends to a {@link Protocol}. No method may block
- * or call back into the protocol.
+ * The clocks and network interfaces that a driver lends to a protocol. No method may block or call
+ * back into the protocol.
  */
 public interface Host {
   /** The address of every device in range on {@link Medium#RADIO} or {@link Medium#LAN}. */
@@ -29,7 +27,7 @@ public interface Host {
    * Queues {@code bytes} on an interface. The protocol does not modify the array afterwards.
    *
    * @param address {@link #BROADCAST}, a configured relay address, or an address that was passed to
-   *     {@link Protocol#onDatagram}
+   *     the protocol with a received datagram
    */
   void send(Medium medium, long address, AccessClass accessClass, byte[] bytes);
 

@@ -2,7 +2,6 @@ package org.guardmesh.core.platform;
 
 import java.util.List;
 import java.util.Set;
-import org.guardmesh.core.crypto.Credentials;
 
 /**
  * A device's identity and interfaces.
@@ -21,5 +20,4 @@ public record NodeConfig(
     List<String> talkgroups,
     Position post,
     Set<Medium> media,
-    List<Long> relayAddresses,
-    Credentials credentials) {}
+    List<Long> relayAddresses) {}

@@ -1,11 +1,11 @@
 package org.guardmesh.core.platform;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import org.guardmesh.core.wire.WireReader;
 
 /** What every part of one node shares: identity, clock, timers, randomness and counters. */
 public final class NodeContext {
@@ -25,8 +25,7 @@ public final class NodeContext {
     this.host = host;
     this.deviceId = config.deviceId();
     this.bootId = Arrays.copyOf(entropy, BOOT_ID_BYTES);
-    this.random =
-        new SplittableRandom(new WireReader(entropy, BOOT_ID_BYTES, Long.BYTES).readLong());
+    this.random = new SplittableRandom(ByteBuffer.wrap(entropy).getLong(BOOT_ID_BYTES));
   }
 
   public NodeConfig getConfig() {

@@ -2,12 +2,11 @@ package org.guardmesh.core.platform;
 
 import java.io.IOException;
 import java.util.List;
-import org.guardmesh.core.api.Protocol;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Append-only files in the device's data directory. Operations take effect in call order, and the
- * driver runs each completion later on the protocol's thread, followed by {@link Protocol#poll}.
+ * driver runs each completion later on the protocol's thread, followed by a poll.
  */
 public interface Storage {
   /** Receives the outcome of a write. */

@@ -2,6 +2,9 @@ package org.guardmesh.core.platform;
 
 /** A reusable one-shot timer on the node's monotonic clock. */
 public final class Timer {
+  /** A deadline that never passes. */
+  public static final long NEVER = Long.MAX_VALUE;
+
   static final int NOT_QUEUED = -1;
 
   private final TimerQueue queue;

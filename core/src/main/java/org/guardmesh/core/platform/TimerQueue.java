@@ -1,13 +1,12 @@
 package org.guardmesh.core.platform;
 
 import java.util.Arrays;
-import org.guardmesh.core.api.Protocol;
 
 /** A binary min-heap of timers, with removal by index so that rescheduling allocates nothing. */
 public final class TimerQueue {
   private Timer[] heap = new Timer[16];
   private int size;
-  private long nextDeadlineUs = Protocol.NEVER;
+  private long nextDeadlineUs = Timer.NEVER;
 
   public Timer createTimer(Runnable action) {
     return new Timer(this, action);
@@ -45,7 +44,7 @@ public final class TimerQueue {
       restoreOrder(last, index);
     }
     Arrays.fill(heap, size, size + 1, null);
-    nextDeadlineUs = size == 0 ? Protocol.NEVER : heap[0].deadlineUs;
+    nextDeadlineUs = size == 0 ? Timer.NEVER : heap[0].deadlineUs;
   }
 
   private void restoreOrder(Timer timer, int vacantIndex) {

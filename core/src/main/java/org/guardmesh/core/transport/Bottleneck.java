@@ -1,10 +1,10 @@
 package org.guardmesh.core.transport;
 
-import org.guardmesh.core.api.Protocol;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Timer;
 
 /**
  * Detects that base video queues on its way to this node, and tells the neighbors.
@@ -25,7 +25,7 @@ final class Bottleneck {
 
   private final NodeContext context;
   private final LinkLayer link;
-  private long lateSinceUs = Protocol.NEVER;
+  private long lateSinceUs = Timer.NEVER;
   private long lateUs = Stream.LONG_AGO_US;
   private long detectedUs = Stream.LONG_AGO_US;
   private long reportedUs = Stream.LONG_AGO_US;
@@ -60,7 +60,7 @@ final class Bottleneck {
   /** Records that the last datagram of a radio neighbor has brought a base symbol. */
   void onBaseSymbol(Neighbor sender) {
     if (sender.getAccessDelayUs() <= MAX_DELAY_US) {
-      lateSinceUs = Protocol.NEVER;
+      lateSinceUs = Timer.NEVER;
       return;
     }
     long nowUs = context.getNowUs();

@@ -3,7 +3,6 @@ package org.guardmesh.core.transport;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import org.guardmesh.core.api.Protocol;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.Timer;
 import org.jspecify.annotations.Nullable;
@@ -226,7 +225,7 @@ final class Repairer {
 
   private void sendRequests() {
     long nowUs = transport.getNowUs();
-    long nextUs = Protocol.NEVER;
+    long nextUs = Timer.NEVER;
     int requestCount = 0;
     Upstream asked = null;
     for (Iterator<Chunk> iterator = pending.iterator(); iterator.hasNext(); ) {
@@ -262,7 +261,7 @@ final class Repairer {
       }
       nextUs = Math.min(nextUs, chunk.nextRequestUs);
     }
-    if (nextUs != Protocol.NEVER) {
+    if (nextUs != Timer.NEVER) {
       timer.scheduleAt(nextUs);
     }
   }

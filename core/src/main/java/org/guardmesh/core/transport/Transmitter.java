@@ -2,7 +2,6 @@ package org.guardmesh.core.transport;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.guardmesh.core.api.Protocol;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Medium;
@@ -112,7 +111,7 @@ final class Transmitter {
     jobs.removeIf(job -> isObsolete(job, nowUs));
     while (!jobs.isEmpty()) {
       Job next = null;
-      long wakeUs = Protocol.NEVER;
+      long wakeUs = Timer.NEVER;
       boolean hasBaseJob = false;
       for (Job job : jobs) {
         long startUs = getStartUs(job, nowUs);

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.guardmesh.core.api.Protocol;
 import org.guardmesh.core.platform.Datagram;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.testing.TestDevice;
 import org.guardmesh.core.testing.TestNetwork;
 import org.guardmesh.core.testing.TestNetwork.Link;
@@ -134,7 +134,7 @@ class LinkLayerTest {
         sender.findNeighbor(Medium.RADIO, 2),
         TrafficClass.ALERT,
         new TextMessage("a"),
-        Protocol.NEVER);
+        Timer.NEVER);
     sender.flush();
     Datagram datagram = new Datagram(sent.get(0).bytes());
     receiverDevice.receive(Medium.LAN, 0, datagram);
@@ -205,7 +205,7 @@ class LinkLayerTest {
   }
 
   private void broadcast(TrafficClass trafficClass, String text) {
-    sender.broadcast(Medium.RADIO, trafficClass, new TextMessage(text), Protocol.NEVER);
+    sender.broadcast(Medium.RADIO, trafficClass, new TextMessage(text), Timer.NEVER);
   }
 
   private void replayAll(TestDevice target) {

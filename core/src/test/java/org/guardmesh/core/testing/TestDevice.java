@@ -11,7 +11,6 @@ import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import org.guardmesh.core.api.ClientListener;
 import org.guardmesh.core.api.MeshNode;
-import org.guardmesh.core.api.Protocol;
 import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.crypto.Member;
 import org.guardmesh.core.link.LinkLayer;
@@ -22,6 +21,7 @@ import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeConfig;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Storage;
+import org.guardmesh.core.platform.Timer;
 
 /** One device of a {@link TestNetwork}: a host with a drifting clock and an in-memory disk. */
 public final class TestDevice implements Host, Storage {
@@ -51,7 +51,7 @@ public final class TestDevice implements Host, Storage {
   private boolean isUplinkDetached;
   private boolean reportsJamming;
   private double driftPpm;
-  private long wakeUpUs = Protocol.NEVER;
+  private long wakeUpUs = Timer.NEVER;
 
   TestDevice(
       TestNetwork network,
@@ -79,7 +79,13 @@ public final class TestDevice implements Host, Storage {
   /** Boots a whole node on {@code storage}, which can wrap this device's disk. */
   public MeshNode bootNode(ClientListener listener, Storage storage) {
     MeshNode node =
-        new MeshNode(network.createConfig(member, media), this, storage, listener, resetForBoot());
+        new MeshNode(
+            network.createConfig(member, media),
+            network.issueCredentials(member),
+            this,
+            storage,
+            listener,
+            resetForBoot());
     program = new Program(node::onDatagram, node::poll);
     return node;
   }
@@ -88,7 +94,7 @@ public final class TestDevice implements Host, Storage {
   public LinkStack bootLinkStack() {
     NodeConfig config = network.createConfig(member, media);
     NodeContext context = new NodeContext(config, this, resetForBoot());
-    Keyring keyring = new Keyring(config.credentials());
+    Keyring keyring = new Keyring(network.issueCredentials(member));
     LinkLayer link = new LinkLayer(context, keyring);
     program =
         new Program(
@@ -216,7 +222,7 @@ public final class TestDevice implements Host, Storage {
       return;
     }
     long deadlineUs = program.poller().getAsLong();
-    if (deadlineUs == Protocol.NEVER) {
+    if (deadlineUs == Timer.NEVER) {
       return;
     }
     long dueUs = network.getNowUs() + Math.max(1, deadlineUs - getTimeUs());

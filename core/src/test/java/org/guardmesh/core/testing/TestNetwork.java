@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.guardmesh.core.api.ClientListener;
+import org.guardmesh.core.crypto.Credentials;
 import org.guardmesh.core.crypto.Member;
 import org.guardmesh.core.crypto.VenueAuthority;
 import org.guardmesh.core.platform.Datagram;
@@ -139,11 +140,15 @@ public final class TestNetwork {
     events.add(new Event(nowUs + delayUs, eventCount++, action));
   }
 
-  NodeConfig createConfig(Member member, Set<Medium> media) {
+  Credentials issueCredentials(Member member) {
     if (!isEnrolled) {
       isEnrolled = true;
       authority.enroll(devices.stream().map(TestDevice::getMember).distinct().toList());
     }
+    return authority.issueCredentials(member.id());
+  }
+
+  NodeConfig createConfig(Member member, Set<Medium> media) {
     List<Long> relayAddresses =
         devices.stream()
             .filter(device -> device.getMember().role() == Role.RELAY)
@@ -156,8 +161,7 @@ public final class TestNetwork {
         member.talkgroups(),
         member.post(),
         media,
-        relayAddresses,
-        authority.issueCredentials(member.id()));
+        relayAddresses);
   }
 
   void send(TestDevice sender, Medium medium, long address, byte[] bytes) {

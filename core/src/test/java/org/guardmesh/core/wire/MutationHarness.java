@@ -10,12 +10,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import org.guardmesh.core.api.MeshNode;
-import org.guardmesh.core.api.Protocol;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Datagram;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.platform.Role;
+import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.VoiceFrame;
@@ -101,7 +101,7 @@ final class MutationHarness {
   /** Sends one message to every node, and runs the venue for one step. */
   void inject(RawMessage message) throws RefusedException {
     for (Medium medium : List.of(Medium.RADIO, Medium.LAN)) {
-      injector.link().broadcast(medium, TrafficClass.SIGNAL, message, Protocol.NEVER);
+      injector.link().broadcast(medium, TrafficClass.SIGNAL, message, Timer.NEVER);
     }
     long startBytes = THREADS.getCurrentThreadAllocatedBytes();
     runStep();

@@ -78,6 +78,11 @@ final class BaselineNode implements Protocol, PingApi {
   }
 
   @Override
+  public NodeContext getContext() {
+    return context;
+  }
+
+  @Override
   public AlertApi getAlerts() {
     return alerts;
   }

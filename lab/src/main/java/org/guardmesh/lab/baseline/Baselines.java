@@ -63,7 +63,7 @@ final class Baselines {
     }
     Baseline baseline = Baseline.values()[index];
     Settings settings = new Settings(baseline.defaults, parts.length > 1 ? parts[1] : "");
-    return (config, host, storage, listener, entropy) -> {
+    return (config, credentials, host, storage, listener, entropy) -> {
       Station station = new Station(new NodeContext(config, host, entropy), settings);
       return new BaselineNode(station, baseline.routingFactory.apply(station), listener);
     };

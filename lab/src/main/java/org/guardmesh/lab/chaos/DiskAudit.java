@@ -30,8 +30,9 @@ final class DiskAudit implements HistorySink {
 
   /** Returns a factory whose nodes' disks this audit observes. */
   Protocol.Factory observeDisks(Protocol.Factory factory) {
-    return (config, host, storage, listener, entropy) ->
-        factory.create(config, host, new ObservedStorage(config, storage), listener, entropy);
+    return (config, credentials, host, storage, listener, entropy) ->
+        factory.create(
+            config, credentials, host, new ObservedStorage(config, storage), listener, entropy);
   }
 
   List<String> getViolations() {

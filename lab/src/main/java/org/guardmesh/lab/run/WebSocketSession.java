@@ -30,7 +30,7 @@ import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.VoiceFrame;
 import org.guardmesh.lab.client.NodeEvents;
 import org.guardmesh.lab.client.NodeSession;
-import org.guardmesh.node.client.MediaFrames;
+import org.guardmesh.node.api.MediaFrames;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -5,10 +5,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import org.guardmesh.core.api.ClientListener;
 import org.guardmesh.core.api.Protocol;
-import org.guardmesh.core.platform.Host;
+import org.guardmesh.core.api.session.ClientSession;
+import org.guardmesh.core.api.session.ProtocolEvents;
+import org.guardmesh.core.api.session.SessionListener;
+import org.guardmesh.core.api.session.Sessions;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.core.service.video.VideoFrame;
@@ -18,52 +21,54 @@ import org.guardmesh.lab.client.NodeSession;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Connects a scripted client to a {@link Protocol} in the same thread. Requests and events are both
- * queued, because neither side accepts a call from within its own call, and {@link #runPending}
- * runs them without advancing the time.
+ * Connects a scripted client to a {@link ClientSession} in the same thread, in place of a
+ * WebSocket. Requests are queued, and {@link #runPending} runs them without advancing the time.
  */
-final class InProcessSession implements NodeSession, ClientListener {
-  private static final int ALERT_PAGE_SIZE = 256;
-
+final class InProcessSession implements NodeSession {
   /** A request that the node can refuse. */
   private interface Request {
-    void execute(Protocol node) throws RefusedException;
+    void execute(ClientSession session) throws RefusedException;
   }
 
-  private final Host host;
+  private final Protocol node;
+  private final Sessions sessions;
   private final Runnable pendingListener;
   private final ArrayDeque<Request> requests = new ArrayDeque<>();
-  private final ArrayDeque<Consumer<NodeEvents>> events = new ArrayDeque<>();
   private final Map<String, String> unsavedTextsById = new HashMap<>();
-  private @Nullable NodeEvents client;
-  private String alertCursor = "";
-  private boolean isAlertReadPending;
+  private @Nullable ClientSession clientSession;
 
-  /** Creates a session that runs {@code pendingListener} whenever it queues work. */
-  InProcessSession(Host host, Runnable pendingListener) {
-    this.host = host;
+  /**
+   * Boots a node with {@code nodeFactory}. {@code pendingListener} runs whenever work is queued.
+   */
+  InProcessSession(Function<ClientListener, Protocol> nodeFactory, Runnable pendingListener) {
     this.pendingListener = pendingListener;
+    ProtocolEvents events = new ProtocolEvents(pendingListener);
+    node = nodeFactory.apply(events);
+    sessions = new Sessions(node, events);
   }
 
-  /** Sets the receiver of events. Without one, as on a relay, events are dropped. */
+  Protocol getNode() {
+    return node;
+  }
+
+  /** Opens the session of {@code client}. A relay has none. */
   void setClient(NodeEvents client) {
-    this.client = client;
+    clientSession = sessions.open(new EventAdapter(client));
+    clientSession.setListening(true);
+    clientSession.subscribeProbes();
   }
 
   /** Runs queued events and requests until none is left. */
-  void runPending(Protocol node) {
-    while (!events.isEmpty() || !requests.isEmpty()) {
-      while (!events.isEmpty()) {
-        events.remove().accept(Objects.requireNonNull(client));
-      }
+  void runPending() {
+    do {
       while (!requests.isEmpty()) {
         try {
-          requests.remove().execute(node);
+          requests.remove().execute(Objects.requireNonNull(clientSession));
         } catch (RefusedException e) {
           // The checker reports the missing result.
         }
       }
-    }
+    } while (sessions.dispatchEvents());
   }
 
   private void addRequest(Request request) {
@@ -71,162 +76,136 @@ final class InProcessSession implements NodeSession, ClientListener {
     pendingListener.run();
   }
 
-  private void addEvent(Consumer<NodeEvents> event) {
-    if (client != null) {
-      events.add(event);
-      pendingListener.run();
-    }
-  }
-
   @Override
   public long getTimeUs() {
-    return host.getTimeUs();
+    return sessions.getTimeUs();
   }
 
   @Override
   public void subscribeAlerts(String cursor) {
-    alertCursor = cursor;
-    isAlertReadPending = true;
-    addRequest(this::readAlerts);
+    addRequest(session -> session.subscribeAlerts(cursor));
   }
 
   @Override
   public void submitAlert(String text, boolean isEmergency) {
     addRequest(
-        node ->
+        session ->
             unsavedTextsById.put(
                 node.getAlerts().submitAlert(AlertApi.Draft.ofText(text, isEmergency)), text));
   }
 
   @Override
   public void startPublishing(String codec) {
-    addRequest(node -> node.getVideo().startPublishing(codec));
+    addRequest(session -> session.startPublishing(codec));
   }
 
   @Override
   public void publishFrame(VideoFrame frame) {
-    addRequest(node -> node.getVideo().publishFrame(frame));
+    addRequest(session -> session.publishFrame(frame));
   }
 
   @Override
   public void stopPublishing() {
-    addRequest(node -> node.getVideo().stopPublishing());
+    addRequest(ClientSession::stopPublishing);
   }
 
   @Override
   public void watch(int source) {
-    addRequest(node -> node.getVideo().watch(source));
+    addRequest(session -> session.watch(source));
   }
 
   @Override
   public void unwatch(int source) {
-    addRequest(node -> node.getVideo().unwatch(source));
+    addRequest(session -> session.unwatch(source));
   }
 
   @Override
   public void setPinned(int source, boolean isPinned) {
-    addRequest(node -> node.getVideo().setPinned(source, isPinned));
+    addRequest(session -> node.getVideo().setPinned(source, isPinned));
   }
 
   @Override
   public void pressTalk(String talkgroup, boolean isEmergency) {
     addRequest(
-        node -> {
+        session -> {
           try {
-            node.getVoice().pressTalk(talkgroup, isEmergency);
+            session.pressTalk(talkgroup, isEmergency);
           } catch (RefusedException e) {
-            onTalkRefused(talkgroup, e.getReason());
+            session.getListener().onTalkRefused(talkgroup, e.getReason());
           }
         });
   }
 
   @Override
   public void sendVoice(String talkgroup, VoiceFrame frame) {
-    addRequest(node -> node.getVoice().sendVoice(talkgroup, frame));
+    addRequest(session -> session.sendVoice(talkgroup, frame));
   }
 
   @Override
   public void releaseTalk(String talkgroup) {
-    addRequest(node -> node.getVoice().releaseTalk(talkgroup));
+    addRequest(session -> session.releaseTalk(talkgroup));
   }
 
   @Override
   public void sendPing(int target, long sequence, byte[] payload) {
-    addRequest(node -> node.getPing().sendPing(target, sequence, payload, false));
+    addRequest(session -> node.getPing().sendPing(target, sequence, payload, false));
   }
 
-  @Override
-  public void onAlertsAvailable() {
-    if (client != null && !isAlertReadPending) {
-      isAlertReadPending = true;
-      addRequest(this::readAlerts);
+  private final class EventAdapter implements SessionListener {
+    private final NodeEvents client;
+
+    EventAdapter(NodeEvents client) {
+      this.client = client;
     }
-  }
 
-  @Override
-  public void onAlertStatus(String id, AlertApi.Status status) {
-    if (status != AlertApi.Status.SENDING) {
-      addEvent(
-          receiver -> {
-            String text = unsavedTextsById.remove(id);
-            if (text != null) {
-              receiver.onAlertSaved(text, id);
-            }
-          });
+    @Override
+    public void onAlerts(List<AlertApi.Entry> entries, String cursor, boolean isCurrent) {
+      for (AlertApi.Entry entry : entries) {
+        client.onAlert(entry.cursor(), entry.id(), entry.content().text(), entry.isLate());
+      }
     }
-  }
 
-  @Override
-  public void onVideoFrame(int source, VideoFrame frame) {
-    addEvent(receiver -> receiver.onVideoFrame(source, frame));
-  }
-
-  @Override
-  public void onVideoRefused(int source, String reason) {
-    addEvent(receiver -> receiver.onVideoRefused(source, reason));
-  }
-
-  @Override
-  public void onKeyframeRequest() {
-    addEvent(NodeEvents::onKeyframeRequest);
-  }
-
-  @Override
-  public void onTalkGranted(String talkgroup) {
-    addEvent(receiver -> receiver.onTalkGranted(talkgroup));
-  }
-
-  @Override
-  public void onTalkRefused(String talkgroup, String reason) {
-    addEvent(receiver -> receiver.onTalkRefused(talkgroup, reason));
-  }
-
-  @Override
-  public void onVoiceFrame(int source, String talkgroup, VoiceFrame frame) {
-    addEvent(receiver -> receiver.onVoiceFrame(source, talkgroup, frame));
-  }
-
-  @Override
-  public void onPing(int source, long sequence, byte[] payload) {
-    addEvent(receiver -> receiver.onPing(source, sequence, payload));
-  }
-
-  @Override
-  public void onPingReply(int target, long sequence, int hopCount) {
-    // Scripted probes request no reply.
-  }
-
-  private void readAlerts(Protocol node) {
-    isAlertReadPending = false;
-    List<AlertApi.Entry> page = node.getAlerts().readAlerts(alertCursor, ALERT_PAGE_SIZE);
-    for (AlertApi.Entry entry : page) {
-      alertCursor = entry.cursor();
-      addEvent(
-          receiver ->
-              receiver.onAlert(entry.cursor(), entry.id(), entry.content().text(), entry.isLate()));
+    @Override
+    public void onAlertStatus(String id, AlertApi.Status status) {
+      String text = status == AlertApi.Status.SENDING ? null : unsavedTextsById.remove(id);
+      if (text != null) {
+        client.onAlertSaved(text, id);
+      }
     }
-    if (page.size() == ALERT_PAGE_SIZE) {
-      onAlertsAvailable();
+
+    @Override
+    public void onVideoFrame(int source, VideoFrame frame) {
+      client.onVideoFrame(source, frame);
+    }
+
+    @Override
+    public void onVideoRefused(int source, String reason) {
+      client.onVideoRefused(source, reason);
+    }
+
+    @Override
+    public void onKeyframeRequest() {
+      client.onKeyframeRequest();
+    }
+
+    @Override
+    public void onTalkGranted(String talkgroup) {
+      client.onTalkGranted(talkgroup);
+    }
+
+    @Override
+    public void onTalkRefused(String talkgroup, String reason) {
+      client.onTalkRefused(talkgroup, reason);
+    }
+
+    @Override
+    public void onVoiceFrame(int source, String talkgroup, VoiceFrame frame) {
+      client.onVoiceFrame(source, talkgroup, frame);
+    }
+
+    @Override
+    public void onProbe(int source, long sequence, byte[] payload) {
+      client.onPing(source, sequence, payload);
     }
   }
 }

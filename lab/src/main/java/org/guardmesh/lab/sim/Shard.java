@@ -191,9 +191,15 @@ final class Shard implements DeviceControl {
               row.talkgroups(),
               new Position(row.xM(), row.yM()),
               row.getMedia(),
-              relayAddresses,
-              authority.issueCredentials(row.id()));
-      SimulatedDevice device = new SimulatedDevice(config, station, scenario, this, devices.size());
+              relayAddresses);
+      SimulatedDevice device =
+          new SimulatedDevice(
+              config,
+              authority.issueCredentials(row.id()),
+              station,
+              scenario,
+              this,
+              devices.size());
       devices.add(device);
       devicesById.put(row.id(), device);
       devicesByStation[station] = device;

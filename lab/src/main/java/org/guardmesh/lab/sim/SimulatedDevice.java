@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.guardmesh.core.api.Protocol;
+import org.guardmesh.core.crypto.Credentials;
 import org.guardmesh.core.platform.AccessClass;
 import org.guardmesh.core.platform.Datagram;
 import org.guardmesh.core.platform.Host;
@@ -40,6 +41,7 @@ final class SimulatedDevice implements Host {
 
   private final NodeConfig config;
   private final Profile profile;
+  private final Credentials credentials;
   private final int station;
   private final VirtualClock clock;
   private final Network<byte[]> network;
@@ -74,10 +76,16 @@ final class SimulatedDevice implements Host {
   private long deadlineUs = UNKNOWN_DEADLINE;
 
   SimulatedDevice(
-      NodeConfig config, int station, Scenario scenario, Shard shard, int indexInShard) {
+      NodeConfig config,
+      Credentials credentials,
+      int station,
+      Scenario scenario,
+      Shard shard,
+      int indexInShard) {
     long seed = scenario.seed();
     profile = scenario.getProfile();
     this.config = config;
+    this.credentials = credentials;
     this.station = station;
     this.shard = shard;
     this.indexInShard = indexInShard;
@@ -124,9 +132,12 @@ final class SimulatedDevice implements Host {
     clockOriginUs = ClockErrors.drawOriginUs(random);
     byte[] entropy = new byte[ENTROPY_BYTES];
     random.nextBytes(entropy);
-    InProcessSession newSession = new InProcessSession(this, this::requestClientWork);
+    InProcessSession newSession =
+        new InProcessSession(
+            listener -> factory.create(config, credentials, this, disk, listener, entropy),
+            this::requestClientWork);
     session = newSession;
-    node = factory.create(config, this, disk, newSession, entropy);
+    node = newSession.getNode();
     requestPoll();
     return newSession;
   }
@@ -240,7 +251,7 @@ final class SimulatedDevice implements Host {
     long nextDeadlineUs;
     do {
       if (hasClientWork && !isBusy()) {
-        Objects.requireNonNull(session).runPending(runningNode);
+        Objects.requireNonNull(session).runPending();
         hasClientWork = false;
       }
       if (isBusy()) {

@@ -4,6 +4,7 @@ import java.util.Map;
 import org.guardmesh.core.api.Protocol;
 import org.guardmesh.core.platform.Datagram;
 import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.routing.PingApi;
 import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.core.service.video.VideoApi;
@@ -25,6 +26,11 @@ class ForwardingProtocol implements Protocol {
   @Override
   public long poll() {
     return node.poll();
+  }
+
+  @Override
+  public NodeContext getContext() {
+    return node.getContext();
   }
 
   @Override

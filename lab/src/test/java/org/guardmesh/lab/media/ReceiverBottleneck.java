@@ -12,12 +12,14 @@ import java.util.stream.Stream;
 import org.guardmesh.core.api.ClientListener;
 import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.core.api.Protocol;
+import org.guardmesh.core.crypto.Credentials;
 import org.guardmesh.core.platform.AccessClass;
 import org.guardmesh.core.platform.Datagram;
 import org.guardmesh.core.platform.Host;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeConfig;
 import org.guardmesh.core.platform.Storage;
+import org.guardmesh.core.platform.Timer;
 
 /**
  * Creates nodes that receive at a limited rate, through a tail-drop queue for each access class, in
@@ -43,7 +45,12 @@ final class ReceiverBottleneck implements Protocol.Factory {
 
   @Override
   public Protocol create(
-      NodeConfig config, Host host, Storage storage, ClientListener listener, byte[] entropy) {
+      NodeConfig config,
+      Credentials credentials,
+      Host host,
+      Storage storage,
+      ClientListener listener,
+      byte[] entropy) {
     Object recordingHost =
         Proxy.newProxyInstance(
             Host.class.getClassLoader(),
@@ -55,7 +62,7 @@ final class ReceiverBottleneck implements Protocol.Factory {
               return method.invoke(host, arguments);
             });
     return new LimitedNode(
-        new MeshNode(config, (Host) recordingHost, storage, listener, entropy), host);
+        new MeshNode(config, credentials, (Host) recordingHost, storage, listener, entropy), host);
   }
 
   private final class LimitedNode extends ForwardingProtocol {
@@ -96,7 +103,8 @@ final class ReceiverBottleneck implements Protocol.Factory {
               Medium.RADIO, arrival.address(), arrival.datagram(), Host.SIGNAL_UNAVAILABLE);
         }
       }
-      return Math.min(super.poll(), queues.stream().allMatch(Queue::isEmpty) ? NEVER : idleUs);
+      return Math.min(
+          super.poll(), queues.stream().allMatch(Queue::isEmpty) ? Timer.NEVER : idleUs);
     }
   }
 }

@@ -77,8 +77,9 @@ class SplitCommandTest {
   private TestRun simulateWithoutLan(int screenId, String yaml) {
     return new TestRun(
             corridor.parseScenario(yaml),
-            (config, host, storage, listener, entropy) ->
-                new ForwardingProtocol(new MeshNode(config, host, storage, listener, entropy)) {
+            (config, credentials, host, storage, listener, entropy) ->
+                new ForwardingProtocol(
+                    new MeshNode(config, credentials, host, storage, listener, entropy)) {
                   @Override
                   public void onDatagram(
                       Medium medium, long address, Datagram datagram, int signalDbm) {

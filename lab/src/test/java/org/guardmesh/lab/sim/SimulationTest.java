@@ -194,9 +194,9 @@ class SimulationTest {
     TestRun run =
         new TestRun(
             scenario,
-            (config, host, storage, listener, entropy) -> {
+            (config, credentials, host, storage, listener, entropy) -> {
               hosts.add(host);
-              return new MeshNode(config, host, storage, listener, entropy);
+              return new MeshNode(config, credentials, host, storage, listener, entropy);
             });
     run.runUntil(0);
     long[] originsUs = hosts.stream().mapToLong(Host::getTimeUs).toArray();

@@ -10,11 +10,11 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import org.guardmesh.core.api.MeshNode;
+import org.guardmesh.core.api.session.Sessions;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.node.config.ApiSettings;
 import org.guardmesh.node.loop.EventLoop;
 import org.guardmesh.node.loop.NodeCounter;
-import org.guardmesh.node.session.Sessions;
 
 /** The HTTP and WebSocket server on loopback; see docs/api.md. */
 public final class ApiServer {

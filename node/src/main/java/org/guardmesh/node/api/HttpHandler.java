@@ -22,7 +22,6 @@ import io.netty.handler.codec.http.websocketx.WebSocketServerHandshakerFactory;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.util.List;
 import java.util.Map;
-import org.guardmesh.node.client.MediaFrames;
 import org.guardmesh.node.loop.NodeCounter;
 import org.jspecify.annotations.Nullable;
 

@@ -8,11 +8,11 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.guardmesh.core.api.MeshNode;
+import org.guardmesh.core.api.session.Sessions;
 import org.guardmesh.core.crypto.Member;
 import org.guardmesh.core.crypto.Roster;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.node.net.Network;
-import org.guardmesh.node.session.Sessions;
 import org.jspecify.annotations.Nullable;
 
 /** Read-only views of a running node, as the API returns them. */
@@ -46,6 +46,8 @@ public final class NodeReports {
         Json.createObject(
             "talkgroups",
             mesh.getVoice().getTalkgroups(),
+            "default_talkgroups",
+            sessions.getTalkgroups().getDefaults(),
             "venue",
             getRoster().getVenueId(),
             "roster_version",

@@ -8,12 +8,12 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.guardmesh.core.api.MeshNode;
+import org.guardmesh.core.api.session.AlertPage;
+import org.guardmesh.core.api.session.Pings;
+import org.guardmesh.core.api.session.Sessions;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.node.loop.EventLoop;
-import org.guardmesh.node.session.AlertPage;
-import org.guardmesh.node.session.Pings;
-import org.guardmesh.node.session.Sessions;
 import org.jspecify.annotations.Nullable;
 
 /** The table of operations that need no session. */
@@ -79,7 +79,8 @@ final class Operations {
         "set_talkgroups",
         "POST /talkgroups",
         List.of("talkgroups"),
-        toHandler(request -> mesh.getVoice().setTalkgroups(request.getStrings("talkgroups"))));
+        toHandler(
+            request -> sessions.getTalkgroups().setDefaults(request.getStrings("talkgroups"))));
     addImmediate(
         "publish_venue_update", "POST /venue-updates", List.of("update"), this::publishUpdate);
     add("ping", "POST /ping", List.of("target", "timeout_ms"), this::sendPing);

@@ -7,11 +7,10 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import org.guardmesh.core.api.session.SessionListener;
 import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.VoiceFrame;
-import org.guardmesh.node.client.MediaFrames;
-import org.guardmesh.node.session.SessionListener;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a session's events and replies to its WebSocket. */

@@ -13,11 +13,10 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.guardmesh.core.api.session.ClientSession;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.VoiceFrame;
-import org.guardmesh.node.client.MediaFrames;
-import org.guardmesh.node.session.ClientSession;
 import org.jspecify.annotations.Nullable;
 
 /** One WebSocket connection: turns its messages into calls on a {@link ClientSession}. */
@@ -48,6 +47,10 @@ final class SocketHandler extends ConnectionHandler<WebSocketFrame> {
         "listen",
         List.of("enabled"),
         request -> session.setListening(request.getBoolean("enabled", true)));
+    add(
+        "set_talkgroups",
+        List.of("talkgroups"),
+        request -> session.setTalkgroups(request.getStrings("talkgroups")));
     add(
         "talk",
         List.of("talkgroup", "emergency"),

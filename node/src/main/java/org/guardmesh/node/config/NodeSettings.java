@@ -3,9 +3,7 @@ package org.guardmesh.node.config;
 import java.nio.file.Path;
 import java.util.Locale;
 import org.guardmesh.core.platform.Role;
-import org.guardmesh.node.evidence.RecorderSettings;
 import org.guardmesh.node.input.InputException;
-import org.guardmesh.node.rtp.RtpSettings;
 import org.jspecify.annotations.Nullable;
 
 /** A node's configuration file; docs/deployment.md describes the keys. */

@@ -8,6 +8,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import org.guardmesh.core.api.session.ClientSession;
+import org.guardmesh.core.api.session.SessionListener;
+import org.guardmesh.core.api.session.Sessions;
+import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.crypto.Member;
 import org.guardmesh.core.crypto.Roster;
 import org.guardmesh.core.platform.Counters;
@@ -17,12 +21,10 @@ import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.core.service.video.VideoApi;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.VoiceFrame;
+import org.guardmesh.node.config.RecorderSettings;
 import org.guardmesh.node.evidence.EvidenceRecord.RecordType;
 import org.guardmesh.node.loop.EventLoop;
 import org.guardmesh.node.loop.Log;
-import org.guardmesh.node.session.ClientSession;
-import org.guardmesh.node.session.SessionListener;
-import org.guardmesh.node.session.Sessions;
 
 /**
  * A client session that watches the live feeds, listens to voice, reads alerts, and stores them.
@@ -39,6 +41,7 @@ public final class Recorder implements SessionListener, AutoCloseable {
 
   private final RecorderSettings settings;
   private final Sessions sessions;
+  private final Keyring keyring;
   private final NodeContext context;
   private final Counters<EvidenceCounter> counters;
   private final RecordQueue queue;
@@ -56,11 +59,11 @@ public final class Recorder implements SessionListener, AutoCloseable {
   }
 
   /** Starts recording. */
-  public Recorder(
-      RecorderSettings settings, NodeContext context, Sessions sessions, EventLoop loop) {
+  public Recorder(RecorderSettings settings, Keyring keyring, Sessions sessions, EventLoop loop) {
     this.settings = settings;
     this.sessions = sessions;
-    this.context = context;
+    this.keyring = keyring;
+    context = sessions.getProtocol().getContext();
     counters = context.getCounters(EvidenceCounter.class);
     queue = new RecordQueue(new SegmentWriter(settings), loop, counters, this::repeatLostState);
     session = sessions.open(this);
@@ -215,7 +218,7 @@ public final class Recorder implements SessionListener, AutoCloseable {
   }
 
   private void addRecord(EvidenceRecord record) {
-    Roster roster = context.getConfig().credentials().getRoster();
+    Roster roster = keyring.getRoster();
     Member member = namedDevices.add(record.device()) ? roster.findMember(record.device()) : null;
     if (member != null) {
       queue.addRecord(createNote(RecordType.DEVICE, member.id(), member.name()));

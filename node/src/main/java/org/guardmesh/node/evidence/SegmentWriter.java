@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import org.guardmesh.node.config.RecorderSettings;
 import org.guardmesh.node.storage.DataDirectory;
 import org.jspecify.annotations.Nullable;
 

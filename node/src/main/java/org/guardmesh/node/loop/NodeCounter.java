@@ -16,14 +16,6 @@ public enum NodeCounter implements Counter {
   RECEIVE_DROPPED_MALFORMED,
   /** Times that an interface went down, came up or changed its address. */
   INTERFACE_CHANGES,
-  /** Video frames withheld from a client that was not reading. */
-  CLIENT_VIDEO_DROPPED_SLOW_READER,
-  /** Video frames withheld from a client that lacked the referenced frame. */
-  CLIENT_VIDEO_DROPPED_UNDECODABLE,
-  /** Voice frames withheld from a client that was not reading. */
-  CLIENT_VOICE_DROPPED_SLOW_READER,
-  /** Video and voice frames whose deadline passed between the protocol and the client. */
-  CLIENT_MEDIA_DROPPED_LATE,
   /** API requests rejected for their token, origin or host. */
   API_REQUESTS_DENIED,
   /** API connections closed at the connection limit or the limit on unread bytes. */

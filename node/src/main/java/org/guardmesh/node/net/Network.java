@@ -44,8 +44,7 @@ public interface Network extends Host {
         member.talkgroups(),
         member.post(),
         getMedia(),
-        getRelayAddresses(),
-        credentials);
+        getRelayAddresses());
   }
 
   /** Java sockets expose no queue length. */

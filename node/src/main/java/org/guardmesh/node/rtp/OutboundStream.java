@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.SplittableRandom;
+import org.guardmesh.node.config.RtpSettings;
 import org.guardmesh.node.loop.UdpSocket;
 
 /** Sends one RTP stream with consecutive sequence numbers, whatever the mesh has shed. */

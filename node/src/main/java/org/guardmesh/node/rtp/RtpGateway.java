@@ -6,13 +6,14 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import org.guardmesh.core.api.session.Sessions;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.wire.MalformedException;
+import org.guardmesh.node.config.RtpSettings;
 import org.guardmesh.node.loop.EventLoop;
 import org.guardmesh.node.loop.Log;
 import org.guardmesh.node.loop.UdpSocket;
-import org.guardmesh.node.session.Sessions;
 
 /**
  * Connects RTP senders and receivers to the mesh. Each stream is a client session of its own, so it

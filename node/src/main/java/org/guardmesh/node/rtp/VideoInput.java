@@ -7,13 +7,14 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
+import org.guardmesh.core.api.session.ClientSession;
+import org.guardmesh.core.api.session.SessionListener;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.node.codec.VideoCodec;
+import org.guardmesh.node.config.RtpSettings;
 import org.guardmesh.node.loop.Log;
 import org.guardmesh.node.loop.UdpSocket;
-import org.guardmesh.node.session.ClientSession;
-import org.guardmesh.node.session.SessionListener;
 import org.jspecify.annotations.Nullable;
 
 /** Publishes an RTP video stream as this device's camera for as long as packets arrive. */

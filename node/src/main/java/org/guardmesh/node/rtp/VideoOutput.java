@@ -1,11 +1,12 @@
 package org.guardmesh.node.rtp;
 
 import java.io.IOException;
+import org.guardmesh.core.api.session.SessionListener;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.node.codec.VideoCodec;
+import org.guardmesh.node.config.RtpSettings;
 import org.guardmesh.node.loop.Log;
-import org.guardmesh.node.session.SessionListener;
 
 /** Watches one feed permanently and sends it as RTP. */
 final class VideoOutput implements SessionListener {

@@ -5,13 +5,14 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.function.Predicate;
+import org.guardmesh.core.api.session.ClientSession;
+import org.guardmesh.core.api.session.SessionListener;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.service.voice.VoiceFrame;
 import org.guardmesh.core.wire.MalformedException;
 import org.guardmesh.node.codec.OpusPackets;
+import org.guardmesh.node.config.RtpSettings;
 import org.guardmesh.node.loop.Log;
-import org.guardmesh.node.session.ClientSession;
-import org.guardmesh.node.session.SessionListener;
 
 /** Holds the talk button for as long as Opus packets arrive (RFC 7587). */
 final class VoiceInput implements SessionListener {

@@ -1,9 +1,10 @@
 package org.guardmesh.node.rtp;
 
 import java.io.IOException;
+import org.guardmesh.core.api.session.SessionListener;
 import org.guardmesh.core.service.voice.VoiceFrame;
 import org.guardmesh.node.codec.OpusPackets;
-import org.guardmesh.node.session.SessionListener;
+import org.guardmesh.node.config.RtpSettings;
 
 /** Sends one talkgroup's speech as a single Opus RTP stream, whoever talks (RFC 7587). */
 final class VoiceOutput implements SessionListener {

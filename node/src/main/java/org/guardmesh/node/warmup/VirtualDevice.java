@@ -6,6 +6,8 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import org.guardmesh.core.api.MeshNode;
+import org.guardmesh.core.api.session.ProtocolEvents;
+import org.guardmesh.core.api.session.Sessions;
 import org.guardmesh.core.crypto.Credentials;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.Storage;
@@ -15,8 +17,6 @@ import org.guardmesh.node.config.ApiSettings;
 import org.guardmesh.node.loop.EventLoop;
 import org.guardmesh.node.loop.NodeCounter;
 import org.guardmesh.node.net.Network;
-import org.guardmesh.node.session.ProtocolEvents;
-import org.guardmesh.node.session.Sessions;
 
 /** A device of the warm-up venue: the real protocol, sessions and API, on a disk that discards. */
 final class VirtualDevice {
@@ -34,12 +34,13 @@ final class VirtualDevice {
     mesh =
         new MeshNode(
             network.createNodeConfig(credentials),
+            credentials,
             network,
             new DiscardingStorage(),
             events,
             entropy);
     Counters<NodeCounter> counters = mesh.getContext().getCounters(NodeCounter.class);
-    sessions = new Sessions(mesh, events, network::getTimeUs, counters);
+    sessions = new Sessions(mesh, events);
     network.start(loop, mesh::onDatagram, counters);
   }
 

@@ -27,7 +27,7 @@ import java.util.concurrent.TimeUnit;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.VoiceFrame;
 import org.guardmesh.node.api.Json;
-import org.guardmesh.node.client.MediaFrames;
+import org.guardmesh.node.api.MediaFrames;
 import org.guardmesh.node.loop.EventLoop;
 
 /**

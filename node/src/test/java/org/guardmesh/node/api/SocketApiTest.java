@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.VoiceFrame;
-import org.guardmesh.node.client.MediaFrames;
 import org.guardmesh.node.testing.LocalNodes;
 import org.guardmesh.node.testing.MediaSource;
 import org.guardmesh.node.testing.SocketClient;
@@ -230,6 +229,33 @@ class SocketApiTest {
                 assertThat(frame.payload())
                     .isEqualTo(MediaSource.createPayload(frame.number(), 80)));
     assertThat(other.getVoiceFrames()).isEmpty();
+  }
+
+  @Test
+  void eachClientHearsOnlyItsOwnTalkgroups() throws Exception {
+    SocketClient selecting = nodes.connect(2);
+    SocketClient defaulting = nodes.connect(2);
+    SocketClient muted = nodes.connect(2);
+    selecting.call("set_talkgroups", "talkgroups", List.of("north"));
+    for (SocketClient client : List.of(selecting, defaulting, muted)) {
+      client.call("listen");
+    }
+    muted.call("set_talkgroups", "talkgroups", List.of());
+    assertThat(selecting.call("set_talkgroups", "talkgroups", List.of("")).has("error")).isTrue();
+
+    try (MediaSource microphone = MediaSource.startMicrophone(nodes.connect(1), "north")) {
+      Waits.waitUntil(
+          "voice arrives",
+          () ->
+              selecting.getVoiceFrames().size() >= 10 && defaulting.getVoiceFrames().size() >= 10);
+    }
+
+    assertThat(muted.getVoiceFrames()).isEmpty();
+    selecting.close();
+    defaulting.close();
+    Waits.waitUntil(
+        "the node leaves the talkgroup",
+        () -> muted.call("get_status").at("/result/talkgroups").isEmpty());
   }
 
   @Test

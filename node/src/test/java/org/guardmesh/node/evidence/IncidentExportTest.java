@@ -16,6 +16,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import org.guardmesh.core.platform.NodeConfig;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Role;
+import org.guardmesh.node.config.RecorderSettings;
 import org.guardmesh.node.evidence.EvidenceRecord.RecordType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -161,8 +162,7 @@ class IncidentExportTest {
   void failedWritesAreDeclaredOnceTheDiskWorksAgain() throws Exception {
     LinkedBlockingQueue<Runnable> loop = new LinkedBlockingQueue<>();
     List<String> recoveries = new ArrayList<>();
-    NodeConfig config =
-        new NodeConfig(9, "", Role.SCREEN, List.of(), null, Set.of(), List.of(), null);
+    NodeConfig config = new NodeConfig(9, "", Role.SCREEN, List.of(), null, Set.of(), List.of());
     RecordQueue queue =
         new RecordQueue(
             new SegmentWriter(new RecorderSettings(getRecording(), 1, 0)),

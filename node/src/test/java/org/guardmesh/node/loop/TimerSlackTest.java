@@ -2,7 +2,7 @@ package org.guardmesh.node.loop;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.guardmesh.core.api.Protocol;
+import org.guardmesh.core.platform.Timer;
 import org.junit.jupiter.api.Test;
 
 class TimerSlackTest {
@@ -26,6 +26,6 @@ class TimerSlackTest {
 
   @Test
   void absentDeadlineDoesNotOverflow() {
-    assertThat(slack.getTimeoutUs(Protocol.NEVER, 0)).isEqualTo(EventLoop.MAX_TIMEOUT_US);
+    assertThat(slack.getTimeoutUs(Timer.NEVER, 0)).isEqualTo(EventLoop.MAX_TIMEOUT_US);
   }
 }

@@ -26,7 +26,7 @@ class FrameAssemblerTest {
 
   private final Counters<RtpCounter> counters =
       new NodeContext(
-              new NodeConfig(1, "", Role.GUARD, List.of(), null, Set.of(), List.of(), null),
+              new NodeConfig(1, "", Role.GUARD, List.of(), null, Set.of(), List.of()),
               null,
               new byte[32])
           .getCounters(RtpCounter.class);

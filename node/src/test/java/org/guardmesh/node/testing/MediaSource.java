@@ -11,7 +11,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.VoiceFrame;
-import org.guardmesh.node.client.MediaFrames;
+import org.guardmesh.node.api.MediaFrames;
 
 /** A camera or microphone on a {@link SocketClient}. A frame's number determines its payload. */
 public final class MediaSource implements AutoCloseable {

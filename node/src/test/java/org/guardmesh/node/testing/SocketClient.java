@@ -20,7 +20,7 @@ import java.util.function.Predicate;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.VoiceFrame;
 import org.guardmesh.node.api.Json;
-import org.guardmesh.node.client.MediaFrames;
+import org.guardmesh.node.api.MediaFrames;
 
 /** A client of a node's WebSocket, which keeps what it receives. */
 public final class SocketClient implements WebSocket.Listener, AutoCloseable {

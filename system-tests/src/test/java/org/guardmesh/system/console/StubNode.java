@@ -18,7 +18,7 @@ import java.util.concurrent.TimeUnit;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.VoiceFrame;
 import org.guardmesh.lab.clip.DemoClip;
-import org.guardmesh.node.client.MediaFrames;
+import org.guardmesh.node.api.MediaFrames;
 
 /**
  * A scripted stand-in for one node of the 2,462-device venue. It gives a page what a real node

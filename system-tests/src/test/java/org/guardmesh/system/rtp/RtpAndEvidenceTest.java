@@ -29,7 +29,7 @@ import org.guardmesh.lab.scenario.Device;
 import org.guardmesh.lab.scenario.DeviceIds;
 import org.guardmesh.lab.scenario.Disk;
 import org.guardmesh.lab.scenario.ScenarioReader;
-import org.guardmesh.node.client.MediaFrames;
+import org.guardmesh.node.api.MediaFrames;
 import org.guardmesh.node.evidence.ExportSelection;
 import org.guardmesh.node.evidence.IncidentExport;
 import org.guardmesh.node.testing.SocketClient;

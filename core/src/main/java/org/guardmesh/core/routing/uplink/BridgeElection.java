@@ -1,10 +1,10 @@
 package org.guardmesh.core.routing.uplink;
 
-import org.guardmesh.core.api.Protocol;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Timer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +40,7 @@ final class BridgeElection {
   private long leaderOriginUs;
   private long confirmedUntilUs;
   private long isolatedUs = -LINGER_US;
-  private long electionUs = Protocol.NEVER;
+  private long electionUs = Timer.NEVER;
   private PathGrade ownGrade = PathGrade.DOWN;
   private boolean isBridge;
 
@@ -80,15 +80,15 @@ final class BridgeElection {
     }
     isBridge &= nowUs - isolatedUs < LINGER_US;
     if (isBridge || !isIsolated || grade.compareTo(getLeaderGrade(nowUs)) >= 0) {
-      electionUs = Protocol.NEVER;
+      electionUs = Timer.NEVER;
       return;
     }
-    if (electionUs == Protocol.NEVER) {
+    if (electionUs == Timer.NEVER) {
       long backoffUs = BACKOFF_PER_NEIGHBOR_US * link.getNeighbors(Medium.RADIO).size();
       electionUs = nowUs + context.getRandom().nextLong(1 + Math.min(MAX_BACKOFF_US, backoffUs));
     }
     if (nowUs >= electionUs) {
-      electionUs = Protocol.NEVER;
+      electionUs = Timer.NEVER;
       isBridge = true;
       if (path != null && nowUs < confirmedUntilUs) {
         // The replies to a bridge's more frequent probes begin one round trip from now.

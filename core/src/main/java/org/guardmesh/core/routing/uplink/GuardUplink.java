@@ -2,7 +2,6 @@ package org.guardmesh.core.routing.uplink;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.guardmesh.core.api.Protocol;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.UplinkPort;
@@ -74,7 +73,7 @@ final class GuardUplink {
 
   private boolean isOffered;
   private long activeEndUs;
-  private long searchStartUs = Protocol.NEVER;
+  private long searchStartUs = Timer.NEVER;
 
   GuardUplink(NodeContext context, LinkLayer link, UplinkService.Gradient gradient) {
     this.context = context;
@@ -181,8 +180,8 @@ final class GuardUplink {
       return Mode.BRIDGE;
     }
     if (!isIsolated || bridgeElection.getLeaderGrade(nowUs).compareTo(PathGrade.POOR) < 0) {
-      searchStartUs = Protocol.NEVER;
-    } else if (searchStartUs == Protocol.NEVER) {
+      searchStartUs = Timer.NEVER;
+    } else if (searchStartUs == Timer.NEVER) {
       long maxDelayUs =
           Math.min(MAX_SEARCH_DELAY_US, getSearchIntervalUs() - MIN_SEARCH_INTERVAL_US);
       searchStartUs = nowUs + context.getRandom().nextLong(1 + maxDelayUs);

@@ -1,14 +1,14 @@
 package org.guardmesh.core.service.alert;
 
-import org.guardmesh.core.api.Protocol;
 import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Timer;
 
 /** The schedule of a retried request: a doubling, jittered interval up to a limit. */
 final class Backoff {
   private final long initialUs;
   private final long maxUs;
   private int attemptCount;
-  private long dueUs = Protocol.NEVER;
+  private long dueUs = Timer.NEVER;
 
   Backoff(long initialUs, long maxUs) {
     this.initialUs = initialUs;

@@ -4,7 +4,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.guardmesh.core.api.Protocol;
 import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
@@ -250,17 +249,17 @@ final class SaveTracker implements AlertLog.Observer {
       Chain chain = progress.chain;
       int settledCount = Math.max(progress.savedCount, progress.secondWitnessCount);
       if (chain.publishedCount <= Math.max(settledCount, chain.expiredCount)) {
-        progress.witnessRetry.setDueUs(Protocol.NEVER);
+        progress.witnessRetry.setDueUs(Timer.NEVER);
       } else if (progress.witnessRetry.getDueUs() <= nowUs) {
         requestReceipts(progress);
       }
       if (chain.publishedCount <= Math.max(progress.deliveredCount, chain.expiredCount)) {
-        progress.queryRetry.setDueUs(Protocol.NEVER);
+        progress.queryRetry.setDueUs(Timer.NEVER);
       } else if (progress.queryRetry.getDueUs() <= nowUs) {
         sendDeliveryQuery(progress, nowUs);
       }
       long dueUs = Math.min(progress.witnessRetry.getDueUs(), progress.queryRetry.getDueUs());
-      if (dueUs != Protocol.NEVER) {
+      if (dueUs != Timer.NEVER) {
         timer.scheduleNoLaterThan(dueUs);
       }
     }

@@ -1,6 +1,5 @@
 package org.guardmesh.core.service.voice;
 
-import org.guardmesh.core.api.Protocol;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.transport.Announcement;
@@ -26,7 +25,7 @@ final class Talker {
   private final Timer timer;
   private @Nullable Stream stream;
   private @Nullable Bundler bundler;
-  private long limitUs = Protocol.NEVER;
+  private long limitUs = Timer.NEVER;
   private boolean isRefusalReported;
 
   Talker(VoiceService service, NodeContext context, String talkgroup, int level) {

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import org.guardmesh.core.api.Protocol;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.Role;
+import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.testing.TestDevice;
 import org.guardmesh.core.testing.TestNetwork;
 import org.guardmesh.core.testing.TestNetwork.Link;
@@ -150,7 +150,7 @@ class UplinkServiceTest {
     network.runForMs(2500);
     for (int value = 0; value < 100; value++) {
       for (Station station : List.of(guard, relays.get(0), relays.get(1))) {
-        station.link.broadcast(Medium.UPLINK, TrafficClass.ALERT, new Note(value), Protocol.NEVER);
+        station.link.broadcast(Medium.UPLINK, TrafficClass.ALERT, new Note(value), Timer.NEVER);
       }
       network.runForMs(200);
       assertThat(guard.service.isBridge()).isTrue();
@@ -169,7 +169,7 @@ class UplinkServiceTest {
       guards
           .get(0)
           .link
-          .broadcast(Medium.UPLINK, TrafficClass.ALERT, new Note(failedIndex), Protocol.NEVER);
+          .broadcast(Medium.UPLINK, TrafficClass.ALERT, new Note(failedIndex), Timer.NEVER);
       network.runForMs(50);
       assertThat(relays.get(1 - failedIndex).notes).contains(failedIndex);
       relays.get(failedIndex).boot();

@@ -1,16 +1,15 @@
-package org.guardmesh.node.session;
+package org.guardmesh.core.api.session;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongSupplier;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.service.video.VideoApi;
 import org.guardmesh.core.service.video.VideoFrame;
-import org.guardmesh.node.loop.NodeCounter;
 import org.jspecify.annotations.Nullable;
 
 /** Shares each watched feed among the device's clients, and keeps it decodable for each of them. */
@@ -44,8 +43,8 @@ final class WatchedFeeds {
   }
 
   private static final class Feed {
-    // A listener may unwatch during an iteration.
-    final List<Viewer> viewers = new CopyOnWriteArrayList<>();
+    // A listener may unwatch during an event, so events iterate over a copy.
+    final List<Viewer> viewers = new ArrayList<>();
     @Nullable String refusalReason;
     long nextKeyframeRequestUs;
   }
@@ -53,11 +52,14 @@ final class WatchedFeeds {
   private final VideoApi video;
   private final ProtocolEvents events;
   private final LongSupplier clockUs;
-  private final Counters<NodeCounter> counters;
+  private final Counters<SessionCounter> counters;
   private final Map<Integer, Feed> feeds = new HashMap<>();
 
   WatchedFeeds(
-      VideoApi video, ProtocolEvents events, LongSupplier clockUs, Counters<NodeCounter> counters) {
+      VideoApi video,
+      ProtocolEvents events,
+      LongSupplier clockUs,
+      Counters<SessionCounter> counters) {
     this.video = video;
     this.events = events;
     this.clockUs = clockUs;
@@ -109,7 +111,7 @@ final class WatchedFeeds {
     Feed feed = feeds.get(source);
     if (feed != null) {
       feed.refusalReason = reason;
-      for (Viewer viewer : feed.viewers) {
+      for (Viewer viewer : List.copyOf(feed.viewers)) {
         if (viewer.isReceivingEvents) {
           viewer.client.onVideoRefused(source, reason);
         }
@@ -121,7 +123,7 @@ final class WatchedFeeds {
     Feed feed = feeds.get(source);
     if (feed != null) {
       feed.refusalReason = null;
-      for (Viewer viewer : feed.viewers) {
+      for (Viewer viewer : List.copyOf(feed.viewers)) {
         if (viewer.isReceivingEvents) {
           offerFrame(source, feed, viewer, frame);
         }
@@ -136,11 +138,11 @@ final class WatchedFeeds {
     }
     long nowUs = clockUs.getAsLong();
     if (nowUs > frame.getDeadlineUs()) {
-      counters.increment(NodeCounter.CLIENT_MEDIA_DROPPED_LATE);
+      counters.increment(SessionCounter.CLIENT_MEDIA_DROPPED_LATE);
     } else if (!viewer.client.isWritable()) {
-      counters.increment(NodeCounter.CLIENT_VIDEO_DROPPED_SLOW_READER);
+      counters.increment(SessionCounter.CLIENT_VIDEO_DROPPED_SLOW_READER);
     } else if (!viewer.references.canDecode(frame)) {
-      counters.increment(NodeCounter.CLIENT_VIDEO_DROPPED_UNDECODABLE);
+      counters.increment(SessionCounter.CLIENT_VIDEO_DROPPED_UNDECODABLE);
       if (frame.layer() == 0 && nowUs >= feed.nextKeyframeRequestUs) {
         requestKeyframe(source, feed);
       }

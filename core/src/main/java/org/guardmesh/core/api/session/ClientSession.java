@@ -1,5 +1,6 @@
-package org.guardmesh.node.session;
+package org.guardmesh.core.api.session;
 
+import java.util.Collection;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.core.service.video.VideoFrame;
@@ -16,7 +17,7 @@ public final class ClientSession {
   private @Nullable String alertCursor;
   private boolean isAlertEventDue;
   private boolean wasNodeCurrent;
-  private boolean isListening;
+  private boolean isMonitoring;
   private boolean isSubscribedToProbes;
 
   ClientSession(Sessions sessions, SessionListener listener) {
@@ -36,7 +37,17 @@ public final class ClientSession {
 
   /** Starts or stops the delivery of voice frames. */
   public void setListening(boolean isListening) {
-    this.isListening = isListening;
+    sessions.getTalkgroups().setListening(listener, isListening);
+  }
+
+  /** Selects the talkgroups that this session hears, in place of the device's defaults. */
+  public void setTalkgroups(Collection<String> talkgroups) throws RefusedException {
+    sessions.getTalkgroups().select(listener, talkgroups);
+  }
+
+  /** Starts or stops the delivery of every voice frame that the node receives. */
+  public void setMonitoring(boolean isMonitoring) {
+    this.isMonitoring = isMonitoring;
   }
 
   /** Takes the device's camera, unless another session holds it. */
@@ -74,18 +85,19 @@ public final class ClientSession {
   }
 
   public void close() {
-    sessions.getOpenSessions().remove(this);
+    sessions.removeSession(this);
+    sessions.getTalkgroups().removeClient(listener);
     stopPublishing();
     sessions.getFeeds().unwatchAll(listener);
     sessions.getTalkButtons().releaseAll(listener);
   }
 
-  SessionListener getListener() {
+  public SessionListener getListener() {
     return listener;
   }
 
-  boolean isListening() {
-    return isListening;
+  boolean isAudible(String talkgroup) {
+    return isMonitoring || sessions.getTalkgroups().isAudible(listener, talkgroup);
   }
 
   void onAlertsAvailable() {

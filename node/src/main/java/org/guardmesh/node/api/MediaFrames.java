@@ -1,4 +1,4 @@
-package org.guardmesh.node.client;
+package org.guardmesh.node.api;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;

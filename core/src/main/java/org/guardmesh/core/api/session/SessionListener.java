@@ -1,4 +1,4 @@
-package org.guardmesh.node.session;
+package org.guardmesh.core.api.session;
 
 import java.util.List;
 import org.guardmesh.core.service.alert.AlertApi;

@@ -1,12 +1,11 @@
-package org.guardmesh.node.session;
+package org.guardmesh.core.api.session;
 
+import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongSupplier;
 import org.guardmesh.core.api.Protocol;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.service.voice.VoiceFrame;
-import org.guardmesh.node.loop.NodeCounter;
 
 /**
  * Shares one protocol instance among the device's clients: WebSocket connections, the RTP gateway
@@ -16,25 +15,23 @@ public final class Sessions {
   private final Protocol protocol;
   private final ProtocolEvents events;
   private final LongSupplier clockUs;
-  private final Counters<NodeCounter> counters;
+  private final Counters<SessionCounter> counters;
 
-  // A listener may close its session during an iteration.
-  private final List<ClientSession> openSessions = new CopyOnWriteArrayList<>();
+  // Copied on write, because a listener may close its session during an iteration.
+  private List<ClientSession> openSessions = List.of();
+  private final TalkgroupSelection talkgroups;
   private final WatchedFeeds feeds;
   private final Camera camera;
   private final TalkButtons talkButtons;
   private final Pings pings;
 
   /** {@code events} is the listener that {@code protocol} was created with. */
-  public Sessions(
-      Protocol protocol,
-      ProtocolEvents events,
-      LongSupplier clockUs,
-      Counters<NodeCounter> counters) {
+  public Sessions(Protocol protocol, ProtocolEvents events) {
     this.protocol = protocol;
     this.events = events;
-    this.clockUs = clockUs;
-    this.counters = counters;
+    clockUs = protocol.getContext()::getNowUs;
+    counters = protocol.getContext().getCounters(SessionCounter.class);
+    talkgroups = new TalkgroupSelection(protocol.getVoice(), protocol.getContext().getConfig());
     feeds = new WatchedFeeds(protocol.getVideo(), events, clockUs, counters);
     camera = new Camera(protocol.getVideo());
     talkButtons = new TalkButtons(protocol.getVoice(), events);
@@ -43,8 +40,14 @@ public final class Sessions {
 
   public ClientSession open(SessionListener listener) {
     ClientSession session = new ClientSession(this, listener);
+    openSessions = new ArrayList<>(openSessions);
     openSessions.add(session);
     return session;
+  }
+
+  void removeSession(ClientSession session) {
+    openSessions = new ArrayList<>(openSessions);
+    openSessions.remove(session);
   }
 
   /** Returns the protocol, for requests that belong to no session, such as submitting an alert. */
@@ -55,6 +58,10 @@ public final class Sessions {
   /** Returns the device clock, on which frames carry their capture time. */
   public long getTimeUs() {
     return clockUs.getAsLong();
+  }
+
+  public TalkgroupSelection getTalkgroups() {
+    return talkgroups;
   }
 
   public Pings getPings() {
@@ -103,17 +110,17 @@ public final class Sessions {
 
   void onVoiceFrame(int source, String talkgroup, VoiceFrame frame) {
     if (getTimeUs() > frame.getDeadlineUs()) {
-      counters.increment(NodeCounter.CLIENT_MEDIA_DROPPED_LATE);
+      counters.increment(SessionCounter.CLIENT_MEDIA_DROPPED_LATE);
       return;
     }
     for (ClientSession session : openSessions) {
-      if (!session.isListening()) {
+      if (!session.isAudible(talkgroup)) {
         continue;
       }
       if (session.getListener().isWritable()) {
         session.getListener().onVoiceFrame(source, talkgroup, frame);
       } else {
-        counters.increment(NodeCounter.CLIENT_VOICE_DROPPED_SLOW_READER);
+        counters.increment(SessionCounter.CLIENT_VOICE_DROPPED_SLOW_READER);
       }
     }
   }

@@ -1,4 +1,4 @@
-package org.guardmesh.node.rtp;
+package org.guardmesh.node.config;
 
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
@@ -12,7 +12,6 @@ import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.guardmesh.node.codec.VideoCodec;
-import org.guardmesh.node.config.ConfigFile;
 import org.jspecify.annotations.Nullable;
 
 /**

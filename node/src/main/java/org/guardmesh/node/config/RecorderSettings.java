@@ -1,7 +1,6 @@
-package org.guardmesh.node.evidence;
+package org.guardmesh.node.config;
 
 import java.nio.file.Path;
-import org.guardmesh.node.config.ConfigFile;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,4 +1,4 @@
-package org.guardmesh.node.session;
+package org.guardmesh.core.api.session;
 
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.service.video.VideoApi;

@@ -1,4 +1,4 @@
-package org.guardmesh.node.session;
+package org.guardmesh.core.api.session;
 
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
@@ -12,6 +12,17 @@ import org.guardmesh.core.service.voice.VoiceFrame;
  */
 public final class ProtocolEvents implements ClientListener {
   private final ArrayDeque<Consumer<Sessions>> events = new ArrayDeque<>();
+  private final Runnable pendingListener;
+
+  /** For a driver that calls {@link Sessions#dispatchEvents} after every poll. */
+  public ProtocolEvents() {
+    this(() -> {});
+  }
+
+  /** Runs {@code pendingListener} whenever an event is queued. */
+  public ProtocolEvents(Runnable pendingListener) {
+    this.pendingListener = pendingListener;
+  }
 
   /** Delivers the queued events, and returns whether there were any. */
   boolean dispatchTo(Sessions sessions) {
@@ -25,53 +36,54 @@ public final class ProtocolEvents implements ClientListener {
   /** Queues an event of the session layer behind those of the protocol. */
   void add(Consumer<Sessions> event) {
     events.add(event);
+    pendingListener.run();
   }
 
   @Override
   public void onAlertsAvailable() {
-    events.add(sessions -> sessions.getOpenSessions().forEach(ClientSession::onAlertsAvailable));
+    add(sessions -> sessions.getOpenSessions().forEach(ClientSession::onAlertsAvailable));
   }
 
   @Override
   public void onAlertStatus(String id, AlertApi.Status status) {
-    events.add(
+    add(
         sessions ->
             sessions.getOpenSessions().forEach(session -> session.onAlertStatus(id, status)));
   }
 
   @Override
   public void onVideoFrame(int source, VideoFrame frame) {
-    events.add(sessions -> sessions.getFeeds().onFrame(source, frame));
+    add(sessions -> sessions.getFeeds().onFrame(source, frame));
   }
 
   @Override
   public void onVideoRefused(int source, String reason) {
-    events.add(sessions -> sessions.getFeeds().onRefused(source, reason));
+    add(sessions -> sessions.getFeeds().onRefused(source, reason));
   }
 
   @Override
   public void onKeyframeRequest() {
-    events.add(sessions -> sessions.getCamera().onKeyframeRequest());
+    add(sessions -> sessions.getCamera().onKeyframeRequest());
   }
 
   @Override
   public void onTalkGranted(String talkgroup) {
-    events.add(sessions -> sessions.getTalkButtons().onGranted(talkgroup));
+    add(sessions -> sessions.getTalkButtons().onGranted(talkgroup));
   }
 
   @Override
   public void onTalkRefused(String talkgroup, String reason) {
-    events.add(sessions -> sessions.getTalkButtons().onRefused(talkgroup, reason));
+    add(sessions -> sessions.getTalkButtons().onRefused(talkgroup, reason));
   }
 
   @Override
   public void onVoiceFrame(int source, String talkgroup, VoiceFrame frame) {
-    events.add(sessions -> sessions.onVoiceFrame(source, talkgroup, frame));
+    add(sessions -> sessions.onVoiceFrame(source, talkgroup, frame));
   }
 
   @Override
   public void onPing(int source, long sequence, byte[] payload) {
-    events.add(
+    add(
         sessions ->
             sessions
                 .getOpenSessions()
@@ -80,6 +92,6 @@ public final class ProtocolEvents implements ClientListener {
 
   @Override
   public void onPingReply(int target, long sequence, int hopCount) {
-    events.add(sessions -> sessions.getPings().onReply(target, sequence, hopCount));
+    add(sessions -> sessions.getPings().onReply(target, sequence, hopCount));
   }
 }

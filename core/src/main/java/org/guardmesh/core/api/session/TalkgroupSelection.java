@@ -1,0 +1,126 @@
+package org.guardmesh.core.api.session;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.guardmesh.core.platform.NodeConfig;
+import org.guardmesh.core.platform.RefusedException;
+import org.guardmesh.core.service.voice.VoiceApi;
+
+/**
+ * Which client hears which talkgroups. A client that selects none hears the device's defaults, and
+ * the node listens to the union.
+ */
+public final class TalkgroupSelection {
+  private static final int MAX_TALKGROUP_COUNT = 256;
+
+  private final VoiceApi voice;
+
+  /** Command's all-call and calls to this device, which the protocol delivers unrequested. */
+  private final Set<String> mandatory;
+
+  private final Map<SessionListener, Set<String>> selections = new LinkedHashMap<>();
+  private final Set<SessionListener> listeners = new LinkedHashSet<>();
+  private Set<String> defaults;
+  private List<String> membership;
+
+  TalkgroupSelection(VoiceApi voice, NodeConfig config) {
+    this.voice = voice;
+    mandatory = Set.of("all", "call-" + config.deviceId());
+    membership = List.copyOf(voice.getTalkgroups());
+    defaults = new LinkedHashSet<>(membership);
+  }
+
+  public List<String> getDefaults() {
+    return List.copyOf(defaults);
+  }
+
+  /** Replaces the talkgroups of the clients that have selected none. */
+  public void setDefaults(Collection<String> talkgroups) throws RefusedException {
+    validate(talkgroups, defaults);
+    defaults = new LinkedHashSet<>(talkgroups);
+    applyUnion();
+  }
+
+  /**
+   * Follows a roster change: every client gains the talkgroups that the device has joined, and
+   * loses those that it has left.
+   */
+  public void setMembership(List<String> talkgroups) {
+    for (Set<String> selection : listSelections()) {
+      selection.removeIf(name -> membership.contains(name) && !talkgroups.contains(name));
+      talkgroups.stream().filter(name -> !membership.contains(name)).forEach(selection::add);
+    }
+    membership = List.copyOf(talkgroups);
+    applyUnion();
+  }
+
+  void select(SessionListener client, Collection<String> talkgroups) throws RefusedException {
+    validate(talkgroups, selections.getOrDefault(client, Set.of()));
+    selections.put(client, new LinkedHashSet<>(talkgroups));
+    applyUnion();
+  }
+
+  void setListening(SessionListener client, boolean isListening) {
+    if (isListening ? listeners.add(client) : listeners.remove(client)) {
+      applyUnion();
+    }
+  }
+
+  void removeClient(SessionListener client) {
+    listeners.remove(client);
+    selections.remove(client);
+    applyUnion();
+  }
+
+  boolean isAudible(SessionListener client, String talkgroup) {
+    return listeners.contains(client)
+        && (selections.getOrDefault(client, defaults).contains(talkgroup)
+            || mandatory.contains(talkgroup));
+  }
+
+  private List<Set<String>> listSelections() {
+    List<Set<String>> all = new ArrayList<>(selections.values());
+    all.add(defaults);
+    return all;
+  }
+
+  /** Lets the protocol check {@code talkgroups}, which would take the place of {@code replaced}. */
+  private void validate(Collection<String> talkgroups, Set<String> replaced)
+      throws RefusedException {
+    List<Set<String>> others = listSelections();
+    others.remove(replaced);
+    Set<String> union = new LinkedHashSet<>(talkgroups);
+    others.forEach(union::addAll);
+    if (union.size() > MAX_TALKGROUP_COUNT) {
+      throw new RefusedException(
+          "too_large",
+          "the device's clients would select "
+              + union.size()
+              + " talkgroups; the limit is "
+              + MAX_TALKGROUP_COUNT);
+    }
+    List<String> current = voice.getTalkgroups();
+    union.removeIf(name -> !talkgroups.contains(name) && !current.contains(name));
+    voice.setTalkgroups(union);
+  }
+
+  private void applyUnion() {
+    Set<String> union = new LinkedHashSet<>();
+    if (selections.isEmpty() || !selections.keySet().containsAll(listeners)) {
+      union.addAll(defaults);
+    }
+    selections.values().forEach(union::addAll);
+    try {
+      voice.setTalkgroups(
+          List.copyOf(union).subList(0, Math.min(union.size(), MAX_TALKGROUP_COUNT)));
+    } catch (RefusedException refusal) {
+      throw new IllegalStateException(
+          "the protocol refused talkgroups that it had accepted", refusal);
+    }
+  }
+}
