@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.VoiceFrame;
+import org.guardmesh.node.codec.VideoCodec;
 
 /** The API's binary messages, each one video or voice frame; see docs/api.md. */
 public final class MediaFrames {
@@ -12,7 +13,7 @@ public final class MediaFrames {
   private static final int COMMON_HEADER_BYTES = 28;
   private static final int VIDEO_HEADER_BYTES = COMMON_HEADER_BYTES + Long.BYTES;
 
-  public static final int MAX_MESSAGE_BYTES = VIDEO_HEADER_BYTES + VideoFrame.MAX_PAYLOAD_BYTES;
+  public static final int MAX_MESSAGE_BYTES = VIDEO_HEADER_BYTES + VideoCodec.MAX_INPUT_BYTES;
 
   /** A decoded message. {@code source} is 0 in a message from a client. */
   public sealed interface Message permits Video, Voice {}

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import org.guardmesh.core.wire.WireReader;
 import org.jspecify.annotations.Nullable;
 
 /** The NAL units of an H.264 picture, which the mesh carries in Annex B form. */
@@ -13,6 +14,8 @@ public final class H264Units {
   public static final int SEQUENCE_PARAMETERS = 7;
   public static final int PICTURE_PARAMETERS = 8;
 
+  private static final int SUPPLEMENTAL_INFORMATION = 6;
+  private static final int RECOVERY_POINT_MESSAGE = 6;
   private static final byte[] START_CODE = {0, 0, 0, 1};
   private static final Set<Integer> PROFILES_WITHOUT_CHROMA_FORMAT = Set.of(66, 77, 88);
 
@@ -24,6 +27,40 @@ public final class H264Units {
 
   public static byte @Nullable [] findUnit(List<byte[]> units, int type) {
     return units.stream().filter(unit -> getType(unit) == type).findFirst().orElse(null);
+  }
+
+  /**
+   * Returns whether a decoder can start at this picture: it is an IDR picture, or has the recovery
+   * point message (H.264, section D.2.8) that an encoder with intra refresh sends instead.
+   */
+  public static boolean isRandomAccessPoint(List<byte[]> units) {
+    return units.stream()
+        .anyMatch(
+            unit ->
+                getType(unit) == IDR_SLICE
+                    || (getType(unit) == SUPPLEMENTAL_INFORMATION && hasRecoveryPoint(unit)));
+  }
+
+  private static boolean hasRecoveryPoint(byte[] unit) {
+    WireReader reader = new WireReader(removeEmulationPrevention(unit));
+    reader.readU8();
+    while (reader.getRemaining() > 1) {
+      if (readMessageField(reader) == RECOVERY_POINT_MESSAGE) {
+        return true;
+      }
+      int payloadBytes = readMessageField(reader);
+      // Some cameras misstate the size of their own messages, which decoders ignore.
+      reader.readSlice(Math.min(payloadBytes, reader.getRemaining()));
+    }
+    return false;
+  }
+
+  private static int readMessageField(WireReader reader) {
+    int sum = 0;
+    for (int part = 0xff; part == 0xff && reader.getRemaining() > 0; sum += part) {
+      part = reader.readU8();
+    }
+    return sum;
   }
 
   /** Returns the non-empty units of {@code picture}. */

@@ -13,6 +13,13 @@ public enum VideoCodec {
   AV1("av1|av01\\..*"),
   UNKNOWN(".*");
 
+  /**
+   * The largest frame that the node reads from a publisher. It exceeds what the mesh carries, so
+   * that the protocol sees an oversized frame and can tell the publisher and the viewers why it is
+   * refused.
+   */
+  public static final int MAX_INPUT_BYTES = 2 << 20;
+
   private final String labelPattern;
 
   /** A picture's size in pixels. */

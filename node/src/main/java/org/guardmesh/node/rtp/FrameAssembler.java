@@ -7,6 +7,8 @@ import java.util.function.Consumer;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.wire.MalformedException;
+import org.guardmesh.node.codec.VideoCodec;
+import org.guardmesh.node.loop.RateLimitedLog;
 
 /**
  * Turns a video sender's packets into mesh frames. A frame references the latest one in its own or
@@ -15,7 +17,8 @@ import org.guardmesh.core.wire.MalformedException;
 final class FrameAssembler {
   private static final int MAX_PACKETS_PER_FRAME = 4096;
 
-  private final InboundStream stream = new InboundStream(Packetizer.VIDEO_CLOCK_RATE_HZ);
+  private final InboundStream stream;
+  private final RateLimitedLog log = new RateLimitedLog();
   private final Depacketizer depacketizer;
   private final Counters<RtpCounter> counters;
   private final Consumer<VideoFrame> output;
@@ -30,10 +33,14 @@ final class FrameAssembler {
   private long nextNumber;
 
   FrameAssembler(
-      Depacketizer depacketizer, Counters<RtpCounter> counters, Consumer<VideoFrame> output) {
+      Depacketizer depacketizer,
+      Counters<RtpCounter> counters,
+      long nowUs,
+      Consumer<VideoFrame> output) {
     this.depacketizer = depacketizer;
     this.counters = counters;
     this.output = output;
+    stream = new InboundStream(Packetizer.VIDEO_CLOCK_RATE_HZ, counters, nowUs, this::addPacket);
   }
 
   InboundStream getStream() {
@@ -50,12 +57,8 @@ final class FrameAssembler {
     needsKeyframe = true;
   }
 
-  void addPacket(RtpPacket packet, long nowUs) {
-    InboundStream.Order order = stream.addPacket(packet, nowUs);
-    if (order == InboundStream.Order.REJECTED) {
-      counters.increment(RtpCounter.RTP_DROPPED_OUT_OF_ORDER);
-      return;
-    }
+  private void addPacket(
+      RtpPacket packet, InboundStream.Order order, long packetCaptureTimeUs, long nowUs) {
     if (order != InboundStream.Order.NEXT) {
       discardPackets();
       needsKeyframe = true;
@@ -65,10 +68,16 @@ final class FrameAssembler {
     // The lost packets may be the start of this picture.
     isDamaged |= order == InboundStream.Order.AFTER_LOSS;
     timestamp = packet.timestamp();
-    captureTimeUs = stream.getCaptureTimeUs();
+    captureTimeUs = packetCaptureTimeUs;
     payloadBytes += packet.payload().length;
-    if (payloadBytes > VideoFrame.MAX_PAYLOAD_BYTES || payloads.size() == MAX_PACKETS_PER_FRAME) {
+    if (payloadBytes > VideoCodec.MAX_INPUT_BYTES || payloads.size() == MAX_PACKETS_PER_FRAME) {
       counters.increment(RtpCounter.RTP_DROPPED_MALFORMED);
+      log.warn(
+          "dropped an RTP video frame of more than "
+              + VideoCodec.MAX_INPUT_BYTES
+              + " bytes or "
+              + MAX_PACKETS_PER_FRAME
+              + " packets");
       isDamaged = true;
     } else if (packet.payload().length > 0) {
       payloads.add(packet.payload());
@@ -86,6 +95,7 @@ final class FrameAssembler {
         emitPicture(depacketizer.joinPicture(payloads), nowUs);
       }
     } catch (MalformedException exception) {
+      log.warn("dropped a malformed RTP video frame: " + exception.getMessage());
       dropFrame(RtpCounter.RTP_DROPPED_MALFORMED);
     }
     discardPackets();
@@ -101,6 +111,10 @@ final class FrameAssembler {
     if (needsKeyframe && !picture.isKeyframe()) {
       dropFrame(RtpCounter.RTP_DROPPED_UNDECODABLE);
     } else if (nowUs - captureTimeUs > VideoFrame.MAX_AGE_US) {
+      log.warn(
+          "dropped RTP video that is "
+              + (nowUs - captureTimeUs) / 1000
+              + " ms old by its timestamps; the sender or its link is behind real time");
       dropFrame(RtpCounter.RTP_DROPPED_LATE);
     } else {
       needsKeyframe = false;

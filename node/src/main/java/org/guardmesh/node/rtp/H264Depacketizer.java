@@ -50,7 +50,7 @@ final class H264Depacketizer implements Depacketizer {
       throw new MalformedException("an H.264 unit is empty or lacks its last fragment");
     }
     storeParameterSets(units);
-    boolean isKeyframe = H264Units.findUnit(units, H264Units.IDR_SLICE) != null;
+    boolean isKeyframe = H264Units.isRandomAccessPoint(units);
     if (isKeyframe && H264Units.findUnit(units, H264Units.SEQUENCE_PARAMETERS) == null) {
       units.addAll(0, parameterSetsByType.values());
     }

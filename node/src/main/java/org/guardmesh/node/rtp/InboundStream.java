@@ -1,75 +1,120 @@
 package org.guardmesh.node.rtp;
 
+import java.util.Map;
+import java.util.TreeMap;
+import org.guardmesh.core.platform.Counters;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Follows one sender's sequence numbers, and maps its timestamps to the device clock.
- *
- * <p>The arrival time alone would make media look fresh after it waited in the socket buffer of a
- * paused node. So a packet's capture time is its timestamp plus the least delay seen so far.
- */
+/** Puts one sender's packets in sequence, and gives each its capture time on the device clock. */
 final class InboundStream {
   /** After this much silence, any sender and any sequence number may take over. */
   private static final long TAKEOVER_US = 1_000_000;
 
-  /** Lets the least delay grow by 500 ppm, more than two clocks drift apart. */
-  private static final int DRIFT_DIVISOR = 2_000;
+  /** A packet at most this far behind is a duplicate or too late, and never a restart. */
+  private static final int MAX_MISORDER = 100;
 
-  /** A delay that stays this far above the least is a step of the sender's clock, not a backlog. */
-  private static final long STEP_US = 200_000;
+  /** How long packets wait for a missing predecessor. Packets in sequence do not wait. */
+  private static final long REORDER_TIMEOUT_US = 50_000;
 
-  private static final long STEP_CONFIRMATION_US = 2_000_000;
+  private static final int MAX_PENDING_COUNT = 128;
 
-  private final int clockRateHz;
-  private @Nullable RtpPacket previous;
-  private long arrivalUs;
-  private long elapsedTicks;
-  private long leastDelayUs;
-  private long onTimeUs;
+  /** Takes packets in sequence. */
+  interface Receiver {
+    void onPacket(RtpPacket packet, Order order, long captureTimeUs, long nowUs);
+  }
 
   /** How a packet continues the stream. */
   enum Order {
     FIRST,
     NEXT,
-    AFTER_LOSS,
-    REJECTED
+    AFTER_LOSS
   }
 
-  InboundStream(int clockRateHz) {
+  private record Arrival(RtpPacket packet, long timeUs) {}
+
+  private final int clockRateHz;
+  private final Counters<RtpCounter> counters;
+  private final PauseDetector pauses;
+  private final Receiver receiver;
+
+  /** By index, which is the sequence number without wrap-around. */
+  private final TreeMap<Long, Arrival> pending = new TreeMap<>();
+
+  private @Nullable SenderClock clock;
+  private int ssrc;
+  private long nextIndex;
+  private boolean isStarting;
+  private long arrivalUs = Long.MIN_VALUE / 2;
+
+  InboundStream(int clockRateHz, Counters<RtpCounter> counters, long nowUs, Receiver receiver) {
     this.clockRateHz = clockRateHz;
+    this.counters = counters;
+    this.receiver = receiver;
+    pauses = new PauseDetector(nowUs);
   }
 
-  Order addPacket(RtpPacket packet, long nowUs) {
-    boolean isResuming = previous == null || nowUs - arrivalUs > TAKEOVER_US;
-    int advance = 0;
-    if (previous != null && previous.ssrc() == packet.ssrc()) {
-      advance = (short) (packet.sequence() - previous.sequence());
+  void addPacket(RtpPacket packet, long nowUs) {
+    int advance = (short) (packet.sequence() - nextIndex);
+    boolean isSameStream = packet.ssrc() == ssrc && advance >= -MAX_MISORDER && arrivalUs >= 0;
+    if (!isSameStream && nowUs - arrivalUs > TAKEOVER_US) {
+      ssrc = packet.ssrc();
+      nextIndex = packet.sequence();
+      advance = 0;
+      isStarting = true;
+      clock = null;
+      pending.clear();
+    } else if (!isSameStream
+        || (advance < 0 && !isStarting)
+        || pending.containsKey(nextIndex + advance)) {
+      counters.increment(RtpCounter.RTP_DROPPED_OUT_OF_ORDER);
+      return;
     }
-    if (advance <= 0 && !isResuming) {
-      return Order.REJECTED;
-    }
-    if (previous != null && advance > 0) {
-      elapsedTicks += packet.timestamp() - previous.timestamp();
-      leastDelayUs += (nowUs / DRIFT_DIVISOR) - (arrivalUs / DRIFT_DIVISOR);
-    } else {
-      elapsedTicks = 0;
-      leastDelayUs = nowUs;
-    }
-    long delayUs = nowUs - getElapsedUs();
-    leastDelayUs = Math.min(leastDelayUs, delayUs);
-    if (isResuming || delayUs - leastDelayUs < STEP_US) {
-      onTimeUs = nowUs;
-    } else if (nowUs - onTimeUs > STEP_CONFIRMATION_US) {
-      leastDelayUs = delayUs;
-    }
-    previous = packet;
     arrivalUs = nowUs;
-    return advance <= 0 ? Order.FIRST : advance == 1 ? Order.NEXT : Order.AFTER_LOSS;
+    pending.put(nextIndex + advance, new Arrival(packet, nowUs));
+    releasePackets(nowUs);
   }
 
-  /** Returns the capture time of the latest packet, on the device clock. */
-  long getCaptureTimeUs() {
-    return getElapsedUs() + leastDelayUs;
+  /** Handles a compound RTCP packet from the sender. */
+  void addControlPacket(byte[] bytes) {
+    Rtcp.SenderReport report = Rtcp.findSenderReport(bytes);
+    if (report != null && report.ssrc() == ssrc && clock != null) {
+      clock.addReport(report);
+    }
+  }
+
+  /** Delivers the packets that are due. Call it every {@link PauseDetector#TICK_INTERVAL_MS}. */
+  void releasePackets(long nowUs) {
+    pauses.recordActivity(nowUs);
+    while (!pending.isEmpty()) {
+      Map.Entry<Long, Arrival> head = pending.firstEntry();
+      // The first packet to arrive may not be the stream's first.
+      boolean isNext = isStarting ? pending.size() > 1 : head.getKey() == nextIndex;
+      if (!isNext
+          && pending.size() <= MAX_PENDING_COUNT
+          && nowUs - head.getValue().timeUs() < REORDER_TIMEOUT_US) {
+        return;
+      }
+      pending.pollFirstEntry();
+      nextIndex = head.getKey() + 1;
+      isStarting = false;
+      deliverPacket(head.getValue(), isNext ? Order.NEXT : Order.AFTER_LOSS, nowUs);
+    }
+  }
+
+  private void deliverPacket(Arrival arrival, Order order, long nowUs) {
+    int timestamp = arrival.packet().timestamp();
+    if (!pauses.isArrivalTimeKnown(arrival.timeUs())
+        && (clock == null || clock.isBackwardStep(timestamp))) {
+      // Neither the timestamp nor the arrival time bounds this packet's age.
+      clock = null;
+      counters.increment(RtpCounter.RTP_DROPPED_LATE);
+    } else if (clock == null) {
+      clock = new SenderClock(clockRateHz, timestamp, arrival.timeUs());
+      receiver.onPacket(arrival.packet(), Order.FIRST, arrival.timeUs(), nowUs);
+    } else {
+      receiver.onPacket(
+          arrival.packet(), order, clock.mapTimestamp(timestamp, arrival.timeUs()), nowUs);
+    }
   }
 
   long getArrivalUs() {
@@ -77,10 +122,6 @@ final class InboundStream {
   }
 
   int getSsrc() {
-    return previous == null ? 0 : previous.ssrc();
-  }
-
-  private long getElapsedUs() {
-    return elapsedTicks * 1_000_000 / clockRateHz;
+    return ssrc;
   }
 }

@@ -3,6 +3,7 @@ package org.guardmesh.node.rtp;
 import java.nio.charset.StandardCharsets;
 import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /** The few RTCP packets that the gateway uses (RFC 3550, 4585 and 5104). */
 final class Rtcp {
@@ -17,7 +18,22 @@ final class Rtcp {
   /** A CNAME item of 9 bytes and its terminator, which fill three words. */
   private static final byte[] CNAME_ITEM = "\1\11guardmesh\0".getBytes(StandardCharsets.US_ASCII);
 
+  /** The sender's wall clock and its RTP clock at one instant. */
+  record SenderReport(int ssrc, long wallTimeUs, int timestamp) {}
+
   private Rtcp() {}
+
+  /** Returns the sender report that starts a compound packet, if there is one. */
+  static @Nullable SenderReport findSenderReport(byte[] bytes) {
+    WireReader reader = new WireReader(bytes);
+    if ((reader.readInt() >> 16 & 0xff) != SENDER_REPORT) {
+      return null;
+    }
+    int ssrc = reader.readInt();
+    long seconds = reader.readUnsigned(4);
+    long fractionUs = (reader.readUnsigned(4) * 1_000_000) >> 32;
+    return new SenderReport(ssrc, seconds * 1_000_000 + fractionUs, reader.readInt());
+  }
 
   /** Tells RTCP from RTP on a shared port (RFC 5761, section 4). */
   static boolean isRtcp(byte[] bytes) {

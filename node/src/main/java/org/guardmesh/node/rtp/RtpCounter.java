@@ -8,7 +8,7 @@ enum RtpCounter implements Counter {
   RTP_DROPPED_FOREIGN,
   /** Packets dropped because their header or payload was malformed or too large. */
   RTP_DROPPED_MALFORMED,
-  /** Packets dropped as duplicates, as reordered, or as part of a second stream on one port. */
+  /** Packets dropped as duplicates, as overdue, or as part of a second stream on one port. */
   RTP_DROPPED_OUT_OF_ORDER,
   /** Frames dropped because a packet was lost and no keyframe has followed. */
   RTP_DROPPED_UNDECODABLE,

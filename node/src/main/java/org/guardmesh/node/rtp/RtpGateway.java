@@ -4,11 +4,14 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import org.guardmesh.core.api.session.ClientSession;
 import org.guardmesh.core.api.session.Sessions;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.wire.MalformedException;
 import org.guardmesh.node.config.RtpSettings;
 import org.guardmesh.node.loop.EventLoop;
@@ -21,7 +24,6 @@ import org.guardmesh.node.loop.UdpSocket;
  */
 public final class RtpGateway {
   private static final int MAX_UDP_BYTES = 65_507;
-  private static final long IDLE_CHECK_INTERVAL_MS = 100;
 
   final Sessions sessions;
   final Counters<RtpCounter> counters;
@@ -42,20 +44,23 @@ public final class RtpGateway {
         host -> host.isLoopbackAddress() || settings.senders().contains(host);
     if (settings.videoInput() != null) {
       VideoInput input = new VideoInput(gateway, settings.videoInput(), isSender);
-      loop.repeat(IDLE_CHECK_INTERVAL_MS, input::stopIfIdle);
+      loop.repeat(PauseDetector.TICK_INTERVAL_MS, input::onTick);
     }
     if (settings.voiceInput() != null) {
       VoiceInput input = new VoiceInput(gateway, settings.voiceInput(), isSender);
-      loop.repeat(IDLE_CHECK_INTERVAL_MS, input::releaseIfIdle);
+      loop.repeat(PauseDetector.TICK_INTERVAL_MS, input::onTick);
     }
     for (RtpSettings.Output<Integer> output : settings.videoOutputs()) {
       new VideoOutput(gateway, output).watchSource();
     }
     for (RtpSettings.Output<String> output : settings.voiceOutputs()) {
-      if (!sessions.getProtocol().getVoice().getTalkgroups().contains(output.subject())) {
-        Log.warn("rtp_voice_outputs: this device does not listen to " + output.subject());
+      ClientSession session = sessions.open(new VoiceOutput(gateway, output));
+      try {
+        session.setTalkgroups(List.of(output.subject()));
+        session.setListening(true);
+      } catch (RefusedException refusal) {
+        Log.warn("rtp_voice_outputs: " + refusal.getMessage());
       }
-      sessions.open(new VoiceOutput(gateway, output)).setListening(true);
     }
   }
 

@@ -14,6 +14,7 @@ import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.node.codec.VideoCodec;
 import org.guardmesh.node.config.RtpSettings;
 import org.guardmesh.node.loop.Log;
+import org.guardmesh.node.loop.RateLimitedLog;
 import org.guardmesh.node.loop.UdpSocket;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,7 @@ final class VideoInput implements SessionListener {
   private final ClientSession session;
   private final FrameAssembler assembler;
   private final UdpSocket controlSocket;
+  private final RateLimitedLog log = new RateLimitedLog();
   private final int ssrc = new SplittableRandom().nextInt();
   private @Nullable InetSocketAddress mediaSender;
   private @Nullable InetSocketAddress controlSender;
@@ -46,22 +48,26 @@ final class VideoInput implements SessionListener {
                 ? new Vp8Depacketizer(settings.layerPattern())
                 : new H264Depacketizer(settings.parameterSets()),
             gateway.counters,
+            gateway.sessions.getTimeUs(),
             this::publishFrame);
     controlSocket =
         gateway.openSocket(
-            RtpGateway.toControlAddress(settings.address()),
-            isSender,
-            (bytes, sender) -> controlSender = sender);
+            RtpGateway.toControlAddress(settings.address()), isSender, this::onControlDatagram);
     gateway.openSocket(settings.address(), isSender, this::onDatagram);
+  }
+
+  private void onControlDatagram(byte[] bytes, InetSocketAddress sender) {
+    controlSender = sender;
+    assembler.getStream().addControlPacket(bytes);
   }
 
   private void onDatagram(byte[] bytes, InetSocketAddress sender) {
     if (Rtcp.isRtcp(bytes)) {
-      controlSender = sender;
+      onControlDatagram(bytes, sender);
       return;
     }
     long nowUs = gateway.sessions.getTimeUs();
-    assembler.addPacket(RtpPacket.decode(bytes), nowUs);
+    assembler.getStream().addPacket(RtpPacket.decode(bytes), nowUs);
     mediaSender = sender;
     if (assembler.isWaitingForKeyframe() && nowUs >= nextRetryUs) {
       nextRetryUs = nowUs + KEYFRAME_RETRY_US;
@@ -80,6 +86,7 @@ final class VideoInput implements SessionListener {
       gateway.counters.increment(RtpCounter.RTP_FRAMES_IN);
     } catch (RefusedException exception) {
       gateway.counters.increment(RtpCounter.RTP_DROPPED_REFUSED);
+      log.warn("the RTP video input is refused: " + exception.getMessage());
       assembler.restartAtKeyframe();
     }
   }
@@ -96,7 +103,8 @@ final class VideoInput implements SessionListener {
     }
   }
 
-  void stopIfIdle() {
+  void onTick() {
+    assembler.getStream().releasePackets(gateway.sessions.getTimeUs());
     if (isPublishing
         && gateway.sessions.getTimeUs() - assembler.getStream().getArrivalUs() > IDLE_TIMEOUT_US) {
       session.stopPublishing();

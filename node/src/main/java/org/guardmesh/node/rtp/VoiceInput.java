@@ -25,7 +25,7 @@ final class VoiceInput implements SessionListener {
   private final RtpGateway gateway;
   private final String talkgroup;
   private final ClientSession session;
-  private final InboundStream stream = new InboundStream(OpusPackets.SAMPLE_RATE_HZ);
+  private final InboundStream stream;
   private final ArrayDeque<VoiceFrame> pendingFrames = new ArrayDeque<>();
   private boolean isPressed;
   private boolean isGranted;
@@ -36,26 +36,33 @@ final class VoiceInput implements SessionListener {
     this.gateway = gateway;
     talkgroup = settings.talkgroup();
     session = gateway.sessions.open(this);
+    stream =
+        new InboundStream(
+            OpusPackets.SAMPLE_RATE_HZ,
+            gateway.counters,
+            gateway.sessions.getTimeUs(),
+            (packet, order, captureTimeUs, nowUs) -> addFrame(packet, captureTimeUs));
     gateway.openSocket(settings.address(), isSender, this::onDatagram);
   }
 
   private void onDatagram(byte[] bytes, InetSocketAddress unusedSender) {
     if (Rtcp.isRtcp(bytes)) {
+      stream.addControlPacket(bytes);
       return;
     }
     RtpPacket packet = RtpPacket.decode(bytes);
     if (packet.payload().length > VoiceFrame.MAX_PAYLOAD_BYTES) {
       throw new MalformedException("an Opus packet has " + packet.payload().length + " bytes");
     }
-    if (stream.addPacket(packet, gateway.sessions.getTimeUs()) == InboundStream.Order.REJECTED) {
-      gateway.counters.increment(RtpCounter.RTP_DROPPED_OUT_OF_ORDER);
-      return;
-    }
+    stream.addPacket(packet, gateway.sessions.getTimeUs());
+  }
+
+  private void addFrame(RtpPacket packet, long captureTimeUs) {
     if (pendingFrames.size() == MAX_PENDING_FRAMES) {
       pendingFrames.remove();
       gateway.counters.increment(RtpCounter.RTP_DROPPED_REFUSED);
     }
-    pendingFrames.add(new VoiceFrame(nextNumber++, stream.getCaptureTimeUs(), packet.payload()));
+    pendingFrames.add(new VoiceFrame(nextNumber++, captureTimeUs, packet.payload()));
     sendPendingFrames();
   }
 
@@ -91,7 +98,8 @@ final class VoiceInput implements SessionListener {
     Log.info("the RTP voice input does not have the floor of " + talkgroup + ": " + reason);
   }
 
-  void releaseIfIdle() {
+  void onTick() {
+    stream.releasePackets(gateway.sessions.getTimeUs());
     if (isPressed && gateway.sessions.getTimeUs() - stream.getArrivalUs() > RELEASE_TIMEOUT_US) {
       releaseButton();
     }

@@ -31,23 +31,23 @@ class FrameAssemblerTest {
               new byte[32])
           .getCounters(RtpCounter.class);
   private final List<VideoFrame> frames = new ArrayList<>();
+  private long nowUs = 5_000_000;
   private FrameAssembler assembler = createAssembler(new Vp8Depacketizer(List.of(0, 2, 1, 2)));
 
   /** Both wrap around during each test. */
   private int sequence = 0xfffd;
 
   private int timestamp = Integer.MAX_VALUE - TICKS_PER_FRAME;
-  private long nowUs = 5_000_000;
 
   private FrameAssembler createAssembler(Depacketizer depacketizer) {
-    return new FrameAssembler(depacketizer, counters, frames::add);
+    return new FrameAssembler(depacketizer, counters, nowUs, frames::add);
   }
 
   private void sendPicture(List<byte[]> payloads) {
     int remaining = payloads.size();
     for (byte[] payload : payloads) {
       RtpPacket packet = new RtpPacket(96, --remaining == 0, sequence++, timestamp, 7, payload);
-      assembler.addPacket(RtpPacket.decode(packet.encode()), nowUs);
+      assembler.getStream().addPacket(RtpPacket.decode(packet.encode()), nowUs);
     }
     timestamp += TICKS_PER_FRAME;
     nowUs += FRAME_US;
@@ -93,6 +93,7 @@ class FrameAssemblerTest {
     sequence++;
     sendVp8(2, false);
     sendVp8(3, false);
+    advanceTime(100_000);
     assertThat(assembler.isWaitingForKeyframe()).isTrue();
     sendVp8(4, true);
 
@@ -114,6 +115,7 @@ class FrameAssemblerTest {
   @Test
   void framesThatWaitedThroughPauseAreLate() {
     sendVp8(0, true);
+    advanceTime(100_000);
     nowUs += 5_000_000;
     sendVp8(4, true);
 
@@ -121,15 +123,122 @@ class FrameAssemblerTest {
     assertThat(counters.get(RtpCounter.RTP_DROPPED_LATE)).isEqualTo(1);
   }
 
-  @Test
-  void streamRecoversFromBackwardTimestampStep() {
-    sendVp8(0, true);
-    timestamp -= 90_000 * 60;
-    for (int count = 0; count < 90; count++) {
+  /** Lets time pass while the node runs and no packet arrives. */
+  private void advanceTime(long durationUs) {
+    for (long endUs = nowUs + durationUs; nowUs < endUs; nowUs += 10_000) {
+      assembler.getStream().releasePackets(nowUs);
+    }
+  }
+
+  private void sendKeyframes(int count) {
+    for (int index = 0; index < count; index++) {
       sendVp8(0, true);
+    }
+  }
+
+  private void sendSenderReport(long wallTimeUs) {
+    assembler
+        .getStream()
+        .addControlPacket(Rtcp.encodeSenderReport(7, wallTimeUs / 1000, timestamp, 0, 0));
+  }
+
+  @Test
+  void backwardTimestampStepLosesNoFrame() {
+    sendKeyframes(10);
+    timestamp -= 90_000 * 60;
+    sendKeyframes(90);
+
+    assertThat(frames).hasSize(100);
+    assertThat(frames.get(99).captureTimeUs()).isGreaterThan(nowUs - 2 * FRAME_US);
+  }
+
+  @Test
+  void standingDelayStaysLateForAnHourAndAcrossBackwardStep() {
+    sendKeyframes(10);
+    sendSenderReport(nowUs);
+    advanceTime(3_000_000);
+    sendKeyframes(30 * 3600);
+    sendSenderReport(nowUs - 3_000_000);
+    timestamp -= 90_000 * 60;
+    sendKeyframes(300);
+    assertThat(frames).hasSize(10);
+
+    timestamp += 90_000 * 3;
+    sendKeyframes(5);
+    assertThat(frames).hasSize(15);
+  }
+
+  @Test
+  void senderReportShowsThatTheRtpClockStopped() {
+    sendKeyframes(10);
+    sendSenderReport(nowUs);
+    advanceTime(3_000_000);
+    sendSenderReport(nowUs);
+    sendKeyframes(10);
+
+    assertThat(frames).hasSize(20);
+  }
+
+  @Test
+  void slowSenderClockAddsNoAge() {
+    for (int index = 0; index < 30 * 3600; index++) {
+      sendKeyframes(1);
+      nowUs += FRAME_US / 1000;
     }
 
     assertThat(frames.get(frames.size() - 1).captureTimeUs()).isGreaterThan(nowUs - 2 * FRAME_US);
+  }
+
+  @Test
+  void streamThatStartsDuringPauseDeliversNoBacklog() {
+    nowUs += 3_000_000;
+    for (int index = 0; index < 90; index++) {
+      sendKeyframes(1);
+      nowUs -= FRAME_US;
+    }
+    assertThat(frames).isEmpty();
+
+    sendKeyframes(10);
+    assertThat(frames).hasSize(6);
+  }
+
+  @Property
+  void swappedPacketsLoseNoFrame(@ForAll @Size(60) List<Boolean> isSwapped) {
+    frames.clear();
+    assembler = createAssembler(new Vp8Depacketizer(List.of(0)));
+    List<RtpPacket> packets = new ArrayList<>();
+    for (int index = 0; index < 60; index++) {
+      byte[] payload = index % 3 == 0 ? toBytes(0x10, index == 0 ? 0 : 1) : toBytes(0, index % 3);
+      packets.add(
+          new RtpPacket(
+              96,
+              index % 3 == 2,
+              (sequence + index) & 0xffff,
+              timestamp + index / 3 * TICKS_PER_FRAME,
+              7,
+              payload));
+    }
+    for (int index = 0; index < 59; index++) {
+      if (isSwapped.get(index)) {
+        Collections.swap(packets, index, ++index);
+      }
+    }
+
+    for (int index = 0; index < 60; index++) {
+      assembler.getStream().addPacket(packets.get(index), nowUs + index / 3 * FRAME_US);
+    }
+
+    assertThat(frames).hasSize(20).allSatisfy(frame -> assertThat(frame.payload()).endsWith(1, 2));
+  }
+
+  @Test
+  void h264RecoveryPointIsKeyframe() {
+    assembler = createAssembler(new H264Depacketizer(List.of()));
+    sendPicture(List.of(toBytes(6, 5, 1, 6, 0x80), toBytes(0x41, 1)));
+    sendPicture(List.of(toBytes(6, 5, 1, 9, 6, 1, 0xc4, 0x80), toBytes(0x41, 2)));
+    sendPicture(List.of(toBytes(0x41, 3)));
+
+    assertThat(frames).extracting(VideoFrame::isKeyframe).containsExactly(true, false);
   }
 
   @Test
@@ -141,6 +250,7 @@ class FrameAssemblerTest {
     VideoFrame frame = new VideoFrame(0, 0, -1, 0, H264Units.joinUnits(List.of(slice)));
 
     sendPicture(new Packetizer().splitPicture(VideoCodec.H264, frame).chunks());
+    advanceTime(100_000);
 
     assertThat(frames.get(0).isKeyframe()).isTrue();
     assertThat(H264Units.splitUnits(frames.get(0).payload()))
@@ -149,7 +259,7 @@ class FrameAssemblerTest {
 
   @Test
   void oversizedPictureIsDropped() {
-    List<byte[]> payloads = new ArrayList<>(Collections.nCopies(300, new byte[1200]));
+    List<byte[]> payloads = new ArrayList<>(Collections.nCopies(2000, new byte[1200]));
     payloads.set(0, toBytes(0x10, 0));
     sendPicture(payloads);
 
