@@ -131,6 +131,15 @@ final class AlertCheck {
 
   private void checkDelivery(Alert alert) {
     double savedMs = Double.isFinite(alert.savedMs) ? alert.savedMs : inferSavedMs(alert);
+    if (Double.isInfinite(savedMs)) {
+      findings.addUnserved(
+          Unserved.UNSAVED_ALERTS,
+          "%s %s of device %d, sent at %.1f s",
+          alert.isEmergency ? "EMERGENCY" : "alert",
+          alert.key,
+          alert.senderDisk.device,
+          alert.sendMs / 1000);
+    }
     Map<Timeline, Spans> holders = null;
     Map<Timeline, Spans> contactByTimeline = new HashMap<>();
     for (Replica replica : replicas) {

@@ -45,6 +45,7 @@ final class AlertLog {
     final String key;
     final Disk senderDisk;
     final double sendMs;
+    boolean isEmergency;
     double savedMs = Double.POSITIVE_INFINITY;
     double senderCrashMs = Double.POSITIVE_INFINITY;
     private final Sender sender;
@@ -97,9 +98,10 @@ final class AlertLog {
     return stops;
   }
 
-  void onSend(int device, String key, double timeMs) {
+  void onSend(int device, String key, boolean isEmergency, double timeMs) {
     Sender sender = senders.computeIfAbsent(device, unused -> new Sender());
     Alert alert = new Alert(key, sender, getDisk(device), timeMs);
+    alert.isEmergency = isEmergency;
     sender.alerts.add(alert);
     alertsByKey.put(key, alert);
   }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * The verdict on one history.
  *
  * @param violations one entry for each broken promise
+ * @param unserved one line for each case, by kind; these do not affect {@link #isPassed}
  * @param metrics by name; a metric without samples is absent
  * @param distributions by family, such as {@code video_join}
  * @param requirements the scenario's {@code require} limits
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record CheckResult(
     List<Violation> violations,
+    Map<Unserved, List<String>> unserved,
     Map<String, Double> metrics,
     Map<String, Distribution> distributions,
     List<AirtimeSample> airtime,

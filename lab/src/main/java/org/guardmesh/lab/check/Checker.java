@@ -88,7 +88,7 @@ public final class Checker implements HistorySink {
     } else if (event instanceof HistoryEvent.Unwatch unwatch) {
       video.viewings.close(unwatch.device(), unwatch.source(), timeMs);
     } else if (event instanceof HistoryEvent.VideoRefused refused) {
-      video.onRefused(refused.device(), refused.source(), timeMs);
+      video.onRefused(refused.device(), refused.source(), refused.reason(), timeMs);
     }
   }
 
@@ -98,9 +98,9 @@ public final class Checker implements HistorySink {
     } else if (event instanceof HistoryEvent.Talk talk) {
       voice.onPress(talk.device(), talk.talkgroup(), talk.emergency(), timeMs);
     } else if (event instanceof HistoryEvent.TalkGrant grant) {
-      voice.onReply(grant.device(), grant.talkgroup(), true, timeMs);
+      voice.onReply(grant.device(), grant.talkgroup(), null, timeMs);
     } else if (event instanceof HistoryEvent.TalkRefused refused) {
-      voice.onReply(refused.device(), refused.talkgroup(), false, timeMs);
+      voice.onReply(refused.device(), refused.talkgroup(), refused.reason(), timeMs);
     } else if (event instanceof HistoryEvent.TalkEnd end) {
       voice.onRelease(end.device(), end.talkgroup(), timeMs);
     }
@@ -108,7 +108,7 @@ public final class Checker implements HistorySink {
 
   private void acceptMessageEvent(HistoryEvent event, double timeMs) {
     if (event instanceof HistoryEvent.AlertSend send) {
-      alerts.onSend(send.device(), send.key(), timeMs);
+      alerts.onSend(send.device(), send.key(), send.emergency(), timeMs);
     } else if (event instanceof HistoryEvent.AlertSaved saved) {
       alerts.onSaved(saved.device(), saved.key(), saved.id(), timeMs);
     } else if (event instanceof HistoryEvent.PingSend send) {
@@ -147,12 +147,14 @@ public final class Checker implements HistorySink {
   public CheckResult finish() {
     workload.checkScenario(scenario);
     new AlertCheck(alerts, roster, connectivity, findings).checkAlerts();
+    IsolationCheck.checkDevices(scenario.devices(), roster, connectivity, findings);
     video.finish();
     voice.finish();
     shedOrder.finish(findings);
     network.finish(roster, connectivity, findings);
     return new CheckResult(
         findings.getViolations(),
+        findings.unserved,
         findings.metrics,
         findings.distributions,
         network.airtime,

@@ -40,8 +40,8 @@ final class Connectivity {
       return getConnected(this);
     }
 
-    double getLargestComponentMs() {
-      return spansByComponent.getOrDefault(LARGEST_COMPONENT, Spans.EMPTY).getTotalMs();
+    Spans getInLargestComponent() {
+      return spansByComponent.getOrDefault(LARGEST_COMPONENT, Spans.EMPTY);
     }
 
     private Spans computeConnected(Timeline other) {

@@ -13,6 +13,7 @@ final class Findings {
 
   final Map<String, Double> metrics = new TreeMap<>();
   final Map<String, Distribution> distributions = new TreeMap<>();
+  final Map<Unserved, List<String>> unserved = new EnumMap<>(Unserved.class);
   private final long[] violationCounts = new long[Promise.values().length];
   private final Map<Promise, List<String>> examples = new EnumMap<>(Promise.class);
 
@@ -23,6 +24,12 @@ final class Findings {
           .computeIfAbsent(promise, unused -> new ArrayList<>())
           .add(String.format(Locale.ROOT, format, arguments));
     }
+  }
+
+  void addUnserved(Unserved kind, String format, Object... arguments) {
+    unserved
+        .computeIfAbsent(kind, unused -> new ArrayList<>())
+        .add(String.format(Locale.ROOT, format, arguments));
   }
 
   /** Sets the p50, p99 and max metrics of {@code family}, unless it has no samples. */

@@ -46,6 +46,14 @@ final class NetworkCheck {
                   .getConnected(pair.source(), pair.target())
                   .clip(probes.firstSendMs, probes.lastSendMs);
           Arrays.stream(eligible.splitAt(probes.arrivalsMs)).max().ifPresent(outagesMs::add);
+          if (probes.arrivalsMs.getCount() == 0) {
+            findings.addUnserved(
+                Unserved.UNSERVED_REQUESTS,
+                "device %d probed device %d from %.1f s on: no probe arrived",
+                pair.source(),
+                pair.target(),
+                probes.firstSendMs / 1000);
+          }
         });
     findings.addDistribution("route_outage", outagesMs);
 
@@ -64,7 +72,8 @@ final class NetworkCheck {
     Share connected = new Share();
     for (int client : roster.clients()) {
       connected.add(
-          connectivity.getTimeline(client).getLargestComponentMs(), connectivity.getEndMs());
+          connectivity.getTimeline(client).getInLargestComponent().getTotalMs(),
+          connectivity.getEndMs());
     }
     findings.addShare("connected_share", connected);
   }

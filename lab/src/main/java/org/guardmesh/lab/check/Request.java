@@ -8,6 +8,8 @@ class Request {
   /** Infinite while the request is in force. */
   double endMs = Double.POSITIVE_INFINITY;
 
+  String refusalReason = "no reply";
+
   Request(int device, double startMs) {
     this.device = device;
     this.startMs = startMs;
@@ -19,5 +21,15 @@ class Request {
 
   final Spans getSpan() {
     return Spans.of(startMs, endMs);
+  }
+
+  final void reportUnserved(Findings findings, String subject) {
+    findings.addUnserved(
+        Unserved.UNSERVED_REQUESTS,
+        "device %d requested %s at %.1f s: %s",
+        device,
+        subject,
+        startMs / 1000,
+        refusalReason);
   }
 }

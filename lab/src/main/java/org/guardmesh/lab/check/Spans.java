@@ -37,6 +37,11 @@ final class Spans {
     return bounds[2 * index + 1];
   }
 
+  /** Returns the end of the last interval, or 0 if there is none. */
+  double getLastMs() {
+    return isEmpty() ? 0 : bounds[bounds.length - 1];
+  }
+
   Spans clip(double startMs, double endMs) {
     return intersect(of(startMs, endMs));
   }

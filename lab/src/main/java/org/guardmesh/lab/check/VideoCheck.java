@@ -106,9 +106,10 @@ final class VideoCheck {
     }
   }
 
-  void onRefused(int device, int source, double timeMs) {
+  void onRefused(int device, int source, String reason, double timeMs) {
     Viewing viewing = viewings.getLatest(device, source);
     if (viewing != null) {
+      viewing.refusalReason = reason;
       viewing.refusalTimesMs.add(timeMs);
     }
   }
@@ -122,6 +123,9 @@ final class VideoCheck {
     for (Viewing viewing : viewings.getRequests()) {
       checkSilence(viewing);
       measureViewing(viewing);
+      if (viewing.showTimesMs.getCount() == 0) {
+        viewing.reportUnserved(findings, "the video of device " + viewing.source);
+      }
     }
     checkCameras();
     captures.finish();

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The push-to-talk promises and metrics. */
 final class VoiceCheck {
@@ -66,14 +67,15 @@ final class VoiceCheck {
     presses.open(device, talkgroup, () -> new Press(device, talkgroup, isEmergency, timeMs));
   }
 
-  void onReply(int device, String talkgroup, boolean isGrant, double timeMs) {
+  void onReply(int device, String talkgroup, @Nullable String refusalReason, double timeMs) {
     Press press = presses.getLatest(device, talkgroup);
     if (press == null || timeMs > press.endMs) {
       return;
     }
     press.firstReplyMs = Math.min(press.firstReplyMs, timeMs);
-    press.isLastReplyGrant = isGrant;
-    if (!isGrant) {
+    press.isLastReplyGrant = refusalReason == null;
+    if (refusalReason != null) {
+      press.refusalReason = refusalReason;
       holds.close(device, talkgroup, timeMs);
       return;
     }
@@ -150,6 +152,8 @@ final class VoiceCheck {
               : Double.POSITIVE_INFINITY;
       if (wasGranted) {
         grantsMs.add(waitMs);
+      } else {
+        press.reportUnserved(findings, "the floor of " + press.talkgroup);
       }
       if (press.isEmergency) {
         emergencyGrantsMs.add(waitMs);

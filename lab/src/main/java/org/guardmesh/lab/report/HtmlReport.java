@@ -16,6 +16,8 @@ import org.guardmesh.lab.scenario.Scenario;
 
 /** Renders a run as one HTML page with inline SVG, no script and no external resource. */
 final class HtmlReport {
+  private static final int MAX_EXPANDED_LINES = 20;
+
   private final Markup markup = new Markup();
   private final CheckResult result;
 
@@ -27,6 +29,7 @@ final class HtmlReport {
       throws IOException {
     HtmlReport report = new HtmlReport(result);
     report.renderHeading(scenario);
+    report.renderUnserved();
     report.renderTables();
     report.renderCharts();
     new VenueMap(scenario, survey).render(report.markup);
@@ -54,6 +57,19 @@ final class HtmlReport {
         scenario.devices().size(),
         Figures.formatValue(scenario.durationS()),
         scenario.seed());
+  }
+
+  private void renderUnserved() {
+    result
+        .unserved()
+        .forEach(
+            (kind, cases) -> {
+              markup.append(
+                  "<details%s><summary class=\"bad\">%s: %,d</summary><ul>",
+                  cases.size() <= MAX_EXPANDED_LINES ? " open" : "", kind.getTitle(), cases.size());
+              cases.forEach(line -> markup.append("<li>%s%n", line));
+              markup.append("</ul></details>%n");
+            });
   }
 
   private void renderTables() {

@@ -7,9 +7,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import org.guardmesh.lab.check.CheckResult;
+import org.guardmesh.lab.check.Unserved;
 import org.guardmesh.lab.scenario.Scenario;
 
 /**
@@ -52,6 +54,10 @@ public final class RunReport {
     document.put("violations", violations);
     document.put("missed_requirements", listMissed(result.requirements()));
     document.put("missed_goals", listMissed(result.goals()));
+    for (Unserved kind : Unserved.values()) {
+      document.put(
+          kind.name().toLowerCase(Locale.ROOT), result.unserved().getOrDefault(kind, List.of()));
+    }
     document.put("metrics", result.metrics());
     new ObjectMapper().writerWithDefaultPrettyPrinter().writeValue(file.toFile(), document);
   }

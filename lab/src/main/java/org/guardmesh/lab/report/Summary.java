@@ -17,6 +17,8 @@ public final class Summary {
           "route_outage_p99_ms",
           "airtime_busy_mean");
 
+  private static final int MAX_UNSERVED_LINES = 5;
+
   private Summary() {}
 
   public static void printSummary(String scenarioName, CheckResult result, PrintWriter out) {
@@ -34,6 +36,16 @@ public final class Summary {
         printRow(out, row.metric(), value, row.formatRequirement(), row.formatGoal());
       }
     }
+    result
+        .unserved()
+        .forEach(
+            (kind, cases) -> {
+              out.println(kind.getTitle() + ": " + cases.size());
+              cases.stream().limit(MAX_UNSERVED_LINES).forEach(line -> out.println("  " + line));
+              if (cases.size() > MAX_UNSERVED_LINES) {
+                out.println("  and " + (cases.size() - MAX_UNSERVED_LINES) + " more in the report");
+              }
+            });
     out.println(scenarioName + ": " + (result.isPassed() ? "PASS" : "FAIL"));
     out.flush();
   }

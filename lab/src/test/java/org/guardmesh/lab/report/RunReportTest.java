@@ -45,4 +45,35 @@ class RunReportTest {
         .contains("&lt;script>", "&lt;b>one", "Feed of device 1", "two (2) 50% busy", "Airtime")
         .doesNotContain("<script", "<b>one", "http", "NaN", "Infinity");
   }
+
+  @Test
+  void passingRunNamesIsolatedGuardAndWhatItNeverGot(@TempDir Path directory) throws IOException {
+    TestHistory history =
+        new TestHistory()
+            .add(
+                new HistoryEvent.Components(0, List.of(List.of(4))),
+                new HistoryEvent.AlertSend(1000, 4, "4.1", true),
+                new HistoryEvent.Watch(2000, 4, 1),
+                new HistoryEvent.VideoRefused(2500, 4, 1, "unreachable"),
+                new HistoryEvent.Talk(3000, 4, "ops", false),
+                new HistoryEvent.TalkRefused(3100, 4, "ops", "forbidden"));
+    StringWriter table = new StringWriter();
+
+    RunReport.publish(
+        history.scenario, history.check(), new VenueSurvey(), directory, new PrintWriter(table));
+
+    assertThat(table.toString()).contains("test: PASS", "Isolated devices: 1");
+    for (String text :
+        List.of(
+            table.toString(),
+            Files.readString(directory.resolve("report.html")),
+            Files.readString(directory.resolve("metrics.json")))) {
+      assertThat(text)
+          .contains(
+              "device 4 (four) has no path to a screen from 0.0 s on",
+              "EMERGENCY 4.1 of device 4, sent at 1.0 s",
+              "device 4 requested the video of device 1 at 2.0 s: unreachable",
+              "device 4 requested the floor of ops at 3.0 s: forbidden");
+    }
+  }
 }
