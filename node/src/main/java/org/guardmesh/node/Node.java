@@ -3,6 +3,7 @@ package org.guardmesh.node;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.core.api.session.ProtocolEvents;
 import org.guardmesh.core.api.session.Sessions;
@@ -35,6 +36,8 @@ public final class Node implements AutoCloseable {
   private final Counters<NodeCounter> counters;
   private final ApiServer api;
   private final @Nullable Recorder recorder;
+  private final AtomicLong iterationCount = new AtomicLong();
+  private @Nullable Runnable idleTask;
   private boolean isStopping;
 
   /** Locks and reads the data directory, boots the protocol and opens the sockets. */
@@ -77,6 +80,16 @@ public final class Node implements AutoCloseable {
     return api.getPort();
   }
 
+  /** Returns the progress of the event loop. Any thread may call this. */
+  long getIterationCount() {
+    return iterationCount.get();
+  }
+
+  /** Runs {@code task} once, when the event loop would next wait. */
+  void runWhenIdle(Runnable task) {
+    idleTask = task;
+  }
+
   /** Runs the node until {@link #stop}. A defect in the protocol ends it with an exception. */
   public void run() {
     while (!isStopping) {
@@ -94,12 +107,18 @@ public final class Node implements AutoCloseable {
     boolean hasMoreWork = sessions.dispatchEvents();
     long timeoutUs = hasMoreWork ? 0 : timerSlack.getTimeoutUs(deadlineUs, network.getTimeUs());
     long receiveDelayUs = network.getReceiveDelayUs();
-    if (receiveDelayUs > 0) {
+    if (idleTask != null && timeoutUs > 0) {
+      Runnable task = idleTask;
+      idleTask = null;
+      task.run();
+      loop.runOnce(0);
+    } else if (receiveDelayUs > 0) {
       loop.runAfterSleep(Math.min(timeoutUs, receiveDelayUs));
     } else {
       loop.runOnce(timeoutUs);
     }
     counters.increment(NodeCounter.LOOP_ITERATIONS);
+    iterationCount.lazySet(iterationCount.get() + 1);
   }
 
   private long pollProtocol() {

@@ -10,7 +10,9 @@ import org.guardmesh.node.config.EmulatorSettings;
 import org.guardmesh.node.config.NodeSettings;
 import org.guardmesh.node.enrollment.CredentialsFile;
 import org.guardmesh.node.input.InputException;
+import org.guardmesh.node.loop.Daemons;
 import org.guardmesh.node.loop.Log;
+import org.guardmesh.node.loop.Watchdog;
 import org.guardmesh.node.net.EmulatedNetwork;
 import org.guardmesh.node.net.Network;
 import org.guardmesh.node.net.UdpNetwork;
@@ -58,7 +60,7 @@ public final class NodeMain {
     settings.checkRole(credentials.getMember().role());
     EmulatorSettings emulator = settings.emulator();
     if (emulator != null) {
-      warmUp();
+      WarmUp.run();
       waitForPowerOn();
     }
     Network network =
@@ -78,26 +80,39 @@ public final class NodeMain {
               + "/");
       System.out.println("ready api_port=" + node.getApiPort());
       if (emulator == null) {
-        // A restarted device must be able to send an alert at once, so its warm-up runs alongside.
-        startDaemon("warm-up", NodeMain::warmUp);
+        // A restarted device must be able to send an alert at once, so it serves between the steps.
+        scheduleWarmUpStep(node, new WarmUp());
       }
+      Thread watchdog =
+          Watchdog.start(node::getIterationCount, Watchdog.DEFAULT_TIMEOUT_MS, EXIT_DEFECT);
       node.run();
+      watchdog.interrupt();
     }
     Log.info("stopped");
   }
 
-  private static void warmUp() {
+  private static void scheduleWarmUpStep(Node node, WarmUp warmUp) {
+    node.runWhenIdle(
+        () -> {
+          if (runWarmUpStep(warmUp)) {
+            scheduleWarmUpStep(node, warmUp);
+          }
+        });
+  }
+
+  /** Returns whether more steps remain. */
+  private static boolean runWarmUpStep(WarmUp warmUp) {
     try {
-      WarmUp.run();
+      warmUp.runStep();
+      if (!warmUp.isFinished()) {
+        return true;
+      }
     } catch (IOException | RuntimeException exception) {
       Log.error("the warm-up failed, so the first alert and keyframe will be slower", exception);
     }
-  }
-
-  private static void startDaemon(String name, Runnable task) {
-    Thread thread = new Thread(task, name);
-    thread.setDaemon(true);
-    thread.start();
+    warmUp.close();
+    Log.info("the warm-up has ended");
+    return false;
   }
 
   /** Halts with the node's exit code, where the JVM would report the signal as a failure. */
@@ -116,7 +131,7 @@ public final class NodeMain {
    */
   private static void waitForPowerOn() {
     CompletableFuture<Boolean> powerOn = new CompletableFuture<>();
-    startDaemon("launcher", () -> readLauncherInput(powerOn));
+    Daemons.start("launcher", () -> readLauncherInput(powerOn));
     System.out.println("standby");
     powerOn.join();
   }

@@ -8,29 +8,73 @@ import io.netty.handler.codec.PrematureChannelClosureException;
 import io.netty.handler.timeout.ReadTimeoutException;
 import java.io.IOException;
 import org.guardmesh.node.loop.Log;
-import org.guardmesh.node.loop.NodeCounter;
 
-/** What the HTTP and WebSocket handlers share: the limit on unread bytes, and failure handling. */
+/**
+ * What the HTTP and WebSocket handlers share: the limits on memory and reads, and failure handling.
+ */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 abstract class ConnectionHandler<M> extends SimpleChannelInboundHandler<M> {
-  private static final long MAX_UNREAD_BYTES = 4 << 20;
+  /** Bounds the heap that a parsed request takes, for each byte of its text. */
+  private static final int PARSED_SIZE_FACTOR = 24;
 
+  final Connection connection;
   final Channel channel;
   final ApiServer.Services services;
 
-  ConnectionHandler(Class<M> messageType, Channel channel, ApiServer.Services services) {
+  ConnectionHandler(Class<M> messageType, Connection connection, ApiServer.Services services) {
     super(messageType);
-    this.channel = channel;
+    this.connection = connection;
+    this.channel = connection.channel;
     this.services = services;
   }
 
-  /** Queues {@code message}, or disconnects a client that has stopped reading. */
+  /** Queues {@code message}, and disconnects clients that have stopped reading. */
   final void write(Object message) {
-    if (channel.isActive() && channel.bytesBeforeWritable() > MAX_UNREAD_BYTES) {
-      services.counters().increment(NodeCounter.API_CONNECTIONS_DROPPED);
-      channel.close();
-    }
     channel.write(message);
+    services.connections().checkMemory(connection);
+  }
+
+  /** Passes a request of {@code byteCount} bytes, whose reply may be large, to the scheduler. */
+  final void scheduleRead(int byteCount, Runnable request) {
+    services
+        .reads()
+        .submit(
+            connection,
+            (long) PARSED_SIZE_FACTOR * byteCount,
+            () -> {
+              try {
+                request.run();
+                channel.flush();
+              } catch (RuntimeException defect) {
+                channel.pipeline().fireExceptionCaught(defect);
+              }
+            });
+    services.connections().checkMemory(connection);
+  }
+
+  @Override
+  public final boolean acceptInboundMessage(Object message) throws Exception {
+    // A decoder can still hold messages of a connection that has just been evicted.
+    return channel.isActive() && super.acceptInboundMessage(message);
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    services.connections().onInput(connection);
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (channel.isWritable()) {
+      // This event fires within a flush, where another flush would be ignored.
+      channel
+          .eventLoop()
+          .execute(
+              () -> {
+                services.connections().checkMemory(connection);
+                services.reads().resume(connection);
+              });
+    }
   }
 
   @Override

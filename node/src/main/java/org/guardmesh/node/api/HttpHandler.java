@@ -1,7 +1,6 @@
 package org.guardmesh.node.api;
 
 import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
@@ -33,12 +32,12 @@ final class HttpHandler extends ConnectionHandler<FullHttpRequest> {
   /** Frees the connection slot of a client that has gone silent without upgrading. */
   private static final int IDLE_TIMEOUT_S = 30;
 
-  private HttpHandler(Channel channel, ApiServer.Services services) {
-    super(FullHttpRequest.class, channel, services);
+  private HttpHandler(Connection connection, ApiServer.Services services) {
+    super(FullHttpRequest.class, connection, services);
   }
 
-  static void install(Channel channel, ApiServer.Services services) {
-    HttpHandler handler = new HttpHandler(channel, services);
+  static void install(Connection connection, ApiServer.Services services) {
+    HttpHandler handler = new HttpHandler(connection, services);
     HttpObjectAggregator aggregator =
         new HttpObjectAggregator(Request.MAX_JSON_BYTES) {
           @Override
@@ -47,7 +46,8 @@ final class HttpHandler extends ConnectionHandler<FullHttpRequest> {
             handler.sendError(Request.createSizeError());
           }
         };
-    channel
+    connection
+        .channel
         .pipeline()
         .addLast(
             new ReadTimeoutHandler(IDLE_TIMEOUT_S),
@@ -59,6 +59,19 @@ final class HttpHandler extends ConnectionHandler<FullHttpRequest> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+    // HTTP replies keep the order of their requests.
+    if (Operations.isBulkRead(
+            request.method() + " " + new QueryStringDecoder(request.uri()).rawPath())
+        || !connection.deferredRequests.isEmpty()) {
+      FullHttpRequest copy = request.replace(Unpooled.copiedBuffer(request.content()));
+      scheduleRead(
+          copy.toString().length() + copy.content().readableBytes(), () -> handleRequest(copy));
+    } else {
+      handleRequest(request);
+    }
+  }
+
+  private void handleRequest(FullHttpRequest request) {
     try {
       QueryStringDecoder uri = parseUri(request);
       services.access().checkOrigin(request.headers());
@@ -147,6 +160,7 @@ final class HttpHandler extends ConnectionHandler<FullHttpRequest> {
     } catch (WebSocketHandshakeException exception) {
       throw new ApiException(400, "invalid_request", null, String.valueOf(exception.getMessage()));
     }
+    services.connections().onUpgrade(connection);
     channel.pipeline().remove(ReadTimeoutHandler.class);
     channel.pipeline().remove(HttpServerKeepAliveHandler.class);
     channel
@@ -154,7 +168,7 @@ final class HttpHandler extends ConnectionHandler<FullHttpRequest> {
         .remove(this)
         .addLast(
             new WebSocketFrameAggregator(MediaFrames.MAX_MESSAGE_BYTES),
-            new SocketHandler(channel, services));
+            new SocketHandler(connection, services));
   }
 
   private void sendError(ApiException exception) {

@@ -5,8 +5,12 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.guardmesh.core.platform.RefusedException;
 
-/** One API operation and the request fields that it accepts. */
-record Operation(List<String> fieldNames, Handler handler) {
+/**
+ * One API operation and the request fields that it accepts.
+ *
+ * @param isBulkRead whether it waits for {@link ReadScheduler}
+ */
+record Operation(List<String> fieldNames, boolean isBulkRead, Handler handler) {
   /** Performs an operation, and passes its result to {@code reply} now or later. */
   interface Handler {
     void handle(Request request, Consumer<Map<String, ?>> reply)

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.core.api.session.AlertPage;
 import org.guardmesh.core.api.session.Pings;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class Operations {
   static final String PATH_PREFIX = "/api/v1";
 
+  private static final Pattern SMALL_READ =
+      Pattern.compile("GET (/health|" + PATH_PREFIX + "/(socket|clock|status|alert-status))");
   private static final int MAX_ALERTS_PER_READ = 1_000;
   private static final int MAX_PING_TIMEOUT_MS = 10_000;
 
@@ -86,6 +89,11 @@ final class Operations {
     add("ping", "POST /ping", List.of("target", "timeout_ms"), this::sendPing);
   }
 
+  /** Returns whether {@code route}, such as {@code GET /api/v1/alerts}, can have a large reply. */
+  static boolean isBulkRead(String route) {
+    return route.startsWith("GET ") && !SMALL_READ.matcher(route).matches();
+  }
+
   static Operation.Handler toHandler(Action action) {
     return (request, reply) -> {
       action.perform(request);
@@ -105,9 +113,10 @@ final class Operations {
   }
 
   private void add(String name, String route, List<String> fieldNames, Operation.Handler handler) {
-    Operation operation = new Operation(fieldNames, handler);
+    String fullRoute = route.replace(" ", " " + PATH_PREFIX);
+    Operation operation = new Operation(fieldNames, isBulkRead(fullRoute), handler);
     operationsByName.put(name, operation);
-    operationsByRoute.put(route.replace(" ", " " + PATH_PREFIX), operation);
+    operationsByRoute.put(fullRoute, operation);
   }
 
   private void addImmediate(

@@ -15,15 +15,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes a session's events and replies to its WebSocket. */
 final class SocketEvents implements SessionListener {
-  private final ConnectionHandler<?> connection;
+  /** A client that reads promptly clears even several large keyframes within this time. */
+  private static final long MAX_MEDIA_BACKLOG_US = 300_000;
+
+  private static final long MAX_MEDIA_BACKLOG_BYTES = 2 << 20;
+
+  private final ConnectionHandler<?> handler;
+  private long writabilityChangeUs;
   private boolean hasUnflushedWrites;
 
-  SocketEvents(ConnectionHandler<?> connection) {
-    this.connection = connection;
+  SocketEvents(ConnectionHandler<?> handler) {
+    this.handler = handler;
   }
 
   void send(WebSocketFrame frame) {
-    connection.write(frame);
+    handler.write(frame);
     hasUnflushedWrites = true;
   }
 
@@ -35,17 +41,32 @@ final class SocketEvents implements SessionListener {
   public void flush() {
     if (hasUnflushedWrites) {
       hasUnflushedWrites = false;
-      connection.channel.flush();
+      handler.channel.flush();
     }
   }
 
   @Override
   public boolean isWritable() {
-    if (!connection.channel.isWritable()) {
+    if (!handler.channel.isWritable()) {
       // Bytes that the kernel has not been offered yet say nothing about the client.
       flush();
     }
-    return connection.channel.isWritable();
+    return handler.channel.isWritable();
+  }
+
+  @Override
+  public boolean canAcceptMedia() {
+    return isWritable()
+        || (getTimeUs() - writabilityChangeUs < MAX_MEDIA_BACKLOG_US
+            && handler.connection.getUnsentBytes() < MAX_MEDIA_BACKLOG_BYTES);
+  }
+
+  void onWritabilityChanged() {
+    writabilityChangeUs = getTimeUs();
+  }
+
+  private long getTimeUs() {
+    return handler.services.sessions().getTimeUs();
   }
 
   @Override

@@ -1,7 +1,6 @@
 package org.guardmesh.node.api;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
@@ -17,6 +16,7 @@ import org.guardmesh.core.api.session.ClientSession;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.VoiceFrame;
+import org.guardmesh.node.loop.RateLimitedLog;
 import org.jspecify.annotations.Nullable;
 
 /** One WebSocket connection: turns its messages into calls on a {@link ClientSession}. */
@@ -26,11 +26,12 @@ final class SocketHandler extends ConnectionHandler<WebSocketFrame> {
   private static final long MAX_CAPTURE_LEAD_US = 100_000;
 
   private final SocketEvents events = new SocketEvents(this);
+  private final RateLimitedLog log = new RateLimitedLog();
   private final ClientSession session;
   private final Map<String, Operation> sessionOperations = new HashMap<>();
 
-  SocketHandler(Channel channel, ApiServer.Services services) {
-    super(WebSocketFrame.class, channel, services);
+  SocketHandler(Connection connection, ApiServer.Services services) {
+    super(WebSocketFrame.class, connection, services);
     session = services.sessions().open(events);
     add(
         "subscribe_alerts",
@@ -66,7 +67,7 @@ final class SocketHandler extends ConnectionHandler<WebSocketFrame> {
   }
 
   private void add(String name, List<String> fieldNames, Operations.Action action) {
-    sessionOperations.put(name, new Operation(fieldNames, Operations.toHandler(action)));
+    sessionOperations.put(name, new Operation(fieldNames, false, Operations.toHandler(action)));
   }
 
   @Override
@@ -77,6 +78,7 @@ final class SocketHandler extends ConnectionHandler<WebSocketFrame> {
       try {
         handleMedia(frame.content().nioBuffer());
       } catch (ApiException exception) {
+        log.warn("refused a media frame of a client: " + exception.getMessage());
         events.sendJson(Json.createObject("error", exception.toJson()));
       }
     } else if (frame instanceof PingWebSocketFrame) {
@@ -90,6 +92,13 @@ final class SocketHandler extends ConnectionHandler<WebSocketFrame> {
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
     events.flush();
+    super.channelReadComplete(context);
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    events.onWritabilityChanged();
+    super.channelWritabilityChanged(context);
   }
 
   @Override
@@ -102,26 +111,43 @@ final class SocketHandler extends ConnectionHandler<WebSocketFrame> {
     try {
       Request request = Request.parseJson(content);
       call = request.has("call") ? request.getLong("call", 0, Request.MAX_SAFE_INTEGER) : null;
-      perform(request, call);
+      dispatch(request, call, content.readableBytes());
     } catch (ApiException exception) {
-      events.sendJson(Json.createObject("call", call, "error", exception.toJson()));
+      sendError(call, exception);
     }
   }
 
-  private void perform(Request request, @Nullable Long call) throws ApiException {
+  private void dispatch(Request request, @Nullable Long call, int byteCount) throws ApiException {
     String name = request.getString("op");
     Operation operation =
         sessionOperations.getOrDefault(name, services.operations().findByName(name));
     if (operation == null) {
       throw new ApiException(404, "not_found", "op", "op is not an operation of this API");
     }
-    operation.perform(
-        request.omitFields("op", "call"),
-        result -> {
-          if (call != null) {
-            events.sendJson(Json.createObject("call", call, "result", result));
-          }
-        });
+    connection.hasSessionState |= sessionOperations.containsKey(name);
+    if (operation.isBulkRead()) {
+      scheduleRead(byteCount, () -> perform(operation, request, call));
+    } else {
+      perform(operation, request, call);
+    }
+  }
+
+  private void sendError(@Nullable Long call, ApiException exception) {
+    events.sendJson(Json.createObject("call", call, "error", exception.toJson()));
+  }
+
+  private void perform(Operation operation, Request request, @Nullable Long call) {
+    try {
+      operation.perform(
+          request.omitFields("op", "call"),
+          result -> {
+            if (call != null) {
+              events.sendJson(Json.createObject("call", call, "result", result));
+            }
+          });
+    } catch (ApiException exception) {
+      sendError(call, exception);
+    }
   }
 
   private void sendProbe(Request request) throws ApiException, RefusedException {

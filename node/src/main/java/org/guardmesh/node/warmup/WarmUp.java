@@ -15,8 +15,11 @@ import org.guardmesh.node.loop.EventLoop;
  *
  * <p>A node can idle for hours before its first alert or keyframe, which would then wait at every
  * hop for class loading and the interpreter. See journal/node-process.md for the gain.
+ *
+ * <p>It must run on the thread of the node's event loop: two threads that initialize the same
+ * classes in different orders can deadlock.
  */
-public final class WarmUp {
+public final class WarmUp implements AutoCloseable {
   private static final int DEVICE_COUNT = 4;
   private static final String TALKGROUP = "all";
   private static final int STEP_MS = 2;
@@ -30,31 +33,48 @@ public final class WarmUp {
   private final EventLoop loop = new EventLoop();
   private final VirtualRadio radio = new VirtualRadio();
   private final List<VirtualDevice> devices = new ArrayList<>();
+  private final List<WarmUpClient> clients = new ArrayList<>();
+  private int elapsedMs;
 
-  private WarmUp() {}
-
-  /** Runs on the calling thread. It touches no file, and no socket but its own on loopback. */
+  /** Runs every step on the calling thread. */
   public static Result run() throws IOException {
-    WarmUp warmUp = new WarmUp();
-    try {
-      return warmUp.playIncident();
-    } finally {
-      warmUp.loop.close();
+    try (WarmUp warmUp = new WarmUp()) {
+      while (!warmUp.isFinished()) {
+        warmUp.runStep();
+      }
+      return warmUp.clients.get(1).getResult();
     }
   }
 
-  private Result playIncident() throws IOException {
-    bootDevices();
-    advance(DISCOVERY_MS);
-    WarmUpClient guard = new WarmUpClient(devices.get(0), loop, DEVICE_COUNT, TALKGROUP);
-    WarmUpClient screen = new WarmUpClient(devices.get(DEVICE_COUNT - 1), loop, 1, TALKGROUP);
-    for (int tick = 0; tick < INCIDENT_MS / CLIENT_INTERVAL_MS; tick++) {
-      guard.sendTick(tick, true);
-      screen.sendTick(tick, false);
-      loop.runOnce(0);
-      advance(CLIENT_INTERVAL_MS);
+  public boolean isFinished() {
+    return elapsedMs >= DISCOVERY_MS + INCIDENT_MS;
+  }
+
+  /** Does a little of the work. It touches no file, and no socket but its own on loopback. */
+  public void runStep() throws IOException {
+    int incidentMs = elapsedMs - DISCOVERY_MS;
+    if (devices.isEmpty()) {
+      bootDevices();
+    } else if (incidentMs == 0 && clients.size() < 2) {
+      int deviceId = clients.isEmpty() ? 1 : DEVICE_COUNT;
+      clients.add(
+          new WarmUpClient(
+              devices.get(deviceId - 1), loop, DEVICE_COUNT + 1 - deviceId, TALKGROUP));
+    } else {
+      if (incidentMs >= 0 && incidentMs % CLIENT_INTERVAL_MS == 0) {
+        clients.get(0).sendTick(incidentMs / CLIENT_INTERVAL_MS, true);
+        clients.get(1).sendTick(incidentMs / CLIENT_INTERVAL_MS, false);
+        loop.runOnce(0);
+      }
+      radio.advance(1_000L * STEP_MS);
+      devices.forEach(VirtualDevice::poll);
+      elapsedMs += STEP_MS;
     }
-    return screen.getResult();
+  }
+
+  @Override
+  public void close() {
+    loop.close();
   }
 
   private void bootDevices() throws IOException {
@@ -68,15 +88,6 @@ public final class WarmUp {
     for (Member member : members) {
       devices.add(
           new VirtualDevice(authority.issueCredentials(member.id()), radio.addInterface(), loop));
-    }
-  }
-
-  private void advance(int durationMs) {
-    for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += STEP_MS) {
-      radio.advance(1_000L * STEP_MS);
-      for (VirtualDevice device : devices) {
-        device.poll();
-      }
     }
   }
 }

@@ -132,10 +132,12 @@ class SocketApiTest {
     boolean isRefused = false;
     for (int frameCount = 0; frameCount < 200 && !isRefused; frameCount++) {
       sendBaseFrame(camera, number++, false);
-      isRefused = second.removeEvents("video_refused");
+      isRefused = second.hasEvent("video_refused");
     }
 
     assertThat(isRefused).isTrue();
+    assertThat(second.takeEvent("video_refused").get("reason").asText())
+        .isEqualTo("waiting_for_keyframe");
     assertThat(second.getVideoFrames()).isEmpty();
     sendBaseFrame(camera, number, true);
     Waits.waitUntil("the keyframe arrives", () -> !second.getVideoFrames().isEmpty());
@@ -165,7 +167,7 @@ class SocketApiTest {
                       .call("get_counters")
                       .at("/result/counters/client_video_dropped_slow_reader")
                       .asInt()
-                  > 10);
+                  > 30);
       long resumeTimeUs = stalled.getDeviceTimeUs();
       stalled.setReading(true);
       Waits.waitUntil(
@@ -174,6 +176,8 @@ class SocketApiTest {
               stalled.getVideoFrames().stream()
                   .anyMatch(frame -> frame.captureTimeUs() > resumeTimeUs));
 
+      assertThat(stalled.takeEvent("video_refused").get("reason").asText())
+          .isEqualTo("slow_client");
       List<VideoFrame> frames = stalled.getVideoFrames();
       MediaSource.assertDecodable(frames);
       assertThat(frames.get(frames.size() - 1).number() - frames.get(0).number())

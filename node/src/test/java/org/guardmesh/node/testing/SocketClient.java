@@ -93,6 +93,10 @@ public final class SocketClient implements WebSocket.Listener, AutoCloseable {
     }
   }
 
+  public boolean hasEvent(String name) {
+    return messages.stream().anyMatch(message -> message.path("event").asText().equals(name));
+  }
+
   /** Removes the events called {@code name}, and returns whether there were any. */
   public boolean removeEvents(String name) {
     return messages.removeIf(message -> message.path("event").asText().equals(name));

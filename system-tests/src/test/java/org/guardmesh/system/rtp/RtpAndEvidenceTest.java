@@ -2,6 +2,7 @@ package org.guardmesh.system.rtp;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
@@ -33,6 +34,7 @@ import org.guardmesh.node.api.MediaFrames;
 import org.guardmesh.node.evidence.ExportSelection;
 import org.guardmesh.node.evidence.IncidentExport;
 import org.guardmesh.node.testing.SocketClient;
+import org.guardmesh.node.testing.Waits;
 import org.guardmesh.system.testing.Polling;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -130,6 +132,31 @@ class RtpAndEvidenceTest {
       assertThat(line)
           .startsWith(HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(bytes)));
     }
+  }
+
+  @Test
+  void lateViewerDecodesH264WithIntraRefresh() throws Exception {
+    ffmpeg.run(
+        PICTURES.replace("d=4", "d=60").replace("640x360", "160x90")
+            + "-c:v libx264 -tune zerolatency -x264-params repeat-headers=1:intra-refresh=1 -g 30 clip.mkv");
+    clipHashes = ffmpeg.hashFrames(Path.of("clip.mkv"));
+    cameraSettings.putAll(Map.of("rtp_video_input", "" + inputPort, "rtp_video_codec", "h264"));
+    startCluster();
+    ffmpeg.start("-re -i clip.mkv -c copy " + formatRtpOutput());
+    Endpoint guard = cluster.getEndpoint(2);
+    ByteArrayOutputStream received = new ByteArrayOutputStream();
+
+    try (SocketClient viewer = new SocketClient(guard.port(), guard.token())) {
+      Waits.waitUntil(
+          "the feed is live", () -> !viewer.call("get_feeds").at("/result/feeds").isEmpty());
+      Thread.sleep(VideoFrame.MAX_AGE_US / 1000); // The only IDR picture expires.
+      viewer.call("watch", "source", 1);
+      Waits.waitUntil("video arrives", () -> viewer.getVideoFrames().size() >= 90);
+      viewer.getVideoFrames().forEach(frame -> received.writeBytes(frame.payload()));
+    }
+
+    Path file = Files.write(directory.resolve("late.h264"), received.toByteArray());
+    assertThat(ffmpeg.hashFrames(file)).hasSizeGreaterThan(30).isSubsetOf(clipHashes);
   }
 
   @Test

@@ -10,9 +10,12 @@ import org.guardmesh.core.service.voice.VoiceFrame;
  * so a listener may call its session. A listener must not block.
  */
 public interface SessionListener {
-  /**
-   * Returns whether the client can take more data now. Otherwise media is dropped and alerts wait.
-   */
+  /** Returns whether the client keeps up with live media. Otherwise its frames are dropped. */
+  default boolean canAcceptMedia() {
+    return isWritable();
+  }
+
+  /** Returns whether the client has little or nothing unread. Otherwise its alerts wait. */
   default boolean isWritable() {
     return true;
   }

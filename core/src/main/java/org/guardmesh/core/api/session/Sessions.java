@@ -117,7 +117,7 @@ public final class Sessions {
       if (!session.isAudible(talkgroup)) {
         continue;
       }
-      if (session.getListener().isWritable()) {
+      if (session.getListener().canAcceptMedia()) {
         session.getListener().onVoiceFrame(source, talkgroup, frame);
       } else {
         counters.increment(SessionCounter.CLIENT_VOICE_DROPPED_SLOW_READER);

@@ -29,6 +29,7 @@ final class WatchedFeeds {
     final SessionListener client;
     final ReferenceTracker references = new ReferenceTracker();
     @Nullable String codec;
+    @Nullable String refusalReason;
 
     /** False while queued frames may still belong to this client's earlier watch. */
     boolean isReceivingEvents;
@@ -39,6 +40,11 @@ final class WatchedFeeds {
     Viewer(SessionListener client, long nowUs) {
       this.client = client;
       refusalDueUs = nowUs + UNDECODABLE_REFUSAL_DELAY_US;
+    }
+
+    void refuse(int source, String reason) {
+      refusalReason = reason;
+      client.onVideoRefused(source, reason);
     }
   }
 
@@ -86,7 +92,7 @@ final class WatchedFeeds {
     viewer.isReceivingEvents = true;
     // The protocol reported a standing refusal before this viewer came.
     if (feed.refusalReason != null && feed.viewers.contains(viewer)) {
-      viewer.client.onVideoRefused(source, feed.refusalReason);
+      viewer.refuse(source, feed.refusalReason);
     }
   }
 
@@ -113,7 +119,7 @@ final class WatchedFeeds {
       feed.refusalReason = reason;
       for (Viewer viewer : List.copyOf(feed.viewers)) {
         if (viewer.isReceivingEvents) {
-          viewer.client.onVideoRefused(source, reason);
+          viewer.refuse(source, reason);
         }
       }
     }
@@ -139,24 +145,30 @@ final class WatchedFeeds {
     long nowUs = clockUs.getAsLong();
     if (nowUs > frame.getDeadlineUs()) {
       counters.increment(SessionCounter.CLIENT_MEDIA_DROPPED_LATE);
-    } else if (!viewer.client.isWritable()) {
+      refuseIfDue(source, viewer, "slow_client");
+    } else if (!viewer.client.canAcceptMedia()) {
       counters.increment(SessionCounter.CLIENT_VIDEO_DROPPED_SLOW_READER);
+      refuseIfDue(source, viewer, "slow_client");
     } else if (!viewer.references.canDecode(frame)) {
       counters.increment(SessionCounter.CLIENT_VIDEO_DROPPED_UNDECODABLE);
       if (frame.layer() == 0 && nowUs >= feed.nextKeyframeRequestUs) {
         requestKeyframe(source, feed);
       }
-      if (nowUs >= viewer.refusalDueUs) {
-        viewer.refusalDueUs = Long.MAX_VALUE;
-        viewer.client.onVideoRefused(source, "no_airtime");
-      }
+      refuseIfDue(source, viewer, "waiting_for_keyframe");
     } else {
+      viewer.refusalReason = null;
       viewer.refusalDueUs = nowUs + UNDECODABLE_REFUSAL_DELAY_US;
       if (frame.isKeyframe()) {
         announceCodec(source, viewer);
       }
       viewer.references.addFrame(frame);
       viewer.client.onVideoFrame(source, frame);
+    }
+  }
+
+  private void refuseIfDue(int source, Viewer viewer, String reason) {
+    if (clockUs.getAsLong() >= viewer.refusalDueUs && !reason.equals(viewer.refusalReason)) {
+      viewer.refuse(source, reason);
     }
   }
 
