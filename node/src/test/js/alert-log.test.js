@@ -1,22 +1,19 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { createEntry, createLog, OTHER_ZONE_GUARD, SCREEN } from "./fixtures.js";
+import { createEntry, createLog, SCREEN } from "./fixtures.js";
 
-const HOUR_MS = 3_600_000;
+/** @param {{id: string}[]} entries */
+const getIds = (entries) => entries.map(({ id }) => id);
 
 test("resumes from its cursor, and shows nothing twice when a lost disk replays the log", () => {
-  const { log, connection, calls, liveIds, deliver } = createLog();
+  const { log, connection, calls, deliver } = createLog();
   deliver([]);
   deliver([createEntry("a")]);
   connection.emit("open");
   assert.deepEqual(calls.at(-1)?.fields, { cursor: "a" });
 
   deliver([createEntry("a"), createEntry("b")]);
-  assert.deepEqual(
-    log.entries.map(({ id }) => id),
-    ["a", "b"],
-  );
-  assert.deepEqual(liveIds, ["a", "b"]);
+  assert.deepEqual(getIds(log.entries), ["a", "b"]);
 });
 
 test("merges a resubmission with its original, responses included", () => {
@@ -27,42 +24,57 @@ test("merges a resubmission with its original, responses included", () => {
   assert.equal(log.findAcknowledgement(log.entries[0])?.id, "c");
 });
 
-test("treats neither the backlog nor a resolved alert as live", () => {
-  const { liveIds, deliver } = createLog();
-  deliver([createEntry("first page")], false);
-  deliver([createEntry("last page")]);
+test("opens an emergency of the backlog only when no resolution can follow", () => {
+  const { log, deliver } = createLog();
+  deliver(
+    ["resolved", "open"].map((id) => createEntry(id, { emergency: true })),
+    false,
+  );
+  assert.deepEqual(log.getOpenEmergencies(), []);
   deliver([createEntry("r", { kind: "resolve", sender: SCREEN, subject: "resolved" })]);
-  deliver([createEntry("resolved"), createEntry("new")]);
-  assert.deepEqual(liveIds, ["new"]);
+  assert.deepEqual(getIds(log.getOpenEmergencies()), ["open"]);
 });
 
-test("consults the sender's clock only while catching up", () => {
-  const { connection, liveIds, deliver } = createLog();
-  deliver([]);
-  deliver([createEntry("wrong clock", { created_at_ms: Date.now() - HOUR_MS })]);
-  connection.emit("open");
-  deliver([createEntry("missed", { created_at_ms: Date.now() - HOUR_MS }), createEntry("recent")]);
-  assert.deepEqual(liveIds, ["wrong clock", "recent"]);
+test("shows an urgent alert ahead of the backlog, once, and never reopens it", () => {
+  const { log, connection, deliver } = createLog();
+  const createOrder = () => createEntry("order", { kind: "order", sender: SCREEN });
+  deliver([createEntry("old")], false);
+  connection.emit("urgent_alerts", { alerts: [createOrder()] });
+  assert.deepEqual(getIds(log.getOpenOrders()), ["order"]);
+
+  deliver([createOrder()]);
+  assert.deepEqual(getIds(log.entries), ["old", "order"]);
+  assert.deepEqual(getIds(log.getOpenOrders()), ["order"]);
+
+  deliver([createEntry("r", { kind: "resolve", sender: SCREEN, subject: "order" })]);
+  connection.emit("urgent_alerts", { alerts: [createOrder()] });
+  assert.deepEqual(log.getOpenOrders(), []);
 });
 
-test("bounds its memory, and keeps the newest records", () => {
+test("bounds its memory, and keeps the newest records and whatever is open", () => {
   const { log, deliver } = createLog();
-  deliver(Array.from({ length: 200_001 }, (_, index) => createEntry(String(index))));
-  assert.equal(log.entries.length, 100_000);
-  assert.equal(log.entries.at(-1)?.id, "200000");
-});
-
-test("ignores another guard's acknowledgement and resolution", () => {
-  const { log, deliver } = createLog();
-  const alert = createEntry("a");
+  const emergency = createEntry("emergency", { emergency: true });
   deliver([
-    alert,
-    createEntry("b", { kind: "acknowledge", sender: OTHER_ZONE_GUARD, subject: "a" }),
-    createEntry("c", { kind: "resolve", sender: OTHER_ZONE_GUARD, subject: "a" }),
+    emergency,
+    createEntry("a", { kind: "acknowledge", sender: SCREEN, subject: "emergency" }),
   ]);
-  assert.equal(log.findAcknowledgement(alert), undefined);
-  assert.equal(log.findResolution(alert), undefined);
+  deliver(Array.from({ length: 200_001 }, (_, index) => createEntry(String(index))));
+  assert.equal(log.entries.length, 100_001);
+  assert.equal(log.entries.at(-1)?.id, "200000");
+  assert.deepEqual(log.getOpenEmergencies(), [emergency]);
+  assert.equal(log.findAcknowledgement(emergency)?.id, "a");
+});
 
-  deliver([createEntry("d", { kind: "resolve", subject: "a" })]);
-  assert.equal(log.findResolution(alert)?.id, "d");
+test("prefers an operator's resolution to a false alarm, in any order of arrival", () => {
+  const alert = createEntry("a");
+  const entries = [
+    alert,
+    createEntry("own", { kind: "resolve", type: "false_alarm", subject: "a", created_at_ms: 0 }),
+    createEntry("operator", { kind: "resolve", sender: SCREEN, subject: "a" }),
+  ];
+  for (const ordered of [entries, entries.toReversed()]) {
+    const { log, deliver } = createLog();
+    deliver(ordered);
+    assert.equal(log.findResolution(alert)?.id, "operator");
+  }
 });

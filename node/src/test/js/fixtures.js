@@ -38,12 +38,9 @@ export function createLog() {
   });
   const { connection, calls } = createConnection();
   const log = new AlertLog(connection, roster);
-  /** @type {string[]} */
-  const liveIds = [];
-  log.on("live", ({ id }) => liveIds.push(id));
   const deliver = (/** @type {Entry[]} */ alerts, current = true) =>
     connection.emit("alerts", { alerts, cursor: alerts.at(-1)?.id ?? "", current });
-  return { log, roster, connection, calls, liveIds, deliver };
+  return { log, roster, connection, calls, deliver };
 }
 
 /**
@@ -56,6 +53,9 @@ export function createEntry(id, fields) {
     id,
     request_id: 0,
     sender: GUARD,
+    sender_name: "a",
+    sender_zone: "north",
+    received_at_ms: Date.now(),
     created_at_ms: Date.now(),
     post: { x_m: 0, y_m: 0 },
     position: null,

@@ -3,7 +3,7 @@ import { beforeEach, mock, test } from "node:test";
 import { setImmediate as flushPromises } from "node:timers/promises";
 import { Outbox } from "#console/alerts/outbox.js";
 import { ApiError } from "#console/api/connection.js";
-import { createConnection } from "./fixtures.js";
+import { createEntry, createLog, GUARD } from "./fixtures.js";
 
 /** @type {Storage} */
 let storage;
@@ -18,10 +18,11 @@ beforeEach(() => {
 });
 
 function loadPage() {
-  const { connection, calls } = createConnection();
-  const outbox = new Outbox(connection, storage, 1);
+  const { connection, calls, log, deliver } = createLog();
+  const outbox = new Outbox(connection, log, storage, GUARD);
+  connection.send = () => {};
   connection.emit("open");
-  return { outbox, connection, calls };
+  return { outbox, connection, calls, deliver };
 }
 
 test("resubmits an accepted alert under the same request ID until it is saved", async () => {
@@ -61,6 +62,52 @@ test("sends an order left by a page that closed long ago only on request", () =>
   mock.timers.tick(11 * 60_000);
   const { outbox, calls } = loadPage();
   assert.equal(calls.length, 0);
-  outbox.retry(outbox.getSubmissions()[0]);
+  outbox.renew(outbox.getSubmissions()[0]);
+  assert.equal(calls.length, 1);
+});
+
+test("holds back an order that waited in an open page, but sends an emergency", () => {
+  const { outbox, connection, calls } = loadPage();
+  Object.assign(connection, { isOpen: false });
+  outbox.submit({ kind: "order", subject: "all", text: "evacuate" });
+  outbox.submit({ kind: "alert", emergency: true });
+  mock.timers.tick(11 * 60_000);
+  Object.assign(connection, { isOpen: true }).emit("open");
+  assert.deepEqual(
+    calls.map(({ fields }) => fields.kind),
+    ["alert"],
+  );
+});
+
+test("never sends a draft that was withdrawn before it left the page", () => {
+  const { outbox, connection, calls } = loadPage();
+  Object.assign(connection, { isOpen: false });
+  outbox.submit({ kind: "alert", emergency: true });
+  outbox.withdraw(outbox.getSubmissions()[0]);
+  Object.assign(connection, { isOpen: true }).emit("open");
+  assert.deepEqual([calls, loadPage().calls], [[], []]);
+});
+
+test("cancels a withdrawn draft that the node had accepted, even after a reload", () => {
+  const { outbox, calls } = loadPage();
+  outbox.submit({ kind: "alert" });
+  outbox.withdraw(outbox.getSubmissions()[0]);
+
+  const reloaded = loadPage();
+  assert.equal(reloaded.calls.length, 0);
+  reloaded.deliver([createEntry("a", { request_id: calls[0].fields.request_id })]);
+  assert.deepEqual(
+    reloaded.calls.map(({ fields }) => [fields.kind, fields.type, fields.subject]),
+    [["resolve", "false_alarm", "a"]],
+  );
+});
+
+test("drops a draft that another page of the browser has discarded", async () => {
+  const { outbox, calls } = loadPage();
+  outbox.submit({ kind: "alert" });
+  calls[0].reject(new ApiError({ reason: "rate_limit", message: "too many alerts" }));
+  await flushPromises();
+  outbox.onStorageChanged({ key: Object.keys(storage)[0], newValue: null });
+  mock.timers.tick(2000);
   assert.equal(calls.length, 1);
 });

@@ -1,5 +1,5 @@
 // Opens the page for the device's role.
 import { connectToNode } from "./ui/startup.js";
 
-const { status } = await connectToNode();
-location.replace((status.role === "screen" ? "wall.html" : "handheld.html") + location.search);
+const { device } = await connectToNode();
+location.replace((device.role === "screen" ? "wall.html" : "handheld.html") + location.search);

@@ -29,11 +29,14 @@ final class Browser implements AutoCloseable {
   /** A viewport in CSS pixels. */
   record Viewport(int width, int height) {}
 
-  static final Viewport PHONE = new Viewport(390, 780);
+  static final Viewport PHONE = new Viewport(390, 720);
+  static final Viewport LAPTOP = new Viewport(1366, 768);
   static final Viewport WALL = new Viewport(1920, 1080);
 
   /** Selenium warns that it has no typed DevTools binding, which these tests do not use. */
   private static final Logger SELENIUM_LOGGER = Logger.getLogger("org.openqa.selenium");
+
+  private static final Duration TAP_INTERVAL = Duration.ofMillis(150);
 
   private final ChromeDriver driver;
 
@@ -127,19 +130,47 @@ final class Browser implements AutoCloseable {
   void waitForText(String selector, String expected) {
     Polling.waitUntil(
         () ->
-            assertThat(getTexts(selector)).as(selector).anyMatch(text -> text.contains(expected)));
+            assertThat(getTexts(selector))
+                .as(() -> describePage(selector))
+                .anyMatch(text -> text.contains(expected)));
   }
 
   void waitForCount(String selector, int expected) {
-    Polling.waitUntil(() -> assertThat(getTexts(selector)).as(selector).hasSize(expected));
+    Polling.waitUntil(
+        () -> assertThat(getTexts(selector)).as(() -> describePage(selector)).hasSize(expected));
   }
 
   void waitForCondition(String expression) {
     Polling.waitUntil(() -> assertThat(evaluate(expression)).as(expression).isEqualTo(true));
   }
 
+  /** Clicks an element, once it has stopped moving. */
   void click(String selector) {
-    findElement(selector).click();
+    repeatUntilAccepted(selector, () -> findElement(selector).click(), () -> {});
+  }
+
+  /**
+   * Taps {@code count} times on the point where an element is at first, as an agitated user does.
+   */
+  void tapRepeatedly(String selector, int count) {
+    Actions taps = new Actions(driver, Duration.ZERO).release();
+    for (int index = 1; index < count; index++) {
+      taps.pause(TAP_INTERVAL).click();
+    }
+    press(selector);
+    taps.perform();
+  }
+
+  /** Holds a button for as long as a deliberate action needs. */
+  void hold(String selector) {
+    press(selector);
+    waitForHold();
+    release();
+  }
+
+  /** Timers fire in order, so this outlasts a hold that has begun, however slow the machine is. */
+  void waitForHold() {
+    evaluate("new Promise(resolve => setTimeout(resolve, 700))");
   }
 
   void type(String selector, CharSequence text) {
@@ -148,7 +179,10 @@ final class Browser implements AutoCloseable {
 
   /** Holds the pointer down on an element until {@link #release}. */
   void press(String selector) {
-    new Actions(driver, Duration.ZERO).clickAndHold(findElement(selector)).perform();
+    repeatUntilAccepted(
+        selector,
+        () -> new Actions(driver, Duration.ZERO).clickAndHold(findElement(selector)).perform(),
+        this::release);
   }
 
   void release() {
@@ -166,6 +200,25 @@ final class Browser implements AutoCloseable {
     } finally {
       driver.quit();
     }
+  }
+
+  /** A page refuses input on a control that has just moved, and the user then tries again. */
+  private void repeatUntilAccepted(String selector, Runnable input, Runnable undo) {
+    Polling.waitUntil(
+        () -> {
+          input.run();
+          if (evaluate("probe.lastPress.defaultPrevented").equals(true)) {
+            undo.run();
+            waitForHold();
+            throw new AssertionError(selector + " refuses input");
+          }
+        });
+  }
+
+  private String describePage(String selector) {
+    return selector
+        + " in: "
+        + evaluate("document.body.innerText.replace(/\\n+/g, ' | ').slice(0, 1500)");
   }
 
   private void enableSound() {

@@ -68,42 +68,42 @@ class ConsoleAcceptanceTest extends ChainTestBase {
     handheld.press("#emergency");
     handheld.waitForText("#alerts", "Saved nearby, command not reached");
     handheld.release();
-    handheld.waitForText("#live", "LIVE");
+    handheld.waitForText("#live", "Camera on, command not reached");
 
     venue.killNode(ChainVenue.FORWARDER, null);
     restartNode(handheld, ChainVenue.SENDER);
     venue.setBridgeInRange(true);
-    wall.waitForText("#incidents", "gate · Emergency");
+    wall.waitForText("#emergencies", "Emergency · guard-1");
     handheld.waitForText("#alerts", "Delivered to command");
     wall.waitForText(".feed[data-state=live]", "guard-1");
 
     restartNode(wall, ChainVenue.SCREEN);
     wall.type("#operator", "Okafor");
-    wall.click("#incidents [data-action=select]");
+    wall.click("#emergencies [data-action=select]");
     wall.click("#acknowledge");
     handheld.waitForText("#alerts", "Acknowledged by Okafor (control)");
+    wall.waitForText("#detail", "Acknowledged by");
     wall.click("#resolve");
     handheld.waitForText("#alerts", "Resolved by Okafor (control)");
     wall.waitForText("#incident-summary", "0 open");
     assertThat(handheld.getTexts("#alerts li")).hasSize(1);
-    assertThat(wall.getTexts("#alerts li")).hasSize(1);
+    assertThat(wall.getTexts("#incidents li")).hasSize(1);
     handheld.waitForCondition(
         "probe.tracks.find(track => track.kind === 'audio').readyState === 'ended'");
   }
 
   @Test
   void shouldDeliverConfirmAndEndAnOrder() {
-    wall.waitForText("#roll-summary", "5 of 5 in contact");
+    wall.waitForText("#roll-summary", " of 5 in contact");
     wall.type("#order-text", "Evacuate");
-    wall.type("#order-target", "all");
+    wall.type("#order-target", "everyone");
     wall.press("#send-order");
     handheld.waitForText("#orders", "Evacuate");
     wall.release();
     handheld.click("#orders button");
     wall.waitForText("#orders", "4 of 5 not confirmed");
 
-    wall.click("#orders summary");
-    wall.click("#orders [data-action=end]");
+    wall.hold("#orders [data-action=end]");
     wall.waitForCount("#orders li", 0);
     handheld.waitForText("#alerts", "Ended by control");
   }

@@ -20,13 +20,17 @@ class ConsoleScreenshots {
       wall.waitForCount(".feed[data-state=live]", MatchNight.CAMERAS.size());
       wall.type("#operator", "Okafor");
       wall.click(".feed[data-source='1310'] [data-slot=pin]");
-      wall.click("#incidents [data-action=select]");
+      wall.click("#emergencies [data-action=select]");
       wall.waitForText("#escalation", "not acknowledged");
       wall.saveScreenshot(OUTPUT_DIRECTORY.resolve("wall.png"));
-      wall.setViewport(new Browser.Viewport(1366, 700));
-      wall.click("#enlarge-map");
+      wall.setViewport(Browser.LAPTOP);
       wall.saveScreenshot(OUTPUT_DIRECTORY.resolve("wall-laptop.png"));
-      wall.click("#enlarge-map");
+      for (String panel : List.of("map", "roll-call", "orders")) {
+        wall.click("#enlarge-" + panel);
+        wall.waitForHold();
+        wall.saveScreenshot(OUTPUT_DIRECTORY.resolve("wall-" + panel + ".png"));
+      }
+      wall.click("#enlarge-orders");
       wall.setViewport(Browser.PHONE);
       wall.saveScreenshot(OUTPUT_DIRECTORY.resolve("wall-phone.png"));
     }
@@ -36,13 +40,13 @@ class ConsoleScreenshots {
   void captureHandheld(@TempDir Path directory) throws Exception {
     Files.createDirectories(OUTPUT_DIRECTORY);
     TestMedia media = TestMedia.create(directory, "null");
-    try (StubNode node = new StubNode(1300);
+    try (StubNode node = new StubNode(1309);
         Browser handheld = new Browser(Browser.PHONE, media.getBrowserArguments())) {
       node.addEntry(640, "type", "crowd", "text", "Queue is backing up at the turnstiles");
       node.startCamera(1310);
       node.addEntry(1310, "type", "fight", "emergency", true, "text", "Two men fighting at gate B");
       node.openIn(handheld);
-      handheld.click("#alerts [data-slot=watch]");
+      handheld.click("#nearby button");
       handheld.waitForText("#feed", "All layers");
       handheld.saveScreenshot(OUTPUT_DIRECTORY.resolve("handheld-watching.png"));
       handheld.click("#close-feed");
@@ -52,11 +56,10 @@ class ConsoleScreenshots {
       handheld.release();
       node.sendEvent("talk_granted", "talkgroup", node.getRequests("talk").get(0).get("talkgroup"));
       node.addEntry(
-          StubNode.SCREEN_ID, "kind", "acknowledge", "subject", "1300-2", "text", "Okafor");
+          StubNode.SCREEN_ID, "kind", "acknowledge", "subject", "1309-2", "text", "Okafor");
       handheld.waitForText("#alerts", "Acknowledged");
-      handheld.waitForText("#talk", "Speak now");
+      handheld.waitForText("#live", "Mic open");
       handheld.saveScreenshot(OUTPUT_DIRECTORY.resolve("handheld-emergency.png"));
-      handheld.click("#stop");
 
       node.setStatusField("command_reachable", false);
       String text = "Evacuate now. Use the nearest exit.";

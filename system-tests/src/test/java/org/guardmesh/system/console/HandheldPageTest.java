@@ -35,15 +35,18 @@ class HandheldPageTest extends PageTestBase {
     node.addEntry(StubNode.SCREEN_ID, "kind", "acknowledge", "subject", "1-0", "text", "Okafor");
     page.waitForText("#alerts", "Acknowledged by Okafor (screen-1)");
 
-    page.evaluate("[1, 2].forEach(() => document.querySelector('[data-action=cancel]').click())");
+    page.hold("#own-emergencies [data-action=cancel]");
     assertThat(waitForRequest("submit_alert", 2))
         .containsAllEntriesOf(Map.of("kind", "resolve", "type", "false_alarm", "subject", "1-0"));
+    page.waitForText("#own-emergencies", "command does not know yet");
+    node.sendEvent("alert_status", "id", "1-2", "status", "delivered");
     page.waitForText("#alerts .progress", "False alarm");
   }
 
   @Test
-  void shouldSoundOnlyForNearbyEmergenciesAndOwnOrders() {
-    node.addEntry(NEARBY_GUARD, "emergency", true, "text", "backlog");
+  void shouldSoundOnlyForOpenNearbyEmergenciesAndOwnOrders() {
+    String resolved = node.addEntry(NEARBY_GUARD, "emergency", true, "text", "backlog");
+    node.addEntry(StubNode.SCREEN_ID, "kind", "resolve", "subject", resolved);
     node.openIn(page);
     page.waitForText("#alerts", "backlog");
     node.addEntry(NEARBY_GUARD, "text", "routine");

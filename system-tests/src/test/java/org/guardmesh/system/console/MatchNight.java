@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Fills a {@link StubNode} with a busy night: 2,400 guards, 10,000 alerts and 12 live cameras. */
@@ -52,12 +51,7 @@ final class MatchNight {
     String order =
         node.addEntry(
             StubNode.SCREEN_ID, "kind", "order", "subject", "all", "text", "Open all gates.");
-    String confirmedIds =
-        IntStream.rangeClosed(1, GUARD_COUNT)
-            .filter(id -> id % 70 != 0)
-            .mapToObj(String::valueOf)
-            .collect(Collectors.joining(" "));
-    node.addEntry(StubNode.SCREEN_ID, "kind", "confirmed", "subject", order, "text", confirmedIds);
+    node.addConfirmations(order, IntStream.rangeClosed(1, GUARD_COUNT).filter(id -> id % 70 != 0));
     addContacts();
   }
 
@@ -101,11 +95,24 @@ final class MatchNight {
               "x_m", post.get("x_m"), "y_m", post.get("y_m"), "source", "gps", "age_ms", 4000);
       contacts.add(
           createObject(
-              "id", id,
-              "in_contact", isInContact,
-              "silence_ms", isInContact ? 1000 : 30_000 + random.nextInt(200_000),
-              "position", id % 4 == 0 ? position : null,
-              "utilization", isNearCamera ? 0.38 : 0.05));
+              "id",
+              id,
+              "in_contact",
+              isInContact,
+              "silence_ms",
+              isInContact ? 1000 : 30_000 + random.nextInt(200_000),
+              "position",
+              id % 4 == 0 ? position : null,
+              "page_open",
+              id % 500 != 0,
+              "battery_percent",
+              100 - id % 85,
+              "disk",
+              id % 900 == 0 ? "low" : "ok",
+              "version",
+              "0.4.0",
+              "utilization",
+              isNearCamera ? 0.38 : 0.05));
     }
     node.setContacts(contacts);
   }

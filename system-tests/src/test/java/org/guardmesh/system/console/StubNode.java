@@ -15,6 +15,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.VoiceFrame;
 import org.guardmesh.lab.clip.DemoClip;
@@ -150,11 +151,19 @@ final class StubNode implements AutoCloseable {
             "subject",
             "");
     entry.putAll(createObject(namesAndValues));
+    entry.putIfAbsent("received_at_ms", entry.get("created_at_ms"));
+    entry.put("sender_name", identifyDevice(sender).get("name"));
+    entry.put("sender_zone", identifyDevice(sender).get("zone"));
     entries.add(entry);
     if (isSubscribed) {
       sendEntries(entries.size() - 1);
     }
     return id;
+  }
+
+  void addConfirmations(String orderId, IntStream guardIds) {
+    List<?> guards = guardIds.mapToObj(this::identifyDevice).toList();
+    addEntry(SCREEN_ID, "kind", "confirmed", "subject", orderId, "guards", guards);
   }
 
   void sendEvent(String event, Object... namesAndValues) {
@@ -201,7 +210,8 @@ final class StubNode implements AutoCloseable {
       default -> {}
     }
     return switch (op) {
-      case "get_clock" -> Map.of("time_us", getTimeUs());
+      case "get_clock" ->
+          Map.of("time_us", getTimeUs(), "wall_time_ms", System.currentTimeMillis());
       case "get_status" -> status;
       case "get_roster" ->
           Map.of("devices", List.copyOf(devices.values()), "talkgroups", listTalkgroups());
@@ -211,6 +221,11 @@ final class StubNode implements AutoCloseable {
       case "submit_alert" -> Map.of("id", submitAlert(request), "status", "sending");
       default -> Map.of();
     };
+  }
+
+  private Map<String, Object> identifyDevice(int id) {
+    List<?> talkgroups = (List<?>) devices.get(id).get("talkgroups");
+    return createObject("id", id, "name", devices.get(id).get("name"), "zone", talkgroups.get(0));
   }
 
   private List<?> listFeeds() {

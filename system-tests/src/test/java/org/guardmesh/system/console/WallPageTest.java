@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.guardmesh.system.testing.Polling;
 import org.junit.jupiter.api.Test;
 
@@ -16,34 +17,40 @@ class WallPageTest extends PageTestBase {
   void shouldEscalateAnEmergencyUntilItIsAcknowledged() {
     node.openIn(page);
     node.addEntry(1, "text", "first");
-    node.addEntry(2, "emergency", true, "text", MARKUP);
-    page.waitForText("#incidents", MARKUP);
-    assertThat(page.getTexts("#incidents li")).singleElement().asString().contains("2 alerts");
-
-    page.evaluate("probe.advanceClock(15000)");
-    page.waitForText("#escalation", "Emergency in zone-1 not acknowledged");
+    node.addEntry(
+        2,
+        "emergency",
+        true,
+        "text",
+        MARKUP,
+        "received_at_ms",
+        System.currentTimeMillis() - 15_000);
+    page.waitForText("#emergencies", MARKUP);
+    page.waitForText("#emergencies", "Unanswered for");
+    page.waitForText("#escalation[data-state=escalated]", "Emergency in zone-1 not acknowledged");
     page.waitForCondition("probe.toneFrequenciesHz.length > 0");
     page.click("#escalation");
     page.click("#acknowledge");
     page.waitForCount("#escalation", 0);
-    page.waitForText("#incidents", "Acknowledged by screen-1");
+    page.waitForText("#emergencies", "Acknowledged by screen-1");
     page.click("#resolve");
-    page.waitForText("#incident-summary", "0 open");
+    page.waitForText("#incident-summary", "1 open");
     assertThat(
             node.getRequests("submit_alert").stream()
                 .map(request -> request.get("request_id"))
                 .distinct())
-        .hasSize(4);
+        .hasSize(2);
   }
 
   @Test
   void shouldOpenANewIncidentsFeedWithoutDisplacingAPinnedOne() {
+    MatchNight.CAMERAS.forEach(node::startCamera);
     node.openIn(page);
     int pinnedSource = MatchNight.CAMERAS.get(0);
     node.addEntry(pinnedSource, "emergency", true);
     page.click(".feed [data-slot=pin]");
     page.waitForCount(".feed.pinned", 1);
-    MatchNight.CAMERAS.stream().skip(1).forEach(source -> node.addEntry(source, "emergency", true));
+    MatchNight.CAMERAS.stream().skip(1).forEach(source -> node.addEntry(source));
     page.waitForCount(".feed", 12);
 
     int newSource = 2400;
@@ -69,10 +76,11 @@ class WallPageTest extends PageTestBase {
     page.release();
     page.waitForText("#orders", "79 of 79 not confirmed");
 
-    node.addEntry(StubNode.SCREEN_ID, "kind", "confirmed", "subject", "2401-0", "text", "1 3");
+    node.addConfirmations("2401-0", IntStream.of(1, 3));
     page.waitForText("#orders", "77 of 79 not confirmed");
-    page.click("#orders summary");
-    page.waitForText("#orders", "guard-2, guard-4,");
+    page.click("#orders [data-action=select]");
+    page.click("#recipient-zones button");
+    page.waitForText("#recipients", "guard-2, guard-4,");
   }
 
   @Test
@@ -87,16 +95,16 @@ class WallPageTest extends PageTestBase {
     page.waitForCount("#incidents li", 1);
     page.waitForText("#incidents", "guard-77");
 
-    page.waitForText("#roll-summary", "2383 of 2400 in contact");
+    page.waitForText("#roll-summary", "2379 of 2400 in contact");
     page.waitForCount("#roll-call [data-state=missing]", 17);
     page.type("#guard-search", "guard-4");
     page.waitForText("#roll-call", "gps position");
     page.type("#guard-search", "1");
-    page.waitForText("#roll-call", "at assigned post");
+    page.waitForText("#roll-call", "no position");
   }
 
   @Test
-  void shouldListenToChosenTalkgroupsAndToAnEmergencysZone() {
+  void shouldListenToChosenTalkgroupsAndToAnEmergencysChannel() {
     node.openIn(page);
     page.click("#talkgroups li:nth-child(4) button");
     node.addEntry(1310, "emergency", true);
@@ -105,7 +113,7 @@ class WallPageTest extends PageTestBase {
             assertThat(node.getRequests("set_talkgroups"))
                 .last()
                 .extracting(request -> request.get("talkgroups"))
-                .isEqualTo(List.of("all", "zone-1", "zone-22", "zone-3")));
+                .isEqualTo(List.of("all", "emergency-1310", "zone-1", "zone-3")));
 
     page.press("#emergency-call");
     assertThat(waitForRequest("talk", 1))

@@ -5,7 +5,7 @@ import java.util.concurrent.locks.LockSupport;
 
 /** Waits for outcomes. The timeout only ends a failed test, and is no limit on speed. */
 public final class Polling {
-  public static final Duration TIMEOUT = Duration.ofMinutes(2);
+  public static final Duration TIMEOUT = Duration.ofSeconds(Long.getLong("timeoutS", 120));
 
   private static final Duration INTERVAL = Duration.ofMillis(100);
 

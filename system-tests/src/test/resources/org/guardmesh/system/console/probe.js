@@ -27,6 +27,7 @@
     speaker: { samples: [], timesMs: [] },
     isRecordingMicrophone: false,
     lastTapMs: 0,
+    lastPress: new Event("none"),
     /** When the first media frame after the last tap came from the node. */
     firstFrameMs: 0,
     socketCount: 0,
@@ -51,6 +52,7 @@
   /** @type {MediaStreamAudioDestinationNode | undefined} */
   let speakerTap;
 
+  addEventListener("pointerdown", (event) => (probe.lastPress = event), true);
   addEventListener("pointerup", ({ timeStamp }) => {
     probe.lastTapMs = getTimeMs(timeStamp);
     probe.firstFrameMs = 0;

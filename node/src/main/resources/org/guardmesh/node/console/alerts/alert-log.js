@@ -1,15 +1,19 @@
 import { Emitter } from "../api/emitter.js";
 /** @import {Connection} from "../api/connection.js" */
 /** @import {Roster} from "../api/roster.js" */
-/** @import {Entry} from "../api/types.d.ts" */
+/** @import {Entry, GuardIdentity} from "../api/types.d.ts" */
 
-/** After a reconnection to the node or to command, missed entries arrive for about this long. */
-const CATCH_UP_MS = 10_000;
-const MAX_LIVE_AGE_MS = 60_000;
 /** A page that stays open for many nights forgets the older half of its records at this size. */
 const MAX_RECORDS = 200_000;
 
+/** The `type` of a resolution by which a sender takes its own record back. */
 export const FALSE_ALARM = "false_alarm";
+export const WITHDRAWN = "withdrawn";
+
+/** @param {{kind: string, emergency?: boolean}} record */
+export function isEmergency({ kind, emergency }) {
+  return kind === "alert" && emergency === true;
+}
 
 /**
  * Returns a key that two entries share if one is a resubmission of the other. That happens when
@@ -22,28 +26,27 @@ function getEntryKey({ sender, request_id, id }) {
 
 /**
  * The node's alert log, once each, with acknowledgements and resolutions joined to their subjects.
- * `live` is emitted for each alert or order that is neither backlog nor resolved.
- * @extends {Emitter<{change: undefined, live: Entry}>}
+ * The node has checked that each sender had the authority, so today's roster changes no outcome.
+ * @extends {Emitter<{change: undefined}>}
  */
 export class AlertLog extends Emitter {
   /** @type {Entry[]} Alerts and orders, in order of arrival. */
   entries = [];
-  /** @type {Entry[]} */
-  orders = [];
+  /** Whether the node has caught up, and this connection has delivered all that it has. */
+  isCurrent = false;
 
-  /** Whether the page has read everything that the node had when the page opened. */
-  #isLoaded = false;
-  /** @type {WeakMap<Entry, number>} */
-  #arrivalTimesMs = new WeakMap();
-  #roster;
   /** @type {Map<string, Entry>} */
   #entriesByKey = new Map();
   /** @type {Map<string, Entry[]>} A response can arrive before its subject. */
   #responsesBySubject = new Map();
   /** @type {Map<string, string[]>} The IDs of an entry's resubmissions. */
   #aliasesById = new Map();
+  /** @type {Set<Entry>} The emergencies and orders that are known to be open. */
+  #openEntries = new Set();
+  /** @type {Entry[]} Emergencies and orders of the backlog, whose resolution may still follow. */
+  #unverifiedEntries = [];
   #cursor = "";
-  #catchUpEndMs = 0;
+  #roster;
 
   /**
    * @param {Connection} connection
@@ -52,117 +55,155 @@ export class AlertLog extends Emitter {
   constructor(connection, roster) {
     super();
     this.#roster = roster;
-    connection.on("open", () => {
-      if (this.#isLoaded) this.#catchUpEndMs = performance.now() + CATCH_UP_MS;
-      connection.send("subscribe_alerts", { cursor: this.#cursor });
-    });
-    connection.on("status", (status) => {
-      if (!status.command_reachable) this.#catchUpEndMs = performance.now() + CATCH_UP_MS;
+    connection.on("open", () => connection.send("subscribe_alerts", { cursor: this.#cursor }));
+    connection.on("close", () => (this.isCurrent = false));
+    connection.on("urgent_alerts", ({ alerts }) => {
+      alerts.forEach((entry) => this.#openEntries.add(this.#addEntry(entry)));
+      this.#onEntriesAdded();
     });
     connection.on("alerts", ({ alerts, cursor, current }) => {
-      const added = alerts.filter((entry) => this.#addEntry(entry));
-      added.forEach((entry) => this.#arrivalTimesMs.set(entry, performance.now()));
-      if (this.#entriesByKey.size > MAX_RECORDS) this.#discardOldRecords();
+      alerts.forEach((entry) => this.#addEntry(entry));
       this.#cursor = cursor;
-      if (this.#isLoaded) {
-        added.filter((entry) => this.#isLive(entry)).forEach((entry) => this.emit("live", entry));
-      }
-      this.#isLoaded ||= current;
-      this.emit("change");
+      this.isCurrent = current;
+      this.#onEntriesAdded();
     });
+  }
+
+  /** Returns the unresolved emergencies, in order of arrival. */
+  getOpenEmergencies() {
+    return [...this.#openEntries].filter(isEmergency);
+  }
+
+  /** Returns the orders that have not ended, in order of arrival. */
+  getOpenOrders() {
+    return [...this.#openEntries].filter(({ kind }) => kind === "order");
   }
 
   /**
    * @param {number} sender
    * @param {number} requestId
    */
-  hasRequest(sender, requestId) {
-    return this.#entriesByKey.has(getEntryKey({ sender, request_id: requestId, id: "" }));
-  }
-
-  /** @param {Entry} entry */
-  getTimeSinceArrivalMs(entry) {
-    return performance.now() - (this.#arrivalTimesMs.get(entry) ?? 0);
+  findRequest(sender, requestId) {
+    return this.#entriesByKey.get(getEntryKey({ sender, request_id: requestId, id: "" }));
   }
 
   /**
-   * Returns the first acknowledgement by an operator.
-   * @param {Entry} alert
+   * Returns the ID of `entry`, and those of its resubmissions.
+   * @param {Entry} entry
    */
+  getIds({ id }) {
+    return [id, ...(this.#aliasesById.get(id) ?? [])];
+  }
+
+  /** @param {Entry} alert */
   findAcknowledgement(alert) {
-    return this.#getResponses(alert).find(
-      ({ kind, sender }) => kind === "acknowledge" && this.#roster.isScreen(sender),
-    );
+    return this.#findFirstResponse(alert, "acknowledge");
   }
 
   /**
-   * Returns the first resolution by an operator or by the sender.
+   * Returns the resolution that counts: an operator's, or else the sender's own.
    * @param {Entry} entry
    */
   findResolution(entry) {
-    return this.#getResponses(entry).find(
-      ({ kind, sender }) =>
-        kind === "resolve" && (sender === entry.sender || this.#roster.isScreen(sender)),
-    );
+    return this.#findFirstResponse(entry, "resolve");
   }
 
   /**
-   * Returns the devices that have confirmed `order`.
+   * Returns the guards who have confirmed `order` by device ID, as they were known then.
    * @param {Entry} order
+   * @returns {Map<number, GuardIdentity>}
    */
   getConfirmations(order) {
-    const batches = this.#getResponses(order).filter(({ kind }) => kind === "confirmed");
-    return new Set(batches.flatMap(({ text }) => text.split(" ").map(Number)));
+    const guards = this.#getResponses(order)
+      .filter(({ kind }) => kind === "confirmed")
+      .flatMap(
+        ({ guards, text }) =>
+          guards ??
+          text
+            .split(" ")
+            .map(Number)
+            .map((id) => ({ id, name: this.#roster.getName(id), zone: this.#roster.getZone(id) })),
+      );
+    return new Map(guards.map((guard) => [guard.id, guard]));
+  }
+
+  /**
+   * The choice does not depend on the order of arrival, so every page shows the same outcome.
+   * @param {Entry} entry
+   * @param {Entry["kind"]} kind
+   */
+  #findFirstResponse(entry, kind) {
+    return this.#getResponses(entry)
+      .filter((response) => response.kind === kind)
+      .sort(
+        (a, b) =>
+          Number(a.sender === entry.sender) - Number(b.sender === entry.sender) ||
+          compareByCreation(a, b),
+      )
+      .at(0);
   }
 
   /** @param {Entry} entry */
-  #getResponses({ id }) {
-    const responses = this.#responsesBySubject.get(id) ?? [];
-    const aliases = this.#aliasesById.get(id);
-    return aliases
-      ? responses.concat(aliases.flatMap((alias) => this.#responsesBySubject.get(alias) ?? []))
-      : responses;
+  #getResponses(entry) {
+    return this.getIds(entry).flatMap((id) => this.#responsesBySubject.get(id) ?? []);
   }
 
+  #onEntriesAdded() {
+    if (this.isCurrent) {
+      this.#unverifiedEntries.splice(0).forEach((entry) => this.#openEntries.add(entry));
+    }
+    for (const entry of this.#openEntries) {
+      if (this.findResolution(entry)) this.#openEntries.delete(entry);
+    }
+    if (this.#entriesByKey.size > MAX_RECORDS) this.#discardOldRecords();
+    this.emit("change");
+  }
+
+  /** Keeps the newer half, whatever is open, and the responses to both. */
   #discardOldRecords() {
-    const retained = [...this.#entriesByKey.values()].slice(-MAX_RECORDS / 2);
+    const records = [...this.#entriesByKey.values()];
+    const unresolved = this.#unverifiedEntries.filter((entry) => !this.findResolution(entry));
+    const retainedIds = new Set(
+      [...this.#openEntries, ...unresolved, ...records.slice(-MAX_RECORDS / 2)].map(({ id }) => id),
+    );
     this.#entriesByKey.clear();
     this.#responsesBySubject.clear();
     this.entries = [];
-    this.orders = [];
-    retained.forEach((entry) => this.#addEntry(entry));
+    this.#unverifiedEntries = [];
+    records
+      .filter(({ id, subject }) => retainedIds.has(id) || retainedIds.has(subject))
+      .forEach((entry) => this.#addEntry(entry));
   }
 
   /**
-   * Stores `entry`, and returns whether it is a new alert or order.
+   * Stores `entry` unless it is a duplicate, and returns the stored entry.
    * @param {Entry} entry
    */
   #addEntry(entry) {
     const key = getEntryKey(entry);
     const original = this.#entriesByKey.get(key);
     if (original) {
-      if (original.id !== entry.id) appendValue(this.#aliasesById, original.id, entry.id);
-      return false;
+      if (!this.getIds(original).includes(entry.id)) {
+        appendValue(this.#aliasesById, original.id, entry.id);
+      }
+      return original;
     }
+    this.#roster.completeEntry(entry);
     this.#entriesByKey.set(key, entry);
-    if (entry.kind !== "alert" && entry.kind !== "order") {
-      appendValue(this.#responsesBySubject, entry.subject, entry);
-      return false;
-    }
-    this.entries.push(entry);
-    if (entry.kind === "order") this.orders.push(entry);
-    return true;
+    if (entry.kind === "alert" || entry.kind === "order") this.entries.push(entry);
+    else appendValue(this.#responsesBySubject, entry.subject, entry);
+    if (entry.kind === "order" || isEmergency(entry)) this.#unverifiedEntries.push(entry);
+    return entry;
   }
+}
 
-  /**
-   * The sender's wall clock decides only while the node may be catching up, so that a wrong clock
-   * does not silence an emergency on a connected device.
-   * @param {Entry} entry
-   */
-  #isLive(entry) {
-    const isRecent = Date.now() - entry.created_at_ms < MAX_LIVE_AGE_MS;
-    return (isRecent || performance.now() >= this.#catchUpEndMs) && !this.findResolution(entry);
-  }
+/**
+ * An order that every device computes alike, oldest first.
+ * @param {Entry} first
+ * @param {Entry} second
+ */
+export function compareByCreation(first, second) {
+  return first.created_at_ms - second.created_at_ms || (first.id < second.id ? -1 : 1);
 }
 
 /**

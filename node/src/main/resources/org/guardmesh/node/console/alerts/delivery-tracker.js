@@ -1,7 +1,11 @@
 import { ApiError } from "../api/connection.js";
 import { Emitter } from "../api/emitter.js";
 /** @import {Connection} from "../api/connection.js" */
-/** @import {AlertStatus} from "../api/types.d.ts" */
+/** @import {AlertStatus, Entry} from "../api/types.d.ts" */
+/** @import {AlertLog} from "./alert-log.js" */
+
+/** A node that lost its disk knows a record only after catching up, so queries are repeated. */
+const QUERY_INTERVAL_MS = 3000;
 
 /**
  * The delivery status of this device's own records, as the connected node reports it.
@@ -10,35 +14,46 @@ import { Emitter } from "../api/emitter.js";
 export class DeliveryTracker extends Emitter {
   /** @type {Map<string, AlertStatus>} */
   #statuses = new Map();
-  /** @type {Set<string>} The IDs whose changes the current connection reports. */
-  #queriedIds = new Set();
+  /** @type {Set<string>} */
+  #recentlyQueriedIds = new Set();
   #connection;
+  #log;
 
-  /** @param {Connection} connection */
-  constructor(connection) {
+  /**
+   * @param {Connection} connection
+   * @param {AlertLog} log
+   */
+  constructor(connection, log) {
     super();
     this.#connection = connection;
-    connection.on("open", () => this.#queriedIds.clear());
+    this.#log = log;
+    setInterval(() => this.#recentlyQueriedIds.clear(), QUERY_INTERVAL_MS);
     connection.on("alert_status", (report) => this.#onReport(report));
   }
 
   /**
-   * Returns the best status reported so far, and asks the node the first time.
-   * @param {string} id
+   * Returns the best status reported so far for `entry` or a resubmission of it.
+   * @param {Entry} entry
    * @returns {AlertStatus}
    */
-  getStatus(id) {
-    const status = this.#statuses.get(id) ?? "sending";
-    if (status !== "delivered" && !this.#queriedIds.has(id)) {
-      this.#queriedIds.add(id);
-      this.#connection.call("get_alert_status", { id }).then(
-        (report) => this.#onReport(report),
-        (error) => {
-          if (!(error instanceof ApiError)) throw error;
-        },
-      );
-    }
-    return status;
+  getStatus(entry) {
+    const ids = this.#log.getIds(entry);
+    const statuses = ids.map((id) => this.#statuses.get(id));
+    if (statuses.includes("delivered")) return "delivered";
+    ids.forEach((id) => this.#queryStatus(id));
+    return statuses.includes("saved") ? "saved" : "sending";
+  }
+
+  /** @param {string} id */
+  #queryStatus(id) {
+    if (this.#recentlyQueriedIds.has(id)) return;
+    this.#recentlyQueriedIds.add(id);
+    this.#connection.call("get_alert_status", { id }).then(
+      (report) => this.#onReport(report),
+      (error) => {
+        if (!(error instanceof ApiError)) throw error;
+      },
+    );
   }
 
   /** @param {{id: string, status: AlertStatus}} report */

@@ -1,21 +1,34 @@
 import { isDisconnection } from "../api/connection.js";
 import { Emitter } from "../api/emitter.js";
+import { storeJson } from "../api/stored-value.js";
+import { FALSE_ALARM, WITHDRAWN } from "./alert-log.js";
 /** @import {Connection} from "../api/connection.js" */
-/** @import {Draft} from "../api/types.d.ts" */
+/** @import {Draft, Entry} from "../api/types.d.ts" */
+/** @import {AlertLog} from "./alert-log.js" */
 
 const RETRY_INTERVAL_MS = 2000;
-/** A draft left by a closed page is not sent unattended after this long: it may be an order. */
-const MAX_UNATTENDED_AGE_MS = 10 * 60_000;
+/** An order that the node has not taken after this long waits for the operator. */
+const MAX_ORDER_AGE_MS = 60_000;
+/** An alert that a closed page left this long ago waits for the user. */
+const MAX_RESTORED_AGE_MS = 10 * 60_000;
+/** A withdrawn draft is watched for this long, in case a peer has the only copy of its record. */
+const WITHDRAWAL_RETENTION_MS = 24 * 3_600_000;
 
 /**
- * @typedef {object} Submission
+ * @typedef {object} StoredSubmission
  * @property {number} requestId
  * @property {Draft} draft
  * @property {number} createdAtMs
+ * @property {boolean} [isTransmitted] whether the node may have accepted the draft
+ * @property {boolean} [isWithdrawn]
+ *
+ * @typedef {object} SubmissionState
  * @property {string} [id] set while the connected node has accepted the draft
- * @property {string} [refusal] why the draft is not sent
- * @property {boolean} [isExpired]
+ * @property {string} [refusal] why the node refuses the draft
+ * @property {boolean} [isExpired] whether it is too old to be sent unattended
  * @property {boolean} [isInFlight]
+ *
+ * @typedef {StoredSubmission & SubmissionState} Submission
  */
 
 /**
@@ -27,26 +40,32 @@ export class Outbox extends Emitter {
   /** @type {Map<number, Submission>} In order of creation. */
   #submissions = new Map();
   #connection;
+  #log;
   #storage;
+  #deviceId;
   #keyPrefix;
 
   /**
    * @param {Connection} connection
+   * @param {AlertLog} log
    * @param {Storage} storage
-   * @param {number} deviceId separates devices that share a browser origin
+   * @param {number} deviceId
    */
-  constructor(connection, storage, deviceId) {
+  constructor(connection, log, storage, deviceId) {
     super();
     this.#connection = connection;
+    this.#log = log;
     this.#storage = storage;
+    this.#deviceId = deviceId;
     this.#keyPrefix = `outbox/${deviceId}/`;
     this.#restoreSubmissions();
     connection.on("open", () => this.#sendAll());
     connection.on("close", () => this.#submissions.forEach((submission) => delete submission.id));
     connection.on("alert_status", ({ id, status }) => {
       const submission = this.getSubmissions().find((candidate) => candidate.id === id);
-      if (submission && status !== "sending") this.remove(submission.requestId);
+      if (submission && status !== "sending") this.#onSaved(submission);
     });
+    log.on("change", () => this.#completeWithdrawals());
     setInterval(() => this.#sendAll(), RETRY_INTERVAL_MS);
   }
 
@@ -55,43 +74,107 @@ export class Outbox extends Emitter {
   }
 
   /**
-   * Returns the subjects of the unsaved records of one kind.
+   * Returns whether a response of `kind` to `entry` is waiting to be saved.
    * @param {Draft["kind"]} kind
+   * @param {Entry} entry
    */
-  getPendingSubjects(kind) {
-    const drafts = this.getSubmissions().map(({ draft }) => draft);
-    return new Set(drafts.filter((draft) => draft.kind === kind).map(({ subject }) => subject));
+  hasResponse(kind, entry) {
+    const ids = this.#log.getIds(entry);
+    return this.getSubmissions().some(
+      ({ draft }) => draft.kind === kind && ids.includes(String(draft.subject)),
+    );
   }
 
-  /**
-   * @param {Draft} draft
-   */
+  /** @param {Draft} draft */
   submit(draft) {
     const [random] = crypto.getRandomValues(new BigUint64Array(1));
     const submission = { requestId: Number(random >> 12n) + 1, draft, createdAtMs: Date.now() };
-    const json = JSON.stringify(submission);
     this.#submissions.set(submission.requestId, submission);
+    this.#update(submission, {});
     this.#send(submission);
-    try {
-      this.#storage.setItem(this.#keyPrefix + submission.requestId, json);
-    } catch (error) {
-      // Full storage must not stop an alert, which stays queued until the page closes.
-      console.warn("Cannot store the draft:", error);
-    }
-    this.emit("change");
   }
 
-  /** @param {number} requestId */
-  remove(requestId) {
-    this.#submissions.delete(requestId);
-    this.#storage.removeItem(this.#keyPrefix + requestId);
+  /**
+   * Takes back an alert or order of this device that is in the log.
+   * @param {Entry} entry
+   */
+  cancelEntry(entry) {
+    const type = entry.kind === "alert" ? FALSE_ALARM : WITHDRAWN;
+    for (const subject of this.#log.getIds(entry)) {
+      this.submit({ kind: "resolve", type, emergency: entry.emergency, subject });
+    }
+  }
+
+  /**
+   * Takes back a draft. If the node may have accepted it, its record is cancelled when it appears.
+   * @param {Submission} submission
+   */
+  withdraw(submission) {
+    if (submission.isTransmitted) this.#update(submission, { isWithdrawn: true });
+    else this.#remove(submission);
+    this.#completeWithdrawals();
+  }
+
+  /**
+   * Sends an expired draft, which is then dated now.
+   * @param {Submission} submission
+   */
+  renew(submission) {
+    submission.isExpired = false;
+    this.#update(submission, { createdAtMs: Date.now() });
+    this.#send(submission);
+  }
+
+  /**
+   * Applies what another page of this browser did to a draft that both have restored.
+   * @param {{key: string | null, newValue: string | null}} event
+   */
+  onStorageChanged({ key, newValue }) {
+    const submission = this.getSubmissions().find((candidate) => this.#getKey(candidate) === key);
+    if (!submission) return;
+    if (newValue === null) this.#submissions.delete(submission.requestId);
+    else Object.assign(submission, JSON.parse(newValue));
     this.emit("change");
   }
 
   /** @param {Submission} submission */
-  retry(submission) {
-    submission.isExpired = false;
-    this.#send(submission);
+  #getKey({ requestId }) {
+    return this.#keyPrefix + requestId;
+  }
+
+  /**
+   * @param {Submission} submission
+   * @param {Partial<StoredSubmission>} changes
+   */
+  #update(submission, changes) {
+    if (!this.#submissions.has(submission.requestId)) return;
+    const { requestId, draft, createdAtMs, isTransmitted, isWithdrawn } = Object.assign(
+      submission,
+      changes,
+    );
+    const stored = { requestId, draft, createdAtMs, isTransmitted, isWithdrawn };
+    storeJson(this.#storage, this.#getKey(submission), stored);
+    this.emit("change");
+  }
+
+  /** @param {Submission} submission */
+  #remove(submission) {
+    this.#submissions.delete(submission.requestId);
+    this.#storage.removeItem(this.#getKey(submission));
+    this.emit("change");
+  }
+
+  /** @param {Submission} submission */
+  #onSaved(submission) {
+    if (!submission.isWithdrawn) this.#remove(submission);
+  }
+
+  #completeWithdrawals() {
+    for (const submission of this.getSubmissions().filter(({ isWithdrawn }) => isWithdrawn)) {
+      const entry = this.#log.findRequest(this.#deviceId, submission.requestId);
+      if (entry && !this.#log.findResolution(entry)) this.cancelEntry(entry);
+      if (entry || getAgeMs(submission) > WITHDRAWAL_RETENTION_MS) this.#remove(submission);
+    }
   }
 
   #restoreSubmissions() {
@@ -100,10 +183,10 @@ export class Outbox extends Emitter {
       .filter(([key]) => key.startsWith(this.#keyPrefix))
       .map(([, json]) => JSON.parse(json));
     for (const submission of stored.sort((a, b) => a.createdAtMs - b.createdAtMs)) {
-      if (Date.now() - submission.createdAtMs > MAX_UNATTENDED_AGE_MS) {
-        submission.isExpired = true;
-        submission.refusal = "it was written more than 10 minutes ago";
-      }
+      submission.isExpired =
+        submission.draft.kind === "alert" &&
+        !submission.isTransmitted &&
+        getAgeMs(submission) > MAX_RESTORED_AGE_MS;
       this.#submissions.set(submission.requestId, submission);
     }
   }
@@ -114,21 +197,35 @@ export class Outbox extends Emitter {
 
   /** @param {Submission} submission */
   async #send(submission) {
-    const { id, isInFlight, isExpired, draft, requestId } = submission;
-    if (id || isInFlight || isExpired || !this.#connection.isOpen) return;
+    const { id, isInFlight, isWithdrawn, isTransmitted, draft, requestId } = submission;
+    if (id || isInFlight || isWithdrawn) return;
+    const ageMs = getAgeMs(submission);
+    submission.isExpired ||= draft.kind === "order" && ageMs > MAX_ORDER_AGE_MS;
+    if (submission.isExpired && this.#log.findRequest(this.#deviceId, requestId)) {
+      this.#remove(submission);
+    }
+    if (submission.isExpired || !this.#connection.isOpen) return;
     submission.isInFlight = true;
+    this.#update(submission, { isTransmitted: true });
     try {
-      const result = await this.#connection.call("submit_alert", {
-        ...draft,
-        request_id: requestId,
-      });
+      const fields = { ...draft, request_id: requestId };
+      const result = await this.#connection.call("submit_alert", fields);
       submission.id = result.id;
       delete submission.refusal;
-      if (result.status !== "sending") this.remove(requestId);
+      if (result.status !== "sending") this.#onSaved(submission);
     } catch (error) {
-      if (!isDisconnection(error)) submission.refusal = /** @type {Error} */ (error).message;
+      if (!isDisconnection(error)) {
+        submission.refusal = /** @type {Error} */ (error).message;
+        // A refusal changes nothing in the node.
+        this.#update(submission, { isTransmitted });
+      }
     }
     submission.isInFlight = false;
     this.emit("change");
   }
+}
+
+/** @param {Submission} submission */
+function getAgeMs({ createdAtMs }) {
+  return Math.max(0, Date.now() - createdAtMs);
 }

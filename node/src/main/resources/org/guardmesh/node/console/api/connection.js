@@ -1,7 +1,7 @@
 import { DeviceClock, readLocalTime } from "./device-clock.js";
 import { Emitter } from "./emitter.js";
 import { decodeFrame } from "./frames.js";
-/** @import {Events, Status} from "./types.d.ts" */
+/** @import {Entry, Events, Status} from "./types.d.ts" */
 
 const RECONNECT_DELAY_MS = 300;
 const HEARTBEAT_INTERVAL_MS = 1000;
@@ -49,6 +49,8 @@ export class Connection extends Emitter {
   #pendingCalls = new Map();
   #lastCall = 0;
   #silentHeartbeats = 0;
+  /** The node's wall clock minus the browser's. */
+  #wallClockOffsetMs = 0;
 
   /** @param {string} token */
   constructor(token) {
@@ -86,6 +88,26 @@ export class Connection extends Emitter {
    */
   send(op, fields) {
     this.call(op, fields).catch(ignoreDisconnection);
+  }
+
+  /**
+   * Runs an operation on each connection, and then every `intervalMs`.
+   * @param {string} op
+   * @param {number} intervalMs
+   * @param {(result: any) => void} onResult
+   */
+  poll(op, intervalMs, onResult) {
+    const request = () => this.call(op).then(onResult, ignoreDisconnection);
+    this.on("open", request);
+    setInterval(request, intervalMs);
+  }
+
+  /**
+   * Returns how long this device has had `entry`. No sender's clock is involved.
+   * @param {Entry} entry
+   */
+  getAgeMs({ received_at_ms }) {
+    return Math.max(0, Date.now() + this.#wallClockOffsetMs - received_at_ms);
   }
 
   /**
@@ -138,9 +160,10 @@ export class Connection extends Emitter {
 
   #sendHeartbeat() {
     const sent = readLocalTime();
-    const sampleClock = this.call("get_clock").then(({ time_us }) =>
-      this.clock.addSample(time_us, sent, readLocalTime()),
-    );
+    const sampleClock = this.call("get_clock").then(({ time_us, wall_time_ms }) => {
+      this.clock.addSample(time_us, sent, readLocalTime());
+      this.#wallClockOffsetMs = wall_time_ms - Date.now();
+    });
     Promise.all([this.call("get_status"), sampleClock]).then(([status]) => {
       const wasOpen = this.isOpen;
       this.status = status;

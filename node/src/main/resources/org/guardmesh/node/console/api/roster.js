@@ -1,12 +1,51 @@
-/** @import {Device, Talkgroup} from "./types.d.ts" */
+import { Emitter } from "./emitter.js";
+/** @import {Device, Entry, Talkgroup} from "./types.d.ts" */
 
-/** The talkgroup, and the order target, that includes every device. */
+/** The talkgroup, and the order subject, that includes every device. */
 export const EVERYONE = "all";
+/** Sorts `zone-2` before `zone-10`. */
+export const compareNames = new Intl.Collator("en", { numeric: true }).compare;
 
-const NAME_ORDER = new Intl.Collator("en", { numeric: true });
+const DEVICE_LIST_PREFIX = "@";
+const EMERGENCY_CHANNEL_PREFIX = "emergency-";
 
-/** The venue's enrolled devices and talkgroups. */
-export class Roster {
+/**
+ * Returns the talkgroup that joins the device `id` to command while it has an open emergency.
+ * @param {number} id
+ */
+export function getEmergencyChannel(id) {
+  return EMERGENCY_CHANNEL_PREFIX + id;
+}
+
+/** @param {string} talkgroup */
+export function isEmergencyChannel(talkgroup) {
+  return (
+    talkgroup === getEmergencyChannel(Number(talkgroup.slice(EMERGENCY_CHANNEL_PREFIX.length)))
+  );
+}
+
+/**
+ * Returns the subject of an order to the devices `ids`.
+ * @param {number[]} ids
+ */
+export function formatDeviceList(ids) {
+  return DEVICE_LIST_PREFIX + ids.join(",");
+}
+
+/**
+ * Returns the device IDs of an order's subject, or undefined if it is a talkgroup.
+ * @param {string} subject
+ */
+export function parseDeviceList(subject) {
+  if (!subject.startsWith(DEVICE_LIST_PREFIX)) return undefined;
+  return subject.slice(DEVICE_LIST_PREFIX.length).split(",").map(Number);
+}
+
+/**
+ * The venue's enrolled devices and talkgroups.
+ * @extends {Emitter<{change: undefined}>}
+ */
+export class Roster extends Emitter {
   /** @type {Map<number, Device>} */
   #devices = new Map();
   /** @type {Device[]} */
@@ -18,7 +57,13 @@ export class Roster {
   update({ devices, talkgroups }) {
     this.#devices = new Map(devices.map((device) => [device.id, device]));
     this.guards = devices.filter(({ role }) => role === "guard");
-    this.talkgroups = talkgroups.toSorted((a, b) => NAME_ORDER.compare(a.name, b.name));
+    this.talkgroups = talkgroups.toSorted((a, b) => compareNames(a.name, b.name));
+    this.emit("change");
+  }
+
+  /** @param {number} id */
+  findDevice(id) {
+    return this.#devices.get(id);
   }
 
   /** @param {number} id */
@@ -39,17 +84,30 @@ export class Roster {
     return this.#devices.get(id)?.talkgroups ?? [];
   }
 
-  /** @param {number} id */
-  isScreen(id) {
-    return this.#devices.get(id)?.role === "screen";
+  /** @param {Entry} entry */
+  completeEntry(entry) {
+    entry.sender_name ??= this.getName(entry.sender);
+    entry.sender_zone ??= this.getZone(entry.sender);
+    entry.received_at_ms ??= entry.created_at_ms;
   }
 
   /**
-   * Returns whether an order to `target` addresses the device `id`.
-   * @param {string} target
+   * Returns the guards that an order to `subject` addresses.
+   * @param {string} subject
+   */
+  getRecipients(subject) {
+    return this.guards.filter(({ id }) => this.isAddressed(subject, id));
+  }
+
+  /**
+   * Returns whether an order to `subject` addresses the device `id`.
+   * @param {string} subject
    * @param {number} id
    */
-  isAddressed(target, id) {
-    return target === EVERYONE || this.getTalkgroups(id).includes(target);
+  isAddressed(subject, id) {
+    return (
+      parseDeviceList(subject)?.includes(id) ??
+      (subject === EVERYONE || this.getTalkgroups(id).includes(subject))
+    );
   }
 }

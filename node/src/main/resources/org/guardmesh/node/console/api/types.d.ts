@@ -29,6 +29,8 @@ export interface Status extends Device {
   mesh_path: boolean;
   alerts_current: boolean;
   disk_error: string | null;
+  revoked: boolean;
+  position: ReportedPosition | null;
 }
 
 export interface Draft {
@@ -37,17 +39,29 @@ export interface Draft {
   emergency?: boolean;
   text?: string;
   subject?: string;
+  position?: ReportedPosition;
 }
 
-export interface Entry extends Required<Omit<Draft, "kind">> {
+export interface Entry extends Required<Omit<Draft, "kind" | "position">> {
   kind: Draft["kind"] | "confirmed";
   id: string;
   request_id: number;
   sender: number;
+  sender_name: string;
+  sender_zone: string;
   created_at_ms: number;
+  received_at_ms: number;
   post: Point;
   position: ReportedPosition | null;
   late: boolean;
+  /** Of a `confirmed` entry. */
+  guards?: GuardIdentity[];
+}
+
+export interface GuardIdentity {
+  id: number;
+  name: string;
+  zone: string;
 }
 
 export type AlertStatus = "sending" | "saved" | "delivered";
@@ -58,6 +72,10 @@ export interface Contact {
   silence_ms: number;
   position: ReportedPosition | null;
   utilization: number;
+  page_open: boolean;
+  battery_percent: number | null;
+  version: string | null;
+  disk: "ok" | "low" | "error";
 }
 
 export interface Feed {
@@ -94,6 +112,8 @@ export interface Events {
   video: VideoFields & Delivery;
   voice: VoiceFields & Delivery;
   alerts: { alerts: Entry[]; cursor: string; current: boolean };
+  urgent_alerts: { alerts: Entry[] };
+  roster_changed: object;
   alert_status: { id: string; status: AlertStatus };
   keyframe_request: object;
   video_codec: { source: number; codec: string };

@@ -1,127 +1,104 @@
-import { FALSE_ALARM } from "../alerts/alert-log.js";
-import { fillSlots, getElement, getSlot, setState } from "../ui/dom.js";
-import { describeProgress, formatTime, formatTitle } from "../ui/labels.js";
+import { isEmergency } from "../alerts/alert-log.js";
+import { Alarm } from "../media/alarm.js";
+import { fillSlots, getElement, getSlot, setState, setVisible } from "../ui/dom.js";
+import { describeTime, formatTitle } from "../ui/labels.js";
 import { ListView } from "../ui/list-view.js";
-import { getDistanceM, isNearbyEmergency } from "./proximity.js";
+import { describeProgress } from "../ui/progress.js";
+import { RowLimit } from "../ui/row-limit.js";
+import { describeDistance, getNearbyEmergencies } from "./proximity.js";
 /** @import {Entry} from "../api/types.d.ts" */
 /** @import {Session} from "../ui/session.js" */
-/** @import {EmergencyControl} from "./emergency-control.js" */
+/** @import {OrderStates} from "./order-states.js" */
 /** @import {Viewer} from "./viewer.js" */
 
-const PAGE_ROWS = 30;
-/** How long a first tap on "False alarm" waits for the second. */
-const CONFIRMATION_TIMEOUT_MS = 4000;
-
 /**
- * Lists every alert and this guard's orders: open emergencies that concern the guard, then the rest,
- * newest first. Only a nearby emergency makes a sound.
+ * Shows the open emergencies nearby outside the scrolling area, and sounds once for each.
  * @param {Session} session
  * @param {Viewer} viewer
- * @param {EmergencyControl} emergencyControl
  * @returns {() => void} the render function
  */
-export function createAlertList(session, viewer, emergencyControl) {
-  const { log, roster, device, outbox, cues } = session;
-  let rowLimit = PAGE_ROWS;
-  /** @type {Entry | undefined} */
-  let armedAlert;
-  let armedTimer = 0;
+export function createNearbyList(session, viewer) {
+  const alarm = new Alarm(session.cues, "emergency");
+  /** @type {Entry[]} */
+  let alerts = [];
+  /** @type {ListView<Entry>} */
+  const list = new ListView("nearby", {
+    getKey: ({ id }) => id,
+    updateRow: (row, alert) =>
+      fillSlots(row, {
+        title: `${formatTitle(alert)} · ${alert.sender_name}`,
+        origin: [
+          alerts.length > 1 ? `${alerts.indexOf(alert) + 1} of ${alerts.length}` : "",
+          describeDistance(session, alert),
+          alert.text || alert.sender_zone,
+        ]
+          .filter(Boolean)
+          .join(" · "),
+      }),
+    actions: { watch: ({ sender }) => viewer.open(sender) },
+    revealsFirstRow: true,
+  });
+  return () => {
+    alerts = getNearbyEmergencies(session);
+    list.render(alerts);
+    alarm.update(alerts);
+  };
+}
 
+/**
+ * Lists every alert and this guard's orders: the orders in force, then the rest, newest first.
+ * @param {Session} session
+ * @param {Viewer} viewer
+ * @param {OrderStates} orderStates
+ * @returns {() => void} the render function
+ */
+export function createAlertList(session, viewer, orderStates) {
+  const { log, device, outbox } = session;
+  const rowLimit = new RowLimit("more", session.requestRender);
   /** @type {ListView<Entry>} */
   const list = new ListView("alerts", {
     getKey: ({ id }) => id,
     updateRow,
     actions: {
-      watch: (entry) => isWatchable(entry) && viewer.open(entry.sender),
-      cancel: cancelAlert,
+      watch: ({ sender }) => viewer.open(sender),
+      cancel: (entry) => outbox.cancelEntry(entry),
     },
   });
-  getElement("more").onclick = () => {
-    rowLimit += PAGE_ROWS;
-    render();
-  };
-  log.on("live", (entry) => {
-    if (!isNearbyEmergency(device, roster, entry)) return;
-    cues.play("emergency");
-    getElement("content").scrollTo(0, 0);
-  });
-  return render;
-
-  function render() {
-    const entries = log.entries
-      .filter(({ kind, subject }) => kind === "alert" || roster.isAddressed(subject, device.id))
-      .reverse();
-    const ordered = new Set([...entries.filter(isUrgent), ...entries]);
-    list.render([...ordered].slice(0, rowLimit));
-    getElement("more").hidden = ordered.size <= rowLimit;
-    getElement("no-alerts").hidden = ordered.size > 0;
-  }
-
-  /** @param {Entry} entry */
-  function isUrgent(entry) {
-    const isOwnEmergency = entry.emergency && entry.sender === device.id;
-    return (
-      (isOwnEmergency || isNearbyEmergency(device, roster, entry)) && !log.findResolution(entry)
+  return () => {
+    const history = log.entries.filter(
+      (entry) => entry.kind === "alert" || orderStates.isRecipient(entry),
     );
-  }
-
-  /** @param {Entry} entry */
-  function isWatchable({ kind, sender }) {
-    return kind === "alert" && sender !== device.id;
-  }
+    const entries = new Set([...orderStates.getOpenOrders(), ...history.reverse()]);
+    list.render(rowLimit.apply([...entries]));
+    setVisible(getElement("no-alerts"), entries.size === 0 && log.isCurrent);
+  };
 
   /**
    * @param {HTMLElement} row
    * @param {Entry} entry
    */
   function updateRow(row, entry) {
-    const { state, label } = describeProgress(session, entry);
-    const isOpen = state !== "resolved";
-    const isCancellable = isOpen && entry.kind === "alert" && entry.sender === device.id;
-    const isCancelling = isCancellable && outbox.getPendingSubjects("resolve").has(entry.id);
-    const cancelLabel = entry === armedAlert ? "Tap again" : "False alarm";
-    setState(row, isUrgent(entry) ? "urgent" : state);
+    const isOrder = entry.kind === "order";
+    const { state, label } =
+      isOrder && !log.findResolution(entry)
+        ? orderStates.describeConfirmation(entry)
+        : describeProgress(session, entry);
+    const isOpenAlert = !isOrder && state !== "resolved" && state !== "cancelling";
+    setState(row, isOpenAlert && entry.emergency ? "emergency" : state);
     setState(getSlot(row, "progress"), state);
     fillSlots(row, {
-      title: entry.kind === "order" ? "Order" : formatTitle(entry),
+      title: isOrder ? "Order" : formatTitle(entry),
       text: entry.text,
-      origin: describeOrigin(entry),
+      origin: `${describeSender(entry)} · ${describeTime(entry)}`,
       progress: label,
-      watch: isOpen && isWatchable(entry),
-      cancel: isCancellable && !isCancelling && cancelLabel,
+      watch: isOpenAlert && entry.sender !== device.id,
+      cancel: isOpenAlert && entry.sender === device.id && !isEmergency(entry),
     });
   }
 
   /** @param {Entry} entry */
-  function describeOrigin(entry) {
-    const time = formatTime(entry.created_at_ms) + (entry.late ? " (arrived late)" : "");
-    if (entry.sender === device.id) return `You · ${time}`;
-    const name = roster.getName(entry.sender);
-    if (entry.kind === "order") return `${name} · ${time}`;
-    const distanceM = Math.round(getDistanceM(device, entry));
-    return `${name} · ${roster.getZone(entry.sender)} · about ${distanceM}\u00a0m · ${time}`;
-  }
-
-  /**
-   * Takes two taps, because one stray touch must not cancel a real emergency.
-   * @param {Entry} alert
-   */
-  function cancelAlert(alert) {
-    clearTimeout(armedTimer);
-    if (armedAlert === alert) {
-      outbox.submit({
-        kind: "resolve",
-        type: FALSE_ALARM,
-        emergency: alert.emergency,
-        subject: alert.id,
-      });
-      if (alert.emergency) emergencyControl.stop();
-    }
-    armedAlert = armedAlert === alert ? undefined : alert;
-    armedTimer = window.setTimeout(() => {
-      armedAlert = undefined;
-      render();
-    }, CONFIRMATION_TIMEOUT_MS);
-    render();
+  function describeSender(entry) {
+    if (entry.sender === device.id || entry.kind === "order") return entry.sender_name;
+    return `${entry.sender_name} · ${entry.sender_zone} · ${describeDistance(session, entry)}`;
   }
 }

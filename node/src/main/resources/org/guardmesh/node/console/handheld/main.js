@@ -1,34 +1,29 @@
 // The handheld page.
-import { throttleRender } from "../ui/dom.js";
-import { bindLinkStatus } from "../ui/link-status.js";
 import { startPage } from "../ui/session.js";
 import { createUnsentList } from "../ui/unsent-list.js";
-import { createAlertList } from "./alert-list.js";
-import { EmergencyControl } from "./emergency-control.js";
+import { createAlertList, createNearbyList } from "./alert-list.js";
+import { createEmergencyPanel } from "./emergency-panel.js";
+import { LivePanel } from "./live-panel.js";
 import { createOrderList } from "./order-list.js";
+import { OrderStates } from "./order-states.js";
 import { bindReportForm } from "./report-form.js";
-import { bindTalkPanel } from "./talk-panel.js";
+import { createTalkPanel } from "./talk-panel.js";
 import { Viewer } from "./viewer.js";
 
 const RENDER_INTERVAL_MS = 100;
 
-await startPage((session) => {
-  const { connection, log, outbox, deliveries } = session;
-  bindLinkStatus(session);
+await startPage(RENDER_INTERVAL_MS, (session) => {
+  const viewer = new Viewer(session);
+  const livePanel = new LivePanel(session);
+  const orderStates = new OrderStates(session);
   bindReportForm(session);
-  bindTalkPanel(session);
-  const renderers = [
-    createOrderList(session),
-    createUnsentList(session),
-    createAlertList(session, new Viewer(session), new EmergencyControl(session)),
+  return [
+    createEmergencyPanel(session, livePanel),
+    () => livePanel.render(),
+    createOrderList(session, orderStates),
+    createNearbyList(session, viewer),
+    createUnsentList(session, ({ draft }) => draft.kind === "alert" && !draft.emergency),
+    createAlertList(session, viewer, orderStates),
+    createTalkPanel(session),
   ];
-  const render = throttleRender(
-    () => renderers.forEach((renderer) => renderer()),
-    RENDER_INTERVAL_MS,
-  );
-  log.on("change", render);
-  outbox.on("change", render);
-  deliveries.on("change", render);
-  connection.on("status", render);
-  connection.on("close", render);
 });

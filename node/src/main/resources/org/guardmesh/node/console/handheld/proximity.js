@@ -1,28 +1,49 @@
-/** @import {Roster} from "../api/roster.js" */
-/** @import {Device, Entry} from "../api/types.d.ts" */
+import { findAlertPosition, getDistanceM, isFresh } from "../api/positions.js";
+/** @import {Entry} from "../api/types.d.ts" */
+/** @import {Session} from "../ui/session.js" */
 
 const NEARBY_M = 75;
 
 /**
- * Returns the distance from the device's post to the alert's position, or else its sender's post.
- * @param {Device} device
- * @param {Entry} alert
+ * Returns this device's reported position, unless it is stale.
+ * @param {Session} session
  */
-export function getDistanceM({ post }, alert) {
-  const { x_m, y_m } = alert.position ?? alert.post;
-  return Math.hypot(x_m - post.x_m, y_m - post.y_m);
+export function findOwnPosition({ connection }) {
+  const position = connection.status?.position;
+  return position && isFresh(position) ? position : undefined;
 }
 
 /**
- * Returns whether `alert` is another device's emergency in this zone or within 75 m.
- * @param {Device} device
- * @param {Roster} roster
- * @param {Entry} alert
+ * Returns the distance to `entry`. Each end is a reported position, or else the assigned post.
+ * @param {Session} session
+ * @param {Entry} entry
  */
-export function isNearbyEmergency(device, roster, alert) {
-  if (alert.kind !== "alert" || !alert.emergency || alert.sender === device.id) return false;
-  return (
-    getDistanceM(device, alert) <= NEARBY_M ||
-    roster.getZone(alert.sender) === roster.getZone(device.id)
-  );
+export function estimateDistanceM(session, entry) {
+  const origin = findOwnPosition(session) ?? session.roster.findDevice(session.device.id)?.post;
+  return origin ? getDistanceM(origin, findAlertPosition(entry, 0) ?? entry.post) : 0;
+}
+
+/**
+ * @param {Session} session
+ * @param {Entry} entry
+ */
+export function describeDistance(session, entry) {
+  return `about ${Math.round(estimateDistanceM(session, entry))}\u00a0m`;
+}
+
+/**
+ * Returns other devices' open emergencies in this zone or within 75 m, newest first.
+ * @param {Session} session
+ */
+export function getNearbyEmergencies(session) {
+  const { log, roster, device } = session;
+  return log
+    .getOpenEmergencies()
+    .filter(({ sender }) => sender !== device.id)
+    .filter(
+      (alert) =>
+        alert.sender_zone === roster.getZone(device.id) ||
+        estimateDistanceM(session, alert) <= NEARBY_M,
+    )
+    .reverse();
 }

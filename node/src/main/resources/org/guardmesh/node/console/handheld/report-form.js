@@ -1,11 +1,13 @@
 import { getElement, setText } from "../ui/dom.js";
+import { findOwnPosition } from "./proximity.js";
 /** @import {Session} from "../ui/session.js" */
 
 /**
  * The form for routine alerts: a quick type and optional text.
  * @param {Session} session
  */
-export function bindReportForm({ outbox, cues }) {
+export function bindReportForm(session) {
+  const { outbox, cues } = session;
   const form = getElement("report", HTMLFormElement);
   const toggle = getElement("toggle-report");
   toggle.onclick = () => setExpanded(form.hidden !== false);
@@ -13,7 +15,7 @@ export function bindReportForm({ outbox, cues }) {
     event.preventDefault();
     const type = /** @type {HTMLButtonElement} */ (event.submitter).value;
     const text = getElement("report-text", HTMLInputElement).value.trim();
-    outbox.submit({ kind: "alert", type, text });
+    outbox.submit({ kind: "alert", type, text, position: findOwnPosition(session) });
     cues.play("sent");
     form.reset();
     setExpanded(false);

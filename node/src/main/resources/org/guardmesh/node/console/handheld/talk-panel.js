@@ -1,38 +1,57 @@
+import { getEmergencyChannel } from "../api/roster.js";
 import { fillSlots, getElement, setOptions } from "../ui/dom.js";
+import { describeTalkgroup } from "../ui/labels.js";
 import {
   bindTalkButton,
   bindTalkCues,
   describeTalkers,
   renderTalkButton,
 } from "../ui/talk-button.js";
+import { getNearbyEmergencies } from "./proximity.js";
 /** @import {Session} from "../ui/session.js" */
 
+/** A mix of more open microphones than this is unintelligible on a handheld. */
+const MAX_NEARBY_CHANNELS = 3;
+
 /**
- * The talkgroup selector and the talk button. The guard always hears the enrolled talkgroups, and
- * also the selected one.
+ * The talkgroup selector and the talk button. The guard hears the enrolled talkgroups, the selected
+ * one, and the channels of their own and the newest nearby emergencies. An own emergency selects
+ * its channel until it is closed.
  * @param {Session} session
+ * @returns {() => void} the render function
  */
-export function bindTalkPanel(session) {
-  const { connection, roster, device, transmitter, voicePlayer } = session;
+export function createTalkPanel(session) {
+  const { roster, device, log, transmitter, voicePlayer } = session;
   const select = getElement("talkgroup", HTMLSelectElement);
   const button = getElement("talk");
+  let defaultTalkgroup = "";
   bindTalkCues(session);
-  bindTalkButton(session, button, () => ({ talkgroup: select.value, emergency: false }));
-  select.onchange = updateTalkgroups;
-  connection.on("open", updateTalkgroups);
+  bindTalkButton(session, button, () => ({
+    talkgroup: select.value,
+    emergency: select.value === getEmergencyChannel(device.id),
+  }));
+  select.onchange = render;
   transmitter.on("change", render);
   voicePlayer.on("change", render);
+  return render;
 
   function updateTalkgroups() {
-    const enrolled = roster.getTalkgroups(device.id);
-    const names = new Set([...enrolled, ...roster.talkgroups.map(({ name }) => name)]);
-    setOptions(select, [...names], roster.getZone(device.id));
-    const talkgroups = [...new Set([...enrolled, select.value])].filter((name) => name !== "");
-    connection.send("set_talkgroups", { talkgroups });
-    render();
+    const hasEmergency = log.getOpenEmergencies().some(({ sender }) => sender === device.id);
+    const ownChannels = hasEmergency ? [getEmergencyChannel(device.id)] : [];
+    const own = [...ownChannels, ...roster.getTalkgroups(device.id)];
+    const names = new Set([...own, ...roster.talkgroups.map(({ name }) => name)]);
+    const previousDefault = defaultTalkgroup;
+    defaultTalkgroup = ownChannels.at(0) ?? roster.getZone(device.id);
+    setOptions(select, [...names.add(defaultTalkgroup)], defaultTalkgroup, describeTalkgroup);
+    if (defaultTalkgroup !== previousDefault) select.value = defaultTalkgroup;
+    const nearbyChannels = getNearbyEmergencies(session)
+      .slice(0, MAX_NEARBY_CHANNELS)
+      .map(({ sender }) => getEmergencyChannel(sender));
+    voicePlayer.setTalkgroups([...own, ...nearbyChannels, select.value]);
   }
 
   function render() {
+    updateTalkgroups();
     const isListenOnly = roster.talkgroups.some(
       ({ name, may_talk }) => name === select.value && !may_talk,
     );
@@ -41,7 +60,7 @@ export function bindTalkPanel(session) {
     fillSlots(button, {
       talkers: talkers
         ? `Speaking: ${talkers}`
-        : `on ${transmitter.request?.talkgroup ?? select.value}`,
+        : `on ${describeTalkgroup(transmitter.request?.talkgroup ?? select.value)}`,
     });
   }
 }

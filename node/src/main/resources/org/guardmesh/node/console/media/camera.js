@@ -3,28 +3,42 @@ import { Emitter } from "../api/emitter.js";
 import { encodeVideoFrame } from "../api/frames.js";
 import { CODECS, LayeredEncoder } from "./layered-encoder.js";
 import { readTrack } from "./track-reader.js";
+import { applyOrientation } from "./upright-picture.js";
 /** @import {Connection} from "../api/connection.js" */
 
 const CONSTRAINTS = { width: 1280, height: 720, frameRate: 30, facingMode: "environment" };
 /** Exposure and driver delay, which precede a picture's delivery, count towards its age. */
 const SENSOR_DELAY_MS = 35;
+const RETRY_DELAY_MS = 1000;
+/** Viewers blank a picture of this age, so a camera that sends none for this long is not live. */
+const STALL_TIMEOUT_MS = 1500;
+/** Failures that another attempt cannot cure. */
+const PERMANENT_FAILURES = ["NotAllowedError", "NotFoundError", "NotSupportedError"];
 
 /**
- * Publishes the device's camera, and resumes after the node restarts.
- * @extends {Emitter<{change: undefined, failure: Error}>}
+ * Publishes the device's camera until it is stopped. It resumes after the node restarts, and after
+ * the system takes the camera or the encoder away, as it does from a background page.
+ * @extends {Emitter<{change: undefined}>}
  */
 export class Camera extends Emitter {
+  /** Whether the user has the camera on. */
+  isOn = false;
+  /** Whether pictures are reaching the node. */
+  isSending = false;
+  /** @type {Error | undefined} Why the last attempt ended, until a picture is sent. */
+  failure;
   /** @type {MediaStream | undefined} */
   stream;
-  /** Whether the node has accepted the feed. */
-  isPublishing = false;
 
   #connection;
   #codecName;
   /** @type {AbortController | undefined} */
-  #capture;
+  #attempt;
   /** @type {LayeredEncoder | undefined} */
   #encoder;
+  #isPublishing = false;
+  #retryTimer = 0;
+  #stallTimer = 0;
 
   /**
    * @param {Connection} connection
@@ -36,49 +50,73 @@ export class Camera extends Emitter {
     this.#codecName = codecName;
     connection.on("keyframe_request", () => this.#encoder?.requestKeyframe());
     connection.on("open", () => this.#publish());
-    connection.on("close", () => (this.isPublishing = false));
-  }
-
-  get isOn() {
-    return this.#capture !== undefined;
+    connection.on("close", () => {
+      this.#isPublishing = false;
+      this.#setSending(false);
+    });
   }
 
   start() {
-    if (this.#capture) return;
-    this.#capture = new AbortController();
-    const { signal } = this.#capture;
-    this.#publish();
-    this.#runCapture(signal).catch((error) => signal.aborted || this.#fail(error));
+    if (this.isOn) return;
+    this.isOn = true;
+    this.failure = undefined;
+    this.#startAttempt();
     this.emit("change");
   }
 
   stop() {
-    if (!this.#capture) return;
-    this.#capture.abort();
+    this.isOn = false;
+    this.failure = undefined;
+    clearTimeout(this.#retryTimer);
+    this.#endAttempt();
+  }
+
+  #startAttempt() {
+    this.#attempt = new AbortController();
+    const { signal } = this.#attempt;
+    this.#publish();
+    this.#runCapture(signal).catch((error) => signal.aborted || this.#onFailure(error));
+  }
+
+  #endAttempt() {
+    if (this.#attempt) this.#connection.send("unpublish");
+    this.#attempt?.abort();
     this.stream?.getTracks().forEach((track) => track.stop());
-    this.#capture = this.stream = this.#encoder = undefined;
-    this.isPublishing = false;
-    this.#connection.send("unpublish");
+    this.#attempt = this.stream = this.#encoder = undefined;
+    this.#isPublishing = this.isSending = false;
     this.emit("change");
   }
 
   /** @param {Error} error */
-  #fail(error) {
-    this.stop();
-    this.emit("failure", error);
+  #onFailure(error) {
+    this.failure = error;
+    this.isOn = !PERMANENT_FAILURES.includes(error.name);
+    if (this.isOn) this.#retryTimer = window.setTimeout(() => this.#startAttempt(), RETRY_DELAY_MS);
+    this.#endAttempt();
+  }
+
+  /** @param {boolean} isSending */
+  #setSending(isSending) {
+    clearTimeout(this.#stallTimer);
+    if (isSending) {
+      this.failure = undefined;
+      this.#stallTimer = window.setTimeout(() => this.#setSending(false), STALL_TIMEOUT_MS);
+    }
+    if (this.isSending === isSending) return;
+    this.isSending = isSending;
+    this.emit("change");
   }
 
   async #publish() {
-    const capture = this.#capture;
-    if (!capture || !this.#connection.isOpen) return;
+    const signal = this.#attempt?.signal;
+    if (!signal || !this.#connection.isOpen) return;
     try {
       await this.#connection.call("publish", { codec: CODECS[this.#codecName] });
-      if (capture.signal.aborted) return;
-      this.isPublishing = true;
+      if (signal.aborted) return;
+      this.#isPublishing = true;
       this.#encoder?.requestKeyframe();
-      this.emit("change");
     } catch (error) {
-      if (!isDisconnection(error)) this.#fail(/** @type {Error} */ (error));
+      if (!signal.aborted && !isDisconnection(error)) this.#onFailure(/** @type {Error} */ (error));
     }
   }
 
@@ -96,7 +134,7 @@ export class Camera extends Emitter {
     const pictures = readTrack(track, 1);
     try {
       for await (const [picture, captureTimeMs] of pictures) {
-        if (this.isPublishing) await this.#sendPicture(encoder, picture, captureTimeMs);
+        if (this.#isPublishing) await this.#sendPicture(encoder, picture, captureTimeMs);
         else picture.close();
       }
     } finally {
@@ -113,10 +151,12 @@ export class Camera extends Emitter {
   async #sendPicture(encoder, picture, captureTimeMs) {
     const ageMs = performance.now() - captureTimeMs + SENSOR_DELAY_MS;
     const captureTimeUs = this.#connection.clock.getLowerBoundUs() - ageMs * 1000;
-    const frame = await encoder.encodePicture(picture);
+    const frame = await encoder.encodePicture(applyOrientation(picture));
     // The camera can stop, or the node restart, while the picture is being encoded.
-    const isCurrent = frame && this.isPublishing && encoder === this.#encoder;
-    if (!isCurrent || !this.#connection.sendFrame(encodeVideoFrame({ ...frame, captureTimeUs }))) {
+    const isCurrent = frame && this.#isPublishing && encoder === this.#encoder;
+    if (isCurrent && this.#connection.sendFrame(encodeVideoFrame({ ...frame, captureTimeUs }))) {
+      this.#setSending(true);
+    } else {
       encoder.requestKeyframe();
     }
   }

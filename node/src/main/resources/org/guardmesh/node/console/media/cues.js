@@ -2,6 +2,8 @@
 const CUES = {
   emergency: { frequenciesHz: [960, 720, 960, 720, 960, 720], toneMs: 180, gain: 0.5 },
   order: { frequenciesHz: [520, 660, 780, 1040], toneMs: 220, gain: 0.5 },
+  orderEnded: { frequenciesHz: [1040, 780, 520], toneMs: 320, gain: 0.5 },
+  videoLost: { frequenciesHz: [440, 220], toneMs: 300, gain: 0.3 },
   sent: { frequenciesHz: [880], toneMs: 250, gain: 0.2 },
   granted: { frequenciesHz: [900, 1200], toneMs: 50, gain: 0.15 },
   busy: { frequenciesHz: [330, 330, 330], toneMs: 130, gain: 0.3 },
@@ -9,10 +11,12 @@ const CUES = {
 };
 const TONE_DUTY_CYCLE = 0.85;
 
+/** @typedef {keyof typeof CUES} CueName */
+
 /** Sounds and vibrations. */
 export class Cues {
   #audio;
-  /** @type {Map<keyof typeof CUES, number>} */
+  /** @type {Map<CueName, number>} */
   #endTimesS = new Map();
 
   /** @param {AudioContext} audio */
@@ -22,13 +26,15 @@ export class Cues {
 
   /**
    * Plays a cue, unless it is already playing: 300 emergencies at once sound like one.
-   * @param {keyof typeof CUES} name
+   * @param {CueName} name
+   * @returns {boolean} false if the browser blocks sound
    */
   play(name) {
     const audio = this.#audio;
     const { frequenciesHz, toneMs, gain } = CUES[name];
     let startS = audio.currentTime;
-    if (audio.state !== "running" || startS < (this.#endTimesS.get(name) ?? 0)) return;
+    if (audio.state !== "running") return false;
+    if (startS < (this.#endTimesS.get(name) ?? 0)) return true;
     const output = new GainNode(audio, { gain });
     output.connect(audio.destination);
     for (const frequency of frequenciesHz) {
@@ -40,5 +46,6 @@ export class Cues {
     }
     this.#endTimesS.set(name, startS);
     navigator.vibrate?.(frequenciesHz.flatMap(() => [toneMs / 2, toneMs / 2]));
+    return true;
   }
 }

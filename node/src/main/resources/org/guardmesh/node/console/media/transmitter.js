@@ -3,6 +3,7 @@ import { Emitter } from "../api/emitter.js";
 import { encodeVoiceFrame } from "../api/frames.js";
 import { captureSpeech } from "./microphone.js";
 /** @import {Connection} from "../api/connection.js" */
+/** @import {Contacts} from "../api/contacts.js" */
 
 /** @typedef {{talkgroup: string, emergency: boolean}} TalkRequest */
 
@@ -13,10 +14,11 @@ import { captureSpeech } from "./microphone.js";
 export class Transmitter extends Emitter {
   /** @type {TalkRequest | undefined} The request in force. */
   request;
-  /** @type {string | undefined} Why the holder cannot be heard. */
-  refusal;
 
   #connection;
+  #contacts;
+  /** @type {string | undefined} */
+  #floorRefusal;
   /** @type {TalkRequest[]} */
   #heldRequests = [];
   #press = new AbortController();
@@ -24,10 +26,15 @@ export class Transmitter extends Emitter {
   #isMicrophoneOpen = false;
   #nextNumber = 0;
 
-  /** @param {Connection} connection */
-  constructor(connection) {
+  /**
+   * @param {Connection} connection
+   * @param {Contacts} contacts
+   */
+  constructor(connection, contacts) {
     super();
     this.#connection = connection;
+    this.#contacts = contacts;
+    connection.on("status", () => this.request && this.emit("change"));
     connection.on("talk_granted", ({ talkgroup }) => {
       if (talkgroup === this.request?.talkgroup) this.#setFloor(undefined);
     });
@@ -38,9 +45,16 @@ export class Transmitter extends Emitter {
     connection.on("close", () => this.request && this.#setFloor("node_down"));
   }
 
-  /** Whether speech is being sent. */
+  /** Whether speech is being sent, with another device in reach. */
   get isTalking() {
-    return this.#isGranted && this.#isMicrophoneOpen;
+    return this.#isGranted && this.#isMicrophoneOpen && !this.refusal;
+  }
+
+  /** Why the holder cannot be heard. An isolated node grants the floor, since nobody contends. */
+  get refusal() {
+    return (
+      this.#floorRefusal ?? (this.request && this.#contacts.isIsolated ? "isolated" : undefined)
+    );
   }
 
   /**
@@ -86,7 +100,7 @@ export class Transmitter extends Emitter {
     if (!this.request) return;
     this.#press.abort();
     this.#connection.send("end_talk", { talkgroup: this.request.talkgroup });
-    this.request = this.refusal = undefined;
+    this.request = this.#floorRefusal = undefined;
     this.#isGranted = this.#isMicrophoneOpen = false;
   }
 
@@ -101,8 +115,8 @@ export class Transmitter extends Emitter {
 
   /** @param {string | undefined} refusal undefined for a grant */
   #setFloor(refusal) {
-    if (this.refusal === "no_microphone") return;
-    this.refusal = refusal;
+    if (this.#floorRefusal === "no_microphone") return;
+    this.#floorRefusal = refusal;
     this.#isGranted = refusal === undefined;
     this.emit("change");
   }

@@ -27,6 +27,8 @@ const QUIET_AMPLITUDE = 0.03;
 export class VoicePlayer extends Emitter {
   /** @type {Map<string, Talker>} */
   #talkers = new Map();
+  /** @type {string[] | undefined} */
+  #talkgroups;
   #connection;
   #audio;
 
@@ -38,7 +40,10 @@ export class VoicePlayer extends Emitter {
     super();
     this.#connection = connection;
     this.#audio = audio;
-    connection.on("open", () => connection.send("listen"));
+    connection.on("open", () => {
+      this.#sendTalkgroups();
+      connection.send("listen");
+    });
     connection.on("voice", (frame) => this.#onFrame(frame));
     // A suspended context would play its scheduled frames late when it resumes.
     audio.addEventListener("statechange", () =>
@@ -49,6 +54,21 @@ export class VoicePlayer extends Emitter {
   /** @returns {{source: number, talkgroup: string}[]} */
   getTalkers() {
     return [...this.#talkers.values()];
+  }
+
+  /**
+   * Replaces the talkgroups that this page hears.
+   * @param {string[]} names
+   */
+  setTalkgroups(names) {
+    const talkgroups = [...new Set(names)].filter((name) => name !== "").sort();
+    if (talkgroups.join("\n") === this.#talkgroups?.join("\n")) return;
+    this.#talkgroups = talkgroups;
+    this.#sendTalkgroups();
+  }
+
+  #sendTalkgroups() {
+    if (this.#talkgroups) this.#connection.send("set_talkgroups", { talkgroups: this.#talkgroups });
   }
 
   /** @param {Events["voice"]} frame */

@@ -47,8 +47,34 @@ export function fillSlots(root, values) {
   for (const [name, value] of Object.entries(values)) {
     const slot = getSlot(root, name);
     if (typeof value === "string") setText(slot, value);
-    slot.toggleAttribute("hidden", !value);
+    setVisible(slot, Boolean(value));
   }
+}
+
+/**
+ * Sets the text of the element `id`, and hides the element if the text is empty.
+ * @param {string} id
+ * @param {string} text
+ */
+export function setNotice(id, text) {
+  setText(getElement(id), text);
+  setVisible(getElement(id), text !== "");
+}
+
+/**
+ * @param {HTMLElement} element
+ * @param {boolean} isVisible
+ */
+export function setVisible(element, isVisible) {
+  element.toggleAttribute("hidden", !isVisible);
+}
+
+/**
+ * @param {HTMLElement} control
+ * @param {boolean} isDisabled
+ */
+export function setDisabled(control, isDisabled) {
+  control.toggleAttribute("disabled", isDisabled);
 }
 
 /**
@@ -65,12 +91,13 @@ export function setState(element, state) {
  * @param {HTMLSelectElement} select
  * @param {string[]} values
  * @param {string} defaultValue
+ * @param {(value: string) => string} getLabel
  */
-export function setOptions(select, values, defaultValue) {
+export function setOptions(select, values, defaultValue, getLabel = String) {
   if ([...select.options].map(({ value }) => value).join("\n") === values.join("\n")) return;
   const selection = [select.value, defaultValue].find((value) => values.includes(value));
   select.replaceChildren(
-    ...values.map((value) => new Option(value, value, false, value === selection)),
+    ...values.map((value) => new Option(getLabel(value), value, false, value === selection)),
   );
 }
 

@@ -12,6 +12,9 @@ const BLANK_LABELS = {
   unreachable: "No picture: the camera is out of contact",
   no_airtime: "No picture: the radio is overloaded. Retrying",
   forbidden: "No picture: this device may not watch it",
+  waiting_for_keyframe: "No picture: waiting for a keyframe",
+  slow_client: "No picture: this page is too slow",
+  frame_too_large: "No picture: the camera's frames are too large",
   undecodable: "No picture: this browser cannot decode it",
   node_down: "No picture: this device's node is not running",
 };
@@ -19,6 +22,8 @@ const BLANK_LABELS = {
 /** Shows a feed with its name, age and layer, or the reason that there is no picture. */
 export class FeedView {
   player;
+  #roster;
+  #source;
   #root;
   #timer;
 
@@ -28,11 +33,12 @@ export class FeedView {
    * @param {HTMLElement} root has the slots `picture`, `name`, `quality` and `reason`
    */
   constructor({ connection, roster }, source, root) {
+    this.#roster = roster;
+    this.#source = source;
     this.#root = root;
     const canvas = document.createElement("canvas");
     getSlot(root, "picture").replaceChildren(canvas);
     root.dataset.source = String(source);
-    fillSlots(root, { name: `${roster.getName(source)} · ${roster.getZone(source)}` });
     this.player = new FeedPlayer(connection, source, canvas);
     this.player.on("change", () => this.#render());
     this.#timer = setInterval(() => this.#render(), LABEL_INTERVAL_MS);
@@ -49,6 +55,7 @@ export class FeedView {
     const quality = this.player.getQuality();
     setState(this.#root, blankReason ?? "live");
     fillSlots(this.#root, {
+      name: `${this.#roster.getName(this.#source)} · ${this.#roster.getZone(this.#source)}`,
       reason: blankReason ? (BLANK_LABELS[blankReason] ?? `No picture: ${blankReason}`) : "",
       quality: quality
         ? `${LAYER_LABELS[quality.layer]} · ${(quality.ageMs / 1000).toFixed(1)} s`

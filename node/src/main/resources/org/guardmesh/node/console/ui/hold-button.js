@@ -3,50 +3,70 @@ const KEYS = [" ", "Enter"];
 const HOLD_MS = 700;
 
 /**
- * Reports when `button` is pressed and released, by pointer or keyboard. A thumb that slides off
- * keeps it pressed; losing the focus or hiding the page releases it.
+ * Reports when `button` is pressed and released, by pointer or keyboard. It stays pressed while any
+ * finger that touched it is down, wherever that or another finger goes. Leaving the page releases it.
  * @param {HTMLElement} button
  * @param {() => void} onPress
  * @param {() => void} onRelease
  */
 export function bindPress(button, onPress, onRelease) {
+  /** @type {Set<number | string>} Pointer IDs and key names. */
+  const inputs = new Set();
+  let press = new AbortController();
+
   button.addEventListener("pointerdown", (event) => {
-    if (event.button !== 0) return;
+    if (event.button !== 0 || button.matches(":disabled")) return;
     button.setPointerCapture(event.pointerId);
-    setPressed(true);
+    addInput(event.pointerId);
   });
   button.addEventListener("keydown", (event) => {
     if (!KEYS.includes(event.key)) return;
     event.preventDefault();
-    if (!event.repeat) setPressed(true);
+    if (!event.repeat) addInput(event.key);
   });
-  button.addEventListener("keyup", (event) => KEYS.includes(event.key) && setPressed(false));
-  for (const type of ["pointerup", "lostpointercapture", "blur"]) {
-    button.addEventListener(type, () => setPressed(false));
-  }
-  document.addEventListener("visibilitychange", () => setPressed(false));
   // A long press opens a menu on a touch screen.
   button.addEventListener("contextmenu", (event) => event.preventDefault());
 
-  /** @param {boolean} isPressed */
-  function setPressed(isPressed) {
-    if (button.classList.contains("pressed") === isPressed) return;
-    button.classList.toggle("pressed", isPressed);
-    if (isPressed) onPress();
-    else onRelease();
+  /** @param {number | string} input */
+  function addInput(input) {
+    const wasPressed = inputs.size > 0;
+    inputs.add(input);
+    if (wasPressed) return;
+    press = new AbortController();
+    const options = { signal: press.signal };
+    addEventListener("pointerup", ({ pointerId }) => removeInput(pointerId), options);
+    addEventListener("pointercancel", ({ pointerId }) => removeInput(pointerId), options);
+    addEventListener("keyup", ({ key }) => removeInput(key), options);
+    addEventListener("blur", () => inputs.forEach(removeInput), options);
+    document.addEventListener("visibilitychange", () => inputs.forEach(removeInput), options);
+    button.classList.add("pressed");
+    onPress();
+  }
+
+  /** @param {number | string} input */
+  function removeInput(input) {
+    if (!inputs.delete(input) || inputs.size > 0) return;
+    press.abort();
+    button.classList.remove("pressed");
+    onRelease();
   }
 }
 
 /**
  * Calls `onHold` once `button` has been held for 0.7 s, which a bump or a misclick is not.
+ * @template Target
  * @param {HTMLElement} button
- * @param {() => void} onHold
+ * @param {(target: Target) => void} onHold
+ * @param {() => Target} [getTarget] read at the press, so that nothing newer is acted on
  */
-export function bindHold(button, onHold) {
+export function bindHold(button, onHold, getTarget) {
   let timer = 0;
   bindPress(
     button,
-    () => (timer = window.setTimeout(onHold, HOLD_MS)),
+    () => {
+      const target = /** @type {Target} */ (getTarget?.());
+      timer = window.setTimeout(() => button.checkVisibility() && onHold(target), HOLD_MS);
+    },
     () => clearTimeout(timer),
   );
 }

@@ -1,20 +1,64 @@
 // The wording that both pages share.
-import { FALSE_ALARM } from "../alerts/alert-log.js";
-/** @import {Entry} from "../api/types.d.ts" */
-/** @import {Session} from "./session.js" */
+import { EVERYONE, isEmergencyChannel, parseDeviceList } from "../api/roster.js";
+/** @import {Roster} from "../api/roster.js" */
+/** @import {Entry, ReportedPosition} from "../api/types.d.ts" */
 
-const TIME_FORMAT = new Intl.DateTimeFormat(undefined, { timeStyle: "medium", hourCycle: "h23" });
-
-const DELIVERY_LABELS = {
-  sending: "Sending",
-  saved: "Saved nearby, command not reached",
-  delivered: "Delivered to command",
+/** @type {Intl.DateTimeFormatOptions} */
+const TIME_OPTIONS = {
+  month: "short",
+  day: "numeric",
+  hour: "2-digit",
+  minute: "2-digit",
+  second: "2-digit",
+  hourCycle: "h23",
 };
+const TIME_FORMAT = new Intl.DateTimeFormat(undefined, TIME_OPTIONS);
+const OTHER_YEAR_FORMAT = new Intl.DateTimeFormat(undefined, { ...TIME_OPTIONS, year: "numeric" });
+/** A sender's time that is further than this from the time of receipt is shown beside it. */
+const MAX_TIME_DIFFERENCE_MS = 60_000;
 
-/** @param {number} wallTimeMs a sender's clock, which can hold any value */
+/**
+ * Formats a date and time, with the year if it is not the current one.
+ * @param {number} wallTimeMs can be any value, as a sender's clock can
+ */
 export function formatTime(wallTimeMs) {
   const date = new Date(wallTimeMs);
-  return Number.isNaN(date.getTime()) ? "Invalid time" : TIME_FORMAT.format(date);
+  if (Number.isNaN(date.getTime())) return "Invalid time";
+  return (date.getFullYear() === new Date().getFullYear() ? TIME_FORMAT : OTHER_YEAR_FORMAT).format(
+    date,
+  );
+}
+
+/**
+ * Gives the time at which this device received `entry`. The sender's time is only quoted, because a
+ * delay and a wrong clock look the same.
+ * @param {Entry} entry
+ */
+export function describeTime({ received_at_ms, created_at_ms, late }) {
+  const time = formatTime(received_at_ms) + (late ? " (arrived late)" : "");
+  return Math.abs(received_at_ms - created_at_ms) > MAX_TIME_DIFFERENCE_MS
+    ? `received ${time}, dated ${formatTime(created_at_ms)} by its sender`
+    : time;
+}
+
+/** @param {ReportedPosition} position */
+export function describePosition({ source, age_ms }) {
+  return `${source} position, ${formatDuration(age_ms)} old`;
+}
+
+/**
+ * Names the recipients of an order.
+ * @param {Roster} roster
+ * @param {string} subject
+ */
+export function describeAudience(roster, subject) {
+  const names = parseDeviceList(subject)?.map((id) => roster.getName(id));
+  return names?.join(", ") ?? (subject === EVERYONE ? "everyone" : subject);
+}
+
+/** @param {string} talkgroup */
+export function describeTalkgroup(talkgroup) {
+  return isEmergencyChannel(talkgroup) ? "emergency" : talkgroup;
 }
 
 /** @param {number} durationMs */
@@ -37,28 +81,4 @@ export function formatTitle({ type = "", emergency }) {
   const name = type.replaceAll("_", " ").replace(/^./, (letter) => letter.toUpperCase());
   if (!emergency) return name || "Alert";
   return name && type !== "emergency" ? `Emergency: ${name}` : "Emergency";
-}
-
-/**
- * Returns the furthest state of an alert or order: empty for another device's unanswered alert.
- * @param {Session} session
- * @param {Entry} entry
- */
-export function describeProgress({ log, roster, deliveries, device }, entry) {
-  const resolution = log.findResolution(entry);
-  if (resolution?.type === FALSE_ALARM) return { state: "resolved", label: "False alarm" };
-  const response = resolution ?? log.findAcknowledgement(entry);
-  if (response) {
-    const screen = roster.getName(response.sender);
-    const operator = response.text ? `${response.text} (${screen})` : screen;
-    return resolution
-      ? {
-          state: "resolved",
-          label: `${entry.kind === "order" ? "Ended" : "Resolved"} by ${operator}`,
-        }
-      : { state: "acknowledged", label: `Acknowledged by ${operator}` };
-  }
-  if (entry.sender !== device.id) return { state: "open", label: "" };
-  const state = deliveries.getStatus(entry.id);
-  return { state, label: DELIVERY_LABELS[state] };
 }

@@ -3,38 +3,38 @@ import { describeDisconnection } from "./startup.js";
 /** @import {Session} from "./session.js" */
 
 /**
- * Shows the state of the node, its disk and its path to command in the page header.
+ * Shows the state of the node, its disk and its reach in the page header.
  * @param {Session} session
+ * @returns {() => void} the render function
  */
-export function bindLinkStatus(session) {
-  const { connection, device } = session;
-  setText(getElement("device-name"), device.name);
-  document.title = `${device.name} · guardmesh`;
-  connection.on("status", render);
-  connection.on("close", render);
-  // The cause of a disconnection is found after it.
-  setInterval(render, 1000);
-  render();
-
-  function render() {
+export function createLinkStatus(session) {
+  return () => {
+    const name = session.roster.getName(session.device.id);
     const [state, text] = describeLink(session);
+    document.title = `${name} · guardmesh`;
+    setText(getElement("device-name"), name);
     setState(getElement("header"), state);
     setText(getElement("link-status"), text);
-  }
+  };
 }
 
 /**
  * @param {Session} session
  * @returns {["ok" | "warning" | "down", string]}
  */
-function describeLink({ connection }) {
+function describeLink({ connection, contacts }) {
   const { status } = connection;
   if (!status) return ["down", describeDisconnection(connection)];
-  if (status.disk_error) return ["down", `Alerts cannot be saved: ${status.disk_error}`];
+  if (status.revoked) return ["down", "This device is revoked. Nothing is sent or received."];
   const isScreen = status.role === "screen";
-  if (status.neighbor_count === 0 && (isScreen || !status.command_reachable)) {
-    return ["down", "Out of contact. No other device is in range."];
+  if (isScreen && !contacts.byId) return ["warning", "Connecting…"];
+  if (contacts.isIsolated) {
+    return [
+      "down",
+      `Out of contact. ${isScreen ? "No guard is reached." : "No other device is in range."}`,
+    ];
   }
+  if (status.disk_error) return ["down", `Alerts cannot be saved: ${status.disk_error}`];
   if (!status.command_reachable) return ["warning", "Command not reachable. Nearby guards only."];
   if (!status.alerts_current) return ["warning", "Catching up on alerts…"];
   if (isScreen) return ["ok", "Connected"];

@@ -1,55 +1,76 @@
 import { AlertLog } from "../alerts/alert-log.js";
 import { DeliveryTracker } from "../alerts/delivery-tracker.js";
 import { Outbox } from "../alerts/outbox.js";
-import { ignoreDisconnection } from "../api/connection.js";
-import { Roster } from "../api/roster.js";
+import { Contacts } from "../api/contacts.js";
 import { Cues } from "../media/cues.js";
 import { OPUS } from "../media/opus.js";
 import { Transmitter } from "../media/transmitter.js";
 import { VoicePlayer } from "../media/voice-player.js";
-import { getElement } from "./dom.js";
+import { getElement, throttleRender } from "./dom.js";
+import { installInputGuard } from "./input-guard.js";
+import { createLinkStatus } from "./link-status.js";
+import { cachePageFiles } from "./offline.js";
 import { connectToNode } from "./startup.js";
+
+/** Ages and countdowns change without an event. */
+const CLOCK_INTERVAL_MS = 1000;
 
 /** @typedef {Awaited<ReturnType<typeof createSession>>} Session */
 
 /**
- * Connects to the node and builds a page.
- * @param {(session: Session) => void} buildPage
+ * Connects to the node, builds a page, and renders it whenever anything that it shows changes.
+ * @param {number} renderIntervalMs the least time between two renders
+ * @param {(session: Session) => (() => void)[]} buildPage returns the render function of each view
  */
-export async function startPage(buildPage) {
+export async function startPage(renderIntervalMs, buildPage) {
   if (!("VideoDecoder" in window)) {
     getElement("startup").textContent =
       "This page needs a Chromium-based browser, and an address that is localhost or HTTPS.";
     return;
   }
-  const session = await createSession();
-  buildPage(session);
-  getElement("startup").hidden = true;
+  const render = () => renderers.forEach((renderer) => renderer());
+  const session = await createSession(throttleRender(render, renderIntervalMs));
+  const renderers = [createLinkStatus(session), ...buildPage(session)];
+  const { connection, roster, contacts, log, outbox, deliveries, requestRender } = session;
+  for (const source of [roster, contacts, log, outbox, deliveries]) {
+    source.on("change", requestRender);
+  }
+  connection.on("status", requestRender);
+  connection.on("close", requestRender);
+  setInterval(requestRender, CLOCK_INTERVAL_MS);
   // The connection opened before its listeners existed.
-  if (session.connection.isOpen) session.connection.emit("open");
+  if (connection.isOpen) connection.emit("open");
+  render();
+  getElement("startup").hidden = true;
+  installInputGuard();
   holdWakeLock();
   document.addEventListener("visibilitychange", holdWakeLock);
+  cachePageFiles().catch((error) => console.info("Cannot cache the page:", error.message));
 }
 
-/** Creates the services that both pages use. */
-async function createSession() {
-  const { connection, status } = await connectToNode();
-  const roster = new Roster();
-  const loadRoster = () => connection.call("get_roster").then((result) => roster.update(result));
-  // Resolutions and orders are interpreted by the sender's role, so the roster comes first.
-  await loadRoster().catch(() => location.reload());
-  connection.on("open", () => loadRoster().catch(ignoreDisconnection));
+/**
+ * Creates the services that both pages use.
+ * @param {() => void} requestRender
+ */
+async function createSession(requestRender) {
+  const { connection, device, roster } = await connectToNode();
+  const contacts = new Contacts(connection, roster, device.role === "screen");
+  const log = new AlertLog(connection, roster);
+  const outbox = new Outbox(connection, log, localStorage, device.id);
+  addEventListener("storage", (event) => outbox.onStorageChanged(event));
   const audio = createAudioContext();
   return {
     connection,
-    device: status,
+    device,
     roster,
-    log: new AlertLog(connection, roster),
-    outbox: new Outbox(connection, localStorage, status.id),
-    deliveries: new DeliveryTracker(connection),
+    contacts,
+    log,
+    outbox,
+    requestRender,
+    deliveries: new DeliveryTracker(connection, log),
     cues: new Cues(audio),
     voicePlayer: new VoicePlayer(connection, audio),
-    transmitter: new Transmitter(connection),
+    transmitter: new Transmitter(connection, contacts),
   };
 }
 

@@ -1,9 +1,18 @@
-import { Connection } from "../api/connection.js";
+import { Connection, ignoreDisconnection } from "../api/connection.js";
+import { Roster } from "../api/roster.js";
+import { StoredValue } from "../api/stored-value.js";
 import { getElement, setText } from "./dom.js";
-/** @import {Status} from "../api/types.d.ts" */
+/** @import {Device} from "../api/types.d.ts" */
 
 const TOKEN_KEY = "token";
 const MESSAGE_INTERVAL_MS = 500;
+
+/**
+ * @typedef {object} Snapshot what a page needs in order to start while its node is down
+ * @property {string} token
+ * @property {Pick<Device, "id" | "role">} device
+ * @property {Parameters<Roster["update"]>[0]} roster
+ */
 
 /** Moves the token from the URL fragment to local storage, out of sight on a shared screen. */
 function readToken() {
@@ -26,17 +35,42 @@ export function describeDisconnection(connection) {
 }
 
 /**
- * Resolves once the node answers, and until then shows why it does not.
- * @returns {Promise<{connection: Connection, status: Status}>}
+ * Resolves with the device's identity and a roster that follows the node's. If the node is down,
+ * both are those of the last connection with this token. Without one, it shows why it waits.
  */
 export async function connectToNode() {
   addEventListener("hashchange", () => location.reload());
-  const connection = new Connection(readToken());
-  const timer = setInterval(
-    () => setText(getElement("startup"), describeDisconnection(connection)),
-    MESSAGE_INTERVAL_MS,
-  );
-  const status = await new Promise((resolve) => connection.on("status", resolve));
+  const token = readToken();
+  const connection = new Connection(token);
+  const roster = new Roster();
+  const snapshot = new StoredValue(localStorage, "snapshot", /** @type {Snapshot?} */ (null));
+  /** @type {PromiseWithResolvers<Snapshot["device"]>} */
+  const identity = Promise.withResolvers();
+  connection.on("open", loadRoster);
+  connection.on("roster_changed", loadRoster);
+  const timer = setInterval(() => {
+    if (connection.isOpen) return;
+    setText(getElement("startup"), describeDisconnection(connection));
+    if (snapshot.value?.token !== token) return;
+    roster.update(snapshot.value.roster);
+    identity.resolve(snapshot.value.device);
+  }, MESSAGE_INTERVAL_MS);
+
+  const device = await identity.promise;
   clearInterval(timer);
-  return { connection, status };
+  roster.on("change", () => {
+    const { id, role } = connection.status ?? device;
+    if (id !== device.id || role !== device.role) location.replace("./" + location.search);
+  });
+  return { connection, device, roster };
+
+  function loadRoster() {
+    const { status } = connection;
+    if (!status) return;
+    connection.call("get_roster").then((result) => {
+      snapshot.value = { token, device: { id: status.id, role: status.role }, roster: result };
+      roster.update(result);
+      identity.resolve(snapshot.value.device);
+    }, ignoreDisconnection);
+  }
 }

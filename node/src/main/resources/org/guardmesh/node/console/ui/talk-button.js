@@ -1,5 +1,6 @@
 import { fillSlots, setState } from "./dom.js";
 import { bindPress } from "./hold-button.js";
+import { describeTalkgroup } from "./labels.js";
 /** @import {TalkRequest} from "../media/transmitter.js" */
 /** @import {Session} from "./session.js" */
 
@@ -10,8 +11,15 @@ const REFUSAL_LABELS = {
   time_limit: "Time limit: release and hold again",
   forbidden: "Not allowed on this talkgroup",
   no_microphone: "Microphone unavailable",
+  no_airtime: "Not heard: the radio is overloaded",
+  isolated: "Not heard: nobody is in range",
   node_down: "Node not running",
 };
+
+/** @param {string} reason */
+export function describeRefusal(reason) {
+  return REFUSAL_LABELS[reason] ?? reason;
+}
 
 /**
  * Plays the granted, busy and preempted cues.
@@ -47,19 +55,19 @@ export function bindTalkButton({ transmitter }, button, getRequest) {
 }
 
 /**
- * Shows the floor's state on a talk button.
+ * Shows the floor's state on a talk button while it is held.
  * @param {HTMLElement} button has the slot `action`
- * @param {Session["transmitter"] | undefined} transmitter undefined if another button is in use
+ * @param {Session["transmitter"]} transmitter
  * @param {string} idleLabel
  */
-export function renderTalkButton(button, transmitter, idleLabel) {
-  let [state, action] = ["idle", idleLabel];
-  if (transmitter?.isTalking) {
+export function renderTalkButton(button, { isTalking, refusal }, idleLabel) {
+  let [state, action] = ["waiting", "Wait…"];
+  if (!button.matches(".pressed")) {
+    [state, action] = ["idle", idleLabel];
+  } else if (isTalking) {
     [state, action] = ["talking", "Speak now"];
-  } else if (transmitter?.refusal) {
-    [state, action] = ["refused", REFUSAL_LABELS[transmitter.refusal] ?? transmitter.refusal];
-  } else if (transmitter?.request) {
-    [state, action] = ["waiting", "Wait…"];
+  } else if (refusal) {
+    [state, action] = ["refused", describeRefusal(refusal)];
   }
   setState(button, state);
   fillSlots(button, { action });
@@ -72,6 +80,6 @@ export function renderTalkButton(button, transmitter, idleLabel) {
 export function describeTalkers({ voicePlayer, roster }) {
   const talkers = voicePlayer.getTalkers();
   return talkers
-    .map(({ source, talkgroup }) => `${roster.getName(source)} on ${talkgroup}`)
+    .map(({ source, talkgroup }) => `${roster.getName(source)} on ${describeTalkgroup(talkgroup)}`)
     .join(", ");
 }

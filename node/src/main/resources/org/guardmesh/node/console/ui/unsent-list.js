@@ -1,74 +1,62 @@
 import { fillSlots } from "./dom.js";
 import { formatCount, formatTitle } from "./labels.js";
 import { ListView } from "./list-view.js";
+import { describeQueuedState, getQueuedSubmissions } from "./progress.js";
 /** @import {Submission} from "../alerts/outbox.js" */
 /** @import {Session} from "./session.js" */
 
+/** A healthy node stores a draft sooner, so that its row would only flicker. */
 const SYNC_TIMEOUT_MS = 1000;
 const KIND_LABELS = { order: "Order", acknowledge: "Acknowledgement", resolve: "Resolution" };
 
-/** @typedef {{title: string, reason: string, submissions: Submission[]}} UnsentGroup */
-
 /**
- * Lists the records that the node has not stored, with the reason, and lets the user discard them.
+ * Lists the drafts that the node has not stored, with the reason. Equal ones share a row.
  * @param {Session} session
+ * @param {(submission: Submission) => boolean} isListed false for drafts that another view shows
  * @returns {() => void} the render function
  */
-export function createUnsentList({ outbox, connection, log, device }) {
-  /** @type {ListView<UnsentGroup>} */
+export function createUnsentList(session, isListed = () => true) {
+  const { outbox, connection } = session;
+  /** @type {ListView<Submission[]>} */
   const list = new ListView("unsent", {
-    getKey: ({ title, reason }) => title + reason,
-    updateRow: (row, { title, reason, submissions }) =>
+    getKey: ([first]) => first.requestId,
+    updateRow: (row, submissions) => {
+      const [first] = submissions;
+      const suffix =
+        submissions.length > 1 ? ` (${formatCount(submissions.length, "record")})` : "";
       fillSlots(row, {
-        title:
-          submissions.length > 1
-            ? `${title} (${formatCount(submissions.length, "record")})`
-            : title,
-        reason: submissions[0].isExpired
-          ? `Not sent: ${reason}`
-          : `Not saved yet: ${reason}. Retrying.`,
-        retry: submissions[0].isExpired === true,
+        title: describeDraft(first) + suffix,
+        reason: describeQueuedState(session, first),
+        renew: first.isExpired === true && !first.isWithdrawn,
         discard: submissions.every(isDiscardable),
-      }),
+      });
+    },
     actions: {
-      retry: ({ submissions }) => submissions.forEach((submission) => outbox.retry(submission)),
-      discard: ({ submissions }) =>
-        submissions.forEach(({ requestId }) => outbox.remove(requestId)),
+      renew: (submissions) => submissions.forEach((submission) => outbox.renew(submission)),
+      discard: (submissions) => submissions.forEach((submission) => outbox.withdraw(submission)),
     },
   });
 
   return () => {
-    /** @type {Map<string, UnsentGroup>} */
-    const groups = new Map();
-    for (const submission of outbox.getSubmissions()) {
-      const reason = submission.refusal ?? describeDelay(submission);
-      if (!reason) continue;
-      const title = describeDraft(submission);
-      const group = groups.get(title + reason) ?? { title, reason, submissions: [] };
-      group.submissions.push(submission);
-      groups.set(title + reason, group);
-    }
+    const overdue = getQueuedSubmissions(session)
+      .filter(isListed)
+      .filter(
+        ({ createdAtMs }) => !connection.isOpen || Date.now() - createdAtMs > SYNC_TIMEOUT_MS,
+      );
+    const groups = Map.groupBy(
+      overdue,
+      (submission) => describeDraft(submission) + describeQueuedState(session, submission),
+    );
     list.render([...groups.values()]);
   };
-
-  /**
-   * An alert appears in the log once its node has synced it, which a failing disk prevents.
-   * @param {Submission} submission
-   */
-  function describeDelay({ draft, createdAtMs, requestId }) {
-    if (!connection.isOpen) return "the node is not running";
-    const isOverdue = draft.kind !== "acknowledge" && Date.now() - createdAtMs > SYNC_TIMEOUT_MS;
-    return isOverdue && !log.hasRequest(device.id, requestId) ? "the node has not stored it" : "";
-  }
 }
 
 /**
- * A record that the node has accepted cannot be recalled, and one stray touch must not discard a
- * call for help.
+ * An alert or order that the node has accepted can be cancelled, but a response cannot.
  * @param {Submission} submission
  */
-function isDiscardable({ id, draft, isExpired }) {
-  return isExpired || (!id && !(draft.kind === "alert" && draft.emergency));
+function isDiscardable({ draft, isTransmitted, isWithdrawn }) {
+  return !isWithdrawn && (!isTransmitted || draft.kind === "alert" || draft.kind === "order");
 }
 
 /** @param {Submission} submission */

@@ -1,57 +1,44 @@
-import { getElement, setText } from "../ui/dom.js";
+import { Alarm } from "../media/alarm.js";
+import { getElement, setNotice, setState } from "../ui/dom.js";
 import { formatDuration } from "../ui/labels.js";
-/** @import {Incident} from "../alerts/incidents.js" */
+import { shrinkEnlarged } from "./enlargement.js";
+/** @import {Entry} from "../api/types.d.ts" */
 /** @import {Session} from "../ui/session.js" */
 /** @import {WallState} from "./wall-state.js" */
 
-const ESCALATION_DELAY_MS = 15_000;
+export const ESCALATION_DELAY_MS = 15_000;
 const ALARM_INTERVAL_MS = 5000;
 
 /**
- * Returns how long an incident's oldest unacknowledged emergency has been on this screen, if that
- * is long enough to escalate. No sender's wall clock is involved.
- * @param {Session} session
- * @param {Incident} incident
- */
-export function getEscalatedWaitMs({ log }, { unacknowledged }) {
-  const waitMs = unacknowledged
-    .filter(({ emergency }) => emergency)
-    .reduce((maxMs, alert) => Math.max(maxMs, log.getTimeSinceArrivalMs(alert)), 0);
-  return waitMs >= ESCALATION_DELAY_MS ? waitMs : 0;
-}
-
-/**
- * Sounds once for each new emergency. If no screen acknowledges it, a banner flashes and the sound
- * repeats until one does.
+ * Announces each unacknowledged emergency with a sound and a banner, and uncovers the tiles and the
+ * map for it. After 15 s the banner flashes and the sound repeats, until a screen acknowledges it.
  * @param {Session} session
  * @param {WallState} state
  * @returns {() => void} the render function
  */
-export function createEscalation(session, state) {
-  const banner = getElement("escalation");
-  let nextAlarmMs = 0;
-  session.log.on("live", ({ kind, emergency }) => {
-    if (kind === "alert" && emergency) session.cues.play("emergency");
-  });
+export function createEscalation({ connection, cues }, state) {
+  const alarm = new Alarm(cues, "emergency");
+  /** @type {Set<Entry>} Longest waiting first. */
+  let announced = new Set();
+  getElement("escalation").onclick = () => state.selectAlert([...announced].at(0));
 
   return () => {
-    const [longest, ...others] = state
-      .getOpenIncidents()
-      .map((incident) => ({ incident, waitMs: getEscalatedWaitMs(session, incident) }))
-      .filter(({ waitMs }) => waitMs > 0)
-      .sort((a, b) => b.waitMs - a.waitMs);
-    banner.hidden = !longest;
-    if (!longest) return;
-    const { incident, waitMs } = longest;
-    const suffix = others.length > 0 ? `, and ${others.length} more` : "";
-    setText(
-      banner,
-      `Emergency in ${incident.zone} not acknowledged for ${formatDuration(waitMs)}${suffix}`,
+    const alerts = state.unacknowledgedEmergencies.toSorted(
+      (a, b) => a.received_at_ms - b.received_at_ms,
     );
-    banner.onclick = () => state.selectIncident(incident);
-    if (performance.now() >= nextAlarmMs) {
-      nextAlarmMs = performance.now() + ALARM_INTERVAL_MS;
-      session.cues.play("emergency");
-    }
+    if (alerts.some((alert) => !announced.has(alert))) shrinkEnlarged();
+    announced = new Set(alerts);
+    if (alerts.length === 0) return setNotice("escalation", "");
+    const [oldest] = alerts;
+    const waitMs = connection.getAgeMs(oldest);
+    const isEscalated = waitMs >= ESCALATION_DELAY_MS;
+    const subject =
+      alerts.length > 1 ? `${alerts.length} emergencies` : `Emergency in ${oldest.sender_zone}`;
+    setNotice(
+      "escalation",
+      `${subject} not acknowledged for ${alerts.length > 1 ? "up to " : ""}${formatDuration(waitMs)}`,
+    );
+    setState(getElement("escalation"), isEscalated ? "escalated" : "new");
+    alarm.update(alerts, isEscalated ? ALARM_INTERVAL_MS : Infinity);
   };
 }

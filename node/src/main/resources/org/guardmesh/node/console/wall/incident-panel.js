@@ -1,178 +1,74 @@
-import { fillSlots, getElement, getSlot, setState, setText } from "../ui/dom.js";
-import {
-  describeProgress,
-  formatCount,
-  formatDuration,
-  formatTime,
-  formatTitle,
-} from "../ui/labels.js";
+import { fillSlots, getElement, setNotice, setText } from "../ui/dom.js";
 import { ListView } from "../ui/list-view.js";
-import { getEscalatedWaitMs } from "./escalation.js";
-import { createMatcher } from "./search.js";
-/** @import {Incident} from "../alerts/incidents.js" */
+import { RowLimit } from "../ui/row-limit.js";
+import { renderAlert } from "./alert-row.js";
+import { submitResponses } from "./operator.js";
+import { createMatcher, createSearchText } from "./search.js";
 /** @import {Entry} from "../api/types.d.ts" */
 /** @import {Session} from "../ui/session.js" */
-/** @import {TileGrid} from "./tile-grid.js" */
 /** @import {WallState} from "./wall-state.js" */
 
-const MAX_INCIDENT_ROWS = 60;
-const MAX_ALERT_ROWS = 40;
-const OPERATOR_KEY = "operator";
-
 /**
- * The incident list with its search, and the selected incident's alerts. Resolve is offered only
- * for the selection, because a list row can move under the pointer.
+ * Lists every open emergency, whatever the search, and below them the other alerts that match it.
  * @param {Session} session
  * @param {WallState} state
- * @param {TileGrid} grid
  * @returns {() => void} the render function
  */
-export function createIncidentPanel(session, state, grid) {
-  const { roster, outbox } = session;
+export function createIncidentPanel(session, state) {
   const search = getElement("search", HTMLInputElement);
-  const operator = getElement("operator", HTMLInputElement);
-  /** @type {Incident | undefined} As last rendered: an action covers only the alerts on show. */
-  let selection;
-  let results = { incidents: state.incidents, query: "", matches: state.incidents };
-
-  /** @type {ListView<Incident>} */
-  const incidentList = new ListView("incidents", {
-    getKey: ({ id }) => id,
-    updateRow: updateIncidentRow,
-    actions: {
-      select: (incident) => state.selectIncident(incident),
-      acknowledge: (incident) => submitResponses("acknowledge", incident.unacknowledged),
-    },
-  });
-  /** @type {ListView<Entry>} */
-  const alertList = new ListView("alerts", {
-    getKey: ({ id }) => id,
-    updateRow: updateAlertRow,
-    actions: { watch: ({ sender }) => grid.openTile(sender, "operator") },
-  });
-  operator.value = localStorage.getItem(OPERATOR_KEY) ?? "";
-  operator.onchange = () => localStorage.setItem(OPERATOR_KEY, operator.value);
+  const rowLimit = new RowLimit("more-incidents", render);
+  const [emergencyList, otherList] = ["emergencies", "incidents"].map(createList);
+  /** @type {WeakMap<Entry, string>} */
+  const searchTexts = new WeakMap();
   search.oninput = render;
-  state.on("select", render);
-  getElement("acknowledge").onclick = () =>
-    submitResponses("acknowledge", selection?.unacknowledged ?? []);
-  getElement("resolve").onclick = () => submitResponses("resolve", selection?.alerts ?? []);
-  getElement("deselect").onclick = () => state.selectIncident(undefined);
   return render;
 
+  /** @param {string} name */
+  function createList(name) {
+    return new ListView(name, {
+      templateId: "incidents-row",
+      getKey: (/** @type {Entry} */ { id }) => id,
+      updateRow: (row, alert) => {
+        row.ariaCurrent = String(alert === state.selectedAlert);
+        fillSlots(row, { acknowledge: renderAlert(session, row, alert) === "open" });
+      },
+      actions: {
+        select: (alert) => state.selectAlert(alert),
+        acknowledge: (alert) => submitResponses(session, "acknowledge", [alert]),
+      },
+    });
+  }
+
   function render() {
-    selection = state.findSelectedIncident();
-    if (results.incidents !== state.incidents || results.query !== search.value) {
-      const isMatch = createAlertMatcher();
-      const matches = state.incidents.filter(({ alerts }) => alerts.some(isMatch));
-      results = { incidents: state.incidents, query: search.value, matches };
-    }
-    const { matches } = results;
-    const open = state.getOpenIncidents();
-    const waitingCount = open.filter(({ unacknowledged }) => unacknowledged.length > 0).length;
+    const { emergencies, unacknowledgedEmergencies, openReports, resolvedAlerts } = state;
+    const matcher = createMatcher(search.value);
+    const isMatch = (/** @type {Entry} */ alert) => !matcher || matcher(getSearchText(alert));
+    const ordered = [...new Set([...unacknowledgedEmergencies, ...emergencies])];
+    const matchingEmergencies = ordered.filter(isMatch);
+    emergencyList.render([...matchingEmergencies, ...ordered]);
+    const matches = [...openReports, ...resolvedAlerts].filter(isMatch);
+    otherList.render(rowLimit.apply(matches));
+
+    const openCount = emergencies.length + openReports.length;
+    const waitingCount =
+      unacknowledgedEmergencies.length +
+      openReports.filter((alert) => !session.log.findAcknowledgement(alert)).length;
+    const summary = `${openCount} open, ${waitingCount} not acknowledged`;
     setText(
       getElement("incident-summary"),
-      `${open.length} open, ${waitingCount} not acknowledged`,
+      session.log.isCurrent ? summary : `${openCount} open, not up to date`,
     );
-    incidentList.render(matches.slice(0, MAX_INCIDENT_ROWS));
-    const emptyLabel = search.value ? "No alert matches" : "No incidents";
-    setText(
-      getElement("incident-overflow"),
-      matches.length > 0 ? describeOverflow(matches.length - MAX_INCIDENT_ROWS) : emptyLabel,
-    );
-    renderDetail();
+    const emptyLabel = matcher ? "No alert matches" : "No alerts";
+    setNotice("no-incidents", matches.length + matchingEmergencies.length > 0 ? "" : emptyLabel);
   }
 
-  function renderDetail() {
-    const detail = getElement("detail");
-    detail.hidden = !selection;
-    if (!selection) return;
-    const matches = selection.alerts.filter(createAlertMatcher());
-    const alerts = matches.length > 0 ? matches : selection.alerts;
-    const ordered = alerts.toReversed().sort((a, b) => Number(b.emergency) - Number(a.emergency));
-    fillSlots(detail, {
-      title: `${describeIncident(selection)} · ${formatCount(selection.alerts.length, "alert")}`,
-      overflow: describeOverflow(alerts.length - MAX_ALERT_ROWS),
-    });
-    getElement("acknowledge", HTMLButtonElement).disabled = selection.unacknowledged.length === 0;
-    getElement("resolve", HTMLButtonElement).disabled = selection.isResolved;
-    alertList.render(ordered.slice(0, MAX_ALERT_ROWS));
+  /** @param {Entry} alert */
+  function getSearchText(alert) {
+    const { sender_name, sender_zone, emergency, type, text } = alert;
+    const searchText =
+      searchTexts.get(alert) ??
+      createSearchText(sender_name, sender_zone, emergency ? "emergency" : "", type, text);
+    searchTexts.set(alert, searchText);
+    return searchText;
   }
-
-  /** @returns {(alert: Entry) => boolean} */
-  function createAlertMatcher() {
-    const isMatch = createMatcher(search.value);
-    if (!isMatch) return () => true;
-    return ({ sender, type, text, emergency }) =>
-      isMatch(
-        `${roster.getName(sender)} ${roster.getZone(sender)} ${emergency ? "emergency" : ""} ${type} ${text}`,
-      );
-  }
-
-  /**
-   * @param {HTMLElement} row
-   * @param {Incident} incident
-   */
-  function updateIncidentRow(row, incident) {
-    const { headline, alerts, unacknowledged, updatedAtMs } = incident;
-    const waitMs = getEscalatedWaitMs(session, incident);
-    let progress = describeProgress(session, headline);
-    if (unacknowledged.length > 0) {
-      const label = waitMs > 0 ? `Unanswered for ${formatDuration(waitMs)}` : "";
-      progress = { state: waitMs > 0 ? "escalated" : "open", label };
-    }
-    setState(row, unacknowledged.some(({ emergency }) => emergency) ? "emergency" : progress.state);
-    setState(getSlot(row, "progress"), progress.state);
-    row.ariaCurrent = String(incident === selection);
-    const origin =
-      alerts.length > 1 ? formatCount(alerts.length, "alert") : roster.getName(headline.sender);
-    fillSlots(row, {
-      title: describeIncident(incident),
-      text: headline.text,
-      summary: `${origin} · ${formatTime(updatedAtMs)}`,
-      progress: progress.label,
-      acknowledge: unacknowledged.length > 0,
-    });
-  }
-
-  /**
-   * @param {HTMLElement} row
-   * @param {Entry} alert
-   */
-  function updateAlertRow(row, alert) {
-    const { position, created_at_ms, late } = alert;
-    const location = position
-      ? `${position.source} position, ${formatDuration(position.age_ms)} old`
-      : "assigned post";
-    const progress = describeProgress(session, alert);
-    setState(getSlot(row, "progress"), progress.state);
-    fillSlots(row, {
-      title: `${formatTitle(alert)} · ${roster.getName(alert.sender)}`,
-      text: alert.text,
-      origin: `${formatTime(created_at_ms)}${late ? " (arrived late)" : ""} · ${location}`,
-      progress: progress.label,
-    });
-  }
-
-  /**
-   * @param {"acknowledge" | "resolve"} kind
-   * @param {Entry[]} alerts
-   */
-  function submitResponses(kind, alerts) {
-    const pendingSubjects = outbox.getPendingSubjects(kind);
-    for (const { id } of alerts) {
-      if (!pendingSubjects.has(id))
-        outbox.submit({ kind, subject: id, text: operator.value.trim() });
-    }
-  }
-}
-
-/** @param {Incident} incident */
-function describeIncident({ zone, headline }) {
-  return `${zone} · ${formatTitle(headline)}`;
-}
-
-/** @param {number} hiddenCount */
-function describeOverflow(hiddenCount) {
-  return hiddenCount > 0 ? `${hiddenCount.toLocaleString("en")} more: search to find them` : "";
 }

@@ -1,82 +1,142 @@
-import { EVERYONE } from "../api/roster.js";
-import { fillSlots, getElement, setOptions, setState, setText } from "../ui/dom.js";
-import { bindHold } from "../ui/hold-button.js";
-import { formatCount, formatTime } from "../ui/labels.js";
+import { compareNames } from "../api/roster.js";
+import { fillSlots, getElement, getSlot, setState, setText, setVisible } from "../ui/dom.js";
+import { describeAudience, describeTime } from "../ui/labels.js";
 import { ListView } from "../ui/list-view.js";
-/** @import {Entry} from "../api/types.d.ts" */
+import { bindEnlargement, enlargeElement } from "./enlargement.js";
+import { submitResponses } from "./operator.js";
+import { createMatcher, createSearchText } from "./search.js";
+/** @import {Entry, GuardIdentity} from "../api/types.d.ts" */
 /** @import {Session} from "../ui/session.js" */
 
-/** The recipients have no default, so that an evacuation cannot go to the wrong ones unnoticed. */
-const NO_TARGET = "Send to…";
+/** With this few names in all, every zone is expanded. */
+const MAX_EXPANDED_NAMES = 60;
+
+/** @typedef {GuardIdentity & {isConfirmed: boolean}} Recipient */
 
 /**
- * Sends orders, and lists the open ones with the guards who have not confirmed.
+ * Lists the open orders, and the recipients of a chosen one by zone. Ending an order takes a hold.
  * @param {Session} session
  * @returns {() => void} the render function
  */
-export function createOrderPanel({ log, roster, outbox }) {
-  const text = getElement("order-text", HTMLInputElement);
-  const target = getElement("order-target", HTMLSelectElement);
-  const sendButton = getElement("send-order", HTMLButtonElement);
+export function createOrderPanel(session) {
+  const { log, roster } = session;
+  const [panel, sizeButton] = [getElement("order-panel"), getElement("enlarge-orders")];
+  const search = getElement("recipient-search", HTMLInputElement);
+  /** @type {Entry | undefined} */
+  let selectedOrder;
+  /** @type {Set<string>} */
+  const expandedZones = new Set();
+  let isAllExpanded = false;
+
   /** @type {ListView<Entry>} */
-  const list = new ListView("orders", {
+  const orderList = new ListView("orders", {
     getKey: ({ id }) => id,
-    updateRow,
+    updateRow: updateOrderRow,
     actions: {
-      expand: () => setTimeout(render),
-      end: ({ id }) => outbox.submit({ kind: "resolve", subject: id }),
+      select: (order) => {
+        selectedOrder = order;
+        enlargeElement(panel, sizeButton);
+        render();
+      },
+      end: (order) => submitResponses(session, "resolve", [order]),
     },
   });
-  text.oninput = target.onchange = render;
-  bindHold(sendButton, () => {
-    if (!text.value.trim()) return text.focus();
-    if (target.value === NO_TARGET) return target.focus();
-    outbox.submit({
-      kind: "order",
-      emergency: true,
-      subject: target.value,
-      text: text.value.trim(),
-    });
-    text.value = "";
-    target.value = NO_TARGET;
+  /** @type {ListView<[string, Recipient[]]>} */
+  const zoneList = new ListView("recipient-zones", {
+    getKey: ([zone]) => zone,
+    updateRow: updateZoneRow,
+    actions: {
+      expand: ([zone]) => {
+        if (!expandedZones.delete(zone)) expandedZones.add(zone);
+        render();
+      },
+    },
   });
+  bindEnlargement(panel, sizeButton);
+  search.oninput = render;
   return render;
 
   function render() {
-    const targets = new Set([NO_TARGET, EVERYONE, ...roster.talkgroups.map(({ name }) => name)]);
-    setOptions(target, [...targets], NO_TARGET);
-    const audience = formatCount(getRecipients(target.value).length, "guard");
-    setText(
-      sendButton,
-      target.value === NO_TARGET ? "Hold to send" : `Hold to send to ${audience}`,
+    const orders = log.getOpenOrders().reverse();
+    selectedOrder = orders.find((order) => order === selectedOrder) ?? orders.at(0);
+    orderList.render(orders);
+    setVisible(getElement("recipients"), selectedOrder !== undefined && panel.matches(".enlarged"));
+    if (!selectedOrder || !panel.matches(".enlarged")) return;
+    const matcher = createMatcher(search.value);
+    const recipients = getRecipients(selectedOrder).filter(
+      ({ name, zone }) => !matcher || matcher(createSearchText(name, zone)),
     );
-    list.render(log.orders.filter((order) => !log.findResolution(order)).reverse());
+    isAllExpanded = recipients.length <= MAX_EXPANDED_NAMES;
+    setText(getElement("recipient-title"), selectedOrder.text);
+    zoneList.render(
+      [...Map.groupBy(recipients, ({ zone }) => zone)].sort(([a], [b]) => compareNames(a, b)),
+    );
   }
 
-  /** @param {string} talkgroup */
-  function getRecipients(talkgroup) {
-    return roster.guards.filter(({ id }) => roster.isAddressed(talkgroup, id));
+  /**
+   * Returns who has confirmed, as they were known then, and who else the order addresses now.
+   * @param {Entry} order
+   * @returns {Recipient[]}
+   */
+  function getRecipients(order) {
+    const confirmations = log.getConfirmations(order);
+    const unconfirmed = roster
+      .getRecipients(order.subject)
+      .filter(({ id }) => !confirmations.has(id))
+      .map(({ id, name }) => ({ id, name, zone: roster.getZone(id), isConfirmed: false }));
+    return [
+      ...unconfirmed,
+      ...[...confirmations.values()].map((guard) => ({ ...guard, isConfirmed: true })),
+    ];
   }
 
   /**
    * @param {HTMLElement} row
    * @param {Entry} order
    */
-  function updateRow(row, order) {
-    const recipients = getRecipients(order.subject);
-    const confirmations = log.getConfirmations(order);
-    const unconfirmed = recipients.filter(({ id }) => !confirmations.has(id));
-    const isExpanded = row.querySelector("details")?.open;
-    const audience = order.subject === EVERYONE ? "everyone" : order.subject;
-    setState(row, unconfirmed.length === 0 ? "confirmed" : "open");
+  function updateOrderRow(row, order) {
+    showSummary(row, "", getRecipients(order));
     fillSlots(row, {
       text: order.text,
-      origin: `To ${audience} · ${roster.getName(order.sender)} · ${formatTime(order.created_at_ms)}`,
-      summary:
-        unconfirmed.length === 0
-          ? `All ${recipients.length} confirmed`
-          : `${unconfirmed.length} of ${recipients.length} not confirmed`,
-      unconfirmed: isExpanded ? unconfirmed.map(({ name }) => name).join(", ") : "",
+      origin: `To ${describeAudience(roster, order.subject)} · ${order.sender_name} · ${describeTime(order)}`,
     });
   }
+
+  /**
+   * @param {HTMLElement} row
+   * @param {[string, Recipient[]]} group
+   */
+  function updateZoneRow(row, [zone, recipients]) {
+    const isExpanded = isAllExpanded || expandedZones.has(zone);
+    const listNames = (/** @type {string} */ label, /** @type {boolean} */ isConfirmed) => {
+      const names = recipients
+        .filter((guard) => guard.isConfirmed === isConfirmed)
+        .map(({ name }) => name);
+      return isExpanded && names.length > 0 ? `${label}: ${names.join(", ")}` : "";
+    };
+    showSummary(row, `${zone}: `, recipients);
+    getSlot(row, "summary").ariaExpanded = String(isExpanded);
+    fillSlots(row, {
+      unconfirmed: listNames("Not confirmed", false),
+      confirmed: listNames("Confirmed", true),
+    });
+  }
+}
+
+/**
+ * @param {HTMLElement} row has the slot `summary`
+ * @param {string} prefix
+ * @param {Recipient[]} recipients
+ */
+function showSummary(row, prefix, recipients) {
+  const waitingCount = recipients.filter(({ isConfirmed }) => !isConfirmed).length;
+  const isComplete = recipients.length > 0 && waitingCount === 0;
+  const incompleteLabel =
+    waitingCount > 0
+      ? `${waitingCount} of ${recipients.length} not confirmed`
+      : "Addresses no guard";
+  setState(row, isComplete ? "confirmed" : "open");
+  fillSlots(row, {
+    summary: prefix + (isComplete ? `All ${recipients.length} confirmed` : incompleteLabel),
+  });
 }

@@ -1,5 +1,14 @@
-import { EVERYONE } from "../api/roster.js";
-import { fillSlots, getElement, getSlot, setOptions, setState, setText } from "../ui/dom.js";
+import { EVERYONE, getEmergencyChannel } from "../api/roster.js";
+import { StoredValue } from "../api/stored-value.js";
+import {
+  fillSlots,
+  getElement,
+  getSlot,
+  setNotice,
+  setOptions,
+  setState,
+  setText,
+} from "../ui/dom.js";
 import { ListView } from "../ui/list-view.js";
 import {
   bindTalkButton,
@@ -7,33 +16,29 @@ import {
   describeTalkers,
   renderTalkButton,
 } from "../ui/talk-button.js";
+import { getSenders } from "./tile-selection.js";
 /** @import {Session} from "../ui/session.js" */
 /** @import {WallState} from "./wall-state.js" */
 
-/** Bounds the zones that open emergencies add, since a mix of many talkers is unintelligible. */
-const MAX_EMERGENCY_ZONES = 4;
+/** A mix of more open microphones than this is noise, and would take the airtime of their video. */
+const MAX_EMERGENCY_CHANNELS = 16;
 
 /**
- * Selects the talkgroups to hear and the one to talk to. The zones of the most urgent emergencies
- * are heard as well, because a guard's open microphone transmits there.
+ * Selects the talkgroups to hear and the one to talk to. The channels of the selected emergency and
+ * of the newest ones are always heard.
  * @param {Session} session
  * @param {WallState} state
  * @returns {() => void} the render function
  */
 export function createRadioPanel(session, state) {
-  const { connection, roster, device, transmitter, voicePlayer } = session;
+  const { roster, device, log, transmitter, voicePlayer } = session;
   const select = getElement("talkgroup", HTMLSelectElement);
-  const storageKey = `listening/${device.id}`;
-  /** @type {Set<string>} */
-  const chosen = new Set(
-    JSON.parse(localStorage.getItem(storageKey) ?? "null") ?? roster.getTalkgroups(device.id),
+  const [talkButton, callButton] = [getElement("talk"), getElement("emergency-call")];
+  const chosen = new StoredValue(
+    localStorage,
+    `listening/${device.id}`,
+    /** @type {string[]?} */ (null),
   );
-  /** @type {Set<string>} Emergency zones that the operator has turned off. */
-  const muted = new Set();
-  /** @type {Set<string>} */
-  let listening = new Set();
-  /** @type {string | undefined} The talkgroups that the connected node was last given. */
-  let appliedNames;
 
   /** @type {ListView<string>} */
   const list = new ListView("talkgroups", {
@@ -41,63 +46,62 @@ export function createRadioPanel(session, state) {
     updateRow: (row, name) => {
       const isSpeaking = voicePlayer.getTalkers().some(({ talkgroup }) => talkgroup === name);
       fillSlots(row, { name });
-      getSlot(row, "name").ariaPressed = String(listening.has(name));
+      getSlot(row, "name").ariaPressed = String(
+        name === select.value || getChosen().includes(name),
+      );
       setState(getSlot(row, "name"), isSpeaking ? "speaking" : "idle");
     },
     actions: { toggle: toggleTalkgroup },
   });
   bindTalkCues(session);
-  bindTalkButton(session, getElement("talk"), () => ({
-    talkgroup: select.value,
-    emergency: false,
-  }));
-  bindTalkButton(session, getElement("emergency-call"), () => ({
-    talkgroup: EVERYONE,
-    emergency: true,
-  }));
+  bindTalkButton(session, talkButton, () => ({ talkgroup: select.value, emergency: false }));
+  bindTalkButton(session, callButton, () => ({ talkgroup: EVERYONE, emergency: true }));
   select.onchange = render;
   transmitter.on("change", render);
   voicePlayer.on("change", render);
-  connection.on("open", () => (appliedNames = undefined));
+  // An open microphone starts with its alert, and does not wait for a render.
+  log.on("change", updateListening);
   return render;
+
+  function getChosen() {
+    return chosen.value ?? roster.getTalkgroups(device.id);
+  }
+
+  function getNames() {
+    return [...new Set([EVERYONE, ...roster.talkgroups.map(({ name }) => name)])];
+  }
 
   /** @param {string} name */
   function toggleTalkgroup(name) {
-    if (listening.has(name)) {
-      chosen.delete(name);
-      muted.add(name);
-    } else {
-      chosen.add(name);
-    }
-    localStorage.setItem(storageKey, JSON.stringify([...chosen]));
+    const others = getChosen().filter((other) => other !== name);
+    chosen.value = getChosen().includes(name) ? others : [...others, name];
     render();
   }
 
   function updateListening() {
-    const emergencies = state.getOpenIncidents().filter(({ headline }) => headline.emergency);
-    const zones = [...new Set(emergencies.map(({ zone }) => zone))];
-    muted.forEach((name) => zones.includes(name) || muted.delete(name));
-    const addedZones = zones.filter((zone) => !muted.has(zone)).slice(0, MAX_EMERGENCY_ZONES);
-    listening = new Set([...chosen, ...addedZones, select.value]);
-    const talkgroups = [...listening].sort();
-    if (appliedNames === talkgroups.join("\n")) return;
-    appliedNames = talkgroups.join("\n");
-    connection.send("set_talkgroups", { talkgroups });
+    const alerts = log.getOpenEmergencies().reverse();
+    const selection = alerts.filter((alert) => alert === state.selectedAlert);
+    const senders = [...new Set(getSenders([...selection, ...alerts]))];
+    voicePlayer.setTalkgroups([
+      ...getNames().filter((name) => getChosen().includes(name)),
+      ...senders.slice(0, MAX_EMERGENCY_CHANNELS).map(getEmergencyChannel),
+      select.value,
+    ]);
+    setNotice(
+      "unheard-emergencies",
+      senders.length > MAX_EMERGENCY_CHANNELS
+        ? `Hearing ${MAX_EMERGENCY_CHANNELS} of ${senders.length} emergencies: select one to hear it`
+        : "",
+    );
   }
 
   function render() {
-    const names = [...new Set([EVERYONE, ...roster.talkgroups.map(({ name }) => name)])];
-    setOptions(select, names, roster.getZone(device.id));
+    setOptions(select, getNames(), roster.getZone(device.id));
     updateListening();
-    list.render(names);
+    list.render(getNames());
     const talkers = describeTalkers(session);
     setText(getElement("talkers"), talkers && `Speaking: ${talkers}`);
-    const isEmergency = transmitter.request?.emergency;
-    renderTalkButton(getElement("talk"), isEmergency ? undefined : transmitter, "Hold to talk");
-    renderTalkButton(
-      getElement("emergency-call"),
-      isEmergency ? transmitter : undefined,
-      "Emergency call to all",
-    );
+    renderTalkButton(talkButton, transmitter, "Hold to talk");
+    renderTalkButton(callButton, transmitter, "Emergency call to all");
   }
 }

@@ -1,79 +1,94 @@
-import { fillSlots, getElement, setState, setText } from "../ui/dom.js";
-import { formatDuration } from "../ui/labels.js";
+import { fillSlots, getElement, getSlot, setNotice, setState, setText } from "../ui/dom.js";
 import { ListView } from "../ui/list-view.js";
-import { createMatcher } from "./search.js";
-/** @import {Contact, Device} from "../api/types.d.ts" */
+import { RowLimit } from "../ui/row-limit.js";
+import { bindEnlargement } from "./enlargement.js";
+import {
+  describeContact,
+  describeLocation,
+  getHealth,
+  hasDiskFault,
+  hasLowBattery,
+  HEALTH_STATES,
+  isReachable,
+} from "./guard-health.js";
+import { createMatcher, createSearchText } from "./search.js";
+/** @import {Device} from "../api/types.d.ts" */
 /** @import {Session} from "../ui/session.js" */
+/** @import {OrderForm} from "./order-form.js" */
 /** @import {WallState} from "./wall-state.js" */
 
-const MAX_ROWS = 60;
-
 /**
- * Says whether a guard is in contact, and if so what its position on the map is.
- * @param {Contact | undefined} contact
- */
-export function describeContact(contact) {
-  if (!contact) return "not heard from";
-  if (!contact.in_contact) return `out of contact for ${formatDuration(contact.silence_ms)}`;
-  const { position } = contact;
-  return position
-    ? `${position.source} position, ${formatDuration(position.age_ms)} old`
-    : "in contact, at assigned post";
-}
-
-/**
- * Lists the guards who are out of contact, most recently lost first, or those who match the search.
+ * Lists the guards with the state of their devices, worst first, or those who match the search.
  * @param {Session} session
  * @param {WallState} state
+ * @param {OrderForm} orderForm
  * @returns {() => void} the render function
  */
-export function createRollCall({ roster }, state) {
+export function createRollCall({ roster, contacts, requestRender }, state, orderForm) {
   const search = getElement("guard-search", HTMLInputElement);
+  const rowLimit = new RowLimit("more-guards", requestRender);
   /** @type {ListView<Device>} */
   const list = new ListView("roll-call", {
     getKey: ({ id }) => id,
-    updateRow: (row, guard) => {
-      const contact = state.contacts?.get(guard.id);
-      setState(row, contact?.in_contact ? "present" : "missing");
-      fillSlots(row, { name: describeGuard(guard), contact: describeContact(contact) });
-    },
+    updateRow,
+    actions: { order: ({ id }) => orderForm.addressDevices([id]) },
   });
-  search.oninput = render;
-  return render;
+  bindEnlargement(getElement("roll-panel"), getElement("enlarge-roll-call"));
+  search.oninput = requestRender;
 
-  /** @param {Device} guard */
-  function describeGuard({ id, name }) {
-    return `${name} · ${roster.getZone(id)}`;
-  }
-
-  function render() {
-    const { contacts } = state;
-    if (!contacts) {
-      setText(getElement("roll-summary"), "unknown");
-      setText(getElement("roll-overflow"), "");
-      list.render([]);
-      return;
-    }
-    const getSilenceMs = (/** @type {Device} */ { id }) =>
-      contacts.get(id)?.silence_ms ?? Number.MAX_VALUE;
-    const missing = roster.guards
-      .filter(({ id }) => !contacts.get(id)?.in_contact)
-      .sort((a, b) => getSilenceMs(a) - getSilenceMs(b));
-    const isMatch = createMatcher(search.value);
-    const guards = isMatch
-      ? [...new Set([...missing, ...roster.guards])].filter((guard) =>
-          isMatch(describeGuard(guard)),
-        )
-      : missing;
-    const guardCount = roster.guards.length;
+  return () => {
+    const matcher = createMatcher(search.value);
+    const guards = roster.guards.filter(
+      ({ id, name }) =>
+        !matcher ||
+        matcher(
+          createSearchText(name, roster.getZone(id), `version ${getContact(id)?.version ?? ""}`),
+        ),
+    );
+    state.searchedGuards = matcher ? guards : [];
+    const reachableCount = roster.guards.filter(({ id }) => isReachable(getContact(id))).length;
     setText(
       getElement("roll-summary"),
-      `${guardCount - missing.length} of ${guardCount} in contact`,
+      contacts.byId ? `${reachableCount} of ${roster.guards.length} in contact` : "unknown",
     );
-    list.render(guards.slice(0, MAX_ROWS));
-    let note =
-      guards.length > MAX_ROWS ? `${guards.length - MAX_ROWS} more: search to find them` : "";
-    if (guards.length === 0) note = isMatch ? "No guard matches" : "Every guard is in contact";
-    setText(getElement("roll-overflow"), note);
+    list.render(rowLimit.apply(contacts.byId ? sortWorstFirst(guards) : []));
+    setNotice("no-guards", guards.length > 0 ? "" : "No guard matches");
+  };
+
+  /** @param {number} id */
+  function getContact(id) {
+    return contacts.byId?.get(id);
+  }
+
+  /**
+   * Of the missing guards, the most recently lost come first.
+   * @param {Device[]} guards
+   */
+  function sortWorstFirst(guards) {
+    const groups = Map.groupBy(guards, ({ id }) => String(getHealth(getContact(id))));
+    const getSilenceMs = (/** @type {Device} */ { id }) => Number(getContact(id)?.silence_ms);
+    groups.get("missing")?.sort((a, b) => getSilenceMs(a) - getSilenceMs(b));
+    return HEALTH_STATES.flatMap((health) => groups.get(health) ?? []);
+  }
+
+  /**
+   * @param {HTMLElement} row
+   * @param {Device} guard
+   */
+  function updateRow(row, { id, name }) {
+    const contact = getContact(id);
+    const batteryPercent = contact?.battery_percent ?? undefined;
+    row.dataset.guard = String(id);
+    setState(row, getHealth(contact));
+    getSlot(row, "battery").classList.toggle("warning", hasLowBattery(contact));
+    getSlot(row, "disk").classList.toggle("warning", hasDiskFault(contact));
+    fillSlots(row, {
+      name: `${name} · ${roster.getZone(id)}`,
+      contact: describeContact(contact),
+      position: describeLocation(contact),
+      battery: `battery ${batteryPercent === undefined ? "unknown" : `${batteryPercent}%`}`,
+      disk: `disk ${contact?.disk ?? "unknown"}`,
+      version: `version ${contact?.version ?? "unknown"}`,
+    });
   }
 }

@@ -1,144 +1,115 @@
-import { cloneTemplate, fillSlots, getElement, getSlot, setText } from "../ui/dom.js";
+import {
+  cloneTemplate,
+  fillSlots,
+  getElement,
+  getSlot,
+  setDisabled,
+  setNotice,
+  setState,
+  setVisible,
+} from "../ui/dom.js";
 import { FeedView } from "../ui/feed-view.js";
-/** @import {Feed} from "../api/types.d.ts" */
+import { ListView } from "../ui/list-view.js";
+import { bindEnlargement, shrinkEnlarged } from "./enlargement.js";
+import { getSenders } from "./tile-selection.js";
 /** @import {Session} from "../ui/session.js" */
+/** @import {TileSelection} from "./tile-selection.js" */
+/** @import {WallState} from "./wall-state.js" */
 
-const MAX_TILES = 12;
-/** An unpinned tile whose camera has been off for this long closes. */
-const CAMERA_OFF_TIMEOUT_MS = 30_000;
 const NOTICE_MS = 8000;
 
 /**
- * @typedef {object} Tile
- * @property {number} source
- * @property {HTMLElement} root
- * @property {FeedView} view
- * @property {"operator" | "incident" | "pin"} cause why it was opened
- * @property {boolean} isPinned
- * @property {number} cameraOnAtMs when its camera was last not known to be off
+ * Shows the selected feeds, and lists every other emergency and live camera. A new tile takes the
+ * position of one that it displaces, so the others do not move.
+ * @param {Session} session
+ * @param {WallState} state
+ * @param {TileSelection} selection
+ * @returns {() => void} the render function
  */
+export function createTileGrid(session, state, selection) {
+  const { connection, roster } = session;
+  const container = getElement("tiles");
+  /** @type {Map<number, {root: HTMLElement, view: FeedView}>} */
+  const tiles = new Map();
+  /** @type {Set<number>} */
+  let emergencySources = new Set();
+  let noticeTimer = 0;
+  /** @type {ListView<number>} */
+  const cameraList = new ListView("cameras", {
+    getKey: (source) => source,
+    updateRow: (row, source) => {
+      setState(row, emergencySources.has(source) ? "emergency" : "routine");
+      fillSlots(row, { name: `Watch ${roster.getName(source)} · ${roster.getZone(source)}` });
+    },
+    actions: { watch: (source) => selection.open(source) },
+  });
+  selection.on("change", () => {
+    shrinkEnlarged();
+    render();
+  });
+  return render;
 
-/** The video tiles. A new tile takes the position of the one that it displaces. */
-export class TileGrid {
-  #session;
-  #container = getElement("tiles");
-  /** @type {Map<number, Tile>} Oldest first. */
-  #tiles = new Map();
-  #noticeTimer = 0;
-  /** @type {Feed[] | undefined} Applied once, because a later click on Pin outdates it. */
-  #appliedFeeds;
+  function render() {
+    emergencySources = new Set(
+      getSenders([...state.unacknowledgedEmergencies, ...state.emergencies]),
+    );
+    replaceTiles(selection.selectSources());
+    for (const [source, { root }] of tiles) {
+      const isPinned = state.pinnedSources.has(source);
+      root.classList.toggle("emergency", emergencySources.has(source));
+      root.classList.toggle("pinned", isPinned);
+      fillSlots(root, { pin: isPinned ? "Unpin" : "Pin" });
+      setDisabled(getSlot(root, "close"), !selection.isClosable(source));
+    }
+    container.style.setProperty(
+      "--columns",
+      String(Math.max(1, Math.round(Math.sqrt(tiles.size)))),
+    );
+    setVisible(getElement("no-tiles"), tiles.size === 0);
 
-  /** @param {Session} session */
-  constructor(session) {
-    this.#session = session;
+    const unshown = [...emergencySources].filter((source) => !tiles.has(source));
+    const subject = unshown.length > 1 ? `${unshown.length} emergencies have` : "1 emergency has";
+    const hasLiveUnshown = unshown.some((source) => state.liveSources.has(source));
+    setNotice("unshown-emergencies", hasLiveUnshown ? `${subject} no tile` : "");
+    cameraList.render([...unshown, ...state.liveSources].filter((source) => !tiles.has(source)));
+  }
+
+  /** @param {number[]} sources */
+  function replaceTiles(sources) {
+    const displaced = [...tiles].filter(([source]) => !sources.includes(source));
+    sources
+      .filter((source) => !tiles.has(source))
+      .forEach((source, index) =>
+        container.insertBefore(createTile(source), displaced[index]?.[1].root ?? null),
+      );
+    for (const [source, { root, view }] of displaced) {
+      view.close();
+      root.remove();
+      tiles.delete(source);
+    }
   }
 
   /** @param {number} source */
-  hasTile(source) {
-    return this.#tiles.has(source);
-  }
-
-  /**
-   * Opens a feed, and returns false if every tile is pinned.
-   * @param {number} source
-   * @param {Tile["cause"]} cause
-   */
-  openTile(source, cause) {
-    if (this.#tiles.has(source)) return true;
-    const displaced = this.#tiles.size < MAX_TILES ? undefined : this.#findDisplaceableTile();
-    if (this.#tiles.size >= MAX_TILES && !displaced) {
-      if (cause === "operator")
-        this.#showNotice("Every tile is pinned. Unpin one to open another feed.");
-      return false;
-    }
+  function createTile(source) {
     const root = cloneTemplate("tile");
-    const view = new FeedView(this.#session, source, root);
-    const tile = { source, root, view, cause, isPinned: false, cameraOnAtMs: performance.now() };
-    getSlot(root, "pin").onclick = () => this.#requestPin(tile, !tile.isPinned);
-    getSlot(root, "close").onclick = () => this.#closeTile(tile);
-    getSlot(root, "enlarge").onclick = () =>
-      fillSlots(root, { enlarge: root.classList.toggle("enlarged") ? "Shrink" : "Enlarge" });
-    this.#setPinned(tile, cause === "pin");
-    this.#container.insertBefore(root, displaced?.root ?? null);
-    this.#tiles.set(source, tile);
-    if (displaced) this.#closeTile(displaced);
-    this.#updateLayout();
-    return true;
+    getSlot(root, "pin").onclick = () => requestPin(source, !root.matches(".pinned"));
+    getSlot(root, "close").onclick = () => selection.close(source);
+    bindEnlargement(root, getSlot(root, "enlarge"));
+    tiles.set(source, { root, view: new FeedView(session, source, root) });
+    return root;
   }
 
   /**
-   * Applies the pins of all screens, and closes the tiles of cameras that stay off.
-   * @param {Feed[]} feeds
-   * @param {Set<number>} emergencySources the senders of open emergencies
-   */
-  updateTiles(feeds, emergencySources) {
-    const nowMs = performance.now();
-    for (const tile of this.#tiles.values()) {
-      tile.root.classList.toggle("emergency", emergencySources.has(tile.source));
-      // A pinned camera that is out of contact is not listed, and its tile stays pinned.
-      const feed = feeds.find(({ source }) => source === tile.source);
-      if (feed && feeds !== this.#appliedFeeds) this.#setPinned(tile, feed.pinned);
-      if (tile.view.player.blankReason !== "not_publishing") tile.cameraOnAtMs = nowMs;
-      if (!tile.isPinned && nowMs - tile.cameraOnAtMs > CAMERA_OFF_TIMEOUT_MS)
-        this.#closeTile(tile);
-    }
-    this.#appliedFeeds = feeds;
-  }
-
-  /** Prefers a camera that is off, then a routine tile that no operator chose, then the oldest. */
-  #findDisplaceableTile() {
-    const unpinned = [...this.#tiles.values()].filter(({ isPinned }) => !isPinned);
-    return (
-      unpinned.find(({ view }) => view.player.blankReason === "not_publishing") ??
-      unpinned.find(
-        ({ cause, root }) => cause !== "operator" && !root.matches(".enlarged, .emergency"),
-      ) ??
-      unpinned.at(0)
-    );
-  }
-
-  /**
-   * @param {Tile} tile
+   * @param {number} source
    * @param {boolean} pinned
    */
-  #requestPin(tile, pinned) {
-    this.#session.connection.call("set_pinned", { source: tile.source, pinned }).then(
-      () => this.#setPinned(tile, pinned),
-      (error) => this.#showNotice(`Cannot ${pinned ? "pin" : "unpin"} the feed: ${error.message}`),
-    );
-  }
-
-  /**
-   * @param {Tile} tile
-   * @param {boolean} isPinned
-   */
-  #setPinned(tile, isPinned) {
-    tile.isPinned = isPinned;
-    tile.root.classList.toggle("pinned", isPinned);
-    fillSlots(tile.root, { pin: isPinned ? "Unpin" : "Pin" });
-    getSlot(tile.root, "close").toggleAttribute("disabled", isPinned);
-  }
-
-  /** @param {Tile} tile */
-  #closeTile({ source, root, view }) {
-    view.close();
-    root.remove();
-    this.#tiles.delete(source);
-    this.#updateLayout();
-  }
-
-  #updateLayout() {
-    const columnCount = Math.max(1, Math.round(Math.sqrt(this.#tiles.size)));
-    this.#container.style.setProperty("--columns", String(columnCount));
-    getElement("no-tiles").hidden = this.#tiles.size > 0;
-  }
-
-  /** @param {string} text */
-  #showNotice(text) {
-    const notice = getElement("tile-notice");
-    setText(notice, text);
-    notice.hidden = false;
-    clearTimeout(this.#noticeTimer);
-    this.#noticeTimer = window.setTimeout(() => (notice.hidden = true), NOTICE_MS);
+  function requestPin(source, pinned) {
+    // The tile stays under the pointer after an unpin.
+    if (!pinned) selection.open(source);
+    connection.call("set_pinned", { source, pinned }).catch((error) => {
+      setNotice("tile-notice", `Cannot ${pinned ? "pin" : "unpin"} the feed: ${error.message}`);
+      clearTimeout(noticeTimer);
+      noticeTimer = window.setTimeout(() => setNotice("tile-notice", ""), NOTICE_MS);
+    });
   }
 }

@@ -1,84 +1,90 @@
-import { groupIncidents } from "../alerts/incidents.js";
-import { ignoreDisconnection } from "../api/connection.js";
-import { Emitter } from "../api/emitter.js";
-/** @import {Incident} from "../alerts/incidents.js" */
-/** @import {Contact, Entry, Feed} from "../api/types.d.ts" */
+import { compareByCreation } from "../alerts/alert-log.js";
+import { findAlertPosition } from "../api/positions.js";
+/** @import {Device, Entry, Feed} from "../api/types.d.ts" */
 /** @import {Session} from "../ui/session.js" */
 
 const FEED_POLL_INTERVAL_MS = 500;
-const CONTACT_POLL_INTERVAL_MS = 2000;
 
 /**
- * What the wall's panels share. Each collection is replaced when it changes, never modified, so a
- * panel can skip work by comparing references.
- * @extends {Emitter<{change: undefined, select: undefined}>}
+ * What the wall's panels share. Every alert is an item of its own. Each collection is replaced when
+ * it changes, never modified, so a panel can skip work by comparing references.
  */
-export class WallState extends Emitter {
-  /** @type {Incident[]} Most urgent first. */
-  incidents = [];
-  /** @type {Feed[]} */
-  feeds = [];
-  /** @type {Map<number, Contact> | undefined} Undefined while the node is not connected. */
-  contacts;
+export class WallState {
+  /** @type {Entry[]} The open emergencies, oldest first, in the same order on every screen. */
+  emergencies = [];
+  /** @type {Entry[]} Those of {@link emergencies} that no screen has acknowledged. */
+  unacknowledgedEmergencies = [];
+  /** @type {Entry[]} The other open alerts: unacknowledged first, then newest first. */
+  openReports = [];
+  /** @type {Entry[]} Newest first. */
+  resolvedAlerts = [];
+  /** @type {Set<number>} */
+  liveSources = new Set();
+  /** @type {Set<number>} */
+  pinnedSources = new Set();
+  /** @type {Entry | undefined} */
+  selectedAlert;
+  /** @type {Device[]} The guards that the roll call's search has found. */
+  searchedGuards = [];
 
   #session;
   #isLogChanged = true;
-  /** @type {Entry | undefined} An alert, because an incident's ID changes if an older alert joins. */
-  #selectedAlert;
 
   /** @param {Session} session */
   constructor(session) {
-    super();
     this.#session = session;
-    session.log.on("change", () => (this.#isLogChanged = true));
-    session.connection.on("close", () => {
-      this.contacts = undefined;
-      this.feeds = [];
-    });
-    this.#poll("get_feeds", FEED_POLL_INTERVAL_MS, ({ feeds }) => (this.feeds = feeds));
-    this.#poll(
-      "get_contacts",
-      CONTACT_POLL_INTERVAL_MS,
-      (/** @type {{contacts: Contact[]}} */ result) => {
-        this.contacts = new Map(result.contacts.map((contact) => [contact.id, contact]));
+    const { connection, log } = session;
+    log.on("change", () => (this.#isLogChanged = true));
+    connection.on("close", () => (this.liveSources = new Set()));
+    connection.poll(
+      "get_feeds",
+      FEED_POLL_INTERVAL_MS,
+      (/** @type {{feeds: Feed[]}} */ { feeds }) => {
+        this.liveSources = new Set(feeds.map(({ source }) => source));
+        this.pinnedSources = new Set(
+          feeds.filter(({ pinned }) => pinned).map(({ source }) => source),
+        );
+        session.requestRender();
       },
     );
   }
 
-  updateIncidents() {
+  updateAlerts() {
     if (!this.#isLogChanged) return;
     this.#isLogChanged = false;
-    this.incidents = groupIncidents(this.#session.log, this.#session.roster);
+    const { log } = this.#session;
+    const isAcknowledged = (/** @type {Entry} */ alert) =>
+      log.findAcknowledgement(alert) !== undefined;
+    const emergencies = new Set(log.getOpenEmergencies());
+    this.emergencies = [...emergencies].sort(compareByCreation);
+    this.unacknowledgedEmergencies = this.emergencies.filter((alert) => !isAcknowledged(alert));
+    const others = log.entries.filter((entry) => entry.kind === "alert" && !emergencies.has(entry));
+    const {
+      waiting = [],
+      acknowledged = [],
+      resolved = [],
+    } = Object.groupBy(others.reverse(), (alert) => {
+      if (log.findResolution(alert)) return "resolved";
+      return isAcknowledged(alert) ? "acknowledged" : "waiting";
+    });
+    this.openReports = [...waiting, ...acknowledged];
+    this.resolvedAlerts = resolved;
   }
 
-  getOpenIncidents() {
-    return this.incidents.filter(({ isResolved }) => !isResolved);
-  }
-
-  findSelectedIncident() {
-    const alert = this.#selectedAlert;
-    return alert && this.incidents.find(({ alerts }) => alerts.includes(alert));
-  }
-
-  /** @param {Incident | undefined} incident */
-  selectIncident(incident) {
-    this.#selectedAlert = incident?.headline;
-    this.emit("select");
+  /** @param {Entry | undefined} alert */
+  selectAlert(alert) {
+    this.selectedAlert = alert;
+    this.#session.requestRender();
   }
 
   /**
-   * @param {string} op
-   * @param {number} intervalMs
-   * @param {(result: any) => void} onResult
+   * Returns the reported position of `alert`, or undefined if only its sender's post is known.
+   * @param {Entry} alert
    */
-  #poll(op, intervalMs, onResult) {
-    const { connection } = this.#session;
-    const request = () =>
-      connection.call(op).then((result) => {
-        onResult(result);
-        this.emit("change");
-      }, ignoreDisconnection);
-    connection.on("open", request);
-    setInterval(request, intervalMs);
+  findPosition(alert) {
+    const { connection, contacts, log } = this.#session;
+    const followsGuard = alert.emergency && !log.findResolution(alert);
+    const contact = followsGuard ? contacts.byId?.get(alert.sender) : undefined;
+    return findAlertPosition(alert, connection.getAgeMs(alert), contact);
   }
 }

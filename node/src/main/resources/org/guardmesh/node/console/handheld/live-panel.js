@@ -1,0 +1,127 @@
+import { getEmergencyChannel } from "../api/roster.js";
+import { StoredValue } from "../api/stored-value.js";
+import { Camera } from "../media/camera.js";
+import { fillSlots, getElement, setNotice, setState, setText, setVisible } from "../ui/dom.js";
+import { describeRefusal } from "../ui/talk-button.js";
+/** @import {TalkRequest} from "../media/transmitter.js" */
+/** @import {Session} from "../ui/session.js" */
+
+const OPEN_MICROPHONE_MS = 10_000;
+
+/** @type {Record<string, string>} */
+const CAMERA_FAILURES = {
+  NotAllowedError: "the browser has no permission to use the camera",
+  NotFoundError: "this device has no camera",
+  NotReadableError: "another application is using the camera",
+};
+
+/**
+ * The camera, an emergency's open microphone, and the indicator of who can see and hear them.
+ * Nothing that arrives from the network starts either.
+ */
+export class LivePanel {
+  #session;
+  #camera;
+  /** Per tab, so that a reload resumes the video and a second page does not contend for it. */
+  #storedCameraOn = new StoredValue(sessionStorage, "camera-on", false);
+  #wasSending = false;
+  /** @type {TalkRequest | undefined} */
+  #microphoneRequest;
+  #microphoneEndMs = 0;
+  #microphoneTimer = 0;
+
+  /** @param {Session} session */
+  constructor(session) {
+    this.#session = session;
+    const codecName = new URLSearchParams(location.search).get("codec") === "av1" ? "av1" : "vp9";
+    const camera = (this.#camera = new Camera(session.connection, codecName));
+    getElement("stop").onclick = () => this.stop();
+    getElement("camera-failure").onclick = () => camera.stop();
+    getElement("toggle-camera").onclick = () => (camera.isOn ? camera.stop() : camera.start());
+    camera.on("change", () => this.#onCameraChanged());
+    session.transmitter.on("change", () => this.render());
+    if (this.#storedCameraOn.value) camera.start();
+  }
+
+  get isCameraOn() {
+    return this.#camera.isOn;
+  }
+
+  /** Starts the camera, and opens the microphone on this device's emergency channel for 10 s. */
+  startEmergencyMedia() {
+    const { transmitter, device } = this.#session;
+    this.#camera.start();
+    this.#microphoneEndMs = performance.now() + OPEN_MICROPHONE_MS;
+    clearTimeout(this.#microphoneTimer);
+    this.#microphoneTimer = window.setTimeout(() => this.#closeMicrophone(), OPEN_MICROPHONE_MS);
+    if (this.#microphoneRequest) return;
+    this.#microphoneRequest = { talkgroup: getEmergencyChannel(device.id), emergency: true };
+    transmitter.press(this.#microphoneRequest);
+  }
+
+  /** Turns the camera and the open microphone off. */
+  stop() {
+    this.#camera.stop();
+    this.#closeMicrophone();
+  }
+
+  render() {
+    const { isOn, isSending, stream, failure } = this.#camera;
+    const [camera, microphone] = [this.#describeCamera(), this.#describeMicrophone()];
+    const indicator = getElement("live");
+    setVisible(indicator, camera !== "" || microphone !== "");
+    setState(indicator, isSending && !this.#describeReach() ? "live" : "limited");
+    fillSlots(indicator, { camera, microphone });
+    const preview = getElement("preview", HTMLVideoElement);
+    setVisible(preview, stream !== undefined);
+    if (preview.srcObject !== (stream ?? null)) preview.srcObject = stream ?? null;
+    setText(getElement("toggle-camera"), isOn ? "End video" : "Go live");
+    setNotice("camera-failure", failure && !isOn ? describeFailure(failure) : "");
+  }
+
+  #onCameraChanged() {
+    const { isOn, isSending, failure } = this.#camera;
+    // The sound also reaches a guard whose page is in the background.
+    if (this.#wasSending && !isSending && (isOn || failure)) this.#session.cues.play("videoLost");
+    this.#wasSending = isSending;
+    this.#storedCameraOn.value = isOn;
+    this.#session.requestRender();
+  }
+
+  #closeMicrophone() {
+    const request = this.#microphoneRequest;
+    this.#microphoneRequest = undefined;
+    this.#session.transmitter.release(request);
+  }
+
+  #describeCamera() {
+    const { isOn, isSending, stream, failure } = this.#camera;
+    if (!isOn) return "";
+    if (failure) return `${describeFailure(failure)} Retrying.`;
+    const limitation = this.#describeReach();
+    if (limitation) return `Camera on, ${limitation}`;
+    if (!stream) return "Starting camera…";
+    return isSending ? "● LIVE" : "Camera on, not sending";
+  }
+
+  #describeMicrophone() {
+    const { isTalking, refusal } = this.#session.transmitter;
+    if (!this.#microphoneRequest) return "";
+    if (!isTalking) return refusal ? describeRefusal(refusal) : "Opening microphone…";
+    const remainingS = Math.max(0, Math.ceil((this.#microphoneEndMs - performance.now()) / 1000));
+    return `${this.#describeReach() ? "Heard nearby only" : "Mic open"}: ${remainingS} s`;
+  }
+
+  /** Says why command does not get this device's media, or nothing if it can. */
+  #describeReach() {
+    const { connection, contacts } = this.#session;
+    if (!connection.status) return "node not running";
+    if (contacts.isIsolated) return "nobody in range";
+    return connection.status.command_reachable ? "" : "command not reached";
+  }
+}
+
+/** @param {Error} error */
+function describeFailure(error) {
+  return `No video: ${CAMERA_FAILURES[error.name] ?? error.message}.`;
+}

@@ -1,0 +1,88 @@
+// What has happened to a record, in words that claim no more than the page knows.
+import { FALSE_ALARM, WITHDRAWN } from "../alerts/alert-log.js";
+import { formatDuration } from "./labels.js";
+/** @import {Submission} from "../alerts/outbox.js" */
+/** @import {Entry} from "../api/types.d.ts" */
+/** @import {Session} from "./session.js" */
+
+const DELIVERY_LABELS = {
+  sending: "Sending",
+  saved: "Saved nearby, command not reached",
+  delivered: "Delivered to command",
+};
+const CANCELLING = { state: "cancelling", label: "Cancelling: command does not know yet" };
+
+/**
+ * Returns the furthest state of an alert or order: empty for another device's unanswered alert.
+ * @param {Session} session
+ * @param {Entry} entry
+ * @returns {{state: string, label: string}}
+ */
+export function describeProgress({ log, outbox, deliveries, device }, entry) {
+  const isOwnAlert = entry.sender === device.id && device.role === "guard";
+  const resolution = log.findResolution(entry);
+  if (resolution) {
+    const isUndelivered =
+      isOwnAlert &&
+      resolution.sender === device.id &&
+      deliveries.getStatus(resolution) !== "delivered";
+    return isUndelivered
+      ? CANCELLING
+      : { state: "resolved", label: describeResolution(entry, resolution) };
+  }
+  if (isOwnAlert && outbox.hasResponse("resolve", entry)) return CANCELLING;
+  const acknowledgement = log.findAcknowledgement(entry);
+  if (acknowledgement) {
+    return { state: "acknowledged", label: `Acknowledged by ${describeOperator(acknowledgement)}` };
+  }
+  if (!isOwnAlert) return { state: "open", label: "" };
+  const state = deliveries.getStatus(entry);
+  return { state, label: DELIVERY_LABELS[state] };
+}
+
+/**
+ * Returns the drafts that the log does not show yet. A withdrawn one is left out once the node has
+ * shown that it does not have it.
+ * @param {Session} session
+ */
+export function getQueuedSubmissions({ outbox, log, device }) {
+  return outbox
+    .getSubmissions()
+    .filter(({ requestId }) => !log.findRequest(device.id, requestId))
+    .filter(({ isWithdrawn }) => !(isWithdrawn && log.isCurrent));
+}
+
+/**
+ * Says why a draft of {@link getQueuedSubmissions} has not left the device.
+ * @param {Session} session
+ * @param {Submission} submission
+ */
+export function describeQueuedState(
+  { connection },
+  { isWithdrawn, isExpired, isTransmitted, refusal, createdAtMs },
+) {
+  if (isWithdrawn) return "Cancelling: the node may already have sent it";
+  if (isExpired) {
+    const outcome = isTransmitted && !connection.isOpen ? "May not have been sent" : "Not sent";
+    return `${outcome}: written ${formatDuration(Date.now() - createdAtMs)} ago`;
+  }
+  const reason = connection.isOpen
+    ? (refusal ?? "the node has not stored it")
+    : "the node is not running";
+  return `Not saved yet: ${reason}. Retrying.`;
+}
+
+/**
+ * @param {Entry} entry
+ * @param {Entry} resolution
+ */
+function describeResolution({ kind }, resolution) {
+  if (resolution.type === FALSE_ALARM) return "False alarm";
+  if (resolution.type === WITHDRAWN) return `Withdrawn by ${describeOperator(resolution)}`;
+  return `${kind === "order" ? "Ended" : "Resolved"} by ${describeOperator(resolution)}`;
+}
+
+/** @param {Entry} response */
+function describeOperator({ text, sender_name }) {
+  return text ? `${text} (${sender_name})` : sender_name;
+}

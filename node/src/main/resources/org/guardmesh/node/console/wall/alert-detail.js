@@ -1,0 +1,101 @@
+import { getEmergencyChannel } from "../api/roster.js";
+import { fillSlots, getElement, setDisabled, setNotice, setText, setVisible } from "../ui/dom.js";
+import { bindHold } from "../ui/hold-button.js";
+import { describePosition } from "../ui/labels.js";
+import { bindTalkButton, renderTalkButton } from "../ui/talk-button.js";
+import { renderAlert } from "./alert-row.js";
+import { submitResponses } from "./operator.js";
+/** @import {Entry} from "../api/types.d.ts" */
+/** @import {Session} from "../ui/session.js" */
+/** @import {TileSelection} from "./tile-selection.js" */
+/** @import {WallState} from "./wall-state.js" */
+
+/**
+ * The selected alert and what an operator can do about it. Resolving an unacknowledged emergency
+ * takes a hold, and so does an action on a whole zone, which names the number of alerts that it covers.
+ * @param {Session} session
+ * @param {WallState} state
+ * @param {TileSelection} tiles
+ * @returns {() => void} the render function
+ */
+export function createAlertDetail(session, state, tiles) {
+  const { log, transmitter } = session;
+  const detail = getElement("detail");
+  const [resolveButton, talkButton] = [getElement("resolve"), getElement("talk-back")];
+  /** The alerts as last rendered: an action covers nothing that the operator has not been shown. */
+  let shown = findTargets();
+
+  getElement("deselect").onclick = () => state.selectAlert(undefined);
+  getElement("watch").onclick = () => shown.selection.forEach(({ sender }) => tiles.open(sender));
+  getElement("acknowledge").onclick = () =>
+    submitResponses(session, "acknowledge", shown.selection);
+  resolveButton.onclick = () => {
+    if (!resolveButton.matches(".hold")) submitResponses(session, "resolve", shown.selection);
+  };
+  bindResponse("resolve", "resolve", () => shown.selection);
+  bindResponse("acknowledge-zone", "acknowledge", () => shown.unacknowledged);
+  bindResponse("resolve-zone", "resolve", () => shown.acknowledged);
+  bindTalkButton(session, talkButton, () => ({
+    talkgroup: getEmergencyChannel(shown.selection[0].sender),
+    emergency: true,
+  }));
+  transmitter.on("change", render);
+  return render;
+
+  /**
+   * @param {string} buttonId
+   * @param {"acknowledge" | "resolve"} kind
+   * @param {() => Entry[]} getAlerts
+   */
+  function bindResponse(buttonId, kind, getAlerts) {
+    bindHold(getElement(buttonId), (alerts) => submitResponses(session, kind, alerts), getAlerts);
+  }
+
+  /** Returns the selection, and the open alerts of its zone and kind unless a search may hide some. */
+  function findTargets() {
+    const alert = state.selectedAlert;
+    const isSearching = getElement("search", HTMLInputElement).value !== "";
+    const peers = (alert?.emergency ? state.emergencies : state.openReports).filter(
+      ({ sender_zone, emergency }) =>
+        !isSearching && sender_zone === alert?.sender_zone && emergency === alert.emergency,
+    );
+    return {
+      selection: alert ? [alert] : [],
+      unacknowledged: peers.filter((peer) => !log.findAcknowledgement(peer)),
+      acknowledged: peers.filter((peer) => log.findAcknowledgement(peer)),
+    };
+  }
+
+  function render() {
+    shown = findTargets();
+    const alert = state.selectedAlert;
+    setVisible(detail, alert !== undefined);
+    if (!alert) return;
+    const progress = renderAlert(session, detail, alert);
+    const position = state.findPosition(alert);
+    fillSlots(detail, {
+      position: position ? describePosition(position) : "no position: assigned post",
+    });
+    const needsHold = alert.emergency && progress === "open";
+    resolveButton.classList.toggle("hold", needsHold);
+    setText(resolveButton, needsHold ? "Hold: resolve" : "Resolve");
+    setDisabled(resolveButton, progress === "resolved");
+    setDisabled(getElement("acknowledge"), progress !== "open");
+    setVisible(talkButton, alert.emergency && progress !== "resolved");
+    renderTalkButton(talkButton, transmitter, "Hold to talk");
+
+    const scope = `${alert.emergency ? "emergencies" : "reports"} in ${alert.sender_zone}`;
+    const [waitingCount, acknowledgedCount] = [
+      shown.unacknowledged.length,
+      shown.acknowledged.length,
+    ];
+    setNotice(
+      "acknowledge-zone",
+      waitingCount > 1 ? `Hold: acknowledge ${waitingCount} ${scope}` : "",
+    );
+    setNotice(
+      "resolve-zone",
+      acknowledgedCount > 1 ? `Hold: resolve ${acknowledgedCount} acknowledged ${scope}` : "",
+    );
+  }
+}

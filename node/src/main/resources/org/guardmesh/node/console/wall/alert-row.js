@@ -1,0 +1,31 @@
+import { fillSlots, getSlot, setState } from "../ui/dom.js";
+import { describeTime, formatDuration, formatTitle } from "../ui/labels.js";
+import { describeProgress } from "../ui/progress.js";
+import { ESCALATION_DELAY_MS } from "./escalation.js";
+/** @import {Entry} from "../api/types.d.ts" */
+/** @import {Session} from "../ui/session.js" */
+
+/**
+ * Shows one alert with its own sender, time and outcome, and returns the state of its progress.
+ * @param {Session} session
+ * @param {HTMLElement} root has the slots `title`, `text`, `origin` and `progress`
+ * @param {Entry} alert
+ */
+export function renderAlert(session, root, alert) {
+  const { state, label } = describeProgress(session, alert);
+  const isWaiting = alert.emergency && state === "open";
+  const waitMs = session.connection.getAgeMs(alert);
+  const isEscalated = isWaiting && waitMs >= ESCALATION_DELAY_MS;
+  root.dataset.sender = String(alert.sender);
+  setState(root, isWaiting ? "emergency" : state);
+  setState(getSlot(root, "progress"), isEscalated ? "escalated" : state);
+  fillSlots(root, {
+    title: `${formatTitle(alert)} · ${alert.sender_name}`,
+    text: alert.text,
+    origin: `${alert.sender_zone} · ${describeTime(alert)}`,
+    progress: isEscalated
+      ? `Unanswered for ${formatDuration(waitMs)}`
+      : label || "Not acknowledged",
+  });
+  return state;
+}

@@ -1,0 +1,46 @@
+// What the roll call and the map say of a guard's device.
+import { describePosition, formatDuration } from "../ui/labels.js";
+/** @import {Contact} from "../api/types.d.ts" */
+
+const LOW_BATTERY_PERCENT = 20;
+
+/** The states of {@link getHealth}, worst first. */
+export const HEALTH_STATES = ["missing", "unheard", "no-page", "degraded", "present"];
+
+/**
+ * A guard can be reached only through an open page, so a running node alone is not contact.
+ * @param {Contact | undefined} contact
+ */
+export function isReachable(contact) {
+  return Boolean(contact?.in_contact && contact.page_open !== false);
+}
+
+/** @param {Contact | undefined} contact */
+export function hasLowBattery(contact) {
+  return (contact?.battery_percent ?? 100) <= LOW_BATTERY_PERCENT;
+}
+
+/** @param {Contact | undefined} contact */
+export function hasDiskFault(contact) {
+  return (contact?.disk ?? "ok") !== "ok";
+}
+
+/** @param {Contact | undefined} contact */
+export function getHealth(contact) {
+  if (!contact) return "unheard";
+  if (!contact.in_contact) return "missing";
+  if (!isReachable(contact)) return "no-page";
+  return hasLowBattery(contact) || hasDiskFault(contact) ? "degraded" : "present";
+}
+
+/** @param {Contact | undefined} contact */
+export function describeContact(contact) {
+  if (!contact) return "not heard from";
+  if (!contact.in_contact) return `out of contact for ${formatDuration(contact.silence_ms)}`;
+  return isReachable(contact) ? "in contact" : "no page open";
+}
+
+/** @param {Contact | undefined} contact */
+export function describeLocation(contact) {
+  return contact?.position ? describePosition(contact.position) : "no position";
+}

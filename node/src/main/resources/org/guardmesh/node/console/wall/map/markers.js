@@ -1,0 +1,92 @@
+import { getDistanceM, isFresh } from "../../api/positions.js";
+import { fillSlots, getSlot, setState } from "../../ui/dom.js";
+import { formatDuration } from "../../ui/labels.js";
+import { ListView } from "../../ui/list-view.js";
+/** @import {Entry, Point, ReportedPosition} from "../../api/types.d.ts" */
+/** @import {Session} from "../../ui/session.js" */
+/** @import {WallState} from "../wall-state.js" */
+/** @import {Viewport} from "./viewport.js" */
+
+const MAX_SEARCHED_GUARDS = 100;
+/** With more markers than this, the names would cover the map, and appear only on hover. */
+const MAX_LABELLED_MARKERS = 8;
+const ARROW_INSET_PX = 12;
+
+/**
+ * @typedef {object} Marker
+ * @property {Entry | number} key the alert, or the device ID of a searched guard
+ * @property {"emergency" | "report" | "guard"} kind
+ * @property {string} name
+ * @property {ReportedPosition | null | undefined} position
+ * @property {Point} post
+ */
+
+/**
+ * Marks each open emergency, the selected alert and the searched guards. One that is outside the
+ * view becomes an arrow with its distance.
+ * @param {Session} session
+ * @param {WallState} state
+ * @param {Viewport} viewport
+ * @returns {() => void} the render function
+ */
+export function createMarkers({ contacts }, state, viewport) {
+  /** @type {Marker[]} */
+  let markers = [];
+  /** @type {ListView<Marker>} */
+  const list = new ListView("markers", {
+    getKey: ({ key }) => key,
+    updateRow,
+    actions: { select: ({ key }) => typeof key === "object" && state.selectAlert(key) },
+  });
+
+  return () => {
+    const alerts = new Set(state.emergencies.concat(state.selectedAlert ?? []));
+    markers = [...alerts].map((alert) => ({
+      key: alert,
+      kind: state.emergencies.includes(alert) ? "emergency" : "report",
+      name: alert.sender_name,
+      position: state.findPosition(alert),
+      post: alert.post,
+    }));
+    for (const { id, name, post } of state.searchedGuards.slice(0, MAX_SEARCHED_GUARDS)) {
+      markers.push({
+        key: id,
+        kind: "guard",
+        name,
+        position: contacts.byId?.get(id)?.position,
+        post,
+      });
+    }
+    list.render(markers);
+  };
+
+  /**
+   * @param {HTMLElement} row
+   * @param {Marker} marker
+   */
+  function updateRow(row, { key, kind, name, position, post }) {
+    const point = position ?? post;
+    const pixel = viewport.project(point);
+    const isOutside = !viewport.contains(pixel);
+    const [centerX, centerY] = [viewport.width / 2, viewport.height / 2];
+    const [dx, dy] = [pixel.x - centerX, pixel.y - centerY];
+    const ratio = isOutside
+      ? Math.min(
+          (centerX - ARROW_INSET_PX) / Math.abs(dx),
+          (centerY - ARROW_INSET_PX) / Math.abs(dy),
+        )
+      : 1;
+    row.style.translate = `${centerX + dx * ratio}px ${centerY + dy * ratio}px`;
+    getSlot(row, "symbol").style.rotate = isOutside ? `${Math.atan2(dy, dx)}rad` : "";
+    getSlot(row, "symbol").ariaLabel = name;
+    setState(row, kind);
+    row.ariaCurrent = String(key === state.selectedAlert);
+    row.classList.toggle("outside", isOutside);
+    row.classList.toggle("approximate", !isFresh(position));
+    row.classList.toggle("right-half", dx > 0);
+    row.classList.toggle("labelled", markers.length <= MAX_LABELLED_MARKERS);
+    const age = position && !isFresh(position) ? `, ${formatDuration(position.age_ms)} ago` : "";
+    const distanceM = Math.round(getDistanceM(viewport.center, point) * (1 - ratio));
+    fillSlots(row, { label: name + age + (isOutside ? `, ${distanceM} m off the map` : "") });
+  }
+}

@@ -1,0 +1,170 @@
+import { getElement, setText } from "../../ui/dom.js";
+import { formatCount } from "../../ui/labels.js";
+import { bindEnlargement } from "../enlargement.js";
+import { describeContact, describeLocation } from "../guard-health.js";
+import { drawGuards, drawLoad, drawReports, drawZoneNames, findNearest } from "./layers.js";
+import { createMarkers } from "./markers.js";
+import { Viewport } from "./viewport.js";
+/** @import {Session} from "../../ui/session.js" */
+/** @import {WallState} from "../wall-state.js" */
+/** @import {GuardMark} from "./layers.js" */
+
+const HOVER_RADIUS_PX = 12;
+const MAX_SCALE_LENGTH_PX = 90;
+const BUTTON_ZOOM_FACTOR = 2;
+/** The wheel distance that doubles the zoom. */
+const WHEEL_DOUBLING_PX = 300;
+
+/** The map of guards, radio load and open alerts. The wheel zooms it, and a drag pans it. */
+export class VenueMap {
+  #session;
+  #state;
+  #viewport = new Viewport();
+  #canvas = getElement("map", HTMLCanvasElement);
+  /** Everything but the alerts, which change more often. */
+  #background = new OffscreenCanvas(1, 1);
+  /** @type {{contacts: unknown, revision: number} | undefined} What the background shows. */
+  #drawn;
+  /** @type {GuardMark[]} */
+  #guardMarks = [];
+  #renderMarkers;
+
+  /**
+   * @param {Session} session
+   * @param {WallState} state
+   */
+  constructor(session, state) {
+    this.#session = session;
+    this.#state = state;
+    this.#renderMarkers = createMarkers(session, state, this.#viewport);
+    new ResizeObserver(([{ contentRect }]) => {
+      this.#viewport.setSize(contentRect);
+      this.#canvas.width = this.#background.width = Math.ceil(contentRect.width * devicePixelRatio);
+      this.#canvas.height = this.#background.height = Math.ceil(
+        contentRect.height * devicePixelRatio,
+      );
+      this.render();
+    }).observe(this.#canvas);
+    session.roster.on("change", () => this.#updateContent());
+    this.#updateContent();
+    this.#bindControls();
+  }
+
+  render() {
+    const viewport = this.#viewport;
+    const state = this.#state;
+    if (viewport.width === 0 || viewport.height === 0) return;
+    const contacts = this.#session.contacts.byId;
+    if (this.#drawn?.contacts !== contacts || this.#drawn?.revision !== viewport.revision) {
+      this.#drawn = { contacts, revision: viewport.revision };
+      this.#drawBackground();
+      this.#renderSummary();
+    }
+    const context = /** @type {CanvasRenderingContext2D} */ (this.#canvas.getContext("2d"));
+    context.reset();
+    context.drawImage(this.#background, 0, 0);
+    context.scale(devicePixelRatio, devicePixelRatio);
+    drawReports(
+      context,
+      state.openReports.map((alert) => viewport.project(state.findPosition(alert) ?? alert.post)),
+    );
+    this.#renderMarkers();
+  }
+
+  #updateContent() {
+    this.#viewport.setContent(this.#session.roster.guards.map(({ post }) => post));
+  }
+
+  #bindControls() {
+    const viewport = this.#viewport;
+    const canvas = this.#canvas;
+    bindEnlargement(getElement("map-panel"), getElement("enlarge-map"));
+    const actions = {
+      "zoom-in": () => viewport.zoomBy(BUTTON_ZOOM_FACTOR),
+      "zoom-out": () => viewport.zoomBy(1 / BUTTON_ZOOM_FACTOR),
+      "zoom-fit": () => viewport.resetView(),
+    };
+    for (const [id, changeView] of Object.entries(actions)) {
+      getElement(id).onclick = () => {
+        changeView();
+        this.render();
+      };
+    }
+    getElement("map-view").onwheel = (event) => {
+      event.preventDefault();
+      const { x, y } = canvas.getBoundingClientRect();
+      viewport.zoomBy(2 ** (-event.deltaY / WHEEL_DOUBLING_PX), { x: event.x - x, y: event.y - y });
+      this.render();
+    };
+    canvas.onpointerdown = ({ pointerId }) => canvas.setPointerCapture(pointerId);
+    canvas.onpointermove = (event) => {
+      if (!canvas.hasPointerCapture(event.pointerId)) return this.#describeGuardAt(event);
+      viewport.panBy(event.movementX, event.movementY);
+      this.render();
+    };
+    canvas.onpointerleave = () => setText(getElement("map-caption"), "");
+  }
+
+  #drawBackground() {
+    const { roster, contacts } = this.#session;
+    const viewport = this.#viewport;
+    this.#guardMarks = roster.guards
+      .map((guard) => {
+        const contact = contacts.byId?.get(guard.id);
+        return { guard, contact, ...viewport.project(contact?.position ?? guard.post) };
+      })
+      .filter((mark) => viewport.contains(mark));
+    const posts = roster.guards
+      .map(({ id, post }) => ({ zone: roster.getZone(id), ...viewport.project(post) }))
+      .filter((post) => viewport.contains(post));
+    const context = /** @type {OffscreenCanvasRenderingContext2D} */ (
+      this.#background.getContext("2d")
+    );
+    context.reset();
+    context.scale(devicePixelRatio, devicePixelRatio);
+    drawLoad(context, this.#guardMarks);
+    const spacingPx = Math.sqrt(
+      (viewport.width * viewport.height) / Math.max(1, this.#guardMarks.length),
+    );
+    drawGuards(context, this.#guardMarks, Math.min(4, spacingPx / 6));
+    const fontSizePx = parseFloat(getComputedStyle(this.#canvas).fontSize);
+    drawZoneNames(
+      context,
+      Map.groupBy(posts, ({ zone }) => zone),
+      fontSizePx,
+    );
+  }
+
+  #renderSummary() {
+    const { roster, contacts } = this.#session;
+    const lengthM = this.#viewport.getScaleLengthM(MAX_SCALE_LENGTH_PX);
+    setText(getElement("map-scale"), `${lengthM} m`);
+    getElement("map-scale").style.width = `${lengthM * this.#viewport.pixelsPerMeter}px`;
+    const outsideCount = roster.guards.length - this.#guardMarks.length;
+    setText(
+      getElement("map-outside"),
+      outsideCount > 0 ? `${formatCount(outsideCount, "guard")} off the map` : "",
+    );
+    const peak = [...(contacts.byId?.values() ?? [])]
+      .filter(({ in_contact }) => in_contact)
+      .reduce((max, { utilization }) => Math.max(max, utilization), 0);
+    setText(
+      getElement("load-summary"),
+      contacts.byId ? `peak load ${Math.round(peak * 100)}%` : "",
+    );
+  }
+
+  /** @param {PointerEvent} event */
+  #describeGuardAt({ offsetX, offsetY }) {
+    const mark = findNearest(this.#guardMarks, { x: offsetX, y: offsetY }, HOVER_RADIUS_PX);
+    const parts = mark
+      ? [
+          mark.guard.name,
+          this.#session.roster.getZone(mark.guard.id),
+          describeContact(mark.contact),
+          describeLocation(mark.contact),
+        ]
+      : [];
+    setText(getElement("map-caption"), parts.join(" · "));
+  }
+}

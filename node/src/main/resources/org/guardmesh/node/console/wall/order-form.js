@@ -1,0 +1,74 @@
+import { EVERYONE, formatDeviceList } from "../api/roster.js";
+import { getElement, setOptions, setText } from "../ui/dom.js";
+import { bindHold } from "../ui/hold-button.js";
+import { describeAudience, formatCount } from "../ui/labels.js";
+/** @import {ReportedPosition} from "../api/types.d.ts" */
+/** @import {Session} from "../ui/session.js" */
+
+/** The recipients have no default, so that an evacuation cannot go to the wrong ones unnoticed. */
+const NO_SUBJECT = "";
+
+/** Sends an order to a talkgroup, or to the guards that another panel has chosen. */
+export class OrderForm {
+  #session;
+  #text = getElement("order-text", HTMLInputElement);
+  #subject = getElement("order-target", HTMLSelectElement);
+  /** @type {{subject: string, position?: ReportedPosition} | undefined} */
+  #deviceChoice;
+
+  /** @param {Session} session */
+  constructor(session) {
+    this.#session = session;
+    this.#subject.onchange = () => this.render();
+    bindHold(getElement("send-order"), () => this.#sendOrder());
+  }
+
+  /**
+   * Fills in the recipients, and leaves the sending to the operator.
+   * @param {number[]} deviceIds
+   * @param {{text: string, position: ReportedPosition}} [dispatch] the incident to go to
+   */
+  addressDevices(deviceIds, dispatch) {
+    this.#deviceChoice = { subject: formatDeviceList(deviceIds), position: dispatch?.position };
+    this.#updateOptions();
+    this.#subject.value = this.#deviceChoice.subject;
+    if (dispatch) this.#text.value = dispatch.text.slice(0, this.#text.maxLength).toWellFormed();
+    this.#text.focus();
+    this.render();
+  }
+
+  render() {
+    this.#updateOptions();
+    const { value } = this.#subject;
+    const audience = formatCount(this.#session.roster.getRecipients(value).length, "guard");
+    setText(
+      getElement("send-order"),
+      value === NO_SUBJECT ? "Hold to send" : `Hold to send to ${audience}`,
+    );
+  }
+
+  #updateOptions() {
+    const { roster } = this.#session;
+    const subjects = new Set([
+      NO_SUBJECT,
+      this.#deviceChoice?.subject ?? NO_SUBJECT,
+      EVERYONE,
+      ...roster.talkgroups.map(({ name }) => name),
+    ]);
+    setOptions(this.#subject, [...subjects], NO_SUBJECT, (subject) =>
+      subject === NO_SUBJECT ? "Send to…" : describeAudience(roster, subject),
+    );
+  }
+
+  #sendOrder() {
+    const [text, subject] = [this.#text.value.trim(), this.#subject.value];
+    if (!text) return this.#text.focus();
+    if (subject === NO_SUBJECT) return this.#subject.focus();
+    const position =
+      subject === this.#deviceChoice?.subject ? this.#deviceChoice.position : undefined;
+    this.#session.outbox.submit({ kind: "order", emergency: true, subject, text, position });
+    this.#text.value = "";
+    this.#subject.value = NO_SUBJECT;
+    this.#deviceChoice = undefined;
+  }
+}

@@ -1,0 +1,105 @@
+import { Emitter } from "../api/emitter.js";
+/** @import {Entry} from "../api/types.d.ts" */
+/** @import {WallState} from "./wall-state.js" */
+
+const TILE_COUNT = 12;
+/** However many feeds are pinned, this many tiles remain for emergencies and the operator's choice. */
+const RESERVED_TILE_COUNT = 4;
+/** A tile outlasts its camera by this long, to show why there is no picture. */
+const CAMERA_OFF_TIMEOUT_MS = 30_000;
+
+/**
+ * Decides which feeds the wall shows. Apart from what this operator opens and closes, the choice
+ * depends only on the alerts, cameras and pins, so all screens make the same one.
+ * @extends {Emitter<{change: undefined}>}
+ */
+export class TileSelection extends Emitter {
+  /** @type {number[]} The sources that the operator opened, newest first. */
+  #openedSources = [];
+  /** @type {Map<number, Entry[]>} Each source that the operator closed, with its open alerts then. */
+  #closedSources = new Map();
+  /** @type {Map<number, number>} When each source was last live or opened. */
+  #activeAtMs = new Map();
+  #state;
+
+  /** @param {Pick<WallState, "emergencies" | "unacknowledgedEmergencies" | "openReports" | "liveSources" | "pinnedSources">} state */
+  constructor(state) {
+    super();
+    this.#state = state;
+  }
+
+  /** @param {number} source */
+  open(source) {
+    this.#openedSources = [...new Set([source, ...this.#openedSources])];
+    this.#closedSources.delete(source);
+    this.#activeAtMs.set(source, performance.now());
+    this.emit("change");
+  }
+
+  /**
+   * Closes a feed until its guard raises another alert, or its camera goes off and returns.
+   * @param {number} source
+   */
+  close(source) {
+    this.#openedSources = this.#openedSources.filter((opened) => opened !== source);
+    this.#closedSources.set(source, this.#getOpenAlerts(source));
+    this.emit("change");
+  }
+
+  /** @param {number} source */
+  isClosable(source) {
+    const { pinnedSources, unacknowledgedEmergencies } = this.#state;
+    return !pinnedSources.has(source) && !getSenders(unacknowledgedEmergencies).includes(source);
+  }
+
+  /** Returns the sources to show. A routine report never displaces anything but another one. */
+  selectSources() {
+    this.#expireChoices();
+    const { emergencies, unacknowledgedEmergencies, openReports, pinnedSources } = this.#state;
+    const isActive = (/** @type {number} */ source) =>
+      this.#activeAtMs.has(source) && !this.#closedSources.has(source);
+    const unacknowledged = getSenders(unacknowledgedEmergencies);
+    const urgent = new Set([
+      ...pinnedSources,
+      ...this.#openedSources.slice(0, 1),
+      ...unacknowledged.filter(isActive),
+      ...this.#openedSources,
+      ...getSenders(emergencies).filter(isActive),
+      ...unacknowledged,
+    ]);
+    const tileCount = Math.max(
+      TILE_COUNT,
+      Math.min(urgent.size, pinnedSources.size + RESERVED_TILE_COUNT),
+    );
+    return [...new Set([...urgent, ...getSenders(openReports).filter(isActive)])].slice(
+      0,
+      tileCount,
+    );
+  }
+
+  #expireChoices() {
+    const nowMs = performance.now();
+    const { liveSources } = this.#state;
+    liveSources.forEach((source) => this.#activeAtMs.set(source, nowMs));
+    for (const [source, knownAlerts] of this.#closedSources) {
+      const hasNewAlert = this.#getOpenAlerts(source).some((alert) => !knownAlerts.includes(alert));
+      if (hasNewAlert || !liveSources.has(source)) this.#closedSources.delete(source);
+      if (!liveSources.has(source)) this.#activeAtMs.delete(source);
+    }
+    for (const [source, activeAtMs] of this.#activeAtMs) {
+      if (nowMs - activeAtMs > CAMERA_OFF_TIMEOUT_MS) this.#activeAtMs.delete(source);
+    }
+    this.#openedSources = this.#openedSources.filter((source) => this.#activeAtMs.has(source));
+  }
+
+  /** @param {number} source */
+  #getOpenAlerts(source) {
+    const { emergencies, openReports } = this.#state;
+    return [...emergencies, ...openReports].filter(({ sender }) => sender === source);
+  }
+}
+
+/** @param {Entry[]} alerts */
+export function getSenders(alerts) {
+  return alerts.map(({ sender }) => sender);
+}
