@@ -1,6 +1,7 @@
 package org.guardmesh.core.platform;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,18 @@ public interface Storage {
    * so it is for start-up only.
    */
   byte[] readFile(String name) throws IOException;
+
+  /**
+   * Returns {@code maxLength} bytes of a file from {@code offset}, or fewer at its end. Blocks. A
+   * storage whose files can be large overrides this, so as not to read the whole file.
+   */
+  default byte[] readRange(String name, long offset, int maxLength) throws IOException {
+    byte[] contents = readFile(name);
+    return Arrays.copyOfRange(
+        contents,
+        (int) Math.min(offset, contents.length),
+        (int) Math.min(offset + maxLength, contents.length));
+  }
 
   /**
    * Appends {@code bytes} to a file, creating it if necessary, and syncs the file and its directory

@@ -19,6 +19,8 @@ public final class AlertClient {
   private final FaultyDisk disk;
   private final List<AlertApi.Entry> entries = new ArrayList<>();
   private final Map<String, Status> reportedStatuses = new LinkedHashMap<>();
+  private final List<String> urgentIds = new ArrayList<>();
+  private long urgentSerial;
   private MeshNode node;
   private String cursor = "";
 
@@ -47,6 +49,7 @@ public final class AlertClient {
                   }
                   return null;
                 });
+    urgentSerial = 0;
     node = device.bootNode(listener, disk);
   }
 
@@ -73,6 +76,14 @@ public final class AlertClient {
       cursor = entry.cursor();
     }
     return entries;
+  }
+
+  /** Reads on in the urgent alerts, and returns the ID of each that was read so far. */
+  public List<String> readUrgentIds() {
+    AlertApi.UrgentPage page = getAlerts().readUrgentAlerts("", urgentSerial, Integer.MAX_VALUE);
+    urgentSerial = page.lastSerial();
+    page.entries().forEach(entry -> urgentIds.add(entry.id()));
+    return urgentIds;
   }
 
   /** Returns the texts of {@link #readEntries}. */

@@ -78,7 +78,8 @@ public final class FaultyDisk implements Storage {
           Arrays.copyOf(bytes, bytes.length / 2),
           failure -> completion.onComplete(new IOException("No space left on device")));
     } else {
-      device.append(name, bytes, completion);
+      // The copy lets a test corrupt one of two files that got the same array.
+      device.append(name, bytes.clone(), completion);
     }
   }
 

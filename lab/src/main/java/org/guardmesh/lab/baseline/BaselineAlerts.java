@@ -30,7 +30,7 @@ final class BaselineAlerts implements AlertApi {
   }
 
   @Override
-  public String submitAlert(Draft draft) throws RefusedException {
+  public String submitAlert(Draft draft, long ageMs) throws RefusedException {
     if (draft.text().getBytes(StandardCharsets.UTF_8).length > MAX_TEXT_BYTES) {
       throw new RefusedException("too_large", "text exceeds " + MAX_TEXT_BYTES + " bytes");
     }
@@ -47,7 +47,7 @@ final class BaselineAlerts implements AlertApi {
     String id = sender + "-" + Long.toHexString(reader.readLong());
     Draft content = Draft.ofText(reader.readString(MAX_TEXT_BYTES), false);
     String cursor = cursorPrefix + (entries.size() + 1);
-    entries.add(new Entry(cursor, id, sender, 0, UNKNOWN_POST, content, false));
+    entries.add(new Entry(cursor, id, sender, 0, 0, UNKNOWN_POST, content, false, false));
     listener.onAlertsAvailable();
   }
 
@@ -58,6 +58,11 @@ final class BaselineAlerts implements AlertApi {
             ? Integer.parseInt(cursor.substring(cursorPrefix.length()))
             : 0;
     return entries.subList(start, entries.size()).stream().limit(limit).toList();
+  }
+
+  @Override
+  public UrgentPage readUrgentAlerts(String cursor, long afterSerial, int limit) {
+    return new UrgentPage(List.of(), 0);
   }
 
   @Override

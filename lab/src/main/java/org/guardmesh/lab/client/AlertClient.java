@@ -12,6 +12,10 @@ final class AlertClient {
   private final ClientContext context;
   private final Set<String> scenarioMessages;
   private final Set<String> unsavedTexts = new HashSet<>();
+
+  /** The shown alerts that the node marked as not durable, and may therefore deliver again. */
+  private final Set<String> volatileIds = new HashSet<>();
+
   private int sendCount;
   private String cursor = "";
 
@@ -28,6 +32,7 @@ final class AlertClient {
   void onCrash(Disk disk) {
     if (disk != Disk.KEEP) {
       cursor = "";
+      volatileIds.clear();
     }
   }
 
@@ -48,8 +53,14 @@ final class AlertClient {
     }
   }
 
-  void onAlert(String nextCursor, String id, String text, boolean isLate) {
+  void onAlert(String nextCursor, String id, String text, boolean isLate, boolean isDurable) {
     cursor = nextCursor;
+    if (volatileIds.contains(id)) {
+      return;
+    }
+    if (!isDurable) {
+      volatileIds.add(id);
+    }
     int separatorIndex = text.lastIndexOf(KEY_SEPARATOR);
     if (separatorIndex < 0 || !scenarioMessages.contains(text.substring(0, separatorIndex))) {
       context.reportCorruption("alert " + id + " has a text that was never sent");

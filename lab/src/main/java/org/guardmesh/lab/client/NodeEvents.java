@@ -9,7 +9,7 @@ import org.guardmesh.core.service.voice.VoiceApi;
  */
 public interface NodeEvents extends VideoApi.Listener, VoiceApi.Listener {
   /** Delivers the next alert of the subscription, with the cursor that follows it. */
-  void onAlert(String cursor, String id, String text, boolean isLate);
+  void onAlert(String cursor, String id, String text, boolean isLate, boolean isDurable);
 
   /** Reports that an alert submitted in this session is saved. Repeated reports are ignored. */
   void onAlertSaved(String text, String id);

@@ -181,8 +181,8 @@ final class ScriptedClient {
     }
 
     @Override
-    public void onAlert(String cursor, String id, String text, boolean isLate) {
-      dispatch(() -> alerts.onAlert(cursor, id, text, isLate));
+    public void onAlert(String cursor, String id, String text, boolean isLate, boolean isDurable) {
+      dispatch(() -> alerts.onAlert(cursor, id, text, isLate, isDurable));
     }
 
     @Override

@@ -239,7 +239,8 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
               alert.path("cursor").asText(),
               alert.path("id").asText(),
               alert.path("text").asText(),
-              alert.path("late").asBoolean());
+              alert.path("late").asBoolean(),
+              alert.path("durable").asBoolean());
         }
       }
       case "alert_status" -> onAlertStatus(event);

@@ -161,7 +161,8 @@ final class InProcessSession implements NodeSession {
     @Override
     public void onAlerts(List<AlertApi.Entry> entries, String cursor, boolean isCurrent) {
       for (AlertApi.Entry entry : entries) {
-        client.onAlert(entry.cursor(), entry.id(), entry.content().text(), entry.isLate());
+        client.onAlert(
+            entry.cursor(), entry.id(), entry.content().text(), entry.isLate(), entry.isDurable());
       }
     }
 

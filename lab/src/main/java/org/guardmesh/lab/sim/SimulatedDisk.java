@@ -54,12 +54,25 @@ public final class SimulatedDisk implements Storage {
 
   @Override
   public byte[] readFile(String name) throws IOException {
+    return readRange(name, 0, Integer.MAX_VALUE);
+  }
+
+  @Override
+  public byte[] readRange(String name, long offset, int maxLength) throws IOException {
     List<byte[]> chunks = files.get(name);
     if (chunks == null) {
       throw new NoSuchFileException(name);
     }
     ByteArrayOutputStream contents = new ByteArrayOutputStream();
-    chunks.forEach(contents::writeBytes);
+    long chunkOffset = 0;
+    for (byte[] chunk : chunks) {
+      long start = Math.max(0, offset - chunkOffset);
+      long end = Math.min(chunk.length, offset + maxLength - chunkOffset);
+      if (start < end) {
+        contents.write(chunk, (int) start, (int) (end - start));
+      }
+      chunkOffset += chunk.length;
+    }
     return contents.toByteArray();
   }
 

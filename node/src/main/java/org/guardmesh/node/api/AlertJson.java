@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** The API's representation of alerts and positions. */
 final class AlertJson {
   static final List<String> DRAFT_FIELDS =
-      List.of("kind", "type", "emergency", "text", "subject", "position", "request_id");
+      List.of("kind", "type", "emergency", "text", "subject", "position", "request_id", "age_ms");
   static final List<String> POSITION_FIELDS = List.of("x_m", "y_m", "source", "age_ms");
 
   private static final long MAX_COORDINATE_M = 1_000_000;
@@ -45,36 +45,54 @@ final class AlertJson {
         new Position(
             request.getDouble("x_m", MAX_COORDINATE_M), request.getDouble("y_m", MAX_COORDINATE_M)),
         source,
-        request.getLong("age_ms", 0, Integer.MAX_VALUE, 0));
+        readAgeMs(request));
+  }
+
+  static long readAgeMs(Request request) throws ApiException {
+    return request.getLong("age_ms", 0, Integer.MAX_VALUE, 0);
   }
 
   static Map<String, @Nullable Object> formatPage(
       List<AlertApi.Entry> entries, String cursor, boolean isCurrent) {
     return Json.createObject(
-        "alerts",
-        entries.stream().map(AlertJson::formatEntry).toList(),
-        "cursor",
-        cursor,
-        "current",
-        isCurrent);
+        "alerts", formatEntries(entries), "cursor", cursor, "current", isCurrent);
+  }
+
+  static List<?> formatEntries(List<AlertApi.Entry> entries) {
+    return entries.stream().map(AlertJson::formatEntry).toList();
   }
 
   private static Map<String, ?> formatEntry(AlertApi.Entry entry) {
     AlertApi.Draft content = entry.content();
     return Json.createObject(
-        "cursor", entry.cursor(),
-        "id", entry.id(),
-        "sender", entry.sender(),
-        "created_at_ms", entry.createdAtMs(),
-        "post", formatPoint(entry.post()),
-        "late", entry.isLate(),
-        "kind", content.kind(),
-        "type", content.type(),
-        "emergency", content.isEmergency(),
-        "text", content.text(),
-        "subject", content.subject(),
-        "position", formatPosition(content.position()),
-        "request_id", content.requestId());
+        "cursor",
+        entry.cursor().isEmpty() ? null : entry.cursor(),
+        "id",
+        entry.id(),
+        "sender",
+        entry.sender(),
+        "created_at_ms",
+        entry.createdAtMs(),
+        entry.receivedAtMs(),
+        "post",
+        formatPoint(entry.post()),
+        "late",
+        entry.isLate(),
+        entry.isDurable(),
+        "kind",
+        content.kind(),
+        "type",
+        content.type(),
+        "emergency",
+        content.isEmergency(),
+        "text",
+        content.text(),
+        "subject",
+        content.subject(),
+        "position",
+        formatPosition(content.position()),
+        "request_id",
+        content.requestId());
   }
 
   static Map<String, @Nullable Object> formatPoint(Position point) {

@@ -50,7 +50,10 @@ final class Operations {
         "submit_alert",
         "POST /alerts",
         AlertJson.DRAFT_FIELDS,
-        request -> describeAlertStatus(mesh.getAlerts().submitAlert(AlertJson.readDraft(request))));
+        request ->
+            describeAlertStatus(
+                mesh.getAlerts()
+                    .submitAlert(AlertJson.readDraft(request), AlertJson.readAgeMs(request))));
     addImmediate("read_alerts", "GET /alerts", List.of("cursor", "limit"), this::readAlerts);
     addImmediate(
         "get_alert_status",

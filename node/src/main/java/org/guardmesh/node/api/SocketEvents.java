@@ -77,6 +77,12 @@ final class SocketEvents implements SessionListener {
   }
 
   @Override
+  public void onUrgentAlerts(List<AlertApi.Entry> entries) {
+    sendJson(
+        Json.createObject("event", "urgent_alerts", "alerts", AlertJson.formatEntries(entries)));
+  }
+
+  @Override
   public void onAlertStatus(String id, AlertApi.Status status) {
     sendJson(Json.createObject("event", "alert_status", "id", id, "status", status));
   }

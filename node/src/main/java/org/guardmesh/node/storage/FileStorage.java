@@ -2,6 +2,7 @@ package org.guardmesh.node.storage;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -93,6 +94,13 @@ public final class FileStorage implements Storage, AutoCloseable {
   @Override
   public byte[] readFile(String name) throws IOException {
     return Files.readAllBytes(directory.resolve(name));
+  }
+
+  @Override
+  public byte[] readRange(String name, long offset, int maxLength) throws IOException {
+    try (FileChannel file = FileChannel.open(directory.resolve(name))) {
+      return Channels.newInputStream(file.position(offset)).readNBytes(maxLength);
+    }
   }
 
   @Override

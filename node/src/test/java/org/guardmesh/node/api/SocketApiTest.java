@@ -80,7 +80,29 @@ class SocketApiTest {
   }
 
   @Test
-  void failingDiskIsReportedAndShowsNoAlertUntilItRecovers() throws Exception {
+  void emergencyComesInAnUrgentEventAndInTheLogAndItsRequestIdIsNotReusable() throws Exception {
+    SocketClient screen = nodes.connect(LocalNodes.SCREEN_ID);
+    screen.call("subscribe_alerts");
+    SocketClient sender = nodes.connect(1);
+    sender.call("submit_alert", "text", "Spill", "request_id", 7);
+    assertThat(
+            sender
+                .call("submit_alert", "emergency", true, "request_id", 7)
+                .at("/error/reason")
+                .asText())
+        .isEqualTo("request_id_reused");
+    String id =
+        sender.call("submit_alert", "emergency", true, "request_id", 8).at("/result/id").asText();
+
+    JsonNode event = screen.takeEvent("urgent_alerts");
+    assertThat(event.findValuesAsText("id")).containsExactly(id);
+    assertThat(event.at("/alerts/0/cursor").isNull()).isTrue();
+    JsonNode next = screen.takeMessage(message -> message.findValuesAsText("id").contains(id));
+    assertThat(next.get("event").asText()).isEqualTo("alerts");
+  }
+
+  @Test
+  void failingDiskIsReportedAndItsAlertsAreNotDurableUntilItRecovers() throws Exception {
     Path store = nodes.getConfigFile(2).resolveSibling("data/store");
     Waits.waitUntil("the write check ends", () -> Files.notExists(store.resolve("write-check")));
     Path detachedStore = Files.move(store, store.resolveSibling("detached"));
@@ -90,15 +112,17 @@ class SocketApiTest {
     Waits.waitUntil(
         "the disk error is reported",
         () -> client.call("get_status").at("/result/disk_error").isTextual());
-    assertThat(client.call("read_alerts").at("/result/alerts")).isEmpty();
+    Waits.waitUntil(
+        "the alert is shown",
+        () -> client.call("read_alerts").findValuesAsText("id").equals(List.of(id)));
+
     URI health = URI.create("http://127.0.0.1:" + nodes.getPort(2) + "/health");
     assertThat(((HttpURLConnection) health.toURL().openConnection()).getResponseCode())
         .isEqualTo(503);
 
     Files.move(detachedStore, store);
     Waits.waitUntil(
-        "the alert is shown",
-        () -> client.call("read_alerts").findValuesAsText("id").equals(List.of(id)));
+        "the alert is durable", () -> client.call("get_status").at("/result/disk_error").isNull());
     assertThat(client.call("get_status").at("/result/disk_error").isNull()).isTrue();
   }
 

@@ -15,6 +15,7 @@ public final class ClientSession {
   private final Sessions sessions;
   private final SessionListener listener;
   private @Nullable String alertCursor;
+  private long urgentSerial;
   private boolean isAlertEventDue;
   private boolean wasNodeCurrent;
   private boolean isMonitoring;
@@ -28,6 +29,7 @@ public final class ClientSession {
   /** Streams the alerts after {@code cursor}, and the status changes of this device's alerts. */
   public void subscribeAlerts(String cursor) {
     alertCursor = cursor;
+    urgentSerial = 0;
     isAlertEventDue = true;
   }
 
@@ -118,11 +120,14 @@ public final class ClientSession {
 
   /** Delivers one batch of alerts if one is due, and returns whether it did. */
   boolean deliverAlerts() {
-    if (alertCursor == null) {
+    if (alertCursor == null || !listener.isWritable()) {
       return false;
     }
     AlertApi alerts = sessions.getProtocol().getAlerts();
-    if ((!isAlertEventDue && alerts.isCurrent() == wasNodeCurrent) || !listener.isWritable()) {
+    if (deliverUrgentAlerts(alerts, alertCursor)) {
+      return true;
+    }
+    if (!isAlertEventDue && alerts.isCurrent() == wasNodeCurrent) {
       return false;
     }
     AlertPage page = AlertPage.read(alerts, alertCursor, ALERTS_PER_EVENT);
@@ -130,6 +135,16 @@ public final class ClientSession {
     isAlertEventDue = page.entries().size() == ALERTS_PER_EVENT;
     wasNodeCurrent = alerts.isCurrent();
     listener.onAlerts(page.entries(), page.cursor(), page.isCurrent());
+    return true;
+  }
+
+  private boolean deliverUrgentAlerts(AlertApi alerts, String cursor) {
+    AlertApi.UrgentPage page = alerts.readUrgentAlerts(cursor, urgentSerial, ALERTS_PER_EVENT);
+    urgentSerial = page.lastSerial();
+    if (page.entries().isEmpty()) {
+      return false;
+    }
+    listener.onUrgentAlerts(page.entries());
     return true;
   }
 }

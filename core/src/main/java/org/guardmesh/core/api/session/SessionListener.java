@@ -25,6 +25,9 @@ public interface SessionListener {
    */
   default void onAlerts(List<AlertApi.Entry> entries, String cursor, boolean isCurrent) {}
 
+  /** Delivers open emergencies and orders ahead of {@link #onAlerts}, which delivers them too. */
+  default void onUrgentAlerts(List<AlertApi.Entry> entries) {}
+
   default void onAlertStatus(String id, AlertApi.Status status) {}
 
   /** Precedes the first frame of a watch, and any keyframe in another codec. */

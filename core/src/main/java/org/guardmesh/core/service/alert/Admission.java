@@ -1,11 +1,15 @@
 package org.guardmesh.core.service.alert;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import org.bouncycastle.crypto.digests.SHA256Digest;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.platform.TokenBucket;
+import org.guardmesh.core.wire.WireReader;
+import org.guardmesh.core.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /** Limits the rate of a client's submissions, and recognizes a repeated one. */
@@ -21,10 +25,13 @@ final class Admission implements AlertLog.Observer {
   private static final double EMERGENCY_RATE_PER_S = 0.5;
   private static final int MAX_REQUEST_COUNT = 8192;
 
+  /** A submission, with a hash of its content. */
+  private record Request(RecordId id, long contentHash) {}
+
   private final NodeContext context;
   private final TokenBucket routine;
   private final TokenBucket emergency = new TokenBucket(EMERGENCY_RATE_PER_S, EMERGENCY_BURST);
-  private final Map<Long, RecordId> idByRequest = new LinkedHashMap<>();
+  private final Map<Long, Request> requestsById = new LinkedHashMap<>();
 
   Admission(NodeContext context) {
     this.context = context;
@@ -44,17 +51,54 @@ final class Admission implements AlertLog.Observer {
     }
   }
 
-  @Nullable RecordId findRequest(long requestId) {
-    return idByRequest.get(requestId);
+  /**
+   * Returns the ID that an earlier submission of {@code draft} got, if there was one.
+   *
+   * @throws RefusedException if the draft's request ID was used for other content
+   */
+  @Nullable RecordId findRequest(AlertApi.Draft draft) throws RefusedException {
+    Request request = requestsById.get(draft.requestId());
+    if (request == null) {
+      return null;
+    }
+    if (request.contentHash() != hashContent(draft)) {
+      throw new RefusedException(
+          "request_id_reused",
+          "request_id "
+              + draft.requestId()
+              + " belongs to alert "
+              + request.id()
+              + ", which has other content; submit again with a new request_id");
+    }
+    return request.id();
   }
 
-  void addRequest(long requestId, RecordId id) {
-    if (requestId != 0) {
-      idByRequest.putIfAbsent(requestId, id);
+  void addRequest(AlertApi.Draft draft, RecordId id) {
+    if (draft.requestId() != 0) {
+      requestsById.computeIfAbsent(
+          draft.requestId(), unused -> new Request(id, hashContent(draft)));
     }
-    if (idByRequest.size() > MAX_REQUEST_COUNT) {
-      idByRequest.remove(idByRequest.keySet().iterator().next());
+    if (requestsById.size() > MAX_REQUEST_COUNT) {
+      requestsById.remove(requestsById.keySet().iterator().next());
     }
+  }
+
+  /** Hashes the draft as it is stored, without its position's age, which grows between retries. */
+  private static long hashContent(AlertApi.Draft draft) {
+    AlertApi.ReportedPosition position = draft.position();
+    WireWriter writer = new WireWriter();
+    writer.writeU8(draft.kind().ordinal());
+    writer.writeU8(draft.isEmergency() ? 1 : 0);
+    List.of(draft.type(), draft.text(), draft.subject()).forEach(writer::writeString);
+    if (position != null) {
+      RecordBody.Content.encodePosition(position.position(), writer);
+      writer.writeString(position.source());
+    }
+    SHA256Digest digest = new SHA256Digest();
+    digest.update(writer.getBuffer(), 0, writer.getSize());
+    byte[] hash = new byte[digest.getDigestSize()];
+    digest.doFinal(hash, 0);
+    return new WireReader(hash).readLong();
   }
 
   @Override
@@ -67,7 +111,7 @@ final class Admission implements AlertLog.Observer {
   @Override
   public void onAppended(AlertRecord record) {
     if (record.getId().getSender() == context.getDeviceId() && record.getKind() != null) {
-      addRequest(record.decodeContent().draft().requestId(), record.getId());
+      addRequest(record.decodeContent().draft(), record.getId());
     }
   }
 }

@@ -58,7 +58,8 @@ public interface AlertApi {
    * @param subject the ID that an acknowledgement or resolution refers to, an order's talkgroup, or
    *     empty
    * @param position the position that the client reports, if any
-   * @param requestId a client-chosen key, or 0; resubmitting it returns the first ID
+   * @param requestId a client-chosen key, or 0; resubmitting it with the same content returns the
+   *     first ID
    */
   record Draft(
       Kind kind,
@@ -81,30 +82,56 @@ public interface AlertApi {
    * A stored record.
    *
    * @param cursor the value to pass to {@link #readAlerts} to continue after this entry
+   * @param receivedAtMs this device's wall clock when it got the record
    * @param isLate whether a record of the same sender that may be later was shown before this one
+   * @param isDurable false if the record is only in memory, so that a restart can deliver it again
    */
   record Entry(
       String cursor,
       String id,
       int sender,
       long createdAtMs,
+      long receivedAtMs,
       Position post,
       Draft content,
-      boolean isLate) {}
+      boolean isLate,
+      boolean isDurable) {}
+
+  /**
+   * Open emergencies and orders. Their entries have an empty cursor.
+   *
+   * @param lastSerial the value to pass to {@link #readUrgentAlerts} to continue, during this boot
+   */
+  record UrgentPage(List<Entry> entries, long lastSerial) {}
 
   /**
    * Accepts a record, which is then never dropped, and returns its stable ID.
    *
-   * @throws RefusedException with the reason {@code invalid}, {@code too_large}, {@code forbidden}
-   *     or {@code rate_limit}
+   * @param ageMs how long the client has held the draft, which its creation time takes into account
+   * @throws RefusedException with the reason {@code invalid}, {@code too_large}, {@code forbidden},
+   *     {@code rate_limit} or {@code request_id_reused}
    */
-  String submitAlert(Draft draft) throws RefusedException;
+  String submitAlert(Draft draft, long ageMs) throws RefusedException;
+
+  /** Submits a draft that was created now. */
+  default String submitAlert(Draft draft) throws RefusedException {
+    return submitAlert(draft, 0);
+  }
 
   /**
-   * Returns up to {@code limit} synced entries after {@code cursor}. An empty cursor, or one that
-   * this disk did not issue, reads from the start.
+   * Returns up to {@code limit} entries after {@code cursor}. An empty cursor, or one that this
+   * disk did not issue, reads from the start.
    */
   List<Entry> readAlerts(String cursor, int limit);
+
+  /**
+   * Returns up to {@code limit} unresolved emergencies and orders that a reader at {@code cursor}
+   * has not read, in order of arrival. They wait neither for their predecessors nor for the disk,
+   * and {@link #readAlerts} returns them too, in log order.
+   *
+   * @param afterSerial 0, or the {@link UrgentPage#lastSerial} of the previous page
+   */
+  UrgentPage readUrgentAlerts(String cursor, long afterSerial, int limit);
 
   /** Returns the progress of a record that this device submitted, or null for any other ID. */
   @Nullable Status getAlertStatus(String id);

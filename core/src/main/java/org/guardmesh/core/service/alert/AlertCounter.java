@@ -39,6 +39,11 @@ enum AlertCounter implements Counter {
    * Records that waited for a predecessor when the buffer overflowed; repair fetches them again.
    */
   ALERT_DROPPED_PENDING_FULL,
+  /**
+   * Records refused because a failing disk has filled their memory budget; repair fetches them
+   * later.
+   */
+  ALERT_DROPPED_LOG_FULL,
   /** Advertised records that a full fetch table did not take; a later digest names them again. */
   ALERT_DROPPED_FETCH_TABLE_FULL,
   /** Repaired records not passed on because the queue was full; the neighbors fetch them. */
@@ -49,6 +54,10 @@ enum AlertCounter implements Counter {
   ALERT_DROPPED_NO_ROUTE,
   /** Failed writes or deletions of log files. */
   ALERT_WRITE_FAILURES,
+  /** Writes that took over 500 ms, during which clients were served from memory. */
+  ALERT_WRITE_STALLS,
+  /** Reads of a record that failed in both copies after start-up; a restart fetches it again. */
+  ALERT_READ_FAILURES,
   /** Log files that were unreadable at start-up, or ended in a torn or corrupt frame. */
   ALERT_DAMAGED_FILES,
   /** Log files of another format version, which the node leaves untouched. */

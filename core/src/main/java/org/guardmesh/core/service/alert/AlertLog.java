@@ -1,24 +1,27 @@
 package org.guardmesh.core.service.alert;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.Collection;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.Set;
-import java.util.TreeMap;
+import java.util.Objects;
+import java.util.stream.Collectors;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Storage;
 import org.guardmesh.core.service.alert.LogFrame.Checkpoint;
-import org.guardmesh.core.service.alert.LogFrame.Entry;
 import org.guardmesh.core.wire.WireReader;
+import org.jspecify.annotations.Nullable;
 
 /**
  * This device's copy of every sender's log, in one durable order in which each record follows its
  * predecessors. Entries reach the disk in that order, so a synced record has synced predecessors.
  */
-final class AlertLog implements LogFiles.Listener {
+final class AlertLog implements LogWriter.Listener {
   private static final long MICROSECONDS_PER_SECOND = 1_000_000;
+
+  /** Bounds the records that a failing disk leaves in memory to about 25 MB. */
+  private static final int MAX_UNSYNCED_COUNT = 20_000;
 
   /** Observes the log. No method may append to it. */
   interface Observer {
@@ -30,19 +33,22 @@ final class AlertLog implements LogFiles.Listener {
 
     default void onSynced(AlertRecord record) {}
 
+    /** Called when a write fails or stalls. */
     default void onWriteFailed() {}
 
-    /** Adds the observer's own state to a rewrite of the files. */
+    /** Adds the observer's own state to a compaction. */
     default void saveState(List<LogFrame> frames) {}
   }
 
   private final NodeContext context;
   private final Counters<AlertCounter> counters;
   private final AlertApi.Listener listener;
-  private final LogFiles files;
+  private final SegmentDirectory directory;
+  private final LogWriter writer;
+  private final EntryReader reader;
   private final ChainTable chains = new ChainTable();
   private final Cursors cursors = new Cursors();
-  private final List<Entry> entries = new ArrayList<>();
+  private final List<LogEntry> entries = new ArrayList<>();
   private final List<Observer> observers = new ArrayList<>();
   private final long writerId;
   private final long bootUs;
@@ -50,14 +56,21 @@ final class AlertLog implements LogFiles.Listener {
   private long lastIndex;
   private long syncedIndex;
 
-  /** The entries on disk that a rewrite would remove. */
+  /** The last index that clients may read: it is in both files, or the disk is failing. */
+  private long readableIndex;
+
+  /** The entries on disk that a compaction would remove. */
   private int obsoleteCount;
+
+  private boolean isCopying;
 
   AlertLog(NodeContext context, Storage storage, AlertApi.Listener listener) {
     this.context = context;
     this.counters = context.getCounters(AlertCounter.class);
     this.listener = listener;
-    this.files = new LogFiles(context, storage, this);
+    this.directory = new SegmentDirectory(storage, counters);
+    this.writer = new LogWriter(context, directory, this);
+    this.reader = new EntryReader(storage, counters);
     this.writerId = new WireReader(context.getBootId()).readLong();
     this.bootUs = context.getNowUs();
   }
@@ -68,35 +81,33 @@ final class AlertLog implements LogFiles.Listener {
 
   /** Restores the log from disk. Call it once, after adding the observers. */
   void load() {
-    NavigableMap<Long, Entry> entriesByIndex = new TreeMap<>();
-    Set<LogFrame> otherFrames = new LinkedHashSet<>();
-    for (LogFrame frame : files.load()) {
-      if (frame instanceof Entry entry) {
-        entriesByIndex.put(entry.index(), entry);
-      } else if (frame instanceof Checkpoint checkpoint) {
+    LogScan scan = directory.scanFiles();
+    for (LogFrame frame : scan.otherFrames) {
+      if (frame instanceof Checkpoint checkpoint) {
         restoreClocks(checkpoint.writerId(), checkpoint.lastIndex(), checkpoint.runClockS());
-      } else {
-        otherFrames.add(frame);
       }
     }
-    // Watermarks come first, because they stand in for predecessors that a rewrite removed.
-    for (Entry entry : entriesByIndex.values()) {
-      restoreClocks(entry.writerId(), entry.index(), entry.storedAtS());
-      if (entry.record().isExpiry()) {
-        chains.expire(entry.record());
+    // Watermarks come first, because they replace predecessors that a compaction removed.
+    for (LogEntry entry : scan.entriesByIndex.values()) {
+      restoreClocks(entry.writerId, entry.index, entry.storedAtS);
+      AlertRecord record = entry.isExpiry ? readRecord(entry) : null;
+      if (record != null && record.isExpiry()) {
+        chains.expire(record);
       }
     }
-    entriesByIndex.values().forEach(this::restoreEntry);
+    scan.entriesByIndex.values().forEach(this::restoreEntry);
     syncedIndex = lastIndex;
-    otherFrames.forEach(frame -> observers.forEach(observer -> observer.onRestored(frame)));
+    readableIndex = lastIndex;
+    scan.otherFrames.forEach(frame -> observers.forEach(observer -> observer.onRestored(frame)));
+    restoreSecondCopies();
   }
 
   ChainTable getChains() {
     return chains;
   }
 
-  LogFiles getFiles() {
-    return files;
+  LogWriter getWriter() {
+    return writer;
   }
 
   /** Returns the random ID of this boot. */
@@ -105,7 +116,7 @@ final class AlertLog implements LogFiles.Listener {
   }
 
   /** Returns the unexpired entries in order. Callers do not modify the list. */
-  List<Entry> getEntries() {
+  List<LogEntry> getEntries() {
     return entries;
   }
 
@@ -113,8 +124,16 @@ final class AlertLog implements LogFiles.Listener {
     return lastIndex;
   }
 
-  long getSyncedIndex() {
-    return syncedIndex;
+  /**
+   * Returns whether clients can read every entry through {@code index}, and later ones will follow.
+   */
+  boolean isReadableThrough(long index) {
+    return readableIndex >= index && !isFull() && !reader.hasFailed();
+  }
+
+  /** Returns whether the log takes no more of other devices' records until its disk works again. */
+  boolean isFull() {
+    return writer.getUnsyncedCount() >= MAX_UNSYNCED_COUNT;
   }
 
   /** Returns the seconds that this device has run with this disk: a lower bound on elapsed time. */
@@ -122,15 +141,44 @@ final class AlertLog implements LogFiles.Listener {
     return runClockAtBootS + (context.getNowUs() - bootUs) / MICROSECONDS_PER_SECOND;
   }
 
+  /** Returns null if the record is missing, expired or unreadable. */
+  @Nullable AlertRecord readRecord(RecordId id) {
+    LogEntry entry = chains.findEntry(id);
+    return entry == null ? null : readRecord(entry);
+  }
+
+  private @Nullable AlertRecord readRecord(LogEntry entry) {
+    LogFrame.Entry frame = reader.readFrame(entry);
+    return frame == null ? null : frame.record();
+  }
+
+  /** Returns those of the records {@code ids} that are published and readable. */
+  ArrayDeque<AlertRecord> readPublishedRecords(Collection<RecordId> ids) {
+    ArrayDeque<AlertRecord> records = new ArrayDeque<>();
+    for (RecordId id : ids) {
+      AlertRecord record = chains.isPublished(id) ? readRecord(id) : null;
+      if (record != null) {
+        records.add(record);
+      }
+    }
+    return records;
+  }
+
   /**
    * Appends a new, valid record whose predecessors are present.
    *
    * @param isPublished false for this node's own record, which peers must not see before its sync
    */
-  void append(AlertRecord record, boolean isPublished) {
-    Entry entry = new Entry(++lastIndex, writerId, getRunClockS(), chains.add(record), record);
+  void append(AlertRecord record, boolean isPublished, long receivedAtMs) {
+    Chain chain = chains.addHeads(record);
+    LogFrame.Entry frame =
+        new LogFrame.Entry(
+            ++lastIndex, writerId, getRunClockS(), chains.isLate(record), record, receivedAtMs);
+    LogEntry entry = new LogEntry(frame, chain.id);
+    entry.cachedFrame = frame;
+    chains.add(record, entry);
     entries.add(entry);
-    files.append(entry);
+    writer.appendEntry(frame, entry);
     counters.increment(AlertCounter.ALERT_STORED);
     if (isPublished) {
       chains.publish(record.getId());
@@ -138,13 +186,21 @@ final class AlertLog implements LogFiles.Listener {
     if (record.isExpiry()) {
       chains.expire(record);
       int previousSize = entries.size();
-      entries.removeIf(held -> chains.findRecord(held.record().getId()) == null);
+      entries.removeIf(held -> chains.findEntry(held.getId()) == null);
       obsoleteCount += previousSize - entries.size();
       counters.add(AlertCounter.ALERT_EXPIRED, previousSize - entries.size());
     }
     for (Observer observer : observers) {
       observer.onAppended(record);
     }
+    if (writer.isFailing()) {
+      advanceReadableIndex(lastIndex);
+    }
+  }
+
+  /** Returns the index of the last entry that the client with {@code cursor} has read. */
+  long parseCursor(String cursor) {
+    return cursors.parseIndex(cursor);
   }
 
   /** Implements {@link AlertApi#readAlerts}. */
@@ -152,12 +208,18 @@ final class AlertLog implements LogFiles.Listener {
     List<AlertApi.Entry> result = new ArrayList<>();
     int position = findPositionAfter(cursors.parseIndex(cursor));
     for (; position < entries.size() && result.size() < limit; position++) {
-      Entry entry = entries.get(position);
-      if (entry.index() > syncedIndex) {
+      LogEntry entry = entries.get(position);
+      if (entry.index > readableIndex) {
         break;
       }
-      if (entry.record().getKind() != null) {
-        result.add(toClientEntry(entry));
+      LogFrame.Entry frame = entry.kind == null ? null : reader.readFrame(entry);
+      if (frame != null) {
+        boolean isDurable = entry.index <= syncedIndex;
+        result.add(
+            frame
+                .record()
+                .toClientEntry(
+                    cursors.format(entry), frame.receivedAtMs(), frame.isLate(), isDurable));
       }
     }
     return result;
@@ -165,44 +227,87 @@ final class AlertLog implements LogFiles.Listener {
 
   /** Persists the run clock, which otherwise advances on disk only with entries. */
   void saveRunClock() {
-    if (files.isIdle()) {
-      files.append(new Checkpoint(writerId, 0, getRunClockS()));
+    if (writer.isIdle()) {
+      writer.append(new Checkpoint(writerId, 0, getRunClockS()));
     }
   }
 
-  /** Rewrites the files if a third of their entries are obsolete, or if they are fragmented. */
+  /**
+   * Rewrites the files if a third of their entries are obsolete, or if they are fragmented. The old
+   * files are deleted only once both new copies are durable; until then the loader merges them.
+   */
   void compactIfNeeded() {
     boolean isWasteful = 2 * obsoleteCount > entries.size();
-    if (files.isIdle() && (isWasteful || files.isFragmented())) {
-      List<LogFrame> frames = new ArrayList<>(cursors.createCheckpoints(getRunClockS()));
-      frames.addAll(entries);
-      observers.forEach(observer -> observer.saveState(frames));
-      obsoleteCount = 0;
-      files.rewrite(frames);
+    if (isCopying || !writer.isIdle() || !(isWasteful || directory.isFragmented())) {
+      return;
+    }
+    writer.closeSegment();
+    List<SegmentFile> oldFiles = directory.listFiles();
+    int removedCount = obsoleteCount;
+    copyToNewSegment(
+        entries,
+        () -> {
+          obsoleteCount -= removedCount;
+          directory.onCompacted(oldFiles);
+        });
+  }
+
+  @Override
+  public void onSynced(List<LogEntry> syncedEntries) {
+    for (LogEntry entry : syncedEntries) {
+      AlertRecord record = Objects.requireNonNull(entry.cachedFrame).record();
+      syncedIndex = entry.index;
+      cursors.onDurable(writerId, syncedIndex);
+      chains.markSynced(record.getId());
+      reader.onSynced(entry);
+      for (Observer observer : observers) {
+        observer.onSynced(record);
+      }
     }
   }
 
   @Override
-  public void onSynced(List<LogFrame> frames) {
-    long previousIndex = syncedIndex;
-    for (LogFrame frame : frames) {
-      if (frame instanceof Entry entry) {
-        syncedIndex = entry.index();
-        chains.markSynced(entry.record().getId());
-        for (Observer observer : observers) {
-          observer.onSynced(entry.record());
-        }
-      }
-    }
-    if (syncedIndex != previousIndex) {
-      cursors.onDurable(writerId, syncedIndex);
-      listener.onAlertsAvailable();
-    }
+  public void onMirrored() {
+    advanceReadableIndex(syncedIndex);
   }
 
   @Override
   public void onWriteFailed() {
     observers.forEach(Observer::onWriteFailed);
+    advanceReadableIndex(lastIndex);
+  }
+
+  private void advanceReadableIndex(long index) {
+    if (index > readableIndex) {
+      readableIndex = index;
+      cursors.onReadable(writerId, index);
+      listener.onAlertsAvailable();
+    }
+  }
+
+  /**
+   * Writes again each entry that corruption, or a stop between its two writes, left in one file.
+   */
+  private void restoreSecondCopies() {
+    List<LogEntry> singleCopies =
+        entries.stream().filter(entry -> !entry.hasSecondCopy).collect(Collectors.toList());
+    if (!singleCopies.isEmpty()) {
+      copyToNewSegment(singleCopies, () -> {});
+    }
+  }
+
+  private void copyToNewSegment(List<LogEntry> selectedEntries, Runnable onSuccess) {
+    List<LogFrame> stateFrames = new ArrayList<>(cursors.createCheckpoints(getRunClockS()));
+    observers.forEach(observer -> observer.saveState(stateFrames));
+    isCopying = true;
+    SegmentDirectory.WriteCompletion completion =
+        isSuccess -> {
+          isCopying = false;
+          if (isSuccess) {
+            onSuccess.run();
+          }
+        };
+    new SegmentCopy(directory, reader, selectedEntries, completion).write(stateFrames);
   }
 
   private void restoreClocks(long frameWriterId, long index, long runClockS) {
@@ -214,17 +319,18 @@ final class AlertLog implements LogFiles.Listener {
   }
 
   /** Skips an entry that has expired, or whose predecessor is corrupt in both copies. */
-  private void restoreEntry(Entry entry) {
-    AlertRecord record = entry.record();
-    if (chains.contains(record.getId()) || chains.findMissingPredecessor(record) != null) {
+  private void restoreEntry(LogEntry entry) {
+    LogFrame.Entry frame = chains.contains(entry.getId()) ? null : reader.readFrame(entry);
+    if (frame == null || chains.findMissingPredecessor(frame.record()) != null) {
       obsoleteCount++;
       return;
     }
-    chains.add(record);
-    chains.publish(record.getId());
-    chains.markSynced(record.getId());
+    chains.addHeads(frame.record());
+    chains.add(frame.record(), entry);
+    chains.publish(entry.getId());
+    chains.markSynced(entry.getId());
     entries.add(entry);
-    observers.forEach(observer -> observer.onRestored(entry));
+    observers.forEach(observer -> observer.onRestored(frame));
   }
 
   private int findPositionAfter(long index) {
@@ -232,25 +338,12 @@ final class AlertLog implements LogFiles.Listener {
     int high = entries.size();
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (entries.get(middle).index() <= index) {
+      if (entries.get(middle).index <= index) {
         low = middle + 1;
       } else {
         high = middle;
       }
     }
     return low;
-  }
-
-  private static AlertApi.Entry toClientEntry(Entry entry) {
-    RecordId id = entry.record().getId();
-    RecordBody.Content content = entry.record().decodeContent();
-    return new AlertApi.Entry(
-        Cursors.format(entry),
-        id.toString(),
-        id.getSender(),
-        content.createdAtMs(),
-        content.post(),
-        content.draft(),
-        entry.isLate());
   }
 }

@@ -29,6 +29,7 @@ final class AlertRecord {
   private final int bodyOffset;
   private final AlertApi.@Nullable Kind kind;
   private final boolean isExpiry;
+  private final boolean isUrgent;
 
   private AlertRecord(Signed signed) {
     byte[] payload = signed.getPayload();
@@ -49,6 +50,10 @@ final class AlertRecord {
     RecordBody body = RecordBody.decode(reader);
     this.kind = body instanceof RecordBody.Content content ? content.draft().kind() : null;
     this.isExpiry = body instanceof RecordBody.Expiry;
+    this.isUrgent =
+        body instanceof RecordBody.Content content
+            && (kind == AlertApi.Kind.ORDER
+                || (kind == AlertApi.Kind.ALERT && content.draft().isEmergency()));
   }
 
   /**
@@ -108,6 +113,31 @@ final class AlertRecord {
 
   boolean isExpiry() {
     return isExpiry;
+  }
+
+  boolean isMerge() {
+    return kind == null && !isExpiry;
+  }
+
+  /** Returns whether this is an emergency alert or an order. */
+  boolean isUrgent() {
+    return isUrgent;
+  }
+
+  /** Returns what clients see of a record whose {@link #getKind} is not null. */
+  AlertApi.Entry toClientEntry(
+      String cursor, long receivedAtMs, boolean isLate, boolean isDurable) {
+    RecordBody.Content content = decodeContent();
+    return new AlertApi.Entry(
+        cursor,
+        id.toString(),
+        id.getSender(),
+        content.createdAtMs(),
+        receivedAtMs > 0 ? receivedAtMs : content.createdAtMs(),
+        content.post(),
+        content.draft(),
+        isLate,
+        isDurable);
   }
 
   RecordBody decodeBody() {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class AlertService implements AlertApi {
   private final NodeContext context;
   private final AlertLog log;
+  private final UrgentAlerts urgentAlerts;
   private final Replicator replicator;
   private final SaveTracker tracker;
   private final Outbox outbox;
@@ -39,11 +40,12 @@ public final class AlertService implements AlertApi {
     AlertLink link = new AlertLink(context, linkLayer);
     PeerSelector peers = new PeerSelector(context, linkLayer, routing, gradient, keyring);
     log = new AlertLog(context, storage, listener);
-    replicator = new Replicator(context, linkLayer, link, flooder, keyring, log);
+    urgentAlerts = new UrgentAlerts(context, log);
+    replicator = new Replicator(context, linkLayer, link, flooder, keyring, log, urgentAlerts);
     tracker =
         new SaveTracker(
             context, link, router, peers, keyring, log, listener, replicator.getAnnouncer());
-    outbox = new Outbox(context, link, flooder, keyring, log, tracker);
+    outbox = new Outbox(context, link, flooder, keyring, log, urgentAlerts, tracker);
     admission = new Admission(context);
     ConfirmationCollector collector =
         new ConfirmationCollector(context, router, keyring, log, outbox);
@@ -67,8 +69,18 @@ public final class AlertService implements AlertApi {
     }
     Witness witness =
         new Witness(context, link, router, peers, keyring, log, replicator, tracker::onReceipt);
-    CloneDetector cloneDetector = new CloneDetector(context, replicator, outbox);
-    List.of(tracker, outbox, admission, witness, collector, confirmations, cloneDetector)
+    CloneDetector cloneDetector = new CloneDetector(context, outbox);
+    ChainMerger merger = new ChainMerger(context, link, log.getChains(), replicator, outbox);
+    List.of(
+            urgentAlerts,
+            merger,
+            tracker,
+            outbox,
+            admission,
+            witness,
+            collector,
+            confirmations,
+            cloneDetector)
         .forEach(log::addObserver);
     log.load();
   }
@@ -78,18 +90,23 @@ public final class AlertService implements AlertApi {
     retention.setPeriodS(periodS);
   }
 
+  /** Returns whether this device has raised an emergency that is neither resolved nor expired. */
+  public boolean hasOwnOpenEmergency() {
+    return urgentAlerts.hasOwnOpenEmergency();
+  }
+
   @Override
-  public String submitAlert(Draft draft) throws RefusedException {
+  public String submitAlert(Draft draft, long ageMs) throws RefusedException {
     Role role = context.getConfig().role();
     RecordPolicy.checkDraft(role, context.getDeviceId(), draft);
     if (role == Role.GUARD && draft.kind() == Kind.ACKNOWLEDGE) {
       return confirmations.confirm(draft.subject());
     }
-    RecordId id = admission.findRequest(draft.requestId());
+    RecordId id = admission.findRequest(draft);
     if (id == null) {
       admission.admit(draft.isEmergency());
-      id = outbox.add(draft);
-      admission.addRequest(draft.requestId(), id);
+      id = outbox.add(draft, ageMs);
+      admission.addRequest(draft, id);
       context.getCounters(AlertCounter.class).increment(AlertCounter.ALERT_SUBMITTED);
     }
     return id.toString();
@@ -98,6 +115,11 @@ public final class AlertService implements AlertApi {
   @Override
   public List<Entry> readAlerts(String cursor, int limit) {
     return log.read(cursor, limit);
+  }
+
+  @Override
+  public UrgentPage readUrgentAlerts(String cursor, long afterSerial, int limit) {
+    return urgentAlerts.read(cursor, afterSerial, limit);
   }
 
   @Override

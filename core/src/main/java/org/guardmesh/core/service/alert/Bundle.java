@@ -2,7 +2,6 @@ package org.guardmesh.core.service.alert;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 import org.guardmesh.core.routing.Flooder;
 import org.guardmesh.core.wire.Message;
 import org.guardmesh.core.wire.MessageType;
@@ -15,17 +14,6 @@ record Bundle(List<AlertRecord> records) implements Message {
 
   /** Leaves room for the header of a flood or a {@link FetchReply}. */
   static final int MAX_BYTES = Flooder.MAX_PAYLOAD_BYTES - 2;
-
-  /** Removes from the front of {@code queue} as many records as fit in one message. */
-  static Bundle take(Queue<AlertRecord> queue) {
-    List<AlertRecord> records = new ArrayList<>();
-    int size = 0;
-    while (!queue.isEmpty() && size + queue.element().getSize() <= MAX_BYTES) {
-      size += queue.element().getSize();
-      records.add(queue.remove());
-    }
-    return new Bundle(records);
-  }
 
   static Bundle decode(WireReader reader) {
     List<AlertRecord> records = new ArrayList<>(1);

@@ -17,36 +17,42 @@ final class Chain {
   /** The records that peers can obtain: all, except this node's own while they await their sync. */
   int publishedCount;
 
-  private final List<AlertRecord> records = new ArrayList<>(1);
+  /** The highest head of each of the sender's other chains that a record of this one has named. */
+  List<RecordId> earlierHeads = List.of();
+
+  /** The last record of this chain in the log that is a {@link RecordBody.Merge}. */
+  @Nullable AlertRecord lastMerge;
+
+  private final List<LogEntry> entries = new ArrayList<>(1);
 
   Chain(ChainId id) {
     this.id = id;
   }
 
   int getCount() {
-    return expiredCount + records.size();
+    return expiredCount + entries.size();
   }
 
   boolean isExpired() {
-    return records.isEmpty();
+    return entries.isEmpty();
   }
 
   RecordId getPublishedHead() {
     return new RecordId(id, publishedCount);
   }
 
-  @Nullable AlertRecord findRecord(int sequence) {
+  @Nullable LogEntry findEntry(int sequence) {
     boolean isHeld = sequence > expiredCount && sequence <= getCount();
-    return isHeld ? records.get(sequence - expiredCount - 1) : null;
+    return isHeld ? entries.get(sequence - expiredCount - 1) : null;
   }
 
-  void add(AlertRecord record) {
-    records.add(record);
+  void add(LogEntry entry) {
+    entries.add(entry);
   }
 
   void expireThrough(int sequence) {
     if (sequence > expiredCount) {
-      records.subList(0, Math.min(records.size(), sequence - expiredCount)).clear();
+      entries.subList(0, Math.min(entries.size(), sequence - expiredCount)).clear();
       expiredCount = sequence;
     }
   }

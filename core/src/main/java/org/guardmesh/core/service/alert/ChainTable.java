@@ -1,11 +1,15 @@
 package org.guardmesh.core.service.alert;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The version vector of this node, its digest, and the heads of each sender's log. */
@@ -25,6 +29,11 @@ final class ChainTable {
     return digestHash;
   }
 
+  /** Returns whether the node that sent {@code digest} has published the same records. */
+  boolean matches(Digest digest) {
+    return digest.count() == digestCount && digest.hash() == digestHash;
+  }
+
   /** Returns the chains in the order of their first record, which puts predecessors first. */
   Collection<Chain> getChains() {
     return chains.values();
@@ -34,9 +43,9 @@ final class ChainTable {
     return chains.get(id);
   }
 
-  @Nullable AlertRecord findRecord(RecordId id) {
+  @Nullable LogEntry findEntry(RecordId id) {
     Chain chain = chains.get(id.chain());
-    return chain == null ? null : chain.findRecord(id.sequence());
+    return chain == null ? null : chain.findEntry(id.sequence());
   }
 
   int getCount(ChainId id) {
@@ -86,15 +95,69 @@ final class ChainTable {
     return heads;
   }
 
-  /**
-   * Adds a new record whose predecessors are present, and returns whether it is late: whether a
-   * record of its sender is already here that it does not descend from.
-   */
-  boolean add(AlertRecord record) {
+  /** Returns the published heads of the log of {@code sender}. */
+  List<RecordId> listPublishedHeads(int sender) {
+    return headsBySender.getOrDefault(sender, List.of()).stream()
+        .filter(head -> head.publishedCount > head.expiredCount)
+        .map(Chain::getPublishedHead)
+        .limit(RecordId.MAX_LIST_SIZE)
+        .collect(Collectors.toList());
+  }
+
+  /** Notes which chains the authentic {@code record} names as earlier, and returns its own. */
+  Chain addHeads(AlertRecord record) {
     Chain chain = chains.computeIfAbsent(record.getId().chain(), Chain::new);
-    chain.add(record);
+    if (!record.getHeads().isEmpty()) {
+      chain.earlierHeads = RecordId.mergeHeads(chain.earlierHeads, record.getHeads());
+    }
+    if (record.isMerge()) {
+      List<RecordId> heads = ((RecordBody.Merge) record.decodeBody()).earlierHeads();
+      chain.earlierHeads = RecordId.mergeHeads(chain.earlierHeads, heads);
+    }
+    return chain;
+  }
+
+  /**
+   * Returns whether the new {@code record} is late: whether the log has a record of its sender from
+   * a boot that is not known to be earlier. Call {@link #addHeads} first.
+   */
+  boolean isLate(AlertRecord record) {
+    ChainId id = record.getId().chain();
+    for (Chain head : headsBySender.getOrDefault(id.sender(), List.of())) {
+      if (!head.id.equals(id) && !head.isExpired() && !isEarlier(head.id, id)) {
+        return !record.isExpiry();
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns whether {@code later} names {@code earlier}, directly or through other chains. Two
+   * clones name each other, so each of their chains is earlier than itself.
+   */
+  boolean isEarlier(ChainId earlier, ChainId later) {
+    Set<ChainId> visited = new HashSet<>();
+    ArrayDeque<ChainId> queue = new ArrayDeque<>(List.of(later));
+    while (!queue.isEmpty()) {
+      Chain chain = chains.get(queue.remove());
+      for (RecordId head : chain == null ? List.<RecordId>of() : chain.earlierHeads) {
+        if (visited.add(head.chain())) {
+          queue.add(head.chain());
+        }
+      }
+    }
+    return visited.contains(earlier);
+  }
+
+  /** Adds the {@code entry} of a new record whose predecessors are present. */
+  void add(AlertRecord record, LogEntry entry) {
+    Chain chain = chains.computeIfAbsent(record.getId().chain(), Chain::new);
+    chain.add(entry);
     if (record.isExpiry()) {
-      return false;
+      return;
+    }
+    if (record.isMerge()) {
+      chain.lastMerge = record;
     }
     List<Chain> heads =
         headsBySender.computeIfAbsent(chain.id.sender(), sender -> new ArrayList<>(1));
@@ -104,7 +167,6 @@ final class ChainTable {
                 || head.isExpired()
                 || record.getHeads().contains(new RecordId(head.id, head.getCount())));
     heads.add(chain);
-    return heads.size() > 1;
   }
 
   /** Makes the chain available to peers through {@code head}. */

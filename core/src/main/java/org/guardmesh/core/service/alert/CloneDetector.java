@@ -5,24 +5,23 @@ import org.guardmesh.core.platform.NodeContext;
 /**
  * Tells a cloned device from one that lost its disk, and reports the clone.
  *
- * <p>Both produce a chain of this device that this boot did not write. The node answers one with a
- * {@link RecordBody.Merge} that names it. A record that names <em>this</em> boot's chain, from
- * another chain, can only come from a second device that runs with the same credentials now.
+ * <p>Both produce a chain of this device that this boot did not write. The {@link ChainMerger}
+ * answers one with a {@link RecordBody.Merge} that names it. A record that names <em>this</em>
+ * boot's chain, from another chain, can only come from a second device that runs with the same
+ * credentials now.
  */
 final class CloneDetector implements AlertLog.Observer {
   static final String ALERT_TYPE = "cloned_device";
 
-  private static final long MERGE_INTERVAL_US = 60_000_000;
-
   private final NodeContext context;
-  private final Replicator replicator;
+
   private final Outbox outbox;
-  private long nextMergeUs;
+
   private boolean isReported;
 
-  CloneDetector(NodeContext context, Replicator replicator, Outbox outbox) {
+  CloneDetector(NodeContext context, Outbox outbox) {
     this.context = context;
-    this.replicator = replicator;
+
     this.outbox = outbox;
   }
 
@@ -37,9 +36,6 @@ final class CloneDetector implements AlertLog.Observer {
     }
     if (record.getHeads().stream().anyMatch(head -> head.chain().equals(outbox.getChain()))) {
       report();
-    } else if (replicator.isCurrent() && context.getNowUs() >= nextMergeUs) {
-      nextMergeUs = context.getNowUs() + MERGE_INTERVAL_US;
-      outbox.add(new RecordBody.Merge());
     }
   }
 
@@ -51,6 +47,6 @@ final class CloneDetector implements AlertLog.Observer {
             "Two devices are running with the credentials of device %d. Revoke it, and enroll each"
                 + " under a new ID.",
             context.getDeviceId());
-    outbox.add(new AlertApi.Draft(AlertApi.Kind.ALERT, ALERT_TYPE, false, text, "", null, 0));
+    outbox.add(new AlertApi.Draft(AlertApi.Kind.ALERT, ALERT_TYPE, false, text, "", null, 0), 0);
   }
 }

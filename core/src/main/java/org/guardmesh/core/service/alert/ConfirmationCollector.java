@@ -59,8 +59,8 @@ final class ConfirmationCollector implements AlertLog.Observer {
   }
 
   boolean isOrder(RecordId id) {
-    AlertRecord record = log.getChains().findRecord(id);
-    return record != null && record.getKind() == AlertApi.Kind.ORDER;
+    LogEntry entry = log.getChains().findEntry(id);
+    return entry != null && entry.kind == AlertApi.Kind.ORDER;
   }
 
   @Override
@@ -122,7 +122,8 @@ final class ConfirmationCollector implements AlertLog.Observer {
             String text = String.join(" ", page);
             outbox.add(
                 new AlertApi.Draft(
-                    AlertApi.Kind.CONFIRMED, "", false, text, order.toString(), null, 0));
+                    AlertApi.Kind.CONFIRMED, "", false, text, order.toString(), null, 0),
+                0);
           }
         });
     unpublishedByOrder.clear();

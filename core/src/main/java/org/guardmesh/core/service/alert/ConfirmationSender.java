@@ -55,7 +55,7 @@ final class ConfirmationSender implements AlertLog.Observer {
           "forbidden", "a guard can acknowledge only an order, and has no order " + subject);
     }
     if (addPending(order, context.getNowUs())) {
-      log.getFiles().append(new LogFrame.Confirmation(order));
+      log.getWriter().append(new LogFrame.Confirmation(order));
     }
     return ID_PREFIX + order;
   }

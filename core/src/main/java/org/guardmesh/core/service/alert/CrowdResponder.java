@@ -32,11 +32,13 @@ final class CrowdResponder {
   private final AlertLink link;
   private final RepairServer server;
   private final AlertLog log;
+  private final BundlePacker packer;
   private final Timer timer;
   private final Map<RecordId, AlertRecord> requested = new LinkedHashMap<>();
 
   CrowdResponder(NodeContext context, AlertLink link, RepairServer server, AlertLog log) {
     this.log = log;
+    this.packer = new BundlePacker(log);
     this.context = context;
     this.link = link;
     this.server = server;
@@ -52,13 +54,13 @@ final class CrowdResponder {
    * long as the lag, since neighbors store records in different orders.
    */
   void onNeighborLagging(long lagCount) {
-    List<LogFrame.Entry> entries = log.getEntries();
+    List<LogEntry> entries = log.getEntries();
     int count = (int) Math.min(Math.min(entries.size(), MAX_RECORD_COUNT), 2 * lagCount);
-    addRecords(
+    List<RecordId> ids =
         entries.subList(entries.size() - count, entries.size()).stream()
-            .map(LogFrame.Entry::record)
-            .filter(record -> log.getChains().isPublished(record.getId()))
-            .collect(Collectors.toList()));
+            .map(LogEntry::getId)
+            .collect(Collectors.toList());
+    addRecords(log.readPublishedRecords(ids));
   }
 
   private void addRecords(Collection<AlertRecord> records) {
@@ -88,6 +90,7 @@ final class CrowdResponder {
     requested.clear();
     Collections.rotate(records, context.getRandom().nextInt(records.size()));
     context.getCounters(AlertCounter.class).increment(AlertCounter.ALERT_PUSHES);
-    link.broadcast(Medium.RADIO, TrafficClass.ALERT, Bundle.take(new ArrayDeque<>(records)));
+    link.broadcast(
+        Medium.RADIO, TrafficClass.ALERT, packer.takeForRepair(new ArrayDeque<>(records)));
   }
 }

@@ -35,27 +35,40 @@ final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.BeaconSource
 
   private static final long SLOW_BEACON_US = 500_000;
 
+  /** A neighbor that lacks more records than this is told which of them to fetch out of order. */
+  private static final int BACKLOG_COUNT = 100;
+
+  private static final int MAX_URGENT_IDS = 8;
+
   private final NodeContext context;
   private final LinkLayer linkLayer;
   private final AlertLink link;
   private final AlertLog log;
+  private final UrgentAlerts urgentAlerts;
   private final ChainTable chains;
   private final Timer timer;
 
   private final long[] historyTimesUs = new long[HISTORY_SIZE];
   private long appendCount;
   private long lagUntilUs;
+  private long backlogUntilUs;
   private long repeatUs;
   private long earliestRepeatUs;
   private long lastRadioDigestUs;
 
   private boolean isLanDue;
 
-  DigestAnnouncer(NodeContext context, LinkLayer linkLayer, AlertLink link, AlertLog log) {
+  DigestAnnouncer(
+      NodeContext context,
+      LinkLayer linkLayer,
+      AlertLink link,
+      AlertLog log,
+      UrgentAlerts urgentAlerts) {
     this.context = context;
     this.linkLayer = linkLayer;
     this.link = link;
     this.log = log;
+    this.urgentAlerts = urgentAlerts;
     this.chains = log.getChains();
     this.timer = context.createTimer(this::onTimer);
   }
@@ -65,9 +78,15 @@ final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.BeaconSource
     return appendCount >= count && historyTimesUs[getSlot(count)] > context.getNowUs() - periodUs;
   }
 
-  /** Notes that the radio {@code neighbor} has {@code lagCount} fewer records than this node. */
+  /** Notes that {@code neighbor} has {@code lagCount} fewer records than this node. */
   void onNeighborLagging(Neighbor neighbor, long lagCount) {
     long nowUs = context.getNowUs();
+    if (lagCount > BACKLOG_COUNT) {
+      backlogUntilUs = nowUs + RECENT_US;
+    }
+    if (neighbor.getMedium() != Medium.RADIO) {
+      return;
+    }
     int count = (int) Math.min(lagCount, HISTORY_SIZE);
     if (neighbor.isVerified() && !hasAppended(count, MediaPreemption.OVERDUE_US)) {
       link.onNeighborOverdue(neighbor, lagCount);
@@ -96,6 +115,12 @@ final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.BeaconSource
   public void appendTo(Medium medium, List<Message> beacon) {
     if (medium == Medium.RADIO) {
       lastRadioDigestUs = context.getNowUs();
+    }
+    if (context.getNowUs() < backlogUntilUs) {
+      List<RecordId> urgentIds = urgentAlerts.listPublishedIds(MAX_URGENT_IDS);
+      if (!urgentIds.isEmpty()) {
+        beacon.add(new Inventory(true, urgentIds));
+      }
     }
     beacon.add(createDigest());
   }
@@ -156,13 +181,13 @@ final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.BeaconSource
     if (entryCount == 0) {
       return List.of();
     }
-    List<LogFrame.Entry> entries = log.getEntries();
+    List<LogEntry> entries = log.getEntries();
     List<RecordId> heads = new ArrayList<>();
     int firstIndex = Math.max(0, entries.size() - entryCount);
     for (int index = entries.size() - 1;
         index >= firstIndex && heads.size() < MAX_RECENT_HEADS;
         index--) {
-      RecordId id = entries.get(index).record().getId();
+      RecordId id = entries.get(index).getId();
       if (chains.isPublished(id)
           && heads.stream().noneMatch(head -> head.chain().equals(id.chain()))) {
         heads.add(id);

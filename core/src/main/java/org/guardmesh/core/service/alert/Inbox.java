@@ -8,35 +8,46 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.crypto.Member;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.NodeContext;
-import org.jspecify.annotations.Nullable;
 
 /** Verifies received records, and appends each to the log once its predecessors are there. */
 final class Inbox {
-  private static final int MAX_PENDING_COUNT = 8192;
+  private static final int MAX_PENDING_COUNT = 4096;
 
   /** Learns of records that are missing here. */
   interface GapListener {
-    /** Reports that {@code sender} passed on a successor of {@code missing}. */
-    void onGap(RecordId missing, Neighbor sender);
+    /**
+     * Reports that {@code sender} forwarded a successor of {@code missing}.
+     *
+     * @param isUrgent whether to fetch the chain of {@code missing} before others
+     */
+    void onGap(RecordId missing, Neighbor sender, boolean isUrgent);
   }
 
   private final Keyring keyring;
   private final AlertLog log;
   private final ChainTable chains;
+  private final UrgentAlerts urgentAlerts;
   private final GapListener gapListener;
   private final Counters<AlertCounter> counters;
   private final Map<RecordId, AlertRecord> pending = new LinkedHashMap<>();
   private final Map<RecordId, List<AlertRecord>> pendingByPredecessor = new HashMap<>();
 
-  Inbox(NodeContext context, Keyring keyring, AlertLog log, GapListener gapListener) {
+  Inbox(
+      NodeContext context,
+      Keyring keyring,
+      AlertLog log,
+      UrgentAlerts urgentAlerts,
+      GapListener gapListener) {
     this.keyring = keyring;
     this.log = log;
     this.chains = log.getChains();
+    this.urgentAlerts = urgentAlerts;
     this.gapListener = gapListener;
     this.counters = context.getCounters(AlertCounter.class);
   }
@@ -49,13 +60,61 @@ final class Inbox {
   /** Accepts the valid records among {@code records}, and returns those that were new. */
   List<AlertRecord> accept(List<AlertRecord> records, Neighbor sender) {
     List<AlertRecord> newRecords = selectNewAuthentic(records);
+    if (newRecords.isEmpty()) {
+      return newRecords;
+    }
     for (AlertRecord record : newRecords) {
-      RecordId missing = insert(record);
-      if (missing != null && !pending.containsKey(missing)) {
-        gapListener.onGap(missing, sender);
+      urgentAlerts.onVerified(record);
+      if (record.isMerge()) {
+        chains.addHeads(record);
+      }
+    }
+    if (log.isFull()) {
+      counters.add(AlertCounter.ALERT_DROPPED_LOG_FULL, newRecords.size());
+      return List.of();
+    }
+    for (int index = 1; index < records.size(); index++) {
+      AlertRecord record = records.get(index);
+      if (isMergeOfFirst(records.get(index - 1), record)
+          && newRecords.contains(record)
+          && requestEarlierChains(record.getId(), sender)) {
+        newRecords.remove(record);
+      }
+    }
+    newRecords.forEach(this::insert);
+    for (AlertRecord record : newRecords) {
+      RecordId missing = chains.findMissingPredecessor(record);
+      if (missing != null && (record.isUrgent() || !pending.containsKey(missing))) {
+        gapListener.onGap(missing, sender, record.isUrgent());
       }
     }
     return newRecords;
+  }
+
+  /**
+   * Returns whether {@code previous} is the merge that {@link BundlePacker} put before {@code
+   * record}.
+   */
+  private static boolean isMergeOfFirst(AlertRecord previous, AlertRecord record) {
+    return previous.isMerge()
+        && record.getId().sequence() == 1
+        && previous.getId().chain().equals(record.getId().chain());
+  }
+
+  /**
+   * Returns whether chains that precede the one of {@code first} are missing. If so, it requests
+   * them and then {@code first} again. Nothing waits for them here, in case they are lost for good.
+   */
+  private boolean requestEarlierChains(RecordId first, Neighbor sender) {
+    List<RecordId> missing =
+        new ArrayList<>(Objects.requireNonNull(chains.findChain(first.chain())).earlierHeads);
+    missing.removeIf(chains::contains);
+    if (missing.isEmpty()) {
+      return false;
+    }
+    missing.add(first);
+    missing.forEach(head -> gapListener.onGap(head, sender, true));
+    return true;
   }
 
   /** Works backwards, so that one signature check covers a run of hash-chained records. */
@@ -84,14 +143,9 @@ final class Inbox {
   }
 
   /**
-   * Appends {@code record} and all that waited for it, or returns the predecessor that it lacks.
+   * Appends {@code record} and all that waited for it, or defers it until its predecessors arrive.
    */
-  private @Nullable RecordId insert(AlertRecord record) {
-    RecordId missing = chains.findMissingPredecessor(record);
-    if (missing != null) {
-      defer(record, missing);
-      return missing;
-    }
+  private void insert(AlertRecord record) {
     ArrayDeque<AlertRecord> candidates = new ArrayDeque<>(2);
     for (AlertRecord next = record; next != null; next = candidates.poll()) {
       if (!pending.isEmpty()) {
@@ -101,11 +155,10 @@ final class Inbox {
       if (stillMissing != null) {
         defer(next, stillMissing);
       } else if (!chains.contains(next.getId())) {
-        log.append(next, true);
+        log.append(next, true, urgentAlerts.getArrivalMs(next));
         releaseSuccessors(next, candidates);
       }
     }
-    return null;
   }
 
   private void releaseSuccessors(AlertRecord appended, Collection<AlertRecord> candidates) {

@@ -1,11 +1,11 @@
 package org.guardmesh.core.service.alert;
 
-import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.zip.CRC32;
 import org.guardmesh.core.wire.MalformedException;
 import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /** One checksummed unit of a log file; docs/log-format.md is the specification. */
 sealed interface LogFrame {
@@ -17,8 +17,15 @@ sealed interface LogFrame {
    * @param index the position in the order that clients read, from 1
    * @param writerId the boot of this device that assigned {@code index}
    * @param storedAtS the run clock: seconds that the device has run with this disk
+   * @param receivedAtMs this device's wall clock when it got the record, or 0 if it is not known
    */
-  record Entry(long index, long writerId, long storedAtS, boolean isLate, AlertRecord record)
+  record Entry(
+      long index,
+      long writerId,
+      long storedAtS,
+      boolean isLate,
+      AlertRecord record,
+      long receivedAtMs)
       implements LogFrame {
     private static final int CODE = 1;
 
@@ -30,6 +37,9 @@ sealed interface LogFrame {
       writer.writeVarint(storedAtS);
       writer.writeU8(isLate ? 1 : 0);
       record.encode(writer);
+      if (receivedAtMs > 0) {
+        writer.writeVarint(receivedAtMs);
+      }
     }
   }
 
@@ -69,43 +79,40 @@ sealed interface LogFrame {
     }
   }
 
-  static byte[] encodeAll(List<? extends LogFrame> frames) {
-    WireWriter file = new WireWriter();
+  /** Appends this frame, with its length and checksum, to {@code file}. */
+  default void encode(WireWriter file) {
     WireWriter body = new WireWriter();
-    for (LogFrame frame : frames) {
-      body.truncate(0);
-      frame.encodeBody(body);
-      int start = file.getSize();
-      file.writeU16(body.getSize());
-      file.writeBytes(body.getBuffer(), 0, body.getSize());
-      file.writeInt(computeChecksum(file.getBuffer(), start, file.getSize() - start));
-    }
-    return file.toByteArray();
+    encodeBody(body);
+    int start = file.getSize();
+    file.writeU16(body.getSize());
+    file.writeBytes(body.getBuffer(), 0, body.getSize());
+    file.writeInt(computeChecksum(file.getBuffer(), start, file.getSize() - start));
   }
 
   /**
-   * Passes each frame before the first damaged one to {@code sink}, and returns the bytes that they
-   * occupy. It never searches past damage, where an alert's text could imitate a frame.
+   * Passes each frame before the first damaged one to {@code sink} with its offset, and returns the
+   * bytes that they occupy. It never searches past damage, where an alert's text could imitate a
+   * frame.
    */
-  static int decodeAll(byte[] bytes, Consumer<LogFrame> sink) {
-    WireReader file = new WireReader(bytes);
-    int intactLength = 0;
-    while (file.getRemaining() > 0) {
-      LogFrame frame;
-      try {
-        WireReader body = file.readSlice(file.readU16());
-        int checksum = computeChecksum(bytes, intactLength, Short.BYTES + body.getRemaining());
-        if (file.readInt() != checksum) {
-          break;
-        }
-        frame = decodeBody(body);
-      } catch (MalformedException tornFrame) {
-        break;
-      }
-      sink.accept(frame);
-      intactLength = bytes.length - file.getRemaining();
+  static int decodeAll(byte[] bytes, ObjIntConsumer<LogFrame> sink) {
+    int offset = 0;
+    for (LogFrame frame = decodeAt(bytes, 0); frame != null; frame = decodeAt(bytes, offset)) {
+      sink.accept(frame, offset);
+      offset += Short.BYTES + new WireReader(bytes, offset, Short.BYTES).readU16() + Integer.BYTES;
     }
-    return intactLength;
+    return offset;
+  }
+
+  /** Returns the frame at {@code offset}, or null if it is incomplete, corrupt or malformed. */
+  static @Nullable LogFrame decodeAt(byte[] bytes, int offset) {
+    WireReader reader = new WireReader(bytes, offset, bytes.length - offset);
+    try {
+      WireReader body = reader.readSlice(reader.readU16());
+      int checksum = computeChecksum(bytes, offset, Short.BYTES + body.getRemaining());
+      return reader.readInt() == checksum ? decodeBody(body) : null;
+    } catch (MalformedException tornFrame) {
+      return null;
+    }
   }
 
   private static LogFrame decodeBody(WireReader reader) {
@@ -117,7 +124,8 @@ sealed interface LogFrame {
               reader.readLong(),
               reader.readVarint(),
               reader.readU8() != 0,
-              AlertRecord.decode(reader));
+              AlertRecord.decode(reader),
+              reader.getRemaining() > 0 ? reader.readVarint() : 0);
       case Checkpoint.CODE ->
           new Checkpoint(reader.readLong(), reader.readVarint(), reader.readVarint());
       case Progress.CODE ->

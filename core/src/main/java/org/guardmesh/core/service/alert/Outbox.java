@@ -14,8 +14,6 @@ import org.jspecify.annotations.Nullable;
  * sync could be missing after a crash, and the next record would not name it as a predecessor.
  */
 final class Outbox implements AlertLog.Observer {
-  /** After a boot, the time in which the node may learn the heads of its own log from a peer. */
-  private static final long BOOT_HOLD_US = 200_000;
 
   /** A sender floods {@link #FLOOD_BURST} times at once, and then bundles for this interval. */
   private static final long FLOOD_INTERVAL_US = 30_000;
@@ -44,23 +42,28 @@ final class Outbox implements AlertLog.Observer {
   private final Flooder flooder;
   private final Keyring keyring;
   private final AlertLog log;
+  private final BundlePacker packer;
+  private final UrgentAlerts urgentAlerts;
   private final SaveTracker tracker;
   private final Tail mainTail;
 
   /** Watermarks are kept forever, so they have a chain that does not depend on any alert. */
   private final Tail expiryTail;
 
-  private final long holdUntilUs;
   private final Timer signTimer;
   private final Timer floodTimer;
   private final ArrayDeque<Unsigned> unsigned = new ArrayDeque<>(0);
-  private final ArrayDeque<AlertRecord> unsynced = new ArrayDeque<>(0);
+  private final ArrayDeque<AlertRecord> unpublished = new ArrayDeque<>(0);
   private final ArrayDeque<AlertRecord> unsent = new ArrayDeque<>(0);
 
   /** When the next flood would be due at one for each {@link #FLOOD_INTERVAL_US}. */
   private long nominalFloodUs;
 
   private long lastFloodUs;
+  private boolean isHeld = true;
+
+  /** The records that are published together, so that a merge among them can precede the first. */
+  private int firstFloodCount;
 
   Outbox(
       NodeContext context,
@@ -68,16 +71,19 @@ final class Outbox implements AlertLog.Observer {
       Flooder flooder,
       Keyring keyring,
       AlertLog log,
+      UrgentAlerts urgentAlerts,
       SaveTracker tracker) {
     this.context = context;
     this.link = link;
     this.flooder = flooder;
     this.keyring = keyring;
     this.log = log;
+    this.packer = new BundlePacker(log);
+    this.urgentAlerts = urgentAlerts;
     this.tracker = tracker;
     this.mainTail = new Tail(new ChainId(context.getDeviceId(), log.getWriterId()));
     this.expiryTail = new Tail(new ChainId(context.getDeviceId(), log.getWriterId() + 1));
-    this.holdUntilUs = context.getNowUs() + BOOT_HOLD_US;
+
     this.signTimer = context.createTimer(this::signNext);
     this.floodTimer = context.createTimer(this::floodNext);
   }
@@ -91,9 +97,11 @@ final class Outbox implements AlertLog.Observer {
     return id.chain().equals(mainTail.chain) && id.sequence() <= mainTail.assignedCount;
   }
 
-  /** Queues a record with this device's wall clock and post, and returns its ID. */
-  RecordId add(AlertApi.Draft draft) {
-    long createdAtMs = context.getHost().getWallTimeMs();
+  /**
+   * Queues a record that was created {@code ageMs} ago at this device's post, and returns its ID.
+   */
+  RecordId add(AlertApi.Draft draft, long ageMs) {
+    long createdAtMs = context.getHost().getWallTimeMs() - ageMs;
     return add(new RecordBody.Content(createdAtMs, context.getConfig().post(), draft));
   }
 
@@ -102,23 +110,59 @@ final class Outbox implements AlertLog.Observer {
     Tail tail = body instanceof RecordBody.Expiry ? expiryTail : mainTail;
     RecordId id = new RecordId(tail.chain, ++tail.assignedCount);
     unsigned.add(new Unsigned(tail, id, body));
-    signTimer.scheduleNoLaterThan(Math.max(holdUntilUs, context.getNowUs()));
+    signTimer.scheduleNoLaterThan(context.getNowUs());
     return id;
+  }
+
+  /** Returns whether publication still waits for {@link #release}. */
+  boolean isHeld() {
+    return isHeld;
+  }
+
+  boolean hasHeldRecords() {
+    return isHeld && !unpublished.isEmpty();
+  }
+
+  /** Starts publishing, once every record that was added so far is synced. */
+  void release() {
+    isHeld = false;
+    firstFloodCount = mainTail.assignedCount;
+    signTimer.scheduleNoLaterThan(context.getNowUs());
   }
 
   @Override
   public void onSynced(AlertRecord record) {
-    if (!unsynced.isEmpty() && unsynced.element().getId().equals(record.getId())) {
-      publish(unsynced.remove());
+    if (!unpublished.isEmpty()) {
+      publishSynced();
     }
   }
 
-  /** An alert must get out even if the disk is failing; command's receipt can still save it. */
   @Override
   public void onWriteFailed() {
-    while (!unsynced.isEmpty()) {
-      publish(unsynced.remove());
+    publishSynced();
+  }
+
+  private void publishSynced() {
+    if (isHeld
+        || !unsigned.isEmpty()
+        || (firstFloodCount > 0 && !isPublishable(new RecordId(mainTail.chain, firstFloodCount)))) {
+      return;
     }
+    firstFloodCount = 0;
+    while (!unpublished.isEmpty() && isPublishable(unpublished.element().getId())) {
+      publish(unpublished.remove());
+    }
+  }
+
+  /**
+   * An alert must get out even if its write fails, and command's receipt can still save it. A
+   * stalled write may yet complete, so only an emergency or order is worth the risk to the send
+   * order.
+   */
+  private boolean isPublishable(RecordId id) {
+    return log.getChains().isSynced(id)
+        || log.getWriter().hasFailed()
+        || (log.getWriter().isFailing() && unpublished.stream().anyMatch(AlertRecord::isUrgent));
   }
 
   private void signNext() {
@@ -128,13 +172,12 @@ final class Outbox implements AlertLog.Observer {
           tail.equals(mainTail) ? log.getChains().listOtherHeads(tail.chain) : List.of();
       tail.lastRecord = AlertRecord.sign(keyring, next.id(), tail.lastRecord, heads, next.body());
       if (!log.getChains().contains(next.id())) {
-        unsynced.add(tail.lastRecord);
-        log.append(tail.lastRecord, false);
+        unpublished.add(tail.lastRecord);
+        urgentAlerts.onVerified(tail.lastRecord);
+        log.append(tail.lastRecord, false, context.getHost().getWallTimeMs());
       }
     }
-    if (log.getFiles().isFailing()) {
-      onWriteFailed();
-    }
+    publishSynced();
   }
 
   private void publish(AlertRecord record) {
@@ -152,7 +195,7 @@ final class Outbox implements AlertLog.Observer {
   private void floodNext() {
     long nowUs = context.getNowUs();
     TrafficClass trafficClass = link.promote(TrafficClass.ALERT);
-    flooder.flood(trafficClass, Bundle.take(unsent), Flooder.UNLIMITED_HOPS);
+    flooder.flood(trafficClass, packer.takeForFlood(unsent), Flooder.UNLIMITED_HOPS);
     lastFloodUs = nowUs;
     if (unsent.isEmpty()) {
       nominalFloodUs = Math.max(nominalFloodUs, nowUs) + FLOOD_INTERVAL_US;

@@ -16,19 +16,23 @@ sealed interface RecordBody {
   static RecordBody decode(WireReader reader) {
     int code = reader.readU8();
     return switch (code) {
-      case Merge.CODE -> new Merge();
+      case Merge.CODE -> new Merge(RecordId.decodeAll(reader));
       case Expiry.CODE -> new Expiry(RecordId.decodeAll(reader));
       default -> Content.decode(code, reader);
     };
   }
 
-  /** Says nothing, and only names the sender's other heads; see {@link CloneDetector}. */
-  record Merge() implements RecordBody {
+  /**
+   * States that the whole of its chain was written after {@code earlierHeads}. Unlike a record's
+   * own heads they are not predecessors, so a lost one blocks nothing. See {@link ChainMerger}.
+   */
+  record Merge(List<RecordId> earlierHeads) implements RecordBody {
     private static final int CODE = 16;
 
     @Override
     public void encode(WireWriter writer) {
       writer.writeU8(CODE);
+      RecordId.encodeAll(earlierHeads, writer);
     }
   }
 
@@ -97,7 +101,7 @@ sealed interface RecordBody {
       return new Content(createdAtMs, post, draft);
     }
 
-    private static void encodePosition(Position position, WireWriter writer) {
+    static void encodePosition(Position position, WireWriter writer) {
       writer.writeInt((int) Math.rint(position.xM() * CENTIMETRES_PER_METRE));
       writer.writeInt((int) Math.rint(position.yM() * CENTIMETRES_PER_METRE));
     }

@@ -1,7 +1,9 @@
 package org.guardmesh.core.service.alert;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.guardmesh.core.wire.MalformedException;
@@ -72,6 +74,19 @@ record RecordId(ChainId chain, int sequence) {
       ids.add(decode(reader));
     }
     return ids;
+  }
+
+  /**
+   * Returns the highest of the heads in both lists for each chain, in order of first occurrence.
+   */
+  static List<RecordId> mergeHeads(List<RecordId> first, List<RecordId> second) {
+    Map<ChainId, RecordId> heads = new LinkedHashMap<>();
+    for (List<RecordId> list : List.of(first, second)) {
+      for (RecordId head : list) {
+        heads.merge(head.chain, head, (old, next) -> old.sequence > next.sequence ? old : next);
+      }
+    }
+    return new ArrayList<>(heads.values());
   }
 
   /** Splits {@code ids} into lists of at most {@link #MAX_LIST_SIZE}. */

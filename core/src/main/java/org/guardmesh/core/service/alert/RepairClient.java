@@ -1,10 +1,7 @@
 package org.guardmesh.core.service.alert;
 
-import java.util.ArrayList;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
@@ -12,6 +9,7 @@ import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.service.alert.GapTable.Gap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * client, so that a slow uplink does not delay repair over the radio.
  */
 final class RepairClient {
-  private static final int MAX_GAP_COUNT = 16_384;
 
   /** The window for broadcast replies, which the radio does not retry. */
   private static final int SHARED_WINDOW = 4;
@@ -55,30 +52,16 @@ final class RepairClient {
   private static final long MAX_SUMMARY_INTERVAL_US = 300_000;
   private static final long INVENTORY_LIFETIME_US = 1_500_000;
 
-  /** The missing suffix of a chain. */
-  private static final class Gap {
-    int lastSequence;
-    Neighbor source;
-    long dueUs;
-    int timeoutCount;
-
-    Gap(Neighbor source, long dueUs) {
-      this.source = source;
-      this.dueUs = dueUs;
-    }
-  }
-
   private final NodeContext context;
   private final AlertLink link;
   private final ChainTable chains;
-  private final Inbox inbox;
   private final Counters<AlertCounter> counters;
   private final Timer timer;
   private final Timer summaryTimer;
   private final Medium medium;
   private final long timeoutUs;
-  private final Map<ChainId, Gap> gaps = new LinkedHashMap<>();
-  private final List<ChainId> requestedChains = new ArrayList<>();
+  private final GapTable gaps;
+  private List<ChainId> requestedChains = List.of();
   private @Nullable Neighbor peer;
   private int round;
   private int window = Fetch.MAX_WINDOW / 2;
@@ -95,11 +78,17 @@ final class RepairClient {
   private long nextSummaryUs;
   private long summaryIntervalUs = MIN_SUMMARY_INTERVAL_US;
 
-  RepairClient(NodeContext context, AlertLink link, ChainTable chains, Inbox inbox, Medium medium) {
+  RepairClient(
+      NodeContext context,
+      AlertLink link,
+      AlertLog log,
+      Inbox inbox,
+      UrgentAlerts urgentAlerts,
+      Medium medium) {
     this.context = context;
     this.link = link;
-    this.chains = chains;
-    this.inbox = inbox;
+    this.chains = log.getChains();
+    this.gaps = new GapTable(log, inbox, urgentAlerts);
     this.medium = medium;
     this.counters = context.getCounters(AlertCounter.class);
     this.timer = context.createTimer(this::onTimer);
@@ -109,7 +98,7 @@ final class RepairClient {
   }
 
   boolean hasGaps() {
-    return !gaps.isEmpty();
+    return !gaps.getGaps().isEmpty();
   }
 
   /**
@@ -118,14 +107,14 @@ final class RepairClient {
    * @param pushWaitUs the time in which {@code source} is expected to send it unasked
    */
   void request(RecordId head, Neighbor source, long pushWaitUs) {
-    Gap gap = gaps.get(head.chain());
+    Gap gap = gaps.findGap(head.chain());
     if (gap == null) {
-      if (gaps.size() == MAX_GAP_COUNT) {
+      gap = new Gap(head.chain(), source, context.getNowUs() + pushWaitUs + drawWaitUs(source));
+      if (!gaps.tryAdd(gap)) {
         counters.increment(AlertCounter.ALERT_DROPPED_FETCH_TABLE_FULL);
         return;
       }
-      gap = new Gap(source, context.getNowUs() + pushWaitUs + drawWaitUs(source));
-      gaps.put(head.chain(), gap);
+
       schedule(gap.dueUs);
     } else if ((head.sequence() >= gap.lastSequence || gap.timeoutCount > 0)
         && isBetterSource(source, gap)) {
@@ -140,9 +129,20 @@ final class RepairClient {
     for (RecordId head : inventory.heads()) {
       if (!chains.contains(head)) {
         request(head, source, 0);
+        if (inventory.isUrgent()) {
+          gaps.addUrgentId(head);
+          schedule(context.getNowUs());
+        }
       }
     }
-    inventoryExpiryUs = context.getNowUs() + INVENTORY_LIFETIME_US;
+    if (!inventory.isUrgent()) {
+      inventoryExpiryUs = context.getNowUs() + INVENTORY_LIFETIME_US;
+    }
+  }
+
+  /** Fetches the missing records of {@code sender} before those of other senders. */
+  void prioritize(int sender) {
+    gaps.prioritize(sender);
   }
 
   /** Notes that {@code source} holds missing records that it has not named. */
@@ -159,7 +159,7 @@ final class RepairClient {
     long dueUs = context.getNowUs() + drawBackoffUs();
     nextFetchUs = Math.min(nextFetchUs, dueUs);
     nextSummaryUs = Math.min(nextSummaryUs, dueUs);
-    gaps.values().forEach(gap -> gap.dueUs = Math.min(gap.dueUs, dueUs));
+    gaps.getGaps().forEach(gap -> gap.dueUs = Math.min(gap.dueUs, dueUs));
     schedule(dueUs);
     if (summaryPeer != null) {
       summaryTimer.scheduleNoLaterThan(dueUs);
@@ -260,7 +260,7 @@ final class RepairClient {
       link.onRepairStalled();
     }
     window = Math.max(2, window / 2);
-    for (Iterator<Gap> iterator = gaps.values().iterator(); iterator.hasNext(); ) {
+    for (Iterator<Gap> iterator = gaps.getGaps().iterator(); iterator.hasNext(); ) {
       Gap gap = iterator.next();
       if (gap.source.equals(failedPeer)) {
         gap.timeoutCount = hasProgress ? 0 : gap.timeoutCount + 1;
@@ -273,42 +273,26 @@ final class RepairClient {
 
   private void sendFetch() {
     long nowUs = context.getNowUs();
-    List<Fetch.Range> ranges = new ArrayList<>();
-    requestedChains.clear();
-    Neighbor source = null;
+
     // After an unanswered round, the reply needs the retries of a unicast.
     isShared = medium == Medium.RADIO && unansweredCount == 0 && link.getContention().isHigh();
     if (isShared || isCrowdStorm()) {
       window = SHARED_WINDOW;
     }
-    int budget = window * RECORDS_PER_REPLY;
-    Iterator<Map.Entry<ChainId, Gap>> iterator = gaps.entrySet().iterator();
-    while (iterator.hasNext() && budget > 0 && ranges.size() < RecordId.MAX_LIST_SIZE) {
-      Map.Entry<ChainId, Gap> entry = iterator.next();
-      Gap gap = entry.getValue();
-      Fetch.Range range = findMissingRange(entry.getKey(), gap.lastSequence);
-      if (range == null || gap.source.isRemoved()) {
-        iterator.remove();
-      } else if (source == null && gap.dueUs > nowUs) {
-        schedule(gap.dueUs);
-      } else if (source == null || source.equals(gap.source) || gap.dueUs <= nowUs) {
-        // A source often has the records that others advertised, which saves a round.
-        source = source == null ? gap.source : source;
-        ranges.add(range);
-        if (source.equals(gap.source)) {
-          requestedChains.add(entry.getKey());
-        }
-        budget -= range.length();
-      }
-    }
+    GapTable.Selection selection = gaps.selectRecords(window * RECORDS_PER_REPLY, nowUs);
+    requestedChains = selection.advertisedChains;
+    Neighbor source = selection.source;
     if (source == null) {
-      unansweredCount = gaps.isEmpty() ? 0 : unansweredCount;
+      unansweredCount = hasGaps() ? unansweredCount : 0;
+      if (selection.nextDueUs != Long.MAX_VALUE) {
+        schedule(selection.nextDueUs);
+      }
     } else {
-      transmitFetch(source, ranges);
+      transmitFetch(source, selection.ranges);
       peer = source;
       replyCount = 0;
       hasProgress = false;
-      boolean isSmall = window * RECORDS_PER_REPLY - budget <= RECORDS_PER_REPLY;
+      boolean isSmall = selection.recordCount <= RECORDS_PER_REPLY;
       timer.scheduleAt(
           nowUs + (isSmall ? Math.min(getTimeoutUs(), MAX_SMALL_TIMEOUT_US) : getTimeoutUs()));
     }
@@ -327,20 +311,6 @@ final class RepairClient {
     } else {
       link.unicast(source, new Fetch(round, window, isShared, ranges));
     }
-  }
-
-  private Fetch.@Nullable Range findMissingRange(ChainId chain, int lastSequence) {
-    int first = chains.getCount(chain) + 1;
-    while (first <= lastSequence && inbox.isKnown(new RecordId(chain, first))) {
-      first++;
-    }
-    int length = 0;
-    while (first + length <= lastSequence
-        && length < Fetch.MAX_RANGE_LENGTH
-        && !inbox.isKnown(new RecordId(chain, first + length))) {
-      length++;
-    }
-    return length == 0 ? null : new Fetch.Range(new RecordId(chain, first), length);
   }
 
   /** Does nothing while the gaps that a recent inventory or a storm revealed are being fetched. */

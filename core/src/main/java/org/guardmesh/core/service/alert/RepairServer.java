@@ -3,8 +3,8 @@ package org.guardmesh.core.service.alert;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Medium;
@@ -17,35 +17,47 @@ final class RepairServer {
   /** The datagrams of a reply that precede voice and video, so that repair never starves. */
   private static final int URGENT_REPLY_COUNT = 2;
 
-  /** No more records than this fit in a datagram, as each has a 64-byte signature. */
-  private static final int MAX_RECORDS_PER_REPLY = 16;
+  /** About as many large records as a radio link carries in half a second. */
+  private static final int MAX_URGENT_IDS = 4 * RecordId.MAX_LIST_SIZE;
 
   private final AlertLink link;
+  private final AlertLog log;
   private final ChainTable chains;
+  private final UrgentAlerts urgentAlerts;
+  private final BundlePacker packer;
 
-  RepairServer(AlertLink link, ChainTable chains) {
+  RepairServer(AlertLink link, AlertLog log, UrgentAlerts urgentAlerts) {
     this.link = link;
-    this.chains = chains;
+    this.log = log;
+    this.chains = log.getChains();
+    this.urgentAlerts = urgentAlerts;
+    this.packer = new BundlePacker(log);
   }
 
   /** Replies to {@code summary}, and returns whether the requester has records that this lacks. */
   boolean answerSummary(Neighbor requester, Summary summary) {
     Summary local = summary.computeCounterpart(chains);
+    List<RecordId> urgentIds = urgentAlerts.listPublishedIds(MAX_URGENT_IDS);
+    urgentIds.removeIf(id -> !local.differsFor(id.chain(), summary));
     List<RecordId> heads = new ArrayList<>();
     for (Chain chain : chains.getChains()) {
       if (chain.publishedCount > chain.expiredCount && local.differsFor(chain.id, summary)) {
         heads.add(chain.getPublishedHead());
       }
     }
+    heads.removeAll(new HashSet<>(urgentIds));
     // A restarted requester needs its own heads first, to name them in its next record.
     // The rest go by bucket, so that a truncated reply completes some and the next omits those.
     heads.sort(
         Comparator.comparingInt(
             head -> head.getSender() == requester.getId() ? -1 : summary.getBucket(head.chain())));
+    for (List<RecordId> page : RecordId.partition(urgentIds)) {
+      link.unicast(requester, new Inventory(true, page));
+    }
     int replyIndex = 0;
     for (List<RecordId> page :
         RecordId.partition(heads.subList(0, Math.min(heads.size(), MAX_INVENTORY_HEADS)))) {
-      link.unicast(requester, selectClass(requester, replyIndex++), new Inventory(page));
+      link.unicast(requester, selectClass(requester, replyIndex++), new Inventory(false, page));
     }
     return summary.hasMoreThan(local);
   }
@@ -53,13 +65,19 @@ final class RepairServer {
   /** Returns the requested records that this node can supply, about as many as the window holds. */
   ArrayDeque<AlertRecord> listRecords(Fetch fetch) {
     ArrayDeque<AlertRecord> records = new ArrayDeque<>();
+    int remainingBytes = fetch.window() * Bundle.MAX_BYTES;
     for (Fetch.Range range : fetch.ranges()) {
       Chain chain = chains.findChain(range.first().chain());
-      if (chain != null && records.size() < fetch.window() * MAX_RECORDS_PER_REPLY) {
-        int first = Math.max(range.first().sequence(), chain.expiredCount + 1);
-        int last = Math.min(range.first().sequence() + range.length() - 1, chain.publishedCount);
-        for (int sequence = first; sequence <= last; sequence++) {
-          records.add(Objects.requireNonNull(chain.findRecord(sequence)));
+      if (chain == null) {
+        continue;
+      }
+      int first = Math.max(range.first().sequence(), chain.expiredCount + 1);
+      int last = Math.min(range.first().sequence() + range.length() - 1, chain.publishedCount);
+      for (int sequence = first; sequence <= last && remainingBytes > 0; sequence++) {
+        AlertRecord record = log.readRecord(new RecordId(chain.id, sequence));
+        if (record != null) {
+          records.add(record);
+          remainingBytes -= record.getSize();
         }
       }
     }
@@ -70,7 +88,7 @@ final class RepairServer {
     ArrayDeque<AlertRecord> records = listRecords(fetch);
     List<Bundle> bundles = new ArrayList<>();
     do {
-      bundles.add(Bundle.take(records));
+      bundles.add(packer.takeForRepair(records));
     } while (!records.isEmpty() && bundles.size() < fetch.window());
     for (int index = 0; index < bundles.size(); index++) {
       FetchReply reply =

@@ -29,16 +29,18 @@ final class RepairSpreader {
   private final NodeContext context;
   private final AlertLink link;
   private final Flooder flooder;
+  private final BundlePacker packer;
   private final Counters<AlertCounter> counters;
   private final Timer timer;
   private final ArrayDeque<AlertRecord> queue = new ArrayDeque<>(0);
   private long demandUntilUs;
   private long discardAtUs;
 
-  RepairSpreader(NodeContext context, AlertLink link, Flooder flooder) {
+  RepairSpreader(NodeContext context, AlertLink link, Flooder flooder, BundlePacker packer) {
     this.context = context;
     this.link = link;
     this.flooder = flooder;
+    this.packer = packer;
     this.counters = context.getCounters(AlertCounter.class);
     this.timer = context.createTimer(this::onTimer);
   }
@@ -80,7 +82,9 @@ final class RepairSpreader {
       counters.increment(AlertCounter.ALERT_PUSHES);
       boolean isUrgent = isSmall || link.isSaturated();
       link.broadcast(
-          Medium.RADIO, isUrgent ? TrafficClass.ALERT : TrafficClass.BULK, Bundle.take(queue));
+          Medium.RADIO,
+          isUrgent ? TrafficClass.ALERT : TrafficClass.BULK,
+          packer.takeForRepair(queue));
       delayUs = SPACING_US + context.getRandom().nextLong(SPACING_US);
     } else if (nowUs >= discardAtUs) {
       queue.clear();

@@ -3,6 +3,7 @@ package org.guardmesh.core.service.alert;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
@@ -28,6 +29,7 @@ final class Replicator {
   private final AlertLink link;
   private final AlertLog log;
   private final ChainTable chains;
+  private final UrgentAlerts urgentAlerts;
   private final Inbox inbox;
   private final DigestAnnouncer announcer;
   private final RepairSpreader spreader;
@@ -36,6 +38,7 @@ final class Replicator {
   private final CrowdResponder responder;
   private final Map<Medium, RepairClient> clients = new EnumMap<>(Medium.class);
   private final Counters<AlertCounter> counters;
+  private BiConsumer<Neighbor, Digest> digestListener = (sender, digest) -> {};
   private long settledAtUs = UNSET;
 
   /** The log's last index when this node first had all of its neighbors' records. */
@@ -49,17 +52,19 @@ final class Replicator {
       AlertLink link,
       Flooder flooder,
       Keyring keyring,
-      AlertLog log) {
+      AlertLog log,
+      UrgentAlerts urgentAlerts) {
     this.context = context;
     this.link = link;
     this.log = log;
     this.chains = log.getChains();
     this.counters = context.getCounters(AlertCounter.class);
-    this.inbox = new Inbox(context, keyring, log, this::request);
-    this.announcer = new DigestAnnouncer(context, linkLayer, link, log);
-    this.spreader = new RepairSpreader(context, link, flooder);
+    this.urgentAlerts = urgentAlerts;
+    this.inbox = new Inbox(context, keyring, log, urgentAlerts, this::request);
+    this.announcer = new DigestAnnouncer(context, linkLayer, link, log, urgentAlerts);
+    this.spreader = new RepairSpreader(context, link, flooder, new BundlePacker(log));
     this.uplinkPusher = new UplinkPusher(context, linkLayer.getUplinkPort(), link, log);
-    this.server = new RepairServer(link, chains);
+    this.server = new RepairServer(link, log, urgentAlerts);
     this.responder = new CrowdResponder(context, link, server, log);
     log.addObserver(announcer);
     log.addObserver(uplinkPusher);
@@ -76,6 +81,10 @@ final class Replicator {
     link.registerRequest(BroadcastFetch.TYPE, this::onBroadcastFetch);
   }
 
+  void setDigestListener(BiConsumer<Neighbor, Digest> listener) {
+    digestListener = listener;
+  }
+
   Inbox getInbox() {
     return inbox;
   }
@@ -86,7 +95,7 @@ final class Replicator {
 
   /** Implements {@link AlertApi#isCurrent}. */
   boolean isCurrent() {
-    return log.getSyncedIndex() >= caughtUpIndex;
+    return log.isReadableThrough(caughtUpIndex);
   }
 
   /** Returns whether a neighbor has had exactly this node's records since the previous call. */
@@ -97,9 +106,12 @@ final class Replicator {
   }
 
   /** Fetches the chain of {@code head} from {@code source}, unless it arrives otherwise. */
-  void request(RecordId head, Neighbor source) {
+  void request(RecordId head, Neighbor source, boolean isUrgent) {
     if (!chains.contains(head)) {
       getClient(source).request(head, source, 0);
+      if (isUrgent) {
+        getClient(source).prioritize(head.getSender());
+      }
     }
   }
 
@@ -137,8 +149,8 @@ final class Replicator {
 
   private void onDigest(Neighbor sender, Digest digest) {
     boolean hasUnnamedRecords = false;
-    boolean isEqual =
-        digest.count() == chains.getDigestCount() && digest.hash() == chains.getDigestHash();
+    boolean isEqual = chains.matches(digest);
+    digestListener.accept(sender, digest);
     if (sender.getMedium() == Medium.UPLINK) {
       uplinkPusher.onDigest(sender, isEqual);
     } else if (sender.getMedium() == Medium.RADIO) {
@@ -160,8 +172,10 @@ final class Replicator {
   private boolean onDifferentDigest(Neighbor sender, Digest digest) {
     long expectedCount = chains.getDigestCount();
     int expectedHash = chains.getDigestHash();
-    if (digest.count() < expectedCount && sender.getMedium() == Medium.RADIO) {
+    if (digest.count() < expectedCount) {
       announcer.onNeighborLagging(sender, expectedCount - digest.count());
+    }
+    if (digest.count() < expectedCount && sender.getMedium() == Medium.RADIO) {
       spreader.onDemand();
       if (link.getContention().isCrowdStorm()) {
         responder.onNeighborLagging(expectedCount - digest.count());
@@ -219,6 +233,7 @@ final class Replicator {
 
   private RepairClient getClient(Neighbor neighbor) {
     return clients.computeIfAbsent(
-        neighbor.getMedium(), medium -> new RepairClient(context, link, chains, inbox, medium));
+        neighbor.getMedium(),
+        medium -> new RepairClient(context, link, log, inbox, urgentAlerts, medium));
   }
 }

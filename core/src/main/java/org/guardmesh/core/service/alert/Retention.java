@@ -63,13 +63,13 @@ final class Retention {
     long cutoffS = log.getRunClockS() - periodS;
     Map<ChainId, RecordId> watermarks = new LinkedHashMap<>();
     boolean isRoundDue = false;
-    for (LogFrame.Entry entry : log.getEntries()) {
-      if (entry.storedAtS() >= cutoffS) {
+    for (LogEntry entry : log.getEntries()) {
+      if (entry.storedAtS >= cutoffS) {
         break;
       }
-      if (!entry.record().isExpiry()) {
-        isRoundDue |= entry.storedAtS() < cutoffS - periodS / ROUNDS_PER_PERIOD;
-        watermarks.put(entry.record().getId().chain(), entry.record().getId());
+      if (!entry.isExpiry) {
+        isRoundDue |= entry.storedAtS < cutoffS - periodS / ROUNDS_PER_PERIOD;
+        watermarks.put(entry.getId().chain(), entry.getId());
       }
     }
     if (isRoundDue) {

@@ -177,7 +177,10 @@ final class SaveTracker implements AlertLog.Observer {
               id -> new Progress(Objects.requireNonNull(chains.findChain(id))));
       long dueUs = context.getNowUs() + IDLE_POLL_US;
       progress.witnessRetry.advanceTo(dueUs);
-      progress.queryRetry.advanceTo(dueUs + STORM_QUERY_DELAY_US);
+      progress.queryRetry.advanceTo(
+          record.getId().chain().bootId() == log.getWriterId()
+              ? dueUs + STORM_QUERY_DELAY_US
+              : dueUs);
       timer.scheduleNoLaterThan(dueUs);
     }
   }
@@ -227,8 +230,8 @@ final class SaveTracker implements AlertLog.Observer {
       progress.queryRetry.resetAttempts();
       progress.queryDeferralCount = 0;
     }
-    if (!log.getFiles().isFailing()) {
-      log.getFiles().appendDeferred(progress.toFrame());
+    if (!log.getWriter().isFailing()) {
+      log.getWriter().appendDeferred(progress.toFrame());
     }
     report(progress.chain, previousDeliveredCount, deliveredCount, Status.DELIVERED);
     report(progress.chain, Math.max(previousSavedCount, deliveredCount), savedCount, Status.SAVED);
@@ -236,9 +239,9 @@ final class SaveTracker implements AlertLog.Observer {
 
   private void report(Chain chain, int previousCount, int count, Status status) {
     for (int sequence = previousCount + 1; sequence <= count; sequence++) {
-      AlertRecord record = chain.findRecord(sequence);
-      if (record != null && record.getKind() != null) {
-        listener.onAlertStatus(record.getId().toString(), status);
+      LogEntry entry = chain.findEntry(sequence);
+      if (entry != null && entry.kind != null) {
+        listener.onAlertStatus(entry.getId().toString(), status);
       }
     }
   }
@@ -271,7 +274,8 @@ final class SaveTracker implements AlertLog.Observer {
     List<Neighbor> witnesses = peers.selectWitnesses(WITNESS_COUNT, attempt, ReturnPath.EMPTY);
     boolean isWalk = witnesses.size() < 2 || attempt >= 2;
     RecordId head = progress.chain.getPublishedHead();
-    Bundle records = new Bundle(List.of(Objects.requireNonNull(chains.findRecord(head))));
+    AlertRecord record = log.readRecord(head);
+    Bundle records = new Bundle(record == null ? List.of() : List.of(record));
     int witnessCount = isWalk ? 2 + attempt % 2 : 1;
     ReceiptRequest request = new ReceiptRequest(head, witnessCount, ReturnPath.EMPTY, records);
     for (Neighbor witness : witnesses) {

@@ -21,7 +21,7 @@ final class SuffixDifference {
   private SuffixDifference() {}
 
   /** Returns, in log order, the records that the node of {@code remote} probably lacks. */
-  static ArrayDeque<AlertRecord> listMissing(AlertLog log, Summary remote) {
+  static ArrayDeque<RecordId> listMissing(AlertLog log, Summary remote) {
     Summary local = remote.computeCounterpart(log.getChains());
     long[] allowances = new long[remote.getBucketCount()];
     int[] hashDifferences = new int[allowances.length];
@@ -36,24 +36,23 @@ final class SuffixDifference {
         openCount++;
       }
     }
-    ArrayDeque<AlertRecord> records = new ArrayDeque<>();
+    ArrayDeque<RecordId> missingIds = new ArrayDeque<>();
     if (totalSurplus > MAX_RECORD_COUNT) {
-      return records;
+      return missingIds;
     }
-    List<LogFrame.Entry> entries = log.getEntries();
+    List<LogEntry> entries = log.getEntries();
     int firstIndex = Math.max(0, entries.size() - MAX_SCANNED_ENTRIES);
     for (int index = entries.size() - 1; index >= firstIndex && openCount > 0; index--) {
-      AlertRecord record = entries.get(index).record();
-      RecordId id = record.getId();
+      RecordId id = entries.get(index).getId();
       int bucket = remote.getBucket(id.chain());
       if (allowances[bucket] > 0 && log.getChains().isPublished(id)) {
-        records.addFirst(record);
+        missingIds.addFirst(id);
         hashDifferences[bucket] -=
             id.chain().computeHash(id.sequence()) - id.chain().computeHash(id.sequence() - 1);
         allowances[bucket] = hashDifferences[bucket] == 0 ? 0 : allowances[bucket] - 1;
         openCount -= allowances[bucket] == 0 ? 1 : 0;
       }
     }
-    return records;
+    return missingIds;
   }
 }

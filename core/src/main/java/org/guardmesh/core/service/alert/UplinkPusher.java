@@ -68,6 +68,7 @@ final class UplinkPusher implements AlertLog.Observer, LinkLayer.BeaconSource {
   private final UplinkPort port;
   private final AlertLink link;
   private final AlertLog log;
+  private final BundlePacker packer;
   private final ChainTable chains;
   private final Counters<AlertCounter> counters;
   private final Timer timer;
@@ -82,6 +83,7 @@ final class UplinkPusher implements AlertLog.Observer, LinkLayer.BeaconSource {
     this.port = port;
     this.link = link;
     this.log = log;
+    this.packer = new BundlePacker(log);
     this.chains = log.getChains();
     this.counters = context.getCounters(AlertCounter.class);
     this.timer = context.createTimer(() -> port.getBridges().forEach(this::pushMissing));
@@ -186,13 +188,13 @@ final class UplinkPusher implements AlertLog.Observer, LinkLayer.BeaconSource {
       return;
     }
     long lostBeforeUs = peer.summaryUs - getTimeoutUs(bridge);
-    ArrayDeque<AlertRecord> records = SuffixDifference.listMissing(log, peer.summary);
-    records.removeIf(
-        record -> peer.sentUsById.getOrDefault(record.getId(), Long.MIN_VALUE) > lostBeforeUs);
+    Collection<RecordId> ids = SuffixDifference.listMissing(log, peer.summary);
+    ids.removeIf(id -> peer.sentUsById.getOrDefault(id, Long.MIN_VALUE) > lostBeforeUs);
+    ArrayDeque<AlertRecord> records = log.readPublishedRecords(ids);
     peer.markSent(records, context.getNowUs());
     List<Bundle> bundles = new ArrayList<>();
     while (!records.isEmpty()) {
-      bundles.add(Bundle.take(records));
+      bundles.add(packer.takeForRepair(records));
     }
     counters.add(AlertCounter.ALERT_PUSHES, bundles.size());
     bundles.forEach(bundle -> link.unicast(bridge, bundle));

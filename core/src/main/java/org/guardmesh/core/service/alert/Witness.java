@@ -81,7 +81,7 @@ final class Witness implements AlertLog.Observer {
     Role role = context.getConfig().role();
     int remainingCount = request.witnessCount();
     if (role != Role.RELAY) {
-      replicator.request(request.head(), sender);
+      replicator.request(request.head(), sender, false);
       enqueue(request.head(), receipt -> forward(new ReceiptReply(path, receipt)));
       remainingCount = role == Role.SCREEN ? 0 : remainingCount - 1;
     }

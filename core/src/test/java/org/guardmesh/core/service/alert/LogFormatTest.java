@@ -28,6 +28,8 @@ import org.junit.jupiter.api.Test;
 final class LogFormatTest {
   private static final String SAMPLE_NAME = "alerts-v1-00000001.log";
 
+  private static final long TIME_MS = 1_800_000_000_000L;
+
   static byte[] readSample() throws IOException {
     try (InputStream input = LogFormatTest.class.getResourceAsStream(SAMPLE_NAME)) {
       return input.readAllBytes();
@@ -55,8 +57,8 @@ final class LogFormatTest {
     Position post = new Position(12.5, -7);
     assertThat(client.readEntries())
         .containsExactly(
-            new AlertApi.Entry("b2-2", alertId, 1, 1_800_000_000_000L, post, alert, false),
-            new AlertApi.Entry("b2-3", orderId, 2, 1_800_000_000_000L, post, order, true));
+            new AlertApi.Entry("b2-2", alertId, 1, TIME_MS, TIME_MS, post, alert, false, true),
+            new AlertApi.Entry("b2-3", orderId, 2, TIME_MS, TIME_MS, post, order, true, true));
     assertThat(client.getAlerts().readAlerts("b2-2", 10)).hasSize(1);
     assertThat(client.getAlerts().getAlertStatus(alertId)).isEqualTo(Status.SAVED);
     assertThat(client.getAlerts().getAlertStatus("confirm-" + orderId)).isEqualTo(Status.SENDING);
@@ -66,7 +68,7 @@ final class LogFormatTest {
   @Test
   void verifiesTheSamplesSignaturesAndWritesTheSameBytes() throws IOException {
     List<LogFrame> frames = new ArrayList<>();
-    LogFrame.decodeAll(readSample(), frames::add);
+    LogFrame.decodeAll(readSample(), (frame, offset) -> frames.add(frame));
     Keyring keyring = bootWithFile("", new byte[0]).getNode().getSecurity().getKeyring();
     assertThat(frames)
         .filteredOn(LogFrame.Entry.class::isInstance)
@@ -74,7 +76,7 @@ final class LogFormatTest {
         .allMatch(
             frame ->
                 keyring.verify(AlertRecord.PURPOSE, ((LogFrame.Entry) frame).record().getSigned()));
-    assertThat(LogFrame.encodeAll(frames)).isEqualTo(readSample());
+    assertThat(LogBuilder.encodeFrames(frames)).isEqualTo(readSample());
   }
 
   @Test
@@ -92,11 +94,11 @@ final class LogFormatTest {
     byte[] torn = Arrays.copyOf(sample, intactLength + garbage.length);
     System.arraycopy(garbage, 0, torn, intactLength, garbage.length);
     List<LogFrame> frames = new ArrayList<>();
-    int length = LogFrame.decodeAll(torn, frames::add);
-    assertThat(LogFrame.encodeAll(frames)).isEqualTo(Arrays.copyOf(sample, length));
+    int length = LogFrame.decodeAll(torn, (frame, offset) -> frames.add(frame));
+    assertThat(LogBuilder.encodeFrames(frames)).isEqualTo(Arrays.copyOf(sample, length));
     assertThat(length)
         .isGreaterThanOrEqualTo(
-            LogFrame.decodeAll(Arrays.copyOf(sample, intactLength), frame -> {}));
+            LogFrame.decodeAll(Arrays.copyOf(sample, intactLength), (frame, offset) -> {}));
   }
 
   @Property

@@ -1,12 +1,14 @@
 package org.guardmesh.core.service.alert;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.Position;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.service.alert.AlertApi.Draft;
@@ -177,6 +179,38 @@ final class RecoveryTest {
     assertThat(clients.get(0).getAlerts().submitAlert(draft)).isEqualTo(id);
     network.runForMs(2000);
     assertThat(clients.get(1).readEntries()).map(AlertApi.Entry::content).containsExactly(draft);
+  }
+
+  @Test
+  void refusesARequestIdThatIsReusedForOtherContent() throws Exception {
+    Position post = new Position(1.234, 5);
+    String id = clients.get(0).getAlerts().submitAlert(createRequest("spill", false, post, 0));
+    for (int bootCount = 0; bootCount < 2; bootCount++) {
+      AlertApi alerts = clients.get(0).getAlerts();
+      assertThat(alerts.submitAlert(createRequest("spill", false, post, 900))).isEqualTo(id);
+      for (Draft other :
+          List.of(
+              createRequest("fight", false, post, 0),
+              createRequest("spill", true, post, 0),
+              createRequest("spill", false, new Position(9, 9), 0))) {
+        assertThatThrownBy(() -> alerts.submitAlert(other))
+            .hasFieldOrPropertyWithValue("reason", "request_id_reused");
+      }
+      network.runForMs(100);
+      clients.get(0).restart();
+    }
+  }
+
+  private static Draft createRequest(
+      String text, boolean isEmergency, Position position, long ageMs) {
+    return new Draft(
+        Kind.ALERT,
+        "",
+        isEmergency,
+        text,
+        "",
+        new AlertApi.ReportedPosition(position, "gps", ageMs),
+        42);
   }
 
   /** Returns whether the crashing client made enough writes to reach {@code step}. */

@@ -11,7 +11,6 @@ import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
-import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.crypto.Member;
 import org.guardmesh.core.crypto.VenueAuthority;
 import org.guardmesh.core.platform.Medium;
@@ -90,18 +89,13 @@ final class ReplicationTest {
         IntStream.range(100, 3100)
             .mapToObj(id -> new Member(id, "guard", Role.GUARD, new Position(0, 0), List.of()))
             .toList());
-    RecordBody body = new RecordBody.Content(0, new Position(0, 0), Draft.ofText("report", false));
-    List<LogFrame> frames = new ArrayList<>();
+    LogBuilder log = new LogBuilder(network);
     for (int sender = 100; sender < 3100; sender++) {
-      Keyring keyring = new Keyring(authority.issueCredentials(sender));
-      AlertRecord record = null;
-      for (int sequence = 1; sequence <= (sender < 200 ? 71 : 1); sequence++) {
-        RecordId id = new RecordId(new ChainId(sender, sender), sequence);
-        record = AlertRecord.sign(keyring, id, record, List.of(), body);
-        frames.add(new LogFrame.Entry(frames.size() + 1, 1, 0, false, record));
+      for (int count = sender < 200 ? 71 : 1; count > 0; count--) {
+        log.addRecord(sender, Draft.ofText("report", false));
       }
     }
-    guards.get(0).getFiles().put("alerts-v1-00000001.log", LogFrame.encodeAll(frames));
+    guards.get(0).getFiles().putAll(log.createFiles());
     AlertClient returning = AlertClient.bootAll(guards).get(1);
     network.runForMs(5000);
     assertThat(returning.readEntries()).hasSize(10_000);

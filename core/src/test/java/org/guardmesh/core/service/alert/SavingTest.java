@@ -26,7 +26,7 @@ final class SavingTest {
     network.runForMs(3000);
     assertThat(clients.get(0).getAlerts().getAlertStatus(id)).isEqualTo(Status.SENDING);
     assertThat(clients.get(1).readTexts()).containsExactly("fight");
-    assertThat(clients.get(2).readTexts()).isEmpty();
+    assertThat(clients.get(2).readEntries()).map(AlertApi.Entry::isDurable).containsExactly(false);
 
     clients.get(2).getDisk().setStalled(false);
     network.runForMs(1000);
@@ -39,7 +39,9 @@ final class SavingTest {
     clients.get(0).getDisk().setStalled(true);
     clients.get(0).send("fight");
     network.runForMs(3000);
-    assertThat(clients).allSatisfy(client -> assertThat(client.readTexts()).isEmpty());
+    assertThat(clients.subList(1, 3))
+        .allSatisfy(client -> assertThat(client.readTexts()).isEmpty());
+    assertThat(clients.get(0).readEntries()).map(AlertApi.Entry::isDurable).containsExactly(false);
   }
 
   @Test
@@ -142,7 +144,7 @@ final class SavingTest {
     String id = clients.get(0).send("during");
     network.runForMs(30_000);
     assertThat(clients.get(2).readTexts()).containsExactly("before", "during");
-    assertThat(middle.readTexts()).containsExactly("before");
+    assertThat(middle.readEntries()).map(AlertApi.Entry::isDurable).containsExactly(true, false);
     assertThat(middle.getCounter("alert_write_failures")).isPositive();
     assertThat(middle.getDevice().getFiles()).hasSizeLessThanOrEqualTo(3);
     assertThat(clients.get(0).getAlerts().getAlertStatus(id)).isEqualTo(Status.SENDING);

@@ -1,0 +1,85 @@
+package org.guardmesh.core.service.alert;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Packs records into datagrams. It puts before a record the later records that the receiver needs
+ * to show it correctly, its <em>companions</em>:
+ *
+ * <ul>
+ *   <li>the resolution of an emergency or order, so that a catch-up raises no false alarm
+ *   <li>the {@link RecordBody.Merge} of a chain's first record, so that earlier boots come first
+ * </ul>
+ */
+final class BundlePacker {
+  private final AlertLog log;
+  private final ChainTable chains;
+
+  BundlePacker(AlertLog log) {
+    this.log = log;
+    this.chains = log.getChains();
+  }
+
+  /** Removes from the front of {@code queue} as many records as fit in one repair message. */
+  Bundle takeForRepair(Queue<AlertRecord> queue) {
+    return take(queue, false);
+  }
+
+  /** Removes from the front of {@code queue} as many of this boot's records as fit in one flood. */
+  Bundle takeForFlood(Queue<AlertRecord> queue) {
+    return take(queue, true);
+  }
+
+  private Bundle take(Queue<AlertRecord> queue, boolean isFlood) {
+    List<AlertRecord> records = new ArrayList<>();
+    int size = 0;
+    while (!queue.isEmpty()) {
+      AlertRecord record = queue.element();
+      List<AlertRecord> group = listCompanions(record, isFlood);
+      group.add(record);
+      group.removeIf(next -> records.stream().anyMatch(held -> held.getId().equals(next.getId())));
+      int groupSize = new Bundle(group).getSize();
+      if (size + groupSize > Bundle.MAX_BYTES) {
+        return new Bundle(records.isEmpty() ? List.of(queue.remove()) : records);
+      }
+      queue.remove();
+      records.addAll(group);
+      size += groupSize;
+    }
+    return new Bundle(records);
+  }
+
+  private List<AlertRecord> listCompanions(AlertRecord record, boolean isFlood) {
+    List<AlertRecord> companions = new ArrayList<>(1);
+    LogEntry entry = record.isUrgent() ? chains.findEntry(record.getId()) : null;
+    if (entry != null && entry.resolutionId != null) {
+      addIfPublished(log.readRecord(entry.resolutionId), companions);
+    }
+    Chain chain = record.getId().sequence() == 1 ? chains.findChain(record.getId().chain()) : null;
+    if (chain != null
+        && chain.lastMerge != null
+        && chain.lastMerge.getId().sequence() > 1
+        && (isFlood || canSupplyEarlierChains(chain))) {
+      addIfPublished(chain.lastMerge, companions);
+    }
+    return companions;
+  }
+
+  /**
+   * A merge makes the receiver refuse the chain until it has the earlier ones. This condition
+   * ensures that repair from this node alone always completes.
+   */
+  private boolean canSupplyEarlierChains(Chain chain) {
+    return chain.earlierHeads.stream().allMatch(chains::isPublished)
+        && !chains.isEarlier(chain.id, chain.id);
+  }
+
+  private void addIfPublished(@Nullable AlertRecord record, List<AlertRecord> records) {
+    if (record != null && chains.isPublished(record.getId())) {
+      records.add(record);
+    }
+  }
+}

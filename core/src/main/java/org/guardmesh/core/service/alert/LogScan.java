@@ -1,0 +1,88 @@
+package org.guardmesh.core.service.alert;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import org.guardmesh.core.platform.Storage;
+
+/** The result of reading every log file at start-up, in blocks, so that no file is held whole. */
+final class LogScan {
+  private static final int BLOCK_BYTES = 128 << 10;
+
+  final NavigableMap<Long, LogEntry> entriesByIndex = new TreeMap<>();
+  final Set<LogFrame> otherFrames = new LinkedHashSet<>();
+
+  /** The files that could be read. A compaction must not delete any other. */
+  final List<SegmentFile> files = new ArrayList<>();
+
+  int lastSegment;
+  int damagedFileCount;
+  int unsupportedFileCount;
+
+  private final Map<ChainId, ChainId> sharedChainIds = new HashMap<>();
+
+  LogScan(Storage storage) {
+    for (String name : listNames(storage)) {
+      SegmentFile file = SegmentFile.parse(name);
+      if (file != null) {
+        lastSegment = Math.max(lastSegment, file.segment());
+        damagedFileCount += scanFile(storage, file) ? 0 : 1;
+      } else if (SegmentFile.isLogName(name)) {
+        unsupportedFileCount++;
+      }
+    }
+  }
+
+  private static List<String> listNames(Storage storage) {
+    try {
+      return storage.listFiles();
+    } catch (IOException failure) {
+      // Without the names, a write could land behind a torn tail, where it would be unreadable.
+      throw new UncheckedIOException("cannot list the data directory", failure);
+    }
+  }
+
+  /** Adds the frames before the first damaged one, and returns whether the file is intact. */
+  private boolean scanFile(Storage storage, SegmentFile file) {
+    long nextOffset = 0;
+    while (true) {
+      long blockOffset = nextOffset;
+      byte[] block;
+      try {
+        block = storage.readRange(file.getName(), blockOffset, BLOCK_BYTES);
+      } catch (IOException unreadable) {
+        return false;
+      }
+      nextOffset +=
+          LogFrame.decodeAll(block, (frame, offset) -> addFrame(frame, file, blockOffset + offset));
+      if (nextOffset == blockOffset) {
+        files.add(file);
+        return block.length == 0;
+      }
+    }
+  }
+
+  private void addFrame(LogFrame frame, SegmentFile file, long offset) {
+    if (!(frame instanceof LogFrame.Entry entryFrame)) {
+      otherFrames.add(frame);
+      return;
+    }
+    ChainId chain = sharedChainIds.computeIfAbsent(entryFrame.record().getId().chain(), id -> id);
+    LogEntry entry = entriesByIndex.get(entryFrame.index());
+    if (entry != null && entry.writerId == entryFrame.writerId()) {
+      entry.hasSecondCopy = true;
+    } else {
+      entry = new LogEntry(entryFrame, chain);
+      entriesByIndex.put(entry.index, entry);
+    }
+    entry.file = file;
+    entry.fileOffset = offset;
+  }
+}

@@ -1,0 +1,139 @@
+package org.guardmesh.core.service.alert;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.Role;
+import org.guardmesh.core.service.alert.AlertApi.Draft;
+import org.guardmesh.core.service.alert.AlertApi.Entry;
+import org.guardmesh.core.service.alert.AlertApi.Status;
+import org.guardmesh.core.testing.AlertClient;
+import org.guardmesh.core.testing.TestDevice;
+import org.guardmesh.core.testing.TestNetwork;
+import org.guardmesh.core.testing.TestNetwork.Link;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What clients read from a disk that is full, stalled or corrupt. */
+final class DiskFaultTest {
+  private final TestNetwork network = new TestNetwork(1);
+  private AlertClient guard;
+  private AlertClient screen;
+
+  @BeforeEach
+  void bootAGuardAndAScreen() {
+    List<TestDevice> devices =
+        List.of(network.addGuards(1).get(0), network.addDevice(2, Role.SCREEN, Medium.RADIO));
+    network.connectAll(devices, Link.CLEAN);
+    guard = new AlertClient(devices.get(0));
+    screen = new AlertClient(devices.get(1));
+    network.runForMs(2000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deliversFromMemoryWithoutAReceiptAndOnlyOnce(boolean isStalled) throws Exception {
+    screen.getDisk().setFull(!isStalled);
+    screen.getDisk().setStalled(isStalled);
+    String id = guard.getAlerts().submitAlert(Draft.ofText("help", true));
+    network.runForMs(1000);
+    assertThat(screen.readEntries()).map(Entry::isDurable).containsExactly(false);
+    network.runForMs(5000);
+    assertThat(guard.getAlerts().getAlertStatus(id)).isEqualTo(Status.SENDING);
+
+    screen.getDisk().setFull(false);
+    screen.getDisk().setStalled(false);
+    network.runForMs(3000);
+    assertThat(guard.getAlerts().getAlertStatus(id)).isEqualTo(Status.DELIVERED);
+    screen.restart();
+    assertThat(screen.readTexts()).containsExactly("help");
+    assertThat(screen.getAlerts().readAlerts("", 10)).map(Entry::isDurable).containsExactly(true);
+  }
+
+  @Test
+  void repeatsOnlyTheEntriesThatWereNotDurableAfterARestart() throws Exception {
+    guard.send("durable");
+    network.runForMs(1000);
+    screen.getDisk().setFull(true);
+    guard.send("in memory");
+    network.runForMs(1000);
+    screen.readEntries();
+    screen.restart();
+    network.runForMs(3000);
+    assertThat(screen.readTexts()).containsExactly("durable", "in memory", "in memory");
+    assertThat(screen.readEntries().get(2).id()).isEqualTo(screen.readEntries().get(1).id());
+    assertThat(screen.getAlerts().isCurrent()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void showsNoDuplicateAfterAnEarlyStopAndAFlippedBit(boolean restartsBeforeCorruption)
+      throws Exception {
+    for (int stopAfterMs = 0; stopAfterMs < 30; stopAfterMs++) {
+      guard.restartWithDisk(Map.of());
+      screen.restartWithDisk(Map.of());
+      List<String> expectedIds = new ArrayList<>(List.of(guard.send("first")));
+      network.runForMs(2500);
+      expectedIds.add(guard.send("before the stop"));
+      network.runForMs(stopAfterMs);
+      screen.readEntries();
+      if (restartsBeforeCorruption) {
+        screen.restart();
+        for (int index = 0; index < 50; index++) {
+          expectedIds.add(guard.send("after the restart"));
+        }
+        network.runForMs(3000);
+        screen.readEntries();
+      }
+      byte[] file = screen.getDevice().getFiles().get("alerts-v1-00000001.log");
+      file[file.length - 1] ^= 1;
+      screen.restart();
+      network.runForMs(3000);
+      assertThat(screen.readEntries())
+          .as("stop after %d ms", stopAfterMs)
+          .map(Entry::id)
+          .isEqualTo(expectedIds);
+    }
+  }
+
+  @Test
+  void readsOldEntriesFromEitherCopyAndIsNotCurrentOnceBothAreCorrupt() {
+    LogBuilder log = new LogBuilder(network);
+    for (int index = 0; index < 3000; index++) {
+      log.addRecord(1, Draft.ofText("alert " + index, false));
+    }
+    guard.restartWithDisk(log.createFiles());
+    screen.restartWithDisk(log.createFiles());
+    network.runForMs(3000);
+    List<String> expected = IntStream.range(0, 3000).mapToObj(index -> "alert " + index).toList();
+
+    screen.getDevice().getFiles().get("alerts-v1-00000001.mirror")[50] ^= 1;
+    assertThat(screen.listStoredTexts()).isEqualTo(expected);
+    assertThat(screen.getAlerts().isCurrent()).isTrue();
+
+    screen.getDevice().getFiles().get("alerts-v1-00000001.log")[50] ^= 1;
+    assertThat(screen.listStoredTexts()).isEqualTo(expected.subList(1, 3000));
+    assertThat(screen.getAlerts().isCurrent()).isFalse();
+
+    screen.restart();
+    network.runForMs(5000);
+    assertThat(screen.listStoredTexts()).isEqualTo(expected);
+  }
+
+  @Test
+  void keepsTheTimeOfArrivalAcrossARestart() throws Exception {
+    long createdAtMs = guard.getDevice().getWallTimeMs() - 60_000;
+    long sentAtMs = screen.getDevice().getWallTimeMs();
+    guard.getAlerts().submitAlert(Draft.ofText("queued for a minute", false), 60_000);
+    network.runForMs(10_000);
+    screen.restart();
+    assertThat(screen.readEntries().get(0).createdAtMs()).isEqualTo(createdAtMs);
+    assertThat(screen.readEntries().get(0).receivedAtMs()).isBetween(sentAtMs, sentAtMs + 100);
+  }
+}

@@ -1,0 +1,57 @@
+package org.guardmesh.core.service.alert;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.guardmesh.core.crypto.Keyring;
+import org.guardmesh.core.platform.Position;
+import org.guardmesh.core.testing.TestNetwork;
+import org.guardmesh.core.wire.WireWriter;
+
+/**
+ * Writes a log file directly, which is faster than submitting its records and has no rate limit.
+ */
+final class LogBuilder {
+  private final TestNetwork network;
+  private final List<LogFrame> frames = new ArrayList<>();
+  private final Map<Integer, AlertRecord> lastRecordBySender = new HashMap<>();
+  private final Map<Integer, Keyring> keyringBySender = new HashMap<>();
+
+  /** Each sender must be enrolled in {@code network}, which happens when its first device boots. */
+  LogBuilder(TestNetwork network) {
+    this.network = network;
+  }
+
+  static byte[] encodeFrames(List<LogFrame> frames) {
+    WireWriter file = new WireWriter();
+    frames.forEach(frame -> frame.encode(file));
+    return file.toByteArray();
+  }
+
+  /** Appends a record of {@code sender}, and returns its ID. */
+  String addRecord(int sender, AlertApi.Draft draft) {
+    return addRecord(sender, new RecordBody.Content(0, new Position(0, 0), draft));
+  }
+
+  String addRecord(int sender, RecordBody body) {
+    Keyring keyring =
+        keyringBySender.computeIfAbsent(
+            sender, id -> new Keyring(network.getAuthority().issueCredentials(id)));
+    AlertRecord previous = lastRecordBySender.get(sender);
+    RecordId id =
+        new RecordId(
+            new ChainId(sender, sender), previous == null ? 1 : previous.getId().sequence() + 1);
+
+    AlertRecord record = AlertRecord.sign(keyring, id, previous, List.of(), body);
+    lastRecordBySender.put(sender, record);
+    frames.add(new LogFrame.Entry(frames.size() + 1, 1, 0, false, record, 0));
+    return id.toString();
+  }
+
+  /** Returns the contents of a disk that holds the records. */
+  Map<String, byte[]> createFiles() {
+    byte[] bytes = encodeFrames(frames);
+    return Map.of("alerts-v1-00000001.log", bytes, "alerts-v1-00000001.mirror", bytes.clone());
+  }
+}

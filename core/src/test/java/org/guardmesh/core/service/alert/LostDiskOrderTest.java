@@ -1,0 +1,134 @@
+package org.guardmesh.core.service.alert;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.RefusedException;
+import org.guardmesh.core.platform.Role;
+import org.guardmesh.core.service.alert.AlertApi.Draft;
+import org.guardmesh.core.service.alert.AlertApi.Entry;
+import org.guardmesh.core.service.alert.AlertApi.Status;
+import org.guardmesh.core.testing.AlertClient;
+import org.guardmesh.core.testing.TestDevice;
+import org.guardmesh.core.testing.TestNetwork;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The order of a sender's alerts across the loss or rollback of its disk. */
+final class LostDiskOrderTest {
+  private TestNetwork network;
+  private List<AlertClient> clients;
+  private AlertClient sender;
+  private final List<String> expectedIds = new ArrayList<>();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheOrderWhenTheSenderSendsAsItBoots(boolean isRolledBack) throws Exception {
+    for (int seed = 1; seed <= 10; seed++) {
+      Map<String, byte[]> backup = bootAndSend(seed);
+      sender.restartWithDisk(isRolledBack ? backup : Map.of());
+      sendEmergencies(2);
+      network.runForMs(3000);
+      assertTrueOrderNowAndAfterCatchUps();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheOrderWhenTheSenderSendsOutOfContact(boolean isRolledBack) throws Exception {
+    for (int seed = 1; seed <= 10; seed++) {
+      Map<String, byte[]> backup = bootAndSend(seed);
+      network.connect(Medium.RADIO, sender.getDevice(), clients.get(1).getDevice(), null);
+      sender.restartWithDisk(isRolledBack ? backup : Map.of());
+      sendEmergencies(2);
+      network.runForMs(5000);
+      network.connect(sender.getDevice(), clients.get(1).getDevice());
+      network.runForMs(3000);
+      assertTrueOrderNowAndAfterCatchUps();
+    }
+  }
+
+  @Test
+  void givesALaterCatchUpTheTrueOrderFromADeviceThatHasTheWrongOne() throws Exception {
+    bootAndSend(1);
+    clients.get(2).getDevice().crash();
+    clients.subList(0, 2).forEach(client -> client.restartWithDisk(Map.of()));
+    sendEmergencies(2);
+    network.runForMs(3000);
+    clients.get(2).restart();
+    network.runForMs(4000);
+    assertThat(clients.get(1).readEntries()).filteredOn(Entry::isLate).hasSize(40);
+
+    sender.getDevice().crash();
+    clients.get(3).getDevice().crash();
+    assertTrueOrderAfterCatchUp(clients.get(2));
+  }
+
+  @Test
+  void deliversNewAlertsIfTheOldOnesAreLostAfterTheSenderHeardOfThem() throws Exception {
+    bootAndSend(1);
+    LogBuilder log = new LogBuilder(network);
+    String id = log.addRecord(1, Draft.ofText("new", false));
+    log.addRecord(1, new RecordBody.Merge(List.of(RecordId.parse(expectedIds.get(39)))));
+    sender.restartWithDisk(log.createFiles());
+    clients.subList(1, 4).forEach(client -> client.restartWithDisk(Map.of()));
+    network.runForMs(5000);
+    assertThat(clients.get(3).readEntries()).map(Entry::id).containsExactly(id);
+  }
+
+  @Test
+  void reportsItsOldAlertsDeliveredOnceItHasThemBack() throws Exception {
+    bootAndSend(1);
+    sender.restartWithDisk(Map.of());
+    network.runForMs(5000);
+    assertThat(expectedIds).map(sender.getAlerts()::getAlertStatus).containsOnly(Status.DELIVERED);
+  }
+
+  /**
+   * Boots a line of three guards and a screen, and returns the sender's disk after 10 of 40 alerts.
+   */
+  private Map<String, byte[]> bootAndSend(int seed) throws RefusedException {
+    network = new TestNetwork(seed);
+    List<TestDevice> devices = new ArrayList<>(network.addGuards(3));
+    devices.add(network.addDevice(4, Role.SCREEN, Medium.RADIO, Medium.LAN));
+    for (int index = 1; index < devices.size(); index++) {
+      network.connect(devices.get(index - 1), devices.get(index));
+    }
+    clients = AlertClient.bootAll(devices);
+    sender = clients.get(0);
+    expectedIds.clear();
+    sendEmergencies(10);
+    network.runForMs(3000);
+    Map<String, byte[]> backup = new TreeMap<>(sender.getDevice().getFiles());
+    sendEmergencies(30);
+    network.runForMs(2000);
+    return backup;
+  }
+
+  private void sendEmergencies(int count) throws RefusedException {
+    for (int index = 0; index < count; index++) {
+      expectedIds.add(sender.getAlerts().submitAlert(Draft.ofText("help", true)));
+    }
+  }
+
+  private void assertTrueOrderNowAndAfterCatchUps() {
+    clients.subList(1, 4).forEach(this::assertTrueOrder);
+    clients.forEach(this::assertTrueOrderAfterCatchUp);
+  }
+
+  private void assertTrueOrderAfterCatchUp(AlertClient client) {
+    client.restartWithDisk(Map.of());
+    network.runForMs(3000);
+    assertTrueOrder(client);
+  }
+
+  private void assertTrueOrder(AlertClient client) {
+    assertThat(client.readEntries()).map(Entry::id).isEqualTo(expectedIds);
+    assertThat(client.readEntries()).noneMatch(Entry::isLate);
+  }
+}
