@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.guardmesh.core.crypto.Member;
 import org.guardmesh.core.crypto.Roster;
@@ -28,10 +29,12 @@ import picocli.CommandLine.Spec;
 
 @Command(
     name = "venue",
-    description = "Create a venue's authority, and enroll, restrict and revoke its devices.",
+    description = "Create a venue's authority, and manage its devices, staff and permissions.",
     subcommands = {
       VenueCommand.Init.class,
       VenueCommand.Enroll.class,
+      VenueStaffCommand.class,
+      VenueCommand.Private.class,
       VenueCommand.Revoke.class,
       VenueCommand.Restrict.class,
       VenueCommand.Publish.class
@@ -69,7 +72,7 @@ final class VenueCommand {
     @Mixin NodeClientOptions node = new NodeClientOptions();
 
     /** Changes {@code authority} and describes the change, or throws IllegalArgumentException. */
-    abstract String apply(VenueAuthority authority);
+    abstract String apply(VenueAuthority authority) throws IOException;
 
     @Override
     void run(VenueDirectory venue, PrintWriter out) throws IOException {
@@ -174,6 +177,7 @@ final class VenueCommand {
       Roster previous = authority.getRoster();
       List<RosterFile.Row> rows = selectRows(authority, writer, out);
       List<Member> members = rows.stream().map(RosterFile.Row::member).toList();
+      long unchangedCount = members.stream().filter(authority::isEnrolledAs).count();
       authority.enroll(members);
       venue.save();
       Path bundles = outputDirectory != null ? outputDirectory : directory.resolve("bundles");
@@ -187,16 +191,15 @@ final class VenueCommand {
       }
       long newCount =
           members.stream().filter(member -> previous.findMember(member.id()) == null).count();
-      long unchangedCount =
-          members.stream()
-              .filter(member -> member.equals(previous.findMember(member.id())))
-              .count();
       out.printf(
           "Devices: %d new, %d updated, %d unchanged. Copy %s to each device.%n",
           newCount,
           members.size() - newCount - unchangedCount,
           unchangedCount,
           bundles.resolve("ID"));
+      out.println(
+          describeTalkgroups(
+              members.stream().map(Member::talkgroups).toList(), authority.getRoster()));
       if (keptCount > 0) {
         out.printf(
             "Existing node.conf files that differ were kept: %d. Delete one to have it rewritten.%n",
@@ -269,12 +272,38 @@ final class VenueCommand {
         authority.restrictWatching(Set.copyOf(roles));
         return "Roles that may watch video: " + roleNames + ".";
       }
-      if (authority.getRoster().listMembers().stream()
-          .noneMatch(member -> member.talkgroups().contains(talkgroup))) {
-        throw new InputException("--talkgroup: no enrolled device is in '" + talkgroup + "'");
-      }
-      authority.restrictTalking(talkgroup, Set.copyOf(roles));
-      return "Roles that may talk on " + talkgroup + ": " + roleNames + ".";
+      String name = resolveTalkgroup("--talkgroup", talkgroup, authority.getRoster());
+      authority.restrictTalking(name, Set.copyOf(roles));
+      return "Roles that may talk on " + name + ": " + roleNames + ".";
+    }
+  }
+
+  @Command(name = "private", description = "Encrypt a talkgroup for its members alone.")
+  static final class Private extends Change {
+    @Parameters(
+        paramLabel = "TALKGROUP",
+        description = "Its members are the devices and people whose talkgroups column lists it.")
+    private String talkgroup = "";
+
+    @Option(names = "--off", description = "Open the talkgroup to every device again.")
+    private boolean isOff;
+
+    @Override
+    String apply(VenueAuthority authority) {
+      Roster roster = authority.getRoster();
+      String name = resolveTalkgroup("TALKGROUP", talkgroup, roster);
+      authority.declareTalkgroup(name, !isOff);
+      return isOff
+          ? name + " is open to every device."
+          : String.format(
+              "%s is private. Member devices: %d. Member staff: %d.",
+              name,
+              roster.listMembers().stream()
+                  .filter(member -> member.talkgroups().contains(name))
+                  .count(),
+              roster.listStaff().stream()
+                  .filter(person -> person.talkgroups().contains(name))
+                  .count());
     }
   }
 
@@ -289,5 +318,32 @@ final class VenueCommand {
     boolean isPublishing() {
       return true;
     }
+  }
+
+  /** Lists the talkgroups of a file's rows, so that a name that was split or mistyped shows. */
+  static String describeTalkgroups(List<List<String>> talkgroupsByRow, Roster roster) {
+    Map<String, Integer> rowCounts = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    for (List<String> names : talkgroupsByRow) {
+      names.forEach(
+          name -> rowCounts.merge(resolveTalkgroup("talkgroups", name, roster), 1, Integer::sum));
+    }
+    List<String> entries = new ArrayList<>();
+    rowCounts.forEach(
+        (name, rowCount) ->
+            entries.add(name + " (" + rowCount + (roster.isPrivate(name) ? ", private)" : ")")));
+    boolean hasSpaceInName = rowCounts.keySet().stream().anyMatch(name -> name.contains(" "));
+    return "Talkgroups: "
+        + (entries.isEmpty() ? "none" : String.join(", ", entries))
+        + "."
+        + (hasSpaceInName ? "" : "\nFor a name with spaces, use semicolons: North Stand; all");
+  }
+
+  private static String resolveTalkgroup(String argument, String name, Roster roster) {
+    String talkgroup = roster.findTalkgroup(name);
+    if (talkgroup == null) {
+      throw new InputException(
+          argument + ": no enrolled device is in '" + name + "', and no person");
+    }
+    return talkgroup;
   }
 }

@@ -15,6 +15,9 @@ import java.util.Map;
 import org.guardmesh.core.crypto.Credentials;
 import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.crypto.Member;
+import org.guardmesh.core.crypto.Person;
+import org.guardmesh.core.crypto.Roster;
+import org.guardmesh.core.crypto.SignInKey;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.Position;
 import org.guardmesh.core.platform.Role;
@@ -76,6 +79,53 @@ final class VenueCommandTest {
   }
 
   @Test
+  void printsTheTalkgroupsAndAcceptsSeparatorsThatAllowSpacesInAName() throws IOException {
+    enroll(HEADER + "1,A,guard,0,0,true,North Stand\n");
+    assertThat(output.toString()).contains("Talkgroups: North (1), Stand (1).", "use semicolons");
+
+    for (String cell : List.of("North Stand;all", "\"North  Stand, All\"", "North Stand | all |")) {
+      assertThat(
+              enroll(HEADER + "1,A,guard,0,0,true," + cell + "\n2,B,guard,0,0,true,north stand\n"))
+          .isZero();
+
+      assertThat(output.toString()).contains("Talkgroups: all (1), North Stand (2).");
+      assertThat(readCredentials(2).getMember().talkgroups()).containsExactly("North Stand");
+    }
+  }
+
+  @Test
+  void replacesTheStaffListAndKeepsEachPersonsGeneratedCode() throws IOException {
+    enroll(ROSTER);
+    Path codesFile = directory.resolve("venue/sign-in-codes.csv");
+    assertThat(setStaff("1,First,NORTH,\n2,Second,north,246810\n")).isZero();
+    List<String> codes = Files.readAllLines(codesFile);
+
+    assertThat(setStaff("1,First,north,\n3,Third,north,135791\n")).isZero();
+
+    assertThat(output.toString()).contains("1 new, 1 kept, 1 removed", "Talkgroups: north (2).");
+    assertThat(Files.readAllLines(codesFile)).isEqualTo(codes).hasSize(2);
+    assertThat(Files.getPosixFilePermissions(codesFile))
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    enroll(ROSTER);
+    Roster roster = readCredentials(1).getRoster();
+    SignInKey key = new SignInKey(codes.get(1).split(",", -1)[2], roster.getVenueId());
+    assertThat(roster.findPerson(key.createProof(1)))
+        .isEqualTo(new Person("1", "First", List.of("north")));
+  }
+
+  @Test
+  void keepsShortCodesOutOfPrivateTalkgroups() throws IOException {
+    setStaff("1,First,supervisors,246810\n");
+    assertRejected(run("private", "Supervisors"), "staff_id 1 is in the private talkgroup");
+
+    setStaff("1,First,supervisors,\n");
+    assertThat(run("private", "Supervisors")).isZero();
+
+    assertThat(output.toString()).contains("supervisors is private", "Member staff: 1");
+    assertRejected(setStaff("1,First,SUPERVISORS,246810\n"), "at least 12 characters");
+  }
+
+  @Test
   void enrollsMoreDevicesLaterAndKeepsEarlierKeysAndEditedConfigurations() throws IOException {
     enroll(ROSTER);
     Keyring early = new Keyring(readCredentials(1));
@@ -128,7 +178,21 @@ final class VenueCommandTest {
     assertRejected(enroll(HEADER + newRow + newRow), "csv:3: id: 5 is already used on line 2");
     assertRejected(enroll(HEADER + "5,A,guard,0,0,false,\n"), "csv:2: radio:");
     assertRejected(enroll(HEADER + newRow, "--relay", "relay.example"), "--relay:");
-    assertRejected(enroll(HEADER + "5,A,guard,0,0,true,\"a, b\"\n"), "separated by spaces");
+    assertRejected(
+        enroll(HEADER + "5,A,guard,0,0,true,a;b\n6,B,guard,0,0,true,north all\n"),
+        "csv:3: talkgroups: 'north all' may be several talkgroups");
+    assertRejected(enroll(HEADER + "5,A,guard,0,0,true,Call-7\n"), "'Call-7' is reserved");
+    assertRejected(run("private", "ALL"), "'all' cannot be made private");
+    assertRejected(run("private", "west"), "no enrolled device is in 'west'");
+    assertRejected(setStaff(""), "expected 1 to 20000 people");
+    assertRejected(
+        setStaff("a1,A,north,\nA1,B,north,\n"),
+        "csv:3: staff_id: the value is already used on line 2");
+    assertRejected(
+        setStaff("1,A,north,123456\n2,B,north,123-456\n"),
+        "csv:3: code: the value is already used");
+    assertRejected(setStaff("1,A,north,1234\n"), "expected 6 to 64 characters, found 4");
+    assertRejected(setStaff("1,A,north,1.23457E+12\n"), "has rounded the code");
     assertRejected(
         enroll(HEADER + "5,A,guard,0,0,true,all " + "ü".repeat(17) + "\n"),
         "csv:2: talkgroup has 34 bytes; the limit is 32");
@@ -174,6 +238,12 @@ final class VenueCommandTest {
     List<String> arguments = new ArrayList<>(List.of("enroll", file.toString()));
     arguments.addAll(List.of(options));
     return run(arguments.toArray(String[]::new));
+  }
+
+  private int setStaff(String rows) throws IOException {
+    Path file =
+        Files.writeString(directory.resolve("staff.csv"), "Staff ID,Name,Talkgroups,Code\n" + rows);
+    return run("staff", file.toString());
   }
 
   private int run(String... subcommand) {

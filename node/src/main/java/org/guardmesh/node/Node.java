@@ -11,6 +11,7 @@ import org.guardmesh.core.crypto.Credentials;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.node.api.ApiServer;
 import org.guardmesh.node.api.NodeReports;
+import org.guardmesh.node.api.RollCallStatus;
 import org.guardmesh.node.config.NodeSettings;
 import org.guardmesh.node.evidence.Recorder;
 import org.guardmesh.node.loop.EventLoop;
@@ -57,13 +58,16 @@ public final class Node implements AutoCloseable {
     storage.checkWrites();
     counters = mesh.getContext().getCounters(NodeCounter.class);
     sessions = new Sessions(mesh, events);
+    RollCallStatus rollCallStatus =
+        new RollCallStatus(sessions, settings.dataDirectory(), storage::getError);
+    mesh.getPresence().setStatusSource(rollCallStatus);
     api =
         new ApiServer(
             settings.api(),
             token,
             mesh,
             sessions,
-            new NodeReports(mesh, network, storage::getError, sessions),
+            new NodeReports(mesh, network, rollCallStatus, sessions),
             loop);
     if (settings.api().port() == 0) {
       dataDirectory.writeApiPort(api.getPort());

@@ -25,12 +25,14 @@ public final class MediaService {
       CommandGradient gradient,
       UplinkService uplink,
       Keyring keyring,
-      ClientListener listener) {
+      VideoApi.Listener videoListener,
+      VoiceApi.Listener voiceListener) {
     CommandSites sites = new CommandSites(context, link, routing.getFlooder(), keyring);
     Transport transport =
         new Transport(context, link, routing.getFlooder(), gradient, sites, uplink);
-    video = new VideoService(context, link, routing.getFlooder(), transport, keyring, listener);
-    voice = new VoiceService(context, transport, keyring, listener);
+    video =
+        new VideoService(context, link, routing.getFlooder(), transport, keyring, videoListener);
+    voice = new VoiceService(context, transport, keyring, voiceListener);
     transport.setListeners(video, voice);
   }
 

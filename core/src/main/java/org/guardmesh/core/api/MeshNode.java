@@ -16,7 +16,9 @@ import org.guardmesh.core.routing.gradient.CommandGradient;
 import org.guardmesh.core.routing.uplink.UplinkService;
 import org.guardmesh.core.service.alert.AlertService;
 import org.guardmesh.core.service.presence.PresenceService;
+import org.guardmesh.core.service.privacy.PrivacyService;
 import org.guardmesh.core.service.revocation.SecurityService;
+import org.guardmesh.core.service.staff.StaffService;
 import org.guardmesh.core.service.video.VideoApi;
 import org.guardmesh.core.service.voice.VoiceApi;
 
@@ -30,6 +32,8 @@ public final class MeshNode implements Protocol {
   private final SecurityService security;
   private final AlertService alerts;
   private final MediaService media;
+  private final StaffService staff;
+  private final PrivacyService privacy;
   private final PresenceService presence;
 
   /** Boots a node; see {@link Protocol.Factory#create}. */
@@ -48,9 +52,21 @@ public final class MeshNode implements Protocol {
     commandGradient = new CommandGradient(context, link);
     UplinkService uplink = new UplinkService(context, link, commandGradient);
     security = new SecurityService(context, link, keyring, storage);
+    staff = new StaffService(context, link, routing.getFlooder(), keyring, storage, listener);
     alerts = new AlertService(context, link, routing, commandGradient, keyring, storage, listener);
-    media = new MediaService(context, link, routing, commandGradient, uplink, keyring, listener);
-    presence = new PresenceService(context, link, commandGradient);
+    privacy = new PrivacyService(context, routing, keyring, listener, listener);
+    media =
+        new MediaService(
+            context,
+            link,
+            routing,
+            commandGradient,
+            uplink,
+            keyring,
+            privacy.getVideo(),
+            privacy.getVoice());
+    privacy.attach(media.getVideo(), media.getVoice());
+    presence = new PresenceService(context, link, commandGradient, storage);
   }
 
   @Override
@@ -74,12 +90,12 @@ public final class MeshNode implements Protocol {
 
   @Override
   public VideoApi getVideo() {
-    return media.getVideo();
+    return privacy.getVideo();
   }
 
   @Override
   public VoiceApi getVoice() {
-    return media.getVoice();
+    return privacy.getVoice();
   }
 
   @Override
@@ -115,6 +131,10 @@ public final class MeshNode implements Protocol {
 
   public SecurityService getSecurity() {
     return security;
+  }
+
+  public StaffService getStaff() {
+    return staff;
   }
 
   public PresenceService getPresence() {

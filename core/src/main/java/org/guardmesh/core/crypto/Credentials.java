@@ -99,4 +99,8 @@ public final class Credentials {
     byte[] subtreeKey = treeKeyByDepth.apply(KeyTree.getDepth(key.treeIndex()));
     return KeyTree.applyPad(subtreeKey, epoch, key.wrappedKey());
   }
+
+  byte[] deriveLocalKey(String purpose) {
+    return KeyTree.deriveKey(signingSecret, purpose, 0);
+  }
 }

@@ -1,7 +1,9 @@
 package org.guardmesh.core.crypto;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.guardmesh.core.platform.Role;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +16,10 @@ public final class Keyring {
   public static final int RECOVERY_EPOCH = 255;
 
   private final Credentials credentials;
+  private final Directory directory;
+  private final Map<Integer, byte[]> sharedSecretsByPeer = new HashMap<>();
   private Roster roster;
+  private int minimumEpoch;
   private byte @Nullable [] recoveryKey;
   private EpochKey sendKey;
   private List<EpochKey> acceptedKeys;
@@ -32,6 +37,7 @@ public final class Keyring {
   public Keyring(Credentials credentials) {
     this.credentials = credentials;
     this.roster = credentials.getRoster();
+    this.directory = new Directory(roster);
     byte[] key = credentials.unwrapVenueKey(roster, roster.getEpoch());
     if (key == null) {
       throw new IllegalArgumentException("device " + credentials.getDeviceId() + " is revoked");
@@ -42,6 +48,10 @@ public final class Keyring {
 
   public Roster getRoster() {
     return roster;
+  }
+
+  public Directory getDirectory() {
+    return directory;
   }
 
   /** Returns the epoch, 0 to 254, of the venue key that outgoing datagrams use. */
@@ -72,12 +82,12 @@ public final class Keyring {
 
   /** Returns whether venue policy lets {@code deviceId} watch video. */
   public boolean mayWatch(int deviceId) {
-    return roster.isPermitted(deviceId, Roster.VIDEO);
+    return directory.mayWatch(deviceId);
   }
 
-  /** Returns whether venue policy lets {@code deviceId} talk on {@code talkgroup}. */
-  public boolean mayTalk(int deviceId, String talkgroup) {
-    return roster.isPermitted(deviceId, talkgroup);
+  /** Returns whether venue policy lets {@code deviceId} send a voice stream with {@code label}. */
+  public boolean mayTalk(int deviceId, String label) {
+    return directory.mayTalk(deviceId, directory.toTalkgroup(label));
   }
 
   /** Returns whether {@code deviceId} is enrolled as a screen and not revoked. */
@@ -106,6 +116,43 @@ public final class Keyring {
     return isCommand(signed.getSigner()) && verify(purpose, signed);
   }
 
+  /**
+   * Returns a 32-byte key that only this device and {@code peerId} can derive, or null if the peer
+   * is not enrolled. Each {@code purpose} gives an independent key.
+   */
+  public byte @Nullable [] derivePairKey(int peerId, String purpose) {
+    byte[] publicKey = roster.findPublicKey(peerId);
+    if (publicKey == null) {
+      return null;
+    }
+    byte[] sharedSecret =
+        sharedSecretsByPeer.computeIfAbsent(
+            peerId, unused -> credentials.getSigningKey().computeSharedSecret(publicKey));
+    return KeyTree.deriveKey(sharedSecret, purpose, 0);
+  }
+
+  /**
+   * Returns a 32-byte key that only this device can derive, and that {@code purpose} determines.
+   */
+  public byte[] deriveLocalKey(String purpose) {
+    return credentials.deriveLocalKey(purpose);
+  }
+
+  /**
+   * Stops using the venue keys before {@code epoch}, because this node once held that epoch and has
+   * lost it. Until it gets it back, only the recovery key connects it to other devices.
+   */
+  public void requireEpoch(int epoch) {
+    minimumEpoch = epoch;
+    sendKey = createEpochKey(sendKey.epoch(), sendKey.key());
+    retireOldKeys();
+  }
+
+  /** Returns whether this node still lacks the epoch that it passed to {@link #requireEpoch}. */
+  public boolean isAwaitingKey() {
+    return roster.getEpoch() < minimumEpoch;
+  }
+
   /** Sets the listener that runs for each signature that this keyring makes or verifies. */
   public void setSignatureListener(Runnable listener) {
     signatureListener = listener;
@@ -124,12 +171,14 @@ public final class Keyring {
     boolean isNewEpoch = next.getEpoch() != roster.getEpoch();
     byte[] key = isNewEpoch ? credentials.unwrapVenueKey(next, next.getEpoch()) : null;
     roster = next;
+    directory.setRoster(next);
     if (key != null) {
-      sendKey = new EpochKey(next.getEpoch(), key);
+      sendKey = createEpochKey(next.getEpoch(), key);
       acceptedKeys = new ArrayList<>(acceptedKeys);
       acceptedKeys.add(sendKey);
     }
     changeListener.run();
+    directory.notifyListeners();
     return key != null;
   }
 
@@ -137,5 +186,13 @@ public final class Keyring {
   public void retireOldKeys() {
     acceptedKeys = List.of(sendKey);
     changeListener.run();
+  }
+
+  /**
+   * Substitutes a local key for a distrusted one. No device can then read or forge this node's
+   * datagrams, and their epoch still prompts each neighbor to offer its updates.
+   */
+  private EpochKey createEpochKey(int epoch, byte[] key) {
+    return new EpochKey(epoch, epoch < minimumEpoch ? deriveLocalKey("distrusted epoch") : key);
   }
 }

@@ -1,7 +1,6 @@
 package org.guardmesh.core.crypto;
 
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.List;
 import org.guardmesh.core.platform.Position;
 import org.guardmesh.core.platform.Role;
@@ -26,12 +25,11 @@ public record Member(int id, String name, Role role, Position post, List<String>
       throw new IllegalArgumentException("id " + id + " is outside 1 to " + MAX_ID);
     }
     checkLength("name", name, MAX_NAME_BYTES);
-    if (talkgroups.size() > MAX_TALKGROUPS) {
-      throw new IllegalArgumentException(
-          "talkgroups has " + talkgroups.size() + " entries; the limit is " + MAX_TALKGROUPS);
-    }
-    talkgroups.forEach(talkgroup -> checkLength("talkgroup", talkgroup, MAX_TALKGROUP_BYTES));
-    talkgroups = List.copyOf(talkgroups);
+    talkgroups = Talkgroups.checkList(talkgroups);
+  }
+
+  Member withNameAndTalkgroups(String newName, List<String> newTalkgroups) {
+    return new Member(id, newName, role, post, newTalkgroups);
   }
 
   static void checkLength(String field, String value, int maxBytes) {
@@ -48,8 +46,7 @@ public record Member(int id, String name, Role role, Position post, List<String>
     writer.writeU8(role.ordinal());
     writer.writeLong(Double.doubleToLongBits(post.xM()));
     writer.writeLong(Double.doubleToLongBits(post.yM()));
-    writer.writeVarint(talkgroups.size());
-    talkgroups.forEach(writer::writeString);
+    Talkgroups.encodeList(talkgroups, writer);
   }
 
   static Member decode(WireReader reader) {
@@ -59,10 +56,6 @@ public record Member(int id, String name, Role role, Position post, List<String>
     Position post =
         new Position(
             Double.longBitsToDouble(reader.readLong()), Double.longBitsToDouble(reader.readLong()));
-    List<String> talkgroups = new ArrayList<>();
-    for (int remaining = reader.readVarint(MAX_TALKGROUPS); remaining > 0; remaining--) {
-      talkgroups.add(reader.readString(MAX_TALKGROUP_BYTES));
-    }
-    return new Member(id, name, role, post, talkgroups);
+    return new Member(id, name, role, post, Talkgroups.decodeList(reader));
   }
 }

@@ -1,16 +1,25 @@
 package org.guardmesh.core.crypto;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.guardmesh.core.crypto.VenueChange.CheckpointEnd;
+import org.guardmesh.core.crypto.VenueChange.CheckpointStart;
 import org.guardmesh.core.crypto.VenueChange.Enrollment;
 import org.guardmesh.core.crypto.VenueChange.EpochStart;
 import org.guardmesh.core.crypto.VenueChange.Permission;
 import org.guardmesh.core.crypto.VenueChange.Revocation;
+import org.guardmesh.core.crypto.VenueChange.StaffEntry;
+import org.guardmesh.core.crypto.VenueChange.StaffRemoval;
+import org.guardmesh.core.crypto.VenueChange.TalkgroupDeclaration;
 import org.guardmesh.core.crypto.VenueChange.WrappedKey;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.wire.MalformedException;
@@ -18,7 +27,9 @@ import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
-/** An immutable version of the venue's devices, revocations, permissions and wrapped keys. */
+/**
+ * An immutable version of the venue's devices, staff, revocations, permissions and wrapped keys.
+ */
 public final class Roster {
   /** The key in {@link #roleMasks} of the permission to watch; no talkgroup has an empty name. */
   static final String VIDEO = "";
@@ -28,11 +39,22 @@ public final class Roster {
   private final byte[] authorityPublicKey;
   private final SignatureCache signatures;
   private final List<VenueUpdate> updates = new ArrayList<>();
-  private final List<@Nullable Enrollment> enrollmentsById = new ArrayList<>();
-  private final BitSet revokedIds = new BitSet();
+  private final Map<Integer, Enrollment> enrollmentsById = new HashMap<>();
+  private final Set<Integer> revokedIds = new TreeSet<>();
   private final Map<String, Integer> roleMasks = new TreeMap<>();
   private final List<WrappedKey> wrappedKeys = new ArrayList<>();
+  private final StaffList staff = new StaffList();
+  private final Map<String, Boolean> isPrivateByDeclaredName = new TreeMap<>();
+
+  /** The first spelling of each talkgroup since the checkpoint, which replaces later ones. */
+  private final Map<String, String> spellings = new HashMap<>();
+
   private int epoch;
+  private int firstUpdateIndex;
+  private boolean isInCheckpoint;
+
+  /** Computed on demand. It is immutable, so the threads of a simulator may race to set it. */
+  private @Nullable TalkgroupIndex talkgroups;
 
   Roster(byte[] authorityPublicKey) {
     this(authorityPublicKey, new SignatureCache());
@@ -45,10 +67,20 @@ public final class Roster {
 
   /** Returns the number of updates that this roster reflects. */
   public int getVersion() {
-    return updates.size();
+    return firstUpdateIndex + updates.size();
   }
 
-  /** Returns the updates in order. */
+  /** Returns the updates that bring a roster of {@code version} up to this one. */
+  public List<VenueUpdate> getUpdatesFrom(int version) {
+    return getUpdates().subList(Math.max(0, version - firstUpdateIndex), updates.size());
+  }
+
+  /** Returns the index of the update that starts the last checkpoint, or 0. */
+  public int getFirstUpdateIndex() {
+    return firstUpdateIndex;
+  }
+
+  /** Returns the updates from the last checkpoint on, in order. */
   public List<VenueUpdate> getUpdates() {
     return Collections.unmodifiableList(updates);
   }
@@ -72,21 +104,64 @@ public final class Roster {
   /** Returns the devices that are not revoked, in ID order. */
   public List<Member> listMembers() {
     List<Member> members = new ArrayList<>();
-    for (Enrollment enrollment : enrollmentsById) {
-      if (enrollment != null && !isRevoked(enrollment.member().id())) {
+    for (Enrollment enrollment : listEnrollments()) {
+      if (!isRevoked(enrollment.member().id())) {
         members.add(enrollment.member());
       }
     }
     return members;
   }
 
+  /** Returns the staff list, in order of staff ID. */
+  public List<Person> listStaff() {
+    return staff.getEntries().stream().map(StaffEntry::person).collect(Collectors.toList());
+  }
+
+  /** Returns the person whose code made {@code proof}, if they are on the staff list. */
+  public @Nullable Person findPerson(SignInKey.Proof proof) {
+    StaffEntry entry = staff.findByKey(proof.publicKey());
+    return entry == null ? null : entry.person();
+  }
+
+  /** Returns the talkgroups that have a member or were declared, in alphabetical order. */
+  public List<String> listTalkgroups() {
+    return getTalkgroups().listNames();
+  }
+
+  /**
+   * Returns the venue's spelling of {@code name}, or null if no such talkgroup exists. {@link
+   * Talkgroups#ALL} and each enrolled device's call and emergency channel always exist.
+   */
+  public @Nullable String findTalkgroup(String name) {
+    String normalizedName = Talkgroups.normalizeName(name);
+    String listedName = getTalkgroups().findName(normalizedName);
+    if (listedName != null) {
+      return listedName;
+    }
+    boolean isBuiltIn =
+        normalizedName.equals(Talkgroups.ALL)
+            || findMember(Talkgroups.parseDeviceId(normalizedName)) != null;
+    return isBuiltIn ? normalizedName : null;
+  }
+
+  /** Returns whether {@code talkgroup} is a private talkgroup or a one-to-one call. */
+  public boolean isPrivate(String talkgroup) {
+    return getTalkgroups().isPrivate(talkgroup) || findCalleeId(talkgroup) != 0;
+  }
+
+  /** Returns whether a checkpoint has started and its last update is still missing. */
+  public boolean isInCheckpoint() {
+    return isInCheckpoint;
+  }
+
   public boolean isRevoked(int deviceId) {
-    return revokedIds.get(deviceId);
+    // Runs for each datagram. The first test avoids boxing in a venue without revocations.
+    return !revokedIds.isEmpty() && revokedIds.contains(deviceId);
   }
 
   /** Returns the revoked device IDs, ascending. */
   public List<Integer> listRevokedIds() {
-    return revokedIds.stream().boxed().collect(Collectors.toList());
+    return new ArrayList<>(revokedIds);
   }
 
   /**
@@ -97,19 +172,28 @@ public final class Roster {
   public Roster apply(List<VenueUpdate> newUpdates) {
     Roster next = new Roster(authorityPublicKey, signatures);
     next.updates.addAll(updates);
-    next.enrollmentsById.addAll(enrollmentsById);
-    next.revokedIds.or(revokedIds);
+    next.enrollmentsById.putAll(enrollmentsById);
+    next.revokedIds.addAll(revokedIds);
     next.roleMasks.putAll(roleMasks);
     next.wrappedKeys.addAll(wrappedKeys);
+    next.staff.copyFrom(staff);
+    next.isPrivateByDeclaredName.putAll(isPrivateByDeclaredName);
+    next.spellings.putAll(spellings);
     next.epoch = epoch;
+    next.isInCheckpoint = isInCheckpoint;
+    next.firstUpdateIndex = firstUpdateIndex;
     for (VenueUpdate update : newUpdates) {
-      if (update.getIndex() != next.getVersion()) {
+      if (!update.isApplicableTo(next.getVersion())) {
         throw new MalformedException(
             "expected venue update " + next.getVersion() + ", found " + update.getIndex());
       }
       if (!isAuthentic(update)) {
         throw new MalformedException(
             "venue update " + update.getIndex() + " is not signed by venue " + getVenueId());
+      }
+      if (update.isCheckpointStart()) {
+        next.updates.clear();
+        next.firstUpdateIndex = update.getIndex();
       }
       update.decodeChanges().forEach(next::applyChange);
       next.updates.add(update);
@@ -124,6 +208,52 @@ public final class Roster {
   boolean verify(String purpose, Signed signed) {
     byte[] publicKey = findPublicKey(signed.getSigner());
     return publicKey != null && signatures.verify(signed, purpose, publicKey);
+  }
+
+  boolean verify(SignInKey.Proof proof, int deviceId) {
+    return proof.verify(deviceId, signatures);
+  }
+
+  byte[] getAuthorityPublicKey() {
+    return authorityPublicKey;
+  }
+
+  StaffList getStaff() {
+    return staff;
+  }
+
+  TalkgroupIndex getTalkgroups() {
+    TalkgroupIndex index = talkgroups;
+    if (index == null) {
+      Set<String> names = new LinkedHashSet<>();
+      listMembers().forEach(member -> names.addAll(member.talkgroups()));
+      listStaff().forEach(person -> names.addAll(person.talkgroups()));
+      index = new TalkgroupIndex(names, isPrivateByDeclaredName);
+      talkgroups = index;
+    }
+    return index;
+  }
+
+  /** Returns the device that {@code talkgroup} calls, or 0. An enrolled talkgroup is no call. */
+  int findCalleeId(String talkgroup) {
+    int calleeId = Talkgroups.parseCalleeId(talkgroup);
+    return calleeId != 0 && getTalkgroups().findName(talkgroup) == null ? calleeId : 0;
+  }
+
+  /** Returns the changes of a checkpoint. The key comes first: a device needs it to rejoin. */
+  List<VenueChange> createCheckpoint() {
+    List<VenueChange> changes = new ArrayList<>();
+    changes.add(new CheckpointStart());
+    revokedIds.forEach(deviceId -> changes.add(new Revocation(deviceId)));
+    isPrivateByDeclaredName.forEach(
+        (name, isPrivate) -> changes.add(new TalkgroupDeclaration(name, isPrivate)));
+    roleMasks.forEach((talkgroup, roleMask) -> changes.add(new Permission(talkgroup, roleMask)));
+    wrappedKeys.stream().filter(key -> key.epoch() == epoch).forEach(changes::add);
+    changes.add(new EpochStart(epoch));
+    changes.addAll(listEnrollments());
+    changes.addAll(staff.getEntries());
+    changes.add(new CheckpointEnd());
+    return changes;
   }
 
   byte @Nullable [] findPublicKey(int deviceId) {
@@ -169,25 +299,61 @@ public final class Roster {
   }
 
   private @Nullable Enrollment findEnrollment(int deviceId) {
-    return deviceId >= 0 && deviceId < enrollmentsById.size()
-        ? enrollmentsById.get(deviceId)
-        : null;
+    return enrollmentsById.get(deviceId);
+  }
+
+  private List<Enrollment> listEnrollments() {
+    List<Enrollment> enrollments = new ArrayList<>(enrollmentsById.values());
+    enrollments.sort(Comparator.comparingInt(enrollment -> enrollment.member().id()));
+    return enrollments;
   }
 
   private void applyChange(VenueChange change) {
     if (change instanceof Enrollment enrollment) {
-      while (enrollmentsById.size() <= enrollment.member().id()) {
-        enrollmentsById.add(null);
-      }
-      enrollmentsById.set(enrollment.member().id(), enrollment);
+      Member member = enrollment.member();
+      member = member.withNameAndTalkgroups(member.name(), unifySpellings(member.talkgroups()));
+      enrollmentsById.put(member.id(), new Enrollment(member, enrollment.publicKey()));
     } else if (change instanceof Revocation revocation) {
-      revokedIds.set(revocation.deviceId());
+      revokedIds.add(revocation.deviceId());
     } else if (change instanceof WrappedKey key) {
       wrappedKeys.add(key);
     } else if (change instanceof EpochStart start) {
       epoch = start.epoch();
     } else if (change instanceof Permission permission) {
-      roleMasks.put(permission.talkgroup(), permission.roleMask());
+      roleMasks.put(unifySpelling(permission.talkgroup()), permission.roleMask());
+    } else if (change instanceof StaffEntry entry) {
+      Person person = entry.person();
+      person = new Person(person.staffId(), person.name(), unifySpellings(person.talkgroups()));
+      staff.put(new StaffEntry(person, entry.publicKey(), entry.hasLongCode()));
+    } else if (change instanceof StaffRemoval removal) {
+      staff.remove(removal.staffId());
+    } else if (change instanceof TalkgroupDeclaration declaration) {
+      isPrivateByDeclaredName.put(unifySpelling(declaration.name()), declaration.isPrivate());
+    } else if (change instanceof CheckpointStart) {
+      spellings.clear();
+      wrappedKeys.clear();
+      staff.startCheckpoint();
+      isInCheckpoint = true;
+    } else if (change instanceof CheckpointEnd) {
+      staff.endCheckpoint();
+      isInCheckpoint = false;
     }
+  }
+
+  private List<String> unifySpellings(List<String> names) {
+    Set<String> unifiedNames = new LinkedHashSet<>();
+    for (String name : names) {
+      unifiedNames.add(unifySpelling(name));
+    }
+    return new ArrayList<>(unifiedNames);
+  }
+
+  private String unifySpelling(String name) {
+    String spelling = spellings.get(name);
+    if (spelling != null) {
+      return spelling;
+    }
+    return spellings.computeIfAbsent(
+        Talkgroups.normalizeName(name), key -> key.equals(Talkgroups.ALL) ? key : name);
   }
 }

@@ -2,14 +2,20 @@ package org.guardmesh.core.crypto;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.guardmesh.core.crypto.VenueChange.Enrollment;
 import org.guardmesh.core.crypto.VenueChange.EpochStart;
 import org.guardmesh.core.crypto.VenueChange.Permission;
 import org.guardmesh.core.crypto.VenueChange.Revocation;
+import org.guardmesh.core.crypto.VenueChange.StaffEntry;
+import org.guardmesh.core.crypto.VenueChange.StaffRemoval;
+import org.guardmesh.core.crypto.VenueChange.TalkgroupDeclaration;
 import org.guardmesh.core.crypto.VenueChange.WrappedKey;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.wire.WireReader;
@@ -20,6 +26,21 @@ import org.guardmesh.core.wire.WireWriter;
  * and calls give the same bytes. The authority takes no part in the running mesh.
  */
 public final class VenueAuthority {
+  /** The length from which a sign-in code can resist an offline search, if it is random. */
+  public static final int LONG_CODE_LENGTH = 12;
+
+  /** Without the characters that are easily confused: 0, 1, I and O. */
+  private static final String CODE_ALPHABET = "23456789ABCDEFGHJKLMNPQRSTUVWXYZ";
+
+  /**
+   * A checkpoint replaces the updates once they are this much larger than it. A lower ratio makes
+   * bundles smaller, and makes every device download the whole roster more often.
+   */
+  private static final double CHECKPOINT_RATIO = 1.8;
+
+  /** A row of the staff list. {@code hasLongCode} refers to {@link #LONG_CODE_LENGTH}. */
+  public record StaffMember(Person person, SignInKey key, boolean hasLongCode) {}
+
   private static final String MAGIC = "guardmesh authority 1";
 
   private final byte[] seed;
@@ -52,12 +73,79 @@ public final class VenueAuthority {
     List<VenueChange> changes = new ArrayList<>();
     for (Member member : members) {
       checkEnrollment(member);
-      if (!member.equals(roster.findMember(member.id()))) {
+      if (!isEnrolledAs(member)) {
         SigningKey key = new SigningKey(deriveSigningSecret(member.id()));
         changes.add(new Enrollment(member, key.getPublicKey()));
       }
     }
-    publish(changes);
+    publishWithCheckpoint(changes);
+  }
+
+  /** Returns whether enrolling {@code member} would change nothing. */
+  public boolean isEnrolledAs(Member member) {
+    return member
+        .withNameAndTalkgroups(member.name(), applySpellings(member.talkgroups()))
+        .equals(roster.findMember(member.id()));
+  }
+
+  /**
+   * Replaces the staff list. The staff IDs and the keys of {@code staff} are unique.
+   *
+   * @throws IllegalArgumentException if a member of a private talkgroup has a short code
+   */
+  public void setStaff(List<StaffMember> staff) {
+    Set<String> staffIds = new HashSet<>();
+    List<VenueChange> additions = new ArrayList<>();
+    for (StaffMember member : staff) {
+      Person person = member.person();
+      person = new Person(person.staffId(), person.name(), applySpellings(person.talkgroups()));
+      StaffEntry entry = new StaffEntry(person, member.key().getPublicKey(), member.hasLongCode());
+      checkCodeLength(entry, roster::isPrivate);
+      staffIds.add(person.staffId());
+      StaffEntry previous = roster.getStaff().findByKey(entry.publicKey());
+      if (previous == null || !previous.person().equals(person)) {
+        additions.add(entry);
+      }
+    }
+    List<VenueChange> changes = new ArrayList<>();
+    for (Person person : roster.listStaff()) {
+      if (!staffIds.contains(person.staffId())) {
+        changes.add(new StaffRemoval(person.staffId()));
+      }
+    }
+    changes.addAll(additions);
+    publishWithCheckpoint(changes);
+  }
+
+  /** Returns a sign-in code of 60 random bits, which is always the same for one staff ID. */
+  public String deriveSignInCode(String staffId) {
+    byte[] secret = KeyTree.deriveKey(seed, "sign-in code " + staffId.toUpperCase(Locale.ROOT), 0);
+    StringBuilder code = new StringBuilder();
+    for (int index = 0; index < LONG_CODE_LENGTH; index++) {
+      code.append(index > 0 && index % 4 == 0 ? "-" : "");
+      code.append(CODE_ALPHABET.charAt(Math.floorMod(secret[index], CODE_ALPHABET.length())));
+    }
+    return code.toString();
+  }
+
+  /**
+   * Makes {@code talkgroup} exist even without members, and sets whether only its members can use
+   * it.
+   *
+   * @throws IllegalArgumentException if it cannot be private, or a member has a short code
+   */
+  public void declareTalkgroup(String talkgroup, boolean isPrivate) {
+    checkTalkgroupName(talkgroup);
+    String name = applySpelling(talkgroup);
+    if (isPrivate) {
+      if (name.equals(Talkgroups.ALL) || Talkgroups.isReserved(name)) {
+        throw new IllegalArgumentException("the talkgroup '" + name + "' cannot be made private");
+      }
+      roster.getStaff().getEntries().forEach(entry -> checkCodeLength(entry, name::equals));
+    }
+    if (roster.findTalkgroup(name) == null || roster.getTalkgroups().isPrivate(name) != isPrivate) {
+      publish(List.of(new TalkgroupDeclaration(name, isPrivate)));
+    }
   }
 
   /**
@@ -101,11 +189,8 @@ public final class VenueAuthority {
 
   /** Lets only {@code roles} talk on {@code talkgroup}. */
   public void restrictTalking(String talkgroup, Set<Role> roles) {
-    if (talkgroup.isEmpty()) {
-      throw new IllegalArgumentException("talkgroup is empty");
-    }
-    Member.checkLength("talkgroup", talkgroup, Member.MAX_TALKGROUP_BYTES);
-    setPermission(talkgroup, roles);
+    checkTalkgroupName(talkgroup);
+    setPermission(applySpelling(talkgroup), roles);
   }
 
   /** Returns an enrolled device's credentials. All results share the current {@link Roster}. */
@@ -139,6 +224,54 @@ public final class VenueAuthority {
   private void checkEnrolled(int deviceId) {
     if (roster.findMember(deviceId) == null) {
       throw new IllegalArgumentException("device " + deviceId + " is not enrolled");
+    }
+  }
+
+  private static void checkTalkgroupName(String talkgroup) {
+    if (Talkgroups.normalizeName(talkgroup).isEmpty()) {
+      throw new IllegalArgumentException("talkgroup is empty");
+    }
+    Member.checkLength("talkgroup", talkgroup, Member.MAX_TALKGROUP_BYTES);
+  }
+
+  /** Every device holds the public keys, so it can find a short code by trying them all. */
+  private static void checkCodeLength(StaffEntry entry, Predicate<String> isPrivate) {
+    for (String talkgroup : entry.person().talkgroups()) {
+      if (!entry.hasLongCode() && isPrivate.test(talkgroup)) {
+        throw new IllegalArgumentException(
+            String.format(
+                Locale.ROOT,
+                "staff_id %s is in the private talkgroup '%s', and needs a code of at least %d"
+                    + " characters; leave the code empty to have one generated",
+                entry.person().staffId(),
+                talkgroup,
+                LONG_CODE_LENGTH));
+      }
+    }
+  }
+
+  private List<String> applySpellings(List<String> names) {
+    return names.stream().map(this::applySpelling).distinct().collect(Collectors.toList());
+  }
+
+  private String applySpelling(String name) {
+    String spelling = roster.findTalkgroup(name);
+    return spelling == null ? name : spelling;
+  }
+
+  /** Only bulk changes make a checkpoint, so that it never delays a revocation's own updates. */
+  private void publishWithCheckpoint(List<VenueChange> changes) {
+    if (changes.isEmpty()) {
+      return;
+    }
+    publish(changes);
+    List<VenueChange> checkpoint = roster.createCheckpoint();
+    WireWriter writer = new WireWriter();
+    checkpoint.forEach(change -> change.encode(writer));
+    int updateBytes =
+        roster.getUpdates().stream().mapToInt(update -> update.toByteArray().length).sum();
+    if (updateBytes > CHECKPOINT_RATIO * Math.max(writer.getSize(), VenueUpdate.MAX_CHANGE_BYTES)) {
+      publish(checkpoint);
     }
   }
 

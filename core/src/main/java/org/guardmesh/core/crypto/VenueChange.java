@@ -68,6 +68,65 @@ sealed interface VenueChange {
     }
   }
 
+  /** Adds a person to the staff list, or replaces the entry with the same staff ID. */
+  record StaffEntry(Person person, byte[] publicKey, boolean hasLongCode) implements VenueChange {
+    private static final int CODE = 6;
+
+    @Override
+    public void encode(WireWriter writer) {
+      writer.writeU8(CODE);
+      person.encode(writer);
+      writer.writeBytes(publicKey);
+      writer.writeU8(hasLongCode ? 1 : 0);
+    }
+  }
+
+  /** Removes a person from the staff list, which ends their sign-in. */
+  record StaffRemoval(String staffId) implements VenueChange {
+    private static final int CODE = 7;
+
+    @Override
+    public void encode(WireWriter writer) {
+      writer.writeU8(CODE);
+      writer.writeString(staffId);
+    }
+  }
+
+  /** Makes a talkgroup exist even without members, and sets whether it is private. */
+  record TalkgroupDeclaration(String name, boolean isPrivate) implements VenueChange {
+    private static final int CODE = 8;
+
+    @Override
+    public void encode(WireWriter writer) {
+      writer.writeU8(CODE);
+      writer.writeString(name);
+      writer.writeU8(isPrivate ? 1 : 0);
+    }
+  }
+
+  /**
+   * Starts a checkpoint: changes that restate the whole roster, so that no earlier update is
+   * needed. It is the first change of its update.
+   */
+  record CheckpointStart() implements VenueChange {
+    static final int CODE = 9;
+
+    @Override
+    public void encode(WireWriter writer) {
+      writer.writeU8(CODE);
+    }
+  }
+
+  /** Ends a checkpoint, and removes the people that it did not restate. */
+  record CheckpointEnd() implements VenueChange {
+    private static final int CODE = 10;
+
+    @Override
+    public void encode(WireWriter writer) {
+      writer.writeU8(CODE);
+    }
+  }
+
   static VenueChange decode(WireReader reader) {
     int code = reader.readU8();
     return switch (code) {
@@ -82,6 +141,15 @@ sealed interface VenueChange {
       case EpochStart.CODE -> new EpochStart(reader.readVarint(Integer.MAX_VALUE));
       case Permission.CODE ->
           new Permission(reader.readString(Member.MAX_TALKGROUP_BYTES), reader.readU8());
+      case StaffEntry.CODE ->
+          new StaffEntry(
+              Person.decode(reader), reader.readBytes(SigningKey.KEY_BYTES), reader.readU8() != 0);
+      case StaffRemoval.CODE -> new StaffRemoval(reader.readString(Person.MAX_STAFF_ID_BYTES));
+      case TalkgroupDeclaration.CODE ->
+          new TalkgroupDeclaration(
+              reader.readString(Member.MAX_TALKGROUP_BYTES), reader.readU8() != 0);
+      case CheckpointStart.CODE -> new CheckpointStart();
+      case CheckpointEnd.CODE -> new CheckpointEnd();
       default -> throw new MalformedException("unknown venue change " + code);
     };
   }

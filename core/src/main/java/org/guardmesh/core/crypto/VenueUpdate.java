@@ -44,6 +44,19 @@ public final class VenueUpdate implements Message {
     return index;
   }
 
+  /**
+   * Returns whether this update continues a roster of {@code version}, or skips to a checkpoint.
+   */
+  public boolean isApplicableTo(int version) {
+    return index == version || (index > version && isCheckpointStart());
+  }
+
+  boolean isCheckpointStart() {
+    WireReader reader = new WireReader(signed.getPayload());
+    reader.readVarint();
+    return reader.getRemaining() > 0 && reader.readU8() == VenueChange.CheckpointStart.CODE;
+  }
+
   @Override
   public MessageType<?> getType() {
     return TYPE;

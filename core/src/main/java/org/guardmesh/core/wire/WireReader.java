@@ -84,6 +84,15 @@ public final class WireReader {
     return new String(bytes, advance(length), length, StandardCharsets.UTF_8);
   }
 
+  /** Reads a string that will be encoded again, where invalid UTF-8 could exceed the limit. */
+  public String readValidString(int maxBytes) {
+    String text = readString(maxBytes);
+    if (text.getBytes(StandardCharsets.UTF_8).length > maxBytes) {
+      throw new MalformedException("string is not valid UTF-8");
+    }
+    return text;
+  }
+
   /** Consumes {@code length} bytes and returns a reader of them. */
   public WireReader readSlice(int length) {
     return new WireReader(bytes, advance(length), length);

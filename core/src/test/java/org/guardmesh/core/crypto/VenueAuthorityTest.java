@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -54,7 +53,9 @@ final class VenueAuthorityTest {
   void fitsTheLargestMemberInOneDatagram() {
     VenueAuthority authority = createAuthority();
     List<String> talkgroups =
-        Collections.nCopies(Member.MAX_TALKGROUPS, "t".repeat(Member.MAX_TALKGROUP_BYTES));
+        IntStream.range(0, Member.MAX_TALKGROUPS)
+            .mapToObj(index -> Character.toString('a' + index).repeat(Member.MAX_TALKGROUP_BYTES))
+            .toList();
     String name = "n".repeat(Member.MAX_NAME_BYTES);
     Member member = new Member(Member.MAX_ID, name, Role.SCREEN, new Position(0, 0), talkgroups);
     authority.enroll(List.of(member));

@@ -97,6 +97,12 @@ public record Scenario(
     VenueAuthority authority =
         VenueAuthority.create(Seeds.createBytes(32, seed, Seeds.Stream.CREDENTIALS));
     authority.enroll(devices.stream().map(Device::toMember).toList());
+    for (Action event : events) {
+      if (event instanceof Action.Talk talk) {
+        // A scenario may talk on a group without listeners, which a node would refuse as unknown.
+        authority.declareTalkgroup(talk.talkgroup(), false);
+      }
+    }
     return authority;
   }
 }

@@ -6,10 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.core.api.session.Sessions;
-import org.guardmesh.core.crypto.Member;
 import org.guardmesh.core.crypto.Roster;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.node.net.Network;
@@ -19,19 +17,23 @@ import org.jspecify.annotations.Nullable;
 public final class NodeReports {
   private final MeshNode mesh;
   private final Network network;
-  private final Supplier<@Nullable String> diskError;
+  private final RollCallStatus rollCallStatus;
   private final Sessions sessions;
   private final int deviceId;
   private final long startTimeUs;
 
   public NodeReports(
-      MeshNode mesh, Network network, Supplier<@Nullable String> diskError, Sessions sessions) {
+      MeshNode mesh, Network network, RollCallStatus rollCallStatus, Sessions sessions) {
     this.mesh = mesh;
     this.network = network;
-    this.diskError = diskError;
+    this.rollCallStatus = rollCallStatus;
     this.sessions = sessions;
     deviceId = mesh.getContext().getDeviceId();
     startTimeUs = network.getTimeUs();
+  }
+
+  RollCallStatus getRollCallStatus() {
+    return rollCallStatus;
   }
 
   Map<String, ?> getClock() {
@@ -41,7 +43,9 @@ public final class NodeReports {
 
   Map<String, @Nullable Object> getStatus() {
     Map<String, @Nullable Object> status =
-        formatMember(Objects.requireNonNull(getRoster().findMember(deviceId)));
+        RosterJson.formatDevice(
+            mesh.getKeyring().getDirectory(),
+            Objects.requireNonNull(getRoster().findMember(deviceId)));
     status.putAll(
         Json.createObject(
             "talkgroups",
@@ -58,9 +62,10 @@ public final class NodeReports {
             mesh.getKeyring().getSendEpoch(),
             "revoked",
             getRoster().isRevoked(deviceId),
+            "awaiting_key",
+            mesh.getKeyring().isAwaitingKey(),
             "version",
-            Objects.requireNonNullElse(
-                getClass().getPackage().getImplementationVersion(), "development"),
+            RollCallStatus.VERSION,
             "uptime_ms",
             (network.getTimeUs() - startTimeUs) / 1_000,
             "neighbor_count",
@@ -78,7 +83,7 @@ public final class NodeReports {
             "publishing",
             sessions.isPublishing(),
             "disk_error",
-            diskError.get(),
+            rollCallStatus.getDiskError(),
             "interfaces",
             network.getInterfaceStates().stream().map(NodeReports::formatInterface).toList()));
     return status;
@@ -87,7 +92,7 @@ public final class NodeReports {
   /** Returns the faults of the device itself. Being out of contact is not one. */
   List<String> listProblems() {
     List<String> problems = new ArrayList<>();
-    if (diskError.get() != null) {
+    if (rollCallStatus.getDiskError() != null) {
       problems.add("disk_error");
     }
     if (network.getInterfaceStates().stream().allMatch(state -> state.address() == null)) {
@@ -95,6 +100,9 @@ public final class NodeReports {
     }
     if (getRoster().isRevoked(deviceId)) {
       problems.add("revoked");
+    }
+    if (mesh.getKeyring().isAwaitingKey()) {
+      problems.add("awaiting_key");
     }
     return problems;
   }
@@ -104,38 +112,14 @@ public final class NodeReports {
   }
 
   Map<String, ?> describeRoster() {
-    List<Member> members =
-        getRoster().listMembers().stream()
-            .filter(member -> !getRoster().isRevoked(member.id()))
-            .toList();
-    List<?> talkgroups =
-        members.stream()
-            .flatMap(member -> member.talkgroups().stream())
-            .distinct()
-            .sorted()
-            .map(
-                name ->
-                    Json.createObject(
-                        "name", name, "may_talk", mesh.getKeyring().mayTalk(deviceId, name)))
-            .toList();
-    return Json.createObject(
-        "devices",
-        members.stream().map(NodeReports::formatMember).toList(),
-        "talkgroups",
-        talkgroups);
+    return RosterJson.formatRoster(mesh.getKeyring().getDirectory(), deviceId);
   }
 
   Map<String, ?> describeContacts() {
     return formatList(
         "contacts",
         mesh.getPresence().getContacts(),
-        contact ->
-            Json.createObject(
-                "id", contact.deviceId(),
-                "in_contact", contact.isInContact(),
-                "silence_ms", contact.silenceMs(),
-                "position", AlertJson.formatPosition(contact.position()),
-                "utilization", contact.utilization()));
+        contact -> RosterJson.formatContact(contact, network.getWallTimeMs()));
   }
 
   Map<String, ?> describeNeighbors() {
@@ -187,15 +171,6 @@ public final class NodeReports {
   private static <T> Map<String, ?> formatList(
       String name, List<T> items, Function<T, Object> formatter) {
     return Json.createObject(name, items.stream().map(formatter).toList());
-  }
-
-  private static Map<String, @Nullable Object> formatMember(Member member) {
-    return Json.createObject(
-        "id", member.id(),
-        "name", member.name(),
-        "role", member.role(),
-        "post", AlertJson.formatPoint(member.post()),
-        "talkgroups", member.talkgroups());
   }
 
   private static Map<String, ?> formatInterface(Network.InterfaceState state) {

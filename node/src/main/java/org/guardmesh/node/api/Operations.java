@@ -14,6 +14,7 @@ import org.guardmesh.core.api.session.Pings;
 import org.guardmesh.core.api.session.Sessions;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.service.alert.AlertApi;
+import org.guardmesh.core.service.staff.StaffService;
 import org.guardmesh.node.loop.EventLoop;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +65,7 @@ final class Operations {
     addReport("status", reports::getStatus);
     addReport("roster", reports::describeRoster);
     addReport("contacts", reports::describeContacts);
+    addStaffOperations(mesh.getStaff(), reports.getRollCallStatus());
     addReport("neighbors", reports::describeNeighbors);
     addReport("routes", reports::describeRoutes);
     addReport("feeds", reports::describeFeeds);
@@ -144,6 +146,38 @@ final class Operations {
           404, "not_found", "id", "id is not an alert that this device submitted");
     }
     return Json.createObject("id", id, "status", status);
+  }
+
+  private void addStaffOperations(StaffService staff, RollCallStatus rollCallStatus) {
+    addImmediate("sign_in", "POST /sign-in", List.of("code"), this::signIn);
+    add("sign_out", "POST /sign-out", List.of(), toHandler(request -> staff.signOut()));
+    add(
+        "move_guards",
+        "POST /move",
+        List.of("devices", "zone"),
+        toHandler(
+            request ->
+                staff.moveGuards(request.getDeviceIds("devices"), request.getString("zone"))));
+    add(
+        "set_suspended",
+        "POST /suspension",
+        List.of("device", "suspended"),
+        toHandler(
+            request ->
+                staff.setSuspended(
+                    request.getDeviceId("device"), request.getBoolean("suspended", true))));
+    add(
+        "set_battery",
+        "POST /battery",
+        List.of("percent"),
+        toHandler(
+            request -> rollCallStatus.setBatteryPercent((int) request.getLong("percent", 0, 100))));
+  }
+
+  private Map<String, ?> signIn(Request request) throws ApiException, RefusedException {
+    mesh.getStaff().signIn(request.getString("code"));
+    return RosterJson.formatIdentity(
+        mesh.getKeyring().getDirectory().getIdentity(mesh.getContext().getDeviceId()));
   }
 
   private Map<String, ?> publishUpdate(Request request) throws ApiException, RefusedException {

@@ -8,6 +8,8 @@ import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import org.guardmesh.core.crypto.Member;
 import org.jspecify.annotations.Nullable;
 
@@ -112,6 +114,15 @@ final class Request {
 
   int getDeviceId(String name) throws ApiException {
     return (int) getLong(name, 1, Member.MAX_ID);
+  }
+
+  Set<Integer> getDeviceIds(String name) throws ApiException {
+    if (getValue(name) instanceof List<?> items
+        && items.stream()
+            .allMatch(item -> item instanceof Integer id && id >= 1 && id <= Member.MAX_ID)) {
+      return new TreeSet<>(items.stream().map(Integer.class::cast).toList());
+    }
+    throw createValueError(name, "an array of integers from 1 to " + Member.MAX_ID);
   }
 
   double getDouble(String name, long maxMagnitude) throws ApiException {

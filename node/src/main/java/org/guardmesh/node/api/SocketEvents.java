@@ -127,6 +127,16 @@ final class SocketEvents implements SessionListener {
   }
 
   @Override
+  public void onRosterChanged(int rosterVersion) {
+    sendJson(Json.createObject("event", "roster_changed", "roster_version", rosterVersion));
+  }
+
+  @Override
+  public boolean isInteractive() {
+    return true;
+  }
+
+  @Override
   public void onProbe(int source, long sequence, byte[] payload) {
     sendJson(
         Json.createObject(

@@ -2,7 +2,6 @@ package org.guardmesh.node.enrollment;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,10 +26,12 @@ public final class RosterFile {
   public static List<Row> read(Path file) {
     List<Row> rows = new ArrayList<>();
     Map<Integer, Integer> lineNumbersById = new HashMap<>();
-    for (CsvTable.Row row : CsvTable.readRows(file, COLUMNS)) {
+    List<CsvTable.Row> table = CsvTable.readRows(file, COLUMNS);
+    TalkgroupColumn talkgroups = new TalkgroupColumn(table);
+    for (CsvTable.Row row : table) {
       Member member;
       try {
-        member = parseMember(row);
+        member = parseMember(row, talkgroups.readNames(row));
       } catch (IllegalArgumentException overLimit) {
         throw new InputException(file, row.getLineNumber(), String.valueOf(overLimit.getMessage()));
       }
@@ -46,11 +47,7 @@ public final class RosterFile {
     return rows;
   }
 
-  private static Member parseMember(CsvTable.Row row) {
-    String talkgroups = row.getString("talkgroups", "");
-    if (talkgroups.contains(",") || talkgroups.contains(";")) {
-      throw row.createValueError("talkgroups", "names separated by spaces");
-    }
+  private static Member parseMember(CsvTable.Row row, List<String> talkgroups) {
     return new Member(
         row.getInt("id", 1, Member.MAX_ID),
         row.getString("name"),
@@ -58,9 +55,6 @@ public final class RosterFile {
         new Position(
             row.getDouble("x_m", -MAX_COORDINATE_M, MAX_COORDINATE_M),
             row.getDouble("y_m", -MAX_COORDINATE_M, MAX_COORDINATE_M)),
-        Arrays.stream(talkgroups.split("\\s+", -1))
-            .filter(talkgroup -> !talkgroup.isEmpty())
-            .distinct()
-            .toList());
+        talkgroups);
   }
 }

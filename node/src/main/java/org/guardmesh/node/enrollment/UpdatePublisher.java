@@ -30,7 +30,7 @@ public final class UpdatePublisher {
     }
     // The node compares the last update that it has, which reveals a diverged copy of the
     // authority.
-    for (VenueUpdate update : roster.getUpdates().subList(version - 1, roster.getVersion())) {
+    for (VenueUpdate update : roster.getUpdatesFrom(version - 1)) {
       String encoded = Base64.getEncoder().encodeToString(update.toByteArray());
       client.post("/venue-updates", Map.of("update", encoded));
     }

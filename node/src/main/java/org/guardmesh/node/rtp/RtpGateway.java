@@ -55,9 +55,10 @@ public final class RtpGateway {
     }
     for (RtpSettings.Output<String> output : settings.voiceOutputs()) {
       ClientSession session = sessions.open(new VoiceOutput(gateway, output));
+      // If the talkgroup is refused now, the session still hears it once the device joins it.
+      session.setListening(true);
       try {
         session.setTalkgroups(List.of(output.subject()));
-        session.setListening(true);
       } catch (RefusedException refusal) {
         Log.warn("rtp_voice_outputs: " + refusal.getMessage());
       }

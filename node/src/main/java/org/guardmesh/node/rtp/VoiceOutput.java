@@ -2,6 +2,7 @@ package org.guardmesh.node.rtp;
 
 import java.io.IOException;
 import org.guardmesh.core.api.session.SessionListener;
+import org.guardmesh.core.crypto.Talkgroups;
 import org.guardmesh.core.service.voice.VoiceFrame;
 import org.guardmesh.node.codec.OpusPackets;
 import org.guardmesh.node.config.RtpSettings;
@@ -22,13 +23,13 @@ final class VoiceOutput implements SessionListener {
 
   VoiceOutput(RtpGateway gateway, RtpSettings.Output<String> output) throws IOException {
     this.gateway = gateway;
-    talkgroup = output.subject();
+    talkgroup = Talkgroups.normalizeName(output.subject());
     stream = new OutboundStream(gateway, output, OpusPackets.SAMPLE_RATE_HZ, () -> {});
   }
 
   @Override
   public void onVoiceFrame(int source, String frameTalkgroup, VoiceFrame frame) {
-    if (!frameTalkgroup.equals(talkgroup)) {
+    if (!Talkgroups.normalizeName(frameTalkgroup).equals(talkgroup)) {
       return;
     }
     if (previousEndUs - frame.captureTimeUs() > VoiceFrame.MAX_AGE_US) {

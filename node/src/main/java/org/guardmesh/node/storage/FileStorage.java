@@ -175,7 +175,8 @@ public final class FileStorage implements Storage, AutoCloseable {
       DataDirectory.sync(directory);
       syncedDirectoryEntries.add(name);
     }
-    if (error != null) {
+    // An empty file needs no data block, so it says nothing about a full disk.
+    if (error != null && batch.get(0).getByteCount() > 0) {
       error = null;
       Log.info("writes to " + directory + " succeed again");
     }

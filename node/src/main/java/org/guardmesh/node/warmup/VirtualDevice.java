@@ -2,6 +2,7 @@ package org.guardmesh.node.warmup;
 
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
@@ -13,6 +14,7 @@ import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.Storage;
 import org.guardmesh.node.api.ApiServer;
 import org.guardmesh.node.api.NodeReports;
+import org.guardmesh.node.api.RollCallStatus;
 import org.guardmesh.node.config.ApiSettings;
 import org.guardmesh.node.loop.EventLoop;
 import org.guardmesh.node.loop.NodeCounter;
@@ -46,7 +48,9 @@ final class VirtualDevice {
 
   /** Serves the API on a free loopback port, and returns that port. */
   int startApi(EventLoop loop, String token) throws IOException {
-    NodeReports reports = new NodeReports(mesh, network, () -> null, sessions);
+    NodeReports reports =
+        new NodeReports(
+            mesh, network, new RollCallStatus(sessions, Path.of(""), () -> null), sessions);
     return new ApiServer(new ApiSettings(0, token, List.of()), token, mesh, sessions, reports, loop)
         .getPort();
   }

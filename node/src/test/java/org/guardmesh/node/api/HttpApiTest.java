@@ -13,9 +13,16 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.guardmesh.core.crypto.Person;
+import org.guardmesh.core.crypto.SignInKey;
+import org.guardmesh.core.crypto.VenueAuthority;
+import org.guardmesh.node.client.ApiClient;
+import org.guardmesh.node.config.NodeSettings;
+import org.guardmesh.node.enrollment.UpdatePublisher;
 import org.guardmesh.node.loop.NodeCounter;
 import org.guardmesh.node.testing.LocalNodes;
 import org.guardmesh.node.testing.MediaSource;
@@ -103,7 +110,8 @@ class HttpApiTest {
             .parseJson()
             .get("id")
             .asText();
-    Map<String, String> bodies =
+    Map<String, String> bodies = new HashMap<>(createStaffRequests());
+    bodies.putAll(
         Map.of(
             "submit_alert",
             "{\"kind\": \"order\", \"subject\": \"all\", \"text\": \"Evacuate\"}",
@@ -118,7 +126,7 @@ class HttpApiTest {
                 + Base64.getEncoder().encodeToString(nodes.createVenueUpdate())
                 + "\"}",
             "ping",
-            "{\"target\": 1}");
+            "{\"target\": 1}"));
     try (MediaSource camera = MediaSource.startCamera(nodes.connect(screenId), 100)) {
       for (String list : List.of("alerts", "contacts", "feeds")) {
         Waits.waitUntil(
@@ -223,6 +231,24 @@ class HttpApiTest {
         .fieldNames()
         .forEachRemaining(name -> assertThat(metrics).contains("\nguardmesh_" + name + "_total "));
     assertThat(metrics).contains("guardmesh_neighbor_count 2.0", "guardmesh_healthy 1.0");
+  }
+
+  /** Publishes a staff list, and returns a valid body for each operation on people and devices. */
+  private static Map<String, String> createStaffRequests() throws IOException {
+    VenueAuthority authority = nodes.getAuthority();
+    SignInKey key = new SignInKey("123456", authority.getRoster().getVenueId());
+    authority.setStaff(
+        List.of(
+            new VenueAuthority.StaffMember(new Person("S1", "Operator", List.of()), key, false)));
+    UpdatePublisher.publish(
+        authority.getRoster(),
+        ApiClient.forNode(NodeSettings.read(nodes.getConfigFile(LocalNodes.SCREEN_ID))));
+    return Map.of(
+        "sign_in", "{\"code\": \"123456\"}",
+        "sign_out", "{}",
+        "move_guards", "{\"devices\": [1, 2], \"zone\": \"north\"}",
+        "set_suspended", "{\"device\": 1, \"suspended\": false}",
+        "set_battery", "{\"percent\": 80}");
   }
 
   private static Response callAndValidate(int deviceId, String route, String body)

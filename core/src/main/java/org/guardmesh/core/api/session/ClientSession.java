@@ -112,6 +112,16 @@ public final class ClientSession {
     }
   }
 
+  void onRosterChanged(int rosterVersion) {
+    if (alertCursor != null || isMonitoring || sessions.getTalkgroups().isListening(listener)) {
+      listener.onRosterChanged(rosterVersion);
+    }
+  }
+
+  boolean isDisplayingAlerts() {
+    return alertCursor != null && listener.isInteractive();
+  }
+
   void onProbe(int source, long sequence, byte[] payload) {
     if (isSubscribedToProbes) {
       listener.onProbe(source, sequence, payload);

@@ -1,6 +1,7 @@
 package org.guardmesh.core.api.session;
 
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.function.Consumer;
 import org.guardmesh.core.api.ClientListener;
 import org.guardmesh.core.service.alert.AlertApi;
@@ -93,5 +94,14 @@ public final class ProtocolEvents implements ClientListener {
   @Override
   public void onPingReply(int target, long sequence, int hopCount) {
     add(sessions -> sessions.getPings().onReply(target, sequence, hopCount));
+  }
+
+  @Override
+  public void onRosterChanged(int rosterVersion, List<String> ownTalkgroups) {
+    events.add(
+        sessions -> {
+          sessions.getTalkgroups().setMembership(ownTalkgroups);
+          sessions.getOpenSessions().forEach(session -> session.onRosterChanged(rosterVersion));
+        });
   }
 }

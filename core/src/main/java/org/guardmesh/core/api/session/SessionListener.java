@@ -46,6 +46,14 @@ public interface SessionListener {
 
   default void onVoiceFrame(int source, String talkgroup, VoiceFrame frame) {}
 
+  /** Follows a change of the roster, a sign-in, a move or a suspension. */
+  default void onRosterChanged(int rosterVersion) {}
+
+  /** Returns whether the client is outside the node, so that a person may be looking at it. */
+  default boolean isInteractive() {
+    return false;
+  }
+
   default void onProbe(int source, long sequence, byte[] payload) {}
 
   /** Ends a batch of events, so that the listener can write them in one system call. */

@@ -73,6 +73,11 @@ public final class Sessions {
     return feeds.countViewers(source);
   }
 
+  /** Returns whether a page, or another program outside the node, is subscribed to alerts. */
+  public boolean isPageOpen() {
+    return openSessions.stream().anyMatch(ClientSession::isDisplayingAlerts);
+  }
+
   public boolean isPublishing() {
     return camera.isInUse();
   }

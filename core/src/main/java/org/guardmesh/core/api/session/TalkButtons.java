@@ -3,6 +3,7 @@ package org.guardmesh.core.api.session;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.guardmesh.core.crypto.Talkgroups;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.service.voice.VoiceApi;
 import org.guardmesh.core.service.voice.VoiceFrame;
@@ -11,12 +12,17 @@ import org.guardmesh.core.service.voice.VoiceFrame;
 final class TalkButtons {
   private static final class Press {
     final SessionListener client;
+
+    /** The client's own spelling, which its events repeat. */
+    final String talkgroup;
+
     final boolean isEmergency;
 
     /** False while queued events may still refer to an earlier press on the talkgroup. */
     boolean isReceivingEvents;
 
-    Press(SessionListener client, boolean isEmergency) {
+    Press(SessionListener client, String talkgroup, boolean isEmergency) {
+      this.talkgroup = talkgroup;
       this.client = client;
       this.isEmergency = isEmergency;
     }
@@ -34,7 +40,7 @@ final class TalkButtons {
   /** Presses a button. Only an emergency takes it from another client's normal press. */
   void press(SessionListener client, String talkgroup, boolean isEmergency)
       throws RefusedException {
-    Press previous = presses.get(talkgroup);
+    Press previous = presses.get(Talkgroups.normalizeName(talkgroup));
     if (previous != null) {
       boolean isSameClient = previous.client.equals(client);
       if (!isSameClient && (previous.isEmergency || !isEmergency)) {
@@ -42,13 +48,13 @@ final class TalkButtons {
       }
       release(previous.client, talkgroup);
       if (!isSameClient) {
-        events.add(sessions -> previous.client.onTalkRefused(talkgroup, "preempted"));
+        events.add(sessions -> previous.client.onTalkRefused(previous.talkgroup, "preempted"));
       }
     }
-    Press press = new Press(client, isEmergency);
+    Press press = new Press(client, talkgroup, isEmergency);
     events.add(sessions -> press.isReceivingEvents = true);
     voice.pressTalk(talkgroup, isEmergency);
-    presses.put(talkgroup, press);
+    presses.put(Talkgroups.normalizeName(talkgroup), press);
   }
 
   void sendVoice(SessionListener client, String talkgroup, VoiceFrame frame)
@@ -62,7 +68,7 @@ final class TalkButtons {
 
   void release(SessionListener client, String talkgroup) {
     if (isHeldBy(client, talkgroup)) {
-      presses.remove(talkgroup);
+      presses.remove(Talkgroups.normalizeName(talkgroup));
       voice.releaseTalk(talkgroup);
     }
   }
@@ -72,21 +78,21 @@ final class TalkButtons {
   }
 
   void onGranted(String talkgroup) {
-    Press press = presses.get(talkgroup);
+    Press press = presses.get(Talkgroups.normalizeName(talkgroup));
     if (press != null && press.isReceivingEvents) {
-      press.client.onTalkGranted(talkgroup);
+      press.client.onTalkGranted(press.talkgroup);
     }
   }
 
   void onRefused(String talkgroup, String reason) {
-    Press press = presses.get(talkgroup);
+    Press press = presses.get(Talkgroups.normalizeName(talkgroup));
     if (press != null && press.isReceivingEvents) {
-      press.client.onTalkRefused(talkgroup, reason);
+      press.client.onTalkRefused(press.talkgroup, reason);
     }
   }
 
   private boolean isHeldBy(SessionListener client, String talkgroup) {
-    Press press = presses.get(talkgroup);
+    Press press = presses.get(Talkgroups.normalizeName(talkgroup));
     return press != null && press.client.equals(client);
   }
 }

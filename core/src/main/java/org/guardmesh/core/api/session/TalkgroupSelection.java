@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.guardmesh.core.crypto.Talkgroups;
 import org.guardmesh.core.platform.NodeConfig;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.service.voice.VoiceApi;
@@ -30,7 +31,7 @@ public final class TalkgroupSelection {
 
   TalkgroupSelection(VoiceApi voice, NodeConfig config) {
     this.voice = voice;
-    mandatory = Set.of("all", "call-" + config.deviceId());
+    mandatory = Set.of(Talkgroups.ALL, Talkgroups.getCallName(config.deviceId()));
     membership = List.copyOf(voice.getTalkgroups());
     defaults = new LinkedHashSet<>(membership);
   }
@@ -41,8 +42,7 @@ public final class TalkgroupSelection {
 
   /** Replaces the talkgroups of the clients that have selected none. */
   public void setDefaults(Collection<String> talkgroups) throws RefusedException {
-    validate(talkgroups, defaults);
-    defaults = new LinkedHashSet<>(talkgroups);
+    defaults = validateNames(talkgroups, defaults);
     applyUnion();
   }
 
@@ -60,8 +60,7 @@ public final class TalkgroupSelection {
   }
 
   void select(SessionListener client, Collection<String> talkgroups) throws RefusedException {
-    validate(talkgroups, selections.getOrDefault(client, Set.of()));
-    selections.put(client, new LinkedHashSet<>(talkgroups));
+    selections.put(client, validateNames(talkgroups, selections.getOrDefault(client, Set.of())));
     applyUnion();
   }
 
@@ -77,6 +76,10 @@ public final class TalkgroupSelection {
     applyUnion();
   }
 
+  boolean isListening(SessionListener client) {
+    return listeners.contains(client);
+  }
+
   boolean isAudible(SessionListener client, String talkgroup) {
     return listeners.contains(client)
         && (selections.getOrDefault(client, defaults).contains(talkgroup)
@@ -89,9 +92,13 @@ public final class TalkgroupSelection {
     return all;
   }
 
-  /** Lets the protocol check {@code talkgroups}, which would take the place of {@code replaced}. */
-  private void validate(Collection<String> talkgroups, Set<String> replaced)
+  /** Returns the venue's spelling of {@code names}, if they can replace {@code replaced}. */
+  private Set<String> validateNames(Collection<String> names, Set<String> replaced)
       throws RefusedException {
+    Set<String> talkgroups = new LinkedHashSet<>();
+    for (String name : names) {
+      talkgroups.add(voice.resolveTalkgroup(name));
+    }
     List<Set<String>> others = listSelections();
     others.remove(replaced);
     Set<String> union = new LinkedHashSet<>(talkgroups);
@@ -104,9 +111,17 @@ public final class TalkgroupSelection {
               + " talkgroups; the limit is "
               + MAX_TALKGROUP_COUNT);
     }
-    List<String> current = voice.getTalkgroups();
-    union.removeIf(name -> !talkgroups.contains(name) && !current.contains(name));
-    voice.setTalkgroups(union);
+    return talkgroups;
+  }
+
+  /** A selected talkgroup can be deleted, or become private. */
+  private boolean isAvailable(String talkgroup) {
+    try {
+      voice.resolveTalkgroup(talkgroup);
+      return true;
+    } catch (RefusedException unavailable) {
+      return false;
+    }
   }
 
   private void applyUnion() {
@@ -115,6 +130,7 @@ public final class TalkgroupSelection {
       union.addAll(defaults);
     }
     selections.values().forEach(union::addAll);
+    union.removeIf(talkgroup -> !isAvailable(talkgroup));
     try {
       voice.setTalkgroups(
           List.copyOf(union).subList(0, Math.min(union.size(), MAX_TALKGROUP_COUNT)));

@@ -2,13 +2,12 @@ package org.guardmesh.core.service.presence;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Position;
 import org.guardmesh.core.platform.Role;
+import org.guardmesh.core.platform.Storage;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.routing.gradient.CommandGradient;
 import org.guardmesh.core.service.alert.AlertApi;
@@ -22,32 +21,51 @@ public final class PresenceService {
   /** A position multiplies a report's size by five, so only one report in this many has it. */
   private static final int POSITION_PERIOD = 3;
 
+  /** Health goes once a minute, and in the next report after a change other than a discharge. */
+  private static final int HEALTH_PERIOD = 10;
+
+  /** The state of this device that only its driver knows. */
+  public interface StatusSource {
+    /** Returns whether a client is connected that shows alerts to a person. */
+    boolean isPageOpen();
+
+    DeviceHealth getHealth();
+  }
+
   /**
    * What command knows of one device.
    *
    * @param silenceMs the time since the last evidence that the device was in contact
    * @param position the position that its client last reported, if any, with its current age
    * @param utilization the radio load around the device, 0 to 1
+   * @param isPageOpen {@link StatusSource#isPageOpen} at the last contact
    */
   public record Contact(
       int deviceId,
       long silenceMs,
       boolean isInContact,
       AlertApi.@Nullable ReportedPosition position,
-      double utilization) {}
+      double utilization,
+      boolean isPageOpen,
+      @Nullable DeviceHealth health) {}
 
   private final NodeContext context;
   private final LinkLayer link;
   private final ReportForwarder forwarder;
   private final Timer timer;
-  private final Map<Integer, Report> latestReports = new HashMap<>();
+  private final ContactTable contactTable;
+  private @Nullable StatusSource statusSource;
+  private @Nullable DeviceHealth reportedHealth;
+  private int reportsUntilHealth;
 
   /** Holds the client's position and the time at which it was set. */
   private @Nullable Report positionReport;
 
   private int reportsUntilPosition;
 
-  public PresenceService(NodeContext context, LinkLayer link, CommandGradient gradient) {
+  public PresenceService(
+      NodeContext context, LinkLayer link, CommandGradient gradient, Storage storage) {
+    this.contactTable = new ContactTable(context, storage);
     this.context = context;
     this.link = link;
     this.forwarder = new ReportForwarder(context, link, gradient, this::collect);
@@ -73,14 +91,18 @@ public final class PresenceService {
     source = source.substring(0, Math.min(source.length(), Report.MAX_SOURCE_BYTES));
     long ageMs = Math.min(position.ageMs(), Integer.MAX_VALUE);
     AlertApi.ReportedPosition stored = new AlertApi.ReportedPosition(point, source, ageMs);
-    positionReport = new Report(context.getDeviceId(), context.getNowUs(), 0, stored);
+    positionReport = new Report(context.getDeviceId(), context.getNowUs(), 0, stored, false, null);
   }
 
-  /** Returns, on a screen, every device that has reported since this node booted, by ID. */
+  public void setStatusSource(StatusSource source) {
+    statusSource = source;
+  }
+
+  /** Returns, on a screen, every device that has ever reported to it, by ID. */
   public List<Contact> getContacts() {
     long nowUs = context.getNowUs();
-    List<Contact> contacts = new ArrayList<>(latestReports.size());
-    for (Report report : latestReports.values()) {
+    List<Contact> contacts = new ArrayList<>();
+    for (Report report : contactTable.getReports()) {
       long silenceUs = nowUs - report.createdUs();
       contacts.add(
           new Contact(
@@ -88,7 +110,9 @@ public final class PresenceService {
               silenceUs / 1000,
               silenceUs < Report.MAX_AGE_US,
               report.getPositionAt(nowUs),
-              report.utilizationPercent() / 100.0));
+              report.utilizationPercent() / 100.0,
+              report.isPageOpen(),
+              report.health()));
     }
     contacts.sort(Comparator.comparingInt(Contact::deviceId));
     return contacts;
@@ -104,12 +128,28 @@ public final class PresenceService {
       position = positionReport.getPositionAt(nowUs);
     }
     int percent = (int) Math.round(100 * Math.min(1, link.getLoadMonitor().getUtilization()));
-    forwarder.submit(new Report(context.getDeviceId(), nowUs, percent, position));
+    boolean isPageOpen = statusSource != null && statusSource.isPageOpen();
+    DeviceHealth health = statusSource == null ? null : selectHealth(statusSource.getHealth());
+    forwarder.submit(
+        new Report(context.getDeviceId(), nowUs, percent, position, isPageOpen, health));
+  }
+
+  /** Returns {@code health} if the next report is to carry it. */
+  private @Nullable DeviceHealth selectHealth(DeviceHealth health) {
+    if (--reportsUntilHealth > 0
+        && reportedHealth != null
+        && reportedHealth.disk() == health.disk()
+        && (reportedHealth.batteryPercent() == null) == (health.batteryPercent() == null)) {
+      return null;
+    }
+    reportedHealth = health;
+    reportsUntilHealth = HEALTH_PERIOD;
+    return health;
   }
 
   private void collect(Report report) {
     if (context.getConfig().role() == Role.SCREEN) {
-      latestReports.merge(report.deviceId(), report, Report::merge);
+      contactTable.addReport(report);
     }
   }
 }

@@ -13,12 +13,15 @@ import org.jspecify.annotations.Nullable;
  * @param createdUs the time of the statement on the holder's clock; in a {@link ReportBatch}, it is
  *     relative to the time of sending
  * @param position the client's position, with its age at {@code createdUs}; most reports omit it
+ * @param health most reports omit it too
  */
 record Report(
     int deviceId,
     long createdUs,
     int utilizationPercent,
-    AlertApi.@Nullable ReportedPosition position) {
+    AlertApi.@Nullable ReportedPosition position,
+    boolean isPageOpen,
+    @Nullable DeviceHealth health) {
   /** The age at which a report no longer shows that its device is in contact. */
   static final long MAX_AGE_US = 30_000_000;
 
@@ -26,24 +29,32 @@ record Report(
 
   private static final long AGE_UNIT_US = 125_000;
   private static final int POSITION_FLAG = 0x80;
+  private static final int HEALTH_FLAG = 0x40;
+  private static final int PAGE_OPEN_FLAG = 0x20;
+
+  /** The utilization shares a byte with the flags. */
+  private static final int UTILIZATION_MASK = 0x1f;
+
+  private static final int UTILIZATION_UNIT_PERCENT = 4;
   private static final int MAX_PERCENT = 100;
 
   /** Returns the report on a clock that reads {@code offsetUs} more. */
   Report shiftClock(long offsetUs) {
-    return new Report(deviceId, createdUs + offsetUs, utilizationPercent, position);
+    return new Report(
+        deviceId, createdUs + offsetUs, utilizationPercent, position, isPageOpen, health);
   }
 
-  /** Returns the newer of two reports of one device, with the other's position if it has none. */
+  /** Returns the newer of two reports of one device, completed with what only the other has. */
   static Report merge(Report first, Report second) {
     Report newer = first.createdUs > second.createdUs ? first : second;
     Report older = first.createdUs > second.createdUs ? second : first;
-    return newer.position != null || older.position == null
-        ? newer
-        : new Report(
-            newer.deviceId,
-            newer.createdUs,
-            newer.utilizationPercent,
-            older.getPositionAt(newer.createdUs));
+    return new Report(
+        newer.deviceId,
+        newer.createdUs,
+        newer.utilizationPercent,
+        newer.position != null ? newer.position : older.getPositionAt(newer.createdUs),
+        newer.isPageOpen,
+        newer.health != null ? newer.health : older.health);
   }
 
   AlertApi.@Nullable ReportedPosition getPositionAt(long timeUs) {
@@ -56,13 +67,22 @@ record Report(
 
   /** Returns an upper bound on the bytes that the report adds to a batch. */
   int getMaxEncodedBytes() {
-    return position == null ? 5 : 5 + 14 + MAX_SOURCE_BYTES;
+    return 5
+        + (position == null ? 0 : 14 + MAX_SOURCE_BYTES)
+        + (health == null ? 0 : DeviceHealth.MAX_ENCODED_BYTES);
   }
 
   /** Writes all but the device ID. */
   void encode(WireWriter writer) {
     writer.writeU8((int) ((AGE_UNIT_US / 2 - createdUs) / AGE_UNIT_US));
-    writer.writeU8(utilizationPercent | (position == null ? 0 : POSITION_FLAG));
+    writer.writeU8(
+        (utilizationPercent + UTILIZATION_UNIT_PERCENT / 2) / UTILIZATION_UNIT_PERCENT
+            | (position == null ? 0 : POSITION_FLAG)
+            | (health == null ? 0 : HEALTH_FLAG)
+            | (isPageOpen ? PAGE_OPEN_FLAG : 0));
+    if (health != null) {
+      health.encode(writer);
+    }
     if (position != null) {
       writer.writeInt(Float.floatToIntBits((float) position.position().xM()));
       writer.writeInt(Float.floatToIntBits((float) position.position().yM()));
@@ -74,18 +94,17 @@ record Report(
   static Report decode(int deviceId, WireReader reader) {
     long createdUs = -reader.readU8() * AGE_UNIT_US;
     int flags = reader.readU8();
-    int percent = Math.min(MAX_PERCENT, flags & ~POSITION_FLAG);
-    if ((flags & POSITION_FLAG) == 0) {
-      return new Report(deviceId, createdUs, percent, null);
-    }
+    int percent = Math.min(MAX_PERCENT, (flags & UTILIZATION_MASK) * UTILIZATION_UNIT_PERCENT);
+    DeviceHealth health = (flags & HEALTH_FLAG) == 0 ? null : DeviceHealth.decode(reader);
+    AlertApi.ReportedPosition position = (flags & POSITION_FLAG) == 0 ? null : readPosition(reader);
+    return new Report(
+        deviceId, createdUs, percent, position, (flags & PAGE_OPEN_FLAG) != 0, health);
+  }
+
+  private static AlertApi.ReportedPosition readPosition(WireReader reader) {
     Position point = new Position(readCoordinate(reader), readCoordinate(reader));
     long ageMs = 1000L * reader.readVarint(Integer.MAX_VALUE);
-    String source = reader.readString(MAX_SOURCE_BYTES);
-    if (source.indexOf('\ufffd') >= 0) {
-      throw new MalformedException("position source is not UTF-8");
-    }
-    return new Report(
-        deviceId, createdUs, percent, new AlertApi.ReportedPosition(point, source, ageMs));
+    return new AlertApi.ReportedPosition(point, reader.readValidString(MAX_SOURCE_BYTES), ageMs);
   }
 
   private static float readCoordinate(WireReader reader) {

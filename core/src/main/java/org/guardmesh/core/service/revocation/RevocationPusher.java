@@ -57,8 +57,8 @@ final class RevocationPusher {
     if (!pendingUpdates.isEmpty()) {
       firstIndex = pendingUpdates.get(0).getIndex();
     }
-    int endIndex = Math.min(next.getVersion(), firstIndex + MAX_UPDATE_COUNT);
-    pendingUpdates = next.getUpdates().subList(firstIndex, endIndex);
+    List<VenueUpdate> updates = next.getUpdatesFrom(firstIndex);
+    pendingUpdates = updates.subList(0, Math.min(updates.size(), MAX_UPDATE_COUNT));
     firstIndex = NONE;
     radioCopyCount = 0;
     hasLanCopy = false;

@@ -71,9 +71,9 @@ public final class SecurityService {
     this.counters = context.getCounters(SecurityCounter.class);
     this.pusher = new RevocationPusher(context, link);
     this.buffer = new NewEpochBuffer(context, link, keyring, this::requestUpdates);
-    this.retirementTimer = context.createTimer(this::retireOldKeys);
+    this.retirementTimer = context.createTimer(keyring::retireOldKeys);
     this.advertiseUntilUs = context.getNowUs() + ADVERTISE_US;
-    restore(files.load());
+    files.restore();
     link.addBeaconSource(this::appendVersion);
     link.register(VenueVersion.TYPE, this::onVersion);
     link.registerReplaySafe(
@@ -98,7 +98,7 @@ public final class SecurityService {
       VenueUpdate update = VenueUpdate.decode(new WireReader(encodedUpdate));
       if (update.getIndex() >= roster.getVersion()) {
         apply(update);
-      } else if (!update.hasSameSignature(roster.getUpdates().get(update.getIndex()))) {
+      } else if (!isConsistent(update, roster)) {
         throw new RefusedException(
             "invalid", "the node has a different venue update " + update.getIndex());
       }
@@ -107,22 +107,15 @@ public final class SecurityService {
     }
   }
 
-  /** Resumes a key change that a restart interrupted. */
-  private void restore(List<VenueUpdate> updates) {
-    for (VenueUpdate update : updates) {
-      if (keyring.setRoster(keyring.getRoster().apply(List.of(update)))) {
-        if (files.wasRetiredBefore(keyring.getRoster().getEpoch())) {
-          keyring.retireOldKeys();
-          retirementTimer.cancel();
-        } else {
-          retirementTimer.scheduleAt(context.getNowUs() + RETIREMENT_DELAY_US);
-        }
-      }
-    }
+  /** An update before the last checkpoint cannot be compared any more. */
+  private static boolean isConsistent(VenueUpdate update, Roster roster) {
+    return update.getIndex() < roster.getFirstUpdateIndex()
+        ? roster.isAuthentic(update)
+        : update.hasSameSignature(roster.getUpdatesFrom(update.getIndex()).get(0));
   }
 
   private void onUpdate(VenueUpdate update, Medium medium) {
-    if (update.getIndex() == keyring.getRoster().getVersion()) {
+    if (update.isApplicableTo(keyring.getRoster().getVersion())) {
       try {
         apply(update);
       } catch (MalformedException invalid) {
@@ -153,11 +146,6 @@ public final class SecurityService {
     advertiseUntilUs = nowUs + ADVERTISE_US;
     link.requestBeacon(Medium.RADIO);
     link.requestBeacon(Medium.LAN);
-  }
-
-  private void retireOldKeys() {
-    keyring.retireOldKeys();
-    files.markRetiredBefore(keyring.getRoster().getEpoch());
   }
 
   private void appendVersion(Medium medium, List<Message> beacon) {
@@ -219,14 +207,14 @@ public final class SecurityService {
 
   /** Ends an incomplete reply with this node's version, which prompts the next request. */
   private void sendUpdates(int firstIndex, TokenBucket budget, Consumer<Message> reply) {
-    List<VenueUpdate> updates = keyring.getRoster().getUpdates();
-    int endIndex = Math.min(updates.size(), firstIndex + UPDATES_PER_REPLY);
-    if (!budget.tryTake(endIndex - firstIndex, context.getNowUs())) {
-      counters.add(SecurityCounter.VENUE_UPDATE_DROPPED_RATE_LIMIT, endIndex - firstIndex);
+    List<VenueUpdate> updates = keyring.getRoster().getUpdatesFrom(firstIndex);
+    int updateCount = Math.min(updates.size(), UPDATES_PER_REPLY);
+    if (!budget.tryTake(updateCount, context.getNowUs())) {
+      counters.add(SecurityCounter.VENUE_UPDATE_DROPPED_RATE_LIMIT, updateCount);
       return;
     }
-    updates.subList(firstIndex, endIndex).forEach(reply);
-    if (endIndex < updates.size()) {
+    updates.subList(0, updateCount).forEach(reply);
+    if (updateCount < updates.size()) {
       reply.accept(createVersion(false));
     }
   }

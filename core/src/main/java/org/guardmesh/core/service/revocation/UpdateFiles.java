@@ -3,10 +3,11 @@ package org.guardmesh.core.service.revocation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.guardmesh.core.crypto.Keyring;
+import org.guardmesh.core.crypto.Roster;
 import org.guardmesh.core.crypto.VenueUpdate;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.NodeContext;
@@ -20,10 +21,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Stores the updates that a node received after its enrollment. Each write makes a new file, and
  * each update carries a signature, so a torn or corrupt file only means fetching its updates again.
+ * The files before a checkpoint are deleted once all of it is stored.
  */
 final class UpdateFiles {
   private static final String UPDATES_PREFIX = "venue-v1-updates-";
-  private static final String RETIRED_PREFIX = "venue-v1-retired-";
   private static final long BATCH_DELAY_US = 20_000;
   private static final long RETRY_US = 5_000_000;
 
@@ -33,6 +34,11 @@ final class UpdateFiles {
   private final Counters<SecurityCounter> counters;
   private final Timer timer;
   private final List<String> namesAtBoot;
+  private final EpochMarkers markers;
+
+  /** The version that each file reaches, or 0 if it has no valid update. */
+  private final Map<String, Integer> endVersionsByName = new TreeMap<>();
+
   private int storedVersion;
 
   UpdateFiles(NodeContext context, Storage storage, Keyring keyring) {
@@ -46,11 +52,14 @@ final class UpdateFiles {
     } catch (IOException failure) {
       throw new UncheckedIOException("cannot list the data directory", failure);
     }
+    this.markers = new EpochMarkers(storage, namesAtBoot, this::countFailure);
   }
 
-  /** Returns the authentic stored updates that continue the keyring's roster, in order. */
-  List<VenueUpdate> load() {
-    Map<Integer, VenueUpdate> updatesByIndex = new HashMap<>();
+  /**
+   * Applies the stored updates to the keyring, and makes it distrust the keys that they replaced.
+   */
+  void restore() {
+    Map<Integer, VenueUpdate> updatesByIndex = new TreeMap<>();
     for (String name : namesAtBoot) {
       if (name.startsWith(UPDATES_PREFIX)) {
         loadFile(name, updatesByIndex);
@@ -58,19 +67,18 @@ final class UpdateFiles {
     }
     List<VenueUpdate> updates = new ArrayList<>();
     storedVersion = keyring.getRoster().getVersion();
-    for (; updatesByIndex.containsKey(storedVersion); storedVersion++) {
-      updates.add(updatesByIndex.get(storedVersion));
+    for (VenueUpdate update : updatesByIndex.values()) {
+      if (update.isApplicableTo(storedVersion)) {
+        updates.add(update);
+        storedVersion = update.getIndex() + 1;
+      }
     }
-    return updates;
-  }
-
-  /** Returns whether an earlier boot had stopped accepting the keys before {@code epoch}. */
-  boolean wasRetiredBefore(int epoch) {
-    return namesAtBoot.contains(RETIRED_PREFIX + epoch);
-  }
-
-  void markRetiredBefore(int epoch) {
-    storage.append(RETIRED_PREFIX + epoch, new byte[] {'\n'}, this::countFailure);
+    if (!updates.isEmpty()) {
+      keyring.setRoster(keyring.getRoster().apply(updates));
+    }
+    keyring.requireEpoch(markers.getMinimumEpoch());
+    markers.markEpoch(keyring.getRoster().getEpoch());
+    deleteObsoleteFiles(keyring.getRoster());
   }
 
   /** Stores the keyring's new updates shortly. */
@@ -79,6 +87,7 @@ final class UpdateFiles {
   }
 
   private void loadFile(String name, Map<Integer, VenueUpdate> updatesByIndex) {
+    endVersionsByName.put(name, 0);
     try {
       WireReader reader = new WireReader(storage.readFile(name));
       while (reader.getRemaining() > 0) {
@@ -87,6 +96,7 @@ final class UpdateFiles {
           // A later release may have stored a change that this one cannot parse.
           update.decodeChanges();
           updatesByIndex.put(update.getIndex(), update);
+          endVersionsByName.put(name, update.getIndex() + 1);
         }
       }
     } catch (IOException | MalformedException damaged) {
@@ -97,11 +107,11 @@ final class UpdateFiles {
   /** Stores the keyring's new updates now. */
   void write() {
     timer.cancel();
-    List<VenueUpdate> updates = keyring.getRoster().getUpdates();
+    Roster roster = keyring.getRoster();
     int firstIndex = storedVersion;
     WireWriter writer = new WireWriter();
-    updates.subList(firstIndex, updates.size()).forEach(update -> update.encode(writer));
-    storedVersion = updates.size();
+    roster.getUpdatesFrom(firstIndex).forEach(update -> update.encode(writer));
+    storedVersion = roster.getVersion();
     String name =
         UPDATES_PREFIX + firstIndex + "-" + Long.toHexString(context.getRandom().nextLong());
     storage.append(
@@ -113,8 +123,30 @@ final class UpdateFiles {
             storage.delete(name, this::countFailure);
             storedVersion = Math.min(storedVersion, firstIndex);
             timer.scheduleAt(context.getNowUs() + RETRY_US);
+          } else {
+            endVersionsByName.put(name, roster.getVersion());
+            // An earlier write that failed has lowered storedVersion.
+            if (storedVersion >= roster.getVersion()) {
+              deleteObsoleteFiles(roster);
+            }
           }
         });
+    markers.markEpoch(roster.getEpoch());
+  }
+
+  private void deleteObsoleteFiles(Roster storedRoster) {
+    if (storedRoster.isInCheckpoint()) {
+      return;
+    }
+    new TreeMap<>(endVersionsByName)
+        .forEach(
+            (name, endVersion) -> {
+              if (endVersion <= storedRoster.getFirstUpdateIndex()
+                  && storedRoster.getFirstUpdateIndex() > 0) {
+                endVersionsByName.remove(name);
+                storage.delete(name, this::countFailure);
+              }
+            });
   }
 
   private void countFailure(@Nullable IOException failure) {

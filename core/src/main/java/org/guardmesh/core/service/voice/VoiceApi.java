@@ -23,6 +23,11 @@ public interface VoiceApi {
     void onVoiceFrame(int source, String talkgroup, VoiceFrame frame);
   }
 
+  /** Returns the venue's spelling of a talkgroup, if it exists and this device may listen to it. */
+  default String resolveTalkgroup(String name) throws RefusedException {
+    return name;
+  }
+
   /** Presses the talk button. {@code talkgroup} has 1 to 32 bytes. */
   void pressTalk(String talkgroup, boolean isEmergency) throws RefusedException;
 

@@ -69,7 +69,7 @@ final class RecoveryTest {
     AlertClient reader = clients.get(1);
     List<AlertApi.Entry> expected = List.copyOf(reader.readEntries());
     Map<String, byte[]> files = reader.getDevice().getFiles();
-    assertThat(files).hasSize(2);
+    assertThat(files.values()).filteredOn(file -> file.length > 0).hasSize(2);
     for (byte[] file : files.values()) {
       for (int index = 0; index < file.length; index++) {
         file[index] ^= 0x10;

@@ -146,7 +146,9 @@ final class SavingTest {
     assertThat(clients.get(2).readTexts()).containsExactly("before", "during");
     assertThat(middle.readEntries()).map(AlertApi.Entry::isDurable).containsExactly(true, false);
     assertThat(middle.getCounter("alert_write_failures")).isPositive();
-    assertThat(middle.getDevice().getFiles()).hasSizeLessThanOrEqualTo(3);
+    assertThat(middle.getDevice().getFiles().keySet())
+        .filteredOn(name -> name.startsWith("alerts"))
+        .hasSizeLessThanOrEqualTo(3);
     assertThat(clients.get(0).getAlerts().getAlertStatus(id)).isEqualTo(Status.SENDING);
 
     middle.getDisk().setFull(false);

@@ -82,6 +82,56 @@ class PresenceServiceTest {
   }
 
   @Test
+  void shouldKeepAMissingGuardsLastPositionAndTimeAcrossARestart() {
+    bootChain(TestNetwork.Link.CLEAN);
+    farthestGuard.setPosition(POSITION);
+    network.runForMs(10_000);
+    guards.get(GUARD_COUNT - 1).crash();
+    network.runForMs(5000);
+    PresenceService.Contact before = wall.getContacts().get(GUARD_COUNT - 1);
+
+    wiredScreen.crash();
+    network.runForMs(60_000);
+    PresenceService.Contact after =
+        wiredScreen.bootNode().getPresence().getContacts().get(GUARD_COUNT - 1);
+
+    assertThat(after.isInContact()).isFalse();
+    assertThat(after.silenceMs() - before.silenceMs()).isBetween(59_900L, 60_100L);
+    assertThat(after.position().position()).isEqualTo(POSITION.position());
+    assertThat(after.position().ageMs() - before.position().ageMs()).isBetween(58_900L, 60_100L);
+  }
+
+  @Test
+  void shouldReportAClosedPageAndADiskErrorInTheNextReport() {
+    class Status implements PresenceService.StatusSource {
+      boolean isHealthy = true;
+
+      @Override
+      public boolean isPageOpen() {
+        return isHealthy;
+      }
+
+      @Override
+      public DeviceHealth getHealth() {
+        return new DeviceHealth(
+            57, "0.4.0", isHealthy ? DeviceHealth.Disk.OK : DeviceHealth.Disk.ERROR);
+      }
+    }
+    bootChain(TestNetwork.Link.CLEAN);
+    Status status = new Status();
+    farthestGuard.setStatusSource(status);
+
+    for (boolean isHealthy : List.of(true, false)) {
+      status.isHealthy = isHealthy;
+      network.runForMs(15_000);
+
+      PresenceService.Contact contact = wall.getContacts().get(GUARD_COUNT - 1);
+      assertThat(contact.isPageOpen()).isEqualTo(isHealthy);
+      assertThat(contact.health()).isEqualTo(status.getHealth());
+    }
+  }
+
+  @Test
   void shouldRejectAPositionThatIsNotFinite() {
     PresenceService presence = guards.get(0).bootNode().getPresence();
     Position position = new Position(Double.NaN, 0);
@@ -92,7 +142,15 @@ class PresenceServiceTest {
   @Property(tries = 2000, seed = "1")
   void shouldRejectOrPreserveACorruptedBatch(@ForAll long seed) {
     List<Report> reports =
-        List.of(new Report(3, -250_000, 40, POSITION), new Report(65_535, 0, 100, null));
+        List.of(
+            new Report(
+                3,
+                -250_000,
+                40,
+                POSITION,
+                true,
+                new DeviceHealth(57, "0.4.0", DeviceHealth.Disk.LOW)),
+            new Report(65_535, 0, 100, null, false, null));
     MessageAssertions.assertRoundTrip(new ReportBatch(7, 255, reports));
     MessageAssertions.assertCorruptionIsHandled(new ReportBatch(7, 255, reports), seed);
   }

@@ -3,6 +3,9 @@ package org.guardmesh.core.service.revocation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,6 +19,7 @@ import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.Position;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.platform.Role;
+import org.guardmesh.core.platform.Storage;
 import org.guardmesh.core.testing.AlertClient;
 import org.guardmesh.core.testing.TestDevice;
 import org.guardmesh.core.testing.TestNetwork;
@@ -146,7 +150,7 @@ final class RevocationTest {
   @Test
   void dropsBufferedDatagramsWhoseKeyNeverArrives() throws Exception {
     byte[] datagram = new byte[DatagramCodec.OVERHEAD_BYTES];
-    datagram[0] = 0x10;
+    datagram[0] = 0x20;
     datagram[1] = 1;
     for (int count = 0; count < 1000; count++) {
       devices.get(0).receive(Medium.RADIO, 99, new Datagram(datagram));
@@ -225,11 +229,111 @@ final class RevocationTest {
     clients.get(3).restart();
     assertThat(getKeyring(clients.get(3)).getSendEpoch()).isOne();
 
-    devices.get(4).getFiles().values().forEach(file -> file[file.length / 2] ^= 1);
+    corruptFiles(devices.get(4), "");
     clients.get(4).restart();
     assertThat(getKeyring(clients.get(4)).getSendEpoch()).isZero();
     network.runForMs(2000);
     assertThat(getKeyring(clients.get(4)).getSendEpoch()).isOne();
+  }
+
+  @Test
+  void distrustsTheOldKeyAfterItsStoredRevocationIsCorrupted() throws Exception {
+    revoke();
+    network.runForMs(5000);
+    corruptFiles(devices.get(2), "venue-v1-updates-");
+
+    assertRestartLeaksNothing();
+  }
+
+  @Test
+  void distrustsTheOldKeyAfterARestartWithAFullDisk() throws Exception {
+    clients.get(2).getDisk().setFull(true);
+    revoke();
+    network.runForMs(4000);
+
+    assertRestartLeaksNothing();
+  }
+
+  @Test
+  void distrustsTheOldKeyEvenIfTheDiskCouldNotCreateAnEmptyFile() throws Exception {
+    TestDevice device = devices.get(2);
+    InvocationHandler refuseAppends =
+        (proxy, method, arguments) -> {
+          if (!method.getName().equals("append")) {
+            return method.invoke(device, arguments);
+          }
+          Storage.Completion completion = (Storage.Completion) arguments[2];
+          device.delete("", failure -> completion.onComplete(new IOException("no free inode")));
+          return null;
+        };
+    device.bootNode(
+        TestNetwork.createSilentListener(),
+        (Storage)
+            Proxy.newProxyInstance(
+                Storage.class.getClassLoader(), new Class<?>[] {Storage.class}, refuseAppends));
+    network.runForMs(3000);
+    revoke();
+    network.runForMs(5000);
+
+    assertRestartLeaksNothing();
+  }
+
+  @Test
+  void distrustsAnIntermediateKeyThatARevokedDeviceOffers() throws Exception {
+    authority.revoke(List.of(6));
+    publish();
+    network.runForMs(5000);
+    revoke();
+    network.runForMs(5000);
+    corruptFiles(devices.get(2), "venue-v1-updates-");
+    clients.get(2).restart();
+
+    List<VenueUpdate> updates = authority.getRoster().getUpdates();
+    clients
+        .get(2)
+        .getNode()
+        .getSecurity()
+        .submitUpdate(updates.get(updates.size() - 2).toByteArray());
+
+    assertThat(getKeyring(clients.get(2)).isAwaitingKey()).isTrue();
+    assertThat(getKeyring(clients.get(6)).getVenueKey(1))
+        .isNotNull()
+        .isNotEqualTo(getKeyring(clients.get(2)).getVenueKey(1));
+  }
+
+  /** Restarts device 3 with only the revoked device in range, which hides the revocation. */
+  private void assertRestartLeaksNothing() throws RefusedException {
+    AlertClient restarted = clients.get(2);
+    AlertClient revoked = clients.get(6);
+    clients.get(0).send("secret");
+    network.runForMs(500);
+    network.connect(Medium.RADIO, devices.get(1), devices.get(6), null);
+    network.connect(Medium.RADIO, devices.get(2), devices.get(1), null);
+    network.connect(Medium.RADIO, devices.get(2), devices.get(3), null);
+    revoked.restartWithDisk(Map.of());
+    restarted.restart();
+    restarted.send("own secret");
+    revoked.send("from the revoked device");
+    network.runForMs(20_000);
+    assertThat(revoked.readTexts()).containsExactly("from the revoked device");
+    assertThat(getKeyring(restarted).isAwaitingKey()).isTrue();
+
+    network.connect(devices.get(2), devices.get(1));
+    network.runForMs(3000);
+
+    assertThat(getKeyring(restarted).isAwaitingKey()).isFalse();
+    assertThat(clients.get(0).readTexts()).containsExactly("secret", "own secret");
+  }
+
+  private static void corruptFiles(TestDevice device, String prefix) {
+    device
+        .getFiles()
+        .forEach(
+            (name, file) -> {
+              if (name.startsWith(prefix) && file.length > 0) {
+                file[file.length / 2] ^= 1;
+              }
+            });
   }
 
   @Test

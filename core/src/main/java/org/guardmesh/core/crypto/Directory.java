@@ -1,0 +1,194 @@
+package org.guardmesh.core.crypto;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.guardmesh.core.crypto.AssignmentBody.SignIn;
+import org.guardmesh.core.crypto.AssignmentBody.ZoneChange;
+import org.guardmesh.core.platform.RefusedException;
+import org.guardmesh.core.platform.Role;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who holds each device now, in which talkgroups, and with which permissions: the authority's
+ * {@link Roster} with the devices' {@link AssignmentTable} applied.
+ */
+public final class Directory {
+  private final AssignmentTable assignments = new AssignmentTable();
+  private final List<Runnable> changeListeners = new ArrayList<>();
+  private Roster roster;
+
+  Directory(Roster roster) {
+    this.roster = roster;
+  }
+
+  public Roster getRoster() {
+    return roster;
+  }
+
+  /** Returns the assignments. A caller that changes them calls {@link #notifyListeners}. */
+  public AssignmentTable getAssignments() {
+    return assignments;
+  }
+
+  /** Runs {@code listener} after each change of the roster or the assignments. */
+  public void addChangeListener(Runnable listener) {
+    changeListeners.add(listener);
+  }
+
+  public void notifyListeners() {
+    changeListeners.forEach(Runnable::run);
+  }
+
+  /** Returns the person who is signed in on {@code deviceId}, if any. */
+  public @Nullable Person findHolder(int deviceId) {
+    SignIn signIn = assignments.findSignIn(deviceId);
+    return signIn == null ? null : roster.findPerson(signIn.proof());
+  }
+
+  public Identity getIdentity(int deviceId) {
+    String zone = selectZone(getTalkgroups(deviceId));
+    Person holder = findHolder(deviceId);
+    if (holder != null) {
+      return new Identity(holder.name(), zone, holder.staffId());
+    }
+    Member member = roster.findMember(deviceId);
+    return new Identity(member == null ? "Device " + deviceId : member.name(), zone, "");
+  }
+
+  /** Returns the talkgroups that {@code deviceId} is a member of. */
+  public List<String> getTalkgroups(int deviceId) {
+    Person holder = findHolder(deviceId);
+    List<String> talkgroups = getRosterTalkgroups(deviceId, holder);
+    ZoneChange change = assignments.getZoneChange(deviceId, holder);
+    if (!change.rosterZone().equals(selectZone(talkgroups))) {
+      return talkgroups;
+    }
+    String zone = roster.findTalkgroup(change.zone());
+    if (zone == null || !isZone(zone)) {
+      return talkgroups;
+    }
+    List<String> movedTalkgroups = new ArrayList<>(talkgroups);
+    movedTalkgroups.removeIf(
+        name -> name.equals(zone) || (name.equals(change.rosterZone()) && isZone(name)));
+    movedTalkgroups.add(0, zone);
+    return movedTalkgroups;
+  }
+
+  /** Returns the zone that {@code deviceId} has unless command moves it. */
+  public String getRosterZone(int deviceId) {
+    return selectZone(getRosterTalkgroups(deviceId, findHolder(deviceId)));
+  }
+
+  /** Returns whether {@code talkgroup} can be a guard's zone. */
+  public boolean isZone(String talkgroup) {
+    return !talkgroup.equals(Talkgroups.ALL) && !roster.isPrivate(talkgroup);
+  }
+
+  public boolean isSuspended(int deviceId) {
+    return assignments.isSuspended(deviceId);
+  }
+
+  /** Refuses a client's request with the reason {@code suspended} if its device is suspended. */
+  public void checkNotSuspended(int deviceId) throws RefusedException {
+    if (isSuspended(deviceId)) {
+      throw new RefusedException("suspended", "command has suspended device " + deviceId);
+    }
+  }
+
+  /**
+   * Returns the venue's spelling of a talkgroup that a client names. The other methods expect it.
+   *
+   * @throws RefusedException with the reason {@code invalid} or {@code unknown_talkgroup}
+   */
+  public String resolveTalkgroup(String name) throws RefusedException {
+    int length = name.getBytes(StandardCharsets.UTF_8).length;
+    if (length == 0 || length > Member.MAX_TALKGROUP_BYTES) {
+      throw new RefusedException(
+          "invalid",
+          "talkgroup has " + length + " bytes; it must have 1 to " + Member.MAX_TALKGROUP_BYTES);
+    }
+    String talkgroup = roster.findTalkgroup(name);
+    if (talkgroup == null) {
+      throw new RefusedException("unknown_talkgroup", "the venue has no talkgroup '" + name + "'");
+    }
+    return talkgroup;
+  }
+
+  /** Returns the label of {@code talkgroup}'s voice streams. */
+  public String toLabel(String talkgroup) {
+    return roster.getTalkgroups().toLabel(talkgroup);
+  }
+
+  /** Reverses {@link #toLabel}. */
+  public String toTalkgroup(String label) {
+    return roster.getTalkgroups().toName(label);
+  }
+
+  public boolean mayListen(int deviceId, String talkgroup) {
+    if (roster.isRevoked(deviceId) || isSuspended(deviceId)) {
+      return false;
+    }
+    return !roster.isPrivate(talkgroup)
+        || roster.findCalleeId(talkgroup) == deviceId
+        || getTalkgroups(deviceId).contains(talkgroup);
+  }
+
+  /** Returns whether {@code label} is still private, and {@code deviceId} is in its audience. */
+  public boolean mayListenToPrivateLabel(int deviceId, String label) {
+    String talkgroup = toTalkgroup(label);
+    return roster.isPrivate(talkgroup) && mayListen(deviceId, talkgroup);
+  }
+
+  public boolean mayTalk(int deviceId, String talkgroup) {
+    int calleeId = roster.findCalleeId(talkgroup);
+    return roster.isPermitted(deviceId, talkgroup)
+        && !isSuspended(deviceId)
+        && calleeId != deviceId
+        && mayListen(calleeId == 0 ? deviceId : calleeId, talkgroup);
+  }
+
+  public boolean mayWatch(int deviceId) {
+    return roster.isPermitted(deviceId, Roster.VIDEO) && !isSuspended(deviceId);
+  }
+
+  /** Returns whether guards or screens may not watch video, so that sources encrypt it. */
+  public boolean isVideoRestricted() {
+    int viewerMask = 1 << Role.GUARD.ordinal() | 1 << Role.SCREEN.ordinal();
+    return (roster.getRoleMask(Roster.VIDEO) & viewerMask) != viewerMask;
+  }
+
+  void setRoster(Roster next) {
+    roster = next;
+  }
+
+  /** A holder without a zone works at the device's post, but gets none of its private groups. */
+  private List<String> getRosterTalkgroups(int deviceId, @Nullable Person holder) {
+    Member member = roster.findMember(deviceId);
+    if (member == null || holder == null) {
+      return member == null ? List.of() : member.talkgroups();
+    }
+    boolean hasZone = holder.talkgroups().stream().anyMatch(this::isZone);
+    Set<String> talkgroups = new LinkedHashSet<>(holder.talkgroups());
+    for (String name : member.talkgroups()) {
+      // A screen keeps all its talkgroups, because it may be recording them.
+      if (member.role() == Role.SCREEN
+          || name.equals(Talkgroups.ALL)
+          || (!hasZone && isZone(name))) {
+        talkgroups.add(name);
+      }
+    }
+    return new ArrayList<>(talkgroups);
+  }
+
+  private String selectZone(List<String> talkgroups) {
+    for (String talkgroup : talkgroups) {
+      if (isZone(talkgroup)) {
+        return talkgroup;
+      }
+    }
+    return Talkgroups.ALL;
+  }
+}

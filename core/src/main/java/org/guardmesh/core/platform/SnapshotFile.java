@@ -1,0 +1,119 @@
+package org.guardmesh.core.platform;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.zip.CRC32;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * State that is stored as a whole. Each write makes a new file with a checksum, and then deletes
+ * the older ones, so a crash leaves the previous state or the new one.
+ */
+public final class SnapshotFile {
+  private static final long RETRY_US = 5_000_000;
+
+  private final NodeContext context;
+  private final Storage storage;
+  private final String prefix;
+  private final Supplier<byte[]> encoder;
+  private final Runnable failureListener;
+  private final Timer timer;
+  private final NavigableSet<Long> generations = new TreeSet<>();
+  private boolean isWriting;
+  private boolean isWriteDue;
+
+  /** Creates a store of the files {@code prefix}N, whose contents {@code encoder} supplies. */
+  public SnapshotFile(
+      NodeContext context,
+      Storage storage,
+      String prefix,
+      Supplier<byte[]> encoder,
+      Runnable failureListener) {
+    this.context = context;
+    this.storage = storage;
+    this.prefix = prefix;
+    this.encoder = encoder;
+    this.failureListener = failureListener;
+    this.timer = context.createTimer(this::write);
+  }
+
+  /** Returns the newest intact state, or no bytes. Call it once, at start-up. */
+  public byte[] load() {
+    try {
+      for (String name : storage.listFiles()) {
+        if (name.startsWith(prefix)
+            && name.substring(prefix.length()).matches("[1-9][0-9]{0,17}")) {
+          generations.add(Long.parseLong(name.substring(prefix.length())));
+        }
+      }
+      for (long generation : generations.descendingSet()) {
+        byte[] file = storage.readFile(prefix + generation);
+        byte[] state = Arrays.copyOf(file, Math.max(0, file.length - Integer.BYTES));
+        if (Arrays.equals(file, appendChecksum(state))) {
+          return state;
+        }
+        failureListener.run();
+      }
+    } catch (IOException failure) {
+      failureListener.run();
+    }
+    return new byte[0];
+  }
+
+  /** Stores the state within {@code delayUs}, and retries until that succeeds. */
+  public void scheduleWrite(long delayUs) {
+    timer.scheduleNoLaterThan(context.getNowUs() + delayUs);
+  }
+
+  private void write() {
+    isWriteDue = isWriting;
+    if (isWriting) {
+      return;
+    }
+    isWriting = true;
+    long generation = generations.isEmpty() ? 1 : generations.last() + 1;
+    storage.append(
+        prefix + generation,
+        appendChecksum(encoder.get()),
+        failure -> onWritten(generation, failure));
+  }
+
+  private void onWritten(long generation, @Nullable IOException failure) {
+    isWriting = false;
+    if (failure != null) {
+      failureListener.run();
+      deleteFile(generation);
+      scheduleWrite(RETRY_US);
+      return;
+    }
+    generations.forEach(this::deleteFile);
+    generations.clear();
+    generations.add(generation);
+    if (isWriteDue) {
+      scheduleWrite(0);
+    }
+  }
+
+  private void deleteFile(long generation) {
+    storage.delete(
+        prefix + generation,
+        failure -> {
+          if (failure != null) {
+            failureListener.run();
+          }
+        });
+  }
+
+  private static byte[] appendChecksum(byte[] state) {
+    CRC32 checksum = new CRC32();
+    checksum.update(state, 0, state.length);
+    return ByteBuffer.allocate(state.length + Integer.BYTES)
+        .put(state)
+        .putInt((int) checksum.getValue())
+        .array();
+  }
+}

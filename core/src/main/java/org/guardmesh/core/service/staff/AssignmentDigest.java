@@ -1,0 +1,39 @@
+package org.guardmesh.core.service.staff;
+
+import org.guardmesh.core.crypto.AssignmentTable;
+import org.guardmesh.core.wire.Message;
+import org.guardmesh.core.wire.MessageType;
+import org.guardmesh.core.wire.WireWriter;
+
+/**
+ * Identifies the sender's assignments. With {@code isRequest}, it asks for a {@link BucketSummary}.
+ */
+record AssignmentDigest(long versionSum, int hashSum, boolean isRequest) implements Message {
+  static final MessageType<AssignmentDigest> TYPE =
+      new MessageType<>(
+          96,
+          reader ->
+              new AssignmentDigest(reader.readVarint(), reader.readInt(), reader.readU8() != 0));
+
+  static AssignmentDigest create(AssignmentTable table, boolean isRequest) {
+    return new AssignmentDigest(table.getVersionSum(), table.getHashSum(), isRequest);
+  }
+
+  /** Of two tables that differ, this holds for the digest of at least one. */
+  boolean isAheadOf(AssignmentTable table) {
+    return versionSum > table.getVersionSum()
+        || (versionSum == table.getVersionSum() && hashSum != table.getHashSum());
+  }
+
+  @Override
+  public MessageType<?> getType() {
+    return TYPE;
+  }
+
+  @Override
+  public void encode(WireWriter writer) {
+    writer.writeVarint(versionSum);
+    writer.writeInt(hashSum);
+    writer.writeU8(isRequest ? 1 : 0);
+  }
+}

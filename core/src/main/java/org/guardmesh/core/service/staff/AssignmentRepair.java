@@ -1,0 +1,149 @@
+package org.guardmesh.core.service.staff;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.guardmesh.core.crypto.Assignment;
+import org.guardmesh.core.crypto.AssignmentTable;
+import org.guardmesh.core.link.LinkLayer;
+import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.link.TrafficClass;
+import org.guardmesh.core.platform.Counters;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.platform.TokenBucket;
+import org.guardmesh.core.wire.Message;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Anti-entropy for assignments. A node whose neighbor's digest is ahead asks for its {@link
+ * BucketSummary}, and fetches the buckets that differ. A venue without assignments sends nothing.
+ */
+final class AssignmentRepair {
+  private static final int RADIO_BEACON_PERIOD = 8;
+  private static final int BATCHES_PER_ROUND = 8;
+
+  /** With {@link #BATCHES_PER_ROUND}, a catch-up takes about 3% of the airtime. */
+  private static final long MIN_ROUND_INTERVAL_US = 250_000;
+
+  private static final long MAX_ROUND_INTERVAL_US = 4_000_000;
+
+  /** Above this, rounds use the longest interval, so that a room of new devices leaves airtime. */
+  private static final double MAX_UTILIZATION = 0.4;
+
+  /** The digest is in every beacon for this long after a repair. */
+  private static final long ADVERTISE_US = 1_000_000;
+
+  private static final long QUEUE_LIFETIME_US = 1_000_000;
+
+  private final NodeContext context;
+  private final LinkLayer link;
+  private final AssignmentTable table;
+  private final Counters<StaffCounter> counters;
+  private final TokenBucket replyBudget = new TokenBucket(16, 32);
+  private final Timer roundTimer;
+  private @Nullable Neighbor peer;
+  private AssignmentDigest peerDigest = new AssignmentDigest(0, 0, false);
+  private long roundIntervalUs = MIN_ROUND_INTERVAL_US;
+  private int hashSumAtLastRound;
+  private int beaconCount;
+  private long advertiseUntilUs;
+
+  AssignmentRepair(NodeContext context, LinkLayer link, AssignmentTable table) {
+    this.context = context;
+    this.link = link;
+    this.table = table;
+    this.counters = context.getCounters(StaffCounter.class);
+    this.roundTimer = context.createTimer(this::startRound);
+  }
+
+  void start() {
+    link.addBeaconSource(this::appendDigest);
+    link.register(AssignmentDigest.TYPE, this::onDigest);
+    link.register(BucketSummary.TYPE, this::onSummary);
+    link.register(BucketFetch.TYPE, this::onFetch);
+    link.addRemovalListener(
+        neighbor -> {
+          if (neighbor.equals(peer)) {
+            peer = null;
+          }
+        });
+  }
+
+  private void appendDigest(Medium medium, List<Message> beacon) {
+    if (table.getVersionSum() > 0
+        && (medium != Medium.RADIO
+            || ++beaconCount % RADIO_BEACON_PERIOD == 0
+            || context.getNowUs() < advertiseUntilUs)) {
+      beacon.add(AssignmentDigest.create(table, false));
+    }
+  }
+
+  private void onDigest(Neighbor sender, AssignmentDigest digest) {
+    if (digest.isRequest() && takeReplyToken()) {
+      send(sender, BucketSummary.create(table));
+    }
+    if (digest.isAheadOf(table)) {
+      peer = sender;
+      peerDigest = digest;
+      if (!roundTimer.isPending()) {
+        // The flood of the missing assignment may still be on its way.
+        roundTimer.scheduleAt(context.getNowUs() + MIN_ROUND_INTERVAL_US);
+      }
+    }
+  }
+
+  private void startRound() {
+    if (peer == null || !peerDigest.isAheadOf(table)) {
+      roundIntervalUs = MIN_ROUND_INTERVAL_US;
+      return;
+    }
+    counters.increment(StaffCounter.ASSIGNMENT_REPAIR_ROUNDS);
+    send(peer, AssignmentDigest.create(table, true));
+    if (link.getLoadMonitor().getUtilization() > MAX_UTILIZATION
+        || peer.getMedium() == Medium.UPLINK) {
+      roundIntervalUs = MAX_ROUND_INTERVAL_US;
+    } else if (table.getHashSum() == hashSumAtLastRound) {
+      roundIntervalUs = Math.min(MAX_ROUND_INTERVAL_US, 2 * roundIntervalUs);
+    } else {
+      roundIntervalUs = MIN_ROUND_INTERVAL_US;
+    }
+    hashSumAtLastRound = table.getHashSum();
+    roundTimer.scheduleAt(
+        context.getNowUs() + roundIntervalUs / 2 + context.getRandom().nextLong(roundIntervalUs));
+  }
+
+  /** The first bucket is random, so buckets in which only this node is ahead starve no others. */
+  private void onSummary(Neighbor sender, BucketSummary summary) {
+    advertiseUntilUs = context.getNowUs() + ADVERTISE_US;
+    int firstBucket = context.getRandom().nextInt(BucketSummary.BUCKET_COUNT);
+    send(sender, BucketFetch.create(table, summary, firstBucket));
+  }
+
+  private void onFetch(Neighbor sender, BucketFetch fetch) {
+    if (!takeReplyToken()) {
+      return;
+    }
+    List<Assignment> missing =
+        table.getAssignments().stream()
+            .filter(fetch::isRequested)
+            .collect(Collectors.toCollection(ArrayList::new));
+    // The requester rejects those that it has replaced, and must not get the same ones each time.
+    Collections.rotate(missing, context.getRandom().nextInt(missing.size() + 1));
+    AssignmentBatch.pack(missing, BATCHES_PER_ROUND).forEach(batch -> send(sender, batch));
+  }
+
+  private boolean takeReplyToken() {
+    boolean hasToken = replyBudget.tryTake(1, context.getNowUs());
+    if (!hasToken) {
+      counters.increment(StaffCounter.ASSIGNMENT_REPAIR_DROPPED_RATE_LIMIT);
+    }
+    return hasToken;
+  }
+
+  private void send(Neighbor neighbor, Message message) {
+    link.unicast(neighbor, TrafficClass.BULK, message, context.getNowUs() + QUEUE_LIFETIME_US);
+  }
+}

@@ -1,0 +1,245 @@
+package org.guardmesh.core.service.staff;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import org.guardmesh.core.crypto.Assignment;
+import org.guardmesh.core.crypto.AssignmentBody;
+import org.guardmesh.core.crypto.AssignmentBody.Release;
+import org.guardmesh.core.crypto.AssignmentBody.SignIn;
+import org.guardmesh.core.crypto.AssignmentBody.SignOut;
+import org.guardmesh.core.crypto.AssignmentBody.Slot;
+import org.guardmesh.core.crypto.AssignmentBody.Suspension;
+import org.guardmesh.core.crypto.AssignmentBody.Transfer;
+import org.guardmesh.core.crypto.AssignmentBody.ZoneChange;
+import org.guardmesh.core.crypto.AssignmentTable;
+import org.guardmesh.core.crypto.Directory;
+import org.guardmesh.core.crypto.Keyring;
+import org.guardmesh.core.crypto.Member;
+import org.guardmesh.core.crypto.Person;
+import org.guardmesh.core.crypto.Roster;
+import org.guardmesh.core.crypto.SignInKey;
+import org.guardmesh.core.link.LinkLayer;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.RefusedException;
+import org.guardmesh.core.platform.Role;
+import org.guardmesh.core.platform.Storage;
+import org.guardmesh.core.platform.TokenBucket;
+import org.guardmesh.core.routing.Flooder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Signs people in and out, and lets a screen move guards and suspend devices. Each operation takes
+ * effect on this node at once, needs no other device, and spreads as a signed {@link Assignment}.
+ */
+public final class StaffService {
+  public static final int MAX_MOVE_COUNT = 200;
+
+  /** A person whose last sign-in is older starts a new shift, in the zone of the staff list. */
+  private static final long MAX_SHIFT_MS = 16 * 3_600_000L;
+
+  private final NodeContext context;
+  private final int deviceId;
+  private final Keyring keyring;
+  private final Directory directory;
+  private final AssignmentTable table;
+  private final AssignmentReplicator replicator;
+
+  /** Limits the guessing of codes at the page. */
+  private final TokenBucket signInBudget = new TokenBucket(0.1, 10);
+
+  private final TokenBucket commandBudget = new TokenBucket(20, 2 * MAX_MOVE_COUNT);
+
+  /** This boot's last sign-in or sign-out, until it has been repeated once. */
+  private @Nullable AssignmentBody intendedHolder;
+
+  /** Restores the assignments in {@code storage}, and joins their replication. */
+  public StaffService(
+      NodeContext context,
+      LinkLayer link,
+      Flooder flooder,
+      Keyring keyring,
+      Storage storage,
+      RosterListener listener) {
+    this.context = context;
+    this.deviceId = context.getDeviceId();
+    this.keyring = keyring;
+    this.directory = keyring.getDirectory();
+    this.table = directory.getAssignments();
+    this.replicator =
+        new AssignmentReplicator(context, link, flooder, directory, storage, this::onReceived);
+    new AssignmentRepair(context, link, table).start();
+    directory.addChangeListener(
+        new RosterNotifier(context, directory, listener)::onDirectoryChanged);
+  }
+
+  /**
+   * Makes the person with {@code code} this device's holder, and ends their sign-in elsewhere.
+   *
+   * @throws RefusedException with the reason {@code unknown_code}, {@code suspended} or {@code
+   *     rate_limit}
+   */
+  public void signIn(String code) throws RefusedException {
+    directory.checkNotSuspended(deviceId);
+    if (!signInBudget.tryTake(1, context.getNowUs())) {
+      throw new RefusedException("rate_limit", "too many sign-in attempts; retry in 10 s");
+    }
+    Roster roster = keyring.getRoster();
+    SignInKey.Proof proof = new SignInKey(code, roster.getVenueId()).createProof(deviceId);
+    Person person = roster.findPerson(proof);
+    if (person == null) {
+      context.getCounters(StaffCounter.class).increment(StaffCounter.SIGN_IN_REFUSED_UNKNOWN_CODE);
+      throw new RefusedException("unknown_code", "the code is not on this device's staff list");
+    }
+    List<Assignment> previousSignIns = selectSignIns(table.getAssignments(), proof);
+    List<Assignment> assignments = new ArrayList<>();
+    assignments.add(createSignIn(person, proof, previousSignIns));
+    for (Assignment previous : previousSignIns) {
+      if (previous.deviceId() != deviceId) {
+        assignments.add(createRelease(previous, proof));
+      }
+    }
+    intendedHolder = assignments.get(0).body();
+    replicator.publish(assignments);
+  }
+
+  public void signOut() {
+    if (table.findSignIn(deviceId) != null) {
+      intendedHolder = new SignOut();
+      replicator.publish(List.of(signCurrent(deviceId, 0, intendedHolder)));
+    }
+  }
+
+  /**
+   * Moves the holders of {@code guardIds} to the talkgroup {@code zoneName}. Screens only.
+   *
+   * @throws RefusedException with the reason {@code forbidden}, {@code invalid}, {@code
+   *     unknown_talkgroup} or {@code rate_limit}
+   */
+  public void moveGuards(Set<Integer> guardIds, String zoneName) throws RefusedException {
+    String zone = directory.resolveTalkgroup(zoneName);
+    if (!directory.isZone(zone) || !keyring.getRoster().listTalkgroups().contains(zone)) {
+      throw new RefusedException("invalid", "the talkgroup '" + zone + "' is not a zone");
+    }
+    checkCommand(guardIds);
+    List<Assignment> assignments = new ArrayList<>();
+    for (int guardId : guardIds) {
+      String staffId = directory.getIdentity(guardId).staffId();
+      long previousVersion =
+          Math.max(table.getVersion(guardId, Slot.HOLDER), getTransferVersion(staffId));
+      ZoneChange change = new ZoneChange(directory.getRosterZone(guardId), zone);
+      assignments.add(signCurrent(guardId, previousVersion, new Transfer(staffId, change)));
+    }
+    replicator.publish(assignments);
+  }
+
+  /** Suspends or reinstates a guard's device. Screens only. */
+  public void setSuspended(int guardId, boolean isSuspended) throws RefusedException {
+    checkCommand(Set.of(guardId));
+    replicator.publish(List.of(signCurrent(guardId, 0, new Suspension(isSuspended))));
+  }
+
+  private void checkCommand(Set<Integer> guardIds) throws RefusedException {
+    if (!keyring.isCommand(deviceId)) {
+      throw new RefusedException("forbidden", "only a screen can move or suspend a guard");
+    }
+    if (guardIds.isEmpty() || guardIds.size() > MAX_MOVE_COUNT) {
+      throw new RefusedException(
+          "invalid", "expected 1 to " + MAX_MOVE_COUNT + " devices, found " + guardIds.size());
+    }
+    for (int guardId : guardIds) {
+      Member member = keyring.getRoster().findMember(guardId);
+      if (member == null || member.role() != Role.GUARD || keyring.getRoster().isRevoked(guardId)) {
+        throw new RefusedException("invalid", "device " + guardId + " is not an enrolled guard");
+      }
+    }
+    if (!commandBudget.tryTake(guardIds.size(), context.getNowUs())) {
+      throw new RefusedException("rate_limit", "too many moves and suspensions; retry in 10 s");
+    }
+  }
+
+  /** A person who changes device during a shift keeps the zone that command moved them to. */
+  private Assignment createSignIn(
+      Person person, SignInKey.Proof proof, List<Assignment> previousSignIns) {
+    long previousVersion = getTransferVersion(person.staffId());
+    if (!previousSignIns.isEmpty()) {
+      Assignment latest =
+          Collections.max(previousSignIns, Comparator.comparingLong(Assignment::version));
+      long transferVersion = Math.max(previousVersion, ((SignIn) latest.body()).transferVersion());
+      previousVersion = Math.max(previousVersion, latest.version());
+      if (getWallTimeMs() - latest.version() < MAX_SHIFT_MS) {
+        ZoneChange change = table.getZoneChange(latest.deviceId(), person);
+        return signCurrent(deviceId, previousVersion, new SignIn(proof, change, transferVersion));
+      }
+    }
+    long shiftStart = Math.max(previousVersion, getWallTimeMs());
+    return signCurrent(deviceId, shiftStart, new SignIn(proof, ZoneChange.NONE, shiftStart));
+  }
+
+  /** The release has the version of the sign-in that it ends, so it ends no later one. */
+  private Assignment createRelease(Assignment signIn, SignInKey.Proof proof) {
+    return sign(signIn.deviceId(), signIn.version(), new Release(proof));
+  }
+
+  private void onReceived(List<Assignment> received) {
+    AssignmentBody intended = intendedHolder;
+    if (intended != null && received.contains(table.find(deviceId, Slot.HOLDER))) {
+      // This device lost its disk, and its clock is behind its own earlier assignment.
+      intendedHolder = null;
+      replicator.publish(List.of(signCurrent(deviceId, 0, intended)));
+    }
+    SignIn own = table.findSignIn(deviceId);
+    if (own == null) {
+      return;
+    }
+    // The holder signed in on two devices that could not reach each other. The later one wins.
+    for (Assignment other : selectSignIns(received, own.proof())) {
+      if (other.supersedes(table.find(deviceId, Slot.HOLDER))) {
+        signOut();
+        return;
+      }
+      if (other.deviceId() != deviceId) {
+        replicator.publish(List.of(createRelease(other, own.proof())));
+      }
+    }
+  }
+
+  /**
+   * Returns the sign-ins among {@code assignments} that are in force for the person of {@code
+   * proof}.
+   */
+  private List<Assignment> selectSignIns(
+      Collection<Assignment> assignments, SignInKey.Proof proof) {
+    List<Assignment> signIns = new ArrayList<>();
+    for (Assignment assignment : assignments) {
+      if (assignment.body() instanceof SignIn signIn
+          && signIn.proof().isOfSamePerson(proof)
+          && signIn.equals(table.findSignIn(assignment.deviceId()))) {
+        signIns.add(assignment);
+      }
+    }
+    return signIns;
+  }
+
+  private long getTransferVersion(String staffId) {
+    Assignment transfer = staffId.isEmpty() ? null : table.findTransfer(staffId);
+    return transfer == null ? 0 : transfer.version();
+  }
+
+  /** Signs with the wall clock as the version, unless that is not above {@code previousVersion}. */
+  private Assignment signCurrent(int subjectId, long previousVersion, AssignmentBody body) {
+    return sign(subjectId, Math.max(previousVersion + 1, getWallTimeMs()), body);
+  }
+
+  private Assignment sign(int subjectId, long minimumVersion, AssignmentBody body) {
+    long version = Math.max(minimumVersion, table.getVersion(subjectId, body.getSlot()) + 1);
+    return Assignment.sign(keyring, subjectId, Math.min(version, Assignment.MAX_VERSION), body);
+  }
+
+  private long getWallTimeMs() {
+    return context.getHost().getWallTimeMs();
+  }
+}

@@ -1,0 +1,215 @@
+package org.guardmesh.core.service.staff;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.guardmesh.core.testing.StaffedChain.SCREEN_ID;
+import static org.guardmesh.core.testing.StaffedChain.assertRefused;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.guardmesh.core.api.MeshNode;
+import org.guardmesh.core.crypto.Assignment;
+import org.guardmesh.core.crypto.AssignmentBody;
+import org.guardmesh.core.crypto.Identity;
+import org.guardmesh.core.crypto.Keyring;
+import org.guardmesh.core.crypto.Member;
+import org.guardmesh.core.crypto.Person;
+import org.guardmesh.core.link.TrafficClass;
+import org.guardmesh.core.platform.Position;
+import org.guardmesh.core.platform.Role;
+import org.guardmesh.core.testing.SessionClient;
+import org.guardmesh.core.testing.StaffedChain;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Sign-in, zone moves and suspension in a running mesh. */
+final class StaffServiceTest {
+  private static final Person FIRST = new Person("A1", "First guard", List.of("north"));
+  private static final Person SECOND = new Person("A2", "Second guard", List.of("south"));
+
+  private final StaffedChain chain = new StaffedChain();
+  private final SessionClient screen = chain.getClient(SCREEN_ID);
+  private final SessionClient handheld = chain.getClient(1);
+
+  @BeforeEach
+  void publishStaffList() throws Exception {
+    chain.enrollDevice(4, "device-4", "east", "all");
+    chain.setStaff(List.of(FIRST, SECOND));
+    chain.publishRoster();
+  }
+
+  @Test
+  void signsInWithCommandOutOfReachAndTellsItLater() throws Exception {
+    chain.setLinkAfter(1, false);
+    String code = chain.getAuthority().deriveSignInCode("A1");
+
+    handheld.getStaff().signIn(code.toLowerCase(Locale.ROOT).replace('-', ' '));
+    chain.runForMs(20);
+    handheld.restart();
+    chain.runForMs(20_000);
+
+    assertThat(handheld.getNode().getVoice().getTalkgroups()).containsExactly("north", "all");
+    assertThat(getIdentityAtCommand(1).name()).isEqualTo("device-1");
+    chain.setLinkAfter(1, true);
+    chain.runForMs(5000);
+    assertThat(getIdentityAtCommand(1)).isEqualTo(new Identity("First guard", "north", "A1"));
+  }
+
+  @Test
+  void refusesAnUnknownCodeAndThenLimitsGuessing() {
+    for (int attempt = 0; attempt < 10; attempt++) {
+      assertRefused("unknown_code", () -> handheld.getStaff().signIn("000000"));
+    }
+    assertRefused("rate_limit", () -> handheld.getStaff().signIn("000000"));
+  }
+
+  @Test
+  void movesAGuardAndTheirZoneToASpareWhileTheOldHandheldIsOff() throws Exception {
+    chain.signIn(1, "A1");
+    screen.getStaff().moveGuards(Set.of(1), "EAST");
+    chain.runForMs(200);
+    assertThat(handheld.getNode().getVoice().getTalkgroups()).containsOnly("east", "all");
+    handheld.getDevice().crash();
+
+    chain.signIn(2, "A1");
+
+    assertThat(getIdentityAtCommand(2)).isEqualTo(new Identity("First guard", "east", "A1"));
+    assertThat(getIdentityAtCommand(1).staffId()).isEmpty();
+    chain.getClient(2).getStaff().signOut();
+    handheld.restart();
+    chain.runForMs(5000);
+    assertThat(handheld.getDirectory().findHolder(1)).isNull();
+    assertThat(getIdentityAtCommand(1).staffId()).isEmpty();
+  }
+
+  @Test
+  void endsAMoveWithTheShiftOrWhenTheRosterNamesAnotherZone() throws Exception {
+    chain.signIn(1, "A1");
+    screen.getStaff().moveGuards(Set.of(1, 4), "south");
+    chain.runForMs(200);
+    assertThat(chain.getClient(4).getDirectory().getTalkgroups(4)).containsExactly("south", "all");
+
+    handheld.getStaff().signOut();
+    chain.signIn(1, "A1");
+    chain.enrollDevice(4, "device-4", "west", "all");
+    chain.publishRoster();
+
+    assertThat(getIdentityAtCommand(1).zone()).isEqualTo("north");
+    assertThat(getIdentityAtCommand(4).zone()).isEqualTo("west");
+  }
+
+  @Test
+  void keepsTheLaterOfTwoSignInsMadeOnEitherSideOfAPartition() throws Exception {
+    chain.setLinkAfter(2, false);
+    chain.signIn(4, "A1");
+    chain.signIn(1, "A1");
+    chain.runForMs(5000);
+
+    chain.setLinkAfter(2, true);
+    chain.runForMs(8000);
+
+    assertThat(getIdentityAtCommand(1).staffId()).isEqualTo("A1");
+    assertThat(getIdentityAtCommand(4).staffId()).isEmpty();
+  }
+
+  @Test
+  void keepsANewSignInOfADeviceThatLostItsDiskAndItsClock() throws Exception {
+    chain.signIn(1, "A1");
+    handheld.getDevice().getFiles().keySet().removeIf(name -> name.startsWith("assignments"));
+    handheld.getDevice().stepWallClock(-86_400_000);
+    handheld.restart();
+
+    chain.signIn(1, "A2");
+    chain.runForMs(8000);
+
+    assertThat(getIdentityAtCommand(1).staffId()).isEqualTo("A2");
+    assertThat(handheld.getDirectory().findHolder(1)).isEqualTo(SECOND);
+  }
+
+  @Test
+  void endsTheSignInOfAPersonWhoLeavesTheStaffList() throws Exception {
+    chain.signIn(1, "A1");
+
+    chain.setStaff(List.of(SECOND));
+    chain.publishRoster();
+
+    assertThat(getIdentityAtCommand(1).name()).isEqualTo("device-1");
+    assertRefused("unknown_code", () -> chain.signIn(1, "A1"));
+  }
+
+  @Test
+  void silencesASuspendedDeviceAcrossRestartsUntilItIsReinstated() throws Exception {
+    screen.getStaff().setSuspended(1, true);
+    chain.runForMs(200);
+    handheld.restart();
+    assertRefused("suspended", () -> chain.signIn(1, "A1"));
+    assertRefused("suspended", () -> handheld.getSession().startPublishing("vp8"));
+    chain.runForMs(4000);
+    chain.sendTalkSpurt(SCREEN_ID, "all", "while suspended");
+    chain.sendTalkSpurt(1, "all", "from a finder");
+    assertThat(screen.getSpeech()).isEmpty();
+
+    screen.getStaff().setSuspended(1, false);
+    chain.runForMs(200);
+    chain.sendTalkSpurt(SCREEN_ID, "all", "reinstated");
+
+    assertThat(handheld.getSpeech()).hasSize(50).containsOnly("all: reinstated");
+  }
+
+  @Test
+  void letsOnlyAScreenMoveOrSuspendAndOnlyAGuard() {
+    assertRefused("forbidden", () -> handheld.getStaff().setSuspended(2, true));
+    assertRefused("forbidden", () -> handheld.getStaff().moveGuards(Set.of(1), "east"));
+    assertRefused("invalid", () -> screen.getStaff().setSuspended(SCREEN_ID, true));
+    assertRefused("invalid", () -> screen.getStaff().moveGuards(Set.of(1, 99), "east"));
+    assertRefused("invalid", () -> screen.getStaff().moveGuards(Set.of(1), "call-2"));
+    assertRefused("unknown_talkgroup", () -> screen.getStaff().moveGuards(Set.of(1), "roof"));
+    assertThat(screen.getDirectory().getAssignments().getAssignments()).isEmpty();
+  }
+
+  @Test
+  void dropsAssignmentsThatTheirSignerMayNotMake() throws Exception {
+    chain.signIn(1, "A1");
+    MeshNode modified = chain.getClient(4).getNode();
+    Keyring keyring = modified.getKeyring();
+    AssignmentBody copiedSignIn = keyring.getDirectory().getAssignments().findSignIn(1);
+    List<Assignment> invalid =
+        List.of(
+            Assignment.sign(keyring, 4, Assignment.MAX_VERSION, copiedSignIn),
+            Assignment.sign(keyring, 1, Assignment.MAX_VERSION, new AssignmentBody.SignOut()),
+            Assignment.sign(keyring, 1, 1, new AssignmentBody.Suspension(true)));
+
+    modified.getRouting().getFlooder().flood(TrafficClass.CONTROL, new AssignmentBatch(invalid), 1);
+    chain.runForMs(200);
+
+    assertThat(screen.getNode().getCounters()).containsEntry("assignment_dropped_invalid", 3L);
+    assertThat(screen.getDirectory().getAssignments().getAssignments()).hasSize(1);
+  }
+
+  @Test
+  void bringsAnEmptyDiskUpToTheAssignmentsOfALargeVenue() throws Exception {
+    List<Integer> guardIds = IntStream.range(1000, 2000).boxed().toList();
+    chain
+        .getAuthority()
+        .enroll(
+            guardIds.stream()
+                .map(id -> new Member(id, "guard", Role.GUARD, new Position(0, 0), List.of()))
+                .toList());
+    chain.publishRoster();
+    for (int start = 0; start < guardIds.size(); start += 200) {
+      chain.runForMs(10_000);
+      screen.getStaff().moveGuards(Set.copyOf(guardIds.subList(start, start + 200)), "east");
+    }
+
+    handheld.getDevice().getFiles().clear();
+    handheld.restart();
+    chain.runForMs(15_000);
+
+    assertThat(handheld.getDirectory().getAssignments().getAssignments()).hasSize(1000);
+  }
+
+  private Identity getIdentityAtCommand(int deviceId) {
+    return screen.getDirectory().getIdentity(deviceId);
+  }
+}

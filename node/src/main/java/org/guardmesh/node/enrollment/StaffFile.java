@@ -1,0 +1,129 @@
+package org.guardmesh.node.enrollment;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import org.guardmesh.core.crypto.Person;
+import org.guardmesh.core.crypto.SignInKey;
+import org.guardmesh.core.crypto.VenueAuthority;
+import org.guardmesh.core.crypto.VenueAuthority.StaffMember;
+import org.guardmesh.node.input.CsvTable;
+import org.guardmesh.node.input.InputException;
+
+/** Reads the staff list, and writes the sign-in codes that the authority generates for it. */
+public final class StaffFile {
+  private static final List<String> COLUMNS = List.of("staff_id", "name", TalkgroupColumn.NAME);
+
+  /** The optional column of a person's own code has any one of these names. */
+  private static final List<String> CODE_COLUMNS = List.of("code", "pin", "badge", "badge_code");
+
+  private static final int MIN_CODE_LENGTH = 6;
+  private static final int MAX_CODE_LENGTH = 64;
+  private static final int MAX_ROW_COUNT = 20_000;
+
+  /** One person of the file. {@code isGenerated} says that the file gave no code. */
+  public record Row(Person person, String code, boolean isGenerated) {}
+
+  private StaffFile() {}
+
+  /** Returns the people in file order, or throws an {@link InputException} that names the line. */
+  public static List<Row> read(Path file, VenueAuthority authority) {
+    List<CsvTable.Row> table = CsvTable.readRows(file, COLUMNS);
+    if (table.isEmpty() || table.size() > MAX_ROW_COUNT) {
+      throw new InputException(
+          file
+              + ": expected 1 to "
+              + MAX_ROW_COUNT
+              + " people below the header, found "
+              + table.size());
+    }
+    TalkgroupColumn talkgroups = new TalkgroupColumn(table);
+    Map<String, Integer> lineNumbersById = new HashMap<>();
+    Map<String, Integer> lineNumbersByCode = new HashMap<>();
+    List<Row> rows = new ArrayList<>();
+    for (CsvTable.Row row : table) {
+      Person person;
+      try {
+        person =
+            new Person(row.getString("staff_id"), row.getString("name"), talkgroups.readNames(row));
+      } catch (IllegalArgumentException overLimit) {
+        throw new InputException(file, row.getLineNumber(), String.valueOf(overLimit.getMessage()));
+      }
+      checkUnique(row, "staff_id", person.staffId().toUpperCase(Locale.ROOT), lineNumbersById);
+      Optional<String> ownCode = readCode(row);
+      String code = ownCode.orElseGet(() -> authority.deriveSignInCode(person.staffId()));
+      checkUnique(row, "code", SignInKey.normalizeCode(code), lineNumbersByCode);
+      rows.add(new Row(person, code, ownCode.isEmpty()));
+    }
+    return rows;
+  }
+
+  /** Derives each row's key, on all cores because that is deliberately slow. */
+  public static List<StaffMember> deriveKeys(List<Row> rows, String venueId) {
+    return rows.parallelStream()
+        .map(
+            row ->
+                new StaffMember(
+                    row.person(),
+                    new SignInKey(row.code(), venueId),
+                    SignInKey.normalizeCode(row.code()).length()
+                        >= VenueAuthority.LONG_CODE_LENGTH))
+        .toList();
+  }
+
+  /** Writes {@code rows} with their codes, as a CSV file that only its owner can read. */
+  public static void writeCodes(Path file, List<Row> rows) throws IOException {
+    StringBuilder text = new StringBuilder("staff_id,name,code\n");
+    for (Row row : rows) {
+      Person person = row.person();
+      text.append(
+          String.join(",", quoteCell(person.staffId()), quoteCell(person.name()), row.code()));
+      text.append('\n');
+    }
+    SecretFiles.replace(file, text.toString().getBytes(StandardCharsets.UTF_8), false);
+  }
+
+  /** The apostrophe stops a spreadsheet from evaluating the text as a formula. */
+  private static String quoteCell(String text) {
+    return '"' + text.replaceFirst("^[=+@-]", "'$0").replace("\"", "\"\"") + '"';
+  }
+
+  /** Errors never quote a code, which is a secret. */
+  private static Optional<String> readCode(CsvTable.Row row) {
+    List<String> columns = CODE_COLUMNS.stream().filter(row::has).toList();
+    if (columns.isEmpty()) {
+      return Optional.empty();
+    }
+    if (columns.size() > 1) {
+      throw row.createError(String.join(", ", columns), "a person has only one code");
+    }
+    String code = row.getString(columns.get(0));
+    int length = SignInKey.normalizeCode(code).length();
+    if (code.matches("\\d([.,]\\d+)?[eE]\\+\\d+")) {
+      throw row.createError(
+          columns.get(0), "the spreadsheet has rounded the code; format the column as text");
+    }
+    if (length < MIN_CODE_LENGTH || length > MAX_CODE_LENGTH) {
+      throw row.createError(
+          columns.get(0),
+          String.format(
+              "expected %d to %d characters, found %d; leave the cell empty to have a code generated",
+              MIN_CODE_LENGTH, MAX_CODE_LENGTH, length));
+    }
+    return Optional.of(code);
+  }
+
+  private static void checkUnique(
+      CsvTable.Row row, String column, String value, Map<String, Integer> lineNumbersByValue) {
+    Integer firstLineNumber = lineNumbersByValue.put(value, row.getLineNumber());
+    if (firstLineNumber != null) {
+      throw row.createError(column, "the value is already used on line " + firstLineNumber);
+    }
+  }
+}
