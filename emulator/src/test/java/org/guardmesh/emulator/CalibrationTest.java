@@ -63,15 +63,20 @@ class CalibrationTest {
     assertThat(row.expected()).isBetween(latencies[15], latencies[44]);
   }
 
-  private static Stream<Row> readRows() throws IOException {
-    try (var input = CalibrationTest.class.getResourceAsStream("/ns3-calibration.csv")) {
+  /** Returns the cells of each row of a resource, without its header. */
+  static Stream<String[]> readCsv(String resourceName) throws IOException {
+    try (var input = CalibrationTest.class.getResourceAsStream(resourceName)) {
       return new String(input.readAllBytes(), StandardCharsets.UTF_8)
           .lines()
           .skip(1)
-          .map(line -> line.split(",", -1))
-          .map(fields -> new Row(fields[0], fields[1], fields[2], Double.parseDouble(fields[3])))
-          .filter(row -> !row.name().endsWith("ns3_queue"));
+          .map(line -> line.split(",", -1));
     }
+  }
+
+  private static Stream<Row> readRows() throws IOException {
+    return readCsv("/ns3-calibration.csv")
+        .map(fields -> new Row(fields[0], fields[1], fields[2], Double.parseDouble(fields[3])))
+        .filter(row -> !row.name().endsWith("ns3_queue"));
   }
 
   private static List<Map<String, Double>> measureSeeds(Row row, int seedCount) {

@@ -9,6 +9,11 @@ final class TestVenues {
 
   private TestVenues() {}
 
+  static FieldParameters createField(double shadowSigmaDb, double correlationS, double nakagamiM) {
+    return new FieldParameters(
+        13.606, 3.5, 20, shadowSigmaDb, correlationS, nakagamiM, 24, Network.MAX_STATIONS, true);
+  }
+
   static Station createGuard(double xM, double yM) {
     return new Station(Station.Kind.GUARD, new Point(xM, yM), true);
   }
