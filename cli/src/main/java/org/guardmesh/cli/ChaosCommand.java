@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.guardmesh.lab.chaos.ChaosCampaign;
+import org.guardmesh.lab.scenario.Profile;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -36,12 +37,15 @@ final class ChaosCommand implements Callable<Integer> {
       description = "Write each seed's scenario and history to DIR/seed-N.")
   private @Nullable Path outputDirectory;
 
+  @Option(names = "--profile", paramLabel = "NAME", description = "ideal (the default) or field.")
+  private Profile profile = Profile.IDEAL;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     OptionRanges.checkMinimum("--seeds", seedCount, 1);
     OptionRanges.checkRange("--threads", threadCount, 1, MAX_THREADS);
     ChaosCampaign campaign =
-        new ChaosCampaign(threadCount, outputDirectory, spec.commandLine().getOut());
+        new ChaosCampaign(profile, threadCount, outputDirectory, spec.commandLine().getOut());
     return campaign.runSeeds(firstSeed, seedCount) ? 0 : Main.EXIT_FAILED;
   }
 }

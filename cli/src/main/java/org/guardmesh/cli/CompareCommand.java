@@ -6,6 +6,7 @@ import org.guardmesh.lab.baseline.Protocols;
 import org.guardmesh.lab.compare.Comparison;
 import org.guardmesh.lab.compare.Experiment.Measure;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -16,6 +17,8 @@ import picocli.CommandLine.Spec;
     subcommands = CompareDaemonCommand.class)
 final class CompareCommand implements Runnable {
   @Spec private CommandSpec spec;
+
+  @Mixin private ProfileOption profileOption;
 
   @Option(
       names = "--protocol",
@@ -49,7 +52,11 @@ final class CompareCommand implements Runnable {
   @Override
   public void run() {
     OptionRanges.checkMinimum("--jobs", jobCount, 1);
-    new Comparison(scenarioDirectory, protocols, measures, seeds)
+    new Comparison(
+            name -> profileOption.readScenario(scenarioDirectory.resolve(name)),
+            protocols,
+            measures,
+            seeds)
         .printTable(jobCount, spec.commandLine().getOut());
   }
 }

@@ -2,8 +2,8 @@ package org.guardmesh.cli;
 
 import java.nio.file.Path;
 import org.guardmesh.lab.scenario.Scenario;
-import org.guardmesh.lab.scenario.ScenarioReader;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -22,8 +22,10 @@ final class ScenarioOptions {
   @Option(names = "--seed", paramLabel = "N", description = "Replaces the scenario's seed.")
   private @Nullable Long seed;
 
+  @Mixin private ProfileOption profileOption;
+
   Scenario readScenario() {
-    Scenario scenario = ScenarioReader.readScenario(scenarioFile);
+    Scenario scenario = profileOption.readScenario(scenarioFile);
     return seed == null ? scenario : scenario.withSeed(seed);
   }
 

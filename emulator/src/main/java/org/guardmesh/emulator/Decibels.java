@@ -15,7 +15,7 @@ final class Decibels {
 
   static {
     for (int index = 0; index < TABLE_SIZE; index++) {
-      MANTISSAS_DB[index] = (float) (10 * StrictMath.log10(1 + (index + 0.5) / TABLE_SIZE));
+      MANTISSAS_DB[index] = (float) (10 * StrictMath.log10(1 + (double) index / TABLE_SIZE));
       POWER_BITS[index] =
           Float.floatToRawIntBits((float) StrictMath.pow(2, (double) index / TABLE_SIZE));
     }
@@ -25,9 +25,18 @@ final class Decibels {
 
   /** Converts a positive power {@code ratio}, or milliwatts to dBm. */
   static float fromRatio(float ratio) {
-    int bits = Float.floatToRawIntBits(ratio);
-    return ((bits >> MANTISSA_BITS) - EXPONENT_BIAS) * OCTAVE_DB
-        + MANTISSAS_DB[(bits >> (MANTISSA_BITS - TABLE_BITS)) & (TABLE_SIZE - 1)];
+    return fromFloatBits(Float.floatToRawIntBits(ratio));
+  }
+
+  /** Converts the greater of 1 and a non-negative {@code ratio}. */
+  static float fromRatioAtLeastOne(float ratio) {
+    return fromFloatBits(Math.max(Float.floatToRawIntBits(ratio), EXPONENT_BIAS << MANTISSA_BITS));
+  }
+
+  private static float fromFloatBits(int bits) {
+    int steps = (bits + (1 << (MANTISSA_BITS - TABLE_BITS - 1))) >> (MANTISSA_BITS - TABLE_BITS);
+    return ((steps >> TABLE_BITS) - EXPONENT_BIAS) * OCTAVE_DB
+        + MANTISSAS_DB[steps & (TABLE_SIZE - 1)];
   }
 
   /** Converts {@code decibels}, between -370 and 370, to a power ratio, or dBm to milliwatts. */

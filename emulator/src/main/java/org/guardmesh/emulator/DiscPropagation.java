@@ -24,6 +24,7 @@ final class DiscPropagation extends Topology {
   private final Reachability reachability;
   private final PairModel pairs;
   private final Candidates[] candidates;
+  private final double squaredFloorFactor;
 
   DiscPropagation(
       Venue venue,
@@ -36,6 +37,8 @@ final class DiscPropagation extends Topology {
     this.venue = venue;
     this.radio = radio;
     this.reachability = reachability;
+    squaredFloorFactor =
+        StrictMath.pow(10, radio.levelLossDb() / (5 * FieldParameters.DEFAULTS.exponent()));
     pairs = new PairModel(radio, seed);
     candidates = new Candidates[venue.stations().size()];
     Arrays.fill(candidates, NO_CANDIDATES);
@@ -59,7 +62,7 @@ final class DiscPropagation extends Topology {
     int count = 0;
     for (int i = 0; i < stations.length; i++) {
       int receiver = stations[i];
-      double squareM = getSquaredDistance(sender, receiver);
+      double squareM = getSquaredPathLength(sender, receiver);
       if (squareM > senseRangeM * senseRangeM
           || !reachability.isPowered(receiver)
           || isWallBetween(near, sender, receiver)) {
@@ -89,16 +92,26 @@ final class DiscPropagation extends Topology {
 
   @Override
   boolean isTwoWay(int first, int second) {
-    return getSquaredDistance(first, second) <= radio.rangeM() * radio.rangeM()
+    return getSquaredPathLength(first, second) <= radio.rangeM() * radio.rangeM()
         && !isWallBetween(getCurrentCandidates(first), first, second)
         && !pairs.isDirectionLost(first, second)
         && !pairs.isDirectionLost(second, first);
   }
 
+  private double getSquaredPathLength(int first, int second) {
+    int floorCount = countFloors(first, second);
+    double squareM = getSquaredDistance(first, second);
+    for (int floor = 0; floor < floorCount; floor++) {
+      squareM = Math.max(squareM, 1) * squaredFloorFactor;
+    }
+    return squareM;
+  }
+
   private boolean isWallBetween(Candidates near, int first, int second) {
     for (Wall wall : near.walls()) {
-      if (wall.isCrossedBy(
-          mobility.xM[first], mobility.yM[first], mobility.xM[second], mobility.yM[second])) {
+      if (wall.isOnLevels(mobility.levels[first], mobility.levels[second])
+          && wall.isCrossedBy(
+              mobility.xM[first], mobility.yM[first], mobility.xM[second], mobility.yM[second])) {
         return true;
       }
     }

@@ -1,28 +1,39 @@
 package org.guardmesh.emulator;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /** The field profile's physical layer: detection and decoding follow from each receiver's SINR. */
 final class FieldChannel implements Channel {
   private static final float DETECTION_SINR_DB = 4;
-  private static final double MAX_SIGNAL_ERROR_DB = 3;
+
+  /** The total power that makes the channel busy even if no single frame is detectable. */
+  private static final float ENERGY_DETECTION_MW = Decibels.toRatio(-62);
+
+  /** Fewer undetectable frames than this cannot add up to {@link #ENERGY_DETECTION_MW}. */
+  private static final int ENERGY_DETECTION_FRAME_COUNT = 100;
 
   private final FieldPropagation propagation;
-  private final Interference interference;
   private final Reachability reachability;
   private final Transceiver<?>[] transceivers;
   private final SplittableRandom random;
-  private final boolean hasSignals;
+  private final SignalMeters meters;
 
   /** Each sender's current or last frame. */
   private final Transmission[] frames;
 
-  /** The power of the frame that each radio is receiving. */
-  private final float[] powersDbm;
+  /** For each sender, its frame's reception from the detection to the end. */
+  private final @Nullable FrameReception[] receptions;
 
-  /** The fixed error of each radio's signal strength readings. */
-  private final double[] signalErrorsDb;
+  private final List<Transmission> airborneFrames = new ArrayList<>();
+
+  /** The distance between two senders beyond which neither affects the other's frames. */
+  private final double maxSenderDistanceM;
 
   FieldChannel(
       FieldParameters radio,
@@ -34,12 +45,10 @@ final class FieldChannel implements Channel {
     this.reachability = reachability;
     this.transceivers = transceivers;
     this.random = random;
-    interference = new Interference(radio, propagation);
-    hasSignals = radio.signals();
+    meters = new SignalMeters(radio, transceivers.length, random);
     frames = new Transmission[transceivers.length];
-    powersDbm = new float[transceivers.length];
-    signalErrorsDb =
-        random.doubles(transceivers.length, -MAX_SIGNAL_ERROR_DB, MAX_SIGNAL_ERROR_DB).toArray();
+    receptions = new FrameReception[transceivers.length];
+    maxSenderDistanceM = radio.computeInterferenceRangeM() + radio.computeSenseRangeM();
   }
 
   @Override
@@ -48,80 +57,116 @@ final class FieldChannel implements Channel {
     ErrorTable errors = ErrorTable.findTable(rateMbps, frameBits);
     frames[sender] =
         propagation.createTransmission(sender, radio.transmitStartUs, radio.transmitEndUs, errors);
-    interference.addFrame(frames[sender]);
+    airborneFrames.add(frames[sender]);
+    for (Transmission other : airborneFrames) {
+      FrameReception reception = receptions[other.sender()];
+      if (reception != null && canInterfere(other, sender, radio.transmitStartUs)) {
+        reception.addInterferer(frames[sender], propagation);
+      }
+    }
   }
 
   /** Of frames that start together, only the strongest can have the SINR for a detection. */
   @Override
   public void detectFrame(int sender, long timeUs) {
-    Transmission frame = frames[sender];
-    LinkTable receivers = transceivers[sender].links;
-    receivers.count = 0;
     propagation.advanceTo(timeUs);
-    interference.selectFrames(frame, timeUs, timeUs + 1);
-    for (int station : propagation.getCandidates(sender)) {
-      float powerDbm = propagation.getPowerDbm(frame, station, FieldParameters.DETECTION_DBM);
-      if (powerDbm < FieldParameters.DETECTION_DBM || !reachability.isPowered(station)) {
-        continue;
-      }
-      Transceiver<?> radio = transceivers[station];
-      radio.addMeshBusy(frame.startUs(), frame.endUs(), timeUs);
-      if (radio.receivingFrom == Transceiver.NONE
-          && radio.transmitEndUs <= frame.startUs()
-          && powerDbm - interference.measureTotalDbm(station) >= DETECTION_SINR_DB) {
-        radio.receivingFrom = sender;
-        powersDbm[station] = powerDbm;
-        if (receivers.count == receivers.stations.length) {
-          receivers.stations = Arrays.copyOf(receivers.stations, 2 * receivers.count + 1);
-        }
-        receivers.stations[receivers.count++] = station;
+    FrameReception reception = senseFrame(frames[sender], timeUs);
+    receptions[sender] = reception;
+    for (Transmission other : airborneFrames) {
+      if (canInterfere(other, sender, timeUs)) {
+        reception.addInterferer(other, propagation);
       }
     }
-    if (interference.canReachEnergyThreshold()) {
-      detectEnergy(frame, timeUs);
+    for (int index = 0; index < reception.stations.length; index++) {
+      if (reception.getMinSinrDb(index) >= DETECTION_SINR_DB) {
+        transceivers[reception.stations[index]].receivingFrom = sender;
+      }
+    }
+    if (airborneFrames.size() >= ENERGY_DETECTION_FRAME_COUNT) {
+      detectEnergy(frames[sender], timeUs);
     }
   }
 
   @Override
   public void endFrame(int sender, Receptions decoders) {
-    Transmission frame = frames[sender];
-    LinkTable receivers = transceivers[sender].links;
-    propagation.advanceTo(frame.endUs() + Timing.DETECTION_US);
-    interference.selectFrames(frame, frame.startUs() + Timing.PREAMBLE_US, frame.endUs());
-    for (int i = 0; i < receivers.count; i++) {
-      int station = receivers.stations[i];
+    FrameReception reception = Objects.requireNonNull(receptions[sender]);
+    receptions[sender] = null;
+    airborneFrames.removeIf(frame -> frame.sender() == sender);
+    for (int index = 0; index < reception.stations.length; index++) {
+      int station = reception.stations[index];
       Transceiver<?> radio = transceivers[station];
       if (radio.receivingFrom == sender) {
         radio.receivingFrom = Transceiver.NONE;
-        if (!reachability.isCut(sender, station) && isDecoded(frame, station)) {
-          decoders.add(station, readSignalDbm(station));
+        double hazard = reception.computeHazard(index);
+        if ((hazard == 0 || random.nextExponential() > hazard)
+            && !reachability.isCut(sender, station)) {
+          decoders.add(station, meters.readSignalDbm(station, reception.powersDbm[index]));
         } else {
-          radio.deferUntil(frame.endUs() + Timing.EIFS_US);
+          radio.deferUntil(reception.frame.endUs() + Timing.EIFS_US);
         }
       }
     }
   }
 
+  /** Makes the channel busy wherever the frame is detectable, and returns the idle radios there. */
+  private FrameReception senseFrame(Transmission frame, long timeUs) {
+    int[] candidates = propagation.getCandidates(frame.sender());
+    ReceivedPowers powers =
+        propagation.findPowers(frame, candidates, FieldParameters.DETECTION_DBM);
+    int[] stations = new int[powers.count];
+    float[] powersDbm = new float[powers.count];
+    int idleCount = 0;
+    for (int i = 0; i < powers.count; i++) {
+      int station = candidates[powers.indexes[i]];
+      Transceiver<?> radio = transceivers[station];
+      if (reachability.isPowered(station)) {
+        radio.addMeshBusy(frame.startUs(), frame.endUs(), timeUs);
+        if (radio.receivingFrom == Transceiver.NONE && radio.transmitEndUs <= frame.startUs()) {
+          stations[idleCount] = station;
+          powersDbm[idleCount++] = powers.powersDbm[i];
+        }
+      }
+    }
+    return new FrameReception(
+        frame, Arrays.copyOf(stations, idleCount), Arrays.copyOf(powersDbm, idleCount));
+  }
+
+  /** Returns whether {@code other} lasts beyond {@code timeUs}, near enough to {@code sender}. */
+  private boolean canInterfere(Transmission other, int sender, long timeUs) {
+    return other.sender() != sender
+        && other.endUs() > timeUs
+        && propagation.getSquaredDistance(sender, other.sender())
+            < maxSenderDistanceM * maxSenderDistanceM;
+  }
+
+  /** Keeps each radio near a new frame busy until the total power falls under the threshold. */
   private void detectEnergy(Transmission frame, long timeUs) {
-    for (int station : propagation.getCandidates(frame.sender())) {
-      if (reachability.isPowered(station)
-          && transceivers[station].meshBusyUntilUs < frame.endUs()) {
-        long endUs = interference.findEnergyEndUs(frame, station);
-        if (endUs > timeUs) {
-          transceivers[station].addMeshBusy(frame.startUs(), endUs, timeUs);
+    List<Transmission> nearFrames =
+        airborneFrames.stream()
+            .filter(other -> other.equals(frame) || canInterfere(other, frame.sender(), timeUs))
+            .sorted(Comparator.comparingLong(Transmission::endUs).reversed())
+            .toList();
+    if (nearFrames.size() < ENERGY_DETECTION_FRAME_COUNT) {
+      return;
+    }
+    int[] stations =
+        Arrays.stream(propagation.getCandidates(frame.sender()))
+            .filter(
+                station ->
+                    reachability.isPowered(station)
+                        && transceivers[station].meshBusyUntilUs < frame.endUs())
+            .toArray();
+    float[] totalsMw = new float[stations.length];
+    for (Transmission other : nearFrames) {
+      ReceivedPowers powers =
+          propagation.findPowers(other, stations, FieldParameters.SENSITIVITY_DBM);
+      for (int i = 0; i < powers.count; i++) {
+        int index = powers.indexes[i];
+        totalsMw[index] += Decibels.toRatio(powers.powersDbm[i]);
+        if (totalsMw[index] >= ENERGY_DETECTION_MW) {
+          transceivers[stations[index]].addMeshBusy(frame.startUs(), other.endUs(), timeUs);
         }
       }
     }
-  }
-
-  private boolean isDecoded(Transmission frame, int station) {
-    double hazard = interference.computeHazard(frame, station, powersDbm[station]);
-    return hazard == 0 || random.nextExponential() > hazard;
-  }
-
-  private int readSignalDbm(int station) {
-    return hasSignals
-        ? (int) Math.round(powersDbm[station] + signalErrorsDb[station])
-        : Receptions.NO_SIGNAL;
   }
 }

@@ -14,6 +14,7 @@ public record FieldParameters(
     double txPowerDbm,
     double exponent,
     double wallLossDb,
+    double levelLossDb,
     double shadowSigmaDb,
     double shadowCorrelationS,
     double nakagamiM,
@@ -22,7 +23,8 @@ public record FieldParameters(
     boolean signals)
     implements RadioProfile {
   public static final FieldParameters DEFAULTS =
-      new FieldParameters(13.606, 3.5, 20, 5, 2, 2, 24, Network.MAX_STATIONS, true);
+      new FieldParameters(
+          13.606, 3.5, 20, DEFAULT_LEVEL_LOSS_DB, 5, 2, 2, 24, Network.MAX_STATIONS, true);
 
   /** The mean received power from which a pair counts as linked in the connected components. */
   public static final double LINK_DBM = -76;
@@ -43,13 +45,22 @@ public record FieldParameters(
     return txPowerDbm - LOSS_AT_1_M_DB - 10 * exponent * StrictMath.log10(Math.max(distanceM, 1));
   }
 
+  double computeObstacleLossDb(int wallCount, int floorCount) {
+    return wallLossDb * wallCount + levelLossDb * floorCount;
+  }
+
+  @Override
+  public double computeSenseRangeM() {
+    return computeRangeM(DETECTION_DBM);
+  }
+
   @Override
   public double computeInterferenceRangeM() {
     return computeRangeM(SENSITIVITY_DBM);
   }
 
   /** Returns the distance beyond which frames are taken never to arrive with {@code powerDbm}. */
-  double computeRangeM(double powerDbm) {
+  private double computeRangeM(double powerDbm) {
     double marginDb =
         StrictMath.hypot(RANGE_MARGIN_SIGMAS * shadowSigmaDb, new Fading(nakagamiM).getMaxGainDb());
     return StrictMath.pow(10, (computeMeanPowerDbm(1) + marginDb - powerDbm) / (10 * exponent));

@@ -1,6 +1,7 @@
 package org.guardmesh.emulator;
 
 import java.util.Arrays;
+import java.util.SplittableRandom;
 
 /**
  * The received power of the field profile. It is a pure function of the frame, the receiver and the
@@ -18,21 +19,26 @@ final class FieldPropagation extends Topology {
   private final WallIndex walls;
   private final float powerAt1MDbm;
   private final float halfExponent;
-  private final float wallLossDb;
+  private final ReceivedPowers powers;
+
+  /** A random odd number for each station. A product with it is a multiply-shift hash. */
+  private final long[] keys;
+
   private final int[][] candidates;
   private final long[] candidatesRebuildUs;
 
   FieldPropagation(Venue venue, FieldParameters radio, Mobility mobility, long seed, long startUs) {
-    super(venue, mobility, radio.computeRangeM(FieldParameters.DETECTION_DBM), MARGIN_M, startUs);
+    super(venue, mobility, radio.computeSenseRangeM(), MARGIN_M, startUs);
     this.venue = venue;
     this.radio = radio;
     this.seed = seed;
-    shadowing = new Shadowing(radio.shadowSigmaDb(), radio.shadowCorrelationS(), ~seed);
+    shadowing = new Shadowing(radio.shadowSigmaDb(), radio.shadowCorrelationS());
     fading = new Fading(radio.nakagamiM());
-    walls = new WallIndex(venue.walls(), mobility.xM, mobility.yM);
+    walls = new WallIndex(venue.walls(), mobility);
     powerAt1MDbm = (float) radio.computeMeanPowerDbm(1);
     halfExponent = (float) (radio.exponent() / 2);
-    wallLossDb = (float) radio.wallLossDb();
+    keys = new SplittableRandom(seed).longs(venue.stations().size()).map(key -> key | 1).toArray();
+    powers = new ReceivedPowers(keys.length);
     candidates = new int[venue.stations().size()][0];
     candidatesRebuildUs = new long[candidates.length];
     Arrays.fill(candidatesRebuildUs, Long.MIN_VALUE);
@@ -44,16 +50,23 @@ final class FieldPropagation extends Topology {
     return new Transmission(sender, startUs, endUs, errors, shadowing.getStep(startUs), fadingKey);
   }
 
-  /** Returns a frame's power at {@code receiver}. A result under {@code minDbm} is a bound only. */
-  float getPowerDbm(Transmission frame, int receiver, float minDbm) {
-    int sender = frame.sender();
-    float squareM = (float) getSquaredDistance(sender, receiver);
-    float powerDbm =
-        powerAt1MDbm
-            - (squareM > 1 ? halfExponent * Decibels.fromRatio(squareM) : 0)
-            + shadowing.getGainDb(sender, receiver, frame.shadowStep())
-            + fading.getGainDb(Distributions.hash(frame.fadingKey() + receiver));
-    return powerDbm < minDbm ? powerDbm : powerDbm - getObstacleLossDb(sender, receiver);
+  /**
+   * Returns the entries of {@code stations} that {@code frame} reaches with at least {@code
+   * minDbm}. The next call overwrites the result.
+   */
+  ReceivedPowers findPowers(Transmission frame, int[] stations, float minDbm) {
+    int openCount = findOpenPathPowers(frame, stations, minDbm);
+    int count = 0;
+    for (int i = 0; i < openCount; i++) {
+      int index = powers.indexes[i];
+      float powerDbm =
+          powers.powersDbm[i] - (float) getObstacleLossDb(frame.sender(), stations[index]);
+      powers.indexes[count] = index;
+      powers.powersDbm[count] = powerDbm;
+      count += countIfAtLeast(powerDbm, minDbm);
+    }
+    powers.count = count;
+    return powers;
   }
 
   @Override
@@ -74,10 +87,42 @@ final class FieldPropagation extends Topology {
 
   @Override
   void onPositionsChanged() {
-    walls.updateSides();
+    walls.updateMasks();
   }
 
-  private float getObstacleLossDb(int first, int second) {
-    return wallLossDb * walls.countWalls(first, second);
+  /** This is the emulator's innermost loop. */
+  private int findOpenPathPowers(Transmission frame, int[] stations, float minDbm) {
+    double[] xM = mobility.xM;
+    double[] yM = mobility.yM;
+    double[] zM = mobility.zM;
+    double senderXM = xM[frame.sender()];
+    double senderYM = yM[frame.sender()];
+    double senderZM = zM[frame.sender()];
+    long senderKey = keys[frame.sender()];
+    int count = 0;
+    for (int index = 0; index < stations.length; index++) {
+      int station = stations[index];
+      double dx = xM[station] - senderXM;
+      double dy = yM[station] - senderYM;
+      double dz = zM[station] - senderZM;
+      float powerDbm =
+          powerAt1MDbm
+              - halfExponent * Decibels.fromRatioAtLeastOne((float) (dx * dx + dy * dy + dz * dz))
+              + shadowing.getGainDb(senderKey * keys[station], frame.shadowStep())
+              + fading.getGainDb(frame.fadingKey() * keys[station]);
+      powers.indexes[count] = index;
+      powers.powersDbm[count] = powerDbm;
+      count += countIfAtLeast(powerDbm, minDbm);
+    }
+    return count;
+  }
+
+  /** Returns 1 or 0 without a branch, which the processor could not predict. */
+  private static int countIfAtLeast(float value, float min) {
+    return ~Float.floatToRawIntBits(value - min) >>> (Integer.SIZE - 1);
+  }
+
+  private double getObstacleLossDb(int first, int second) {
+    return radio.computeObstacleLossDb(walls.countWalls(first, second), countFloors(first, second));
   }
 }

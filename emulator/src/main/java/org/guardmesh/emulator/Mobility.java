@@ -29,6 +29,8 @@ final class Mobility {
 
   final double[] xM;
   final double[] yM;
+  final double[] zM;
+  final int[] levels;
 
   private final Patrol patrol;
   private final Leg[] postLegs;
@@ -45,6 +47,8 @@ final class Mobility {
     patrol = venue.patrol();
     xM = new double[count];
     yM = new double[count];
+    zM = venue.stations().stream().mapToDouble(station -> station.elevation().zM()).toArray();
+    levels = venue.stations().stream().mapToInt(station -> station.elevation().level()).toArray();
     postLegs = new Leg[count];
     patrolLegs = new Leg[count];
     patrolRandoms = new SplittableRandom[count];

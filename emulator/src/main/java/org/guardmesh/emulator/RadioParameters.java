@@ -11,6 +11,8 @@ package org.guardmesh.emulator;
  * @param shadowMs the mean duration of a pair's blocked state
  * @param shadowShare the share of time for which a pair is blocked
  * @param oneWayShare the share of pairs that decode in one direction only
+ * @param levelLossDb each level between two radios lengthens their distance by the factor that has
+ *     this loss on the field profile
  * @param signals whether stations can read their queue lengths and channel busy time
  */
 public record RadioParameters(
@@ -21,10 +23,11 @@ public record RadioParameters(
     double shadowMs,
     double shadowShare,
     double oneWayShare,
+    double levelLossDb,
     boolean signals)
     implements RadioProfile {
   public static final RadioParameters DEFAULTS =
-      new RadioParameters(25, 25, 0.02, 0.5, 200, 0.02, 0.02, true);
+      new RadioParameters(25, 25, 0.02, 0.5, 200, 0.02, 0.02, DEFAULT_LEVEL_LOSS_DB, true);
 
   private static final double BASE_LOSS_RANGE_SHARE = 0.7;
 
@@ -35,7 +38,12 @@ public record RadioParameters(
   }
 
   @Override
-  public double computeInterferenceRangeM() {
+  public double computeSenseRangeM() {
     return Math.max(rangeM, senseRangeM);
+  }
+
+  @Override
+  public double computeInterferenceRangeM() {
+    return computeSenseRangeM();
   }
 }

@@ -2,6 +2,12 @@ package org.guardmesh.emulator;
 
 /** A radio model with its parameters. */
 public sealed interface RadioProfile permits RadioParameters, FieldParameters {
+  /** An assumption for a concrete floor at 5 GHz. */
+  double DEFAULT_LEVEL_LOSS_DB = 13;
+
+  /** Returns the loss between adjacent levels. */
+  double levelLossDb();
+
   /** Returns whether stations can read their interface signals. */
   boolean signals();
 
@@ -14,6 +20,9 @@ public sealed interface RadioProfile permits RadioParameters, FieldParameters {
   default int maxStations() {
     return Network.MAX_STATIONS;
   }
+
+  /** Returns the distance up to which a frame can be sensed or decoded. */
+  double computeSenseRangeM();
 
   /** Returns the distance up to which a frame has any effect. */
   double computeInterferenceRangeM();

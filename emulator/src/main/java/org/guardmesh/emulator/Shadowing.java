@@ -1,13 +1,12 @@
 package org.guardmesh.emulator;
 
-import java.util.Arrays;
 import java.util.SplittableRandom;
 
 /**
- * Each pair's Gauss-Markov shadowing, as a pure function of the seed, the pair and the time.
+ * Each pair's Gauss-Markov shadowing, as a pure function of the pair and the time.
  *
  * <p>A sum of independent Gauss-Markov processes with one correlation time is such a process too.
- * Each pair therefore reads one precomputed circular trace at four offsets that its hash selects.
+ * Each pair therefore reads one precomputed circular trace at two offsets that its hash selects.
  * That needs no state, so both directions of a pair and all replicas of a network agree. The
  * process advances 100 times in each correlation time, and repeats after 655 of them.
  */
@@ -18,16 +17,13 @@ final class Shadowing {
   /** The standard deviation of {@link #TRACE}. */
   private static final int TRACE_SIGMA = 4096;
 
-  private static final double MAX_VARIANCE_ERROR = 0.005;
   private static final short[] TRACE = createTrace();
 
-  private final long seed;
   private final float scaleDb;
   private final double stepsPerUs;
 
-  Shadowing(double sigmaDb, double correlationS, long seed) {
-    this.seed = seed;
-    scaleDb = (float) (sigmaDb / (2 * TRACE_SIGMA));
+  Shadowing(double sigmaDb, double correlationS) {
+    scaleDb = (float) (sigmaDb / (Math.sqrt(2) * TRACE_SIGMA));
     stepsPerUs = STEPS_PER_CORRELATION_TIME / (correlationS * 1e6);
   }
 
@@ -35,48 +31,56 @@ final class Shadowing {
     return (int) (long) Math.floor(timeUs * stepsPerUs);
   }
 
-  /** Returns a pair's gain at a {@code step} that {@link #getStep} returned. */
-  float getGainDb(int first, int second, int step) {
-    long offsets = Distributions.hashPair(seed, first, second);
-    // The alternating signs cancel the sample mean and skewness of the trace.
+  /** Returns the gain at {@code step} of the pair that the high bits of {@code pairHash} select. */
+  float getGainDb(long pairHash, int step) {
+    // The difference cancels the sample mean and skewness of the trace.
     return scaleDb
-        * (TRACE[(char) (offsets + step)]
-            - TRACE[(char) ((offsets >>> 16) + step)]
-            + TRACE[(char) ((offsets >>> 32) + step)]
-            - TRACE[(char) ((offsets >>> 48) + step)]);
+        * (TRACE[(char) ((pairHash >>> 48) + step)] - TRACE[(char) ((pairHash >>> 32) + step)]);
   }
 
-  /** Draws traces until one has the variance of the process. Scaling would bias the short lags. */
+  /**
+   * Sums sinusoids with the spectrum of the process and random phases, which gives its exact
+   * autocorrelation. That of a filtered random sequence of this length is up to 0.1 off.
+   */
   private static short[] createTrace() {
     SplittableRandom random = new SplittableRandom(1);
-    double[] values;
-    do {
-      values = drawCircularTrace(random);
-    } while (Math.abs(computeVariance(values) - 1) > MAX_VARIANCE_ERROR);
+    double correlation = StrictMath.exp(-1.0 / STEPS_PER_CORRELATION_TIME);
+    double square = correlation * correlation;
+    double[] real = new double[TRACE_LENGTH];
+    double[] imaginary = new double[TRACE_LENGTH];
+    for (int frequency = 1; frequency < TRACE_LENGTH / 2; frequency++) {
+      double cosine = StrictMath.cos(2 * Math.PI * frequency / TRACE_LENGTH);
+      double density = (1 - square) / (1 + square - 2 * correlation * cosine);
+      double amplitude = 2 * TRACE_SIGMA * Math.sqrt(density / TRACE_LENGTH);
+      double phase = 2 * Math.PI * random.nextDouble();
+      int index = Integer.reverse(frequency) >>> Character.SIZE;
+      real[index] = amplitude * StrictMath.cos(phase);
+      imaginary[index] = amplitude * StrictMath.sin(phase);
+    }
+    applyInverseFft(real, imaginary);
     short[] trace = new short[TRACE_LENGTH];
     for (int index = 0; index < TRACE_LENGTH; index++) {
-      trace[index] = (short) Math.round(values[index] * TRACE_SIGMA);
+      trace[index] = (short) Math.round(real[index]);
     }
     return trace;
   }
 
-  /** Filters the same innovations twice, so that the trace's start continues from its end. */
-  private static double[] drawCircularTrace(SplittableRandom random) {
-    double correlation = StrictMath.exp(-1.0 / STEPS_PER_CORRELATION_TIME);
-    double innovationSigma = Math.sqrt(1 - correlation * correlation);
-    double[] innovations = new double[TRACE_LENGTH];
-    Arrays.setAll(innovations, index -> innovationSigma * random.nextGaussian());
-    double[] values = new double[TRACE_LENGTH];
-    double value = 0;
-    for (int index = 0; index < 2 * TRACE_LENGTH; index++) {
-      value = correlation * value + innovations[index % TRACE_LENGTH];
-      values[index % TRACE_LENGTH] = value;
+  /** Transforms, in place, a spectrum that is in bit-reversed order. */
+  private static void applyInverseFft(double[] real, double[] imaginary) {
+    for (int half = 1; half < real.length; half *= 2) {
+      for (int offset = 0; offset < half; offset++) {
+        double cosine = StrictMath.cos(Math.PI * offset / half);
+        double sine = StrictMath.sin(Math.PI * offset / half);
+        for (int low = offset; low < real.length; low += 2 * half) {
+          int high = low + half;
+          double rotatedReal = real[high] * cosine - imaginary[high] * sine;
+          double rotatedImaginary = real[high] * sine + imaginary[high] * cosine;
+          real[high] = real[low] - rotatedReal;
+          imaginary[high] = imaginary[low] - rotatedImaginary;
+          real[low] += rotatedReal;
+          imaginary[low] += rotatedImaginary;
+        }
+      }
     }
-    return values;
-  }
-
-  private static double computeVariance(double[] values) {
-    double mean = Arrays.stream(values).sum() / values.length;
-    return Arrays.stream(values).map(value -> value * value).sum() / values.length - mean * mean;
   }
 }

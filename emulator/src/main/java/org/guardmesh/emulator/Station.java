@@ -1,7 +1,7 @@
 package org.guardmesh.emulator;
 
 /** One device as the network sees it. Its index in {@link Venue#stations} is its address. */
-public record Station(Kind kind, Point post, boolean hasRadio) {
+public record Station(Kind kind, Point post, Elevation elevation, boolean hasRadio) {
   /** Determines a station's interfaces other than the radio, and whether it patrols. */
   public enum Kind {
     /** Patrols, and has an uplink to the relays. */
@@ -10,6 +10,10 @@ public record Station(Kind kind, Point post, boolean hasRadio) {
     SCREEN,
     /** Is on the LAN, and terminates the guards' uplinks. */
     RELAY
+  }
+
+  public Station(Kind kind, Point post, boolean hasRadio) {
+    this(kind, post, Elevation.GROUND, hasRadio);
   }
 
   public boolean isWired() {

@@ -80,6 +80,11 @@ abstract class Topology {
   final double getSquaredDistance(int first, int second) {
     double dx = mobility.xM[first] - mobility.xM[second];
     double dy = mobility.yM[first] - mobility.yM[second];
-    return dx * dx + dy * dy;
+    double dz = mobility.zM[first] - mobility.zM[second];
+    return dx * dx + dy * dy + dz * dz;
+  }
+
+  final int countFloors(int first, int second) {
+    return Math.abs(mobility.levels[first] - mobility.levels[second]);
   }
 }

@@ -1,7 +1,22 @@
 package org.guardmesh.emulator;
 
-/** A line segment that blocks radio signals but not movement. */
-public record Wall(double x1M, double y1M, double x2M, double y2M) {
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A line segment that attenuates radio signals but does not block movement.
+ *
+ * @param level the level on which it stands, or null if it spans all
+ */
+public record Wall(double x1M, double y1M, double x2M, double y2M, @Nullable Integer level) {
+  public Wall(double x1M, double y1M, double x2M, double y2M) {
+    this(x1M, y1M, x2M, y2M, null);
+  }
+
+  /** Returns whether the wall stands on level {@code first}, {@code second} or one between them. */
+  boolean isOnLevels(int first, int second) {
+    return level == null || (level >= Math.min(first, second) && level <= Math.max(first, second));
+  }
+
   /** Returns whether the segment from (ax, ay) to (bx, by) crosses this wall. */
   boolean isCrossedBy(double ax, double ay, double bx, double by) {
     return isLeft(x1M, y1M, x2M, y2M, ax, ay) != isLeft(x1M, y1M, x2M, y2M, bx, by)

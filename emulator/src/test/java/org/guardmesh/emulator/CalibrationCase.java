@@ -11,7 +11,8 @@ import java.util.SplittableRandom;
 
 /** Runs one of the ns-3 calibration experiments on the model. */
 final class CalibrationCase {
-  private static final RadioParameters LOSSLESS = new RadioParameters(35, 35, 0, 0, 0, 0, 0, true);
+  private static final RadioParameters LOSSLESS =
+      new RadioParameters(35, 35, 0, 0, 0, 0, 0, 13, true);
   private static final double SPACING_M = 30;
   private static final long WARMUP_US = 2_000_000;
   private static final long DRAIN_US = 2_000_000;

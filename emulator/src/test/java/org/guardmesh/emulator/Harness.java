@@ -5,7 +5,8 @@ import java.util.List;
 
 /** A powered network that records its deliveries. Payloads are their send times. */
 final class Harness {
-  record Delivery(long timeUs, LinkType linkType, int sender, int receiver, long sentUs) {}
+  record Delivery(
+      long timeUs, LinkType linkType, int sender, int receiver, long sentUs, int signalDbm) {}
 
   final Network<Long> network;
   final List<Delivery> deliveries = new ArrayList<>();
@@ -54,7 +55,13 @@ final class Harness {
     int count = receptions.getCount();
     for (int i = 0; i < count; i++) {
       deliveries.add(
-          new Delivery(network.getTimeUs(), linkType, sender, receptions.getStation(i), sentUs));
+          new Delivery(
+              network.getTimeUs(),
+              linkType,
+              sender,
+              receptions.getStation(i),
+              sentUs,
+              receptions.getSignalDbm(i)));
     }
   }
 }

@@ -104,7 +104,8 @@ class InfrastructureTest {
     harness.send(GUARD, LinkType.LAN, Network.BROADCAST, SIZE_BYTES);
     harness.advanceBy(1000);
     assertThat(harness.deliveries)
-        .containsExactly(new Harness.Delivery(208, LinkType.LAN, RELAY, SCREEN, 0));
+        .containsExactly(
+            new Harness.Delivery(208, LinkType.LAN, RELAY, SCREEN, 0, Receptions.NO_SIGNAL));
   }
 
   @Test

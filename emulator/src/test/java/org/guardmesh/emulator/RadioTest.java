@@ -23,7 +23,7 @@ class RadioTest {
   void lossRisesLinearlyFromSeventyPercentOfTheRange() {
     Harness harness =
         new Harness(
-            new RadioParameters(25, 25, 0.02, 0.5, 0, 0, 0, true),
+            new RadioParameters(25, 25, 0.02, 0.5, 0, 0, 0, 13, true),
             List.of(
                 createGuard(0, 0),
                 createGuard(17, 0),
@@ -59,7 +59,7 @@ class RadioTest {
   void sensedFrameCollidesEvenIfItCannotBeDecoded() {
     Harness harness =
         new Harness(
-            new RadioParameters(25, 40, 0, 0, 0, 0, 0, true),
+            new RadioParameters(25, 40, 0, 0, 0, 0, 0, 13, true),
             List.of(createGuard(0, 0), createGuard(20, 0), createGuard(55, 0)));
     assertThat(harness.findHearers(2)).isEmpty();
     harness.broadcast(0);
@@ -85,7 +85,7 @@ class RadioTest {
 
   @Test
   void shadowingHasItsShareAndDurationInBothDirectionsAcrossMovement() {
-    RadioParameters radio = new RadioParameters(25, 25, 0, 0, 200, 0.2, 0, true);
+    RadioParameters radio = new RadioParameters(25, 25, 0, 0, 200, 0.2, 0, 13, true);
     Harness harness =
         new Harness(
             new Venue(
@@ -115,7 +115,7 @@ class RadioTest {
     int count = 100;
     Harness harness =
         new Harness(
-            new RadioParameters(25, 25, 0, 0, 0, 0, 0.2, true), createGuardLine(count, 0.1));
+            new RadioParameters(25, 25, 0, 0, 0, 0, 0.2, 13, true), createGuardLine(count, 0.1));
     List<List<Integer>> hearers = IntStream.range(0, count).mapToObj(harness::findHearers).toList();
     int[] pairsByDirectionCount = new int[3];
     for (int first = 0; first < count; first++) {
@@ -187,7 +187,7 @@ class RadioTest {
   @Test
   void signalsCanBeWithheld() {
     Harness harness =
-        new Harness(new RadioParameters(25, 25, 0, 0, 0, 0, 0, false), createGuardLine(1, 0));
+        new Harness(new RadioParameters(25, 25, 0, 0, 0, 0, 0, 13, false), createGuardLine(1, 0));
     assertThat(harness.network.getChannelBusyUs(0)).isEqualTo(Network.UNAVAILABLE);
     assertThat(harness.network.getQueueLength(0, AccessCategory.VO)).isEqualTo(Network.UNAVAILABLE);
   }

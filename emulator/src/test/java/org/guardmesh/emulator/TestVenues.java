@@ -5,13 +5,22 @@ import java.util.stream.IntStream;
 
 /** Builds small venues for the tests. */
 final class TestVenues {
-  static final RadioParameters LOSSLESS = new RadioParameters(25, 25, 0, 0, 0, 0, 0, true);
+  static final RadioParameters LOSSLESS = new RadioParameters(25, 25, 0, 0, 0, 0, 0, 13, true);
 
   private TestVenues() {}
 
   static FieldParameters createField(double shadowSigmaDb, double correlationS, double nakagamiM) {
     return new FieldParameters(
-        13.606, 3.5, 20, shadowSigmaDb, correlationS, nakagamiM, 24, Network.MAX_STATIONS, true);
+        13.606,
+        3.5,
+        20,
+        13,
+        shadowSigmaDb,
+        correlationS,
+        nakagamiM,
+        24,
+        Network.MAX_STATIONS,
+        true);
   }
 
   static Station createGuard(double xM, double yM) {

@@ -16,6 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.guardmesh.lab.scenario.Profile;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a range of seeds in parallel, and reports them in seed order. */
@@ -31,6 +32,7 @@ public final class ChaosCampaign {
   private record PendingRun(long seed, Future<ChaosRun> result) {}
 
   private final Map<Long, Thread> threadsBySeed = new ConcurrentHashMap<>();
+  private final Profile profile;
   private final int threadCount;
   private final @Nullable Path outputDirectory;
   private final PrintWriter output;
@@ -39,7 +41,9 @@ public final class ChaosCampaign {
   private int failedCount;
 
   /** Creates a campaign that keeps each seed's files in {@code outputDirectory}, if present. */
-  public ChaosCampaign(int threadCount, @Nullable Path outputDirectory, PrintWriter output) {
+  public ChaosCampaign(
+      Profile profile, int threadCount, @Nullable Path outputDirectory, PrintWriter output) {
+    this.profile = profile;
     this.threadCount = threadCount;
     this.outputDirectory = outputDirectory;
     this.output = output;
@@ -76,7 +80,7 @@ public final class ChaosCampaign {
     threadsBySeed.put(seed, Thread.currentThread());
     try {
       return ChaosRun.execute(
-          seed, outputDirectory == null ? null : outputDirectory.resolve("seed-" + seed));
+          seed, profile, outputDirectory == null ? null : outputDirectory.resolve("seed-" + seed));
     } finally {
       threadsBySeed.remove(seed);
     }
@@ -101,8 +105,11 @@ public final class ChaosCampaign {
     if (!run.failures().isEmpty()) {
       failedCount++;
       run.failures().forEach(failure -> output.println("seed " + run.seed() + ": " + failure));
-      output.println(
-          "  replay: ./guardmesh chaos --seed " + run.seed() + " --seeds 1 --output out/chaos");
+      output.printf(
+          Locale.ROOT,
+          "  replay: ./guardmesh chaos --seed %d --seeds 1 --profile %s --output out/chaos%n",
+          run.seed(),
+          profile.name().toLowerCase(Locale.ROOT));
     }
     if (++finishedCount % PROGRESS_INTERVAL_SEEDS == 0 || finishedCount == seedCount) {
       output.println(finishedCount + " of " + seedCount + " seeds run, " + failedCount + " failed");

@@ -19,6 +19,7 @@ import org.guardmesh.lab.history.HistoryEvent;
 import org.guardmesh.lab.history.HistorySink;
 import org.guardmesh.lab.history.HistoryWriter;
 import org.guardmesh.lab.scenario.Action;
+import org.guardmesh.lab.scenario.Profile;
 import org.guardmesh.lab.scenario.Scenario;
 import org.guardmesh.lab.scenario.ScenarioWriter;
 import org.guardmesh.lab.sim.Simulation;
@@ -36,8 +37,9 @@ public record ChaosRun(long seed, List<String> failures, Map<String, Long> total
    *
    * @param outputDirectory receives the scenario and the history, if present
    */
-  public static ChaosRun execute(long seed, @Nullable Path outputDirectory) throws IOException {
-    Scenario scenario = ChaosScenarios.generateScenario(seed);
+  public static ChaosRun execute(long seed, Profile profile, @Nullable Path outputDirectory)
+      throws IOException {
+    Scenario scenario = ChaosScenarios.generateScenario(seed, profile);
     if (outputDirectory == null) {
       return simulate(scenario, event -> {});
     }

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.guardmesh.lab.scenario.Action;
+import org.guardmesh.lab.scenario.Profile;
 import org.guardmesh.lab.scenario.Scenario;
 import org.guardmesh.lab.scenario.Seeds;
 
@@ -21,9 +22,9 @@ public final class ChaosScenarios {
 
   private ChaosScenarios() {}
 
-  public static Scenario generateScenario(long seed) {
+  public static Scenario generateScenario(long seed, Profile profile) {
     SplittableRandom random = Seeds.createRandom(seed, Seeds.Stream.CHAOS);
-    ChaosVenue venue = ChaosVenue.generate(random.split());
+    ChaosVenue venue = ChaosVenue.generate(random.split(), profile);
     Sampler sampler = new Sampler(random.split());
     ChaosWorkload workload = new ChaosWorkload(sampler, venue);
     List<Action> requests = workload.generateActions();

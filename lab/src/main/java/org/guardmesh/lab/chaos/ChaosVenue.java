@@ -9,20 +9,23 @@ import java.util.SplittableRandom;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.emulator.Cell;
 import org.guardmesh.emulator.DeadZone;
+import org.guardmesh.emulator.FieldParameters;
 import org.guardmesh.emulator.Patrol;
 import org.guardmesh.emulator.Point;
 import org.guardmesh.emulator.RadioParameters;
+import org.guardmesh.emulator.RadioProfile;
 import org.guardmesh.emulator.Wall;
 import org.guardmesh.lab.scenario.CellParameters;
 import org.guardmesh.lab.scenario.Device;
 import org.guardmesh.lab.scenario.DeviceIds;
+import org.guardmesh.lab.scenario.Profile;
 import org.guardmesh.lab.venue.VenueBuilder;
 
 /** A random multi-hop venue of 20 to 300 devices, and the ways to choose devices from it. */
 record ChaosVenue(
     List<Device> devices,
     List<Wall> walls,
-    RadioParameters radio,
+    RadioProfile radio,
     Patrol patrol,
     List<Cell> cells,
     List<DeadZone> deadZones) {
@@ -40,7 +43,7 @@ record ChaosVenue(
     ISLAND
   }
 
-  static ChaosVenue generate(SplittableRandom random) {
+  static ChaosVenue generate(SplittableRandom random, Profile profile) {
     Sampler sampler = new Sampler(random);
     Shape shape = sampler.drawItem(List.of(Shape.values()));
     boolean hasCells = sampler.drawBoolean(shape == Shape.ISLAND ? 0.9 : 0.5);
@@ -93,8 +96,9 @@ record ChaosVenue(
         sampler.drawBoolean(0.2)
             ? Patrol.NONE
             : new Patrol(sampler.drawUniform(0.5, 2), sampler.drawInt(1, 6));
-    return new ChaosVenue(
-        devices, builder.getWalls(), drawRadio(sampler), patrol, cells, deadZones);
+    RadioProfile radio =
+        profile == Profile.FIELD ? drawFieldRadio(sampler) : drawIdealRadio(sampler);
+    return new ChaosVenue(devices, builder.getWalls(), radio, patrol, cells, deadZones);
   }
 
   /** Returns the parameters of a cell that works, is choked, or drops everything. */
@@ -166,7 +170,23 @@ record ChaosVenue(
     }
   }
 
-  private static RadioParameters drawRadio(Sampler sampler) {
+  private static FieldParameters drawFieldRadio(Sampler sampler) {
+    FieldParameters defaults = FieldParameters.DEFAULTS;
+    return new FieldParameters(
+        // With 6 dB more, pairs are linked up to the ideal profile's 25 m.
+        defaults.txPowerDbm() + (sampler.drawBoolean(0.5) ? 6 : 0),
+        defaults.exponent(),
+        sampler.drawBoolean(0.2) ? 6 : defaults.wallLossDb(),
+        defaults.levelLossDb(),
+        sampler.drawBoolean(0.2) ? sampler.drawInt(0, 6) : defaults.shadowSigmaDb(),
+        sampler.drawBoolean(0.2) ? 0.5 : defaults.shadowCorrelationS(),
+        sampler.drawBoolean(0.2) ? 1 : defaults.nakagamiM(),
+        sampler.drawBoolean(0.2) ? sampler.drawItem(List.of(6, 12)) : defaults.broadcastMbps(),
+        defaults.maxStations(),
+        !sampler.drawBoolean(0.25));
+  }
+
+  private static RadioParameters drawIdealRadio(Sampler sampler) {
     RadioParameters defaults = RadioParameters.DEFAULTS;
     return new RadioParameters(
         defaults.rangeM(),
@@ -176,6 +196,7 @@ record ChaosVenue(
         defaults.shadowMs(),
         sampler.drawBoolean(0.2) ? sampler.drawUniform(0.03, 0.1) : defaults.shadowShare(),
         sampler.drawBoolean(0.2) ? 0.2 : defaults.oneWayShare(),
+        defaults.levelLossDb(),
         !sampler.drawBoolean(0.25));
   }
 }

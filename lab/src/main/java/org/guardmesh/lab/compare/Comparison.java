@@ -1,7 +1,6 @@
 package org.guardmesh.lab.compare;
 
 import java.io.PrintWriter;
-import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -11,17 +10,23 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 import org.guardmesh.lab.compare.Experiment.Measure;
 import org.guardmesh.lab.report.Figures;
+import org.guardmesh.lab.scenario.Scenario;
 
 /**
  * Runs the same simulations for several protocols, and prints one Markdown table.
  *
+ * @param scenarioLoader returns the scenario of a file name
  * @param protocols names with optional settings, one for each row
  * @param seeds with several, a cell shows the range of their values
  */
 public record Comparison(
-    Path scenarioDirectory, List<String> protocols, List<Measure> measures, List<Long> seeds) {
+    Function<String, Scenario> scenarioLoader,
+    List<String> protocols,
+    List<Measure> measures,
+    List<Long> seeds) {
 
   /** Runs up to {@code jobCount} simulations at once, and prints each row when it is complete. */
   public void printTable(int jobCount, PrintWriter out) {
@@ -30,7 +35,7 @@ public record Comparison(
             .map(
                 protocol ->
                     seeds.stream()
-                        .map(seed -> new Experiment(scenarioDirectory, protocol, seed))
+                        .map(seed -> new Experiment(scenarioLoader, protocol, seed))
                         .toList())
             .toList();
     List<String> columns = measures.stream().flatMap(measure -> measure.columns.stream()).toList();

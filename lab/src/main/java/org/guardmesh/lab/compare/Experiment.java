@@ -1,6 +1,5 @@
 package org.guardmesh.lab.compare;
 
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.guardmesh.core.api.Protocol;
 import org.guardmesh.core.platform.Role;
@@ -22,7 +22,6 @@ import org.guardmesh.lab.scenario.Device;
 import org.guardmesh.lab.scenario.DeviceIds;
 import org.guardmesh.lab.scenario.Limit;
 import org.guardmesh.lab.scenario.Scenario;
-import org.guardmesh.lab.scenario.ScenarioReader;
 import org.guardmesh.lab.sim.Simulation;
 
 /** The measurements of the comparison, for one protocol and one seed. */
@@ -32,7 +31,7 @@ public final class Experiment {
 
   private static final int ALERT_COUNT = 20;
 
-  private final Path scenarioDirectory;
+  private final Function<String, Scenario> scenarioLoader;
   private final Protocol.Factory factory;
   private final long seed;
 
@@ -59,8 +58,8 @@ public final class Experiment {
     }
   }
 
-  Experiment(Path scenarioDirectory, String protocol, long seed) {
-    this.scenarioDirectory = scenarioDirectory;
+  Experiment(Function<String, Scenario> scenarioLoader, String protocol, long seed) {
+    this.scenarioLoader = scenarioLoader;
     this.factory = Protocols.getFactory(protocol);
     this.seed = seed;
   }
@@ -153,7 +152,7 @@ public final class Experiment {
   }
 
   private Scenario readScenario(String name) {
-    return ScenarioReader.readScenario(scenarioDirectory.resolve(name + ".yaml")).withSeed(seed);
+    return scenarioLoader.apply(name + ".yaml").withSeed(seed);
   }
 
   /** Returns {@code venue} with other {@code events} and {@code require} limits. */

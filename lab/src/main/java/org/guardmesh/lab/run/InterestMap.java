@@ -17,7 +17,10 @@ final class InterestMap {
   /** What one host needs of a datagram. */
   enum Interest {
     NONE,
-    /** The frame's size and time: it contends with senders that the host's radios sense. */
+    /**
+     * The frame's size and time: it interferes at the host's radios, or defers senders that they
+     * sense.
+     */
     AIRTIME,
     /** The whole datagram, at once: a device of the host may receive or sense it. */
     PAYLOAD
@@ -30,7 +33,8 @@ final class InterestMap {
 
   private final Network<?> network;
   private final Placement placement;
-  private final double rangeM;
+  private final double payloadRangeM;
+  private final double airtimeRangeM;
   private final int[] radios;
   private final Interest[] lanInterests;
   private final Interest[] uplinkInterests;
@@ -43,7 +47,8 @@ final class InterestMap {
   InterestMap(Venue venue, Network<?> network, Placement placement, int hostCount) {
     this.network = network;
     this.placement = placement;
-    rangeM = venue.radio().computeInterferenceRangeM();
+    payloadRangeM = venue.radio().computeSenseRangeM();
+    airtimeRangeM = Math.max(2 * payloadRangeM, venue.radio().computeInterferenceRangeM());
     List<Station> stations = venue.stations();
     radios = IntStream.range(0, stations.size()).filter(i -> stations.get(i).hasRadio()).toArray();
     lanInterests = new Interest[hostCount];
@@ -85,8 +90,8 @@ final class InterestMap {
       if (interests[hostIndex] != Interest.PAYLOAD) {
         Point position = network.getPosition(station);
         double distanceM = origin.getDistanceM(position.xM(), position.yM()) - MARGIN_M;
-        if (distanceM <= 2 * rangeM) {
-          interests[hostIndex] = distanceM <= rangeM ? Interest.PAYLOAD : Interest.AIRTIME;
+        if (distanceM <= airtimeRangeM) {
+          interests[hostIndex] = distanceM <= payloadRangeM ? Interest.PAYLOAD : Interest.AIRTIME;
         }
       }
     }

@@ -7,6 +7,9 @@ import org.guardmesh.core.crypto.Member;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.Position;
 import org.guardmesh.core.platform.Role;
+import org.guardmesh.emulator.Elevation;
+import org.guardmesh.emulator.Point;
+import org.guardmesh.emulator.Station;
 
 /** One row of a scenario's device file. */
 public record Device(
@@ -15,8 +18,21 @@ public record Device(
     Role role,
     double xM,
     double yM,
+    Elevation elevation,
     boolean hasRadio,
     List<String> talkgroups) {
+  /** Creates a device on the ground level. */
+  public Device(
+      int id,
+      String name,
+      Role role,
+      double xM,
+      double yM,
+      boolean hasRadio,
+      List<String> talkgroups) {
+    this(id, name, role, xM, yM, Elevation.GROUND, hasRadio, talkgroups);
+  }
+
   /** Returns whether the device runs a scripted client, as guards and screens do. */
   public boolean hasClient() {
     return role != Role.RELAY;
@@ -34,6 +50,10 @@ public record Device(
       media.add(Medium.RADIO);
     }
     return media;
+  }
+
+  public Station toStation() {
+    return new Station(Station.Kind.valueOf(role.name()), new Point(xM, yM), elevation, hasRadio);
   }
 
   public Member toMember() {

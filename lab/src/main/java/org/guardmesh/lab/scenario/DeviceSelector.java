@@ -110,7 +110,11 @@ final class DeviceSelector {
         matches
             .filter(device -> !device.equals(origin))
             .sorted(
-                Comparator.comparingDouble(each -> each.getDistanceM(center.get(0), center.get(1))))
+                Comparator.comparingDouble(
+                    each ->
+                        StrictMath.hypot(
+                            each.getDistanceM(center.get(0), center.get(1)),
+                            origin == null ? 0 : each.elevation().zM() - origin.elevation().zM())))
             .limit(count)
             .sorted(Comparator.comparingInt(Device::id))
             .toList();

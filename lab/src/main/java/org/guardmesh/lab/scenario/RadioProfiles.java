@@ -55,6 +55,7 @@ final class RadioProfiles {
         radio.getDouble("shadow_ms", 1, 3_600_000, defaults.shadowMs()),
         radio.getDouble("shadow_share", 0, 0.99, defaults.shadowShare()),
         radio.getDouble("one_way_share", 0, 1, defaults.oneWayShare()),
+        parseLevelLossDb(radio),
         radio.getBoolean("signals", defaults.signals()));
   }
 
@@ -73,12 +74,17 @@ final class RadioProfiles {
         radio.getDouble("tx_power_dbm", -30, 40, defaults.txPowerDbm()),
         radio.getDouble("exponent", 1.5, 8, defaults.exponent()),
         radio.getDouble("wall_loss_db", 0, 1000, defaults.wallLossDb()),
+        parseLevelLossDb(radio),
         radio.getDouble("shadow_sigma_db", 0, 20, defaults.shadowSigmaDb()),
         radio.getDouble("shadow_correlation_s", 0.001, 1e6, defaults.shadowCorrelationS()),
         nakagamiM,
         broadcastMbps,
         radio.getInt("max_stations", 1, Network.MAX_STATIONS, defaults.maxStations()),
         radio.getBoolean("signals", defaults.signals()));
+  }
+
+  private static double parseLevelLossDb(YamlMapping radio) {
+    return radio.getDouble("level_loss_db", 0, 1000, RadioProfile.DEFAULT_LEVEL_LOSS_DB);
   }
 
   private static void rejectKeys(YamlMapping radio, List<String> keys, String message) {

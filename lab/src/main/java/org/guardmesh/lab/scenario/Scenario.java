@@ -8,7 +8,6 @@ import org.guardmesh.emulator.Cell;
 import org.guardmesh.emulator.DeadZone;
 import org.guardmesh.emulator.FieldParameters;
 import org.guardmesh.emulator.Patrol;
-import org.guardmesh.emulator.Point;
 import org.guardmesh.emulator.RadioProfile;
 import org.guardmesh.emulator.Station;
 import org.guardmesh.emulator.Venue;
@@ -80,15 +79,7 @@ public record Scenario(
 
   /** Returns the emulator's view of the scenario. */
   public Venue createVenue() {
-    List<Station> stations =
-        devices.stream()
-            .map(
-                device ->
-                    new Station(
-                        Station.Kind.valueOf(device.role().name()),
-                        new Point(device.xM(), device.yM()),
-                        device.hasRadio()))
-            .toList();
+    List<Station> stations = devices.stream().map(Device::toStation).toList();
     return new Venue(stations, walls, radio, patrol, cells, deadZones);
   }
 

@@ -16,8 +16,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.guardmesh.emulator.Elevation;
 import org.guardmesh.emulator.Wall;
 
 /**
@@ -78,11 +80,25 @@ public final class ScenarioWriter {
     writeCsv(
         directory.resolve(DEVICES_FILE_NAME),
         VenueFiles.DEVICE_COLUMNS,
+        devices.stream().allMatch(device -> device.elevation().equals(Elevation.GROUND))
+            ? List.of()
+            : List.of(LevelColumns.LEVEL, LevelColumns.HEIGHT),
         devices.stream().map(ScenarioWriter::formatDevice));
     writeCsv(
         directory.resolve(WALLS_FILE_NAME),
         VenueFiles.WALL_COLUMNS,
-        walls.stream().map(wall -> List.of(wall.x1M(), wall.y1M(), wall.x2M(), wall.y2M())));
+        walls.stream().allMatch(wall -> wall.level() == null)
+            ? List.of()
+            : List.of(LevelColumns.LEVEL),
+        walls.stream()
+            .map(
+                wall ->
+                    List.of(
+                        wall.x1M(),
+                        wall.y1M(),
+                        wall.x2M(),
+                        wall.y2M(),
+                        Objects.toString(wall.level(), ""))));
   }
 
   /** Returns a value in YAML's flow style, which keeps each event on one line. */
@@ -113,17 +129,23 @@ public final class ScenarioWriter {
         device.xM(),
         device.yM(),
         device.hasRadio(),
-        String.join(" ", device.talkgroups()));
+        String.join(" ", device.talkgroups()),
+        device.elevation().level(),
+        device.elevation().zM());
   }
 
-  private static void writeCsv(Path file, List<String> columns, Stream<List<?>> rows)
+  /** Writes the leading cells of each row, one for each column. */
+  private static void writeCsv(
+      Path file, List<String> requiredColumns, List<String> optionalColumns, Stream<List<?>> rows)
       throws IOException {
+    List<String> columns =
+        Stream.concat(requiredColumns.stream(), optionalColumns.stream()).toList();
     try (SequenceWriter writer =
         new CsvMapper()
             .writer()
             .with(CsvGenerator.Feature.STRICT_CHECK_FOR_QUOTING)
             .writeValues(Files.newBufferedWriter(file))) {
-      writer.write(columns).writeAll(rows.toList());
+      writer.write(columns).writeAll(rows.map(row -> row.subList(0, columns.size())).toList());
     }
   }
 }

@@ -2,7 +2,9 @@ package org.guardmesh.lab.scenario;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.guardmesh.core.crypto.Member;
+import org.guardmesh.emulator.Elevation;
 import org.guardmesh.emulator.Wall;
 import org.guardmesh.node.enrollment.RosterFile;
 import org.guardmesh.node.input.CsvTable;
@@ -10,22 +12,28 @@ import org.guardmesh.node.input.Fields;
 import org.guardmesh.node.input.InputException;
 
 /** Reads a scenario's device file and wall file. */
-final class VenueFiles {
+public final class VenueFiles {
   static final double MAX_COORDINATE_M = RosterFile.MAX_COORDINATE_M;
   static final List<String> DEVICE_COLUMNS = RosterFile.COLUMNS;
   static final List<String> WALL_COLUMNS = List.of("x1_m", "y1_m", "x2_m", "y2_m");
 
   private VenueFiles() {}
 
-  static List<Device> readDevices(Path file) {
-    List<Device> devices = RosterFile.read(file).stream().map(VenueFiles::toDevice).toList();
+  public static List<Device> readDevices(Path file) {
+    List<RosterFile.Row> rows = RosterFile.read(file);
+    List<Elevation> elevations =
+        LevelColumns.parseElevations(CsvTable.readRows(file, DEVICE_COLUMNS));
+    List<Device> devices =
+        IntStream.range(0, rows.size())
+            .mapToObj(index -> toDevice(rows.get(index), elevations.get(index)))
+            .toList();
     if (devices.stream().noneMatch(Device::hasClient)) {
       throw new InputException(file + ": expected at least one guard or screen");
     }
     return devices;
   }
 
-  static List<Wall> readWalls(Path file) {
+  public static List<Wall> readWalls(Path file) {
     return CsvTable.readRows(file, WALL_COLUMNS).stream()
         .map(
             row ->
@@ -33,7 +41,8 @@ final class VenueFiles {
                     getCoordinate(row, "x1_m"),
                     getCoordinate(row, "y1_m"),
                     getCoordinate(row, "x2_m"),
-                    getCoordinate(row, "y2_m")))
+                    getCoordinate(row, "y2_m"),
+                    row.has(LevelColumns.LEVEL) ? LevelColumns.parseLevel(row) : null))
         .toList();
   }
 
@@ -41,7 +50,7 @@ final class VenueFiles {
     return fields.getDouble(name, -MAX_COORDINATE_M, MAX_COORDINATE_M);
   }
 
-  private static Device toDevice(RosterFile.Row row) {
+  private static Device toDevice(RosterFile.Row row, Elevation elevation) {
     Member member = row.member();
     return new Device(
         member.id(),
@@ -49,6 +58,7 @@ final class VenueFiles {
         member.role(),
         member.post().xM(),
         member.post().yM(),
+        elevation,
         row.hasRadio(),
         member.talkgroups());
   }

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
 import org.guardmesh.lab.scenario.Action;
+import org.guardmesh.lab.scenario.Profile;
 import org.guardmesh.lab.scenario.Scenario;
 import org.guardmesh.lab.scenario.ScenarioReader;
 import org.guardmesh.lab.scenario.ScenarioWriter;
@@ -21,7 +22,8 @@ class ChaosTest {
   void fixedSeedsBreakNoPromise() throws IOException, InterruptedException {
     StringWriter output = new StringWriter();
 
-    boolean isPassed = new ChaosCampaign(2, null, new PrintWriter(output)).runSeeds(1, 16);
+    boolean isPassed =
+        new ChaosCampaign(Profile.IDEAL, 2, null, new PrintWriter(output)).runSeeds(1, 16);
 
     assertThat(isPassed).as(output.toString()).isTrue();
     assertThat(output.toString())
@@ -32,7 +34,7 @@ class ChaosTest {
   void generatedScenariosAreValidAndReadBackEqual(@TempDir Path directory) throws IOException {
     Set<Class<?>> actionTypes = new HashSet<>();
     for (long seed = 1; seed <= 200; seed++) {
-      Scenario scenario = ChaosScenarios.generateScenario(seed);
+      Scenario scenario = ChaosScenarios.generateScenario(seed, Profile.values()[(int) seed % 2]);
       scenario.events().forEach(action -> actionTypes.add(action.getClass()));
 
       assertThat(scenario.devices()).hasSizeBetween(20, 300);

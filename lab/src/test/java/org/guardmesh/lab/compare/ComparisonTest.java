@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.guardmesh.lab.compare.Experiment.Measure;
+import org.guardmesh.lab.scenario.ScenarioReader;
 import org.guardmesh.node.input.InputException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,7 +28,11 @@ class ComparisonTest {
 
   private String printTable(Measure... measures) {
     StringWriter table = new StringWriter();
-    new Comparison(directory, List.of("flood"), List.of(measures), List.of(1L, 2L))
+    new Comparison(
+            name -> ScenarioReader.readScenario(directory.resolve(name)),
+            List.of("flood"),
+            List.of(measures),
+            List.of(1L, 2L))
         .printTable(2, new PrintWriter(table));
     return table.toString();
   }

@@ -32,22 +32,22 @@ class NetworkReplicaTest {
   @ParameterizedTest
   @CsvSource({
     // Light load, heavy load, and saturation, with broadcasts and with unicasts.
-    "5, false, 25",
-    "40, false, 25",
-    "150, false, 25",
-    "40, false, 40",
-    "20, true, 25",
-    "100, true, 25"
+    "5, false, radio: {sense_range_m: 25}",
+    "40, false, radio: {sense_range_m: 25}",
+    "150, false, radio: {sense_range_m: 25}",
+    "40, false, radio: {sense_range_m: 40}",
+    "5, false, profile: field",
+    "40, false, profile: field",
+    "20, true, profile: field",
+    "20, true, radio: {sense_range_m: 25}",
+    "100, true, radio: {sense_range_m: 25}"
   })
-  void hostsDeliverAsMuchAsOneModel(int framesPerSecond, boolean isUnicast, int senseRangeM)
+  void hostsDeliverAsMuchAsOneModel(int framesPerSecond, boolean isUnicast, String radioYaml)
       throws IOException {
     Scenario scenario =
         new TestVenue()
             .addGuardGrid(20, 10, 8)
-            .parseScenario(
-                HEADER
-                    + "patrol: {speed_mps: 1, radius_m: 3}\n"
-                    + "radio: {sense_range_m: %d}\n".formatted(senseRangeM));
+            .parseScenario(HEADER + "patrol: {speed_mps: 1, radius_m: 3}\n" + radioYaml);
     List<Long> receptionCounts = new ArrayList<>();
     for (int hostCount : new int[] {1, 12}) {
       VirtualHosts hosts = new VirtualHosts(scenario, hostCount);

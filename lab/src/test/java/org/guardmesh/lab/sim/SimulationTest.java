@@ -17,6 +17,7 @@ import org.guardmesh.lab.chaos.ChaosScenarios;
 import org.guardmesh.lab.history.HistoryEvent;
 import org.guardmesh.lab.history.HistoryReader;
 import org.guardmesh.lab.history.HistoryWriter;
+import org.guardmesh.lab.scenario.Profile;
 import org.guardmesh.lab.scenario.Scenario;
 import org.guardmesh.lab.scenario.ScenarioReader;
 import org.guardmesh.lab.testing.TestRun;
@@ -24,7 +25,7 @@ import org.guardmesh.lab.testing.TestVenue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SimulationTest {
   private static final String CAMERA =
@@ -62,7 +63,7 @@ class SimulationTest {
 
   @Test
   void historyFileReadsBackEqual(@TempDir Path directory) throws IOException {
-    Scenario scenario = ChaosScenarios.generateScenario(3);
+    Scenario scenario = ChaosScenarios.generateScenario(3, Profile.IDEAL);
     List<HistoryEvent> written = new ArrayList<>();
     Path file = directory.resolve(HistoryWriter.FILE_NAME);
     try (HistoryWriter writer = new HistoryWriter(file)) {
@@ -178,12 +179,12 @@ class SimulationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 7})
-  void historyIsTheSameForAnyThreadCount(long seed) {
-    Scenario scenario = ChaosScenarios.generateScenario(seed);
+  @CsvSource({"1, IDEAL", "7, IDEAL", "7, FIELD"})
+  void historyIsTheSameForAnyThreadCount(long seed, Profile profile) {
+    Scenario scenario = ChaosScenarios.generateScenario(seed, profile);
 
-    assertThat(simulate(scenario, ProcessingDelay.DEFAULT, 2))
-        .isEqualTo(simulate(scenario, ProcessingDelay.DEFAULT, 1));
+    assertThat(simulate(scenario, ProcessingDelay.of(profile), 2))
+        .isEqualTo(simulate(scenario, ProcessingDelay.of(profile), 1));
   }
 
   @Test

@@ -1,0 +1,80 @@
+package org.guardmesh.lab.scenario;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.guardmesh.emulator.Elevation;
+import org.guardmesh.node.input.CsvTable;
+import org.guardmesh.node.input.Fields;
+
+/** A roster's optional {@code level} and {@code z_m} columns. Either one implies the other. */
+final class LevelColumns {
+  static final String LEVEL = "level";
+  static final String HEIGHT = "z_m";
+
+  private static final int MAX_LEVEL = 500;
+  private static final double STOREY_HEIGHT_M = 4;
+  private static final double MAX_HEIGHT_M = MAX_LEVEL * STOREY_HEIGHT_M;
+
+  /** Heights with smaller steps between them, such as the rows of a stand, are one level. */
+  private static final double MIN_STOREY_HEIGHT_M = 2.5;
+
+  private final boolean hasLevels;
+  private final Map<Double, Integer> levelsByHeightM = new TreeMap<>();
+
+  private LevelColumns(List<CsvTable.Row> rows) {
+    hasLevels = rows.stream().anyMatch(row -> row.has(LEVEL));
+    if (!hasLevels) {
+      rows.forEach(row -> levelsByHeightM.put(getHeightM(row), 0));
+      assignLevels();
+    }
+  }
+
+  static List<Elevation> parseElevations(List<CsvTable.Row> rows) {
+    LevelColumns columns = new LevelColumns(rows);
+    return rows.stream()
+        .map(row -> new Elevation(columns.getLevel(row), columns.getHeightM(row)))
+        .toList();
+  }
+
+  /** Returns the value of a row's {@code level} cell. */
+  static int parseLevel(Fields row) {
+    return row.getInt(LEVEL, -MAX_LEVEL, MAX_LEVEL);
+  }
+
+  private int getLevel(CsvTable.Row row) {
+    if (!hasLevels) {
+      return Objects.requireNonNull(levelsByHeightM.get(getHeightM(row)));
+    }
+    if (!row.has(LEVEL) && getHeightM(row) != 0) {
+      throw row.createError(
+          LEVEL, "the cell is empty, but z_m is not 0 and other rows have levels");
+    }
+    return row.has(LEVEL) ? parseLevel(row) : 0;
+  }
+
+  private double getHeightM(CsvTable.Row row) {
+    return row.getDouble(
+        HEIGHT,
+        -MAX_HEIGHT_M,
+        MAX_HEIGHT_M,
+        row.has(LEVEL) ? STOREY_HEIGHT_M * parseLevel(row) : 0);
+  }
+
+  /** Numbers the groups of heights in order, with 0 for that of the height nearest to 0. */
+  private void assignLevels() {
+    int level = 0;
+    double previousM = Double.NEGATIVE_INFINITY;
+    for (Map.Entry<Double, Integer> entry : levelsByHeightM.entrySet()) {
+      level += entry.getKey() - previousM >= MIN_STOREY_HEIGHT_M ? 1 : 0;
+      entry.setValue(level);
+      previousM = entry.getKey();
+    }
+    levelsByHeightM.keySet().stream()
+        .min(Comparator.comparingDouble(Math::abs))
+        .map(levelsByHeightM::get)
+        .ifPresent(ground -> levelsByHeightM.replaceAll((heightM, index) -> index - ground));
+  }
+}
