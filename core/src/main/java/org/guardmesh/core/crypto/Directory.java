@@ -91,6 +91,14 @@ public final class Directory {
     return assignments.isSuspended(deviceId);
   }
 
+  /** Refuses a request with the reason {@code invalid} unless {@code deviceId} is a guard. */
+  public void checkGuard(int deviceId) throws RefusedException {
+    Member member = roster.findMember(deviceId);
+    if (member == null || member.role() != Role.GUARD || roster.isRevoked(deviceId)) {
+      throw new RefusedException("invalid", "device " + deviceId + " is not an enrolled guard");
+    }
+  }
+
   /** Refuses a client's request with the reason {@code suspended} if its device is suspended. */
   public void checkNotSuspended(int deviceId) throws RefusedException {
     if (isSuspended(deviceId)) {

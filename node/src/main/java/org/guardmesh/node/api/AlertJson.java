@@ -2,6 +2,9 @@ package org.guardmesh.node.api;
 
 import java.util.List;
 import java.util.Map;
+import org.guardmesh.core.crypto.Directory;
+import org.guardmesh.core.crypto.Identity;
+import org.guardmesh.core.crypto.Member;
 import org.guardmesh.core.platform.Position;
 import org.guardmesh.core.service.alert.AlertApi;
 import org.jspecify.annotations.Nullable;
@@ -53,16 +56,21 @@ final class AlertJson {
   }
 
   static Map<String, @Nullable Object> formatPage(
-      List<AlertApi.Entry> entries, String cursor, boolean isCurrent) {
+      List<AlertApi.Entry> entries, String cursor, boolean isCurrent, Directory directory) {
     return Json.createObject(
-        "alerts", formatEntries(entries), "cursor", cursor, "current", isCurrent);
+        "alerts", formatEntries(entries, directory), "cursor", cursor, "current", isCurrent);
   }
 
-  static List<?> formatEntries(List<AlertApi.Entry> entries) {
-    return entries.stream().map(AlertJson::formatEntry).toList();
+  static List<?> formatEntries(List<AlertApi.Entry> entries, Directory directory) {
+    return entries.stream().map(entry -> formatEntry(entry, directory)).toList();
   }
 
-  private static Map<String, ?> formatEntry(AlertApi.Entry entry) {
+  private static Map<String, ?> formatEntry(AlertApi.Entry entry, Directory directory) {
+    Identity author =
+        entry.author() != null ? entry.author() : directory.getIdentity(entry.sender());
+    // A role is permanent, and outlasts a revocation. It is unknown only while the roster catches
+    // up.
+    Member sender = directory.getRoster().findMember(entry.sender());
     AlertApi.Draft content = entry.content();
     return Json.createObject(
         "cursor",
@@ -71,13 +79,27 @@ final class AlertJson {
         entry.id(),
         "sender",
         entry.sender(),
+        "sender_name",
+        author.name(),
+        "sender_zone",
+        author.zone(),
+        "sender_staff_id",
+        author.staffId(),
+        "sender_role",
+        sender == null ? null : sender.role(),
+        "guards",
+        entry.confirmers().entrySet().stream()
+            .map(guard -> RosterJson.formatHolder(guard.getKey(), guard.getValue()))
+            .toList(),
         "created_at_ms",
         entry.createdAtMs(),
+        "received_at_ms",
         entry.receivedAtMs(),
         "post",
         formatPoint(entry.post()),
         "late",
         entry.isLate(),
+        "durable",
         entry.isDurable(),
         "kind",
         content.kind(),

@@ -12,6 +12,7 @@ import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.core.api.session.AlertPage;
 import org.guardmesh.core.api.session.Pings;
 import org.guardmesh.core.api.session.Sessions;
+import org.guardmesh.core.crypto.Directory;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.core.service.staff.StaffService;
@@ -106,6 +107,10 @@ final class Operations {
     };
   }
 
+  Directory getDirectory() {
+    return mesh.getKeyring().getDirectory();
+  }
+
   @Nullable Operation findByName(String name) {
     return operationsByName.get(name);
   }
@@ -136,7 +141,7 @@ final class Operations {
   private Map<String, ?> readAlerts(Request request) throws ApiException {
     int limit = (int) request.getLong("limit", 1, MAX_ALERTS_PER_READ, MAX_ALERTS_PER_READ / 2);
     AlertPage page = AlertPage.read(mesh.getAlerts(), request.getString("cursor", ""), limit);
-    return AlertJson.formatPage(page.entries(), page.cursor(), page.isCurrent());
+    return AlertJson.formatPage(page.entries(), page.cursor(), page.isCurrent(), getDirectory());
   }
 
   private Map<String, ?> describeAlertStatus(String id) throws ApiException {
@@ -176,8 +181,7 @@ final class Operations {
 
   private Map<String, ?> signIn(Request request) throws ApiException, RefusedException {
     mesh.getStaff().signIn(request.getString("code"));
-    return RosterJson.formatIdentity(
-        mesh.getKeyring().getDirectory().getIdentity(mesh.getContext().getDeviceId()));
+    return RosterJson.formatIdentity(getDirectory().getIdentity(mesh.getContext().getDeviceId()));
   }
 
   private Map<String, ?> publishUpdate(Request request) throws ApiException, RefusedException {

@@ -8,6 +8,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import org.guardmesh.core.api.session.SessionListener;
+import org.guardmesh.core.crypto.Directory;
 import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.VoiceFrame;
@@ -21,10 +22,12 @@ final class SocketEvents implements SessionListener {
   private static final long MAX_MEDIA_BACKLOG_BYTES = 2 << 20;
 
   private final ConnectionHandler<?> handler;
+  private final Directory directory;
   private long writabilityChangeUs;
   private boolean hasUnflushedWrites;
 
-  SocketEvents(ConnectionHandler<?> handler) {
+  SocketEvents(ConnectionHandler<?> handler, Directory directory) {
+    this.directory = directory;
     this.handler = handler;
   }
 
@@ -72,14 +75,15 @@ final class SocketEvents implements SessionListener {
   @Override
   public void onAlerts(List<AlertApi.Entry> entries, String cursor, boolean isCurrent) {
     Map<String, @Nullable Object> event = Json.createObject("event", "alerts");
-    event.putAll(AlertJson.formatPage(entries, cursor, isCurrent));
+    event.putAll(AlertJson.formatPage(entries, cursor, isCurrent, directory));
     sendJson(event);
   }
 
   @Override
   public void onUrgentAlerts(List<AlertApi.Entry> entries) {
     sendJson(
-        Json.createObject("event", "urgent_alerts", "alerts", AlertJson.formatEntries(entries)));
+        Json.createObject(
+            "event", "urgent_alerts", "alerts", AlertJson.formatEntries(entries, directory)));
   }
 
   @Override

@@ -25,13 +25,14 @@ final class SocketHandler extends ConnectionHandler<WebSocketFrame> {
   /** A capture time further ahead than this is on the wrong clock, and not an estimation error. */
   private static final long MAX_CAPTURE_LEAD_US = 100_000;
 
-  private final SocketEvents events = new SocketEvents(this);
+  private final SocketEvents events;
   private final RateLimitedLog log = new RateLimitedLog();
   private final ClientSession session;
   private final Map<String, Operation> sessionOperations = new HashMap<>();
 
   SocketHandler(Connection connection, ApiServer.Services services) {
     super(WebSocketFrame.class, connection, services);
+    events = new SocketEvents(this, services.operations().getDirectory());
     session = services.sessions().open(events);
     add(
         "subscribe_alerts",

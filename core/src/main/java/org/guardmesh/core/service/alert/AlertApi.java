@@ -1,6 +1,8 @@
 package org.guardmesh.core.service.alert;
 
 import java.util.List;
+import java.util.Map;
+import org.guardmesh.core.crypto.Identity;
 import org.guardmesh.core.platform.Position;
 import org.guardmesh.core.platform.RefusedException;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +87,8 @@ public interface AlertApi {
    * @param receivedAtMs this device's wall clock when it got the record
    * @param isLate whether a record of the same sender that may be later was shown before this one
    * @param isDurable false if the record is only in memory, so that a restart can deliver it again
+   * @param author who held the sender when it made the record; null in a record of release 0.3.0
+   * @param confirmers in a {@link Kind#CONFIRMED} record, who held each device when it confirmed
    */
   record Entry(
       String cursor,
@@ -95,7 +99,34 @@ public interface AlertApi {
       Position post,
       Draft content,
       boolean isLate,
-      boolean isDurable) {}
+      boolean isDurable,
+      @Nullable Identity author,
+      Map<Integer, Identity> confirmers) {
+    /** Creates an entry that names nobody. */
+    public Entry(
+        String cursor,
+        String id,
+        int sender,
+        long createdAtMs,
+        long receivedAtMs,
+        Position post,
+        Draft content,
+        boolean isLate,
+        boolean isDurable) {
+      this(
+          cursor,
+          id,
+          sender,
+          createdAtMs,
+          receivedAtMs,
+          post,
+          content,
+          isLate,
+          isDurable,
+          null,
+          Map.of());
+    }
+  }
 
   /**
    * Open emergencies and orders. Their entries have an empty cursor.
@@ -108,8 +139,9 @@ public interface AlertApi {
    * Accepts a record, which is then never dropped, and returns its stable ID.
    *
    * @param ageMs how long the client has held the draft, which its creation time takes into account
-   * @throws RefusedException with the reason {@code invalid}, {@code too_large}, {@code forbidden},
-   *     {@code rate_limit} or {@code request_id_reused}
+   * @throws RefusedException with the reason {@code invalid}, {@code too_large}, {@code
+   *     unknown_talkgroup}, {@code suspended}, {@code forbidden}, {@code rate_limit} or {@code
+   *     request_id_reused}
    */
   String submitAlert(Draft draft, long ageMs) throws RefusedException;
 

@@ -20,7 +20,7 @@ final class AlertRecord {
   static final int HASH_BYTES = 16;
 
   /** Leaves room for the signature and the headers of any message that carries a record. */
-  private static final int MAX_PAYLOAD_BYTES = 1240;
+  private static final int MAX_PAYLOAD_BYTES = 1300;
 
   private final Signed signed;
   private final RecordId id;
@@ -137,7 +137,9 @@ final class AlertRecord {
         content.post(),
         content.draft(),
         isLate,
-        isDurable);
+        isDurable,
+        content.author(),
+        content.confirmers());
   }
 
   RecordBody decodeBody() {

@@ -1,6 +1,7 @@
 package org.guardmesh.core.service.alert;
 
 import java.util.List;
+import org.guardmesh.core.crypto.Directory;
 import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.platform.NodeContext;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** The alert logs of one node. docs/alerts.md describes how the parts keep the promises. */
 public final class AlertService implements AlertApi {
   private final NodeContext context;
+  private final Directory directory;
   private final AlertLog log;
   private final UrgentAlerts urgentAlerts;
   private final Replicator replicator;
@@ -35,6 +37,7 @@ public final class AlertService implements AlertApi {
       Storage storage,
       AlertApi.Listener listener) {
     this.context = context;
+    this.directory = keyring.getDirectory();
     Flooder flooder = routing.getFlooder();
     Router router = routing.getRouter();
     AlertLink link = new AlertLink(context, linkLayer);
@@ -96,9 +99,11 @@ public final class AlertService implements AlertApi {
   }
 
   @Override
-  public String submitAlert(Draft draft, long ageMs) throws RefusedException {
+  public String submitAlert(Draft submitted, long ageMs) throws RefusedException {
+    directory.checkNotSuspended(context.getDeviceId());
     Role role = context.getConfig().role();
-    RecordPolicy.checkDraft(role, context.getDeviceId(), draft);
+    RecordPolicy.checkDraft(role, context.getDeviceId(), submitted);
+    Draft draft = OrderSubject.resolveSubject(submitted, directory);
     if (role == Role.GUARD && draft.kind() == Kind.ACKNOWLEDGE) {
       return confirmations.confirm(draft.subject());
     }
@@ -114,12 +119,14 @@ public final class AlertService implements AlertApi {
 
   @Override
   public List<Entry> readAlerts(String cursor, int limit) {
-    return log.read(cursor, limit);
+    return isSuspended() ? List.of() : log.read(cursor, limit);
   }
 
   @Override
   public UrgentPage readUrgentAlerts(String cursor, long afterSerial, int limit) {
-    return urgentAlerts.read(cursor, afterSerial, limit);
+    return isSuspended()
+        ? new UrgentPage(List.of(), afterSerial)
+        : urgentAlerts.read(cursor, afterSerial, limit);
   }
 
   @Override
@@ -136,6 +143,11 @@ public final class AlertService implements AlertApi {
 
   @Override
   public boolean isCurrent() {
-    return replicator.isCurrent();
+    return !isSuspended() && replicator.isCurrent();
+  }
+
+  /** A suspended device still stores and forwards records, but shows its finder none. */
+  private boolean isSuspended() {
+    return directory.isSuspended(context.getDeviceId());
   }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.guardmesh.core.crypto.Identity;
 import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.NodeContext;
@@ -19,6 +20,8 @@ final class ConfirmationSender implements AlertLog.Observer {
   private static final long FIRST_RETRY_US = 4_000_000;
   private static final long MAX_RETRY_US = 16_000_000;
 
+  private record Pending(Identity author, Backoff retry) {}
+
   private final NodeContext context;
   private final Router router;
   private final PeerSelector peers;
@@ -27,7 +30,7 @@ final class ConfirmationSender implements AlertLog.Observer {
   private final AlertApi.Listener listener;
   private final ConfirmationCollector collector;
   private final Timer timer;
-  private final Map<RecordId, Backoff> pendingOrders = new LinkedHashMap<>();
+  private final Map<RecordId, Pending> pendingOrders = new LinkedHashMap<>();
 
   ConfirmationSender(
       NodeContext context,
@@ -54,8 +57,9 @@ final class ConfirmationSender implements AlertLog.Observer {
       throw new RefusedException(
           "forbidden", "a guard can acknowledge only an order, and has no order " + subject);
     }
-    if (addPending(order, context.getNowUs())) {
-      log.getWriter().append(new LogFrame.Confirmation(order));
+    Identity author = getHolder();
+    if (addPending(order, author, context.getNowUs())) {
+      log.getWriter().append(new LogFrame.Confirmation(order, author));
     }
     return ID_PREFIX + order;
   }
@@ -75,7 +79,8 @@ final class ConfirmationSender implements AlertLog.Observer {
   @Override
   public void onRestored(LogFrame frame) {
     if (frame instanceof LogFrame.Confirmation confirmation) {
-      addPending(confirmation.order(), context.getNowUs() + FIRST_RETRY_US);
+      Identity author = confirmation.author() != null ? confirmation.author() : getHolder();
+      addPending(confirmation.order(), author, context.getNowUs() + FIRST_RETRY_US);
     }
   }
 
@@ -93,20 +98,25 @@ final class ConfirmationSender implements AlertLog.Observer {
 
   @Override
   public void saveState(List<LogFrame> frames) {
-    pendingOrders.keySet().forEach(order -> frames.add(new LogFrame.Confirmation(order)));
+    pendingOrders.forEach(
+        (order, pending) -> frames.add(new LogFrame.Confirmation(order, pending.author())));
   }
 
   private boolean isPublished(RecordId order) {
     return collector.isPublished(order, context.getDeviceId());
   }
 
-  private boolean addPending(RecordId order, long dueUs) {
+  private Identity getHolder() {
+    return keyring.getDirectory().getIdentity(context.getDeviceId());
+  }
+
+  private boolean addPending(RecordId order, Identity author, long dueUs) {
     if (isPublished(order) || pendingOrders.containsKey(order)) {
       return false;
     }
     Backoff retry = new Backoff(FIRST_RETRY_US, MAX_RETRY_US);
     retry.setDueUs(dueUs);
-    pendingOrders.put(order, retry);
+    pendingOrders.put(order, new Pending(author, retry));
     timer.scheduleNoLaterThan(dueUs);
     return true;
   }
@@ -114,13 +124,17 @@ final class ConfirmationSender implements AlertLog.Observer {
   private void onTimer() {
     pendingOrders.keySet().removeIf(order -> !collector.isOrder(order));
     pendingOrders.forEach(
-        (order, retry) -> {
+        (order, pending) -> {
+          Backoff retry = pending.retry();
           if (retry.getDueUs() <= context.getNowUs()) {
             Integer screen = peers.selectScreen(retry.getAttemptCount());
             if (screen == null) {
               retry.resetAttempts();
             } else {
-              router.send(screen, TrafficClass.BULK, OrderConfirmation.sign(keyring, order));
+              router.send(
+                  screen,
+                  TrafficClass.BULK,
+                  OrderConfirmation.sign(keyring, order, pending.author()));
             }
             retry.onAttempt(context);
           }

@@ -2,6 +2,7 @@ package org.guardmesh.core.service.alert;
 
 import java.util.function.ObjIntConsumer;
 import java.util.zip.CRC32;
+import org.guardmesh.core.crypto.Identity;
 import org.guardmesh.core.wire.MalformedException;
 import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
@@ -68,14 +69,17 @@ sealed interface LogFrame {
     }
   }
 
-  /** This guard's confirmation of an order. */
-  record Confirmation(RecordId order) implements LogFrame {
+  /** This guard's confirmation of an order. Release 0.3.0 stored no {@code author}. */
+  record Confirmation(RecordId order, @Nullable Identity author) implements LogFrame {
     private static final int CODE = 4;
 
     @Override
     public void encodeBody(WireWriter writer) {
       writer.writeU8(CODE);
       order.encode(writer);
+      if (author != null) {
+        author.encode(writer);
+      }
     }
   }
 
@@ -130,7 +134,9 @@ sealed interface LogFrame {
           new Checkpoint(reader.readLong(), reader.readVarint(), reader.readVarint());
       case Progress.CODE ->
           new Progress(RecordId.decode(reader), reader.readVarint(RecordId.MAX_SEQUENCE));
-      case Confirmation.CODE -> new Confirmation(RecordId.decode(reader));
+      case Confirmation.CODE ->
+          new Confirmation(
+              RecordId.decode(reader), reader.getRemaining() == 0 ? null : Identity.decode(reader));
       default -> throw new MalformedException("unknown log frame " + code);
     };
   }

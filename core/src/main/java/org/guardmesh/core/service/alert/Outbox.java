@@ -2,7 +2,11 @@ package org.guardmesh.core.service.alert;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.guardmesh.core.crypto.Identity;
 import org.guardmesh.core.crypto.Keyring;
+import org.guardmesh.core.crypto.Member;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
@@ -101,8 +105,15 @@ final class Outbox implements AlertLog.Observer {
    * Queues a record that was created {@code ageMs} ago at this device's post, and returns its ID.
    */
   RecordId add(AlertApi.Draft draft, long ageMs) {
+    return add(draft, ageMs, Map.of());
+  }
+
+  /** Queues a record that also names the guards who confirmed an order. */
+  RecordId add(AlertApi.Draft draft, long ageMs, Map<Integer, Identity> confirmers) {
     long createdAtMs = context.getHost().getWallTimeMs() - ageMs;
-    return add(new RecordBody.Content(createdAtMs, context.getConfig().post(), draft));
+    Member device = Objects.requireNonNull(keyring.getRoster().findMember(context.getDeviceId()));
+    Identity author = keyring.getDirectory().getIdentity(device.id());
+    return add(new RecordBody.Content(createdAtMs, device.post(), draft, author, confirmers));
   }
 
   /** Queues a record and returns its ID. */

@@ -1,6 +1,9 @@
 package org.guardmesh.core.service.alert;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import org.guardmesh.core.crypto.Identity;
 import org.guardmesh.core.platform.Position;
 import org.guardmesh.core.service.alert.AlertApi.Draft;
 import org.guardmesh.core.service.alert.AlertApi.Kind;
@@ -8,6 +11,7 @@ import org.guardmesh.core.service.alert.AlertApi.ReportedPosition;
 import org.guardmesh.core.wire.MalformedException;
 import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /** What a record says. Clients see only {@link Content}. */
 sealed interface RecordBody {
@@ -47,11 +51,21 @@ sealed interface RecordBody {
     }
   }
 
-  /** A client's draft with the sender's wall clock and post. Its code is the kind's ordinal. */
-  record Content(long createdAtMs, Position post, Draft draft) implements RecordBody {
+  /**
+   * A client's draft with the sender's wall clock, post and holder. Its code is the kind's ordinal.
+   */
+  record Content(
+      long createdAtMs,
+      Position post,
+      Draft draft,
+      @Nullable Identity author,
+      Map<Integer, Identity> confirmers)
+      implements RecordBody {
     private static final int EMERGENCY_FLAG = 1;
     private static final int POSITION_FLAG = 2;
     private static final int REQUEST_ID_FLAG = 4;
+    private static final int AUTHOR_FLAG = 8;
+    private static final int CONFIRMERS_FLAG = 16;
     private static final double CENTIMETRES_PER_METRE = 100;
 
     @Override
@@ -61,7 +75,9 @@ sealed interface RecordBody {
       writer.writeU8(
           (draft.isEmergency() ? EMERGENCY_FLAG : 0)
               | (position != null ? POSITION_FLAG : 0)
-              | (draft.requestId() != 0 ? REQUEST_ID_FLAG : 0));
+              | (draft.requestId() != 0 ? REQUEST_ID_FLAG : 0)
+              | (author != null ? AUTHOR_FLAG : 0)
+              | (confirmers.isEmpty() ? 0 : CONFIRMERS_FLAG));
       writer.writeVarint(Math.max(0, createdAtMs));
       encodePosition(post, writer);
       writer.writeString(draft.type());
@@ -75,6 +91,14 @@ sealed interface RecordBody {
       if (draft.requestId() != 0) {
         writer.writeLong(draft.requestId());
       }
+      if (author != null) {
+        author.encode(writer);
+      }
+      confirmers.forEach(
+          (deviceId, identity) -> {
+            writer.writeU16(deviceId);
+            identity.encode(writer);
+          });
     }
 
     private static Content decode(int code, WireReader reader) {
@@ -98,7 +122,12 @@ sealed interface RecordBody {
       long requestId = (flags & REQUEST_ID_FLAG) == 0 ? 0 : reader.readLong();
       boolean isEmergency = (flags & EMERGENCY_FLAG) != 0;
       Draft draft = new Draft(kinds[code], type, isEmergency, text, subject, position, requestId);
-      return new Content(createdAtMs, post, draft);
+      Identity author = (flags & AUTHOR_FLAG) == 0 ? null : Identity.decode(reader);
+      Map<Integer, Identity> confirmers = new LinkedHashMap<>();
+      while ((flags & CONFIRMERS_FLAG) != 0 && reader.getRemaining() > 0) {
+        confirmers.put(reader.readU16(), Identity.decode(reader));
+      }
+      return new Content(createdAtMs, post, draft, author, confirmers);
     }
 
     static void encodePosition(Position position, WireWriter writer) {

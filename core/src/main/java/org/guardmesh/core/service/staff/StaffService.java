@@ -18,14 +18,12 @@ import org.guardmesh.core.crypto.AssignmentBody.ZoneChange;
 import org.guardmesh.core.crypto.AssignmentTable;
 import org.guardmesh.core.crypto.Directory;
 import org.guardmesh.core.crypto.Keyring;
-import org.guardmesh.core.crypto.Member;
 import org.guardmesh.core.crypto.Person;
 import org.guardmesh.core.crypto.Roster;
 import org.guardmesh.core.crypto.SignInKey;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.RefusedException;
-import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.platform.Storage;
 import org.guardmesh.core.platform.TokenBucket;
 import org.guardmesh.core.routing.Flooder;
@@ -151,10 +149,7 @@ public final class StaffService {
           "invalid", "expected 1 to " + MAX_MOVE_COUNT + " devices, found " + guardIds.size());
     }
     for (int guardId : guardIds) {
-      Member member = keyring.getRoster().findMember(guardId);
-      if (member == null || member.role() != Role.GUARD || keyring.getRoster().isRevoked(guardId)) {
-        throw new RefusedException("invalid", "device " + guardId + " is not an enrolled guard");
-      }
+      directory.checkGuard(guardId);
     }
     if (!commandBudget.tryTake(guardIds.size(), context.getNowUs())) {
       throw new RefusedException("rate_limit", "too many moves and suspensions; retry in 10 s");

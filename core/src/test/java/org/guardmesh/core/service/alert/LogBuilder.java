@@ -31,7 +31,7 @@ final class LogBuilder {
 
   /** Appends a record of {@code sender}, and returns its ID. */
   String addRecord(int sender, AlertApi.Draft draft) {
-    return addRecord(sender, new RecordBody.Content(0, new Position(0, 0), draft));
+    return addRecord(sender, new RecordBody.Content(0, new Position(0, 0), draft, null, Map.of()));
   }
 
   String addRecord(int sender, RecordBody body) {

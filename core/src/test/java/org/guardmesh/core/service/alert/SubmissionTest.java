@@ -186,7 +186,7 @@ final class SubmissionTest {
 
   private static RecordBody createContent(Kind kind, String subject) {
     return new RecordBody.Content(
-        0, new Position(0, 0), new Draft(kind, "", false, "", subject, null, 0));
+        0, new Position(0, 0), new Draft(kind, "", false, "", subject, null, 0), null, Map.of());
   }
 
   private AlertRecord signAsGuard(int sequence, AlertRecord previous, RecordBody body) {
