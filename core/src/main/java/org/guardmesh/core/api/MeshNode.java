@@ -71,7 +71,7 @@ public final class MeshNode implements Protocol {
 
   @Override
   public void onDatagram(Medium medium, long address, Datagram datagram, int signalDbm) {
-    link.onDatagram(medium, address, datagram);
+    link.onDatagram(medium, address, datagram, signalDbm);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.guardmesh.core.link;
 
+import org.guardmesh.core.platform.Counters;
 import java.util.ArrayList;
 import java.util.List;
 import org.guardmesh.core.platform.Medium;
@@ -23,7 +24,12 @@ final class BeaconSender {
   /** The airtime that a neighborhood's periodic beacons aim to stay under. */
   private static final double TARGET_SHARE = 0.03;
 
-  /** The limit with early beacons included. */
+  /** The same while nothing moves, as long as the interval stays within the next constant. */
+private static final double SETTLED_SHARE = 0.009;
+
+private static final long MAX_SETTLED_INTERVAL_US = 450_000;
+
+/** The limit with early beacons included. */
   private static final double MAX_SHARE = 0.06;
 
   private static final long BURST_US = 600;
@@ -36,15 +42,14 @@ final class BeaconSender {
   /** Spreads the early beacons of all the neighbors that react to one frame. */
   private static final long EARLY_JITTER_US = 40_000;
 
-  /** An unchanged link report is sent in one of this many beacons. */
+  /** The highest cost level of a new link that is worth an early beacon. */
+private static final int MAX_EARLY_LEVEL = 4;
+
+/** An unchanged link report is sent in one of this many beacons. */
   private static final int REPORT_PERIOD = 3;
 
-  private static final int MAX_ECHO_COUNT = 48;
-
-  /** A refresh is due after this time, in which a clock bound loses about 2 ms. */
-  private static final long ECHO_REFRESH_US = 8_000_000;
-
-  private final NodeContext context;
+  
+private final NodeContext context;
   private final Medium medium;
   private final NeighborTable table;
   private final Scheduler scheduler;
@@ -52,8 +57,9 @@ final class BeaconSender {
   private final List<LinkLayer.BeaconSource> sources;
   private final TokenBucket budget;
   private final Timer timer;
+private final Counters<LinkCounter> counters;
   private final List<Message> messages = new ArrayList<>();
-  private final List<Neighbor> echoTargets = new ArrayList<>();
+  private final EchoSender echoes;
 
   private int sequence;
   private long sentUs;
@@ -73,7 +79,9 @@ final class BeaconSender {
     this.table = table;
     this.scheduler = scheduler;
     this.load = load;
+this.counters = context.getCounters(LinkCounter.class);
     this.sources = sources;
+echoes = new EchoSender(context, medium, table, scheduler);
     long nowUs = context.getNowUs();
     budget = new TokenBucket(1e6 * MAX_SHARE, BURST_US);
     timer = context.createTimer(this::sendBeacon);
@@ -91,19 +99,37 @@ final class BeaconSender {
     }
   }
 
-  private void sendBeacon() {
+  /**
+ * Serves a neighbor that has started to wait for an echo. On a fading radio distant devices come
+ * and go all the time, so their echoes wait for the periodic beacon.
+ */
+void onEchoDue(Neighbor neighbor) {
+  if (neighbor.getHandshake().isUrgent()) {
+    echoes.scheduleUrgent();
+  } else if (medium != Medium.RADIO
+      || table.getEnvironment().isSparse()
+      || (neighbor.isUnsettled() && neighbor.quality.getCurrentLevel() <= MAX_EARLY_LEVEL)) {
+    sendSoon();
+  }
+}
+
+private void sendBeacon() {
     long nowUs = context.getNowUs();
     sentUs = nowUs;
     isEarlyBeaconPending = false;
-    table.removeSilent(medium, nowUs);
+    table.removeExpired(medium);
+int changeCount = table.updateLinks(medium, load);
     List<Neighbor> neighbors = table.getNeighbors(medium);
     long intervalUs = medium == Medium.RADIO ? adaptToRadio(neighbors.size()) : LAN_INTERVAL_US;
 
-    messages.clear();
+    boolean isUnsettled = medium == Medium.RADIO && table.getEnvironment().isUnsettled();
+counters.increment(LinkCounter.BEACONS_SENT);
+counters.add(LinkCounter.UNSETTLED_BEACONS_SENT, isUnsettled ? 1 : 0);
+messages.clear();
     messages.add(
-        Beacon.create(++sequence, intervalUs, load.getUtilization(), load.getTotalSentUs()));
-    addEchoes(neighbors, intervalUs, nowUs);
-    addReport();
+        Beacon.create(++sequence, intervalUs, load.getUtilization(), load.getTotalSentUs(), isUnsettled));
+    echoes.appendTo(messages, intervalUs, nowUs);
+addReport(changeCount);
     for (LinkLayer.BeaconSource source : sources) {
       source.appendTo(medium, messages);
     }
@@ -130,31 +156,17 @@ final class BeaconSender {
     double targetShare = Math.min(TARGET_SHARE, MAX_FREE_AIRTIME_FRACTION * freeShare);
     budget.setRate(1e6 * MAX_SHARE * targetShare / TARGET_SHARE * fraction, context.getNowUs());
     scheduler.setControlFraction(fraction * freeShare);
-    long intervalUs = (long) (meanAirtimeUs / (targetShare * fraction));
-    return Math.max(RADIO_INTERVAL_US, Math.min(MAX_INTERVAL_US, intervalUs));
-  }
+    echoes.setBudgetFraction(fraction * freeShare);
+double roundUs = meanAirtimeUs / fraction;
+long intervalUs = Math.min(MAX_INTERVAL_US, (long) (roundUs / targetShare));
+if (!table.getEnvironment().isUnsettled()) {
+  intervalUs = Math.max(intervalUs, Math.min(MAX_SETTLED_INTERVAL_US, (long) (roundUs / SETTLED_SHARE)));
+}
+return Math.max(RADIO_INTERVAL_US, intervalUs);
+}
 
-  /** Echoes the neighbors that wait for it, and enough others to refresh each one in turn. */
-  private void addEchoes(List<Neighbor> neighbors, long intervalUs, long nowUs) {
-    echoTargets.clear();
-    long refreshCount = 1 + neighbors.size() * intervalUs / ECHO_REFRESH_US;
-    for (Neighbor neighbor : neighbors) {
-      Handshake handshake = neighbor.getHandshake();
-      boolean isDue =
-          neighbor.isEchoDue(nowUs)
-              || (nowUs - handshake.getEchoSentUs() > ECHO_REFRESH_US && refreshCount-- > 0);
-      if (isDue && echoTargets.size() < MAX_ECHO_COUNT) {
-        echoTargets.add(neighbor);
-      }
-    }
-    if (!echoTargets.isEmpty()) {
-      messages.add(Echoes.create(echoTargets, nowUs));
-    }
-  }
-
-  private void addReport() {
-    int changeCount = table.updateCosts(medium, load);
-    reportAge += 1 + changeCount / 2;
+private void addReport(int changeCount) {
+reportAge += 1 + changeCount / 2;
     if (reportAge >= REPORT_PERIOD) {
       reportAge = 0;
       messages.add(table.createReport(medium));

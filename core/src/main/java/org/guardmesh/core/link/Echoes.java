@@ -32,36 +32,41 @@ public final class Echoes implements Message {
   /** For each entry: device ID and boot tag, then offset and request flag. */
   private final long[] entries;
 
-  private Echoes(long[] entries) {
+  /** Whether the requests among the entries ask for a reply ahead of the next beacon. */
+private final boolean isUrgent;
+
+private Echoes(long[] entries, boolean isUrgent) {
+this.isUrgent = isUrgent;
     this.entries = entries;
   }
 
   /** Creates the echoes for {@code targets}, and records that they were sent. */
-  public static Echoes create(List<Neighbor> targets, long nowUs) {
+  static Echoes create(List<Neighbor> targets, boolean isUrgent, long nowUs) {
     long[] entries = new long[2 * targets.size()];
     int size = 0;
     for (Neighbor target : targets) {
       long offsetUs =
           target.inboundClock.getOffsetUs(nowUs + MAX_QUEUE_US)
               - 2 * ClockBound.MAX_TIMESTAMP_LEAD_US;
-      boolean isRequest = target.getHandshake().onEchoSent(offsetUs, nowUs);
+      boolean isRequest = target.getHandshake().onEchoSent(offsetUs, target.isListed, nowUs);
       entries[size++] = getTarget(target.getId(), target.bootIdHigh);
       entries[size++] = (offsetUs >> OFFSET_SHIFT) << 1 | (isRequest ? 1 : 0);
     }
-    return new Echoes(entries);
+    return new Echoes(entries, isUrgent);
   }
 
   private static Echoes decode(WireReader reader) {
+boolean isUrgent = reader.readVarint(1) == 1;
     long[] entries = new long[2 * (reader.getRemaining() / ENTRY_BYTES)];
     for (int index = 0; index < entries.length; index += 2) {
       entries[index] = reader.readUnsigned(ENTRY_BYTES - OFFSET_BYTES);
       entries[index + 1] = reader.readUnsigned(OFFSET_BYTES);
     }
-    return new Echoes(entries);
+    return new Echoes(entries, isUrgent);
   }
 
   /** Passes the entry for this boot of {@code deviceId} to {@code sender}, or returns false. */
-  public boolean applyTo(
+  boolean applyTo(
       Neighbor sender, int deviceId, long bootIdHigh, long timestampUs, long nowUs) {
     long target = getTarget(deviceId, bootIdHigh);
     for (int index = 0; index < entries.length; index += 2) {
@@ -69,7 +74,7 @@ public final class Echoes implements Message {
         long offsetModuloUs = (entries[index + 1] >> 1) << OFFSET_SHIFT;
         // Sign extension from 48 bits undoes the modulus.
         long ageUs = (nowUs - timestampUs - offsetModuloUs) << 16 >> 16;
-        sender.onEcho(timestampUs, ageUs, (entries[index + 1] & 1) != 0, nowUs);
+        sender.onEcho(timestampUs, ageUs, (entries[index + 1] & 1) != 0, isUrgent, nowUs);
         return true;
       }
     }
@@ -87,6 +92,7 @@ public final class Echoes implements Message {
 
   @Override
   public void encode(WireWriter writer) {
+writer.writeU8(isUrgent ? 1 : 0);
     for (int index = 0; index < entries.length; index += 2) {
       writer.writeUnsigned(entries[index], ENTRY_BYTES - OFFSET_BYTES);
       writer.writeUnsigned(entries[index + 1], OFFSET_BYTES);

@@ -25,5 +25,11 @@ public enum LinkCounter implements Counter {
   /** Messages dropped because their datagram was not provably recent. */
   MESSAGE_STALE_DROPS,
   /** Neighbors that left the table, after silence or to make room. */
-  NEIGHBORS_REMOVED
+  NEIGHBORS_REMOVED,
+/** Beacons sent, early ones included. */
+BEACONS_SENT,
+/** Radio beacons sent while this node had just booted, or it or its neighbors were moving. */
+UNSETTLED_BEACONS_SENT,
+/** Batches of echoes that did not wait for a beacon. */
+URGENT_ECHOES_SENT
 }

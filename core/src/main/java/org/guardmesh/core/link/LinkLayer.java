@@ -70,7 +70,7 @@ public final class LinkLayer {
             table,
             load,
             dispatcher,
-            neighbor -> requestBeacon(neighbor.getMedium()));
+            this::onEchoDue);
     for (Medium medium : List.of(Medium.RADIO, Medium.LAN)) {
       if (context.getConfig().media().contains(medium)) {
         beaconSenders[medium.ordinal()] =
@@ -111,13 +111,25 @@ public final class LinkLayer {
    * radio is not {@link #isCrowded crowded}.
    */
   public void requestBeacon(Medium medium) {
-    BeaconSender beaconSender = beaconSenders[medium.ordinal()];
-    if (beaconSender != null && !(medium == Medium.RADIO && isCrowded())) {
-      beaconSender.sendSoon();
-    }
-  }
+    BeaconSender beaconSender = findEarlySender(medium);
+if (beaconSender != null) { beaconSender.sendSoon(); }
+}
 
-  /** Calls {@code listener} when a neighbor leaves the table, before its slot is reused. */
+private void onEchoDue(Neighbor neighbor) {
+BeaconSender beaconSender = findEarlySender(neighbor.getMedium());
+if (beaconSender != null) { beaconSender.onEchoDue(neighbor); }
+}
+
+private @Nullable BeaconSender findEarlySender(Medium medium) {
+return medium == Medium.RADIO && isCrowded() ? null : beaconSenders[medium.ordinal()];
+}
+
+/** Returns whether this node has just booted, or it or many of its neighbors are moving. */
+public boolean isUnsettled() {
+return table.getEnvironment().isUnsettled();
+}
+
+/** Calls {@code listener} when a neighbor leaves the table, before its slot is reused. */
   public void addRemovalListener(Consumer<Neighbor> listener) {
     table.addRemovalListener(listener);
   }
@@ -194,12 +206,12 @@ public final class LinkLayer {
     return scheduler.getBacklogUs(neighbor.getMedium(), neighbor, trafficClass);
   }
 
-  /** Returns the live list of neighbors on all media. Callers do not modify it. */
+  /** Returns the live list of neighbors on all media, without the rarely heard devices that other links lead to. Callers do not modify it. */
   public List<Neighbor> getNeighbors() {
     return table.getNeighbors();
   }
 
-  /** Returns the live list of neighbors on one medium. Callers do not modify it. */
+  /** Returns the same for one medium. */
   public List<Neighbor> getNeighbors(Medium medium) {
     return table.getNeighbors(medium);
   }
@@ -225,8 +237,7 @@ public final class LinkLayer {
     return uplinkPort;
   }
 
-  public void onDatagram(Medium medium, long address, Datagram datagram) {
-    receiver.onDatagram(medium, address, datagram);
+  public void onDatagram(Medium medium, long address, Datagram datagram, int signalDbm) { receiver.onDatagram(medium, address, datagram, signalDbm);
   }
 
   /** Packs queued messages into datagrams and hands them to the host as its queues allow. */

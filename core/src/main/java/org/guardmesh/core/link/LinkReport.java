@@ -8,7 +8,7 @@ import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
 
 /**
- * The sender's two-way links, each with its cost level and inbound loss. A report is complete, so a
+ * The sender's two-way links, each with its long-term cost level and inbound loss. A report is complete, so a
  * receiver keeps a reference to it and merges nothing.
  */
 public final class LinkReport implements Message {
@@ -51,8 +51,8 @@ public final class LinkReport implements Message {
     int[] entries = new int[neighbors.size()];
     int entryCount = 0;
     for (Neighbor neighbor : neighbors) {
-      if (neighbor.isVerified() && !neighbor.isSilent()) {
-        int loss = (int) Math.min(15, Math.round((1 - neighbor.getInboundDelivery()) / LOSS_STEP));
+      if (neighbor.isVerified() && !(neighbor.isSilent() && neighbor.isLost())) {
+        int loss = (int) Math.min(15, Math.round(neighbor.quality.getStableInboundLoss() / LOSS_STEP));
         entries[entryCount++] = neighbor.getId() << 8 | neighbor.getCostLevel() << 4 | loss;
       }
     }
@@ -105,7 +105,28 @@ public final class LinkReport implements Message {
     return 2.0 * sharedCount / (count + otherCount - 2);
   }
 
-  int getCostLevel(int index) {
+  /** Returns whether both reports have a fair link to one device that is not excluded. */
+boolean sharesFairNeighbor(LinkReport other, int excludedId, int otherExcludedId) {
+  int otherIndex = 0;
+  for (int index = 0; index < ids.length; index++) {
+    while (otherIndex < other.ids.length && other.ids[otherIndex] < ids[index]) {
+      otherIndex++;
+    }
+    if (otherIndex < other.ids.length
+        && other.ids[otherIndex] == ids[index]
+        && ids[index] != excludedId && ids[index] != otherExcludedId && isFair(index)
+        && other.isFair(otherIndex)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+private boolean isFair(int index) {
+  return getCostLevel(index) <= LinkQuality.FAIR_LEVEL;
+}
+
+int getCostLevel(int index) {
     return qualities[index] >> 4 & 0xf;
   }
 

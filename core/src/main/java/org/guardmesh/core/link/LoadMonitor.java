@@ -1,5 +1,6 @@
 package org.guardmesh.core.link;
 
+import org.guardmesh.core.wire.OpenedDatagram;
 import org.guardmesh.core.platform.Host;
 import org.jspecify.annotations.Nullable;
 
@@ -152,7 +153,7 @@ public final class LoadMonitor {
   }
 
   /** Counts the airtime of a frame that arrived. */
-  public void onHeard(int airtimeUs, long nowUs) {
+  public void onHeard(OpenedDatagram datagram, int airtimeUs, long nowUs) {
     heardUs += airtimeUs;
     if (estimator != null) {
       estimator.onFrame(airtimeUs, nowUs);

@@ -14,9 +14,11 @@ import org.guardmesh.core.wire.OpenedDatagram;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The neighbors on all media. A full table keeps the links whose pair hash is lowest: both ends
- * compute the same hash, so they keep the same links and nothing is evicted and relearned in a
- * loop.
+ * The devices that this node hears, on all media.
+ *
+ * <p>Each has an entry, so that its messages are accepted. On a fading radio, over half of them are
+ * heard rarely. Unless nothing else leads to such a device, it is not <em>listed</em>: reports,
+ * routes and budgets ignore it.
  */
 public final class NeighborTable {
   /** The most neighbors on the radio, or on the LAN; their link report fits in a datagram. */
@@ -25,17 +27,21 @@ public final class NeighborTable {
   /** The most uplink peers of a relay. */
   public static final int MAX_UPLINK_PEERS = 4096;
 
-  private static final int HASH_MULTIPLIER = 0x9e3779b9;
+  /** A booted device that has no link after this time is not inside a crowd. */
+private static final long FIRST_LINK_TIMEOUT_US = 500_000;
 
-  private final Host host;
+static final int HASH_MULTIPLIER = 0x9e3779b9;
+
+  /** One medium's entries, and those of them that are listed. */
+private record Section(List<Neighbor> entries, List<Neighbor> listed, EvictionPolicy eviction) {}
+
+private final Host host;
   private final int ownId;
-  private final List<Neighbor> all = new ArrayList<>();
-  private final List<List<Neighbor>> byMedium = new ArrayList<>();
-  private final List<Consumer<Neighbor>> removalListeners = new ArrayList<>();
+  private final RadioEnvironment environment;
+private final List<Neighbor> listed = new ArrayList<>();
+private final Section[] sections = new Section[Medium.values().length];
+private final List<Consumer<Neighbor>> removalListeners = new ArrayList<>();
   private final BitSet usedSlots = new BitSet();
-
-  /** For each medium, the next neighbor to evict, or null if it must be searched for again. */
-  private final @Nullable Neighbor[] evictionCandidates = new Neighbor[Medium.values().length];
 
   /** Open addressing by device ID, with linear probing, at most a quarter full. */
   private @Nullable Neighbor[] buckets = new Neighbor[16];
@@ -45,22 +51,31 @@ public final class NeighborTable {
   public NeighborTable(NodeContext context) {
     host = context.getHost();
     ownId = context.getDeviceId();
-    for (int index = 0; index < evictionCandidates.length; index++) {
-      byMedium.add(new ArrayList<>());
-    }
-  }
+    environment = new RadioEnvironment(context.getNowUs());
+for (int index = 0; index < sections.length; index++) {
+  sections[index] = new Section(new ArrayList<>(), new ArrayList<>(), new EvictionPolicy(ownId));
+}
+}
 
-  public void addRemovalListener(Consumer<Neighbor> listener) {
+public void addRemovalListener(Consumer<Neighbor> listener) {
     removalListeners.add(listener);
   }
 
   public List<Neighbor> getNeighbors() {
-    return all;
+    return listed;
   }
 
   public List<Neighbor> getNeighbors(Medium medium) {
-    return byMedium.get(medium.ordinal());
-  }
+    return sections[medium.ordinal()].listed(); }
+
+/** Returns every entry of {@code medium}, listed or not. */
+List<Neighbor> getEntries(Medium medium) {
+  return sections[medium.ordinal()].entries();
+}
+
+RadioEnvironment getEnvironment() {
+  return environment;
+}
 
   /** Returns a device's entry; of several boots, the verified one that was heard last. */
   public @Nullable Neighbor find(Medium medium, int deviceId) {
@@ -84,7 +99,7 @@ public final class NeighborTable {
     for (int probe = getHash(datagram.getSenderId()); ; probe++) {
       Neighbor neighbor = buckets[probe & (buckets.length - 1)];
       if (neighbor == null) {
-        return makeRoom(medium, datagram.getSenderId())
+        return makeRoom(medium, datagram, nowUs)
             ? add(medium, address, datagram, nowUs)
             : null;
       }
@@ -98,39 +113,32 @@ public final class NeighborTable {
   }
 
   /** Removes the neighbors on {@code medium} that have been silent for too long. */
-  public void removeSilent(Medium medium, long nowUs) {
-    List<Neighbor> neighbors = getNeighbors(medium);
-    for (int index = neighbors.size() - 1; index >= 0; index--) {
-      if (neighbors.get(index).isExpired(nowUs)) {
-        remove(neighbors.get(index));
-      }
+  void removeExpired(Medium medium) {
+  List<Neighbor> entries = getEntries(medium);
+  for (int index = entries.size() - 1; index >= 0; index--) {
+    if (entries.get(index).isExpired()) {
+      remove(entries.get(index));
     }
   }
+}
 
-  /** Updates each link's cost, and returns how many links became usable or unusable. */
-  public int updateCosts(Medium medium, LoadMonitor load) {
-    double utilization = load.getUtilization();
-    double unheardShare = 0;
-    int changeCount = 0;
-    for (Neighbor neighbor : getNeighbors(medium)) {
-      neighbor.quality.update(utilization);
-      if (neighbor.isSilent()) {
-        neighbor.unheardShare = 0;
-      }
-      unheardShare += neighbor.unheardShare;
-      boolean isUsable = neighbor.getStableCost() != Neighbor.UNUSABLE_COST;
-      if (isUsable != neighbor.wasUsable) {
-        neighbor.wasUsable = isUsable;
-        changeCount++;
-      }
-    }
-    if (medium == Medium.RADIO) {
-      load.setUnheardShare(unheardShare);
-    }
-    return changeCount;
+/** Surveys the links, and returns how many that matter became usable or unusable. */
+int updateLinks(Medium medium, LoadMonitor load) {
+  if (medium == Medium.RADIO) {
+    surveyRadio(load);
   }
+  int changeCount = 0;
+  for (Neighbor neighbor : getNeighbors(medium)) {
+    boolean isUsable = neighbor.getStableCost() != Neighbor.UNUSABLE_COST;
+    if (isUsable != neighbor.wasUsable) {
+      neighbor.wasUsable = isUsable;
+      changeCount += medium != Medium.RADIO || environment.isSparse() || neighbor.isUnsettled() ? 1 : 0;
+    }
+  }
+  return changeCount;
+}
 
-  /** Returns this node's link report for {@code medium}. */
+/** Returns this node's link report for {@code medium}. */
   public LinkReport createReport(Medium medium) {
     LinkReport report = LinkReport.create(getNeighbors(medium));
     if (medium == Medium.RADIO) {
@@ -142,8 +150,80 @@ public final class NeighborTable {
   /** Records the link report that {@code sender} sent. */
   public void onReport(Neighbor sender, LinkReport report, long nowUs) {
     sender.onReport(report, ownId, nowUs);
-    sender.quality.setOverlap(report.estimateOverlap(ownRadioReport));
+    if (sender.getMedium() == Medium.RADIO) {
+  sender.quality.setOverlap(report.estimateOverlap(ownRadioReport));
+  sender.isBypassed = isBypassed(sender.getId(), report);
+}
+}
+
+/** Records the report of a device that is not verified, which shows only whether it is needed. */
+void onUnverifiedReport(Neighbor sender, LinkReport report, long nowUs) {
+  sender.isBypassed = isBypassed(sender.getId(), report);
+  boolean isIsolated = report.ids.length == 0 && nowUs - sender.createdUs > FIRST_LINK_TIMEOUT_US;
+if (isIsolated || (!sender.isBypassed && report.indexOf(ownId) >= 0)) {
+// The device depends on this link, and a crowd would delay the echo by seconds.
+sender.getHandshake().makeUrgent(nowUs);
   }
+}
+
+private void surveyRadio(LoadMonitor load) {
+  double unheardShare = 0;
+  int weakCount = 0;
+int goodCount = 0;
+  int fairCount = 0;
+  int movedCount = 0;
+  for (Neighbor neighbor : getEntries(Medium.RADIO)) {
+    boolean isSilent = neighbor.isSilent();
+    if (isSilent) {
+      neighbor.unheardShare = 0;
+    }
+    unheardShare += neighbor.unheardShare;
+    boolean isWeak = neighbor.updateWeakness();
+weakCount += isWeak ? 1 : 0;
+boolean isDispensable = isSilent || (neighbor.isBypassed && !environment.isSparse());
+    setListed(neighbor, !neighbor.isAbsent() && !(isDispensable && isWeak) && !(isSilent && !neighbor.isVerified()));
+    if (neighbor.isListed && neighbor.isVerified()) {
+      int level = neighbor.quality.getStableLevel();
+      boolean isGood = level <= LinkQuality.GOOD_LEVEL;
+      boolean isLost = neighbor.isLost();
+      goodCount += isGood ? 1 : 0;
+      fairCount += level <= LinkQuality.FAIR_LEVEL && !isLost ? 1 : 0;
+      movedCount += isGood && (neighbor.isOverdue() || neighbor.quality.hasSignalFallen()) ? 1 : 0;
+    }
+  }
+  environment.setWeakShare(weakCount / (1.0 + getEntries(Medium.RADIO).size()));
+load.setUnheardShare(unheardShare);
+  environment.update(load.getUtilization(), goodCount, fairCount, movedCount, host.getTimeUs());
+}
+
+private void setListed(Neighbor neighbor, boolean isListed) {
+  if (isListed == neighbor.isListed) {
+    return;
+  }
+  neighbor.isListed = isListed;
+  if (isListed) {
+    listed.add(neighbor);
+    getNeighbors(neighbor.getMedium()).add(neighbor);
+  } else {
+    listed.remove(neighbor);
+    getNeighbors(neighbor.getMedium()).remove(neighbor);
+  }
+}
+
+/** Returns whether two or three fair radio links lead to the sender of {@code report}. */
+private boolean isBypassed(int deviceId, LinkReport report) {
+  if (report.sharesFairNeighbor(ownRadioReport, ownId, deviceId)) {
+    return true;
+  }
+  for (Neighbor neighbor : getNeighbors(Medium.RADIO)) {
+    if (neighbor.getId() != deviceId
+        && neighbor.getCostLevel() <= LinkQuality.FAIR_LEVEL
+        && report.sharesFairNeighbor(neighbor.report, ownId, deviceId)) {
+      return true;
+    }
+  }
+  return false;
+}
 
   private static boolean isPreferred(Neighbor neighbor, Neighbor other) {
     return neighbor.isVerified() != other.isVerified()
@@ -151,47 +231,61 @@ public final class NeighborTable {
         : neighbor.getLastHeardUs() > other.getLastHeardUs();
   }
 
-  private boolean makeRoom(Medium medium, int deviceId) {
-    List<Neighbor> neighbors = getNeighbors(medium);
-    if (neighbors.size() < (medium == Medium.UPLINK ? MAX_UPLINK_PEERS : MAX_NEIGHBORS)) {
-      return true;
-    }
-    Neighbor candidate = evictionCandidates[medium.ordinal()];
-    if (candidate == null) {
-      candidate =
-          Collections.max(neighbors, Comparator.comparingInt(other -> getPairHash(other.getId())));
-      evictionCandidates[medium.ordinal()] = candidate;
-    }
-    if (getPairHash(deviceId) >= getPairHash(candidate.getId())) {
-      return false;
-    }
-    remove(candidate);
+  private boolean makeRoom(Medium medium, OpenedDatagram datagram, long nowUs) {
+  Section section = sections[medium.ordinal()];
+  if (section.entries().size() < (medium == Medium.UPLINK ? MAX_UPLINK_PEERS : MAX_NEIGHBORS)) {
     return true;
   }
-
-  private Neighbor add(Medium medium, long address, OpenedDatagram datagram, long nowUs) {
-    int slot = usedSlots.nextClearBit(0);
-    usedSlots.set(slot);
-    Neighbor neighbor = new Neighbor(host, medium, slot, address, datagram, nowUs);
-    all.add(neighbor);
-    getNeighbors(medium).add(neighbor);
-    if (4 * all.size() > buckets.length) {
-      buckets = new Neighbor[2 * buckets.length];
-      all.forEach(this::insert);
-    } else {
-      insert(neighbor);
-    }
-    return neighbor;
+  int deviceId = datagram.getSenderId();
+  LinkReport report = datagram.findMessage(LinkReport.TYPE);
+  // A LAN is a clique, and a relay cannot tell which guards have another path.
+  boolean isEssential = medium == Medium.UPLINK
+          || (medium == Medium.RADIO && report != null && !isBypassed(deviceId, report));
+  Neighbor victim = find(medium, deviceId);
+// A restarted device replaces its earlier boot. The tenure keeps two clones from alternating.
+if (victim == null || nowUs - victim.createdUs < EvictionPolicy.MIN_TENURE_US) {
+victim = section.eviction().findVictim(section.entries(), deviceId, isEssential, nowUs);
+}
+  if (victim != null) {
+    remove(victim);
   }
+  return victim != null;
+}
 
-  private void remove(Neighbor neighbor) {
-    neighbor.markRemoved();
-    all.remove(neighbor);
-    getNeighbors(neighbor.getMedium()).remove(neighbor);
-    evictionCandidates[neighbor.getMedium().ordinal()] = null;
-    Arrays.fill(buckets, null);
-    all.forEach(this::insert);
-    for (Consumer<Neighbor> listener : removalListeners) {
+private Neighbor add(Medium medium, long address, OpenedDatagram datagram, long nowUs) {
+  int slot = usedSlots.nextClearBit(0);
+  usedSlots.set(slot);
+  Neighbor neighbor = new Neighbor(host, environment, medium, slot, address, datagram, nowUs);
+  neighbor.isBypassed = medium != Medium.UPLINK;
+  getEntries(medium).add(neighbor);
+  setListed(neighbor, true);
+  if (4 * usedSlots.length() > buckets.length) {
+    buckets = new Neighbor[2 * buckets.length];
+    for (Section section : sections) {
+      section.entries().forEach(this::insert);
+    }
+  } else {
+    insert(neighbor);
+  }
+  return neighbor;
+}
+
+private void remove(Neighbor neighbor) {
+  neighbor.markRemoved();
+  setListed(neighbor, false);
+  getEntries(neighbor.getMedium()).remove(neighbor);
+  // The entries of the probe sequence are inserted again, so that none lies behind a gap.
+  for (int probe = getHash(neighbor.getId()); ; probe++) {
+    Neighbor displaced = buckets[probe & (buckets.length - 1)];
+    if (displaced == null) {
+      break;
+    }
+    buckets[probe & (buckets.length - 1)] = null;
+    if (displaced != neighbor) {
+      insert(displaced);
+    }
+  }
+for (Consumer<Neighbor> listener : removalListeners) {
       listener.accept(neighbor);
     }
     usedSlots.clear(neighbor.getSlot());
@@ -210,9 +304,4 @@ public final class NeighborTable {
     return (deviceId * HASH_MULTIPLIER) >>> 16;
   }
 
-  private int getPairHash(int deviceId) {
-
-    int hash = (Math.min(ownId, deviceId) << 16 | Math.max(ownId, deviceId)) * HASH_MULTIPLIER;
-    return (hash ^ hash >>> 15) * HASH_MULTIPLIER;
-  }
 }

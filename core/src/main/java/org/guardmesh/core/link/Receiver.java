@@ -69,8 +69,7 @@ final class Receiver {
     unknownEpochListener = listener;
   }
 
-  void onDatagram(Medium medium, long address, Datagram datagram) {
-    int epoch = DatagramCodec.peekEpoch(datagram.getBytes());
+  void onDatagram(Medium medium, long address, Datagram datagram, int signalDbm) { int epoch = DatagramCodec.peekEpoch(datagram.getBytes());
     if (epoch < 0) {
       counters.increment(LinkCounter.DATAGRAM_FORMAT_DROPS);
       return;
@@ -98,7 +97,7 @@ final class Receiver {
         // An equal key that a simulator's nodes share, so that later comparisons are by identity.
         cachedKey = opened.getKey();
         cachedEpoch = epoch;
-        onOpened(medium, address, opened, datagram.getBytes().length);
+        onOpened(medium, address, opened, datagram.getBytes().length, signalDbm);
       }
     } catch (MalformedException e) {
       counters.increment(LinkCounter.MALFORMED_DROPS);
@@ -114,11 +113,11 @@ final class Receiver {
     return epoch == Keyring.RECOVERY_EPOCH ? keyring.getRecoveryKey() : keyring.getVenueKey(epoch);
   }
 
-  private void onOpened(Medium medium, long address, OpenedDatagram datagram, int length) {
+  private void onOpened(Medium medium, long address, OpenedDatagram datagram, int length, int signalDbm) {
     long nowUs = host.getTimeUs();
     int airtimeUs = medium == Medium.RADIO ? Airtime.getFrameUs(length) : 0;
     if (medium == Medium.RADIO) {
-      load.onHeard(airtimeUs, nowUs);
+      load.onHeard(datagram, airtimeUs, nowUs);
     }
     Neighbor sender = table.findOrAdd(medium, address, datagram, nowUs);
     if (sender == null) {
@@ -133,13 +132,14 @@ final class Receiver {
     boolean hasEcho =
         echoes != null
             && echoes.applyTo(sender, deviceId, bootIdHigh, datagram.getTimestampUs(), nowUs);
-    boolean isFresh = sender.onDatagram(datagram, address, airtimeUs, nowUs);
+    Beacon beacon = datagram.findMessage(Beacon.TYPE);
+boolean isFresh = sender.onDatagram(datagram, beacon, address, airtimeUs, signalDbm, nowUs);
     if (hasEcho && isFresh && medium == Medium.RADIO) {
       latency.onRoundTrip(sender.getBestRoundTripUs(datagram.getTimestampUs(), nowUs));
     }
-    if (sender.getHandshake().takeTrigger()) {
-      echoTrigger.accept(sender);
-    }
+    if (beacon == null && !sender.isVerified() && medium == Medium.RADIO) {
+sender.getHandshake().onUnverifiedDatagram(datagram.getSequence(), nowUs);
+}
     for (int index = 0; index < datagram.getMessageCount(); index++) {
       int code = datagram.getTypeCode(index);
       if (code == Beacon.CODE) {
@@ -150,12 +150,11 @@ final class Receiver {
         if (isFresh) {
           table.onReport(sender, datagram.getMessage(index, LinkReport.TYPE), nowUs);
           if (medium == Medium.RADIO && load.isQuiet()) {
-            latency.onQuietDelay(sender.getAccessDelayUs());
-          }
-        }
+            latency.onQuietDelay(sender.getAccessDelayUs()); } } else if (!sender.isVerified() && medium == Medium.RADIO) {
+table.onUnverifiedReport(sender, datagram.getMessage(index, LinkReport.TYPE), nowUs);
+}
       } else if (code != Echoes.CODE) {
-        dispatcher.dispatch(sender, datagram, index, isFresh);
-      }
-    }
+        dispatcher.dispatch(sender, datagram, index, isFresh); } }
+if (sender.getHandshake().takeTrigger()) { echoTrigger.accept(sender); }
   }
 }

@@ -41,7 +41,7 @@ public final class UplinkPort {
   public void sendKeepalive(Neighbor peer, Message message) {
     long nowUs = context.getNowUs();
     long deadlineUs = nowUs + Echoes.MAX_QUEUE_US;
-    for (Message part : List.of(Echoes.create(List.of(peer), nowUs), message)) {
+    for (Message part : List.of(Echoes.create(List.of(peer), false, nowUs), message)) {
       scheduler.enqueue(
           Medium.UPLINK, peer, TrafficClass.SIGNAL, scheduler.encode(part), deadlineUs);
     }
@@ -62,7 +62,8 @@ public final class UplinkPort {
 
   /** Adds {@code peer} to the receivers of uplink broadcasts, or removes it. */
   public void setBridge(Neighbor peer, boolean isBridge) {
-    if (!isBridge) {
+    peer.isBridge = isBridge;
+if (!isBridge) {
       bridges.remove(peer);
     } else if (!peer.isRemoved() && !bridges.contains(peer)) {
       bridges.add(peer);
@@ -85,7 +86,7 @@ public final class UplinkPort {
   }
 
   public void removeSilentPeers() {
-    table.removeSilent(Medium.UPLINK, context.getNowUs());
+    table.removeExpired(Medium.UPLINK);
   }
 
   void broadcast(TrafficClass trafficClass, Message message, long deadlineUs) {

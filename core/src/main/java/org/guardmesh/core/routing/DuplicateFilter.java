@@ -1,5 +1,6 @@
 package org.guardmesh.core.routing;
 
+import org.guardmesh.core.link.TrafficClass;
 /**
  * Remembers recent message keys in bounded memory.
  *
@@ -18,6 +19,10 @@ final class DuplicateFilter {
   static final long MIN_RETENTION_US = 8_000_000;
   static final int MAX_GENERATION_KEYS = 8192;
 
+/** Room that only alerts can use, so that no other traffic can exclude them. */
+static final int ALERT_RESERVE_KEYS = 8192;
+
+
   private static final int INITIAL_CAPACITY = 16;
 
   // Two open-addressing sets, at most half full, in which 0 marks a vacant index.
@@ -34,7 +39,7 @@ final class DuplicateFilter {
     return (origin + 1L) << Integer.SIZE | Integer.toUnsignedLong(sequence);
   }
 
-  Result add(long key, long nowUs) {
+  Result add(long key, TrafficClass trafficClass, long nowUs) {
     if (current[findIndex(current, key)] == key || previous[findIndex(previous, key)] == key) {
       return Result.DUPLICATE;
     }
@@ -44,7 +49,7 @@ final class DuplicateFilter {
       currentCount = 0;
       generationStartUs = nowUs;
     }
-    if (currentCount == MAX_GENERATION_KEYS) {
+    if (currentCount >= MAX_GENERATION_KEYS + (trafficClass == TrafficClass.ALERT ? ALERT_RESERVE_KEYS : 0)) {
       return Result.FULL;
     }
     if (2 * ++currentCount > current.length) {

@@ -29,7 +29,8 @@ final class HopSender {
   /** Keeps a paused process from resending a packet that others have forgotten. */
   private static final long LIFETIME_US = 500_000;
 
-  private static final int MAX_UNACKNOWLEDGED = 256;
+  /** Further packets are sent once, without a timeout. */
+private static final int MAX_UNACKNOWLEDGED = 256;
 
   private record Transmission(Packet packet, Neighbor nextHop, long deadlineUs) {}
 
@@ -50,15 +51,11 @@ final class HopSender {
   }
 
   void send(Packet packet, Neighbor nextHop) {
-    if (unacknowledged.size() == MAX_UNACKNOWLEDGED) {
-      counters.increment(RoutingCounter.PACKET_DROPPED_QUEUE_FULL);
-      return;
-    }
     counters.increment(RoutingCounter.PACKET_FORWARDED);
     long nowUs = context.getNowUs();
     long deadlineUs =
         nowUs + link.getBacklogUs(nextHop, packet.trafficClass()) + getTimeoutUs(nextHop);
-    if (isAcknowledging(nextHop) && !packet.isUpload()) {
+    if (isAcknowledging(nextHop) && !packet.isUpload() && unacknowledged.size() < MAX_UNACKNOWLEDGED) {
       link.unicast(nextHop, packet.trafficClass(), packet, deadlineUs);
       unacknowledged.add(new Transmission(packet, nextHop, deadlineUs));
       timer.scheduleNoLaterThan(deadlineUs);

@@ -1,14 +1,13 @@
 package org.guardmesh.core.routing;
 
-import java.util.Arrays;
-import org.guardmesh.core.platform.NodeContext;
 import org.jspecify.annotations.Nullable;
+import org.guardmesh.core.platform.NodeContext;
+import java.util.stream.IntStream;
+import java.util.Arrays;
 
 /**
- * The newest known record of every member, and the member that last advertised each other node.
- *
- * <p>State lives in arrays indexed by device ID, which bounds it at 1.2 MB and lets a simulator
- * share the records themselves among nodes.
+ * The newest known record of every backbone member, and the member that last advertised each other
+ * node. Each origin of a record has an <em>origin index</em>, by which other classes keep arrays.
  */
 final class LinkStateDatabase {
   /** The age at which a record expires: four of its origin's refresh intervals. */
@@ -21,10 +20,11 @@ final class LinkStateDatabase {
   private static final int FROM_DOWNLINK = 1 << 17;
   private static final int DISTANCE_SHIFT = 18;
   private static final int EPOCH_TICKS = 64;
-  private static final int CAPACITY_STEP = 256;
 
   private final NodeContext context;
   private final long bootUs;
+  private final DeviceIndex origins = new DeviceIndex();
+  private final DeviceIndex devices = new DeviceIndex();
 
   /** Sequence, flags and distance: all that the common case, a duplicate, has to read. */
   private int[] headers = {};
@@ -32,7 +32,7 @@ final class LinkStateDatabase {
   private @Nullable LinkStateRecord[] records = new LinkStateRecord[0];
   private int[] originationTicks = {};
 
-  /** The member in the low half, and in the high half the epoch in which it listed the device. */
+  /** By device index: the member in the low half, and the epoch of its listing in the high half. */
   private int[] locations = {};
 
   private int deviceCount;
@@ -46,13 +46,23 @@ final class LinkStateDatabase {
     return (int) ((context.getNowUs() - bootUs) / LinkStateUpdate.TICK_US);
   }
 
-  /** Returns a bound that is above every device ID in the database. */
-  int getCapacity() {
-    return headers.length;
+  /** Returns the number of origin indexes, including those whose record has expired. */
+  int getOriginCount() {
+    return origins.getSize();
+  }
+
+  /** Returns the origin index of {@code deviceId}, or {@link DeviceIndex#ABSENT}. */
+  int findOriginIndex(int deviceId) {
+    return origins.findIndex(deviceId);
   }
 
   @Nullable LinkStateRecord findRecord(int origin) {
-    return origin < records.length ? records[origin] : null;
+    int originIndex = origins.findIndex(origin);
+    return originIndex == DeviceIndex.ABSENT ? null : records[originIndex];
+  }
+
+  @Nullable LinkStateRecord findRecordAt(int originIndex) {
+    return records[originIndex];
   }
 
   /** Returns the number of devices that have a location. */
@@ -60,12 +70,17 @@ final class LinkStateDatabase {
     return deviceCount;
   }
 
-  int getDistance(int origin) {
-    return headers[origin] >>> DISTANCE_SHIFT;
+  /** Returns the devices that have, or once had, a location. */
+  IntStream streamDeviceIds() {
+    return IntStream.range(0, devices.getSize()).map(devices::getId);
   }
 
-  int getOriginationTicks(int origin) {
-    return originationTicks[origin];
+  int getDistanceAt(int originIndex) {
+    return headers[originIndex] >>> DISTANCE_SHIFT;
+  }
+
+  int getOriginationTicksAt(int originIndex) {
+    return originationTicks[originIndex];
   }
 
   /**
@@ -74,20 +89,22 @@ final class LinkStateDatabase {
    * long before it learns of the next, and the old member is still the right direction.
    */
   int getLocation(int deviceId) {
-    return deviceId < locations.length ? locations[deviceId] & LinkStateRecord.MAX_ID : 0;
+    int index = devices.findIndex(deviceId);
+    return index == DeviceIndex.ABSENT ? 0 : locations[index] & LinkStateRecord.MAX_ID;
   }
 
-  /** Returns whether the current record of the device's location lists it. */
-  private boolean isAdvertised(int deviceId) {
-    LinkStateRecord record = findRecord(getLocation(deviceId));
-    return record != null
-        && (record.origin() == deviceId ? !record.isWithdrawal() : record.hasSelector(deviceId));
+  /** Returns whether the record of {@code memberId} lists {@code deviceId} or has room for it. */
+  boolean canAdvertise(int memberId, int deviceId) {
+    LinkStateRecord record = findRecord(memberId);
+    return record == null
+        || record.selectorIds().length < LinkStateRecord.MAX_SELECTORS
+        || record.hasSelector(deviceId);
   }
 
   /** Returns whether {@code entry} is newer than the stored record, and not about to expire. */
   boolean isNew(LinkStateUpdate.Entry entry) {
-    int origin = entry.record().origin();
-    int header = origin < headers.length ? headers[origin] : 0;
+    int originIndex = origins.findIndex(entry.record().origin());
+    int header = originIndex == DeviceIndex.ABSENT ? 0 : headers[originIndex];
     return (header == 0 || LinkStateRecord.isNewer(entry.record().sequence(), header))
         && entry.ageTicks() < MAX_TRANSFER_AGE_TICKS;
   }
@@ -95,78 +112,82 @@ final class LinkStateDatabase {
   /** Stores {@code entry}, and returns whether it advertises a device that had no location. */
   boolean store(LinkStateUpdate.Entry entry) {
     LinkStateRecord record = entry.record();
-    int origin = record.origin();
-    ensureCapacity(
-        Math.max(origin, Math.max(getLast(record.memberIds()), getLast(record.selectorIds()))));
-    headers[origin] =
+    int originIndex = origins.findOrAddIndex(record.origin());
+    if (originIndex == headers.length) {
+      int length = DeviceIndex.getGrownLength(originIndex);
+      headers = Arrays.copyOf(headers, length);
+      records = Arrays.copyOf(records, length);
+      originationTicks = Arrays.copyOf(originationTicks, length);
+    }
+    headers[originIndex] =
         record.sequence()
             | PRESENT
             | (entry.isFromDownlink() ? FROM_DOWNLINK : 0)
             | entry.distance() << DISTANCE_SHIFT;
-    records[origin] = record;
-    originationTicks[origin] = getNowTicks() - entry.ageTicks();
+    records[originIndex] = record;
+    originationTicks[originIndex] = getNowTicks() - entry.ageTicks();
     int epoch = getNowTicks() / EPOCH_TICKS;
-    boolean hasNewDevice = !record.isWithdrawal() && updateLocation(origin, origin, epoch);
+    boolean hasNewDevice =
+        !record.isWithdrawal() && updateLocation(record.origin(), originIndex, epoch);
     for (int selectorId : record.selectorIds()) {
-      hasNewDevice |= updateLocation(selectorId, origin, epoch);
+      hasNewDevice |= updateLocation(selectorId, originIndex, epoch);
     }
     return hasNewDevice;
   }
 
-  /** Returns the stored record as this node would send it, or null if it is absent or too old. */
-  LinkStateUpdate.@Nullable Entry createEntry(int origin) {
-    LinkStateRecord record = findRecord(origin);
-    if (record == null || getAgeTicks(origin) >= MAX_TRANSFER_AGE_TICKS) {
+  /** Returns a stored record as this node would send it, or null if it is absent or too old. */
+  LinkStateUpdate.@Nullable Entry createEntryAt(int originIndex) {
+    LinkStateRecord record = originIndex == DeviceIndex.ABSENT ? null : records[originIndex];
+    if (record == null) {
       return null;
     }
-    boolean isFromDownlink = (headers[origin] & FROM_DOWNLINK) != 0;
-    return new LinkStateUpdate.Entry(
-        record, getDistance(origin), isFromDownlink, getAgeTicks(origin));
+    int ageTicks = getNowTicks() - originationTicks[originIndex];
+    boolean isFromDownlink = (headers[originIndex] & FROM_DOWNLINK) != 0;
+    return ageTicks < MAX_TRANSFER_AGE_TICKS
+        ? new LinkStateUpdate.Entry(record, getDistanceAt(originIndex), isFromDownlink, ageTicks)
+        : null;
   }
 
   void removeExpired() {
     int oldestTicks = getNowTicks() - MAX_AGE_TICKS;
-    int epoch = getNowTicks() / EPOCH_TICKS;
-    for (int deviceId = 0; deviceId < headers.length; deviceId++) {
-      if (headers[deviceId] != 0 && originationTicks[deviceId] <= oldestTicks) {
-        headers[deviceId] = 0;
-        records[deviceId] = null;
+    for (int index = 0; index < origins.getSize(); index++) {
+      if (originationTicks[index] <= oldestTicks) {
+        headers[index] = 0;
+        records[index] = null;
       }
-      char locationAge = (char) (epoch - (locations[deviceId] >>> Character.SIZE));
-      if (locations[deviceId] != 0 && locationAge > MAX_AGE_TICKS / EPOCH_TICKS) {
-        locations[deviceId] = 0;
+    }
+    int epoch = getNowTicks() / EPOCH_TICKS;
+    for (int index = 0; index < devices.getSize(); index++) {
+      char locationAge = (char) (epoch - (locations[index] >>> Character.SIZE));
+      if (locations[index] != 0 && locationAge > MAX_AGE_TICKS / EPOCH_TICKS) {
+        locations[index] = 0;
         deviceCount--;
       }
     }
   }
 
-  private int getAgeTicks(int origin) {
-    return getNowTicks() - originationTicks[origin];
-  }
-
-  private boolean updateLocation(int deviceId, int memberId, int epoch) {
-    int oldMemberId = getLocation(deviceId);
+  private boolean updateLocation(int deviceId, int originIndex, int epoch) {
+    int index = devices.findOrAddIndex(deviceId);
+    if (index == locations.length) {
+      locations = Arrays.copyOf(locations, DeviceIndex.getGrownLength(index));
+    }
+    int memberId = origins.getId(originIndex);
+    int oldMemberId = locations[index] & LinkStateRecord.MAX_ID;
     if (oldMemberId == 0
         || oldMemberId == memberId
-        || originationTicks[oldMemberId] <= originationTicks[memberId]
-        || !isAdvertised(deviceId)) {
-      locations[deviceId] = epoch << Character.SIZE | memberId;
+        || !isListedSince(oldMemberId, deviceId, originationTicks[originIndex])) {
+      locations[index] = epoch << Character.SIZE | memberId;
     }
     deviceCount += oldMemberId == 0 ? 1 : 0;
     return oldMemberId == 0;
   }
 
-  private static int getLast(int[] ids) {
-    return ids.length == 0 ? 0 : ids[ids.length - 1];
-  }
-
-  private void ensureCapacity(int deviceId) {
-    if (deviceId >= headers.length) {
-      int capacity = (deviceId / CAPACITY_STEP + 1) * CAPACITY_STEP;
-      headers = Arrays.copyOf(headers, capacity);
-      records = Arrays.copyOf(records, capacity);
-      originationTicks = Arrays.copyOf(originationTicks, capacity);
-      locations = Arrays.copyOf(locations, capacity);
-    }
+  /** Returns whether a record of {@code memberId} that is newer than {@code ticks} has the device. */
+  private boolean isListedSince(int memberId, int deviceId, int ticks) {
+    int originIndex = origins.findIndex(memberId);
+    LinkStateRecord record = records[originIndex];
+    return record != null
+        && originationTicks[originIndex] > ticks
+        && (memberId == deviceId ? !record.isWithdrawal() : record.hasSelector(deviceId));
   }
 }

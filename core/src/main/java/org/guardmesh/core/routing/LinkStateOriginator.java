@@ -1,5 +1,10 @@
 package org.guardmesh.core.routing;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.TreeMap;
@@ -15,8 +20,11 @@ final class LinkStateOriginator {
   private static final long REFRESH_INTERVAL_US = 60_000_000;
   private static final long MIN_INTERVAL_US = 400_000;
 
+/** The same for changes that forwarders can work around with their two-hop knowledge. */
+private static final long MINOR_INTERVAL_US = 15_000_000;
+
   /** A link joins the record up to this cost. */
-  private static final int MAX_NEW_LINK_COST = 24;
+  private static final int MAX_NEW_LINK_COST = 32;
 
   /** An advertised link stays up to this cost. */
   private static final int MAX_OLD_LINK_COST = 192;
@@ -75,7 +83,8 @@ final class LinkStateOriginator {
             ? buildRecord()
             : LinkStateRecord.createWithdrawal(
                 context.getDeviceId(), nextSequence, backbone.getAdvertiserId());
-    if (!isWorthSending(candidate) && !isSuperseded && elapsedUs < REFRESH_INTERVAL_US) {
+    boolean isMinorDue = backbone.isChangeUrgent() || elapsedUs >= MINOR_INTERVAL_US;
+if (!isWorthSending(candidate, isMinorDue) && !isSuperseded && elapsedUs < REFRESH_INTERVAL_US) {
       return null;
     }
     record = candidate;
@@ -89,18 +98,36 @@ final class LinkStateOriginator {
    * A new link that the other end already advertises can wait, and so can a departed selector. One
    * that returns is still listed, but other nodes now locate it elsewhere.
    */
-  private boolean isWorthSending(LinkStateRecord candidate) {
+  private boolean isWorthSending(LinkStateRecord candidate, boolean isMinorDue) {
     for (int memberId : candidate.memberIds()) {
       LinkStateRecord other = database.findRecord(memberId);
-      if (!record.hasMember(memberId) && (other == null || !other.hasMember(record.origin()))) {
+      if (!record.hasMember(memberId) && (other == null || !other.hasMember(record.origin())) && (isMinorDue || (other != null && Arrays.stream(other.memberIds()).noneMatch(record::hasMember)))) {
         return true;
       }
     }
     return candidate.isWithdrawal() != record.isWithdrawal()
         || hasDegradedLink(candidate)
         || !Arrays.stream(candidate.selectorIds())
-            .allMatch(id -> record.hasSelector(id) && database.getLocation(id) == record.origin());
+            .allMatch(id -> isLocated(id, isMinorDue)); }
+
+/** Returns whether other nodes locate a selector here or, unless {@code isExact}, nearby. */
+private boolean isLocated(int selectorId, boolean isExact) {
+int location = database.getLocation(selectorId);
+return location == record.origin() ? record.hasSelector(selectorId) : !isExact && location != 0 && getPathCost(location) <= MAX_OLD_LINK_COST;
+}
+
+/** Returns the least long-term cost to {@code deviceId} in one or two hops. */
+private int getPathCost(int deviceId) {
+int bestCost = Neighbor.UNUSABLE_COST;
+for (Neighbor neighbor : link.getNeighbors()) {
+  int cost = neighbor.getStableCost();
+  if (cost < bestCost && neighbor.getId() != deviceId) {
+    cost += neighbor.getCostTo(deviceId);
   }
+  bestCost = Math.min(bestCost, cost);
+}
+return bestCost;
+}
 
   /** Returns whether an advertised link has gone, or now costs far more than others assume. */
   private boolean hasDegradedLink(LinkStateRecord candidate) {
@@ -115,37 +142,38 @@ final class LinkStateOriginator {
   }
 
   private LinkStateRecord buildRecord() {
-    TreeMap<Integer, Integer> memberCosts = new TreeMap<>();
-    TreeSet<Integer> selectorIds = new TreeSet<>();
-    for (Neighbor neighbor : link.getNeighbors()) {
-      if (statuses.isBackbone(neighbor)) {
-        if (isAdvertisable(neighbor) && memberCosts.size() < LinkStateRecord.MAX_MEMBERS) {
-          memberCosts.merge(neighbor.getId(), neighbor.getStableCost(), Math::min);
-        }
-      } else if (statuses.getAdvertiserId(neighbor) == context.getDeviceId()
-          && neighbor.getStableCost() < Neighbor.UNUSABLE_COST
-          && selectorIds.size() < LinkStateRecord.MAX_SELECTORS) {
-        selectorIds.add(neighbor.getId());
-      }
-    }
-    return new LinkStateRecord(
-        context.getDeviceId(),
-        nextSequence,
-        false,
-        toArray(memberCosts.keySet()),
-        toArray(memberCosts.values()),
-        toArray(selectorIds));
+    // Of too many links, those that nothing bypasses stay. The other ends advertise the rest.
+Set<Integer> memberIds = new LinkedHashSet<>();
+for (Neighbor dependent : backbone.getDependents()) {
+  if (statuses.isBackbone(dependent) && dependent.getStableCost() < Neighbor.UNUSABLE_COST) {
+    memberIds.add(dependent.getId());
   }
+}
+Arrays.stream(record.memberIds()).filter(this::isStillAdjacent).forEach(memberIds::add);
+List<Integer> applicantIds = new ArrayList<>();
+for (Neighbor neighbor : link.getNeighbors()) {
+  int cost = neighbor.getStableCost();
+  if (cost == Neighbor.UNUSABLE_COST) {
+    continue;
+  }
+  if (statuses.isBackbone(neighbor) && (cost <= MAX_NEW_LINK_COST || neighbor.getMedium() != Medium.RADIO)) {
+    memberIds.add(neighbor.getId());
+  } else if (statuses.getAdvertiserId(neighbor) == context.getDeviceId()) {
+    applicantIds.add(neighbor.getId());
+  }
+}
+int[] linkIds = takeSorted(memberIds, LinkStateRecord.MAX_MEMBERS);
+// A full record keeps its selectors. The others see that, and select another member.
+applicantIds.sort(Comparator.comparing(id -> !record.hasSelector(id)));
+return new LinkStateRecord(context.getDeviceId(), nextSequence, false, linkIds, Arrays.stream(linkIds).map(this::getPathCost).toArray(), takeSorted(applicantIds, LinkStateRecord.MAX_SELECTORS));
+}
 
-  private boolean isAdvertisable(Neighbor member) {
-    int cost = Backbone.getSettledCost(member);
-    return cost <= MAX_NEW_LINK_COST
-        || (cost <= MAX_OLD_LINK_COST && record.hasMember(member.getId()))
-        || (cost < Neighbor.UNUSABLE_COST
-            && (member.getMedium() != Medium.RADIO || backbone.getDependents().contains(member)));
-  }
+/** A forwarder looks two hops ahead, so a faded link stays while another device spans it. */
+private boolean isStillAdjacent(int memberId) {
+Neighbor neighbor = link.findNeighbor(Medium.RADIO, memberId);
+return neighbor != null && statuses.isBackbone(neighbor) && getPathCost(memberId) <= MAX_OLD_LINK_COST;
+}
 
-  private static int[] toArray(Collection<Integer> values) {
-    return values.stream().mapToInt(Integer::intValue).toArray();
-  }
+private static int[] takeSorted(Collection<Integer> ids, int maxCount) { return ids.stream().distinct().limit(maxCount).mapToInt(Integer::intValue).sorted().toArray();
+}
 }

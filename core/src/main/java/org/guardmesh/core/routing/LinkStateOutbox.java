@@ -24,7 +24,7 @@ final class LinkStateOutbox {
   /** A change this near to its origin is sent twice: a loss here would bend paths into loops. */
   private static final int MAX_REPEAT_DISTANCE = 4;
 
-  private record Due(int origin, double urgency) {}
+  private record Due(int originIndex, double urgency) {}
 
   private final LinkStateDatabase database;
   private final BitSet changedOrigins = new BitSet();
@@ -34,7 +34,7 @@ final class LinkStateOutbox {
   /** One more than the tick of each origin's last transmission. */
   private int[] sentTicks = {};
 
-  private int repairOrigin;
+  private int repairIndex;
   private int encodedBytes;
 
   LinkStateOutbox(LinkStateDatabase database) {
@@ -42,10 +42,11 @@ final class LinkStateOutbox {
   }
 
   void markChanged(int origin, boolean isUrgent) {
+int originIndex = database.findOriginIndex(origin);
     if (isUrgent) {
-      urgentOrigins.set(origin);
+      urgentOrigins.set(originIndex);
     }
-    changedOrigins.set(origin);
+    changedOrigins.set(originIndex);
   }
 
   /** Frees the state of a node that has left the backbone. */
@@ -66,63 +67,64 @@ final class LinkStateOutbox {
    * other records in rotation, in at most {@code maxBytes}.
    */
   List<LinkStateUpdate.Entry> takeEntries(int maxBytes, int repairBytes, SplittableRandom random) {
-    if (sentTicks.length < database.getCapacity()) {
-      sentTicks = Arrays.copyOf(sentTicks, database.getCapacity());
-      repairOrigin = random.nextInt(sentTicks.length);
-    }
-    int nowTicks = database.getNowTicks() + 1;
+    int originCount = database.getOriginCount();
+if (sentTicks.length < originCount) {
+sentTicks = Arrays.copyOf(sentTicks, DeviceIndex.getGrownLength(originCount));
+repairIndex = random.nextInt(originCount);
+}
+int nowTicks = database.getNowTicks() + 1;
     List<LinkStateUpdate.Entry> entries = new ArrayList<>();
     WireWriter writer = new WireWriter();
     encodedBytes = 0;
     for (Due due : findDue(nowTicks)) {
-      if (!tryAdd(due.origin(), entries, writer, maxBytes)) {
+      if (!tryAdd(due.originIndex(), entries, writer, maxBytes)) {
         return entries;
       }
-      changedOrigins.clear(due.origin());
-      urgentOrigins.clear(due.origin());
-      repeatOrigins.set(due.origin(), database.getDistance(due.origin()) <= MAX_REPEAT_DISTANCE);
-      sentTicks[due.origin()] = nowTicks;
+      changedOrigins.clear(due.originIndex());
+      urgentOrigins.clear(due.originIndex());
+      repeatOrigins.set(due.originIndex(), database.getDistanceAt(due.originIndex()) <= MAX_REPEAT_DISTANCE);
+      sentTicks[due.originIndex()] = nowTicks;
     }
-    for (int origin : repeatOrigins.stream().toArray()) {
-      if (sentTicks[origin] != nowTicks && tryAdd(origin, entries, writer, maxBytes)) {
-        repeatOrigins.clear(origin);
+    for (int originIndex : repeatOrigins.stream().toArray()) {
+      if (sentTicks[originIndex] != nowTicks && tryAdd(originIndex, entries, writer, maxBytes)) {
+        repeatOrigins.clear(originIndex);
       }
     }
     int repairLimit = Math.min(maxBytes, encodedBytes + repairBytes);
-    for (int count = 0; count < sentTicks.length && encodedBytes < repairLimit; count++) {
-      if (sentTicks[repairOrigin] != nowTicks && !tryAdd(repairOrigin, entries, writer, maxBytes)) {
+    for (int count = 0; count < originCount && encodedBytes < repairLimit; count++) {
+      if (sentTicks[repairIndex] != nowTicks && !tryAdd(repairIndex, entries, writer, maxBytes)) {
         break;
       }
-      repairOrigin = (repairOrigin + 1) % sentTicks.length;
+      repairIndex = (repairIndex + 1) % originCount;
     }
     return entries;
   }
 
   private List<Due> findDue(int nowTicks) {
     List<Due> dues = new ArrayList<>();
-    for (int origin = changedOrigins.nextSetBit(0);
-        origin >= 0;
-        origin = changedOrigins.nextSetBit(origin + 1)) {
-      long distance = database.getDistance(origin);
+    for (int originIndex = changedOrigins.nextSetBit(0);
+        originIndex >= 0;
+        originIndex = changedOrigins.nextSetBit(originIndex + 1)) {
+      long distance = database.getDistanceAt(originIndex);
       long intervalUs =
           Math.min(MAX_INTERVAL_US, 1 + distance * distance * INTERVAL_PER_SQUARE_HOP_US);
       int startTicks =
-          sentTicks[origin] == NEVER_SENT
-              ? database.getOriginationTicks(origin)
-              : sentTicks[origin];
+          sentTicks[originIndex] == NEVER_SENT
+              ? database.getOriginationTicksAt(originIndex)
+              : sentTicks[originIndex];
       double urgency = (double) (nowTicks - startTicks) * LinkStateUpdate.TICK_US / intervalUs;
-      if (urgency >= 1 || urgentOrigins.get(origin)) {
-        dues.add(new Due(origin, urgentOrigins.get(origin) ? urgency + URGENT : urgency));
+      if (urgency >= 1 || urgentOrigins.get(originIndex)) {
+        dues.add(new Due(originIndex, urgentOrigins.get(originIndex) ? urgency + URGENT : urgency));
       }
     }
     dues.sort((first, second) -> Double.compare(second.urgency(), first.urgency()));
     return dues;
   }
 
-  /** Adds the record of {@code origin}, if there is one. Returns false if it does not fit. */
+  /** Adds the record of {@code originIndex}, if there is one. Returns false if it does not fit. */
   private boolean tryAdd(
-      int origin, List<LinkStateUpdate.Entry> entries, WireWriter writer, int maxBytes) {
-    LinkStateUpdate.Entry entry = database.createEntry(origin);
+      int originIndex, List<LinkStateUpdate.Entry> entries, WireWriter writer, int maxBytes) {
+    LinkStateUpdate.Entry entry = database.createEntryAt(originIndex);
     if (entry != null) {
       entry.encode(writer);
       if (writer.getSize() > maxBytes) {

@@ -22,6 +22,10 @@ final class LinkStateService {
   private static final int USUAL_MEMBER_NEIGHBORS = 8;
   private static final int MAX_UPDATE_BYTES = 1400;
   private static final long MEAN_UPDATE_INTERVAL_US = 250_000;
+private static final long MIN_UPDATE_INTERVAL_US = 180_000;
+
+/** While nothing moves, an update waits this much longer for a beacon to share a datagram with. */
+private static final long BEACON_WAIT_US = 400_000;
 
   /** Each update repeats this much of the database in rotation, to repair losses. */
   private static final int REPAIR_BYTES = 20;
@@ -37,7 +41,10 @@ final class LinkStateService {
   /** Shared by all of a node's bridging uplinks, which may cross one congested cell. */
   private static final int UPLINK_BYTES_PER_SECOND = 4 * BYTES_PER_SECOND;
 
-  private static final long UPDATE_LIFETIME_US = 1_000_000;
+  /** A record that fading carries over a weaker link has covered the distance of two hops. */
+private static final int MAX_SINGLE_HOP_COST = 8 * Neighbor.UNIT_COST;
+
+private static final long UPDATE_LIFETIME_US = 1_000_000;
   private static final long EXPIRY_INTERVAL_US = 10_000_000;
 
   private final NodeContext context;
@@ -54,6 +61,7 @@ final class LinkStateService {
   private final Timer expiryTimer;
   private boolean isNeighborBehind;
   private long newDeviceUs;
+private long earliestUpdateUs;
 
   LinkStateService(
       NodeContext context,
@@ -75,8 +83,17 @@ final class LinkStateService {
   void start() {
     expiryTimer.scheduleAt(context.getNowUs() + EXPIRY_INTERVAL_US);
     link.register(LinkStateUpdate.TYPE, this::onUpdate);
-    backbone.setChangeListener(this::scheduleUpdate);
-  }
+    backbone.setChangeListener(() -> scheduleUpdate(0));
+link.addBeaconSource((medium, beacon) -> onBeacon(medium));
+}
+
+/** Sends an update that is nearly due now, so that it shares the beacon's datagram. */
+private void onBeacon(Medium medium) {
+if (medium == Medium.RADIO && updateTimer.isPending() && context.getNowUs() >= earliestUpdateUs) {
+updateTimer.cancel();
+sendUpdate();
+}
+}
 
   private void removeExpired() {
     database.removeExpired();
@@ -91,10 +108,9 @@ final class LinkStateService {
       LinkStateUpdate.Entry entry = entries.get(index);
       LinkStateRecord record = entry.record();
       if (record.origin() == context.getDeviceId()) {
-        originator.onOwnRecord(record);
-        scheduleUpdate();
+        originator.onOwnRecord(record); scheduleUpdate(0);
       } else if (database.isNew(entry)) {
-        boolean hasNewDevice = database.store(entry.advance(isDownlink));
+        boolean hasNewDevice = database.store(entry.advance(sender.getStableCost() > MAX_SINGLE_HOP_COST ? 2 : 1, isDownlink));
         if (hasNewDevice) {
           newDeviceUs = context.getNowUs();
         }
@@ -109,7 +125,7 @@ final class LinkStateService {
 
   /** Tells an origin that restarted its sequence which version it has to exceed. */
   private void correctRestartedOrigin(Neighbor sender, LinkStateRecord record) {
-    LinkStateUpdate.Entry stored = database.createEntry(record.origin());
+    LinkStateUpdate.Entry stored = database.createEntryAt(database.findOriginIndex(record.origin()));
     long nowUs = context.getNowUs();
     if (stored != null
         && backbone.isBackbone()
@@ -120,11 +136,12 @@ final class LinkStateService {
     }
   }
 
-  private void scheduleUpdate() {
+  private void scheduleUpdate(long beaconWaitUs) {
     if (!updateTimer.isPending()) {
       long delayUs =
           MEAN_UPDATE_INTERVAL_US / 2 + context.getRandom().nextLong(MEAN_UPDATE_INTERVAL_US);
-      updateTimer.scheduleAt(context.getNowUs() + (long) (delayUs * getCrowdingFactor()));
+      earliestUpdateUs = context.getNowUs() + (long) (MIN_UPDATE_INTERVAL_US * getCrowdingFactor());
+updateTimer.scheduleAt(context.getNowUs() + beaconWaitUs + (long) (delayUs * getCrowdingFactor()));
     }
   }
 
@@ -133,10 +150,9 @@ final class LinkStateService {
     return Math.max(1, (double) backbone.getMemberNeighborCount() / USUAL_MEMBER_NEIGHBORS);
   }
 
-  /** Updates are not sent in beacons, whose interval would stretch with their size. */
+  /** Updates are not part of beacons, whose interval would stretch with their size. */
   private void sendUpdate() {
-    if (!originator.isIdle()) {
-      scheduleUpdate();
+    if (!originator.isIdle()) { scheduleUpdate(backbone.isChangeUrgent() ? 0 : BEACON_WAIT_US);
     }
     LinkStateRecord ownRecord = originator.pollRecord();
     if (ownRecord != null) {

@@ -30,9 +30,9 @@ record LinkStateUpdate(int deviceCount, List<Entry> entries) implements Message 
    */
   record Entry(LinkStateRecord record, int distance, boolean isFromDownlink, int ageTicks) {
     /** Returns the entry as its receiver holds it. */
-    Entry advance(boolean isDownlink) {
+    Entry advance(int hopCount, boolean isDownlink) {
       return new Entry(
-          record, Math.min(MAX_DISTANCE, distance + 1), isFromDownlink || isDownlink, ageTicks);
+          record, Math.min(MAX_DISTANCE, distance + hopCount), isFromDownlink || isDownlink, ageTicks);
     }
 
     void encode(WireWriter writer) {

@@ -62,7 +62,7 @@ final class PendingFlood {
 
   /** Returns whether the copies heard so far leave a reason to transmit. */
   boolean isBackupNeeded(List<Neighbor> dependents) {
-    if (transmissionCount >= MAX_TRANSMISSIONS || senderCount == MAX_SENDERS) {
+    if (transmissionCount >= MAX_TRANSMISSIONS ) {
       return false;
     }
     // This test needs no topology, so it also holds while the backbone is stale or absent.
@@ -88,7 +88,8 @@ final class PendingFlood {
   }
 
   private boolean isProbablyReached(Neighbor dependent) {
-    if (hasSender(dependent)) {
+    // Senders past the limit are not recorded. They reach any device that is inside the crowd.
+if (hasSender(dependent) || (senderCount == MAX_SENDERS && dependent.getNeighborIds().length > MAX_SENDERS)) {
       return true;
     }
     double missProbability = 1;

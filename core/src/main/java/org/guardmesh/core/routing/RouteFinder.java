@@ -1,5 +1,8 @@
 package org.guardmesh.core.routing;
 
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -14,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Computes routes on demand, caches them briefly, and avoids neighbors that have just failed. */
 final class RouteFinder {
-  private static final long TABLE_LIFETIME_US = 700_000;
+  /** The graph costs several times as much to build as a table, and changes more slowly. */
+private static final long GRAPH_LIFETIME_US = 700_000;
 
   /** Long enough for link sensing to confirm a real break, and longer than a body's shadow. */
   private static final long SUSPICION_US = 600_000;
@@ -22,7 +26,10 @@ final class RouteFinder {
   /** Any fair detour beats a suspect link, which stays in use where it is the only one. */
   private static final int SUSPICION_COST = 32 * Neighbor.UNIT_COST;
 
-  private static final int[] NO_IDS = {};
+  /** A table is computed again when a next hop costs this many times as much as it assumed. */
+private static final int MAX_COST_GROWTH = 2;
+
+private static final int[] NO_IDS = {};
 
   private record Suspicion(Neighbor neighbor, long endUs) {}
 
@@ -32,8 +39,9 @@ final class RouteFinder {
   private final LinkStateDatabase database;
   private final Counters<RoutingCounter> counters;
   private final List<Suspicion> suspicions = new ArrayList<>();
-  private final Timer tableTimer;
-  private @Nullable RouteTable table;
+  private final Timer expiryTimer;
+  private @Nullable BackboneGraph graph;
+private @Nullable RouteTable table;
 
   RouteFinder(
       NodeContext context, LinkLayer link, NeighborStatuses statuses, LinkStateDatabase database) {
@@ -42,7 +50,7 @@ final class RouteFinder {
     this.statuses = statuses;
     this.database = database;
     this.counters = context.getCounters(RoutingCounter.class);
-    this.tableTimer = context.createTimer(() -> table = null);
+    this.expiryTimer = context.createTimer(this::clearCache);
   }
 
   /** Avoids {@code neighbor} as a next hop for a while. */
@@ -55,26 +63,25 @@ final class RouteFinder {
 
   /** Returns the best route, which may lead back to a node that a packet has visited. */
   @Nullable Route findRoute(int destination) {
-    Route route = table == null ? null : table.findRoute(destination);
-    if (table == null || (route != null && !isUsable(route.nextHop()))) {
-      table = computeTable(NO_IDS);
-      tableTimer.scheduleAt(context.getNowUs() + TABLE_LIFETIME_US);
-      route = table.findRoute(destination);
-    }
+    int location = database.getLocation(destination);
+if (table != null) {
+  Route route = table.findRoute(destination, location);
+  if (route == null || getCost(route.nextHop()) <= MAX_COST_GROWTH * table.getFirstHopCost(route.nextHop())) {
     return route;
   }
+}
+table = computeTable(NO_IDS);
+return table.findRoute(destination, location);
+}
 
-  /** Returns the best route that passes through none of {@code excludedIds}. */
+/** Returns the best route that passes through none of {@code excludedIds}. */
   @Nullable Route findDetour(int destination, int[] excludedIds) {
-    return computeTable(excludedIds).findRoute(destination);
+    return computeTable(excludedIds).findRoute(destination, database.getLocation(destination));
   }
 
   /** Returns the cheapest member outside {@code excludedIds}, whose database may be fuller. */
   @Nullable Neighbor findDefaultHop(int[] excludedIds) {
-    return link.getNeighbors().stream()
-        .filter(neighbor -> statuses.isBackbone(neighbor) && isUsable(neighbor))
-        .filter(neighbor -> Arrays.stream(excludedIds).noneMatch(id -> id == neighbor.getId()))
-        .min(Comparator.comparingInt(this::getCost))
+    return listNextHops(excludedIds).stream().filter(statuses::isBackbone).min(Comparator.comparingInt(this::getCost))
         .orElse(null);
   }
 
@@ -87,18 +94,33 @@ final class RouteFinder {
   }
 
   List<Route> listRoutes() {
-    return computeTable(NO_IDS).listRoutes();
-  }
+    clearCache();
+IntStream nearbyIds = listNextHops(NO_IDS).stream().flatMapToInt(neighbor -> IntStream.concat(IntStream.of(neighbor.getId()), Arrays.stream(neighbor.getNeighborIds())));
+return IntStream.concat(database.streamDeviceIds(), nearbyIds).filter(id -> id != context.getDeviceId()).sorted().distinct().mapToObj(this::findRoute).filter(Objects::nonNull).collect(Collectors.toList());
+}
+
+private void clearCache() {
+graph = null;
+table = null;
+}
 
   private RouteTable computeTable(int[] excludedIds) {
     counters.increment(RoutingCounter.ROUTE_TABLE_COMPUTED);
     suspicions.removeIf(suspicion -> suspicion.endUs() <= context.getNowUs());
-    List<Neighbor> nextHops = new ArrayList<>(link.getNeighbors());
-    nextHops.removeIf(neighbor -> !isUsable(neighbor));
-    return new RouteTable(database, context.getDeviceId(), nextHops, this::getCost, excludedIds);
-  }
+    if (graph == null) {
+graph = new BackboneGraph(database);
+expiryTimer.scheduleAt(context.getNowUs() + GRAPH_LIFETIME_US);
+}
+return new RouteTable(graph, context.getDeviceId(), listNextHops(excludedIds), this::getCost, excludedIds);
+}
 
-  private int getCost(Neighbor neighbor) {
+private List<Neighbor> listNextHops(int[] excludedIds) {
+List<Neighbor> nextHops = new ArrayList<>(link.getNeighbors());
+nextHops.removeIf(neighbor -> !isUsable(neighbor) || Arrays.stream(excludedIds).anyMatch(id -> id == neighbor.getId()));
+return nextHops;
+}
+
+private int getCost(Neighbor neighbor) {
     for (Suspicion suspicion : suspicions) {
       if (suspicion.neighbor() == neighbor && context.getNowUs() < suspicion.endUs()) {
         return neighbor.getCost() + SUSPICION_COST;

@@ -48,8 +48,6 @@ public enum RoutingCounter implements Counter {
   PACKET_DROPPED_DUPLICATE,
   /** Routed packets that used all of their 255 hops. */
   PACKET_DROPPED_HOP_LIMIT,
-  /** Routed packets that arrived while too many awaited an acknowledgement. */
-  PACKET_DROPPED_QUEUE_FULL,
   /** Routed packets ignored because the duplicate filter was full. */
   PACKET_DROPPED_FILTER_FULL,
   /** Unacknowledged packets that were too old to resend after the process was paused. */

@@ -1,5 +1,6 @@
 package org.guardmesh.core.routing;
 
+import org.guardmesh.core.link.TrafficClass;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -30,11 +31,12 @@ class DuplicateFilterTest {
       add(sequence, 0);
     }
     assertThat(add(-1, 1)).isEqualTo(DuplicateFilter.Result.FULL);
-    assertThat(add(0, 1)).isEqualTo(DuplicateFilter.Result.DUPLICATE);
+    assertThat(filter.add(DuplicateFilter.toKey(2, 0), TrafficClass.ALERT, 1)).isEqualTo(DuplicateFilter.Result.NEW);
+assertThat(add(0, 1)).isEqualTo(DuplicateFilter.Result.DUPLICATE);
     assertThat(add(-1, DuplicateFilter.MIN_RETENTION_US)).isEqualTo(DuplicateFilter.Result.NEW);
   }
 
   private DuplicateFilter.Result add(int sequence, long nowUs) {
-    return filter.add(DuplicateFilter.toKey(1, sequence), nowUs);
+    return filter.add(DuplicateFilter.toKey(1, sequence), TrafficClass.SIGNAL, nowUs);
   }
 }

@@ -29,7 +29,7 @@ public final class TestDevice implements Host, Storage {
   public record LinkStack(NodeContext context, Keyring keyring, LinkLayer link) {}
 
   private interface Input {
-    void onDatagram(Medium medium, long address, Datagram datagram);
+    void onDatagram(Medium medium, long address, Datagram datagram, int signalDbm);
   }
 
   private record Program(Input input, LongSupplier poller) {}
@@ -127,9 +127,10 @@ public final class TestDevice implements Host, Storage {
   }
 
   /** Delivers a datagram now, as if {@code sourceAddress} had sent it. */
-  public void receive(Medium medium, long sourceAddress, Datagram datagram) {
-    Program current = program;
-    runInput(current, () -> current.input().onDatagram(medium, sourceAddress, datagram));
+  public void receive(Medium medium, long sourceAddress, Datagram datagram) { receive(medium, sourceAddress, datagram, SIGNAL_UNAVAILABLE); }
+
+void receive(Medium medium, long sourceAddress, Datagram datagram, int signalDbm) { Program current = program;
+    runInput(current, () -> current.input().onDatagram(medium, sourceAddress, datagram, signalDbm));
   }
 
   public void stepWallClock(long stepMs) {

@@ -31,8 +31,10 @@ import org.guardmesh.core.platform.Role;
  */
 public final class TestNetwork {
   /** One direction of a link. */
-  public record Link(double loss, long delayUs, long jitterUs) {
+  public record Link(double loss, long delayUs, long jitterUs, int signalDbm) {
     public static final Link CLEAN = new Link(0, 300, 0);
+
+public Link(double loss, long delayUs, long jitterUs) { this(loss, delayUs, jitterUs, Host.SIGNAL_UNAVAILABLE); }
   }
 
   /** A datagram that a device sent. */
@@ -176,7 +178,7 @@ public final class TestNetwork {
       if (link != null && random.nextDouble() >= getLoss(link, medium, address)) {
         schedule(
             link.delayUs() + random.nextLong(link.jitterUs() + 1),
-            () -> receiver.receive(medium, sender.getAddress(), datagram));
+            () -> receiver.receive(medium, sender.getAddress(), datagram, link.signalDbm()));
       }
     }
   }

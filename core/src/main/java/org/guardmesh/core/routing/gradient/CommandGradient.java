@@ -229,7 +229,8 @@ public final class CommandGradient {
     return ranked;
   }
 
-  private int getAdvertisedCost(CommandPath path, Neighbor neighbor) {
+  /** Returns the cost to command that {@code neighbor} advertises, or {@link #NO_PATH}. */
+public int getAdvertisedCost(CommandPath path, Neighbor neighbor) {
     if (path == CommandPath.FLOOD) {
       return flood.getCost(neighbor);
     }
@@ -312,7 +313,8 @@ public final class CommandGradient {
     return 1 + LOAD_WEIGHT * load * load;
   }
 
-  private int getLoadedCost(CommandPath path, Neighbor neighbor) {
+  /** Returns the same as {@link #getAdvertisedCost}, with each link weighted by its load. */
+public int getLoadedCost(CommandPath path, Neighbor neighbor) {
     if (path == CommandPath.FLOOD) {
       return flood.getPenalizedCost(neighbor);
     }

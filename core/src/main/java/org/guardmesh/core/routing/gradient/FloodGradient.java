@@ -15,12 +15,13 @@ final class FloodGradient {
   /** Outlasts two lost floods of command's demand. */
   private static final long LIFETIME_US = 1_300_000;
 
-  /** Later copies are ignored; they come from nodes that are farther from command. */
+  /** Of more copies than this, the ones with the cheapest paths are kept. */
   private static final int CAPACITY = 16;
 
   private final @Nullable Neighbor[] senders = new Neighbor[CAPACITY];
   private final int[] costs = new int[CAPACITY];
-  private final int[] penalties = new int[CAPACITY];
+  private final int[] pathCosts = new int[CAPACITY];
+private final int[] penalties = new int[CAPACITY];
   private int senderCount;
   private int ownCost = CommandGradient.NO_PATH;
   private long floodUs = Long.MIN_VALUE / 2;
@@ -34,15 +35,27 @@ final class FloodGradient {
   }
 
   void addCopy(Neighbor sender, int senderCost) {
-    if (senderCount < CAPACITY) {
-      senders[senderCount] = sender;
-      costs[senderCount] = senderCost;
-      penalties[senderCount++] = 0;
-      ownCost = Math.min(ownCost, senderCost + sender.getCost());
-    }
+    int pathCost = senderCost + sender.getCost();
+int index = senderCount;
+if (senderCount < CAPACITY) {
+  senderCount++;
+} else {
+  index = 0;
+  for (int other = 1; other < CAPACITY; other++) {
+    index = pathCosts[other] > pathCosts[index] ? other : index;
   }
+  if (pathCost >= pathCosts[index]) {
+    return;
+  }
+}
+senders[index] = sender;
+costs[index] = senderCost;
+pathCosts[index] = pathCost;
+penalties[index] = 0;
+ownCost = Math.min(ownCost, pathCost);
+}
 
-  /** Returns this node's cost, or {@link CommandGradient#NO_PATH} without a recent flood. */
+/** Returns this node's cost, or {@link CommandGradient#NO_PATH} without a recent flood. */
   int getOwnCost(long nowUs) {
     return nowUs - floodUs < LIFETIME_US ? ownCost : CommandGradient.NO_PATH;
   }

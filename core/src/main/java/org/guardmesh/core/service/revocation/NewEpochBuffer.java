@@ -1,5 +1,6 @@
 package org.guardmesh.core.service.revocation;
 
+import org.guardmesh.core.platform.Host;
 import java.util.ArrayDeque;
 import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.link.LinkLayer;
@@ -109,7 +110,7 @@ final class NewEpochBuffer {
       Entry entry = entries.remove();
       if (keyring.getVenueKey(DatagramCodec.peekEpoch(entry.datagram().getBytes())) != null) {
         counters.increment(SecurityCounter.VENUE_BUFFERED_DATAGRAMS);
-        link.onDatagram(entry.medium(), entry.address(), entry.datagram());
+        link.onDatagram(entry.medium(), entry.address(), entry.datagram(), Host.SIGNAL_UNAVAILABLE);
       } else if (entry.expiryUs() <= nowUs) {
         counters.increment(SecurityCounter.VENUE_BUFFERED_DATAGRAM_DROPS);
       } else {
