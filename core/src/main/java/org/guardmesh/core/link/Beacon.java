@@ -14,30 +14,37 @@ import org.guardmesh.core.wire.WireWriter;
  *     65,536
  * @param isUnsettled whether the sender has just booted or moved, which outdates its links' history
  */
-public record Beacon(int sequence, int intervalUs, double utilization, int sentAirtimeUnits, boolean isUnsettled)
+public record Beacon(
+    int sequence, int intervalUs, double utilization, int sentAirtimeUnits, boolean isUnsettled)
     implements Message {
   public static final int CODE = 1;
   public static final MessageType<Beacon> TYPE = new MessageType<>(CODE, Beacon::decode);
 
   static final int AIRTIME_UNIT_US = 64;
   private static final int INTERVAL_UNIT_US = 25_000;
-private static final int FULL_UTILIZATION = 0x7f;
-private static final int UNSETTLED_FLAG = 0x80;
+  private static final int FULL_UTILIZATION = 0x7f;
+  private static final int UNSETTLED_FLAG = 0x80;
 
-  public static Beacon create(int sequence, long intervalUs, double utilization, long sentUs, boolean isUnsettled) {
+  public static Beacon create(
+      int sequence, long intervalUs, double utilization, long sentUs, boolean isUnsettled) {
     return new Beacon(
-        sequence & 0xff, (int) intervalUs, utilization, (int) (sentUs / AIRTIME_UNIT_US) & 0xffff, isUnsettled);
+        sequence & 0xff,
+        (int) intervalUs,
+        utilization,
+        (int) (sentUs / AIRTIME_UNIT_US) & 0xffff,
+        isUnsettled);
   }
 
   private static Beacon decode(WireReader reader) {
     int sequence = reader.readU8();
-int intervalUs = Math.max(1, reader.readU8()) * INTERVAL_UNIT_US;
-int state = reader.readU8();
-double utilization = (double) (state & FULL_UTILIZATION) / FULL_UTILIZATION;
-return new Beacon(sequence, intervalUs, utilization, reader.readU16(), (state & UNSETTLED_FLAG) != 0);
-}
+    int intervalUs = Math.max(1, reader.readU8()) * INTERVAL_UNIT_US;
+    int state = reader.readU8();
+    double utilization = (double) (state & FULL_UTILIZATION) / FULL_UTILIZATION;
+    return new Beacon(
+        sequence, intervalUs, utilization, reader.readU16(), (state & UNSETTLED_FLAG) != 0);
+  }
 
-@Override
+  @Override
   public MessageType<?> getType() {
     return TYPE;
   }
@@ -46,7 +53,8 @@ return new Beacon(sequence, intervalUs, utilization, reader.readU16(), (state & 
   public void encode(WireWriter writer) {
     writer.writeU8(sequence);
     writer.writeU8((intervalUs + INTERVAL_UNIT_US - 1) / INTERVAL_UNIT_US);
-    writer.writeU8((int) Math.round(utilization * FULL_UTILIZATION) | (isUnsettled ? UNSETTLED_FLAG : 0));
+    writer.writeU8(
+        (int) Math.round(utilization * FULL_UTILIZATION) | (isUnsettled ? UNSETTLED_FLAG : 0));
     writer.writeU16(sentAirtimeUnits);
   }
 }

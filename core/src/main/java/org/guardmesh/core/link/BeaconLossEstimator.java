@@ -1,6 +1,5 @@
 package org.guardmesh.core.link;
 
-
 /**
  * Estimates one link's inbound loss from its beacons, over a short and a long window.
  *
@@ -19,12 +18,12 @@ final class BeaconLossEstimator {
 
   private static final float GOOD_LOSS = 0.15f;
 
-/** The beacons that a device which was inaudible until now has lost, in each window. */
-private static final float SHORT_INAUDIBLE_COUNT = 3;
+  /** The beacons that a device which was inaudible until now has lost, in each window. */
+  private static final float SHORT_INAUDIBLE_COUNT = 3;
 
-private static final float LONG_INAUDIBLE_COUNT = 16;
+  private static final float LONG_INAUDIBLE_COUNT = 16;
 
-/** The loss that shadowing and idle collisions cause on any link. */
+  /** The loss that shadowing and idle collisions cause on any link. */
   private static final float BASE_LOSS = 0.05f;
 
   /** Without an overlap, a new link is assumed mediocre, with the weight of this many beacons. */
@@ -49,12 +48,12 @@ private static final float LONG_INAUDIBLE_COUNT = 16;
   private boolean hasOverlap;
 
   /** Records that the device's earlier beacons were sent and did not arrive. */
-void assumeInaudible() {
-shortExpected = SHORT_INAUDIBLE_COUNT;
-longExpected = LONG_INAUDIBLE_COUNT;
-}
+  void assumeInaudible() {
+    shortExpected = SHORT_INAUDIBLE_COUNT;
+    longExpected = LONG_INAUDIBLE_COUNT;
+  }
 
-/** Sets the share of neighbors that both ends hear, or NaN if it is unknown. */
+  /** Sets the share of neighbors that both ends hear, or NaN if it is unknown. */
   void setOverlap(float overlap) {
     hasOverlap = !Float.isNaN(overlap);
     priorLoss = DEFAULT_PRIOR_LOSS;
@@ -86,8 +85,8 @@ longExpected = LONG_INAUDIBLE_COUNT;
     } else {
       // On a link that is usually good, a long gap is an outage and says little about its future.
       boolean isProvenGood = longExpected > SHORT_WINDOW_COUNT && getStableLoss() < GOOD_LOSS;
-int longCount = isProvenGood ? shortCount : 1 + lostCount;
-retainedShare = 1 / (1 + aging * longCount / LONG_WINDOW_COUNT);
+      int longCount = isProvenGood ? shortCount : 1 + lostCount;
+      retainedShare = 1 / (1 + aging * longCount / LONG_WINDOW_COUNT);
       longReceived = longReceived * retainedShare + weight;
       longExpected = longExpected * retainedShare + weight * longCount * (1 - collisionLoss);
     }
@@ -104,11 +103,11 @@ retainedShare = 1 / (1 + aging * longCount / LONG_WINDOW_COUNT);
   }
 
   /** Returns the weight of {@code overdueCount} further beacons in the long window, 0 to 1. */
-float getLongShare(int overdueCount) {
-return overdueCount / (overdueCount + longExpected + DEFAULT_PRIOR_COUNT);
-}
+  float getLongShare(int overdueCount) {
+    return overdueCount / (overdueCount + longExpected + DEFAULT_PRIOR_COUNT);
+  }
 
-/** Returns a loss that the beacons alone prove, which is low while they are few. */
+  /** Returns a loss that the beacons alone prove, which is low while they are few. */
   float getProvenLoss() {
     return getLongLostWeight() / (longExpected + LONG_WINDOW_COUNT / 2);
   }

@@ -1,8 +1,8 @@
 package org.guardmesh.core.link;
 
-import org.guardmesh.core.platform.Counters;
 import java.util.ArrayList;
 import java.util.List;
+import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
@@ -25,11 +25,11 @@ final class BeaconSender {
   private static final double TARGET_SHARE = 0.03;
 
   /** The same while nothing moves, as long as the interval stays within the next constant. */
-private static final double SETTLED_SHARE = 0.009;
+  private static final double SETTLED_SHARE = 0.009;
 
-private static final long MAX_SETTLED_INTERVAL_US = 450_000;
+  private static final long MAX_SETTLED_INTERVAL_US = 450_000;
 
-/** The limit with early beacons included. */
+  /** The limit with early beacons included. */
   private static final double MAX_SHARE = 0.06;
 
   private static final long BURST_US = 600;
@@ -43,13 +43,12 @@ private static final long MAX_SETTLED_INTERVAL_US = 450_000;
   private static final long EARLY_JITTER_US = 40_000;
 
   /** The highest cost level of a new link that is worth an early beacon. */
-private static final int MAX_EARLY_LEVEL = 4;
+  private static final int MAX_EARLY_LEVEL = 4;
 
-/** An unchanged link report is sent in one of this many beacons. */
+  /** An unchanged link report is sent in one of this many beacons. */
   private static final int REPORT_PERIOD = 3;
 
-  
-private final NodeContext context;
+  private final NodeContext context;
   private final Medium medium;
   private final NeighborTable table;
   private final Scheduler scheduler;
@@ -57,12 +56,13 @@ private final NodeContext context;
   private final List<LinkLayer.BeaconSource> sources;
   private final TokenBucket budget;
   private final Timer timer;
-private final Counters<LinkCounter> counters;
+  private final Counters<LinkCounter> counters;
   private final List<Message> messages = new ArrayList<>();
   private final EchoSender echoes;
 
   private int sequence;
   private long sentUs;
+  private long intervalUs = RADIO_INTERVAL_US;
   private boolean isEarlyBeaconPending;
   private double meanAirtimeUs = 100;
   private int reportAge = REPORT_PERIOD;
@@ -79,9 +79,9 @@ private final Counters<LinkCounter> counters;
     this.table = table;
     this.scheduler = scheduler;
     this.load = load;
-this.counters = context.getCounters(LinkCounter.class);
+    this.counters = context.getCounters(LinkCounter.class);
     this.sources = sources;
-echoes = new EchoSender(context, medium, table, scheduler);
+    echoes = new EchoSender(context, medium, table, scheduler, this::createBeacon);
     long nowUs = context.getNowUs();
     budget = new TokenBucket(1e6 * MAX_SHARE, BURST_US);
     timer = context.createTimer(this::sendBeacon);
@@ -100,36 +100,32 @@ echoes = new EchoSender(context, medium, table, scheduler);
   }
 
   /**
- * Serves a neighbor that has started to wait for an echo. On a fading radio distant devices come
- * and go all the time, so their echoes wait for the periodic beacon.
- */
-void onEchoDue(Neighbor neighbor) {
-  if (neighbor.getHandshake().isUrgent()) {
-    echoes.scheduleUrgent();
-  } else if (medium != Medium.RADIO
-      || table.getEnvironment().isSparse()
-      || (neighbor.isUnsettled() && neighbor.quality.getCurrentLevel() <= MAX_EARLY_LEVEL)) {
-    sendSoon();
+   * Serves a neighbor that has started to wait for an echo. On a fading radio distant devices come
+   * and go all the time, so their echoes wait for the periodic beacon.
+   */
+  void onEchoDue(Neighbor neighbor) {
+    if (neighbor.getHandshake().isUrgent()) {
+      echoes.scheduleUrgent();
+    } else if (medium != Medium.RADIO
+        || table.getEnvironment().isSparse()
+        || (neighbor.isUnsettled() && neighbor.quality.getCurrentLevel() <= MAX_EARLY_LEVEL)) {
+      sendSoon();
+    }
   }
-}
 
-private void sendBeacon() {
+  private void sendBeacon() {
     long nowUs = context.getNowUs();
     sentUs = nowUs;
     isEarlyBeaconPending = false;
     table.removeExpired(medium);
-int changeCount = table.updateLinks(medium, load);
+    int changeCount = table.updateLinks(medium, load);
     List<Neighbor> neighbors = table.getNeighbors(medium);
-    long intervalUs = medium == Medium.RADIO ? adaptToRadio(neighbors.size()) : LAN_INTERVAL_US;
+    intervalUs = medium == Medium.RADIO ? adaptToRadio(neighbors.size()) : LAN_INTERVAL_US;
 
-    boolean isUnsettled = medium == Medium.RADIO && table.getEnvironment().isUnsettled();
-counters.increment(LinkCounter.BEACONS_SENT);
-counters.add(LinkCounter.UNSETTLED_BEACONS_SENT, isUnsettled ? 1 : 0);
-messages.clear();
-    messages.add(
-        Beacon.create(++sequence, intervalUs, load.getUtilization(), load.getTotalSentUs(), isUnsettled));
+    messages.clear();
+    messages.add(createBeacon());
     echoes.appendTo(messages, intervalUs, nowUs);
-addReport(changeCount);
+    addReport(changeCount);
     for (LinkLayer.BeaconSource source : sources) {
       source.appendTo(medium, messages);
     }
@@ -149,6 +145,14 @@ addReport(changeCount);
         Math.max(budget.getDebtFreeUs(), nowUs + (long) (intervalUs * jitter)));
   }
 
+  private Beacon createBeacon() {
+    boolean isUnsettled = medium == Medium.RADIO && table.getEnvironment().isUnsettled();
+    counters.increment(LinkCounter.BEACONS_SENT);
+    counters.add(LinkCounter.UNSETTLED_BEACONS_SENT, isUnsettled ? 1 : 0);
+    return Beacon.create(
+        ++sequence, intervalUs, load.getUtilization(), load.getTotalSentUs(), isUnsettled);
+  }
+
   /** Divides the budgets among the devices in range, and returns the beacon interval. */
   private long adaptToRadio(int neighborCount) {
     double fraction = 1.0 / (neighborCount + 1);
@@ -157,16 +161,17 @@ addReport(changeCount);
     budget.setRate(1e6 * MAX_SHARE * targetShare / TARGET_SHARE * fraction, context.getNowUs());
     scheduler.setControlFraction(fraction * freeShare);
     echoes.setBudgetFraction(fraction * freeShare);
-double roundUs = meanAirtimeUs / fraction;
-long intervalUs = Math.min(MAX_INTERVAL_US, (long) (roundUs / targetShare));
-if (!table.getEnvironment().isUnsettled()) {
-  intervalUs = Math.max(intervalUs, Math.min(MAX_SETTLED_INTERVAL_US, (long) (roundUs / SETTLED_SHARE)));
-}
-return Math.max(RADIO_INTERVAL_US, intervalUs);
-}
+    double roundUs = meanAirtimeUs / fraction;
+    long budgetedUs = Math.min(MAX_INTERVAL_US, (long) (roundUs / targetShare));
+    long settledUs =
+        table.getEnvironment().isUnsettled()
+            ? 0
+            : Math.min(MAX_SETTLED_INTERVAL_US, (long) (roundUs / SETTLED_SHARE));
+    return Math.max(RADIO_INTERVAL_US, Math.max(budgetedUs, settledUs));
+  }
 
-private void addReport(int changeCount) {
-reportAge += 1 + changeCount / 2;
+  private void addReport(int changeCount) {
+    reportAge += 1 + changeCount / 2;
     if (reportAge >= REPORT_PERIOD) {
       reportAge = 0;
       messages.add(table.createReport(medium));

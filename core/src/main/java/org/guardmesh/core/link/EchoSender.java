@@ -1,14 +1,15 @@
 package org.guardmesh.core.link;
 
-import org.guardmesh.core.wire.Message;
-import org.guardmesh.core.wire.DatagramCodec;
-import org.guardmesh.core.platform.TokenBucket;
-import org.guardmesh.core.platform.Timer;
-import org.guardmesh.core.platform.NodeContext;
-import org.guardmesh.core.platform.Medium;
-import java.util.List;
-import java.util.Comparator;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Supplier;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.platform.TokenBucket;
+import org.guardmesh.core.wire.DatagramCodec;
+import org.guardmesh.core.wire.Message;
 
 /** Chooses the echoes of one medium: for each beacon, and for datagrams of their own if urgent. */
 final class EchoSender {
@@ -35,11 +36,18 @@ final class EchoSender {
   private final Medium medium;
   private final NeighborTable table;
   private final Scheduler scheduler;
+  private final Supplier<Beacon> beaconFactory;
   private final TokenBucket budget = new TokenBucket(URGENT_US_PER_SECOND, URGENT_BURST_US);
   private final Timer timer;
   private final List<Neighbor> targets = new ArrayList<>();
 
-  EchoSender(NodeContext context, Medium medium, NeighborTable table, Scheduler scheduler) {
+  EchoSender(
+      NodeContext context,
+      Medium medium,
+      NeighborTable table,
+      Scheduler scheduler,
+      Supplier<Beacon> beaconFactory) {
+    this.beaconFactory = beaconFactory;
     this.context = context;
     this.medium = medium;
     this.table = table;
@@ -95,7 +103,10 @@ final class EchoSender {
     long nowUs = context.getNowUs();
     byte[] encoded =
         scheduler.encode(Echoes.create(selectLongestWaiting(targets, MAX_ECHO_COUNT), true, nowUs));
-    scheduler.enqueue(medium, null, TrafficClass.BEACON, encoded, nowUs + Echoes.MAX_QUEUE_US);
+    // A bare beacon tells a new neighbor how long a silence to expect.
+    for (byte[] message : List.of(scheduler.encode(beaconFactory.get()), encoded)) {
+      scheduler.enqueue(medium, null, TrafficClass.BEACON, message, nowUs + Echoes.MAX_QUEUE_US);
+    }
     budget.borrow(Airtime.getFrameUs(DatagramCodec.OVERHEAD_BYTES + encoded.length), nowUs);
     context.getCounters(LinkCounter.class).increment(LinkCounter.URGENT_ECHOES_SENT);
     if (targets.size() > MAX_ECHO_COUNT) {

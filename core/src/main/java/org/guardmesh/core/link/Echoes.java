@@ -33,10 +33,10 @@ public final class Echoes implements Message {
   private final long[] entries;
 
   /** Whether the requests among the entries ask for a reply ahead of the next beacon. */
-private final boolean isUrgent;
+  private final boolean isUrgent;
 
-private Echoes(long[] entries, boolean isUrgent) {
-this.isUrgent = isUrgent;
+  private Echoes(long[] entries, boolean isUrgent) {
+    this.isUrgent = isUrgent;
     this.entries = entries;
   }
 
@@ -56,7 +56,7 @@ this.isUrgent = isUrgent;
   }
 
   private static Echoes decode(WireReader reader) {
-boolean isUrgent = reader.readVarint(1) == 1;
+    boolean isUrgent = reader.readVarint(1) == 1;
     long[] entries = new long[2 * (reader.getRemaining() / ENTRY_BYTES)];
     for (int index = 0; index < entries.length; index += 2) {
       entries[index] = reader.readUnsigned(ENTRY_BYTES - OFFSET_BYTES);
@@ -66,8 +66,7 @@ boolean isUrgent = reader.readVarint(1) == 1;
   }
 
   /** Passes the entry for this boot of {@code deviceId} to {@code sender}, or returns false. */
-  boolean applyTo(
-      Neighbor sender, int deviceId, long bootIdHigh, long timestampUs, long nowUs) {
+  boolean applyTo(Neighbor sender, int deviceId, long bootIdHigh, long timestampUs, long nowUs) {
     long target = getTarget(deviceId, bootIdHigh);
     for (int index = 0; index < entries.length; index += 2) {
       if (entries[index] == target) {
@@ -92,7 +91,7 @@ boolean isUrgent = reader.readVarint(1) == 1;
 
   @Override
   public void encode(WireWriter writer) {
-writer.writeU8(isUrgent ? 1 : 0);
+    writer.writeU8(isUrgent ? 1 : 0);
     for (int index = 0; index < entries.length; index += 2) {
       writer.writeUnsigned(entries[index], ENTRY_BYTES - OFFSET_BYTES);
       writer.writeUnsigned(entries[index + 1], OFFSET_BYTES);

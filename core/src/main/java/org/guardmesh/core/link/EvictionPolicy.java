@@ -1,7 +1,7 @@
 package org.guardmesh.core.link;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the entry that a full neighbor table gives up for a new device.
@@ -26,8 +26,9 @@ final class EvictionPolicy {
     BYPASSED,
     /** No other link is known to lead to the device. */
     ESSENTIAL,
-/** The link is the only one of a whole radio component. */
-BRIDGE }
+    /** The link is the only one of a whole radio component. */
+    BRIDGE
+  }
 
   private final int ownId;
   private int refusedHash;
@@ -55,7 +56,7 @@ BRIDGE }
           case NONE -> true;
           case BYPASSED -> isEssential || hash < victimHash;
           case ESSENTIAL -> isEssential && nowUs - victim.createdUs >= MIN_TENURE_US;
-case BRIDGE -> false;
+          case BRIDGE -> false;
         };
     if (isEvicted) {
       return victim;
@@ -82,8 +83,10 @@ case BRIDGE -> false;
     if (entry.isSilent() || !entry.isListed) {
       return Need.NONE;
     }
-    if (entry.isBridge) { return Need.BRIDGE; }
-return entry.isBypassed ? Need.BYPASSED : Need.ESSENTIAL;
+    if (entry.isBridge) {
+      return Need.BRIDGE;
+    }
+    return entry.isBypassed ? Need.BYPASSED : Need.ESSENTIAL;
   }
 
   private int getPairHash(int deviceId) {

@@ -1,6 +1,5 @@
 package org.guardmesh.core.link;
 
-
 /**
  * Decides when one neighbor needs an echo, and whether this node needs one in return.
  *
@@ -129,7 +128,8 @@ final class Handshake {
     if (!isUrgent && nowUs >= urgentRetryUs) {
       isUrgent = true;
       isTriggered = true;
-      urgentRetryUs = nowUs + (RETRY_INTERVAL_US << Math.min(urgentCount++, MAX_URGENT_RETRY_SHIFT));
+      urgentRetryUs =
+          nowUs + (RETRY_INTERVAL_US << Math.min(urgentCount++, MAX_URGENT_RETRY_SHIFT));
     }
   }
 

@@ -26,10 +26,10 @@ public enum LinkCounter implements Counter {
   MESSAGE_STALE_DROPS,
   /** Neighbors that left the table, after silence or to make room. */
   NEIGHBORS_REMOVED,
-/** Beacons sent, early ones included. */
-BEACONS_SENT,
-/** Radio beacons sent while this node had just booted, or it or its neighbors were moving. */
-UNSETTLED_BEACONS_SENT,
-/** Batches of echoes that did not wait for a beacon. */
-URGENT_ECHOES_SENT
+  /** Beacons sent, early ones included. */
+  BEACONS_SENT,
+  /** Radio beacons sent while this node had just booted, or it or its neighbors were moving. */
+  UNSETTLED_BEACONS_SENT,
+  /** Batches of echoes that did not wait for a beacon. */
+  URGENT_ECHOES_SENT
 }

@@ -62,15 +62,7 @@ public final class LinkLayer {
     scheduler = new Scheduler(context, sender, load);
     uplinkPort = new UplinkPort(context, table, sender, scheduler, beaconSources);
     dispatcher = new MessageDispatcher(context);
-    receiver =
-        new Receiver(
-            context,
-            keyring,
-            codec,
-            table,
-            load,
-            dispatcher,
-            this::onEchoDue);
+    receiver = new Receiver(context, keyring, codec, table, load, dispatcher, this::onEchoDue);
     for (Medium medium : List.of(Medium.RADIO, Medium.LAN)) {
       if (context.getConfig().media().contains(medium)) {
         beaconSenders[medium.ordinal()] =
@@ -112,24 +104,28 @@ public final class LinkLayer {
    */
   public void requestBeacon(Medium medium) {
     BeaconSender beaconSender = findEarlySender(medium);
-if (beaconSender != null) { beaconSender.sendSoon(); }
-}
+    if (beaconSender != null) {
+      beaconSender.sendSoon();
+    }
+  }
 
-private void onEchoDue(Neighbor neighbor) {
-BeaconSender beaconSender = findEarlySender(neighbor.getMedium());
-if (beaconSender != null) { beaconSender.onEchoDue(neighbor); }
-}
+  private void onEchoDue(Neighbor neighbor) {
+    BeaconSender beaconSender = findEarlySender(neighbor.getMedium());
+    if (beaconSender != null) {
+      beaconSender.onEchoDue(neighbor);
+    }
+  }
 
-private @Nullable BeaconSender findEarlySender(Medium medium) {
-return medium == Medium.RADIO && isCrowded() ? null : beaconSenders[medium.ordinal()];
-}
+  private @Nullable BeaconSender findEarlySender(Medium medium) {
+    return medium == Medium.RADIO && isCrowded() ? null : beaconSenders[medium.ordinal()];
+  }
 
-/** Returns whether this node has just booted, or it or many of its neighbors are moving. */
-public boolean isUnsettled() {
-return table.getEnvironment().isUnsettled();
-}
+  /** Returns whether this node has just booted, or it or many of its neighbors are moving. */
+  public boolean isUnsettled() {
+    return table.getEnvironment().isUnsettled();
+  }
 
-/** Calls {@code listener} when a neighbor leaves the table, before its slot is reused. */
+  /** Calls {@code listener} when a neighbor leaves the table, before its slot is reused. */
   public void addRemovalListener(Consumer<Neighbor> listener) {
     table.addRemovalListener(listener);
   }
@@ -206,7 +202,10 @@ return table.getEnvironment().isUnsettled();
     return scheduler.getBacklogUs(neighbor.getMedium(), neighbor, trafficClass);
   }
 
-  /** Returns the live list of neighbors on all media, without the rarely heard devices that other links lead to. Callers do not modify it. */
+  /**
+   * Returns the live list of neighbors on all media, without the rarely heard devices that other
+   * links lead to. Callers do not modify it.
+   */
   public List<Neighbor> getNeighbors() {
     return table.getNeighbors();
   }
@@ -237,7 +236,8 @@ return table.getEnvironment().isUnsettled();
     return uplinkPort;
   }
 
-  public void onDatagram(Medium medium, long address, Datagram datagram, int signalDbm) { receiver.onDatagram(medium, address, datagram, signalDbm);
+  public void onDatagram(Medium medium, long address, Datagram datagram, int signalDbm) {
+    receiver.onDatagram(medium, address, datagram, signalDbm);
   }
 
   /** Packs queued messages into datagrams and hands them to the host as its queues allow. */

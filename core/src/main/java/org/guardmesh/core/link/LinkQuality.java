@@ -39,21 +39,23 @@ final class LinkQuality {
   private static final float ASYMMETRY_TOLERANCE = 0.1f;
 
   /**
- * The delivery under load as a function of the idle loss, fitted at 25% busy.
- *
- * @param maxDelivery the limit that collisions set at any signal strength
- * @param oddsFactor by how much interference multiplies the odds of a loss
- */
-private record LoadCurve(double maxDelivery, double oddsFactor) {
-double toDelivery(double loss) { return maxDelivery * (1 - loss) / (1 - loss + oddsFactor * loss); }
-}
+   * The delivery under load as a function of the idle loss, fitted at 25% busy.
+   *
+   * @param maxDelivery the limit that collisions set at any signal strength
+   * @param oddsFactor by how much interference multiplies the odds of a loss
+   */
+  private record LoadCurve(double maxDelivery, double oddsFactor) {
+    double toDelivery(double loss) {
+      return maxDelivery * (1 - loss) / (1 - loss + oddsFactor * loss);
+    }
+  }
 
-private static final LoadCurve SIGNAL_CURVE = new LoadCurve(0.92, 5);
+  private static final LoadCurve SIGNAL_CURVE = new LoadCurve(0.92, 5);
 
-/** Flatter, because an estimate from beacons is noisier. */
-private static final LoadCurve BEACON_CURVE = new LoadCurve(0.85, 3.2);
+  /** Flatter, because an estimate from beacons is noisier. */
+  private static final LoadCurve BEACON_CURVE = new LoadCurve(0.85, 3.2);
 
-private final BeaconLossEstimator beacons = new BeaconLossEstimator();
+  private final BeaconLossEstimator beacons = new BeaconLossEstimator();
   private @Nullable SignalEstimator signal;
   private float currentLoss = BeaconLossEstimator.DEFAULT_PRIOR_LOSS;
   private float stableLoss = BeaconLossEstimator.DEFAULT_PRIOR_LOSS;
@@ -114,23 +116,25 @@ private final BeaconLossEstimator beacons = new BeaconLossEstimator();
     }
     currentLevel = toLevel((currentLoss + getOutboundLoss()) / 2, currentLevel);
     stableLevel =
-        toLevel(Float.isNaN(reportedLoss) ? stableLoss : (stableLoss + reportedLoss) / 2, stableLevel);
-    }
+        toLevel(
+            Float.isNaN(reportedLoss) ? stableLoss : (stableLoss + reportedLoss) / 2, stableLevel);
+  }
 
-/** Decides whether the link is weak, given that {@code overdueCount} beacons are missing now. */
-boolean updateWeakness(int overdueCount) {
-float loss = stableLoss + (1 - stableLoss) * beacons.getLongShare(overdueCount);
-boolean isPromising = currentLoss <= PROMISING_LOSS && overdueCount <= 1;
-isWeak = loss > (isWeak ? RECOVERED_LOSS : WEAK_LOSS) && !isPromising;
-return isWeak;
-}
+  /** Decides whether the link is weak, given that {@code overdueCount} beacons are missing now. */
+  boolean updateWeakness(int overdueCount) {
+    float loss = stableLoss + (1 - stableLoss) * beacons.getLongShare(overdueCount);
+    boolean isPromising = currentLoss <= PROMISING_LOSS && overdueCount <= 1;
+    isWeak = loss > (isWeak ? RECOVERED_LOSS : WEAK_LOSS) && !isPromising;
+    return isWeak;
+  }
 
-/** Records that the device's earlier beacons were sent and did not arrive. */
-void assumeInaudible() {
-beacons.assumeInaudible();
-}
+  /** Records that the device's earlier beacons were sent and did not arrive. */
+  void assumeInaudible() {
+    beacons.assumeInaudible();
+    update();
+  }
 
-float getInboundLoss() {
+  float getInboundLoss() {
     return currentLoss;
   }
 
@@ -157,11 +161,11 @@ float getInboundLoss() {
   }
 
   /** Returns whether the signal has fallen by more than shadowing usually explains. */
-boolean hasSignalFallen() {
-return signal != null && signal.getShadowingDb() < -MOVED_DB;
-}
+  boolean hasSignalFallen() {
+    return signal != null && signal.getShadowingDb() < -MOVED_DB;
+  }
 
-private float getUnexplainedLoss(SignalEstimator estimator) {
+  private float getUnexplainedLoss(SignalEstimator estimator) {
     return beacons.getProvenLoss() - estimator.getStableLoss();
   }
 

@@ -8,8 +8,8 @@ import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
 
 /**
- * The sender's two-way links, each with its long-term cost level and inbound loss. A report is complete, so a
- * receiver keeps a reference to it and merges nothing.
+ * The sender's two-way links, each with its long-term cost level and inbound loss. A report is
+ * complete, so a receiver keeps a reference to it and merges nothing.
  */
 public final class LinkReport implements Message {
   public static final int CODE = 3;
@@ -52,7 +52,8 @@ public final class LinkReport implements Message {
     int entryCount = 0;
     for (Neighbor neighbor : neighbors) {
       if (neighbor.isVerified() && !(neighbor.isSilent() && neighbor.isLost())) {
-        int loss = (int) Math.min(15, Math.round(neighbor.quality.getStableInboundLoss() / LOSS_STEP));
+        int loss =
+            (int) Math.min(15, Math.round(neighbor.quality.getStableInboundLoss() / LOSS_STEP));
         entries[entryCount++] = neighbor.getId() << 8 | neighbor.getCostLevel() << 4 | loss;
       }
     }
@@ -106,27 +107,29 @@ public final class LinkReport implements Message {
   }
 
   /** Returns whether both reports have a fair link to one device that is not excluded. */
-boolean sharesFairNeighbor(LinkReport other, int excludedId, int otherExcludedId) {
-  int otherIndex = 0;
-  for (int index = 0; index < ids.length; index++) {
-    while (otherIndex < other.ids.length && other.ids[otherIndex] < ids[index]) {
-      otherIndex++;
+  boolean sharesFairNeighbor(LinkReport other, int excludedId, int otherExcludedId) {
+    int otherIndex = 0;
+    for (int index = 0; index < ids.length; index++) {
+      while (otherIndex < other.ids.length && other.ids[otherIndex] < ids[index]) {
+        otherIndex++;
+      }
+      if (otherIndex < other.ids.length
+          && other.ids[otherIndex] == ids[index]
+          && ids[index] != excludedId
+          && ids[index] != otherExcludedId
+          && isFair(index)
+          && other.isFair(otherIndex)) {
+        return true;
+      }
     }
-    if (otherIndex < other.ids.length
-        && other.ids[otherIndex] == ids[index]
-        && ids[index] != excludedId && ids[index] != otherExcludedId && isFair(index)
-        && other.isFair(otherIndex)) {
-      return true;
-    }
+    return false;
   }
-  return false;
-}
 
-private boolean isFair(int index) {
-  return getCostLevel(index) <= LinkQuality.FAIR_LEVEL;
-}
+  private boolean isFair(int index) {
+    return getCostLevel(index) <= LinkQuality.FAIR_LEVEL;
+  }
 
-int getCostLevel(int index) {
+  int getCostLevel(int index) {
     return qualities[index] >> 4 & 0xf;
   }
 

@@ -1,7 +1,7 @@
 package org.guardmesh.core.link;
 
-import org.guardmesh.core.wire.OpenedDatagram;
 import org.guardmesh.core.platform.Host;
+import org.guardmesh.core.wire.OpenedDatagram;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,10 +1,10 @@
 package org.guardmesh.core.link;
 
-import org.jspecify.annotations.Nullable;
 import org.guardmesh.core.platform.Host;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.wire.DatagramCodec;
 import org.guardmesh.core.wire.OpenedDatagram;
+import org.jspecify.annotations.Nullable;
 
 /** One boot of a device that this node hears on one medium. */
 public final class Neighbor {
@@ -33,24 +33,24 @@ public final class Neighbor {
   private static final int SILENT_INTERVALS = 6;
 
   /** A clean link's long-term cost holds through this many. Each level of loss adds one. */
-private static final float STABLE_INTERVALS = 3.6f;
+  private static final float STABLE_INTERVALS = 3.6f;
 
-/** Collisions on a full channel add this many. */
-private static final float LOADED_STABLE_INTERVALS = 6;
+  /** Collisions on a full channel add this many. */
+  private static final float LOADED_STABLE_INTERVALS = 6;
 
-/**
- * The neighbor leaves the table when this many of its beacons should have arrived and none has.
- * That time exceeds the age limit, against replays.
- */
-private static final int EXPIRED_INTERVALS = 16;
+  /**
+   * The neighbor leaves the table when this many of its beacons should have arrived and none has.
+   * That time exceeds the age limit, against replays.
+   */
+  private static final int EXPIRED_INTERVALS = 16;
 
-/** A rarely heard device keeps its entry, and so its handshake, up to 1 / this times as long. */
-private static final float MIN_EXPIRY_DELIVERY = 0.2f;
+  /** A rarely heard device keeps its entry, and so its handshake, up to 1 / this times as long. */
+  private static final float MIN_EXPIRY_DELIVERY = 0.2f;
 
-/** A sender's frames between its beacons update the estimate in batches of this size. */
-private static final int SIGNAL_BATCH_COUNT = 8;
+  /** A sender's frames between its beacons update the estimate in batches of this size. */
+  private static final int SIGNAL_BATCH_COUNT = 8;
 
-private static final int MIN_INTERVAL_US = 250_000;
+  private static final int MIN_INTERVAL_US = 250_000;
   private static final int UPLINK_INTERVAL_US = 1_500_000;
 
   /** How long after an echo the neighbor's reports may still omit this node. */
@@ -68,8 +68,8 @@ private static final int MIN_INTERVAL_US = 250_000;
   final long bootIdHigh;
   final long bootIdLow;
   private final Host host;
-private final RadioEnvironment environment;
-final long createdUs;
+  private final RadioEnvironment environment;
+  final long createdUs;
   private final ReplayWindow replayWindow = new ReplayWindow();
 
   /** The neighbor's clock minus this node's, from its timestamps. Echoes return it. */
@@ -90,12 +90,12 @@ final long createdUs;
   private int intervalUs;
   private int beaconSequence = -1;
 
-/** The beacons since the last one received that are already counted as lost. */
-private int countedLostCount;
+  /** The beacons since the last one received that are already counted as lost. */
+  private int countedLostCount;
 
-private int signalSumDbm;
-private int signalCount;
-private boolean isSenderUnsettled;
+  private int signalSumDbm;
+  private int signalCount;
+  private boolean isSenderUnsettled;
   private int sentAirtimeUnits;
   private int heardAirtimeUs;
   private int accessDelayUs;
@@ -109,19 +109,25 @@ private boolean isSenderUnsettled;
   /** Whether the last {@link NeighborTable#updateCosts} found the link usable. */
   boolean wasUsable;
 
+  boolean isBypassed;
 
-boolean isBypassed;
+  /** Whether the neighbor is in {@link NeighborTable#getNeighbors} and in this node's reports. */
+  boolean isListed;
 
-/** Whether the neighbor is in {@link NeighborTable#getNeighbors} and in this node's reports. */
-boolean isListed;
+  /** Whether this uplink carries the broadcasts of a radio component. */
+  boolean isBridge;
 
-/** Whether this uplink carries the broadcasts of a radio component. */
-boolean isBridge;
-
-  Neighbor(Host host, RadioEnvironment environment, Medium medium, int slot, long address, OpenedDatagram first, long nowUs) {
+  Neighbor(
+      Host host,
+      RadioEnvironment environment,
+      Medium medium,
+      int slot,
+      long address,
+      OpenedDatagram first,
+      long nowUs) {
     this.host = host;
-this.environment = environment;
-this.createdUs = nowUs;
+    this.environment = environment;
+    this.createdUs = nowUs;
     this.medium = medium;
     this.slot = slot;
     this.address = address;
@@ -130,6 +136,9 @@ this.createdUs = nowUs;
     this.bootIdLow = first.getBootIdLow();
     this.lastHeardUs = nowUs;
     this.intervalUs = medium == Medium.UPLINK ? UPLINK_INTERVAL_US : MIN_INTERVAL_US;
+    if (medium == Medium.RADIO && environment.hasRareSenders()) {
+      quality.assumeInaudible();
+    }
   }
 
   public int getId() {
@@ -165,54 +174,58 @@ this.createdUs = nowUs;
   }
 
   /** Returns the predicted share of the neighbor's full-size broadcasts that arrive under load. */
-public double getInboundDelivery() {
-  return medium == Medium.RADIO ? predictDelivery(quality.getInboundLoss()) : 1;
-}
+  public double getInboundDelivery() {
+    return medium == Medium.RADIO ? predictDelivery(quality.getInboundLoss()) : 1;
+  }
 
-/**
- * Returns the predicted share of this node's full-size broadcasts that the neighbor receives under
- * load, over the next second; 0 unless the neighbor is known to hear this node.
- */
-public double getDeliveryRatio() {
-  if (!hearsThisNode) {
-    return 0;
+  /**
+   * Returns the predicted share of this node's full-size broadcasts that the neighbor receives
+   * under load, over the next second; 0 unless the neighbor is known to hear this node.
+   */
+  public double getDeliveryRatio() {
+    if (!hearsThisNode) {
+      return 0;
+    }
+    return medium == Medium.RADIO ? predictDelivery(quality.getOutboundLoss()) : 1;
   }
-  return medium == Medium.RADIO ? predictDelivery(quality.getOutboundLoss()) : 1;
-}
 
-/** Returns the same for small broadcasts on an idle channel. */
-public double getOutboundDelivery() {
-  if (!hearsThisNode) {
-    return 0;
+  /** Returns the same for small broadcasts on an idle channel. */
+  public double getOutboundDelivery() {
+    if (!hearsThisNode) {
+      return 0;
+    }
+    return medium == Medium.RADIO ? 1 - quality.getOutboundLoss() : 1;
   }
-  return medium == Medium.RADIO ? 1 - quality.getOutboundLoss() : 1;
-}
 
-/** Returns the two-way cost for the next second, which rises steeply with loss and silence. */
-public int getCost() {
-  long silenceUs = getSilenceUs();
-  if (!hearsThisNode || isRemoved || silenceUs > (long) SILENT_INTERVALS * intervalUs) {
-    return UNUSABLE_COST;
-  }
-  int cost = toCost(quality.getCurrentLevel());
-  if (silenceUs < intervalUs * 5L / 4) {
-    return cost;
-  }
-// One lost beacon is common on a clean link, and each further one is about ten times rarer.
+  /** Returns the two-way cost for the next second, which rises steeply with loss and silence. */
+  public int getCost() {
+    long silenceUs = getSilenceUs();
+    if (!hearsThisNode || isRemoved || silenceUs > (long) SILENT_INTERVALS * intervalUs) {
+      return UNUSABLE_COST;
+    }
+    int cost = toCost(quality.getCurrentLevel());
+    if (silenceUs < intervalUs * 5L / 4) {
+      return cost;
+    }
+    // One lost beacon is common on a clean link, and each further one is about ten times rarer.
     int lostCount = countOverdueBeacons(silenceUs);
     return Math.min(
         UNUSABLE_COST - 1, lostCount <= 1 ? cost * 3 / 2 : cost << (2 * (lostCount - 1)));
   }
 
   /** Returns the long-term cost, which shadowing and short silences leave alone, to advertise. */
-public int getStableCost() {
-  return hearsThisNode && !isRemoved && !isLost() ? toCost(quality.getStableLevel()) : UNUSABLE_COST;
-}
+  public int getStableCost() {
+    return hearsThisNode && !isRemoved && !isLost()
+        ? toCost(quality.getStableLevel())
+        : UNUSABLE_COST;
+  }
 
-/** Returns whether two or three radio links of at most 40% loss also lead to the neighbor. */
-public boolean isBypassed() { return isBypassed; }
+  /** Returns whether two or three radio links of at most 40% loss also lead to the neighbor. */
+  public boolean isBypassed() {
+    return isBypassed;
+  }
 
-/** Returns the utilization that the neighbor reports; see {@link LoadMonitor#getUtilization}. */
+  /** Returns the utilization that the neighbor reports; see {@link LoadMonitor#getUtilization}. */
   public double getUtilization() {
     return utilization;
   }
@@ -258,7 +271,8 @@ public boolean isBypassed() { return isBypassed; }
    * that a booting host delayed, and a loose bound makes all media on the link seem that much
    * older.
    */
-  boolean isEchoDue(long nowUs) { return handshake.isEchoDue(lastHeardUs, isListed, nowUs)
+  boolean isEchoDue(long nowUs) {
+    return handshake.isEchoDue(lastHeardUs, isListed, nowUs)
         || handshake.isBoundOutdated(inboundClock.getOffsetUs(nowUs));
   }
 
@@ -267,21 +281,27 @@ public boolean isBypassed() { return isBypassed; }
   }
 
   /** Returns whether {@code datagram} is not a duplicate, and records it. */
- boolean acceptSequence(OpenedDatagram datagram) {
+  boolean acceptSequence(OpenedDatagram datagram) {
     return replayWindow.accept(datagram.getTimestampUs(), datagram.getSequence());
   }
 
   /** Records a datagram and its {@code beacon}, if any. Returns whether it is provably recent. */
-boolean onDatagram(OpenedDatagram datagram, @Nullable Beacon beacon, long address, int airtimeUs, int signalDbm, long nowUs) {
+  boolean onDatagram(
+      OpenedDatagram datagram,
+      @Nullable Beacon beacon,
+      long address,
+      int airtimeUs,
+      int signalDbm,
+      long nowUs) {
     long timestampUs = datagram.getTimestampUs();
     // The frame's airtime is not subtracted, because a real radio may be faster than the model.
     inboundClock.addSample(timestampUs - nowUs, nowUs);
     heardAirtimeUs += airtimeUs;
     boolean isFresh = isVerified && isFresh(nowUs - toLocalTimeUs(timestampUs));
     if (isFresh || !isVerified) {
-if (medium == Medium.RADIO) {
-  sampleQuality(beacon, signalDbm, nowUs);
-}
+      if (medium == Medium.RADIO) {
+        sampleQuality(beacon, signalDbm, nowUs);
+      }
       lastHeardUs = nowUs;
       this.address = address;
     } else {
@@ -293,9 +313,9 @@ if (medium == Medium.RADIO) {
   }
 
   /** Records the beacon in the last datagram, and reports its load to {@code load}. */
-void onBeacon(Beacon beacon, LoadMonitor load, long nowUs) {
-  if (countSkippedBeacons(beacon) >= 0 && medium == Medium.RADIO) {
-updateUnheardShare(beacon, load, nowUs - beaconUs);
+  void onBeacon(Beacon beacon, LoadMonitor load, long nowUs) {
+    if (countSkippedBeacons(beacon) >= 0 && medium == Medium.RADIO) {
+      updateUnheardShare(beacon, load, nowUs - beaconUs);
       load.onBeacon(beacon.utilization(), accessDelayUs, nowUs);
     }
     beaconSequence = beacon.sequence();
@@ -318,7 +338,8 @@ updateUnheardShare(beacon, load, nowUs - beaconUs);
   }
 
   /** Records an echo, by which the datagram stamped {@code timestampUs} is at most that old. */
-  void onEcho(long timestampUs, long ageUs, boolean isRequest, boolean isUrgent, long nowUs) { if (ageUs < 0) {
+  void onEcho(long timestampUs, long ageUs, boolean isRequest, boolean isUrgent, long nowUs) {
+    if (ageUs < 0) {
       return;
     }
     outboundClock.addSample(nowUs - ageUs - timestampUs, timestampUs);
@@ -333,109 +354,109 @@ updateUnheardShare(beacon, load, nowUs - beaconUs);
   }
 
   /** Returns the level to report, which is the highest for a link that seems lost. */
-int getCostLevel() {
-  return hearsThisNode && !isLost() ? quality.getStableLevel() : LinkQuality.MAX_LEVEL;
-}
+  int getCostLevel() {
+    return hearsThisNode && !isLost() ? quality.getStableLevel() : LinkQuality.MAX_LEVEL;
+  }
 
-/** Updates and returns whether most frames are lost, both in the long term and at present. */
-boolean updateWeakness() {
-return beaconSequence < 0 ? environment.hasRareSenders() : quality.updateWeakness(countOverdueBeacons(getSilenceUs()));
-}
+  /** Updates and returns whether most frames are lost, both in the long term and at present. */
+  boolean updateWeakness() {
+    return quality.updateWeakness(countOverdueBeacons(getSilenceUs()));
+  }
 
-/** Returns whether either end has just booted or moved. */
-boolean isUnsettled() {
-  return isSenderUnsettled || environment.isUnsettled();
-}
+  /** Returns whether either end has just booted or moved. */
+  boolean isUnsettled() {
+    return isSenderUnsettled || environment.isUnsettled();
+  }
 
-/** Returns whether the present silence is too long for this link's loss to explain it. */
-boolean isLost() {
-  int level = medium == Medium.RADIO ? quality.getStableLevel() : 0;
-return isSilentFor(isUnsettled() ? level / 4 : level);
-}
+  /** Returns whether the present silence is too long for this link's loss to explain it. */
+  boolean isLost() {
+    int level = medium == Medium.RADIO ? quality.getStableLevel() : 0;
+    return isSilentFor(isUnsettled() ? level / 4 : level);
+  }
 
-/** Returns whether three beacons in a row are missing, and more under load. */
-boolean isOverdue() {
-  return isSilentFor(0);
-}
+  /** Returns whether three beacons in a row are missing, and more under load. */
+  boolean isOverdue() {
+    return isSilentFor(0);
+  }
 
-boolean isSilent() {
-  return getSilenceUs() > (long) SILENT_INTERVALS * intervalUs;
-}
+  boolean isSilent() {
+    return getSilenceUs() > (long) SILENT_INTERVALS * intervalUs;
+  }
 
-/** Returns whether the silence is long enough to remove a neighbor that is usually heard. */
-boolean isAbsent() {
-  return getSilenceUs() > (long) EXPIRED_INTERVALS * intervalUs;
-}
+  /** Returns whether the silence is long enough to remove a neighbor that is usually heard. */
+  boolean isAbsent() {
+    return getSilenceUs() > (long) EXPIRED_INTERVALS * intervalUs;
+  }
 
-boolean isExpired() {
-  float delivery = medium == Medium.RADIO ? 1 - quality.getStableInboundLoss() : 1;
-  return (float) getSilenceUs() * Math.max(MIN_EXPIRY_DELIVERY, delivery * delivery)
-      > (float) EXPIRED_INTERVALS * intervalUs;
-}
+  boolean isExpired() {
+    float delivery = medium == Medium.RADIO ? 1 - quality.getStableInboundLoss() : 1;
+    return (float) getSilenceUs() * Math.max(MIN_EXPIRY_DELIVERY, delivery * delivery)
+        > (float) EXPIRED_INTERVALS * intervalUs;
+  }
 
-void markRemoved() {
+  void markRemoved() {
     isRemoved = true;
   }
 
   private boolean isSilentFor(int extraIntervalCount) {
-float intervalCount = STABLE_INTERVALS + LOADED_STABLE_INTERVALS * environment.getUtilization() + extraIntervalCount;
-return (float) getSilenceUs() > intervalCount * intervalUs;
-}
-
-private long getSilenceUs() {
-  return host.getTimeUs() - lastHeardUs;
-}
-
-/** Returns how many beacons were certainly due within {@code silenceUs}, despite their jitter. */
-private int countOverdueBeacons(long silenceUs) {
-  return (int) Math.min(Byte.MAX_VALUE, silenceUs * 5 / (intervalUs * 6L));
-}
-
-/** Returns the beacons lost before {@code beacon}; negative if it is the first or overtaken. */
-private int countSkippedBeacons(Beacon beacon) {
-  return beaconSequence < 0 ? -1 : (byte) (beacon.sequence() - beaconSequence - 1);
-}
-
-private void sampleQuality(@Nullable Beacon beacon, int signalDbm, long nowUs) {
-  if (signalDbm != Host.SIGNAL_UNAVAILABLE) {
-    signalSumDbm += signalDbm;
-    signalCount++;
+    float intervalCount =
+        STABLE_INTERVALS
+            + LOADED_STABLE_INTERVALS * environment.getUtilization()
+            + extraIntervalCount;
+    return (float) getSilenceUs() > intervalCount * intervalUs;
   }
-  int lostCount = 0;
-  if (beacon != null) {
-    lostCount = Math.max(0, countSkippedBeacons(beacon) - countedLostCount);
-    countedLostCount = 0;
-    isSenderUnsettled = beacon.isUnsettled();
-if (beaconSequence < 0 && !isUnsettled() && environment.hasRareSenders()) {
-quality.assumeInaudible();
-}
-  } else if (nowUs - lastHeardUs > 3L * intervalUs && beaconSequence >= 0) {
-    // Without this, one stray frame would restore the cost of a device that has moved away.
-    lostCount = countOverdueBeacons(nowUs - lastHeardUs);
-    countedLostCount += lostCount;
-  } else if (signalCount < SIGNAL_BATCH_COUNT) {
-    return;
-  }
-  float channelUtilization = environment.getUtilization();
-  if (beacon != null || lostCount > 0) {
-    quality.onBeacon(lostCount, channelUtilization, isUnsettled());
-  }
-  if (signalCount > 0) {
-    float marginDb = environment.toMarginDb((float) signalSumDbm / signalCount);
-    quality.onSignal(marginDb, signalCount, lostCount, channelUtilization, isUnsettled(), nowUs);
-    signalSumDbm = 0;
-    signalCount = 0;
-  }
-  quality.update();
-}
 
-/** Halves the prediction for each overdue beacon after the first. */
-private double predictDelivery(double loss) {
-  int overdueCount = countOverdueBeacons(getSilenceUs());
-  return Math.scalb(quality.toLoadedDelivery(loss), -Math.max(0, overdueCount - 1));
-}
+  private long getSilenceUs() {
+    return host.getTimeUs() - lastHeardUs;
+  }
 
-private void updateUnheardShare(Beacon beacon, LoadMonitor load, long periodUs) {
+  /** Returns how many beacons were certainly due within {@code silenceUs}, despite their jitter. */
+  private int countOverdueBeacons(long silenceUs) {
+    return (int) Math.min(Byte.MAX_VALUE, silenceUs * 5 / (intervalUs * 6L));
+  }
+
+  /** Returns the beacons lost before {@code beacon}; negative if it is the first or overtaken. */
+  private int countSkippedBeacons(Beacon beacon) {
+    return beaconSequence < 0 ? -1 : (byte) (beacon.sequence() - beaconSequence - 1);
+  }
+
+  private void sampleQuality(@Nullable Beacon beacon, int signalDbm, long nowUs) {
+    if (signalDbm != Host.SIGNAL_UNAVAILABLE) {
+      signalSumDbm += signalDbm;
+      signalCount++;
+    }
+    int lostCount = 0;
+    if (beacon != null) {
+      lostCount = Math.max(0, countSkippedBeacons(beacon) - countedLostCount);
+      countedLostCount = 0;
+      isSenderUnsettled = beacon.isUnsettled();
+    } else if (nowUs - lastHeardUs > 3L * intervalUs && beaconSequence >= 0) {
+      // Without this, one stray frame would restore the cost of a device that has moved away.
+      lostCount = countOverdueBeacons(nowUs - lastHeardUs);
+      countedLostCount += lostCount;
+    } else if (signalCount < SIGNAL_BATCH_COUNT) {
+      return;
+    }
+    float channelUtilization = environment.getUtilization();
+    if (beacon != null || lostCount > 0) {
+      quality.onBeacon(lostCount, channelUtilization, isUnsettled());
+    }
+    if (signalCount > 0) {
+      float marginDb = environment.toMarginDb((float) signalSumDbm / signalCount);
+      quality.onSignal(marginDb, signalCount, lostCount, channelUtilization, isUnsettled(), nowUs);
+      signalSumDbm = 0;
+      signalCount = 0;
+    }
+    quality.update();
+  }
+
+  /** Halves the prediction for each overdue beacon after the first. */
+  private double predictDelivery(double loss) {
+    int overdueCount = countOverdueBeacons(getSilenceUs());
+    return Math.scalb(quality.toLoadedDelivery(loss), -Math.max(0, overdueCount - 1));
+  }
+
+  private void updateUnheardShare(Beacon beacon, LoadMonitor load, long periodUs) {
     if (periodUs < MAX_AIRTIME_PERIOD_US) {
       int sentUs =
           ((beacon.sentAirtimeUnits() - sentAirtimeUnits) & 0xffff) * Beacon.AIRTIME_UNIT_US;

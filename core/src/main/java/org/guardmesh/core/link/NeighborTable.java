@@ -1,10 +1,7 @@
 package org.guardmesh.core.link;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.guardmesh.core.platform.Host;
@@ -28,19 +25,19 @@ public final class NeighborTable {
   public static final int MAX_UPLINK_PEERS = 4096;
 
   /** A booted device that has no link after this time is not inside a crowd. */
-private static final long FIRST_LINK_TIMEOUT_US = 500_000;
+  private static final long FIRST_LINK_TIMEOUT_US = 500_000;
 
-static final int HASH_MULTIPLIER = 0x9e3779b9;
+  static final int HASH_MULTIPLIER = 0x9e3779b9;
 
   /** One medium's entries, and those of them that are listed. */
-private record Section(List<Neighbor> entries, List<Neighbor> listed, EvictionPolicy eviction) {}
+  private record Section(List<Neighbor> entries, List<Neighbor> listed, EvictionPolicy eviction) {}
 
-private final Host host;
+  private final Host host;
   private final int ownId;
   private final RadioEnvironment environment;
-private final List<Neighbor> listed = new ArrayList<>();
-private final Section[] sections = new Section[Medium.values().length];
-private final List<Consumer<Neighbor>> removalListeners = new ArrayList<>();
+  private final List<Neighbor> listed = new ArrayList<>();
+  private final Section[] sections = new Section[Medium.values().length];
+  private final List<Consumer<Neighbor>> removalListeners = new ArrayList<>();
   private final BitSet usedSlots = new BitSet();
 
   /** Open addressing by device ID, with linear probing, at most a quarter full. */
@@ -52,12 +49,13 @@ private final List<Consumer<Neighbor>> removalListeners = new ArrayList<>();
     host = context.getHost();
     ownId = context.getDeviceId();
     environment = new RadioEnvironment(context.getNowUs());
-for (int index = 0; index < sections.length; index++) {
-  sections[index] = new Section(new ArrayList<>(), new ArrayList<>(), new EvictionPolicy(ownId));
-}
-}
+    for (int index = 0; index < sections.length; index++) {
+      sections[index] =
+          new Section(new ArrayList<>(), new ArrayList<>(), new EvictionPolicy(ownId));
+    }
+  }
 
-public void addRemovalListener(Consumer<Neighbor> listener) {
+  public void addRemovalListener(Consumer<Neighbor> listener) {
     removalListeners.add(listener);
   }
 
@@ -66,16 +64,17 @@ public void addRemovalListener(Consumer<Neighbor> listener) {
   }
 
   public List<Neighbor> getNeighbors(Medium medium) {
-    return sections[medium.ordinal()].listed(); }
+    return sections[medium.ordinal()].listed();
+  }
 
-/** Returns every entry of {@code medium}, listed or not. */
-List<Neighbor> getEntries(Medium medium) {
-  return sections[medium.ordinal()].entries();
-}
+  /** Returns every entry of {@code medium}, listed or not. */
+  List<Neighbor> getEntries(Medium medium) {
+    return sections[medium.ordinal()].entries();
+  }
 
-RadioEnvironment getEnvironment() {
-  return environment;
-}
+  RadioEnvironment getEnvironment() {
+    return environment;
+  }
 
   /** Returns a device's entry; of several boots, the verified one that was heard last. */
   public @Nullable Neighbor find(Medium medium, int deviceId) {
@@ -99,9 +98,7 @@ RadioEnvironment getEnvironment() {
     for (int probe = getHash(datagram.getSenderId()); ; probe++) {
       Neighbor neighbor = buckets[probe & (buckets.length - 1)];
       if (neighbor == null) {
-        return makeRoom(medium, datagram, nowUs)
-            ? add(medium, address, datagram, nowUs)
-            : null;
+        return makeRoom(medium, datagram, nowUs) ? add(medium, address, datagram, nowUs) : null;
       }
       if (neighbor.bootIdLow == datagram.getBootIdLow()
           && neighbor.bootIdHigh == datagram.getBootIdHigh()
@@ -114,31 +111,32 @@ RadioEnvironment getEnvironment() {
 
   /** Removes the neighbors on {@code medium} that have been silent for too long. */
   void removeExpired(Medium medium) {
-  List<Neighbor> entries = getEntries(medium);
-  for (int index = entries.size() - 1; index >= 0; index--) {
-    if (entries.get(index).isExpired()) {
-      remove(entries.get(index));
+    List<Neighbor> entries = getEntries(medium);
+    for (int index = entries.size() - 1; index >= 0; index--) {
+      if (entries.get(index).isExpired()) {
+        remove(entries.get(index));
+      }
     }
   }
-}
 
-/** Surveys the links, and returns how many that matter became usable or unusable. */
-int updateLinks(Medium medium, LoadMonitor load) {
-  if (medium == Medium.RADIO) {
-    surveyRadio(load);
-  }
-  int changeCount = 0;
-  for (Neighbor neighbor : getNeighbors(medium)) {
-    boolean isUsable = neighbor.getStableCost() != Neighbor.UNUSABLE_COST;
-    if (isUsable != neighbor.wasUsable) {
-      neighbor.wasUsable = isUsable;
-      changeCount += medium != Medium.RADIO || environment.isSparse() || neighbor.isUnsettled() ? 1 : 0;
+  /** Surveys the links, and returns how many that matter became usable or unusable. */
+  int updateLinks(Medium medium, LoadMonitor load) {
+    if (medium == Medium.RADIO) {
+      surveyRadio(load);
     }
+    int changeCount = 0;
+    for (Neighbor neighbor : getNeighbors(medium)) {
+      boolean isUsable = neighbor.getStableCost() != Neighbor.UNUSABLE_COST;
+      if (isUsable != neighbor.wasUsable) {
+        neighbor.wasUsable = isUsable;
+        changeCount +=
+            medium != Medium.RADIO || environment.isSparse() || neighbor.isUnsettled() ? 1 : 0;
+      }
+    }
+    return changeCount;
   }
-  return changeCount;
-}
 
-/** Returns this node's link report for {@code medium}. */
+  /** Returns this node's link report for {@code medium}. */
   public LinkReport createReport(Medium medium) {
     LinkReport report = LinkReport.create(getNeighbors(medium));
     if (medium == Medium.RADIO) {
@@ -151,79 +149,84 @@ int updateLinks(Medium medium, LoadMonitor load) {
   public void onReport(Neighbor sender, LinkReport report, long nowUs) {
     sender.onReport(report, ownId, nowUs);
     if (sender.getMedium() == Medium.RADIO) {
-  sender.quality.setOverlap(report.estimateOverlap(ownRadioReport));
-  sender.isBypassed = isBypassed(sender.getId(), report);
-}
-}
-
-/** Records the report of a device that is not verified, which shows only whether it is needed. */
-void onUnverifiedReport(Neighbor sender, LinkReport report, long nowUs) {
-  sender.isBypassed = isBypassed(sender.getId(), report);
-  boolean isIsolated = report.ids.length == 0 && nowUs - sender.createdUs > FIRST_LINK_TIMEOUT_US;
-if (isIsolated || (!sender.isBypassed && report.indexOf(ownId) >= 0)) {
-// The device depends on this link, and a crowd would delay the echo by seconds.
-sender.getHandshake().makeUrgent(nowUs);
-  }
-}
-
-private void surveyRadio(LoadMonitor load) {
-  double unheardShare = 0;
-  int weakCount = 0;
-int goodCount = 0;
-  int fairCount = 0;
-  int movedCount = 0;
-  for (Neighbor neighbor : getEntries(Medium.RADIO)) {
-    boolean isSilent = neighbor.isSilent();
-    if (isSilent) {
-      neighbor.unheardShare = 0;
-    }
-    unheardShare += neighbor.unheardShare;
-    boolean isWeak = neighbor.updateWeakness();
-weakCount += isWeak ? 1 : 0;
-boolean isDispensable = isSilent || (neighbor.isBypassed && !environment.isSparse());
-    setListed(neighbor, !neighbor.isAbsent() && !(isDispensable && isWeak) && !(isSilent && !neighbor.isVerified()));
-    if (neighbor.isListed && neighbor.isVerified()) {
-      int level = neighbor.quality.getStableLevel();
-      boolean isGood = level <= LinkQuality.GOOD_LEVEL;
-      boolean isLost = neighbor.isLost();
-      goodCount += isGood ? 1 : 0;
-      fairCount += level <= LinkQuality.FAIR_LEVEL && !isLost ? 1 : 0;
-      movedCount += isGood && (neighbor.isOverdue() || neighbor.quality.hasSignalFallen()) ? 1 : 0;
+      sender.quality.setOverlap(report.estimateOverlap(ownRadioReport));
+      sender.isBypassed = isBypassed(sender.getId(), report);
     }
   }
-  environment.setWeakShare(weakCount / (1.0 + getEntries(Medium.RADIO).size()));
-load.setUnheardShare(unheardShare);
-  environment.update(load.getUtilization(), goodCount, fairCount, movedCount, host.getTimeUs());
-}
 
-private void setListed(Neighbor neighbor, boolean isListed) {
-  if (isListed == neighbor.isListed) {
-    return;
+  /** Records the report of a device that is not verified, which shows only whether it is needed. */
+  void onUnverifiedReport(Neighbor sender, LinkReport report, long nowUs) {
+    sender.isBypassed = isBypassed(sender.getId(), report);
+    boolean isIsolated = report.ids.length == 0 && nowUs - sender.createdUs > FIRST_LINK_TIMEOUT_US;
+    if (isIsolated || (!sender.isBypassed && report.indexOf(ownId) >= 0)) {
+      // The device depends on this link, and a crowd would delay the echo by seconds.
+      sender.getHandshake().makeUrgent(nowUs);
+    }
   }
-  neighbor.isListed = isListed;
-  if (isListed) {
-    listed.add(neighbor);
-    getNeighbors(neighbor.getMedium()).add(neighbor);
-  } else {
-    listed.remove(neighbor);
-    getNeighbors(neighbor.getMedium()).remove(neighbor);
-  }
-}
 
-/** Returns whether two or three fair radio links lead to the sender of {@code report}. */
-private boolean isBypassed(int deviceId, LinkReport report) {
-  if (report.sharesFairNeighbor(ownRadioReport, ownId, deviceId)) {
-    return true;
+  private void surveyRadio(LoadMonitor load) {
+    double unheardShare = 0;
+    int weakCount = 0;
+    int goodCount = 0;
+    int fairCount = 0;
+    int movedCount = 0;
+    for (Neighbor neighbor : getEntries(Medium.RADIO)) {
+      boolean isSilent = neighbor.isSilent();
+      if (isSilent) {
+        neighbor.unheardShare = 0;
+      }
+      unheardShare += neighbor.unheardShare;
+      boolean isWeak = neighbor.updateWeakness();
+      weakCount += isWeak ? 1 : 0;
+      boolean isDispensable = isSilent || (neighbor.isBypassed && !environment.isSparse());
+      setListed(
+          neighbor,
+          !neighbor.isAbsent()
+              && !(isDispensable && isWeak)
+              && !(isSilent && !neighbor.isVerified()));
+      if (neighbor.isListed && neighbor.isVerified()) {
+        int level = neighbor.quality.getStableLevel();
+        boolean isGood = level <= LinkQuality.GOOD_LEVEL;
+        boolean isLost = neighbor.isLost();
+        goodCount += isGood ? 1 : 0;
+        fairCount += level <= LinkQuality.FAIR_LEVEL && !isLost ? 1 : 0;
+        movedCount +=
+            isGood && (neighbor.isOverdue() || neighbor.quality.hasSignalFallen()) ? 1 : 0;
+      }
+    }
+    environment.setWeakShare(weakCount / (1.0 + getEntries(Medium.RADIO).size()));
+    load.setUnheardShare(unheardShare);
+    environment.update(load.getUtilization(), goodCount, fairCount, movedCount, host.getTimeUs());
   }
-  for (Neighbor neighbor : getNeighbors(Medium.RADIO)) {
-    if (neighbor.getId() != deviceId
-        && neighbor.getCostLevel() <= LinkQuality.FAIR_LEVEL
-        && report.sharesFairNeighbor(neighbor.report, ownId, deviceId)) {
+
+  private void setListed(Neighbor neighbor, boolean isListed) {
+    if (isListed == neighbor.isListed) {
+      return;
+    }
+    neighbor.isListed = isListed;
+    if (isListed) {
+      listed.add(neighbor);
+      getNeighbors(neighbor.getMedium()).add(neighbor);
+    } else {
+      listed.remove(neighbor);
+      getNeighbors(neighbor.getMedium()).remove(neighbor);
+    }
+  }
+
+  /** Returns whether two or three fair radio links lead to the sender of {@code report}. */
+  private boolean isBypassed(int deviceId, LinkReport report) {
+    if (report.sharesFairNeighbor(ownRadioReport, ownId, deviceId)) {
       return true;
     }
+    for (Neighbor neighbor : getNeighbors(Medium.RADIO)) {
+      if (neighbor.getId() != deviceId
+          && neighbor.getCostLevel() <= LinkQuality.FAIR_LEVEL
+          && report.sharesFairNeighbor(neighbor.report, ownId, deviceId)) {
+        return true;
+      }
+    }
+    return false;
   }
-  return false;
-}
 
   private static boolean isPreferred(Neighbor neighbor, Neighbor other) {
     return neighbor.isVerified() != other.isVerified()
@@ -232,60 +235,61 @@ private boolean isBypassed(int deviceId, LinkReport report) {
   }
 
   private boolean makeRoom(Medium medium, OpenedDatagram datagram, long nowUs) {
-  Section section = sections[medium.ordinal()];
-  if (section.entries().size() < (medium == Medium.UPLINK ? MAX_UPLINK_PEERS : MAX_NEIGHBORS)) {
-    return true;
+    Section section = sections[medium.ordinal()];
+    if (section.entries().size() < (medium == Medium.UPLINK ? MAX_UPLINK_PEERS : MAX_NEIGHBORS)) {
+      return true;
+    }
+    int deviceId = datagram.getSenderId();
+    LinkReport report = datagram.findMessage(LinkReport.TYPE);
+    // A LAN is a clique, and a relay cannot tell which guards have another path.
+    boolean isEssential =
+        medium == Medium.UPLINK
+            || (medium == Medium.RADIO && report != null && !isBypassed(deviceId, report));
+    Neighbor victim = find(medium, deviceId);
+    // A restarted device replaces its earlier boot. The tenure keeps two clones from alternating.
+    if (victim == null || nowUs - victim.createdUs < EvictionPolicy.MIN_TENURE_US) {
+      victim = section.eviction().findVictim(section.entries(), deviceId, isEssential, nowUs);
+    }
+    if (victim != null) {
+      remove(victim);
+    }
+    return victim != null;
   }
-  int deviceId = datagram.getSenderId();
-  LinkReport report = datagram.findMessage(LinkReport.TYPE);
-  // A LAN is a clique, and a relay cannot tell which guards have another path.
-  boolean isEssential = medium == Medium.UPLINK
-          || (medium == Medium.RADIO && report != null && !isBypassed(deviceId, report));
-  Neighbor victim = find(medium, deviceId);
-// A restarted device replaces its earlier boot. The tenure keeps two clones from alternating.
-if (victim == null || nowUs - victim.createdUs < EvictionPolicy.MIN_TENURE_US) {
-victim = section.eviction().findVictim(section.entries(), deviceId, isEssential, nowUs);
-}
-  if (victim != null) {
-    remove(victim);
-  }
-  return victim != null;
-}
 
-private Neighbor add(Medium medium, long address, OpenedDatagram datagram, long nowUs) {
-  int slot = usedSlots.nextClearBit(0);
-  usedSlots.set(slot);
-  Neighbor neighbor = new Neighbor(host, environment, medium, slot, address, datagram, nowUs);
-  neighbor.isBypassed = medium != Medium.UPLINK;
-  getEntries(medium).add(neighbor);
-  setListed(neighbor, true);
-  if (4 * usedSlots.length() > buckets.length) {
-    buckets = new Neighbor[2 * buckets.length];
-    for (Section section : sections) {
-      section.entries().forEach(this::insert);
+  private Neighbor add(Medium medium, long address, OpenedDatagram datagram, long nowUs) {
+    int slot = usedSlots.nextClearBit(0);
+    usedSlots.set(slot);
+    Neighbor neighbor = new Neighbor(host, environment, medium, slot, address, datagram, nowUs);
+    neighbor.isBypassed = medium != Medium.UPLINK;
+    getEntries(medium).add(neighbor);
+    setListed(neighbor, true);
+    if (4 * usedSlots.length() > buckets.length) {
+      buckets = new Neighbor[2 * buckets.length];
+      for (Section section : sections) {
+        section.entries().forEach(this::insert);
+      }
+    } else {
+      insert(neighbor);
     }
-  } else {
-    insert(neighbor);
+    return neighbor;
   }
-  return neighbor;
-}
 
-private void remove(Neighbor neighbor) {
-  neighbor.markRemoved();
-  setListed(neighbor, false);
-  getEntries(neighbor.getMedium()).remove(neighbor);
-  // The entries of the probe sequence are inserted again, so that none lies behind a gap.
-  for (int probe = getHash(neighbor.getId()); ; probe++) {
-    Neighbor displaced = buckets[probe & (buckets.length - 1)];
-    if (displaced == null) {
-      break;
+  private void remove(Neighbor neighbor) {
+    neighbor.markRemoved();
+    setListed(neighbor, false);
+    getEntries(neighbor.getMedium()).remove(neighbor);
+    // The entries of the probe sequence are inserted again, so that none lies behind a gap.
+    for (int probe = getHash(neighbor.getId()); ; probe++) {
+      Neighbor displaced = buckets[probe & (buckets.length - 1)];
+      if (displaced == null) {
+        break;
+      }
+      buckets[probe & (buckets.length - 1)] = null;
+      if (displaced != neighbor) {
+        insert(displaced);
+      }
     }
-    buckets[probe & (buckets.length - 1)] = null;
-    if (displaced != neighbor) {
-      insert(displaced);
-    }
-  }
-for (Consumer<Neighbor> listener : removalListeners) {
+    for (Consumer<Neighbor> listener : removalListeners) {
       listener.accept(neighbor);
     }
     usedSlots.clear(neighbor.getSlot());
@@ -303,5 +307,4 @@ for (Consumer<Neighbor> listener : removalListeners) {
   static int getHash(int deviceId) {
     return (deviceId * HASH_MULTIPLIER) >>> 16;
   }
-
 }

@@ -1,6 +1,5 @@
 package org.guardmesh.core.link;
 
-
 /** What the estimates of all of a node's radio links have in common. */
 final class RadioEnvironment {
   /** 802.11 requires reception at -82 dBm, and a driver's reading can be 3 dB high. */
@@ -21,14 +20,14 @@ final class RadioEnvironment {
   private static final int MIN_FAIR_LINKS = 6;
 
   /** With fading, over half of the devices heard are weak; with a sharp range, hardly any. */
-private static final double RARE_SENDER_SHARE = 0.3;
+  private static final double RARE_SENDER_SHARE = 0.3;
 
-private float sensitivityDbm = MAX_SENSITIVITY_DBM;
+  private float sensitivityDbm = MAX_SENSITIVITY_DBM;
   private float utilization;
   private long settledUs;
   private boolean isUnsettled = true;
   private boolean hasRareSenders;
-private boolean isSparse = true;
+  private boolean isSparse = true;
 
   RadioEnvironment(long bootUs) {
     settledUs = bootUs + SETTLING_US;
@@ -58,11 +57,15 @@ private boolean isSparse = true;
   }
 
   /** Returns whether a device that is heard for the first time is probably a distant one. */
-boolean hasRareSenders() { return hasRareSenders && !isSparse; }
+  boolean hasRareSenders() {
+    return hasRareSenders;
+  }
 
-void setWeakShare(double share) { hasRareSenders = share > RARE_SENDER_SHARE; }
+  void setWeakShare(double share) {
+    hasRareSenders = share > RARE_SENDER_SHARE;
+  }
 
-/** Records a survey of the links; {@code movedCount} of them contradict their long-term mean. */
+  /** Records a survey of the links; {@code movedCount} of them contradict their long-term mean. */
   void update(double newUtilization, int goodCount, int fairCount, int movedCount, long nowUs) {
     utilization = (float) newUtilization;
     isSparse = fairCount < MIN_FAIR_LINKS;

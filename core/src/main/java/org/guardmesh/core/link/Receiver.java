@@ -69,7 +69,8 @@ final class Receiver {
     unknownEpochListener = listener;
   }
 
-  void onDatagram(Medium medium, long address, Datagram datagram, int signalDbm) { int epoch = DatagramCodec.peekEpoch(datagram.getBytes());
+  void onDatagram(Medium medium, long address, Datagram datagram, int signalDbm) {
+    int epoch = DatagramCodec.peekEpoch(datagram.getBytes());
     if (epoch < 0) {
       counters.increment(LinkCounter.DATAGRAM_FORMAT_DROPS);
       return;
@@ -113,7 +114,8 @@ final class Receiver {
     return epoch == Keyring.RECOVERY_EPOCH ? keyring.getRecoveryKey() : keyring.getVenueKey(epoch);
   }
 
-  private void onOpened(Medium medium, long address, OpenedDatagram datagram, int length, int signalDbm) {
+  private void onOpened(
+      Medium medium, long address, OpenedDatagram datagram, int length, int signalDbm) {
     long nowUs = host.getTimeUs();
     int airtimeUs = medium == Medium.RADIO ? Airtime.getFrameUs(length) : 0;
     if (medium == Medium.RADIO) {
@@ -133,13 +135,13 @@ final class Receiver {
         echoes != null
             && echoes.applyTo(sender, deviceId, bootIdHigh, datagram.getTimestampUs(), nowUs);
     Beacon beacon = datagram.findMessage(Beacon.TYPE);
-boolean isFresh = sender.onDatagram(datagram, beacon, address, airtimeUs, signalDbm, nowUs);
+    boolean isFresh = sender.onDatagram(datagram, beacon, address, airtimeUs, signalDbm, nowUs);
     if (hasEcho && isFresh && medium == Medium.RADIO) {
       latency.onRoundTrip(sender.getBestRoundTripUs(datagram.getTimestampUs(), nowUs));
     }
     if (beacon == null && !sender.isVerified() && medium == Medium.RADIO) {
-sender.getHandshake().onUnverifiedDatagram(datagram.getSequence(), nowUs);
-}
+      sender.getHandshake().onUnverifiedDatagram(datagram.getSequence(), nowUs);
+    }
     for (int index = 0; index < datagram.getMessageCount(); index++) {
       int code = datagram.getTypeCode(index);
       if (code == Beacon.CODE) {
@@ -150,11 +152,17 @@ sender.getHandshake().onUnverifiedDatagram(datagram.getSequence(), nowUs);
         if (isFresh) {
           table.onReport(sender, datagram.getMessage(index, LinkReport.TYPE), nowUs);
           if (medium == Medium.RADIO && load.isQuiet()) {
-            latency.onQuietDelay(sender.getAccessDelayUs()); } } else if (!sender.isVerified() && medium == Medium.RADIO) {
-table.onUnverifiedReport(sender, datagram.getMessage(index, LinkReport.TYPE), nowUs);
-}
+            latency.onQuietDelay(sender.getAccessDelayUs());
+          }
+        } else if (!sender.isVerified() && medium == Medium.RADIO) {
+          table.onUnverifiedReport(sender, datagram.getMessage(index, LinkReport.TYPE), nowUs);
+        }
       } else if (code != Echoes.CODE) {
-        dispatcher.dispatch(sender, datagram, index, isFresh); } }
-if (sender.getHandshake().takeTrigger()) { echoTrigger.accept(sender); }
+        dispatcher.dispatch(sender, datagram, index, isFresh);
+      }
+    }
+    if (sender.getHandshake().takeTrigger()) {
+      echoTrigger.accept(sender);
+    }
   }
 }

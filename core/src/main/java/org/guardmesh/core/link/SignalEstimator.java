@@ -1,6 +1,5 @@
 package org.guardmesh.core.link;
 
-
 /**
  * Tracks one link's signal margin: the dB by which its frames exceed the receiver's sensitivity.
  *

@@ -63,7 +63,7 @@ public final class UplinkPort {
   /** Adds {@code peer} to the receivers of uplink broadcasts, or removes it. */
   public void setBridge(Neighbor peer, boolean isBridge) {
     peer.isBridge = isBridge;
-if (!isBridge) {
+    if (!isBridge) {
       bridges.remove(peer);
     } else if (!peer.isRemoved() && !bridges.contains(peer)) {
       bridges.add(peer);

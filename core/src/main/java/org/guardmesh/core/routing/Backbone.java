@@ -20,18 +20,18 @@ final class Backbone {
   private static final long MEAN_INTERVAL_US = 500_000;
   private static final long STATUS_LIFETIME_US = 100_000;
   private static final int MIN_GOOD_MEMBERS = 2;
-  
-// While nothing moves, a change takes this many evaluations in a row, which outlast shadowing.
-private static final int JOIN_EVALUATIONS = 4;
-private static final int RESIGN_EVALUATIONS = 4;
 
-/** A link that costs more is ignored if three cheaper ones bypass it. */
-private static final int MAX_BYPASSED_COST = 16 * Neighbor.UNIT_COST;
+  // While nothing moves, a change takes this many evaluations in a row, which outlast shadowing.
+  private static final int JOIN_EVALUATIONS = 4;
+  private static final int RESIGN_EVALUATIONS = 4;
 
-/** A link that costs more, at over 60% loss, is ignored unless one end has few others. */
-private static final int MAX_OPTIONAL_COST = 96 * Neighbor.UNIT_COST;
+  /** A link that costs more is ignored if three cheaper ones bypass it. */
+  private static final int MAX_BYPASSED_COST = 16 * Neighbor.UNIT_COST;
 
-private static final int FEW_LINKS = 6;
+  /** A link that costs more, at over 60% loss, is ignored unless one end has few others. */
+  private static final int MAX_OPTIONAL_COST = 96 * Neighbor.UNIT_COST;
+
+  private static final int FEW_LINKS = 6;
 
   /** A neighbor with its cost and status sampled once for an evaluation. */
   private record Sample(Neighbor neighbor, int cost, boolean isBackbone)
@@ -55,18 +55,20 @@ private static final int FEW_LINKS = 6;
   private final NodeContext context;
   private final LinkLayer link;
   private final NeighborStatuses statuses;
-private final LinkStateDatabase database;
+  private final LinkStateDatabase database;
   private final Counters<RoutingCounter> counters;
   private final Timer timer;
   private final List<Neighbor> dependents = new ArrayList<>();
   private BackboneStatus status = BackboneStatus.INITIAL;
   private int contraryCount;
-private int bridgeCount;
+  private int bridgeCount;
   private int memberNeighborCount;
   private Runnable changeListener = () -> {};
 
-  Backbone(NodeContext context, LinkLayer link, NeighborStatuses statuses, LinkStateDatabase database) { this.database = database;
- this.context = context;
+  Backbone(
+      NodeContext context, LinkLayer link, NeighborStatuses statuses, LinkStateDatabase database) {
+    this.database = database;
+    this.context = context;
     this.link = link;
     this.statuses = statuses;
     this.counters = context.getCounters(RoutingCounter.class);
@@ -108,11 +110,11 @@ private int bridgeCount;
   }
 
   /** Returns whether a link's change is likely to last, or there are few others to fall back on. */
-boolean isChangeUrgent() {
-return link.isUnsettled() || link.getNeighbors(Medium.RADIO).size() <= FEW_LINKS;
-}
+  boolean isChangeUrgent() {
+    return link.isUnsettled() || link.getNeighbors(Medium.RADIO).size() <= FEW_LINKS;
+  }
 
-private void scheduleEvaluation() {
+  private void scheduleEvaluation() {
     long delayUs = MEAN_INTERVAL_US / 2 + context.getRandom().nextLong(MEAN_INTERVAL_US);
     timer.scheduleAt(context.getNowUs() + delayUs);
   }
@@ -124,7 +126,9 @@ private void scheduleEvaluation() {
     bridgeCount = 0;
     for (Neighbor neighbor : link.getNeighbors()) {
       int cost = neighbor.getStableCost();
-      if (cost < Neighbor.UNUSABLE_COST && statuses.isKnown(neighbor) && !isNegligible(neighbor, cost)) {
+      if (cost < Neighbor.UNUSABLE_COST
+          && statuses.isKnown(neighbor)
+          && !isNegligible(neighbor, cost)) {
         Sample sample = new Sample(neighbor, cost, statuses.isBackbone(neighbor));
         switch (neighbor.getMedium()) {
           case RADIO -> radioLinks.add(sample);
@@ -140,29 +144,32 @@ private void scheduleEvaluation() {
       updateStatus(isGateway || isNeededOnLan(lanLinks), false, lanLinks);
     } else {
       boolean isNeeded = BackboneElection.isNeeded(radioLinks, essentialLinks, isBackbone());
-      updateStatus(isGateway || selectAdvertiser(radioLinks) == 0 || debounce(isNeeded), isSparse(radioLinks), radioLinks);
+      updateStatus(
+          isGateway || selectAdvertiser(radioLinks) == 0 || debounce(isNeeded),
+          isSparse(radioLinks),
+          radioLinks);
     }
     updateDependents(radioLinks, essentialLinks);
   }
 
   private boolean isNegligible(Neighbor neighbor, int cost) {
-  int linkCount = Math.min(link.getNeighbors().size(), neighbor.getNeighborIds().length);
-  return neighbor.isBypassed()
-      ? cost > MAX_BYPASSED_COST
-      : cost > MAX_OPTIONAL_COST && linkCount > FEW_LINKS;
-}
-
-/** Returns the status to adopt, given that the election's result is {@code isNeeded}. */
-private boolean debounce(boolean isNeeded) {
-  contraryCount = isNeeded == isBackbone() ? 0 : contraryCount + 1;
-  if (!isChangeUrgent() && contraryCount < (isNeeded ? JOIN_EVALUATIONS : RESIGN_EVALUATIONS)) {
-    return isBackbone();
+    int linkCount = Math.min(link.getNeighbors().size(), neighbor.getNeighborIds().length);
+    return neighbor.isBypassed()
+        ? cost > MAX_BYPASSED_COST
+        : cost > MAX_OPTIONAL_COST && linkCount > FEW_LINKS;
   }
-  contraryCount = 0;
-  return isNeeded;
-}
 
-/** A LAN is a clique, so it needs one member, which a gateway usually is. */
+  /** Returns the status to adopt, given that the election's result is {@code isNeeded}. */
+  private boolean debounce(boolean isNeeded) {
+    contraryCount = isNeeded == isBackbone() ? 0 : contraryCount + 1;
+    if (!isChangeUrgent() && contraryCount < (isNeeded ? JOIN_EVALUATIONS : RESIGN_EVALUATIONS)) {
+      return isBackbone();
+    }
+    contraryCount = 0;
+    return isNeeded;
+  }
+
+  /** A LAN is a clique, so it needs one member, which a gateway usually is. */
   private boolean isNeededOnLan(List<Sample> lanLinks) {
     return !lanLinks.isEmpty() && selectAdvertiser(lanLinks) == 0;
   }
@@ -206,14 +213,19 @@ private boolean debounce(boolean isNeeded) {
     }
   }
 
-  /** Returns 0 if no member has room. Keeps the current selection while its link is fair, because each change costs link state. */
+  /**
+   * Returns 0 if no member has room. Keeps the current selection while its link is fair, because
+   * each change costs link state.
+   */
   private int selectAdvertiser(List<Sample> links) {
     int bestId = 0;
     int bestCost = Neighbor.UNUSABLE_COST;
     for (Sample sample : links) {
-      if (!sample.isBackbone() || !database.canAdvertise(sample.getId(), context.getDeviceId())) { continue;
+      if (!sample.isBackbone() || !database.canAdvertise(sample.getId(), context.getDeviceId())) {
+        continue;
       }
-      if (sample.getId() == status.advertiserId() && (sample.cost() <= BackboneElection.FAIR_COST || !isChangeUrgent())) {
+      if (sample.getId() == status.advertiserId()
+          && (sample.cost() <= BackboneElection.FAIR_COST || !isChangeUrgent())) {
         return sample.getId();
       }
       if (sample.cost() < bestCost) {

@@ -1,7 +1,7 @@
 package org.guardmesh.core.routing;
 
-import org.guardmesh.core.link.Neighbor;
 import java.util.Arrays;
+import org.guardmesh.core.link.Neighbor;
 
 /**
  * The link-state database at one instant, as an undirected graph whose vertices are origin indexes.

@@ -1,6 +1,7 @@
 package org.guardmesh.core.routing;
 
 import org.guardmesh.core.link.TrafficClass;
+
 /**
  * Remembers recent message keys in bounded memory.
  *
@@ -19,9 +20,8 @@ final class DuplicateFilter {
   static final long MIN_RETENTION_US = 8_000_000;
   static final int MAX_GENERATION_KEYS = 8192;
 
-/** Room that only alerts can use, so that no other traffic can exclude them. */
-static final int ALERT_RESERVE_KEYS = 8192;
-
+  /** Room that only alerts can use, so that no other traffic can exclude them. */
+  static final int ALERT_RESERVE_KEYS = 8192;
 
   private static final int INITIAL_CAPACITY = 16;
 
@@ -49,7 +49,8 @@ static final int ALERT_RESERVE_KEYS = 8192;
       currentCount = 0;
       generationStartUs = nowUs;
     }
-    if (currentCount >= MAX_GENERATION_KEYS + (trafficClass == TrafficClass.ALERT ? ALERT_RESERVE_KEYS : 0)) {
+    if (currentCount
+        >= MAX_GENERATION_KEYS + (trafficClass == TrafficClass.ALERT ? ALERT_RESERVE_KEYS : 0)) {
       return Result.FULL;
     }
     if (2 * ++currentCount > current.length) {

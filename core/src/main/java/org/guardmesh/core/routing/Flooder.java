@@ -69,7 +69,8 @@ public final class Flooder {
     int origin = context.getDeviceId();
     Payload payload = Payload.create(message, MAX_PAYLOAD_BYTES);
     Flood flood = new Flood(type, origin, nextSequence++, trafficClass, hopLimit - 1, 0, payload);
-    if (duplicates.add(flood.getKey(), trafficClass, context.getNowUs()) == DuplicateFilter.Result.FULL) {
+    if (duplicates.add(flood.getKey(), trafficClass, context.getNowUs())
+        == DuplicateFilter.Result.FULL) {
       counters.increment(RoutingCounter.FLOOD_DROPPED_FILTER_FULL);
       return;
     }
@@ -86,7 +87,8 @@ public final class Flooder {
   }
 
   private void onCopy(Neighbor sender, Flood copy) {
-    DuplicateFilter.Result result = duplicates.add(copy.getKey(), copy.trafficClass(), context.getNowUs());
+    DuplicateFilter.Result result =
+        duplicates.add(copy.getKey(), copy.trafficClass(), context.getNowUs());
     if (result == DuplicateFilter.Result.FULL) {
       counters.increment(RoutingCounter.FLOOD_DROPPED_FILTER_FULL);
       return;

@@ -30,7 +30,7 @@ final class HopSender {
   private static final long LIFETIME_US = 500_000;
 
   /** Further packets are sent once, without a timeout. */
-private static final int MAX_UNACKNOWLEDGED = 256;
+  private static final int MAX_UNACKNOWLEDGED = 256;
 
   private record Transmission(Packet packet, Neighbor nextHop, long deadlineUs) {}
 
@@ -55,7 +55,9 @@ private static final int MAX_UNACKNOWLEDGED = 256;
     long nowUs = context.getNowUs();
     long deadlineUs =
         nowUs + link.getBacklogUs(nextHop, packet.trafficClass()) + getTimeoutUs(nextHop);
-    if (isAcknowledging(nextHop) && !packet.isUpload() && unacknowledged.size() < MAX_UNACKNOWLEDGED) {
+    if (isAcknowledging(nextHop)
+        && !packet.isUpload()
+        && unacknowledged.size() < MAX_UNACKNOWLEDGED) {
       link.unicast(nextHop, packet.trafficClass(), packet, deadlineUs);
       unacknowledged.add(new Transmission(packet, nextHop, deadlineUs));
       timer.scheduleNoLaterThan(deadlineUs);

@@ -1,9 +1,9 @@
 package org.guardmesh.core.routing;
 
-import org.jspecify.annotations.Nullable;
-import org.guardmesh.core.platform.NodeContext;
-import java.util.stream.IntStream;
 import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.guardmesh.core.platform.NodeContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The newest known record of every backbone member, and the member that last advertised each other
@@ -182,7 +182,9 @@ final class LinkStateDatabase {
     return oldMemberId == 0;
   }
 
-  /** Returns whether a record of {@code memberId} that is newer than {@code ticks} has the device. */
+  /**
+   * Returns whether a record of {@code memberId} that is newer than {@code ticks} has the device.
+   */
   private boolean isListedSince(int memberId, int deviceId, int ticks) {
     int originIndex = origins.findIndex(memberId);
     LinkStateRecord record = records[originIndex];

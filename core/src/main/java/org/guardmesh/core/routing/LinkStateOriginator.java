@@ -1,14 +1,12 @@
 package org.guardmesh.core.routing;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.Comparator;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.Medium;
@@ -20,8 +18,8 @@ final class LinkStateOriginator {
   private static final long REFRESH_INTERVAL_US = 60_000_000;
   private static final long MIN_INTERVAL_US = 400_000;
 
-/** The same for changes that forwarders can work around with their two-hop knowledge. */
-private static final long MINOR_INTERVAL_US = 15_000_000;
+  /** The same for changes that forwarders can work around with their two-hop knowledge. */
+  private static final long MINOR_INTERVAL_US = 15_000_000;
 
   /** A link joins the record up to this cost. */
   private static final int MAX_NEW_LINK_COST = 32;
@@ -84,7 +82,9 @@ private static final long MINOR_INTERVAL_US = 15_000_000;
             : LinkStateRecord.createWithdrawal(
                 context.getDeviceId(), nextSequence, backbone.getAdvertiserId());
     boolean isMinorDue = backbone.isChangeUrgent() || elapsedUs >= MINOR_INTERVAL_US;
-if (!isWorthSending(candidate, isMinorDue) && !isSuperseded && elapsedUs < REFRESH_INTERVAL_US) {
+    if (!isWorthSending(candidate, isMinorDue)
+        && !isSuperseded
+        && elapsedUs < REFRESH_INTERVAL_US) {
       return null;
     }
     record = candidate;
@@ -101,33 +101,39 @@ if (!isWorthSending(candidate, isMinorDue) && !isSuperseded && elapsedUs < REFRE
   private boolean isWorthSending(LinkStateRecord candidate, boolean isMinorDue) {
     for (int memberId : candidate.memberIds()) {
       LinkStateRecord other = database.findRecord(memberId);
-      if (!record.hasMember(memberId) && (other == null || !other.hasMember(record.origin())) && (isMinorDue || (other != null && Arrays.stream(other.memberIds()).noneMatch(record::hasMember)))) {
+      if (!record.hasMember(memberId)
+          && (other == null || !other.hasMember(record.origin()))
+          && (isMinorDue
+              || (other != null
+                  && Arrays.stream(other.memberIds()).noneMatch(record::hasMember)))) {
         return true;
       }
     }
     return candidate.isWithdrawal() != record.isWithdrawal()
         || hasDegradedLink(candidate)
-        || !Arrays.stream(candidate.selectorIds())
-            .allMatch(id -> isLocated(id, isMinorDue)); }
-
-/** Returns whether other nodes locate a selector here or, unless {@code isExact}, nearby. */
-private boolean isLocated(int selectorId, boolean isExact) {
-int location = database.getLocation(selectorId);
-return location == record.origin() ? record.hasSelector(selectorId) : !isExact && location != 0 && getPathCost(location) <= MAX_OLD_LINK_COST;
-}
-
-/** Returns the least long-term cost to {@code deviceId} in one or two hops. */
-private int getPathCost(int deviceId) {
-int bestCost = Neighbor.UNUSABLE_COST;
-for (Neighbor neighbor : link.getNeighbors()) {
-  int cost = neighbor.getStableCost();
-  if (cost < bestCost && neighbor.getId() != deviceId) {
-    cost += neighbor.getCostTo(deviceId);
+        || !Arrays.stream(candidate.selectorIds()).allMatch(id -> isLocated(id, isMinorDue));
   }
-  bestCost = Math.min(bestCost, cost);
-}
-return bestCost;
-}
+
+  /** Returns whether other nodes locate a selector here or, unless {@code isExact}, nearby. */
+  private boolean isLocated(int selectorId, boolean isExact) {
+    int location = database.getLocation(selectorId);
+    return location == record.origin()
+        ? record.hasSelector(selectorId)
+        : !isExact && location != 0 && getPathCost(location) <= MAX_OLD_LINK_COST;
+  }
+
+  /** Returns the least long-term cost to {@code deviceId} in one or two hops. */
+  private int getPathCost(int deviceId) {
+    int bestCost = Neighbor.UNUSABLE_COST;
+    for (Neighbor neighbor : link.getNeighbors()) {
+      int cost = neighbor.getStableCost();
+      if (cost < bestCost && neighbor.getId() != deviceId) {
+        cost += neighbor.getCostTo(deviceId);
+      }
+      bestCost = Math.min(bestCost, cost);
+    }
+    return bestCost;
+  }
 
   /** Returns whether an advertised link has gone, or now costs far more than others assume. */
   private boolean hasDegradedLink(LinkStateRecord candidate) {
@@ -143,37 +149,47 @@ return bestCost;
 
   private LinkStateRecord buildRecord() {
     // Of too many links, those that nothing bypasses stay. The other ends advertise the rest.
-Set<Integer> memberIds = new LinkedHashSet<>();
-for (Neighbor dependent : backbone.getDependents()) {
-  if (statuses.isBackbone(dependent) && dependent.getStableCost() < Neighbor.UNUSABLE_COST) {
-    memberIds.add(dependent.getId());
+    Set<Integer> memberIds = new LinkedHashSet<>();
+    for (Neighbor dependent : backbone.getDependents()) {
+      if (statuses.isBackbone(dependent) && dependent.getStableCost() < Neighbor.UNUSABLE_COST) {
+        memberIds.add(dependent.getId());
+      }
+    }
+    Arrays.stream(record.memberIds()).filter(this::isStillAdjacent).forEach(memberIds::add);
+    List<Integer> applicantIds = new ArrayList<>();
+    for (Neighbor neighbor : link.getNeighbors()) {
+      int cost = neighbor.getStableCost();
+      if (cost == Neighbor.UNUSABLE_COST) {
+        continue;
+      }
+      if (statuses.isBackbone(neighbor)
+          && (cost <= MAX_NEW_LINK_COST || neighbor.getMedium() != Medium.RADIO)) {
+        memberIds.add(neighbor.getId());
+      } else if (statuses.getAdvertiserId(neighbor) == context.getDeviceId()) {
+        applicantIds.add(neighbor.getId());
+      }
+    }
+    int[] linkIds = takeSorted(memberIds, LinkStateRecord.MAX_MEMBERS);
+    // A full record keeps its selectors. The others see that, and select another member.
+    applicantIds.sort(Comparator.comparing(id -> !record.hasSelector(id)));
+    return new LinkStateRecord(
+        context.getDeviceId(),
+        nextSequence,
+        false,
+        linkIds,
+        Arrays.stream(linkIds).map(this::getPathCost).toArray(),
+        takeSorted(applicantIds, LinkStateRecord.MAX_SELECTORS));
   }
-}
-Arrays.stream(record.memberIds()).filter(this::isStillAdjacent).forEach(memberIds::add);
-List<Integer> applicantIds = new ArrayList<>();
-for (Neighbor neighbor : link.getNeighbors()) {
-  int cost = neighbor.getStableCost();
-  if (cost == Neighbor.UNUSABLE_COST) {
-    continue;
-  }
-  if (statuses.isBackbone(neighbor) && (cost <= MAX_NEW_LINK_COST || neighbor.getMedium() != Medium.RADIO)) {
-    memberIds.add(neighbor.getId());
-  } else if (statuses.getAdvertiserId(neighbor) == context.getDeviceId()) {
-    applicantIds.add(neighbor.getId());
-  }
-}
-int[] linkIds = takeSorted(memberIds, LinkStateRecord.MAX_MEMBERS);
-// A full record keeps its selectors. The others see that, and select another member.
-applicantIds.sort(Comparator.comparing(id -> !record.hasSelector(id)));
-return new LinkStateRecord(context.getDeviceId(), nextSequence, false, linkIds, Arrays.stream(linkIds).map(this::getPathCost).toArray(), takeSorted(applicantIds, LinkStateRecord.MAX_SELECTORS));
-}
 
-/** A forwarder looks two hops ahead, so a faded link stays while another device spans it. */
-private boolean isStillAdjacent(int memberId) {
-Neighbor neighbor = link.findNeighbor(Medium.RADIO, memberId);
-return neighbor != null && statuses.isBackbone(neighbor) && getPathCost(memberId) <= MAX_OLD_LINK_COST;
-}
+  /** A forwarder looks two hops ahead, so a faded link stays while another device spans it. */
+  private boolean isStillAdjacent(int memberId) {
+    Neighbor neighbor = link.findNeighbor(Medium.RADIO, memberId);
+    return neighbor != null
+        && statuses.isBackbone(neighbor)
+        && getPathCost(memberId) <= MAX_OLD_LINK_COST;
+  }
 
-private static int[] takeSorted(Collection<Integer> ids, int maxCount) { return ids.stream().distinct().limit(maxCount).mapToInt(Integer::intValue).sorted().toArray();
-}
+  private static int[] takeSorted(Collection<Integer> ids, int maxCount) {
+    return ids.stream().distinct().limit(maxCount).mapToInt(Integer::intValue).sorted().toArray();
+  }
 }

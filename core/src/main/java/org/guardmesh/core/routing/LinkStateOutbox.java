@@ -42,7 +42,7 @@ final class LinkStateOutbox {
   }
 
   void markChanged(int origin, boolean isUrgent) {
-int originIndex = database.findOriginIndex(origin);
+    int originIndex = database.findOriginIndex(origin);
     if (isUrgent) {
       urgentOrigins.set(originIndex);
     }
@@ -68,11 +68,11 @@ int originIndex = database.findOriginIndex(origin);
    */
   List<LinkStateUpdate.Entry> takeEntries(int maxBytes, int repairBytes, SplittableRandom random) {
     int originCount = database.getOriginCount();
-if (sentTicks.length < originCount) {
-sentTicks = Arrays.copyOf(sentTicks, DeviceIndex.getGrownLength(originCount));
-repairIndex = random.nextInt(originCount);
-}
-int nowTicks = database.getNowTicks() + 1;
+    if (sentTicks.length < originCount) {
+      sentTicks = Arrays.copyOf(sentTicks, DeviceIndex.getGrownLength(originCount));
+      repairIndex = random.nextInt(originCount);
+    }
+    int nowTicks = database.getNowTicks() + 1;
     List<LinkStateUpdate.Entry> entries = new ArrayList<>();
     WireWriter writer = new WireWriter();
     encodedBytes = 0;
@@ -82,7 +82,8 @@ int nowTicks = database.getNowTicks() + 1;
       }
       changedOrigins.clear(due.originIndex());
       urgentOrigins.clear(due.originIndex());
-      repeatOrigins.set(due.originIndex(), database.getDistanceAt(due.originIndex()) <= MAX_REPEAT_DISTANCE);
+      repeatOrigins.set(
+          due.originIndex(), database.getDistanceAt(due.originIndex()) <= MAX_REPEAT_DISTANCE);
       sentTicks[due.originIndex()] = nowTicks;
     }
     for (int originIndex : repeatOrigins.stream().toArray()) {

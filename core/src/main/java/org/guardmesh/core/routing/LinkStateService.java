@@ -22,10 +22,12 @@ final class LinkStateService {
   private static final int USUAL_MEMBER_NEIGHBORS = 8;
   private static final int MAX_UPDATE_BYTES = 1400;
   private static final long MEAN_UPDATE_INTERVAL_US = 250_000;
-private static final long MIN_UPDATE_INTERVAL_US = 180_000;
+  private static final long MIN_UPDATE_INTERVAL_US = 180_000;
 
-/** While nothing moves, an update waits this much longer for a beacon to share a datagram with. */
-private static final long BEACON_WAIT_US = 400_000;
+  /**
+   * While nothing moves, an update waits this much longer for a beacon to share a datagram with.
+   */
+  private static final long BEACON_WAIT_US = 400_000;
 
   /** Each update repeats this much of the database in rotation, to repair losses. */
   private static final int REPAIR_BYTES = 20;
@@ -42,9 +44,9 @@ private static final long BEACON_WAIT_US = 400_000;
   private static final int UPLINK_BYTES_PER_SECOND = 4 * BYTES_PER_SECOND;
 
   /** A record that fading carries over a weaker link has covered the distance of two hops. */
-private static final int MAX_SINGLE_HOP_COST = 8 * Neighbor.UNIT_COST;
+  private static final int MAX_SINGLE_HOP_COST = 8 * Neighbor.UNIT_COST;
 
-private static final long UPDATE_LIFETIME_US = 1_000_000;
+  private static final long UPDATE_LIFETIME_US = 1_000_000;
   private static final long EXPIRY_INTERVAL_US = 10_000_000;
 
   private final NodeContext context;
@@ -61,7 +63,7 @@ private static final long UPDATE_LIFETIME_US = 1_000_000;
   private final Timer expiryTimer;
   private boolean isNeighborBehind;
   private long newDeviceUs;
-private long earliestUpdateUs;
+  private long earliestUpdateUs;
 
   LinkStateService(
       NodeContext context,
@@ -84,16 +86,18 @@ private long earliestUpdateUs;
     expiryTimer.scheduleAt(context.getNowUs() + EXPIRY_INTERVAL_US);
     link.register(LinkStateUpdate.TYPE, this::onUpdate);
     backbone.setChangeListener(() -> scheduleUpdate(0));
-link.addBeaconSource((medium, beacon) -> onBeacon(medium));
-}
+    link.addBeaconSource((medium, beacon) -> onBeacon(medium));
+  }
 
-/** Sends an update that is nearly due now, so that it shares the beacon's datagram. */
-private void onBeacon(Medium medium) {
-if (medium == Medium.RADIO && updateTimer.isPending() && context.getNowUs() >= earliestUpdateUs) {
-updateTimer.cancel();
-sendUpdate();
-}
-}
+  /** Sends an update that is nearly due now, so that it shares the beacon's datagram. */
+  private void onBeacon(Medium medium) {
+    if (medium == Medium.RADIO
+        && updateTimer.isPending()
+        && context.getNowUs() >= earliestUpdateUs) {
+      updateTimer.cancel();
+      sendUpdate();
+    }
+  }
 
   private void removeExpired() {
     database.removeExpired();
@@ -108,9 +112,12 @@ sendUpdate();
       LinkStateUpdate.Entry entry = entries.get(index);
       LinkStateRecord record = entry.record();
       if (record.origin() == context.getDeviceId()) {
-        originator.onOwnRecord(record); scheduleUpdate(0);
+        originator.onOwnRecord(record);
+        scheduleUpdate(0);
       } else if (database.isNew(entry)) {
-        boolean hasNewDevice = database.store(entry.advance(sender.getStableCost() > MAX_SINGLE_HOP_COST ? 2 : 1, isDownlink));
+        boolean hasNewDevice =
+            database.store(
+                entry.advance(sender.getStableCost() > MAX_SINGLE_HOP_COST ? 2 : 1, isDownlink));
         if (hasNewDevice) {
           newDeviceUs = context.getNowUs();
         }
@@ -125,7 +132,8 @@ sendUpdate();
 
   /** Tells an origin that restarted its sequence which version it has to exceed. */
   private void correctRestartedOrigin(Neighbor sender, LinkStateRecord record) {
-    LinkStateUpdate.Entry stored = database.createEntryAt(database.findOriginIndex(record.origin()));
+    LinkStateUpdate.Entry stored =
+        database.createEntryAt(database.findOriginIndex(record.origin()));
     long nowUs = context.getNowUs();
     if (stored != null
         && backbone.isBackbone()
@@ -141,7 +149,8 @@ sendUpdate();
       long delayUs =
           MEAN_UPDATE_INTERVAL_US / 2 + context.getRandom().nextLong(MEAN_UPDATE_INTERVAL_US);
       earliestUpdateUs = context.getNowUs() + (long) (MIN_UPDATE_INTERVAL_US * getCrowdingFactor());
-updateTimer.scheduleAt(context.getNowUs() + beaconWaitUs + (long) (delayUs * getCrowdingFactor()));
+      updateTimer.scheduleAt(
+          context.getNowUs() + beaconWaitUs + (long) (delayUs * getCrowdingFactor()));
     }
   }
 
@@ -152,7 +161,8 @@ updateTimer.scheduleAt(context.getNowUs() + beaconWaitUs + (long) (delayUs * get
 
   /** Updates are not part of beacons, whose interval would stretch with their size. */
   private void sendUpdate() {
-    if (!originator.isIdle()) { scheduleUpdate(backbone.isChangeUrgent() ? 0 : BEACON_WAIT_US);
+    if (!originator.isIdle()) {
+      scheduleUpdate(backbone.isChangeUrgent() ? 0 : BEACON_WAIT_US);
     }
     LinkStateRecord ownRecord = originator.pollRecord();
     if (ownRecord != null) {

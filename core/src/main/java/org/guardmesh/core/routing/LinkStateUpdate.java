@@ -32,7 +32,10 @@ record LinkStateUpdate(int deviceCount, List<Entry> entries) implements Message 
     /** Returns the entry as its receiver holds it. */
     Entry advance(int hopCount, boolean isDownlink) {
       return new Entry(
-          record, Math.min(MAX_DISTANCE, distance + hopCount), isFromDownlink || isDownlink, ageTicks);
+          record,
+          Math.min(MAX_DISTANCE, distance + hopCount),
+          isFromDownlink || isDownlink,
+          ageTicks);
     }
 
     void encode(WireWriter writer) {

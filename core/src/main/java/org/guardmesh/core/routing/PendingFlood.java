@@ -62,7 +62,7 @@ final class PendingFlood {
 
   /** Returns whether the copies heard so far leave a reason to transmit. */
   boolean isBackupNeeded(List<Neighbor> dependents) {
-    if (transmissionCount >= MAX_TRANSMISSIONS ) {
+    if (transmissionCount >= MAX_TRANSMISSIONS) {
       return false;
     }
     // This test needs no topology, so it also holds while the backbone is stale or absent.
@@ -89,7 +89,8 @@ final class PendingFlood {
 
   private boolean isProbablyReached(Neighbor dependent) {
     // Senders past the limit are not recorded. They reach any device that is inside the crowd.
-if (hasSender(dependent) || (senderCount == MAX_SENDERS && dependent.getNeighborIds().length > MAX_SENDERS)) {
+    if (hasSender(dependent)
+        || (senderCount == MAX_SENDERS && dependent.getNeighborIds().length > MAX_SENDERS)) {
       return true;
     }
     double missProbability = 1;

@@ -1,12 +1,12 @@
 package org.guardmesh.core.routing;
 
-import java.util.Objects;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.Counters;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Computes routes on demand, caches them briefly, and avoids neighbors that have just failed. */
 final class RouteFinder {
   /** The graph costs several times as much to build as a table, and changes more slowly. */
-private static final long GRAPH_LIFETIME_US = 700_000;
+  private static final long GRAPH_LIFETIME_US = 700_000;
 
   /** Long enough for link sensing to confirm a real break, and longer than a body's shadow. */
   private static final long SUSPICION_US = 600_000;
@@ -27,9 +27,9 @@ private static final long GRAPH_LIFETIME_US = 700_000;
   private static final int SUSPICION_COST = 32 * Neighbor.UNIT_COST;
 
   /** A table is computed again when a next hop costs this many times as much as it assumed. */
-private static final int MAX_COST_GROWTH = 2;
+  private static final int MAX_COST_GROWTH = 2;
 
-private static final int[] NO_IDS = {};
+  private static final int[] NO_IDS = {};
 
   private record Suspicion(Neighbor neighbor, long endUs) {}
 
@@ -41,7 +41,7 @@ private static final int[] NO_IDS = {};
   private final List<Suspicion> suspicions = new ArrayList<>();
   private final Timer expiryTimer;
   private @Nullable BackboneGraph graph;
-private @Nullable RouteTable table;
+  private @Nullable RouteTable table;
 
   RouteFinder(
       NodeContext context, LinkLayer link, NeighborStatuses statuses, LinkStateDatabase database) {
@@ -64,24 +64,27 @@ private @Nullable RouteTable table;
   /** Returns the best route, which may lead back to a node that a packet has visited. */
   @Nullable Route findRoute(int destination) {
     int location = database.getLocation(destination);
-if (table != null) {
-  Route route = table.findRoute(destination, location);
-  if (route == null || getCost(route.nextHop()) <= MAX_COST_GROWTH * table.getFirstHopCost(route.nextHop())) {
-    return route;
+    if (table != null) {
+      Route route = table.findRoute(destination, location);
+      if (route == null
+          || getCost(route.nextHop()) <= MAX_COST_GROWTH * table.getFirstHopCost(route.nextHop())) {
+        return route;
+      }
+    }
+    table = computeTable(NO_IDS);
+    return table.findRoute(destination, location);
   }
-}
-table = computeTable(NO_IDS);
-return table.findRoute(destination, location);
-}
 
-/** Returns the best route that passes through none of {@code excludedIds}. */
+  /** Returns the best route that passes through none of {@code excludedIds}. */
   @Nullable Route findDetour(int destination, int[] excludedIds) {
     return computeTable(excludedIds).findRoute(destination, database.getLocation(destination));
   }
 
   /** Returns the cheapest member outside {@code excludedIds}, whose database may be fuller. */
   @Nullable Neighbor findDefaultHop(int[] excludedIds) {
-    return listNextHops(excludedIds).stream().filter(statuses::isBackbone).min(Comparator.comparingInt(this::getCost))
+    return listNextHops(excludedIds).stream()
+        .filter(statuses::isBackbone)
+        .min(Comparator.comparingInt(this::getCost))
         .orElse(null);
   }
 
@@ -95,32 +98,47 @@ return table.findRoute(destination, location);
 
   List<Route> listRoutes() {
     clearCache();
-IntStream nearbyIds = listNextHops(NO_IDS).stream().flatMapToInt(neighbor -> IntStream.concat(IntStream.of(neighbor.getId()), Arrays.stream(neighbor.getNeighborIds())));
-return IntStream.concat(database.streamDeviceIds(), nearbyIds).filter(id -> id != context.getDeviceId()).sorted().distinct().mapToObj(this::findRoute).filter(Objects::nonNull).collect(Collectors.toList());
-}
+    IntStream nearbyIds =
+        listNextHops(NO_IDS).stream()
+            .flatMapToInt(
+                neighbor ->
+                    IntStream.concat(
+                        IntStream.of(neighbor.getId()), Arrays.stream(neighbor.getNeighborIds())));
+    return IntStream.concat(database.streamDeviceIds(), nearbyIds)
+        .filter(id -> id != context.getDeviceId())
+        .sorted()
+        .distinct()
+        .mapToObj(this::findRoute)
+        .filter(Objects::nonNull)
+        .collect(Collectors.toList());
+  }
 
-private void clearCache() {
-graph = null;
-table = null;
-}
+  private void clearCache() {
+    graph = null;
+    table = null;
+  }
 
   private RouteTable computeTable(int[] excludedIds) {
     counters.increment(RoutingCounter.ROUTE_TABLE_COMPUTED);
     suspicions.removeIf(suspicion -> suspicion.endUs() <= context.getNowUs());
     if (graph == null) {
-graph = new BackboneGraph(database);
-expiryTimer.scheduleAt(context.getNowUs() + GRAPH_LIFETIME_US);
-}
-return new RouteTable(graph, context.getDeviceId(), listNextHops(excludedIds), this::getCost, excludedIds);
-}
+      graph = new BackboneGraph(database);
+      expiryTimer.scheduleAt(context.getNowUs() + GRAPH_LIFETIME_US);
+    }
+    return new RouteTable(
+        graph, context.getDeviceId(), listNextHops(excludedIds), this::getCost, excludedIds);
+  }
 
-private List<Neighbor> listNextHops(int[] excludedIds) {
-List<Neighbor> nextHops = new ArrayList<>(link.getNeighbors());
-nextHops.removeIf(neighbor -> !isUsable(neighbor) || Arrays.stream(excludedIds).anyMatch(id -> id == neighbor.getId()));
-return nextHops;
-}
+  private List<Neighbor> listNextHops(int[] excludedIds) {
+    List<Neighbor> nextHops = new ArrayList<>(link.getNeighbors());
+    nextHops.removeIf(
+        neighbor ->
+            !isUsable(neighbor)
+                || Arrays.stream(excludedIds).anyMatch(id -> id == neighbor.getId()));
+    return nextHops;
+  }
 
-private int getCost(Neighbor neighbor) {
+  private int getCost(Neighbor neighbor) {
     for (Suspicion suspicion : suspicions) {
       if (suspicion.neighbor() == neighbor && context.getNowUs() < suspicion.endUs()) {
         return neighbor.getCost() + SUSPICION_COST;

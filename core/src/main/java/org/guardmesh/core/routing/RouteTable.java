@@ -1,11 +1,11 @@
 package org.guardmesh.core.routing;
 
-import org.jspecify.annotations.Nullable;
-import org.guardmesh.core.link.Neighbor;
-import java.util.function.ToIntFunction;
-import java.util.PriorityQueue;
-import java.util.List;
 import java.util.Arrays;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.ToIntFunction;
+import org.guardmesh.core.link.Neighbor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shortest paths from this node at one instant. The first two hops use the neighbors' beacons,

@@ -117,7 +117,8 @@ public final class Router {
     if (packet.isUpload()) {
       return true;
     }
-    DuplicateFilter.Result result = duplicates.add(packet.getKey(), packet.trafficClass(), context.getNowUs());
+    DuplicateFilter.Result result =
+        duplicates.add(packet.getKey(), packet.trafficClass(), context.getNowUs());
     if (result == DuplicateFilter.Result.DUPLICATE) {
       counters.increment(RoutingCounter.PACKET_DROPPED_DUPLICATE);
     } else if (result == DuplicateFilter.Result.FULL) {

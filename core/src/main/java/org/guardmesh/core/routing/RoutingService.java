@@ -17,9 +17,9 @@ public final class RoutingService {
   public RoutingService(NodeContext context, LinkLayer link, PingApi.Listener listener) {
     statuses = new NeighborStatuses(link);
     LinkStateDatabase database = new LinkStateDatabase(context);
-backbone = new Backbone(context, link, statuses, database);
+    backbone = new Backbone(context, link, statuses, database);
     flooder = new Flooder(context, link, backbone);
-    
+
     new LinkStateService(context, link, statuses, backbone, database).start();
     routes = new RouteFinder(context, link, statuses, database);
     router = new Router(context, link, flooder, routes);

@@ -1,16 +1,17 @@
 package org.guardmesh.core.link;
 
-import static org.guardmesh.core.link.LinkSensingTest.bootAll;
-import org.guardmesh.core.testing.TestNetwork.Link;
-import org.guardmesh.core.testing.TestNetwork;
-import org.guardmesh.core.testing.TestDevice;
-import org.guardmesh.core.platform.Medium;
-import org.junit.jupiter.api.Test;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.ArrayList;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.guardmesh.core.link.LinkSensingTest.bootAll;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.testing.TestDevice;
+import org.guardmesh.core.testing.TestNetwork;
+import org.guardmesh.core.testing.TestNetwork.Link;
+import org.junit.jupiter.api.Test;
 
 /** No bound on the neighbor table or on a beacon's size cuts a device off. */
 class CrowdTest {
@@ -36,7 +37,9 @@ class CrowdTest {
     network.runForMs(20_000);
     assertThat(removed).isEmpty();
     assertThat(leaves).allMatch(CrowdTest::hasUsableLinkToHub);
-    assertThat(hub.getNeighbors()).hasSize(NeighborTable.MAX_NEIGHBORS).allMatch(Neighbor::isVerified);
+    assertThat(hub.getNeighbors())
+        .hasSize(NeighborTable.MAX_NEIGHBORS)
+        .allMatch(Neighbor::isVerified);
   }
 
   @Test

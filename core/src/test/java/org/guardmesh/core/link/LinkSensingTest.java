@@ -80,63 +80,63 @@ class LinkSensingTest {
 
   @Test
   void shouldPriceALossFreeLinkByItsSignalMargin() {
-List<TestDevice> devices = network.addGuards(3);
-network.connect(Medium.RADIO, devices.get(0), devices.get(1), new Link(0, 300, 0, -55));
-network.connect(Medium.RADIO, devices.get(0), devices.get(2), new Link(0, 300, 0, -76));
-LinkLayer link = bootAll(devices).get(0);
-network.runForMs(10_000);
-Neighbor strong = link.findNeighbor(Medium.RADIO, 2);
-Neighbor marginal = link.findNeighbor(Medium.RADIO, 3);
-assertThat(strong.getCost()).isEqualTo(Neighbor.UNIT_COST);
-assertThat(strong.getDeliveryRatio()).isGreaterThan(0.85);
-assertThat(marginal.getCost()).isBetween(4 * Neighbor.UNIT_COST, Neighbor.UNUSABLE_COST - 1);
-assertThat(marginal.getDeliveryRatio()).isLessThan(0.4);
-}
+    List<TestDevice> devices = network.addGuards(3);
+    network.connect(Medium.RADIO, devices.get(0), devices.get(1), new Link(0, 300, 0, -55));
+    network.connect(Medium.RADIO, devices.get(0), devices.get(2), new Link(0, 300, 0, -76));
+    LinkLayer link = bootAll(devices).get(0);
+    network.runForMs(10_000);
+    Neighbor strong = link.findNeighbor(Medium.RADIO, 2);
+    Neighbor marginal = link.findNeighbor(Medium.RADIO, 3);
+    assertThat(strong.getCost()).isEqualTo(Neighbor.UNIT_COST);
+    assertThat(strong.getDeliveryRatio()).isGreaterThan(0.85);
+    assertThat(marginal.getCost()).isBetween(4 * Neighbor.UNIT_COST, Neighbor.UNUSABLE_COST - 1);
+    assertThat(marginal.getDeliveryRatio()).isLessThan(0.4);
+  }
 
-@Test
-void shouldFollowAShadowWithTheCostButNotWithTheStableCost() {
-List<TestDevice> devices = network.addGuards(2);
-network.connectAll(devices, new Link(0, 300, 0, -66));
-LinkLayer link = bootAll(devices).get(0);
-network.runForMs(30_000);
-network.connectAll(devices, new Link(0, 300, 0, -78));
-network.runForMs(1500);
-Neighbor neighbor = link.findNeighbor(Medium.RADIO, 2);
-assertThat(neighbor.getCost()).isGreaterThanOrEqualTo(3 * Neighbor.UNIT_COST);
-assertThat(neighbor.getStableCost()).isEqualTo(Neighbor.UNIT_COST);
-}
+  @Test
+  void shouldFollowAShadowWithTheCostButNotWithTheStableCost() {
+    List<TestDevice> devices = network.addGuards(2);
+    network.connectAll(devices, new Link(0, 300, 0, -66));
+    LinkLayer link = bootAll(devices).get(0);
+    network.runForMs(30_000);
+    network.connectAll(devices, new Link(0, 300, 0, -78));
+    network.runForMs(1500);
+    Neighbor neighbor = link.findNeighbor(Medium.RADIO, 2);
+    assertThat(neighbor.getCost()).isGreaterThanOrEqualTo(3 * Neighbor.UNIT_COST);
+    assertThat(neighbor.getStableCost()).isEqualTo(Neighbor.UNIT_COST);
+  }
 
-@Test
-void shouldNotTrustAStrongSignalOnALinkThatLosesFrames() {
-List<TestDevice> devices = network.addGuards(2);
-network.connectAll(devices, new Link(0.5, 300, 0, -50));
-LinkLayer link = bootAll(devices).get(0);
-network.runForMs(30_000);
-assertThat(link.findNeighbor(Medium.RADIO, 2).getCost()).isGreaterThan(3 * Neighbor.UNIT_COST);
-}
+  @Test
+  void shouldNotTrustAStrongSignalOnALinkThatLosesFrames() {
+    List<TestDevice> devices = network.addGuards(2);
+    network.connectAll(devices, new Link(0.5, 300, 0, -50));
+    LinkLayer link = bootAll(devices).get(0);
+    network.runForMs(30_000);
+    assertThat(link.findNeighbor(Medium.RADIO, 2).getCost()).isGreaterThan(3 * Neighbor.UNIT_COST);
+  }
 
-@Test
-void shouldListARarelyHeardDeviceOnlyIfNothingElseLeadsToIt() {
-List<TestDevice> devices = network.addGuards(12);
-network.connectAll(devices.subList(0, 10), Link.CLEAN);
-network.connect(devices.get(1), devices.get(10));
-for (TestDevice distant : devices.subList(10, 12)) {
-network.connect(Medium.RADIO, devices.get(0), distant, new Link(0.8, 300, 0));
-}
-LinkLayer link = bootAll(devices).get(0);
-network.runForMs(20_000);
-List<Integer> listedIds = new ArrayList<>();
-for (int step = 0; step < 100; step++) {
-network.runForMs(500);
-link.getNeighbors().forEach(neighbor -> listedIds.add(neighbor.getId()));
-assertThat(link.findNeighbor(Medium.RADIO, 11).isVerified()).isTrue();
-}
-assertThat(listedIds).doesNotContain(11);
-assertThat(listedIds).filteredOn(id -> id == 12).hasSizeGreaterThan(50);
-}
+  @Test
+  void shouldListARarelyHeardDeviceOnlyIfNothingElseLeadsToIt() {
+    List<TestDevice> devices = network.addGuards(12);
+    network.connectAll(devices.subList(0, 10), Link.CLEAN);
+    network.connect(devices.get(1), devices.get(10));
+    for (TestDevice distant : devices.subList(10, 12)) {
+      network.connect(Medium.RADIO, devices.get(0), distant, new Link(0.8, 300, 0));
+    }
+    LinkLayer link = bootAll(devices).get(0);
+    network.runForMs(20_000);
+    List<Integer> listedIds = new ArrayList<>();
+    for (int step = 0; step < 100; step++) {
+      network.runForMs(500);
+      link.getNeighbors().forEach(neighbor -> listedIds.add(neighbor.getId()));
+      assertThat(link.findNeighbor(Medium.RADIO, 11).isVerified()).isTrue();
+    }
+    assertThat(listedIds).doesNotContain(11);
+    assertThat(listedIds).filteredOn(id -> id == 12).hasSizeGreaterThan(50);
+  }
 
-@Test
-void shouldHoldTheAirtimeBudgetAtThirtyPercentLossWithConstantRestarts() {
+  @Test
+  void shouldHoldTheAirtimeBudgetAtThirtyPercentLossWithConstantRestarts() {
     List<TestDevice> devices = network.addGuards(60);
     network.connectAll(devices, new Link(0.3, 300, 0));
     List<LinkLayer> links = bootAll(devices);

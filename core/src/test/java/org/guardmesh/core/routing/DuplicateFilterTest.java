@@ -1,8 +1,8 @@
 package org.guardmesh.core.routing;
 
-import org.guardmesh.core.link.TrafficClass;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.guardmesh.core.link.TrafficClass;
 import org.junit.jupiter.api.Test;
 
 class DuplicateFilterTest {
@@ -31,8 +31,9 @@ class DuplicateFilterTest {
       add(sequence, 0);
     }
     assertThat(add(-1, 1)).isEqualTo(DuplicateFilter.Result.FULL);
-    assertThat(filter.add(DuplicateFilter.toKey(2, 0), TrafficClass.ALERT, 1)).isEqualTo(DuplicateFilter.Result.NEW);
-assertThat(add(0, 1)).isEqualTo(DuplicateFilter.Result.DUPLICATE);
+    assertThat(filter.add(DuplicateFilter.toKey(2, 0), TrafficClass.ALERT, 1))
+        .isEqualTo(DuplicateFilter.Result.NEW);
+    assertThat(add(0, 1)).isEqualTo(DuplicateFilter.Result.DUPLICATE);
     assertThat(add(-1, DuplicateFilter.MIN_RETENTION_US)).isEqualTo(DuplicateFilter.Result.NEW);
   }
 

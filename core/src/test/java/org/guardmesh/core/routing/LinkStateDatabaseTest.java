@@ -1,11 +1,11 @@
 package org.guardmesh.core.routing;
 
-import java.lang.management.ManagementFactory;
-import java.util.SplittableRandom;
-import java.util.List;
-import com.sun.management.ThreadMXBean;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.SplittableRandom;
 import org.guardmesh.core.testing.TestNetwork;
 import org.junit.jupiter.api.Test;
 
@@ -50,23 +50,24 @@ class LinkStateDatabaseTest {
   }
 
   @Test
-void shouldAllocateByTheNumberOfDevicesAndNotByTheLargestId() {
-ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-storeAndRoute(10);
-long startBytes = threads.getCurrentThreadAllocatedBytes();
-storeAndRoute(LinkStateRecord.MAX_ID);
-assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(8000);
-}
+  void shouldAllocateByTheNumberOfDevicesAndNotByTheLargestId() {
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    storeAndRoute(10);
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+    storeAndRoute(LinkStateRecord.MAX_ID);
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(8000);
+  }
 
-private void storeAndRoute(int origin) {
-store(origin, 1, 0, origin - 1);
-LinkStateOutbox outbox = new LinkStateOutbox(database);
-outbox.markChanged(origin, true);
-outbox.takeEntries(100, 0, new SplittableRandom(1));
-new RouteTable(new BackboneGraph(database), 1, List.of(), neighbor -> 0, new int[0]).findRoute(origin, origin);
-}
+  private void storeAndRoute(int origin) {
+    store(origin, 1, 0, origin - 1);
+    LinkStateOutbox outbox = new LinkStateOutbox(database);
+    outbox.markChanged(origin, true);
+    outbox.takeEntries(100, 0, new SplittableRandom(1));
+    new RouteTable(new BackboneGraph(database), 1, List.of(), neighbor -> 0, new int[0])
+        .findRoute(origin, origin);
+  }
 
-private boolean store(int origin, int sequence, int ageTicks, int... selectorIds) {
+  private boolean store(int origin, int sequence, int ageTicks, int... selectorIds) {
     return database.store(createEntry(origin, sequence, ageTicks, selectorIds));
   }
 

@@ -162,14 +162,14 @@ class RouterTest {
     assertThat(network.sumCounter(RoutingCounter.FLOOD_ORIGINATED)).isLessThan(2000);
   }
 
-@Test
-void shouldAdvertiseMoreSelectorsThanOneRecordHolds() {
-network.addChain(4);
-for (int count = 0; count < LinkStateRecord.MAX_SELECTORS + 10; count++) {
-network.setLink(4, network.addNode(Role.GUARD, Medium.RADIO).getId(), TestNetwork.Link.CLEAN);
-}
-network.bootAndSettle();
-network.runForMs(20_000);
-assertThat(network.getNode(1).listDestinations()).hasSize(network.nodes.size() - 1);
-}
+  @Test
+  void shouldAdvertiseMoreSelectorsThanOneRecordHolds() {
+    network.addChain(4);
+    for (int count = 0; count < LinkStateRecord.MAX_SELECTORS + 10; count++) {
+      network.setLink(4, network.addNode(Role.GUARD, Medium.RADIO).getId(), TestNetwork.Link.CLEAN);
+    }
+    network.bootAndSettle();
+    network.runForMs(20_000);
+    assertThat(network.getNode(1).listDestinations()).hasSize(network.nodes.size() - 1);
+  }
 }

@@ -127,9 +127,12 @@ public final class TestDevice implements Host, Storage {
   }
 
   /** Delivers a datagram now, as if {@code sourceAddress} had sent it. */
-  public void receive(Medium medium, long sourceAddress, Datagram datagram) { receive(medium, sourceAddress, datagram, SIGNAL_UNAVAILABLE); }
+  public void receive(Medium medium, long sourceAddress, Datagram datagram) {
+    receive(medium, sourceAddress, datagram, SIGNAL_UNAVAILABLE);
+  }
 
-void receive(Medium medium, long sourceAddress, Datagram datagram, int signalDbm) { Program current = program;
+  void receive(Medium medium, long sourceAddress, Datagram datagram, int signalDbm) {
+    Program current = program;
     runInput(current, () -> current.input().onDatagram(medium, sourceAddress, datagram, signalDbm));
   }
 

@@ -34,7 +34,9 @@ public final class TestNetwork {
   public record Link(double loss, long delayUs, long jitterUs, int signalDbm) {
     public static final Link CLEAN = new Link(0, 300, 0);
 
-public Link(double loss, long delayUs, long jitterUs) { this(loss, delayUs, jitterUs, Host.SIGNAL_UNAVAILABLE); }
+    public Link(double loss, long delayUs, long jitterUs) {
+      this(loss, delayUs, jitterUs, Host.SIGNAL_UNAVAILABLE);
+    }
   }
 
   /** A datagram that a device sent. */

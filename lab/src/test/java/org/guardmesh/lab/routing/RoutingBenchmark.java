@@ -1,34 +1,33 @@
 package org.guardmesh.lab.routing;
 
-import org.guardmesh.emulator.Point;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.guardmesh.core.api.MeshNode;
+import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.link.TrafficClass;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.routing.Flooder;
+import org.guardmesh.core.wire.Message;
+import org.guardmesh.core.wire.MessageType;
+import org.guardmesh.core.wire.WireWriter;
+import org.guardmesh.emulator.Point;
+import org.guardmesh.lab.check.Checker;
+import org.guardmesh.lab.scenario.Device;
+import org.guardmesh.lab.scenario.Scenario;
+import org.guardmesh.lab.scenario.ScenarioReader;
 import org.guardmesh.lab.sim.ProcessingDelay;
 import org.guardmesh.lab.sim.Simulation;
-import org.guardmesh.lab.scenario.Device;
-import org.guardmesh.lab.scenario.ScenarioReader;
-import org.guardmesh.lab.scenario.Scenario;
-import org.guardmesh.lab.check.Checker;
-import org.guardmesh.core.wire.WireWriter;
-import org.guardmesh.core.wire.MessageType;
-import org.guardmesh.core.wire.Message;
-import org.guardmesh.core.routing.Flooder;
-import org.guardmesh.core.platform.Medium;
-import org.guardmesh.core.link.TrafficClass;
-import org.guardmesh.core.link.Neighbor;
-import org.guardmesh.core.api.MeshNode;
-import java.nio.file.Path;
-import java.util.DoubleSummaryStatistics;
-import java.util.TreeMap;
-import java.util.SplittableRandom;
-import java.util.Map;
-import java.util.Locale;
-import java.util.List;
-import java.util.HashMap;
-import java.util.ArrayList;
 
 /**
  * Measures links, floods, unicast and the command gradient in simulated time, by adding synthetic
- * traffic between random devices to a scenario without crashes. docs/routing.md has the command.
+ * traffic between random devices to a scenario without restarts. docs/routing.md has the command.
  *
  * <p>The system properties {@code floods} and {@code packets} are rates for the venue, and {@code
  * frames} is the rate of full-size broadcasts for each device, all per second.
@@ -74,7 +73,8 @@ final class RoutingBenchmark {
     this.scenario = scenario;
     checker = new Checker(scenario);
     simulation =
-        new Simulation(scenario, MeshNode::new, checker, ProcessingDelay.of(scenario.getProfile()), 1);
+        new Simulation(
+            scenario, MeshNode::new, checker, ProcessingDelay.of(scenario.getProfile()), 1);
     stations = scenario.createStationIndexes();
     radios = scenario.devices().stream().filter(Device::hasRadio).toList();
   }
@@ -101,7 +101,8 @@ final class RoutingBenchmark {
             (name, value) ->
                 print("counter %s %d", name, value - countersAtStart.getOrDefault(name, 0L)));
     deliveries.forEach(
-        (name, counts) -> print("delivery %s %.3f of %d", name, 1.0 * counts[1] / counts[0], counts[0]));
+        (name, counts) ->
+            print("delivery %s %.3f of %d", name, 1.0 * counts[1] / counts[0], counts[0]));
     samples.forEach(RoutingBenchmark::printSummary);
   }
 
@@ -135,7 +136,8 @@ final class RoutingBenchmark {
 
   /** Applies {@code action} to random nodes, as a Poisson process of {@code ratePerS}. */
   private void schedule(int ratePerS, Consumer<MeshNode> action) {
-    double timeUs = simulation.getClock().getTimeUs() + 1 + random.nextExponential() * 1e6 / ratePerS;
+    double timeUs =
+        simulation.getClock().getTimeUs() + 1 + random.nextExponential() * 1e6 / ratePerS;
     if (timeUs < (double) (scenario.getEndUs() - DRAIN_US)) {
       simulation
           .getClock()
@@ -177,7 +179,9 @@ final class RoutingBenchmark {
   }
 
   private void sendPacket(MeshNode node) {
-    node.getRouting().getRouter().send(drawDeviceId(), TrafficClass.SIGNAL, createSample(SMALL_BYTES));
+    node.getRouting()
+        .getRouter()
+        .send(drawDeviceId(), TrafficClass.SIGNAL, createSample(SMALL_BYTES));
   }
 
   /** Samples a node's state, and follows its next hops for as long as they are within range. */
@@ -188,7 +192,11 @@ final class RoutingBenchmark {
     int hopCount = 0;
     while (!node.getCommandGradient().isCommand()) {
       Neighbor nextHop = node.getCommandGradient().getNextHop();
-      if (nextHop == null || ++hopCount > MAX_PATH_HOPS || isOutOfRange(node, nextHop)) {
+      if (nextHop == null
+          || getNode(nextHop.getId()) == null
+          || ++hopCount > MAX_PATH_HOPS
+          || isOutOfRange(node, nextHop)) {
+        addSample("command_path_loop_share", hopCount > MAX_PATH_HOPS ? 1 : 0);
         addSample("command_path_broken_at_s", (double) simulation.getClock().getTimeUs() / 1e6);
         return;
       }
@@ -210,7 +218,8 @@ final class RoutingBenchmark {
   }
 
   private double getAgeMs(Sample sample) {
-    return (double) (simulation.getClock().getTimeUs() - sentUsBySerial.get(sample.serial())) / 1000;
+    return (double) (simulation.getClock().getTimeUs() - sentUsBySerial.get(sample.serial()))
+        / 1000;
   }
 
   private void addSample(String name, double value) {
@@ -218,7 +227,8 @@ final class RoutingBenchmark {
   }
 
   private int drawDeviceId() {
-    return radios.get(random.nextInt(radios.size())).id();
+    int deviceId = radios.get(random.nextInt(radios.size())).id();
+    return getNode(deviceId) == null ? drawDeviceId() : deviceId;
   }
 
   private MeshNode getNode(int deviceId) {

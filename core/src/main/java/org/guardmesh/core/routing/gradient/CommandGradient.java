@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Role;
@@ -51,15 +52,19 @@ public final class CommandGradient {
 
   private static final double LONG_HOP_LINK_WEIGHT = 0.25;
   private static final int MAX_COST_BETWEEN_CANDIDATES = 24;
+
   private static final int UNANSWERED_PENALTY = 24;
   private static final int AVERAGED_NEIGHBOR_COUNT = 4;
+
+  private static final long ADVERT_LIFETIME_US = 100_000;
 
   private final int[] bestCosts = new int[AVERAGED_NEIGHBOR_COUNT];
   private final NodeContext context;
   private final LinkLayer link;
-  private @Nullable GradientAdvert[] advertsBySlot = new GradientAdvert[64];
+  private final AdvertTable adverts = new AdvertTable();
 
   private final CommandTicks ticks = new CommandTicks();
+  private final AdvertTrigger trigger;
   private final FloodGradient flood = new FloodGradient();
   private long screenHeardUs = Long.MIN_VALUE / 2;
   private long uplinkConfirmedUs = Long.MIN_VALUE / 2;
@@ -74,8 +79,9 @@ public final class CommandGradient {
   public CommandGradient(NodeContext context, LinkLayer link) {
     this.context = context;
     this.link = link;
+    trigger = new AdvertTrigger(context, link, this::advertiseIfChanged);
     link.register(GradientAdvert.TYPE, this::onAdvert);
-    link.addRemovalListener(neighbor -> storeAdvert(neighbor, null));
+    link.addRemovalListener(neighbor -> adverts.store(neighbor, null, context.getNowUs()));
     link.addBeaconSource(this::appendAdvert);
   }
 
@@ -152,9 +158,9 @@ public final class CommandGradient {
    * beacon periods.
    */
   public void onCostHeard(Neighbor neighbor, int cost) {
-    GradientAdvert advert = findAdvert(neighbor);
+    GradientAdvert advert = adverts.find(neighbor);
     if (advert != null && cost > advert.meshCost() + Neighbor.UNIT_COST / 4) {
-      storeAdvert(neighbor, advert.raise(cost - advert.meshCost()));
+      adverts.store(neighbor, advert.raise(cost - advert.meshCost()), context.getNowUs());
     }
   }
 
@@ -162,9 +168,9 @@ public final class CommandGradient {
   public void onUnanswered(Neighbor neighbor, int retryCount) {
     int penalty = UNANSWERED_PENALTY * Math.min(retryCount, 4);
     flood.addPenalty(neighbor, penalty);
-    GradientAdvert advert = findAdvert(neighbor);
+    GradientAdvert advert = adverts.find(neighbor);
     if (advert != null && advert.meshCost() != NO_PATH) {
-      storeAdvert(neighbor, advert.raise(penalty));
+      adverts.store(neighbor, advert.raise(penalty), context.getNowUs());
     }
   }
 
@@ -230,7 +236,7 @@ public final class CommandGradient {
   }
 
   /** Returns the cost to command that {@code neighbor} advertises, or {@link #NO_PATH}. */
-public int getAdvertisedCost(CommandPath path, Neighbor neighbor) {
+  public int getAdvertisedCost(CommandPath path, Neighbor neighbor) {
     if (path == CommandPath.FLOOD) {
       return flood.getCost(neighbor);
     }
@@ -241,7 +247,7 @@ public int getAdvertisedCost(CommandPath path, Neighbor neighbor) {
               && (relayRoundTripUs <= MAX_LIVE_ROUND_TRIP_US || isCutOff());
       return isUsable ? 0 : NO_PATH;
     }
-    GradientAdvert advert = findAdvert(neighbor);
+    GradientAdvert advert = adverts.find(neighbor);
     if (advert == null || path == CommandPath.UPLINK) {
       return advert == null ? NO_PATH : advert.uplinkCost();
     }
@@ -314,21 +320,27 @@ public int getAdvertisedCost(CommandPath path, Neighbor neighbor) {
   }
 
   /** Returns the same as {@link #getAdvertisedCost}, with each link weighted by its load. */
-public int getLoadedCost(CommandPath path, Neighbor neighbor) {
+  public int getLoadedCost(CommandPath path, Neighbor neighbor) {
     if (path == CommandPath.FLOOD) {
       return flood.getPenalizedCost(neighbor);
     }
-    GradientAdvert advert = path == CommandPath.MESH ? findAdvert(neighbor) : null;
+    GradientAdvert advert = path == CommandPath.MESH ? adverts.find(neighbor) : null;
     return advert == null ? getAdvertisedCost(path, neighbor) : advert.loadedCost();
   }
 
-  private @Nullable GradientAdvert findAdvert(Neighbor neighbor) {
-    int slot = neighbor.getSlot();
-    return slot < advertsBySlot.length ? advertsBySlot[slot] : null;
-  }
-
   private void onAdvert(Neighbor sender, GradientAdvert advert) {
-    storeAdvert(sender, advert);
+    GradientAdvert previous = adverts.find(sender);
+    int previousCost = previous == null ? meshCost : previous.meshCost();
+    if (Math.min(previousCost, advert.meshCost()) < meshCost
+        && AdvertTrigger.isSignificant(previousCost, advert.meshCost())) {
+      trigger.scheduleCheck();
+    }
+    if (previousCost < meshCost
+        && advert.meshCost() > previousCost + Neighbor.UNIT_COST / 2
+        && advert.meshCost() != NO_PATH) {
+      adverts.raiseOverdue(advert.meshCost() - previousCost, advert.meshCost(), context.getNowUs());
+    }
+    adverts.store(sender, advert, context.getNowUs());
     if (advert.uplinkCost() != NO_PATH) {
       uplinkConfirmedUs = Math.max(uplinkConfirmedUs, context.getNowUs() - advert.uplinkAgeUs());
     }
@@ -360,20 +372,15 @@ public int getLoadedCost(CommandPath path, Neighbor neighbor) {
     } else if (advert.meshCost() < meshCost && ticks.isFresherThanPath(tick)) {
       ticks.onPathTick(tick, nowUs);
     } else if (ticks.revealsBreak(tick, nowUs)) {
+      context
+          .getCounters(GradientCounter.class)
+          .increment(GradientCounter.GRADIENT_BREAKS_DETECTED);
       ticks.onBreak(tick, nowUs);
       updateCosts();
     }
-    if (Math.abs(meshCost - previousCost) > 3 * Neighbor.UNIT_COST) {
-      link.requestBeacon(Medium.RADIO);
+    if (AdvertTrigger.isSignificant(previousCost, meshCost)) {
+      trigger.scheduleCheck();
     }
-  }
-
-  private void storeAdvert(Neighbor neighbor, @Nullable GradientAdvert advert) {
-    int slot = neighbor.getSlot();
-    if (slot >= advertsBySlot.length) {
-      advertsBySlot = Arrays.copyOf(advertsBySlot, 2 * slot);
-    }
-    advertsBySlot[slot] = advert;
   }
 
   private void appendAdvert(Medium medium, List<Message> beacon) {
@@ -385,9 +392,27 @@ public int getLoadedCost(CommandPath path, Neighbor neighbor) {
       load += LOAD_GAIN * (link.getLoadMonitor().getBusyShare() - load);
     }
     updateCosts();
-    int tick = role == Role.SCREEN ? ticks.advance() : ticks.getPathTick();
-    beacon.add(
-        new GradientAdvert(
-            tick, meshCost, loadedCost, uplinkCost, context.getNowUs() - uplinkConfirmedUs));
+    beacon.add(createAdvert());
+  }
+
+  private void advertiseIfChanged() {
+    updateCosts();
+    if (trigger.tryTrigger(meshCost)) {
+      context
+          .getCounters(GradientCounter.class)
+          .increment(GradientCounter.GRADIENT_UPDATES_TRIGGERED);
+      link.broadcast(
+          Medium.RADIO,
+          TrafficClass.BEACON,
+          createAdvert(),
+          context.getNowUs() + ADVERT_LIFETIME_US);
+    }
+  }
+
+  private GradientAdvert createAdvert() {
+    trigger.onAdvertised(meshCost);
+    int tick = context.getConfig().role() == Role.SCREEN ? ticks.advance() : ticks.getPathTick();
+    return new GradientAdvert(
+        tick, meshCost, loadedCost, uplinkCost, context.getNowUs() - uplinkConfirmedUs);
   }
 }

@@ -21,7 +21,7 @@ final class FloodGradient {
   private final @Nullable Neighbor[] senders = new Neighbor[CAPACITY];
   private final int[] costs = new int[CAPACITY];
   private final int[] pathCosts = new int[CAPACITY];
-private final int[] penalties = new int[CAPACITY];
+  private final int[] penalties = new int[CAPACITY];
   private int senderCount;
   private int ownCost = CommandGradient.NO_PATH;
   private long floodUs = Long.MIN_VALUE / 2;
@@ -36,26 +36,26 @@ private final int[] penalties = new int[CAPACITY];
 
   void addCopy(Neighbor sender, int senderCost) {
     int pathCost = senderCost + sender.getCost();
-int index = senderCount;
-if (senderCount < CAPACITY) {
-  senderCount++;
-} else {
-  index = 0;
-  for (int other = 1; other < CAPACITY; other++) {
-    index = pathCosts[other] > pathCosts[index] ? other : index;
+    int index = senderCount;
+    if (senderCount < CAPACITY) {
+      senderCount++;
+    } else {
+      index = 0;
+      for (int other = 1; other < CAPACITY; other++) {
+        index = pathCosts[other] > pathCosts[index] ? other : index;
+      }
+      if (pathCost >= pathCosts[index]) {
+        return;
+      }
+    }
+    senders[index] = sender;
+    costs[index] = senderCost;
+    pathCosts[index] = pathCost;
+    penalties[index] = 0;
+    ownCost = Math.min(ownCost, pathCost);
   }
-  if (pathCost >= pathCosts[index]) {
-    return;
-  }
-}
-senders[index] = sender;
-costs[index] = senderCost;
-pathCosts[index] = pathCost;
-penalties[index] = 0;
-ownCost = Math.min(ownCost, pathCost);
-}
 
-/** Returns this node's cost, or {@link CommandGradient#NO_PATH} without a recent flood. */
+  /** Returns this node's cost, or {@link CommandGradient#NO_PATH} without a recent flood. */
   int getOwnCost(long nowUs) {
     return nowUs - floodUs < LIFETIME_US ? ownCost : CommandGradient.NO_PATH;
   }

@@ -1,11 +1,11 @@
 package org.guardmesh.core.service.revocation;
 
-import org.guardmesh.core.platform.Host;
 import java.util.ArrayDeque;
 import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.Datagram;
+import org.guardmesh.core.platform.Host;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
