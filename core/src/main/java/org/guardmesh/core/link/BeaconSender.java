@@ -118,14 +118,14 @@ final class BeaconSender {
     sentUs = nowUs;
     isEarlyBeaconPending = false;
     table.removeExpired(medium);
-    int changeCount = table.updateLinks(medium, load);
+    int changeWeight = table.updateLinks(medium, load);
     List<Neighbor> neighbors = table.getNeighbors(medium);
     intervalUs = medium == Medium.RADIO ? adaptToRadio(neighbors.size()) : LAN_INTERVAL_US;
 
     messages.clear();
     messages.add(createBeacon());
     echoes.appendTo(messages, intervalUs, nowUs);
-    addReport(changeCount);
+    addReport(changeWeight);
     for (LinkLayer.BeaconSource source : sources) {
       source.appendTo(medium, messages);
     }
@@ -170,8 +170,8 @@ final class BeaconSender {
     return Math.max(RADIO_INTERVAL_US, Math.max(budgetedUs, settledUs));
   }
 
-  private void addReport(int changeCount) {
-    reportAge += 1 + changeCount / 2;
+  private void addReport(int changeWeight) {
+    reportAge += 1 + changeWeight / 2;
     if (reportAge >= REPORT_PERIOD) {
       reportAge = 0;
       messages.add(table.createReport(medium));

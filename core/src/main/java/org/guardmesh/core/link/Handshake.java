@@ -57,6 +57,10 @@ final class Handshake {
     return true;
   }
 
+  boolean isReplyOwed() {
+    return isReplyOwed;
+  }
+
   /** Returns whether the next echo must not wait for a beacon. */
   boolean isUrgent() {
     return isUrgent;

@@ -27,6 +27,9 @@ public final class NeighborTable {
   /** A booted device that has no link after this time is not inside a crowd. */
   private static final long FIRST_LINK_TIMEOUT_US = 500_000;
 
+  /** Enough to put a report in the next beacon. */
+  private static final int ESSENTIAL_CHANGE_WEIGHT = 4;
+
   static final int HASH_MULTIPLIER = 0x9e3779b9;
 
   /** One medium's entries, and those of them that are listed. */
@@ -119,21 +122,20 @@ public final class NeighborTable {
     }
   }
 
-  /** Surveys the links, and returns how many that matter became usable or unusable. */
+  /** Surveys the links, and returns the weight of those that became usable or unusable. */
   int updateLinks(Medium medium, LoadMonitor load) {
     if (medium == Medium.RADIO) {
       surveyRadio(load);
     }
-    int changeCount = 0;
+    int changeWeight = 0;
     for (Neighbor neighbor : getNeighbors(medium)) {
       boolean isUsable = neighbor.getStableCost() != Neighbor.UNUSABLE_COST;
       if (isUsable != neighbor.wasUsable) {
         neighbor.wasUsable = isUsable;
-        changeCount +=
-            medium != Medium.RADIO || environment.isSparse() || neighbor.isUnsettled() ? 1 : 0;
+        changeWeight += getChangeWeight(neighbor);
       }
     }
-    return changeCount;
+    return changeWeight;
   }
 
   /** Returns this node's link report for {@code medium}. */
@@ -150,18 +152,29 @@ public final class NeighborTable {
     sender.onReport(report, ownId, nowUs);
     if (sender.getMedium() == Medium.RADIO) {
       sender.quality.setOverlap(report.estimateOverlap(ownRadioReport));
-      sender.isBypassed = isBypassed(sender.getId(), report);
+      updateNeed(sender, report, nowUs);
     }
   }
 
-  /** Records the report of a device that is not verified, which shows only whether it is needed. */
-  void onUnverifiedReport(Neighbor sender, LinkReport report, long nowUs) {
+  /** Reads from a radio report, which may be unverified, whether its sender needs this link. */
+  void updateNeed(Neighbor sender, LinkReport report, long nowUs) {
     sender.isBypassed = isBypassed(sender.getId(), report);
+    boolean isWaiting = !sender.isVerified() || sender.getHandshake().isReplyOwed();
     boolean isIsolated = report.ids.length == 0 && nowUs - sender.createdUs > FIRST_LINK_TIMEOUT_US;
-    if (isIsolated || (!sender.isBypassed && report.indexOf(ownId) >= 0)) {
+    if (isWaiting && (isIsolated || (!sender.isBypassed && report.indexOf(ownId) >= 0))) {
       // The device depends on this link, and a crowd would delay the echo by seconds.
       sender.getHandshake().makeUrgent(nowUs);
     }
+  }
+
+  /** Weak links come and go all the time, whereas a device waits for its only link. */
+  private int getChangeWeight(Neighbor neighbor) {
+    if (!neighbor.isBypassed && neighbor.quality.getStableLevel() <= LinkQuality.FAIR_LEVEL) {
+      return ESSENTIAL_CHANGE_WEIGHT;
+    }
+    return neighbor.getMedium() != Medium.RADIO || environment.isSparse() || neighbor.isUnsettled()
+        ? 1
+        : 0;
   }
 
   private void surveyRadio(LoadMonitor load) {

@@ -155,7 +155,7 @@ final class Receiver {
             latency.onQuietDelay(sender.getAccessDelayUs());
           }
         } else if (!sender.isVerified() && medium == Medium.RADIO) {
-          table.onUnverifiedReport(sender, datagram.getMessage(index, LinkReport.TYPE), nowUs);
+          table.updateNeed(sender, datagram.getMessage(index, LinkReport.TYPE), nowUs);
         }
       } else if (code != Echoes.CODE) {
         dispatcher.dispatch(sender, datagram, index, isFresh);
