@@ -229,8 +229,12 @@ class HttpApiTest {
     assertThat(counters.size()).isGreaterThan(NodeCounter.values().length);
     counters
         .fieldNames()
-        .forEachRemaining(name -> assertThat(metrics).contains("\nguardmesh_" + name + "_total "));
-    assertThat(metrics).contains("guardmesh_neighbor_count 2.0", "guardmesh_healthy 1.0");
+        .forEachRemaining(
+            name ->
+                assertThat(metrics)
+                    .contains(
+                        "\nguardmesh_" + name.replaceFirst("_[um]s$", "_seconds") + "_total "));
+    assertThat(metrics).contains("guardmesh_neighbors 2.0", "guardmesh_healthy 1.0");
   }
 
   /** Publishes a staff list, and returns a valid body for each operation on people and devices. */
