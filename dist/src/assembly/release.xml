@@ -22,6 +22,9 @@
       <source>guardmesh.service</source>
     </file>
     <file>
+      <source>guardmesh-radio.service</source>
+    </file>
+    <file>
       <source>../cli/target/lib/bcprov-unsigned.jar</source>
       <outputDirectory>lib</outputDirectory>
     </file>

@@ -23,6 +23,7 @@ import picocli.CommandLine.Command;
       ChaosCommand.class,
       CompareCommand.class,
       NodeCommand.class,
+      RadioCommand.class,
       DoctorCommand.class,
       VenueCommand.class,
       AlertCommand.class,

@@ -15,7 +15,7 @@ import org.guardmesh.node.loop.Log;
 import org.guardmesh.node.loop.Watchdog;
 import org.guardmesh.node.net.EmulatedNetwork;
 import org.guardmesh.node.net.Network;
-import org.guardmesh.node.net.UdpNetwork;
+import org.guardmesh.node.net.SystemNetwork;
 import org.guardmesh.node.storage.IoErrors;
 import org.guardmesh.node.warmup.WarmUp;
 
@@ -65,7 +65,7 @@ public final class NodeMain {
     }
     Network network =
         emulator == null
-            ? new UdpNetwork(settings.interfaces())
+            ? new SystemNetwork(settings.interfaces())
             : new EmulatedNetwork(emulator, credentials.getDeviceId());
     try (Node node = new Node(settings, credentials, network)) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node, exitCode), "shutdown"));

@@ -8,7 +8,7 @@ public final class Counters<C extends Enum<C> & Counter> {
   private final Class<C> type;
   private final long[] values;
 
-  Counters(Class<C> type) {
+  public Counters(Class<C> type) {
     this.type = type;
     this.values = new long[type.getEnumConstants().length];
   }

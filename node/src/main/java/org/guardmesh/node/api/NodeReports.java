@@ -1,6 +1,7 @@
 package org.guardmesh.node.api;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,7 @@ import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.core.api.session.Sessions;
 import org.guardmesh.core.crypto.Roster;
 import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.platform.AccessClass;
 import org.guardmesh.node.net.Network;
 import org.jspecify.annotations.Nullable;
 
@@ -84,9 +86,22 @@ public final class NodeReports {
             sessions.isPublishing(),
             "disk_error",
             rollCallStatus.getDiskError(),
+            "radio_signals",
+            getRadioSignals(),
             "interfaces",
             network.getInterfaceStates().stream().map(NodeReports::formatInterface).toList()));
     return status;
+  }
+
+  private Map<String, ?> getRadioSignals() {
+    int queueLength =
+        Arrays.stream(AccessClass.values()).mapToInt(network::getRadioQueueLength).sum();
+    int signalDbm = network.getLastSignalDbm();
+    long busyUs = network.getRadioBusyUs();
+    return Json.createObject(
+        "queue_length", queueLength < 0 ? null : queueLength,
+        "signal_dbm", signalDbm == Network.SIGNAL_UNAVAILABLE ? null : signalDbm,
+        "busy_us", busyUs == Network.UNAVAILABLE ? null : busyUs);
   }
 
   /** Returns the faults of the device itself. Being out of contact is not one. */

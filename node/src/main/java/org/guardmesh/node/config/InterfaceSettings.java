@@ -11,13 +11,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * A device's real network interfaces.
  *
+ * @param broadcastMbps the rate of the radio's broadcasts
  * @param meshPort the UDP port of every device on the radio and the LAN
  * @param uplinkInterface the interface whose address uplink traffic uses, or null for any
  * @param uplinkPort the UDP port on which a relay receives guards, or 0 on any other device
- * @param idleBatchMs see {@code UdpNetwork#getReceiveDelayUs}
+ * @param idleBatchMs see {@code SystemNetwork#getReceiveDelayUs}
  */
 public record InterfaceSettings(
     @Nullable String radioInterface,
+    int broadcastMbps,
     @Nullable String lanInterface,
     int meshPort,
     @Nullable String uplinkInterface,
@@ -36,8 +38,13 @@ public record InterfaceSettings(
     if (radioInterface != null && radioInterface.equals(lanInterface)) {
       throw file.createError("lan_interface", "must differ from radio_interface " + radioInterface);
     }
+    int broadcastMbps = file.getInt("broadcast_mbps", 6, 24, 24);
+    if (!Set.of(6, 12, 24).contains(broadcastMbps)) {
+      throw file.createError("broadcast_mbps", "expected 6, 12 or 24, found " + broadcastMbps);
+    }
     return new InterfaceSettings(
         radioInterface,
+        broadcastMbps,
         lanInterface,
         file.getInt("mesh_port", 1, 65_535, DEFAULT_MESH_PORT),
         file.findString("uplink_interface"),

@@ -27,6 +27,9 @@ import org.guardmesh.node.input.InputException;
 import org.guardmesh.node.net.InterfaceBinding;
 import org.guardmesh.node.storage.DataDirectory;
 import org.guardmesh.node.storage.IoErrors;
+import org.guardmesh.node.wifi.InjectionSocket;
+import org.guardmesh.node.wifi.WifiDevice;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks a device's configuration, credentials, interfaces, disk and API port, changing no data.
@@ -56,6 +59,8 @@ public final class Doctor {
 
   private final NodeSettings settings;
   private final List<Finding> findings = new ArrayList<>();
+  private int deviceCount;
+  private @Nullable RadioChecks radioChecks;
 
   private Doctor(NodeSettings settings) {
     this.settings = settings;
@@ -63,27 +68,27 @@ public final class Doctor {
 
   public static List<Finding> examine(NodeSettings settings) {
     Doctor doctor = new Doctor(settings);
-    doctor.run("credentials", doctor::checkCredentials);
+    doctor.runCheck("credentials", doctor::checkCredentials);
     for (Medium medium : settings.interfaces().getMedia()) {
-      doctor.run(
+      doctor.runCheck(
           medium.name().toLowerCase(Locale.ROOT), name -> doctor.checkInterface(name, medium));
     }
-    doctor.run("disk", doctor::checkDisk);
-    doctor.run("api", doctor::checkApi);
+    doctor.runCheck("disk", doctor::checkDisk);
+    doctor.runCheck("api", doctor::checkApi);
     return doctor.findings;
   }
 
-  private void run(String name, Check check) {
+  private void runCheck(String name, Check check) {
     try {
       check.run(name);
     } catch (IOException exception) {
-      add(Verdict.FAIL, name, IoErrors.describe(exception));
+      addFinding(Verdict.FAIL, name, IoErrors.describe(exception));
     } catch (InputException exception) {
-      add(Verdict.FAIL, name, String.valueOf(exception.getMessage()));
+      addFinding(Verdict.FAIL, name, String.valueOf(exception.getMessage()));
     }
   }
 
-  private void add(Verdict verdict, String name, String detail) {
+  private void addFinding(Verdict verdict, String name, String detail) {
     findings.add(new Finding(verdict, name, detail));
   }
 
@@ -91,8 +96,9 @@ public final class Doctor {
     Path file = settings.credentialsFile();
     Credentials credentials = CredentialsFile.read(file);
     Member member = credentials.getMember();
+    deviceCount = credentials.getRoster().listMembers().size();
     settings.checkRole(member.role());
-    add(
+    addFinding(
         Verdict.OK,
         name,
         "device %d (%s), %s of venue %s"
@@ -102,7 +108,7 @@ public final class Doctor {
                 member.role().name().toLowerCase(Locale.ROOT),
                 credentials.getRoster().getVenueId()));
     if (Files.getPosixFilePermissions(file).contains(PosixFilePermission.OTHERS_READ)) {
-      add(Verdict.WARN, name, "every user can read " + file + "; run chmod 600 on it");
+      addFinding(Verdict.WARN, name, "every user can read " + file + "; run chmod 600 on it");
     }
   }
 
@@ -110,7 +116,7 @@ public final class Doctor {
     String interfaceName = settings.interfaces().findInterfaceName(medium);
     if (interfaceName == null) {
       int port = settings.interfaces().uplinkPort();
-      add(
+      addFinding(
           Verdict.OK,
           name,
           port != 0
@@ -119,10 +125,20 @@ public final class Doctor {
                   + " relay addresses, through the default route");
       return;
     }
+    WifiDevice device = medium == Medium.RADIO ? WifiDevice.find(interfaceName) : null;
+    if (device != null) {
+      radioChecks = new RadioChecks(device, settings.interfaces().broadcastMbps(), findings);
+      radioChecks.checkDriver(deviceCount);
+      if (device.isMonitor()) {
+        InjectionSocket.checkDevice(device);
+        addFinding(Verdict.OK, name, interfaceName + " is up");
+        return;
+      }
+    }
     InterfaceBinding binding = InterfaceBinding.lookUp(interfaceName, medium);
-    add(Verdict.OK, name, interfaceName + " is up at " + binding.address().getHostAddress());
+    addFinding(Verdict.OK, name, interfaceName + " is up at " + binding.address().getHostAddress());
     if (binding.mtu() < MIN_MTU_BYTES) {
-      add(
+      addFinding(
           Verdict.WARN,
           name,
           interfaceName
@@ -141,19 +157,19 @@ public final class Doctor {
     }
     long syncMs = measureSyncMs(directory);
     long freeBytes = Files.getFileStore(directory).getUsableSpace();
-    add(
+    addFinding(
         Verdict.OK,
         name,
         "%s is writable: %d MiB free, a sync takes %d ms"
             .formatted(directory, freeBytes >> 20, syncMs));
     if (freeBytes < MIN_FREE_BYTES) {
-      add(Verdict.WARN, name, "under " + (MIN_FREE_BYTES >> 20) + " MiB is free");
+      addFinding(Verdict.WARN, name, "under " + (MIN_FREE_BYTES >> 20) + " MiB is free");
     }
     if (syncMs > MAX_SYNC_MS) {
-      add(Verdict.WARN, name, "a sync over " + MAX_SYNC_MS + " ms delays every alert");
+      addFinding(Verdict.WARN, name, "a sync over " + MAX_SYNC_MS + " ms delays every alert");
     }
     if (Files.getFileStore(directory).type().equals("tmpfs")) {
-      add(
+      addFinding(
           Verdict.FAIL,
           name,
           directory + " is in memory (tmpfs), so a power loss would erase saved alerts");
@@ -179,7 +195,7 @@ public final class Doctor {
             : DataDirectory.findApiPort(settings.dataDirectory());
     try {
       new ServerSocket(port, 1, NetUtil.LOCALHOST4).close();
-      add(Verdict.OK, name, "api_port " + port + " is free; the node is not running on it");
+      addFinding(Verdict.OK, name, "api_port " + port + " is free; the node is not running on it");
     } catch (BindException exception) {
       checkRunningNode(name, port);
     }
@@ -193,15 +209,27 @@ public final class Doctor {
       throw new IOException(
           "another program uses api_port " + port + " (" + exception.getMessage() + ")", exception);
     }
-    add(
+    addFinding(
         Verdict.OK,
         name,
         "the node is running, with " + status.get("neighbor_count") + " neighbors");
+    for (Object entry : (List<?>) status.getOrDefault("interfaces", List.of())) {
+      if (entry instanceof Map<?, ?> state && Objects.equals(state.get("up"), false)) {
+        addFinding(
+            Verdict.FAIL, "node", "cannot use " + state.get("name") + "; its log has the reason");
+      }
+    }
+    if (radioChecks != null
+        && status.get("radio_signals") instanceof Map<?, ?> signals
+        && ApiClient.forNode(settings).get("/counters", Map.of()).get("counters")
+            instanceof Map<?, ?> counters) {
+      radioChecks.checkMeasurements(signals, counters);
+    }
     if (!Objects.equals(status.get("command_reachable"), true)) {
-      add(Verdict.WARN, "mesh", "command is not reachable");
+      addFinding(Verdict.WARN, "mesh", "command is not reachable");
     }
     if (status.get("disk_error") instanceof String error) {
-      add(Verdict.FAIL, "disk", error);
+      addFinding(Verdict.FAIL, "disk", error);
     }
   }
 }

@@ -14,6 +14,10 @@ public enum NodeCounter implements Counter {
   SEND_DROPPED_ERROR,
   /** Received datagrams that were longer than the protocol allows, or badly encapsulated. */
   RECEIVE_DROPPED_MALFORMED,
+  /** Copies of a unicast frame that its sender repeated because an acknowledgement was lost. */
+  RECEIVE_DROPPED_RETRY,
+  /** Injected frames that arrived at a lower rate than {@code broadcast_mbps}. */
+  RADIO_FRAMES_BELOW_RATE,
   /** Times that an interface went down, came up or changed its address. */
   INTERFACE_CHANGES,
   /** API requests rejected for their token, origin or host. */

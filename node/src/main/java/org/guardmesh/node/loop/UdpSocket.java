@@ -1,15 +1,11 @@
 package org.guardmesh.node.loop;
 
-import io.netty.channel.IoRegistration;
-import io.netty.channel.nio.NioIoOps;
-import io.netty.channel.nio.NioSelectableChannelIoHandle;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.StandardProtocolFamily;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
-import java.nio.channels.SelectionKey;
 
 /** A non-blocking IPv4 UDP socket on the event loop. */
 public final class UdpSocket {
@@ -17,9 +13,6 @@ public final class UdpSocket {
   public interface Receiver {
     void onDatagram(ByteBuffer datagram, InetSocketAddress sender);
   }
-
-  /** Bounds one batch, so that a flooded socket cannot starve timers and the other sockets. */
-  private static final int MAX_DATAGRAMS_PER_BATCH = 64;
 
   /**
    * In the send buffer, datagrams that wait for one neighbor's ARP reply must leave room for the
@@ -30,7 +23,7 @@ public final class UdpSocket {
   private final DatagramChannel channel;
   private final ByteBuffer receiveBuffer;
   private final Receiver receiver;
-  private final IoRegistration registration;
+  private final ChannelReader reader;
   private int typeOfService;
 
   /** Binds {@code address}. A datagram longer than {@code maxBytes} is truncated to that length. */
@@ -50,16 +43,7 @@ public final class UdpSocket {
       throw new IOException(
           "cannot bind UDP " + formatAddress(address) + ": " + exception.getMessage(), exception);
     }
-    Runnable readTask = this::readBatch;
-    NioSelectableChannelIoHandle<DatagramChannel> handle =
-        new NioSelectableChannelIoHandle<>(channel) {
-          @Override
-          protected void handle(DatagramChannel readyChannel, SelectionKey key) {
-            loop.runFailFast(readTask);
-          }
-        };
-    registration = loop.getNettyLoop().register(handle).syncUninterruptibly().getNow();
-    registration.submit(NioIoOps.READ);
+    reader = new ChannelReader(loop, channel, this::readDatagram);
   }
 
   /** Returns {@code address} as {@code HOST:PORT}. */
@@ -84,26 +68,20 @@ public final class UdpSocket {
     return channel.send(datagram, destination) > 0;
   }
 
-  public void close() {
-    registration.cancel();
-    try {
-      channel.close();
-    } catch (IOException exception) {
-      Log.warn("cannot close a UDP socket: " + exception.getMessage());
-    }
+  public DatagramChannel getChannel() {
+    return channel;
   }
 
-  private void readBatch() {
-    try {
-      for (int count = 0; count < MAX_DATAGRAMS_PER_BATCH && channel.isOpen(); count++) {
-        InetSocketAddress sender = (InetSocketAddress) channel.receive(receiveBuffer.clear());
-        if (sender == null) {
-          return;
-        }
-        receiver.onDatagram(receiveBuffer.flip(), sender);
-      }
-    } catch (IOException exception) {
-      Log.warn("cannot read a UDP socket: " + exception.getMessage());
+  public void close() {
+    reader.close();
+  }
+
+  private boolean readDatagram() throws IOException {
+    InetSocketAddress sender = (InetSocketAddress) channel.receive(receiveBuffer.clear());
+    if (sender == null) {
+      return false;
     }
+    receiver.onDatagram(receiveBuffer.flip(), sender);
+    return true;
   }
 }

@@ -48,7 +48,7 @@ public final class EmulatedNetwork implements Network {
     this.counters = counters;
     EmulatorRecords.Handler handler =
         (medium, accessClass, ownId, senderId, payload) ->
-            receiver.onDatagram(medium, senderId, new Datagram(payload));
+            receiver.onDatagram(medium, senderId, new Datagram(payload), SIGNAL_UNAVAILABLE);
     socket =
         new UdpSocket(
             loop,

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public interface Network extends Host {
   /** Handles a received datagram; see {@link Protocol#onDatagram}. */
   interface Receiver {
-    void onDatagram(Medium medium, long address, Datagram datagram);
+    void onDatagram(Medium medium, long address, Datagram datagram, int signalDbm);
   }
 
   /** The state of one interface. {@code address} is null while it is down. */
@@ -47,16 +47,19 @@ public interface Network extends Host {
         getRelayAddresses());
   }
 
-  /** Java sockets expose no queue length. */
   @Override
   default int getRadioQueueLength(AccessClass accessClass) {
     return UNAVAILABLE;
   }
 
-  /** Java sockets expose no channel busy time. */
   @Override
   default long getRadioBusyUs() {
     return UNAVAILABLE;
+  }
+
+  /** Returns the received power of the latest radio frame, or {@link #SIGNAL_UNAVAILABLE}. */
+  default int getLastSignalDbm() {
+    return SIGNAL_UNAVAILABLE;
   }
 
   /** Opens the sockets. They stay open until {@code loop} closes. */

@@ -40,7 +40,11 @@ final class VirtualRadio {
       Delivery delivery = deliveries.removeFirst();
       receivers
           .get(delivery.receiverIndex())
-          .onDatagram(Medium.RADIO, delivery.senderIndex(), new Datagram(delivery.bytes()));
+          .onDatagram(
+              Medium.RADIO,
+              delivery.senderIndex(),
+              new Datagram(delivery.bytes()),
+              Network.SIGNAL_UNAVAILABLE);
     }
   }
 

@@ -158,7 +158,10 @@ public final class LocalNodes implements AutoCloseable {
       inboxes.put(
           (long) deviceId,
           (senderId, bytes) ->
-              loop.execute(() -> receiver.onDatagram(Medium.LAN, senderId, new Datagram(bytes))));
+              loop.execute(
+                  () ->
+                      receiver.onDatagram(
+                          Medium.LAN, senderId, new Datagram(bytes), SIGNAL_UNAVAILABLE)));
     }
 
     @Override

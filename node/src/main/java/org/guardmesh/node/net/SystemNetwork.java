@@ -13,9 +13,10 @@ import org.guardmesh.core.platform.TokenBucket;
 import org.guardmesh.node.config.InterfaceSettings;
 import org.guardmesh.node.loop.EventLoop;
 import org.guardmesh.node.loop.NodeCounter;
+import org.jspecify.annotations.Nullable;
 
 /** Real interfaces and clocks. */
-public final class UdpNetwork implements Network {
+public final class SystemNetwork implements Network {
   private static final long REFRESH_INTERVAL_MS = 1_000;
 
   /** An idle node sends beacons and link state at under this rate. */
@@ -26,13 +27,13 @@ public final class UdpNetwork implements Network {
 
   private final InterfaceSettings settings;
   private final BootClock clock;
-  private final Map<Medium, UdpInterface> interfaces = new EnumMap<>(Medium.class);
+  private final Map<Medium, ManagedInterface> interfaces = new EnumMap<>(Medium.class);
 
   private final TokenBucket idleSendBudget =
       new TokenBucket(MAX_IDLE_SENDS_PER_S, MAX_IDLE_SEND_BURST);
   private long activeUntilUs;
 
-  public UdpNetwork(InterfaceSettings settings) throws IOException {
+  public SystemNetwork(InterfaceSettings settings) throws IOException {
     this.settings = settings;
     clock = BootClock.createSystemClock();
   }
@@ -40,14 +41,11 @@ public final class UdpNetwork implements Network {
   @Override
   public void start(EventLoop loop, Receiver receiver, Counters<NodeCounter> counters) {
     for (Medium medium : getMedia()) {
-      int port = medium == Medium.UPLINK ? settings.uplinkPort() : settings.meshPort();
-      UdpInterface udpInterface =
-          new UdpInterface(
-              medium, settings.findInterfaceName(medium), port, loop, receiver, counters);
-      interfaces.put(medium, udpInterface);
-      udpInterface.refresh();
+      ManagedInterface managed = new ManagedInterface(medium, settings, loop, receiver, counters);
+      interfaces.put(medium, managed);
+      managed.refresh();
     }
-    loop.repeat(REFRESH_INTERVAL_MS, () -> interfaces.values().forEach(UdpInterface::refresh));
+    loop.repeat(REFRESH_INTERVAL_MS, () -> interfaces.values().forEach(ManagedInterface::refresh));
   }
 
   @Override
@@ -57,12 +55,12 @@ public final class UdpNetwork implements Network {
 
   @Override
   public List<Long> getRelayAddresses() {
-    return settings.relays().stream().map(UdpInterface::packAddress).toList();
+    return settings.relays().stream().map(UdpLink::packAddress).toList();
   }
 
   @Override
   public List<InterfaceState> getInterfaceStates() {
-    return interfaces.values().stream().map(UdpInterface::getState).toList();
+    return interfaces.values().stream().map(ManagedInterface::getState).toList();
   }
 
   @Override
@@ -97,7 +95,29 @@ public final class UdpNetwork implements Network {
 
   @Override
   public boolean isUplinkAttached() {
-    UdpInterface uplink = interfaces.get(Medium.UPLINK);
-    return uplink != null && uplink.isUp();
+    return findLink(Medium.UPLINK) != null;
+  }
+
+  @Override
+  public int getRadioQueueLength(AccessClass accessClass) {
+    Link radio = findLink(Medium.RADIO);
+    return radio == null ? UNAVAILABLE : radio.getQueueLength(accessClass);
+  }
+
+  @Override
+  public long getRadioBusyUs() {
+    Link radio = findLink(Medium.RADIO);
+    return radio == null ? UNAVAILABLE : radio.getBusyUs();
+  }
+
+  @Override
+  public int getLastSignalDbm() {
+    ManagedInterface radio = interfaces.get(Medium.RADIO);
+    return radio == null ? SIGNAL_UNAVAILABLE : radio.getLastSignalDbm();
+  }
+
+  private @Nullable Link findLink(Medium medium) {
+    ManagedInterface managed = interfaces.get(medium);
+    return managed == null ? null : managed.getLink();
   }
 }

@@ -1,0 +1,22 @@
+package org.guardmesh.node.net;
+
+import java.io.IOException;
+import org.guardmesh.core.platform.AccessClass;
+import org.guardmesh.core.platform.Host;
+
+/** The open sockets of one network interface. */
+interface Link {
+  /** Returns the interface's own address, for display. */
+  String getAddress();
+
+  /** Sends as {@link Host#send} does, and returns false if the queue is full. */
+  boolean send(long address, AccessClass accessClass, byte[] bytes) throws IOException;
+
+  /** See {@link Host#getRadioQueueLength}. */
+  int getQueueLength(AccessClass accessClass);
+
+  /** See {@link Host#getRadioBusyUs}. */
+  long getBusyUs();
+
+  void close();
+}

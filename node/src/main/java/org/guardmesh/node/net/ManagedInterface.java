@@ -1,0 +1,142 @@
+package org.guardmesh.node.net;
+
+import java.io.IOException;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.guardmesh.core.platform.AccessClass;
+import org.guardmesh.core.platform.Counters;
+import org.guardmesh.core.platform.Datagram;
+import org.guardmesh.core.platform.Host;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.node.config.InterfaceSettings;
+import org.guardmesh.node.loop.EventLoop;
+import org.guardmesh.node.loop.Log;
+import org.guardmesh.node.loop.NodeCounter;
+import org.guardmesh.node.wifi.DriverSampler;
+import org.guardmesh.node.wifi.InjectionSocket;
+import org.guardmesh.node.wifi.WifiDevice;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The link of one medium, which follows the state, address and mode of its interface. A radio in
+ * monitor mode uses injection, and every other interface uses UDP.
+ */
+final class ManagedInterface {
+  /** What a link depends on. A monitor interface has no {@code binding}. */
+  private record Configuration(@Nullable WifiDevice device, @Nullable InterfaceBinding binding) {}
+
+  private final Medium medium;
+  private final @Nullable String name;
+  private final InterfaceSettings settings;
+  private final EventLoop loop;
+  private final Network.Receiver receiver;
+  private final Counters<NodeCounter> counters;
+  private @Nullable Configuration configuration;
+  private @Nullable Link link;
+  private int lastSignalDbm = Host.SIGNAL_UNAVAILABLE;
+  private String loggedState = "";
+
+  ManagedInterface(
+      Medium medium,
+      InterfaceSettings settings,
+      EventLoop loop,
+      Network.Receiver receiver,
+      Counters<NodeCounter> counters) {
+    this.medium = medium;
+    name = settings.findInterfaceName(medium);
+    this.settings = settings;
+    this.loop = loop;
+    this.receiver = receiver;
+    this.counters = counters;
+  }
+
+  /** Returns the open link, or null while the interface is unavailable. */
+  @Nullable Link getLink() {
+    return link;
+  }
+
+  Network.InterfaceState getState() {
+    return new Network.InterfaceState(
+        medium, Objects.requireNonNullElse(name, "any"), link == null ? null : link.getAddress());
+  }
+
+  int getLastSignalDbm() {
+    return lastSignalDbm;
+  }
+
+  /** Opens, closes or replaces the link if the interface has changed since the last call. */
+  void refresh() {
+    try {
+      Configuration current = readConfiguration();
+      if (!current.equals(configuration)) {
+        closeLink();
+        link = openLink(current);
+        configuration = current;
+        logState("up at " + link.getAddress(), Log::info);
+      }
+    } catch (IOException exception) {
+      closeLink();
+      logState("unavailable: " + exception.getMessage(), Log::warn);
+    }
+  }
+
+  private Configuration readConfiguration() throws IOException {
+    if (name == null) {
+      return new Configuration(null, InterfaceBinding.createWildcard());
+    }
+    WifiDevice device = medium == Medium.RADIO ? WifiDevice.find(name) : null;
+    boolean isMonitor = device != null && device.isMonitor();
+    return new Configuration(device, isMonitor ? null : InterfaceBinding.lookUp(name, medium));
+  }
+
+  private Link openLink(Configuration current) throws IOException {
+    WifiDevice device = current.device();
+    if (current.binding() == null) {
+      Objects.requireNonNull(device);
+      InjectionSocket socket =
+          new InjectionSocket(loop, device, settings.broadcastMbps(), this::onDatagram, counters);
+      return new InjectionLink(device, socket, DriverSampler.start(device));
+    }
+    int port = medium == Medium.UPLINK ? settings.uplinkPort() : settings.meshPort();
+    UdpLink udpLink = new UdpLink(loop, current.binding(), port, this::onDatagram, counters);
+    if (device != null) {
+      udpLink.startSignals(device);
+    }
+    return udpLink;
+  }
+
+  private void closeLink() {
+    if (link != null) {
+      link.close();
+    }
+    link = null;
+    configuration = null;
+    lastSignalDbm = Host.SIGNAL_UNAVAILABLE;
+  }
+
+  private void logState(String state, Consumer<String> logger) {
+    if (!state.equals(loggedState)) {
+      loggedState = state;
+      counters.increment(NodeCounter.INTERFACE_CHANGES);
+      logger.accept(medium.name().toLowerCase(Locale.ROOT) + " interface " + state);
+    }
+  }
+
+  private void onDatagram(long sender, byte[] bytes, int signalDbm) {
+    lastSignalDbm = signalDbm;
+    receiver.onDatagram(medium, sender, new Datagram(bytes), signalDbm);
+  }
+
+  void send(long address, AccessClass accessClass, byte[] bytes) {
+    try {
+      if (link == null) {
+        counters.increment(NodeCounter.SEND_DROPPED_INTERFACE_DOWN);
+      } else if (!link.send(address, accessClass, bytes)) {
+        counters.increment(NodeCounter.SEND_DROPPED_BUFFER_FULL);
+      }
+    } catch (IOException exception) {
+      counters.increment(NodeCounter.SEND_DROPPED_ERROR);
+    }
+  }
+}
