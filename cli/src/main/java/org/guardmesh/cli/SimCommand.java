@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.OperatingSystemMXBean;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
+import org.guardmesh.emulator.RadioModel;
 import org.guardmesh.lab.baseline.Protocols;
 import org.guardmesh.lab.check.CheckResult;
 import org.guardmesh.lab.scenario.Scenario;
@@ -19,7 +21,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "sim",
     description = "Run a scenario with every node in this JVM, in virtual time, and check it.")
-final class SimCommand implements Callable<Integer> {
+public final class SimCommand implements Callable<Integer> {
   private static final double MAX_DELAY_MS = 1000;
   private static final int MAX_THREADS = 64;
   private static final int MAX_DEFAULT_THREADS = 16;
@@ -59,17 +61,31 @@ final class SimCommand implements Callable<Integer> {
           "Threads that run nodes; the history is the same for any count (default: by venue size and idle cores).")
   private @Nullable Integer threadCount;
 
+  private final @Nullable Function<Scenario, RadioModel.Factory<byte[]>> radioSelector;
+
+  SimCommand() {
+    radioSelector = null;
+  }
+
+  /** Creates a command that runs each scenario on the radio model from {@code radioSelector}. */
+  public SimCommand(Function<Scenario, RadioModel.Factory<byte[]>> radioSelector) {
+    this.radioSelector = radioSelector;
+  }
+
   @Override
   public Integer call() throws IOException {
     Scenario scenario = scenarioOptions.readScenario();
     CheckResult result =
-        RecordedRun.execute(
+        HeapLimit.runWithinHeap(
             scenario,
-            Protocols.getFactory(protocolName),
-            scenarioOptions.getOutputDirectory(),
-            createOptions(scenario),
-            spec.commandLine().getErr(),
-            spec.commandLine().getOut());
+            () ->
+                RecordedRun.execute(
+                    scenario,
+                    Protocols.getFactory(protocolName),
+                    scenarioOptions.getOutputDirectory(),
+                    createOptions(scenario),
+                    spec.commandLine().getErr(),
+                    spec.commandLine().getOut()));
     return result.isPassed() ? 0 : Main.EXIT_FAILED;
   }
 
@@ -86,10 +102,11 @@ final class SimCommand implements Callable<Integer> {
     return new RecordedRun.Options(
         new ProcessingDelay(Math.round(delayMs * 1000), Math.round(jitterMs * 1000)),
         threads,
-        hasDeviceCounters);
+        hasDeviceCounters,
+        radioSelector == null ? null : radioSelector.apply(scenario));
   }
 
-  /** The threads spin, so they slow a run down unless each has a core and enough devices. */
+  /** A thread gains time only if it has an idle core and enough devices. */
   private static int chooseThreadCount(Scenario scenario) {
     OperatingSystemMXBean system = ManagementFactory.getOperatingSystemMXBean();
     int idleCoreCount =

@@ -5,13 +5,13 @@ import java.util.LongSummaryStatistics;
 /** Turns the radios' cumulative times into the load of consecutive intervals. */
 final class AirtimeSampler {
   private final Venue venue;
-  private final Radio<?> radio;
+  private final RadioModel<?> radio;
   private final Reachability reachability;
   private final long[] lastBusyUs;
   private long lastTransmitUs;
   private long lastSampleUs;
 
-  AirtimeSampler(Venue venue, Radio<?> radio, Reachability reachability, long startUs) {
+  AirtimeSampler(Venue venue, RadioModel<?> radio, Reachability reachability, long startUs) {
     this.venue = venue;
     this.radio = radio;
     this.reachability = reachability;
@@ -23,14 +23,13 @@ final class AirtimeSampler {
     LongSummaryStatistics busy = new LongSummaryStatistics();
     long transmitUs = 0;
     for (int station = 0; station < lastBusyUs.length; station++) {
-      Transceiver<?> transceiver = radio.getTransceiver(station);
-      long busyUs = transceiver.getMeshBusyUs(timeUs);
+      long busyUs = radio.getMeshBusyUs(station);
       // A radio that is off would lower the mean without making the channel any emptier.
       if (venue.stations().get(station).hasRadio() && reachability.isPowered(station)) {
         busy.accept(busyUs - lastBusyUs[station]);
       }
       lastBusyUs[station] = busyUs;
-      transmitUs += transceiver.getTransmitUs(timeUs);
+      transmitUs += radio.getTransmitUs(station);
     }
     double intervalUs = (double) Math.max(timeUs - lastSampleUs, 1);
     AirtimeSample sample =

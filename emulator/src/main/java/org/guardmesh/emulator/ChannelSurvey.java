@@ -8,16 +8,16 @@ final class ChannelSurvey {
   private static final long PERIOD_US = 50_000;
 
   private final Scheduler scheduler;
-  private final Transceiver<?>[] transceivers;
+  private final RadioModel<?> radio;
   private final long[] previousBusyUs;
   private final long[] lastBusyUs;
   private long lastSampleUs;
 
-  ChannelSurvey(Scheduler scheduler, Transceiver<?>[] transceivers) {
+  ChannelSurvey(Scheduler scheduler, RadioModel<?> radio, int stationCount) {
     this.scheduler = scheduler;
-    this.transceivers = transceivers;
-    previousBusyUs = new long[transceivers.length];
-    lastBusyUs = new long[transceivers.length];
+    this.radio = radio;
+    previousBusyUs = new long[stationCount];
+    lastBusyUs = new long[stationCount];
     takeSample();
   }
 
@@ -29,9 +29,9 @@ final class ChannelSurvey {
 
   private void takeSample() {
     lastSampleUs = scheduler.getTimeUs();
-    for (int station = 0; station < transceivers.length; station++) {
+    for (int station = 0; station < lastBusyUs.length; station++) {
       previousBusyUs[station] = lastBusyUs[station];
-      lastBusyUs[station] = transceivers[station].getChannelBusyUs(lastSampleUs);
+      lastBusyUs[station] = radio.getChannelBusyUs(station);
     }
     scheduler.schedule(lastSampleUs + PERIOD_US, this::takeSample);
   }

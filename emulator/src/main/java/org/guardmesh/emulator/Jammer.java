@@ -11,7 +11,7 @@ final class Jammer {
 
   private final Scheduler scheduler;
   private final Mobility mobility;
-  private final Radio<?> radio;
+  private final RadioModel<?> radio;
   private final SplittableRandom random;
   private final Point center;
   private final double radiusM;
@@ -25,7 +25,7 @@ final class Jammer {
   Jammer(
       Scheduler scheduler,
       Mobility mobility,
-      Radio<?> radio,
+      RadioModel<?> radio,
       SplittableRandom random,
       Point center,
       double radiusM) {
@@ -59,19 +59,14 @@ final class Jammer {
     updateMembers(timeUs);
     long clearUs = timeUs;
     for (int i = 0; i < memberCount; i++) {
-      Transceiver<?> member = radio.getTransceiver(members[i]);
-      clearUs = Math.max(clearUs, member.transmitEndUs);
-      if (member.activeQueue != null) {
-        // The exchange is not over: its outcome or its acknowledgement is still to come.
-        clearUs = Math.max(clearUs, timeUs + Timing.SLOT_US);
-      }
+      clearUs = Math.max(clearUs, radio.getExchangeEndUs(members[i]));
     }
     if (clearUs > timeUs) {
       scheduler.schedule(clearUs, this::tryBurst);
       return;
     }
     for (int i = 0; i < memberCount; i++) {
-      radio.getTransceiver(members[i]).addChannelBusy(timeUs, timeUs + BURST_US, timeUs);
+      radio.addForeignBurst(members[i], timeUs + BURST_US);
     }
     dueUs += BURST_US;
     scheduleBurst(timeUs + BURST_US);

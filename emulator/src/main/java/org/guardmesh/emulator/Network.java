@@ -3,6 +3,7 @@ package org.guardmesh.emulator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A venue's radio, LAN and uplinks as a deterministic discrete-event model with no I/O. It never
@@ -39,7 +40,7 @@ public final class Network<P> {
   private final Topology topology;
   private final StationTables<P> stationTables;
   private final SocketBuffers<P> sockets;
-  private final Radio<P> radio;
+  private final RadioModel<P> radio;
   private final IntToLongFunction busyTimeReader;
   private final Lan<P> lan;
   private final Uplinks<P> uplinks;
@@ -48,16 +49,33 @@ public final class Network<P> {
   private TransmissionObserver<P> observer = (linkType, sender, payload, sizeBytes) -> {};
 
   public Network(Venue venue, long seed, long startUs, Receiver<P> receiver) {
+    this(venue, seed, startUs, receiver, null);
+  }
+
+  /** Creates a network whose radio model comes from {@code radioFactory}, if that is present. */
+  public Network(
+      Venue venue,
+      long seed,
+      long startUs,
+      Receiver<P> receiver,
+      RadioModel.@Nullable Factory<P> radioFactory) {
     this(
         venue,
-        venue.radio() instanceof FieldParameters ? AccessMode.IBSS : AccessMode.EDCA,
         seed,
         startUs,
-        receiver);
+        receiver,
+        radioFactory,
+        venue.radio() instanceof FieldParameters ? AccessMode.IBSS : AccessMode.EDCA);
   }
 
   /** Creates a network whose radios use {@code mode} in either profile, as a calibration needs. */
-  Network(Venue venue, AccessMode mode, long seed, long startUs, Receiver<P> receiver) {
+  Network(
+      Venue venue,
+      long seed,
+      long startUs,
+      Receiver<P> receiver,
+      RadioModel.@Nullable Factory<P> radioFactory,
+      AccessMode mode) {
     int count = venue.stations().size();
     if (count > MAX_STATIONS) {
       throw new IllegalArgumentException(count + " stations exceed the limit of " + MAX_STATIONS);
@@ -75,7 +93,6 @@ public final class Network<P> {
       FieldPropagation propagation =
           new FieldPropagation(venue, field, mobility, propagationSeed, startUs);
       channel = new FieldChannel(field, propagation, reachability, transceivers, radioRandom);
-      busyTimeReader = new ChannelSurvey(scheduler, transceivers)::getBusyUs;
       topology = propagation;
     } else {
       DiscPropagation propagation =
@@ -87,21 +104,26 @@ public final class Network<P> {
               propagationSeed,
               startUs);
       channel = new DiscChannel(propagation, transceivers, radioRandom);
-      busyTimeReader = station -> transceivers[station].getChannelBusyUs(getTimeUs());
       topology = propagation;
     }
     sockets = new SocketBuffers<>(receiver, reachability);
     stationTables = new StationTables<>(venue.radio().maxStations(), scheduler, sockets);
     radio =
-        new Radio<>(
-            transceivers,
-            scheduler,
-            channel,
-            mode,
-            venue.radio().broadcastMbps(),
-            radioRandom,
-            stationTables,
-            this::notifyObserver);
+        radioFactory != null
+            ? radioFactory.create(this, this::deliverUnlessCut)
+            : new Radio<>(
+                transceivers,
+                scheduler,
+                channel,
+                mode,
+                venue.radio().broadcastMbps(),
+                radioRandom,
+                stationTables,
+                this::notifyObserver);
+    busyTimeReader =
+        venue.radio() instanceof FieldParameters
+            ? new ChannelSurvey(scheduler, radio, count)::getBusyUs
+            : radio::getChannelBusyUs;
     lan = new Lan<>(venue, scheduler, reachability, sockets);
     uplinks = new Uplinks<>(venue, scheduler, mobility, reachability, random.split(), sockets);
     airtime = new AirtimeSampler(venue, radio, reachability, startUs);
@@ -173,9 +195,7 @@ public final class Network<P> {
    * {@link #UNAVAILABLE}.
    */
   public int getQueueLength(int station, AccessCategory category) {
-    return hasSignals(station)
-        ? radio.getTransceiver(station).countsByMark[category.ordinal()]
-        : UNAVAILABLE;
+    return hasSignals(station) ? radio.getQueueLength(station, category) : UNAVAILABLE;
   }
 
   /** Returns a radio's cumulative busy time, jamming included, or {@link #UNAVAILABLE}. */
@@ -197,8 +217,8 @@ public final class Network<P> {
    */
   public void setPowerState(int station, PowerState state) {
     reachability.setState(station, state);
+    radio.setPowered(station, state != PowerState.OFF && venue.stations().get(station).hasRadio());
     if (state == PowerState.OFF) {
-      radio.getTransceiver(station).powerOff();
       stationTables.clearTable(station);
     }
     if (state != PowerState.PAUSED) {
@@ -293,16 +313,21 @@ public final class Network<P> {
 
   /** Returns the cumulative time in which a radio sent or sensed mesh frames. */
   public long getMeshBusyUs(int station) {
-    return radio.getTransceiver(station).getMeshBusyUs(getTimeUs());
+    return radio.getMeshBusyUs(station);
   }
 
   /** Returns a radio's cumulative time on air, retries and acknowledgements included. */
   public long getTransmitUs(int station) {
-    return radio.getTransceiver(station).getTransmitUs(getTimeUs());
+    return radio.getTransmitUs(station);
   }
 
   public void setObserver(TransmissionObserver<P> observer) {
     this.observer = observer;
+  }
+
+  private void deliverUnlessCut(LinkType linkType, int sender, P payload, Receptions receptions) {
+    receptions.retainIf((station, signalDbm) -> !reachability.isCut(sender, station));
+    stationTables.onDelivery(linkType, sender, payload, receptions);
   }
 
   private void notifyObserver(LinkType linkType, int sender, P payload, int sizeBytes) {

@@ -9,7 +9,7 @@ import java.util.SplittableRandom;
  * {@link Timing#DETECTION_US} later, which lets senders in the same slot collide. Its outcome is
  * decided the same interval after its end, when every overlapping frame has been sensed.
  */
-final class Radio<P> {
+final class Radio<P> implements RadioModel<P> {
   /** Event kinds, in the order in which simultaneous events run. */
   private enum EventKind {
     END,
@@ -56,12 +56,49 @@ final class Radio<P> {
     decoders = new Receptions(transceivers.length);
   }
 
-  Transceiver<P> getTransceiver(int station) {
-    return transceivers[station];
+  @Override
+  public void setPowered(int station, boolean isPowered) {
+    if (!isPowered) {
+      transceivers[station].powerOff();
+    }
   }
 
-  /** Queues a frame, or drops it if the queue is full. */
-  void send(int sender, int destination, AccessCategory category, P payload, int sizeBytes) {
+  @Override
+  public int getQueueLength(int station, AccessCategory category) {
+    return transceivers[station].countsByMark[category.ordinal()];
+  }
+
+  @Override
+  public long getMeshBusyUs(int station) {
+    return transceivers[station].getMeshBusyUs(clock.getTimeUs());
+  }
+
+  @Override
+  public long getChannelBusyUs(int station) {
+    return transceivers[station].getChannelBusyUs(clock.getTimeUs());
+  }
+
+  @Override
+  public long getTransmitUs(int station) {
+    return transceivers[station].getTransmitUs(clock.getTimeUs());
+  }
+
+  @Override
+  public long getExchangeEndUs(int station) {
+    Transceiver<P> radio = transceivers[station];
+    // With an active queue, the frame's outcome or its acknowledgement is still to come.
+    return radio.activeQueue == null
+        ? radio.transmitEndUs
+        : Math.max(radio.transmitEndUs, clock.getTimeUs() + Timing.SLOT_US);
+  }
+
+  @Override
+  public void addForeignBurst(int station, long endUs) {
+    transceivers[station].addChannelBusy(clock.getTimeUs(), endUs, clock.getTimeUs());
+  }
+
+  @Override
+  public void send(int sender, int destination, AccessCategory category, P payload, int sizeBytes) {
     Transceiver<P> radio = transceivers[sender];
     AccessQueue<P> queue = radio.queues.get(mode.selectQueue(category, destination).ordinal());
     if (queue.frames.size() == AccessQueue.CAPACITY) {
@@ -76,11 +113,13 @@ final class Radio<P> {
     scheduleAccess(sender);
   }
 
-  long getNextEventUs() {
+  @Override
+  public long getNextEventUs() {
     return events.isEmpty() ? Network.NEVER : events.peek() >> (KIND_BITS + STATION_BITS);
   }
 
-  void runNextEvent() {
+  @Override
+  public void runNextEvent() {
     int key = (int) events.remove();
     int station = key & ((1 << STATION_BITS) - 1);
     switch (EVENT_KINDS[(key >> STATION_BITS) & ((1 << KIND_BITS) - 1)]) {

@@ -26,7 +26,7 @@ public final class Receptions {
     count = entries.length;
   }
 
-  static Receptions of(int station, int signalDbm) {
+  public static Receptions of(int station, int signalDbm) {
     Receptions receptions = new Receptions(1);
     receptions.add(station, signalDbm);
     return receptions;

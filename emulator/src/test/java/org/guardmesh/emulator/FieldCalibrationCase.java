@@ -147,14 +147,15 @@ final class FieldCalibrationCase {
     network =
         new Network<>(
             venue,
-            AccessMode.EDCA,
             seed,
             0,
             (linkType, sender, payload, receptions) -> {
               for (int index = 0; index < receptions.getCount(); index++) {
                 receivedCounts[sender][receptions.getStation(index)]++;
               }
-            });
+            },
+            null,
+            AccessMode.EDCA);
     network.setObserver((linkType, sender, payload, sizeBytes) -> transmissionCounts[sender]++);
     TestVenues.powerOn(network, venue);
   }

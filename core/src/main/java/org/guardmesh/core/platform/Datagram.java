@@ -8,11 +8,27 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Datagram {
   private final byte[] bytes;
-  private @Nullable Object decoded;
+  private final @Nullable Datagram original;
+  private volatile @Nullable Object decoded;
 
   /** Wraps {@code bytes}, which the caller does not modify afterwards. */
   public Datagram(byte[] bytes) {
+    this(bytes, null);
+  }
+
+  private Datagram(byte[] bytes, @Nullable Datagram original) {
     this.bytes = bytes;
+    this.original = original;
+  }
+
+  /** Returns an instance for the receivers on one of a simulator's threads. */
+  public Datagram createThreadCopy() {
+    return new Datagram(bytes, this);
+  }
+
+  /** Returns what a receiver on another thread cached, of which only final fields are readable. */
+  public @Nullable Object getDecodedByOtherThread() {
+    return original == null ? null : original.decoded;
   }
 
   public byte[] getBytes() {
@@ -26,5 +42,8 @@ public final class Datagram {
 
   public void setDecoded(Object decoded) {
     this.decoded = decoded;
+    if (original != null) {
+      original.decoded = decoded;
+    }
   }
 }

@@ -138,6 +138,12 @@ public final class DatagramCodec {
         && cached.isSealedFor(key, destinationId)) {
       return cached;
     }
+    if (datagram.getDecodedByOtherThread() instanceof OpenedDatagram shared
+        && shared.isSealedFor(key, destinationId)) {
+      OpenedDatagram copy = shared.copyPlaintext(key);
+      datagram.setDecoded(copy);
+      return copy;
+    }
     byte[] plaintext = new byte[bytes.length - HEADER_BYTES - TAG_BYTES];
     initializeCipher(false, key, bytes, destinationId);
     try {

@@ -58,6 +58,12 @@ public final class OpenedDatagram {
     messages = new Message[size / 3];
   }
 
+  /** Returns a copy without the decoded messages, which are not thread-safe. */
+  OpenedDatagram copyPlaintext(byte[] equalKey) {
+    return new OpenedDatagram(
+        equalKey, destinationId, bootIdHigh, bootIdLow, timestampUs, plaintext);
+  }
+
   boolean isSealedFor(byte[] key, int destinationId) {
     return this.destinationId == destinationId && Arrays.equals(this.key, key);
   }

@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import org.guardmesh.core.api.Protocol;
+import org.guardmesh.emulator.RadioModel;
 import org.guardmesh.lab.check.CheckResult;
 import org.guardmesh.lab.check.Checker;
 import org.guardmesh.lab.client.HarnessClock;
@@ -18,6 +19,7 @@ import org.guardmesh.lab.report.VenueSurvey;
 import org.guardmesh.lab.scenario.Device;
 import org.guardmesh.lab.scenario.Scenario;
 import org.guardmesh.lab.scenario.ScenarioWriter;
+import org.jspecify.annotations.Nullable;
 
 /** A simulation that shows its progress and writes its results into an output directory. */
 public final class RecordedRun {
@@ -27,7 +29,10 @@ public final class RecordedRun {
 
   /** The settings that are not part of a scenario. */
   public record Options(
-      ProcessingDelay processingDelay, int threadCount, boolean hasDeviceCounters) {}
+      ProcessingDelay processingDelay,
+      int threadCount,
+      boolean hasDeviceCounters,
+      RadioModel.@Nullable Factory<byte[]> radioFactory) {}
 
   private final Scenario scenario;
   private final PrintWriter progress;
@@ -58,7 +63,12 @@ public final class RecordedRun {
         BackgroundSink history = new BackgroundSink(writer.andThen(checker))) {
       simulation =
           new Simulation(
-              scenario, factory, history, options.processingDelay(), options.threadCount());
+              scenario,
+              factory,
+              history,
+              options.processingDelay(),
+              options.threadCount(),
+              options.radioFactory());
       HarnessClock clock = simulation.getClock();
       clock.schedulePeriodically(
           scenario.getStartUs(), PROGRESS_CHECK_PERIOD_US, () -> run.printProgressIfDue(clock));

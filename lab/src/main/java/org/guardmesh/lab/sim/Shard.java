@@ -158,7 +158,7 @@ final class Shard implements DeviceControl {
 
   /** The shard's receivers share one {@link Datagram}, so that it is decoded once. */
   private void deliver(Delivery delivery, long jitterUs) {
-    Datagram datagram = new Datagram(delivery.bytes());
+    Datagram datagram = delivery.datagram().createThreadCopy();
     Receptions receptions = delivery.receptions();
     for (int index = 0; index < receptions.getCount(); index++) {
       SimulatedDevice device = devicesByStation[receptions.getStation(index)];

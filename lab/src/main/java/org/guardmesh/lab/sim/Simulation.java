@@ -9,9 +9,11 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.guardmesh.core.api.Protocol;
+import org.guardmesh.core.platform.Datagram;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.emulator.LinkType;
 import org.guardmesh.emulator.Network;
+import org.guardmesh.emulator.RadioModel;
 import org.guardmesh.emulator.Receptions;
 import org.guardmesh.lab.client.HarnessClock;
 import org.guardmesh.lab.client.NetworkScript;
@@ -56,13 +58,28 @@ public final class Simulation {
     this(scenario, factory, history, ProcessingDelay.of(scenario.getProfile()), 1);
   }
 
-  /** Prepares a run in which every device runs the protocol of {@code factory}. */
+  /** Prepares a run on the emulator's own radio model. */
   public Simulation(
       Scenario scenario,
       Protocol.Factory factory,
       HistorySink history,
       ProcessingDelay processingDelay,
       int threadCount) {
+    this(scenario, factory, history, processingDelay, threadCount, null);
+  }
+
+  /**
+   * Prepares a run in which every device runs the protocol of {@code factory}.
+   *
+   * @param radioFactory replaces the emulator's radio model, if present
+   */
+  public Simulation(
+      Scenario scenario,
+      Protocol.Factory factory,
+      HistorySink history,
+      ProcessingDelay processingDelay,
+      int threadCount,
+      RadioModel.@Nullable Factory<byte[]> radioFactory) {
     this.scenario = scenario;
     this.history = history;
     this.processingDelay = processingDelay;
@@ -71,7 +88,8 @@ public final class Simulation {
     horizonUs = scenario.getStartUs();
     clock = new VirtualClock(horizonUs);
     network =
-        new Network<>(scenario.createVenue(), scenario.seed(), horizonUs, this::queueDelivery);
+        new Network<>(
+            scenario.createVenue(), scenario.seed(), horizonUs, this::queueDelivery, radioFactory);
     stationIndexes = scenario.createStationIndexes();
     NetworkScript script = new NetworkScript(scenario, network, clock, history);
     script.start();
@@ -213,7 +231,7 @@ public final class Simulation {
             network.getTimeUs() + processingDelay.fixedUs(),
             MEDIA[linkType.ordinal()],
             sender,
-            bytes,
+            new Datagram(bytes),
             receptions.copy()));
   }
 

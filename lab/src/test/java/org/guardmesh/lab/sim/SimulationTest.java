@@ -218,7 +218,7 @@ class SimulationTest {
   private static List<HistoryEvent> simulate(
       Scenario scenario, ProcessingDelay delay, int threadCount) {
     List<HistoryEvent> history = new ArrayList<>();
-    new Simulation(scenario, MeshNode::new, history::add, delay, threadCount).run();
+    new Simulation(scenario, MeshNode::new, history::add, delay, threadCount, null).run();
     return history;
   }
 
@@ -233,7 +233,7 @@ class SimulationTest {
         scenario,
         MeshNode::new,
         directory,
-        new RecordedRun.Options(ProcessingDelay.DEFAULT, 1, false),
+        new RecordedRun.Options(ProcessingDelay.DEFAULT, 1, false, null),
         output,
         output);
     return Files.readAllBytes(directory.resolve(HistoryWriter.FILE_NAME));
