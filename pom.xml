@@ -12,6 +12,7 @@
     <module>node</module>
     <module>lab</module>
     <module>cli</module>
+    <module>ns3</module>
     <module>system-tests</module>
     <module>dist</module>
   </modules>

@@ -47,7 +47,12 @@ public final class Main {
   }
 
   static CommandLine createCommandLine() {
-    return new CommandLine(new Main())
+    return createCommandLine(new Main());
+  }
+
+  /** Returns a parser for {@code rootCommand} that reports bad input in one line. */
+  public static CommandLine createCommandLine(Object rootCommand) {
+    return new CommandLine(rootCommand)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setExecutionExceptionHandler(
