@@ -14,6 +14,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.HdrHistogram.Histogram;
 import org.guardmesh.emulator.PowerState;
+import org.guardmesh.emulator.Receptions;
 import org.guardmesh.lab.scenario.Action;
 import org.guardmesh.lab.scenario.Device;
 import org.guardmesh.node.net.EmulatorSignals;
@@ -198,7 +199,9 @@ final class Arbiter implements AutoCloseable {
           long arrivalUs = clock.getTimeUs() - body.readLong();
           Distributor distributor = getDistributor(body.readInt());
           int[] receiverIds = {body.readUnsignedShort()};
-          Delivery delivery = new Delivery(arrivalUs, Submission.read(body), receiverIds);
+          Delivery delivery =
+              new Delivery(
+                  arrivalUs, Submission.read(body), receiverIds, new byte[] {Receptions.NO_SIGNAL});
           inbox.add(() -> distributor.add(delivery));
         }
         case POWER -> {

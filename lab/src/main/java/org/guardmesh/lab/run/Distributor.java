@@ -96,8 +96,8 @@ final class Distributor {
   private void writeDeliveries() {
     for (Delivery delivery = deliveries.poll(); delivery != null; delivery = deliveries.poll()) {
       pendingDeliveries.add(delivery);
-      for (int deviceId : delivery.receiverIds()) {
-        portsById[deviceId].append(delivery.datagram());
+      for (int i = 0; i < delivery.receiverIds().length; i++) {
+        portsById[delivery.receiverIds()[i]].append(delivery.datagram(), delivery.signalsDbm()[i]);
       }
     }
     pendingPorts.forEach(Port::sendBatch);
@@ -129,13 +129,19 @@ final class Distributor {
       EmulatorRecords.readAll(packet.content().nioBuffer(), this::submitRecord);
     }
 
-    void append(Submission datagram) {
+    void append(Submission datagram, int signalDbm) {
       if (batch.position() == 0) {
         pendingPorts.add(this);
       }
       Medium medium = MEDIA[datagram.linkType().ordinal()];
       while (!EmulatorRecords.append(
-          batch, medium, AccessClass.VO, deviceId, datagram.senderId(), datagram.payload())) {
+          batch,
+          medium,
+          AccessClass.VO,
+          signalDbm,
+          deviceId,
+          datagram.senderId(),
+          datagram.payload())) {
         sendBatch();
       }
     }
@@ -150,7 +156,12 @@ final class Distributor {
     }
 
     private void submitRecord(
-        Medium medium, AccessClass accessClass, int unusedOwnId, int peerId, byte[] payload) {
+        Medium medium,
+        AccessClass accessClass,
+        int unusedSignalDbm,
+        int unusedOwnId,
+        int peerId,
+        byte[] payload) {
       arbiter.accept(
           new Submission(
               clock.getTimeUs(),

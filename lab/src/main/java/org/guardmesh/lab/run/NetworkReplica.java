@@ -57,6 +57,7 @@ final class NetworkReplica {
   private final LateFrameSpacer[][] spacers;
 
   private final int[][] receiverIdsByShard;
+  private final byte[][] signalsDbmByShard;
   private final int[] receiverCountsByShard;
   private final Histogram transitUs = new Histogram(2);
   private final VenueSurvey survey = new VenueSurvey();
@@ -82,6 +83,8 @@ final class NetworkReplica {
     }
     receiverIdsByShard =
         plan.shards().stream().map(shard -> new int[shard.devices().size()]).toArray(int[][]::new);
+    signalsDbmByShard =
+        Arrays.stream(receiverIdsByShard).map(ids -> new byte[ids.length]).toArray(byte[][]::new);
     receiverCountsByShard = new int[plan.shards().size()];
     clock.schedulePeriodically(
         scenario.getStartUs() - Math.floorMod(scenario.getStartUs(), Network.UPDATE_PERIOD_US),
@@ -202,6 +205,8 @@ final class NetworkReplica {
       if (linkType == LinkType.UPLINK
           || placement.getHostIndex(receptions.getStation(i)) == hostIndex) {
         int shardIndex = placement.getShardIndex(receptions.getStation(i));
+        signalsDbmByShard[shardIndex][receiverCountsByShard[shardIndex]] =
+            (byte) receptions.getSignalDbm(i);
         receiverIdsByShard[shardIndex][receiverCountsByShard[shardIndex]++] =
             placement.getDeviceId(receptions.getStation(i));
         decidedCount++;
@@ -212,8 +217,9 @@ final class NetworkReplica {
       if (receiverCountsByShard[shardIndex] > 0) {
         int[] ids =
             Arrays.copyOf(receiverIdsByShard[shardIndex], receiverCountsByShard[shardIndex]);
+        byte[] signalsDbm = Arrays.copyOf(signalsDbmByShard[shardIndex], ids.length);
         receiverCountsByShard[shardIndex] = 0;
-        output.deliver(shardIndex, new Delivery(network.getTimeUs(), datagram, ids));
+        output.deliver(shardIndex, new Delivery(network.getTimeUs(), datagram, ids, signalsDbm));
       }
     }
     if (linkType == LinkType.RADIO && network.getTimeUs() >= 0) {

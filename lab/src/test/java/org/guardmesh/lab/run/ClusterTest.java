@@ -131,6 +131,25 @@ class ClusterTest {
   }
 
   @Test
+  void fieldProfileGivesNodesTheSignalStrengthOfOtherHosts() throws IOException {
+    Scenario scenario =
+        new TestVenue()
+            .addGuardGrid(3, 1, 10)
+            .parseScenario(ENDLESS + "profile: field\nradio: {shadow_sigma_db: 0, nakagami_m: 0}");
+    int port = findFreePorts();
+    try (Cluster first = launchHost(scenario, 0, port);
+        Cluster second = launchHost(scenario, 1, port);
+        Cluster third = launchHost(scenario, 2, port)) {
+      sendAlert(first, 1);
+      waitForAlerts(second, 2, 1);
+      waitForAlerts(third, 3, 1);
+      Map<String, ?> status = second.getEndpoint(2).createClient().get("/status", Map.of());
+      Number signalDbm = (Number) ((Map<?, ?>) status.get("radio_signals")).get("signal_dbm");
+      assertThat(signalDbm.intValue()).isBetween(-71, -65);
+    }
+  }
+
+  @Test
   void apiPortStaysReservedWhileItsNodeIsDown() throws IOException {
     try (Cluster cluster = launch(new TestVenue().addGuard(0, 0), RunOptions.DEFAULTS);
         Socket other = new Socket()) {

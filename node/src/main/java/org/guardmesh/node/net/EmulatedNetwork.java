@@ -24,6 +24,7 @@ public final class EmulatedNetwork implements Network {
   private final EmulatorSignals signals;
   private final ByteBuffer batch = ByteBuffer.allocateDirect(EmulatorRecords.MAX_BATCH_BYTES);
   private final int[] enqueuedCounts = new int[AccessClass.values().length];
+  private int lastSignalDbm = SIGNAL_UNAVAILABLE;
   private @Nullable UdpSocket socket;
   private @Nullable Counters<NodeCounter> counters;
 
@@ -47,8 +48,12 @@ public final class EmulatedNetwork implements Network {
       throws IOException {
     this.counters = counters;
     EmulatorRecords.Handler handler =
-        (medium, accessClass, ownId, senderId, payload) ->
-            receiver.onDatagram(medium, senderId, new Datagram(payload), SIGNAL_UNAVAILABLE);
+        (medium, accessClass, signalDbm, ownId, senderId, payload) -> {
+          if (medium == Medium.RADIO) {
+            lastSignalDbm = signalDbm;
+          }
+          receiver.onDatagram(medium, senderId, new Datagram(payload), signalDbm);
+        };
     socket =
         new UdpSocket(
             loop,
@@ -64,7 +69,8 @@ public final class EmulatedNetwork implements Network {
   @Override
   public void send(Medium medium, long address, AccessClass accessClass, byte[] bytes) {
     int peerId = address == BROADCAST ? EmulatorRecords.BROADCAST_PEER : (int) address;
-    while (!EmulatorRecords.append(batch, medium, accessClass, deviceId, peerId, bytes)) {
+    while (!EmulatorRecords.append(
+        batch, medium, accessClass, SIGNAL_UNAVAILABLE, deviceId, peerId, bytes)) {
       flush();
     }
     if (medium == Medium.RADIO) {
@@ -135,6 +141,11 @@ public final class EmulatedNetwork implements Network {
   @Override
   public long getRadioBusyUs() {
     return signals.hasRadioSignals(deviceId) ? signals.getBusyUs(deviceId) : UNAVAILABLE;
+  }
+
+  @Override
+  public int getLastSignalDbm() {
+    return lastSignalDbm;
   }
 
   @Override

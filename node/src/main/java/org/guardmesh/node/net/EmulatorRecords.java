@@ -6,10 +6,11 @@ import org.guardmesh.core.platform.Medium;
 
 /**
  * The encapsulation between a node and the emulator. In both directions, a UDP datagram holds one
- * or more records: u8 medium, u8 access class, u16 device ID, u16 peer ID, u16 length, payload.
+ * or more records: u8 medium, u8 access class, i8 signal strength in dBm, u16 device ID, u16 peer
+ * ID, u16 length, payload.
  */
 public final class EmulatorRecords {
-  public static final int HEADER_BYTES = 8;
+  public static final int HEADER_BYTES = 9;
   public static final int MAX_BATCH_BYTES = 60_000;
 
   /** The peer ID of a broadcast. */
@@ -22,7 +23,13 @@ public final class EmulatorRecords {
    * Handles one record. {@code peerId} is the destination from a node, and the sender towards it.
    */
   public interface Handler {
-    void onRecord(Medium medium, AccessClass accessClass, int deviceId, int peerId, byte[] payload);
+    void onRecord(
+        Medium medium,
+        AccessClass accessClass,
+        int signalDbm,
+        int deviceId,
+        int peerId,
+        byte[] payload);
   }
 
   private EmulatorRecords() {}
@@ -32,6 +39,7 @@ public final class EmulatorRecords {
       ByteBuffer batch,
       Medium medium,
       AccessClass accessClass,
+      int signalDbm,
       int deviceId,
       int peerId,
       byte[] payload) {
@@ -41,6 +49,7 @@ public final class EmulatorRecords {
     batch
         .put((byte) medium.ordinal())
         .put((byte) accessClass.ordinal())
+        .put((byte) signalDbm)
         .putShort((short) deviceId)
         .putShort((short) peerId)
         .putShort((short) payload.length)
@@ -55,6 +64,7 @@ public final class EmulatorRecords {
     while (batch.remaining() >= HEADER_BYTES) {
       int mediumIndex = Byte.toUnsignedInt(batch.get());
       int classIndex = Byte.toUnsignedInt(batch.get());
+      int signalDbm = batch.get();
       int deviceId = Short.toUnsignedInt(batch.getShort());
       int peerId = Short.toUnsignedInt(batch.getShort());
       int length = Short.toUnsignedInt(batch.getShort());
@@ -65,7 +75,8 @@ public final class EmulatorRecords {
       }
       byte[] payload = new byte[length];
       batch.get(payload);
-      handler.onRecord(MEDIA[mediumIndex], ACCESS_CLASSES[classIndex], deviceId, peerId, payload);
+      handler.onRecord(
+          MEDIA[mediumIndex], ACCESS_CLASSES[classIndex], signalDbm, deviceId, peerId, payload);
     }
     return !batch.hasRemaining();
   }
