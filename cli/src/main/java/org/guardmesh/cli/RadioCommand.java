@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.guardmesh.node.config.NodeSettings;
-import org.guardmesh.node.enrollment.CredentialsFile;
+import org.guardmesh.node.input.CredentialsFile;
 import org.guardmesh.node.input.InputException;
 import org.guardmesh.node.wifi.RadioSetup;
 import picocli.CommandLine.Command;

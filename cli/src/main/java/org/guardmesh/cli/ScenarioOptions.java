@@ -1,7 +1,10 @@
 package org.guardmesh.cli;
 
 import java.nio.file.Path;
+import org.guardmesh.core.platform.Role;
+import org.guardmesh.lab.scenario.DeviceIds;
 import org.guardmesh.lab.scenario.Scenario;
+import org.guardmesh.node.input.InputException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -24,8 +27,23 @@ final class ScenarioOptions {
 
   @Mixin private ProfileOption profileOption;
 
+  @Option(
+      names = "--recorder",
+      paramLabel = "ID",
+      description = "Makes this screen the scenario's recorder.")
+  private @Nullable Integer recorder;
+
   Scenario readScenario() {
     Scenario scenario = profileOption.readScenario(scenarioFile);
+    if (recorder != null) {
+      int recorderId = recorder;
+      if (scenario.devices().stream()
+          .noneMatch(device -> device.id() == recorderId && device.role() == Role.SCREEN)) {
+        throw new InputException(
+            "--recorder: device " + recorderId + " is not a screen of the scenario");
+      }
+      scenario = scenario.withRecorders(DeviceIds.of(recorderId));
+    }
     return seed == null ? scenario : scenario.withSeed(seed);
   }
 

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 class NodeCommandsTest {
   private static LocalNodes nodes;
 
-  private record Outcome(int exitCode, String output) {
+  record Outcome(int exitCode, String output) {
     JsonNode parseJson() throws IOException {
       return SocketClient.JSON.readTree(output);
     }
@@ -109,7 +109,7 @@ class NodeCommandsTest {
             .toArray(String[]::new));
   }
 
-  private static Outcome execute(String... arguments) {
+  static Outcome execute(String... arguments) {
     StringWriter output = new StringWriter();
     PrintWriter writer = new PrintWriter(output, true);
     int exitCode = Main.createCommandLine().setOut(writer).setErr(writer).execute(arguments);

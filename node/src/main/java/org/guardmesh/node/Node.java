@@ -13,7 +13,6 @@ import org.guardmesh.node.api.ApiServer;
 import org.guardmesh.node.api.NodeReports;
 import org.guardmesh.node.api.RollCallStatus;
 import org.guardmesh.node.config.NodeSettings;
-import org.guardmesh.node.evidence.Recorder;
 import org.guardmesh.node.loop.EventLoop;
 import org.guardmesh.node.loop.NodeCounter;
 import org.guardmesh.node.loop.TimerSlack;
@@ -36,7 +35,7 @@ public final class Node implements AutoCloseable {
   private final Sessions sessions;
   private final Counters<NodeCounter> counters;
   private final ApiServer api;
-  private final @Nullable Recorder recorder;
+  private final NodeEvidence evidence;
   private final AtomicLong iterationCount = new AtomicLong();
   private @Nullable Runnable idleTask;
   private boolean isStopping;
@@ -61,22 +60,15 @@ public final class Node implements AutoCloseable {
     RollCallStatus rollCallStatus =
         new RollCallStatus(sessions, settings.dataDirectory(), storage::getError);
     mesh.getPresence().setStatusSource(rollCallStatus);
-    api =
-        new ApiServer(
-            settings.api(),
-            token,
-            mesh,
-            sessions,
-            new NodeReports(mesh, network, rollCallStatus, sessions),
-            loop);
+    NodeReports reports = new NodeReports(mesh, network, rollCallStatus, sessions);
+    api = new ApiServer(settings.api(), token, mesh, sessions, reports, loop);
     if (settings.api().port() == 0) {
       dataDirectory.writeApiPort(api.getPort());
     }
     RtpGateway.start(settings.rtp(), sessions, mesh.getContext(), loop);
-    recorder =
-        settings.recorder() == null
-            ? null
-            : new Recorder(settings.recorder(), mesh.getKeyring(), sessions, loop);
+    evidence = new NodeEvidence(settings, mesh, sessions, loop);
+    api.addOperations(evidence.createOperations());
+    reports.setRecorderState(evidence::findRecorderState);
     network.start(loop, mesh::onDatagram, counters);
   }
 
@@ -140,9 +132,7 @@ public final class Node implements AutoCloseable {
   @Override
   public void close() throws IOException {
     storage.close();
-    if (recorder != null) {
-      recorder.close();
-    }
+    evidence.close();
     loop.close();
     dataDirectory.close();
   }

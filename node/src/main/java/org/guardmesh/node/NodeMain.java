@@ -8,7 +8,7 @@ import org.guardmesh.core.crypto.Credentials;
 import org.guardmesh.core.crypto.Member;
 import org.guardmesh.node.config.EmulatorSettings;
 import org.guardmesh.node.config.NodeSettings;
-import org.guardmesh.node.enrollment.CredentialsFile;
+import org.guardmesh.node.input.CredentialsFile;
 import org.guardmesh.node.input.InputException;
 import org.guardmesh.node.loop.Daemons;
 import org.guardmesh.node.loop.Log;

@@ -1,5 +1,6 @@
 package org.guardmesh.core.api;
 
+import java.io.IOException;
 import java.util.Map;
 import org.guardmesh.core.crypto.Credentials;
 import org.guardmesh.core.crypto.Keyring;
@@ -15,6 +16,8 @@ import org.guardmesh.core.routing.RoutingService;
 import org.guardmesh.core.routing.gradient.CommandGradient;
 import org.guardmesh.core.routing.uplink.UplinkService;
 import org.guardmesh.core.service.alert.AlertService;
+import org.guardmesh.core.service.footage.FootageService;
+import org.guardmesh.core.service.footage.FootageStorage;
 import org.guardmesh.core.service.presence.PresenceService;
 import org.guardmesh.core.service.privacy.PrivacyService;
 import org.guardmesh.core.service.revocation.SecurityService;
@@ -35,6 +38,7 @@ public final class MeshNode implements Protocol {
   private final StaffService staff;
   private final PrivacyService privacy;
   private final PresenceService presence;
+  private final ClientListener listener;
 
   /** Boots a node; see {@link Protocol.Factory#create}. */
   public MeshNode(
@@ -44,6 +48,7 @@ public final class MeshNode implements Protocol {
       Storage storage,
       ClientListener listener,
       byte[] entropy) {
+    this.listener = listener;
     context = new NodeContext(config, host, entropy);
     keyring = new Keyring(credentials);
     keyring.setSignatureListener(host::onSignatureOperation);
@@ -67,6 +72,21 @@ public final class MeshNode implements Protocol {
             privacy.getVoice());
     privacy.attach(media.getVideo(), media.getVoice());
     presence = new PresenceService(context, link, commandGradient, storage);
+  }
+
+  /**
+   * Opens the footage store, once for each boot. The caller connects it to the device's sessions.
+   */
+  public FootageService openFootage(FootageStorage storage, long capacityBytes) throws IOException {
+    return new FootageService(
+        context,
+        link,
+        routing,
+        keyring,
+        storage,
+        capacityBytes,
+        alerts::hasOwnOpenEmergency,
+        listener::onKeyframeRequest);
   }
 
   @Override

@@ -36,6 +36,11 @@ public final class Talkgroups {
     return CALL_PREFIX + calleeId;
   }
 
+  /** Returns the channel between command and {@code senderId} during that device's emergency. */
+  public static String getEmergencyName(int senderId) {
+    return EMERGENCY_PREFIX + senderId;
+  }
+
   /** Returns whether {@code name} has the form of a device's call or emergency channel. */
   public static boolean isReserved(String name) {
     return parseDeviceId(normalizeName(name)) != 0;

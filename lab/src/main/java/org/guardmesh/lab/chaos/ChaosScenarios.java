@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.guardmesh.lab.scenario.Action;
+import org.guardmesh.lab.scenario.DeviceIds;
 import org.guardmesh.lab.scenario.Profile;
 import org.guardmesh.lab.scenario.Scenario;
 import org.guardmesh.lab.scenario.Seeds;
@@ -46,7 +47,8 @@ public final class ChaosScenarios {
             .sorted(Comparator.comparingDouble(Action::atS))
             .toList(),
         Map.of(),
-        Map.of());
+        Map.of(),
+        DeviceIds.NONE);
   }
 
   static double drawTimeS(Sampler sampler) {

@@ -171,7 +171,8 @@ public final class Experiment {
         venue.deadZones(),
         events,
         require,
-        Map.of());
+        Map.of(),
+        DeviceIds.NONE);
   }
 
   private Outcome simulate(Scenario scenario) {

@@ -68,7 +68,8 @@ final class DemoVenue {
         List.of(),
         List.of(),
         Map.of(),
-        Map.of());
+        Map.of(),
+        DeviceIds.NONE);
   }
 
   List<Device> getGuards() {

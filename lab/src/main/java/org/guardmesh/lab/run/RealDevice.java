@@ -159,6 +159,8 @@ final class RealDevice {
     settings.put("clock_origin_us", clockOriginUs);
     settings.put("clock_drift_ppm", driftPpm);
     settings.put("wall_clock_offset_ms", wallClockOffsetMs);
+    settings.put(
+        "record", environment.host().getScenario().recorders().ids().contains(device.id()));
     settings.putAll(
         environment.host().getOptions().nodeSettings().getOrDefault(device.id(), Map.of()));
     return settings;

@@ -8,6 +8,7 @@ import java.util.StringJoiner;
 /** An ordered list of device IDs, written as IDs and ranges such as {@code 3,7-9}. */
 public record DeviceIds(List<Integer> ids) implements Iterable<Integer> {
   public static final int MAX_ID = 65_535;
+  public static final DeviceIds NONE = new DeviceIds(List.of());
 
   public DeviceIds {
     ids = List.copyOf(ids);

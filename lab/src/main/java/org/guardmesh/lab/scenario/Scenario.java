@@ -19,6 +19,7 @@ import org.guardmesh.emulator.Wall;
  * @param devices in file order; a device's index is its station index in the emulator
  * @param require the limits, by metric name, that decide the exit code
  * @param goal the limits that are only reported
+ * @param recorders the screens that record, and so receive uploads
  */
 public record Scenario(
     String name,
@@ -33,7 +34,8 @@ public record Scenario(
     List<DeadZone> deadZones,
     List<Action> events,
     Map<String, Limit> require,
-    Map<String, Limit> goal) {
+    Map<String, Limit> goal,
+    DeviceIds recorders) {
 
   public static long toMicroseconds(double seconds) {
     return Math.round(seconds * 1e6);
@@ -55,19 +57,37 @@ public record Scenario(
   public Scenario withRadio(RadioProfile newRadio) {
     return new Scenario(
         name, seed, warmupS, durationS, devices, walls, newRadio, patrol, cells, deadZones, events,
-        require, goal);
+        require, goal, recorders);
   }
 
   public Scenario withSeed(long newSeed) {
     return new Scenario(
         name, newSeed, warmupS, durationS, devices, walls, radio, patrol, cells, deadZones, events,
-        require, goal);
+        require, goal, recorders);
+  }
+
+  public Scenario withRecorders(DeviceIds newRecorders) {
+    return new Scenario(
+        name,
+        seed,
+        warmupS,
+        durationS,
+        devices,
+        walls,
+        radio,
+        patrol,
+        cells,
+        deadZones,
+        events,
+        require,
+        goal,
+        newRecorders);
   }
 
   public Scenario withEvents(List<Action> newEvents) {
     return new Scenario(
         name, seed, warmupS, durationS, devices, walls, radio, patrol, cells, deadZones, newEvents,
-        require, goal);
+        require, goal, recorders);
   }
 
   /** Returns each device's index in {@link #devices}, by ID. */

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.guardmesh.core.platform.Role;
 import org.guardmesh.emulator.Cell;
 import org.guardmesh.emulator.DeadZone;
 import org.guardmesh.emulator.Patrol;
@@ -49,7 +50,10 @@ public final class ScenarioReader {
         root.getMappings("dead_zones", ScenarioReader::parseDeadZone),
         root.getMappings("events", new ActionParser(devices, cells, durationS)::parseAction),
         root.getMapping("require", ScenarioReader::parseLimits, Map.of()),
-        root.getMapping("goal", ScenarioReader::parseLimits, Map.of()));
+        root.getMapping("goal", ScenarioReader::parseLimits, Map.of()),
+        root.has("recorders")
+            ? new DeviceSelector(devices).selectDevices(root, "recorders", Set.of(Role.SCREEN))
+            : DeviceIds.NONE);
   }
 
   private static List<Cell> parseCells(YamlMapping root) {

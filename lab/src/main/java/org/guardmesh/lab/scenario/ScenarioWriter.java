@@ -55,6 +55,9 @@ public final class ScenarioWriter {
     root.put("patrol", scenario.patrol());
     root.put("cells", scenario.cells());
     root.put("dead_zones", scenario.deadZones());
+    if (!scenario.recorders().ids().isEmpty()) {
+      root.put("recorders", scenario.recorders());
+    }
     root.put("events", scenario.events());
     root.put("require", scenario.require());
     root.put("goal", scenario.goal());

@@ -1,5 +1,7 @@
 package org.guardmesh.lab.sim;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -7,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import org.guardmesh.core.api.ClientListener;
+import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.core.api.Protocol;
 import org.guardmesh.core.api.session.ClientSession;
 import org.guardmesh.core.api.session.ProtocolEvents;
@@ -14,6 +17,7 @@ import org.guardmesh.core.api.session.SessionListener;
 import org.guardmesh.core.api.session.Sessions;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.service.alert.AlertApi;
+import org.guardmesh.core.service.footage.FootageService;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.VoiceFrame;
 import org.guardmesh.lab.client.NodeEvents;
@@ -36,6 +40,7 @@ final class InProcessSession implements NodeSession {
   private final ArrayDeque<Request> requests = new ArrayDeque<>();
   private final Map<String, String> unsavedTextsById = new HashMap<>();
   private @Nullable ClientSession clientSession;
+  private @Nullable SimulatedArchive archive;
 
   /**
    * Boots a node with {@code nodeFactory}. {@code pendingListener} runs whenever work is queued.
@@ -49,6 +54,30 @@ final class InProcessSession implements NodeSession {
 
   Protocol getNode() {
     return node;
+  }
+
+  /** Opens the footage store, unless the node runs a baseline protocol. */
+  void openFootage(SimulatedFootage storage) {
+    if (!(node instanceof MeshNode mesh)) {
+      return;
+    }
+    try {
+      FootageService footage =
+          mesh.openFootage(storage, (long) FootageService.DEFAULT_CAPACITY_MIB << 20);
+      sessions.addCaptureListener(footage);
+      if (storage.isRecorder()) {
+        archive = new SimulatedArchive(storage);
+        footage.startRecorder(archive);
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private void recordFrame(int source, long number, byte[] payload) {
+    if (archive != null) {
+      archive.addLiveFrame(source, number, payload);
+    }
   }
 
   /** Opens the session of {@code client}. A relay has none. */
@@ -176,6 +205,7 @@ final class InProcessSession implements NodeSession {
 
     @Override
     public void onVideoFrame(int source, VideoFrame frame) {
+      recordFrame(source, frame.number(), frame.payload());
       client.onVideoFrame(source, frame);
     }
 
@@ -201,6 +231,7 @@ final class InProcessSession implements NodeSession {
 
     @Override
     public void onVoiceFrame(int source, String talkgroup, VoiceFrame frame) {
+      recordFrame(source, frame.number(), frame.payload());
       client.onVoiceFrame(source, talkgroup, frame);
     }
 

@@ -67,7 +67,9 @@ final class Shard implements DeviceControl {
             clock,
             this,
             event -> addEffect(event.device(), () -> history.accept(event)));
-    clock.schedule(0, () -> devices.forEach(device -> device.getDisk().takeSnapshot()));
+    clock.schedule(
+        0,
+        () -> devices.forEach(device -> device.listDisks().forEach(SimulatedDisk::takeSnapshot)));
     driver.start();
   }
 

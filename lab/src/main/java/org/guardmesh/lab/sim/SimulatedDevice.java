@@ -3,6 +3,7 @@ package org.guardmesh.lab.sim;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -49,6 +50,10 @@ final class SimulatedDevice implements Host {
   private final int indexInShard;
   private final SplittableRandom random;
   private final SimulatedDisk disk;
+
+  /** Null in a scenario without a recorder, where stored footage would only use memory. */
+  private final @Nullable SimulatedFootage footage;
+
   private final long driftPpb;
   private final int[] windowSendCounts = new int[CATEGORIES.length];
   private final Map<String, Long> countersOfPastBoots = new TreeMap<>();
@@ -99,6 +104,16 @@ final class SimulatedDevice implements Host {
             clock,
             Seeds.createRandom(seed, Seeds.Stream.DISK, config.deviceId()),
             this::onDiskCompletion);
+    List<Integer> recorders = scenario.recorders().ids();
+    footage =
+        recorders.isEmpty()
+            ? null
+            : new SimulatedFootage(
+                new SimulatedDisk(
+                    clock,
+                    Seeds.createRandom(seed, Seeds.Stream.DISK, -config.deviceId()),
+                    this::onDiskCompletion),
+                recorders.contains(config.deviceId()));
   }
 
   NodeConfig getConfig() {
@@ -109,8 +124,8 @@ final class SimulatedDevice implements Host {
     return station;
   }
 
-  SimulatedDisk getDisk() {
-    return disk;
+  List<SimulatedDisk> listDisks() {
+    return footage == null ? List.of(disk) : List.of(disk, footage.disk());
   }
 
   /** Returns the node, or null while the device is down. */
@@ -136,6 +151,9 @@ final class SimulatedDevice implements Host {
         new InProcessSession(
             listener -> factory.create(config, credentials, this, disk, listener, entropy),
             this::requestClientWork);
+    if (footage != null) {
+      newSession.openFootage(footage);
+    }
     session = newSession;
     node = newSession.getNode();
     requestPoll();
@@ -151,7 +169,7 @@ final class SimulatedDevice implements Host {
     busyUntilUs = Long.MIN_VALUE;
     diskCompletions.clear();
     arrivals.clear();
-    disk.crash(diskState);
+    listDisks().forEach(each -> each.crash(diskState));
     scheduleWakeup();
   }
 

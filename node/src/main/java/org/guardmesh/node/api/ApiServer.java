@@ -76,6 +76,10 @@ public final class ApiServer {
     port = ((InetSocketAddress) binding.channel().localAddress()).getPort();
   }
 
+  public void addOperations(EvidenceOperations evidence) {
+    evidence.addTo(services.operations());
+  }
+
   public int getPort() {
     return port;
   }

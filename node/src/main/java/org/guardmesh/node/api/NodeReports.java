@@ -7,11 +7,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.core.api.session.Sessions;
 import org.guardmesh.core.crypto.Roster;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.AccessClass;
+import org.guardmesh.core.service.footage.RecorderStatus;
 import org.guardmesh.node.net.Network;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,7 @@ public final class NodeReports {
   private final Sessions sessions;
   private final int deviceId;
   private final long startTimeUs;
+  private Supplier<RecorderStatus.@Nullable State> recorderState = () -> null;
 
   public NodeReports(
       MeshNode mesh, Network network, RollCallStatus rollCallStatus, Sessions sessions) {
@@ -36,6 +39,11 @@ public final class NodeReports {
 
   RollCallStatus getRollCallStatus() {
     return rollCallStatus;
+  }
+
+  /** Sets the source of the recorder's state, which is null on a node that does not record. */
+  public void setRecorderState(Supplier<RecorderStatus.@Nullable State> source) {
+    recorderState = source;
   }
 
   Map<String, ?> getClock() {
@@ -84,6 +92,8 @@ public final class NodeReports {
             mesh.getAlerts().isCurrent(),
             "publishing",
             sessions.isPublishing(),
+            "recorder",
+            recorderState.get(),
             "disk_error",
             rollCallStatus.getDiskError(),
             "radio_signals",
@@ -109,6 +119,9 @@ public final class NodeReports {
     List<String> problems = new ArrayList<>();
     if (rollCallStatus.getDiskError() != null) {
       problems.add("disk_error");
+    }
+    if (recorderState.get() != null && recorderState.get() != RecorderStatus.State.RECORDING) {
+      problems.add("not_recording");
     }
     if (network.getInterfaceStates().stream().allMatch(state -> state.address() == null)) {
       problems.add("interfaces_down");

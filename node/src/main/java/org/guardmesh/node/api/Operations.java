@@ -29,7 +29,7 @@ final class Operations {
   private static final int MAX_PING_TIMEOUT_MS = 10_000;
 
   /** An operation that completes at once. */
-  private interface ImmediateHandler {
+  interface ImmediateHandler {
     Map<String, ?> handle(Request request) throws ApiException, RefusedException;
   }
 
@@ -122,19 +122,18 @@ final class Operations {
     return operationsByRoute.get(route);
   }
 
-  private void add(String name, String route, List<String> fieldNames, Operation.Handler handler) {
+  void add(String name, String route, List<String> fieldNames, Operation.Handler handler) {
     String fullRoute = route.replace(" ", " " + PATH_PREFIX);
     Operation operation = new Operation(fieldNames, isBulkRead(fullRoute), handler);
     operationsByName.put(name, operation);
     operationsByRoute.put(fullRoute, operation);
   }
 
-  private void addImmediate(
-      String name, String route, List<String> fieldNames, ImmediateHandler handler) {
+  void addImmediate(String name, String route, List<String> fieldNames, ImmediateHandler handler) {
     add(name, route, fieldNames, (request, reply) -> reply.accept(handler.handle(request)));
   }
 
-  private void addReport(String name, Supplier<Map<String, ?>> report) {
+  void addReport(String name, Supplier<Map<String, ?>> report) {
     addImmediate("get_" + name, "GET /" + name, List.of(), request -> report.get());
   }
 

@@ -3,6 +3,7 @@ package org.guardmesh.node.config;
 import java.nio.file.Path;
 import java.util.Locale;
 import org.guardmesh.core.platform.Role;
+import org.guardmesh.core.service.footage.FootageService;
 import org.guardmesh.node.input.InputException;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,7 @@ public record NodeSettings(
     Path credentialsFile,
     Path dataDirectory,
     int retentionHours,
+    long footageCapacityBytes,
     ApiSettings api,
     InterfaceSettings interfaces,
     RtpSettings rtp,
@@ -20,15 +22,18 @@ public record NodeSettings(
   public static NodeSettings read(Path path) {
     ConfigFile file = new ConfigFile(path);
     Path dataDirectory = file.getPath("data_directory", "data");
+    Path credentialsFile = file.getPath("credentials", "credentials.bin");
     NodeSettings settings =
         new NodeSettings(
-            file.getPath("credentials", "credentials.bin"),
+            credentialsFile,
             dataDirectory,
             file.getInt("retention_hours", 1, 30 * 24, 24),
+            (long) file.getInt("footage_max_mib", 16, 8192, FootageService.DEFAULT_CAPACITY_MIB)
+                << 20,
             ApiSettings.read(file),
             InterfaceSettings.read(file),
             RtpSettings.read(file),
-            RecorderSettings.read(file, dataDirectory),
+            RecorderSettings.read(file, dataDirectory, credentialsFile),
             EmulatorSettings.read(file));
     file.rejectUnknownKeys();
     if (settings.emulator() == null && settings.interfaces().getMedia().isEmpty()) {

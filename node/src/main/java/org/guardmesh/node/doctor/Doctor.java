@@ -22,7 +22,7 @@ import org.guardmesh.core.platform.Host;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.node.client.ApiClient;
 import org.guardmesh.node.config.NodeSettings;
-import org.guardmesh.node.enrollment.CredentialsFile;
+import org.guardmesh.node.input.CredentialsFile;
 import org.guardmesh.node.input.InputException;
 import org.guardmesh.node.net.InterfaceBinding;
 import org.guardmesh.node.storage.DataDirectory;

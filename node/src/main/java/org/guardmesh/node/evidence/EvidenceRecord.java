@@ -2,6 +2,7 @@ package org.guardmesh.node.evidence;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.guardmesh.core.service.footage.Hashes;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.wire.MalformedException;
 import org.guardmesh.core.wire.WireReader;
@@ -13,7 +14,7 @@ import org.guardmesh.core.wire.WireWriter;
  * @param wallTimeMs the capture or event time on the recorder's wall clock
  * @param clockUs the same time on its monotonic clock, which times media across wall clock steps
  */
-record EvidenceRecord(
+public record EvidenceRecord(
     RecordType type,
     long wallTimeMs,
     long clockUs,
@@ -23,10 +24,13 @@ record EvidenceRecord(
     List<String> texts,
     byte[] payload) {
 
+  /** The {@code reference} of a live voice frame that its source does not upload. */
+  public static final long NOT_UPLOADED = 0;
+
   static final int MAX_BYTES = VideoFrame.MAX_PAYLOAD_BYTES + 4096;
 
   /** The kinds of record. Their order is the file format's type code, so new ones go last. */
-  enum RecordType {
+  public enum RecordType {
     START(0),
     STOP(0),
     HEARTBEAT(0),
@@ -36,7 +40,12 @@ record EvidenceRecord(
     ALERT(6),
     NO_VIDEO(1),
     FEED_END(0),
-    LOSS(1);
+    LOSS(1),
+    HOLDER(0),
+    FRAME(0),
+    PHOTO(0),
+    CLIP(0),
+    BACKLOG(0);
 
     private final int textCount;
 
@@ -46,14 +55,22 @@ record EvidenceRecord(
   }
 
   /** Returns a record without media. */
-  static EvidenceRecord createNote(
+  public static EvidenceRecord createNote(
       RecordType type, long wallTimeMs, long clockUs, int device, long number, String... texts) {
     return new EvidenceRecord(
         type, wallTimeMs, clockUs, device, number, 0, List.of(texts), new byte[0]);
   }
 
-  boolean isKeyframe() {
-    return type == RecordType.VIDEO && reference == VideoFrame.NO_REFERENCE;
+  /** Returns whether the payload is a frame that a clip's manifest can refer to. */
+  public boolean hasFrame() {
+    return type == RecordType.VIDEO
+        || type == RecordType.VOICE
+        || type == RecordType.FRAME
+        || type == RecordType.PHOTO;
+  }
+
+  public long computeFrameHash() {
+    return Hashes.hashFrame(device, number, payload);
   }
 
   byte[] encode() {

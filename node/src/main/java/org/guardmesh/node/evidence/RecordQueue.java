@@ -2,13 +2,16 @@ package org.guardmesh.node.evidence;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import org.guardmesh.core.platform.Counters;
+import org.guardmesh.core.platform.Storage;
+import org.guardmesh.core.service.footage.FootageStorage;
+import org.guardmesh.core.service.footage.FrameIndex;
+import org.guardmesh.core.service.footage.RecorderStatus;
 import org.guardmesh.node.loop.Log;
+import org.guardmesh.node.storage.DiskThread;
 import org.guardmesh.node.storage.IoErrors;
 import org.jspecify.annotations.Nullable;
 
@@ -19,26 +22,26 @@ import org.jspecify.annotations.Nullable;
 final class RecordQueue {
   private static final int MAX_PENDING_BYTES = 16 << 20;
   private static final int RECORD_OVERHEAD_BYTES = 256;
-  private static final long CLOSE_TIMEOUT_S = 3;
+  private static final int MAX_SKIPPED_FLUSH_COUNT = 10;
 
   private final SegmentWriter writer;
   private final Executor loop;
   private final Counters<EvidenceCounter> counters;
   private final Runnable onRecovery;
-  private final ExecutorService diskThread =
-      Executors.newSingleThreadExecutor(
-          task -> {
-            Thread thread = new Thread(task, "evidence");
-            thread.setDaemon(true);
-            return thread;
-          });
+  private final FrameIndex syncedFrames = new FrameIndex();
+  private final DiskThread diskThread = new DiskThread("evidence");
   private List<EvidenceRecord> pending = new ArrayList<>();
+  private List<Storage.Completion> completions = new ArrayList<>();
   private int pendingBytes;
   private boolean isWriting;
   private @Nullable Loss loss;
+  private long freeBytes;
+
+  /** The flushes that have found the write in progress unfinished. */
+  private int skippedFlushCount;
 
   /** The drops since {@code startMs} that no stored record declares yet. */
-  private record Loss(long startMs, String cause) {}
+  private record Loss(long startMs, IOException cause) {}
 
   /** {@code onRecovery} runs on {@code loop} when a write succeeds after records were dropped. */
   RecordQueue(
@@ -52,19 +55,45 @@ final class RecordQueue {
     this.onRecovery = onRecovery;
   }
 
-  void addRecord(EvidenceRecord record) {
-    if (pendingBytes > MAX_PENDING_BYTES) {
-      recordLoss(List.of(record), "the disk is too slow");
-    } else {
-      pending.add(record);
-      pendingBytes += record.payload().length + RECORD_OVERHEAD_BYTES;
+  RecorderStatus getStatus() {
+    RecorderStatus.State state = RecorderStatus.State.RECORDING;
+    if (loss != null && loss.cause instanceof FootageStorage.DiskFullException) {
+      state = RecorderStatus.State.DISK_FULL;
+    } else if (loss != null || skippedFlushCount > MAX_SKIPPED_FLUSH_COUNT) {
+      state = RecorderStatus.State.DISK_ERROR;
     }
+    return new RecorderStatus(state, (int) Math.min(Integer.MAX_VALUE, freeBytes >> 20));
+  }
+
+  boolean hasSyncedFrame(long hash) {
+    return syncedFrames.contains(hash);
+  }
+
+  void addRecord(EvidenceRecord record) {
+    addRecords(List.of(record), failure -> {});
+  }
+
+  /** Queues all of {@code records} or none, and calls {@code completion} once they are synced. */
+  void addRecords(List<EvidenceRecord> records, Storage.Completion completion) {
+    if (pendingBytes > MAX_PENDING_BYTES) {
+      IOException cause = new IOException("the disk is too slow");
+      recordLoss(records, cause);
+      completion.onComplete(cause);
+      return;
+    }
+    pending.addAll(records);
+    records.forEach(record -> pendingBytes += record.payload().length + RECORD_OVERHEAD_BYTES);
+    completions.add(completion);
+    counters.add(EvidenceCounter.EVIDENCE_RECORDS_QUEUED, records.size());
   }
 
   /** Starts writing the pending records and then {@code marker}, unless a write is in progress. */
   void flush(EvidenceRecord marker) {
-    if (!isWriting) {
+    if (isWriting) {
+      skippedFlushCount++;
+    } else {
       isWriting = true;
+      skippedFlushCount = 0;
       submitBatch(marker);
     }
   }
@@ -73,6 +102,8 @@ final class RecordQueue {
     List<EvidenceRecord> batch = pending;
     pending = new ArrayList<>();
     pendingBytes = 0;
+    List<Storage.Completion> batchCompletions = completions;
+    completions = new ArrayList<>();
     Loss declared = loss;
     if (declared != null) {
       batch.add(
@@ -82,16 +113,31 @@ final class RecordQueue {
               marker.clockUs(),
               0,
               declared.startMs,
-              declared.cause));
+              IoErrors.describe(declared.cause)));
     }
     batch.add(marker);
     diskThread.execute(
         () -> {
           try {
-            writer.appendRecords(batch);
-            loop.execute(() -> onWritten(declared));
+            long newFreeBytes = writer.appendRecords(batch);
+            long[] hashes =
+                batch.stream()
+                    .filter(EvidenceRecord::hasFrame)
+                    .mapToLong(EvidenceRecord::computeFrameHash)
+                    .toArray();
+            loop.execute(
+                () -> {
+                  freeBytes = newFreeBytes;
+                  Arrays.stream(hashes).forEach(syncedFrames::add);
+                  onWritten(declared);
+                  batchCompletions.forEach(completion -> completion.onComplete(null));
+                });
           } catch (IOException exception) {
-            loop.execute(() -> onFailed(batch, exception));
+            loop.execute(
+                () -> {
+                  onFailed(batch, exception);
+                  batchCompletions.forEach(completion -> completion.onComplete(exception));
+                });
           }
         });
   }
@@ -112,13 +158,14 @@ final class RecordQueue {
     batch.stream()
         .filter(record -> record.type() == EvidenceRecord.RecordType.START)
         .forEach(record -> pending.add(0, record));
-    recordLoss(batch, IoErrors.describe(cause));
+    freeBytes = 0;
+    recordLoss(batch, cause);
   }
 
-  private void recordLoss(List<EvidenceRecord> records, String cause) {
+  private void recordLoss(List<EvidenceRecord> records, IOException cause) {
     counters.add(EvidenceCounter.EVIDENCE_RECORDS_DROPPED, records.size());
     if (loss == null) {
-      Log.warn("recording is interrupted: " + cause);
+      Log.warn("recording is interrupted: " + IoErrors.describe(cause));
     }
     loss =
         loss == null
@@ -129,14 +176,7 @@ final class RecordQueue {
   /** Writes the pending records and {@code marker}, and waits briefly for the disk. */
   void close(EvidenceRecord marker) throws IOException {
     submitBatch(marker);
-    diskThread.shutdown();
-    try {
-      if (!diskThread.awaitTermination(CLOSE_TIMEOUT_S, TimeUnit.SECONDS)) {
-        throw new IOException("the recording's last write took over " + CLOSE_TIMEOUT_S + " s");
-      }
-      writer.close();
-    } catch (InterruptedException exception) {
-      Thread.currentThread().interrupt();
-    }
+    diskThread.close();
+    writer.close();
   }
 }

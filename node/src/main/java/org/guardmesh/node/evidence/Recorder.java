@@ -2,22 +2,21 @@ package org.guardmesh.node.evidence;
 
 import java.io.IOException;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.guardmesh.core.api.session.ClientSession;
 import org.guardmesh.core.api.session.SessionListener;
 import org.guardmesh.core.api.session.Sessions;
 import org.guardmesh.core.crypto.Keyring;
-import org.guardmesh.core.crypto.Member;
-import org.guardmesh.core.crypto.Roster;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.service.alert.AlertApi;
+import org.guardmesh.core.service.footage.FootageService;
+import org.guardmesh.core.service.footage.RecorderStatus;
 import org.guardmesh.core.service.video.VideoApi;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.VoiceFrame;
@@ -27,7 +26,8 @@ import org.guardmesh.node.loop.EventLoop;
 import org.guardmesh.node.loop.Log;
 
 /**
- * A client session that watches the live feeds, listens to voice, reads alerts, and stores them.
+ * A client session that watches the live feeds, listens to every talkgroup, reads alerts, and
+ * stores them.
  */
 public final class Recorder implements SessionListener, AutoCloseable {
   /** The most that a crash loses, besides a write in progress. */
@@ -41,12 +41,9 @@ public final class Recorder implements SessionListener, AutoCloseable {
 
   private final RecorderSettings settings;
   private final Sessions sessions;
-  private final Keyring keyring;
-  private final NodeContext context;
   private final Counters<EvidenceCounter> counters;
-  private final RecordQueue queue;
+  private final Recording recording;
   private final ClientSession session;
-  private final Set<Integer> namedDevices = new HashSet<>();
 
   /** The live feeds in order of appearance. */
   private final Map<Integer, Feed> feeds = new LinkedHashMap<>();
@@ -59,24 +56,39 @@ public final class Recorder implements SessionListener, AutoCloseable {
   }
 
   /** Starts recording. */
-  public Recorder(RecorderSettings settings, Keyring keyring, Sessions sessions, EventLoop loop) {
+  public Recorder(
+      RecorderSettings settings,
+      Keyring keyring,
+      Sessions sessions,
+      FootageService footage,
+      EventLoop loop) {
     this.settings = settings;
     this.sessions = sessions;
-    this.keyring = keyring;
-    context = sessions.getProtocol().getContext();
+    NodeContext context = sessions.getProtocol().getContext();
     counters = context.getCounters(EvidenceCounter.class);
-    queue = new RecordQueue(new SegmentWriter(settings), loop, counters, this::repeatLostState);
+    recording =
+        new Recording(
+            context,
+            keyring.getDirectory(),
+            new RecordQueue(new SegmentWriter(settings), loop, counters, this::repeatLostState));
+    recording.flush();
     session = sessions.open(this);
-    session.setListening(true);
+    session.setMonitoring(true);
     session.subscribeAlerts("");
-    queue.addRecord(createNote(RecordType.START, context.getDeviceId()));
+    sessions.addCaptureListener(
+        (talkgroup, frame) -> recording.addVoice(context.getDeviceId(), talkgroup, frame));
+    footage.startRecorder(recording);
     loop.repeat(FEED_POLL_INTERVAL_MS, this::selectFeeds);
-    loop.repeat(FLUSH_INTERVAL_MS, () -> queue.flush(createNote(RecordType.HEARTBEAT, 0)));
+    loop.repeat(FLUSH_INTERVAL_MS, recording::flush);
     Log.info("recording to " + settings.directory());
   }
 
+  public RecorderStatus getStatus() {
+    return recording.getStatus();
+  }
+
   /**
-   * Each watch costs airtime, so only the feeds that command requests are exempt from the limit.
+   * Each watch costs airtime, so only emergencies and command's requests are exempt from the limit.
    */
   private void selectFeeds() {
     Map<Integer, VideoApi.Feed> live = new HashMap<>();
@@ -84,6 +96,8 @@ public final class Recorder implements SessionListener, AutoCloseable {
       live.put(feed.source(), feed);
       feeds.putIfAbsent(feed.source(), new Feed());
     }
+    Set<Integer> emergencySenders =
+        live.size() <= settings.maxFeedCount() ? Set.of() : listEmergencySenders();
     int watchCount = 0;
     for (Map.Entry<Integer, Feed> entry : List.copyOf(feeds.entrySet())) {
       int source = entry.getKey();
@@ -92,8 +106,9 @@ public final class Recorder implements SessionListener, AutoCloseable {
       if (liveFeed == null) {
         session.unwatch(source);
         feeds.remove(source);
-        addRecord(createNote(RecordType.FEED_END, source));
+        recording.addNote(RecordType.FEED_END, source);
       } else if (liveFeed.isPinned()
+          || emergencySenders.contains(source)
           || sessions.countViewers(source) > (feed.isWatched ? 1 : 0)
           || watchCount++ < settings.maxFeedCount()) {
         watchFeed(source, feed);
@@ -101,6 +116,17 @@ public final class Recorder implements SessionListener, AutoCloseable {
         skipFeed(source, feed, "feed_limit");
       }
     }
+  }
+
+  private Set<Integer> listEmergencySenders() {
+    return sessions
+        .getProtocol()
+        .getAlerts()
+        .readUrgentAlerts("", 0, Integer.MAX_VALUE)
+        .entries()
+        .stream()
+        .map(AlertApi.Entry::sender)
+        .collect(Collectors.toSet());
   }
 
   private void watchFeed(int source, Feed feed) {
@@ -125,9 +151,8 @@ public final class Recorder implements SessionListener, AutoCloseable {
     }
   }
 
-  /** Dropped records may have held names, alerts and the keyframes that later frames need. */
+  /** Dropped records may have held alerts and the keyframes that later frames need. */
   private void repeatLostState() {
-    namedDevices.clear();
     session.subscribeAlerts("");
     for (Map.Entry<Integer, Feed> entry : feeds.entrySet()) {
       session.unwatch(entry.getKey());
@@ -154,86 +179,26 @@ public final class Recorder implements SessionListener, AutoCloseable {
         sessions.getProtocol().getVideo().requestKeyframe(source);
       }
     }
-    String codec = frame.isKeyframe() ? feed.codec : "";
-    addMedia(
-        RecordType.VIDEO,
-        source,
-        frame.captureTimeUs(),
-        frame.number(),
-        frame.reference(),
-        codec,
-        frame.payload());
+    recording.addVideo(source, frame, feed.codec);
   }
 
   @Override
   public void onVideoRefused(int source, String reason) {
-    addRecord(createNote(RecordType.NO_VIDEO, source, reason));
+    recording.addNote(RecordType.NO_VIDEO, source, reason);
   }
 
   @Override
   public void onVoiceFrame(int source, String talkgroup, VoiceFrame frame) {
-    addMedia(
-        RecordType.VOICE,
-        source,
-        frame.captureTimeUs(),
-        frame.number(),
-        0,
-        talkgroup,
-        frame.payload());
+    recording.addVoice(source, talkgroup, frame);
   }
 
   @Override
   public void onAlerts(List<AlertApi.Entry> entries, String cursor, boolean isCurrent) {
-    for (AlertApi.Entry entry : entries) {
-      AlertApi.Draft content = entry.content();
-      addRecord(
-          EvidenceRecord.createNote(
-              RecordType.ALERT,
-              context.getHost().getWallTimeMs(),
-              sessions.getTimeUs(),
-              entry.sender(),
-              entry.createdAtMs(),
-              entry.id(),
-              content.kind().name().toLowerCase(Locale.ROOT),
-              content.isEmergency() ? "emergency" : "",
-              content.type(),
-              content.subject(),
-              content.text()));
-    }
-  }
-
-  private void addMedia(
-      RecordType type,
-      int source,
-      long captureTimeUs,
-      long number,
-      long reference,
-      String label,
-      byte[] payload) {
-    long wallTimeMs =
-        context.getHost().getWallTimeMs() - (sessions.getTimeUs() - captureTimeUs) / 1000;
-    addRecord(
-        new EvidenceRecord(
-            type, wallTimeMs, captureTimeUs, source, number, reference, List.of(label), payload));
-  }
-
-  private void addRecord(EvidenceRecord record) {
-    Roster roster = keyring.getRoster();
-    Member member = namedDevices.add(record.device()) ? roster.findMember(record.device()) : null;
-    if (member != null) {
-      queue.addRecord(createNote(RecordType.DEVICE, member.id(), member.name()));
-    }
-    queue.addRecord(record);
-    counters.increment(EvidenceCounter.EVIDENCE_RECORDS_QUEUED);
-  }
-
-  private EvidenceRecord createNote(RecordType type, int device, String... texts) {
-    return EvidenceRecord.createNote(
-        type, context.getHost().getWallTimeMs(), sessions.getTimeUs(), device, 0, texts);
+    entries.forEach(recording::addAlert);
   }
 
   @Override
   public void close() throws IOException {
-    queue.close(createNote(RecordType.STOP, context.getDeviceId()));
+    recording.close();
   }
 }

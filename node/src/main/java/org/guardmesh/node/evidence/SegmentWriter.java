@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import org.guardmesh.core.service.footage.FootageStorage;
 import org.guardmesh.node.config.RecorderSettings;
 import org.guardmesh.node.storage.DataDirectory;
 import org.jspecify.annotations.Nullable;
@@ -26,12 +27,17 @@ final class SegmentWriter implements AutoCloseable {
     this.settings = settings;
   }
 
-  /** Appends {@code records} durably. After a failure, any prefix of them may be stored. */
-  void appendRecords(List<EvidenceRecord> records) throws IOException {
+  /**
+   * Appends {@code records} durably, and returns the free bytes beyond the reserve. After a
+   * failure, any prefix of them may be stored.
+   */
+  long appendRecords(List<EvidenceRecord> records) throws IOException {
     try {
       DataDirectory.createDirectory(settings.directory().toAbsolutePath());
-      if (settings.directory().toFile().getUsableSpace() <= settings.reserveBytes()) {
-        throw new IOException("the disk has no free space beyond record_reserve_mib");
+      long freeBytes = settings.directory().toFile().getUsableSpace() - settings.reserveBytes();
+      if (freeBytes <= 0) {
+        throw new FootageStorage.DiskFullException(
+            "the disk has no free space beyond record_reserve_mib");
       }
       if (segment != null && segment.position() > MAX_SEGMENT_BYTES) {
         close();
@@ -41,6 +47,7 @@ final class SegmentWriter implements AutoCloseable {
         writeFully(channel, Segments.encodeRecord(record));
       }
       channel.force(false);
+      return freeBytes;
     } catch (IOException exception) {
       close();
       throw exception;
@@ -48,6 +55,9 @@ final class SegmentWriter implements AutoCloseable {
   }
 
   private FileChannel openSegment() throws IOException {
+    Files.writeString(
+        settings.directory().resolve(Segments.CREDENTIALS_PATH_FILE_NAME),
+        settings.credentialsFile().toAbsolutePath() + "\n");
     List<Integer> indexes = Segments.listIndexes(settings.directory());
     int index = indexes.isEmpty() ? 1 : indexes.get(indexes.size() - 1) + 1;
     Path file = Segments.resolveSegment(settings.directory(), index);

@@ -10,20 +10,25 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
-import java.util.zip.CRC32;
+import org.guardmesh.core.service.footage.Hashes;
 import org.guardmesh.core.wire.MalformedException;
 import org.guardmesh.node.input.InputException;
 
 /** The file format of a recording: numbered, append-only segments of checksummed records. */
-final class Segments {
+public final class Segments {
+  /** The file in a recording that holds the path of the recorder's credentials, to sign exports. */
+  public static final String CREDENTIALS_PATH_FILE_NAME = "credentials-path";
+
   private static final int MAGIC = 0x474d4556; // "GMEV"
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
+  private static final int HEADER_BYTES = 8;
   private static final int INDEX_DIGITS = 8;
   private static final String SUFFIX = ".gmev";
 
   /** Receives a recording's contents in the order in which they were written. */
-  interface Visitor {
-    void onRecord(EvidenceRecord record) throws IOException;
+  public interface Visitor {
+    /** {@code address} is the value to pass to {@link RecordReader#readRecord}. */
+    void onRecord(EvidenceRecord record, long address);
 
     /** Reports bytes that are not an intact record, or a missing segment. */
     default void onDamage(String description) {}
@@ -31,13 +36,13 @@ final class Segments {
 
   private Segments() {}
 
-  static Path resolveSegment(Path directory, int index) {
+  public static Path resolveSegment(Path directory, int index) {
     return directory.resolve(
         String.format(Locale.ROOT, "%0" + INDEX_DIGITS + "d%s", index, SUFFIX));
   }
 
   /** Returns the indexes of the segments in {@code directory}, in ascending order. */
-  static List<Integer> listIndexes(Path directory) throws IOException {
+  public static List<Integer> listIndexes(Path directory) throws IOException {
     try (Stream<Path> files = Files.list(directory)) {
       return files
           .map(file -> file.getFileName().toString())
@@ -49,25 +54,27 @@ final class Segments {
   }
 
   static ByteBuffer encodeHeader() {
-    return ByteBuffer.allocate(8).putInt(MAGIC).putInt(VERSION).flip();
+    return ByteBuffer.allocate(HEADER_BYTES).putInt(MAGIC).putInt(VERSION).flip();
   }
 
   static ByteBuffer encodeRecord(EvidenceRecord record) {
     byte[] body = record.encode();
-    return ByteBuffer.allocate(8 + body.length)
+    return ByteBuffer.allocate(HEADER_BYTES + body.length)
         .putInt(body.length)
-        .putInt(computeChecksum(body))
+        .putInt(Hashes.computeCrc32(body))
         .put(body)
         .flip();
   }
 
-  private static int computeChecksum(byte[] body) {
-    CRC32 checksum = new CRC32();
-    checksum.update(body);
-    return (int) checksum.getValue();
+  /** Parses a record's body, or throws {@link MalformedException}. */
+  static EvidenceRecord decodeRecord(byte[] body, int checksum) {
+    if (checksum != Hashes.computeCrc32(body)) {
+      throw new MalformedException("checksum mismatch");
+    }
+    return EvidenceRecord.decode(body);
   }
 
-  static void readRecording(Path directory, Visitor visitor) throws IOException {
+  public static void readRecording(Path directory, Visitor visitor) throws IOException {
     int previousIndex = -1;
     for (int index : listIndexes(directory)) {
       if (previousIndex >= 0 && index != previousIndex + 1) {
@@ -77,29 +84,30 @@ final class Segments {
       Path file = resolveSegment(directory, index);
       try (DataInputStream input =
           new DataInputStream(new BufferedInputStream(Files.newInputStream(file), 1 << 16))) {
-        readSegment(file, input, visitor);
+        readSegment(file, index, input, visitor);
       } catch (EOFException exception) {
         visitor.onDamage(file.getFileName() + " ends in an incomplete record");
       }
     }
   }
 
-  private static void readSegment(Path file, DataInputStream input, Visitor visitor)
+  private static void readSegment(Path file, int index, DataInputStream input, Visitor visitor)
       throws IOException {
     if (input.readInt() != MAGIC) {
       visitor.onDamage(file.getFileName() + " has a damaged header");
       input.readInt();
     } else {
       int version = input.readInt();
-      if (version != VERSION) {
+      if (version < 1 || version > VERSION) {
         throw new InputException(
             file
                 + ": format version "
                 + version
-                + " is not supported; this release reads "
+                + " is not supported; this release reads 1 to "
                 + VERSION);
       }
     }
+    long address = ((long) index << Integer.SIZE) + HEADER_BYTES;
     while (input.available() > 0) {
       int length = input.readInt();
       int checksum = input.readInt();
@@ -110,13 +118,11 @@ final class Segments {
       byte[] body = new byte[length];
       input.readFully(body);
       try {
-        if (checksum != computeChecksum(body)) {
-          throw new MalformedException("checksum mismatch");
-        }
-        visitor.onRecord(EvidenceRecord.decode(body));
+        visitor.onRecord(decodeRecord(body, checksum), address);
       } catch (MalformedException exception) {
         visitor.onDamage(file.getFileName() + " has a damaged record: " + exception.getMessage());
       }
+      address += HEADER_BYTES + length;
     }
   }
 }

@@ -8,6 +8,7 @@ import java.util.function.Predicate;
 import org.guardmesh.core.api.session.ClientSession;
 import org.guardmesh.core.api.session.SessionListener;
 import org.guardmesh.core.platform.RefusedException;
+import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.service.voice.VoiceFrame;
 import org.guardmesh.core.wire.MalformedException;
 import org.guardmesh.node.codec.OpusPackets;
@@ -22,6 +23,9 @@ final class VoiceInput implements SessionListener {
   /** The speech that can still meet its deadline when the floor is granted. */
   private static final int MAX_PENDING_FRAMES = 20;
 
+  /** After the talk time limit, a talker who waits for the floor gets it within this time. */
+  private static final long YIELD_US = 200_000;
+
   private final RtpGateway gateway;
   private final String talkgroup;
   private final ClientSession session;
@@ -30,6 +34,7 @@ final class VoiceInput implements SessionListener {
   private boolean isPressed;
   private boolean isGranted;
   private long nextNumber;
+  private long nextPressUs;
 
   VoiceInput(RtpGateway gateway, RtpSettings.VoiceSource settings, Predicate<InetAddress> isSender)
       throws IOException {
@@ -59,8 +64,7 @@ final class VoiceInput implements SessionListener {
 
   private void addFrame(RtpPacket packet, long captureTimeUs) {
     if (pendingFrames.size() == MAX_PENDING_FRAMES) {
-      pendingFrames.remove();
-      gateway.counters.increment(RtpCounter.RTP_DROPPED_REFUSED);
+      dropFrame();
     }
     pendingFrames.add(new VoiceFrame(nextNumber++, captureTimeUs, packet.payload()));
     sendPendingFrames();
@@ -68,9 +72,10 @@ final class VoiceInput implements SessionListener {
 
   private void sendPendingFrames() {
     try {
-      if (!isPressed) {
+      if (gateway.sessions.getTimeUs() >= nextPressUs) {
         session.pressTalk(talkgroup, false);
         isPressed = true;
+        nextPressUs = Timer.NEVER;
       }
       while (isGranted && !pendingFrames.isEmpty()) {
         VoiceFrame frame = pendingFrames.remove();
@@ -95,6 +100,10 @@ final class VoiceInput implements SessionListener {
   @Override
   public void onTalkRefused(String refusedTalkgroup, String reason) {
     isGranted = false;
+    if (reason.equals("time_limit")) {
+      nextPressUs = gateway.sessions.getTimeUs() + YIELD_US;
+      return;
+    }
     Log.info("the RTP voice input does not have the floor of " + talkgroup + ": " + reason);
   }
 
@@ -105,10 +114,22 @@ final class VoiceInput implements SessionListener {
     }
   }
 
+  /** Sends the oldest pending frame without the floor, so that only the footage store keeps it. */
+  private void dropFrame() {
+    gateway.counters.increment(RtpCounter.RTP_DROPPED_REFUSED);
+    try {
+      session.sendVoice(talkgroup, pendingFrames.remove());
+    } catch (RefusedException exception) {
+      // Another client holds the talk button.
+    }
+  }
+
   private void releaseButton() {
+    while (!pendingFrames.isEmpty()) {
+      dropFrame();
+    }
     session.releaseTalk(talkgroup);
-    gateway.counters.add(RtpCounter.RTP_DROPPED_REFUSED, pendingFrames.size());
-    pendingFrames.clear();
+    nextPressUs = 0;
     isPressed = false;
     isGranted = false;
   }

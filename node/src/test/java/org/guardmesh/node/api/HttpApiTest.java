@@ -51,6 +51,17 @@ class HttpApiTest {
   @BeforeAll
   static void startNodes(@TempDir Path directory) throws Exception {
     nodes = new LocalNodes(directory);
+    nodes.restartNode(LocalNodes.SCREEN_ID, "record = true\nrecord_reserve_mib = 0");
+    Waits.waitUntil(
+        "the screen's first boot has expired",
+        () ->
+            send(2, "GET /api/v1/neighbors", HOST + AUTHORIZATION, "")
+                    .parseJson()
+                    .findValuesAsText("verified")
+                    .equals(List.of("true", "true"))
+                && send(2, "GET /api/v1/evidence", HOST + AUTHORIZATION, "")
+                    .body()
+                    .contains("recording"));
     openApi = send(1, "GET /openapi.json", HOST, "").parseJson();
   }
 
@@ -127,6 +138,30 @@ class HttpApiTest {
                 + "\"}",
             "ping",
             "{\"target\": 1}"));
+    bodies.put("add_photo", "{\"jpeg\": \"/9j/\"}");
+    bodies.put("start_export", "{\"alert_id\": \"" + alertId + "\"}");
+    String exportQuery =
+        "?id="
+            + callAndValidate(screenId, "POST /api/v1/exports", bodies.get("start_export"))
+                .parseJson()
+                .get("id")
+                .asText();
+    Waits.waitUntil(
+        "the export is finished",
+        () ->
+            callAndValidate(screenId, "GET /api/v1/exports" + exportQuery, "")
+                .parseJson()
+                .hasNonNull("summary"));
+    Map<String, String> queries =
+        Map.of(
+            "get_alert_status",
+            "?id=" + alertId,
+            "get_photo",
+            "?sender=1&subject=photo:" + "0".repeat(32),
+            "get_export",
+            exportQuery,
+            "read_export",
+            exportQuery);
     try (MediaSource camera = MediaSource.startCamera(nodes.connect(screenId), 100)) {
       for (String list : List.of("alerts", "contacts", "feeds")) {
         Waits.waitUntil(
@@ -146,7 +181,7 @@ class HttpApiTest {
               method.getKey().toUpperCase(Locale.ROOT)
                   + " "
                   + path.getKey()
-                  + (name.equals("get_alert_status") ? "?id=" + alertId : "");
+                  + queries.getOrDefault(name, "");
           Response response = callAndValidate(screenId, route, bodies.getOrDefault(name, ""));
           assertThat(response.status()).as("%s: %s", route, response.body()).isEqualTo(200);
         }

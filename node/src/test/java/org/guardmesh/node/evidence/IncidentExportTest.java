@@ -18,77 +18,11 @@ import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.node.config.RecorderSettings;
 import org.guardmesh.node.evidence.EvidenceRecord.RecordType;
+import org.guardmesh.node.evidence.export.ExportSelection;
+import org.guardmesh.node.evidence.export.IncidentExport;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-class IncidentExportTest {
-  /** 2027-01-01T00:00:00Z. */
-  private static final long ORIGIN_MS = 1_798_761_600_000L;
-
-  private static final byte[] VP8_KEYFRAME = {0, 0, 0, (byte) 0x9d, 1, 0x2a, 64, 0, 48, 0};
-
-  @TempDir Path directory;
-  private int exportCount;
-
-  private static EvidenceRecord createNote(
-      RecordType type, long timeMs, int device, String... texts) {
-    return EvidenceRecord.createNote(type, ORIGIN_MS + timeMs, timeMs * 1000, device, 0, texts);
-  }
-
-  private static EvidenceRecord createAlert(long timeMs, String id, String text) {
-    return createNote(RecordType.ALERT, timeMs, 1, id, "alert", "", "", "", text);
-  }
-
-  /** Returns frames of device 1, 100 ms apart. Each tenth is a keyframe. */
-  private static List<EvidenceRecord> createVideo(int firstNumber, int endNumber) {
-    List<EvidenceRecord> frames = new ArrayList<>();
-    for (long number = firstNumber; number < endNumber; number++) {
-      boolean isKeyframe = number % 10 == 0;
-      frames.add(
-          new EvidenceRecord(
-              RecordType.VIDEO,
-              ORIGIN_MS + number * 100,
-              number * 100_000,
-              1,
-              number,
-              isKeyframe ? -1 : number - 1,
-              List.of(isKeyframe ? "vp8" : ""),
-              isKeyframe ? VP8_KEYFRAME : new byte[] {1}));
-    }
-    return frames;
-  }
-
-  private static EvidenceRecord createVoice(long number) {
-    long timeMs = 20 * number;
-    return new EvidenceRecord(
-        RecordType.VOICE,
-        ORIGIN_MS + timeMs,
-        timeMs * 1000,
-        2,
-        number,
-        0,
-        List.of("north"),
-        new byte[] {8, 1});
-  }
-
-  private Path getRecording() {
-    return directory.resolve("evidence");
-  }
-
-  /** Writes one segment: a start record at {@code startMs}, and then {@code records}. */
-  private void writeRun(long startMs, List<EvidenceRecord> records) throws IOException {
-    try (SegmentWriter writer = new SegmentWriter(new RecorderSettings(getRecording(), 1, 0))) {
-      writer.appendRecords(List.of(createNote(RecordType.START, startMs, 9)));
-      writer.appendRecords(records);
-    }
-  }
-
-  private String exportTimeline(ExportSelection selection) throws IOException {
-    Path output = directory.resolve("export-" + ++exportCount);
-    IncidentExport.export(directory, selection, output);
-    return Files.readString(output.resolve(IncidentExport.TIMELINE_FILE_NAME));
-  }
-
+class IncidentExportTest extends RecordingTestBase {
   @Test
   void marksRefusalAndSkipsRepeatedAndUndecodableFrames() throws IOException {
     List<EvidenceRecord> records = createVideo(0, 5);
@@ -106,11 +40,40 @@ class IncidentExportTest {
   void selectionStartsAtThePrecedingKeyframe() throws IOException {
     writeRun(0, createVideo(0, 40));
 
-    assertThat(exportTimeline(new ExportSelection(ORIGIN_MS + 1500, ORIGIN_MS + 2400, Set.of())))
+    assertThat(exportTimeline(selectPeriod(1500, 2400)))
         .contains(
             "\"2027-01-01T00:00:01.000Z\",\"2027-01-01T00:00:02.400Z\",\"video\"", "15 frames");
-    assertThat(exportTimeline(new ExportSelection(0, Long.MAX_VALUE, Set.of(2))))
-        .doesNotContain("video");
+  }
+
+  @Test
+  void emptySelectionIsAnErrorAndLeavesNoDirectory() throws IOException {
+    writeRun(0, createVideo(0, 40));
+
+    assertThatThrownBy(
+            () -> exportTimeline(new ExportSelection(0, Long.MAX_VALUE, Set.of(2), null)))
+        .hasMessageContaining("no video, voice or alert");
+    assertThat(output).doesNotExist();
+    assertThatThrownBy(() -> exportTimeline(selectPeriod(9000, 9999)))
+        .hasMessageContaining("runs from 2027-01-01");
+    assertThatThrownBy(() -> exportTimeline(ExportSelection.ofAlert("1-a-1")))
+        .hasMessageContaining("no alert with the ID '1-a-1'");
+  }
+
+  @Test
+  void outageIsMarkedInFullAlthoughTheFeedExpired() throws IOException {
+    List<EvidenceRecord> records = createVideo(0, 11);
+    records.add(createNote(RecordType.NO_VIDEO, 2500, 1, "unreachable"));
+    records.add(createNote(RecordType.FEED_END, 14_000, 1));
+    records.addAll(createVideo(220, 230));
+    records.add(createNote(RecordType.NO_VIDEO, 23_100, 1, "not_publishing"));
+    records.add(createNote(RecordType.FEED_END, 23_200, 1));
+    records.add(createNote(RecordType.NO_VIDEO, 30_000, 1, "feed_limit"));
+    records.add(createNote(RecordType.FEED_END, 40_000, 1));
+    records.add(createAlert(50_000, "1-a-1", ""));
+    writeRun(0, records);
+
+    assertThat(listRows(exportTimeline(ExportSelection.ALL), "gap"))
+        .containsExactly("1000-22000 no video: unreachable", "30000-40000 no video: feed_limit");
   }
 
   @Test
@@ -118,7 +81,8 @@ class IncidentExportTest {
     writeRun(0, List.of(createVoice(0), createVoice(4), createVoice(500)));
 
     assertThat(exportTimeline(ExportSelection.ALL))
-        .contains("2 frames, opus", "1 frames, opus", "3 frames are missing");
+        .contains(
+            "2 frames, opus", "1 frames, opus", "3 frames are missing", "495 frames are missing");
   }
 
   @Test
@@ -165,7 +129,7 @@ class IncidentExportTest {
     NodeConfig config = new NodeConfig(9, "", Role.SCREEN, List.of(), null, Set.of(), List.of());
     RecordQueue queue =
         new RecordQueue(
-            new SegmentWriter(new RecorderSettings(getRecording(), 1, 0)),
+            new SegmentWriter(new RecorderSettings(getRecording(), 1, 0, directory)),
             loop::add,
             new NodeContext(config, null, new byte[32]).getCounters(EvidenceCounter.class),
             () -> recoveries.add("recovered"));
@@ -190,7 +154,7 @@ class IncidentExportTest {
   @Test
   void writerLeavesTheReserveFree() {
     SegmentWriter writer =
-        new SegmentWriter(new RecorderSettings(getRecording(), 1, Long.MAX_VALUE));
+        new SegmentWriter(new RecorderSettings(getRecording(), 1, Long.MAX_VALUE, directory));
 
     assertThatThrownBy(() -> writer.appendRecords(createVideo(0, 1)))
         .hasMessageContaining("record_reserve_mib");
@@ -202,11 +166,12 @@ class IncidentExportTest {
     assertThatThrownBy(() -> exportTimeline(ExportSelection.ALL))
         .hasMessageContaining("record = true");
     writeRun(0, List.of());
-    assertThatThrownBy(() -> IncidentExport.export(directory, ExportSelection.ALL, directory))
+    assertThatThrownBy(
+            () -> new IncidentExport(directory).writeExport(ExportSelection.ALL, directory))
         .hasMessageContaining("new or empty");
-    Files.writeString(Segments.resolveSegment(getRecording(), 2), "GMEV\0\0\0\2");
+    Files.writeString(Segments.resolveSegment(getRecording(), 2), "GMEV\0\0\0\3");
     assertThatThrownBy(() -> exportTimeline(ExportSelection.ALL))
-        .hasMessageContaining("format version 2");
+        .hasMessageContaining("format version 3");
   }
 
   @Test
@@ -218,6 +183,6 @@ class IncidentExportTest {
 
     assertThat(exportTimeline(ExportSelection.ALL))
         .contains("\"Ann\",\"1-a-1\",\"emergency | fight | Gate 4", "2 frames, vp8", "\"north\"")
-        .doesNotContain("gap");
+        .doesNotContain("gap", "pending");
   }
 }

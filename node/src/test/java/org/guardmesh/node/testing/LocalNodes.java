@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -128,6 +129,13 @@ public final class LocalNodes implements AutoCloseable {
             });
     thread.start();
     nodes.put(deviceId, new RunningNode(started.join(), thread));
+  }
+
+  /** Restarts a node with the lines of {@code settings} added to its configuration. */
+  public void restartNode(int deviceId, String settings) throws Exception {
+    stopNode(deviceId);
+    Files.writeString(getConfigFile(deviceId), "\n" + settings, StandardOpenOption.APPEND);
+    startNode(deviceId);
   }
 
   public void stopNode(int deviceId) throws InterruptedException {

@@ -216,6 +216,7 @@ final class StubNode implements AutoCloseable {
       case "get_roster" ->
           Map.of("devices", List.copyOf(devices.values()), "talkgroups", listTalkgroups());
       case "get_contacts" -> Map.of("contacts", contacts);
+      case "get_evidence" -> Map.of("recorders", List.of(), "footage", Map.of());
       case "get_feeds" -> Map.of("feeds", listFeeds());
       case "get_alert_status" -> Map.of("id", request.get("id"), "status", "sending");
       case "submit_alert" -> Map.of("id", submitAlert(request), "status", "sending");

@@ -21,21 +21,20 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.lab.run.Cluster;
 import org.guardmesh.lab.run.Endpoint;
 import org.guardmesh.lab.scenario.Action;
-import org.guardmesh.lab.scenario.Device;
 import org.guardmesh.lab.scenario.DeviceIds;
 import org.guardmesh.lab.scenario.Disk;
-import org.guardmesh.lab.scenario.ScenarioReader;
 import org.guardmesh.node.api.MediaFrames;
-import org.guardmesh.node.evidence.ExportSelection;
-import org.guardmesh.node.evidence.IncidentExport;
+import org.guardmesh.node.evidence.export.ExportSelection;
+import org.guardmesh.node.evidence.export.IncidentExport;
 import org.guardmesh.node.testing.SocketClient;
 import org.guardmesh.node.testing.Waits;
+import org.guardmesh.system.testing.Ffmpeg;
 import org.guardmesh.system.testing.Polling;
+import org.guardmesh.system.testing.RecordedChain;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -46,8 +45,6 @@ import org.junit.jupiter.api.io.TempDir;
  * decoded picture must equal one of the clip's, bit for bit.
  */
 class RtpAndEvidenceTest {
-  private static final int SCREEN = 4;
-
   /** Less than the keyframe interval, because enhancement layers pause after each keyframe. */
   private static final int UNSHED_RUN_LENGTH = 48;
 
@@ -69,8 +66,7 @@ class RtpAndEvidenceTest {
   private final int inputPort = findPortPair();
   private final int outputPort = findPortPair();
   private final Map<String, String> cameraSettings = new HashMap<>();
-  private final Map<String, String> screenSettings =
-      new HashMap<>(Map.of("record", "true", "record_reserve_mib", "0"));
+  private final Map<String, String> screenSettings = new HashMap<>();
   private Ffmpeg ffmpeg;
   private Cluster cluster;
   private List<String> clipHashes;
@@ -115,18 +111,17 @@ class RtpAndEvidenceTest {
     waitForFrameRun(1, UNSHED_RUN_LENGTH);
 
     cluster.scheduleAction(
-        new Action.Crash(cluster.getTimeS(), DeviceIds.of(SCREEN), 1.0, Disk.KEEP));
+        new Action.Crash(cluster.getTimeS(), DeviceIds.of(RecordedChain.SCREEN), 1.0, Disk.KEEP));
     Polling.waitUntil(() -> assertThat(measureSecondSegmentBytes()).isGreaterThan(50_000));
 
     assertThat(ffmpeg.readHashes("live.md5")).isSubsetOf(clipHashes);
     Path export = exportRecording();
-    assertThat(listFiles(export, ".mkv")).hasSizeGreaterThan(1);
     assertThat(hashExportedVideo(export, ".mkv")).hasSizeGreaterThan(30).isSubsetOf(clipHashes);
     assertThat(export.resolve("timeline.csv"))
         .content()
         .contains("the recorder crashed", "Device 1");
     List<String> manifest = Files.readAllLines(export.resolve("SHA256SUMS"));
-    assertThat(manifest).hasSize(listFiles(export, "").size() - 1);
+    assertThat(manifest).hasSize(listFiles(export, "").size() - 2);
     for (String line : manifest) {
       byte[] bytes = Files.readAllBytes(export.resolve(line.substring(66)));
       assertThat(line)
@@ -276,28 +271,7 @@ class RtpAndEvidenceTest {
   }
 
   private void startCluster() throws IOException {
-    List<Device> chain =
-        IntStream.rangeClosed(1, SCREEN)
-            .mapToObj(
-                id ->
-                    new Device(
-                        id,
-                        "Device " + id,
-                        id == SCREEN ? Role.SCREEN : Role.GUARD,
-                        16 * (id - 1),
-                        0,
-                        true,
-                        List.of("north")))
-            .toList();
-    screenSettings.put("record_directory", directory.resolve("recording").toString());
-    cluster =
-        Cluster.start(
-            ScenarioReader.parseScenario(
-                "{name: rtp, warmup_s: 0, duration_s: 900, radio: {one_way_share: 0}}",
-                chain,
-                List.of()),
-            directory.resolve("cluster"),
-            Map.of(1, cameraSettings, SCREEN, screenSettings));
+    cluster = RecordedChain.start(directory, cameraSettings, screenSettings);
   }
 
   /** Waits for {@code count} new pictures in a row that are {@code step} apart in the clip. */
@@ -326,7 +300,7 @@ class RtpAndEvidenceTest {
 
   private Path exportRecording() throws IOException {
     Path output = directory.resolve("export");
-    IncidentExport.export(directory.resolve("recording"), ExportSelection.ALL, output);
+    new IncidentExport(directory.resolve("recording")).writeExport(ExportSelection.ALL, output);
     return output;
   }
 

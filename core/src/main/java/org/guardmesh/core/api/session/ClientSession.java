@@ -3,6 +3,7 @@ package org.guardmesh.core.api.session;
 import java.util.Collection;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.service.alert.AlertApi;
+import org.guardmesh.core.service.footage.CaptureListener;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.VoiceFrame;
 import org.jspecify.annotations.Nullable;
@@ -47,18 +48,24 @@ public final class ClientSession {
     sessions.getTalkgroups().select(listener, talkgroups);
   }
 
-  /** Starts or stops the delivery of every voice frame that the node receives. */
+  /**
+   * Starts or stops the delivery of every talkgroup that the device may hear. One session at most
+   * uses this.
+   */
   public void setMonitoring(boolean isMonitoring) {
     this.isMonitoring = isMonitoring;
+    sessions.getProtocol().getVoice().setMonitoring(isMonitoring);
   }
 
   /** Takes the device's camera, unless another session holds it. */
   public void startPublishing(String codec) throws RefusedException {
     sessions.getCamera().start(listener, codec);
+    sessions.getCaptureListeners().forEach(capture -> capture.onCameraStarted(codec));
   }
 
   public void publishFrame(VideoFrame frame) throws RefusedException {
     sessions.getCamera().publishFrame(listener, frame);
+    sessions.getCaptureListeners().forEach(capture -> capture.onVideoCaptured(frame));
   }
 
   public void stopPublishing() {
@@ -80,6 +87,9 @@ public final class ClientSession {
 
   public void sendVoice(String talkgroup, VoiceFrame frame) throws RefusedException {
     sessions.getTalkButtons().sendVoice(listener, talkgroup, frame);
+    for (CaptureListener capture : sessions.getCaptureListeners()) {
+      capture.onVoiceCaptured(sessions.getProtocol().getVoice().resolveTalkgroup(talkgroup), frame);
+    }
   }
 
   public void releaseTalk(String talkgroup) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.LongSupplier;
 import org.guardmesh.core.api.Protocol;
 import org.guardmesh.core.platform.Counters;
+import org.guardmesh.core.service.footage.CaptureListener;
 import org.guardmesh.core.service.voice.VoiceFrame;
 
 /**
@@ -24,6 +25,7 @@ public final class Sessions {
   private final Camera camera;
   private final TalkButtons talkButtons;
   private final Pings pings;
+  private final List<CaptureListener> captureListeners = new ArrayList<>();
 
   /** {@code events} is the listener that {@code protocol} was created with. */
   public Sessions(Protocol protocol, ProtocolEvents events) {
@@ -43,6 +45,15 @@ public final class Sessions {
     openSessions = new ArrayList<>(openSessions);
     openSessions.add(session);
     return session;
+  }
+
+  /** Passes every frame that a client of this device publishes or speaks to {@code listener}. */
+  public void addCaptureListener(CaptureListener listener) {
+    captureListeners.add(listener);
+  }
+
+  List<CaptureListener> getCaptureListeners() {
+    return captureListeners;
   }
 
   void removeSession(ClientSession session) {

@@ -1,4 +1,5 @@
 import { isEmergency } from "../alerts/alert-log.js";
+import { PhotoView, hasPhoto } from "../evidence/photo-view.js";
 import { Alarm } from "../media/alarm.js";
 import { fillSlots, getElement, getSlot, setState, setVisible } from "../ui/dom.js";
 import { describeTime, formatTitle } from "../ui/labels.js";
@@ -54,6 +55,8 @@ export function createNearbyList(session, viewer) {
  */
 export function createAlertList(session, viewer, orderStates) {
   const { log, device, outbox } = session;
+  const photo = new PhotoView(session.connection);
+  getElement("close-photo").onclick = () => photo.showPhoto(undefined);
   const rowLimit = new RowLimit("more", session.requestRender);
   /** @type {ListView<Entry>} */
   const list = new ListView("alerts", {
@@ -61,6 +64,10 @@ export function createAlertList(session, viewer, orderStates) {
     updateRow,
     actions: {
       watch: ({ sender }) => viewer.open(sender),
+      photo: (entry) => {
+        photo.showPhoto(entry);
+        getElement("photo").scrollIntoView({ block: "start" });
+      },
       cancel: (entry) => outbox.cancelEntry(entry),
     },
   });
@@ -91,6 +98,7 @@ export function createAlertList(session, viewer, orderStates) {
       text: entry.text,
       origin: `${describeSender(entry)} · ${describeTime(entry)}`,
       progress: label,
+      photo: hasPhoto(entry),
       watch: isOpenAlert && entry.sender !== device.id,
       cancel: isOpenAlert && entry.sender === device.id && !isEmergency(entry),
     });

@@ -1,4 +1,6 @@
 // The handheld page.
+import { EvidenceState } from "../evidence/evidence-state.js";
+import { createFootageStatus } from "../evidence/footage-status.js";
 import { startPage } from "../ui/session.js";
 import { createUnsentList } from "../ui/unsent-list.js";
 import { createAlertList, createNearbyList } from "./alert-list.js";
@@ -24,6 +26,7 @@ await startPage(RENDER_INTERVAL_MS, (session) => {
     createNearbyList(session, viewer),
     createUnsentList(session, ({ draft }) => draft.kind === "alert" && !draft.emergency),
     createAlertList(session, viewer, orderStates),
+    createFootageStatus(new EvidenceState(session)),
     createTalkPanel(session),
   ];
 });

@@ -1,3 +1,4 @@
+import { PhotoInput } from "../evidence/photo-input.js";
 import { getElement, setText } from "../ui/dom.js";
 import { findOwnPosition } from "./proximity.js";
 /** @import {Session} from "../ui/session.js" */
@@ -10,12 +11,19 @@ export function bindReportForm(session) {
   const { outbox, cues } = session;
   const form = getElement("report", HTMLFormElement);
   const toggle = getElement("toggle-report");
+  const photo = new PhotoInput(session.connection, form);
   toggle.onclick = () => setExpanded(form.hidden !== false);
   form.onsubmit = (event) => {
     event.preventDefault();
     const type = /** @type {HTMLButtonElement} */ (event.submitter).value;
     const text = getElement("report-text", HTMLInputElement).value.trim();
-    outbox.submit({ kind: "alert", type, text, position: findOwnPosition(session) });
+    outbox.submit({
+      kind: "alert",
+      type,
+      text,
+      subject: photo.subject,
+      position: findOwnPosition(session),
+    });
     cues.play("sent");
     form.reset();
     setExpanded(false);

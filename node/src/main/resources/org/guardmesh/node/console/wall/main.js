@@ -1,4 +1,8 @@
 // The command wall.
+import { EvidenceState } from "../evidence/evidence-state.js";
+import { createExportControl } from "../evidence/export-control.js";
+import { PhotoView } from "../evidence/photo-view.js";
+import { createRecorderStatus } from "../evidence/recorder-status.js";
 import { getElement, setText } from "../ui/dom.js";
 import { formatTime } from "../ui/labels.js";
 import { startPage } from "../ui/session.js";
@@ -23,6 +27,8 @@ await startPage(RENDER_INTERVAL_MS, (session) => {
   const tiles = new TileSelection(state);
   const orderForm = new OrderForm(session);
   const map = new VenueMap(session, state);
+  const evidence = new EvidenceState(session);
+  const photo = new PhotoView(session.connection);
   bindOperatorName();
   return [
     () => state.updateAlerts(),
@@ -30,6 +36,9 @@ await startPage(RENDER_INTERVAL_MS, (session) => {
     createTileGrid(session, state, tiles),
     createIncidentPanel(session, state),
     createAlertDetail(session, state, tiles),
+    () => photo.showPhoto(state.selectedAlert),
+    createExportControl(session, state, evidence),
+    createRecorderStatus(session, evidence),
     createUnsentList(session),
     () => orderForm.render(),
     createOrderPanel(session),

@@ -1,0 +1,20 @@
+package org.guardmesh.core.service.footage;
+
+import org.guardmesh.core.wire.WireReader;
+import org.guardmesh.core.wire.WireWriter;
+
+/**
+ * Identifies a clip: a few seconds of one device's footage, which is stored and uploaded as a unit.
+ *
+ * @param index counts from 0 in each boot; a skipped value means that footage was dropped
+ */
+public record ClipId(long bootId, int index) {
+  void encode(WireWriter writer) {
+    writer.writeLong(bootId);
+    writer.writeVarint(index);
+  }
+
+  static ClipId decode(WireReader reader) {
+    return new ClipId(reader.readLong(), reader.readVarint(Integer.MAX_VALUE));
+  }
+}

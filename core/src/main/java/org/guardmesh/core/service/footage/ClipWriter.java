@@ -1,0 +1,277 @@
+package org.guardmesh.core.service.footage;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.guardmesh.core.crypto.Identity;
+import org.guardmesh.core.platform.Counters;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Storage;
+import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.wire.WireReader;
+import org.guardmesh.core.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/** Appends this device's frames to clips in batches, one write at a time. */
+final class ClipWriter {
+  /** The most that a crash loses, besides a write in progress. */
+  private static final long FLUSH_INTERVAL_US = 500_000;
+
+  private static final long IDLE_TIMEOUT_US = 1_500_000;
+
+  /** The footage of this time before an emergency is part of it. */
+  private static final long PRE_ROLL_US = 30_000_000;
+
+  /** Bounds the memory that a stalled disk can hold. */
+  private static final int MAX_PENDING_BYTES = 4 << 20;
+
+  private static final int FRAME_OVERHEAD_BYTES = 128;
+
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record PendingFrame(
+      ClipFrame frame, byte[] payload, Identity holder, Storage.Completion completion) {
+    int getByteCount() {
+      return payload.length + FRAME_OVERHEAD_BYTES;
+    }
+
+    boolean isPhoto() {
+      return frame.kind() == ClipFrame.Kind.PHOTO;
+    }
+  }
+
+  /** The clip that frames are appended to. */
+  private static final class OpenClip {
+    final StoredClip clip;
+    final Identity holder;
+    int frameCount;
+    int payloadBytes;
+
+    OpenClip(StoredClip clip, Identity holder) {
+      this.clip = clip;
+      this.holder = holder;
+    }
+
+    boolean canAppend(PendingFrame next) {
+      return !clip.isPhoto
+          && !next.isPhoto()
+          && next.holder.equals(holder)
+          && Math.abs(next.frame.captureUs() - clip.startUs) < ClipManifest.MAX_DURATION_US
+          && frameCount < ClipManifest.MAX_FRAME_COUNT
+          && payloadBytes + next.payload.length <= ClipManifest.MAX_PAYLOAD_BYTES;
+    }
+  }
+
+  private final NodeContext context;
+  private final FootageStorage storage;
+  private final ClipStore store;
+  private final BooleanSupplier hasOpenEmergency;
+  private final Counters<FootageCounter> counters;
+  private final Timer timer;
+  private final long bootId;
+  private final ArrayDeque<PendingFrame> pending = new ArrayDeque<>();
+  private int pendingBytes;
+  private @Nullable OpenClip open;
+  private int nextIndex;
+  private boolean isWriting;
+
+  /** Makes the next clip skip an index, which tells the recorder that footage is missing. */
+  private boolean hasDropped;
+
+  private long lastFrameUs;
+
+  /** The last time at which an emergency was open. A frame may be written after its resolution. */
+  private long lastEmergencyUs = Long.MIN_VALUE;
+
+  private @Nullable String error;
+
+  ClipWriter(
+      NodeContext context,
+      FootageStorage storage,
+      ClipStore store,
+      BooleanSupplier hasOpenEmergency) {
+    this.context = context;
+    this.storage = storage;
+    this.store = store;
+    this.hasOpenEmergency = hasOpenEmergency;
+    counters = context.getCounters(FootageCounter.class);
+    timer = context.createTimer(this::onTimer);
+    bootId = new WireReader(context.getBootId()).readUnsigned(7);
+  }
+
+  long getBootId() {
+    return bootId;
+  }
+
+  /** Returns whether {@code clip} may still grow. */
+  boolean isOpen(StoredClip clip) {
+    return open != null && open.clip.equals(clip);
+  }
+
+  /** Returns why the last frames were dropped, or null if they were stored. */
+  @Nullable String getError() {
+    return error;
+  }
+
+  void addFrame(ClipFrame frame, byte[] payload, Identity holder, Storage.Completion completion) {
+    PendingFrame added = new PendingFrame(frame, payload, holder, completion);
+    pending.add(added);
+    pendingBytes += added.getByteCount();
+    while (pendingBytes > MAX_PENDING_BYTES) {
+      dropFrames(List.of(takeFrame()), new IOException("the disk is too slow"));
+    }
+    lastFrameUs = context.getNowUs();
+    updateEmergencyTime();
+    timer.scheduleNoLaterThan(lastFrameUs + (added.isPhoto() ? 0 : FLUSH_INTERVAL_US));
+  }
+
+  private PendingFrame takeFrame() {
+    pendingBytes -= pending.element().getByteCount();
+    return pending.remove();
+  }
+
+  private void onTimer() {
+    long nowUs = context.getNowUs();
+    markEmergencyClips();
+    flush();
+    if (!isWriting && nowUs - lastFrameUs >= IDLE_TIMEOUT_US) {
+      open = null;
+    }
+    if (isWriting || nowUs - lastFrameUs < PRE_ROLL_US) {
+      timer.scheduleAt(nowUs + FLUSH_INTERVAL_US);
+    }
+  }
+
+  private void updateEmergencyTime() {
+    if (hasOpenEmergency.getAsBoolean()) {
+      lastEmergencyUs = context.getNowUs();
+    }
+  }
+
+  private void markEmergencyClips() {
+    updateEmergencyTime();
+    for (StoredClip clip : store.getClips()) {
+      if (!clip.isEmergency
+          && clip.id.bootId() == bootId
+          && clip.startUs <= lastEmergencyUs
+          && lastEmergencyUs - clip.endUs < PRE_ROLL_US) {
+        store.markEmergency(clip);
+      }
+    }
+  }
+
+  /** Starts writing the pending frames, unless a write is in progress. */
+  private void flush() {
+    while (!isWriting && !pending.isEmpty()) {
+      writeBatch();
+    }
+  }
+
+  /** Queues every pending frame for the disk at once, because no completion will run again. */
+  void close() {
+    while (!pending.isEmpty()) {
+      writeBatch();
+    }
+  }
+
+  private void writeBatch() {
+    WireWriter bytes = new WireWriter();
+    OpenClip current = open;
+    if (current == null || hasDropped || !current.canAppend(pending.element())) {
+      current = openClip(pending.element());
+      ClipFile.writeHolder(bytes, current.holder);
+    }
+    StoredClip clip = current.clip;
+    boolean isNewClip = current.frameCount == 0;
+    List<PendingFrame> batch = new ArrayList<>();
+    do {
+      PendingFrame next = takeFrame();
+      batch.add(next);
+      ClipFile.writeFrame(bytes, clip.startUs, next.frame, next.payload);
+      current.frameCount++;
+      current.payloadBytes += next.payload.length;
+      clip.endUs = Math.max(clip.endUs, next.frame.captureUs());
+    } while (!pending.isEmpty() && current.canAppend(pending.element()));
+
+    if (!store.reserveSpace(clip, bytes.getSize())) {
+      abandonClip(clip, isNewClip);
+      dropFrames(batch, new IOException("the footage store is full of more important footage"));
+      return;
+    }
+    boolean hasRemainder = !pending.isEmpty();
+    isWriting = true;
+    storage.append(
+        clip.getFileName(),
+        bytes.toByteArray(),
+        failure -> {
+          isWriting = false;
+          if (failure == null) {
+            onWritten(clip, batch);
+          } else {
+            onWriteFailed(clip, isNewClip, batch, failure);
+          }
+          if (hasRemainder || failure != null) {
+            flush();
+          }
+        });
+  }
+
+  private OpenClip openClip(PendingFrame first) {
+    if (hasDropped) {
+      hasDropped = false;
+      nextIndex++;
+    }
+    long startUs = first.frame.captureUs();
+    long startWallMs = context.getHost().getWallTimeMs() - (context.getNowUs() - startUs) / 1000;
+    StoredClip clip =
+        new StoredClip(
+            store.getNextSequence(),
+            new ClipId(bootId, nextIndex++),
+            startUs,
+            startWallMs,
+            first.isPhoto());
+    store.addClip(clip);
+    markEmergencyClips();
+    open = new OpenClip(clip, first.holder);
+    return open;
+  }
+
+  private void onWritten(StoredClip clip, List<PendingFrame> batch) {
+    error = null;
+    if (clip.isPhoto) {
+      open = null;
+    }
+    batch.forEach(written -> written.completion.onComplete(null));
+  }
+
+  /** Retries after an eviction if the disk is full. No other failure may cost stored footage. */
+  private void onWriteFailed(
+      StoredClip clip, boolean isNewClip, List<PendingFrame> batch, IOException failure) {
+    abandonClip(clip, isNewClip);
+    if (!(failure instanceof FootageStorage.DiskFullException) || !store.evictClip(clip)) {
+      dropFrames(batch, failure);
+      return;
+    }
+    for (int index = batch.size() - 1; index >= 0; index--) {
+      pending.addFirst(batch.get(index));
+      pendingBytes += batch.get(index).getByteCount();
+    }
+  }
+
+  /** Closes a clip whose tail may be garbage, and deletes it if it has no synced frame. */
+  private void abandonClip(StoredClip clip, boolean isNewClip) {
+    open = null;
+    if (isNewClip) {
+      store.deleteClip(clip);
+      nextIndex--;
+    }
+  }
+
+  private void dropFrames(List<PendingFrame> frames, IOException cause) {
+    hasDropped = true;
+    error = String.valueOf(cause.getMessage());
+    counters.add(FootageCounter.FOOTAGE_FRAMES_DROPPED, frames.size());
+    frames.forEach(dropped -> dropped.completion.onComplete(cause));
+  }
+}

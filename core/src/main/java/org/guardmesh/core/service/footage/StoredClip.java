@@ -1,0 +1,96 @@
+package org.guardmesh.core.service.footage;
+
+import java.util.HashSet;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A clip on this device's disk. Its file name has all that a start needs, so no file is read then.
+ */
+final class StoredClip {
+  /** An empty file with a clip's name and this suffix marks it as an emergency's footage. */
+  static final String EMERGENCY_SUFFIX = ".emergency";
+
+  private static final Pattern FILE_NAME =
+      Pattern.compile(
+          "(clip|still)-v1_(\\d{1,18})_(\\d{1,18})_(\\d{1,9})_(-?\\d{1,18})_(-?\\d{1,15})");
+
+  /** The order of eviction. Footage never evicts a clip of a later constant. */
+  enum Priority {
+    /** One recorder has signed for the clip, and another has not. */
+    RECEIPTED,
+    ROUTINE,
+    PHOTO,
+    EMERGENCY
+  }
+
+  /** Orders the clips of all boots by age, without a wall clock. */
+  final long sequence;
+
+  final ClipId id;
+  final long startUs;
+  final long startWallMs;
+  final boolean isPhoto;
+
+  /** The recorders that have signed for the clip since this boot. */
+  final Set<Integer> receiptSigners = new HashSet<>();
+
+  long endUs;
+  long byteCount;
+  boolean isEmergency;
+
+  /** Moves an unreadable clip behind the others, so that it does not block their upload. */
+  int readFailureCount;
+
+  /** The SHA-256 of the manifest that was last served, which a receipt must name. */
+  byte @Nullable [] manifestHash;
+
+  StoredClip(long sequence, ClipId id, long startUs, long startWallMs, boolean isPhoto) {
+    this.sequence = sequence;
+    this.id = id;
+    this.startUs = startUs;
+    this.startWallMs = startWallMs;
+    this.isPhoto = isPhoto;
+    endUs = startUs;
+  }
+
+  /** Returns the clip of an earlier boot, or null if {@code fileName} is not a clip's. */
+  static @Nullable StoredClip parseFileName(String fileName) {
+    Matcher matcher = FILE_NAME.matcher(fileName);
+    if (!matcher.matches()) {
+      return null;
+    }
+    StoredClip clip =
+        new StoredClip(
+            Long.parseLong(matcher.group(2)),
+            new ClipId(Long.parseLong(matcher.group(3)), Integer.parseInt(matcher.group(4))),
+            Long.parseLong(matcher.group(5)),
+            Long.parseLong(matcher.group(6)),
+            "still".equals(matcher.group(1)));
+    clip.endUs += clip.isPhoto ? 0 : ClipManifest.MAX_DURATION_US;
+    return clip;
+  }
+
+  String getFileName() {
+    return String.format(
+        Locale.ROOT,
+        "%s-v1_%010d_%d_%d_%d_%d",
+        isPhoto ? "still" : "clip",
+        sequence,
+        id.bootId(),
+        id.index(),
+        startUs,
+        startWallMs);
+  }
+
+  Priority getContentPriority() {
+    return isEmergency ? Priority.EMERGENCY : isPhoto ? Priority.PHOTO : Priority.ROUTINE;
+  }
+
+  Priority getRetentionPriority() {
+    return receiptSigners.isEmpty() ? getContentPriority() : Priority.RECEIPTED;
+  }
+}

@@ -1,0 +1,95 @@
+package org.guardmesh.node.evidence;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.guardmesh.core.crypto.Identity;
+import org.guardmesh.core.platform.Position;
+import org.guardmesh.core.service.alert.AlertApi;
+import org.guardmesh.core.wire.WireReader;
+import org.guardmesh.core.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An entry of the alert log, as a recording holds it.
+ *
+ * @param createdAtMs on the sender's wall clock
+ * @param receivedAtMs on the recorder's wall clock
+ * @param author null in format version 1
+ * @param position the reported position, or else the sender's post; empty in format version 1
+ */
+public record RecordedAlert(
+    String id,
+    String kind,
+    boolean isEmergency,
+    String type,
+    String subject,
+    String text,
+    int sender,
+    long createdAtMs,
+    long receivedAtMs,
+    @Nullable Identity author,
+    String position) {
+  static EvidenceRecord encode(
+      AlertApi.Entry entry, Identity author, long wallTimeMs, long clockUs) {
+    AlertApi.Draft content = entry.content();
+    WireWriter payload = new WireWriter();
+    payload.writeString(formatPosition(entry));
+    author.encode(payload);
+    return new EvidenceRecord(
+        EvidenceRecord.RecordType.ALERT,
+        wallTimeMs,
+        clockUs,
+        entry.sender(),
+        entry.createdAtMs(),
+        entry.receivedAtMs(),
+        List.of(
+            entry.id(),
+            content.kind().name().toLowerCase(Locale.ROOT),
+            content.isEmergency() ? "emergency" : "",
+            content.type(),
+            content.subject(),
+            formatText(entry)),
+        payload.toByteArray());
+  }
+
+  public static RecordedAlert decode(EvidenceRecord record) {
+    List<String> texts = record.texts();
+    WireReader payload = new WireReader(record.payload());
+    boolean isVersion1 = payload.getRemaining() == 0;
+    String position = isVersion1 ? "" : payload.readString(EvidenceRecord.MAX_BYTES);
+    return new RecordedAlert(
+        texts.get(0),
+        texts.get(1),
+        !texts.get(2).isEmpty(),
+        texts.get(3),
+        texts.get(4),
+        texts.get(5),
+        record.device(),
+        record.number(),
+        isVersion1 ? record.wallTimeMs() : record.reference(),
+        isVersion1 ? null : Identity.decode(payload),
+        position);
+  }
+
+  private static String formatText(AlertApi.Entry entry) {
+    if (entry.confirmers().isEmpty()) {
+      return entry.content().text();
+    }
+    return new TreeMap<>(entry.confirmers())
+        .entrySet().stream()
+            .map(guard -> guard.getKey() + " " + guard.getValue().name())
+            .collect(Collectors.joining(", "));
+  }
+
+  private static String formatPosition(AlertApi.Entry entry) {
+    AlertApi.ReportedPosition reported = entry.content().position();
+    Position point = reported == null ? entry.post() : reported.position();
+    String source =
+        reported == null
+            ? "assigned post"
+            : reported.source() + ", " + reported.ageMs() / 1000 + " s old";
+    return String.format(Locale.ROOT, "x %.1f m, y %.1f m (%s)", point.xM(), point.yM(), source);
+  }
+}

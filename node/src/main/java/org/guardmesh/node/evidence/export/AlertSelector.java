@@ -1,0 +1,151 @@
+package org.guardmesh.node.evidence.export;
+
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.guardmesh.core.crypto.Identity;
+import org.guardmesh.node.evidence.RecordedAlert;
+import org.guardmesh.node.input.InputException;
+import org.jspecify.annotations.Nullable;
+
+/** Dates the alerts of a recording, and finds those and the period that a selection covers. */
+final class AlertSelector {
+  /** An incident starts this long before its alert, and ends this long after its resolution. */
+  private static final long MARGIN_MS = 30_000;
+
+  /** The longest incident of a routine alert or an order, which often stay unresolved. */
+  private static final long MAX_ROUTINE_DURATION_MS = 600_000;
+
+  /** A sender's time that is earlier than this is taken for a step of its clock. */
+  private static final long MAX_DELIVERY_DELAY_MS = 86_400_000;
+
+  /** An alert with the bounds of its creation on the recorder's wall clock. */
+  record DatedAlert(RecordedAlert alert, long earliestMs, long latestMs) {}
+
+  private final RecordingIndex index;
+  private final List<DatedAlert> alerts;
+
+  AlertSelector(RecordingIndex index) {
+    this.index = index;
+    alerts = index.alertsById.values().stream().map(this::dateAlert).toList();
+  }
+
+  private DatedAlert dateAlert(RecordedAlert alert) {
+    long receivedMs = alert.receivedAtMs();
+    Long clockErrorMs = index.getUploads(alert.sender()).findClockErrorMs(receivedMs);
+    if (clockErrorMs != null
+        && Math.abs(receivedMs - alert.createdAtMs() - clockErrorMs) < MAX_DELIVERY_DELAY_MS) {
+      long createdMs = Math.min(receivedMs, alert.createdAtMs() + clockErrorMs);
+      return new DatedAlert(alert, createdMs, createdMs);
+    }
+    return new DatedAlert(
+        alert,
+        Objects.requireNonNullElse(index.history.findOutageStartMs(receivedMs), receivedMs),
+        receivedMs);
+  }
+
+  /** Returns {@code selection} with the period and the sender of its alert, if it names one. */
+  ExportSelection resolveIncident(ExportSelection selection) {
+    if (selection.alertId() == null) {
+      return selection;
+    }
+    RecordedAlert alert =
+        index.alertsById.get(selection.alertId().strip().toLowerCase(Locale.ROOT));
+    if (alert == null) {
+      throw new InputException(
+          "the recording has no alert with the ID '"
+              + selection.alertId()
+              + "'; 'guardmesh incident list' prints the IDs");
+    }
+    DatedAlert incident = dateAlert(alert);
+    long fromMs = incident.earliestMs - MARGIN_MS;
+    Long resolvedMs = findResolutionMs(alert);
+    long toMs = resolvedMs == null ? Long.MAX_VALUE : resolvedMs + MARGIN_MS;
+    if (!alert.isEmergency()) {
+      toMs = Math.min(toMs, incident.latestMs + MAX_ROUTINE_DURATION_MS);
+    }
+    // The margins must not reach into another emergency of the same guard.
+    for (DatedAlert other : alerts) {
+      if (other.alert.sender() == alert.sender() && other.alert.isEmergency()) {
+        Long otherResolvedMs = findResolutionMs(other.alert);
+        if (otherResolvedMs != null && otherResolvedMs < incident.earliestMs) {
+          fromMs = Math.max(fromMs, (otherResolvedMs + incident.earliestMs) / 2);
+        } else if (resolvedMs != null && other.earliestMs > resolvedMs) {
+          toMs = Math.min(toMs, (resolvedMs + other.earliestMs) / 2);
+        } else if (resolvedMs == null && other.earliestMs > incident.latestMs) {
+          toMs = Math.min(toMs, other.earliestMs);
+        }
+      }
+    }
+    Set<Integer> devices = new HashSet<>(selection.devices());
+    devices.add(alert.sender());
+    return new ExportSelection(
+        selection.fromMs() == Long.MIN_VALUE ? fromMs : selection.fromMs(),
+        selection.toMs() == Long.MAX_VALUE ? toMs : selection.toMs(),
+        devices,
+        alert.id());
+  }
+
+  private @Nullable Long findResolutionMs(RecordedAlert alert) {
+    return alerts.stream()
+        .filter(
+            other ->
+                other.alert.kind().equals("resolve") && other.alert.subject().equals(alert.id()))
+        .map(DatedAlert::latestMs)
+        .min(Comparator.naturalOrder())
+        .orElse(null);
+  }
+
+  /** Returns the selected alerts and orders, and every record that refers to one of them. */
+  List<DatedAlert> selectAlerts(ExportSelection selection) {
+    Set<String> ids =
+        alerts.stream()
+            .filter(dated -> isSelected(dated, selection))
+            .map(dated -> dated.alert.id())
+            .collect(Collectors.toSet());
+    return alerts.stream()
+        .filter(dated -> ids.contains(dated.alert.id()) || ids.contains(dated.alert.subject()))
+        .toList();
+  }
+
+  /** The sender's own time counts too, because a partition can delay an alert without a trace. */
+  private static boolean isSelected(DatedAlert dated, ExportSelection selection) {
+    RecordedAlert alert = dated.alert;
+    if (selection.alertId() != null) {
+      return alert.id().equals(selection.alertId());
+    }
+    return selection.includesDevice(alert.sender())
+        && (selection.overlaps(dated.earliestMs, alert.receivedAtMs())
+            || selection.overlaps(alert.createdAtMs(), alert.createdAtMs()));
+  }
+
+  Timeline.Row createRow(DatedAlert dated) {
+    RecordedAlert alert = dated.alert;
+    String detail =
+        Stream.of(
+                alert.isEmergency() ? "emergency" : "",
+                alert.type(),
+                alert.subject(),
+                alert.text(),
+                "sender's clock " + Timeline.formatTime(alert.createdAtMs()))
+            .filter(text -> !text.isEmpty())
+            .collect(Collectors.joining(" | "));
+    Identity author =
+        alert.author() != null ? alert.author() : index.deviceNames.get(alert.sender());
+    return new Timeline.Row(
+        dated.earliestMs,
+        alert.receivedAtMs(),
+        alert.kind(),
+        alert.sender(),
+        author,
+        alert.id(),
+        detail,
+        "",
+        alert.position());
+  }
+}

@@ -1,0 +1,31 @@
+package org.guardmesh.node.evidence.export;
+
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a recording to export.
+ *
+ * @param fromMs inclusive, on the recorder's wall clock
+ * @param devices the cameras, talkers and alert senders; empty for all
+ * @param alertId selects one incident; its sender is added to {@code devices}, and its period
+ *     replaces unbounded times
+ */
+public record ExportSelection(
+    long fromMs, long toMs, Set<Integer> devices, @Nullable String alertId) {
+  public static final ExportSelection ALL =
+      new ExportSelection(Long.MIN_VALUE, Long.MAX_VALUE, Set.of(), null);
+
+  public static ExportSelection ofAlert(String alertId) {
+    return new ExportSelection(ALL.fromMs, ALL.toMs, Set.of(), alertId);
+  }
+
+  /** Returns whether {@code device}, or the whole recording for 0, is selected. */
+  boolean includesDevice(int device) {
+    return device == 0 || devices.isEmpty() || devices.contains(device);
+  }
+
+  boolean overlaps(long startMs, long endMs) {
+    return startMs <= toMs && endMs >= fromMs;
+  }
+}

@@ -1,0 +1,47 @@
+package org.guardmesh.node.evidence.export;
+
+import org.guardmesh.core.crypto.Identity;
+import org.guardmesh.core.service.video.VideoFrame;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A video or voice frame of an export, without its payload.
+ *
+ * @param timeUs the capture time; see {@link RecordingClock}
+ * @param label the codec of a keyframe, or the talkgroup of voice
+ * @param address of the record that holds the payload
+ * @param runId equal for the frames of consecutive uploaded clips, between which nothing is
+ *     missing; {@link #LIVE} or {@link #LIVE_FINAL} for a frame that no clip lists
+ * @param isFirst whether the source says that its camera started with this frame
+ */
+record Frame(
+    long timeUs,
+    long number,
+    long reference,
+    String label,
+    long hash,
+    long address,
+    @Nullable Identity holder,
+    int runId,
+    boolean isFirst) {
+  /** The source is expected to upload the frame's clip. */
+  static final int LIVE = 0;
+
+  /** The frame is private speech or older than uploads, so no clip will list it. */
+  static final int LIVE_FINAL = -1;
+
+  boolean isKeyframe() {
+    return reference == VideoFrame.NO_REFERENCE;
+  }
+
+  boolean isUploaded() {
+    return runId > 0;
+  }
+
+  /**
+   * Returns whether the export has all that the source stored between this frame and {@code next}.
+   */
+  boolean isCompleteUntil(Frame next) {
+    return isUploaded() && runId == next.runId;
+  }
+}

@@ -1,0 +1,170 @@
+package org.guardmesh.node.evidence.export;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.guardmesh.core.crypto.Credentials;
+import org.guardmesh.core.platform.Role;
+import org.guardmesh.core.service.footage.PhotoId;
+import org.guardmesh.node.config.RecorderSettings;
+import org.guardmesh.node.evidence.RecordReader;
+import org.guardmesh.node.evidence.RecordedAlert;
+import org.guardmesh.node.evidence.Segments;
+import org.guardmesh.node.input.CredentialsFile;
+import org.guardmesh.node.input.InputException;
+import org.guardmesh.node.storage.DataDirectory;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns a recording into media files, a timeline and a signed manifest. It only reads the
+ * recording, so it can run beside the node.
+ */
+public final class IncidentExport {
+  public static final String TIMELINE_FILE_NAME = "timeline.csv";
+
+  /**
+   * What an export contains.
+   *
+   * @param pendingCount the periods and photos that a later export can add
+   */
+  public record Summary(
+      int videoCount,
+      int voiceCount,
+      int photoCount,
+      int alertCount,
+      int gapCount,
+      int pendingCount,
+      boolean isSigned) {}
+
+  private final Path recording;
+  private final RecordingIndex index;
+  private final AlertSelector alerts;
+  private @Nullable Credentials credentials;
+  private long reserveBytes;
+
+  /**
+   * Reads the index of {@code source}, which is a recording or the data directory that contains it.
+   * Exports are signed with the recorder's credentials if this process can read them.
+   */
+  public IncidentExport(Path source) throws IOException {
+    Path nested = source.resolve(RecorderSettings.DIRECTORY_NAME);
+    recording = Files.isDirectory(nested) ? nested : source;
+    if (!Files.isDirectory(recording) || Segments.listIndexes(recording).isEmpty()) {
+      throw new InputException(
+          source + ": not a directory with a recording; a screen records with 'record = true'");
+    }
+    index = RecordingIndex.read(recording);
+    alerts = new AlertSelector(index);
+    Path pathFile = recording.resolve(Segments.CREDENTIALS_PATH_FILE_NAME);
+    if (Files.exists(pathFile)) {
+      Path credentialsFile = Path.of(Files.readString(pathFile).strip());
+      if (Files.isRegularFile(credentialsFile) && Files.isReadable(credentialsFile)) {
+        credentials = CredentialsFile.read(credentialsFile);
+      }
+    }
+  }
+
+  /** Signs exports with the screen's credentials in {@code file}. */
+  public void loadCredentials(Path file) {
+    credentials = CredentialsFile.read(file);
+    if (credentials.getMember().role() != Role.SCREEN) {
+      throw new InputException(file + ": only a screen's credentials can sign an export");
+    }
+  }
+
+  void setReserveBytes(long newReserveBytes) {
+    reserveBytes = newReserveBytes;
+  }
+
+  /** Returns the recording's alerts and orders, in order of arrival. */
+  public List<RecordedAlert> listIncidents() {
+    return index.alertsById.values().stream()
+        .filter(alert -> alert.kind().equals("alert") || alert.kind().equals("order"))
+        .toList();
+  }
+
+  /**
+   * Exports into {@code outputDirectory}, which must be new or empty. The manifest is written last,
+   * so an export without one is incomplete.
+   *
+   * @throws InputException if the selection has no media and no alert
+   */
+  public Summary writeExport(ExportSelection requested, Path outputDirectory) throws IOException {
+    if (Files.exists(outputDirectory)
+        && !(Files.isDirectory(outputDirectory)
+            && ExportManifest.listFiles(outputDirectory).isEmpty())) {
+      throw new InputException(outputDirectory + ": the output must be a new or empty directory");
+    }
+    ExportSelection selection = alerts.resolveIncident(requested);
+    Timeline timeline = new Timeline();
+    index.history.getRows().stream()
+        .filter(row -> selection.overlaps(row.startMs(), row.endMs()))
+        .forEach(timeline::addRow);
+    List<AlertSelector.DatedAlert> selectedAlerts = alerts.selectAlerts(selection);
+    try (RecordReader reader = new RecordReader(recording)) {
+      MediaWriter writer =
+          new MediaWriter(outputDirectory, reader, index.clock, timeline, reserveBytes);
+      for (SourceMedia source : FrameScan.readSources(recording, index, selection, reader)) {
+        new SourceExport(index, selection, timeline, source).writeMedia(writer);
+      }
+      for (AlertSelector.DatedAlert alert : selectedAlerts) {
+        addAlert(alert, timeline, writer);
+      }
+    }
+    int videoCount = timeline.listRows(Timeline.VIDEO).size();
+    int voiceCount = timeline.listRows(Timeline.VOICE).size();
+    if (videoCount + voiceCount == 0 && selectedAlerts.isEmpty()) {
+      throw createEmptySelectionError(timeline);
+    }
+    DataDirectory.createDirectory(outputDirectory.toAbsolutePath());
+    timeline.writeCsv(outputDirectory.resolve(TIMELINE_FILE_NAME));
+    ExportManifest.writeManifest(outputDirectory, credentials);
+    return new Summary(
+        videoCount,
+        voiceCount,
+        timeline.listRows(Timeline.PHOTO).size(),
+        timeline.listRows("alert").size(),
+        timeline.listRows(Timeline.GAP).size(),
+        timeline.listRows(Timeline.PENDING).size(),
+        credentials != null);
+  }
+
+  private void addAlert(AlertSelector.DatedAlert dated, Timeline timeline, MediaWriter writer)
+      throws IOException {
+    Timeline.Row row = alerts.createRow(dated);
+    timeline.addRow(row);
+    PhotoId photo = PhotoId.parseSubject(dated.alert().subject());
+    Long address = index.photoAddresses.get(photo);
+    if (address != null) {
+      writer.writePhoto(row, address);
+    } else if (photo != null) {
+      timeline.addRow(
+          Timeline.Row.createNote(
+              row.startMs(),
+              row.endMs(),
+              Timeline.PENDING,
+              row.device(),
+              row.holder(),
+              "the photo of alert " + row.subject() + " has not been uploaded"));
+    }
+  }
+
+  private InputException createEmptySelectionError(Timeline timeline) {
+    StringBuilder message = new StringBuilder("the selection has no video, voice or alert");
+    for (String event : List.of(Timeline.GAP, Timeline.PENDING)) {
+      timeline.listRows(event).stream()
+          .limit(1)
+          .forEach(row -> message.append("; ").append(event).append(": ").append(row.detail()));
+    }
+    List<Timeline.Row> rows = index.history.getRows();
+    if (!rows.isEmpty()) {
+      message
+          .append("; the recording runs from ")
+          .append(Timeline.formatTime(rows.get(0).startMs()))
+          .append(" to ")
+          .append(Timeline.formatTime(rows.get(rows.size() - 1).endMs()));
+    }
+    return new InputException(message.toString());
+  }
+}

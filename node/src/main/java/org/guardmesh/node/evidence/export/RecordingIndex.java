@@ -1,0 +1,67 @@
+package org.guardmesh.node.evidence.export;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import org.guardmesh.core.crypto.Identity;
+import org.guardmesh.core.service.footage.PhotoId;
+import org.guardmesh.node.evidence.EvidenceRecord;
+import org.guardmesh.node.evidence.RecordedAlert;
+import org.guardmesh.node.evidence.Segments;
+
+/** The first reading of a recording: everything but its frames. */
+final class RecordingIndex implements Segments.Visitor {
+  final RecordingClock clock = new RecordingClock();
+  final RecorderHistory history = new RecorderHistory();
+
+  /** The recorder stores every retained alert again when it starts; the first copy counts. */
+  final Map<String, RecordedAlert> alertsById = new LinkedHashMap<>();
+
+  final Map<PhotoId, Long> photoAddresses = new HashMap<>();
+  final Map<Integer, SourceUploads> uploadsBySource = new TreeMap<>();
+
+  /** The names that format version 1 stores in place of holders. */
+  final Map<Integer, Identity> deviceNames = new HashMap<>();
+
+  /** The recording time and the address of the last record. */
+  long endUs;
+
+  long endAddress;
+
+  private RecordingIndex() {}
+
+  static RecordingIndex read(Path recording) throws IOException {
+    RecordingIndex index = new RecordingIndex();
+    Segments.readRecording(recording, index);
+    index.history.finish();
+    return index;
+  }
+
+  SourceUploads getUploads(int source) {
+    return uploadsBySource.computeIfAbsent(source, unused -> new SourceUploads());
+  }
+
+  @Override
+  public void onRecord(EvidenceRecord record, long address) {
+    endUs = clock.advance(record);
+    endAddress = address;
+    switch (record.type()) {
+      case START, STOP, HEARTBEAT -> history.addMarker(record);
+      case LOSS -> history.addLoss(record);
+      case DEVICE -> deviceNames.put(record.device(), new Identity(record.texts().get(0), "", ""));
+      case ALERT -> alertsById.putIfAbsent(record.texts().get(0), RecordedAlert.decode(record));
+      case PHOTO -> photoAddresses.put(PhotoId.compute(record.payload()), address);
+      case CLIP -> getUploads(record.device()).addClip(record, endUs, address);
+      case BACKLOG -> getUploads(record.device()).addBacklog(record, endUs);
+      case VIDEO, VOICE, FRAME, NO_VIDEO, FEED_END, HOLDER -> {}
+    }
+  }
+
+  @Override
+  public void onDamage(String description) {
+    history.addDamage(description);
+  }
+}

@@ -1,0 +1,133 @@
+package org.guardmesh.node.evidence.export;
+
+import java.io.IOException;
+import java.util.List;
+import org.guardmesh.core.crypto.Identity;
+import org.jspecify.annotations.Nullable;
+
+/** Exports one device's media, and says what the recording lacks of it. */
+final class SourceExport {
+  /** The error of a time that a source reports. */
+  private static final long TOLERANCE_US = 1_000_000;
+
+  private final RecordingIndex index;
+  private final ExportSelection selection;
+  private final Timeline timeline;
+  private final SourceMedia source;
+  private final SourceUploads uploads;
+
+  SourceExport(
+      RecordingIndex index, ExportSelection selection, Timeline timeline, SourceMedia source) {
+    this.index = index;
+    this.selection = selection;
+    this.timeline = timeline;
+    this.source = source;
+    uploads = index.getUploads(source.device);
+  }
+
+  void writeMedia(MediaWriter writer) throws IOException {
+    source.mergeClips(this::addGap);
+    List<Frame> speech = source.voice.listFrames();
+    for (List<Frame> sequence :
+        VideoSplitter.splitFrames(
+            source.video.listFrames(),
+            source.notes,
+            uploads.getBacklogUs(),
+            index.endUs,
+            this::addGap)) {
+      List<Frame> selected = selectVideo(sequence);
+      if (!selected.isEmpty()) {
+        writer.writeVideo(source.device, selected, selectVoice(speech));
+      }
+    }
+    for (List<Frame> transmission : VoiceSplitter.splitFrames(speech, this::addGap)) {
+      List<Frame> selected = selectVoice(transmission);
+      if (!selected.isEmpty()) {
+        writer.writeVoice(source.device, selected);
+      }
+    }
+    markMissingFootage();
+  }
+
+  private List<Frame> selectVoice(List<Frame> frames) {
+    return frames.stream().filter(this::isSelected).toList();
+  }
+
+  /** Returns the selected frames, from the keyframe that the first of them needs. */
+  private List<Frame> selectVideo(List<Frame> frames) {
+    int startIndex = 0;
+    int endIndex = 0;
+    for (int frameIndex = 0; frameIndex < frames.size(); frameIndex++) {
+      if (endIndex == 0 && frames.get(frameIndex).isKeyframe()) {
+        startIndex = frameIndex;
+      }
+      if (isSelected(frames.get(frameIndex))) {
+        endIndex = frameIndex + 1;
+      }
+    }
+    return endIndex == 0 ? List.of() : frames.subList(startIndex, endIndex);
+  }
+
+  private boolean isSelected(Frame frame) {
+    long wallTimeMs = index.clock.toWallTimeMs(frame.timeUs());
+    return selection.overlaps(wallTimeMs, wallTimeMs);
+  }
+
+  private void markMissingFootage() {
+    List<SourceUploads.MissingFootage> missing =
+        selection.includesDevice(source.device)
+            ? uploads.listMissingFootage(index.endUs)
+            : List.of();
+    for (SourceUploads.MissingFootage footage : missing) {
+      addGap(
+          footage.isPending() ? Timeline.PENDING : Timeline.GAP,
+          footage.startUs(),
+          footage.endUs(),
+          null,
+          footage.clipCount()
+              + (footage.isPending()
+                  ? " clips are still on the device"
+                  : " clips were not uploaded: the device dropped them or gave them to another recorder"));
+    }
+    for (Track track : List.of(source.video, source.voice)) {
+      for (List<Frame> block : track.listLiveBlocks()) {
+        markUnconfirmedFrames(
+            block.stream()
+                .filter(
+                    frame ->
+                        frame.runId() == Frame.LIVE
+                            && missing.stream()
+                                .noneMatch(
+                                    footage ->
+                                        frame.timeUs() >= footage.startUs() - TOLERANCE_US
+                                            && frame.timeUs() <= footage.endUs() + TOLERANCE_US))
+                .toList());
+      }
+    }
+  }
+
+  /** Marks live frames whose clip the source has neither uploaded nor reported. */
+  private void markUnconfirmedFrames(List<Frame> frames) {
+    if (!frames.isEmpty()) {
+      long endUs = frames.get(frames.size() - 1).timeUs();
+      boolean isPending = endUs + TOLERANCE_US > uploads.getBacklogUs();
+      addGap(
+          isPending ? Timeline.PENDING : Timeline.GAP,
+          frames.get(0).timeUs(),
+          endUs,
+          frames.get(0).holder(),
+          "only the live copy, which may lack frames: the device "
+              + (isPending ? "has not uploaded its own yet" : "does not hold its own"));
+    }
+  }
+
+  private void addGap(
+      String event, long startUs, long endUs, @Nullable Identity holder, String detail) {
+    long startMs = index.clock.toWallTimeMs(startUs);
+    long endMs = index.clock.toWallTimeMs(endUs);
+    if (selection.overlaps(startMs, endMs)) {
+      timeline.addRow(
+          Timeline.Row.createNote(startMs, endMs, event, source.device, holder, detail));
+    }
+  }
+}

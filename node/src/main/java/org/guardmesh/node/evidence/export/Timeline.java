@@ -1,0 +1,125 @@
+package org.guardmesh.node.evidence.export;
+
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.guardmesh.core.crypto.Identity;
+import org.jspecify.annotations.Nullable;
+
+/** An export's list of media files, alerts and gaps, and the names of its files. */
+final class Timeline {
+  static final String GAP = "gap";
+  static final String PENDING = "pending";
+  static final String VIDEO = "video";
+  static final String VOICE = "voice";
+  static final String PHOTO = "photo";
+
+  private static final DateTimeFormatter CELL_TIME =
+      DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSS'Z'").withZone(ZoneOffset.UTC);
+  private static final DateTimeFormatter FILE_TIME =
+      DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'").withZone(ZoneOffset.UTC);
+
+  /** Where a formula can start: a spreadsheet may also split cells at semicolons and tabs. */
+  private static final Pattern FORMULA_START =
+      Pattern.compile("(^|[;\\t\\r\\n])(?=[\\s\"]*+[=+\\-@＝＋－＠])");
+
+  private final List<Row> rows = new ArrayList<>();
+  private int fileCount;
+
+  /**
+   * One line of the timeline.
+   *
+   * @param device 0 for a row about the whole recording
+   * @param holder who held the device at that time, if it is known
+   * @param subject a talkgroup or an alert's ID
+   */
+  record Row(
+      long startMs,
+      long endMs,
+      String event,
+      int device,
+      @Nullable Identity holder,
+      String subject,
+      String detail,
+      String file,
+      String position) {
+    /** Returns a row without a subject or a file. */
+    static Row createNote(
+        long startMs,
+        long endMs,
+        String event,
+        int device,
+        @Nullable Identity holder,
+        String detail) {
+      return new Row(startMs, Math.max(startMs, endMs), event, device, holder, "", detail, "", "");
+    }
+  }
+
+  void addRow(Row row) {
+    rows.add(row);
+  }
+
+  List<Row> listRows(String event) {
+    return rows.stream().filter(row -> row.event.equals(event)).toList();
+  }
+
+  /** Returns the name of a new file. No user text is in it. */
+  String allocateFileName(long wallTimeMs, String event, int device, String extension) {
+    return String.format(
+        Locale.ROOT,
+        "%04d-%s-%s-%d.%s",
+        ++fileCount,
+        FILE_TIME.format(Instant.ofEpochMilli(wallTimeMs)),
+        event,
+        device,
+        extension);
+  }
+
+  /** Writes the rows by start time. */
+  void writeCsv(Path file) throws IOException {
+    rows.sort(Comparator.comparingLong(Row::startMs));
+    try (Writer writer = Files.newBufferedWriter(file)) {
+      // The byte order mark makes spreadsheets read UTF-8.
+      writer.write(
+          "\uFEFFstart_utc,end_utc,event,device,name,subject,detail,file,staff_id,zone,position\r\n");
+      for (Row row : rows) {
+        Identity holder = Objects.requireNonNullElse(row.holder, new Identity("", "", ""));
+        writer.write(
+            Stream.of(
+                    formatTime(row.startMs),
+                    formatTime(row.endMs),
+                    row.event,
+                    row.device == 0 ? "" : Integer.toString(row.device),
+                    holder.name(),
+                    row.subject,
+                    row.detail,
+                    row.file,
+                    holder.staffId(),
+                    holder.zone(),
+                    row.position)
+                .map(Timeline::formatCell)
+                .collect(Collectors.joining(",", "", "\r\n")));
+      }
+    }
+  }
+
+  static String formatTime(long wallTimeMs) {
+    return CELL_TIME.format(Instant.ofEpochMilli(wallTimeMs));
+  }
+
+  private static String formatCell(String text) {
+    return '"' + FORMULA_START.matcher(text).replaceAll("$1'").replace("\"", "\"\"") + '"';
+  }
+}

@@ -1,0 +1,54 @@
+package org.guardmesh.node.evidence.export;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Splits one device's speech into transmissions, and reports their missing frames. */
+final class VoiceSplitter {
+  /** A talker who is silent for longer starts a new transmission. */
+  static final long MAX_SILENCE_US = 2_000_000;
+
+  /** The longest Opus packet. A longer time for each missing frame is a pause, not a loss. */
+  private static final long MAX_FRAME_DURATION_US = 120_000;
+
+  private VoiceSplitter() {}
+
+  static List<List<Frame>> splitFrames(List<Frame> frames, GapListener listener) {
+    List<List<Frame>> transmissions = new ArrayList<>();
+    Map<String, List<Frame>> openByTalkgroup = new HashMap<>();
+    for (Frame frame : frames) {
+      List<Frame> transmission = openByTalkgroup.get(frame.label());
+      if (transmission == null
+          || !continueTransmission(transmission.get(transmission.size() - 1), frame, listener)) {
+        transmission = new ArrayList<>();
+        transmissions.add(transmission);
+        openByTalkgroup.put(frame.label(), transmission);
+      }
+      transmission.add(frame);
+    }
+    return transmissions;
+  }
+
+  /**
+   * Reports the frames that are missing after {@code last}, and returns whether {@code next} shares
+   * its file.
+   */
+  private static boolean continueTransmission(Frame last, Frame next, GapListener listener) {
+    long pauseUs = next.timeUs() - last.timeUs();
+    long missingCount = next.number() - last.number() - 1;
+    if (missingCount > 0
+        && !last.isCompleteUntil(next)
+        && (pauseUs <= MAX_SILENCE_US || pauseUs / missingCount <= MAX_FRAME_DURATION_US)) {
+      listener.onGap(
+          Timeline.GAP,
+          last.timeUs(),
+          next.timeUs(),
+          last.holder(),
+          "no voice: " + missingCount + " frames are missing");
+    }
+    return pauseUs <= MAX_SILENCE_US && Objects.equals(last.holder(), next.holder());
+  }
+}

@@ -1,0 +1,10 @@
+/** @param {string} text */
+export function decodeBase64(text) {
+  return new Blob([Uint8Array.from(atob(text), (character) => character.charCodeAt(0))]);
+}
+
+/** @param {Blob} blob */
+export async function encodeBase64(blob) {
+  const bytes = new Uint8Array(await blob.arrayBuffer());
+  return btoa(Array.from(bytes, (byte) => String.fromCharCode(byte)).join(""));
+}

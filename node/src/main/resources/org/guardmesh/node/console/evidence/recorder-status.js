@@ -1,0 +1,38 @@
+import { getElement, setNotice, setState } from "../ui/dom.js";
+/** @import {Session} from "../ui/session.js" */
+/** @import {EvidenceState} from "./evidence-state.js" */
+/** @import {Recorder} from "./types.d.ts" */
+
+/** About an hour of six feeds. */
+const LOW_SPACE_MIB = 4096;
+
+const FAULT_LABELS = { disk_full: "disk full", disk_error: "disk failing", offline: "offline" };
+
+/**
+ * Shows on the wall who records, and warns when a recorder has a fault or nobody records.
+ * @param {Session} session
+ * @param {EvidenceState} evidence
+ * @returns {() => void} the render function
+ */
+export function createRecorderStatus({ roster }, evidence) {
+  return () => {
+    const recorders = evidence.value?.recorders;
+    if (!recorders) return setNotice("recorder-status", "");
+    const isRecording = recorders.some(({ state }) => state === "recording");
+    const names = recorders.map(
+      (recorder) => roster.getName(recorder.id) + describeFault(recorder),
+    );
+    setNotice(
+      "recorder-status",
+      `${isRecording ? "Recording" : "NOT RECORDING"}: ${names.join(", ") || "no recorder in reach"}`,
+    );
+    const hasFault = recorders.some(describeFault);
+    setState(getElement("recorder-status"), !isRecording ? "error" : hasFault ? "warning" : "ok");
+  };
+}
+
+/** @param {Recorder} recorder */
+function describeFault({ state, free_mib }) {
+  if (state !== "recording") return ` (${FAULT_LABELS[state]})`;
+  return free_mib < LOW_SPACE_MIB ? ` (${free_mib} MiB left)` : "";
+}
