@@ -30,7 +30,7 @@ final class DemoCommand implements Callable<Integer> {
   @Option(
       names = "--keep-running",
       description =
-          "Keep the feed live after the fight, and take commands that choke the cell, start a surge and kill a forwarder.")
+          "Keep the feed live and record it, print links to two walls and several handhelds, and take commands that choke the cell, start a surge and kill a forwarder.")
   private boolean keepsRunning;
 
   @Option(

@@ -170,9 +170,17 @@ final class VenueCommand {
         description = "The port on which relays listen (default: ${DEFAULT-VALUE}).")
     private int uplinkPort = 8702;
 
+    @Option(
+        names = "--map-origin",
+        paramLabel = "LAT,LON[,BEARING]",
+        description =
+            "The location of x_m = y_m = 0 and the compass bearing of the y axis, in degrees. With it, handhelds report their positions.")
+    private @Nullable String mapOrigin;
+
     @Override
     void run(VenueDirectory venue, PrintWriter out) throws IOException {
-      BundleWriter writer = new BundleWriter(radioInterface, lanInterface, relays, uplinkPort);
+      BundleWriter writer =
+          new BundleWriter(radioInterface, lanInterface, relays, uplinkPort, mapOrigin);
       VenueAuthority authority = venue.getAuthority();
       Roster previous = authority.getRoster();
       List<RosterFile.Row> rows = selectRows(authority, writer, out);

@@ -45,13 +45,15 @@ final class VenueCommandTest {
 
   @Test
   void writesAPrivateBundleThatANodeAcceptsForEachRole() throws IOException {
-    assertThat(enroll(ROSTER, "--relay", "192.0.2.1:8702")).isZero();
+    assertThat(enroll(ROSTER, "--relay", "192.0.2.1:8702", "--map-origin", "-33.85,151.06"))
+        .isZero();
 
     assertThat(readCredentials(1).getMember())
         .isEqualTo(
             new Member(1, "Ana", Role.GUARD, new Position(1.5, -2), List.of("north", "all")));
     assertThat(readSettings(1).interfaces().getMedia())
         .containsExactly(Medium.RADIO, Medium.UPLINK);
+    assertThat(readSettings(1).api().map().geoReference().latitudeDeg()).isEqualTo(-33.85);
     assertThat(readSettings(2).interfaces().getMedia()).containsExactly(Medium.LAN);
     assertThat(readSettings(3).interfaces().getMedia()).containsExactly(Medium.LAN, Medium.UPLINK);
     for (String name :
@@ -178,6 +180,7 @@ final class VenueCommandTest {
     assertRejected(enroll(HEADER + newRow + newRow), "csv:3: id: 5 is already used on line 2");
     assertRejected(enroll(HEADER + "5,A,guard,0,0,false,\n"), "csv:2: radio:");
     assertRejected(enroll(HEADER + newRow, "--relay", "relay.example"), "--relay:");
+    assertRejected(enroll(HEADER + newRow, "--map-origin", "53,48"), "--map-origin:");
     assertRejected(
         enroll(HEADER + "5,A,guard,0,0,true,a;b\n6,B,guard,0,0,true,north all\n"),
         "csv:3: talkgroups: 'north all' may be several talkgroups");

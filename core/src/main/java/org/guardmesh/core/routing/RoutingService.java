@@ -1,6 +1,8 @@
 package org.guardmesh.core.routing;
 
 import java.util.List;
+import java.util.Map;
+import java.util.function.BiPredicate;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.NodeContext;
@@ -8,6 +10,7 @@ import org.guardmesh.core.platform.NodeContext;
 /** Backbone election, flooding, link state and unicast of one node. */
 public final class RoutingService {
   private final NeighborStatuses statuses;
+  private final LinkStateDatabase database;
   private final Backbone backbone;
   private final Flooder flooder;
   private final RouteFinder routes;
@@ -16,7 +19,7 @@ public final class RoutingService {
 
   public RoutingService(NodeContext context, LinkLayer link, PingApi.Listener listener) {
     statuses = new NeighborStatuses(link);
-    LinkStateDatabase database = new LinkStateDatabase(context);
+    database = new LinkStateDatabase(context);
     backbone = new Backbone(context, link, statuses, database);
     flooder = new Flooder(context, link, backbone);
 
@@ -36,6 +39,16 @@ public final class RoutingService {
 
   public PingApi getPing() {
     return ping;
+  }
+
+  /**
+   * Returns the hops from {@code originId} to each device that the link state joins to it, over the
+   * links between two device IDs that {@code isLinkCounted} accepts. The link state has only the
+   * backbone's links, so a count can exceed the shortest radio path.
+   */
+  public Map<Integer, Integer> countHops(
+      int originId, BiPredicate<Integer, Integer> isLinkCounted) {
+    return HopCounter.countHops(database, originId, isLinkCounted);
   }
 
   /** Computes the route to every known device, in ascending order of destination. */

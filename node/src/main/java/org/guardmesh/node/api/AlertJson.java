@@ -12,8 +12,17 @@ import org.jspecify.annotations.Nullable;
 /** The API's representation of alerts and positions. */
 final class AlertJson {
   static final List<String> DRAFT_FIELDS =
-      List.of("kind", "type", "emergency", "text", "subject", "position", "request_id", "age_ms");
-  static final List<String> POSITION_FIELDS = List.of("x_m", "y_m", "source", "age_ms");
+      List.of(
+          "kind",
+          "type",
+          "emergency",
+          "text",
+          "subject",
+          "position",
+          "request_id",
+          "age_ms",
+          "expires_at_ms");
+  private static final List<String> POSITION_FIELDS = List.of("x_m", "y_m", "source", "age_ms");
 
   private static final long MAX_COORDINATE_M = 1_000_000;
 
@@ -38,17 +47,24 @@ final class AlertJson {
         request.getLong("request_id", 1, Request.MAX_SAFE_INTEGER, 0));
   }
 
-  static AlertApi.ReportedPosition readPosition(Request request) throws ApiException {
+  private static AlertApi.ReportedPosition readPosition(Request request) throws ApiException {
     request.rejectFieldsOtherThan(POSITION_FIELDS);
+    return readPosition(request, readPoint(request));
+  }
+
+  /** Returns {@code point} with the source and age that {@code request} gives. */
+  static AlertApi.ReportedPosition readPosition(Request request, Position point)
+      throws ApiException {
     String source = request.getString("source", "client");
     if (!source.matches("[\\w.-]{1,32}")) {
       throw request.createValueError("source", "1 to 32 ASCII letters, digits or . _ -");
     }
-    return new AlertApi.ReportedPosition(
-        new Position(
-            request.getDouble("x_m", MAX_COORDINATE_M), request.getDouble("y_m", MAX_COORDINATE_M)),
-        source,
-        readAgeMs(request));
+    return new AlertApi.ReportedPosition(point, source, readAgeMs(request));
+  }
+
+  static Position readPoint(Request request) throws ApiException {
+    return new Position(
+        request.getDouble("x_m", MAX_COORDINATE_M), request.getDouble("y_m", MAX_COORDINATE_M));
   }
 
   static long readAgeMs(Request request) throws ApiException {

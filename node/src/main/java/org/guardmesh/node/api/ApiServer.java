@@ -46,7 +46,7 @@ public final class ApiServer {
     services =
         new Services(
             new AccessPolicy(token, settings.origins()),
-            new Operations(mesh, sessions, reports, loop),
+            new Operations(mesh, sessions, reports, settings.map(), loop),
             reports,
             sessions,
             new ConnectionTable(sessions::getTimeUs, counters),

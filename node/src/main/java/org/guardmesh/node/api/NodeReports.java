@@ -90,6 +90,8 @@ public final class NodeReports {
             mesh.getLink().getLoadMonitor().getBusyShare(),
             "alerts_current",
             mesh.getAlerts().isCurrent(),
+            "position",
+            AlertJson.formatPosition(mesh.getPresence().findOwnPosition()),
             "publishing",
             sessions.isPublishing(),
             "recorder",

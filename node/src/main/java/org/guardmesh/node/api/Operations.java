@@ -16,6 +16,7 @@ import org.guardmesh.core.crypto.Directory;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.core.service.staff.StaffService;
+import org.guardmesh.node.config.MapSettings;
 import org.guardmesh.node.loop.EventLoop;
 import org.jspecify.annotations.Nullable;
 
@@ -44,18 +45,12 @@ final class Operations {
   private final Map<String, Operation> operationsByName = new HashMap<>();
   private final Map<String, Operation> operationsByRoute = new TreeMap<>();
 
-  Operations(MeshNode mesh, Sessions sessions, NodeReports reports, EventLoop loop) {
+  Operations(
+      MeshNode mesh, Sessions sessions, NodeReports reports, MapSettings map, EventLoop loop) {
     this.mesh = mesh;
     this.sessions = sessions;
     this.loop = loop;
-    addImmediate(
-        "submit_alert",
-        "POST /alerts",
-        AlertJson.DRAFT_FIELDS,
-        request ->
-            describeAlertStatus(
-                mesh.getAlerts()
-                    .submitAlert(AlertJson.readDraft(request), AlertJson.readAgeMs(request))));
+    addImmediate("submit_alert", "POST /alerts", AlertJson.DRAFT_FIELDS, this::submitAlert);
     addImmediate("read_alerts", "GET /alerts", List.of("cursor", "limit"), this::readAlerts);
     addImmediate(
         "get_alert_status",
@@ -79,11 +74,7 @@ final class Operations {
             request ->
                 mesh.getVideo()
                     .setPinned(request.getDeviceId("source"), request.getBoolean("pinned", true))));
-    add(
-        "set_position",
-        "POST /position",
-        AlertJson.POSITION_FIELDS,
-        toHandler(request -> mesh.getPresence().setPosition(AlertJson.readPosition(request))));
+    addDispatchOperations(new DispatchOperations(mesh, map));
     add(
         "set_talkgroups",
         "POST /talkgroups",
@@ -135,6 +126,32 @@ final class Operations {
 
   void addReport(String name, Supplier<Map<String, ?>> report) {
     addImmediate("get_" + name, "GET /" + name, List.of(), request -> report.get());
+  }
+
+  private void addDispatchOperations(DispatchOperations dispatch) {
+    add(
+        "set_position",
+        "POST /position",
+        DispatchOperations.POSITION_FIELDS,
+        toHandler(dispatch::setPosition));
+    addImmediate(
+        "get_nearest_guards",
+        "GET /nearest-guards",
+        DispatchOperations.NEAREST_FIELDS,
+        dispatch::findNearestGuards);
+    addReport("map", dispatch::describeMap);
+    addImmediate(
+        "get_floor_plan", "GET /floor-plan", List.of(), request -> dispatch.readFloorPlan());
+  }
+
+  private Map<String, ?> submitAlert(Request request) throws ApiException, RefusedException {
+    long expiresAtMs =
+        request.getLong("expires_at_ms", 0, Request.MAX_SAFE_INTEGER, Long.MAX_VALUE);
+    if (mesh.getContext().getHost().getWallTimeMs() > expiresAtMs) {
+      throw new RefusedException("expired", "the node's wall clock is past expires_at_ms");
+    }
+    return describeAlertStatus(
+        mesh.getAlerts().submitAlert(AlertJson.readDraft(request), AlertJson.readAgeMs(request)));
   }
 
   private Map<String, ?> readAlerts(Request request) throws ApiException {

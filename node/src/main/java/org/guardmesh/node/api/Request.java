@@ -126,8 +126,11 @@ final class Request {
   }
 
   double getDouble(String name, long maxMagnitude) throws ApiException {
-    if (getValue(name) instanceof Number number
-        && Math.abs(number.doubleValue()) <= (double) maxMagnitude) {
+    Object value = getValue(name);
+    if (value instanceof QueryValue query && query.text().matches("-?\\d{1,18}(\\.\\d{1,30})?")) {
+      value = Double.valueOf(query.text());
+    }
+    if (value instanceof Number number && Math.abs(number.doubleValue()) <= (double) maxMagnitude) {
       return number.doubleValue();
     }
     throw createValueError(name, "a number from -" + maxMagnitude + " to " + maxMagnitude);

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param token the configured token, or null for the one in the data directory
  * @param origins the web origins, other than the node's own, that may call the API
  */
-public record ApiSettings(int port, @Nullable String token, List<String> origins) {
+public record ApiSettings(int port, @Nullable String token, List<String> origins, MapSettings map) {
   public static final int DEFAULT_PORT = 8700;
 
   static ApiSettings read(ConfigFile file) {
@@ -26,6 +26,7 @@ public record ApiSettings(int port, @Nullable String token, List<String> origins
             "must list lower-case origins such as https://wall.example, not " + origin);
       }
     }
-    return new ApiSettings(file.getInt("api_port", 0, 65_535, DEFAULT_PORT), token, origins);
+    return new ApiSettings(
+        file.getInt("api_port", 0, 65_535, DEFAULT_PORT), token, origins, MapSettings.read(file));
   }
 }

@@ -10,7 +10,9 @@ import java.util.Arrays;
 import java.util.List;
 import org.guardmesh.core.crypto.Credentials;
 import org.guardmesh.core.platform.Role;
+import org.guardmesh.node.config.GeoReference;
 import org.guardmesh.node.input.InputException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a device's bundle: a directory with its credentials and its node configuration.
@@ -18,12 +20,20 @@ import org.guardmesh.node.input.InputException;
  * @param relays the relays' public addresses, each as {@code IPV4:PORT}
  */
 public record BundleWriter(
-    String radioInterface, String lanInterface, List<String> relays, int uplinkPort) {
+    String radioInterface,
+    String lanInterface,
+    List<String> relays,
+    int uplinkPort,
+    @Nullable String mapOrigin) {
   private static final String CONFIG_FILE = "node.conf";
   private static final String CREDENTIALS_FILE = "credentials.bin";
 
   /** Rejects values that a node would reject in its configuration. */
   public BundleWriter {
+    if (mapOrigin != null && GeoReference.parse(mapOrigin) == null) {
+      throw new InputException(
+          "--map-origin: expected " + GeoReference.SYNTAX + ", found '" + mapOrigin + "'");
+    }
     checkInterfaceName("--radio-interface", radioInterface);
     checkInterfaceName("--lan-interface", lanInterface);
     if (radioInterface.equals(lanInterface)) {
@@ -85,6 +95,10 @@ public record BundleWriter(
     }
     if (role == Role.RELAY) {
       lines.add("uplink_port = " + uplinkPort);
+    }
+    GeoReference reference = mapOrigin == null ? null : GeoReference.parse(mapOrigin);
+    if (role == Role.GUARD && reference != null) {
+      lines.add(reference.formatSetting());
     }
     return String.join("\n", lines) + "\n";
   }

@@ -16,6 +16,7 @@ import org.guardmesh.node.api.ApiServer;
 import org.guardmesh.node.api.NodeReports;
 import org.guardmesh.node.api.RollCallStatus;
 import org.guardmesh.node.config.ApiSettings;
+import org.guardmesh.node.config.MapSettings;
 import org.guardmesh.node.loop.EventLoop;
 import org.guardmesh.node.loop.NodeCounter;
 import org.guardmesh.node.net.Network;
@@ -51,7 +52,13 @@ final class VirtualDevice {
     NodeReports reports =
         new NodeReports(
             mesh, network, new RollCallStatus(sessions, Path.of(""), () -> null), sessions);
-    return new ApiServer(new ApiSettings(0, token, List.of()), token, mesh, sessions, reports, loop)
+    return new ApiServer(
+            new ApiSettings(0, token, List.of(), MapSettings.NONE),
+            token,
+            mesh,
+            sessions,
+            reports,
+            loop)
         .getPort();
   }
 

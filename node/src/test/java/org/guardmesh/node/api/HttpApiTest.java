@@ -154,6 +154,8 @@ class HttpApiTest {
                 .hasNonNull("summary"));
     Map<String, String> queries =
         Map.of(
+            "get_nearest_guards",
+            "?device=1&x_m=-1.5&y_m=2",
             "get_alert_status",
             "?id=" + alertId,
             "get_photo",
@@ -195,6 +197,9 @@ class HttpApiTest {
       textBlock =
           """
           POST /api/v1/alerts     | {"text": 7}                          | 400 | invalid_field   | text must be a string, not 7
+          POST /api/v1/alerts     | {"expires_at_ms": 1}                 | 409 | expired         | the node's wall clock is past expires_at_ms
+          POST /api/v1/position   | {"latitude": 1, "longitude": 2}      | 409 | unavailable     | latitude and longitude need map_origin
+          POST /api/v1/position   | {"latitude": 1, "x_m": 2}            | 400 | invalid_field   | x_m is not a known field
           POST /api/v1/alerts     | {"txet": "x"}                        | 400 | invalid_field   | txet is not a known field
           POST /api/v1/alerts     | {"kind": "confirmed"}                | 400 | invalid_field   | kind must be
           POST /api/v1/alerts     | {"position": {"x_m": 1e999, "y_m": 0}} | 400 | invalid_field | position.x_m must be

@@ -8,30 +8,21 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.guardmesh.core.crypto.Credentials;
 import org.guardmesh.core.crypto.Member;
 import org.guardmesh.core.crypto.VenueAuthority;
-import org.guardmesh.core.platform.AccessClass;
-import org.guardmesh.core.platform.Counters;
-import org.guardmesh.core.platform.Datagram;
-import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.Position;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.node.Node;
 import org.guardmesh.node.config.NodeSettings;
-import org.guardmesh.node.loop.EventLoop;
-import org.guardmesh.node.loop.NodeCounter;
+import org.guardmesh.node.input.CredentialsFile;
 import org.guardmesh.node.net.Network;
 
-/**
- * Two guards (devices 1 and 2) and a screen (device 3) in this JVM, each a whole {@link Node} on
- * its own thread. They share a loss-free in-memory LAN, and talkgroup {@code north}.
- */
+/** Devices in this JVM, each a whole {@link Node} on its own thread, on a {@link MemoryNetwork}. */
 public final class LocalNodes implements AutoCloseable {
   public static final String TOKEN = "token-for-tests-only";
   public static final int SCREEN_ID = 3;
@@ -41,12 +32,15 @@ public final class LocalNodes implements AutoCloseable {
   private final Path directory;
   private final VenueAuthority authority = VenueAuthority.create(new byte[32]);
   private final Map<Integer, RunningNode> nodes = new TreeMap<>();
-  private final Map<Long, BiConsumer<Integer, byte[]>> inboxes = new ConcurrentHashMap<>();
+  private final MemoryNetwork network = new MemoryNetwork();
   private final List<SocketClient> clients = new ArrayList<>();
 
+  /**
+   * Starts two guards (devices 1 and 2) and a screen (3), on one LAN and talkgroup {@code north}.
+   */
   public LocalNodes(Path directory) throws Exception {
-    this.directory = directory;
-    authority.enroll(
+    this(
+        directory,
         IntStream.rangeClosed(1, SCREEN_ID)
             .mapToObj(
                 id ->
@@ -56,25 +50,56 @@ public final class LocalNodes implements AutoCloseable {
                         id == SCREEN_ID ? Role.SCREEN : Role.GUARD,
                         new Position(id, 0),
                         List.of("north")))
-            .toList());
-    for (int id = 1; id <= SCREEN_ID; id++) {
+            .toList(),
+        id -> "lan_interface = lo");
+    waitForRoutes();
+  }
+
+  /**
+   * Starts {@code members}. {@code settings} gives each ID's interfaces and other configuration
+   * lines.
+   */
+  public LocalNodes(Path directory, List<Member> members, IntFunction<String> settings)
+      throws IOException {
+    this.directory = directory;
+    authority.enroll(members);
+    for (Member member : members) {
+      int id = member.id();
       Files.createDirectories(getConfigFile(id).getParent());
       Files.writeString(
           getConfigFile(id),
-          "lan_interface = lo\napi_port = 0\napi_origins = https://wall.example\napi_token = "
+          settings.apply(id)
+              + "\napi_port = 0\napi_origins = https://wall.example\napi_token = "
               + TOKEN);
       Files.write(
           getConfigFile(id).resolveSibling("credentials.bin"),
           authority.issueCredentials(id).encode());
       startNode(id);
     }
-    for (int id = 1; id <= SCREEN_ID; id++) {
+  }
+
+  /** Waits until every running node has a route to every other. */
+  public void waitForRoutes() throws Exception {
+    for (int id : nodes.keySet()) {
       try (SocketClient client = connect(id)) {
         Waits.waitUntil(
             "device " + id + " has routes",
-            () -> client.call("get_routes").at("/result/routes").size() == 2);
+            () -> client.call("get_routes").at("/result/routes").size() == nodes.size() - 1);
       }
     }
+  }
+
+  /** Configures each node with its present API port, so that a page finds it after a restart. */
+  public void fixPorts() throws IOException {
+    for (int id : nodes.keySet()) {
+      String settings = Files.readString(getConfigFile(id));
+      Files.writeString(
+          getConfigFile(id), settings.replace("api_port = 0", "api_port = " + getPort(id)));
+    }
+  }
+
+  public MemoryNetwork getNetwork() {
+    return network;
   }
 
   /** Returns a signed update that enrolls one more guard. */
@@ -110,14 +135,12 @@ public final class LocalNodes implements AutoCloseable {
   public void startNode(int deviceId) {
     CompletableFuture<Node> started = new CompletableFuture<>();
     NodeSettings settings = NodeSettings.read(getConfigFile(deviceId));
+    Credentials credentials = CredentialsFile.read(settings.credentialsFile());
+    Network interfaces = network.attach(credentials.getMember(), settings.interfaces().getMedia());
     Thread thread =
         new Thread(
             () -> {
-              try (Node node =
-                  new Node(
-                      settings,
-                      authority.issueCredentials(deviceId),
-                      new MemoryNetwork(deviceId))) {
+              try (Node node = new Node(settings, credentials, interfaces)) {
                 started.complete(node);
                 node.run();
               } catch (IOException exception) {
@@ -139,7 +162,7 @@ public final class LocalNodes implements AutoCloseable {
   }
 
   public void stopNode(int deviceId) throws InterruptedException {
-    inboxes.remove((long) deviceId);
+    network.detach(deviceId);
     RunningNode running = nodes.remove(deviceId);
     running.node().stop();
     running.thread().join();
@@ -150,66 +173,6 @@ public final class LocalNodes implements AutoCloseable {
     closeClients();
     for (int deviceId : List.copyOf(nodes.keySet())) {
       stopNode(deviceId);
-    }
-  }
-
-  private final class MemoryNetwork implements Network {
-    private final int deviceId;
-    private final long originNs = System.nanoTime();
-
-    MemoryNetwork(int deviceId) {
-      this.deviceId = deviceId;
-    }
-
-    @Override
-    public void start(EventLoop loop, Receiver receiver, Counters<NodeCounter> counters) {
-      inboxes.put(
-          (long) deviceId,
-          (senderId, bytes) ->
-              loop.execute(
-                  () ->
-                      receiver.onDatagram(
-                          Medium.LAN, senderId, new Datagram(bytes), SIGNAL_UNAVAILABLE)));
-    }
-
-    @Override
-    public void send(Medium medium, long address, AccessClass accessClass, byte[] bytes) {
-      inboxes.forEach(
-          (receiverId, inbox) -> {
-            if (receiverId == address || (address == BROADCAST && receiverId != deviceId)) {
-              inbox.accept(deviceId, bytes);
-            }
-          });
-    }
-
-    @Override
-    public Set<Medium> getMedia() {
-      return Set.of(Medium.LAN);
-    }
-
-    @Override
-    public List<Long> getRelayAddresses() {
-      return List.of();
-    }
-
-    @Override
-    public List<InterfaceState> getInterfaceStates() {
-      return List.of(new InterfaceState(Medium.LAN, "memory", String.valueOf(deviceId)));
-    }
-
-    @Override
-    public long getTimeUs() {
-      return deviceId * 3_600_000_000L + (System.nanoTime() - originNs) / 1_000;
-    }
-
-    @Override
-    public long getWallTimeMs() {
-      return System.currentTimeMillis();
-    }
-
-    @Override
-    public boolean isUplinkAttached() {
-      return false;
     }
   }
 }

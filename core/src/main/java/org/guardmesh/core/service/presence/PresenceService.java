@@ -94,6 +94,11 @@ public final class PresenceService {
     positionReport = new Report(context.getDeviceId(), context.getNowUs(), 0, stored, false, null);
   }
 
+  /** Returns the position that a client last set, with its present age. */
+  public AlertApi.@Nullable ReportedPosition findOwnPosition() {
+    return positionReport == null ? null : positionReport.getPositionAt(context.getNowUs());
+  }
+
   public void setStatusSource(StatusSource source) {
     statusSource = source;
   }
