@@ -47,7 +47,7 @@ public final class Demo {
       throws IOException {
     DemoVenue venue = new DemoVenue(deviceCount);
     FightLog log = new FightLog(venue);
-    Scenario scenario = venue.createScenario();
+    Scenario scenario = venue.createScenario(commands != null);
     out.printf(
         "Starting %d processes on an emulated radio: %d guards, 2 screens and a relay.%n",
         deviceCount, venue.getGuards().size());
@@ -64,18 +64,26 @@ public final class Demo {
       if (commands == null) {
         out.println("To keep it running and use the links: guardmesh demo --keep-running");
       } else {
-        demo.serveCommands(commands);
+        demo.serveCommands(commands, directory);
       }
       return isSuccess;
     }
   }
 
   private void printLinks() throws IOException {
-    out.println(
-        "  Command wall: " + cluster.getEndpoint(venue.getWall().id()).getPageUri("/wall.html"));
-    out.println(
-        "  Handheld:     "
-            + cluster.getEndpoint(venue.getHandheld().id()).getPageUri("/handheld.html"));
+    for (Device screen : venue.getScreens()) {
+      printLink("Command wall, " + screen.name(), screen, "/wall.html");
+    }
+    for (Device guard : venue.listHandhelds()) {
+      printLink(
+          "Handheld, " + guard.name() + " in " + guard.talkgroups().get(0),
+          guard,
+          "/handheld.html");
+    }
+  }
+
+  private void printLink(String label, Device device, String path) throws IOException {
+    out.printf("  %-36s%s%n", label + ":", cluster.getEndpoint(device.id()).getPageUri(path));
   }
 
   private void printLagWarning() throws IOException {
@@ -110,10 +118,12 @@ public final class Demo {
   /**
    * Serves commands until quit. If the input ends first, the demo runs on until it is interrupted.
    */
-  private void serveCommands(BufferedReader commands) throws IOException {
+  private void serveCommands(BufferedReader commands, Path directory) throws IOException {
     DemoControls controls = new DemoControls(cluster, venue, out);
     out.println();
-    out.println("The camera stays live.");
+    out.printf(
+        "The camera stays live. %s records under %s, about 0.5 GB an hour for each feed.%n",
+        venue.getRecorder().name(), directory);
     controls.toggleCell();
     printLinks();
     out.println(DemoControls.HELP);

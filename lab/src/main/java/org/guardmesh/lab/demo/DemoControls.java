@@ -97,7 +97,7 @@ final class DemoControls {
   private void killForwarder() throws IOException {
     for (Device guard : venue.getGuards()) {
       if (!guard.equals(venue.getSource())
-          && !guard.equals(venue.getHandheld())
+          && !venue.listHandhelds().contains(guard)
           && isForwarding(guard)) {
         cluster.scheduleAction(
             new Action.Crash(cluster.getTimeS(), DeviceIds.of(guard.id()), DOWN_S, Disk.KEEP));
@@ -109,7 +109,7 @@ final class DemoControls {
         return;
       }
     }
-    out.println("No guard forwards video right now.");
+    out.println("No guard without a console link forwards video right now.");
   }
 
   private boolean isForwarding(Device guard) throws IOException {

@@ -13,7 +13,10 @@ import org.guardmesh.lab.scenario.Device;
 import org.guardmesh.lab.scenario.DeviceIds;
 import org.guardmesh.lab.scenario.Scenario;
 
-/** A stretch of concourse: the command post at its west end, and the fight at its east end. */
+/**
+ * A stretch of concourse in three zones: the command post at its west end, and the fight at its
+ * east end.
+ */
 final class DemoVenue {
   static final String CELL_NAME = "stadium";
   static final String TALKGROUP = "concourse";
@@ -28,6 +31,7 @@ final class DemoVenue {
   private static final int ASPECT_RATIO = 3;
   private static final int MAX_NEARBY_VIEWERS = 150;
   private static final List<String> TALKGROUPS = List.of(TALKGROUP, "all");
+  private static final List<String> ZONES = List.of("west-gate", "food-court", "east-stand");
 
   private final List<Device> guards = new ArrayList<>();
   private final List<Device> screens;
@@ -41,8 +45,10 @@ final class DemoVenue {
       int column = index / rowCount;
       double xM = (column + 1) * COLUMN_SPACING_M;
       double yM = (index % rowCount - (rowCount - 1) / 2.0) * ROW_SPACING_M;
+      List<String> talkgroups =
+          List.of(ZONES.get(index * ZONES.size() / guardCount), TALKGROUP, "all");
       guards.add(
-          new Device(index + 1, "guard-" + (index + 1), Role.GUARD, xM, yM, true, TALKGROUPS));
+          new Device(index + 1, "guard-" + (index + 1), Role.GUARD, xM, yM, true, talkgroups));
     }
     screens =
         List.of(
@@ -52,7 +58,7 @@ final class DemoVenue {
   }
 
   /** Returns the venue with a choked cell and no events; the demo adds those as it goes. */
-  Scenario createScenario() {
+  Scenario createScenario(boolean hasRecorder) {
     List<Device> devices =
         Stream.of(guards, screens, List.of(relay)).flatMap(List::stream).toList();
     return new Scenario(
@@ -69,7 +75,7 @@ final class DemoVenue {
         List.of(),
         Map.of(),
         Map.of(),
-        DeviceIds.NONE);
+        hasRecorder ? DeviceIds.of(getRecorder().id()) : DeviceIds.NONE);
   }
 
   List<Device> getGuards() {
@@ -81,12 +87,29 @@ final class DemoVenue {
     return guards.get(guards.size() - 1);
   }
 
-  /** Returns the guard whose page the user opens. */
-  Device getHandheld() {
-    return guards.get(guards.size() / 2);
+  /**
+   * Returns the guards whose pages the user opens: the first of each zone, and one beside the
+   * fight.
+   */
+  List<Device> listHandhelds() {
+    return Stream.concat(
+            ZONES.stream()
+                .flatMap(
+                    zone ->
+                        guards.stream()
+                            .filter(guard -> guard.talkgroups().contains(zone))
+                            .limit(1)),
+            Stream.of(guards.get(guards.size() - 2)))
+        .filter(guard -> !guard.equals(getSource()))
+        .distinct()
+        .toList();
   }
 
-  Device getWall() {
+  List<Device> getScreens() {
+    return screens;
+  }
+
+  Device getRecorder() {
     return screens.get(0);
   }
 
