@@ -33,7 +33,10 @@ final class NodeEvidence implements AutoCloseable {
         recording == null
             ? null
             : new Recorder(recording, mesh.getKeyring(), sessions, footage, loop);
-    exports = recording == null ? null : new ExportJobs(recording, loop);
+    exports =
+        recording == null || recorder == null
+            ? null
+            : new ExportJobs(recording, recorder::runAfterSync, loop);
   }
 
   EvidenceOperations createOperations() {

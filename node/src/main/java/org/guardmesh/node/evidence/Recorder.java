@@ -83,6 +83,13 @@ public final class Recorder implements SessionListener, AutoCloseable {
     Log.info("recording to " + settings.directory());
   }
 
+  /**
+   * Runs {@code task} once all that the recorder has received is on the disk, or has failed to be.
+   */
+  public void runAfterSync(Runnable task) {
+    recording.runAfterSync(task);
+  }
+
   public RecorderStatus getStatus() {
     return recording.getStatus();
   }
@@ -194,6 +201,11 @@ public final class Recorder implements SessionListener, AutoCloseable {
 
   @Override
   public void onAlerts(List<AlertApi.Entry> entries, String cursor, boolean isCurrent) {
+    entries.forEach(recording::addAlert);
+  }
+
+  @Override
+  public void onUrgentAlerts(List<AlertApi.Entry> entries) {
     entries.forEach(recording::addAlert);
   }
 

@@ -42,6 +42,11 @@ final class Recording implements Archive {
     holders.clear();
   }
 
+  /** Runs {@code task} once all that has been added is synced, or has failed to be. */
+  void runAfterSync(Runnable task) {
+    queue.addRecords(List.of(createNote(RecordType.HEARTBEAT, 0)), failure -> task.run());
+  }
+
   void close() throws IOException {
     queue.close(createNote(RecordType.STOP, context.getDeviceId()));
   }

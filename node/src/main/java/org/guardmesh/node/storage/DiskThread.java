@@ -21,7 +21,10 @@ public final class DiskThread implements Executor, AutoCloseable {
 
   @Override
   public void execute(Runnable operation) {
-    executor.execute(operation);
+    // The event loop still runs completions while it shuts down.
+    if (!executor.isShutdown()) {
+      executor.execute(operation);
+    }
   }
 
   /** Waits briefly for the queued operations. */

@@ -140,6 +140,9 @@ class HttpApiTest {
             "{\"target\": 1}"));
     bodies.put("add_photo", "{\"jpeg\": \"/9j/\"}");
     bodies.put("start_export", "{\"alert_id\": \"" + alertId + "\"}");
+    Waits.waitUntil(
+        "the alert is in the log",
+        () -> callAndValidate(screenId, "GET /api/v1/alerts", "").body().contains(alertId));
     String exportQuery =
         "?id="
             + callAndValidate(screenId, "POST /api/v1/exports", bodies.get("start_export"))

@@ -207,6 +207,7 @@ final class ClipWriter {
         failure -> {
           isWriting = false;
           if (failure == null) {
+            counters.add(FootageCounter.FOOTAGE_BYTES_STORED, bytes.getSize());
             onWritten(clip, batch);
           } else {
             onWriteFailed(clip, isNewClip, batch, failure);

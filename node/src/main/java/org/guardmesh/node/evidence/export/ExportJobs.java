@@ -27,18 +27,25 @@ public final class ExportJobs implements AutoCloseable {
       Path file,
       IncidentExport.@Nullable Summary summary,
       @Nullable String error) {
+    private Job withFailure(Exception cause) {
+      return new Job(id, alertId, file, null, String.valueOf(cause.getMessage()));
+    }
+
     public boolean isRunning() {
       return summary == null && error == null;
     }
   }
 
   private final RecorderSettings settings;
+  private final Executor afterSync;
   private final Executor loop;
   private final DiskThread diskThread = new DiskThread("export");
   private @Nullable Job job;
   private @Nullable Process process;
 
-  public ExportJobs(RecorderSettings settings, Executor loop) {
+  /** {@code afterSync} runs a task on {@code loop} once the recording is up to date on the disk. */
+  public ExportJobs(RecorderSettings settings, Executor afterSync, Executor loop) {
+    this.afterSync = afterSync;
     this.settings = settings;
     this.loop = loop;
   }
@@ -51,7 +58,7 @@ public final class ExportJobs implements AutoCloseable {
   /**
    * Starts exporting an alert. {@code alertId} must be safe in a file name.
    *
-   * @throws RefusedException with the reason {@code busy} or {@code unavailable}
+   * @throws RefusedException with the reason {@code busy}
    */
   public Job startJob(String alertId) throws RefusedException {
     if (job != null && job.isRunning()) {
@@ -65,8 +72,17 @@ public final class ExportJobs implements AutoCloseable {
             .resolve(DIRECTORY_NAME)
             .resolve("incident-" + alertId + ".zip");
     Job started = new Job(UUID.randomUUID().toString(), alertId, file, null, null);
+    job = started;
+    afterSync.execute(() -> startProcess(started));
+    return started;
+  }
+
+  private void startProcess(Job started) {
+    if (job == null) {
+      return; // The node is shutting down.
+    }
     try {
-      Process child = ExportProcess.start(settings, alertId, file);
+      Process child = ExportProcess.start(settings, started.alertId, started.file);
       process = child;
       diskThread.execute(
           () -> {
@@ -74,11 +90,8 @@ public final class ExportJobs implements AutoCloseable {
             loop.execute(() -> job = finished);
           });
     } catch (IOException exception) {
-      throw new RefusedException(
-          "unavailable", "cannot start the export: " + exception.getMessage());
+      job = started.withFailure(exception);
     }
-    job = started;
-    return started;
   }
 
   private static Job waitForJob(Job started, Process child) {
@@ -86,8 +99,7 @@ public final class ExportJobs implements AutoCloseable {
       return new Job(
           started.id, started.alertId, started.file, ExportProcess.waitForSummary(child), null);
     } catch (IOException | UncheckedIOException exception) {
-      return new Job(
-          started.id, started.alertId, started.file, null, String.valueOf(exception.getMessage()));
+      return started.withFailure(exception);
     }
   }
 
@@ -112,6 +124,7 @@ public final class ExportJobs implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    job = null;
     if (process != null) {
       process.destroy();
     }
