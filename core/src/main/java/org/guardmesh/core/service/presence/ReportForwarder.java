@@ -23,10 +23,17 @@ import org.guardmesh.core.wire.WireWriter;
  * Moves reports towards command, hop by hop with acknowledgements, and shares them on the LAN.
  *
  * <p>A small batch and its acknowledgement ride in radio beacons, which costs no frames. A large
- * batch, a retransmission, and anything that waits too long for a beacon go by unicast.
+ * batch, and one that waits too long for a beacon, goes by unicast. Acknowledgements that wait too
+ * long share one broadcast.
  */
 final class ReportForwarder {
-  private static final long MAX_HOLD_US = 320_000;
+  /** Just over the beacon interval outside a crowd. */
+  private static final long MAX_HOLD_US = 550_000;
+
+  /** In a crowd, beacons are seconds apart. A report waits this long only on its first hop. */
+  private static final long MAX_OWN_HOLD_US = 4_000_000;
+
+  private static final long LAN_HOLD_US = 320_000;
   private static final long RADIO_TIMEOUT_US = 700_000;
   private static final long UPLINK_TIMEOUT_US = 3_000_000;
   private static final int MAX_BEACON_REPORTS = 40;
@@ -45,6 +52,7 @@ final class ReportForwarder {
   private final Counters<PresenceCounter> counters;
   private final TokenBucket budget = new TokenBucket(BYTES_PER_SECOND, BYTES_PER_SECOND / 2.0);
   private final Timer timer;
+  private final Timer acknowledgementTimer;
 
   /** At most one report for each device, oldest first. */
   private final Map<Integer, Report> queued = new LinkedHashMap<>();
@@ -62,6 +70,7 @@ final class ReportForwarder {
     this.collector = collector;
     this.counters = context.getCounters(PresenceCounter.class);
     this.timer = context.createTimer(this::onTimer);
+    this.acknowledgementTimer = context.createTimer(this::broadcastAcknowledgements);
     link.register(ReportBatch.TYPE, this::onBatch);
     link.register(BatchAcknowledgement.TYPE, this::onAcknowledgement);
     link.addBeaconSource(this::appendToBeacon);
@@ -69,7 +78,15 @@ final class ReportForwarder {
 
   void submit(Report report) {
     queued.merge(report.deviceId(), report, Report::merge);
-    timer.scheduleNoLaterThan(context.getNowUs() + MAX_HOLD_US);
+    timer.scheduleNoLaterThan(context.getNowUs() + getHoldUs(report));
+  }
+
+  private long getHoldUs(Report report) {
+    Neighbor nextHop = gradient.getNextHop();
+    if (nextHop == null || nextHop.getMedium() != Medium.RADIO) {
+      return LAN_HOLD_US;
+    }
+    return report.deviceId() == context.getDeviceId() ? MAX_OWN_HOLD_US : MAX_HOLD_US;
   }
 
   private void onBatch(Neighbor sender, ReportBatch batch) {
@@ -86,13 +103,28 @@ final class ReportForwarder {
   }
 
   private void acknowledge(Neighbor sender, BatchAcknowledgement acknowledgement) {
-    if (sender.getMedium() == Medium.RADIO
-        && beaconAcknowledgements.size() < MAX_BEACON_ACKNOWLEDGEMENTS) {
+    if (sender.getMedium() == Medium.RADIO) {
       beaconAcknowledgements.add(acknowledgement);
+      acknowledgementTimer.scheduleNoLaterThan(context.getNowUs() + MAX_HOLD_US);
+      if (beaconAcknowledgements.size() == MAX_BEACON_ACKNOWLEDGEMENTS) {
+        broadcastAcknowledgements();
+      }
     } else {
       long deadlineUs = context.getNowUs() + RADIO_TIMEOUT_US;
       link.unicast(sender, TrafficClass.CONTROL, acknowledgement, deadlineUs);
     }
+  }
+
+  private void broadcastAcknowledgements() {
+    long deadlineUs = context.getNowUs() + RADIO_TIMEOUT_US;
+    drainAcknowledgements(
+        message -> link.broadcast(Medium.RADIO, TrafficClass.CONTROL, message, deadlineUs));
+  }
+
+  private void drainAcknowledgements(Consumer<Message> sender) {
+    acknowledgementTimer.cancel();
+    beaconAcknowledgements.forEach(sender);
+    beaconAcknowledgements.clear();
   }
 
   private void onAcknowledgement(Neighbor sender, BatchAcknowledgement acknowledgement) {
@@ -106,8 +138,7 @@ final class ReportForwarder {
       return;
     }
     if (!beaconAcknowledgements.isEmpty()) {
-      beacon.addAll(beaconAcknowledgements);
-      beaconAcknowledgements.clear();
+      drainAcknowledgements(beacon::add);
     }
     Neighbor nextHop = queued.isEmpty() ? null : gradient.getNextHop();
     if (nextHop != null && nextHop.getMedium() == medium && queued.size() <= MAX_BEACON_REPORTS) {

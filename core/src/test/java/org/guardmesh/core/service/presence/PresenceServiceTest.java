@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import java.util.List;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.Position;
 import org.guardmesh.core.platform.Role;
@@ -129,6 +130,24 @@ class PresenceServiceTest {
       assertThat(contact.isPageOpen()).isEqualTo(isHealthy);
       assertThat(contact.health()).isEqualTo(status.getHealth());
     }
+  }
+
+  @Test
+  void shouldNotRetransmitInACrowdWhoseBeaconsAreFarApart() {
+    TestNetwork room = new TestNetwork(2);
+    List<TestDevice> devices = room.addGuards(130);
+    devices.add(room.addDevice(999, Role.SCREEN, Medium.RADIO, Medium.LAN));
+    room.connectAll(devices, TestNetwork.Link.CLEAN);
+    List<MeshNode> nodes = devices.stream().map(TestDevice::bootNode).toList();
+
+    room.runForMs(20_000);
+
+    assertThat(nodes.get(130).getPresence().getContacts()).hasSize(131);
+    assertThat(
+            nodes.stream()
+                .mapToLong(node -> node.getCounters().getOrDefault("presence_batch_timed_out", 0L))
+                .sum())
+        .isLessThan(130);
   }
 
   @Test
