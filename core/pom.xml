@@ -22,6 +22,22 @@
 
   <build>
     <plugins>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+            <configuration>
+              <skip>false</skip>
+              <includes>
+                <include>**/CapturedTraffic*</include>
+              </includes>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <!-- Jazzer's agent instruments the whole JVM, so its targets run in a separate one. -->
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>

@@ -1,5 +1,6 @@
 package org.guardmesh.core.service.revocation;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.guardmesh.core.crypto.Keyring;
@@ -50,6 +51,7 @@ public final class SecurityService {
   private final Counters<SecurityCounter> counters;
   private final RevocationPusher pusher;
   private final NewEpochBuffer buffer;
+  private final UpdateFetcher fetcher;
   private final Timer retirementTimer;
   private final TokenBucket replyBudget = new TokenBucket(200, 200);
 
@@ -58,7 +60,6 @@ public final class SecurityService {
 
   private int beaconCount;
   private long advertiseUntilUs;
-  private long nextRequestUs;
   private long nextRecoveryUs;
   private long recoveryIntervalUs = REQUEST_INTERVAL_US;
 
@@ -71,11 +72,13 @@ public final class SecurityService {
     this.counters = context.getCounters(SecurityCounter.class);
     this.pusher = new RevocationPusher(context, link);
     this.buffer = new NewEpochBuffer(context, link, keyring, this::requestUpdates);
+    this.fetcher = new UpdateFetcher(context, link, keyring);
     this.retirementTimer = context.createTimer(keyring::retireOldKeys);
     this.advertiseUntilUs = context.getNowUs() + ADVERTISE_US;
     files.restore();
     link.addBeaconSource(this::appendVersion);
-    link.register(VenueVersion.TYPE, this::onVersion);
+    link.registerReplaySafe(VenueVersion.TYPE, this::onVersion);
+    link.registerReplaySafe(UpdateRequest.TYPE, this::onRequest);
     link.registerReplaySafe(
         VenueUpdate.TYPE, (sender, update) -> onUpdate(update, sender.getMedium()));
     link.setUnknownEpochListener(this::onUnknownEpoch);
@@ -115,9 +118,12 @@ public final class SecurityService {
   }
 
   private void onUpdate(VenueUpdate update, Medium medium) {
-    if (update.isApplicableTo(keyring.getRoster().getVersion())) {
+    if (!fetcher.offerUpdate(update)) {
+      counters.increment(SecurityCounter.VENUE_UPDATE_DROPPED_INVALID);
+    }
+    for (VenueUpdate next = fetcher.pollUpdate(); next != null; next = fetcher.pollUpdate()) {
       try {
-        apply(update);
+        apply(next);
       } catch (MalformedException invalid) {
         counters.increment(SecurityCounter.VENUE_UPDATE_DROPPED_INVALID);
         return;
@@ -141,11 +147,13 @@ public final class SecurityService {
     } else {
       files.scheduleWrite();
     }
-    nextRequestUs = 0;
     recoveryIntervalUs = REQUEST_INTERVAL_US;
+    // The later updates of a long transfer wait for the regular beacons.
+    if (hasNewKey || nowUs >= advertiseUntilUs) {
+      link.requestBeacon(Medium.RADIO);
+      link.requestBeacon(Medium.LAN);
+    }
     advertiseUntilUs = nowUs + ADVERTISE_US;
-    link.requestBeacon(Medium.RADIO);
-    link.requestBeacon(Medium.LAN);
   }
 
   private void appendVersion(Medium medium, List<Message> beacon) {
@@ -158,21 +166,31 @@ public final class SecurityService {
 
   private void onVersion(Neighbor sender, VenueVersion message) {
     int version = keyring.getRoster().getVersion();
-    if (message.version() == version) {
+    if (message.version() < version) {
+      advertiseUntilUs = context.getNowUs() + ADVERTISE_US;
+    } else if (message.version() > version) {
+      fetcher.onAdvertised(sender, message.version());
+    }
+  }
+
+  private void onRequest(Neighbor sender, UpdateRequest request) {
+    if (request.version() >= keyring.getRoster().getVersion()) {
       return;
     }
-    long nowUs = context.getNowUs();
-    Consumer<Message> reply =
-        answer -> link.unicast(sender, TrafficClass.BULK, answer, nowUs + QUEUE_LIFETIME_US);
-    if (message.version() < version) {
-      advertiseUntilUs = nowUs + ADVERTISE_US;
-      if (message.isRequest()) {
-        sendUpdates(message.version(), replyBudget, reply);
-      }
-    } else if (nowUs >= nextRequestUs) {
-      nextRequestUs = nowUs + REQUEST_INTERVAL_US;
-      reply.accept(createVersion(true));
-    }
+    List<VenueUpdate> missing =
+        new ArrayList<>(keyring.getRoster().getUpdatesFrom(request.version()));
+    missing.removeIf(request::isHeld);
+    long deadlineUs = context.getNowUs() + QUEUE_LIFETIME_US;
+    sendUpdates(
+        missing,
+        replyBudget,
+        answer -> {
+          if (sender.getMedium() == Medium.UPLINK) {
+            link.unicast(sender, TrafficClass.BULK, answer, deadlineUs);
+          } else {
+            link.broadcast(sender.getMedium(), TrafficClass.BULK, answer, deadlineUs);
+          }
+        });
   }
 
   /** Either side may be the one that is behind, or the datagram may be from another venue. */
@@ -199,15 +217,16 @@ public final class SecurityService {
     int version = keyring.getRoster().getVersion();
     if (message.version() < version && message.isRequest()) {
       sendUpdates(
-          message.version(), recoveryBudget, answer -> link.sendRecovery(medium, address, answer));
+          keyring.getRoster().getUpdatesFrom(message.version()),
+          recoveryBudget,
+          answer -> link.sendRecovery(medium, address, answer));
     } else if (message.version() > version && recoveryBudget.tryTake(1, context.getNowUs())) {
       link.sendRecovery(medium, address, createVersion(true));
     }
   }
 
   /** Ends an incomplete reply with this node's version, which prompts the next request. */
-  private void sendUpdates(int firstIndex, TokenBucket budget, Consumer<Message> reply) {
-    List<VenueUpdate> updates = keyring.getRoster().getUpdatesFrom(firstIndex);
+  private void sendUpdates(List<VenueUpdate> updates, TokenBucket budget, Consumer<Message> reply) {
     int updateCount = Math.min(updates.size(), UPDATES_PER_REPLY);
     if (!budget.tryTake(updateCount, context.getNowUs())) {
       counters.add(SecurityCounter.VENUE_UPDATE_DROPPED_RATE_LIMIT, updateCount);

@@ -25,7 +25,7 @@ final class AssignmentRepair {
   private static final int RADIO_BEACON_PERIOD = 8;
   private static final int BATCHES_PER_ROUND = 8;
 
-  /** With {@link #BATCHES_PER_ROUND}, a catch-up takes about 3% of the airtime. */
+  /** With {@link #BATCHES_PER_ROUND}, a catch-up takes at most 3% of the airtime. */
   private static final long MIN_ROUND_INTERVAL_US = 250_000;
 
   private static final long MAX_ROUND_INTERVAL_US = 4_000_000;
@@ -33,9 +33,10 @@ final class AssignmentRepair {
   /** Above this, rounds use the longest interval, so that a room of new devices leaves airtime. */
   private static final double MAX_UTILIZATION = 0.4;
 
-  /** The digest is in every beacon for this long after a repair. */
-  private static final long ADVERTISE_US = 1_000_000;
+  /** The digest is in this many successive beacons after a change. */
+  private static final int BEACONS_AFTER_CHANGE = 2;
 
+  private static final long CONTENTION_PER_NEIGHBOR_US = 10_000;
   private static final long QUEUE_LIFETIME_US = 1_000_000;
 
   private final NodeContext context;
@@ -48,8 +49,8 @@ final class AssignmentRepair {
   private AssignmentDigest peerDigest = new AssignmentDigest(0, 0, false);
   private long roundIntervalUs = MIN_ROUND_INTERVAL_US;
   private int hashSumAtLastRound;
-  private int beaconCount;
-  private long advertiseUntilUs;
+  private int beaconsSinceChange;
+  private int advertisedHashSum;
 
   AssignmentRepair(NodeContext context, LinkLayer link, AssignmentTable table) {
     this.context = context;
@@ -61,9 +62,9 @@ final class AssignmentRepair {
 
   void start() {
     link.addBeaconSource(this::appendDigest);
-    link.register(AssignmentDigest.TYPE, this::onDigest);
-    link.register(BucketSummary.TYPE, this::onSummary);
-    link.register(BucketFetch.TYPE, this::onFetch);
+    link.registerReplaySafe(AssignmentDigest.TYPE, this::onDigest);
+    link.registerReplaySafe(BucketSummary.TYPE, this::onSummary);
+    link.registerReplaySafe(BucketFetch.TYPE, this::onFetch);
     link.addRemovalListener(
         neighbor -> {
           if (neighbor.equals(peer)) {
@@ -73,12 +74,16 @@ final class AssignmentRepair {
   }
 
   private void appendDigest(Medium medium, List<Message> beacon) {
-    if (table.getVersionSum() > 0
-        && (medium != Medium.RADIO
-            || ++beaconCount % RADIO_BEACON_PERIOD == 0
-            || context.getNowUs() < advertiseUntilUs)) {
+    if (table.getVersionSum() > 0 && (medium != Medium.RADIO || isRadioDigestDue())) {
       beacon.add(AssignmentDigest.create(table, false));
     }
+  }
+
+  private boolean isRadioDigestDue() {
+    beaconsSinceChange = table.getHashSum() == advertisedHashSum ? beaconsSinceChange + 1 : 0;
+    advertisedHashSum = table.getHashSum();
+    return beaconsSinceChange < BEACONS_AFTER_CHANGE
+        || beaconsSinceChange % RADIO_BEACON_PERIOD == 0;
   }
 
   private void onDigest(Neighbor sender, AssignmentDigest digest) {
@@ -90,7 +95,7 @@ final class AssignmentRepair {
       peerDigest = digest;
       if (!roundTimer.isPending()) {
         // The flood of the missing assignment may still be on its way.
-        roundTimer.scheduleAt(context.getNowUs() + MIN_ROUND_INTERVAL_US);
+        scheduleRound(MIN_ROUND_INTERVAL_US);
       }
     }
   }
@@ -111,13 +116,17 @@ final class AssignmentRepair {
       roundIntervalUs = MIN_ROUND_INTERVAL_US;
     }
     hashSumAtLastRound = table.getHashSum();
-    roundTimer.scheduleAt(
-        context.getNowUs() + roundIntervalUs / 2 + context.getRandom().nextLong(roundIntervalUs));
+    scheduleRound(roundIntervalUs);
+  }
+
+  /** Replies are broadcast, so of the neighbors that lack one assignment only the first asks. */
+  private void scheduleRound(long delayUs) {
+    long windowUs = CONTENTION_PER_NEIGHBOR_US * (1 + link.getNeighbors().size());
+    roundTimer.scheduleAt(context.getNowUs() + delayUs + context.getRandom().nextLong(windowUs));
   }
 
   /** The first bucket is random, so buckets in which only this node is ahead starve no others. */
   private void onSummary(Neighbor sender, BucketSummary summary) {
-    advertiseUntilUs = context.getNowUs() + ADVERTISE_US;
     int firstBucket = context.getRandom().nextInt(BucketSummary.BUCKET_COUNT);
     send(sender, BucketFetch.create(table, summary, firstBucket));
   }
@@ -132,7 +141,14 @@ final class AssignmentRepair {
             .collect(Collectors.toCollection(ArrayList::new));
     // The requester rejects those that it has replaced, and must not get the same ones each time.
     Collections.rotate(missing, context.getRandom().nextInt(missing.size() + 1));
-    AssignmentBatch.pack(missing, BATCHES_PER_ROUND).forEach(batch -> send(sender, batch));
+    for (AssignmentBatch batch : AssignmentBatch.pack(missing, BATCHES_PER_ROUND)) {
+      if (sender.getMedium() == Medium.RADIO) {
+        link.broadcast(
+            Medium.RADIO, TrafficClass.BULK, batch, context.getNowUs() + QUEUE_LIFETIME_US);
+      } else {
+        send(sender, batch);
+      }
+    }
   }
 
   private boolean takeReplyToken() {

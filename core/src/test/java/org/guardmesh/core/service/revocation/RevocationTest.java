@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.crypto.Member;
+import org.guardmesh.core.crypto.Roster;
 import org.guardmesh.core.crypto.VenueAuthority;
 import org.guardmesh.core.crypto.VenueUpdate;
 import org.guardmesh.core.platform.Datagram;
@@ -166,11 +168,7 @@ final class RevocationTest {
   @Test
   void bringsBackADeviceThatMissedSeveralKeyChangesAndALargeEnrollment() throws Exception {
     devices.get(5).crash();
-    authority.enroll(
-        IntStream.range(100, 700)
-            .mapToObj(
-                id -> new Member(id, "guard " + id, Role.GUARD, new Position(0, 0), List.of()))
-            .toList());
+    authority.enroll(createGuards(IntStream.range(100, 700)));
     revoke();
     authority.revoke(List.of(100, 300));
     publish();
@@ -337,6 +335,29 @@ final class RevocationTest {
   }
 
   @Test
+  void sendsALargeEnrollmentToARoomOfDevicesOnlyAFewTimes() throws Exception {
+    TestNetwork room = new TestNetwork(2);
+    List<TestDevice> guards = room.addGuards(30);
+    room.connectAll(guards, new Link(0.1, 300, 0));
+    List<AlertClient> nodes = AlertClient.bootAll(guards);
+    room.runForMs(3000);
+    List<TestNetwork.Transmission> transmissions = new ArrayList<>();
+    room.setObserver(transmissions::add);
+
+    room.getAuthority().enroll(createGuards(IntStream.range(100, 700)));
+    Roster roster = room.getAuthority().getRoster();
+    for (VenueUpdate update : roster.getUpdates()) {
+      nodes.get(0).getNode().getSecurity().submitUpdate(update.toByteArray());
+    }
+    room.runForMs(8000);
+
+    assertThat(nodes)
+        .allMatch(node -> getKeyring(node).getRoster().getVersion() == roster.getVersion());
+    assertThat(transmissions.stream().filter(sent -> sent.bytes().length > 1200).count())
+        .isLessThan(4L * roster.getVersion());
+  }
+
+  @Test
   void appliesNewNamesAndPermissionsInService() throws Exception {
     authority.enroll(
         List.of(new Member(6, "Ada", Role.GUARD, new Position(1, 2), List.of("west"))));
@@ -379,5 +400,11 @@ final class RevocationTest {
 
   private static Keyring getKeyring(AlertClient client) {
     return client.getNode().getSecurity().getKeyring();
+  }
+
+  private static List<Member> createGuards(IntStream ids) {
+    return ids.mapToObj(
+            id -> new Member(id, "guard " + id, Role.GUARD, new Position(0, 0), List.of()))
+        .toList();
   }
 }
