@@ -2,7 +2,7 @@ import { Emitter } from "#console/api/emitter.js";
 import { Roster } from "#console/api/roster.js";
 import { AlertLog } from "#console/alerts/alert-log.js";
 /** @import {Connection} from "#console/api/connection.js" */
-/** @import {Entry} from "#console/api/types.d.ts" */
+/** @import {Device, Entry} from "#console/api/types.d.ts" */
 
 export const GUARD = 1;
 export const SAME_ZONE_GUARD = 2;
@@ -33,7 +33,13 @@ export function createLog() {
       { id: SAME_ZONE_GUARD, name: "b", role: "guard", post, talkgroups: ["all", "north"] },
       { id: OTHER_ZONE_GUARD, name: "c", role: "guard", post, talkgroups: ["south"] },
       { id: SCREEN, name: "d", role: "screen", post, talkgroups: [] },
-    ],
+    ].map(
+      (device) =>
+        /** @type {Device} */ ({
+          ...device,
+          zone: device.talkgroups.find((name) => name !== "all") ?? "all",
+        }),
+    ),
     talkgroups: [],
   });
   const { connection, calls } = createConnection();

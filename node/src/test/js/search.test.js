@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { createMatcher, createSearchText } from "#console/wall/search.js";
+import { createMatcher, createSearchText } from "#console/ui/search.js";
 
 /** @type {[query: string, fields: string[], expected: boolean][]} */
 const CASES = [

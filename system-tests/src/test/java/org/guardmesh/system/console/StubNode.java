@@ -66,7 +66,13 @@ final class StubNode implements AutoCloseable {
               "post",
               post,
               "talkgroups",
-              talkgroups));
+              talkgroups,
+              "zone",
+              talkgroups.isEmpty() ? "all" : talkgroups.get(0),
+              "device_name",
+              fields[1],
+              "staff_id",
+              ""));
     }
     status = new LinkedHashMap<>(devices.get(deviceId));
     status.putAll(

@@ -10,6 +10,19 @@ const DEVICE_LIST_PREFIX = "@";
 const EMERGENCY_CHANNEL_PREFIX = "emergency-";
 
 /**
+ * Returns the talkgroup that only the device `id` hears.
+ * @param {number} id
+ */
+export function getCallChannel(id) {
+  return `call-${id}`;
+}
+
+/** @param {string} talkgroup */
+export function isCallChannel(talkgroup) {
+  return /^call-[1-9]\d*$/.test(talkgroup);
+}
+
+/**
  * Returns the talkgroup that joins the device `id` to command while it has an open emergency.
  * @param {number} id
  */
@@ -52,13 +65,34 @@ export class Roster extends Emitter {
   guards = [];
   /** @type {Talkgroup[]} */
   talkgroups = [];
+  /** Whether the venue has a staff list, so that guards sign in. */
+  hasStaff = false;
 
-  /** @param {{devices: Device[], talkgroups: Talkgroup[]}} result of `get_roster` */
-  update({ devices, talkgroups }) {
+  /** @param {{devices: Device[], talkgroups: Talkgroup[], staff_count?: number}} result of `get_roster` */
+  update({ devices, talkgroups, staff_count }) {
+    this.hasStaff = Boolean(staff_count);
     this.#devices = new Map(devices.map((device) => [device.id, device]));
     this.guards = devices.filter(({ role }) => role === "guard");
     this.talkgroups = talkgroups.toSorted((a, b) => compareNames(a.name, b.name));
     this.emit("change");
+  }
+
+  listDevices() {
+    return [...this.#devices.values()];
+  }
+
+  /** Returns the names of all talkgroups but the private ones that this device is not in. */
+  listAudibleTalkgroups() {
+    return this.talkgroups
+      .filter((group) => group.may_listen || !group.private)
+      .map(({ name }) => name);
+  }
+
+  /** Returns the names of the talkgroups that a guard can be moved to. */
+  listZones() {
+    return this.talkgroups
+      .filter((group) => !group.private && group.name !== EVERYONE)
+      .map(({ name }) => name);
   }
 
   /** @param {number} id */
@@ -71,12 +105,9 @@ export class Roster extends Emitter {
     return this.#devices.get(id)?.name ?? `Device ${id}`;
   }
 
-  /**
-   * Returns a device's zone: its first talkgroup other than {@link EVERYONE}.
-   * @param {number} id
-   */
+  /** @param {number} id */
   getZone(id) {
-    return this.getTalkgroups(id).find((name) => name !== EVERYONE) ?? EVERYONE;
+    return this.#devices.get(id)?.zone ?? EVERYONE;
   }
 
   /** @param {number} id */
@@ -96,7 +127,7 @@ export class Roster extends Emitter {
    * @param {string} subject
    */
   getRecipients(subject) {
-    return this.guards.filter(({ id }) => this.isAddressed(subject, id));
+    return this.guards.filter(({ id, suspended }) => !suspended && this.isAddressed(subject, id));
   }
 
   /**

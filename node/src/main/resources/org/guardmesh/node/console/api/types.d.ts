@@ -16,11 +16,17 @@ export interface Device {
   role: "guard" | "screen" | "relay";
   post: Point;
   talkgroups: string[];
+  zone: string;
+  device_name: string;
+  staff_id: string;
+  suspended: boolean;
 }
 
 export interface Talkgroup {
   name: string;
   may_talk: boolean;
+  may_listen: boolean;
+  private: boolean;
 }
 
 export interface Status extends Device {
@@ -30,6 +36,7 @@ export interface Status extends Device {
   alerts_current: boolean;
   disk_error: string | null;
   revoked: boolean;
+  awaiting_key: boolean;
   position: ReportedPosition | null;
 }
 

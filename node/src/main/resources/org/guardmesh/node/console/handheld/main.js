@@ -1,10 +1,13 @@
 // The handheld page.
 import { EvidenceState } from "../evidence/evidence-state.js";
 import { createFootageStatus } from "../evidence/footage-status.js";
+import { PrivateCall } from "../ui/private-call.js";
 import { startPage } from "../ui/session.js";
 import { createUnsentList } from "../ui/unsent-list.js";
 import { createAlertList, createNearbyList } from "./alert-list.js";
+import { createCallPicker } from "./call-picker.js";
 import { createEmergencyPanel } from "./emergency-panel.js";
+import { createHolderPanel } from "./holder-panel.js";
 import { LivePanel } from "./live-panel.js";
 import { createOrderList } from "./order-list.js";
 import { OrderStates } from "./order-states.js";
@@ -15,6 +18,7 @@ import { Viewer } from "./viewer.js";
 const RENDER_INTERVAL_MS = 100;
 
 await startPage(RENDER_INTERVAL_MS, (session) => {
+  const call = new PrivateCall(session);
   const viewer = new Viewer(session);
   const livePanel = new LivePanel(session);
   const orderStates = new OrderStates(session);
@@ -27,6 +31,9 @@ await startPage(RENDER_INTERVAL_MS, (session) => {
     createUnsentList(session, ({ draft }) => draft.kind === "alert" && !draft.emergency),
     createAlertList(session, viewer, orderStates),
     createFootageStatus(new EvidenceState(session)),
-    createTalkPanel(session),
+    createTalkPanel(session, call),
+    createHolderPanel(session),
+    createCallPicker(session, call),
+    () => call.render(),
   ];
 });

@@ -8,6 +8,7 @@ import {
   renderTalkButton,
 } from "../ui/talk-button.js";
 import { getNearbyEmergencies } from "./proximity.js";
+/** @import {PrivateCall} from "../ui/private-call.js" */
 /** @import {Session} from "../ui/session.js" */
 
 /** A mix of more open microphones than this is unintelligible on a handheld. */
@@ -18,9 +19,10 @@ const MAX_NEARBY_CHANNELS = 3;
  * one, and the channels of their own and the newest nearby emergencies. An own emergency selects
  * its channel until it is closed.
  * @param {Session} session
+ * @param {PrivateCall} call
  * @returns {() => void} the render function
  */
-export function createTalkPanel(session) {
+export function createTalkPanel(session, call) {
   const { roster, device, log, transmitter, voicePlayer } = session;
   const select = getElement("talkgroup", HTMLSelectElement);
   const button = getElement("talk");
@@ -30,7 +32,10 @@ export function createTalkPanel(session) {
     talkgroup: select.value,
     emergency: select.value === getEmergencyChannel(device.id),
   }));
-  select.onchange = render;
+  select.onchange = () => {
+    if (select.value !== call.talkgroup) call.setPeer(undefined);
+    render();
+  };
   transmitter.on("change", render);
   voicePlayer.on("change", render);
   return render;
@@ -39,9 +44,10 @@ export function createTalkPanel(session) {
     const hasEmergency = log.getOpenEmergencies().some(({ sender }) => sender === device.id);
     const ownChannels = hasEmergency ? [getEmergencyChannel(device.id)] : [];
     const own = [...ownChannels, ...roster.getTalkgroups(device.id)];
-    const names = new Set([...own, ...roster.talkgroups.map(({ name }) => name)]);
+    const names = new Set([...own, ...roster.listAudibleTalkgroups()]);
+    if (call.talkgroup) names.add(call.talkgroup);
     const previousDefault = defaultTalkgroup;
-    defaultTalkgroup = ownChannels.at(0) ?? roster.getZone(device.id);
+    defaultTalkgroup = ownChannels.at(0) ?? call.talkgroup ?? roster.getZone(device.id);
     setOptions(select, [...names.add(defaultTalkgroup)], defaultTalkgroup, describeTalkgroup);
     if (defaultTalkgroup !== previousDefault) select.value = defaultTalkgroup;
     const nearbyChannels = getNearbyEmergencies(session)

@@ -1,4 +1,5 @@
 import { Emitter } from "../api/emitter.js";
+import { isCallChannel } from "../api/roster.js";
 import { OPUS } from "./opus.js";
 import { PlayoutSchedule } from "./playout-schedule.js";
 /** @import {Connection} from "../api/connection.js" */
@@ -57,18 +58,24 @@ export class VoicePlayer extends Emitter {
   }
 
   /**
-   * Replaces the talkgroups that this page hears.
+   * Replaces the talkgroups that this page hears. It always hears calls to its own device.
    * @param {string[]} names
    */
   setTalkgroups(names) {
-    const talkgroups = [...new Set(names)].filter((name) => name !== "").sort();
+    const talkgroups = [...new Set(names)]
+      .filter((name) => name !== "" && !isCallChannel(name))
+      .sort();
     if (talkgroups.join("\n") === this.#talkgroups?.join("\n")) return;
     this.#talkgroups = talkgroups;
     this.#sendTalkgroups();
   }
 
   #sendTalkgroups() {
-    if (this.#talkgroups) this.#connection.send("set_talkgroups", { talkgroups: this.#talkgroups });
+    if (!this.#talkgroups) return;
+    // A refusal means that the roster has just changed, and the page then selects again.
+    this.#connection
+      .call("set_talkgroups", { talkgroups: this.#talkgroups })
+      .catch(() => (this.#talkgroups = undefined));
   }
 
   /** @param {Events["voice"]} frame */

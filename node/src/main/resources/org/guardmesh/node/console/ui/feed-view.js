@@ -11,6 +11,7 @@ const BLANK_LABELS = {
   not_publishing: "No picture: the camera is off",
   unreachable: "No picture: the camera is out of contact",
   no_airtime: "No picture: the radio is overloaded. Retrying",
+  no_key: "No picture: waiting for the camera's key",
   forbidden: "No picture: this device may not watch it",
   waiting_for_keyframe: "No picture: waiting for a keyframe",
   slow_client: "No picture: this page is too slow",

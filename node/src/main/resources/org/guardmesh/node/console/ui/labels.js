@@ -1,5 +1,5 @@
 // The wording that both pages share.
-import { EVERYONE, isEmergencyChannel, parseDeviceList } from "../api/roster.js";
+import { EVERYONE, isCallChannel, isEmergencyChannel, parseDeviceList } from "../api/roster.js";
 /** @import {Roster} from "../api/roster.js" */
 /** @import {Entry, ReportedPosition} from "../api/types.d.ts" */
 
@@ -58,6 +58,7 @@ export function describeAudience(roster, subject) {
 
 /** @param {string} talkgroup */
 export function describeTalkgroup(talkgroup) {
+  if (isCallChannel(talkgroup)) return "private call";
   return isEmergencyChannel(talkgroup) ? "emergency" : talkgroup;
 }
 

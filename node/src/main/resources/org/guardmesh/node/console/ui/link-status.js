@@ -26,6 +26,8 @@ function describeLink({ connection, contacts }) {
   const { status } = connection;
   if (!status) return ["down", describeDisconnection(connection)];
   if (status.revoked) return ["down", "This device is revoked. Nothing is sent or received."];
+  if (status.awaiting_key)
+    return ["down", "Out of contact. Move near another guard to get the current key."];
   const isScreen = status.role === "screen";
   if (isScreen && !contacts.byId) return ["warning", "Connecting…"];
   if (contacts.isIsolated) {

@@ -6,6 +6,7 @@ import { Cues } from "../media/cues.js";
 import { OPUS } from "../media/opus.js";
 import { Transmitter } from "../media/transmitter.js";
 import { VoicePlayer } from "../media/voice-player.js";
+import { reportBattery } from "./battery.js";
 import { getElement, throttleRender } from "./dom.js";
 import { installInputGuard } from "./input-guard.js";
 import { createLinkStatus } from "./link-status.js";
@@ -43,6 +44,7 @@ export async function startPage(renderIntervalMs, buildPage) {
   render();
   getElement("startup").hidden = true;
   installInputGuard();
+  reportBattery(connection).catch((error) => console.info("No battery level:", error.message));
   holdWakeLock();
   document.addEventListener("visibilitychange", holdWakeLock);
   cachePageFiles().catch((error) => console.info("Cannot cache the page:", error.message));

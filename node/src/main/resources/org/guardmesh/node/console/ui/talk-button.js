@@ -10,6 +10,7 @@ const REFUSAL_LABELS = {
   preempted: "Preempted by an emergency",
   time_limit: "Time limit: release and hold again",
   forbidden: "Not allowed on this talkgroup",
+  unknown_talkgroup: "This talkgroup no longer exists",
   no_microphone: "Microphone unavailable",
   no_airtime: "Not heard: the radio is overloaded",
   isolated: "Not heard: nobody is in range",

@@ -3,7 +3,7 @@ import { ListView } from "../ui/list-view.js";
 import { RowLimit } from "../ui/row-limit.js";
 import { renderAlert } from "./alert-row.js";
 import { submitResponses } from "./operator.js";
-import { createMatcher, createSearchText } from "./search.js";
+import { createMatcher, createSearchText } from "../ui/search.js";
 /** @import {Entry} from "../api/types.d.ts" */
 /** @import {Session} from "../ui/session.js" */
 /** @import {WallState} from "./wall-state.js" */

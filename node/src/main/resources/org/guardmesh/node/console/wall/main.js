@@ -5,10 +5,12 @@ import { PhotoView } from "../evidence/photo-view.js";
 import { createRecorderStatus } from "../evidence/recorder-status.js";
 import { getElement, setText } from "../ui/dom.js";
 import { formatTime } from "../ui/labels.js";
+import { PrivateCall } from "../ui/private-call.js";
 import { startPage } from "../ui/session.js";
 import { createUnsentList } from "../ui/unsent-list.js";
 import { createAlertDetail } from "./alert-detail.js";
 import { createEscalation } from "./escalation.js";
+import { GuardDialog } from "./guard-dialog.js";
 import { createIncidentPanel } from "./incident-panel.js";
 import { VenueMap } from "./map/venue-map.js";
 import { bindOperatorName } from "./operator.js";
@@ -25,6 +27,8 @@ const RENDER_INTERVAL_MS = 200;
 await startPage(RENDER_INTERVAL_MS, (session) => {
   const state = new WallState(session);
   const tiles = new TileSelection(state);
+  const call = new PrivateCall(session);
+  const guardDialog = new GuardDialog(session, call);
   const orderForm = new OrderForm(session);
   const map = new VenueMap(session, state);
   const evidence = new EvidenceState(session);
@@ -42,8 +46,10 @@ await startPage(RENDER_INTERVAL_MS, (session) => {
     createUnsentList(session),
     () => orderForm.render(),
     createOrderPanel(session),
-    createRadioPanel(session, state),
-    createRollCall(session, state, orderForm),
+    createRadioPanel(session, state, call),
+    createRollCall(session, state, orderForm, guardDialog),
+    () => guardDialog.render(),
+    () => call.render(),
     () => map.render(),
     () => setText(getElement("clock"), formatTime(Date.now())),
   ];

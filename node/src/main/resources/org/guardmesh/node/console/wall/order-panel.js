@@ -4,7 +4,7 @@ import { describeAudience, describeTime } from "../ui/labels.js";
 import { ListView } from "../ui/list-view.js";
 import { bindEnlargement, enlargeElement } from "./enlargement.js";
 import { submitResponses } from "./operator.js";
-import { createMatcher, createSearchText } from "./search.js";
+import { createMatcher, createSearchText } from "../ui/search.js";
 /** @import {Entry, GuardIdentity} from "../api/types.d.ts" */
 /** @import {Session} from "../ui/session.js" */
 

@@ -9,6 +9,7 @@ import {
   setState,
   setText,
 } from "../ui/dom.js";
+import { describeTalkgroup } from "../ui/labels.js";
 import { ListView } from "../ui/list-view.js";
 import {
   bindTalkButton,
@@ -17,6 +18,7 @@ import {
   renderTalkButton,
 } from "../ui/talk-button.js";
 import { getSenders } from "./tile-selection.js";
+/** @import {PrivateCall} from "../ui/private-call.js" */
 /** @import {Session} from "../ui/session.js" */
 /** @import {WallState} from "./wall-state.js" */
 
@@ -28,9 +30,10 @@ const MAX_EMERGENCY_CHANNELS = 16;
  * of the newest ones are always heard.
  * @param {Session} session
  * @param {WallState} state
+ * @param {PrivateCall} call
  * @returns {() => void} the render function
  */
-export function createRadioPanel(session, state) {
+export function createRadioPanel(session, state, call) {
   const { roster, device, log, transmitter, voicePlayer } = session;
   const select = getElement("talkgroup", HTMLSelectElement);
   const [talkButton, callButton] = [getElement("talk"), getElement("emergency-call")];
@@ -56,7 +59,10 @@ export function createRadioPanel(session, state) {
   bindTalkCues(session);
   bindTalkButton(session, talkButton, () => ({ talkgroup: select.value, emergency: false }));
   bindTalkButton(session, callButton, () => ({ talkgroup: EVERYONE, emergency: true }));
-  select.onchange = render;
+  select.onchange = () => {
+    if (select.value !== call.talkgroup) call.setPeer(undefined);
+    render();
+  };
   transmitter.on("change", render);
   voicePlayer.on("change", render);
   // An open microphone starts with its alert, and does not wait for a render.
@@ -68,7 +74,7 @@ export function createRadioPanel(session, state) {
   }
 
   function getNames() {
-    return [...new Set([EVERYONE, ...roster.talkgroups.map(({ name }) => name)])];
+    return [...new Set([EVERYONE, ...roster.listAudibleTalkgroups()])];
   }
 
   /** @param {string} name */
@@ -96,7 +102,9 @@ export function createRadioPanel(session, state) {
   }
 
   function render() {
-    setOptions(select, getNames(), roster.getZone(device.id));
+    const names = call.talkgroup ? [call.talkgroup, ...getNames()] : getNames();
+    setOptions(select, names, roster.getZone(device.id), describeTalkgroup);
+    if (call.talkgroup) select.value = call.talkgroup;
     updateListening();
     list.render(getNames());
     const talkers = describeTalkers(session);

@@ -11,9 +11,10 @@ import {
   HEALTH_STATES,
   isReachable,
 } from "./guard-health.js";
-import { createMatcher, createSearchText } from "./search.js";
+import { createMatcher, createSearchText } from "../ui/search.js";
 /** @import {Device} from "../api/types.d.ts" */
 /** @import {Session} from "../ui/session.js" */
+/** @import {GuardDialog} from "./guard-dialog.js" */
 /** @import {OrderForm} from "./order-form.js" */
 /** @import {WallState} from "./wall-state.js" */
 
@@ -22,16 +23,20 @@ import { createMatcher, createSearchText } from "./search.js";
  * @param {Session} session
  * @param {WallState} state
  * @param {OrderForm} orderForm
+ * @param {GuardDialog} guardDialog
  * @returns {() => void} the render function
  */
-export function createRollCall({ roster, contacts, requestRender }, state, orderForm) {
+export function createRollCall({ roster, contacts, requestRender }, state, orderForm, guardDialog) {
   const search = getElement("guard-search", HTMLInputElement);
   const rowLimit = new RowLimit("more-guards", requestRender);
   /** @type {ListView<Device>} */
   const list = new ListView("roll-call", {
     getKey: ({ id }) => id,
     updateRow,
-    actions: { order: ({ id }) => orderForm.addressDevices([id]) },
+    actions: {
+      order: ({ id }) => orderForm.addressDevices([id]),
+      manage: ({ id }) => guardDialog.showGuard(id),
+    },
   });
   bindEnlargement(getElement("roll-panel"), getElement("enlarge-roll-call"));
   search.oninput = requestRender;
@@ -39,14 +44,21 @@ export function createRollCall({ roster, contacts, requestRender }, state, order
   return () => {
     const matcher = createMatcher(search.value);
     const guards = roster.guards.filter(
-      ({ id, name }) =>
+      ({ id, name, device_name }) =>
         !matcher ||
         matcher(
-          createSearchText(name, roster.getZone(id), `version ${getContact(id)?.version ?? ""}`),
+          createSearchText(
+            name,
+            device_name,
+            roster.getZone(id),
+            `version ${getContact(id)?.version ?? ""}`,
+          ),
         ),
     );
     state.searchedGuards = matcher ? guards : [];
-    const reachableCount = roster.guards.filter(({ id }) => isReachable(getContact(id))).length;
+    const reachableCount = roster.guards.filter(
+      ({ id, suspended }) => !suspended && isReachable(getContact(id)),
+    ).length;
     setText(
       getElement("roll-summary"),
       contacts.byId ? `${reachableCount} of ${roster.guards.length} in contact` : "unknown",
@@ -75,7 +87,7 @@ export function createRollCall({ roster, contacts, requestRender }, state, order
    * @param {HTMLElement} row
    * @param {Device} guard
    */
-  function updateRow(row, { id, name }) {
+  function updateRow(row, { id, name, suspended }) {
     const contact = getContact(id);
     const batteryPercent = contact?.battery_percent ?? undefined;
     row.dataset.guard = String(id);
@@ -84,7 +96,7 @@ export function createRollCall({ roster, contacts, requestRender }, state, order
     getSlot(row, "disk").classList.toggle("warning", hasDiskFault(contact));
     fillSlots(row, {
       name: `${name} · ${roster.getZone(id)}`,
-      contact: describeContact(contact),
+      contact: (suspended ? "suspended, " : "") + describeContact(contact),
       position: describeLocation(contact),
       battery: `battery ${batteryPercent === undefined ? "unknown" : `${batteryPercent}%`}`,
       disk: `disk ${contact?.disk ?? "unknown"}`,

@@ -1,0 +1,42 @@
+import { getElement, setNotice, setText, setVisible } from "../ui/dom.js";
+import { bindHold } from "../ui/hold-button.js";
+
+/** @import {Session} from "../ui/session.js" */
+
+/** @type {Record<string, string>} */
+const REFUSAL_LABELS = {
+  unknown_code: "Code not recognized. Check it, or ask for today's staff list to be published.",
+  rate_limit: "Too many attempts. Wait 10 seconds.",
+  disconnected: "Node not running.",
+};
+
+/**
+ * Signs a guard in and out, and locks the page of a suspended device. Everything else works without
+ * a sign-in, so an emergency never waits for one.
+ * @param {Session} session
+ * @returns {() => void} the render function
+ */
+export function createHolderPanel({ connection, roster, device }) {
+  const form = getElement("sign-in");
+  const code = getElement("sign-in-code", HTMLInputElement);
+
+  form.onsubmit = (event) => {
+    event.preventDefault();
+    setNotice("sign-in-error", "");
+    connection
+      .call("sign_in", { code: code.value })
+      .catch(({ reason, message }) =>
+        setNotice("sign-in-error", REFUSAL_LABELS[reason] ?? message),
+      );
+    code.value = "";
+  };
+  bindHold(getElement("sign-out"), () => connection.send("sign_out"));
+
+  return () => {
+    const own = roster.findDevice(device.id);
+    setVisible(form, roster.hasStaff && !own?.staff_id);
+    setVisible(getElement("holder"), Boolean(own?.staff_id));
+    setText(getElement("holder-name"), `${own?.name} · ${own?.zone} · ${own?.device_name}`);
+    setVisible(getElement("suspended"), Boolean(own?.suspended));
+  };
+}
