@@ -18,6 +18,13 @@
     </dependency>
     <dependency>
       <groupId>org.guardmesh</groupId>
+      <artifactId>guardmesh-core</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.guardmesh</groupId>
       <artifactId>guardmesh-node</artifactId>
       <type>test-jar</type>
       <scope>test</scope>

@@ -13,6 +13,7 @@ import org.guardmesh.core.crypto.Person;
 import org.guardmesh.core.crypto.SignInKey;
 import org.guardmesh.core.crypto.VenueAuthority;
 import org.guardmesh.core.crypto.VenueAuthority.StaffMember;
+import org.guardmesh.node.input.CsvCells;
 import org.guardmesh.node.input.CsvTable;
 import org.guardmesh.node.input.InputException;
 
@@ -83,15 +84,14 @@ public final class StaffFile {
     for (Row row : rows) {
       Person person = row.person();
       text.append(
-          String.join(",", quoteCell(person.staffId()), quoteCell(person.name()), row.code()));
+          String.join(
+              ",",
+              CsvCells.formatCell(person.staffId()),
+              CsvCells.formatCell(person.name()),
+              row.code()));
       text.append('\n');
     }
     SecretFiles.replace(file, text.toString().getBytes(StandardCharsets.UTF_8), false);
-  }
-
-  /** The apostrophe stops a spreadsheet from evaluating the text as a formula. */
-  private static String quoteCell(String text) {
-    return '"' + text.replaceFirst("^[=+@-]", "'$0").replace("\"", "\"\"") + '"';
   }
 
   /** Errors never quote a code, which is a secret. */

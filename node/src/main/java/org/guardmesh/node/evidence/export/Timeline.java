@@ -12,10 +12,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.guardmesh.core.crypto.Identity;
+import org.guardmesh.node.input.CsvCells;
 import org.jspecify.annotations.Nullable;
 
 /** An export's list of media files, alerts and gaps, and the names of its files. */
@@ -30,10 +30,6 @@ final class Timeline {
       DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSS'Z'").withZone(ZoneOffset.UTC);
   private static final DateTimeFormatter FILE_TIME =
       DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'").withZone(ZoneOffset.UTC);
-
-  /** Where a formula can start: a spreadsheet may also split cells at semicolons and tabs. */
-  private static final Pattern FORMULA_START =
-      Pattern.compile("(^|[;\\t\\r\\n])(?=[\\s\"]*+[=+\\-@＝＋－＠])");
 
   private final List<Row> rows = new ArrayList<>();
   private int fileCount;
@@ -109,7 +105,7 @@ final class Timeline {
                     holder.staffId(),
                     holder.zone(),
                     row.position)
-                .map(Timeline::formatCell)
+                .map(CsvCells::formatCell)
                 .collect(Collectors.joining(",", "", "\r\n")));
       }
     }
@@ -117,9 +113,5 @@ final class Timeline {
 
   static String formatTime(long wallTimeMs) {
     return CELL_TIME.format(Instant.ofEpochMilli(wallTimeMs));
-  }
-
-  private static String formatCell(String text) {
-    return '"' + FORMULA_START.matcher(text).replaceAll("$1'").replace("\"", "\"\"") + '"';
   }
 }
