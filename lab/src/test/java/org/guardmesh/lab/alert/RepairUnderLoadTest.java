@@ -35,6 +35,27 @@ final class RepairUnderLoadTest {
   }
 
   @Test
+  void savesAndDeliversARollCallInOneRoomWithFewerRequestsThanSenders() {
+    TestRun run =
+        new TestVenue()
+            .addGuardGrid(15, 15, 1)
+            .addScreen(0, -2)
+            .simulate(
+                """
+                warmup_s: 10
+                duration_s: 7
+                events:
+                  - {at_s: 0.5, action: talk, devices: 1, talkgroup: all, duration_s: 5}
+                  - {at_s: 1, action: alert, devices: 1-225, text: Present, spread_s: 0.5}
+                require: {voice_share: {min: 0.9}}
+                """);
+
+    run.assertPassed();
+    assertThat(run.getEvents(HistoryEvent.AlertShow.class)).hasSize(225 * 226);
+    assertThat(run.getCounter("alert_witness_rounds")).isLessThan(225);
+  }
+
+  @Test
   void deliversABurstToAJammedCrowdThatAlsoCarriesMedia() {
     TestRun run =
         new TestVenue()

@@ -116,13 +116,15 @@ class SocketApiTest {
         "the alert is shown",
         () -> client.call("read_alerts").findValuesAsText("id").equals(List.of(id)));
 
+    assertThat(client.call("read_alerts").findValuesAsText("durable")).containsExactly("false");
     URI health = URI.create("http://127.0.0.1:" + nodes.getPort(2) + "/health");
     assertThat(((HttpURLConnection) health.toURL().openConnection()).getResponseCode())
         .isEqualTo(503);
 
     Files.move(detachedStore, store);
     Waits.waitUntil(
-        "the alert is durable", () -> client.call("get_status").at("/result/disk_error").isNull());
+        "the alert is durable",
+        () -> client.call("read_alerts").at("/result/alerts/0/durable").asBoolean());
     assertThat(client.call("get_status").at("/result/disk_error").isNull()).isTrue();
   }
 

@@ -19,6 +19,14 @@ final class AlertLink {
   /** With no more neighbors than this, requests seldom collide with each other. */
   private static final int SPARSE_NEIGHBOR_COUNT = 6;
 
+  /**
+   * With more neighbors than this, simultaneous senders collide before any of them sees a storm.
+   */
+  private static final int DENSE_NEIGHBOR_COUNT = 100;
+
+  /** The highest access class has only four backoff slots, which is too few for more contenders. */
+  private static final int MAX_PROMOTED_NEIGHBOR_COUNT = 11;
+
   private final NodeContext context;
   private final LinkLayer link;
   private final RepairContention contention;
@@ -56,6 +64,10 @@ final class AlertLink {
     return link.getLoadMonitor().isSaturated();
   }
 
+  boolean isDense() {
+    return getRadioNeighborCount() > DENSE_NEIGHBOR_COUNT;
+  }
+
   boolean isCrowded() {
     return link.isCrowded();
   }
@@ -82,12 +94,12 @@ final class AlertLink {
         && link.getLoadMonitor().isCrowded(neighbor.getNeighborIds().length);
   }
 
-  /**
-   * Returns the class to use for {@code trafficClass}, so that alerts are the last to starve. The
-   * highest access class has only four backoff slots, which is too few for a crowd.
-   */
+  /** Returns the class to use for {@code trafficClass}, so that alerts are the last to starve. */
   TrafficClass promote(TrafficClass trafficClass) {
-    return trafficClass == TrafficClass.ALERT && isSaturated() && !link.isCrowded()
+
+    return trafficClass == TrafficClass.ALERT
+            && isSaturated()
+            && getRadioNeighborCount() <= MAX_PROMOTED_NEIGHBOR_COUNT
         ? TrafficClass.SIGNAL
         : trafficClass;
   }

@@ -35,6 +35,9 @@ final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.BeaconSource
 
   private static final long SLOW_BEACON_US = 500_000;
 
+  /** Limits a whole neighborhood to 100 separate digests a second. */
+  private static final long DIGEST_SPACING_US = 10_000;
+
   /** A neighbor that lacks more records than this is told which of them to fetch out of order. */
   private static final int BACKLOG_COUNT = 100;
 
@@ -76,6 +79,11 @@ final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.BeaconSource
   /** Returns whether at least {@code count} records, at most 48, arrived in {@code periodUs}. */
   boolean hasAppended(int count, long periodUs) {
     return appendCount >= count && historyTimesUs[getSlot(count)] > context.getNowUs() - periodUs;
+  }
+
+  /** Returns whether records arrive so fast that senders should share their receipts. */
+  boolean isStorm() {
+    return hasAppended(StormReceipts.STORM_RECORD_COUNT, StormReceipts.PERIOD_US);
   }
 
   /** Notes that {@code neighbor} has {@code lagCount} fewer records than this node. */
@@ -152,7 +160,10 @@ final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.BeaconSource
   }
 
   private boolean isRadioDigestDue(long nowUs) {
-    return link.isSparse() || (nowUs - lastRadioDigestUs > SLOW_BEACON_US && !link.isCrowded());
+    return link.isSparse()
+        || (nowUs - lastRadioDigestUs
+                > Math.max(SLOW_BEACON_US, DIGEST_SPACING_US * link.getRadioNeighborCount())
+            && !link.isCrowded());
   }
 
   private void announce(Medium medium) {

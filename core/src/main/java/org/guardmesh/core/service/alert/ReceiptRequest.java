@@ -1,5 +1,7 @@
 package org.guardmesh.core.service.alert;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.guardmesh.core.wire.Message;
 import org.guardmesh.core.wire.MessageType;
 import org.guardmesh.core.wire.WireReader;
@@ -9,9 +11,11 @@ import org.guardmesh.core.wire.WireWriter;
  * Asks nearby devices for a {@link Receipt} of {@code head}.
  *
  * @param witnessCount how many devices along a random walk are to answer
+ * @param addresseeIds the neighbors that are to answer a broadcast request; empty in a unicast
  * @param records the record {@code head} if this is the first hop, in case the flood missed it
  */
-record ReceiptRequest(RecordId head, int witnessCount, ReturnPath path, Bundle records)
+record ReceiptRequest(
+    RecordId head, int witnessCount, ReturnPath path, List<Integer> addresseeIds, Bundle records)
     implements Message {
   static final MessageType<ReceiptRequest> TYPE = new MessageType<>(39, ReceiptRequest::decode);
 
@@ -27,6 +31,8 @@ record ReceiptRequest(RecordId head, int witnessCount, ReturnPath path, Bundle r
     head.encode(writer);
     writer.writeVarint(witnessCount);
     path.encode(writer);
+    writer.writeVarint(addresseeIds.size());
+    addresseeIds.forEach(writer::writeU16);
     records.encode(writer);
   }
 
@@ -35,6 +41,10 @@ record ReceiptRequest(RecordId head, int witnessCount, ReturnPath path, Bundle r
     int witnessCount = reader.readVarint(MAX_WITNESS_COUNT);
     ReturnPath path = ReturnPath.decode(reader);
 
-    return new ReceiptRequest(head, witnessCount, path, Bundle.decode(reader));
+    List<Integer> addresseeIds = new ArrayList<>(0);
+    for (int remaining = reader.readVarint(MAX_WITNESS_COUNT); remaining > 0; remaining--) {
+      addresseeIds.add(reader.readU16());
+    }
+    return new ReceiptRequest(head, witnessCount, path, addresseeIds, Bundle.decode(reader));
   }
 }

@@ -61,6 +61,8 @@ final class RepairClient {
   private final Medium medium;
   private final long timeoutUs;
   private final GapTable gaps;
+  private final RequestSlot fetchSlot;
+  private final RequestSlot summarySlot;
   private List<ChainId> requestedChains = List.of();
   private @Nullable Neighbor peer;
   private int round;
@@ -75,6 +77,7 @@ final class RepairClient {
   private long inventoryExpiryUs;
   private long nextFetchUs;
   private @Nullable Neighbor summaryPeer;
+  private @Nullable Digest summaryPeerDigest;
   private long nextSummaryUs;
   private long summaryIntervalUs = MIN_SUMMARY_INTERVAL_US;
 
@@ -90,6 +93,8 @@ final class RepairClient {
     this.chains = log.getChains();
     this.gaps = new GapTable(log, inbox, urgentAlerts);
     this.medium = medium;
+    this.fetchSlot = new RequestSlot(context);
+    this.summarySlot = new RequestSlot(context);
     this.counters = context.getCounters(AlertCounter.class);
     this.timer = context.createTimer(this::onTimer);
     this.summaryTimer = context.createTimer(this::sendSummary);
@@ -145,24 +150,17 @@ final class RepairClient {
     gaps.prioritize(sender);
   }
 
-  /** Notes that {@code source} holds missing records that it has not named. */
-  void reconcile(Neighbor source, long pushWaitUs) {
+  /**
+   * Notes that {@code source} holds missing records that it has not named.
+   *
+   * @param digest the digest that shows this, or null if a summary did
+   */
+  void reconcile(Neighbor source, @Nullable Digest digest, long pushWaitUs) {
     if (summaryPeer == null || source.getCost() < summaryPeer.getCost()) {
       summaryPeer = source;
+      summaryPeerDigest = digest;
       summaryTimer.scheduleNoLaterThan(
           Math.max(nextSummaryUs, context.getNowUs() + pushWaitUs + drawWaitUs(source)));
-    }
-  }
-
-  /** Shortens the waits that were drawn for a crowded channel, once the jamming has ended. */
-  void onChannelCleared() {
-    long dueUs = context.getNowUs() + drawBackoffUs();
-    nextFetchUs = Math.min(nextFetchUs, dueUs);
-    nextSummaryUs = Math.min(nextSummaryUs, dueUs);
-    gaps.getGaps().forEach(gap -> gap.dueUs = Math.min(gap.dueUs, dueUs));
-    schedule(dueUs);
-    if (summaryPeer != null) {
-      summaryTimer.scheduleNoLaterThan(dueUs);
     }
   }
 
@@ -192,7 +190,7 @@ final class RepairClient {
     peer = null;
     unansweredCount = 0;
     round = (round + 1) & 0xff;
-    nextFetchUs = nowUs + replyCount * PAUSE_PER_REPLY_US + drawBackoffUs();
+    nextFetchUs = nowUs + replyCount * PAUSE_PER_REPLY_US;
     timer.scheduleAt(nextFetchUs);
   }
 
@@ -203,17 +201,16 @@ final class RepairClient {
   private long drawWaitUs(Neighbor source) {
     boolean isPoor = source.getMedium() == Medium.RADIO && source.getCost() > POOR_LINK_COST;
     long waitUs = isContended() ? SATURATED_FLOOD_WAIT_US : FLOOD_WAIT_US;
+
     return waitUs
-        + drawBackoffUs()
         + link.getExtraLatencyUs(FLOOD_WAIT_HOPS)
         + context.getRandom().nextLong(waitUs)
         + (isPoor ? POOR_LINK_WAIT_US : 0)
         + (source.isVerified() ? 0 : UNVERIFIED_WAIT_US);
   }
 
-  private long drawBackoffUs() {
-    long backoffUs = medium == Medium.RADIO ? link.getContention().getBackoffUs() : 0;
-    return context.getRandom().nextLong(1 + backoffUs);
+  private long getBackoffUs() {
+    return medium == Medium.RADIO ? link.getContention().getBackoffUs() : 0;
   }
 
   private boolean isCrowdStorm() {
@@ -242,9 +239,6 @@ final class RepairClient {
   private void onTimer() {
     if (peer != null) {
       onTimeout();
-      nextFetchUs = context.getNowUs() + drawBackoffUs();
-      timer.scheduleAt(nextFetchUs);
-      return;
     }
     sendFetch();
   }
@@ -283,19 +277,26 @@ final class RepairClient {
     requestedChains = selection.advertisedChains;
     Neighbor source = selection.source;
     if (source == null) {
+      fetchSlot.cancel();
       unansweredCount = hasGaps() ? unansweredCount : 0;
       if (selection.nextDueUs != Long.MAX_VALUE) {
         schedule(selection.nextDueUs);
       }
-    } else {
-      transmitFetch(source, selection.ranges);
-      peer = source;
-      replyCount = 0;
-      hasProgress = false;
-      boolean isSmall = selection.recordCount <= RECORDS_PER_REPLY;
-      timer.scheduleAt(
-          nowUs + (isSmall ? Math.min(getTimeoutUs(), MAX_SMALL_TIMEOUT_US) : getTimeoutUs()));
+      return;
     }
+    long delayUs = fetchSlot.pollDelayUs(getBackoffUs());
+    if (delayUs > 0) {
+      nextFetchUs = nowUs + delayUs;
+      timer.scheduleAt(nextFetchUs);
+      return;
+    }
+    transmitFetch(source, selection.ranges);
+    peer = source;
+    replyCount = 0;
+    hasProgress = false;
+    boolean isSmall = selection.recordCount <= RECORDS_PER_REPLY;
+    timer.scheduleAt(
+        nowUs + (isSmall ? Math.min(getTimeoutUs(), MAX_SMALL_TIMEOUT_US) : getTimeoutUs()));
   }
 
   /** A lone requester in a crowd sends every second retry as a unicast, which the radio retries. */
@@ -313,17 +314,33 @@ final class RepairClient {
     }
   }
 
+  /**
+   * Returns whether records that arrived meanwhile may explain the digest that caused the summary.
+   */
+  private boolean isSummaryObsolete() {
+    return summaryPeerDigest != null
+        && (chains.getDigestCount() > summaryPeerDigest.count()
+            || chains.matches(summaryPeerDigest));
+  }
+
   /** Does nothing while the gaps that a recent inventory or a storm revealed are being fetched. */
   private void sendSummary() {
     Neighbor source = Objects.requireNonNull(summaryPeer);
-    summaryPeer = null;
     long nowUs = context.getNowUs();
-    if (hasGaps() && (nowUs < inventoryExpiryUs || isCrowdStorm())) {
+    if ((hasGaps() && (nowUs < inventoryExpiryUs || isCrowdStorm())) || isSummaryObsolete()) {
+      summaryPeer = null;
+      summarySlot.cancel();
       return;
     }
+    long delayUs = summarySlot.pollDelayUs(getBackoffUs());
+    if (delayUs > 0) {
+      summaryTimer.scheduleAt(nowUs + delayUs);
+      return;
+    }
+    summaryPeer = null;
     counters.increment(AlertCounter.ALERT_SUMMARIES);
     link.unicast(source, Summary.compute(chains));
-    nextSummaryUs = nowUs + summaryIntervalUs + drawBackoffUs();
+    nextSummaryUs = nowUs + summaryIntervalUs;
     summaryIntervalUs = Math.min(2 * summaryIntervalUs, MAX_SUMMARY_INTERVAL_US);
   }
 }

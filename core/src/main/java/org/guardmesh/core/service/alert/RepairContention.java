@@ -19,6 +19,9 @@ final class RepairContention {
   private static final double NOMINAL_UTILIZATION = 0.4;
   private static final long MAX_BACKOFF_US = 250_000;
 
+  /** Raises the limit in a large neighborhood, which it keeps to about 250 requests a second. */
+  private static final long MAX_BACKOFF_PER_NEIGHBOR_US = 8_000;
+
   /** From this backoff on, replies are broadcast, since other neighbors lack the same records. */
   private static final long SHARING_BACKOFF_US = 30_000;
 
@@ -31,37 +34,32 @@ final class RepairContention {
   private static final long MAX_CROWD_BACKOFF_US = 3_000_000;
   private static final double STORM_DISAGREEMENT = 0.5;
 
-  /** Well above saturation, so that noise in the estimate does not cancel the backoffs. */
-  private static final double CLEAR_SHARE = 0.5;
-
   private final LinkLayer link;
   private int previousHash;
   private double disagreement;
-  private boolean wasCrowded;
 
   RepairContention(LinkLayer link) {
     this.link = link;
   }
 
-  /** Returns whether a crowded channel has just cleared, so that earlier backoffs are too long. */
-  boolean onRadioDigest(Digest digest) {
+  void onRadioDigest(Digest digest) {
     boolean isCrowded = link.isCrowded();
     double gain = isCrowded ? CROWD_GAIN : GAIN;
     disagreement += gain * ((digest.hash() == previousHash ? 0 : 1) - disagreement);
     previousHash = digest.hash();
-    boolean hasCleared = wasCrowded && link.getLoadMonitor().getAvailableShare() > CLEAR_SHARE;
-    wasCrowded = isCrowded || (wasCrowded && !hasCleared);
-    return hasCleared;
   }
 
   /** Returns the length of the interval over which this node spreads its next radio request. */
   long getBackoffUs() {
-    double contenders = disagreement * disagreement * link.getNeighbors(Medium.RADIO).size();
+    int neighborCount = link.getNeighbors(Medium.RADIO).size();
+    double contenders = disagreement * disagreement * neighborCount;
     if (link.isCrowded()) {
       return Math.min(MAX_CROWD_BACKOFF_US, (long) (CROWD_SLOT_US * contenders));
     }
     double load = link.getLoadMonitor().getUtilization() / NOMINAL_UTILIZATION;
-    return Math.min(MAX_BACKOFF_US, (long) (SLOT_US * contenders * load * load));
+    return Math.min(
+        Math.max(MAX_BACKOFF_US, MAX_BACKOFF_PER_NEIGHBOR_US * neighborCount),
+        (long) (SLOT_US * contenders * load * load));
   }
 
   /**

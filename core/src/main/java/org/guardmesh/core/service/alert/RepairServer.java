@@ -5,9 +5,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.NodeContext;
+import org.jspecify.annotations.Nullable;
 
 /** Answers the neighbors' summaries and fetches. It keeps no state for a requester. */
 final class RepairServer {
@@ -20,13 +23,21 @@ final class RepairServer {
   /** About as many large records as a radio link carries in half a second. */
   private static final int MAX_URGENT_IDS = 4 * RecordId.MAX_LIST_SIZE;
 
+  /** A record that two neighbors request within this time is probably missing at more of them. */
+  private static final long SHARED_DEMAND_US = 100_000;
+
+  private final NodeContext context;
   private final AlertLink link;
   private final AlertLog log;
   private final ChainTable chains;
   private final UrgentAlerts urgentAlerts;
   private final BundlePacker packer;
+  private @Nullable RecordId lastRequestedId;
+  private int lastRequesterId;
+  private long lastRequestUs;
 
-  RepairServer(AlertLink link, AlertLog log, UrgentAlerts urgentAlerts) {
+  RepairServer(NodeContext context, AlertLink link, AlertLog log, UrgentAlerts urgentAlerts) {
+    this.context = context;
     this.link = link;
     this.log = log;
     this.chains = log.getChains();
@@ -90,15 +101,31 @@ final class RepairServer {
     do {
       bundles.add(packer.takeForRepair(records));
     } while (!records.isEmpty() && bundles.size() < fetch.window());
+    boolean isShared =
+        requester.getMedium() == Medium.RADIO
+            && (recordDemand(requester, fetch) || fetch.isShared());
     for (int index = 0; index < bundles.size(); index++) {
       FetchReply reply =
           new FetchReply(requester.getId(), fetch.round(), bundles.size(), bundles.get(index));
-      if (fetch.isShared() && requester.getMedium() == Medium.RADIO) {
+      if (isShared) {
         link.broadcast(Medium.RADIO, selectClass(requester, index), reply);
       } else {
         link.unicast(requester, selectClass(requester, index), reply);
       }
     }
+  }
+
+  /** Returns whether another neighbor has just requested the first record of {@code fetch}. */
+  private boolean recordDemand(Neighbor requester, Fetch fetch) {
+    RecordId id = fetch.ranges().isEmpty() ? null : fetch.ranges().get(0).first();
+    boolean isRepeated =
+        Objects.equals(id, lastRequestedId)
+            && requester.getId() != lastRequesterId
+            && context.getNowUs() - lastRequestUs < SHARED_DEMAND_US;
+    lastRequestedId = id;
+    lastRequesterId = requester.getId();
+    lastRequestUs = context.getNowUs();
+    return isRepeated;
   }
 
   /** On an uplink, video would otherwise take all of a choked cell's capacity. */

@@ -64,7 +64,7 @@ final class Replicator {
     this.announcer = new DigestAnnouncer(context, linkLayer, link, log, urgentAlerts);
     this.spreader = new RepairSpreader(context, link, flooder, new BundlePacker(log));
     this.uplinkPusher = new UplinkPusher(context, linkLayer.getUplinkPort(), link, log);
-    this.server = new RepairServer(link, log, urgentAlerts);
+    this.server = new RepairServer(context, link, log, urgentAlerts);
     this.responder = new CrowdResponder(context, link, server, log);
     log.addObserver(announcer);
     log.addObserver(uplinkPusher);
@@ -83,10 +83,6 @@ final class Replicator {
 
   void setDigestListener(BiConsumer<Neighbor, Digest> listener) {
     digestListener = listener;
-  }
-
-  Inbox getInbox() {
-    return inbox;
   }
 
   DigestAnnouncer getAnnouncer() {
@@ -122,7 +118,8 @@ final class Replicator {
     }
   }
 
-  private void onPush(Neighbor sender, Bundle bundle) {
+  /** Accepts records that a neighbor sent outside a flood and unasked. */
+  void onPush(Neighbor sender, Bundle bundle) {
     responder.onRecordsOverheard(bundle.records());
     List<AlertRecord> newRecords = inbox.accept(bundle.records(), sender);
     if (!newRecords.isEmpty()) {
@@ -154,9 +151,7 @@ final class Replicator {
     if (sender.getMedium() == Medium.UPLINK) {
       uplinkPusher.onDigest(sender, isEqual);
     } else if (sender.getMedium() == Medium.RADIO) {
-      if (link.getContention().onRadioDigest(digest)) {
-        getClient(sender).onChannelCleared();
-      }
+      link.getContention().onRadioDigest(digest);
     }
     if (isEqual) {
       hasMatched |= sender.isVerified();
@@ -199,7 +194,7 @@ final class Replicator {
         || (digest.count() == expectedCount && digest.hash() == expectedHash)) {
       return false;
     }
-    getClient(sender).reconcile(sender, pushWaitUs);
+    getClient(sender).reconcile(sender, digest, pushWaitUs);
     return true;
   }
 
@@ -215,7 +210,7 @@ final class Replicator {
   private void onSummary(Neighbor sender, Summary summary) {
     // In a storm, records in flight can keep the requester's total below this node's indefinitely.
     if (server.answerSummary(sender, summary)) {
-      getClient(sender).reconcile(sender, 0);
+      getClient(sender).reconcile(sender, null, 0);
     }
   }
 

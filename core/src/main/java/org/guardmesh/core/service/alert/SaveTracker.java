@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.guardmesh.core.crypto.Keyring;
-import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.NodeContext;
@@ -19,12 +18,6 @@ import org.guardmesh.core.service.alert.AlertApi.Status;
  * saved and delivered to command.
  */
 final class SaveTracker implements AlertLog.Observer {
-  /** Two must answer. The third hides one slow sync or lost request. */
-  private static final int WITNESS_COUNT = 3;
-
-  private static final long FIRST_WITNESS_RETRY_US = 40_000;
-  private static final long MAX_WITNESS_RETRY_US = 500_000;
-  private static final long CROWD_RETRY_SPREAD_US = 1_000_000;
 
   /** On a crowded channel routes fail and each query floods, so few records are a storm. */
   private static final int CROWD_STORM_RECORD_COUNT = 3;
@@ -48,7 +41,7 @@ final class SaveTracker implements AlertLog.Observer {
   /** The receipts for one chain. Each count is a prefix of it. */
   private static final class Progress {
     final Chain chain;
-    final Backoff witnessRetry = new Backoff(FIRST_WITNESS_RETRY_US, MAX_WITNESS_RETRY_US);
+    final Backoff witnessRetry = ReceiptRequester.createRetry();
     final Backoff queryRetry = new Backoff(FIRST_QUERY_RETRY_US, MAX_QUERY_RETRY_US);
     int bestWitness;
     int bestWitnessCount;
@@ -85,6 +78,7 @@ final class SaveTracker implements AlertLog.Observer {
   private final AlertApi.Listener listener;
   private final ChainTable chains;
   private final DigestAnnouncer announcer;
+  private final ReceiptRequester requester;
   private final Counters<AlertCounter> counters;
   private final Timer timer;
   private final Map<ChainId, Progress> progressByChain = new LinkedHashMap<>();
@@ -107,6 +101,7 @@ final class SaveTracker implements AlertLog.Observer {
     this.listener = listener;
     this.chains = log.getChains();
     this.announcer = announcer;
+    this.requester = new ReceiptRequester(context, link, peers, log, announcer);
     this.counters = context.getCounters(AlertCounter.class);
     this.timer = context.createTimer(this::onTimer);
   }
@@ -128,7 +123,7 @@ final class SaveTracker implements AlertLog.Observer {
     Progress progress = progressByChain.get(chain);
     if (progress != null) {
       long nowUs = context.getNowUs();
-      progress.witnessRetry.setDueUs(nowUs);
+      progress.witnessRetry.advanceTo(nowUs + requester.drawFirstDelayUs());
       if (progress.queryRetry.getAttemptCount() == 0 && progress.queryDeferralCount == 0) {
         progress.queryRetry.advanceTo(nowUs + QUERY_DELAY_US);
       } else {
@@ -254,7 +249,7 @@ final class SaveTracker implements AlertLog.Observer {
       if (chain.publishedCount <= Math.max(settledCount, chain.expiredCount)) {
         progress.witnessRetry.setDueUs(Timer.NEVER);
       } else if (progress.witnessRetry.getDueUs() <= nowUs) {
-        requestReceipts(progress);
+        requester.sendRequest(chain.getPublishedHead(), progress.witnessRetry);
       }
       if (chain.publishedCount <= Math.max(progress.deliveredCount, chain.expiredCount)) {
         progress.queryRetry.setDueUs(Timer.NEVER);
@@ -268,36 +263,13 @@ final class SaveTracker implements AlertLog.Observer {
     }
   }
 
-  /** Asks neighbors, and through them further devices if they are too few or did not answer. */
-  private void requestReceipts(Progress progress) {
-    int attempt = progress.witnessRetry.getAttemptCount();
-    List<Neighbor> witnesses = peers.selectWitnesses(WITNESS_COUNT, attempt, ReturnPath.EMPTY);
-    boolean isWalk = witnesses.size() < 2 || attempt >= 2;
-    RecordId head = progress.chain.getPublishedHead();
-    AlertRecord record = log.readRecord(head);
-    Bundle records = new Bundle(record == null ? List.of() : List.of(record));
-    int witnessCount = isWalk ? 2 + attempt % 2 : 1;
-    ReceiptRequest request = new ReceiptRequest(head, witnessCount, ReturnPath.EMPTY, records);
-    for (Neighbor witness : witnesses) {
-      link.unicast(witness, request);
-    }
-    counters.increment(AlertCounter.ALERT_WITNESS_ROUNDS);
-    progress.witnessRetry.onAttempt(context);
-    if (link.isSaturated() || link.getContention().isHigh()) {
-      long spreadUs = link.getContention().isCrowdStorm() ? CROWD_RETRY_SPREAD_US : 0;
-      progress.witnessRetry.setDueUs(
-          context.getNowUs() + MAX_WITNESS_RETRY_US + context.getRandom().nextLong(1 + spreadUs));
-    }
-  }
-
   private void sendDeliveryQuery(Progress progress, long nowUs) {
-    boolean isStorm =
-        announcer.hasAppended(StormReceipts.STORM_RECORD_COUNT, StormReceipts.PERIOD_US);
+
     boolean isContended =
         link.getContention().isHigh()
             || (link.isCrowded()
                 && announcer.hasAppended(CROWD_STORM_RECORD_COUNT, CROWD_STORM_PERIOD_US));
-    if ((isStorm && progress.queryDeferralCount == 0)
+    if ((announcer.isStorm() && progress.queryDeferralCount == 0)
         || (isContended && progress.queryDeferralCount < MAX_QUERY_DEFERRALS)) {
       progress.queryDeferralCount++;
       progress.queryRetry.setDueUs(

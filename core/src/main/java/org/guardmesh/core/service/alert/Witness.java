@@ -23,7 +23,7 @@ final class Witness implements AlertLog.Observer {
   /** Makes a walk's next hop random enough that repeated walks find every device in reach. */
   private static final int WALK_ATTEMPT = 3;
 
-  private record Waiting(RecordId head, Consumer<Receipt> reply, long deadlineUs) {}
+  private record Waiting(RecordId head, Runnable reply, long deadlineUs) {}
 
   private final NodeContext context;
 
@@ -32,7 +32,9 @@ final class Witness implements AlertLog.Observer {
   private final Keyring keyring;
   private final PeerSelector peers;
   private final ChainTable chains;
+  private final LogWriter writer;
   private final Replicator replicator;
+  private final SharedReceipts sharedReceipts;
   private final Consumer<Receipt> receiptHandler;
   private final Counters<AlertCounter> counters;
   private final Timer timer;
@@ -53,10 +55,19 @@ final class Witness implements AlertLog.Observer {
     this.keyring = keyring;
     this.peers = peers;
     this.chains = log.getChains();
+    this.writer = log.getWriter();
     this.replicator = replicator;
+    this.sharedReceipts = new SharedReceipts(context, link, keyring);
     this.receiptHandler = receiptHandler;
     this.counters = context.getCounters(AlertCounter.class);
     this.timer = context.createTimer(this::answerSynced);
+    log.addObserver(sharedReceipts);
+    link.registerRequest(
+        Receipt.TYPE,
+        (sender, receipt) -> {
+          sharedReceipts.onOtherReceipt(receipt);
+          receiptHandler.accept(receipt);
+        });
     link.registerRequest(ReceiptRequest.TYPE, this::onRequest);
     link.registerRequest(ReceiptReply.TYPE, (sender, reply) -> forward(reply));
     router.register(DeliveryQuery.TYPE, (origin, query, hopCount) -> onQuery(origin, query));
@@ -71,7 +82,14 @@ final class Witness implements AlertLog.Observer {
   }
 
   private void onRequest(Neighbor sender, ReceiptRequest request) {
-    replicator.getInbox().accept(request.records().records(), sender);
+    replicator.onPush(sender, request.records());
+    if (!request.addresseeIds().isEmpty()) {
+      if (request.addresseeIds().contains(context.getDeviceId())) {
+        replicator.request(request.head(), sender, false);
+        enqueue(request.head(), () -> sharedReceipts.broadcastReceipt(request.head()));
+      }
+      return;
+    }
     if (request.path().contains(context.getDeviceId())
         || request.path().hops().size() == ReturnPath.MAX_LENGTH) {
       counters.increment(AlertCounter.ALERT_DROPPED_NO_ROUTE);
@@ -82,22 +100,26 @@ final class Witness implements AlertLog.Observer {
     int remainingCount = request.witnessCount();
     if (role != Role.RELAY) {
       replicator.request(request.head(), sender, false);
-      enqueue(request.head(), receipt -> forward(new ReceiptReply(path, receipt)));
-      remainingCount = role == Role.SCREEN ? 0 : remainingCount - 1;
+      enqueue(request.head(), () -> forward(new ReceiptReply(path, signReceipt(request.head()))));
+
+      if (!writer.isFailing()) {
+        remainingCount = role == Role.SCREEN ? 0 : remainingCount - 1;
+      }
     }
     if (remainingCount > 0) {
       Bundle noRecords = new Bundle(List.of());
       for (Neighbor next : peers.selectWitnesses(1, WALK_ATTEMPT, path)) {
-        link.unicast(next, new ReceiptRequest(request.head(), remainingCount, path, noRecords));
+        link.unicast(
+            next, new ReceiptRequest(request.head(), remainingCount, path, List.of(), noRecords));
       }
     }
   }
 
   private void onQuery(int origin, DeliveryQuery query) {
-    enqueue(query.head(), receipt -> router.send(origin, TrafficClass.ALERT, receipt));
+    enqueue(query.head(), () -> router.send(origin, TrafficClass.ALERT, signReceipt(query.head())));
   }
 
-  private void enqueue(RecordId head, Consumer<Receipt> reply) {
+  private void enqueue(RecordId head, Runnable reply) {
     long nowUs = context.getNowUs();
     Waiting request = new Waiting(head, reply, nowUs + MAX_WAIT_US);
     if (answerIfSynced(request)) {
@@ -120,8 +142,12 @@ final class Witness implements AlertLog.Observer {
     if (!chains.isSynced(request.head())) {
       return false;
     }
-    request.reply().accept(Receipt.sign(keyring, List.of(request.head())));
+    request.reply().run();
     return true;
+  }
+
+  private Receipt signReceipt(RecordId head) {
+    return Receipt.sign(keyring, List.of(head));
   }
 
   private void forward(ReceiptReply reply) {

@@ -57,6 +57,21 @@ final class SavingTest {
   }
 
   @Test
+  void findsWitnessesBehindAScreenWithAFullDisk() throws Exception {
+    List<TestDevice> devices = new ArrayList<>(network.addGuards(3));
+    devices.add(1, network.addDevice(4, Role.SCREEN, Medium.RADIO));
+    for (int index = 1; index < devices.size(); index++) {
+      network.connect(devices.get(index - 1), devices.get(index));
+    }
+    List<AlertClient> clients = AlertClient.bootAll(devices);
+    network.runForMs(3000);
+    clients.get(1).getDisk().setFull(true);
+    String id = clients.get(0).send("fight");
+    network.runForMs(2000);
+    assertThat(clients.get(0).getAlerts().getAlertStatus(id)).isEqualTo(Status.SAVED);
+  }
+
+  @Test
   void doesNotCountARelaysCopy() throws Exception {
     List<TestDevice> devices = new ArrayList<>(network.addGuards(2));
     devices.add(network.addDevice(3, Role.RELAY, Medium.RADIO));

@@ -1,0 +1,107 @@
+package org.guardmesh.core.service.alert;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.link.TrafficClass;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.NodeContext;
+
+/** Chooses how and when a sender asks its neighbors for receipts. */
+final class ReceiptRequester {
+  /** Two must answer. The third hides one slow sync or lost request. */
+  private static final int WITNESS_COUNT = 3;
+
+  /** A unicast is retried by the radio and can walk on, so every third attempt is one. */
+  private static final int UNICAST_INTERVAL = 3;
+
+  private static final long FIRST_RETRY_US = 40_000;
+  private static final long MAX_RETRY_US = 500_000;
+  private static final long CROWD_RETRY_SPREAD_US = 1_000_000;
+
+  /** Collisions grow with the square of the senders: 16 ms for 40 neighbors, and 900 ms for 300. */
+  private static final long SPREAD_PER_SQUARED_NEIGHBOR_US = 10;
+
+  private final NodeContext context;
+  private final AlertLink link;
+  private final PeerSelector peers;
+  private final AlertLog log;
+  private final DigestAnnouncer announcer;
+
+  ReceiptRequester(
+      NodeContext context,
+      AlertLink link,
+      PeerSelector peers,
+      AlertLog log,
+      DigestAnnouncer announcer) {
+    this.context = context;
+    this.link = link;
+    this.peers = peers;
+    this.log = log;
+    this.announcer = announcer;
+  }
+
+  static Backoff createRetry() {
+    return new Backoff(FIRST_RETRY_US, MAX_RETRY_US);
+  }
+
+  /** Returns the wait before a first request, in which {@link SharedReceipts} may replace it. */
+  long drawFirstDelayUs() {
+    return isContended() ? drawSpreadUs() : 0;
+  }
+
+  /** Requests receipts of {@code head}, and schedules the next attempt in {@code retry}. */
+  void sendRequest(RecordId head, Backoff retry) {
+    int attempt = retry.getAttemptCount();
+    List<Neighbor> witnesses = peers.selectWitnesses(WITNESS_COUNT, attempt, ReturnPath.EMPTY);
+    AlertRecord record = log.readRecord(head);
+    Bundle records = new Bundle(record == null ? List.of() : List.of(record));
+    if (isBroadcastDue(witnesses, attempt)) {
+      List<Integer> ids = witnesses.stream().map(Neighbor::getId).collect(Collectors.toList());
+      link.broadcast(
+          Medium.RADIO,
+          TrafficClass.ALERT,
+          new ReceiptRequest(head, 1, ReturnPath.EMPTY, ids, records));
+    } else {
+      // The request walks on to further devices if the neighbors are too few or did not answer.
+      int witnessCount = witnesses.size() < 2 || attempt >= 2 ? 2 + attempt % 2 : 1;
+      ReceiptRequest request =
+          new ReceiptRequest(head, witnessCount, ReturnPath.EMPTY, List.of(), records);
+      witnesses.forEach(witness -> link.unicast(witness, request));
+    }
+    context.getCounters(AlertCounter.class).increment(AlertCounter.ALERT_WITNESS_ROUNDS);
+    scheduleRetry(retry);
+  }
+
+  /** A broadcast costs one frame instead of three, and repeats a flood that may have collided. */
+  private boolean isBroadcastDue(List<Neighbor> witnesses, int attempt) {
+    return isContended()
+        && !link.isSparse()
+        && (attempt + 1) % UNICAST_INTERVAL != 0
+        && witnesses.stream().allMatch(witness -> witness.getMedium() == Medium.RADIO);
+  }
+
+  private void scheduleRetry(Backoff retry) {
+    retry.onAttempt(context);
+    long dueUs = retry.getDueUs();
+    if (link.isSaturated()) {
+      long spreadUs = link.getContention().isCrowdStorm() ? CROWD_RETRY_SPREAD_US : 0;
+      dueUs = context.getNowUs() + MAX_RETRY_US + context.getRandom().nextLong(1 + spreadUs);
+    }
+    retry.setDueUs(dueUs + Math.min(retry.getAttemptCount(), 2) * drawSpreadUs());
+  }
+
+  private boolean isContended() {
+    return announcer.isStorm()
+        || link.isSaturated()
+        || link.isDense()
+        || link.getContention().isHigh();
+  }
+
+  private long drawSpreadUs() {
+    int neighborCount = link.getRadioNeighborCount();
+    return context
+        .getRandom()
+        .nextLong(1 + SPREAD_PER_SQUARED_NEIGHBOR_US * neighborCount * neighborCount);
+  }
+}
