@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.guardmesh.lab.chaos.ChaosCampaign;
+import org.guardmesh.lab.chaos.SeedKind;
 import org.guardmesh.lab.scenario.Profile;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -37,15 +38,25 @@ final class ChaosCommand implements Callable<Integer> {
       description = "Write each seed's scenario and history to DIR/seed-N.")
   private @Nullable Path outputDirectory;
 
-  @Option(names = "--profile", paramLabel = "NAME", description = "ideal (the default) or field.")
-  private Profile profile = Profile.IDEAL;
+  @Option(
+      names = "--profile",
+      paramLabel = "NAME",
+      description = "ideal or field (default: each seed draws one).")
+  private @Nullable Profile profile;
+
+  @Option(
+      names = "--kind",
+      paramLabel = "NAME",
+      description =
+          "faults, or load for a sweep that checks the loss order and the absence of collapse (default: load for every 20th seed).")
+  private @Nullable SeedKind kind;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     OptionRanges.checkMinimum("--seeds", seedCount, 1);
     OptionRanges.checkRange("--threads", threadCount, 1, MAX_THREADS);
     ChaosCampaign campaign =
-        new ChaosCampaign(profile, threadCount, outputDirectory, spec.commandLine().getOut());
+        new ChaosCampaign(kind, profile, threadCount, outputDirectory, spec.commandLine().getOut());
     return campaign.runSeeds(firstSeed, seedCount) ? 0 : Main.EXIT_FAILED;
   }
 }

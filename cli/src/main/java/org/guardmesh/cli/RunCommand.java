@@ -8,6 +8,7 @@ import java.util.concurrent.Callable;
 import org.guardmesh.lab.run.Hosts;
 import org.guardmesh.lab.run.ProcessRun;
 import org.guardmesh.lab.run.RunOptions;
+import org.guardmesh.lab.scenario.Action;
 import org.guardmesh.lab.scenario.Scenario;
 import org.guardmesh.node.input.InputException;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,9 @@ final class RunCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Scenario scenario = scenarioOptions.readScenario();
+    if (scenario.events().stream().anyMatch(Action.FillDisk.class::isInstance)) {
+      throw new InputException("the action fill_disk works only in guardmesh sim");
+    }
     RunOptions options = new RunOptions(parseHosts(), keepsDisks, Map.of(), false);
     boolean isPassed =
         ProcessRun.execute(

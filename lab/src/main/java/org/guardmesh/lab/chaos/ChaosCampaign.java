@@ -27,12 +27,13 @@ public final class ChaosCampaign {
   private static final int QUEUED_SEEDS_PER_THREAD = 64;
 
   /** Far above the time of the slowest seed, so that only an endless loop in a node reaches it. */
-  private static final long SEED_TIMEOUT_S = 300;
+  private static final long SEED_TIMEOUT_S = 900;
 
   private record PendingRun(long seed, Future<ChaosRun> result) {}
 
   private final Map<Long, Thread> threadsBySeed = new ConcurrentHashMap<>();
-  private final Profile profile;
+  private final @Nullable SeedKind kind;
+  private final @Nullable Profile profile;
   private final int threadCount;
   private final @Nullable Path outputDirectory;
   private final PrintWriter output;
@@ -40,9 +41,20 @@ public final class ChaosCampaign {
   private int finishedCount;
   private int failedCount;
 
-  /** Creates a campaign that keeps each seed's files in {@code outputDirectory}, if present. */
+  /**
+   * Creates a campaign.
+   *
+   * @param kind the kind of every seed, or null for both
+   * @param profile the profile of every seed, or null for both
+   * @param outputDirectory receives each seed's files, if present
+   */
   public ChaosCampaign(
-      Profile profile, int threadCount, @Nullable Path outputDirectory, PrintWriter output) {
+      @Nullable SeedKind kind,
+      @Nullable Profile profile,
+      int threadCount,
+      @Nullable Path outputDirectory,
+      PrintWriter output) {
+    this.kind = kind;
     this.profile = profile;
     this.threadCount = threadCount;
     this.outputDirectory = outputDirectory;
@@ -80,10 +92,21 @@ public final class ChaosCampaign {
     threadsBySeed.put(seed, Thread.currentThread());
     try {
       return ChaosRun.execute(
-          seed, profile, outputDirectory == null ? null : outputDirectory.resolve("seed-" + seed));
+          seed,
+          selectKind(seed),
+          selectProfile(seed),
+          outputDirectory == null ? null : outputDirectory.resolve("seed-" + seed));
     } finally {
       threadsBySeed.remove(seed);
     }
+  }
+
+  private SeedKind selectKind(long seed) {
+    return kind == null ? SeedKind.select(seed) : kind;
+  }
+
+  private Profile selectProfile(long seed) {
+    return profile == null ? ChaosScenarios.drawProfile(seed) : profile;
   }
 
   private ChaosRun awaitRun(PendingRun run) throws ExecutionException, InterruptedException {
@@ -107,9 +130,10 @@ public final class ChaosCampaign {
       run.failures().forEach(failure -> output.println("seed " + run.seed() + ": " + failure));
       output.printf(
           Locale.ROOT,
-          "  replay: ./guardmesh chaos --seed %d --seeds 1 --profile %s --output out/chaos%n",
+          "  replay: ./guardmesh chaos --seed %d --seeds 1 --kind %s --profile %s --output out/chaos%n",
           run.seed(),
-          profile.name().toLowerCase(Locale.ROOT));
+          selectKind(run.seed()).name().toLowerCase(Locale.ROOT),
+          selectProfile(run.seed()).name().toLowerCase(Locale.ROOT));
     }
     if (++finishedCount % PROGRESS_INTERVAL_SEEDS == 0 || finishedCount == seedCount) {
       output.println(finishedCount + " of " + seedCount + " seeds run, " + failedCount + " failed");

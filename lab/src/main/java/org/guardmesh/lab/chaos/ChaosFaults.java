@@ -10,6 +10,11 @@ import org.guardmesh.lab.scenario.Disk;
 
 /** A random fault schedule. Half of its faults start shortly after a client's request. */
 final class ChaosFaults {
+  private static final double MAX_PAUSE_S = 6;
+
+  /** A node repeats a failed write after 1 s, or after a pause. */
+  private static final double MAX_WRITE_RETRY_S = 1.5 + MAX_PAUSE_S;
+
   private final Sampler sampler;
   private final ChaosVenue venue;
   private final List<Device> clientsByActivity;
@@ -40,7 +45,31 @@ final class ChaosFaults {
         addFault(ChaosScenarios.drawTimeS(sampler), sampler.drawSkewedItem(clientsByActivity));
       }
     }
+    for (int remaining = sampler.drawInt(0, 2); remaining > 0; remaining--) {
+      addFullDisks(sampler.drawSkewedItem(clientsByActivity));
+    }
     return faults;
+  }
+
+  /**
+   * Omits devices that crash with a kept disk meanwhile. They lose what they have shown from
+   * memory, which is a rollback that the history would not record.
+   */
+  private void addFullDisks(Device focus) {
+    double atS = ChaosScenarios.drawTimeS(sampler);
+    double durationS = sampler.drawLogUniform(0.1, 25);
+    List<Integer> ids = new ArrayList<>(drawAffected(focus).ids());
+    for (Action fault : faults) {
+      if (fault instanceof Action.Crash crash
+          && crash.disk() == Disk.KEEP
+          && crash.atS() >= atS
+          && crash.atS() <= atS + durationS + MAX_WRITE_RETRY_S) {
+        ids.removeAll(crash.devices().ids());
+      }
+    }
+    if (!ids.isEmpty()) {
+      faults.add(new Action.FillDisk(atS, new DeviceIds(List.copyOf(ids)), durationS));
+    }
   }
 
   private void addFault(double atS, Device focus) {
@@ -54,7 +83,9 @@ final class ChaosFaults {
                   sampler.drawLogUniform(0.05, 2),
                   Disk.KEEP));
       case 4, 5 ->
-          faults.add(new Action.Pause(atS, drawAffected(focus), sampler.drawLogUniform(0.05, 6)));
+          faults.add(
+              new Action.Pause(
+                  atS, drawAffected(focus), sampler.drawLogUniform(0.05, MAX_PAUSE_S)));
       case 6, 7 ->
           faults.add(
               new Action.Partition(

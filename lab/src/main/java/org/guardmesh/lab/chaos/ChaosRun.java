@@ -19,6 +19,7 @@ import org.guardmesh.lab.history.HistoryEvent;
 import org.guardmesh.lab.history.HistorySink;
 import org.guardmesh.lab.history.HistoryWriter;
 import org.guardmesh.lab.scenario.Action;
+import org.guardmesh.lab.scenario.Limit;
 import org.guardmesh.lab.scenario.Profile;
 import org.guardmesh.lab.scenario.Scenario;
 import org.guardmesh.lab.scenario.ScenarioWriter;
@@ -28,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The outcome of one seed.
  *
- * @param failures one line for each broken promise, or the stack trace of an exception in a node
+ * @param failures one line for each broken promise or limit, or the stack trace of an exception in
+ *     a node
  * @param totals the faults that were injected and the results that were checked, by name
  */
 public record ChaosRun(long seed, List<String> failures, Map<String, Long> totals) {
@@ -37,9 +39,28 @@ public record ChaosRun(long seed, List<String> failures, Map<String, Long> total
    *
    * @param outputDirectory receives the scenario and the history, if present
    */
-  public static ChaosRun execute(long seed, Profile profile, @Nullable Path outputDirectory)
+  public static ChaosRun execute(
+      long seed, SeedKind kind, Profile profile, @Nullable Path outputDirectory)
       throws IOException {
-    Scenario scenario = ChaosScenarios.generateScenario(seed, profile);
+    ChaosRun run = new ChaosRun(seed, new ArrayList<>(), new TreeMap<>());
+    run.totals.put(
+        ("seeds: " + kind + " on the " + profile + " profile").toLowerCase(Locale.ROOT), 1L);
+    if (kind == SeedKind.FAULTS) {
+      run.checkScenario(ChaosScenarios.generateScenario(seed, profile), outputDirectory);
+      return run;
+    }
+    LoadSweep sweep = new LoadSweep(seed, profile);
+    for (int feedCount : sweep.listFeedCounts()) {
+      Path directory =
+          outputDirectory == null ? null : outputDirectory.resolve("feeds-" + feedCount);
+      sweep.addResult(run.checkScenario(sweep.createScenario(feedCount), directory));
+    }
+    return run;
+  }
+
+  /** Adds the failures and totals of {@code scenario}, and returns its metrics. */
+  private Map<String, Double> checkScenario(Scenario scenario, @Nullable Path outputDirectory)
+      throws IOException {
     if (outputDirectory == null) {
       return simulate(scenario, event -> {});
     }
@@ -50,14 +71,13 @@ public record ChaosRun(long seed, List<String> failures, Map<String, Long> total
     }
   }
 
-  private static ChaosRun simulate(Scenario scenario, HistorySink writer) {
+  private Map<String, Double> simulate(Scenario scenario, HistorySink writer) {
     Checker checker = new Checker(scenario);
-    Map<String, Long> totals = new TreeMap<>();
     Consumer<String> counter = name -> totals.merge(name, 1L, Long::sum);
     totals.put("devices", (long) scenario.devices().size());
     scenario.events().forEach(action -> getFaultName(scenario, action).ifPresent(counter));
     HistorySink tally = event -> getEventName(event).ifPresent(counter);
-    List<String> failures = new ArrayList<>();
+
     try {
       DiskAudit audit = new DiskAudit();
       HistorySink history = writer.andThen(checker).andThen(audit).andThen(tally);
@@ -66,22 +86,41 @@ public record ChaosRun(long seed, List<String> failures, Map<String, Long> total
       if (!unsynced.isEmpty()) {
         failures.add("alert_saved_unsynced x" + unsynced.size() + ": " + unsynced.get(0));
       }
-      for (CheckResult.Violation violation : checker.finish().violations()) {
-        failures.add(
-            violation.promise().getName()
-                + " x"
-                + violation.count()
-                + ": "
-                + violation.examples().get(0));
-      }
+      CheckResult result = checker.finish();
+      addFailures(scenario, result);
+      return result.metrics();
     } catch (UncheckedIOException e) {
       throw e;
     } catch (RuntimeException | AssertionError | StackOverflowError e) {
       StringWriter trace = new StringWriter();
       e.printStackTrace(new PrintWriter(trace));
       failures.add(trace.toString().strip());
+      return Map.of();
     }
-    return new ChaosRun(scenario.seed(), failures, totals);
+  }
+
+  private void addFailures(Scenario scenario, CheckResult result) {
+    for (CheckResult.Violation violation : result.violations()) {
+      failures.add(
+          violation.promise().getName()
+              + " x"
+              + violation.count()
+              + ": "
+              + violation.examples().get(0));
+    }
+    for (CheckResult.LimitOutcome outcome : result.requirements()) {
+      totals.merge("limits on " + outcome.metric(), 1L, Long::sum);
+      if (!outcome.isMet()) {
+        Limit limit = outcome.limit();
+        failures.add(
+            String.format(
+                "%s is %s in %s; the limit is %s",
+                outcome.metric(),
+                outcome.value(),
+                scenario.name(),
+                Double.isFinite(limit.min()) ? limit.min() : limit.max()));
+      }
+    }
   }
 
   /** Names the faults that leave no event of their own in the history. */
@@ -91,6 +130,8 @@ public record ChaosRun(long seed, List<String> failures, Map<String, Long> total
       return Optional.of("faults: power losses of every device");
     } else if (action instanceof Action.Partition partition) {
       return Optional.of(partition.oneWay() ? "faults: one-way partitions" : "faults: partitions");
+    } else if (action instanceof Action.FillDisk) {
+      return Optional.of("faults: full disks");
     } else if (action instanceof Action.NetworkChange || action instanceof Action.Clock) {
       String name = action.getClass().getSimpleName().toLowerCase(Locale.ROOT);
       return Optional.of("faults: " + name + " actions");

@@ -1,12 +1,10 @@
 package org.guardmesh.lab.chaos;
 
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.guardmesh.lab.scenario.Action;
-import org.guardmesh.lab.scenario.DeviceIds;
 import org.guardmesh.lab.scenario.Profile;
 import org.guardmesh.lab.scenario.Scenario;
 import org.guardmesh.lab.scenario.Seeds;
@@ -32,23 +30,16 @@ public final class ChaosScenarios {
     List<Action> faults =
         new ChaosFaults(sampler, venue, workload.getClientsByActivity(), requests)
             .generateActions();
-    return new Scenario(
-        "chaos-" + seed,
-        seed,
-        sampler.drawBoolean(0.15) ? 0 : sampler.drawInt(3, 8),
-        DURATION_S,
-        venue.devices(),
-        venue.walls(),
-        venue.radio(),
-        venue.patrol(),
-        venue.cells(),
-        venue.deadZones(),
-        Stream.concat(requests.stream(), faults.stream())
-            .sorted(Comparator.comparingDouble(Action::atS))
-            .toList(),
-        Map.of(),
-        Map.of(),
-        DeviceIds.NONE);
+    List<Action> actions = Stream.concat(requests.stream(), faults.stream()).toList();
+    double warmupS = sampler.drawBoolean(0.15) ? 0 : sampler.drawInt(3, 8);
+    return venue.createScenario("chaos-" + seed, seed, warmupS, DURATION_S, actions, Map.of());
+  }
+
+  /** Returns the profile of {@code seed} in a campaign that has both. */
+  static Profile drawProfile(long seed) {
+    return Seeds.createRandom(seed, Seeds.Stream.CHAOS).nextBoolean()
+        ? Profile.FIELD
+        : Profile.IDEAL;
   }
 
   static double drawTimeS(Sampler sampler) {

@@ -15,10 +15,13 @@ import org.guardmesh.emulator.Point;
 import org.guardmesh.emulator.RadioParameters;
 import org.guardmesh.emulator.RadioProfile;
 import org.guardmesh.emulator.Wall;
+import org.guardmesh.lab.scenario.Action;
 import org.guardmesh.lab.scenario.CellParameters;
 import org.guardmesh.lab.scenario.Device;
 import org.guardmesh.lab.scenario.DeviceIds;
+import org.guardmesh.lab.scenario.Limit;
 import org.guardmesh.lab.scenario.Profile;
+import org.guardmesh.lab.scenario.Scenario;
 import org.guardmesh.lab.venue.VenueBuilder;
 
 /** A random multi-hop venue of 20 to 300 devices, and the ways to choose devices from it. */
@@ -30,6 +33,8 @@ record ChaosVenue(
     List<Cell> cells,
     List<DeadZone> deadZones) {
   private static final int MIN_DEVICES = 20;
+  private static final int MIN_ROOM_DEVICES = 60;
+  private static final int MAX_TUNNEL_GUARDS = 60;
   private static final int MAX_DEVICES = 300;
   private static final Point ORIGIN = new Point(0, 0);
 
@@ -40,7 +45,11 @@ record ChaosVenue(
     /** Two crowds that a single file of guards joins. */
     BRIDGE,
     /** Two crowds with no radio path between them. */
-    ISLAND
+    ISLAND,
+    /** Most guards within range of each other, and the rest in a corridor from there. */
+    ROOM,
+    /** A crowd at the entrance of a single file of up to 60 guards. */
+    TUNNEL
   }
 
   static ChaosVenue generate(SplittableRandom random, Profile profile) {
@@ -50,7 +59,11 @@ record ChaosVenue(
     int screenCount = sampler.drawBoolean(0.1) ? 0 : sampler.drawCount(6);
     int relayCount = hasCells ? sampler.drawInt(1, 2) : 0;
     int guardCount =
-        (int) sampler.drawLogUniform(MIN_DEVICES, MAX_DEVICES) - screenCount - relayCount;
+        (int)
+                sampler.drawLogUniform(
+                    shape == Shape.ROOM ? MIN_ROOM_DEVICES : MIN_DEVICES, MAX_DEVICES)
+            - screenCount
+            - relayCount;
     VenueBuilder builder = new VenueBuilder(random.split());
     addGuards(builder, sampler, shape, guardCount);
     List<Point> posts = builder.getGuardPosts();
@@ -116,6 +129,31 @@ record ChaosVenue(
     return quality;
   }
 
+  Scenario createScenario(
+      String name,
+      long seed,
+      double warmupS,
+      double durationS,
+      List<Action> actions,
+      Map<String, Limit> requiredLimits) {
+    List<Action> events = actions.stream().sorted(Comparator.comparingDouble(Action::atS)).toList();
+    return new Scenario(
+        name,
+        seed,
+        warmupS,
+        durationS,
+        devices,
+        walls,
+        radio,
+        patrol,
+        cells,
+        deadZones,
+        events,
+        requiredLimits,
+        Map.of(),
+        DeviceIds.NONE);
+  }
+
   List<Device> getClients() {
     return devices.stream().filter(Device::hasClient).toList();
   }
@@ -153,6 +191,19 @@ record ChaosVenue(
         double radiusM = Math.min(120, Math.max(25, guardCount * sampler.drawUniform(0.3, 1.2)));
         builder.addRing(ORIGIN, radiusM, radiusM + sampler.drawUniform(4, 25), guardCount);
       }
+      case ROOM -> {
+        int corridorCount = sampler.drawInt(0, 10);
+        double radiusM = sampler.drawUniform(5, 12);
+        builder.addRing(ORIGIN, 0, radiusM, guardCount - corridorCount);
+        addSingleFile(builder, sampler, radiusM, corridorCount);
+      }
+      case TUNNEL -> {
+        int tunnelCount =
+            Math.min(MAX_TUNNEL_GUARDS, (int) (guardCount * sampler.drawUniform(0.5, 0.9)));
+        double sideM = Math.sqrt(areaM2 * (guardCount - tunnelCount) / guardCount);
+        builder.addStrip(new Point(-sideM, 0), ORIGIN, sideM, guardCount - tunnelCount);
+        addSingleFile(builder, sampler, 0, tunnelCount);
+      }
       case BRIDGE, ISLAND -> {
         int linkCount = shape == Shape.BRIDGE ? sampler.drawInt(2, 5) : 0;
         double gapM = linkCount > 0 ? linkCount * sampler.drawUniform(10, 15) : 80;
@@ -167,6 +218,15 @@ record ChaosVenue(
                 sideM,
                 guardCount - linkCount - leftCount);
       }
+    }
+  }
+
+  private static void addSingleFile(
+      VenueBuilder builder, Sampler sampler, double startM, int guardCount) {
+    double spacingM = sampler.drawUniform(7, 15);
+    for (int index = 0; index < guardCount; index++) {
+      double xM = startM + index * spacingM;
+      builder.addStrip(new Point(xM, 0), new Point(xM + 1, 0), 2, 1);
     }
   }
 

@@ -29,6 +29,7 @@ final class ChaosWorkload {
   List<Action> generateActions() {
     repeat(sampler.drawInt(4, 20), this::addAlert);
     repeat(sampler.drawInt(0, 1), this::addAlertStorm);
+    repeat(sampler.drawBoolean(0.2) ? 1 : 0, this::addRollCall);
     repeat(sampler.drawCount(6), this::addFeed);
     repeat(sampler.drawInt(1, 10), this::addTalk);
     repeat(sampler.drawInt(0, 3), this::addPing);
@@ -66,6 +67,18 @@ final class ChaosWorkload {
             0,
             sampler.drawUniform(0, 2),
             sampler.drawBoolean(0.5)));
+  }
+
+  private void addRollCall() {
+    actions.add(
+        new Action.Alert(
+            ChaosScenarios.drawTimeS(sampler),
+            ChaosVenue.toIds(clients),
+            "Present",
+            1,
+            0,
+            sampler.drawUniform(0.5, 4),
+            false));
   }
 
   private void addFeed() {

@@ -78,6 +78,13 @@ final class DiskAudit implements HistorySink {
     }
 
     @Override
+    public byte[] readRange(String name, long offset, int maxLength) throws IOException {
+      byte[] contents = storage.readRange(name, offset, maxLength);
+      recordKeys(contents);
+      return contents;
+    }
+
+    @Override
     public void append(String name, byte[] bytes, Completion completion) {
       storage.append(
           name,

@@ -22,6 +22,7 @@ final class AlertCheck {
   private final AlertLog log;
   private final Roster roster;
   private final Connectivity connectivity;
+  private final FullDisks fullDisks;
   private final Findings findings;
   private final List<Replica> replicas = new ArrayList<>();
   private final Samples saveTimesMs = new Samples();
@@ -30,10 +31,16 @@ final class AlertCheck {
   /** A client's disk, and when its device ran. */
   private record Replica(Disk disk, Timeline timeline) {}
 
-  AlertCheck(AlertLog log, Roster roster, Connectivity connectivity, Findings findings) {
+  AlertCheck(
+      AlertLog log,
+      Roster roster,
+      Connectivity connectivity,
+      FullDisks fullDisks,
+      Findings findings) {
     this.log = log;
     this.roster = roster;
     this.connectivity = connectivity;
+    this.fullDisks = fullDisks;
     this.findings = findings;
     for (Disk disk : log.getDisks()) {
       if (roster.clients().contains(disk.device)) {
@@ -75,6 +82,10 @@ final class AlertCheck {
         continue;
       }
       Spans contact = connectivity.getConnected(sender, peer).intersect(unsaved);
+      contact = fullDisks.selectWritable(contact, peer);
+      if (!roster.isScreen(peer)) {
+        contact = fullDisks.selectWritable(contact, sender);
+      }
       for (int index = 0; index < contact.getCount(); index++) {
         Spans starts = Spans.of(contact.getStartMs(index), contact.getEndMs(index) - DELIVERY_MS);
         if (!(roster.isScreen(peer) ? starts : starts.intersect(earlierStarts)).isEmpty()) {

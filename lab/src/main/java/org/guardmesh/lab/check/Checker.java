@@ -146,7 +146,8 @@ public final class Checker implements HistorySink {
   /** Returns the verdict. Call it once, after the end event. */
   public CheckResult finish() {
     workload.checkScenario(scenario);
-    new AlertCheck(alerts, roster, connectivity, findings).checkAlerts();
+    new AlertCheck(alerts, roster, connectivity, new FullDisks(scenario.events()), findings)
+        .checkAlerts();
     IsolationCheck.checkDevices(scenario.devices(), roster, connectivity, findings);
     video.finish();
     voice.finish();

@@ -18,6 +18,11 @@ public interface DeviceControl {
 
   void resume(int deviceId);
 
+  /** Makes a device's appends fail until {@code endUs}, across restarts. */
+  default void fillDisk(int deviceId, long endUs) {
+    throw new UnsupportedOperationException("only a simulated disk can be filled");
+  }
+
   /** Steps a device's wall clock, whether or not the device is running. */
   void stepWallClock(int deviceId, long stepMs);
 }

@@ -161,6 +161,9 @@ public final class ScenarioDriver {
     } else if (action instanceof Action.Pause pause) {
       long endUs = atUs + Scenario.toMicroseconds(pause.durationS());
       scheduleForEach(atUs, pause.devices(), each -> pauseDevice(each, endUs));
+    } else if (action instanceof Action.FillDisk fill) {
+      long endUs = atUs + Scenario.toMicroseconds(fill.durationS());
+      scheduleForEach(atUs, fill.devices(), each -> control.fillDisk(each.id, endUs));
     } else if (action instanceof Action.Clock step) {
       long stepMs = Math.round(step.stepS() * 1000);
       scheduleForEach(atUs, step.devices(), each -> control.stepWallClock(each.id, stepMs));

@@ -71,6 +71,10 @@ public sealed interface Action {
   @JsonTypeName("pause")
   record Pause(double atS, DeviceIds devices, double durationS) implements Action {}
 
+  /** Each device's appends fail for a duration. Only the simulator can do this. */
+  @JsonTypeName("fill_disk")
+  record FillDisk(double atS, DeviceIds devices, double durationS) implements Action {}
+
   /** Each device's wall clock steps. */
   @JsonTypeName("clock")
   record Clock(double atS, DeviceIds devices, double stepS) implements Action {}

@@ -32,6 +32,7 @@ final class ActionParser {
     MOVE,
     CRASH,
     PAUSE,
+    FILL_DISK,
     PARTITION,
     JAM,
     CELL,
@@ -96,6 +97,7 @@ final class ActionParser {
               event.has("down_s") ? event.getDouble("down_s", 0, MAX_TIME_S) : null,
               event.has("disk") ? event.getEnum("disk", Disk.class) : Disk.KEEP);
       case PAUSE -> new Action.Pause(atS, getDevices(event, ANY_ROLE), getDurationS(event));
+      case FILL_DISK -> new Action.FillDisk(atS, getDevices(event, ANY_ROLE), getDurationS(event));
       case PARTITION ->
           new Action.Partition(
               atS,

@@ -138,6 +138,11 @@ final class Shard implements DeviceControl {
   }
 
   @Override
+  public void fillDisk(int deviceId, long endUs) {
+    getDevice(deviceId).listDisks().forEach(disk -> disk.fillUntil(endUs));
+  }
+
+  @Override
   public void stepWallClock(int deviceId, long stepMs) {
     getDevice(deviceId).stepWallClock(stepMs);
   }

@@ -39,6 +39,7 @@ public final class SimulatedDisk implements Storage {
 
   private Map<String, List<byte[]>> snapshot = new TreeMap<>();
   private int crashCount;
+  private long fullUntilUs = Long.MIN_VALUE;
 
   SimulatedDisk(
       HarnessClock clock, SplittableRandom random, Consumer<Runnable> completionExecutor) {
@@ -91,6 +92,11 @@ public final class SimulatedDisk implements Storage {
     snapshot = copyFiles(files);
   }
 
+  /** Until {@code endUs}, makes each append fail and leave a random prefix of its bytes. */
+  void fillUntil(long endUs) {
+    fullUntilUs = Math.max(fullUntilUs, endUs);
+  }
+
   void crash(Disk disk) {
     crashCount++;
     Operation interrupted = unsyncedOperations.peek();
@@ -134,16 +140,26 @@ public final class SimulatedDisk implements Storage {
   }
 
   private void finishSync(long operationCount) {
-    List<Completion> completions = new ArrayList<>();
+    List<Runnable> completions = new ArrayList<>();
     while (completions.size() < operationCount) {
       Operation operation = unsyncedOperations.remove();
-      apply(operation.name(), operation.bytes());
-      completions.add(operation.completion());
+      IOException failure = commit(operation);
+      completions.add(() -> operation.completion().onComplete(failure));
     }
     if (!unsyncedOperations.isEmpty()) {
       startSync();
     }
-    completionExecutor.accept(() -> completions.forEach(each -> each.onComplete(null)));
+    completionExecutor.accept(() -> completions.forEach(Runnable::run));
+  }
+
+  private @Nullable IOException commit(Operation operation) {
+    byte[] bytes = operation.bytes();
+    if (bytes == null || clock.getTimeUs() >= fullUntilUs) {
+      apply(operation.name(), bytes);
+      return null;
+    }
+    apply(operation.name(), Arrays.copyOf(bytes, random.nextInt(bytes.length + 1)));
+    return new IOException("No space left on device");
   }
 
   private void apply(String name, byte @Nullable [] bytes) {

@@ -23,7 +23,7 @@ class ChaosTest {
     StringWriter output = new StringWriter();
 
     boolean isPassed =
-        new ChaosCampaign(Profile.IDEAL, 2, null, new PrintWriter(output)).runSeeds(1, 16);
+        new ChaosCampaign(null, null, 2, null, new PrintWriter(output)).runSeeds(1, 16);
 
     assertThat(isPassed).as(output.toString()).isTrue();
     assertThat(output.toString())
