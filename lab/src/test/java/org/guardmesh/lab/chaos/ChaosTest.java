@@ -22,8 +22,9 @@ class ChaosTest {
   void fixedSeedsBreakNoPromise() throws IOException, InterruptedException {
     StringWriter output = new StringWriter();
 
+    int threadCount = Math.min(8, Runtime.getRuntime().availableProcessors());
     boolean isPassed =
-        new ChaosCampaign(null, null, 2, null, new PrintWriter(output)).runSeeds(1, 16);
+        new ChaosCampaign(null, null, threadCount, null, new PrintWriter(output)).runSeeds(1, 16);
 
     assertThat(isPassed).as(output.toString()).isTrue();
     assertThat(output.toString())
