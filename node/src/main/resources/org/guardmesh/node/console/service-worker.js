@@ -9,7 +9,7 @@ let isNodeDown = false;
 
 addEventListener("fetch", (untypedEvent) => {
   const event = /** @type {FetchEvent} */ (untypedEvent);
-  if (!new URL(event.request.url).pathname.startsWith("/api/")) {
+  if (!new URL(event.request.url).pathname.startsWith("/api/v1/")) {
     event.respondWith(fetchFile(event.request));
   }
 });

@@ -15,7 +15,9 @@ import java.util.logging.Logger;
 import org.guardmesh.system.testing.Polling;
 import org.guardmesh.system.testing.Programs;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
+import org.openqa.selenium.Rectangle;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
@@ -64,6 +66,8 @@ final class Browser implements AutoCloseable {
                 .build(),
             options);
     setViewport(viewport);
+    // Without an override, a request for the position goes to a location service.
+    driver.executeCdpCommand("Emulation.setGeolocationOverride", Map.of());
     try (InputStream probe = Browser.class.getResourceAsStream("probe.js")) {
       addStartupScript(new String(probe.readAllBytes(), StandardCharsets.UTF_8));
     }
@@ -81,6 +85,16 @@ final class Browser implements AutoCloseable {
             1,
             "mobile",
             false));
+  }
+
+  /** Gives every page a satellite fix, and the permission to read it. */
+  void setGeolocation(double latitude, double longitude) {
+    driver.executeCdpCommand(
+        "Browser.setPermission",
+        Map.of("permission", Map.of("name", "geolocation"), "setting", "granted"));
+    driver.executeCdpCommand(
+        "Emulation.setGeolocationOverride",
+        Map.of("latitude", latitude, "longitude", longitude, "accuracy", 5));
   }
 
   /** Runs {@code source} before the scripts of every page that loads afterwards. */
@@ -135,13 +149,18 @@ final class Browser implements AutoCloseable {
                 .anyMatch(text -> text.contains(expected)));
   }
 
+  void waitForTexts(String selector, String... expected) {
+    Polling.waitUntil(() -> assertThat(getTexts(selector)).as(selector).containsExactly(expected));
+  }
+
   void waitForCount(String selector, int expected) {
     Polling.waitUntil(
         () -> assertThat(getTexts(selector)).as(() -> describePage(selector)).hasSize(expected));
   }
 
   void waitForCondition(String expression) {
-    Polling.waitUntil(() -> assertThat(evaluate(expression)).as(expression).isEqualTo(true));
+    Polling.waitUntil(
+        () -> assertThat(evaluate(expression)).as(() -> describePage(expression)).isEqualTo(true));
   }
 
   /** Clicks an element, once it has stopped moving. */
@@ -175,6 +194,37 @@ final class Browser implements AutoCloseable {
 
   void type(String selector, CharSequence text) {
     findElement(selector).sendKeys(text);
+  }
+
+  void replaceText(String selector, String text) {
+    type(selector, Keys.chord(Keys.CONTROL, "a") + text);
+  }
+
+  /** Puts a finger on an element until {@link #liftFingers}. */
+  void touch(String selector) {
+    driver.executeCdpCommand(
+        "Emulation.setTouchEmulationEnabled", Map.of("enabled", true, "maxTouchPoints", 2));
+    dispatchTouch("touchStart", List.of(createTouchPoint(0, selector)));
+  }
+
+  /** Taps {@code selector} while the first finger stays on {@code heldSelector}. */
+  void tapWithSecondFinger(String heldSelector, String selector) {
+    Object second = createTouchPoint(1, selector);
+    dispatchTouch("touchStart", List.of(createTouchPoint(0, heldSelector), second));
+    dispatchTouch("touchEnd", List.of(second));
+  }
+
+  void liftFingers() {
+    dispatchTouch("touchEnd", List.of());
+  }
+
+  /** Waits until the top and the bottom of an element are in view, with nothing over them. */
+  void waitUntilUncovered(String selector) {
+    Polling.waitUntil(
+        () ->
+            assertThat(evaluate("probe.isUncovered(arguments[0])", selector))
+                .as(selector)
+                .isEqualTo(true));
   }
 
   /** Holds the pointer down on an element until {@link #release}. */
@@ -213,6 +263,22 @@ final class Browser implements AutoCloseable {
             throw new AssertionError(selector + " refuses input");
           }
         });
+  }
+
+  private Object createTouchPoint(int fingerId, String selector) {
+    Rectangle bounds = findElement(selector).getRect();
+    return Map.of(
+        "id",
+        fingerId,
+        "x",
+        bounds.x + bounds.width * (fingerId + 1) / 3,
+        "y",
+        bounds.y + bounds.height / 2);
+  }
+
+  private void dispatchTouch(String type, List<Object> points) {
+    driver.executeCdpCommand(
+        "Input.dispatchTouchEvent", Map.of("type", type, "touchPoints", points));
   }
 
   private String describePage(String selector) {

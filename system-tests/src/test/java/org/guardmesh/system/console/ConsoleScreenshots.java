@@ -21,6 +21,8 @@ class ConsoleScreenshots {
       wall.type("#operator", "Okafor");
       wall.click(".feed[data-source='1310'] [data-slot=pin]");
       wall.click("#emergencies [data-action=select]");
+      wall.waitForCount("#nearest li", 10);
+      wall.waitForCount(".feed.pinned", 1);
       wall.waitForText("#escalation", "not acknowledged");
       wall.saveScreenshot(OUTPUT_DIRECTORY.resolve("wall.png"));
       wall.setViewport(Browser.LAPTOP);

@@ -85,6 +85,7 @@ final class StubNode implements AutoCloseable {
             true,
             "alerts_current",
             true));
+    status.put("version", "0.4.0");
     videoTask = timer.scheduleAtFixedRate(this::sendVideo, 0, 33_333, TimeUnit.MICROSECONDS);
   }
 
@@ -222,7 +223,14 @@ final class StubNode implements AutoCloseable {
       case "get_roster" ->
           Map.of("devices", List.copyOf(devices.values()), "talkgroups", listTalkgroups());
       case "get_contacts" -> Map.of("contacts", contacts);
-      case "get_evidence" -> Map.of("recorders", List.of(), "footage", Map.of());
+      case "get_evidence" ->
+          Map.of(
+              "recorders",
+              List.of(Map.of("id", SCREEN_ID + 1, "state", "recording", "free_mib", 100_000)),
+              "footage",
+              Map.of());
+      case "get_nearest_guards" ->
+          Map.of("guards", listNearestGuards((Integer) request.get("device")));
       case "get_feeds" -> Map.of("feeds", listFeeds());
       case "get_alert_status" -> Map.of("id", request.get("id"), "status", "sending");
       case "submit_alert" -> Map.of("id", submitAlert(request), "status", "sending");
@@ -233,6 +241,22 @@ final class StubNode implements AutoCloseable {
   private Map<String, Object> identifyDevice(int id) {
     List<?> talkgroups = (List<?>) devices.get(id).get("talkgroups");
     return createObject("id", id, "name", devices.get(id).get("name"), "zone", talkgroups.get(0));
+  }
+
+  private static List<?> listNearestGuards(int sender) {
+    return IntStream.rangeClosed(1, 10)
+        .mapToObj(
+            rank ->
+                Map.of(
+                    "id",
+                    sender + rank,
+                    "basis",
+                    rank % 2 == 0 ? "hops" : "position",
+                    "distance_m",
+                    9 * rank,
+                    "hop_count",
+                    rank / 2))
+        .toList();
   }
 
   private List<?> listFeeds() {

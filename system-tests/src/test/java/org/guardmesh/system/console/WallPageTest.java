@@ -66,6 +66,36 @@ class WallPageTest extends PageTestBase {
   }
 
   @Test
+  void shouldAccountForEveryEmergencyOfACrush() {
+    node.openIn(page);
+    for (int guard = 1; guard <= 300; guard++) {
+      node.startCamera(guard);
+      node.addEntry(guard, "emergency", true);
+    }
+    node.startCamera(2400);
+    node.addEntry(2400, "type", "crowd");
+    page.waitForText("#cameras", "guard-2400");
+    page.waitForText("#unshown-emergencies", "288 emergencies have no tile");
+    page.waitForText("#unheard-emergencies", "Hearing 16 of 300");
+    page.waitForCount("#emergencies li", 300);
+    page.waitForCount("#markers button", 300);
+    page.waitForCount(".feed.emergency", 12);
+    page.waitForCount("#cameras li", 289);
+  }
+
+  @Test
+  void shouldGroupAWholeVenuesRecipientsByZoneAndSearchThem() {
+    node.addEntry(StubNode.SCREEN_ID, "kind", "order", "subject", "all", "text", "Evacuate");
+    node.openIn(page);
+    page.click("#orders [data-action=select]");
+    page.waitForCount("#recipient-zones li", 40);
+    assertThat(page.getTexts("#recipient-zones li").get(0))
+        .isEqualTo("zone-1: 79 of 79 not confirmed");
+    page.type("#recipient-search", "guard-1310");
+    page.waitForTexts("#recipient-zones p", "Not confirmed: guard-1310");
+  }
+
+  @Test
   void shouldSendAnOrderAndListWhoHasNotConfirmed() {
     node.openIn(page);
     page.type("#order-text", "Close the gates.");

@@ -40,6 +40,9 @@
     measureRendering,
     measureInput,
     advanceClock,
+    isUncovered,
+    rotateCamera,
+    dropRepliesAfter,
   };
   Object.assign(window, { probe });
 
@@ -111,10 +114,61 @@
     startBuffer.call(this, when);
   };
 
-  /** @param {number} durationMs by how much `performance.now()` jumps */
+  /** @param {number} durationMs by how much the page's clocks jump */
   function advanceClock(durationMs) {
-    const readClock = performance.now.bind(performance);
-    performance.now = () => readClock() + durationMs;
+    for (const clock of [performance, Date]) {
+      const readClock = clock.now.bind(clock);
+      clock.now = () => readClock() + durationMs;
+    }
+    const { get } = Object(Object.getOwnPropertyDescriptor(Event.prototype, "timeStamp"));
+    Object.defineProperty(Event.prototype, "timeStamp", {
+      get() {
+        return get.call(this) + durationMs;
+      },
+    });
+  }
+
+  /** @param {string} selector */
+  function isUncovered(selector) {
+    const element = /** @type {Element} */ (document.querySelector(selector));
+    const { x, width, top, bottom } = element.getBoundingClientRect();
+    return [top + 3, bottom - 3].every((y) =>
+      element.contains(document.elementFromPoint(x + width / 2, y)),
+    );
+  }
+
+  /** @type {number | undefined} */
+  let cameraRotation;
+
+  /** @param {number} degrees the rotation of each picture; the first call precedes the capture */
+  function rotateCamera(degrees) {
+    const isInstalled = cameraRotation !== undefined;
+    cameraRotation = degrees;
+    if (isInstalled) return;
+    const { prototype } = MediaStreamTrackProcessor;
+    const { get } = Object(Object.getOwnPropertyDescriptor(prototype, "readable"));
+    /** @type {TransformerTransformCallback<VideoFrame | AudioData, VideoFrame | AudioData>} */
+    const transform = (data, output) => {
+      if (!(data instanceof VideoFrame)) return output.enqueue(data);
+      output.enqueue(new VideoFrame(data, Object({ rotation: cameraRotation })));
+      data.close();
+    };
+    Object.defineProperty(prototype, "readable", {
+      get() {
+        return get.call(this).pipeThrough(new TransformStream({ transform }));
+      },
+    });
+  }
+
+  /** @param {string} op once the page has sent it, the page hears nothing more from its node */
+  function dropRepliesAfter(op) {
+    const { send: sendMessage } = WebSocket.prototype;
+    let isDropping = false;
+    WebSocket.prototype.send = function (/** @type {string | Uint8Array<ArrayBuffer>} */ message) {
+      isDropping ||= typeof message === "string" && JSON.parse(message).op === op;
+      if (isDropping) this.onmessage = null;
+      sendMessage.call(this, message);
+    };
   }
 
   /** Records everything that the page sends to its audio output from now on. */

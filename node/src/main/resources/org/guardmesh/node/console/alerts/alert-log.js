@@ -1,6 +1,5 @@
 import { Emitter } from "../api/emitter.js";
 /** @import {Connection} from "../api/connection.js" */
-/** @import {Roster} from "../api/roster.js" */
 /** @import {Entry, GuardIdentity} from "../api/types.d.ts" */
 
 /** A page that stays open for many nights forgets the older half of its records at this size. */
@@ -46,15 +45,10 @@ export class AlertLog extends Emitter {
   /** @type {Entry[]} Emergencies and orders of the backlog, whose resolution may still follow. */
   #unverifiedEntries = [];
   #cursor = "";
-  #roster;
 
-  /**
-   * @param {Connection} connection
-   * @param {Roster} roster
-   */
-  constructor(connection, roster) {
+  /** @param {Connection} connection */
+  constructor(connection) {
     super();
-    this.#roster = roster;
     connection.on("open", () => connection.send("subscribe_alerts", { cursor: this.#cursor }));
     connection.on("close", () => (this.isCurrent = false));
     connection.on("urgent_alerts", ({ alerts }) => {
@@ -114,16 +108,7 @@ export class AlertLog extends Emitter {
    * @returns {Map<number, GuardIdentity>}
    */
   getConfirmations(order) {
-    const guards = this.#getResponses(order)
-      .filter(({ kind }) => kind === "confirmed")
-      .flatMap(
-        ({ guards, text }) =>
-          guards ??
-          text
-            .split(" ")
-            .map(Number)
-            .map((id) => ({ id, name: this.#roster.getName(id), zone: this.#roster.getZone(id) })),
-      );
+    const guards = this.#getResponses(order).flatMap((response) => response.guards ?? []);
     return new Map(guards.map((guard) => [guard.id, guard]));
   }
 
@@ -188,7 +173,6 @@ export class AlertLog extends Emitter {
       }
       return original;
     }
-    this.#roster.completeEntry(entry);
     this.#entriesByKey.set(key, entry);
     if (entry.kind === "alert" || entry.kind === "order") this.entries.push(entry);
     else appendValue(this.#responsesBySubject, entry.subject, entry);

@@ -11,6 +11,8 @@ const RETRY_INTERVAL_MS = 2000;
 const MAX_ORDER_AGE_MS = 60_000;
 /** An alert that a closed page left this long ago waits for the user. */
 const MAX_RESTORED_AGE_MS = 10 * 60_000;
+/** The limit of `submit_alert`'s `age_ms`. */
+const MAX_REPORTED_AGE_MS = 2 ** 31 - 1;
 /** A withdrawn draft is watched for this long, in case a peer has the only copy of its record. */
 const WITHDRAWAL_RETENTION_MS = 24 * 3_600_000;
 
@@ -208,7 +210,16 @@ export class Outbox extends Emitter {
     submission.isInFlight = true;
     this.#update(submission, { isTransmitted: true });
     try {
-      const fields = { ...draft, request_id: requestId };
+      const fields = {
+        ...draft,
+        request_id: requestId,
+        age_ms: Math.min(ageMs, MAX_REPORTED_AGE_MS),
+        // A paused node reads the request from its socket whenever it resumes.
+        expires_at_ms:
+          draft.kind === "order"
+            ? this.#connection.getWallTimeMs() - ageMs + MAX_ORDER_AGE_MS
+            : undefined,
+      };
       const result = await this.#connection.call("submit_alert", fields);
       submission.id = result.id;
       delete submission.refusal;

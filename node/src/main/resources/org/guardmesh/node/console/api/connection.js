@@ -91,6 +91,16 @@ export class Connection extends Emitter {
   }
 
   /**
+   * Sends a GET request over HTTP.
+   * @param {string} path under `/api/v1`
+   * @param {AbortSignal} [signal]
+   */
+  fetchPath(path, signal) {
+    const headers = { Authorization: `Bearer ${encodeURIComponent(this.#token)}` };
+    return fetch(`/api/v1${path}`, { headers, signal });
+  }
+
+  /**
    * Runs an operation on each connection, and then every `intervalMs`.
    * @param {string} op
    * @param {number} intervalMs
@@ -102,12 +112,17 @@ export class Connection extends Emitter {
     setInterval(request, intervalMs);
   }
 
+  /** Returns the time on the node's wall clock. */
+  getWallTimeMs() {
+    return Date.now() + this.#wallClockOffsetMs;
+  }
+
   /**
    * Returns how long this device has had `entry`. No sender's clock is involved.
    * @param {Entry} entry
    */
   getAgeMs({ received_at_ms }) {
-    return Math.max(0, Date.now() + this.#wallClockOffsetMs - received_at_ms);
+    return Math.max(0, this.getWallTimeMs() - received_at_ms);
   }
 
   /**
@@ -149,10 +164,8 @@ export class Connection extends Emitter {
    * delays each new handshake by up to five seconds after repeated failures.
    */
   async #probeNode() {
-    const response = await fetch("/api/v1/clock", {
-      headers: { Authorization: `Bearer ${encodeURIComponent(this.#token)}` },
-      signal: AbortSignal.timeout(MAX_SILENT_HEARTBEATS * HEARTBEAT_INTERVAL_MS),
-    }).catch(() => undefined);
+    const timeout = AbortSignal.timeout(MAX_SILENT_HEARTBEATS * HEARTBEAT_INTERVAL_MS);
+    const response = await this.fetchPath("/clock", timeout).catch(() => undefined);
     this.isUnauthorized = response?.status === 401;
     if (response?.ok) this.#connect();
     else setTimeout(() => this.#probeNode(), RECONNECT_DELAY_MS);

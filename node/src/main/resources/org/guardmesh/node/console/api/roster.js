@@ -1,5 +1,5 @@
 import { Emitter } from "./emitter.js";
-/** @import {Device, Entry, Talkgroup} from "./types.d.ts" */
+/** @import {Device, Talkgroup} from "./types.d.ts" */
 
 /** The talkgroup, and the order subject, that includes every device. */
 export const EVERYONE = "all";
@@ -113,13 +113,6 @@ export class Roster extends Emitter {
   /** @param {number} id */
   getTalkgroups(id) {
     return this.#devices.get(id)?.talkgroups ?? [];
-  }
-
-  /** @param {Entry} entry */
-  completeEntry(entry) {
-    entry.sender_name ??= this.getName(entry.sender);
-    entry.sender_zone ??= this.getZone(entry.sender);
-    entry.received_at_ms ??= entry.created_at_ms;
   }
 
   /**

@@ -37,6 +37,7 @@ export interface Status extends Device {
   disk_error: string | null;
   revoked: boolean;
   awaiting_key: boolean;
+  version: string;
   position: ReportedPosition | null;
 }
 
@@ -83,6 +84,18 @@ export interface Contact {
   battery_percent: number | null;
   version: string | null;
   disk: "ok" | "low" | "error";
+}
+
+export interface NearbyGuard {
+  id: number;
+  basis: "position" | "hops" | "post";
+  distance_m: number;
+  hop_count: number | null;
+}
+
+export interface MapDescription {
+  has_origin: boolean;
+  floor_plan: { bottom_left: Point; top_right: Point } | null;
 }
 
 export interface Feed {

@@ -57,7 +57,7 @@ export function createEmergencyPanel(session, livePanel) {
   }
 
   function listActiveEmergencies() {
-    return listEmergencies().filter(({ state }) => state !== "cancelling" && state !== "expired");
+    return listEmergencies().filter(({ state }) => state !== "cancelling");
   }
 
   /** Returns the newest first. */
@@ -68,7 +68,9 @@ export function createEmergencyPanel(session, livePanel) {
       .filter((entry) => open.has(entry) || log.findResolution(entry))
       .map(describeEntry)
       .filter(({ state }) => state !== "resolved");
-    const queued = getQueuedSubmissions(session).filter(({ draft }) => isEmergency(draft));
+    const queued = getQueuedSubmissions(session).filter(
+      ({ draft, isExpired }) => isEmergency(draft) && !isExpired,
+    );
     return [...logged, ...queued.map(describeSubmission)].reverse();
   }
 
@@ -86,10 +88,9 @@ export function createEmergencyPanel(session, livePanel) {
    * @returns {OwnEmergency}
    */
   function describeSubmission(submission) {
-    const unsentState = submission.isExpired ? "expired" : "sending";
     return {
       key: submission.requestId,
-      state: submission.isWithdrawn ? "cancelling" : unsentState,
+      state: submission.isWithdrawn ? "cancelling" : "sending",
       label: describeQueuedState(session, submission),
       cancel: () => outbox.withdraw(submission),
     };

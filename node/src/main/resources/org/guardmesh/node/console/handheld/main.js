@@ -11,6 +11,7 @@ import { createHolderPanel } from "./holder-panel.js";
 import { LivePanel } from "./live-panel.js";
 import { createOrderList } from "./order-list.js";
 import { OrderStates } from "./order-states.js";
+import { reportPositions } from "./position-reporter.js";
 import { bindReportForm } from "./report-form.js";
 import { createTalkPanel } from "./talk-panel.js";
 import { Viewer } from "./viewer.js";
@@ -23,12 +24,16 @@ await startPage(RENDER_INTERVAL_MS, (session) => {
   const livePanel = new LivePanel(session);
   const orderStates = new OrderStates(session);
   bindReportForm(session);
+  reportPositions(session);
   return [
     createEmergencyPanel(session, livePanel),
     () => livePanel.render(),
     createOrderList(session, orderStates),
     createNearbyList(session, viewer),
-    createUnsentList(session, ({ draft }) => draft.kind === "alert" && !draft.emergency),
+    createUnsentList(
+      session,
+      ({ draft, isExpired = false }) => draft.kind === "alert" && (isExpired || !draft.emergency),
+    ),
     createAlertList(session, viewer, orderStates),
     createFootageStatus(new EvidenceState(session)),
     createTalkPanel(session, call),

@@ -27,6 +27,7 @@ export function bindReportForm(session) {
     cues.play("sent");
     form.reset();
     setExpanded(false);
+    getElement("content").scrollTo(0, 0);
   };
 
   /** @param {boolean} isExpanded */

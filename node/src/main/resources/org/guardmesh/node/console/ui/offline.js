@@ -6,7 +6,7 @@ export async function cachePageFiles() {
   const fetchedFiles = performance.getEntriesByType("resource").map(({ name }) => name);
   const paths = [location.href, ...UNFETCHED_FILES, ...fetchedFiles]
     .map((url) => new URL(url, location.href).pathname)
-    .filter((path) => !path.startsWith("/api/"));
+    .filter((path) => !path.startsWith("/api/v1/"));
   await navigator.serviceWorker.register("service-worker.js");
   await (await caches.open("console")).addAll(new Set(paths));
 }

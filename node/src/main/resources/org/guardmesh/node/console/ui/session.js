@@ -29,7 +29,7 @@ export async function startPage(renderIntervalMs, buildPage) {
       "This page needs a Chromium-based browser, and an address that is localhost or HTTPS.";
     return;
   }
-  const render = () => renderers.forEach((renderer) => renderer());
+  const render = () => renderers.forEach(runIsolated);
   const session = await createSession(throttleRender(render, renderIntervalMs));
   const renderers = [createLinkStatus(session), ...buildPage(session)];
   const { connection, roster, contacts, log, outbox, deliveries, requestRender } = session;
@@ -57,7 +57,7 @@ export async function startPage(renderIntervalMs, buildPage) {
 async function createSession(requestRender) {
   const { connection, device, roster } = await connectToNode();
   const contacts = new Contacts(connection, roster, device.role === "screen");
-  const log = new AlertLog(connection, roster);
+  const log = new AlertLog(connection);
   const outbox = new Outbox(connection, log, localStorage, device.id);
   addEventListener("storage", (event) => outbox.onStorageChanged(event));
   const audio = createAudioContext();
@@ -74,6 +74,18 @@ async function createSession(requestRender) {
     voicePlayer: new VoicePlayer(connection, audio),
     transmitter: new Transmitter(connection, contacts),
   };
+}
+
+/**
+ * A fault in one view must not stop the others from showing an emergency.
+ * @param {() => void} renderer
+ */
+function runIsolated(renderer) {
+  try {
+    renderer();
+  } catch (error) {
+    reportError(error);
+  }
 }
 
 /** A browser plays no sound before the first touch, so the page says that it is muted. */

@@ -9,6 +9,7 @@ import { PrivateCall } from "../ui/private-call.js";
 import { startPage } from "../ui/session.js";
 import { createUnsentList } from "../ui/unsent-list.js";
 import { createAlertDetail } from "./alert-detail.js";
+import { createDispatch } from "./dispatch.js";
 import { createEscalation } from "./escalation.js";
 import { GuardDialog } from "./guard-dialog.js";
 import { createIncidentPanel } from "./incident-panel.js";
@@ -40,6 +41,7 @@ await startPage(RENDER_INTERVAL_MS, (session) => {
     createTileGrid(session, state, tiles),
     createIncidentPanel(session, state),
     createAlertDetail(session, state, tiles),
+    createDispatch(session, state, orderForm),
     () => photo.showPhoto(state.selectedAlert),
     createExportControl(session, state, evidence),
     createRecorderStatus(session, evidence),

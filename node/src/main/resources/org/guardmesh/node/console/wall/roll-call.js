@@ -26,7 +26,12 @@ import { createMatcher, createSearchText } from "../ui/search.js";
  * @param {GuardDialog} guardDialog
  * @returns {() => void} the render function
  */
-export function createRollCall({ roster, contacts, requestRender }, state, orderForm, guardDialog) {
+export function createRollCall(
+  { connection, roster, contacts, requestRender },
+  state,
+  orderForm,
+  guardDialog,
+) {
   const search = getElement("guard-search", HTMLInputElement);
   const rowLimit = new RowLimit("more-guards", requestRender);
   /** @type {ListView<Device>} */
@@ -45,15 +50,7 @@ export function createRollCall({ roster, contacts, requestRender }, state, order
     const matcher = createMatcher(search.value);
     const guards = roster.guards.filter(
       ({ id, name, device_name }) =>
-        !matcher ||
-        matcher(
-          createSearchText(
-            name,
-            device_name,
-            roster.getZone(id),
-            `version ${getContact(id)?.version ?? ""}`,
-          ),
-        ),
+        !matcher || matcher(createSearchText(name, device_name, roster.getZone(id))),
     );
     state.searchedGuards = matcher ? guards : [];
     const reachableCount = roster.guards.filter(
@@ -94,6 +91,9 @@ export function createRollCall({ roster, contacts, requestRender }, state, order
     setState(row, getHealth(contact));
     getSlot(row, "battery").classList.toggle("warning", hasLowBattery(contact));
     getSlot(row, "disk").classList.toggle("warning", hasDiskFault(contact));
+    const isOtherVersion =
+      Boolean(contact?.version) && contact?.version !== connection.status?.version;
+    getSlot(row, "version").classList.toggle("warning", isOtherVersion);
     fillSlots(row, {
       name: `${name} · ${roster.getZone(id)}`,
       contact: (suspended ? "suspended, " : "") + describeContact(contact),

@@ -85,6 +85,8 @@ export class WallState {
     const { connection, contacts, log } = this.#session;
     const followsGuard = alert.emergency && !log.findResolution(alert);
     const contact = followsGuard ? contacts.byId?.get(alert.sender) : undefined;
-    return findAlertPosition(alert, connection.getAgeMs(alert), contact);
+    // A slow clock counts as a delay, so that an old position never looks fresh.
+    const delayMs = Math.max(0, alert.received_at_ms - alert.created_at_ms);
+    return findAlertPosition(alert, connection.getAgeMs(alert) + delayMs, contact);
   }
 }

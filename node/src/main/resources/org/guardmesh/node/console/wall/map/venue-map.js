@@ -2,6 +2,7 @@ import { getElement, setText } from "../../ui/dom.js";
 import { formatCount } from "../../ui/labels.js";
 import { bindEnlargement } from "../enlargement.js";
 import { describeContact, describeLocation } from "../guard-health.js";
+import { FloorPlan } from "./floor-plan.js";
 import { drawGuards, drawLoad, drawReports, drawZoneNames, findNearest } from "./layers.js";
 import { createMarkers } from "./markers.js";
 import { Viewport } from "./viewport.js";
@@ -20,6 +21,7 @@ export class VenueMap {
   #session;
   #state;
   #viewport = new Viewport();
+  #floorPlan = new FloorPlan();
   #canvas = getElement("map", HTMLCanvasElement);
   /** Everything but the alerts, which change more often. */
   #background = new OffscreenCanvas(1, 1);
@@ -46,6 +48,10 @@ export class VenueMap {
       this.render();
     }).observe(this.#canvas);
     session.roster.on("change", () => this.#updateContent());
+    session.connection.on("open", async () => {
+      await this.#floorPlan.load(session.connection);
+      this.#updateContent();
+    });
     this.#updateContent();
     this.#bindControls();
   }
@@ -72,7 +78,8 @@ export class VenueMap {
   }
 
   #updateContent() {
-    this.#viewport.setContent(this.#session.roster.guards.map(({ post }) => post));
+    const posts = this.#session.roster.guards.map(({ post }) => post);
+    this.#viewport.setContent([...posts, ...this.#floorPlan.corners]);
   }
 
   #bindControls() {
@@ -122,6 +129,7 @@ export class VenueMap {
     );
     context.reset();
     context.scale(devicePixelRatio, devicePixelRatio);
+    this.#floorPlan.draw(context, viewport);
     drawLoad(context, this.#guardMarks);
     const spacingPx = Math.sqrt(
       (viewport.width * viewport.height) / Math.max(1, this.#guardMarks.length),

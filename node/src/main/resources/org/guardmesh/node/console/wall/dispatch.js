@@ -1,0 +1,98 @@
+import { ApiError } from "../api/connection.js";
+import { fillSlots, getElement, setDisabled, setNotice, setVisible } from "../ui/dom.js";
+import { formatCount, formatTitle } from "../ui/labels.js";
+import { ListView } from "../ui/list-view.js";
+/** @import {Entry, NearbyGuard} from "../api/types.d.ts" */
+/** @import {Session} from "../ui/session.js" */
+/** @import {OrderForm} from "./order-form.js" */
+/** @import {WallState} from "./wall-state.js" */
+
+const REFRESH_INTERVAL_MS = 2000;
+/** The most device IDs that an order's subject holds. */
+const MAX_GUARD_COUNT = 10;
+
+/**
+ * Lists the guards nearest to the selected alert, and prepares an order to one or to the nearest N.
+ * @param {Session} session
+ * @param {WallState} state
+ * @param {OrderForm} orderForm
+ * @returns {() => void} the render function
+ */
+export function createDispatch({ connection, roster, log, requestRender }, state, orderForm) {
+  const count = getElement("dispatch-count", HTMLSelectElement);
+  /** @type {{alert?: Entry, guards: NearbyGuard[], notice: string, refreshAtMs: number}} */
+  let result = { guards: [], notice: "", refreshAtMs: 0 };
+  /** @type {ListView<NearbyGuard>} */
+  const list = new ListView("nearest", {
+    getKey: ({ id }) => id,
+    updateRow: (row, guard) =>
+      fillSlots(row, { name: roster.getName(guard.id), distance: describeDistance(guard) }),
+    actions: { order: (guard) => prepareOrder([guard]) },
+  });
+  count.append(
+    ...Array.from({ length: MAX_GUARD_COUNT }, (_, index) => new Option(String(index + 1))),
+  );
+  count.value = "3";
+  getElement("dispatch-nearest").onclick = () =>
+    prepareOrder(getAvailableGuards().slice(0, Number(count.value)));
+
+  return () => {
+    const alert = state.selectedAlert;
+    const isOpen = alert !== undefined && !log.findResolution(alert);
+    setVisible(getElement("dispatch"), isOpen);
+    if (!isOpen) return;
+    if (result.alert !== alert) result = { alert, guards: [], notice: "", refreshAtMs: 0 };
+    if (performance.now() >= result.refreshAtMs) refreshGuards(alert);
+    const guards = getAvailableGuards();
+    list.render(guards);
+    setDisabled(getElement("dispatch-nearest"), guards.length === 0);
+    setNotice("no-nearest", guards.length === 0 ? result.notice : "");
+  };
+
+  /** A guard with an open emergency needs help, and cannot give it. */
+  function getAvailableGuards() {
+    return result.guards
+      .filter(({ id }) => !state.emergencies.some(({ sender }) => sender === id))
+      .slice(0, MAX_GUARD_COUNT);
+  }
+
+  /** @param {Entry} alert */
+  async function refreshGuards(alert) {
+    const target = result;
+    target.refreshAtMs = performance.now() + REFRESH_INTERVAL_MS;
+    const { x_m, y_m } = state.findPosition(alert) ?? {};
+    try {
+      const { guards } = await connection.call("get_nearest_guards", {
+        device: alert.sender,
+        x_m,
+        y_m,
+        limit: 100,
+      });
+      Object.assign(target, { guards, notice: "No guard with an open page is in contact" });
+    } catch (error) {
+      if (!(error instanceof ApiError)) throw error;
+      Object.assign(target, { guards: [], notice: `Unknown: ${error.message}` });
+    }
+    requestRender();
+  }
+
+  /** @param {NearbyGuard[]} guards */
+  function prepareOrder(guards) {
+    const { alert } = result;
+    if (!alert) return;
+    const summary = `Go to ${alert.sender_name} in ${alert.sender_zone}. ${formatTitle(alert)}.`;
+    orderForm.addressDevices(
+      guards.map(({ id }) => id),
+      {
+        text: `${summary} ${alert.text}`.trim(),
+        position: state.findPosition(alert) ?? { ...alert.post, source: "post", age_ms: 0 },
+      },
+    );
+  }
+}
+
+/** @param {NearbyGuard} guard */
+function describeDistance({ basis, distance_m, hop_count }) {
+  if (basis === "hops") return formatCount(Number(hop_count), "radio hop");
+  return `${Math.round(distance_m)} m${basis === "post" ? " by post" : ""}`;
+}
