@@ -10,21 +10,16 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
 import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.crypto.Person;
 import org.guardmesh.core.crypto.VenueAuthority;
-import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.service.privacy.CapturedTraffic;
 import org.guardmesh.core.service.voice.VoiceFrame;
 import org.guardmesh.lab.run.Cluster;
 import org.guardmesh.lab.run.Endpoint;
 import org.guardmesh.lab.scenario.Action;
-import org.guardmesh.lab.scenario.Device;
 import org.guardmesh.lab.scenario.DeviceIds;
 import org.guardmesh.lab.scenario.Disk;
-import org.guardmesh.lab.scenario.Scenario;
-import org.guardmesh.lab.scenario.ScenarioReader;
 import org.guardmesh.node.api.MediaFrames;
 import org.guardmesh.node.client.ApiClient;
 import org.guardmesh.node.config.NodeSettings;
@@ -36,6 +31,7 @@ import org.guardmesh.node.input.CredentialsFile;
 import org.guardmesh.node.input.CsvTable;
 import org.guardmesh.node.testing.SocketClient;
 import org.guardmesh.node.testing.Waits;
+import org.guardmesh.system.testing.RecordedChain;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -45,7 +41,7 @@ import org.junit.jupiter.api.io.TempDir;
 final class StaffProcessTest {
   private static final int HANDHELD = 1;
   private static final int FORWARDER = 2;
-  private static final int SCREEN = 4;
+  private static final int SCREEN = RecordedChain.SCREEN;
 
   @TempDir static Path directory;
 
@@ -55,36 +51,10 @@ final class StaffProcessTest {
 
   @BeforeAll
   static void startProcesses() throws Exception {
-    List<Device> devices =
-        IntStream.rangeClosed(1, SCREEN)
-            .mapToObj(
-                id ->
-                    new Device(
-                        id,
-                        "pool-" + id,
-                        id == SCREEN ? Role.SCREEN : Role.GUARD,
-                        16.0 * id,
-                        0,
-                        true,
-                        List.of("all")))
-            .toList();
-    Scenario scenario =
-        ScenarioReader.parseScenario(
-            "{name: staff, seed: 1, warmup_s: 0, duration_s: 3600}", devices, List.of());
-    authority = scenario.createAuthority();
+    authority = RecordedChain.createScenario().createAuthority();
     tap = new RadioTap();
-    Map<String, String> recorderSettings =
-        Map.of(
-            "record",
-            "true",
-            "record_reserve_mib",
-            "0",
-            "record_directory",
-            directory.resolve("recording").toString());
     Map<String, String> forwarderSettings = new ConcurrentHashMap<>();
-    cluster =
-        Cluster.start(
-            scenario, directory, Map.of(FORWARDER, forwarderSettings, SCREEN, recorderSettings));
+    cluster = RecordedChain.start(directory, Map.of(), forwarderSettings, Map.of());
     // The forwarder's port on the emulator is known only now, so it restarts behind the tap.
     tap.start(NodeSettings.read(getDeviceFile(FORWARDER, "node.conf")).emulator().address());
     forwarderSettings.put("emulator", tap.getAddress());
@@ -133,7 +103,7 @@ final class StaffProcessTest {
 
   @Test
   void forwarderCannotDecryptACallThatItCarries() throws Exception {
-    sendSpeech("all", "public speech", SCREEN);
+    sendSpeech("north", "public speech", SCREEN);
     sendSpeech("call-" + SCREEN, "private call", SCREEN);
     sendSpeech("call-" + FORWARDER, "its own call", FORWARDER);
 
@@ -159,7 +129,7 @@ final class StaffProcessTest {
       Waits.waitUntil(
           "the screen has the sign-in",
           () -> screen.call("get_roster").findValuesAsText("name").contains(person.name()));
-      sendSpeech("all", "x", SCREEN);
+      sendSpeech("north", "x", SCREEN);
       handheld.call("submit_alert", "text", "report");
       String order =
           screen.call("submit_alert", "kind", "order", "subject", "all").at("/result/id").asText();
@@ -198,6 +168,8 @@ final class StaffProcessTest {
         Thread.sleep(20);
       }
       talker.call("end_talk", "talkgroup", talkgroup);
+      // A refused frame is answered by a message that is no event.
+      assertThat(talker.hasEvent("")).isFalse();
     }
   }
 
@@ -240,6 +212,6 @@ final class StaffProcessTest {
   }
 
   private static Path getDeviceFile(int deviceId, String name) {
-    return directory.resolve("devices/" + deviceId + "/" + name);
+    return directory.resolve("cluster/devices/" + deviceId + "/" + name);
   }
 }

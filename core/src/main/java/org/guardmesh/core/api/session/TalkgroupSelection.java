@@ -97,7 +97,7 @@ public final class TalkgroupSelection {
       throws RefusedException {
     Set<String> talkgroups = new LinkedHashSet<>();
     for (String name : names) {
-      talkgroups.add(voice.resolveTalkgroup(name));
+      talkgroups.add(resolveSelectable(name));
     }
     List<Set<String>> others = listSelections();
     others.remove(replaced);
@@ -114,10 +114,16 @@ public final class TalkgroupSelection {
     return talkgroups;
   }
 
+  private String resolveSelectable(String name) throws RefusedException {
+    String talkgroup = voice.resolveTalkgroup(name);
+    voice.checkMembership(talkgroup);
+    return talkgroup;
+  }
+
   /** A selected talkgroup can be deleted, or become private. */
   private boolean isAvailable(String talkgroup) {
     try {
-      voice.resolveTalkgroup(talkgroup);
+      resolveSelectable(talkgroup);
       return true;
     } catch (RefusedException unavailable) {
       return false;

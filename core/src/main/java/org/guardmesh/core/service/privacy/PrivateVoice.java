@@ -57,13 +57,16 @@ public final class PrivateVoice implements VoiceApi, VoiceApi.Listener {
 
   @Override
   public String resolveTalkgroup(String name) throws RefusedException {
-    String talkgroup = directory.resolveTalkgroup(name);
+    return directory.resolveTalkgroup(name);
+  }
+
+  @Override
+  public void checkMembership(String talkgroup) throws RefusedException {
     int deviceId = context.getDeviceId();
     if (!directory.mayListen(deviceId, talkgroup) && !directory.isSuspended(deviceId)) {
       throw new RefusedException(
           "forbidden", "this device is not a member of the private talkgroup '" + talkgroup + "'");
     }
-    return talkgroup;
   }
 
   @Override
@@ -116,6 +119,9 @@ public final class PrivateVoice implements VoiceApi, VoiceApi.Listener {
     Set<String> talkgroups = new LinkedHashSet<>();
     for (String name : names) {
       talkgroups.add(resolveTalkgroup(name));
+    }
+    for (String talkgroup : talkgroups) {
+      checkMembership(talkgroup);
     }
     selectedTalkgroups = talkgroups;
     updateSubscriptions();

@@ -23,10 +23,13 @@ public interface VoiceApi {
     void onVoiceFrame(int source, String talkgroup, VoiceFrame frame);
   }
 
-  /** Returns the venue's spelling of a talkgroup, if it exists and this device may listen to it. */
+  /** Returns the venue's spelling of a talkgroup, or refuses one that does not exist. */
   default String resolveTalkgroup(String name) throws RefusedException {
     return name;
   }
+
+  /** Refuses a private talkgroup that this device is not a member of. */
+  default void checkMembership(String talkgroup) throws RefusedException {}
 
   /** Presses the talk button. {@code talkgroup} has 1 to 32 bytes. */
   void pressTalk(String talkgroup, boolean isEmergency) throws RefusedException;
