@@ -24,8 +24,7 @@ public final class WarmUp implements AutoCloseable {
   private static final String TALKGROUP = "all";
   private static final int STEP_MS = 2;
   private static final int DISCOVERY_MS = 3_000;
-  private static final int INCIDENT_MS = 2_000;
-  private static final int CLIENT_INTERVAL_MS = 20;
+  private static final int TICK_MS = 20;
 
   /** What the clients received, which shows that the incident exercised each path. */
   public record Result(int videoFrameCount, int voiceFrameCount, Set<String> eventNames) {}
@@ -34,7 +33,7 @@ public final class WarmUp implements AutoCloseable {
   private final VirtualRadio radio = new VirtualRadio();
   private final List<VirtualDevice> devices = new ArrayList<>();
   private final List<WarmUpClient> clients = new ArrayList<>();
-  private int elapsedMs;
+  private int tick = -DISCOVERY_MS / TICK_MS;
 
   /** Runs every step on the calling thread. */
   public static Result run() throws IOException {
@@ -47,28 +46,29 @@ public final class WarmUp implements AutoCloseable {
   }
 
   public boolean isFinished() {
-    return elapsedMs >= DISCOVERY_MS + INCIDENT_MS;
+    return tick == WarmUpClient.TICK_COUNT;
   }
 
   /** Does a little of the work. It touches no file, and no socket but its own on loopback. */
   public void runStep() throws IOException {
-    int incidentMs = elapsedMs - DISCOVERY_MS;
     if (devices.isEmpty()) {
       bootDevices();
-    } else if (incidentMs == 0 && clients.size() < 2) {
+    } else if (tick == 0 && clients.size() < 2) {
       int deviceId = clients.isEmpty() ? 1 : DEVICE_COUNT;
       clients.add(
           new WarmUpClient(
               devices.get(deviceId - 1), loop, DEVICE_COUNT + 1 - deviceId, TALKGROUP));
     } else {
-      if (incidentMs >= 0 && incidentMs % CLIENT_INTERVAL_MS == 0) {
-        clients.get(0).sendTick(incidentMs / CLIENT_INTERVAL_MS, true);
-        clients.get(1).sendTick(incidentMs / CLIENT_INTERVAL_MS, false);
+      if (tick >= 0) {
+        clients.get(0).sendTick(tick, true);
+        clients.get(1).sendTick(tick, false);
         loop.runOnce(0);
       }
-      radio.advance(1_000L * STEP_MS);
-      devices.forEach(VirtualDevice::poll);
-      elapsedMs += STEP_MS;
+      for (int elapsedMs = 0; elapsedMs < TICK_MS; elapsedMs += STEP_MS) {
+        radio.advance(1_000L * STEP_MS);
+        devices.forEach(VirtualDevice::poll);
+      }
+      tick++;
     }
   }
 

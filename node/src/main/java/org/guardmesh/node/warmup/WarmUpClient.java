@@ -41,6 +41,13 @@ final class WarmUpClient extends SimpleChannelInboundHandler<WebSocketFrame> {
   private static final int VOICE_FRAME_BYTES = 80;
   private static final int TICKS_PER_VIDEO_FRAME = 2;
   private static final int TICKS_PER_ALERT = 20;
+  private static final int TICKS_PER_JOIN = 30;
+
+  // The JVM compiles a method after about 256 calls, so the two clients together get more alerts
+  // and
+  // frames than that. Alerts come singly, because a storm of them takes other paths.
+  private static final int ALERT_TICK_COUNT = 70 * TICKS_PER_ALERT;
+  static final int TICK_COUNT = ALERT_TICK_COUNT + 150 * TICKS_PER_VIDEO_FRAME;
 
   private final VirtualDevice device;
   private final int peerId;
@@ -93,15 +100,20 @@ final class WarmUpClient extends SimpleChannelInboundHandler<WebSocketFrame> {
 
   /** Sends the requests and frames of one 20 ms tick. */
   void sendTick(int tick, boolean isTalker) {
+    if (tick < ALERT_TICK_COUNT) {
+      sendAlertTick(tick, isTalker);
+    } else {
+      sendMediaTick(tick - ALERT_TICK_COUNT, isTalker);
+    }
+    channel.flush();
+  }
+
+  private void sendAlertTick(int tick, boolean isFirst) {
     if (tick == 0) {
       sendRequest("op", "get_status", "call", 1);
       sendRequest("op", "subscribe_alerts");
-      sendRequest("op", "listen");
-      sendRequest("op", "publish", "codec", "vp8");
-      sendRequest("op", "watch", "source", peerId);
-      sendRequest("op", isTalker ? "talk" : "end_talk", "talkgroup", talkgroup);
     }
-    if (tick % TICKS_PER_ALERT == 0) {
+    if (tick % TICKS_PER_ALERT == (isFirst ? 0 : TICKS_PER_ALERT / 2)) {
       sendRequest(
           "op",
           "submit_alert",
@@ -110,10 +122,23 @@ final class WarmUpClient extends SimpleChannelInboundHandler<WebSocketFrame> {
           "text",
           "warm-up",
           "emergency",
-          tick == 0,
+          isFirst,
           "request_id",
           tick + 1);
       sendRequest("op", "ping", "call", 3, "target", peerId);
+    }
+  }
+
+  private void sendMediaTick(int tick, boolean isTalker) {
+    if (tick == 0) {
+      sendRequest("op", "listen");
+      sendRequest("op", "publish", "codec", "vp8");
+      sendRequest("op", isTalker ? "talk" : "end_talk", "talkgroup", talkgroup);
+    }
+    if (tick % TICKS_PER_JOIN == 0) {
+      sendRequest("op", "get_feeds", "call", 4);
+      sendRequest("op", "unwatch", "source", peerId);
+      sendRequest("op", "watch", "source", peerId);
     }
     if (tick % TICKS_PER_VIDEO_FRAME == 0) {
       sendBinary(MediaFrames.encodeVideo(0, createVideoFrame(tick / TICKS_PER_VIDEO_FRAME)));
@@ -123,7 +148,6 @@ final class WarmUpClient extends SimpleChannelInboundHandler<WebSocketFrame> {
           MediaFrames.encodeVoice(
               0, talkgroup, new VoiceFrame(tick, device.getTimeUs(), new byte[VOICE_FRAME_BYTES])));
     }
-    channel.flush();
   }
 
   WarmUp.Result getResult() {

@@ -10,8 +10,8 @@ class WarmUpTest {
   void incidentExercisesAlertsVideoAndVoiceOverThreeHops() throws IOException {
     WarmUp.Result result = WarmUp.run();
 
-    assertThat(result.videoFrameCount()).isPositive();
-    assertThat(result.voiceFrameCount()).isPositive();
+    assertThat(result.videoFrameCount()).isGreaterThan(75);
+    assertThat(result.voiceFrameCount()).isGreaterThan(256);
     assertThat(result.eventNames()).contains("alerts", "alert_status", "video_codec");
   }
 }

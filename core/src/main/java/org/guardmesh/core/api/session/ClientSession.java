@@ -140,14 +140,14 @@ public final class ClientSession {
 
   /** Delivers one batch of alerts if one is due, and returns whether it did. */
   boolean deliverAlerts() {
-    if (alertCursor == null || !listener.isWritable()) {
+    if (alertCursor == null || !listener.canAcceptMedia()) {
       return false;
     }
     AlertApi alerts = sessions.getProtocol().getAlerts();
     if (deliverUrgentAlerts(alerts, alertCursor)) {
       return true;
     }
-    if (!isAlertEventDue && alerts.isCurrent() == wasNodeCurrent) {
+    if ((!isAlertEventDue && alerts.isCurrent() == wasNodeCurrent) || !listener.isWritable()) {
       return false;
     }
     AlertPage page = AlertPage.read(alerts, alertCursor, ALERTS_PER_EVENT);

@@ -10,7 +10,10 @@ import org.guardmesh.core.service.voice.VoiceFrame;
  * so a listener may call its session. A listener must not block.
  */
 public interface SessionListener {
-  /** Returns whether the client keeps up with live media. Otherwise its frames are dropped. */
+  /**
+   * Returns whether the client keeps up with live media. Otherwise its frames are dropped, and
+   * urgent alerts wait.
+   */
   default boolean canAcceptMedia() {
     return isWritable();
   }
