@@ -1,6 +1,7 @@
 package org.guardmesh.node;
 
 import java.io.IOException;
+import java.lang.invoke.MethodHandles;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -16,6 +17,7 @@ import org.guardmesh.node.loop.Watchdog;
 import org.guardmesh.node.net.EmulatedNetwork;
 import org.guardmesh.node.net.Network;
 import org.guardmesh.node.net.SystemNetwork;
+import org.guardmesh.node.storage.FileStorage;
 import org.guardmesh.node.storage.IoErrors;
 import org.guardmesh.node.warmup.WarmUp;
 
@@ -60,6 +62,7 @@ public final class NodeMain {
     settings.checkRole(credentials.getMember().role());
     EmulatorSettings emulator = settings.emulator();
     if (emulator != null) {
+      initializeDrivers();
       WarmUp.run();
       waitForPowerOn();
     }
@@ -89,6 +92,19 @@ public final class NodeMain {
       watchdog.interrupt();
     }
     Log.info("stopped");
+  }
+
+  /**
+   * The JVM discards compiled code that inlined an interface's only implementation when it loads a
+   * second one. These classes would undo much of the warm-up if they were loaded after it.
+   */
+  private static void initializeDrivers() {
+    try {
+      MethodHandles.lookup().ensureInitialized(EmulatedNetwork.class);
+      MethodHandles.lookup().ensureInitialized(FileStorage.class);
+    } catch (IllegalAccessException exception) {
+      throw new LinkageError("a driver class is not public", exception);
+    }
   }
 
   private static void scheduleWarmUpStep(Node node, WarmUp warmUp) {
