@@ -52,6 +52,10 @@ final class InProcessSession implements NodeSession {
     sessions = new Sessions(node, events);
   }
 
+  Sessions getSessions() {
+    return sessions;
+  }
+
   Protocol getNode() {
     return node;
   }

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.guardmesh.core.api.Protocol;
+import org.guardmesh.core.api.session.Sessions;
 import org.guardmesh.core.crypto.Credentials;
 import org.guardmesh.core.platform.AccessClass;
 import org.guardmesh.core.platform.Datagram;
@@ -131,6 +132,10 @@ final class SimulatedDevice implements Host {
   /** Returns the node, or null while the device is down. */
   @Nullable Protocol getNode() {
     return node;
+  }
+
+  Sessions getSessions() {
+    return Objects.requireNonNull(session).getSessions();
   }
 
   /** Returns the node's counters, summed over all boots. */

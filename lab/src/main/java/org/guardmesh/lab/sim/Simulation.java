@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.guardmesh.core.api.Protocol;
+import org.guardmesh.core.api.session.Sessions;
 import org.guardmesh.core.platform.Datagram;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.emulator.LinkType;
@@ -147,6 +148,11 @@ public final class Simulation {
   /** Returns a device's node for inspection, or null while the device is down. */
   public @Nullable Protocol findNode(int deviceId) {
     return getDevice(deviceId).getNode();
+  }
+
+  /** Returns the client sessions of a running device. */
+  public Sessions getSessions(int deviceId) {
+    return getDevice(deviceId).getSessions();
   }
 
   /** Makes a device's node run now. A caller that makes requests to the node calls this next. */

@@ -258,9 +258,9 @@ class FieldFailuresTest {
                 events: [{at_s: 0, action: talk, devices: 1, talkgroup: medics, duration_s: 8}]
                 """),
             MeshNode::new);
-    run.runUntil(2).getNode(30).getVoice().setTalkgroups(List.of("medics"));
+    run.runUntil(2).getSimulation().getSessions(30).getTalkgroups().setDefaults(List.of("medics"));
     run.getSimulation().requestPoll(30);
-    run.runUntil(6).getNode(30).getVoice().setTalkgroups(List.of("all"));
+    run.runUntil(6).getSimulation().getSessions(30).getTalkgroups().setDefaults(List.of("all"));
     run.getSimulation().requestPoll(30);
 
     assertThat(run.finish().getEvents(HistoryEvent.VoicePlay.class))

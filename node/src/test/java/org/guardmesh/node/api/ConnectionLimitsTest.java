@@ -2,6 +2,7 @@ package org.guardmesh.node.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
@@ -163,7 +164,7 @@ class ConnectionLimitsTest {
     Socket socket = new Socket();
     sockets.add(socket);
     socket.setReceiveBufferSize(4096);
-    socket.connect(new InetSocketAddress("127.0.0.1", port));
+    socket.connect(new InetSocketAddress(NetUtil.LOCALHOST4, port));
     return socket;
   }
 
