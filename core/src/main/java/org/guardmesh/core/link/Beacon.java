@@ -13,9 +13,15 @@ import org.guardmesh.core.wire.WireWriter;
  * @param sentAirtimeUnits the sender's time on air since boot, in {@link #AIRTIME_UNIT_US}, modulo
  *     65,536
  * @param isUnsettled whether the sender has just booted or moved, which outdates its links' history
+ * @param changedShare the sender's input to its neighbors' {@link MovementDetector}
  */
 public record Beacon(
-    int sequence, int intervalUs, double utilization, int sentAirtimeUnits, boolean isUnsettled)
+    int sequence,
+    int intervalUs,
+    double utilization,
+    int sentAirtimeUnits,
+    boolean isUnsettled,
+    double changedShare)
     implements Message {
   public static final int CODE = 1;
   public static final MessageType<Beacon> TYPE = new MessageType<>(CODE, Beacon::decode);
@@ -26,13 +32,19 @@ public record Beacon(
   private static final int UNSETTLED_FLAG = 0x80;
 
   public static Beacon create(
-      int sequence, long intervalUs, double utilization, long sentUs, boolean isUnsettled) {
+      int sequence,
+      long intervalUs,
+      double utilization,
+      long sentUs,
+      boolean isUnsettled,
+      double changedShare) {
     return new Beacon(
         sequence & 0xff,
         (int) intervalUs,
         utilization,
         (int) (sentUs / AIRTIME_UNIT_US) & 0xffff,
-        isUnsettled);
+        isUnsettled,
+        changedShare);
   }
 
   private static Beacon decode(WireReader reader) {
@@ -41,7 +53,12 @@ public record Beacon(
     int state = reader.readU8();
     double utilization = (double) (state & FULL_UTILIZATION) / FULL_UTILIZATION;
     return new Beacon(
-        sequence, intervalUs, utilization, reader.readU16(), (state & UNSETTLED_FLAG) != 0);
+        sequence,
+        intervalUs,
+        utilization,
+        reader.readU16(),
+        (state & UNSETTLED_FLAG) != 0,
+        reader.readU8() / 255.0);
   }
 
   @Override
@@ -56,5 +73,6 @@ public record Beacon(
     writer.writeU8(
         (int) Math.round(utilization * FULL_UTILIZATION) | (isUnsettled ? UNSETTLED_FLAG : 0));
     writer.writeU16(sentAirtimeUnits);
+    writer.writeU8((int) Math.round(changedShare * 255));
   }
 }

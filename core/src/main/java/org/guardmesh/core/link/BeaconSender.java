@@ -89,6 +89,10 @@ final class BeaconSender {
     sendSoon();
   }
 
+  long getIntervalUs() {
+    return intervalUs;
+  }
+
   /** Brings the next beacon forward, as far as the budget allows. */
   void sendSoon() {
     if (!isEarlyBeaconPending) {
@@ -150,7 +154,12 @@ final class BeaconSender {
     counters.increment(LinkCounter.BEACONS_SENT);
     counters.add(LinkCounter.UNSETTLED_BEACONS_SENT, isUnsettled ? 1 : 0);
     return Beacon.create(
-        ++sequence, intervalUs, load.getUtilization(), load.getTotalSentUs(), isUnsettled);
+        ++sequence,
+        intervalUs,
+        load.getUtilization(),
+        load.getTotalSentUs(),
+        isUnsettled,
+        table.getChangedShare());
   }
 
   /** Divides the budgets among the devices in range, and returns the beacon interval. */

@@ -120,6 +120,12 @@ public final class LinkLayer {
     return medium == Medium.RADIO && isCrowded() ? null : beaconSenders[medium.ordinal()];
   }
 
+  /** Returns the mean time between this node's radio beacons, or 0 without a radio. */
+  public long getBeaconIntervalUs() {
+    BeaconSender beaconSender = beaconSenders[Medium.RADIO.ordinal()];
+    return beaconSender == null ? 0 : beaconSender.getIntervalUs();
+  }
+
   /** Returns whether this node has just booted, or it or many of its neighbors are moving. */
   public boolean isUnsettled() {
     return table.getEnvironment().isUnsettled();

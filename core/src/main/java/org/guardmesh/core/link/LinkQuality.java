@@ -33,7 +33,9 @@ final class LinkQuality {
   private static final float PROMISING_LOSS = 0.12f;
 
   /** Shadowing takes a link this far from its mean about 2% of the time. */
-  private static final float MOVED_DB = 10;
+  private static final float CHANGED_DB = 10;
+
+  private static final float CHANGED_LOSS = 0.12f;
 
   /** The two ends' long-term losses differ by up to this much on a symmetric link. */
   private static final float ASYMMETRY_TOLERANCE = 0.1f;
@@ -160,9 +162,11 @@ final class LinkQuality {
     return stableLevel;
   }
 
-  /** Returns whether the signal has fallen by more than shadowing usually explains. */
-  boolean hasSignalFallen() {
-    return signal != null && signal.getShadowingDb() < -MOVED_DB;
+  /** Returns whether the present estimate is unusually far from the long-term one. */
+  boolean hasChanged() {
+    return signal == null
+        ? currentLoss > stableLoss + CHANGED_LOSS
+        : Math.abs(signal.getShadowingDb()) > CHANGED_DB;
   }
 
   private float getUnexplainedLoss(SignalEstimator estimator) {

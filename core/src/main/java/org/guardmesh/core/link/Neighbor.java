@@ -106,7 +106,10 @@ public final class Neighbor {
   /** The airtime share that the neighbor reports beyond the frames that arrived here. */
   float unheardShare;
 
-  /** Whether the last {@link NeighborTable#updateCosts} found the link usable. */
+  /** See {@link Beacon#changedShare}. */
+  float changedShare;
+
+  /** Whether the last {@link NeighborTable#updateLinks} found the link usable. */
   boolean wasUsable;
 
   boolean isBypassed;
@@ -371,12 +374,19 @@ public final class Neighbor {
   /** Returns whether the present silence is too long for this link's loss to explain it. */
   boolean isLost() {
     int level = medium == Medium.RADIO ? quality.getStableLevel() : 0;
-    return isSilentFor(isUnsettled() ? level / 4 : level);
+    float intervalCount =
+        STABLE_INTERVALS
+            + LOADED_STABLE_INTERVALS * environment.getUtilization()
+            + (isUnsettled() ? level / 4f : level);
+    return (float) getSilenceUs() > intervalCount * intervalUs;
   }
 
-  /** Returns whether three beacons in a row are missing, and more under load. */
-  boolean isOverdue() {
-    return isSilentFor(0);
+  /**
+   * Returns 1 if the link contradicts its long-term estimate, less the chance of that under load.
+   */
+  double getChangeScore() {
+    boolean isChanged = countOverdueBeacons(getSilenceUs()) >= 2 || quality.hasChanged();
+    return (isChanged ? 1 : 0) - environment.getUtilization() * environment.getUtilization() / 2;
   }
 
   boolean isSilent() {
@@ -396,14 +406,6 @@ public final class Neighbor {
 
   void markRemoved() {
     isRemoved = true;
-  }
-
-  private boolean isSilentFor(int extraIntervalCount) {
-    float intervalCount =
-        STABLE_INTERVALS
-            + LOADED_STABLE_INTERVALS * environment.getUtilization()
-            + extraIntervalCount;
-    return (float) getSilenceUs() > intervalCount * intervalUs;
   }
 
   private long getSilenceUs() {
@@ -430,6 +432,7 @@ public final class Neighbor {
       lostCount = Math.max(0, countSkippedBeacons(beacon) - countedLostCount);
       countedLostCount = 0;
       isSenderUnsettled = beacon.isUnsettled();
+      changedShare = (float) beacon.changedShare();
     } else if (nowUs - lastHeardUs > 3L * intervalUs && beaconSequence >= 0) {
       // Without this, one stray frame would restore the cost of a device that has moved away.
       lostCount = countOverdueBeacons(nowUs - lastHeardUs);

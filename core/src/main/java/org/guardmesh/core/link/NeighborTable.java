@@ -37,7 +37,8 @@ public final class NeighborTable {
 
   private final Host host;
   private final int ownId;
-  private final RadioEnvironment environment;
+  private final RadioEnvironment environment = new RadioEnvironment();
+  private final MovementDetector movement;
   private final List<Neighbor> listed = new ArrayList<>();
   private final Section[] sections = new Section[Medium.values().length];
   private final List<Consumer<Neighbor>> removalListeners = new ArrayList<>();
@@ -51,7 +52,7 @@ public final class NeighborTable {
   public NeighborTable(NodeContext context) {
     host = context.getHost();
     ownId = context.getDeviceId();
-    environment = new RadioEnvironment(context.getNowUs());
+    movement = new MovementDetector(context.getNowUs());
     for (int index = 0; index < sections.length; index++) {
       sections[index] =
           new Section(new ArrayList<>(), new ArrayList<>(), new EvictionPolicy(ownId));
@@ -73,6 +74,10 @@ public final class NeighborTable {
   /** Returns every entry of {@code medium}, listed or not. */
   List<Neighbor> getEntries(Medium medium) {
     return sections[medium.ordinal()].entries();
+  }
+
+  double getChangedShare() {
+    return movement.getOwnShare();
   }
 
   RadioEnvironment getEnvironment() {
@@ -182,7 +187,8 @@ public final class NeighborTable {
     int weakCount = 0;
     int goodCount = 0;
     int fairCount = 0;
-    int movedCount = 0;
+    double changedCount = 0;
+    double reportedShareSum = 0;
     for (Neighbor neighbor : getEntries(Medium.RADIO)) {
       boolean isSilent = neighbor.isSilent();
       if (isSilent) {
@@ -200,16 +206,22 @@ public final class NeighborTable {
       if (neighbor.isListed && neighbor.isVerified()) {
         int level = neighbor.quality.getStableLevel();
         boolean isGood = level <= LinkQuality.GOOD_LEVEL;
-        boolean isLost = neighbor.isLost();
+
         goodCount += isGood ? 1 : 0;
-        fairCount += level <= LinkQuality.FAIR_LEVEL && !isLost ? 1 : 0;
-        movedCount +=
-            isGood && (neighbor.isOverdue() || neighbor.quality.hasSignalFallen()) ? 1 : 0;
+        changedCount += isGood ? neighbor.getChangeScore() : 0;
+        if (level <= LinkQuality.FAIR_LEVEL && !neighbor.isLost()) {
+          fairCount++;
+          reportedShareSum += neighbor.changedShare;
+        }
       }
     }
-    environment.setWeakShare(weakCount / (1.0 + getEntries(Medium.RADIO).size()));
     load.setUnheardShare(unheardShare);
-    environment.update(load.getUtilization(), goodCount, fairCount, movedCount, host.getTimeUs());
+    environment.update(
+        load.getUtilization(),
+        fairCount,
+        weakCount / (1.0 + getEntries(Medium.RADIO).size()),
+        movement.update(
+            goodCount, changedCount, reportedShareSum / (1 + fairCount), host.getTimeUs()));
   }
 
   private void setListed(Neighbor neighbor, boolean isListed) {

@@ -8,14 +8,6 @@ final class RadioEnvironment {
   /** A slow broadcast can arrive with less, but a unicast at 24 Mbps cannot. */
   private static final float MIN_SENSITIVITY_DBM = -86;
 
-  /** How long the links count as unsettled after a boot or the last sign of movement. */
-  private static final long SETTLING_US = 3_000_000;
-
-  /** Shadowing changes links one at a time, and movement this share of them at once. */
-  private static final double MOVEMENT_SHARE = 0.3;
-
-  private static final int MIN_MOVED_LINKS = 4;
-
   /** With fewer fair links than this, every link matters. */
   private static final int MIN_FAIR_LINKS = 6;
 
@@ -24,14 +16,10 @@ final class RadioEnvironment {
 
   private float sensitivityDbm = MAX_SENSITIVITY_DBM;
   private float utilization;
-  private long settledUs;
+
   private boolean isUnsettled = true;
   private boolean hasRareSenders;
   private boolean isSparse = true;
-
-  RadioEnvironment(long bootUs) {
-    settledUs = bootUs + SETTLING_US;
-  }
 
   /**
    * Returns by how much {@code signalDbm} exceeds the weakest frame received so far. The difference
@@ -61,17 +49,11 @@ final class RadioEnvironment {
     return hasRareSenders;
   }
 
-  void setWeakShare(double share) {
-    hasRareSenders = share > RARE_SENDER_SHARE;
-  }
-
-  /** Records a survey of the links; {@code movedCount} of them contradict their long-term mean. */
-  void update(double newUtilization, int goodCount, int fairCount, int movedCount, long nowUs) {
+  /** Records a survey of the links. */
+  void update(double newUtilization, int fairCount, double weakShare, boolean isNowUnsettled) {
+    hasRareSenders = weakShare > RARE_SENDER_SHARE;
     utilization = (float) newUtilization;
     isSparse = fairCount < MIN_FAIR_LINKS;
-    if (movedCount >= Math.max(MIN_MOVED_LINKS, MOVEMENT_SHARE * goodCount)) {
-      settledUs = nowUs + SETTLING_US;
-    }
-    isUnsettled = nowUs < settledUs;
+    isUnsettled = isNowUnsettled;
   }
 }

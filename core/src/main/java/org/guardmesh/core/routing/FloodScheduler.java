@@ -10,6 +10,7 @@ import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.platform.TokenBucket;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when this node sends a flood on the radio.
@@ -68,6 +69,7 @@ final class FloodScheduler {
   private final TokenBucket unbatchedBudget =
       new TokenBucket(UNBATCHED_FLOODS_PER_SECOND, UNBATCHED_FLOODS_PER_SECOND / 2.0);
   private final List<PendingFlood> pendingFloods = new ArrayList<>();
+  private @Nullable MprSet mprs;
 
   FloodScheduler(NodeContext context, LinkLayer link, Backbone backbone) {
     this.context = context;
@@ -82,6 +84,10 @@ final class FloodScheduler {
     return 1 + LOAD_FACTOR_SLOPE * Math.max(0, load.getUtilization() - LIGHT_UTILIZATION);
   }
 
+  void enableMprs() {
+    mprs = new MprSet(context.getDeviceId(), link);
+  }
+
   void originate(Flood flood) {
     PendingFlood pending = new PendingFlood(flood);
     if (transmit(pending, context.getNowUs()) && pendingFloods.size() < MAX_PENDING) {
@@ -91,7 +97,8 @@ final class FloodScheduler {
 
   void onFirstCopy(Neighbor sender, Flood copy, int linkCost) {
     boolean isFromRadio = sender.getMedium() == Medium.RADIO;
-    boolean isForwarding = backbone.isBackbone() || !isFromRadio;
+    boolean isForwarding =
+        !isFromRadio || (mprs == null ? backbone.isBackbone() : mprs.isSelectedBy(sender));
     if (!isForwarding && copy.remainingHops() < MIN_BACKUP_HOPS) {
       return;
     }

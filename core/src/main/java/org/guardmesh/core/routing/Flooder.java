@@ -86,6 +86,16 @@ public final class Flooder {
     return backbone.isBackbone();
   }
 
+  /**
+   * Makes OLSR's multipoint relays (MPRs) forward floods in place of the backbone. Every node of a
+   * venue must call this at boot, as {@code sim --protocol guardmesh-mpr} does.
+   *
+   * <p>XMPR
+   */
+  public void enableMprs() {
+    scheduler.enableMprs();
+  }
+
   private void onCopy(Neighbor sender, Flood copy) {
     DuplicateFilter.Result result =
         duplicates.add(copy.getKey(), copy.trafficClass(), context.getNowUs());

@@ -18,7 +18,8 @@ final class LinkStateDatabase {
 
   private static final int PRESENT = 1 << 16;
   private static final int FROM_DOWNLINK = 1 << 17;
-  private static final int DISTANCE_SHIFT = 18;
+  private static final int MINOR = 1 << 18;
+  private static final int DISTANCE_SHIFT = 19;
   private static final int EPOCH_TICKS = 64;
 
   private final NodeContext context;
@@ -79,6 +80,15 @@ final class LinkStateDatabase {
     return headers[originIndex] >>> DISTANCE_SHIFT;
   }
 
+  boolean isMinorAt(int originIndex) {
+    return (headers[originIndex] & MINOR) != 0;
+  }
+
+  /** Marks a record as a major change, because it replaces one that was never sent. */
+  void markMajorAt(int originIndex) {
+    headers[originIndex] &= ~MINOR;
+  }
+
   int getOriginationTicksAt(int originIndex) {
     return originationTicks[originIndex];
   }
@@ -123,6 +133,7 @@ final class LinkStateDatabase {
         record.sequence()
             | PRESENT
             | (entry.isFromDownlink() ? FROM_DOWNLINK : 0)
+            | (entry.isMinor() ? MINOR : 0)
             | entry.distance() << DISTANCE_SHIFT;
     records[originIndex] = record;
     originationTicks[originIndex] = getNowTicks() - entry.ageTicks();
@@ -144,7 +155,8 @@ final class LinkStateDatabase {
     int ageTicks = getNowTicks() - originationTicks[originIndex];
     boolean isFromDownlink = (headers[originIndex] & FROM_DOWNLINK) != 0;
     return ageTicks < MAX_TRANSFER_AGE_TICKS
-        ? new LinkStateUpdate.Entry(record, getDistanceAt(originIndex), isFromDownlink, ageTicks)
+        ? new LinkStateUpdate.Entry(
+            record, getDistanceAt(originIndex), isFromDownlink, isMinorAt(originIndex), ageTicks)
         : null;
   }
 

@@ -71,7 +71,7 @@ final class LinkStateOriginator {
   }
 
   /** Returns a new version of the record, or null if the last one still serves. */
-  @Nullable LinkStateRecord pollRecord() {
+  LinkStateUpdate.@Nullable Entry pollEntry() {
     long elapsedUs = context.getNowUs() - originatedUs;
     if (elapsedUs < MIN_INTERVAL_US || isIdle()) {
       return null;
@@ -87,11 +87,19 @@ final class LinkStateOriginator {
         && elapsedUs < REFRESH_INTERVAL_US) {
       return null;
     }
+    boolean isMinor = !backbone.isChangeUrgent() && !isSuperseded && areRoutesIntact(candidate);
     record = candidate;
     originatedUs = context.getNowUs();
     nextSequence = (nextSequence + 1) & SEQUENCE_MASK;
     isSuperseded = false;
-    return record;
+    return new LinkStateUpdate.Entry(record, 0, false, isMinor, 0);
+  }
+
+  /** Returns whether routes by the last record still reach its members and the new selectors. */
+  private boolean areRoutesIntact(LinkStateRecord candidate) {
+    return Arrays.stream(record.memberIds())
+            .allMatch(id -> candidate.hasMember(id) || getPathCost(id) <= MAX_OLD_LINK_COST)
+        && Arrays.stream(candidate.selectorIds()).allMatch(id -> isLocated(id, false));
   }
 
   /**

@@ -17,11 +17,14 @@ import org.guardmesh.core.wire.WireWriter;
  */
 final class LinkStateOutbox {
   private static final long INTERVAL_PER_SQUARE_HOP_US = 100_000;
+  private static final long MINOR_INTERVAL_PER_SQUARE_HOP_US = 1_000_000;
   private static final long MAX_INTERVAL_US = 60_000_000;
   private static final int NEVER_SENT = 0;
   private static final double URGENT = 2;
 
-  /** A change this near to its origin is sent twice: a loss here would bend paths into loops. */
+  /**
+   * A major change this near to its origin is sent twice: a loss here would bend paths into loops.
+   */
   private static final int MAX_REPEAT_DISTANCE = 4;
 
   private record Due(int originIndex, double urgency) {}
@@ -29,6 +32,7 @@ final class LinkStateOutbox {
   private final LinkStateDatabase database;
   private final BitSet changedOrigins = new BitSet();
   private final BitSet urgentOrigins = new BitSet();
+  private final BitSet majorOrigins = new BitSet();
   private final BitSet repeatOrigins = new BitSet();
 
   /** One more than the tick of each origin's last transmission. */
@@ -46,6 +50,10 @@ final class LinkStateOutbox {
     if (isUrgent) {
       urgentOrigins.set(originIndex);
     }
+    if (majorOrigins.get(originIndex)) {
+      database.markMajorAt(originIndex);
+    }
+    majorOrigins.set(originIndex, !database.isMinorAt(originIndex));
     changedOrigins.set(originIndex);
   }
 
@@ -53,6 +61,7 @@ final class LinkStateOutbox {
   void clear() {
     changedOrigins.clear();
     urgentOrigins.clear();
+    majorOrigins.clear();
     repeatOrigins.clear();
     sentTicks = new int[0];
   }
@@ -82,8 +91,11 @@ final class LinkStateOutbox {
       }
       changedOrigins.clear(due.originIndex());
       urgentOrigins.clear(due.originIndex());
+      majorOrigins.clear(due.originIndex());
       repeatOrigins.set(
-          due.originIndex(), database.getDistanceAt(due.originIndex()) <= MAX_REPEAT_DISTANCE);
+          due.originIndex(),
+          database.getDistanceAt(due.originIndex())
+              <= (database.isMinorAt(due.originIndex()) ? 0 : MAX_REPEAT_DISTANCE));
       sentTicks[due.originIndex()] = nowTicks;
     }
     for (int originIndex : repeatOrigins.stream().toArray()) {
@@ -107,8 +119,11 @@ final class LinkStateOutbox {
         originIndex >= 0;
         originIndex = changedOrigins.nextSetBit(originIndex + 1)) {
       long distance = database.getDistanceAt(originIndex);
-      long intervalUs =
-          Math.min(MAX_INTERVAL_US, 1 + distance * distance * INTERVAL_PER_SQUARE_HOP_US);
+      long unitUs =
+          database.isMinorAt(originIndex)
+              ? MINOR_INTERVAL_PER_SQUARE_HOP_US
+              : INTERVAL_PER_SQUARE_HOP_US;
+      long intervalUs = Math.min(MAX_INTERVAL_US, 1 + distance * distance * unitUs);
       int startTicks =
           sentTicks[originIndex] == NEVER_SENT
               ? database.getOriginationTicksAt(originIndex)

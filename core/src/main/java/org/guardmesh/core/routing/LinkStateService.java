@@ -164,11 +164,11 @@ final class LinkStateService {
     if (!originator.isIdle()) {
       scheduleUpdate(backbone.isChangeUrgent() ? 0 : BEACON_WAIT_US);
     }
-    LinkStateRecord ownRecord = originator.pollRecord();
-    if (ownRecord != null) {
+    LinkStateUpdate.Entry ownEntry = originator.pollEntry();
+    if (ownEntry != null) {
       counters.increment(RoutingCounter.LINK_STATE_ORIGINATED);
-      database.store(new LinkStateUpdate.Entry(ownRecord, 0, false, 0));
-      outbox.markChanged(ownRecord.origin(), true);
+      database.store(ownEntry);
+      outbox.markChanged(ownEntry.record().origin(), true);
     } else if (!backbone.isBackbone()) {
       return;
     }

@@ -18,7 +18,8 @@ record LinkStateUpdate(int deviceCount, List<Entry> entries) implements Message 
   /** The unit of an entry's age, and of the database's clock. */
   static final long TICK_US = 125_000;
 
-  private static final int MAX_DISTANCE = 0x7f;
+  private static final int MAX_DISTANCE = 0x3f;
+  private static final int MINOR_FLAG = 0x40;
   private static final int DOWNLINK_FLAG = 0x80;
   private static final int MAX_AGE_TICKS = 0x3fff;
 
@@ -27,19 +28,22 @@ record LinkStateUpdate(int deviceCount, List<Entry> entries) implements Message 
    *
    * @param distance the hops that the record took to the sender
    * @param isFromDownlink whether a relay passed it to a guard, which must not send it back
+   * @param isMinor whether the routes of the version before still work, because nothing has moved
    */
-  record Entry(LinkStateRecord record, int distance, boolean isFromDownlink, int ageTicks) {
+  record Entry(
+      LinkStateRecord record, int distance, boolean isFromDownlink, boolean isMinor, int ageTicks) {
     /** Returns the entry as its receiver holds it. */
     Entry advance(int hopCount, boolean isDownlink) {
       return new Entry(
           record,
           Math.min(MAX_DISTANCE, distance + hopCount),
           isFromDownlink || isDownlink,
+          isMinor,
           ageTicks);
     }
 
     void encode(WireWriter writer) {
-      writer.writeU8(distance | (isFromDownlink ? DOWNLINK_FLAG : 0));
+      writer.writeU8(distance | (isFromDownlink ? DOWNLINK_FLAG : 0) | (isMinor ? MINOR_FLAG : 0));
       writer.writeVarint(ageTicks);
       record.encode(writer);
     }
@@ -49,7 +53,11 @@ record LinkStateUpdate(int deviceCount, List<Entry> entries) implements Message 
       int ageTicks = reader.readVarint(MAX_AGE_TICKS);
       boolean isFromDownlink = (scope & DOWNLINK_FLAG) != 0;
       return new Entry(
-          LinkStateRecord.decode(reader), scope & MAX_DISTANCE, isFromDownlink, ageTicks);
+          LinkStateRecord.decode(reader),
+          scope & MAX_DISTANCE,
+          isFromDownlink,
+          (scope & MINOR_FLAG) != 0,
+          ageTicks);
     }
   }
 

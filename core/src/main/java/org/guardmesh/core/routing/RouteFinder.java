@@ -26,8 +26,14 @@ final class RouteFinder {
   /** Any fair detour beats a suspect link, which stays in use where it is the only one. */
   private static final int SUSPICION_COST = 32 * Neighbor.UNIT_COST;
 
-  /** A table is computed again when a next hop costs this many times as much as it assumed. */
-  private static final int MAX_COST_GROWTH = 2;
+  /** A table is computed again when a next hop costs this much more than it assumed. */
+  private static final int MAX_COST_GROWTH = Neighbor.UNIT_COST / 2;
+
+  /** After a failure, each other neighbor costs one more for each such time since it was heard. */
+  private static final long SILENCE_US_PER_COST = 10_000;
+
+  /** Under load, a frame's seven attempts also hold up the frames behind it, for up to 30 ms. */
+  private static final double LOADED_LOSS_COST = 200;
 
   private static final int[] NO_IDS = {};
 
@@ -67,7 +73,7 @@ final class RouteFinder {
     if (table != null) {
       Route route = table.findRoute(destination, location);
       if (route == null
-          || getCost(route.nextHop()) <= MAX_COST_GROWTH * table.getFirstHopCost(route.nextHop())) {
+          || getCost(route.nextHop()) <= MAX_COST_GROWTH + table.getFirstHopCost(route.nextHop())) {
         return route;
       }
     }
@@ -144,7 +150,14 @@ final class RouteFinder {
         return neighbor.getCost() + SUSPICION_COST;
       }
     }
-    return neighbor.getCost();
+    // One failure suggests that others have left too, which is least likely of those just heard.
+    long silenceUs =
+        suspicions.isEmpty() || neighbor.getMedium() != Medium.RADIO
+            ? 0
+            : context.getNowUs() - neighbor.getLastHeardUs();
+    double loss = 1 - neighbor.getDeliveryRatio();
+    double loadCost = LOADED_LOSS_COST * loss * loss * link.getLoadMonitor().getUtilization();
+    return neighbor.getCost() + (int) (silenceUs / SILENCE_US_PER_COST) + (int) loadCost;
   }
 
   private boolean isUsable(Neighbor neighbor) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RouteTable {
   /** Beacons that show the destination this near outrank its location, which may be outdated. */
-  private static final int MAX_TRUSTED_DIRECT_COST = 8 * Neighbor.UNIT_COST;
+  private static final int MAX_TRUSTED_DIRECT_COST = 4 * Neighbor.UNIT_COST;
 
   private static final int UNREACHED = Integer.MAX_VALUE;
 

@@ -23,14 +23,17 @@ public final class Router {
   /** The largest encoded body of a routed message. */
   public static final int MAX_PAYLOAD_BYTES = Flooder.MAX_PAYLOAD_BYTES - Packet.MAX_HEADER_BYTES;
 
-  /** Within this many hops of the destination, a local flood is a better repair than a detour. */
+  /** Within this many hops of the destination, the flood of last resort is a local one. */
   private static final int NEARBY_HOPS = 3;
 
-  /** A packet whose detours have added up to this weight is flooded. */
-  private static final int MAX_DETOUR_WEIGHT = 9;
+  /**
+   * A packet whose detours have added up to this weight is flooded. A detour costs two frames, and
+   * a flood hundreds.
+   */
+  private static final int MAX_DETOUR_WEIGHT = 18;
 
-  /** The weight of a detour near the destination, or without a route. */
-  private static final int HEAVY_DETOUR_WEIGHT = 3;
+  /** The weight of a hop without a route. */
+  private static final int NO_ROUTE_WEIGHT = 6;
 
   /**
    * The weight of a retry over another hop. Avoiding a loop weighs 1, and so does a retry over the
@@ -163,12 +166,12 @@ public final class Router {
       nextHop = route.nextHop();
       if (failedHop != null || isBacktracking) {
         boolean isNewHop = failedHop != null && failedHop != nextHop;
-        packet = received.addDetour(isNearby ? HEAVY_DETOUR_WEIGHT : isNewHop ? RETRY_WEIGHT : 1);
+        packet = received.addDetour(isNewHop ? RETRY_WEIGHT : 1);
       }
     } else if (!isNearby) {
       // A node that has just booted has no link state, but the members around it do.
       nextHop = routes.findDefaultHop(received.recentIds());
-      packet = received.addDetour(HEAVY_DETOUR_WEIGHT);
+      packet = received.addDetour(NO_ROUTE_WEIGHT);
     }
     if (nextHop != null && packet.detourWeight() < MAX_DETOUR_WEIGHT) {
       hopSender.send(packet, nextHop);

@@ -75,6 +75,6 @@ class LinkStateDatabaseTest {
       int origin, int sequence, int ageTicks, int... selectorIds) {
     LinkStateRecord record =
         new LinkStateRecord(origin, sequence, false, new int[0], new int[0], selectorIds);
-    return new LinkStateUpdate.Entry(record, 1, false, ageTicks);
+    return new LinkStateUpdate.Entry(record, 1, false, false, ageTicks);
   }
 }

@@ -35,7 +35,8 @@ class RoutingMessagesTest {
             createSpreadIds(LinkStateRecord.MAX_MEMBERS),
             createSpreadIds(LinkStateRecord.MAX_SELECTORS));
     Message update =
-        new LinkStateUpdate(0, List.of(new LinkStateUpdate.Entry(record, 127, true, 1000)));
+        new LinkStateUpdate(
+            0, List.of(new LinkStateUpdate.Entry(record, 63, true, false, true, 1000)));
     assertThat(MessageAssertions.encode(update).length).isLessThan(1000);
   }
 
@@ -58,10 +59,12 @@ class RoutingMessagesTest {
             9,
             List.of(
                 new LinkStateUpdate.Entry(record, 3, true, 500),
-                new LinkStateUpdate.Entry(LinkStateRecord.createWithdrawal(8, 0, 7), 0, false, 0))),
+                new LinkStateUpdate.Entry(
+                    LinkStateRecord.createWithdrawal(8, 0, 7), 0, false, true, 0))),
         new Flood(new Flood.Codec(payloads).type, 1, -1, TrafficClass.ALERT, 254, 900, ping),
         new Packet(
             new Packet.Codec(19, payloads).type, 1, -1, 2, TrafficClass.BULK, 4, 1, IDS, ping),
-        new HopAcknowledgement(1, -1));
+        new HopAcknowledgement(1, -1),
+        new MprSet.MprList(IDS));
   }
 }

@@ -10,6 +10,9 @@ import org.guardmesh.node.input.InputException;
 public final class Protocols {
   private static final String GUARDMESH = "guardmesh";
 
+  /** guardmesh with OLSR's multipoint relays forwarding its floods. */
+  private static final String GUARDMESH_MPR = "guardmesh-mpr";
+
   private Protocols() {}
 
   public static List<String> listNames() {
@@ -19,7 +22,16 @@ public final class Protocols {
   /** Returns guardmesh, or a baseline with optional settings, such as {@code olsr:hello_ms=250}. */
   public static Protocol.Factory getFactory(String specification) {
     Protocol.Factory factory =
-        specification.equals(GUARDMESH) ? MeshNode::new : Baselines.findFactory(specification);
+        switch (specification) {
+          case GUARDMESH -> MeshNode::new;
+          case GUARDMESH_MPR ->
+              (config, credentials, host, storage, listener, entropy) -> {
+                MeshNode node = new MeshNode(config, credentials, host, storage, listener, entropy);
+                node.getRouting().getFlooder().enableMprs();
+                return node;
+              };
+          default -> Baselines.findFactory(specification);
+        };
     if (factory == null) {
       throw new InputException(
           "unknown protocol '" + specification + "': use one of " + listNames());

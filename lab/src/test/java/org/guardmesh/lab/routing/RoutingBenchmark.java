@@ -18,6 +18,7 @@ import org.guardmesh.core.wire.Message;
 import org.guardmesh.core.wire.MessageType;
 import org.guardmesh.core.wire.WireWriter;
 import org.guardmesh.emulator.Point;
+import org.guardmesh.lab.baseline.Protocols;
 import org.guardmesh.lab.check.Checker;
 import org.guardmesh.lab.scenario.Device;
 import org.guardmesh.lab.scenario.Scenario;
@@ -74,7 +75,11 @@ final class RoutingBenchmark {
     checker = new Checker(scenario);
     simulation =
         new Simulation(
-            scenario, MeshNode::new, checker, ProcessingDelay.of(scenario.getProfile()), 1);
+            scenario,
+            Protocols.getFactory(System.getProperty("protocol", "guardmesh")),
+            checker,
+            ProcessingDelay.of(scenario.getProfile()),
+            1);
     stations = scenario.createStationIndexes();
     radios = scenario.devices().stream().filter(Device::hasRadio).toList();
   }

@@ -371,7 +371,7 @@ public final class CommandGradient {
       updateCosts();
     } else if (advert.meshCost() < meshCost && ticks.isFresherThanPath(tick)) {
       ticks.onPathTick(tick, nowUs);
-    } else if (ticks.revealsBreak(tick, nowUs)) {
+    } else if (ticks.revealsBreak(tick, link.getBeaconIntervalUs(), nowUs)) {
       context
           .getCounters(GradientCounter.class)
           .increment(GradientCounter.GRADIENT_BREAKS_DETECTED);

@@ -8,8 +8,10 @@ final class CommandTicks {
   /** A path that has brought no new tick for this long does not exist. */
   static final long PATH_TIMEOUT_US = 2_000_000;
 
-  /** Cheaper neighbors that are this silent and this far behind a dearer one lead to a break. */
-  private static final long BREAK_TIMEOUT_US = 450_000;
+  /** Cheaper neighbors that are this silent and this far behind a costlier one lead to a break. */
+  private static final int BREAK_INTERVALS = 2;
+
+  private static final long MIN_BREAK_TIMEOUT_US = 450_000;
 
   private static final int MIN_BREAK_TICKS = 4;
   private static final long NEVER_US = Long.MIN_VALUE / 2;
@@ -69,8 +71,9 @@ final class CommandTicks {
   }
 
   /** Returns whether {@code tick}, from a neighbor that is not cheaper, reveals a break. */
-  boolean revealsBreak(int tick, long nowUs) {
-    return nowUs - pathUs >= BREAK_TIMEOUT_US && tick - pathTick >= MIN_BREAK_TICKS;
+  boolean revealsBreak(int tick, long beaconIntervalUs, long nowUs) {
+    return nowUs - pathUs >= Math.max(MIN_BREAK_TIMEOUT_US, BREAK_INTERVALS * beaconIntervalUs)
+        && tick - pathTick >= MIN_BREAK_TICKS;
   }
 
   /** Marks the ticks so far as stale, and follows the path that has brought {@code tick}. */

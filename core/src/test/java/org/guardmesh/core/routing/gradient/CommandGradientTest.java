@@ -1,0 +1,55 @@
+package org.guardmesh.core.routing.gradient;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.Role;
+import org.guardmesh.core.testing.TestDevice;
+import org.guardmesh.core.testing.TestNetwork;
+import org.junit.jupiter.api.Test;
+
+class CommandGradientTest {
+  private static final int RING_SIZE = 120;
+  private static final int RANGE = 4;
+
+  private final TestNetwork network = new TestNetwork(1);
+  private final List<CommandGradient> gradients = new ArrayList<>();
+
+  @Test
+  void shouldTurnARingAroundWithinTwoSecondsOfACut() {
+    List<TestDevice> devices = new ArrayList<>(network.addGuards(RING_SIZE - 1));
+    devices.add(network.addDevice(RING_SIZE, Role.SCREEN, Medium.RADIO));
+    for (int index = 0; index < RING_SIZE; index++) {
+      for (int offset = 1; offset <= RANGE; offset++) {
+        TestDevice other = devices.get((index + offset) % RING_SIZE);
+        network.connect(
+            Medium.RADIO, devices.get(index), other, new TestNetwork.Link(0.05, 300, 0));
+      }
+      TestDevice.LinkStack stack = devices.get(index).bootLinkStack();
+      gradients.add(new CommandGradient(stack.context(), stack.link()));
+    }
+    network.runForMs(10_000);
+    assertThat(countHops(13)).isBetween(4, 6);
+
+    devices.subList(4, 4 + RANGE).forEach(TestDevice::crash);
+    for (int i = 1; i < 30; i++) {
+      network.runForMs(200);
+      System.out.println("DBG " + i * 200 + " " + countHops(13));
+    }
+    assertThat(countHops(13)).isBetween(27, 40);
+  }
+
+  /** Returns the length of the path to command, or {@link #RING_SIZE} if it loops or ends. */
+  private int countHops(int deviceId) {
+    CommandGradient gradient = gradients.get(deviceId - 1);
+    int hopCount = 0;
+    for (; hopCount < RING_SIZE && !gradient.isCommand(); hopCount++) {
+      Neighbor nextHop = gradient.getNextHop();
+      gradient = nextHop == null ? gradient : gradients.get(nextHop.getId() - 1);
+    }
+    return hopCount;
+  }
+}
