@@ -154,6 +154,10 @@ final class LinkQuality {
         : Math.min(1, currentLoss + Math.max(0, reportedLoss - stableLoss - ASYMMETRY_TOLERANCE));
   }
 
+  boolean hasSignal() {
+    return signal != null;
+  }
+
   int getCurrentLevel() {
     return currentLevel;
   }

@@ -223,6 +223,11 @@ public final class Neighbor {
         : UNUSABLE_COST;
   }
 
+  /** Returns whether the estimates come from the signal strength, which makes them sharper. */
+  public boolean hasSignalStrength() {
+    return quality.hasSignal();
+  }
+
   /** Returns whether two or three radio links of at most 40% loss also lead to the neighbor. */
   public boolean isBypassed() {
     return isBypassed;

@@ -91,7 +91,7 @@ final class BackboneGraph {
           && other.memberIds().length < LinkStateRecord.MAX_MEMBERS
           && !other.hasMember(record.origin())) {
         cost =
-            other.isWithdrawal()
+            other.isWithdrawal() && database.isMinorAt(target)
                 ? Math.max(cost, LinkStateRecord.WITHDRAWAL_COST)
                 : cost + CONTRADICTION_COST;
       }

@@ -132,8 +132,18 @@ final class FloodScheduler {
   void onDuplicate(Neighbor sender, Flood copy, int linkCost) {
     long key = copy.getKey();
     for (int index = pendingFloods.size() - 1; index >= 0; index--) {
-      if (pendingFloods.get(index).key == key) {
-        pendingFloods.get(index).addCopy(sender, copy, linkCost);
+      PendingFlood pending = pendingFloods.get(index);
+      if (pending.key == key) {
+        pending.addCopy(sender, copy, linkCost);
+        // RFC 7181 considers only the first copy, which fading often brings from afar.
+        if (mprs != null
+            && pending.transmissionCount == 0
+            && !pending.isForwardDue
+            && mprs.isSelectedBy(sender)) {
+          pending.isForwardDue = true;
+          pending.deadlineUs = context.getNowUs() + context.getRandom().nextLong(FORWARD_JITTER_US);
+          timer.scheduleNoLaterThan(pending.deadlineUs);
+        }
         return;
       }
     }

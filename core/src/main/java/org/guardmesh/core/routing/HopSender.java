@@ -1,6 +1,8 @@
 package org.guardmesh.core.routing;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
@@ -32,14 +34,23 @@ final class HopSender {
   /** Further packets are sent once, without a timeout. */
   private static final int MAX_UNACKNOWLEDGED = 256;
 
-  private record Transmission(Packet packet, Neighbor nextHop, long deadlineUs) {}
+  /** The timed-out transmissions that are kept, to measure a late acknowledgement. */
+  private static final int MAX_TIMED_OUT = 16;
+
+  private static final long MAX_TIMEOUT_US = 250_000;
+  private static final long PEAK_HALF_LIFE_US = 2_000_000;
+
+  private record Transmission(Packet packet, Neighbor nextHop, long sentUs, long deadlineUs) {}
 
   private final NodeContext context;
   private final LinkLayer link;
   private final FailureListener listener;
   private final Counters<RoutingCounter> counters;
   private final List<Transmission> unacknowledged = new ArrayList<>();
+  private final ArrayDeque<Transmission> timedOut = new ArrayDeque<>();
   private final Timer timer;
+  private long peakRoundTripUs;
+  private long peakTimeUs;
 
   HopSender(NodeContext context, LinkLayer link, FailureListener listener) {
     this.context = context;
@@ -59,7 +70,7 @@ final class HopSender {
         && !packet.isUpload()
         && unacknowledged.size() < MAX_UNACKNOWLEDGED) {
       link.unicast(nextHop, packet.trafficClass(), packet, deadlineUs);
-      unacknowledged.add(new Transmission(packet, nextHop, deadlineUs));
+      unacknowledged.add(new Transmission(packet, nextHop, nowUs, deadlineUs));
       timer.scheduleNoLaterThan(deadlineUs);
     } else {
       link.unicast(nextHop, packet.trafficClass(), packet, nowUs + LIFETIME_US);
@@ -76,9 +87,35 @@ final class HopSender {
   private long getTimeoutUs(Neighbor neighbor) {
     double utilization =
         Math.max(neighbor.getUtilization(), link.getLoadMonitor().getUtilization());
-    return TIMEOUT_US
-        + (long) (utilization * FULL_LOAD_TIMEOUT_US)
-        + LATENCY_FACTOR * link.getExtraLatencyUs();
+    long predictedUs =
+        TIMEOUT_US
+            + (long) (utilization * FULL_LOAD_TIMEOUT_US)
+            + LATENCY_FACTOR * link.getExtraLatencyUs();
+    // Without a queue length from the driver, only the round trips show the radio's retries.
+    return Math.max(predictedUs, Math.min(MAX_TIMEOUT_US, 2 * getPeakRoundTripUs()));
+  }
+
+  private long getPeakRoundTripUs() {
+    return peakRoundTripUs
+        >> Math.min(Integer.SIZE, (context.getNowUs() - peakTimeUs) / PEAK_HALF_LIFE_US);
+  }
+
+  /** Removes the transmissions of a packet, and returns whether one was to {@code sender}. */
+  private boolean removeAcknowledged(
+      Collection<Transmission> transmissions, long key, Neighbor sender) {
+    boolean isFound = false;
+    for (Transmission transmission : transmissions) {
+      if (transmission.packet().getKey() == key && transmission.nextHop() == sender) {
+        isFound = true;
+        long roundTripUs = context.getNowUs() - transmission.sentUs();
+        if (roundTripUs > getPeakRoundTripUs()) {
+          peakRoundTripUs = roundTripUs;
+          peakTimeUs = context.getNowUs();
+        }
+      }
+    }
+    transmissions.removeIf(transmission -> transmission.packet().getKey() == key);
+    return isFound;
   }
 
   /** An uplink's delay has no useful bound, and the uplink service detects its failures. */
@@ -88,7 +125,10 @@ final class HopSender {
 
   private void onAcknowledgement(Neighbor sender, HopAcknowledgement message) {
     long key = DuplicateFilter.toKey(message.origin(), message.sequence());
-    unacknowledged.removeIf(transmission -> transmission.packet().getKey() == key);
+    removeAcknowledged(unacknowledged, key, sender);
+    if (removeAcknowledged(timedOut, key, sender)) {
+      counters.increment(RoutingCounter.PACKET_ACKNOWLEDGED_LATE);
+    }
     if (unacknowledged.isEmpty()) {
       timer.cancel();
     }
@@ -105,6 +145,10 @@ final class HopSender {
         counters.increment(RoutingCounter.PACKET_DROPPED_EXPIRED);
       } else {
         counters.increment(RoutingCounter.PACKET_HOP_FAILED);
+        if (timedOut.size() == MAX_TIMED_OUT) {
+          timedOut.remove();
+        }
+        timedOut.add(transmission);
         listener.onHopFailure(transmission.packet(), transmission.nextHop());
       }
     }

@@ -27,6 +27,9 @@ final class LinkStateOriginator {
   /** An advertised link stays up to this cost. */
   private static final int MAX_OLD_LINK_COST = 192;
 
+  /** The same in a moving crowd, where a link that degrades is about to break. */
+  private static final int MAX_UNSETTLED_LINK_COST = 64;
+
   private static final int MAX_COST_RATIO = 4;
   private static final int SEQUENCE_MASK = 0xffff;
   private static final long NEVER = Long.MIN_VALUE / 2;
@@ -37,6 +40,10 @@ final class LinkStateOriginator {
   private final Backbone backbone;
   private final LinkStateDatabase database;
   private LinkStateRecord record;
+
+  /** The adjacent members at the last poll, some of which only the other end advertises. */
+  private int[] adjacentIds = {};
+
   private long originatedUs = NEVER;
   private int nextSequence;
   private boolean isSuperseded;
@@ -82,24 +89,26 @@ final class LinkStateOriginator {
             : LinkStateRecord.createWithdrawal(
                 context.getDeviceId(), nextSequence, backbone.getAdvertiserId());
     boolean isMinorDue = backbone.isChangeUrgent() || elapsedUs >= MINOR_INTERVAL_US;
-    if (!isWorthSending(candidate, isMinorDue)
+    boolean hasLostLink =
+        Arrays.stream(adjacentIds)
+            .anyMatch(id -> !candidate.hasMember(id) && getPathCost(id) > MAX_OLD_LINK_COST);
+    adjacentIds = candidate.isWithdrawal() ? new int[0] : candidate.memberIds();
+    if (!hasLostLink
+        && !isWorthSending(candidate, isMinorDue)
         && !isSuperseded
         && elapsedUs < REFRESH_INTERVAL_US) {
       return null;
     }
-    boolean isMinor = !backbone.isChangeUrgent() && !isSuperseded && areRoutesIntact(candidate);
+    boolean isMinor =
+        !backbone.isChangeUrgent()
+            && !isSuperseded
+            && !hasLostLink
+            && Arrays.stream(candidate.selectorIds()).allMatch(id -> isLocated(id, false));
     record = candidate;
     originatedUs = context.getNowUs();
     nextSequence = (nextSequence + 1) & SEQUENCE_MASK;
     isSuperseded = false;
     return new LinkStateUpdate.Entry(record, 0, false, isMinor, 0);
-  }
-
-  /** Returns whether routes by the last record still reach its members and the new selectors. */
-  private boolean areRoutesIntact(LinkStateRecord candidate) {
-    return Arrays.stream(record.memberIds())
-            .allMatch(id -> candidate.hasMember(id) || getPathCost(id) <= MAX_OLD_LINK_COST)
-        && Arrays.stream(candidate.selectorIds()).allMatch(id -> isLocated(id, false));
   }
 
   /**
@@ -163,7 +172,7 @@ final class LinkStateOriginator {
         memberIds.add(dependent.getId());
       }
     }
-    Arrays.stream(record.memberIds()).filter(this::isStillAdjacent).forEach(memberIds::add);
+    Arrays.stream(adjacentIds).filter(this::isStillAdjacent).forEach(memberIds::add);
     List<Integer> applicantIds = new ArrayList<>();
     for (Neighbor neighbor : link.getNeighbors()) {
       int cost = neighbor.getStableCost();
@@ -171,7 +180,9 @@ final class LinkStateOriginator {
         continue;
       }
       if (statuses.isBackbone(neighbor)
-          && (cost <= MAX_NEW_LINK_COST || neighbor.getMedium() != Medium.RADIO)) {
+          && (cost <= MAX_NEW_LINK_COST
+              || neighbor.getMedium() != Medium.RADIO
+              || isAdvertisedBy(neighbor.getId()))) {
         memberIds.add(neighbor.getId());
       } else if (statuses.getAdvertiserId(neighbor) == context.getDeviceId()) {
         applicantIds.add(neighbor.getId());
@@ -189,12 +200,19 @@ final class LinkStateOriginator {
         takeSorted(applicantIds, LinkStateRecord.MAX_SELECTORS));
   }
 
+  /** Both ends watch a link, because the other's record may arrive late after it has moved away. */
+  private boolean isAdvertisedBy(int memberId) {
+    LinkStateRecord other = database.findRecord(memberId);
+    return other != null && other.hasMember(record.origin()) && isStillAdjacent(memberId);
+  }
+
   /** A forwarder looks two hops ahead, so a faded link stays while another device spans it. */
   private boolean isStillAdjacent(int memberId) {
     Neighbor neighbor = link.findNeighbor(Medium.RADIO, memberId);
     return neighbor != null
         && statuses.isBackbone(neighbor)
-        && getPathCost(memberId) <= MAX_OLD_LINK_COST;
+        && getPathCost(memberId)
+            <= (link.isUnsettled() ? MAX_UNSETTLED_LINK_COST : MAX_OLD_LINK_COST);
   }
 
   private static int[] takeSorted(Collection<Integer> ids, int maxCount) {

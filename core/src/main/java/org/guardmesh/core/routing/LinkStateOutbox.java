@@ -19,6 +19,7 @@ final class LinkStateOutbox {
   private static final long INTERVAL_PER_SQUARE_HOP_US = 100_000;
   private static final long MINOR_INTERVAL_PER_SQUARE_HOP_US = 1_000_000;
   private static final long MAX_INTERVAL_US = 60_000_000;
+  private static final int RECENT_TICKS = (int) (6_000_000 / LinkStateUpdate.TICK_US);
   private static final int NEVER_SENT = 0;
   private static final double URGENT = 2;
 
@@ -73,9 +74,11 @@ final class LinkStateOutbox {
 
   /**
    * Returns the most overdue changes, repeats of the nearest, then about {@code repairBytes} of
-   * other records in rotation, in at most {@code maxBytes}.
+   * other records in rotation, in at most {@code maxBytes}. With {@code isRecentOnly}, the rotation
+   * skips old records.
    */
-  List<LinkStateUpdate.Entry> takeEntries(int maxBytes, int repairBytes, SplittableRandom random) {
+  List<LinkStateUpdate.Entry> takeEntries(
+      int maxBytes, int repairBytes, boolean isRecentOnly, SplittableRandom random) {
     int originCount = database.getOriginCount();
     if (sentTicks.length < originCount) {
       sentTicks = Arrays.copyOf(sentTicks, DeviceIndex.getGrownLength(originCount));
@@ -105,7 +108,11 @@ final class LinkStateOutbox {
     }
     int repairLimit = Math.min(maxBytes, encodedBytes + repairBytes);
     for (int count = 0; count < originCount && encodedBytes < repairLimit; count++) {
-      if (sentTicks[repairIndex] != nowTicks && !tryAdd(repairIndex, entries, writer, maxBytes)) {
+      boolean isEligible =
+          !isRecentOnly || nowTicks - database.getOriginationTicksAt(repairIndex) < RECENT_TICKS;
+      if (isEligible
+          && sentTicks[repairIndex] != nowTicks
+          && !tryAdd(repairIndex, entries, writer, maxBytes)) {
         break;
       }
       repairIndex = (repairIndex + 1) % originCount;

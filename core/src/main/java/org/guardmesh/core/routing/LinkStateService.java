@@ -32,6 +32,9 @@ final class LinkStateService {
   /** Each update repeats this much of the database in rotation, to repair losses. */
   private static final int REPAIR_BYTES = 20;
 
+  /** The same, of recent records, inside a moving crowd: members that disagree there form loops. */
+  private static final int UNSETTLED_REPAIR_BYTES = 200;
+
   /** The same while a neighboring member knows fewer devices, and the budget has a reserve. */
   private static final int CATCH_UP_BYTES = 600;
 
@@ -179,9 +182,11 @@ final class LinkStateService {
             && nowUs - newDeviceUs > CATCH_UP_DELAY_US
             && budget.getTokens(nowUs) > CATCH_UP_RESERVE_BYTES;
     isNeighborBehind = false;
-    int repairBytes = isCatchingUp ? CATCH_UP_BYTES : REPAIR_BYTES;
+    boolean isRecentOnly = link.isUnsettled() && !isCatchingUp;
+    int repairBytes =
+        isCatchingUp ? CATCH_UP_BYTES : isRecentOnly ? UNSETTLED_REPAIR_BYTES : REPAIR_BYTES;
     List<LinkStateUpdate.Entry> entries =
-        outbox.takeEntries(maxBytes, repairBytes, context.getRandom());
+        outbox.takeEntries(maxBytes, repairBytes, isRecentOnly, context.getRandom());
     if (!backbone.isBackbone()) {
       outbox.clear();
     }

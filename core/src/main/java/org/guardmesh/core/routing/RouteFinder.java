@@ -155,7 +155,7 @@ final class RouteFinder {
         suspicions.isEmpty() || neighbor.getMedium() != Medium.RADIO
             ? 0
             : context.getNowUs() - neighbor.getLastHeardUs();
-    double loss = 1 - neighbor.getDeliveryRatio();
+    double loss = neighbor.hasSignalStrength() ? 1 - neighbor.getDeliveryRatio() : 0;
     double loadCost = LOADED_LOSS_COST * loss * loss * link.getLoadMonitor().getUtilization();
     return neighbor.getCost() + (int) (silenceUs / SILENCE_US_PER_COST) + (int) loadCost;
   }

@@ -5,6 +5,7 @@ import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.TokenBucket;
 import org.guardmesh.core.wire.Message;
 import org.guardmesh.core.wire.MessageType;
 import org.jspecify.annotations.Nullable;
@@ -35,11 +36,16 @@ public final class Router {
   /** The weight of a hop without a route. */
   private static final int NO_ROUTE_WEIGHT = 6;
 
-  /**
-   * The weight of a retry over another hop. Avoiding a loop weighs 1, and so does a retry over the
-   * only hop, which a flood could not bypass.
-   */
-  private static final int RETRY_WEIGHT = 2;
+  /** The weight of a retry over another hop. Avoiding a loop weighs 1. */
+  private static final int NEW_HOP_RETRY_WEIGHT = 3;
+
+  /** The weight of a retry over the only hop, which a flood could not bypass. */
+  private static final int SAME_HOP_RETRY_WEIGHT = 2;
+
+  // A hard limit, because retries cause collisions and collisions call for retries.
+  private static final int RETRIES_PER_SECOND = 3;
+  private static final double RETRIES_PER_PACKET = 0.05;
+  private static final int RETRY_BURST = 12;
 
   /** Receives one type of routed message, once each. */
   public interface Handler<M> {
@@ -55,6 +61,7 @@ public final class Router {
   private final PayloadRegistry<Handler<Message>> payloads = new PayloadRegistry<>();
   private final MessageType<Packet> type = new Packet.Codec(19, payloads).type;
   private final DuplicateFilter duplicates = new DuplicateFilter();
+  private final TokenBucket retryBudget = new TokenBucket(RETRIES_PER_SECOND, RETRY_BURST);
   private int nextSequence;
 
   Router(NodeContext context, LinkLayer link, Flooder flooder, RouteFinder routes) {
@@ -93,7 +100,10 @@ public final class Router {
     }
   }
 
-  /** Returns the next hop and cost towards {@code destination}, or null without a known path. */
+  /**
+   * Returns the next hop and cost towards {@code destination}, or null without a known path. One
+   * computation serves all destinations for up to 700 ms.
+   */
   public @Nullable Route findRoute(int destination) {
     return routes.findRoute(destination);
   }
@@ -113,7 +123,13 @@ public final class Router {
 
   private void onHopFailure(Packet packet, Neighbor nextHop) {
     routes.reportFailure(nextHop);
-    forward(packet, nextHop);
+    if (packet.trafficClass() == TrafficClass.ALERT || retryBudget.tryTake(1, context.getNowUs())) {
+      forward(packet, nextHop);
+    } else if (routes.isLastSeenNearby(packet.destination())) {
+      packetFlooder.floodNearby(packet);
+    } else {
+      counters.increment(RoutingCounter.PACKET_DROPPED_RETRY_BUDGET);
+    }
   }
 
   private boolean isNew(Packet packet) {
@@ -136,6 +152,7 @@ public final class Router {
     } else if (packet.hopCount() >= Packet.MAX_HOPS) {
       counters.increment(RoutingCounter.PACKET_DROPPED_HOP_LIMIT);
     } else {
+      retryBudget.borrow(-RETRIES_PER_PACKET, context.getNowUs());
       forward(packet, null);
     }
   }
@@ -165,8 +182,8 @@ public final class Router {
     if (route != null) {
       nextHop = route.nextHop();
       if (failedHop != null || isBacktracking) {
-        boolean isNewHop = failedHop != null && failedHop != nextHop;
-        packet = received.addDetour(isNewHop ? RETRY_WEIGHT : 1);
+        int retryWeight = failedHop == nextHop ? SAME_HOP_RETRY_WEIGHT : NEW_HOP_RETRY_WEIGHT;
+        packet = received.addDetour(failedHop == null ? 1 : retryWeight);
       }
     } else if (!isNearby) {
       // A node that has just booted has no link state, but the members around it do.

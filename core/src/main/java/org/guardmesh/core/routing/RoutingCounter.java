@@ -38,6 +38,10 @@ public enum RoutingCounter implements Counter {
   PACKET_DELIVERED,
   /** Routed packets that a next hop did not acknowledge in time. */
   PACKET_HOP_FAILED,
+  /** Of those, the ones that it acknowledged afterwards. */
+  PACKET_ACKNOWLEDGED_LATE,
+  /** Unacknowledged packets that were not sent again, because most hops here are failing. */
+  PACKET_DROPPED_RETRY_BUDGET,
   /** Routed packets flooded around the destination's last known location. */
   PACKET_FLOODED_LOCALLY,
   /** Routed packets flooded through the whole venue, for lack of a route. */

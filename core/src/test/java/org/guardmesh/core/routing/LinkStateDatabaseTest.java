@@ -62,7 +62,7 @@ class LinkStateDatabaseTest {
     store(origin, 1, 0, origin - 1);
     LinkStateOutbox outbox = new LinkStateOutbox(database);
     outbox.markChanged(origin, true);
-    outbox.takeEntries(100, 0, new SplittableRandom(1));
+    outbox.takeEntries(100, 0, false, new SplittableRandom(1));
     new RouteTable(new BackboneGraph(database), 1, List.of(), neighbor -> 0, new int[0])
         .findRoute(origin, origin);
   }

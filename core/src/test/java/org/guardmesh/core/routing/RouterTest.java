@@ -172,4 +172,43 @@ class RouterTest {
     network.runForMs(20_000);
     assertThat(network.getNode(1).listDestinations()).hasSize(network.nodes.size() - 1);
   }
+
+  @Test
+  void shouldLimitRetriesWhenEveryHopFails() {
+    network.addChain(8);
+    network.bootAndSettle();
+    network.setLink(1, 2, null);
+    for (int count = 0; count < 50; count++) {
+      network.getNode(1).send(8, count);
+    }
+    network.runForMs(500);
+    assertThat(network.getNode(1).getCounter(RoutingCounter.PACKET_FORWARDED)).isBetween(55L, 70L);
+  }
+
+  @Test
+  void shouldStopTimingOutOnAHopWhoseAcknowledgementsAreLate() {
+    network.addChain(3);
+    network.bootAndSettle();
+    network.setLink(1, 2, new TestNetwork.Link(0, 40_000, 0));
+    network.getNode(1).send(3, 0);
+    network.runForMs(200);
+    long failureCount = network.sumCounter(RoutingCounter.PACKET_HOP_FAILED);
+    network.getNode(1).send(3, 1);
+    network.runForMs(200);
+    assertThat(network.sumCounter(RoutingCounter.PACKET_HOP_FAILED))
+        .isPositive()
+        .isEqualTo(failureCount);
+    assertThat(network.getNode(3).routedValues).containsExactly(0, 1);
+  }
+
+  @Test
+  void shouldAnswerManyRouteQueriesWithOneComputation() {
+    network.addGrid(10, 5, TestNetwork.Link.CLEAN);
+    network.bootAndSettle();
+    RoutingNetwork.Node node = network.getNode(1);
+    for (int destination = 2; destination <= 50; destination++) {
+      assertThat(node.routing.getRouter().findRoute(destination)).isNotNull();
+    }
+    assertThat(node.getCounter(RoutingCounter.ROUTE_TABLE_COMPUTED)).isOne();
+  }
 }

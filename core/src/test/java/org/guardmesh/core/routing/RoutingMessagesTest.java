@@ -35,8 +35,7 @@ class RoutingMessagesTest {
             createSpreadIds(LinkStateRecord.MAX_MEMBERS),
             createSpreadIds(LinkStateRecord.MAX_SELECTORS));
     Message update =
-        new LinkStateUpdate(
-            0, List.of(new LinkStateUpdate.Entry(record, 63, true, false, true, 1000)));
+        new LinkStateUpdate(0, List.of(new LinkStateUpdate.Entry(record, 63, true, true, 1000)));
     assertThat(MessageAssertions.encode(update).length).isLessThan(1000);
   }
 
@@ -58,7 +57,7 @@ class RoutingMessagesTest {
         new LinkStateUpdate(
             9,
             List.of(
-                new LinkStateUpdate.Entry(record, 3, true, 500),
+                new LinkStateUpdate.Entry(record, 3, true, false, 500),
                 new LinkStateUpdate.Entry(
                     LinkStateRecord.createWithdrawal(8, 0, 7), 0, false, true, 0))),
         new Flood(new Flood.Codec(payloads).type, 1, -1, TrafficClass.ALERT, 254, 900, ping),

@@ -2,10 +2,13 @@ package org.guardmesh.lab.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.core.service.presence.PresenceService;
 import org.guardmesh.lab.testing.TestRun;
 import org.guardmesh.lab.testing.TestVenue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Routes, floods and the roll call on the emulated radio, where frames contend and collide. */
 class RoutingScenarioTest {
@@ -84,5 +87,27 @@ class RoutingScenarioTest {
     assertThat(run.getNode(13).getPresence().getContacts())
         .hasSize(14)
         .allMatch(PresenceService.Contact::isInContact);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void shouldKeepTheBackboneStableAndRouteWithoutFloodsOnAFadingRadio(boolean hasSignals) {
+    TestRun run =
+        new TestRun(
+            createGrid()
+                .parseScenario(
+                    PINGS_ACROSS_GRID
+                        + """
+    profile: field
+    radio: {signals: %s}
+    require: {route_outage_max_ms: {max: 500}, airtime_busy_mean: {max: 0.03}}
+    """
+                            .formatted(hasSignals)),
+            MeshNode::new);
+    long changeCount = run.runUntil(0).getCounter("backbone_status_changed");
+    run.finish().assertPassed();
+    assertThat(run.getCounter("backbone_status_changed") - changeCount).isLessThan(50);
+    assertThat(run.getCounter("flood_originated"))
+        .isLessThan(run.getCounter("packet_originated") / 50);
   }
 }
