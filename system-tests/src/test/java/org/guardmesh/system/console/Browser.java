@@ -239,6 +239,12 @@ final class Browser implements AutoCloseable {
     new Actions(driver).release().perform();
   }
 
+  void setDownloadDirectory(Path directory) {
+    driver.executeCdpCommand(
+        "Browser.setDownloadBehavior",
+        Map.of("behavior", "allow", "downloadPath", directory.toString()));
+  }
+
   void saveScreenshot(Path file) throws IOException {
     Files.write(file, driver.getScreenshotAs(OutputType.BYTES));
   }
