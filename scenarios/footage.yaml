@@ -2,7 +2,7 @@
 name: footage
 seed: 1
 warmup_s: 15
-duration_s: 70
+duration_s: 120
 devices: sector/devices.csv
 walls: pemberton/walls.csv
 patrol: {speed_mps: 1.0, radius_m: 3}
@@ -13,4 +13,3 @@ events:
   - {at_s: 1, action: watch, devices: 2401, source: 1569, duration_s: 24}
   - {at_s: 5, action: partition, devices: 1569, duration_s: 20}
   - {at_s: 26, action: crash, devices: 1569, down_s: 1}
-  - {at_s: 40, action: alert, devices: 1566, text: Queue building at my post}

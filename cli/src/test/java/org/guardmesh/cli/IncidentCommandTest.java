@@ -97,6 +97,25 @@ class IncidentCommandTest {
         .contains("footage");
   }
 
+  @Test
+  void privateCallIsRecordedOnlyIfTheRecorderTakesPart() throws Exception {
+    nodes.restartNode(SCREEN, "record = true\nrecord_reserve_mib = 0");
+    SocketClient callee = nodes.connect(2);
+    callee.call("listen");
+    try (SocketClient caller = nodes.connect(1);
+        MediaSource unusedMicrophone = MediaSource.startMicrophone(caller, "CALL-2")) {
+      Waits.waitUntil("the callee has heard a second", () -> callee.getVoiceFrames().size() > 50);
+    }
+    try (SocketClient caller = nodes.connect(1);
+        MediaSource unusedMicrophone = MediaSource.startMicrophone(caller, "call-3")) {
+      waitForRow("--device", "1", "call-3");
+      assertThat(caller.call("get_counters").at("/result/counters/footage_bytes_stored").asLong(-1))
+          .isZero();
+    }
+
+    assertThat(exportTimeline("--device", "1")).doesNotContainIgnoringCase("call-2", "pending");
+  }
+
   private void waitForRow(String option, String value, String text) throws Exception {
     Waits.waitUntil("the export has " + text, () -> exportTimeline(option, value).contains(text));
   }

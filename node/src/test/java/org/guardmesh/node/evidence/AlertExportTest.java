@@ -70,7 +70,8 @@ class AlertExportTest extends RecordingTestBase {
         60_000, List.of(createEmergency(61_000, 1, "1-a-1"), createEmergency(90_000, 1, "1-a-2")));
 
     assertThat(exportTimeline(selectPeriod(10_000, 20_000)))
-        .contains("text of 1-a-1", "the recorder was stopped")
+        .contains(
+            "text of 1-a-1", "the recorder was stopped", "no video or voice of this emergency")
         .doesNotContain("1-a-2");
   }
 

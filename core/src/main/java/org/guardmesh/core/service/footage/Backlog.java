@@ -23,7 +23,7 @@ public record Backlog(long wallTimeMs, boolean isCapturing, List<Range> ranges, 
 
   /** {@code clipCount} consecutive clips without a pause, and how long ago they began and ended. */
   public record Range(ClipId first, int clipCount, long startAgeUs, long endAgeUs) {
-    public boolean contains(ClipId id) {
+    boolean contains(ClipId id) {
       return id.bootId() == first.bootId()
           && id.index() >= first.index()
           && id.index() - first.index() < clipCount;

@@ -9,12 +9,14 @@ import org.guardmesh.core.wire.WireWriter;
  * @param index counts from 0 in each boot; a skipped value means that footage was dropped
  */
 public record ClipId(long bootId, int index) {
+  private static final int MAX_INDEX = 999_999_999;
+
   void encode(WireWriter writer) {
     writer.writeLong(bootId);
     writer.writeVarint(index);
   }
 
   static ClipId decode(WireReader reader) {
-    return new ClipId(reader.readLong(), reader.readVarint(Integer.MAX_VALUE));
+    return new ClipId(reader.readLong(), reader.readVarint(MAX_INDEX));
   }
 }

@@ -39,6 +39,9 @@ final class ClipStore {
             clip.byteCount = size;
             clip.isEmergency = fileSizes.containsKey(fileName + StoredClip.EMERGENCY_SUFFIX);
             found.add(clip);
+          } else if (fileName.endsWith(StoredClip.EMERGENCY_SUFFIX)
+              && !fileSizes.containsKey(fileName.replace(StoredClip.EMERGENCY_SUFFIX, ""))) {
+            storage.delete(fileName); // A crash interrupted the clip's deletion.
           }
         });
     found.sort(Comparator.comparingLong(clip -> clip.sequence));

@@ -134,6 +134,18 @@ public final class IncidentExport {
       throws IOException {
     Timeline.Row row = alerts.createRow(dated);
     timeline.addRow(row);
+    if (dated.alert().isEmergency()
+        && row.event().equals("alert")
+        && !timeline.hasMediaAfter(row.device(), row.startMs())) {
+      timeline.addRow(
+          Timeline.Row.createNote(
+              row.startMs(),
+              row.endMs(),
+              Timeline.GAP,
+              row.device(),
+              row.holder(),
+              "the export has no video or voice of this emergency; the device may still hold some"));
+    }
     PhotoId photo = PhotoId.parseSubject(dated.alert().subject());
     Long address = index.photoAddresses.get(photo);
     if (address != null) {

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.guardmesh.core.service.footage.Backlog;
 import org.guardmesh.core.service.footage.ClipId;
@@ -122,14 +121,14 @@ final class SourceUploads {
     long bootId = clip.id.bootId();
     Map.Entry<ClipId, Clip> previous =
         clips.subMap(new ClipId(bootId, 0), true, clip.id, false).lastEntry();
-    int clipCount =
-        (int)
-            IntStream.range(previous == null ? 0 : previous.getKey().index() + 1, clip.id.index())
-                .filter(
-                    index ->
-                        ranges.stream()
-                            .noneMatch(range -> range.contains(new ClipId(bootId, index))))
-                .count();
+    int startIndex = previous == null ? 0 : previous.getKey().index() + 1;
+    int clipCount = clip.id.index() - startIndex;
+    for (Backlog.Range range : ranges) {
+      if (range.first().bootId() == bootId) {
+        int endIndex = Math.min(clip.id.index(), range.first().index() + range.clipCount());
+        clipCount -= Math.max(0, endIndex - Math.max(startIndex, range.first().index()));
+      }
+    }
     if (clipCount > 0) {
       long startUs =
           previous == null

@@ -71,6 +71,15 @@ final class Timeline {
     return rows.stream().filter(row -> row.event.equals(event)).toList();
   }
 
+  boolean hasMediaAfter(int device, long timeMs) {
+    return rows.stream()
+        .anyMatch(
+            row ->
+                row.device == device
+                    && row.endMs >= timeMs
+                    && (row.event.equals(VIDEO) || row.event.equals(VOICE)));
+  }
+
   /** Returns the name of a new file. No user text is in it. */
   String allocateFileName(long wallTimeMs, String event, int device, String extension) {
     return String.format(

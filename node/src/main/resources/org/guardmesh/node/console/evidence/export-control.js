@@ -27,7 +27,7 @@ export function createExportControl(session, state, evidence) {
   button.onclick = async () => {
     const alertId = shownId;
     isRunning = true;
-    outcomes.set(alertId, "Exporting…");
+    outcomes.delete(alertId);
     render();
     try {
       const { file, summary } = await runExport(session.connection, alertId);
@@ -41,6 +41,7 @@ export function createExportControl(session, state, evidence) {
     }
     isRunning = false;
     render();
+    getElement("export-outcome").scrollIntoView({ block: "nearest" });
   };
   return render;
 
@@ -49,7 +50,8 @@ export function createExportControl(session, state, evidence) {
     const recorders = evidence.value?.recorders ?? [];
     const isRecorder = recorders.some(({ id }) => id === session.device.id);
     const names = recorders.map(({ id }) => session.roster.getName(id)).join(" or ");
-    setText(button, isRecorder ? "Export evidence" : `Export on ${names || "a recorder"}`);
+    const action = isRunning ? "Exporting…" : "Export evidence";
+    setText(button, isRecorder ? action : `Export on ${names || "a recorder"}`);
     setDisabled(button, !isRecorder || isRunning);
     setNotice("export-outcome", outcomes.get(shownId) ?? "");
   }
