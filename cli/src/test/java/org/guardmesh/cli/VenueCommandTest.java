@@ -102,7 +102,7 @@ final class VenueCommandTest {
     assertThat(setStaff("1,First,NORTH,\n2,Second,north,246810\n")).isZero();
     List<String> codes = Files.readAllLines(codesFile);
 
-    assertThat(setStaff("1,First,north,\n3,Third,north,135791\n")).isZero();
+    assertThat(setStaff("1.0,First,north,\n3,Third,north,135791\n")).isZero();
 
     assertThat(output.toString()).contains("1 new, 1 kept, 1 removed", "Talkgroups: north (2).");
     assertThat(Files.readAllLines(codesFile)).isEqualTo(codes).hasSize(2);

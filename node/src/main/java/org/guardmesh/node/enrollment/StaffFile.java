@@ -52,7 +52,8 @@ public final class StaffFile {
       Person person;
       try {
         person =
-            new Person(row.getString("staff_id"), row.getString("name"), talkgroups.readNames(row));
+            new Person(
+                readIdentifier(row, "staff_id"), row.getString("name"), talkgroups.readNames(row));
       } catch (IllegalArgumentException overLimit) {
         throw new InputException(file, row.getLineNumber(), String.valueOf(overLimit.getMessage()));
       }
@@ -94,6 +95,11 @@ public final class StaffFile {
     SecretFiles.replace(file, text.toString().getBytes(StandardCharsets.UTF_8), false);
   }
 
+  /** A spreadsheet may save the whole number 1042 as 1042.0. */
+  private static String readIdentifier(CsvTable.Row row, String column) {
+    return row.getString(column).replaceFirst("^(\\d+)[.,]0{1,2}$", "$1");
+  }
+
   /** Errors never quote a code, which is a secret. */
   private static Optional<String> readCode(CsvTable.Row row) {
     List<String> columns = CODE_COLUMNS.stream().filter(row::has).toList();
@@ -103,7 +109,7 @@ public final class StaffFile {
     if (columns.size() > 1) {
       throw row.createError(String.join(", ", columns), "a person has only one code");
     }
-    String code = row.getString(columns.get(0));
+    String code = readIdentifier(row, columns.get(0));
     int length = SignInKey.normalizeCode(code).length();
     if (code.matches("\\d([.,]\\d+)?[eE]\\+\\d+")) {
       throw row.createError(

@@ -135,19 +135,19 @@ class PresenceServiceTest {
   @Test
   void shouldNotRetransmitInACrowdWhoseBeaconsAreFarApart() {
     TestNetwork room = new TestNetwork(2);
-    List<TestDevice> devices = room.addGuards(130);
+    List<TestDevice> devices = room.addGuards(260);
     devices.add(room.addDevice(999, Role.SCREEN, Medium.RADIO, Medium.LAN));
     room.connectAll(devices, TestNetwork.Link.CLEAN);
     List<MeshNode> nodes = devices.stream().map(TestDevice::bootNode).toList();
 
-    room.runForMs(20_000);
+    room.runForMs(15_000);
 
-    assertThat(nodes.get(130).getPresence().getContacts()).hasSize(131);
+    assertThat(nodes.get(260).getPresence().getContacts()).hasSize(261);
     assertThat(
             nodes.stream()
                 .mapToLong(node -> node.getCounters().getOrDefault("presence_batch_timed_out", 0L))
                 .sum())
-        .isLessThan(130);
+        .isLessThan(260);
   }
 
   @Test
