@@ -121,7 +121,7 @@ class FootageUploadTest {
   private void captureForS(SocketClient guard, int durationS) throws InterruptedException {
     long startUs = guard.getDeviceTimeUs();
     for (int tick = 1; tick <= durationS * TICKS_PER_SECOND; tick++) {
-      long captureUs = startUs + tick * TICK_MS * 1000L;
+      long captureUs = startUs + 1000L * tick * TICK_MS;
       TimeUnit.MICROSECONDS.sleep(captureUs - guard.getDeviceTimeUs());
       byte[] packet = clip.getSpeechFrame(speech.size());
       guard.sendBinary(
