@@ -1,5 +1,6 @@
 package org.guardmesh.lab.routing;
 
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
@@ -30,12 +32,13 @@ import org.guardmesh.lab.sim.Simulation;
  * Measures links, floods, unicast and the command gradient in simulated time, by adding synthetic
  * traffic between random devices to a scenario without restarts. docs/routing.md has the command.
  *
- * <p>The system properties {@code floods} and {@code packets} are rates for the venue, and {@code
- * frames} is the rate of full-size broadcasts for each device, all per second.
+ * <p>The system properties {@code floods}, {@code packets} and {@code queries} are rates for the
+ * venue, and {@code frames} is the rate of full-size broadcasts for each device, all per second.
  */
 final class RoutingBenchmark {
   private static final int FRAME_BYTES = 1300;
   private static final int SMALL_BYTES = 60;
+  private static final int QUERY_COUNT = 48;
   private static final int MAX_PATH_HOPS = 120;
   private static final double MAX_HOP_M = 50;
   private static final long DRAIN_US = 1_000_000;
@@ -97,6 +100,7 @@ final class RoutingBenchmark {
     schedule(Integer.getInteger("frames", 0) * radios.size(), this::sendFrame);
     schedule(Integer.getInteger("floods", 0), this::sendFlood);
     schedule(Integer.getInteger("packets", 0), this::sendPacket);
+    schedule(Integer.getInteger("queries", 0), this::queryRoutes);
     schedule(200, this::inspect);
     simulation.run();
     checker.finish().metrics().forEach((name, value) -> print("metric %s %.4f", name, value));
@@ -187,6 +191,18 @@ final class RoutingBenchmark {
     node.getRouting()
         .getRouter()
         .send(drawDeviceId(), TrafficClass.SIGNAL, createSample(SMALL_BYTES));
+  }
+
+  /** Times a burst of route queries in this thread's CPU time. */
+  private void queryRoutes(MeshNode node) {
+    int[] destinations = IntStream.generate(this::drawDeviceId).limit(QUERY_COUNT).toArray();
+    long startNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    for (int destination : destinations) {
+      node.getRouting().getRouter().findRoute(destination);
+    }
+    addSample(
+        "query_burst_cpu_us",
+        (double) (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNs) / 1000);
   }
 
   /** Samples a node's state, and follows its next hops for as long as they are within range. */

@@ -53,6 +53,7 @@ public final class CommandGradient {
   private static final double LONG_HOP_LINK_WEIGHT = 0.25;
   private static final int MAX_COST_BETWEEN_CANDIDATES = 24;
 
+  private static final int MIN_PROGRESS = Neighbor.UNIT_COST * 3 / 4;
   private static final int UNANSWERED_PENALTY = 24;
   private static final int AVERAGED_NEIGHBOR_COUNT = 4;
 
@@ -220,7 +221,10 @@ public final class CommandGradient {
     int keyCount = 0;
     for (int index = 0; index < keys.length && getCost(path) != NO_PATH; index++) {
       int cost = getAdvertisedCost(path, neighbors.get(index));
-      int linkCost = cost < getCost(path) ? getLinkCost(neighbors.get(index)) : NO_PATH;
+      int linkCost =
+          isCloser(neighbors.get(index), cost, getCost(path))
+              ? getLinkCost(neighbors.get(index))
+              : NO_PATH;
       if (linkCost < NO_PATH) {
         keys[keyCount++] =
             (long) (getLoadedCost(path, neighbors.get(index)) + linkCost * linkFactor)
@@ -252,6 +256,11 @@ public final class CommandGradient {
       return advert == null ? NO_PATH : advert.uplinkCost();
     }
     return ticks.isStale(advert.sequence(), context.getNowUs()) ? NO_PATH : advert.meshCost();
+  }
+
+  /** Two radio neighbors of nearly equal cost can each take the other to be closer. */
+  private static boolean isCloser(Neighbor neighbor, int advertisedCost, int ownCost) {
+    return advertisedCost <= ownCost - (neighbor.getMedium() == Medium.RADIO ? MIN_PROGRESS : 1);
   }
 
   private boolean isCutOff() {
@@ -297,7 +306,7 @@ public final class CommandGradient {
     for (Neighbor neighbor : link.getNeighbors()) {
       int cost = getAdvertisedCost(path, neighbor);
       if (isLoaded) {
-        cost = cost < meshCost ? getLoadedCost(path, neighbor) : NO_PATH;
+        cost = isCloser(neighbor, cost, meshCost) ? getLoadedCost(path, neighbor) : NO_PATH;
       }
       int index = bestCosts.length - 1;
       cost += cost < bestCosts[index] ? (int) (linkFactor * getLinkCost(neighbor)) : 0;
