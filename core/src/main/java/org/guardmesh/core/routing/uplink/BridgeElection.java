@@ -64,6 +64,15 @@ final class BridgeElection {
     return current == null ? PathGrade.DOWN : current.grade();
   }
 
+  /** Returns the number of two-way radio neighbors, which share this guard's component. */
+  int countCandidates() {
+    int count = 0;
+    for (Neighbor neighbor : link.getNeighbors(Medium.RADIO)) {
+      count += neighbor.getStableCost() == Neighbor.UNUSABLE_COST ? 0 : 1;
+    }
+    return count;
+  }
+
   void onReply(long nowUs) {
     confirmedUntilUs = Math.max(confirmedUntilUs, nowUs + CONFIRMATION_TIMEOUT_US);
   }
@@ -84,7 +93,7 @@ final class BridgeElection {
       return;
     }
     if (electionUs == Timer.NEVER) {
-      long backoffUs = BACKOFF_PER_NEIGHBOR_US * link.getNeighbors(Medium.RADIO).size();
+      long backoffUs = BACKOFF_PER_NEIGHBOR_US * countCandidates();
       electionUs = nowUs + context.getRandom().nextLong(1 + Math.min(MAX_BACKOFF_US, backoffUs));
     }
     if (nowUs >= electionUs) {

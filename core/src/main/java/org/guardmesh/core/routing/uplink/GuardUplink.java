@@ -53,6 +53,9 @@ final class GuardUplink {
   /** Shorter than the gradient's own timeout, because a needless bridge costs little. */
   private static final long ISOLATION_TIMEOUT_US = 900_000;
 
+  private static final double WELL_HEARD_DELIVERY = 0.45;
+  private static final int MIN_LOST_LINK_COUNT = 2;
+
   private static final long MAX_SEARCH_DELAY_US = 400_000;
   private static final long SWITCH_MARGIN_US = 20_000;
 
@@ -112,6 +115,9 @@ final class GuardUplink {
     if (medium != Medium.RADIO) {
       return;
     }
+    if (mode != Mode.SEARCH && hasLostOutboundLinks()) {
+      timer.scheduleNoLaterThan(context.getNowUs());
+    }
     if (proberElection.isProber()) {
       beacon.add(new ProberAnnouncement(getGrade()));
     }
@@ -148,7 +154,7 @@ final class GuardUplink {
     boolean isAttached =
         context.getHost().isUplinkAttached() && !context.getConfig().relayAddresses().isEmpty();
     long pathAgeUs = gradient.getMeshPathAgeUs();
-    boolean isIsolated = pathAgeUs > ISOLATION_TIMEOUT_US;
+    boolean isIsolated = pathAgeUs > ISOLATION_TIMEOUT_US || hasLostOutboundLinks();
     port.removeSilentPeers();
     proberElection.update(isAttached, nowUs);
     for (RelayPath path : paths) {
@@ -173,6 +179,25 @@ final class GuardUplink {
     if (mode != Mode.OFF) {
       sendDueProbes(nowUs);
     }
+  }
+
+  /**
+   * Returns whether a third of the well-heard neighbors have stopped hearing this guard. After a
+   * one-way cut, the last links take seconds to time out, and until then they simulate a mesh path.
+   * A guard that has a relay also counts unverified neighbors, because a mistake then costs no
+   * search.
+   */
+  private boolean hasLostOutboundLinks() {
+    int heardCount = 0;
+    int lostCount = 0;
+    for (Neighbor neighbor : link.getNeighbors(Medium.RADIO)) {
+      if ((neighbor.isVerified() || selected != null)
+          && neighbor.getInboundDelivery() >= WELL_HEARD_DELIVERY) {
+        heardCount++;
+        lostCount += neighbor.getOutboundDelivery() == 0 ? 1 : 0;
+      }
+    }
+    return lostCount >= MIN_LOST_LINK_COUNT && 3 * lostCount >= heardCount;
   }
 
   private Mode chooseMode(boolean isIsolated, long nowUs) {
@@ -289,7 +314,7 @@ final class GuardUplink {
   }
 
   private long getSearchIntervalUs() {
-    long intervalUs = SEARCH_INTERVAL_PER_NEIGHBOR_US * link.getNeighbors(Medium.RADIO).size();
+    long intervalUs = SEARCH_INTERVAL_PER_NEIGHBOR_US * bridgeElection.countCandidates();
     return Math.max(MIN_SEARCH_INTERVAL_US, Math.min(MAX_SEARCH_INTERVAL_US, intervalUs));
   }
 

@@ -47,7 +47,16 @@ final class GapTable {
     int recordCount;
     long nextDueUs = Long.MAX_VALUE;
 
+    private final boolean needsTwoWaySource;
+
+    private Selection(boolean needsTwoWaySource) {
+      this.needsTwoWaySource = needsTwoWaySource;
+    }
+
     private void offer(Gap gap, Fetch.Range range, long nowUs) {
+      if (source == null && needsTwoWaySource && gap.source.getCost() == Neighbor.UNUSABLE_COST) {
+        return;
+      }
       if (source == null && gap.dueUs > nowUs) {
         nextDueUs = Math.min(nextDueUs, gap.dueUs);
       } else if (source == null || source.equals(gap.source) || gap.dueUs <= nowUs) {
@@ -115,9 +124,18 @@ final class GapTable {
     prioritySenders.add(sender);
   }
 
-  /** Selects about {@code maxRecordCount} records that are due, and removes closed gaps. */
+  /**
+   * Selects about {@code maxRecordCount} records that are due, and removes closed gaps. A source
+   * that may not hear this node is chosen only if no other is due.
+   */
   Selection selectRecords(int maxRecordCount, long nowUs) {
-    Selection selection = new Selection();
+    Selection selection = fillSelection(new Selection(true), maxRecordCount, nowUs);
+    return selection.source != null
+        ? selection
+        : fillSelection(new Selection(false), maxRecordCount, nowUs);
+  }
+
+  private Selection fillSelection(Selection selection, int maxRecordCount, long nowUs) {
     urgentIds.removeIf(
         id -> urgentAlerts.hasArrived(id) || inbox.isKnown(id) || !gaps.containsKey(id.chain()));
     for (RecordId id : urgentIds) {

@@ -67,7 +67,7 @@ final class PeerSelector {
   /**
    * Returns up to {@code count} neighbors outside {@code path}. The choice is nearly by link cost
    * on {@code attempt} 0 and ever more random after that, so that a neighbor with a failing disk or
-   * a false cost cannot block a save.
+   * a false cost cannot block a save. A neighbor that may not hear this node always stays unlikely.
    */
   List<Neighbor> selectWitnesses(int count, int attempt, ReturnPath path) {
     int noise = (Neighbor.UNIT_COST / 4) << (2 * Math.min(attempt, 4));
@@ -78,7 +78,11 @@ final class PeerSelector {
           && id != context.getDeviceId()
           && !path.contains(id)) {
         candidates.add(
-            new Candidate(neighbor, score(neighbor) + context.getRandom().nextInt(noise)));
+            new Candidate(
+                neighbor,
+                score(neighbor)
+                    + (neighbor.getCost() == Neighbor.UNUSABLE_COST ? noise * 3 / 4 : 0)
+                    + context.getRandom().nextInt(noise)));
       }
     }
     return candidates.stream()

@@ -21,6 +21,9 @@ record ReceiptRequest(
 
   static final int MAX_WITNESS_COUNT = 3;
 
+  /** As many as fit in a datagram beside the largest record. */
+  static final int MAX_ADDRESSEE_COUNT = 18;
+
   @Override
   public MessageType<?> getType() {
     return TYPE;
@@ -42,7 +45,7 @@ record ReceiptRequest(
     ReturnPath path = ReturnPath.decode(reader);
 
     List<Integer> addresseeIds = new ArrayList<>(0);
-    for (int remaining = reader.readVarint(MAX_WITNESS_COUNT); remaining > 0; remaining--) {
+    for (int remaining = reader.readVarint(MAX_ADDRESSEE_COUNT); remaining > 0; remaining--) {
       addresseeIds.add(reader.readU16());
     }
     return new ReceiptRequest(head, witnessCount, path, addresseeIds, Bundle.decode(reader));

@@ -57,7 +57,12 @@ final class ReceiptRequester {
     AlertRecord record = log.readRecord(head);
     Bundle records = new Bundle(record == null ? List.of() : List.of(record));
     if (isBroadcastDue(witnesses, attempt)) {
-      List<Integer> ids = witnesses.stream().map(Neighbor::getId).collect(Collectors.toList());
+      // Most addressees may be unable to answer, so each attempt has three times as many.
+      int count =
+          (int) Math.min(ReceiptRequest.MAX_ADDRESSEE_COUNT, Math.pow(WITNESS_COUNT, attempt + 1));
+      List<Integer> ids =
+          (attempt == 0 ? witnesses : peers.selectWitnesses(count, attempt, ReturnPath.EMPTY))
+              .stream().map(Neighbor::getId).collect(Collectors.toList());
       link.broadcast(
           Medium.RADIO,
           TrafficClass.ALERT,

@@ -195,7 +195,8 @@ final class RepairClient {
   }
 
   private static boolean isBetterSource(Neighbor source, Gap gap) {
-    return (gap.timeoutCount > 0 && source.isVerified()) || source.getCost() < gap.source.getCost();
+    return (gap.timeoutCount > 0 && source.getCost() != Neighbor.UNUSABLE_COST)
+        || source.getCost() < gap.source.getCost();
   }
 
   private long drawWaitUs(Neighbor source) {

@@ -29,6 +29,7 @@ final class RepairServer {
   private final NodeContext context;
   private final AlertLink link;
   private final AlertLog log;
+  private final UplinkRepeater repeater;
   private final ChainTable chains;
   private final UrgentAlerts urgentAlerts;
   private final BundlePacker packer;
@@ -36,10 +37,16 @@ final class RepairServer {
   private int lastRequesterId;
   private long lastRequestUs;
 
-  RepairServer(NodeContext context, AlertLink link, AlertLog log, UrgentAlerts urgentAlerts) {
+  RepairServer(
+      NodeContext context,
+      AlertLink link,
+      AlertLog log,
+      UrgentAlerts urgentAlerts,
+      UplinkRepeater repeater) {
     this.context = context;
     this.link = link;
     this.log = log;
+    this.repeater = repeater;
     this.chains = log.getChains();
     this.urgentAlerts = urgentAlerts;
     this.packer = new BundlePacker(log);
@@ -113,6 +120,7 @@ final class RepairServer {
         link.unicast(requester, selectClass(requester, index), reply);
       }
     }
+    repeater.onSent(requester, bundles);
   }
 
   /** Returns whether another neighbor has just requested the first record of {@code fetch}. */

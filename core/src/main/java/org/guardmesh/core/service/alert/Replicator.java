@@ -23,6 +23,9 @@ final class Replicator {
   /** How long neighbors must show no unnamed records before this node counts as current. */
   private static final long SETTLE_US = 600_000;
 
+  /** A cell reorders datagrams by up to about a quarter of its round trip. */
+  private static final int REORDERING_DIVISOR = 4;
+
   private static final long UNSET = Long.MAX_VALUE;
 
   private final NodeContext context;
@@ -63,8 +66,9 @@ final class Replicator {
     this.inbox = new Inbox(context, keyring, log, urgentAlerts, this::request);
     this.announcer = new DigestAnnouncer(context, linkLayer, link, log, urgentAlerts);
     this.spreader = new RepairSpreader(context, link, flooder, new BundlePacker(log));
-    this.uplinkPusher = new UplinkPusher(context, linkLayer.getUplinkPort(), link, log);
-    this.server = new RepairServer(context, link, log, urgentAlerts);
+    UplinkRepeater repeater = new UplinkRepeater(context, linkLayer.getUplinkPort(), link);
+    this.uplinkPusher = new UplinkPusher(context, linkLayer.getUplinkPort(), link, log, repeater);
+    this.server = new RepairServer(context, link, log, urgentAlerts, repeater);
     this.responder = new CrowdResponder(context, link, server, log);
     log.addObserver(announcer);
     log.addObserver(uplinkPusher);
@@ -104,7 +108,8 @@ final class Replicator {
   /** Fetches the chain of {@code head} from {@code source}, unless it arrives otherwise. */
   void request(RecordId head, Neighbor source, boolean isUrgent) {
     if (!chains.contains(head)) {
-      getClient(source).request(head, source, 0);
+      getClient(source)
+          .request(head, source, uplinkPusher.getTimeoutUs(source) / REORDERING_DIVISOR);
       if (isUrgent) {
         getClient(source).prioritize(head.getSender());
       }

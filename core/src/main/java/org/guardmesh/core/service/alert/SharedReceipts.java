@@ -8,55 +8,55 @@ import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Timer;
 
 /**
- * When many radio neighbors send at once, answers one of their receipt requests with a broadcast
- * that covers them all. Most then need no request of their own, which would cost six frames each.
+ * Answers broadcast receipt requests with one broadcast that covers all the radio neighbors' recent
+ * records. Most of their senders then need no request of their own.
  */
 final class SharedReceipts implements AlertLog.Observer {
-
   /** An older record's sender has made its own request by now. */
   private static final long MAX_AGE_US = 1_000_000;
 
   /** Two receipts save a record, and a third allows for a lost broadcast. */
   private static final int SUFFICIENT_RECEIPT_COUNT = 3;
 
+  /** Lets the first answers to a request suppress the other addressees'. */
+  private static final long DELAY_PER_ADDRESSEE_US = 2_000;
+
   private static final class SyncedHead {
     final RecordId id;
-    final long syncedUs;
+    final long addedUs;
+    final boolean isRequested;
     int receiptCount;
 
-    SyncedHead(RecordId id, long syncedUs) {
+    SyncedHead(RecordId id, long addedUs, boolean isRequested) {
       this.id = id;
-      this.syncedUs = syncedUs;
+      this.addedUs = addedUs;
+      this.isRequested = isRequested;
     }
   }
 
   private final NodeContext context;
   private final AlertLink link;
   private final Keyring keyring;
+  private final Timer timer;
 
-  /** The neighbors' heads that no broadcast of this node has covered, oldest first. */
+  /** The neighbors' heads that the next receipt covers, oldest first. */
   private final Map<ChainId, SyncedHead> heads = new LinkedHashMap<>();
 
   SharedReceipts(NodeContext context, AlertLink link, Keyring keyring) {
     this.context = context;
     this.link = link;
     this.keyring = keyring;
+    this.timer = context.createTimer(this::broadcastReceipt);
   }
 
-  /**
-   * Broadcasts a receipt of the synced record {@code requestedHead} and of the other recent heads.
-   */
-  void broadcastReceipt(RecordId requestedHead) {
-    List<RecordId> recentIds =
-        heads.values().stream()
-            .filter(head -> context.getNowUs() - head.syncedUs <= MAX_AGE_US)
-            .map(head -> head.id)
-            .collect(Collectors.toList());
-    heads.clear();
-    Receipt receipt = Receipt.sign(keyring, RecordId.mergeHeads(List.of(requestedHead), recentIds));
-    link.broadcast(Medium.RADIO, TrafficClass.ALERT, receipt);
+  /** Answers a request for the synced record {@code head}, unless enough other devices do first. */
+  void scheduleReceipt(RecordId head, int addresseeCount) {
+    addHead(head, true);
+    long delayUs = context.getRandom().nextLong(addresseeCount * DELAY_PER_ADDRESSEE_US);
+    timer.scheduleNoLaterThan(context.getNowUs() + delayUs);
   }
 
   /** Omits the heads that enough other devices have covered. */
@@ -73,13 +73,33 @@ final class SharedReceipts implements AlertLog.Observer {
 
   @Override
   public void onSynced(AlertRecord record) {
-    RecordId id = record.getId();
-    if (link.findNeighbor(Medium.RADIO, id.getSender()) != null) {
-      heads.remove(id.chain());
-      heads.put(id.chain(), new SyncedHead(id, context.getNowUs()));
-      if (heads.size() == RecordId.MAX_LIST_SIZE) {
-        heads.remove(heads.keySet().iterator().next());
-      }
+    if (link.findNeighbor(Medium.RADIO, record.getId().getSender()) != null) {
+      addHead(record.getId(), false);
+    }
+  }
+
+  private void addHead(RecordId id, boolean isRequested) {
+    SyncedHead previous = heads.remove(id.chain());
+    RecordId highestId =
+        previous != null && previous.id.sequence() > id.sequence() ? previous.id : id;
+    heads.put(
+        id.chain(),
+        new SyncedHead(
+            highestId,
+            context.getNowUs(),
+            isRequested || (previous != null && previous.isRequested)));
+    if (heads.size() > RecordId.MAX_LIST_SIZE) {
+      heads.remove(heads.keySet().iterator().next());
+    }
+  }
+
+  private void broadcastReceipt() {
+    heads.values().removeIf(head -> context.getNowUs() - head.addedUs > MAX_AGE_US);
+    if (heads.values().stream().anyMatch(head -> head.isRequested)) {
+      List<RecordId> ids =
+          heads.values().stream().map(head -> head.id).collect(Collectors.toList());
+      heads.clear();
+      link.broadcast(Medium.RADIO, TrafficClass.ALERT, Receipt.sign(keyring, ids));
     }
   }
 }

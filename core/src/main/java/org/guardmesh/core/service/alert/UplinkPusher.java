@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
-import org.guardmesh.core.link.UplinkPacer;
+import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.link.UplinkPort;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.Medium;
@@ -31,9 +31,6 @@ final class UplinkPusher implements AlertLog.Observer, LinkLayer.BeaconSource {
   /** Bounds each peer's table of sent records. */
   private static final int MAX_SENT_COUNT = 4096;
 
-  /** On a choked cell a loss costs a second, so a push up to this size is sent twice. */
-  private static final int MAX_REPEATED_BUNDLES = 10;
-
   /** How long one digest is evidence that the logs are equal, or differ. */
   private static final long EVIDENCE_US = 1_000_000;
 
@@ -52,6 +49,7 @@ final class UplinkPusher implements AlertLog.Observer, LinkLayer.BeaconSource {
 
     @Nullable Summary summary;
     long summaryUs;
+    long nextReplyUs;
 
     void markSent(Collection<AlertRecord> records, long nowUs) {
       for (AlertRecord record : records) {
@@ -68,6 +66,7 @@ final class UplinkPusher implements AlertLog.Observer, LinkLayer.BeaconSource {
   private final UplinkPort port;
   private final AlertLink link;
   private final AlertLog log;
+  private final UplinkRepeater repeater;
   private final BundlePacker packer;
   private final ChainTable chains;
   private final Counters<AlertCounter> counters;
@@ -78,11 +77,13 @@ final class UplinkPusher implements AlertLog.Observer, LinkLayer.BeaconSource {
   private long equalUntilUs;
   private long differentUntilUs;
 
-  UplinkPusher(NodeContext context, UplinkPort port, AlertLink link, AlertLog log) {
+  UplinkPusher(
+      NodeContext context, UplinkPort port, AlertLink link, AlertLog log, UplinkRepeater repeater) {
     this.context = context;
     this.port = port;
     this.link = link;
     this.log = log;
+    this.repeater = repeater;
     this.packer = new BundlePacker(log);
     this.chains = log.getChains();
     this.counters = context.getCounters(AlertCounter.class);
@@ -98,7 +99,7 @@ final class UplinkPusher implements AlertLog.Observer, LinkLayer.BeaconSource {
 
   @Override
   public void appendTo(Medium medium, List<Message> beacon) {
-    if (medium == Medium.UPLINK && isSummaryDue() && tryTakeSummaryTurn()) {
+    if (medium == Medium.UPLINK && !isRelay() && isSummaryDue() && tryTakeSummaryTurn()) {
       beacon.add(new BridgeSummary(getLocalSummary()));
     }
   }
@@ -125,7 +126,7 @@ final class UplinkPusher implements AlertLog.Observer, LinkLayer.BeaconSource {
     if (source.getMedium() != Medium.UPLINK) {
       return;
     }
-    if (context.getConfig().role() != Role.RELAY) {
+    if (!isRelay()) {
       onFlooded(records);
     } else if (port.getBridges().contains(source)) {
       getPeer(source).markSent(records, context.getNowUs());
@@ -139,8 +140,8 @@ final class UplinkPusher implements AlertLog.Observer, LinkLayer.BeaconSource {
         getPeer(sender).sentUsById.clear();
       }
     } else {
-      if (!isSummaryDue()) {
-        link.unicast(sender, new BridgeSummary(getLocalSummary()));
+      if (isRelay() ? tryTakeReplyTurn(sender) : !isSummaryDue()) {
+        link.unicast(sender, TrafficClass.BEACON, new BridgeSummary(getLocalSummary()));
       }
       differentUntilUs = context.getNowUs() + EVIDENCE_US;
     }
@@ -155,13 +156,27 @@ final class UplinkPusher implements AlertLog.Observer, LinkLayer.BeaconSource {
   /** A cell's upstream is its narrowest part, so a guard sends two summaries in a round trip. */
   private boolean tryTakeSummaryTurn() {
     long nowUs = context.getNowUs();
-    if (context.getConfig().role() == Role.RELAY || port.getBridges().isEmpty()) {
+    if (port.getBridges().isEmpty()) {
       return true;
     }
     if (nowUs - summaryTurnUs >= port.getRoundTripUs(port.getBridges().get(0)) / 2) {
       summaryTurnUs = nowUs;
     }
     return nowUs - summaryTurnUs <= SUMMARY_TURN_US;
+  }
+
+  /** A relay's capacity is shared by all its bridges, so it answers only those that differ. */
+  private boolean tryTakeReplyTurn(Neighbor bridge) {
+    Peer peer = getPeer(bridge);
+    if (context.getNowUs() < peer.nextReplyUs) {
+      return false;
+    }
+    peer.nextReplyUs = context.getNowUs() + port.getRoundTripUs(bridge) / 4;
+    return true;
+  }
+
+  private boolean isRelay() {
+    return context.getConfig().role() == Role.RELAY;
   }
 
   private boolean isSummaryDue() {
@@ -198,12 +213,7 @@ final class UplinkPusher implements AlertLog.Observer, LinkLayer.BeaconSource {
     }
     counters.add(AlertCounter.ALERT_PUSHES, bundles.size());
     bundles.forEach(bundle -> link.unicast(bridge, bundle));
-    if (bundles.size() <= MAX_REPEATED_BUNDLES
-        && port.getRoundTripUs(bridge) >= UplinkPacer.FAST_ROUND_TRIP_US) {
-      // The pacer repeats small datagrams itself.
-      bundles.removeIf(bundle -> bundle.getSize() <= Bundle.MAX_BYTES / 2);
-      bundles.forEach(bundle -> link.unicast(bridge, bundle));
-    }
+    repeater.onSent(bridge, bundles);
   }
 
   private Summary getLocalSummary() {

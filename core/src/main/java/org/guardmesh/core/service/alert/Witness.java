@@ -86,7 +86,9 @@ final class Witness implements AlertLog.Observer {
     if (!request.addresseeIds().isEmpty()) {
       if (request.addresseeIds().contains(context.getDeviceId())) {
         replicator.request(request.head(), sender, false);
-        enqueue(request.head(), () -> sharedReceipts.broadcastReceipt(request.head()));
+        enqueue(
+            request.head(),
+            () -> sharedReceipts.scheduleReceipt(request.head(), request.addresseeIds().size()));
       }
       return;
     }
