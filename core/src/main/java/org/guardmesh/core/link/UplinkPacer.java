@@ -35,6 +35,7 @@ public final class UplinkPacer implements Pacer {
    */
   private long mediaResumeUs;
 
+  private long controlResumeUs;
   private long adjustedUs;
   private long totalBytes;
   private long videoBytes;
@@ -48,6 +49,9 @@ public final class UplinkPacer implements Pacer {
     long waitUs = total.getWaitUs(trafficClass, nowUs);
     if (nowUs < mediaResumeUs && (trafficClass == TrafficClass.VOICE || isVideo(trafficClass))) {
       return mediaResumeUs - nowUs;
+    }
+    if (nowUs < controlResumeUs && trafficClass == TrafficClass.CONTROL) {
+      return controlResumeUs - nowUs;
     }
     if (!isVideo(trafficClass)) {
       return waitUs;
@@ -84,6 +88,14 @@ public final class UplinkPacer implements Pacer {
     return isVideo(trafficClass)
         ? Math.max(backlogUs, video.getBacklogUs(trafficClass, queuedBytes, nowUs))
         : backlogUs;
+  }
+
+  /** On a choked path, holds media and control traffic for one round trip. */
+  void yieldToAlertRepair(long nowUs) {
+    if (!isFast) {
+      mediaResumeUs = nowUs + lastRoundTripUs;
+      controlResumeUs = mediaResumeUs;
+    }
   }
 
   /** Returns the round trip of the last {@link #onFeedback}, or 0. */

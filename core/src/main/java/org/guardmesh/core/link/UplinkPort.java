@@ -85,6 +85,15 @@ public final class UplinkPort {
     return peer.isRemoved() ? 0 : scheduler.getUplinkPacer(peer).getRoundTripUs();
   }
 
+  /**
+   * Frees capacity for alert repair. All bridges yield, since the bottleneck may be this node's
+   * own.
+   */
+  public void yieldToAlertRepair() {
+    bridges.forEach(
+        bridge -> scheduler.getUplinkPacer(bridge).yieldToAlertRepair(context.getNowUs()));
+  }
+
   public void removeSilentPeers() {
     table.removeExpired(Medium.UPLINK);
   }

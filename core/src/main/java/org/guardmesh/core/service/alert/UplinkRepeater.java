@@ -39,6 +39,7 @@ final class UplinkRepeater {
         && !bundles.isEmpty()
         && bundles.size() <= MAX_BUNDLE_COUNT
         && port.getRoundTripUs(peer) >= UplinkPacer.FAST_ROUND_TRIP_US) {
+      port.yieldToAlertRepair();
       repeats.add(new Repeat(peer, bundles, context.getNowUs() + DELAY_US));
       timer.scheduleAt(repeats.element().dueUs());
     }

@@ -1,0 +1,21 @@
+package org.guardmesh.lab.alert;
+
+import java.nio.file.Path;
+import org.guardmesh.core.api.MeshNode;
+import org.guardmesh.lab.scenario.Scenario;
+import org.guardmesh.lab.scenario.ScenarioReader;
+import org.guardmesh.lab.testing.TestRun;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Two scenarios, found by chaos, in which islands depend on a choked cell or a capped relay. */
+class ChokedCellTest {
+  @ParameterizedTest
+  @ValueSource(strings = {"chaos-7499", "chaos-903101"})
+  void keepsEveryPromise(String name) {
+    Scenario scenario =
+        ScenarioReader.readScenario(Path.of("../scenarios/regressions", name + ".yaml"));
+
+    new TestRun(scenario, MeshNode::new).finish().assertPassed();
+  }
+}
