@@ -58,3 +58,36 @@ overlap the serial network with the next window by halving the window (up to 14%
 `field-10000.yaml` (37 simulated seconds) took 102 s with 16 threads, and its peak resident size was 13.1 GiB under the
 launcher's 14 GiB heap limit. On one thread, on a loaded machine, it took 519 s, and 3.7 GiB of heap was in use after the
 last collection.
+
+## Version 0.4.0
+
+Goals: `match-night.yaml` on two threads in half of 0.3.0's time, and `match-night-field.yaml` within twice the ideal profile's.
+
+**The first goal is missed: the wall time did not change.** Three alternating runs each, on an idle 32-core EPYC. The protocol also
+grew between the commits, so this does not isolate the simulator.
+
+| `match-night.yaml`, two threads | Wall time, s | CPU time, s |
+|---|---|---|
+| 0.3.0 (d3fc5fa) | 159, 133, 130 | 383, 337, 329 |
+| 6f854d1 | 135, 131, 137 | 286, 278, 291 |
+
+The second held in one pair of concurrent runs of 6ec9d7b on a loaded Xeon: 379 s against 202 s of wall time, and 609 s against 385 s
+of CPU time. Their peak resident sizes were 2.5 and 2.1 GiB. All figures below are single runs on that machine.
+
+The suspected causes were small. With two threads, decrypting twice was 2% of the CPU time, and spinning 9%. The nodes take over 90% of
+one thread, in a flat profile: `NeighborTable.findOrAdd` 4.6%, interface dispatch 4.0%, the stream lookup 3.0%, `DeviceIndex` 2.6%, and
+all sealing and opening 8%. The time follows the number of receptions, so the remaining lever is fewer frames, or more threads.
+
+| Change | Result |
+|---|---|
+| Less inlining, and a 256 MB young generation | Kept. The JIT compiler had used more CPU time than a small run. `sector.yaml`: 62 to 33 s of CPU time, and 1.4 to 0.5 GB. `overload-field.yaml`: 31 to 12 s. Wall time is the same; warm code is about 3% slower. |
+| Two collector threads instead of 23 | Kept. `sector-field.yaml`: 132 to 66 s of CPU time. |
+| A young generation of 512 MB | Kept. With `AlwaysTenure`, which was not kept, the whole venue took 4% less CPU time and 0.2 GB more. |
+| Only the C1 compiler | Least CPU time for a 7 s run (6.8 s), but `sector.yaml` took 26% longer. |
+| Shards share each plaintext | Kept. With six threads, opening fell from 7.4% to 4.5% of the CPU time. Shards that reach a datagram together still both decrypt it. |
+| Workers park after 0.2 ms, and the caller takes unstarted shards | Kept, so that a worker without a core cannot stall a round. Not measured by itself. Six threads still spin for 17% of their CPU time. |
+| Loading 27 classes of a node's objects before each delivery, so that their cache misses overlap | 5% to 6% faster. Rejected: it needs reflection and a list of the core's classes. The guess was 30%. |
+| Running all receivers of a field datagram in a row, ahead of the window | Not built. Removing the jitter, which gives that order, gained only 7%. |
+| The serial collector | 2% slower. |
+
+10,000 devices with IDs spread up to 65,000 ran 11 simulated seconds and one alert with 1.6 GB of heap in use, on one thread.
