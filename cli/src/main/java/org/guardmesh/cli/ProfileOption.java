@@ -17,7 +17,10 @@ final class ProfileOption {
   private @Nullable Profile profile;
 
   Scenario readScenario(Path file) {
-    Scenario scenario = ScenarioReader.readScenario(file);
+    return applyProfile(ScenarioReader.readScenario(file));
+  }
+
+  Scenario applyProfile(Scenario scenario) {
     return profile == null || profile == scenario.getProfile()
         ? scenario
         : scenario.withRadio(profile.getDefaults());

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.lab.scenario.DeviceIds;
 import org.guardmesh.lab.scenario.Scenario;
+import org.guardmesh.lab.scenario.ScenarioReader;
 import org.guardmesh.node.input.InputException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -33,8 +34,15 @@ final class ScenarioOptions {
       description = "Makes this screen the scenario's recorder.")
   private @Nullable Integer recorder;
 
+  @Option(
+      names = "--devices",
+      paramLabel = "FILE",
+      description = "Replaces the scenario's device file, such as with the one that plan writes.")
+  private @Nullable Path devicesFile;
+
   Scenario readScenario() {
-    Scenario scenario = profileOption.readScenario(scenarioFile);
+    Scenario scenario =
+        profileOption.applyProfile(ScenarioReader.readScenario(scenarioFile, devicesFile));
     if (recorder != null) {
       int recorderId = recorder;
       if (scenario.devices().stream()

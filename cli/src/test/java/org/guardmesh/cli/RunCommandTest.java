@@ -63,6 +63,29 @@ class RunCommandTest {
   }
 
   @Test
+  void runCarriesTrafficThroughARepeaterAndAWiredRadio() throws IOException {
+    String devices =
+        DEVICES.replace("screen,30", "screen,500")
+            + "4,stairs,repeater,30,0,true,\n5,gate,wired_radio,45,0,true,\n";
+    Path devicesFile = Files.writeString(directory.resolve("planned.csv"), devices);
+
+    int exitCode =
+        execute(
+            "run",
+            scenarioFile,
+            "--devices",
+            devicesFile.toString(),
+            "--output",
+            directory.resolve("out").toString());
+
+    assertThat(exitCode).as(output.toString()).isZero();
+    assertThat(Files.readAllLines(directory.resolve("out/history.jsonl")))
+        .anyMatch(line -> line.contains("alert_saved"))
+        .anyMatch(line -> line.contains("video_show") && line.contains("\"device\":3,"))
+        .anyMatch(line -> line.contains("voice_play") && line.contains("\"device\":1,"));
+  }
+
+  @Test
   void killedLauncherLeavesNoProcessBehind() throws IOException, InterruptedException {
     Files.writeString(
         Path.of(scenarioFile),

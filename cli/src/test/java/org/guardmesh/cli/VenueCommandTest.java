@@ -1,6 +1,7 @@
 package org.guardmesh.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -61,6 +62,27 @@ final class VenueCommandTest {
       assertThat(Files.getPosixFilePermissions(directory.resolve("venue/" + name)))
           .isEqualTo(PosixFilePermissions.fromString("rw-------"));
     }
+  }
+
+  @Test
+  void enrollsFixedRadiosWithTheirInterfacesAndNoPermissions() throws IOException {
+    assertThat(
+            enroll(
+                HEADER + "1,Stairs,repeater,0,0,true,\n2,Gate,Wired radio,9,0,true,\n",
+                "--relay",
+                "192.0.2.1:8702"))
+        .isZero();
+
+    assertThat(readSettings(1).interfaces().getMedia()).containsExactly(Medium.RADIO);
+    assertThat(readSettings(2).interfaces().getMedia()).containsExactly(Medium.RADIO, Medium.LAN);
+    assertThat(readCredentials(2).getMember().role()).isEqualTo(Role.WIRED_RADIO);
+    assertThatThrownBy(() -> readSettings(1).checkRole(Role.WIRED_RADIO))
+        .hasMessageContaining("lan_interface is required");
+    assertThat(run("restrict", "screen", "repeater")).isEqualTo(Main.EXIT_BAD_INPUT);
+    assertThat(enroll(HEADER + "3,Lift,repeater,0,0,false,\n")).isEqualTo(Main.EXIT_BAD_INPUT);
+    assertThat(output.toString()).contains(":2: radio: expected true for a repeater");
+    assertThat(enroll(HEADER + "3,Lift,repeater,0,0,true,all\n")).isEqualTo(Main.EXIT_BAD_INPUT);
+    assertThat(output.toString()).contains(":2: talkgroups: expected an empty cell");
   }
 
   @Test

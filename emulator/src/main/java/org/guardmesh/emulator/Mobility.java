@@ -55,7 +55,8 @@ final class Mobility {
     scatterRandom = random.split();
     for (int i = 0; i < count; i++) {
       Station station = venue.stations().get(i);
-      boolean isPatrolling = !station.isWired() && patrol.speedMps() > 0 && patrol.radiusM() > 0;
+      boolean isPatrolling =
+          station.kind() == Station.Kind.GUARD && patrol.speedMps() > 0 && patrol.radiusM() > 0;
       postLegs[i] = new Leg(station.post(), station.post(), startUs, startUs);
       patrolLegs[i] = new Leg(ORIGIN, ORIGIN, startUs, isPatrolling ? startUs : Long.MAX_VALUE / 2);
       patrolRandoms[i] = random.split();

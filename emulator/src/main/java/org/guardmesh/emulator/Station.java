@@ -9,7 +9,11 @@ public record Station(Kind kind, Point post, Elevation elevation, boolean hasRad
     /** Is on the LAN. */
     SCREEN,
     /** Is on the LAN, and terminates the guards' uplinks. */
-    RELAY
+    RELAY,
+    /** Has no other interface. */
+    REPEATER,
+    /** Is on the LAN. */
+    WIRED_RADIO
   }
 
   public Station(Kind kind, Point post, boolean hasRadio) {
@@ -17,6 +21,6 @@ public record Station(Kind kind, Point post, Elevation elevation, boolean hasRad
   }
 
   public boolean isWired() {
-    return kind != Kind.GUARD;
+    return kind != Kind.GUARD && kind != Kind.REPEATER;
   }
 }

@@ -157,7 +157,7 @@ final class Uplinks<P> {
   }
 
   private @Nullable CellState findAttachedCell(int station) {
-    if (cells.length == 0 || stations[station].isWired()) {
+    if (cells.length == 0 || stations[station].kind() != Station.Kind.GUARD) {
       return null;
     }
     mobility.advanceTo(scheduler.getTimeUs());

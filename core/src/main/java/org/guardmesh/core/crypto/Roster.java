@@ -34,7 +34,9 @@ public final class Roster {
   /** The key in {@link #roleMasks} of the permission to watch; no talkgroup has an empty name. */
   static final String VIDEO = "";
 
-  static final int ALL_ROLES = (1 << Role.values().length) - 1;
+  /** Excludes the fixed radios, which anyone in the venue can reach. */
+  private static final int DEFAULT_ROLE_MASK =
+      1 << Role.GUARD.ordinal() | 1 << Role.SCREEN.ordinal() | 1 << Role.RELAY.ordinal();
 
   private final byte[] authorityPublicKey;
   private final SignatureCache signatures;
@@ -273,7 +275,7 @@ public final class Roster {
   }
 
   int getRoleMask(String talkgroup) {
-    return roleMasks.getOrDefault(talkgroup, ALL_ROLES);
+    return roleMasks.getOrDefault(talkgroup, DEFAULT_ROLE_MASK);
   }
 
   boolean isPermitted(int deviceId, String talkgroup) {

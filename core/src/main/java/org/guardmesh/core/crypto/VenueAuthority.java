@@ -276,6 +276,9 @@ public final class VenueAuthority {
   }
 
   private void setPermission(String talkgroup, Set<Role> roles) {
+    if (roles.stream().anyMatch(Role::isFixedRadio)) {
+      throw new IllegalArgumentException("a repeater or wired_radio cannot watch or talk");
+    }
     int roleMask = roles.stream().mapToInt(role -> 1 << role.ordinal()).sum();
     if (roleMask != roster.getRoleMask(talkgroup)) {
       publish(List.of(new Permission(talkgroup, roleMask)));

@@ -44,7 +44,7 @@ final class DiskAudit implements HistorySink {
     if (event instanceof HistoryEvent.AlertSaved saved) {
       Map<Integer, Role> others = new TreeMap<>(holdersByKey.getOrDefault(saved.key(), Map.of()));
       boolean isOnSender = others.remove(saved.device()) != null;
-      others.values().removeIf(role -> role == Role.RELAY);
+      others.values().removeIf(role -> !role.isAttended());
       if (!others.containsValue(Role.SCREEN) && !(isOnSender && others.size() >= 2)) {
         violations.add(
             saved.key()

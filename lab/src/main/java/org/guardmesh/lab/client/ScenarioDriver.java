@@ -114,8 +114,8 @@ public final class ScenarioDriver {
     return events;
   }
 
-  /** Reports that a booted relay, which has no client, answers its API. */
-  public void reportRelayReady(int deviceId) {
+  /** Reports that a booted device without a client answers its API. */
+  public void reportUnattendedReady(int deviceId) {
     markRunning(deviceId);
   }
 

@@ -28,7 +28,7 @@ final class VenueMap {
     this.scenario = scenario;
     this.survey = survey;
     scenario.devices().stream()
-        .filter(Device::hasClient)
+        .filter(device -> device.role() != Role.RELAY)
         .forEach(device -> devicesById.put(device.id(), device));
     DoubleSummaryStatistics xs =
         devicesById.values().stream().mapToDouble(Device::xM).summaryStatistics();
@@ -77,7 +77,7 @@ final class VenueMap {
     }
     markup.append(
         "<b class=\"device\">●</b> not measured. Devices are drawn at their initial posts, and"
-            + " screens as squares.</figcaption></figure><div class=\"columns\">%n");
+            + " screens and fixed radios as squares.</figcaption></figure><div class=\"columns\">%n");
     Map<Integer, Map<Integer, Integer>> feeds = survey.getForwardingSamplesBySource();
     feeds.entrySet().stream()
         .sorted(Comparator.comparingInt(feed -> -feed.getValue().size()))
@@ -129,7 +129,7 @@ final class VenueMap {
         -device.yM() - radiusM,
         2 * radiusM,
         2 * radiusM,
-        device.role() == Role.SCREEN ? 0 : radiusM,
+        device.role() == Role.GUARD ? radiusM : 0,
         opacity,
         device.name(),
         deviceId,

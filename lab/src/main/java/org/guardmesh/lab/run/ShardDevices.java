@@ -141,7 +141,7 @@ final class ShardDevices implements DeviceControl, RealDevice.Listener {
     if (device.hasClient()) {
       session.setClient(driver.connectClient(device.id(), session));
     } else {
-      driver.reportRelayReady(device.id());
+      driver.reportUnattendedReady(device.id());
     }
   }
 

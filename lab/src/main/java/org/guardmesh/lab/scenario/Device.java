@@ -35,7 +35,7 @@ public record Device(
 
   /** Returns whether the device runs a scripted client, as guards and screens do. */
   public boolean hasClient() {
-    return role != Role.RELAY;
+    return role.isAttended();
   }
 
   /** Returns the interfaces that the emulated network gives this device. */
@@ -43,7 +43,8 @@ public record Device(
     Set<Medium> media =
         switch (role) {
           case GUARD -> EnumSet.of(Medium.UPLINK);
-          case SCREEN -> EnumSet.of(Medium.LAN);
+          case REPEATER -> EnumSet.noneOf(Medium.class);
+          case SCREEN, WIRED_RADIO -> EnumSet.of(Medium.LAN);
           case RELAY -> EnumSet.of(Medium.LAN, Medium.UPLINK);
         };
     if (hasRadio) {

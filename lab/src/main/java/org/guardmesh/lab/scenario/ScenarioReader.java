@@ -12,6 +12,7 @@ import org.guardmesh.emulator.DeadZone;
 import org.guardmesh.emulator.Patrol;
 import org.guardmesh.emulator.Wall;
 import org.guardmesh.node.input.YamlMapping;
+import org.jspecify.annotations.Nullable;
 
 /** Reads scenarios. Invalid input raises an {@link InputException} with the file and line. */
 public final class ScenarioReader {
@@ -19,13 +20,20 @@ public final class ScenarioReader {
 
   /** Reads a scenario file, and the device and wall files that it names. */
   public static Scenario readScenario(Path file) {
+    return readScenario(file, null);
+  }
+
+  /** Reads a scenario file, with {@code devicesFile}, unless it is null, in place of its own. */
+  public static Scenario readScenario(Path file, @Nullable Path devicesFile) {
     return YamlMapping.readFile(
         file,
-        root ->
-            parseRoot(
-                root,
-                VenueFiles.readDevices(root.getPath("devices")),
-                root.has("walls") ? VenueFiles.readWalls(root.getPath("walls")) : List.of()));
+        root -> {
+          Path ownDevicesFile = root.getPath("devices");
+          return parseRoot(
+              root,
+              VenueFiles.readDevices(devicesFile == null ? ownDevicesFile : devicesFile),
+              root.has("walls") ? VenueFiles.readWalls(root.getPath("walls")) : List.of());
+        });
   }
 
   /** Parses a scenario that has no {@code devices} and {@code walls} keys. */

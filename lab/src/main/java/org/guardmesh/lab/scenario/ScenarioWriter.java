@@ -29,8 +29,8 @@ import org.guardmesh.emulator.Wall;
 public final class ScenarioWriter {
   public static final String FILE_NAME = "scenario.yaml";
 
-  private static final String DEVICES_FILE_NAME = "devices.csv";
-  private static final String WALLS_FILE_NAME = "walls.csv";
+  public static final String DEVICES_FILE_NAME = "devices.csv";
+  public static final String WALLS_FILE_NAME = "walls.csv";
   private static final JsonMapper MAPPER =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -79,6 +79,10 @@ public final class ScenarioWriter {
   /** Writes the device file and the wall file into {@code directory}. */
   public static void writeVenueFiles(List<Device> devices, List<Wall> walls, Path directory)
       throws IOException {
+    boolean hasSpaceInTalkgroup =
+        devices.stream()
+            .flatMap(device -> device.talkgroups().stream())
+            .anyMatch(name -> name.contains(" "));
     Files.createDirectories(directory);
     writeCsv(
         directory.resolve(DEVICES_FILE_NAME),
@@ -86,7 +90,7 @@ public final class ScenarioWriter {
         devices.stream().allMatch(device -> device.elevation().equals(Elevation.GROUND))
             ? List.of()
             : List.of(LevelColumns.LEVEL, LevelColumns.HEIGHT),
-        devices.stream().map(ScenarioWriter::formatDevice));
+        devices.stream().map(device -> formatDevice(device, hasSpaceInTalkgroup)));
     writeCsv(
         directory.resolve(WALLS_FILE_NAME),
         VenueFiles.WALL_COLUMNS,
@@ -124,7 +128,7 @@ public final class ScenarioWriter {
     return value.toString();
   }
 
-  private static List<?> formatDevice(Device device) {
+  private static List<?> formatDevice(Device device, boolean usesSemicolons) {
     return List.of(
         device.id(),
         device.name(),
@@ -132,7 +136,9 @@ public final class ScenarioWriter {
         device.xM(),
         device.yM(),
         device.hasRadio(),
-        String.join(" ", device.talkgroups()),
+        device.talkgroups().stream()
+            .map(name -> usesSemicolons ? name + ";" : name)
+            .collect(Collectors.joining(" ")),
         device.elevation().level(),
         device.elevation().zM());
   }

@@ -112,8 +112,8 @@ final class Shard implements DeviceControl {
     setPowerState(deviceId, PowerState.RUNNING);
     SimulatedDevice device = getDevice(deviceId);
     InProcessSession session = device.boot(factory);
-    if (device.getConfig().role() == Role.RELAY) {
-      driver.reportRelayReady(deviceId);
+    if (!device.getConfig().role().isAttended()) {
+      driver.reportUnattendedReady(deviceId);
     } else {
       session.setClient(driver.connectClient(deviceId, session));
     }

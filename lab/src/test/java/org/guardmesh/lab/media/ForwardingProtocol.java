@@ -11,10 +11,10 @@ import org.guardmesh.core.service.video.VideoApi;
 import org.guardmesh.core.service.voice.VoiceApi;
 
 /** Passes every call to a node. A subclass adds a fault that the network model does not have. */
-class ForwardingProtocol implements Protocol {
+public class ForwardingProtocol implements Protocol {
   private final Protocol node;
 
-  ForwardingProtocol(Protocol node) {
+  public ForwardingProtocol(Protocol node) {
     this.node = node;
   }
 

@@ -37,7 +37,7 @@ public final class TestVenue {
 
   public TestVenue addDevice(Role role, double xM, double yM, boolean hasRadio) {
     int id = devices.size() + 1;
-    List<String> talkgroups = role == Role.RELAY ? List.of() : List.of("all");
+    List<String> talkgroups = role.isAttended() ? List.of("all") : List.of();
     devices.add(new Device(id, "device-" + id, role, xM, yM, hasRadio, talkgroups));
     return this;
   }

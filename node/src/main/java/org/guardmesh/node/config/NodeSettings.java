@@ -45,11 +45,9 @@ public record NodeSettings(
 
   /** Rejects settings that belong to another role than the enrolled {@code role}. */
   public void checkRole(Role role) {
-    String prefix =
-        credentialsFile
-            + " is enrolled as a "
-            + role.name().toLowerCase(Locale.ROOT)
-            + ", but only a ";
+    String enrollment =
+        credentialsFile + " is enrolled as a " + role.name().toLowerCase(Locale.ROOT);
+    String prefix = enrollment + ", but only a ";
     if (role != Role.RELAY && interfaces.uplinkPort() != 0) {
       throw new InputException(prefix + "relay may set uplink_port");
     }
@@ -58,6 +56,12 @@ public record NodeSettings(
     }
     if (role != Role.GUARD && !interfaces.relays().isEmpty()) {
       throw new InputException(prefix + "guard may set relays");
+    }
+    if (emulator == null && role.isFixedRadio() && interfaces.radioInterface() == null) {
+      throw new InputException(enrollment + ", so radio_interface is required");
+    }
+    if (emulator == null && role == Role.WIRED_RADIO && interfaces.lanInterface() == null) {
+      throw new InputException(enrollment + ", so lan_interface is required");
     }
   }
 }

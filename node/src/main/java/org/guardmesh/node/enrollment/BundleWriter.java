@@ -88,9 +88,9 @@ public record BundleWriter(
     if (row.hasRadio()) {
       lines.add("radio_interface = " + radioInterface);
     }
-    if (role != Role.GUARD) {
+    if (role.isWired()) {
       lines.add("lan_interface = " + lanInterface);
-    } else if (!relays.isEmpty()) {
+    } else if (role == Role.GUARD && !relays.isEmpty()) {
       lines.add("relays = " + String.join(" ", relays));
     }
     if (role == Role.RELAY) {

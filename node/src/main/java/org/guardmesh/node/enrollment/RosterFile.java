@@ -39,6 +39,14 @@ public final class RosterFile {
       if (firstLineNumber != null) {
         throw row.createError("id", member.id() + " is already used on line " + firstLineNumber);
       }
+      if (member.role().isFixedRadio() && !row.getBoolean("radio")) {
+        throw row.createValueError("radio", "true for a repeater or wired_radio");
+      }
+      if (member.role().isFixedRadio() && !member.talkgroups().isEmpty()) {
+        throw row.createValueError(
+            "talkgroups",
+            "an empty cell for a repeater or wired_radio, which forwards every talkgroup");
+      }
       rows.add(new Row(row.getLineNumber(), member, row.getBoolean("radio")));
     }
     if (rows.isEmpty()) {

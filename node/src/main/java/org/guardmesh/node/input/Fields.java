@@ -67,9 +67,12 @@ public interface Fields {
     return has(name) ? getBoolean(name) : defaultValue;
   }
 
-  /** Returns the constant of {@code type} whose name is the field's text, in any letter case. */
+  /**
+   * Returns the constant of {@code type} that the field names, in any letter case, and with spaces
+   * or hyphens for underscores.
+   */
   default <E extends Enum<E>> E getEnum(String name, Class<E> type) {
-    String text = getString(name);
+    String text = getString(name).replaceAll("[ -]", "_");
     for (E constant : type.getEnumConstants()) {
       if (constant.name().equalsIgnoreCase(text)) {
         return constant;

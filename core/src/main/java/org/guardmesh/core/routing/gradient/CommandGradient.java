@@ -27,7 +27,11 @@ import org.jspecify.annotations.Nullable;
 public final class CommandGradient {
   public static final int NO_PATH = Neighbor.UNUSABLE_COST;
 
-  private static final long SCREEN_TIMEOUT_US = 6_000_000;
+  private static final long RELAY_SCREEN_TIMEOUT_US = 6_000_000;
+
+  /** Over two LAN beacon intervals. Until then, a wired radio without its cable discards media. */
+  private static final long WIRED_RADIO_SCREEN_TIMEOUT_US = 1_200_000;
+
   private static final long UPLINK_TIMEOUT_US = 700_000;
   private static final long UPLINK_TIMEOUT_PER_COST_US = 3_000;
   private static final int MAX_UPLINK_DETOUR_COST = 48 * Neighbor.UNIT_COST;
@@ -67,7 +71,7 @@ public final class CommandGradient {
   private final CommandTicks ticks = new CommandTicks();
   private final AdvertTrigger trigger;
   private final FloodGradient flood = new FloodGradient();
-  private long screenHeardUs = Long.MIN_VALUE / 2;
+  private long screenExpiryUs = Long.MIN_VALUE / 2;
   private long uplinkConfirmedUs = Long.MIN_VALUE / 2;
   private long pathSearchEndUs = Long.MAX_VALUE;
   private double load;
@@ -86,10 +90,9 @@ public final class CommandGradient {
     link.addBeaconSource(this::appendAdvert);
   }
 
-  /** Returns whether this node is a screen, or a relay that hears one. */
+  /** Returns whether this node is a screen, or a relay or wired radio that hears one. */
   public boolean isCommand() {
-    return context.getConfig().role() == Role.SCREEN
-        || context.getNowUs() - screenHeardUs < SCREEN_TIMEOUT_US;
+    return context.getConfig().role() == Role.SCREEN || context.getNowUs() < screenExpiryUs;
   }
 
   /** Returns whether radio and LAN links alone lead to command. */
@@ -353,13 +356,15 @@ public final class CommandGradient {
     if (advert.uplinkCost() != NO_PATH) {
       uplinkConfirmedUs = Math.max(uplinkConfirmedUs, context.getNowUs() - advert.uplinkAgeUs());
     }
-    if (advert.meshCost() == 0
-        && sender.getMedium() == Medium.LAN
-        && context.getConfig().role() == Role.RELAY) {
-      screenHeardUs = context.getNowUs();
+    if (advert.meshCost() == 0 && sender.getMedium() == Medium.LAN && isGateway()) {
+      screenExpiryUs =
+          context.getNowUs()
+              + (context.getConfig().role() == Role.RELAY
+                  ? RELAY_SCREEN_TIMEOUT_US
+                  : WIRED_RADIO_SCREEN_TIMEOUT_US);
     }
     boolean hasPath = advert.meshCost() != NO_PATH && sender.getStableCost() != NO_PATH;
-    if (context.getConfig().role() == Role.SCREEN) {
+    if (isTickSource()) {
       // After all screens were down, only the guards remember how far the counter had got.
       ticks.catchUp(advert.sequence());
     } else if (hasPath) {
@@ -392,6 +397,16 @@ public final class CommandGradient {
     }
   }
 
+  /** A wired radio that only repeated the LAN's ticks would lag, which looks like a break. */
+  private boolean isTickSource() {
+    return isCommand() && context.getConfig().role() != Role.RELAY;
+  }
+
+  private boolean isGateway() {
+    Role role = context.getConfig().role();
+    return role == Role.RELAY || role == Role.WIRED_RADIO;
+  }
+
   private void appendAdvert(Medium medium, List<Message> beacon) {
     Role role = context.getConfig().role();
     if (medium == Medium.UPLINK || (role == Role.RELAY && medium == Medium.LAN)) {
@@ -401,7 +416,7 @@ public final class CommandGradient {
       load += LOAD_GAIN * (link.getLoadMonitor().getBusyShare() - load);
     }
     updateCosts();
-    beacon.add(createAdvert());
+    beacon.add(createAdvert(medium));
   }
 
   private void advertiseIfChanged() {
@@ -413,15 +428,21 @@ public final class CommandGradient {
       link.broadcast(
           Medium.RADIO,
           TrafficClass.BEACON,
-          createAdvert(),
+          createAdvert(Medium.RADIO),
           context.getNowUs() + ADVERT_LIFETIME_US);
     }
   }
 
-  private GradientAdvert createAdvert() {
+  private GradientAdvert createAdvert(Medium medium) {
     trigger.onAdvertised(meshCost);
-    int tick = context.getConfig().role() == Role.SCREEN ? ticks.advance() : ticks.getPathTick();
+    int tick = isTickSource() ? ticks.advance() : ticks.getPathTick();
+    // On the LAN only a screen advertises 0, so two wired radios cannot take each other for one.
+    int minCost = medium == Medium.LAN && isGateway() ? Neighbor.LAN_COST : 0;
     return new GradientAdvert(
-        tick, meshCost, loadedCost, uplinkCost, context.getNowUs() - uplinkConfirmedUs);
+        tick,
+        Math.max(minCost, meshCost),
+        Math.max(minCost, loadedCost),
+        uplinkCost,
+        context.getNowUs() - uplinkConfirmedUs);
   }
 }

@@ -39,12 +39,13 @@ final class CommandTicks {
     return pathTick;
   }
 
-  /** Returns a screen's next tick. Screens share the counter by taking the maximum. */
+  /** Returns the next tick. Screens and wired radios share the counter by taking the maximum. */
   int advance() {
-    return ++newestTick;
+    pathTick = ++newestTick;
+    return pathTick;
   }
 
-  /** Moves a screen's counter up to a neighbor's. */
+  /** Moves a tick source's counter up to a neighbor's. */
   void catchUp(int tick) {
     newestTick = tick - newestTick > 0 ? tick : newestTick;
   }

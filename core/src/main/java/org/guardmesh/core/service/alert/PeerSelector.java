@@ -10,7 +10,6 @@ import org.guardmesh.core.crypto.Member;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.NodeContext;
-import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.routing.Route;
 import org.guardmesh.core.routing.RoutingService;
 import org.guardmesh.core.routing.gradient.CommandGradient;
@@ -18,7 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Chooses the devices that receipt requests and confirmations go to. */
 final class PeerSelector {
-  /** Ranks a link that is not known to work, or a relay, just behind the poorest usable guard. */
+  /**
+   * Ranks a link that is not known to work, or an unattended device, just behind the poorest usable
+   * guard.
+   */
   private static final int MAX_SCORE = 12 * Neighbor.UNIT_COST;
 
   private final NodeContext context;
@@ -95,9 +97,7 @@ final class PeerSelector {
   /** Returns whether the receipt of {@code deviceId} counts towards a save. */
   boolean isWitness(int deviceId) {
     Member member = keyring.getRoster().findMember(deviceId);
-    return member != null
-        && member.role() != Role.RELAY
-        && !keyring.getRoster().isRevoked(deviceId);
+    return member != null && member.role().isAttended() && !keyring.getRoster().isRevoked(deviceId);
   }
 
   private int score(Neighbor neighbor) {

@@ -42,8 +42,8 @@ final class RecordPolicy {
       throw new RefusedException(
           "invalid", "kind confirmed is written by the node, not by clients");
     }
-    if (role == Role.RELAY) {
-      throw new RefusedException("forbidden", "a relay cannot submit alerts");
+    if (!role.isAttended()) {
+      throw new RefusedException("forbidden", "only a guard or a screen can submit alerts");
     }
     if (role == Role.GUARD
         && draft.kind() != Kind.ACKNOWLEDGE

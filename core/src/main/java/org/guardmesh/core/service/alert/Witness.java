@@ -100,7 +100,7 @@ final class Witness implements AlertLog.Observer {
     ReturnPath path = request.path().append(sender);
     Role role = context.getConfig().role();
     int remainingCount = request.witnessCount();
-    if (role != Role.RELAY) {
+    if (role.isAttended()) {
       replicator.request(request.head(), sender, false);
       enqueue(request.head(), () -> forward(new ReceiptReply(path, signReceipt(request.head()))));
 

@@ -116,6 +116,6 @@ public final class NearestGuards {
         && second != null
         && first.role() != Role.RELAY
         && second.role() != Role.RELAY
-        && (first.role() != Role.SCREEN || second.role() != Role.SCREEN);
+        && !(first.role().isWired() && second.role().isWired());
   }
 }

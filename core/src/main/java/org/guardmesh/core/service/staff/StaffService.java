@@ -82,6 +82,9 @@ public final class StaffService {
    */
   public void signIn(String code) throws RefusedException {
     directory.checkNotSuspended(deviceId);
+    if (context.getConfig().role().isFixedRadio()) {
+      throw new RefusedException("forbidden", "a repeater or wired radio has no holder");
+    }
     if (!signInBudget.tryTake(1, context.getNowUs())) {
       throw new RefusedException("rate_limit", "too many sign-in attempts; retry in 10 s");
     }
