@@ -25,6 +25,7 @@ import picocli.CommandLine.Command;
       NodeCommand.class,
       RadioCommand.class,
       DoctorCommand.class,
+      PlanCommand.class,
       VenueCommand.class,
       AlertCommand.class,
       StatusCommand.class,

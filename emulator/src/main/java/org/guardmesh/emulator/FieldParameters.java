@@ -63,6 +63,11 @@ public record FieldParameters(
   private double computeRangeM(double powerDbm) {
     double marginDb =
         StrictMath.hypot(RANGE_MARGIN_SIGMAS * shadowSigmaDb, new Fading(nakagamiM).getMaxGainDb());
-    return StrictMath.pow(10, (computeMeanPowerDbm(1) + marginDb - powerDbm) / (10 * exponent));
+    return computeMeanRangeM(powerDbm - marginDb);
+  }
+
+  /** Returns the length of the open path whose mean received power is {@code powerDbm}. */
+  public double computeMeanRangeM(double powerDbm) {
+    return StrictMath.pow(10, (computeMeanPowerDbm(1) - powerDbm) / (10 * exponent));
   }
 }

@@ -4,11 +4,11 @@ import java.util.Arrays;
 import java.util.Locale;
 
 /** An HTML or SVG buffer whose formatted arguments are always escaped. */
-final class Markup {
+public final class Markup {
   private final StringBuilder text = new StringBuilder();
 
   /** Appends {@code format}, which is markup, with {@code arguments}, which are text or numbers. */
-  void append(String format, Object... arguments) {
+  public void append(String format, Object... arguments) {
     Object[] escaped =
         Arrays.stream(arguments)
             .map(
@@ -17,8 +17,14 @@ final class Markup {
     text.append(String.format(Locale.ROOT, format, escaped));
   }
 
+  /** XML has no escape for most control characters, so they become spaces. */
   private static String escapeText(String value) {
-    return value.replace("&", "&amp;").replace("<", "&lt;").replace("\"", "&quot;");
+    return value
+        .replaceAll("[\\p{Cc}&&[^\\t\\n]]", " ")
+        .replace("&", "&amp;")
+        .replace("]]>", "]]&gt;")
+        .replace("<", "&lt;")
+        .replace("\"", "&quot;");
   }
 
   @Override

@@ -10,7 +10,7 @@ import org.guardmesh.node.input.CsvTable;
 import org.guardmesh.node.input.Fields;
 
 /** A roster's optional {@code level} and {@code z_m} columns. Either one implies the other. */
-final class LevelColumns {
+public final class LevelColumns {
   static final String LEVEL = "level";
   static final String HEIGHT = "z_m";
 
@@ -34,9 +34,15 @@ final class LevelColumns {
 
   static List<Elevation> parseElevations(List<CsvTable.Row> rows) {
     LevelColumns columns = new LevelColumns(rows);
-    return rows.stream()
-        .map(row -> new Elevation(columns.getLevel(row), columns.getHeightM(row)))
-        .toList();
+    return rows.stream().map(row -> new Elevation(columns.getLevel(row), getHeightM(row))).toList();
+  }
+
+  /** Parses a row of a table other than the roster, whose heights cannot imply the levels. */
+  public static Elevation parseElevation(CsvTable.Row row) {
+    if (!row.has(LEVEL) && getHeightM(row) != 0) {
+      throw row.createError(LEVEL, "a value is required, because z_m is not 0");
+    }
+    return new Elevation(row.has(LEVEL) ? parseLevel(row) : 0, getHeightM(row));
   }
 
   /** Returns the value of a row's {@code level} cell. */
@@ -55,7 +61,7 @@ final class LevelColumns {
     return row.has(LEVEL) ? parseLevel(row) : 0;
   }
 
-  private double getHeightM(CsvTable.Row row) {
+  private static double getHeightM(CsvTable.Row row) {
     return row.getDouble(
         HEIGHT,
         -MAX_HEIGHT_M,

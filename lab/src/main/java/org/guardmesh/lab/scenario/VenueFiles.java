@@ -46,7 +46,7 @@ public final class VenueFiles {
         .toList();
   }
 
-  static double getCoordinate(Fields fields, String name) {
+  public static double getCoordinate(Fields fields, String name) {
     return fields.getDouble(name, -MAX_COORDINATE_M, MAX_COORDINATE_M);
   }
 
