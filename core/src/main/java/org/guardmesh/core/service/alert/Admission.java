@@ -42,7 +42,7 @@ final class Admission implements AlertLog.Observer {
   }
 
   /** Takes a token. An emergency may use the routine allowance, but not the reverse. */
-  void admit(boolean isEmergency) throws RefusedException {
+  void takeToken(boolean isEmergency) throws RefusedException {
     long nowUs = context.getNowUs();
     if (!(isEmergency && emergency.tryTake(1, nowUs)) && !routine.tryTake(1, nowUs)) {
       context.getCounters(AlertCounter.class).increment(AlertCounter.ALERT_REFUSED_RATE_LIMIT);

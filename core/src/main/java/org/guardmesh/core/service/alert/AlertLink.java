@@ -95,7 +95,7 @@ final class AlertLink {
   }
 
   /** Returns the class to use for {@code trafficClass}, so that alerts are the last to starve. */
-  TrafficClass promote(TrafficClass trafficClass) {
+  TrafficClass promoteClass(TrafficClass trafficClass) {
 
     return trafficClass == TrafficClass.ALERT
             && isSaturated()
@@ -135,11 +135,12 @@ final class AlertLink {
   void unicast(Neighbor neighbor, TrafficClass trafficClass, Message message) {
     if (!neighbor.isRemoved()) {
       link.unicast(
-          neighbor, promote(trafficClass), message, context.getNowUs() + QUEUE_LIFETIME_US);
+          neighbor, promoteClass(trafficClass), message, context.getNowUs() + QUEUE_LIFETIME_US);
     }
   }
 
   void broadcast(Medium medium, TrafficClass trafficClass, Message message) {
-    link.broadcast(medium, promote(trafficClass), message, context.getNowUs() + QUEUE_LIFETIME_US);
+    link.broadcast(
+        medium, promoteClass(trafficClass), message, context.getNowUs() + QUEUE_LIFETIME_US);
   }
 }

@@ -204,11 +204,11 @@ final class AlertLog implements LogWriter.Listener {
   }
 
   /** Implements {@link AlertApi#readAlerts}. */
-  List<AlertApi.Entry> read(String cursor, int limit) {
+  List<AlertApi.Entry> readEntries(String cursor, int limit) {
     List<AlertApi.Entry> result = new ArrayList<>();
-    int position = findPositionAfter(cursors.parseIndex(cursor));
-    for (; position < entries.size() && result.size() < limit; position++) {
-      LogEntry entry = entries.get(position);
+    int listIndex = findListIndexAfter(cursors.parseIndex(cursor));
+    for (; listIndex < entries.size() && result.size() < limit; listIndex++) {
+      LogEntry entry = entries.get(listIndex);
       if (entry.index > readableIndex) {
         break;
       }
@@ -307,7 +307,7 @@ final class AlertLog implements LogWriter.Listener {
             onSuccess.run();
           }
         };
-    new SegmentCopy(directory, reader, selectedEntries, completion).write(stateFrames);
+    new SegmentCopy(directory, reader, selectedEntries, completion).writeBatch(stateFrames);
   }
 
   private void restoreClocks(long frameWriterId, long index, long runClockS) {
@@ -333,7 +333,7 @@ final class AlertLog implements LogWriter.Listener {
     observers.forEach(observer -> observer.onRestored(frame));
   }
 
-  private int findPositionAfter(long index) {
+  private int findListIndexAfter(long index) {
     int low = 0;
     int high = entries.size();
     while (low < high) {

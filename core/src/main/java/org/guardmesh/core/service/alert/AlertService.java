@@ -109,7 +109,7 @@ public final class AlertService implements AlertApi {
     }
     RecordId id = admission.findRequest(draft);
     if (id == null) {
-      admission.admit(draft.isEmergency());
+      admission.takeToken(draft.isEmergency());
       id = outbox.add(draft, ageMs);
       admission.addRequest(draft, id);
       context.getCounters(AlertCounter.class).increment(AlertCounter.ALERT_SUBMITTED);
@@ -119,14 +119,14 @@ public final class AlertService implements AlertApi {
 
   @Override
   public List<Entry> readAlerts(String cursor, int limit) {
-    return isSuspended() ? List.of() : log.read(cursor, limit);
+    return isSuspended() ? List.of() : log.readEntries(cursor, limit);
   }
 
   @Override
   public UrgentPage readUrgentAlerts(String cursor, long afterSerial, int limit) {
     return isSuspended()
         ? new UrgentPage(List.of(), afterSerial)
-        : urgentAlerts.read(cursor, afterSerial, limit);
+        : urgentAlerts.readPage(cursor, afterSerial, limit);
   }
 
   @Override

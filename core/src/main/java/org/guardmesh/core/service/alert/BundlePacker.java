@@ -25,15 +25,15 @@ final class BundlePacker {
 
   /** Removes from the front of {@code queue} as many records as fit in one repair message. */
   Bundle takeForRepair(Queue<AlertRecord> queue) {
-    return take(queue, false);
+    return takeBundle(queue, false);
   }
 
   /** Removes from the front of {@code queue} as many of this boot's records as fit in one flood. */
   Bundle takeForFlood(Queue<AlertRecord> queue) {
-    return take(queue, true);
+    return takeBundle(queue, true);
   }
 
-  private Bundle take(Queue<AlertRecord> queue, boolean isFlood) {
+  private Bundle takeBundle(Queue<AlertRecord> queue, boolean isFlood) {
     List<AlertRecord> records = new ArrayList<>();
     int size = 0;
     while (!queue.isEmpty()) {

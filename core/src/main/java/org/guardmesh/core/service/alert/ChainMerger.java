@@ -134,7 +134,7 @@ final class ChainMerger implements AlertLog.Observer {
       mergeTimer.cancel();
       writeMerge();
     }
-    outbox.release();
+    outbox.releaseRecords();
   }
 
   private void writeMerge() {

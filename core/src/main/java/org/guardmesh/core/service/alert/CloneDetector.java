@@ -35,11 +35,11 @@ final class CloneDetector implements AlertLog.Observer {
       return;
     }
     if (record.getHeads().stream().anyMatch(head -> head.chain().equals(outbox.getChain()))) {
-      report();
+      reportClone();
     }
   }
 
-  private void report() {
+  private void reportClone() {
     isReported = true;
     context.getCounters(AlertCounter.class).increment(AlertCounter.ALERT_CLONES_DETECTED);
     String text =

@@ -145,11 +145,11 @@ final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.BeaconSource
     long nowUs = context.getNowUs();
     if (isRadioDigestDue(nowUs)) {
       lastRadioDigestUs = nowUs;
-      announce(Medium.RADIO);
+      broadcastDigest(Medium.RADIO);
     }
     if (isLanDue) {
       isLanDue = false;
-      announce(Medium.LAN);
+      broadcastDigest(Medium.LAN);
     }
 
     earliestRepeatUs = nowUs + MIN_REPEAT_US;
@@ -166,7 +166,7 @@ final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.BeaconSource
             && !link.isCrowded());
   }
 
-  private void announce(Medium medium) {
+  private void broadcastDigest(Medium medium) {
     if (!linkLayer.getNeighbors(medium).isEmpty()) {
       link.broadcast(medium, TrafficClass.ALERT, createDigest());
     }

@@ -53,7 +53,7 @@ final class GapTable {
       this.needsTwoWaySource = needsTwoWaySource;
     }
 
-    private void offer(Gap gap, Fetch.Range range, long nowUs) {
+    private void offerRange(Gap gap, Fetch.Range range, long nowUs) {
       if (source == null && needsTwoWaySource && gap.source.getCost() == Neighbor.UNUSABLE_COST) {
         return;
       }
@@ -116,11 +116,11 @@ final class GapTable {
       urgentIds.remove(urgentIds.iterator().next());
     }
     urgentIds.add(id);
-    prioritize(id.getSender());
+    prioritizeSender(id.getSender());
   }
 
   /** Selects the gaps of {@code sender} first, until none remains. */
-  void prioritize(int sender) {
+  void prioritizeSender(int sender) {
     prioritySenders.add(sender);
   }
 
@@ -141,7 +141,7 @@ final class GapTable {
     for (RecordId id : urgentIds) {
       Gap gap = Objects.requireNonNull(gaps.get(id.chain()));
       if (selection.hasCapacity(maxRecordCount) && !gap.source.isRemoved()) {
-        selection.offer(gap, new Fetch.Range(id, 1), nowUs);
+        selection.offerRange(gap, new Fetch.Range(id, 1), nowUs);
       }
     }
     if (selection.source != null || log.isFull()) {
@@ -171,7 +171,7 @@ final class GapTable {
         iterator.remove();
       } else {
         hasGap = true;
-        selection.offer(gap, range, nowUs);
+        selection.offerRange(gap, range, nowUs);
       }
     }
     return hasGap;

@@ -81,7 +81,7 @@ final class Inbox {
         newRecords.remove(record);
       }
     }
-    newRecords.forEach(this::insert);
+    newRecords.forEach(this::insertRecord);
     for (AlertRecord record : newRecords) {
       RecordId missing = chains.findMissingPredecessor(record);
       if (missing != null && (record.isUrgent() || !pending.containsKey(missing))) {
@@ -145,7 +145,7 @@ final class Inbox {
   /**
    * Appends {@code record} and all that waited for it, or defers it until its predecessors arrive.
    */
-  private void insert(AlertRecord record) {
+  private void insertRecord(AlertRecord record) {
     ArrayDeque<AlertRecord> candidates = new ArrayDeque<>(2);
     for (AlertRecord next = record; next != null; next = candidates.poll()) {
       if (!pending.isEmpty()) {
@@ -153,7 +153,7 @@ final class Inbox {
       }
       RecordId stillMissing = chains.findMissingPredecessor(next);
       if (stillMissing != null) {
-        defer(next, stillMissing);
+        deferRecord(next, stillMissing);
       } else if (!chains.contains(next.getId())) {
         log.append(next, true, urgentAlerts.getArrivalMs(next));
         releaseSuccessors(next, candidates);
@@ -173,7 +173,7 @@ final class Inbox {
     }
   }
 
-  private void defer(AlertRecord record, RecordId missing) {
+  private void deferRecord(AlertRecord record, RecordId missing) {
     if (pending.size() == MAX_PENDING_COUNT) {
       counters.add(AlertCounter.ALERT_DROPPED_PENDING_FULL, pending.size());
       clearPending();

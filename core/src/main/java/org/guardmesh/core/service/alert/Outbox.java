@@ -125,7 +125,7 @@ final class Outbox implements AlertLog.Observer {
     return id;
   }
 
-  /** Returns whether publication still waits for {@link #release}. */
+  /** Returns whether publication still waits for {@link #releaseRecords}. */
   boolean isHeld() {
     return isHeld;
   }
@@ -135,7 +135,7 @@ final class Outbox implements AlertLog.Observer {
   }
 
   /** Starts publishing, once every record that was added so far is synced. */
-  void release() {
+  void releaseRecords() {
     isHeld = false;
     firstFloodCount = mainTail.assignedCount;
     signTimer.scheduleNoLaterThan(context.getNowUs());
@@ -161,7 +161,7 @@ final class Outbox implements AlertLog.Observer {
     }
     firstFloodCount = 0;
     while (!unpublished.isEmpty() && isPublishable(unpublished.element().getId())) {
-      publish(unpublished.remove());
+      publishRecord(unpublished.remove());
     }
   }
 
@@ -191,7 +191,7 @@ final class Outbox implements AlertLog.Observer {
     publishSynced();
   }
 
-  private void publish(AlertRecord record) {
+  private void publishRecord(AlertRecord record) {
     log.getChains().publish(record.getId());
     unsent.add(record);
     if (!floodTimer.isPending()) {
@@ -205,7 +205,7 @@ final class Outbox implements AlertLog.Observer {
 
   private void floodNext() {
     long nowUs = context.getNowUs();
-    TrafficClass trafficClass = link.promote(TrafficClass.ALERT);
+    TrafficClass trafficClass = link.promoteClass(TrafficClass.ALERT);
     flooder.flood(trafficClass, packer.takeForFlood(unsent), Flooder.UNLIMITED_HOPS);
     lastFloodUs = nowUs;
     if (unsent.isEmpty()) {

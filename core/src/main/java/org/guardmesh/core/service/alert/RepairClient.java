@@ -119,14 +119,12 @@ final class RepairClient {
         counters.increment(AlertCounter.ALERT_DROPPED_FETCH_TABLE_FULL);
         return;
       }
-
-      schedule(gap.dueUs);
     } else if ((head.sequence() >= gap.lastSequence || gap.timeoutCount > 0)
         && isBetterSource(source, gap)) {
       gap.source = source;
       gap.dueUs = Math.min(gap.dueUs, context.getNowUs() + pushWaitUs + drawWaitUs(source));
-      schedule(gap.dueUs);
     }
+    schedule(gap.dueUs);
     gap.lastSequence = Math.max(gap.lastSequence, head.sequence());
   }
 
@@ -146,8 +144,8 @@ final class RepairClient {
   }
 
   /** Fetches the missing records of {@code sender} before those of other senders. */
-  void prioritize(int sender) {
-    gaps.prioritize(sender);
+  void prioritizeSender(int sender) {
+    gaps.prioritizeSender(sender);
   }
 
   /**
@@ -155,7 +153,7 @@ final class RepairClient {
    *
    * @param digest the digest that shows this, or null if a summary did
    */
-  void reconcile(Neighbor source, @Nullable Digest digest, long pushWaitUs) {
+  void scheduleSummary(Neighbor source, @Nullable Digest digest, long pushWaitUs) {
     if (summaryPeer == null || source.getCost() < summaryPeer.getCost()) {
       summaryPeer = source;
       summaryPeerDigest = digest;

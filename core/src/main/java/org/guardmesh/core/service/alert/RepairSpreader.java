@@ -50,7 +50,7 @@ final class RepairSpreader {
     demandUntilUs = context.getNowUs() + DEMAND_LIFETIME_US;
   }
 
-  void spread(List<AlertRecord> records) {
+  void spreadRecords(List<AlertRecord> records) {
     if (records.isEmpty() || !flooder.isBackbone()) {
       return;
     }

@@ -111,7 +111,7 @@ final class Replicator {
       getClient(source)
           .request(head, source, uplinkPusher.getTimeoutUs(source) / REORDERING_DIVISOR);
       if (isUrgent) {
-        getClient(source).prioritize(head.getSender());
+        getClient(source).prioritizeSender(head.getSender());
       }
     }
   }
@@ -146,7 +146,7 @@ final class Replicator {
   private void forwardRepaired(List<AlertRecord> records, Neighbor source) {
     uplinkPusher.onRepaired(records, source);
     announcer.onRepaired();
-    spreader.spread(records);
+    spreader.spreadRecords(records);
   }
 
   private void onDigest(Neighbor sender, Digest digest) {
@@ -199,7 +199,7 @@ final class Replicator {
         || (digest.count() == expectedCount && digest.hash() == expectedHash)) {
       return false;
     }
-    getClient(sender).reconcile(sender, digest, pushWaitUs);
+    getClient(sender).scheduleSummary(sender, digest, pushWaitUs);
     return true;
   }
 
@@ -215,7 +215,7 @@ final class Replicator {
   private void onSummary(Neighbor sender, Summary summary) {
     // In a storm, records in flight can keep the requester's total below this node's indefinitely.
     if (server.answerSummary(sender, summary)) {
-      getClient(sender).reconcile(sender, null, 0);
+      getClient(sender).scheduleSummary(sender, null, 0);
     }
   }
 

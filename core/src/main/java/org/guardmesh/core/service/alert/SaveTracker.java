@@ -146,7 +146,7 @@ final class SaveTracker implements AlertLog.Observer {
       }
       int count = Math.min(head.sequence(), progress.chain.publishedCount);
       progress.addWitness(signer, count);
-      update(progress, keyring.isCommand(signer) ? count : 0);
+      updateProgress(progress, keyring.isCommand(signer) ? count : 0);
     }
   }
 
@@ -185,7 +185,7 @@ final class SaveTracker implements AlertLog.Observer {
     if (record.getId().getSender() == context.getDeviceId()) {
       Progress progress = progressByChain.get(record.getId().chain());
       if (progress != null) {
-        update(progress, 0);
+        updateProgress(progress, 0);
       }
     }
   }
@@ -208,7 +208,7 @@ final class SaveTracker implements AlertLog.Observer {
   }
 
   /** Applies the rule for saving, after command has confirmed {@code commandCount} records. */
-  private void update(Progress progress, int commandCount) {
+  private void updateProgress(Progress progress, int commandCount) {
     int replicatedCount = Math.min(progress.secondWitnessCount, progress.chain.syncedCount);
     int savedCount = Math.max(progress.savedCount, Math.max(replicatedCount, commandCount));
     boolean isScreen = context.getConfig().role() == Role.SCREEN;
@@ -228,11 +228,12 @@ final class SaveTracker implements AlertLog.Observer {
     if (!log.getWriter().isFailing()) {
       log.getWriter().appendDeferred(progress.toFrame());
     }
-    report(progress.chain, previousDeliveredCount, deliveredCount, Status.DELIVERED);
-    report(progress.chain, Math.max(previousSavedCount, deliveredCount), savedCount, Status.SAVED);
+    reportStatuses(progress.chain, previousDeliveredCount, deliveredCount, Status.DELIVERED);
+    reportStatuses(
+        progress.chain, Math.max(previousSavedCount, deliveredCount), savedCount, Status.SAVED);
   }
 
-  private void report(Chain chain, int previousCount, int count, Status status) {
+  private void reportStatuses(Chain chain, int previousCount, int count, Status status) {
     for (int sequence = previousCount + 1; sequence <= count; sequence++) {
       LogEntry entry = chain.findEntry(sequence);
       if (entry != null && entry.kind != null) {

@@ -34,14 +34,14 @@ final class SegmentCopy {
   }
 
   /** Writes {@code stateFrames}, and then the entries that remain. */
-  void write(List<LogFrame> stateFrames) {
+  void writeBatch(List<LogFrame> stateFrames) {
     WireWriter batch = new WireWriter();
     stateFrames.forEach(frame -> frame.encode(batch));
     int endIndex = Math.min(entries.size(), copiedCount + ENTRIES_PER_WRITE);
     for (; copiedCount < endIndex; copiedCount++) {
       LogFrame frame = reader.readFrame(entries.get(copiedCount));
       if (frame == null) {
-        abort();
+        abortCopy();
         return;
       }
       offsets[copiedCount] = fileLength + batch.getSize();
@@ -60,14 +60,14 @@ final class SegmentCopy {
           if (isSuccess) {
             nextStep.run();
           } else {
-            abort();
+            abortCopy();
           }
         });
   }
 
   private void onBatchWritten() {
     if (copiedCount < entries.size()) {
-      write(List.of());
+      writeBatch(List.of());
       return;
     }
     for (int index = 0; index < offsets.length; index++) {
@@ -77,7 +77,7 @@ final class SegmentCopy {
     completion.onComplete(true);
   }
 
-  private void abort() {
+  private void abortCopy() {
     directory.delete(file);
     directory.delete(file.getOtherCopy());
     completion.onComplete(false);

@@ -76,7 +76,7 @@ final class UrgentAlerts implements AlertLog.Observer {
   }
 
   /** Implements {@link AlertApi#readUrgentAlerts}. */
-  AlertApi.UrgentPage read(String cursor, long afterSerial, int limit) {
+  AlertApi.UrgentPage readPage(String cursor, long afterSerial, int limit) {
     if (afterSerial >= lastSerial) {
       return new AlertApi.UrgentPage(List.of(), lastSerial);
     }

@@ -104,6 +104,26 @@ final class UrgentAlertsTest {
   }
 
   @Test
+  void listsAnEmergencyWhenAFullDiskHasUsedUpItsMemoryAndCatchesUpLater() throws Exception {
+    for (int index = 0; index < 21_000; index++) {
+      log.addRecord(FIRST_SCREEN, Draft.ofText("routine", false));
+    }
+    reader.getDisk().setFull(true);
+    restartWithEmptyReader();
+    network.runForMs(10_000);
+    String id = screen.getAlerts().submitAlert(Draft.ofText("evacuate", true));
+    network.runForMs(1000);
+    assertThat(reader.readUrgentIds()).containsExactly(id);
+    assertThat(reader.readEntries().size()).isBetween(20_000, 20_100);
+    assertThat(reader.getAlerts().isCurrent()).isFalse();
+
+    reader.getDisk().setFull(false);
+    network.runForMs(5000);
+    assertThat(reader.readEntries().size()).isEqualTo(21_001);
+    assertThat(reader.getAlerts().isCurrent()).isTrue();
+  }
+
+  @Test
   void omitsWhatTheCursorCoversAndWhatIsResolvedAcrossARestart() throws Exception {
     String readId = reader.getAlerts().submitAlert(Draft.ofText("read", true));
     network.runForMs(2000);
