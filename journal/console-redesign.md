@@ -1,6 +1,6 @@
 # Rebuilding the console around items and open state
 
-Used as guards and controllers would use it, the console of 0.3.0 showed about 45 faults. [console.md](console.md) records the decisions behind
+Used as guards and controllers would use it, the console of 0.3.0 showed dozens of faults. [console.md](console.md) records the decisions behind
 them; this entry replaces its sections on sound and on grouping. Most of the faults came from five decisions.
 
 | Decision in 0.3.0 | What it caused | Now |
@@ -49,6 +49,16 @@ measurements: 300 open microphones would be 9.6 Mbps at the top rank. The wall s
 | A breadth-first search of the screen's link state | Chosen: no airtime. It overcounts guards outside the backbone, so posts break ties. |
 
 A hop is ranked as 20 m, a guess from the radio's 25 m range. I did not measure how well the ranking matches true distances.
+
+## Cost
+
+`WallBenchmark`, wall-clock, at load averages of 38 to 77. The runs of 0.3.0 are from another day, so only a large change would show.
+
+| | 0.3.0, four runs | Now, four runs |
+|---|---|---|
+| Loading, s | 1.3 to 2.0 | 1.9, 2.3, 1.4, 1.7 |
+| Animation frame interval, p99 ms | 33 to 67 | 50, 50, 33, 50 |
+| Search keystroke, p95 ms | 24 to 54 | 69, 36, 31, 50 |
 
 ## Found while building
 
