@@ -102,14 +102,11 @@ public final class Node implements AutoCloseable {
     // A listener may have called the protocol, or have more alerts to read.
     boolean hasMoreWork = sessions.dispatchEvents();
     long timeoutUs = hasMoreWork ? 0 : timerSlack.getTimeoutUs(deadlineUs, network.getTimeUs());
-    long receiveDelayUs = network.getReceiveDelayUs();
     if (idleTask != null && timeoutUs > 0) {
       Runnable task = idleTask;
       idleTask = null;
       task.run();
       loop.runOnce(0);
-    } else if (receiveDelayUs > 0) {
-      loop.runAfterSleep(Math.min(timeoutUs, receiveDelayUs));
     } else {
       loop.runOnce(timeoutUs);
     }

@@ -120,6 +120,8 @@ final class BeaconSender {
   private void sendBeacon() {
     long nowUs = context.getNowUs();
     sentUs = nowUs;
+    scheduler.setBeaconRoutine(
+        medium, !isEarlyBeaconPending && !table.getEnvironment().isUnsettled());
     isEarlyBeaconPending = false;
     table.removeExpired(medium);
     int changeWeight = table.updateLinks(medium, load);

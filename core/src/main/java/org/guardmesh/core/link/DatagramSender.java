@@ -39,10 +39,17 @@ final class DatagramSender {
   }
 
   /** Returns the buffer as a datagram under the current key. */
-  byte[] seal(Medium medium, int destinationId, int sequence) {
+  byte[] seal(Medium medium, int destinationId, int sequence, boolean isDeferrable) {
     int epoch = keyring.getSendEpoch();
     return codec.seal(
-        medium, destinationId, sequence, epoch, getKey(epoch), host.getTimeUs(), buffer);
+        medium,
+        destinationId,
+        sequence,
+        epoch,
+        getKey(epoch),
+        host.getTimeUs(),
+        buffer,
+        isDeferrable);
   }
 
   /** Sends one message at once, to any device at {@code address}. */

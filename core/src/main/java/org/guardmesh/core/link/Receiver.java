@@ -116,7 +116,7 @@ final class Receiver {
 
   private void onOpened(
       Medium medium, long address, OpenedDatagram datagram, int length, int signalDbm) {
-    long nowUs = host.getTimeUs();
+    long nowUs = host.getArrivalTimeUs();
     int airtimeUs = medium == Medium.RADIO ? Airtime.getFrameUs(length) : 0;
     if (medium == Medium.RADIO) {
       load.onHeard(datagram, airtimeUs, nowUs);

@@ -61,6 +61,13 @@ final class Scheduler {
     controlBudget.setRate(CONTROL_US_PER_SECOND * fraction, context.getNowUs());
   }
 
+  /** Tells whether the radio beacon that is queued next may wait in its receivers' sockets. */
+  void setBeaconRoutine(Medium medium, boolean isRoutine) {
+    if (medium == Medium.RADIO && radio != null) {
+      radio.setBeaconRoutine(isRoutine);
+    }
+  }
+
   void suspendControlUntil(long untilUs) {
     if (radio != null) {
       radio.suspendControlUntil(untilUs);

@@ -26,6 +26,7 @@ final class Transmitter {
   private final Counters<SchedulerCounter> counters;
   private final NodeContext context;
   private int sequence;
+  private boolean isBeaconRoutine;
   private long controlSuspendedUntilUs;
 
   /** Creates a transmitter; {@code controlBudget} limits the control class's airtime. */
@@ -46,6 +47,10 @@ final class Transmitter {
 
   void enqueue(TrafficClass trafficClass, SendQueue.Entry entry) {
     queue.add(trafficClass, entry);
+  }
+
+  void setBeaconRoutine(boolean isRoutine) {
+    isBeaconRoutine = isRoutine;
   }
 
   void suspendControlUntil(long untilUs) {
@@ -98,11 +103,15 @@ final class Transmitter {
 
   private void sendDatagram(TrafficClass leader, @Nullable Neighbor destination, long nowUs) {
     AccessClass accessClass = leader.getAccessClass();
+    boolean isDeferrable = leader == TrafficClass.BEACON && isBeaconRoutine;
+    isBeaconRoutine &= !isDeferrable;
     WireWriter datagram = sender.resetBuffer();
     for (int index = leader.ordinal(); index < CLASSES.length; index++) {
       TrafficClass trafficClass = CLASSES[index];
       if (trafficClass == leader || mayShareDatagram(trafficClass, nowUs)) {
         int byteCount = queue.moveInto(datagram, trafficClass, destination, accessClass, nowUs);
+        isDeferrable &=
+            byteCount == 0 || trafficClass == leader || trafficClass == TrafficClass.CONTROL;
         if (byteCount > 0 && medium == Medium.RADIO) {
           chargeAirtime(trafficClass, byteCount, trafficClass == leader, nowUs);
         }
@@ -110,7 +119,7 @@ final class Transmitter {
     }
     long address = destination == null ? Host.BROADCAST : destination.getAddress();
     int destinationId = destination == null ? DatagramCodec.ANY_DEVICE : destination.getId();
-    byte[] sealed = sender.seal(medium, destinationId, ++sequence);
+    byte[] sealed = sender.seal(medium, destinationId, ++sequence, isDeferrable);
     for (int copies = pacer.getCopyCount(leader, sealed.length); copies > 0; copies--) {
       sender.transmit(medium, address, accessClass, sealed);
       pacer.onSent(leader, sealed.length, nowUs);

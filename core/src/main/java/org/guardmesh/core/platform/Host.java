@@ -40,6 +40,11 @@ public interface Host {
   /** Returns whether the uplink interface is attached, which does not imply that it works. */
   boolean isUplinkAttached();
 
+  /** Returns when the datagram that the protocol is handling arrived, or a later time up to now. */
+  default long getArrivalTimeUs() {
+    return getTimeUs();
+  }
+
   /** Returns how long the driver now lets datagrams wait, so that one wake-up reads several. */
   default long getReceiveDelayUs() {
     return 0;

@@ -21,6 +21,9 @@ public final class DatagramCodec {
   /** The bytes of a datagram that are not messages. */
   public static final int OVERHEAD_BYTES = 44;
 
+  /** Set in the first byte of a routine beacon, which a receiver need not wake up for. */
+  public static final int DEFERRABLE_FLAG = 0x04;
+
   private static final int VERSION = 2;
   private static final int ADDRESSED_FLAG = 0x08;
   private static final int EPOCH_OFFSET = 1;
@@ -94,13 +97,29 @@ public final class DatagramCodec {
       byte[] key,
       long nowUs,
       WireWriter messages) {
+    return seal(medium, destinationId, sequence, epoch, key, nowUs, messages, false);
+  }
+
+  /** Does the same, and sets {@link #DEFERRABLE_FLAG} if {@code isDeferrable}. */
+  public byte[] seal(
+      Medium medium,
+      int destinationId,
+      int sequence,
+      int epoch,
+      byte[] key,
+      long nowUs,
+      WireWriter messages,
+      boolean isDeferrable) {
     lastTimestampUs = Math.max(nowUs, lastTimestampUs + 1);
     if (lastTimestampUs >= TIMESTAMP_LIMIT_US) {
       throw new IllegalStateException("host clock " + nowUs + " us exceeds 48 bits");
     }
     prefix.truncate(0);
     prefix.writeU8(
-        VERSION << 4 | (destinationId == ANY_DEVICE ? 0 : ADDRESSED_FLAG) | medium.ordinal());
+        VERSION << 4
+            | (destinationId == ANY_DEVICE ? 0 : ADDRESSED_FLAG)
+            | (isDeferrable ? DEFERRABLE_FLAG : 0)
+            | medium.ordinal());
     prefix.writeU8(epoch);
     prefix.writeBytes(bootId);
     prefix.writeUnsigned(lastTimestampUs, TIMESTAMP_BYTES);
@@ -130,7 +149,7 @@ public final class DatagramCodec {
    */
   public @Nullable OpenedDatagram open(Medium medium, Datagram datagram, byte[] key) {
     byte[] bytes = datagram.getBytes();
-    if ((bytes[0] & (ADDRESSED_FLAG - 1)) != medium.ordinal()) {
+    if ((bytes[0] & (DEFERRABLE_FLAG - 1)) != medium.ordinal()) {
       return null;
     }
     int destinationId = (bytes[0] & ADDRESSED_FLAG) == 0 ? ANY_DEVICE : deviceId;

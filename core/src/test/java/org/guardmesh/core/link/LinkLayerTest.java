@@ -12,6 +12,7 @@ import org.guardmesh.core.testing.TestDevice;
 import org.guardmesh.core.testing.TestNetwork;
 import org.guardmesh.core.testing.TestNetwork.Link;
 import org.guardmesh.core.testing.TestNetwork.Transmission;
+import org.guardmesh.core.wire.DatagramCodec;
 import org.guardmesh.core.wire.Message;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -69,6 +70,29 @@ class LinkLayerTest {
     network.runForMs(1);
     assertThat(received).containsExactly("signal", "alert", "video");
     assertThat(sent).hasSize(1);
+  }
+
+  @Test
+  void shouldMarkOnlySettledBeaconsAsDeferrable() {
+    assertThat(sent).isNotEmpty().noneMatch(LinkLayerTest::isDeferrable);
+    network.runForMs(30_000);
+    sent.clear();
+    network.runForMs(2_000);
+    assertThat(sent).isNotEmpty().allMatch(LinkLayerTest::isDeferrable);
+
+    sent.clear();
+    for (int elapsedMs = 0; elapsedMs < 1_000; elapsedMs++) {
+      broadcast(TrafficClass.ALERT, "a".repeat(500));
+      network.runForMs(1);
+    }
+    assertThat(sent)
+        .filteredOn(each -> each.bytes().length > 500)
+        .isNotEmpty()
+        .noneMatch(LinkLayerTest::isDeferrable);
+  }
+
+  private static boolean isDeferrable(Transmission transmission) {
+    return (transmission.bytes()[0] & DatagramCodec.DEFERRABLE_FLAG) != 0;
   }
 
   @Test

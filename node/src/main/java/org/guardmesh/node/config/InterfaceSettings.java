@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  * @param meshPort the UDP port of every device on the radio and the LAN
  * @param uplinkInterface the interface whose address uplink traffic uses, or null for any
  * @param uplinkPort the UDP port on which a relay receives guards, or 0 on any other device
- * @param idleBatchMs see {@code SystemNetwork#getReceiveDelayUs}
  */
 public record InterfaceSettings(
     @Nullable String radioInterface,
@@ -24,8 +23,7 @@ public record InterfaceSettings(
     int meshPort,
     @Nullable String uplinkInterface,
     int uplinkPort,
-    List<InetSocketAddress> relays,
-    int idleBatchMs) {
+    List<InetSocketAddress> relays) {
   private static final int DEFAULT_MESH_PORT = 8701;
 
   static InterfaceSettings read(ConfigFile file) {
@@ -49,8 +47,7 @@ public record InterfaceSettings(
         file.getInt("mesh_port", 1, 65_535, DEFAULT_MESH_PORT),
         file.findString("uplink_interface"),
         file.getInt("uplink_port", 1, 65_535, 0),
-        relays,
-        file.getInt("idle_batch_ms", 0, 50, 0));
+        relays);
   }
 
   public Set<Medium> getMedia() {

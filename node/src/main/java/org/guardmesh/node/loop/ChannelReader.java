@@ -6,6 +6,7 @@ import io.netty.channel.nio.NioSelectableChannelIoHandle;
 import java.io.IOException;
 import java.nio.channels.SelectableChannel;
 import java.nio.channels.SelectionKey;
+import java.util.function.UnaryOperator;
 
 /** Reads a channel's datagrams on the event loop. It owns the channel. */
 public final class ChannelReader {
@@ -18,23 +19,36 @@ public final class ChannelReader {
   private static final int MAX_DATAGRAMS_PER_BATCH = 64;
 
   private final SelectableChannel channel;
-  private final DatagramSource source;
+  private final EventLoop loop;
+  private final Runnable readTask = this::readBatch;
+  private DatagramSource source;
   private final IoRegistration registration;
 
   public ChannelReader(EventLoop loop, SelectableChannel channel, DatagramSource source)
       throws IOException {
     this.channel = channel.configureBlocking(false);
     this.source = source;
-    Runnable readTask = this::readBatch;
+    this.loop = loop;
     NioSelectableChannelIoHandle<SelectableChannel> handle =
         new NioSelectableChannelIoHandle<>(channel) {
           @Override
           protected void handle(SelectableChannel readyChannel, SelectionKey key) {
+            loop.runBatchedReads();
             loop.runFailFast(readTask);
           }
         };
     registration = loop.getNettyLoop().register(handle).syncUninterruptibly().getNow();
     registration.submit(NioIoOps.READ);
+  }
+
+  /**
+   * Stops this channel from waking the loop. It is then read whenever the loop runs, before any
+   * other channel, through the source that {@code decorator} returns.
+   */
+  public void startBatching(UnaryOperator<DatagramSource> decorator) {
+    source = decorator.apply(source);
+    registration.submit(NioIoOps.NONE);
+    loop.batchedReads.add(readTask);
   }
 
   private void readBatch() {
@@ -50,6 +64,7 @@ public final class ChannelReader {
   }
 
   public void close() {
+    loop.batchedReads.remove(readTask);
     registration.cancel();
     try {
       channel.close();

@@ -5,6 +5,8 @@ import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.nio.NioIoHandler;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -28,6 +30,16 @@ public final class EventLoop implements Executor {
   /** The selector's timeout does not count suspend, so the deadline is rechecked this often. */
   static final long MAX_TIMEOUT_US = 1_000_000;
 
+  /** The longest time that a datagram waits in a batched channel. */
+  private static final long MAX_BATCH_US = 100_000;
+
+  /** A busy loop reads its batched channels no more often than this. */
+  private static final long MIN_BATCH_NS = 1_000_000;
+
+  /** See {@link ChannelReader#startBatching}. */
+  final List<Runnable> batchedReads = new ArrayList<>();
+
+  private long batchedReadNs = System.nanoTime();
   private final ManualIoEventLoop selectorLoop =
       new ManualIoEventLoop(Thread.currentThread(), NioIoHandler.newFactory());
   private @Nullable Throwable failure;
@@ -73,20 +85,23 @@ public final class EventLoop implements Executor {
    */
   public void runOnce(long timeoutUs) {
     if (timeoutUs >= SELECTOR_RESOLUTION_US) {
+      long maxTimeoutUs = batchedReads.isEmpty() ? MAX_TIMEOUT_US : MAX_BATCH_US;
       selectorLoop.run(
-          1_000 * Math.min(timeoutUs - timeoutUs % SELECTOR_RESOLUTION_US, MAX_TIMEOUT_US));
+          1_000 * Math.min(timeoutUs - timeoutUs % SELECTOR_RESOLUTION_US, maxTimeoutUs));
     } else if (selectorLoop.runNow() == 0 && timeoutUs > 0) {
       LockSupport.parkNanos(1_000 * Math.min(timeoutUs, MAX_PARK_US));
     }
+    runBatchedReads();
     if (failure != null) {
       throw new IllegalStateException("a handler on the event loop failed", failure);
     }
   }
 
-  /** Sleeps for {@code durationUs} whatever arrives, and then handles what is ready. */
-  public void runAfterSleep(long durationUs) {
-    LockSupport.parkNanos(1_000 * durationUs);
-    runOnce(0);
+  void runBatchedReads() {
+    if (!batchedReads.isEmpty() && System.nanoTime() - batchedReadNs >= MIN_BATCH_NS) {
+      batchedReads.forEach(this::runFailFast);
+      batchedReadNs = System.nanoTime();
+    }
   }
 
   /** Closes every registered socket. */

@@ -29,6 +29,13 @@ public final class UdpSocket {
   /** Binds {@code address}. A datagram longer than {@code maxBytes} is truncated to that length. */
   public UdpSocket(EventLoop loop, InetSocketAddress address, int maxBytes, Receiver receiver)
       throws IOException {
+    this(loop, address, maxBytes, false, receiver);
+  }
+
+  /** If {@code isShared}, other shared sockets may bind the same broadcast address. */
+  public UdpSocket(
+      EventLoop loop, InetSocketAddress address, int maxBytes, boolean isShared, Receiver receiver)
+      throws IOException {
     this.receiver = receiver;
     receiveBuffer = ByteBuffer.allocateDirect(maxBytes);
     channel = DatagramChannel.open(StandardProtocolFamily.INET);
@@ -37,6 +44,7 @@ public final class UdpSocket {
       channel.setOption(StandardSocketOptions.SO_BROADCAST, true);
       channel.setOption(StandardSocketOptions.SO_RCVBUF, SOCKET_BUFFER_BYTES);
       channel.setOption(StandardSocketOptions.SO_SNDBUF, SOCKET_BUFFER_BYTES);
+      channel.setOption(StandardSocketOptions.SO_REUSEADDR, isShared);
       channel.bind(address);
     } catch (IOException exception) {
       channel.close();
@@ -70,6 +78,10 @@ public final class UdpSocket {
 
   public DatagramChannel getChannel() {
     return channel;
+  }
+
+  public ChannelReader getReader() {
+    return reader;
   }
 
   public void close() {

@@ -13,6 +13,7 @@ import org.guardmesh.node.config.InterfaceSettings;
 import org.guardmesh.node.loop.EventLoop;
 import org.guardmesh.node.loop.Log;
 import org.guardmesh.node.loop.NodeCounter;
+import org.guardmesh.node.wifi.BeaconBatcher;
 import org.guardmesh.node.wifi.DriverSampler;
 import org.guardmesh.node.wifi.InjectionSocket;
 import org.guardmesh.node.wifi.WifiDevice;
@@ -30,6 +31,7 @@ final class ManagedInterface {
   private final @Nullable String name;
   private final InterfaceSettings settings;
   private final EventLoop loop;
+  private final @Nullable BeaconBatcher batcher;
   private final Network.Receiver receiver;
   private final Counters<NodeCounter> counters;
   private @Nullable Configuration configuration;
@@ -41,12 +43,14 @@ final class ManagedInterface {
       Medium medium,
       InterfaceSettings settings,
       EventLoop loop,
+      @Nullable BeaconBatcher batcher,
       Network.Receiver receiver,
       Counters<NodeCounter> counters) {
     this.medium = medium;
     name = settings.findInterfaceName(medium);
     this.settings = settings;
     this.loop = loop;
+    this.batcher = batcher;
     this.receiver = receiver;
     this.counters = counters;
   }
@@ -95,11 +99,20 @@ final class ManagedInterface {
     if (current.binding() == null) {
       Objects.requireNonNull(device);
       InjectionSocket socket =
-          new InjectionSocket(loop, device, settings.broadcastMbps(), this::onDatagram, counters);
+          new InjectionSocket(
+              loop,
+              device,
+              settings.broadcastMbps(),
+              Objects.requireNonNull(batcher),
+              this::onDatagram,
+              counters);
       return new InjectionLink(device, socket, DriverSampler.start(device));
     }
     int port = medium == Medium.UPLINK ? settings.uplinkPort() : settings.meshPort();
     UdpLink udpLink = new UdpLink(loop, current.binding(), port, this::onDatagram, counters);
+    if (batcher != null) {
+      udpLink.startBatching(loop, batcher);
+    }
     if (device != null) {
       udpLink.startSignals(device);
     }

@@ -9,39 +9,34 @@ import java.util.Set;
 import org.guardmesh.core.platform.AccessClass;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.Medium;
-import org.guardmesh.core.platform.TokenBucket;
 import org.guardmesh.node.config.InterfaceSettings;
 import org.guardmesh.node.loop.EventLoop;
 import org.guardmesh.node.loop.NodeCounter;
+import org.guardmesh.node.wifi.BeaconBatcher;
 import org.jspecify.annotations.Nullable;
 
 /** Real interfaces and clocks. */
 public final class SystemNetwork implements Network {
   private static final long REFRESH_INTERVAL_MS = 1_000;
 
-  /** An idle node sends beacons and link state at under this rate. */
-  private static final int MAX_IDLE_SENDS_PER_S = 12;
-
-  private static final int MAX_IDLE_SEND_BURST = 5;
-  private static final long ACTIVE_PERIOD_US = 2_000_000;
-
   private final InterfaceSettings settings;
   private final BootClock clock;
   private final Map<Medium, ManagedInterface> interfaces = new EnumMap<>(Medium.class);
 
-  private final TokenBucket idleSendBudget =
-      new TokenBucket(MAX_IDLE_SENDS_PER_S, MAX_IDLE_SEND_BURST);
-  private long activeUntilUs;
+  private final @Nullable BeaconBatcher batcher;
 
   public SystemNetwork(InterfaceSettings settings) throws IOException {
     this.settings = settings;
     clock = BootClock.createSystemClock();
+    batcher = settings.radioInterface() == null ? null : new BeaconBatcher(clock::getTimeUs);
   }
 
   @Override
   public void start(EventLoop loop, Receiver receiver, Counters<NodeCounter> counters) {
     for (Medium medium : getMedia()) {
-      ManagedInterface managed = new ManagedInterface(medium, settings, loop, receiver, counters);
+      ManagedInterface managed =
+          new ManagedInterface(
+              medium, settings, loop, medium == Medium.RADIO ? batcher : null, receiver, counters);
       interfaces.put(medium, managed);
       managed.refresh();
     }
@@ -76,21 +71,11 @@ public final class SystemNetwork implements Network {
   @Override
   public void send(Medium medium, long address, AccessClass accessClass, byte[] bytes) {
     Objects.requireNonNull(interfaces.get(medium)).send(address, accessClass, bytes);
-    long nowUs = getTimeUs();
-    if (!idleSendBudget.tryTake(1, nowUs)) {
-      activeUntilUs = nowUs + ACTIVE_PERIOD_US;
-    }
   }
 
-  /**
-   * Returns {@code idle_batch_ms} while this node forwards nothing. Batching the neighbors' beacons
-   * saves most of the idle CPU time, but the first alert or join waits at every idle hop, so it is
-   * off by default. Turn it on where battery life matters more and paths are a few hops long. See
-   * journal/node-cost.md.
-   */
   @Override
-  public long getReceiveDelayUs() {
-    return getTimeUs() < activeUntilUs ? 0 : 1_000L * settings.idleBatchMs();
+  public long getArrivalTimeUs() {
+    return batcher == null ? getTimeUs() : batcher.getArrivalTimeUs();
   }
 
   @Override

@@ -15,6 +15,7 @@ import org.guardmesh.node.loop.DatagramReceiver;
 import org.guardmesh.node.loop.EventLoop;
 import org.guardmesh.node.loop.NodeCounter;
 import org.guardmesh.node.loop.UdpSocket;
+import org.guardmesh.node.wifi.BeaconBatcher;
 import org.guardmesh.node.wifi.DriverSampler;
 import org.guardmesh.node.wifi.RadioAddresses;
 import org.guardmesh.node.wifi.SocketBacklog;
@@ -39,6 +40,7 @@ final class UdpLink implements Link {
   private final ByteBuffer sendBuffer = ByteBuffer.allocateDirect(Host.MAX_DATAGRAM_BYTES);
   private final UdpSocket unicastSocket;
   private final @Nullable UdpSocket broadcastSocket;
+  private @Nullable UdpSocket beaconSocket;
   private @Nullable SocketBacklog broadcastBacklog;
   private @Nullable DriverSampler sampler;
 
@@ -68,7 +70,22 @@ final class UdpLink implements Link {
   private UdpSocket openSocket(EventLoop loop, InetAddress address) throws IOException {
     // The extra byte reveals an oversized datagram.
     return new UdpSocket(
-        loop, new InetSocketAddress(address, port), Host.MAX_DATAGRAM_BYTES + 1, this::onDatagram);
+        loop,
+        new InetSocketAddress(address, port),
+        Host.MAX_DATAGRAM_BYTES + 1,
+        address.equals(binding.broadcastAddress()),
+        this::onDatagram);
+  }
+
+  /** Moves the reception of routine beacons to a third socket. */
+  void startBatching(EventLoop loop, BeaconBatcher batcher) throws IOException {
+    try {
+      beaconSocket = openSocket(loop, Objects.requireNonNull(binding.broadcastAddress()));
+      batcher.splitBroadcasts(Objects.requireNonNull(broadcastSocket), beaconSocket);
+    } catch (IOException exception) {
+      close();
+      throw exception;
+    }
   }
 
   /** Starts to read the queue length, busy time and signal strengths of a Wi-Fi interface. */
@@ -160,6 +177,9 @@ final class UdpLink implements Link {
     unicastSocket.close();
     if (broadcastSocket != null) {
       broadcastSocket.close();
+    }
+    if (beaconSocket != null) {
+      beaconSocket.close();
     }
     if (sampler != null) {
       sampler.close();

@@ -50,7 +50,7 @@ final class Descriptors {
 
   private static IllegalStateException createExportError(ReflectiveOperationException cause) {
     return new IllegalStateException(
-        "a Wi-Fi interface needs the JVM option --add-exports=java.base/sun.nio.ch=ALL-UNNAMED",
+        "a radio interface needs the JVM option --add-exports=java.base/sun.nio.ch=ALL-UNNAMED",
         cause);
   }
 }

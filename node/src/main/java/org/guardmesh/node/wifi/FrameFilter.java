@@ -2,6 +2,7 @@ package org.guardmesh.node.wifi;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import org.guardmesh.core.wire.DatagramCodec;
 
 /**
  * The classic BPF program that passes only this mesh's frames to this device. A monitor interface
@@ -17,9 +18,11 @@ final class FrameFilter {
   private static final int OR_INDEX = 0x4c;
   private static final int COPY_TO_INDEX = 0x07;
   private static final int JUMP_IF_EQUAL = 0x15;
+  private static final int JUMP_IF_SET = 0x45;
   private static final int RETURN = 0x06;
   private static final int ACCEPT = 0xffff;
   private static final int DROP = 0;
+  private static final int UDP_HEADER_BYTES = 8;
   private static final int MAX_PROGRAM_BYTES = 512;
 
   private final ByteBuffer program =
@@ -27,19 +30,39 @@ final class FrameFilter {
 
   private FrameFilter() {}
 
-  static byte[] compileProgram(long ownAddress) {
+  /** Returns the program of a UDP socket that takes the deferrable datagrams, or the others. */
+  static byte[] compileUdpProgram(boolean isDeferrable) {
+    FrameFilter filter = new FrameFilter();
+    filter.addDeferrableRule(LOAD_BYTE, UDP_HEADER_BYTES, isDeferrable);
+    filter.addStatement(RETURN, ACCEPT);
+    return filter.toBytes();
+  }
+
+  /** Returns the same for a packet socket. */
+  static byte[] compileProgram(long ownAddress, boolean isDeferrable) {
     FrameFilter filter = new FrameFilter();
     filter.loadHeaderOffset();
     filter.addStatement(LOAD_INDEXED_BYTE, 0);
     filter.addJumpIfEqual(InjectedFrames.QOS_DATA_TYPE, 1, 0);
     filter.addStatement(RETURN, DROP);
     filter.addAddressRule(InjectedFrames.BSSID_OFFSET, RadioAddresses.BSSID, false, DROP);
+    filter.addDeferrableRule(LOAD_INDEXED_BYTE, InjectedFrames.PAYLOAD_OFFSET, isDeferrable);
     filter.addAddressRule(InjectedFrames.SENDER_OFFSET, ownAddress, true, DROP);
     filter.addAddressRule(InjectedFrames.RECEIVER_OFFSET, RadioAddresses.BROADCAST, true, ACCEPT);
     filter.addAddressRule(InjectedFrames.RECEIVER_OFFSET, ownAddress, true, ACCEPT);
     filter.addStatement(RETURN, DROP);
-    byte[] bytes = new byte[filter.program.position()];
-    filter.program.get(0, bytes);
+    return filter.toBytes();
+  }
+
+  private void addDeferrableRule(int loadOpcode, int datagramOffset, boolean isDeferrable) {
+    addStatement(loadOpcode, datagramOffset);
+    addJump(JUMP_IF_SET, DatagramCodec.DEFERRABLE_FLAG, isDeferrable ? 1 : 0, isDeferrable ? 0 : 1);
+    addStatement(RETURN, DROP);
+  }
+
+  private byte[] toBytes() {
+    byte[] bytes = new byte[program.position()];
+    program.get(0, bytes);
     return bytes;
   }
 
@@ -68,7 +91,11 @@ final class FrameFilter {
   }
 
   private void addJumpIfEqual(int operand, int equalSkipCount, int unequalSkipCount) {
-    program.putShort((short) JUMP_IF_EQUAL).put((byte) equalSkipCount);
-    program.put((byte) unequalSkipCount).putInt(operand);
+    addJump(JUMP_IF_EQUAL, operand, equalSkipCount, unequalSkipCount);
+  }
+
+  private void addJump(int opcode, int operand, int trueSkipCount, int falseSkipCount) {
+    program.putShort((short) opcode).put((byte) trueSkipCount);
+    program.put((byte) falseSkipCount).putInt(operand);
   }
 }

@@ -19,7 +19,7 @@ final class InjectedFrames {
   static final int BSSID_OFFSET = 16;
   private static final int SEQUENCE_OFFSET = 22;
   private static final int LLC_OFFSET = 26;
-  private static final int PAYLOAD_OFFSET = 34;
+  static final int PAYLOAD_OFFSET = 34;
 
   static final int QOS_DATA_TYPE = 0x88;
   private static final int RETRY_FLAG = 0x08;

@@ -36,8 +36,7 @@ public final class InjectionSocket {
   private final DatagramReceiver receiver;
   private final Counters<NodeCounter> counters;
   private final List<SendQueue> sendQueues = new ArrayList<>();
-  private final RawSocket receiveSocket;
-  private final ChannelReader reader;
+  private final List<ChannelReader> readers = new ArrayList<>();
   private final long[] recentUnicastKeys = new long[RECENT_UNICAST_COUNT];
   private int nextKeyIndex;
   private int nextSequence;
@@ -46,6 +45,7 @@ public final class InjectionSocket {
       EventLoop loop,
       WifiDevice device,
       int broadcastMbps,
+      BeaconBatcher batcher,
       DatagramReceiver receiver,
       Counters<NodeCounter> counters)
       throws IOException {
@@ -54,11 +54,20 @@ public final class InjectionSocket {
     this.broadcastMbps = broadcastMbps;
     this.receiver = receiver;
     this.counters = counters;
-    receiveSocket =
-        RawSocket.openPacket(
-            device.index(), FrameFilter.compileProgram(ownAddress), RECEIVE_BUFFER_BYTES);
-    reader = new ChannelReader(loop, Descriptors.createChannel(receiveSocket), this::readFrame);
     try {
+      for (boolean isDeferrable : new boolean[] {false, true}) {
+        RawSocket socket =
+            RawSocket.openPacket(
+                device.index(),
+                FrameFilter.compileProgram(ownAddress, isDeferrable),
+                RECEIVE_BUFFER_BYTES);
+        ChannelReader reader =
+            new ChannelReader(loop, Descriptors.createChannel(socket), () -> readFrame(socket));
+        readers.add(reader);
+        if (isDeferrable) {
+          batcher.startBatching(reader, socket.getDescriptor());
+        }
+      }
       while (sendQueues.size() < AccessClass.values().length) {
         RawSocket socket =
             RawSocket.openPacket(device.index(), null, InjectedFrames.MAX_FRAME_BYTES);
@@ -107,8 +116,8 @@ public final class InjectionSocket {
     return sendQueues.get(accessClass.ordinal()).backlog().getFrameCount(accessClass);
   }
 
-  private boolean readFrame() throws IOException {
-    ByteBuffer bytes = receiveSocket.receive();
+  private boolean readFrame(RawSocket socket) throws IOException {
+    ByteBuffer bytes = socket.receive();
     if (bytes == null) {
       return false;
     }
@@ -145,7 +154,7 @@ public final class InjectionSocket {
   }
 
   public void close() {
-    reader.close();
+    readers.forEach(ChannelReader::close);
     sendQueues.forEach(queue -> queue.socket().close());
   }
 }

@@ -24,6 +24,8 @@ final class Libc {
 
   static native int ioctl(int descriptor, int request, int[] result);
 
+  static native int ioctl(int descriptor, int request, Pointer result);
+
   static native int close(int descriptor);
 
   static native String strerror(int errorNumber);

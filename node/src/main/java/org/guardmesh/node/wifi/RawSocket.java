@@ -58,10 +58,10 @@ final class RawSocket implements AutoCloseable {
     RawSocket socket = new RawSocket(AF_PACKET, 0, bufferBytes);
     try (Memory size = new Memory(Integer.BYTES)) {
       size.setInt(0, KERNEL_BUFFER_BYTES);
-      socket.setOption(filter == null ? SO_SNDBUF : SO_RCVBUF, size);
+      setOption(socket.descriptor, filter == null ? SO_SNDBUF : SO_RCVBUF, size);
       ByteBuffer address = ByteBuffer.allocate(SOCKADDR_LL_BYTES);
       if (filter != null) {
-        socket.attachFilter(filter);
+        attachFilter(socket.descriptor, filter);
         address.putShort(2, ETH_P_ALL);
       }
       address.order(ByteOrder.nativeOrder());
@@ -74,18 +74,18 @@ final class RawSocket implements AutoCloseable {
     }
   }
 
-  private void attachFilter(byte[] filter) throws IOException {
+  static void attachFilter(int descriptor, byte[] filter) throws IOException {
     int headerBytes = 2 * Native.POINTER_SIZE;
     try (Memory instructions = new Memory(filter.length);
         Memory program = new Memory(headerBytes)) {
       instructions.write(0, filter, 0, filter.length);
       program.setShort(0, (short) (filter.length / FILTER_INSTRUCTION_BYTES));
       program.setPointer(Native.POINTER_SIZE, instructions);
-      setOption(SO_ATTACH_FILTER, program);
+      setOption(descriptor, SO_ATTACH_FILTER, program);
     }
   }
 
-  private void setOption(int option, Memory value) throws IOException {
+  private static void setOption(int descriptor, int option, Memory value) throws IOException {
     checkResult(
         "setsockopt", Libc.setsockopt(descriptor, SOL_SOCKET, option, value, (int) value.size()));
   }

@@ -30,8 +30,8 @@ import org.junit.jupiter.api.io.TempDir;
  * </pre>
  *
  * {@code -DjvmOptions=A;B} measures the node once with each list of extra JVM options, {@code
- * -DidleBatchMs} configures it, {@code -Dlayered} lets the 1.2 Mbps feed shed layers, and {@code
- * -Dalerts} adds a phase with 10,000 retained alerts.
+ * -Dlayered} lets the 1.2 Mbps feed shed layers, and {@code -Dalerts} adds a phase with 10,000
+ * retained alerts.
  */
 class NodeCostBenchmark {
   private static final int MEASURED = 1;
@@ -113,10 +113,7 @@ class NodeCostBenchmark {
       Files.writeString(
           Path.of(getConfigFile(id)),
           "radio_interface = wlan0\ncredentials = %d.bin\ndata_directory = %1$d\napi_token = %s"
-                  .formatted(id, TOKEN)
-              + (id == MEASURED
-                  ? "\nidle_batch_ms = " + Integer.getInteger("idleBatchMs", 0)
-                  : ""));
+              .formatted(id, TOKEN));
       for (int peerId = 1; peerId < id; peerId++) {
         if (peerId != CAMERA) {
           links.add(new int[] {peerId, id});
