@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * name, it writes a {@link RecordBody.Merge}, which travels ahead of the chain's first record.
  */
 final class ChainMerger implements AlertLog.Observer {
-  /** After a boot, the time to hear several neighbors and find the one with the longest log. */
-  private static final long BOOT_DELAY_US = 200_000;
+  /** After the first digest, the time to hear others and find the neighbor with the longest log. */
+  private static final long SELECTION_US = 100_000;
 
   private static final long QUERY_INTERVAL_US = 50_000;
   private static final long UPLINK_QUERY_INTERVAL_US = 200_000;
@@ -33,7 +33,7 @@ final class ChainMerger implements AlertLog.Observer {
   private final Outbox outbox;
   private final Timer queryTimer;
   private final Timer mergeTimer;
-  private final long firstQueryUs;
+  private long firstQueryUs;
   private List<RecordId> advertisedHeads = List.of();
   private @Nullable Neighbor peer;
   private long peerRecordCount;
@@ -54,7 +54,7 @@ final class ChainMerger implements AlertLog.Observer {
     this.outbox = outbox;
     this.queryTimer = context.createTimer(this::sendQuery);
     this.mergeTimer = context.createTimer(this::writeMerge);
-    this.firstQueryUs = context.getNowUs() + BOOT_DELAY_US;
+
     replicator.setDigestListener(this::onDigest);
     link.registerRequest(
         HeadsQuery.TYPE,
@@ -83,6 +83,9 @@ final class ChainMerger implements AlertLog.Observer {
   private void onDigest(Neighbor sender, Digest digest) {
     if (!outbox.isHeld()) {
       return;
+    }
+    if (peer == null) {
+      firstQueryUs = context.getNowUs() + SELECTION_US;
     }
     if (peer == null
         || peer.isRemoved()

@@ -78,6 +78,7 @@ final class RepairClient {
   private long nextFetchUs;
   private @Nullable Neighbor summaryPeer;
   private @Nullable Digest summaryPeerDigest;
+  private boolean wasSummarySkipped;
   private long nextSummaryUs;
   private long summaryIntervalUs = MIN_SUMMARY_INTERVAL_US;
 
@@ -315,18 +316,21 @@ final class RepairClient {
 
   /**
    * Returns whether records that arrived meanwhile may explain the digest that caused the summary.
+   * A steady flow of other records looks the same, so the next summary is sent regardless.
    */
-  private boolean isSummaryObsolete() {
-    return summaryPeerDigest != null
-        && (chains.getDigestCount() > summaryPeerDigest.count()
-            || chains.matches(summaryPeerDigest));
+  private boolean trySkipSummary() {
+    if (summaryPeerDigest == null) {
+      return false;
+    }
+    wasSummarySkipped = !wasSummarySkipped && chains.getDigestCount() > summaryPeerDigest.count();
+    return wasSummarySkipped || chains.matches(summaryPeerDigest);
   }
 
   /** Does nothing while the gaps that a recent inventory or a storm revealed are being fetched. */
   private void sendSummary() {
     Neighbor source = Objects.requireNonNull(summaryPeer);
     long nowUs = context.getNowUs();
-    if ((hasGaps() && (nowUs < inventoryExpiryUs || isCrowdStorm())) || isSummaryObsolete()) {
+    if (hasGaps() && (nowUs < inventoryExpiryUs || isCrowdStorm())) {
       summaryPeer = null;
       summarySlot.cancel();
       return;
@@ -337,6 +341,9 @@ final class RepairClient {
       return;
     }
     summaryPeer = null;
+    if (trySkipSummary()) {
+      return;
+    }
     counters.increment(AlertCounter.ALERT_SUMMARIES);
     link.unicast(source, Summary.compute(chains));
     nextSummaryUs = nowUs + summaryIntervalUs;

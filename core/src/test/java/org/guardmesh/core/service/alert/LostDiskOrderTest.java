@@ -31,6 +31,16 @@ final class LostDiskOrderTest {
   void keepsTheOrderWhenTheSenderSendsAsItBoots(boolean isRolledBack) throws Exception {
     for (int seed = 1; seed <= 10; seed++) {
       Map<String, byte[]> backup = bootAndSend(seed);
+      // Digests no longer name the sender's head, so a summary and a fetch must come first.
+      for (int index = 0; index < 300; index++) {
+        clients.get(2).send("routine");
+      }
+      network.runForMs(2000);
+      network.connect(
+          Medium.RADIO,
+          sender.getDevice(),
+          clients.get(1).getDevice(),
+          new TestNetwork.Link(0, 20_000, 0));
       sender.restartWithDisk(isRolledBack ? backup : Map.of());
       sendEmergencies(2);
       network.runForMs(3000);
@@ -50,6 +60,31 @@ final class LostDiskOrderTest {
       network.connect(sender.getDevice(), clients.get(1).getDevice());
       network.runForMs(3000);
       assertTrueOrderNowAndAfterCatchUps();
+    }
+  }
+
+  @Test
+  void keepsTheOrderOfASenderOnTheLanOrBehindAChokedCell() throws Exception {
+    for (Medium medium : List.of(Medium.LAN, Medium.UPLINK)) {
+      network = new TestNetwork(1);
+      List<TestDevice> devices =
+          List.of(
+              medium == Medium.LAN
+                  ? network.addDevice(1, Role.SCREEN, Medium.LAN)
+                  : network.addDevice(1, Role.GUARD, Medium.RADIO, Medium.UPLINK),
+              network.addDevice(2, Role.RELAY, Medium.LAN, Medium.UPLINK),
+              network.addDevice(3, Role.SCREEN, Medium.LAN));
+      network.connect(
+          Medium.UPLINK, devices.get(0), devices.get(1), new TestNetwork.Link(0, 250_000, 300_000));
+      clients = AlertClient.bootAll(devices);
+      sender = clients.get(0);
+      expectedIds.clear();
+      sendEmergencies(20);
+      network.runForMs(8000);
+      sender.restartWithDisk(Map.of());
+      sendEmergencies(1);
+      network.runForMs(5000);
+      assertTrueOrder(clients.get(2));
     }
   }
 
@@ -128,7 +163,10 @@ final class LostDiskOrderTest {
   }
 
   private void assertTrueOrder(AlertClient client) {
-    assertThat(client.readEntries()).map(Entry::id).isEqualTo(expectedIds);
+    assertThat(client.readEntries())
+        .filteredOn(entry -> entry.sender() == 1)
+        .map(Entry::id)
+        .isEqualTo(expectedIds);
     assertThat(client.readEntries()).noneMatch(Entry::isLate);
   }
 }

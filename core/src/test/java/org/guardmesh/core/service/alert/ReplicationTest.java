@@ -23,6 +23,8 @@ import org.guardmesh.core.testing.TestDevice;
 import org.guardmesh.core.testing.TestNetwork;
 import org.guardmesh.core.testing.TestNetwork.Link;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every alert reaches every connected device, whatever the flood missed. */
 final class ReplicationTest {
@@ -102,9 +104,10 @@ final class ReplicationTest {
     assertThat(returning.getAlerts().isCurrent()).isTrue();
   }
 
-  @Test
-  void mergesPartitionsWithEqualCountsWhileAlertsKeepComing() throws Exception {
-    TestNetwork network = new TestNetwork(1);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5})
+  void mergesPartitionsWithEqualCountsWhileAlertsKeepComing(int seed) throws Exception {
+    TestNetwork network = new TestNetwork(seed);
     List<TestDevice> guards = network.addGuards(40);
     network.connectAll(guards.subList(0, 20), Link.CLEAN);
     network.connectAll(guards.subList(20, 40), Link.CLEAN);
