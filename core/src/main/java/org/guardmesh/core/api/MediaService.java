@@ -1,8 +1,11 @@
 package org.guardmesh.core.api;
 
+import java.util.function.BooleanSupplier;
+import org.guardmesh.core.airtime.RadioAirtime;
 import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Storage;
 import org.guardmesh.core.routing.RoutingService;
 import org.guardmesh.core.routing.gradient.CommandGradient;
 import org.guardmesh.core.routing.uplink.UplinkService;
@@ -11,6 +14,7 @@ import org.guardmesh.core.service.video.VideoService;
 import org.guardmesh.core.service.voice.VoiceApi;
 import org.guardmesh.core.service.voice.VoiceService;
 import org.guardmesh.core.transport.CommandSites;
+import org.guardmesh.core.transport.MediaProfile;
 import org.guardmesh.core.transport.Transport;
 
 /** Video and voice of one node, over one stream transport. */
@@ -25,15 +29,28 @@ public final class MediaService {
       CommandGradient gradient,
       UplinkService uplink,
       Keyring keyring,
+      Storage storage,
+      BooleanSupplier hasEmergency,
       VideoApi.Listener videoListener,
       VoiceApi.Listener voiceListener) {
-    CommandSites sites = new CommandSites(context, link, routing.getFlooder(), keyring);
+    CommandSites sites = new CommandSites(context, link, routing.getFlooder(), gradient, keyring);
     Transport transport =
-        new Transport(context, link, routing.getFlooder(), gradient, sites, uplink);
+        new Transport(
+            context, link, new RadioAirtime(context, link), routing, gradient, uplink, sites);
     video =
-        new VideoService(context, link, routing.getFlooder(), transport, keyring, videoListener);
+        new VideoService(
+            context,
+            link,
+            routing,
+            sites,
+            transport,
+            keyring,
+            storage,
+            hasEmergency,
+            videoListener);
     voice = new VoiceService(context, transport, keyring, voiceListener);
-    transport.setListeners(video, voice);
+    transport.setListener(MediaProfile.VIDEO, video);
+    transport.setListener(MediaProfile.VOICE, voice);
   }
 
   public VideoApi getVideo() {

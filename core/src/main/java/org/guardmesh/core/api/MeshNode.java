@@ -68,6 +68,8 @@ public final class MeshNode implements Protocol {
             commandGradient,
             uplink,
             keyring,
+            storage,
+            alerts::hasOwnOpenEmergency,
             privacy.getVideo(),
             privacy.getVoice());
     privacy.attach(media.getVideo(), media.getVoice());

@@ -2,6 +2,7 @@ package org.guardmesh.core.link;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.platform.Counters;
@@ -92,6 +93,11 @@ public final class LinkLayer {
 
   public void setUnknownEpochListener(UnknownEpochListener listener) {
     receiver.setUnknownEpochListener(listener);
+  }
+
+  /** Drops the upload class on the radio whenever {@code gate} is false. */
+  public void setUploadGate(BooleanSupplier gate) {
+    scheduler.setUploadGate(gate);
   }
 
   public void addBeaconSource(BeaconSource source) {

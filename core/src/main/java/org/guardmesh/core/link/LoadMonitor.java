@@ -34,7 +34,13 @@ public final class LoadMonitor {
 
   private static final double QUIET_SHARE = 0.1;
 
+  /**
+   * Backoff and in-order delivery on a slow host widen the spacing of frames by up to this factor.
+   */
+  private static final double IDLE_SLOWDOWN = 1.2;
+
   private final Host host;
+  private final DispersionMeter dispersion = new DispersionMeter();
 
   /** Null while the radio reports its busy time. */
   private @Nullable ForeignLoadEstimator estimator;
@@ -46,6 +52,8 @@ public final class LoadMonitor {
   private long sampledSentUs;
   private long enhancementSentUs = Long.MIN_VALUE / 2;
   private long heardUs;
+  private long totalHeardUs;
+  private double slowdown = 1;
   private double unheardShare;
 
   private double ownShare;
@@ -81,8 +89,20 @@ public final class LoadMonitor {
 
   /** Returns mesh airtime over the airtime that foreign traffic leaves, 0 to 1. */
   public double getUtilization() {
-    double meshShare = getMeshShare();
-    return meshShare == 0 ? 0 : meshShare / (meshShare + 1 - busyShare);
+    return Math.min(getBusyShare(), getMeshShare() * slowdown);
+  }
+
+  /**
+   * Returns how many times longer frames take than nominally, for a low rate or foreign traffic.
+   */
+  public double getSlowdown() {
+    sampleIfDue();
+    return slowdown;
+  }
+
+  /** Returns the nominal airtime of all frames that this node has sent or heard since boot. */
+  public long getTotalObservedUs() {
+    return totalSentUs + totalHeardUs;
   }
 
   /** Returns the share of time that foreign traffic leaves to the mesh; at least 0.02. */
@@ -154,6 +174,9 @@ public final class LoadMonitor {
 
   /** Counts the airtime of a frame that arrived. */
   public void onHeard(OpenedDatagram datagram, int airtimeUs, long nowUs) {
+    totalHeardUs += airtimeUs;
+    dispersion.onFrame(
+        datagram.getSenderId(), datagram.getSequence(), datagram.getTimestampUs(), airtimeUs, nowUs);
     heardUs += airtimeUs;
     if (estimator != null) {
       estimator.onFrame(airtimeUs, nowUs);
@@ -173,9 +196,15 @@ public final class LoadMonitor {
       peakReport = utilization;
       peakReportExpiryUs = nowUs + REPORT_LIFETIME_US;
     }
-    if (estimator != null && host.getReceiveDelayUs() == 0) {
+    if (estimator != null) {
       estimator.onBeacon(accessDelayUs, nowUs);
     }
+  }
+
+  /** About half of the mesh frames that were lost here have widened the spacing too. */
+  private double toBusyShare(double meshShare, double measuredSlowdown) {
+    double lostShare = Math.max(0, Math.min(meshShare, unheardShare));
+    return Math.min(1, meshShare + Math.max(0, 1 - 1 / measuredSlowdown - lostShare / 2));
   }
 
   private void sampleIfDue() {
@@ -188,13 +217,17 @@ public final class LoadMonitor {
     ownShare += weight * ((double) (totalSentUs - sampledSentUs) / elapsedUs - ownShare);
     heardShare += weight * ((double) heardUs / elapsedUs + Math.max(0, unheardShare) - heardShare);
     long busyUs = host.getRadioBusyUs();
+    double measuredSlowdown = dispersion.getSlowdown(nowUs) / IDLE_SLOWDOWN;
     if (busyUs == Host.UNAVAILABLE || sampledBusyUs == Host.UNAVAILABLE) {
       if (estimator == null) {
         estimator = new ForeignLoadEstimator();
       }
       double meshShare = Math.min(1, ownShare + heardShare);
       double foreignShare = estimator.sample(meshShare, weight, elapsedUs);
-      busyShare = foreignShare + meshShare * (1 - foreignShare);
+      busyShare =
+          measuredSlowdown == 0
+              ? foreignShare + meshShare * (1 - foreignShare)
+              : toBusyShare(meshShare, measuredSlowdown);
     } else {
       estimator = null;
       double sample = (double) (busyUs - sampledBusyUs) / elapsedUs;
@@ -204,6 +237,7 @@ public final class LoadMonitor {
     sampledUs = nowUs;
     sampledSentUs = totalSentUs;
     heardUs = 0;
+    slowdown = Math.max(estimator == null ? measuredSlowdown : 0, 1 / getAvailableShare());
     double slowWeight = elapsedUs / (elapsedUs + SLOW_TIME_CONSTANT_US);
     slowAvailableShare += slowWeight * (getAvailableShare() - slowAvailableShare);
   }

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
@@ -37,6 +38,7 @@ final class Scheduler {
 
   private final Timer retryTimer;
   private boolean isFlushDue;
+  private BooleanSupplier uploadGate = () -> true;
 
   Scheduler(NodeContext context, DatagramSender sender, LoadMonitor load) {
     this.context = context;
@@ -66,6 +68,10 @@ final class Scheduler {
     if (medium == Medium.RADIO && radio != null) {
       radio.setBeaconRoutine(isRoutine);
     }
+  }
+
+  void setUploadGate(BooleanSupplier gate) {
+    uploadGate = gate;
   }
 
   void suspendControlUntil(long untilUs) {
@@ -100,6 +106,12 @@ final class Scheduler {
       context
           .getCounters(SchedulerCounter.class)
           .increment(SchedulerCounter.SEND_NEIGHBOR_REMOVED_DROPS);
+      return;
+    }
+    if (medium == Medium.RADIO
+        && trafficClass == TrafficClass.UPLOAD
+        && !uploadGate.getAsBoolean()) {
+      context.getCounters(SchedulerCounter.class).increment(SchedulerCounter.SEND_UPLOAD_DROPS);
       return;
     }
     Transmitter transmitter = findTransmitter(medium, destination);

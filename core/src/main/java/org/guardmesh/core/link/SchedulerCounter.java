@@ -10,6 +10,8 @@ public enum SchedulerCounter implements Counter {
   BYTES_SENT,
   /** Messages dropped because their deadline passed in the send queue. */
   SEND_DEADLINE_DROPS,
+  /** Upload messages that were dropped because live media needs the airtime. */
+  SEND_UPLOAD_DROPS,
   /** Messages dropped because the send queue of their class was full. */
   SEND_QUEUE_FULL_DROPS,
   /** Messages dropped because their destination had left the neighbor table. */

@@ -5,6 +5,9 @@ public final class Timer {
   /** A deadline that never passes. */
   public static final long NEVER = Long.MAX_VALUE;
 
+  /** A time before any clock reading, from which subtraction does not overflow. */
+  public static final long DISTANT_PAST_US = Long.MIN_VALUE / 4;
+
   static final int NOT_QUEUED = -1;
 
   private final TimerQueue queue;

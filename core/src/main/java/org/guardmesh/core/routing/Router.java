@@ -108,6 +108,13 @@ public final class Router {
     return routes.findRoute(destination);
   }
 
+  /**
+   * Returns the same without passing through {@code excludedIds}. Each call computes all routes.
+   */
+  public @Nullable Route findDetour(int destination, int[] excludedIds) {
+    return routes.findDetour(destination, excludedIds);
+  }
+
   private void onPacket(Neighbor sender, Packet packet) {
     hopSender.acknowledge(packet, sender);
     if (isNew(packet)) {

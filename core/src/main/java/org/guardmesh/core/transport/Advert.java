@@ -1,6 +1,6 @@
 package org.guardmesh.core.transport;
 
-import org.guardmesh.core.service.video.VideoFrame;
+import org.guardmesh.core.airtime.FlowRank;
 import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
 
@@ -11,6 +11,7 @@ import org.guardmesh.core.wire.WireWriter;
  * @param cost the sender's path cost from the source
  * @param parent the device that the sender subscribes to, or 0
  * @param leasedLayer the highest layer that the sender forwards and needs no renewal for, or -1
+ * @param isForwarding whether the sender has a lease, even one that needs renewal
  * @param newestSequence the sender's newest complete base chunk, or -1
  * @param heldMask bit i is set if the sender holds base chunk {@code newestSequence - 1 - i}
  * @param keySequence the first chunk of a keyframe that a new viewer can start from, or -1
@@ -21,6 +22,7 @@ record Advert(
     int cost,
     int parent,
     int leasedLayer,
+    boolean isForwarding,
     int newestSequence,
     int heldMask,
     int keySequence,
@@ -39,7 +41,8 @@ record Advert(
         reader.readUnsigned(StreamId.BYTES),
         reader.readU16(),
         reader.readU16(),
-        reader.readVarint(VideoFrame.MAX_LAYER + 1) - 1,
+        reader.readVarint(FlowRank.MAX_LAYER + 1) - 1,
+        reader.readVarint(1) == 1,
         reader.readVarint(MAX_SEQUENCE) - 1,
         reader.readInt(),
         reader.readVarint(MAX_SEQUENCE) - 1,
@@ -51,6 +54,7 @@ record Advert(
     writer.writeU16(cost);
     writer.writeU16(parent);
     writer.writeVarint(leasedLayer + 1L);
+    writer.writeVarint(isForwarding ? 1 : 0);
     writer.writeVarint(newestSequence + 1L);
     writer.writeInt(heldMask);
     writer.writeVarint(keySequence + 1L);
@@ -61,7 +65,7 @@ record Advert(
   boolean holds(int sequence) {
     int distance = newestSequence - sequence;
     return distance == 0
-        || distance > Integer.SIZE
-        || (distance > 0 && (heldMask >>> (distance - 1) & 1) != 0);
+        || (distance > Integer.SIZE && keySequence >= 0 && sequence >= keySequence)
+        || (distance > 0 && distance <= Integer.SIZE && (heldMask >>> (distance - 1) & 1) != 0);
   }
 }

@@ -1,6 +1,7 @@
 package org.guardmesh.core.transport;
 
 import java.nio.charset.StandardCharsets;
+import org.guardmesh.core.airtime.FlowRank;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.wire.Message;
 import org.guardmesh.core.wire.MessageType;
@@ -8,26 +9,36 @@ import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
 
 /**
- * A source's flooded statement about a stream. Its copies give every node a gradient to the source.
+ * A source's statement about a stream. Its flooded copies give every node a gradient to the source.
  *
  * @param version increases with each announcement of the stream
  * @param label the talkgroup or the codec
- * @param rank for voice, the claim's precedence; 0 for video
+ * @param precedence for voice, the floor claim's; 0 for video
  * @param isStarting whether the stream is so new that its first chunks are still of use
+ * @param baseRank see {@link FlowRank}
+ * @param intervalUs the longest time until the source's next announcement
  */
 public record Announcement(
-    long stream, int version, State state, String label, int rank, boolean isStarting)
+    long stream,
+    int version,
+    Phase phase,
+    String label,
+    int precedence,
+    boolean isStarting,
+    long baseRank,
+    long intervalUs)
     implements Message {
   public static final int MAX_LABEL_BYTES = 32;
-  static final MessageType<Announcement> TYPE = new MessageType<>(55, Announcement::decode);
+  public static final long MAX_INTERVAL_US = 120_000_000;
+  public static final MessageType<Announcement> TYPE = new MessageType<>(55, Announcement::decode);
+
+  private static final long INTERVAL_UNIT_US = 100_000;
 
   /** What the source is doing. */
-  public enum State {
+  public enum Phase {
     /** Data may follow shortly: a floor claim that is not yet granted. */
     PENDING,
     LIVE,
-    /** The camera is on, but its neighborhood has no airtime for it. */
-    SUSPENDED,
     ENDED
   }
 
@@ -41,14 +52,16 @@ public record Announcement(
   }
 
   private static Announcement decode(WireReader reader) {
-    State[] states = State.values();
+    Phase[] phases = Phase.values();
     return new Announcement(
         reader.readUnsigned(StreamId.BYTES),
         reader.readVarint(Integer.MAX_VALUE),
-        states[reader.readVarint(states.length - 1)],
+        phases[reader.readVarint(phases.length - 1)],
         reader.readString(MAX_LABEL_BYTES),
         reader.readVarint(127),
-        reader.readVarint(1) == 1);
+        reader.readVarint(1) == 1,
+        reader.readUnsigned(FlowRank.BYTES),
+        reader.readVarint((int) (MAX_INTERVAL_US / INTERVAL_UNIT_US)) * INTERVAL_UNIT_US);
   }
 
   @Override
@@ -60,9 +73,11 @@ public record Announcement(
   public void encode(WireWriter writer) {
     writer.writeUnsigned(stream, StreamId.BYTES);
     writer.writeVarint(version);
-    writer.writeVarint(state.ordinal());
+    writer.writeVarint(phase.ordinal());
     writer.writeString(label);
-    writer.writeVarint(rank);
+    writer.writeVarint(precedence);
     writer.writeVarint(isStarting ? 1 : 0);
+    writer.writeUnsigned(baseRank, FlowRank.BYTES);
+    writer.writeVarint(intervalUs / INTERVAL_UNIT_US);
   }
 }

@@ -1,23 +1,21 @@
 package org.guardmesh.core.transport;
 
-import org.guardmesh.core.service.video.VideoFrame;
+import org.guardmesh.core.platform.Timer;
 
 /**
  * The timing of a stream's base chunks at this node: when the next is due, and how late they run.
  */
-final class ArrivalClock {
+public final class ArrivalClock {
   private static final long MAX_INTERVAL_US = 500_000;
 
   /** The least delay rises by this much with each chunk, so that it follows a change of route. */
   private static final long BASELINE_DRIFT_US = 500;
 
-  private static final long SHORT_PATH_US = 100_000;
-
   private long intervalUs;
   private long newestSourceTimeUs = -1;
-  private long progressUs = Stream.LONG_AGO_US;
+  private long progressUs = Timer.DISTANT_PAST_US;
   private boolean isMoreExpected;
-  private long minDelayUs = VideoFrame.MAX_AGE_US;
+  private long minDelayUs = Integer.MAX_VALUE;
   private long queueingDelayUs;
 
   ArrivalClock(long intervalUs) {
@@ -34,24 +32,18 @@ final class ArrivalClock {
     return isMoreExpected ? 0 : intervalUs;
   }
 
-  /** Returns the smoothed delay above the least that was seen, or how overdue the next chunk is. */
-  private long getQueueingDelayUs(long nowUs) {
-    return Math.max(queueingDelayUs, nowUs - progressUs - intervalUs);
+  /** Returns whether new chunks have arrived lately. */
+  public boolean isReceiving(long nowUs) {
+    return nowUs - progressUs < Upstream.ADVERT_LIFETIME_US;
   }
 
   /** Returns how much later the next chunk is than the usual jitter explains. */
-  long getOverdueUs(long nowUs) {
+  public long getOverdueUs(long nowUs) {
     return nowUs - progressUs - intervalUs - 2 * queueingDelayUs;
   }
 
-  /** Returns the queueing delay relative to the path's length, as a long path varies more. */
-  double getCongestion(long nowUs) {
-    return (double) getQueueingDelayUs(nowUs)
-        / (SHORT_PATH_US + Math.min(minDelayUs, MAX_INTERVAL_US));
-  }
-
   /** Returns the smoothed delay above the least that was seen. */
-  long getJitterUs() {
+  public long getJitterUs() {
     return queueingDelayUs;
   }
 

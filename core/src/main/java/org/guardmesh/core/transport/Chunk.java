@@ -1,47 +1,46 @@
 package org.guardmesh.core.transport;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
+import org.guardmesh.core.airtime.FlowRank;
 import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.transport.coding.ErasureCode;
 import org.jspecify.annotations.Nullable;
 
 /** A chunk that this node holds in whole, in part, or only knows to exist. */
 public final class Chunk {
-  final int layer;
-  final int sequence;
-  final long discoveredUs;
-  long expiryUs;
-
-  /** The neighbor with the best link among those that sent symbols of this chunk. */
-  @Nullable Neighbor bestSender;
-
-  boolean isQueuedForRepair;
-  long nextRequestUs;
-  int requestCount;
-  int solicitCount;
-
-  boolean isOnLan;
-
-  /** When this node's latest radio burst of the chunk ends, or 0 if it has sent none. */
-  long sentUntilUs;
-
-  /** The next coded symbol to send, or -1 before the first. */
-  int nextIndex = -1;
-
-  @Nullable CustodyRecord custody;
-
+  private final int layer;
+  private final int sequence;
+  private final long discoveredUs;
+  private long expiryUs;
   private @Nullable ChunkHeader header;
+  private final List<Neighbor> senders = new ArrayList<>(2);
+  private @Nullable CustodyRecord custody;
   private long captureUs;
   private Symbol[] symbols = new Symbol[0];
   private int symbolCount;
   private byte @Nullable [] data;
   private boolean isComplete;
+  private boolean isOnLan;
+  private long sentUntilUs = Timer.DISTANT_PAST_US;
+  private int sentCount;
+  private int heardCount;
 
   Chunk(int layer, int sequence, long discoveredUs, long expiryUs) {
     this.layer = layer;
     this.sequence = sequence;
     this.discoveredUs = discoveredUs;
     this.expiryUs = expiryUs;
+  }
+
+  public int getLayer() {
+    return layer;
+  }
+
+  public int getSequence() {
+    return sequence;
   }
 
   /** Returns the header of a chunk of which at least one symbol has arrived. */
@@ -59,10 +58,18 @@ public final class Chunk {
    */
   public byte[] getData() {
     if (data == null) {
-      data = symbols.length == 1 && symbols[0].index == 0 ? symbols[0].payload : decode();
+      data = symbols.length == 1 && symbols[0].getIndex() == 0 ? symbols[0].getPayload() : decode();
       symbols = new Symbol[0];
     }
     return data;
+  }
+
+  long getDiscoveredUs() {
+    return discoveredUs;
+  }
+
+  long getExpiryUs() {
+    return expiryUs;
   }
 
   boolean isComplete() {
@@ -73,34 +80,101 @@ public final class Chunk {
     return header == null;
   }
 
+  /** Returns the chunk's level, or the lowest of its layer while no symbol has arrived. */
+  int getLevel() {
+    return header == null ? FlowRank.getFrameLevel(layer, 0) : header.level();
+  }
+
   int getMissingCount() {
     return header == null ? ChunkHeader.MAX_SYMBOL_COUNT : header.getSymbolCount() - symbolCount;
   }
 
+  /** Returns the neighbors whose symbols arrived while the chunk was incomplete. */
+  List<Neighbor> getSenders() {
+    return senders;
+  }
+
+  /** Returns this node's part in taking the chunk to command, if it is known to go there. */
+  @Nullable CustodyRecord findCustody() {
+    return custody;
+  }
+
+  CustodyRecord findOrAddCustody() {
+    if (custody == null) {
+      custody = new CustodyRecord();
+    }
+    return custody;
+  }
+
+  /** Returns whether this node is a candidate to take the chunk on towards command. */
+  boolean isOffered() {
+    return custody != null && custody.isOffered();
+  }
+
+  /** Returns whether this node has yet to hand the chunk over towards command. */
+  boolean isHeld() {
+    return custody != null && custody.isHolding();
+  }
+
+  void countHeardSymbol() {
+    heardCount++;
+  }
+
+  /** Returns how many times over this node has received the chunk on the radio. */
+  double getHeardCopyCount() {
+    return (double) heardCount / getHeader().getSymbolCount();
+  }
+
+  boolean isOnLan() {
+    return isOnLan;
+  }
+
+  void markOnLan() {
+    isOnLan = true;
+  }
+
+  boolean wasSentOnRadio() {
+    return sentUntilUs != Timer.DISTANT_PAST_US;
+  }
+
+  /** Returns when this node's latest radio burst of the chunk ends. */
+  long getSentUntilUs() {
+    return sentUntilUs;
+  }
+
+  void markSentOnRadio(long untilUs) {
+    sentUntilUs = untilUs;
+  }
+
+  /** Counts a symbol that this node sends, and returns how many preceded it. */
+  int countSentSymbol() {
+    return sentCount++;
+  }
+
   /** Completes the chunk at its source. */
-  void setData(ChunkHeader header, long captureUs, byte[] data) {
+  void setData(ChunkHeader header, byte[] data) {
     this.header = header;
-    this.captureUs = captureUs;
     this.data = data;
+    captureUs = header.sourceTimeUs();
     isComplete = true;
   }
 
   /** Stores a symbol of an incomplete chunk, unless it is a duplicate or of another length. */
-  void addSymbol(Neighbor sender, Symbol symbol, long captureUs) {
-    if (bestSender == null
-        || (!sender.equals(bestSender) && sender.getCost() < bestSender.getCost())) {
-      bestSender = sender;
+  void addSymbol(Neighbor sender, Symbol symbol, long captureUs, long maxAgeUs) {
+    if (!senders.contains(sender)) {
+      senders.add(sender);
     }
     if (header == null) {
-      header = symbol.header;
+      header = symbol.getBurst().chunk();
       this.captureUs = captureUs;
       symbols = new Symbol[header.getSymbolCount()];
-    } else if (symbol.header.length() != header.length()) {
+    } else if (symbol.getBurst().chunk().length() != header.length()) {
       return;
     }
     this.captureUs = Math.max(this.captureUs, captureUs);
+    expiryUs = this.captureUs + maxAgeUs;
     for (int index = 0; index < symbolCount; index++) {
-      if (symbols[index].index == symbol.index) {
+      if (symbols[index].getIndex() == symbol.getIndex()) {
         return;
       }
     }
@@ -113,15 +187,15 @@ public final class Chunk {
     byte[][] payloads = new byte[symbolCount][];
     int[] indexes = new int[symbolCount];
     for (int index = 0; index < symbolCount; index++) {
-      payloads[index] = symbols[index].payload;
-      indexes[index] = symbols[index].index;
-      decoded = decoded == null ? symbols[index].decodedChunk : decoded;
+      payloads[index] = symbols[index].getPayload();
+      indexes[index] = symbols[index].getIndex();
+      decoded = decoded == null ? symbols[index].getDecodedChunk() : decoded;
     }
     if (decoded == null) {
       decoded = ErasureCode.decode(payloads, indexes, getHeader().length());
     }
     for (Symbol symbol : symbols) {
-      symbol.decodedChunk = decoded;
+      symbol.setDecodedChunk(decoded);
     }
     return decoded;
   }

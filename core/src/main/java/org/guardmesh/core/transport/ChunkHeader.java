@@ -1,21 +1,32 @@
 package org.guardmesh.core.transport;
 
-import org.guardmesh.core.service.video.VideoFrame;
+import org.guardmesh.core.airtime.FlowRank;
+import org.guardmesh.core.link.Airtime;
 import org.guardmesh.core.transport.coding.ErasureCode;
 import org.guardmesh.core.wire.MalformedException;
 import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
 
 /**
- * Identifies a chunk: the unit of coding, repair and forwarding.
+ * Describes a chunk: the unit of coding, repair and forwarding. The source fixes every field.
  *
- * @param layer 0 for base video and voice; each layer has its own {@code sequence}
+ * @param level see {@link FlowRank}; each layer has its own {@code sequence}
  * @param hasMore whether the source sent the next chunk of the layer at the same time
+ * @param isProbe whether the stream has yet to be admitted on its path to command
  * @param sourceTimeUs the capture time on the source's clock
+ * @param baseRank the stream's rank when the chunk was made
  */
-public record ChunkHeader(int layer, int sequence, int length, boolean hasMore, long sourceTimeUs) {
+public record ChunkHeader(
+    int level,
+    int sequence,
+    int length,
+    boolean isKeyframe,
+    boolean hasMore,
+    boolean isProbe,
+    long sourceTimeUs,
+    long baseRank) {
   /** What a datagram has left after the largest symbol header. */
-  static final int MAX_SYMBOL_BYTES = 1354;
+  static final int MAX_SYMBOL_BYTES = 1344;
 
   /**
    * A forwarder sends a chunk only when it has all of it, so a larger chunk adds delay at each hop,
@@ -23,51 +34,53 @@ public record ChunkHeader(int layer, int sequence, int length, boolean hasMore, 
    */
   static final int MAX_SYMBOL_COUNT = 5;
 
-  /** The channel time of a full symbol, with access delay. */
-  static final long FULL_SYMBOL_US = 650;
-
   static final int MAX_BURST_COUNT = 2 * MAX_SYMBOL_COUNT;
-
   public static final int MAX_BYTES = MAX_SYMBOL_COUNT * MAX_SYMBOL_BYTES;
 
-  static ChunkHeader decode(WireReader reader) {
-    int bits = reader.readVarint(2 * VideoFrame.MAX_LAYER + 1);
+  /** The datagram's and the symbol's usual headers. */
+  private static final int OVERHEAD_BYTES = 100;
+
+  static ChunkHeader decode(WireReader reader, MediaProfile profile) {
+    int bits = reader.readVarint(8 * FlowRank.MAX_LEVEL + 7);
     ChunkHeader header =
         new ChunkHeader(
-            bits >> 1,
+            bits >> 3,
             reader.readVarint(Advert.MAX_SEQUENCE - 1),
-            reader.readVarint(MAX_BYTES),
+            reader.readVarint(profile.maxChunkBytes()),
+            (bits & 2) != 0,
             (bits & 1) != 0,
-            reader.readVarint());
-    if (header.length == 0) {
-      throw new MalformedException("chunk length is 0");
+            (bits & 4) != 0,
+            reader.readVarint(),
+            reader.readUnsigned(FlowRank.BYTES));
+    if (header.length == 0 || header.getLayer() < 0 || header.getLayer() > profile.maxLayer()) {
+      throw new MalformedException("chunk has length " + header.length + ", level " + header.level);
     }
     return header;
   }
 
   void encode(WireWriter writer) {
-    writer.writeVarint(layer << 1 | (hasMore ? 1 : 0));
+    writer.writeVarint(level << 3 | (isProbe ? 4 : 0) | (isKeyframe ? 2 : 0) | (hasMore ? 1 : 0));
     writer.writeVarint(sequence);
     writer.writeVarint(length);
     writer.writeVarint(sourceTimeUs);
+    writer.writeUnsigned(baseRank, FlowRank.BYTES);
+  }
+
+  /** Returns 0 for voice and base video, and otherwise the enhancement layer. */
+  public int getLayer() {
+    return FlowRank.getLayer(level);
   }
 
   int getSymbolCount() {
     return (length + MAX_SYMBOL_BYTES - 1) / MAX_SYMBOL_BYTES;
   }
 
-  /**
-   * Returns the channel time of one symbol: 802.11a at 24 Mbps, headers and access delay included.
-   */
-  long getSymbolAirtimeUs() {
-    return FULL_SYMBOL_US - (MAX_SYMBOL_BYTES - getSymbolBytes()) / 3;
-  }
-
-  long getBurstAirtimeUs() {
-    return getSymbolCount() * getSymbolAirtimeUs();
-  }
-
   int getSymbolBytes() {
     return ErasureCode.getSymbolBytes(length, getSymbolCount());
+  }
+
+  /** Returns the nominal airtime of one symbol. */
+  int getSymbolAirtimeUs() {
+    return Airtime.getFrameUs(getSymbolBytes() + OVERHEAD_BYTES);
   }
 }

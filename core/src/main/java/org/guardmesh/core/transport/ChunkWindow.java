@@ -1,6 +1,6 @@
 package org.guardmesh.core.transport;
 
-import org.guardmesh.core.service.video.VideoFrame;
+import org.guardmesh.core.airtime.FlowRank;
 import org.jspecify.annotations.Nullable;
 
 /** The recent chunks of one stream: a ring for each layer, allocated on first use. */
@@ -8,14 +8,14 @@ final class ChunkWindow {
   /** Holds 1.5 s of a 60 fps stream without layers, with the largest keyframe. */
   static final int CAPACITY = 128;
 
-  private final @Nullable Chunk[] @Nullable [] rings = new Chunk[VideoFrame.MAX_LAYER + 1][];
+  private final @Nullable Chunk[] @Nullable [] rings = new Chunk[FlowRank.MAX_LAYER + 1][];
   private int newestSequence = -1;
   private int heldMask;
 
   @Nullable Chunk find(int layer, int sequence) {
     @Nullable Chunk[] ring = rings[layer];
     Chunk chunk = ring == null || sequence < 0 ? null : ring[sequence % CAPACITY];
-    return chunk != null && chunk.sequence == sequence ? chunk : null;
+    return chunk != null && chunk.getSequence() == sequence ? chunk : null;
   }
 
   /** Returns the chunk, adding it if it is new, or null if a later chunk has taken its slot. */
@@ -26,11 +26,11 @@ final class ChunkWindow {
       rings[layer] = ring;
     }
     Chunk chunk = ring[sequence % CAPACITY];
-    if (chunk == null || chunk.sequence < sequence) {
+    if (chunk == null || chunk.getSequence() < sequence) {
       chunk = new Chunk(layer, sequence, nowUs, expiryUs);
       ring[sequence % CAPACITY] = chunk;
     }
-    return chunk.sequence == sequence ? chunk : null;
+    return chunk.getSequence() == sequence ? chunk : null;
   }
 
   /** Returns the newest complete base chunk, or -1. */
@@ -58,7 +58,7 @@ final class ChunkWindow {
     for (@Nullable Chunk[] ring : rings) {
       for (int index = 0; ring != null && index < CAPACITY; index++) {
         Chunk chunk = ring[index];
-        if (chunk != null && chunk.expiryUs < nowUs) {
+        if (chunk != null && chunk.getExpiryUs() < nowUs) {
           ring[index] = null;
         }
       }

@@ -9,6 +9,7 @@ import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.routing.Flooder;
+import org.guardmesh.core.routing.gradient.CommandGradient;
 
 /**
  * Tells a screen whether command is split: whether the mesh reaches a screen that is not on its
@@ -32,15 +33,22 @@ public final class CommandSites {
   private final NodeContext context;
   private final LinkLayer link;
   private final Flooder flooder;
+  private final CommandGradient gradient;
   private final Keyring keyring;
   private final Timer timer;
   private int remoteScreenId;
-  private long remoteScreenUs = Stream.LONG_AGO_US;
+  private long remoteScreenUs = Timer.DISTANT_PAST_US;
   private int lanScreenCount;
   private long intervalUs = CHECK_INTERVAL_US;
   private long nextAnnouncementUs;
 
-  public CommandSites(NodeContext context, LinkLayer link, Flooder flooder, Keyring keyring) {
+  public CommandSites(
+      NodeContext context,
+      LinkLayer link,
+      Flooder flooder,
+      CommandGradient gradient,
+      Keyring keyring) {
+    this.gradient = gradient;
     this.context = context;
     this.link = link;
     this.flooder = flooder;
@@ -48,26 +56,30 @@ public final class CommandSites {
     timer = context.createTimer(this::announceIfDue);
     flooder.register(
         SiteAnnouncement.TYPE,
-        (origin, message, sender, cost, isFirstCopy) -> {
-          if (isFirstCopy) {
-            onScreenFlood(origin);
-          }
-        });
+        (origin, message, sender, cost, isFirstCopy) ->
+            onScreenFlood(origin, sender, cost, isFirstCopy));
     if (context.getConfig().role() == Role.SCREEN) {
       timer.scheduleAt(context.getNowUs() + LAN_TIMEOUT_US);
     }
   }
 
+  /** Returns whether streams reach this node by push, so that it need not join their trees. */
+  public boolean isServedByPush() {
+    return gradient.isCommand() && !isSplit();
+  }
+
   /** Returns whether this node is a screen that has recently heard of one outside its LAN. */
-  public boolean isSplit() {
+  private boolean isSplit() {
     return context.getNowUs() - remoteScreenUs < SPLIT_TIMEOUT_US;
   }
 
-  /** Records a flood that only screens originate. */
-  public void onScreenFlood(int origin) {
-    if (context.getConfig().role() == Role.SCREEN
-        && keyring.isCommand(origin)
-        && !isOnLan(origin)) {
+  /** Records a copy of a flood that only screens originate, with its sender's cost from there. */
+  public void onScreenFlood(int origin, Neighbor sender, int senderCost, boolean isFirstCopy) {
+    if (!keyring.isCommand(origin)) {
+      return;
+    }
+    gradient.onCommandFlood(sender, senderCost, isFirstCopy);
+    if (isFirstCopy && context.getConfig().role() == Role.SCREEN && !isOnLan(origin)) {
       if (!isSplit()) {
         resetInterval();
       }
@@ -100,7 +112,7 @@ public final class CommandSites {
     long nowUs = context.getNowUs();
     timer.scheduleAt(nowUs + CHECK_INTERVAL_US);
     if (isSplit() && isOnLan(remoteScreenId)) {
-      remoteScreenUs = Stream.LONG_AGO_US;
+      remoteScreenUs = Timer.DISTANT_PAST_US;
     }
     int screenCount = 0;
     boolean isLowest = true;

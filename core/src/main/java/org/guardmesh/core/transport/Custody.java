@@ -9,23 +9,23 @@ import org.guardmesh.core.wire.WireWriter;
  * States that the sender is responsible for taking a chunk to command.
  *
  * @param candidates the devices that may take over, closest to command first; empty in a claim
- * @param cost the chunk's progress: see {@link CustodyRecord#cost}
+ * @param cost the chunk's progress: see {@link CustodyRecord#getCost}
  * @param gradientCost the sender's mesh cost to command now, which may be newer than its beacon's
  */
-record Custody(CommandPath route, int[] candidates, int cost, int gradientCost) {
+record Custody(CommandPath path, int[] candidates, int cost, int gradientCost) {
   static final int MAX_CANDIDATE_COUNT = 3;
 
   static Custody decode(WireReader reader) {
-    CommandPath route = CommandPath.values()[reader.readVarint(CommandPath.FLOOD.ordinal())];
+    CommandPath path = CommandPath.values()[reader.readVarint(CommandPath.FLOOD.ordinal())];
     int cost = reader.readU16();
     int gradientCost = reader.readU16();
     int[] candidates = new int[reader.readVarint(MAX_CANDIDATE_COUNT)];
     Arrays.setAll(candidates, index -> reader.readU16());
-    return new Custody(route, candidates, cost, gradientCost);
+    return new Custody(path, candidates, cost, gradientCost);
   }
 
   void encode(WireWriter writer) {
-    writer.writeVarint(route.ordinal());
+    writer.writeVarint(path.ordinal());
     writer.writeU16(cost);
     writer.writeU16(gradientCost);
     writer.writeVarint(candidates.length);
@@ -35,11 +35,11 @@ record Custody(CommandPath route, int[] candidates, int cost, int gradientCost) 
   }
 
   /** Returns the index of {@code deviceId} among the candidates, or -1. */
-  int getRank(int deviceId) {
-    int rank = candidates.length - 1;
-    while (rank >= 0 && candidates[rank] != deviceId) {
-      rank--;
+  int indexOf(int deviceId) {
+    int index = candidates.length - 1;
+    while (index >= 0 && candidates[index] != deviceId) {
+      index--;
     }
-    return rank;
+    return index;
   }
 }

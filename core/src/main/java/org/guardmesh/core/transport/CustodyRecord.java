@@ -2,13 +2,19 @@ package org.guardmesh.core.transport;
 
 import java.util.List;
 import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.routing.gradient.CommandPath;
 import org.jspecify.annotations.Nullable;
 
-/** This node's part in taking one chunk to command. */
+/**
+ * This node's part in taking one chunk to command.
+ *
+ * <p>Costs in the gradient fluctuate, so each handover fixes a strictly lower cost, and a custodian
+ * releases the chunk only for a lower cost than its own. The chunk therefore cannot loop, and
+ * always has a custodian.
+ */
 final class CustodyRecord {
-  /** How far custody has got at this node. */
-  enum Phase {
+  private enum Phase {
     /** Others have custody; this node only overhears them. */
     OBSERVING,
     /** Named as a candidate, and waiting for its slot or for missing symbols. */
@@ -18,36 +24,152 @@ final class CustodyRecord {
     DONE
   }
 
-  Phase phase = Phase.OBSERVING;
-  CommandPath route = CommandPath.MESH;
+  private static final int UNKNOWN_COST = Integer.MAX_VALUE;
 
-  /**
-   * The lowest cost on {@link #route} at which the chunk is known to have had a custodian. Costs in
-   * the gradient fluctuate, so each handover fixes a strictly lower one, and a custodian lets go
-   * only for a lower cost than its own. The chunk therefore cannot loop, and always has a
-   * custodian.
-   */
-  int cost = Integer.MAX_VALUE;
+  private Phase phase = Phase.OBSERVING;
+  private CommandPath path = CommandPath.MESH;
+  private int cost = UNKNOWN_COST;
+  private @Nullable Neighbor offerer;
+  private int slotIndex;
+  private long slotUs;
+  private long slotsEndUs;
+  private List<Neighbor> candidates = List.of();
+  private int attemptCount;
+  private int visitCount;
+  private long timeoutUs;
 
-  @Nullable Neighbor offerer;
-  int rank;
-
-  /** When this node's slot starts, and when the last candidate's ends. */
-  long slotUs;
-
-  long slotsEndUs;
-
-  List<Neighbor> candidates = List.of();
-  int attemptCount;
-  long timeoutUs;
-  boolean isTimed;
-
-  static boolean isOffered(Chunk chunk) {
-    return chunk.custody != null && chunk.custody.phase == Phase.OFFERED;
+  CommandPath getPath() {
+    return path;
   }
 
-  /** Returns the neighbor whose offer this node is still completing, if any. */
+  /** Returns the lowest cost on its path at which the chunk is known to have had a custodian. */
+  int getCost() {
+    return cost;
+  }
+
+  boolean isOffered() {
+    return phase == Phase.OFFERED;
+  }
+
+  boolean isHolding() {
+    return phase == Phase.HOLDING;
+  }
+
+  /** Returns whether this node neither awaits a claim nor owes one. */
+  boolean isSettled() {
+    return phase != Phase.HOLDING && offerer == null;
+  }
+
+  /** Returns the neighbor whose offer this node has yet to answer, if any. */
   @Nullable Neighbor getOfferer() {
-    return phase == Phase.OFFERED ? offerer : null;
+    return offerer;
+  }
+
+  int getSlotIndex() {
+    return slotIndex;
+  }
+
+  long getSlotUs() {
+    return slotUs;
+  }
+
+  /** Returns when the last candidate's slot ends. */
+  long getSlotsEndUs() {
+    return slotsEndUs;
+  }
+
+  List<Neighbor> getCandidates() {
+    return candidates;
+  }
+
+  boolean isOfferedOn(Outlet outlet) {
+    return !candidates.isEmpty() && Outlet.toward(candidates.get(0)).equals(outlet);
+  }
+
+  /** Returns how often this node has taken custody of the chunk. */
+  int getVisitCount() {
+    return visitCount;
+  }
+
+  int getAttemptCount() {
+    return attemptCount;
+  }
+
+  long getTimeoutUs() {
+    return timeoutUs;
+  }
+
+  void setTimeoutUs(long timeoutUs) {
+    this.timeoutUs = timeoutUs;
+  }
+
+  /** Offers a chunk to its own source. */
+  void offerLocally(CommandPath firstPath) {
+    path = firstPath;
+    phase = Phase.OFFERED;
+  }
+
+  /** Returns whether {@code statement} is about a path that the chunk has left. */
+  boolean supersedes(Custody statement) {
+    return statement.path() != path
+        && cost != UNKNOWN_COST
+        && !statement.path().isFallbackFor(path);
+  }
+
+  /**
+   * Applies a neighbor's statement.
+   *
+   * @param index this node's position among the candidates, or -1
+   * @param startUs when the first candidate's slot starts
+   */
+  void merge(Neighbor sender, Custody statement, int index, long startUs, long slotLengthUs) {
+    // A chunk whose path has failed starts again on the next, even through earlier custodians.
+    if (statement.path() != path || statement.cost() < cost) {
+      path = statement.path();
+      cost = statement.cost();
+      phase = Phase.OBSERVING;
+      offerer = null;
+    }
+    if (index >= 0) {
+      offerer = sender;
+      slotIndex = index;
+      slotUs = startUs + index * slotLengthUs;
+      slotsEndUs = startUs + statement.candidates().length * slotLengthUs;
+      phase = phase == Phase.OBSERVING && statement.cost() == cost ? Phase.OFFERED : phase;
+    } else if (sender.equals(offerer) || statement.candidates().length == 0) {
+      // The offer has been withdrawn, or another candidate has answered it.
+      offerer = null;
+      phase = phase == Phase.OFFERED ? Phase.OBSERVING : phase;
+    }
+  }
+
+  /** Ends the pending offer, and returns whether this node has taken custody at {@code ownCost}. */
+  boolean answerOffer(int ownCost) {
+    offerer = null;
+    if (phase != Phase.OFFERED) {
+      return false;
+    }
+    phase = Phase.DONE;
+    attemptCount = 0;
+    visitCount++;
+    cost = ownCost == 0 ? 0 : Math.max(1, Math.min(cost - 1, ownCost));
+    return true;
+  }
+
+  void switchPath(CommandPath fallback, int ownCost) {
+    path = fallback;
+    cost = ownCost;
+    attemptCount = 0;
+  }
+
+  void hold(List<Neighbor> newCandidates) {
+    phase = Phase.HOLDING;
+    candidates = newCandidates;
+    attemptCount++;
+    timeoutUs = Timer.NEVER;
+  }
+
+  void abandon() {
+    phase = Phase.DONE;
   }
 }

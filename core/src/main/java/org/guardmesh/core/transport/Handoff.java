@@ -1,6 +1,6 @@
 package org.guardmesh.core.transport;
 
-import org.guardmesh.core.service.video.VideoFrame;
+import org.guardmesh.core.airtime.FlowRank;
 import org.guardmesh.core.wire.Message;
 import org.guardmesh.core.wire.MessageType;
 import org.guardmesh.core.wire.WireWriter;
@@ -16,7 +16,7 @@ record Handoff(long stream, int layer, int sequence, Custody custody) implements
           reader ->
               new Handoff(
                   reader.readUnsigned(StreamId.BYTES),
-                  reader.readVarint(VideoFrame.MAX_LAYER),
+                  reader.readVarint(FlowRank.MAX_LAYER),
                   reader.readVarint(Advert.MAX_SEQUENCE - 1),
                   Custody.decode(reader)));
 

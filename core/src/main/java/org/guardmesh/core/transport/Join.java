@@ -1,6 +1,6 @@
 package org.guardmesh.core.transport;
 
-import org.guardmesh.core.service.video.VideoFrame;
+import org.guardmesh.core.airtime.FlowRank;
 import org.guardmesh.core.wire.Message;
 import org.guardmesh.core.wire.MessageType;
 import org.guardmesh.core.wire.WireWriter;
@@ -20,7 +20,7 @@ record Join(long stream, int parent, int layer, int fromSequence) implements Mes
               new Join(
                   reader.readUnsigned(StreamId.BYTES),
                   reader.readU16(),
-                  reader.readVarint(VideoFrame.MAX_LAYER + 1) - 1,
+                  reader.readVarint(FlowRank.MAX_LAYER + 1) - 1,
                   reader.readVarint(Advert.MAX_SEQUENCE + 1) - 1));
 
   @Override

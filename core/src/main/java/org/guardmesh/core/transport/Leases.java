@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
-import org.guardmesh.core.service.video.VideoFrame;
+import org.guardmesh.core.airtime.FlowRank;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,10 +31,10 @@ final class Leases {
   private static final int MAX_OUTLET_COUNT = 32;
 
   /** An outlet and when each of its layers expires. */
-  static final class Lease {
-    final Outlet outlet;
+  private static final class Lease {
+    private final Outlet outlet;
     private final long startUs;
-    private final long[] expiriesUs = new long[VideoFrame.MAX_LAYER + 1];
+    private final long[] expiriesUs = new long[FlowRank.MAX_LAYER + 1];
     private long renewalWindowUs;
 
     Lease(Outlet outlet, long startUs) {
@@ -53,8 +53,20 @@ final class Leases {
 
   private final List<Lease> leases = new ArrayList<>(0);
 
-  List<Lease> getAll() {
-    return leases;
+  /** Returns the outlets that have leased {@code layer}. */
+  List<Outlet> getOutlets(int layer, long nowUs) {
+    List<Outlet> outlets = new ArrayList<>(0);
+    for (Lease lease : leases) {
+      if (lease.getLayer(nowUs) >= layer) {
+        outlets.add(lease.outlet);
+      }
+    }
+    return outlets;
+  }
+
+  boolean isLeased(Outlet outlet, long nowUs) {
+    Lease lease = find(outlet);
+    return lease != null && lease.getLayer(nowUs) >= 0;
   }
 
   /** Renews a lease. Random lengths keep neighbors' leases from expiring together. */

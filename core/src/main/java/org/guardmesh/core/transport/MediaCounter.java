@@ -16,7 +16,7 @@ public enum MediaCounter implements Counter {
   MEDIA_SOLICITS_SENT,
   /** Answers to joins and solicits. */
   MEDIA_STATUSES_SENT,
-  /** Floods that ask a source for a fresh gradient or a keyframe. */
+  /** Routed requests that ask a source for a fresh gradient or a keyframe. */
   MEDIA_QUERIES_SENT,
   /** Custody offers that were sent without the chunk. */
   MEDIA_HANDOFFS_SENT,
@@ -26,21 +26,26 @@ public enum MediaCounter implements Counter {
   MEDIA_CLAIM_TIMEOUTS,
   /** Command-bound chunks that left a dead end along command's latest flood. */
   MEDIA_DEAD_ENDS,
-  /** Beacons that said that base video keeps reaching this device late. */
-  MEDIA_CONGESTION_REPORTS_SENT,
+  /** Reports from forwarders that lack airtime for one of this device's streams. */
+  MEDIA_LIMITS_RECEIVED,
+
+  /** Failures to read or write the list of pinned feeds. */
+  MEDIA_PIN_FILE_FAILURES,
+  /** Chunks of base video or voice that were not sent, because their stream has no airtime here. */
+  MEDIA_DROPPED_REFUSED,
   /** Base chunks that this device's camera pushed again, because command found them overdue. */
   MEDIA_CHUNKS_RESENT,
   /** Keyframes published by this device's camera. */
   MEDIA_KEYFRAMES_PUBLISHED,
   /** Chunks not sent because their deadline passed in the queue, or a keyframe replaced them. */
   MEDIA_DROPPED_EXPIRED,
-  /** Video not sent for lack of airtime or uplink capacity. */
+  /** Enhancement not sent for lack of airtime, and video for lack of uplink capacity. */
   MEDIA_DROPPED_SHED,
   /** Command-bound chunks for which no next hop remained. */
   MEDIA_DROPPED_NO_ROUTE,
   /** Symbols whose age could not be bounded, or was past the deadline. */
   MEDIA_DROPPED_STALE,
-  /** Messages of a new stream that arrived while the stream table was full. */
+  /** Streams that a full table has evicted. */
   MEDIA_DROPPED_TABLE_FULL,
   /** Decoded chunks whose content did not parse. */
   MEDIA_DROPPED_MALFORMED,

@@ -1,6 +1,6 @@
 package org.guardmesh.core.transport;
 
-import org.guardmesh.core.service.video.VideoFrame;
+import org.guardmesh.core.airtime.FlowRank;
 import org.guardmesh.core.wire.Message;
 import org.guardmesh.core.wire.MessageType;
 import org.guardmesh.core.wire.WireWriter;
@@ -15,7 +15,7 @@ record RepairRequest(long stream, int holder, int layer, int sequence, int count
               new RepairRequest(
                   reader.readUnsigned(StreamId.BYTES),
                   reader.readU16(),
-                  reader.readVarint(VideoFrame.MAX_LAYER),
+                  reader.readVarint(FlowRank.MAX_LAYER),
                   reader.readVarint(Advert.MAX_SEQUENCE - 1),
                   reader.readVarint(ChunkHeader.MAX_SYMBOL_COUNT)));
 

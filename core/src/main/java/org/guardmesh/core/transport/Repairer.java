@@ -1,33 +1,62 @@
 package org.guardmesh.core.transport;
 
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fetches the chunks that this node needs and lacks.
+ * Fetches the chunks that this node needs and lacks, within the stream's grant.
  *
  * <p>It asks only a neighbor that is known to hold the chunk, so a loss far upstream causes no
- * requests below it. Without such a neighbor it solicits: every node within earshot of a forwarder
- * caches the stream, so a shadowed or departed parent has many substitutes.
+ * requests below it. Without such a neighbor it solicits: every node in range of a forwarder caches
+ * the stream, so a shadowed or departed parent has many substitutes.
  */
 final class Repairer {
   /** A holder behind a worse link is asked only after a solicit found no better one. */
   static final int GOOD_LINK_COST = 40;
 
-  private static final long FRESH_US = 300_000;
+  private static final double SHORTAGE_GAIN = 0.15;
   private static final int NOT_STARTED = Integer.MAX_VALUE;
   private static final int MAX_REQUESTS_PER_ROUND = 4;
   private static final int MAX_ENHANCEMENT_REQUESTS = 3;
-  private static final long LEAF_DELAY_US = 10_000;
+  private static final long LEAF_DELAY_US = 25_000;
 
-  private final Stream stream;
-  private final Transport transport;
+  private static final long FORWARDER_DELAY_US = 5_000;
+
+  /** A neighbor advertises a chunk as soon as it has it, and may be about to send it. */
+  private static final int EMPTY_CHUNK_DELAY_SYMBOLS = 10;
+
+  /** After this many requests, each asks for a spare symbol. */
+  private static final int SPARE_SYMBOL_REQUEST_COUNT = 2;
+
+  private static final int REQUESTS_PER_BACKOFF = 6;
+
+  /** The progress of fetching one chunk. */
+  private static final class Fetch {
+    private final Chunk chunk;
+    private final List<Neighbor> asked = new ArrayList<>(0);
+    private long nextRequestUs;
+    private int requestCount;
+    private int solicitCount;
+
+    Fetch(Chunk chunk) {
+      this.chunk = chunk;
+    }
+  }
+
+  private final NodeContext context;
+  private final StreamState state;
+  private final ChunkStore store;
+  private final UpstreamTable upstreams;
+  private final Audience audience;
+  private final Grant grant;
+  private final Signaler signaler;
+  private final ChannelTiming timing;
   private final Timer timer;
-  private final List<Chunk> pending = new ArrayList<>(0);
+  private final List<Fetch> fetches = new ArrayList<>(0);
 
   /** Base chunks from this one on are needed. */
   private int firstSequence = NOT_STARTED;
@@ -36,20 +65,35 @@ final class Repairer {
   private int scannedSequence;
 
   private boolean needsStart;
+  private double repairedShare;
   private long solicitAllowedUs;
 
-  Repairer(Stream stream, Transport transport) {
-    this.stream = stream;
-    this.transport = transport;
-    timer = transport.context.createTimer(this::sendRequests);
+  Repairer(
+      NodeContext context,
+      StreamState state,
+      ChunkStore store,
+      UpstreamTable upstreams,
+      Audience audience,
+      Grant grant,
+      Signaler signaler,
+      ChannelTiming timing) {
+    this.context = context;
+    this.state = state;
+    this.store = store;
+    this.upstreams = upstreams;
+    this.audience = audience;
+    this.grant = grant;
+    this.signaler = signaler;
+    this.timing = timing;
+    timer = context.createTimer(this::sendRequests);
   }
 
   /**
    * Requires every base chunk from {@code sequence} on; with -1, from a point that can start
    * playback.
    */
-  void require(int sequence, boolean wasActive) {
-    if (!wasActive) {
+  void require(int sequence, boolean hadAudience) {
+    if (!hadAudience) {
       firstSequence = NOT_STARTED;
     }
     if (sequence < 0) {
@@ -57,9 +101,9 @@ final class Repairer {
     } else {
       lowerFirstSequence(sequence);
     }
-    long nowUs = transport.getNowUs();
+    long nowUs = context.getNowUs();
     // What this node knew before a silence would have it fetch frames that no viewer can use.
-    if (!needsStart || stream.isVoice || nowUs - stream.getProgressUs() < FRESH_US) {
+    if (!needsStart || store.getArrivals().isReceiving(nowUs)) {
       scan(nowUs);
     }
   }
@@ -70,19 +114,22 @@ final class Repairer {
       return -1;
     }
     int oldest = scannedSequence;
-    for (Chunk chunk : pending) {
-      if (chunk.layer == 0 && !chunk.isComplete()) {
-        oldest = Math.min(oldest, chunk.sequence);
-      }
+    for (Fetch fetch : fetches) {
+      oldest = fetch.chunk.getLayer() == 0 ? Math.min(oldest, fetch.chunk.getSequence()) : oldest;
     }
     return oldest;
   }
 
+  /** Returns the share of recent base chunks that this node has had to ask for. */
+  double getRepairedShare() {
+    return repairedShare;
+  }
+
   /** Queues the base chunks that adverts have revealed since the last call. */
   void scan(long nowUs) {
-    int knownSequence = stream.getKnownSequence();
+    int knownSequence = store.getKnownSequence();
     if (needsStart) {
-      int startSequence = stream.getStartSequence(nowUs);
+      int startSequence = store.getStartSequence(nowUs);
       needsStart = startSequence < 0;
       if (!needsStart || knownSequence >= 0) {
         lowerFirstSequence(needsStart ? knownSequence + 1 : startSequence);
@@ -94,11 +141,9 @@ final class Repairer {
     for (int sequence = Math.max(scannedSequence, knownSequence - ChunkWindow.CAPACITY / 2);
         sequence <= knownSequence;
         sequence++) {
-      Chunk chunk = stream.findOrAddChunk(0, sequence, nowUs);
-      if (chunk != null && !chunk.isComplete() && !chunk.isQueuedForRepair) {
-        schedule(
-            chunk,
-            Math.max(nowUs, transport.channel.getQuietUs()) + drawDelayUs(chunk, nowUs, nowUs));
+      Chunk chunk = store.findOrAdd(0, sequence, nowUs);
+      if (chunk != null && !chunk.isComplete() && findFetch(chunk) == null) {
+        schedule(chunk, Math.max(nowUs, timing.getQuietUs()) + drawDelayUs(chunk, nowUs, nowUs));
       }
     }
     scannedSequence = Math.max(scannedSequence, knownSequence + 1);
@@ -107,28 +152,28 @@ final class Repairer {
   /** Reschedules the request for an incomplete chunk to follow the burst that is on the air. */
   void onSymbol(Chunk chunk, long burstEndUs, long nowUs) {
     if (isNeeded(chunk, nowUs)) {
-      long requestUs = burstEndUs + drawDelayUs(chunk, burstEndUs, nowUs);
-      schedule(chunk, requestUs);
+      schedule(chunk, burstEndUs + drawDelayUs(chunk, burstEndUs, nowUs));
     }
   }
 
-  /** Cancels the request for a chunk that is now complete, which saves the host a wake-up. */
   void onComplete(Chunk chunk) {
-    if (pending.size() == 1 && pending.remove(chunk)) {
-      chunk.isQueuedForRepair = false;
+    Fetch fetch = findFetch(chunk);
+    if (chunk.getLayer() == 0) {
+      repairedShare +=
+          SHORTAGE_GAIN * ((fetch != null && fetch.requestCount > 0 ? 1 : 0) - repairedShare);
+    }
+    if (fetches.remove(fetch) && fetches.isEmpty()) {
       timer.cancel();
     }
   }
 
   /** Lets a chunk that had no known holder be requested at once. */
   void onStatus(Advert advert, long nowUs) {
-    for (Chunk chunk : pending) {
-      if (chunk.layer == 0
-          && !chunk.isComplete()
-          && advert.holds(chunk.sequence)
-          && (chunk.solicitCount > 0 || chunk.requestCount == 0)) {
-        schedule(
-            chunk, Math.min(chunk.nextRequestUs, nowUs + 500 + transport.channel.drawUs(2_000)));
+    for (Fetch fetch : fetches) {
+      if (fetch.chunk.getLayer() == 0
+          && advert.holds(fetch.chunk.getSequence())
+          && (fetch.solicitCount > 0 || (fetch.requestCount == 0 && fetch.chunk.isEmpty()))) {
+        schedule(fetch.chunk, Math.min(fetch.nextRequestUs, nowUs + 500 + timing.drawUs(2_000)));
       }
     }
   }
@@ -137,34 +182,30 @@ final class Repairer {
    * Defers this node's request while the answer to a neighbor's, which it will overhear, is due.
    */
   void onRequestOverheard(Neighbor requester, RepairRequest request, long nowUs) {
-    Chunk chunk = stream.window.find(request.layer(), request.sequence());
-    if (chunk != null
-        && chunk.isQueuedForRepair
-        && stream.upstreams.find(requester.getMedium(), request.holder()) != null) {
-      chunk.nextRequestUs =
+    Fetch fetch = findFetch(store.find(request.layer(), request.sequence()));
+    if (fetch == null) {
+      return;
+    }
+    if (upstreams.find(requester.getMedium(), request.holder()) != null) {
+      fetch.nextRequestUs =
           Math.max(
-              chunk.nextRequestUs,
+              fetch.nextRequestUs,
               nowUs
-                  + transport.channel.getAnswerTimeoutUs(
-                      2_000
-                          + request.count() * ChunkHeader.FULL_SYMBOL_US
-                          + transport.channel.drawUs(2_000)));
+                  + timing.getFullBurstUs(request.count())
+                  + timing.getAnswerTimeoutUs(2_000 + timing.drawUs(2_000)));
     }
   }
 
   void onSolicitOverheard(long nowUs) {
-    solicitAllowedUs =
-        Math.max(solicitAllowedUs, nowUs + transport.channel.getAnswerTimeoutUs(8_000));
+    solicitAllowedUs = Math.max(solicitAllowedUs, nowUs + timing.getAnswerTimeoutUs(8_000));
   }
 
   void solicit(Solicit solicit) {
-    long nowUs = transport.getNowUs();
-    if (nowUs < transport.channel.getRepairUs(stream.isVoice)) {
-      return;
+    long nowUs = context.getNowUs();
+    if (nowUs >= signaler.getNextRequestUs()) {
+      solicitAllowedUs = nowUs + timing.getAnswerTimeoutUs(10_000);
+      signaler.sendRequest(Outlet.RADIO, MediaCounter.MEDIA_SOLICITS_SENT, solicit);
     }
-    transport.channel.onSignal(stream.isVoice, nowUs);
-    solicitAllowedUs = nowUs + transport.channel.getAnswerTimeoutUs(10_000);
-    transport.signal(stream, Outlet.RADIO, MediaCounter.MEDIA_SOLICITS_SENT, solicit);
   }
 
   private void lowerFirstSequence(int sequence) {
@@ -174,12 +215,22 @@ final class Repairer {
     }
   }
 
-  private void schedule(Chunk chunk, long requestUs) {
-    if (!chunk.isQueuedForRepair) {
-      chunk.isQueuedForRepair = true;
-      pending.add(chunk);
+  private @Nullable Fetch findFetch(@Nullable Chunk chunk) {
+    for (int index = 0; index < fetches.size(); index++) {
+      if (fetches.get(index).chunk.equals(chunk)) {
+        return fetches.get(index);
+      }
     }
-    chunk.nextRequestUs = requestUs;
+    return null;
+  }
+
+  private void schedule(Chunk chunk, long requestUs) {
+    Fetch fetch = findFetch(chunk);
+    if (fetch == null) {
+      fetch = new Fetch(chunk);
+      fetches.add(fetch);
+    }
+    fetch.nextRequestUs = requestUs;
     timer.scheduleNoLaterThan(requestUs);
   }
 
@@ -187,140 +238,120 @@ final class Repairer {
    * Others wait for a forwarder, whereas a leaf can first see what nearby forwarders send anyway.
    */
   private long drawDelayUs(Chunk chunk, long burstEndUs, long nowUs) {
-    CustodyRecord custody = chunk.custody;
-    if (custody != null && CustodyRecord.isOffered(chunk)) {
+    long latencyUs = timing.getLatencyUs();
+    if (chunk.isOffered()) {
+      CustodyRecord custody = chunk.findOrAddCustody();
       if (chunk.isEmpty()) {
-        return custody.rank * (450 + transport.channel.getLatencyUs());
+        return custody.getSlotIndex() * (450 + latencyUs);
       }
       // A candidate asks only after all slots have passed, and the one that lacks least asks first.
-      return Math.max(0, custody.slotsEndUs - burstEndUs)
-          + 450L * (chunk.getMissingCount() - 1)
-          + 150L * custody.rank;
+      return Math.max(0, custody.getSlotsEndUs() - burstEndUs)
+          + (450 + latencyUs / 2) * (chunk.getMissingCount() - 1)
+          + 150L * custody.getSlotIndex();
     }
-    long latencyUs = transport.channel.getLatencyUs();
-    long delayUs = stream.hasChildren(nowUs) ? 800 + latencyUs / 2 : LEAF_DELAY_US + 2 * latencyUs;
-    return transport.channel.drawBackoffUs() + delayUs + transport.channel.drawUs(delayUs);
+    long delayUs =
+        audience.hasChildren(nowUs)
+            ? FORWARDER_DELAY_US + latencyUs / 2
+            : LEAF_DELAY_US + 2 * latencyUs;
+    delayUs += chunk.isEmpty() ? timing.getFullBurstUs(EMPTY_CHUNK_DELAY_SYMBOLS) : 0;
+    return timing.drawBackoffUs() + delayUs + timing.drawUs(delayUs);
   }
 
   private boolean isNeeded(Chunk chunk, long nowUs) {
-    if (chunk.isComplete()
-        || chunk.expiryUs < nowUs
-        || stream.isAbandoned(chunk, nowUs)
-        || stream.getState() == Announcement.State.SUSPENDED) {
+    if (chunk.isOffered()) {
+      return !store.isObsolete(chunk, nowUs);
+    }
+    if (!audience.isPresent(nowUs) || store.isObsolete(chunk, nowUs)) {
       return false;
     }
-    if (chunk.layer > 0) {
-      return chunk.requestCount < MAX_ENHANCEMENT_REQUESTS
-          && nowUs - chunk.discoveredUs < Stream.ENHANCEMENT_DELAY_LIMIT_US
-          && chunk.layer <= stream.forwarder.getAllowedLayer()
-          && (CustodyRecord.isOffered(chunk)
-              || chunk.layer <= stream.leases.getLayer(nowUs)
-              || (stream.hasConsumer() && !transport.isServedByPush()));
-    }
-    return CustodyRecord.isOffered(chunk)
-        || (chunk.sequence >= firstSequence
-            && stream.isActive(nowUs)
-            && !stream.isSuperseded(chunk.sequence));
+    return chunk.getLayer() > 0
+        ? chunk.getLayer() <= audience.getRequiredLayer(nowUs) && grant.admits(chunk)
+        : chunk.getSequence() >= firstSequence && !store.isSuperseded(chunk.getSequence());
+  }
+
+  private static boolean isExhausted(Fetch fetch, long nowUs) {
+    return fetch.chunk.getLayer() > 0
+        && (fetch.requestCount >= MAX_ENHANCEMENT_REQUESTS
+            || nowUs - fetch.chunk.getDiscoveredUs()
+                >= ForwardingEngine.ENHANCEMENT_DELAY_LIMIT_US);
   }
 
   private void sendRequests() {
-    long nowUs = transport.getNowUs();
-    long nextUs = Timer.NEVER;
-    int requestCount = 0;
-    Upstream asked = null;
-    for (Iterator<Chunk> iterator = pending.iterator(); iterator.hasNext(); ) {
-      Chunk chunk = iterator.next();
-      if (!isNeeded(chunk, nowUs)) {
-        chunk.isQueuedForRepair = false;
-        iterator.remove();
-        continue;
+    long nowUs = context.getNowUs();
+    fetches.removeIf(fetch -> isExhausted(fetch, nowUs) || !isNeeded(fetch.chunk, nowUs));
+    List<Upstream> asked = new ArrayList<>(0);
+    for (Fetch fetch : fetches) {
+      if (fetch.nextRequestUs <= nowUs) {
+        fetch.nextRequestUs = advance(fetch, asked, nowUs);
       }
-      if (chunk.nextRequestUs <= nowUs
-          && !stream.isVoice
-          && nowUs < transport.channel.getQuietUs()) {
-        chunk.nextRequestUs =
-            transport.channel.getQuietUs() + 200 + transport.channel.drawBackoffUs() / 2;
-      } else if (chunk.nextRequestUs <= nowUs) {
-        Upstream holder = selectHolder(chunk, asked, nowUs);
-        if (holder == null) {
-          onHolderMissing(chunk, nowUs);
-        } else if (((requestCount == 0 && !CustodyRecord.isOffered(chunk))
-                || (!stream.isVoice && transport.bottleneck.isQueueing()))
-            && nowUs < transport.channel.getRepairUs(stream.isVoice)) {
-          chunk.nextRequestUs =
-              transport.channel.getRepairUs(stream.isVoice) + transport.channel.drawBackoffUs();
-        } else if (requestCount == MAX_REQUESTS_PER_ROUND) {
-          chunk.nextRequestUs = nowUs + 30_000;
-        } else {
-          if (!holder.equals(asked)) {
-            holder.onAsked(nowUs);
-          }
-          asked = holder;
-          request(chunk, holder, requestCount++, nowUs);
-        }
-      }
-      nextUs = Math.min(nextUs, chunk.nextRequestUs);
-    }
-    if (nextUs != Timer.NEVER) {
-      timer.scheduleAt(nextUs);
+      timer.scheduleNoLaterThan(fetch.nextRequestUs);
     }
   }
 
-  private void request(Chunk chunk, Upstream holder, int queueIndex, long nowUs) {
-    int count = chunk.getMissingCount();
-    transport.channel.onSignal(stream.isVoice, nowUs);
-    transport.signal(
-        stream,
-        Outlet.toward(holder.neighbor),
+  /** Takes the next step of a fetch that is due, and returns when the one after it is. */
+  private long advance(Fetch fetch, List<Upstream> asked, long nowUs) {
+    Chunk chunk = fetch.chunk;
+    if (state.getProfile().isBursty() && nowUs < timing.getQuietUs()) {
+      return timing.getQuietUs() + 200 + timing.drawBackoffUs() / 2;
+    }
+    if (asked.size() == MAX_REQUESTS_PER_ROUND
+        || (!chunk.isOffered()
+            && !(grant.admits(chunk)
+                && grant.getRefusalUs(nowUs) == 0
+                && audience.canUseChunks(nowUs)))) {
+      return nowUs + timing.scaleByLoad(30_000);
+    }
+    Upstream holder =
+        HolderSelector.select(
+            upstreams.getEntries(), chunk, fetch.asked, fetch.solicitCount > 1, nowUs);
+    if (holder == null) {
+      return findHolder(fetch, nowUs);
+    }
+    if (asked.isEmpty() && !chunk.isOffered() && nowUs < signaler.getNextRequestUs()) {
+      return signaler.getNextRequestUs() + timing.drawBackoffUs();
+    }
+    if (!asked.contains(holder)) {
+      holder.onAsked(nowUs);
+    }
+    Neighbor neighbor = holder.getNeighbor();
+    int count =
+        Math.min(
+            ChunkHeader.MAX_SYMBOL_COUNT,
+            chunk.getMissingCount() + (fetch.requestCount >= SPARE_SYMBOL_REQUEST_COUNT ? 1 : 0));
+    signaler.sendRequest(
+        Outlet.toward(neighbor),
         MediaCounter.MEDIA_REPAIR_REQUESTS_SENT,
-        new RepairRequest(stream.id, holder.neighbor.getId(), chunk.layer, chunk.sequence, count));
+        new RepairRequest(
+            state.getId(), neighbor.getId(), chunk.getLayer(), chunk.getSequence(), count));
+    // The answers to this round's earlier requests come first, each with its pacing.
     long retryUs =
-        transport.channel.getAnswerTimeoutUs(
-                holder.getRetryUs() / 2 + queueIndex * 3L * count * ChunkHeader.FULL_SYMBOL_US)
-            << Math.min(chunk.requestCount++ / 3, 4);
-    chunk.nextRequestUs = nowUs + retryUs + transport.channel.drawUs(retryUs / 2);
+        (timing.getAnswerTimeoutUs(holder.getRetryUs() / 2)
+                + timing.getFullBurstUs(3 * asked.size() * count))
+            << Math.min(fetch.requestCount++ / REQUESTS_PER_BACKOFF, 4);
+    asked.add(holder);
+    fetch.asked.add(neighbor);
+    return nowUs + retryUs + timing.drawUs(retryUs / 2);
   }
 
-  private @Nullable Upstream selectHolder(Chunk chunk, @Nullable Upstream asked, long nowUs) {
-    CustodyRecord custody = chunk.custody;
-    Neighbor custodian = custody == null ? null : custody.getOfferer();
-    Upstream best = null;
-    int bestCost = chunk.solicitCount > 1 ? Neighbor.UNUSABLE_COST : GOOD_LINK_COST;
-    for (Upstream entry : stream.upstreams.getEntries()) {
-      if (entry.isUnresponsive(nowUs) && !entry.equals(asked)) {
-        continue;
-      }
-      Advert advert = entry.getAdvert(nowUs);
-      boolean isPreferred =
-          entry.neighbor.equals(custodian) || entry.equals(stream.subscription.getParent());
-      if (entry.neighbor.equals(custodian)
-          || entry.neighbor.equals(chunk.bestSender)
-          || (chunk.layer == 0 && advert != null && advert.holds(chunk.sequence))) {
-        int cost =
-            isPreferred
-                ? Math.min(entry.neighbor.getCost() - 2, GOOD_LINK_COST - 1)
-                : entry.neighbor.getCost();
-        if (cost < bestCost) {
-          best = entry;
-          bestCost = cost;
-        }
-      }
+  /** Solicits a holder once the parent has had its time, and returns when to check again. */
+  private long findHolder(Fetch fetch, long nowUs) {
+    Chunk chunk = fetch.chunk;
+    Upstream parent = upstreams.getParent();
+    boolean isSupplyExpected =
+        parent == null ? audience.getRequiredLayer(nowUs) < 0 : !parent.isUnresponsive(nowUs);
+    long graceUs =
+        isSupplyExpected ? timing.getAnswerTimeoutUs(state.getProfile().overdueUs() * 2 / 3) : 0;
+    if (chunk.getLayer() > 0
+        || nowUs < chunk.getDiscoveredUs() + graceUs
+        || nowUs < solicitAllowedUs) {
+      return nowUs + 10_000 + timing.drawUs(10_000);
     }
-    return best;
-  }
-
-  private void onHolderMissing(Chunk chunk, long nowUs) {
-    Upstream parent = stream.subscription.getParent();
-    boolean isParentExpected =
-        parent == null ? transport.isServedByPush() : !parent.isUnresponsive(nowUs);
-    long graceUs = isParentExpected ? stream.getParentGraceUs() : 0;
-    if (chunk.layer > 0 || nowUs < chunk.discoveredUs + graceUs || nowUs < solicitAllowedUs) {
-      chunk.nextRequestUs = nowUs + 10_000 + transport.channel.drawUs(10_000);
-      return;
+    if (!audience.isPresent(nowUs)) {
+      // The custodian repeats its offer if no other candidate has taken it.
+      return chunk.getExpiryUs();
     }
-    solicit(new Solicit(stream.id, chunk.sequence, false, chunk.solicitCount > 0));
-    long retryUs =
-        transport.channel.getAnswerTimeoutUs(15_000L << Math.min(chunk.solicitCount++, 4));
-    chunk.nextRequestUs = nowUs + retryUs + transport.channel.drawUs(retryUs);
+    solicit(new Solicit(state.getId(), chunk.getSequence(), false, fetch.solicitCount > 0));
+    long retryUs = timing.getAnswerTimeoutUs(15_000L << Math.min(fetch.solicitCount++, 4));
+    return nowUs + retryUs + timing.drawUs(retryUs);
   }
 }

@@ -1,6 +1,7 @@
 package org.guardmesh.core.transport;
 
 import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.platform.Timer;
 
 /**
  * A lower bound on this node's clock as a function of a source's clock. Each verified neighbor's
@@ -19,7 +20,7 @@ final class SourceClock {
   private long sampleSourceUs;
   private long sampleLocalUs;
   private int depth;
-  private long acceptedUs = Stream.LONG_AGO_US;
+  private long acceptedUs = Timer.DISTANT_PAST_US;
 
   /** Returns how many links this node's bound is composed of; 0 at the source. */
   int getDepth() {
@@ -41,14 +42,14 @@ final class SourceClock {
   }
 
   /** Returns a lower bound on a symbol's capture time, or {@link Neighbor#UNKNOWN_TIME}. */
-  long boundCaptureUs(Neighbor sender, Symbol symbol, long nowUs) {
-    long localUs = sender.toLocalTimeUs(symbol.senderCaptureUs);
+  long boundCaptureUs(Neighbor sender, BurstHeader burst, long nowUs) {
+    long localUs = sender.toLocalTimeUs(burst.senderCaptureUs());
     if (localUs != Neighbor.UNKNOWN_TIME
         && localUs <= nowUs
-        && acceptDepth(symbol.clockDepth + 1, nowUs)) {
-      addSample(symbol.header.sourceTimeUs(), localUs);
+        && acceptDepth(burst.clockDepth() + 1, nowUs)) {
+      addSample(burst.chunk().sourceTimeUs(), localUs);
     }
-    return toLocalTimeUs(symbol.header.sourceTimeUs());
+    return toLocalTimeUs(burst.chunk().sourceTimeUs());
   }
 
   /**

@@ -4,10 +4,17 @@ import org.guardmesh.core.wire.Message;
 import org.guardmesh.core.wire.MessageType;
 import org.guardmesh.core.wire.WireWriter;
 
-/** An advert without data: the answer to a join or a solicit. */
-record Status(Advert advert) implements Message {
+/**
+ * An advert without data: the answer to a join or a solicit.
+ *
+ * @param refusalUs for how much longer the stream has no airtime at the sender or upstream of it.
+ *     Each node passes on only the remainder, so a refusal cannot circle after it has ended.
+ */
+record Status(Advert advert, long refusalUs) implements Message {
+  private static final long REFUSAL_UNIT_US = 8_000;
   static final MessageType<Status> TYPE =
-      new MessageType<>(50, reader -> new Status(Advert.decode(reader)));
+      new MessageType<>(
+          50, reader -> new Status(Advert.decode(reader), reader.readU8() * REFUSAL_UNIT_US));
 
   @Override
   public MessageType<?> getType() {
@@ -17,5 +24,6 @@ record Status(Advert advert) implements Message {
   @Override
   public void encode(WireWriter writer) {
     advert.encode(writer);
+    writer.writeU8((int) (refusalUs / REFUSAL_UNIT_US));
   }
 }

@@ -1,34 +1,23 @@
 package org.guardmesh.core.transport;
 
-import java.util.Objects;
+import org.guardmesh.core.airtime.FlowClass;
+import org.guardmesh.core.airtime.FlowRank;
+import org.guardmesh.core.airtime.RadioAirtime;
+import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
-import org.guardmesh.core.link.TrafficClass;
-import org.guardmesh.core.routing.Flooder;
-import org.guardmesh.core.service.video.VideoFrame;
-import org.guardmesh.core.service.voice.VoiceFrame;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.routing.Router;
+import org.guardmesh.core.routing.gradient.CommandGradient;
 import org.jspecify.annotations.Nullable;
 
-/** One node's state for one camera feed or one talk spurt, as source, forwarder or overhearer. */
+/**
+ * One camera feed or one talk spurt at this node, as source, forwarder or overhearer. It connects
+ * the stream's parts, which do not know each other's events.
+ */
 public final class Stream {
-  /** Leaves room in the datagram for the talkgroup. */
-  public static final int MAX_VOICE_CHUNK_BYTES = 1300;
-
-  /** A time before any clock reading, from which subtraction does not overflow. */
-  public static final long LONG_AGO_US = Long.MIN_VALUE / 4;
-
-  /** An enhancement chunk that waits longer at one hop is overtaken by the next base frame. */
-  static final long ENHANCEMENT_DELAY_LIMIT_US = 100_000;
-
-  /** A keyframe starts a viewer only if there is time to fetch it and its successors. */
-  private static final long KEY_LIFETIME_US = 1_150_000;
-
-  /** Data that arrives this long after a suspension was announced cannot predate it. */
-  private static final long DRAIN_US = 500_000;
-
-  private static final long SUSPENSION_REPEAT_US = 300_000;
-
-  /** How long a base chunk may wait at one hop once a later keyframe is there. */
-  private static final long SUPERSEDED_DELAY_LIMIT_US = 100_000;
+  /** An uplink reorders the symbols of a burst by about this much. */
+  private static final long UPLINK_BURST_US = 25_000;
 
   /** Receives a stream's complete chunks, in any order. */
   public interface Consumer {
@@ -36,405 +25,343 @@ public final class Stream {
 
     /** Reports that no neighbor has new data, so the tree needs a fresh gradient. */
     void onStarved();
+
+    /**
+     * Returns false while only a later keyframe can start playback, so that repairs would be
+     * wasted.
+     */
+    boolean canUseChunks();
   }
 
-  final long id;
-  final boolean isVoice;
-  final boolean isSource;
-  final ChunkWindow window = new ChunkWindow();
-  final UpstreamTable upstreams = new UpstreamTable();
-  final Leases leases = new Leases();
-  final SourceClock clock = new SourceClock();
-  final Forwarder forwarder;
-  final Subscription subscription;
-  final Repairer repairer;
-  final Responder responder;
-  final Transmitter transmitter;
-  final CommandPush push;
+  private final NodeContext context;
+  private final ChannelTiming timing;
+  private final StreamState state;
+  private final ChunkStore store;
+  private final Grant grant;
+  private final UpstreamTable upstreams = new UpstreamTable();
+  private final Leases leases = new Leases();
+  private final SourceClock clock = new SourceClock();
+  private final Audience audience;
+  private final ForwardingEngine.Lane lane;
+  private final TreePolicy tree;
+  private final CommandPolicy command;
+  private final Repairer repairer;
+  private final Subscription subscription;
+  private final Responder responder;
 
-  private final Transport transport;
-
-  private final int[] nextSequences = new int[VideoFrame.MAX_LAYER + 1];
-  private final ArrivalClock arrivals;
-  private @Nullable Consumer consumer;
-  private @Nullable Announcement announcement;
-  private String label = "";
-  private long heardUs;
-  private long announcedUs = LONG_AGO_US;
-
-  private int knownSequence = -1;
-  private int keySequence = -1;
-  private long keyExpiryUs;
-  private long keyKnownUs = LONG_AGO_US;
-  private long heldCaptureUs;
-
-  Stream(Transport transport, long id, boolean isSource) {
-    this.transport = transport;
-    this.id = id;
-    this.isSource = isSource;
-    isVoice = StreamId.isVoice(id);
-    arrivals = new ArrivalClock(isVoice ? 60_000 : 133_000);
-    heardUs = transport.getNowUs();
-    forwarder = new Forwarder(this, transport);
-    subscription = new Subscription(this, transport);
-    repairer = new Repairer(this, transport);
-    responder = new Responder(this, transport);
-    transmitter = new Transmitter(this, transport);
-    push = new CommandPush(this, transport);
+  Stream(
+      long id,
+      boolean isSource,
+      NodeContext context,
+      LinkLayer link,
+      Router router,
+      RadioAirtime airtime,
+      ChannelTiming timing,
+      ForwardingEngine engine,
+      CommandGradient gradient,
+      CandidateSelector candidates,
+      CommandSites sites) {
+    this.context = context;
+    this.timing = timing;
+    MediaProfile profile = StreamId.getProfile(id);
+    Signaler signaler = new Signaler(context, link, timing, profile);
+    store = new ChunkStore(context, profile);
+    state = new StreamState(id, isSource, store, context.getNowUs());
+    grant = new Grant(id, airtime, router);
+    audience = new Audience(leases, grant, sites, profile.maxLayer());
+    BurstEncoder encoder =
+        new BurstEncoder(
+            state, clock, this::createAdvert, isSource ? 0 : context.getRandom().nextInt());
+    lane = engine.createLane(profile, store, grant, encoder, this::createCustody);
+    tree = new TreePolicy(state, leases, upstreams, grant, timing, lane);
+    command =
+        new CommandPolicy(
+            context, state, store, grant, gradient, candidates, signaler, timing, lane);
+    repairer = new Repairer(context, state, store, upstreams, audience, grant, signaler, timing);
+    subscription =
+        new Subscription(
+            context, state, store, upstreams, audience, grant, repairer, signaler, timing, router);
+    responder =
+        new Responder(context, store, audience, grant, this::createAdvert, signaler, timing);
   }
 
   public long getId() {
-    return id;
+    return state.getId();
   }
 
   public int getSource() {
-    return StreamId.getSource(id);
+    return StreamId.getSource(getId());
   }
 
-  /** Returns the talkgroup or the codec, or an empty string if it is not yet known. */
-  public String getLabel() {
-    return label;
+  public StreamState getState() {
+    return state;
   }
 
-  public void setLabel(String label) {
-    this.label = label;
+  public ChunkStore getChunks() {
+    return store;
   }
 
-  public @Nullable Announcement getAnnouncement() {
-    return announcement;
+  public FlowClass getFlowClass() {
+    return FlowRank.getFlowClass(grant.getBaseRank());
   }
 
-  public long getAnnouncedUs() {
-    return announcedUs;
-  }
-
-  /** Returns when a base chunk that was newer than all before it was completed. */
-  public long getProgressUs() {
-    return arrivals.getProgressUs();
-  }
-
-  /** Returns when an announcement or new data last showed that the source is alive. */
-  public long getAliveUs() {
-    return Math.max(announcedUs, getProgressUs());
-  }
-
-  /** Returns when this node learned of the keyframe {@link #getKeySequence}. */
-  public long getKeyKnownUs() {
-    return keyKnownUs;
-  }
-
-  /** Returns the announced state, unless data shows that a later announcement was lost. */
-  public Announcement.State getState() {
-    if (announcement == null) {
-      return Announcement.State.LIVE;
-    }
-    Announcement.State state = announcement.state();
-    boolean isOutdated =
-        state == Announcement.State.PENDING
-            ? knownSequence >= 0
-            : state == Announcement.State.SUSPENDED && getProgressUs() > announcedUs + DRAIN_US;
-    return isOutdated ? Announcement.State.LIVE : state;
-  }
-
-  /** Returns the newest base chunk that is known to exist, or -1. */
-  public int getKnownSequence() {
-    return knownSequence;
-  }
-
-  /** Returns the newest complete base chunk, or -1. */
-  public int getNewestSequence() {
-    return window.getNewestSequence();
-  }
-
-  /** Returns the first chunk of the newest keyframe that is known, usable or not, or -1. */
-  public int getKeySequence() {
-    return keySequence;
-  }
-
-  /** Returns the base chunk from which a new consumer can start, or -1. */
-  public int getStartSequence(long nowUs) {
-    if (isVoice) {
-      return Math.max(0, knownSequence - 3);
-    }
-    return nowUs < keyExpiryUs ? keySequence : -1;
-  }
-
-  /** Returns an estimate of the hops from the source, which errs high. */
-  public int estimateHopCount() {
-    return Math.min(
-        Flooder.UNLIMITED_HOPS,
-        subscription.getCost(transport.getNowUs()) / Neighbor.UNIT_COST + 1);
-  }
-
-  /** Returns the base layer's queueing delay, divided by 100 ms plus its least delay. */
-  public double getCongestion(long nowUs) {
-    return arrivals.getCongestion(nowUs);
-  }
-
-  /** Returns how much later the next base chunk is than the usual jitter explains. */
-  public long getOverdueUs(long nowUs) {
-    return arrivals.getOverdueUs(nowUs);
-  }
-
-  /** Returns how much later than at best the base layer usually arrives. */
-  public long getJitterUs() {
-    return arrivals.getJitterUs();
-  }
-
-  /** Returns whether hosts are so slow that a hop costs far more time than airtime. */
-  public boolean isLatencyBound() {
-    return transport.channel.isLatencyBound();
+  /** Returns whether the stream has no airtime at this node or upstream of it. */
+  public boolean isRefused() {
+    return grant.wasRefusedRecently(context.getNowUs());
   }
 
   /** Returns whether any neighbor subscribes to this node. */
-  public boolean hasChildren(long nowUs) {
-    return leases.getLayer(nowUs) >= 0;
+  public boolean hasChildren() {
+    return audience.hasChildren(context.getNowUs());
   }
 
   /** Returns whether this node has transmitted data of the stream in the last second. */
   public boolean isForwarding() {
-    return transport.getNowUs() - transmitter.getSentUs() < 1_000_000;
-  }
-
-  /** Returns a chunk if it is complete and not past its deadline. */
-  public @Nullable Chunk findComplete(int layer, int sequence) {
-    Chunk chunk = window.find(layer, sequence);
-    return chunk != null && chunk.isComplete() && chunk.expiryUs >= transport.getNowUs()
-        ? chunk
-        : null;
+    return context.getNowUs() - lane.getSentUs() < 1_000_000;
   }
 
   /** Subscribes the local consumer, replacing any other. */
-  public void subscribe(Consumer newConsumer) {
-    boolean wasActive = isActive(transport.getNowUs());
-    consumer = newConsumer;
-    if (!isSource) {
-      repairer.require(-1, wasActive);
-      subscription.refresh(isVoice ? getJoinSpreadUs() : 1_000);
+  public void subscribe(Consumer consumer) {
+    long nowUs = context.getNowUs();
+    boolean hadAudience = audience.isPresent(nowUs);
+    audience.setConsumer(consumer);
+    if (!state.isSource()) {
+      repairer.require(-1, hadAudience);
+      // The neighbors react to the same announcement.
+      subscription.refresh(
+          nowUs == state.getAnnouncedUs() ? state.getProfile().joinSpreadUs() : 1_000);
     }
   }
 
   public void unsubscribe() {
-    consumer = null;
+    audience.setConsumer(null);
   }
 
-  /** Floods the stream's state from its source. */
-  public void announce(Announcement.State state, int rank) {
-    announce(state, rank, Flooder.UNLIMITED_HOPS);
+  void close() {
+    unsubscribe();
+    grant.close();
   }
 
-  /** Floods the stream's state for {@code hopLimit} hops. */
-  public void announce(Announcement.State state, int rank, int hopLimit) {
-    long nowUs = transport.getNowUs();
-    int version = announcement == null ? 0 : announcement.version() + 1;
-    announcement =
-        new Announcement(
-            id,
-            version,
-            state,
-            label,
-            rank,
-            knownSequence < 0 || (keySequence == 0 && nowUs < keyExpiryUs));
-    announcedUs = nowUs;
-    heardUs = nowUs;
-    transport.flooder.flood(TrafficClass.SIGNAL, announcement, hopLimit);
-  }
-
-  /**
-   * Adds a chunk at the source.
-   *
-   * @param startsKeyframe whether a new consumer can start from this chunk
-   * @param hasMore whether the next chunk of the layer follows at once
-   */
-  public void append(
-      int layer,
-      long captureUs,
+  /** Adds a chunk at the source, and keeps it off the radio for {@code delayUs}. */
+  void append(
+      ChunkHeader header,
       byte[] data,
       boolean startsKeyframe,
-      boolean hasMore,
-      boolean isCommandBound) {
-    long nowUs = transport.getNowUs();
-    int sequence = nextSequences[layer]++;
-    Chunk chunk =
-        Objects.requireNonNull(window.findOrAdd(layer, sequence, nowUs, captureUs + getMaxAgeUs()));
-    chunk.setData(
-        new ChunkHeader(layer, sequence, data.length, hasMore, captureUs), captureUs, data);
-    heardUs = nowUs;
-
-    if (startsKeyframe) {
-      keySequence = sequence;
-      keyExpiryUs = captureUs + KEY_LIFETIME_US;
-    }
-    if (!isVoice && captureUs != heldCaptureUs) {
-      heldCaptureUs = captureUs;
-      transmitter.holdUntil(nowUs + transport.channel.drawSourceDelayUs(nowUs));
-    }
+      boolean isCommandBound,
+      long delayUs) {
+    long nowUs = context.getNowUs();
+    Chunk chunk = store.create(header, data, startsKeyframe, nowUs);
+    grant.setBaseRank(header.baseRank());
+    lane.holdUntil(nowUs + delayUs);
     if (isCommandBound) {
-      push.start(chunk, nowUs);
+      command.start(chunk, nowUs);
     }
     onComplete(chunk, nowUs);
   }
 
-  /** Pushes a base chunk to command again, and the next, which has probably met the same break. */
-  public void resend(int sequence) {
-    for (int offset = 0; offset < 2; offset++) {
-      Chunk chunk = findComplete(0, sequence + offset);
-      if (chunk != null && !isSuperseded(chunk.sequence)) {
-        push.restart(chunk, transport.getNowUs());
-      }
+  /** Tells the neighbors that ask that this source is withholding the stream. */
+  void markRefused() {
+    grant.onUpstreamRefusal(context.getNowUs() + Grant.REFUSAL_US);
+  }
+
+  /** Pushes a base chunk from the source to command again. */
+  void resend(int sequence) {
+    Chunk chunk = store.findComplete(0, sequence);
+    if (chunk != null && !store.isSuperseded(sequence)) {
+      command.restart(chunk, context.getNowUs());
     }
   }
 
-  /** Adopts {@code copy} and returns true if it is newer than the current announcement. */
-  boolean mergeAnnouncement(Announcement copy, long nowUs) {
-    heardUs = nowUs;
-    boolean isNew = announcement == null || copy.version() > announcement.version();
+  /** Adopts {@code announcement} and returns true if it is newer than the current one. */
+  boolean onAnnouncement(Announcement announcement) {
+    boolean isNew = state.merge(announcement, context.getNowUs());
     if (isNew) {
-      announcement = copy;
-      announcedUs = nowUs;
-      label = copy.label();
+      grant.setBaseRank(announcement.baseRank());
+    }
+    if (state.isEnded()) {
+      grant.close();
     }
     return isNew;
   }
 
-  /** Learns from a neighbor's advert which chunks and which keyframe exist. */
-  void mergeAdvert(Advert advert, long nowUs) {
-    heardUs = nowUs;
-    knownSequence = Math.max(knownSequence, advert.newestSequence());
-    if (advert.keySequence() > keySequence) {
-      keySequence = advert.keySequence();
-      keyKnownUs = nowUs;
-      keyExpiryUs = nowUs + advert.keyLifetimeUs();
+  void onFloodCopy(Neighbor sender, int version, int senderCost) {
+    upstreams.onFloodCopy(sender, version, senderCost, context.getNowUs());
+    subscription.refresh(state.getProfile().joinSpreadUs());
+  }
+
+  void onSymbol(Neighbor sender, Symbol symbol) {
+    long nowUs = context.getNowUs();
+    BurstHeader burst = symbol.getBurst();
+    long maxAgeUs = state.getProfile().maxAgeUs();
+    if (sender.getMedium() == Medium.RADIO) {
+      grant.chargeSymbol(symbol);
+    }
+    long captureUs = clock.boundCaptureUs(sender, burst, nowUs);
+    if (captureUs < nowUs - maxAgeUs || captureUs > nowUs) {
+      context.getCounters(MediaCounter.class).increment(MediaCounter.MEDIA_DROPPED_STALE);
+      return;
+    }
+    Chunk chunk = findOrAddChunk(burst.chunk().getLayer(), burst.chunk().sequence(), nowUs);
+    if (chunk == null) {
+      return;
+    }
+    if (!state.isSource()) {
+      grant.mergeRank(burst.chunk());
+    }
+    if (state.getLabel().isEmpty()) {
+      state.setLabel(burst.label());
+    }
+    if (sender.getMedium() == Medium.LAN) {
+      chunk.markOnLan();
+    }
+    long burstEndUs =
+        nowUs
+            + (sender.getMedium() == Medium.UPLINK
+                ? UPLINK_BURST_US
+                : timing.getBurstUs(burst.chunk(), symbol.getRemaining()));
+    if (sender.isVerified()) {
+      Upstream entry = onAdvert(sender, burst.advert(), nowUs);
+      if (sender.getMedium() == Medium.RADIO) {
+        entry.onSymbol(symbol.getSerial());
+        chunk.countHeardSymbol();
+      }
+      if (burst.custody() != null) {
+        command.onCustody(sender, chunk, burst.custody(), burstEndUs, nowUs);
+      }
+    }
+    if (!chunk.isComplete()) {
+      chunk.addSymbol(sender, symbol, captureUs, maxAgeUs);
+      if (chunk.isComplete()) {
+        onComplete(chunk, nowUs);
+      } else {
+        repairer.onSymbol(chunk, burstEndUs, nowUs);
+      }
     }
   }
 
-  Upstream findOrAddUpstream(Neighbor neighbor, long nowUs) {
-    return upstreams.findOrAdd(neighbor, subscription.getParent(), nowUs);
+  void onStatus(Neighbor sender, Status status) {
+    long nowUs = context.getNowUs();
+    grant.chargeSignal(sender, 0);
+    Upstream entry = onAdvert(sender, status.advert(), nowUs);
+    if (status.refusalUs() > 0 && entry.equals(upstreams.getParent())) {
+      grant.onUpstreamRefusal(nowUs + status.refusalUs());
+    }
+    responder.onStatusOverheard(status.advert());
+    repairer.onStatus(status.advert(), nowUs);
   }
 
-  @Nullable Chunk findOrAddChunk(int layer, int sequence, long nowUs) {
-    return isSource
-        ? window.find(layer, sequence)
-        : window.findOrAdd(layer, sequence, nowUs, nowUs + getMaxAgeUs() * 3 / 4);
-  }
-
-  Advert createAdvert(Outlet outlet, long nowUs) {
-    Upstream parent = subscription.getParent();
-    boolean hasKey = nowUs < keyExpiryUs;
-    return new Advert(
-        id,
-        subscription.getCost(nowUs),
-        parent == null ? 0 : parent.neighbor.getId(),
-        leases.getAdvertisedLayer(outlet, nowUs),
-        window.getNewestSequence(),
-        window.getHeldMask(),
-        hasKey ? keySequence : -1,
-        hasKey ? keyExpiryUs - nowUs : 0);
-  }
-
-  /** Tells viewers that still ask for a suspended feed to stop. */
-  void repeatSuspension(long nowUs) {
-    if (isSource
-        && getState() == Announcement.State.SUSPENDED
-        && nowUs - announcedUs > SUSPENSION_REPEAT_US) {
-      announce(Announcement.State.SUSPENDED, 0);
+  void onJoin(Neighbor sender, Join join) {
+    long nowUs = context.getNowUs();
+    grant.chargeSignal(sender, 0);
+    if (join.parent() != context.getDeviceId()) {
+      // The answer may make this node's own join unnecessary.
+      Upstream entry = upstreams.find(sender.getMedium(), join.parent());
+      if (entry != null && join.layer() != Join.LEAVE) {
+        entry.onJoinOverheard(nowUs + timing.getAnswerTimeoutUs(entry.getRetryUs()), nowUs);
+      }
+    } else if (join.layer() == Join.LEAVE) {
+      leases.shorten(Outlet.toward(sender), nowUs);
+    } else {
+      boolean hadAudience = audience.isPresent(nowUs);
+      leases.renew(
+          Outlet.toward(sender),
+          Math.min(join.layer(), state.getProfile().maxLayer()),
+          nowUs,
+          context.getRandom());
+      if (!state.isSource()) {
+        repairer.require(join.fromSequence(), hadAudience);
+        upstreams.findOrAdd(sender, nowUs).markChild(nowUs);
+        subscription.refresh(600);
+      }
+      responder.onJoin(sender, nowUs);
     }
   }
 
-  long getHeardUs() {
-    return heardUs;
-  }
-
-  boolean hasConsumer() {
-    return consumer != null;
-  }
-
-  boolean isActive(long nowUs) {
-    return consumer != null || hasChildren(nowUs);
-  }
-
-  boolean isFlowing() {
-    Announcement.State state = getState();
-    return state == Announcement.State.LIVE || state == Announcement.State.PENDING;
-  }
-
-  /**
-   * Returns whether a keyframe that has started to arrive makes base chunk {@code sequence}
-   * useless.
-   */
-  boolean isSuperseded(int sequence) {
-    return sequence < keySequence && findComplete(0, keySequence) != null;
-  }
-
-  /** Returns whether a base chunk has waited so long that it only delays a later keyframe. */
-  boolean isAbandoned(Chunk chunk, long nowUs) {
-    return chunk.layer == 0
-        && nowUs - chunk.discoveredUs > SUPERSEDED_DELAY_LIMIT_US
-        && isSuperseded(chunk.sequence);
-  }
-
-  int getMaxLayer() {
-    return isVoice ? 0 : VideoFrame.MAX_LAYER;
-  }
-
-  /** Returns the time over which joins are spread when many nodes learn of the stream at once. */
-  long getJoinSpreadUs() {
-    return isVoice ? 30_000 : 8_000;
-  }
-
-  TrafficClass getTrafficClass(Chunk chunk) {
-    if (isVoice) {
-      return TrafficClass.VOICE;
+  void onRepairRequest(Neighbor sender, RepairRequest request) {
+    long nowUs = context.getNowUs();
+    grant.chargeSignal(sender, request.layer());
+    if (request.holder() != context.getDeviceId()) {
+      repairer.onRequestOverheard(sender, request, nowUs);
+      return;
     }
-    if (chunk.layer > 0) {
-      return TrafficClass.ENHANCEMENT_VIDEO;
-    }
-    return TrafficClass.BASE_VIDEO;
-  }
-
-  /** Returns how long after the last base chunk the next one counts as overdue. */
-  long getStarvationTimeoutUs() {
-    return arrivals.getExpectedGapUs()
-        + transport.channel.getAnswerTimeoutUs(isVoice ? 45_000 : 60_000)
-        + transport.channel.drawUs(20_000);
-  }
-
-  /** Returns how long a responsive parent gets to supply a chunk that it does not yet hold. */
-  long getParentGraceUs() {
-    return transport.channel.getAnswerTimeoutUs(isVoice ? 30_000 : 50_000);
-  }
-
-  void reportStarvation() {
-    if (consumer != null) {
-      consumer.onStarved();
+    Chunk chunk = store.findComplete(request.layer(), request.sequence());
+    if (sender.getMedium() == Medium.RADIO && grant.getLevel() == FlowRank.REFUSED_LEVEL) {
+      responder.onJoin(sender, nowUs);
+    } else if (chunk != null && request.count() > 0) {
+      tree.onRepairRequest(chunk, nowUs);
+      lane.repair(chunk, Outlet.toward(sender), request.count(), nowUs);
     }
   }
 
-  /** Returns the age at which a chunk expires. A voice chunk is dated by its first frame. */
-  long getMaxAgeUs() {
-    return isVoice ? VoiceFrame.MAX_AGE_US + 40_000 : VideoFrame.MAX_AGE_US;
+  void onSolicit(Neighbor sender, Solicit solicit) {
+    long nowUs = context.getNowUs();
+    grant.chargeSignal(sender, 0);
+    responder.onSolicit(sender, solicit, nowUs);
+    repairer.onSolicitOverheard(nowUs);
+    subscription.onSolicitOverheard(solicit, nowUs);
   }
 
-  /** Passes a chunk that is now complete to command, to the children and to the consumer. */
-  void onComplete(Chunk chunk, long nowUs) {
-    if (chunk.layer == 0) {
-      onBaseComplete(chunk, nowUs);
-    }
-    repairer.onComplete(chunk);
-    push.onComplete(chunk, nowUs);
-    forwarder.onComplete(chunk, nowUs);
-    if (consumer != null) {
-      consumer.onChunk(chunk);
+  void onHandoff(Neighbor sender, Handoff handoff) {
+    long nowUs = context.getNowUs();
+    grant.chargeSignal(sender, handoff.layer());
+    boolean isOffer = handoff.custody().indexOf(context.getDeviceId()) >= 0;
+    Chunk chunk =
+        isOffer
+            ? findOrAddChunk(handoff.layer(), handoff.sequence(), nowUs)
+            : store.find(handoff.layer(), handoff.sequence());
+    if (chunk != null) {
+      command.onCustody(sender, chunk, handoff.custody(), nowUs, nowUs);
+      if (isOffer && !chunk.isComplete()) {
+        upstreams.findOrAdd(sender, nowUs).onHeard();
+        repairer.onSymbol(chunk, nowUs, nowUs);
+      }
     }
   }
 
-  private void onBaseComplete(Chunk chunk, long nowUs) {
-    int previousSequence = window.getNewestSequence();
-    window.markBaseComplete(chunk.sequence);
-    knownSequence = Math.max(knownSequence, chunk.sequence);
-    arrivals.onChunk(chunk, chunk.sequence - previousSequence, nowUs);
-    if (chunk.sequence > previousSequence) {
+  private @Nullable Chunk findOrAddChunk(int layer, int sequence, long nowUs) {
+    return state.isSource() ? store.find(layer, sequence) : store.findOrAdd(layer, sequence, nowUs);
+  }
+
+  private Upstream onAdvert(Neighbor sender, Advert advert, long nowUs) {
+    Upstream entry = upstreams.findOrAdd(sender, nowUs);
+    entry.onAdvert(advert, advert.parent() == context.getDeviceId(), nowUs);
+    if (!state.isSource()) {
+      store.mergeAdvert(advert, nowUs);
+      if (audience.isPresent(nowUs)) {
+        repairer.scan(nowUs);
+        subscription.onAdvert(entry, advert, nowUs);
+      }
+    }
+    return entry;
+  }
+
+  private void onComplete(Chunk chunk, long nowUs) {
+    if (store.onComplete(chunk, nowUs)) {
+      grant.onProgress();
       subscription.onProgress(nowUs);
     }
+    repairer.onComplete(chunk);
+    command.onComplete(chunk, nowUs);
+    tree.onComplete(chunk, nowUs);
+    audience.onChunk(chunk);
+  }
+
+  private Advert createAdvert(Outlet outlet, long nowUs) {
+    Upstream parent = upstreams.getParent();
+    long keyLifetimeUs = store.getKeyLifetimeUs(nowUs);
+    return new Advert(
+        getId(),
+        state.isSource() ? 0 : upstreams.getOwnCost(store.getArrivals().isReceiving(nowUs), nowUs),
+        parent == null ? 0 : parent.getNeighbor().getId(),
+        leases.getAdvertisedLayer(outlet, nowUs),
+        leases.isLeased(outlet, nowUs),
+        store.getNewestSequence(),
+        store.getHeldMask(),
+        keyLifetimeUs > 0 ? store.getKeySequence() : -1,
+        keyLifetimeUs);
+  }
+
+  private @Nullable Custody createCustody(Chunk chunk, Outlet outlet, long endUs) {
+    return command.onBurst(chunk, outlet, endUs);
   }
 }

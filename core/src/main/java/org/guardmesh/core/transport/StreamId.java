@@ -9,19 +9,19 @@ public final class StreamId {
 
   private StreamId() {}
 
-  static long create(int source, int bootTag, int counter, boolean isVoice) {
+  static long create(int source, int bootTag, int counter, MediaProfile profile) {
     return (long) source << 32
         | (bootTag & 0x7ffffL) << 13
         | (counter & 0xfffL) << 1
-        | (isVoice ? 1 : 0);
+        | (profile.equals(MediaProfile.VOICE) ? 1 : 0);
   }
 
   public static int getSource(long id) {
     return (int) (id >>> 32);
   }
 
-  public static boolean isVoice(long id) {
-    return (id & 1) != 0;
+  static MediaProfile getProfile(long id) {
+    return (id & 1) == 0 ? MediaProfile.VIDEO : MediaProfile.VOICE;
   }
 
   /** Returns whether two streams come from one boot of one device, and so share a source clock. */

@@ -1,99 +1,87 @@
 package org.guardmesh.core.transport;
 
 import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.routing.Route;
+import org.guardmesh.core.routing.Router;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps this node attached to a stream's tree while it has a local consumer or a child.
- *
- * <p>A node prefers a neighbor that forwards anyway, and then sends nothing. It joins only when no
- * such neighbor will do, so a forwarder that no child depends on loses its lease and the tree stays
- * irredundant. A forwarder takes a parent only if the parent's cost is below its own, or the parent
- * has data that it lacks; its descendants satisfy neither condition.
+ * Keeps this node attached to a stream's tree while it has an audience and the stream has airtime.
  */
 final class Subscription {
-  private static final int UNIT = Neighbor.UNIT_COST;
   private static final long REVIEW_INTERVAL_US = 200_000;
   private static final long MAX_SOLICIT_INTERVAL_US = 800_000;
+  private static final long ROUTE_INTERVAL_US = 300_000;
 
-  /** Score penalties for a parent that must be asked to renew, or to start transmitting. */
-  private static final int RENEWAL_PENALTY = 24;
+  /** After this many unanswered solicits, the consumer asks the source for a fresh gradient. */
+  private static final int MAX_STARVATION_COUNT = 3;
 
-  private static final int NEW_FORWARDER_PENALTY = 48;
-  private static final int LINK_WEIGHT = 2;
-
-  private static final int LEAF_SCORE_PER_DOUBLING = 6;
-
-  private final Stream stream;
-  private final Transport transport;
+  private final NodeContext context;
+  private final StreamState state;
+  private final ChunkStore store;
+  private final UpstreamTable upstreams;
+  private final Audience audience;
+  private final Grant grant;
+  private final Repairer repairer;
+  private final Signaler signaler;
+  private final ChannelTiming timing;
+  private final Router router;
+  private final SupplierSelector selector;
   private final Timer joinTimer;
   private final Timer reviewTimer;
-  private @Nullable Upstream parent;
   private @Nullable Upstream joined;
-  private int cost = Upstream.NO_PATH;
   private int unansweredJoinCount;
   private long starvationUs;
   private int starvationCount;
+  private long routedUs = Timer.DISTANT_PAST_US;
 
-  Subscription(Stream stream, Transport transport) {
-    this.stream = stream;
-    this.transport = transport;
-    joinTimer = transport.context.createTimer(this::attach);
-    reviewTimer = transport.context.createTimer(this::review);
-  }
-
-  @Nullable Upstream getParent() {
-    return parent;
-  }
-
-  /** Returns this node's path cost from the source. */
-  int getCost(long nowUs) {
-    if (stream.isSource) {
-      return 0;
-    }
-    return parent == null ? stream.upstreams.getBestCost(nowUs) : cost;
+  Subscription(
+      NodeContext context,
+      StreamState state,
+      ChunkStore store,
+      UpstreamTable upstreams,
+      Audience audience,
+      Grant grant,
+      Repairer repairer,
+      Signaler signaler,
+      ChannelTiming timing,
+      Router router) {
+    this.context = context;
+    this.state = state;
+    this.store = store;
+    this.upstreams = upstreams;
+    this.audience = audience;
+    this.grant = grant;
+    this.repairer = repairer;
+    this.signaler = signaler;
+    this.timing = timing;
+    this.router = router;
+    selector = new SupplierSelector(upstreams, store, state.getProfile().minSupply());
+    joinTimer = context.createTimer(this::attach);
+    reviewTimer = context.createTimer(this::review);
   }
 
   /** Starts or re-evaluates the subscription after a random delay of up to {@code maxDelayUs}. */
   void refresh(long maxDelayUs) {
-    long nowUs = transport.getNowUs();
+    long nowUs = context.getNowUs();
     if (!isNeeded(nowUs)) {
       return;
     }
     if (!reviewTimer.isPending()) {
-      starvationCount = 0;
-      starvationUs = nowUs + stream.getStarvationTimeoutUs();
+      resetStarvation(nowUs);
       reviewTimer.scheduleAt(Math.min(starvationUs, nowUs + REVIEW_INTERVAL_US));
     }
     if (!joinTimer.isPending()) {
-      joinTimer.scheduleAt(nowUs + transport.channel.drawUs(maxDelayUs));
-    }
-  }
-
-  /** Starts or widens the subscription for a child, which can no longer be the parent. */
-  void onChildJoined(Neighbor sender, long nowUs) {
-    Upstream child = stream.upstreams.find(sender);
-    if (child != null) {
-      child.setChild(true, nowUs);
-      parent = child.equals(parent) ? null : parent;
-    }
-    refresh(600);
-  }
-
-  /** Awaits the answer to a neighbor's join, which may make this node's own unnecessary. */
-  void onJoinOverheard(Neighbor sender, Join join, long nowUs) {
-    Upstream entry = stream.upstreams.find(sender.getMedium(), join.parent());
-    if (entry != null && entry.promisedUntilUs < nowUs - entry.getRetryUs()) {
-      entry.promisedUntilUs = nowUs + transport.channel.getAnswerTimeoutUs(entry.getRetryUs());
+      joinTimer.scheduleAt(nowUs + timing.drawUs(maxDelayUs));
     }
   }
 
   /** Notes that a newer base chunk is complete. */
   void onProgress(long nowUs) {
-    starvationCount = 0;
-    starvationUs = nowUs + stream.getStarvationTimeoutUs();
     if (reviewTimer.isPending()) {
+      resetStarvation(nowUs);
       reviewTimer.scheduleNoLaterThan(starvationUs);
     }
   }
@@ -102,59 +90,46 @@ final class Subscription {
     if (!reviewTimer.isPending()) {
       return;
     }
-    if (sender.equals(parent)) {
-      unansweredJoinCount = 0;
-      cost = stream.upstreams.getCostVia(sender, nowUs);
-      if (advert.leasedLayer() < getRequiredLayer(nowUs)) {
-        refresh(stream.hasChildren(nowUs) ? 20_000 : 100_000);
-      }
-    } else if (parent == null
-        || (starvationCount > 0 && advert.newestSequence() > stream.window.getNewestSequence())) {
+    unansweredJoinCount = sender.equals(joined) ? 0 : unansweredJoinCount;
+    if (upstreams.getParent() == null) {
       refresh(4_000);
+    } else if (advert.isForwarding() && advert.leasedLayer() < audience.getRequiredLayer(nowUs)) {
+      refresh(audience.hasChildren(nowUs) ? 20_000 : 100_000);
     }
   }
 
   /** Defers this node's own solicit while the answer to a neighbor's equivalent one is due. */
   void onSolicitOverheard(Solicit solicit, long nowUs) {
-    if (solicit.isOpenEnded() && solicit.sequence() == stream.window.getNewestSequence() + 1) {
+    if (reviewTimer.isPending()
+        && solicit.isOpenEnded()
+        && solicit.sequence() == store.getNewestSequence() + 1) {
       starvationUs =
-          Math.max(
-              starvationUs,
-              nowUs
-                  + transport.channel.getAnswerTimeoutUs(15_000)
-                  + transport.channel.drawUs(15_000));
+          Math.max(starvationUs, nowUs + timing.getAnswerTimeoutUs(15_000) + timing.drawUs(15_000));
     }
   }
 
   private boolean isNeeded(long nowUs) {
-    return !stream.isSource
-        && stream.isFlowing()
-        && (stream.hasChildren(nowUs) || (stream.hasConsumer() && !transport.isServedByPush()));
+    return !state.isSource() && !state.isEnded() && audience.getRequiredLayer(nowUs) >= 0;
   }
 
-  private int getRequiredLayer(long nowUs) {
-    return stream.hasConsumer()
-        ? stream.getMaxLayer()
-        : Math.max(0, Math.min(stream.leases.getLayer(nowUs), stream.forwarder.getAllowedLayer()));
+  private void resetStarvation(long nowUs) {
+    starvationCount = 0;
+    starvationUs =
+        nowUs
+            + store.getArrivals().getExpectedGapUs()
+            + timing.getAnswerTimeoutUs(state.getProfile().overdueUs())
+            + timing.drawUs(20_000);
   }
 
   private void review() {
-    long nowUs = transport.getNowUs();
+    long nowUs = context.getNowUs();
     if (!isNeeded(nowUs)) {
-      // Otherwise each hop of a chain would wait out a whole lease before its parent's could start
-      // to end.
-      if (parent != null && parent.equals(joined) && stream.isFlowing()) {
-        transport.signal(
-            stream,
-            Outlet.toward(parent.neighbor),
-            MediaCounter.MEDIA_JOINS_SENT,
-            new Join(stream.id, parent.neighbor.getId(), Join.LEAVE, -1));
-      }
-      parent = null;
-      joinTimer.cancel();
+      leave();
       return;
     }
-    if (nowUs >= starvationUs) {
+    if (grant.getRefusalUs(nowUs) > 0 || state.getPhase() == Announcement.Phase.PENDING) {
+      resetStarvation(nowUs);
+    } else if (nowUs >= starvationUs) {
       onStarved(nowUs);
     }
     reviewTimer.scheduleAt(Math.min(starvationUs, nowUs + REVIEW_INTERVAL_US));
@@ -163,119 +138,94 @@ final class Subscription {
     }
   }
 
+  /**
+   * Tells the parent, or each hop of a chain would wait out a whole lease before the next could.
+   */
+  private void leave() {
+    Upstream parent = upstreams.getParent();
+    if (parent != null && parent.equals(joined) && !state.isEnded()) {
+      sendJoin(parent, Join.LEAVE);
+    }
+    upstreams.setParent(null);
+    joinTimer.cancel();
+  }
+
   private void onStarved(long nowUs) {
-    if (stream.getState() == Announcement.State.LIVE) {
-      starvationCount++;
-      stream.repairer.solicit(
-          new Solicit(stream.id, stream.window.getNewestSequence() + 1, true, starvationCount > 1));
-      if (starvationCount >= 3 && stream.hasConsumer()) {
-        stream.reportStarvation();
-      }
+    starvationCount++;
+    repairer.solicit(
+        new Solicit(state.getId(), store.getNewestSequence() + 1, true, starvationCount > 1));
+    if (starvationCount >= MAX_STARVATION_COUNT) {
+      audience.onStarved();
     }
     long intervalUs =
         Math.min(
             MAX_SOLICIT_INTERVAL_US,
-            transport.channel.getAnswerTimeoutUs(30_000L << Math.min(starvationCount, 6)));
-    starvationUs = nowUs + intervalUs / 2 + transport.channel.drawUs(intervalUs);
+            timing.getAnswerTimeoutUs(30_000L << Math.min(starvationCount, 6)));
+    starvationUs = nowUs + intervalUs / 2 + timing.drawUs(intervalUs);
   }
 
   private void attach() {
-    long nowUs = transport.getNowUs();
-    if (!isNeeded(nowUs)) {
+    long nowUs = context.getNowUs();
+    if (!isNeeded(nowUs) || grant.getRefusalUs(nowUs) > 0) {
       return;
     }
-    int layer = getRequiredLayer(nowUs);
-    Upstream best = selectParent(layer, nowUs);
-    if (best == null) {
-      if (parent != null && starvationCount == 0 && unansweredJoinCount > 0) {
-        stream.repairer.solicit(
-            new Solicit(stream.id, Math.max(0, stream.window.getNewestSequence()), true, true));
-      }
-      parent = null;
+    int layer = audience.getRequiredLayer(nowUs);
+    SupplierSelector.Choice choice = selectSupplier(layer, nowUs);
+    if (isPoor(choice, nowUs) && tryAddRoute(nowUs)) {
+      choice = selectSupplier(layer, nowUs);
+    }
+    upstreams.setParent(choice == null ? null : choice.supplier());
+    if (choice == null || !choice.needsJoin()) {
       return;
     }
-    parent = best;
-    cost = stream.upstreams.getCostVia(best, nowUs);
-    if (isServing(best, layer, nowUs)) {
-      return;
-    }
-    long allowedUs = Math.max(best.promisedUntilUs, transport.channel.getSignalUs(stream.isVoice));
+    Upstream supplier = choice.supplier();
+    long allowedUs = Math.max(supplier.getPromisedUntilUs(), signaler.getNextRequestUs());
     if (allowedUs > nowUs) {
-      joinTimer.scheduleAt(allowedUs + transport.channel.drawUs(best.getRetryUs()));
+      joinTimer.scheduleAt(allowedUs + timing.drawUs(supplier.getRetryUs()));
       return;
     }
-    best.onAsked(nowUs);
-    joined = best;
-    transport.channel.onSignal(stream.isVoice, nowUs);
-    transport.signal(
-        stream,
-        Outlet.toward(best.neighbor),
-        MediaCounter.MEDIA_JOINS_SENT,
-        new Join(stream.id, best.neighbor.getId(), layer, stream.repairer.getOldestNeeded()));
+    supplier.onAsked(nowUs);
+    joined = supplier;
+    sendJoin(supplier, layer);
     long retryUs =
-        transport.channel.getAnswerTimeoutUs(best.getRetryUs())
-            << Math.min(unansweredJoinCount++ / 4, 4);
-    joinTimer.scheduleAt(nowUs + retryUs + transport.channel.drawUs(retryUs / 2));
+        timing.getAnswerTimeoutUs(supplier.getRetryUs()) << Math.min(unansweredJoinCount++ / 4, 4);
+    joinTimer.scheduleAt(nowUs + retryUs + timing.drawUs(retryUs / 2));
   }
 
-  /**
-   * A lossy link delays everyone below a forwarder. It costs a leaf only the lost symbols, and link
-   * cost is exponential in loss.
-   */
-  private static int scoreLink(int linkCost, boolean isForwarder) {
-    return isForwarder
-        ? LINK_WEIGHT * linkCost
-        : (int)
-                (LEAF_SCORE_PER_DOUBLING
-                    * Math.log(Math.max(1.0, (double) linkCost / UNIT))
-                    / Math.log(2))
-            + linkCost / UNIT;
+  private SupplierSelector.@Nullable Choice selectSupplier(int layer, long nowUs) {
+    return starvationCount >= MAX_STARVATION_COUNT
+        ? selector.followGradient(layer, nowUs)
+        : selector.select(layer, audience.hasChildren(nowUs), repairer.getRepairedShare(), nowUs);
   }
 
-  private static boolean isServing(Upstream entry, int layer, long nowUs) {
-    Advert advert = entry.getAdvert(nowUs);
-    return advert != null && advert.leasedLayer() >= layer;
+  private static boolean isPoor(SupplierSelector.@Nullable Choice choice, long nowUs) {
+    return choice == null
+        || choice.supplier().isUnresponsive(nowUs)
+        || choice.supplier().getDelivery() < 0.5;
   }
 
-  private @Nullable Upstream selectParent(int layer, long nowUs) {
-    boolean isForwarder = stream.hasChildren(nowUs);
-    int ceiling = isForwarder ? getCost(nowUs) : Upstream.NO_PATH;
-    int newestSequence = stream.window.getNewestSequence();
-    Upstream best = null;
-    int bestScore = Integer.MAX_VALUE;
-    for (Upstream entry : stream.upstreams.getEntries()) {
-      int linkCost = entry.neighbor.getCost();
-      if (entry.isUnresponsive(nowUs) || linkCost >= Neighbor.UNUSABLE_COST) {
-        continue;
-      }
-      Advert advert = entry.getAdvert(nowUs);
-      int entryCost = stream.upstreams.getCost(entry, nowUs);
-      int score = scoreLink(linkCost, isForwarder);
-      if (starvationCount > 0 && advert != null && advert.newestSequence() > newestSequence) {
-        score +=
-            entryCost / 8 + (entry.isSendingData(nowUs) ? 0 : RENEWAL_PENALTY) - Upstream.NO_PATH;
-      } else if (starvationCount > 1) {
-        // The tree may be broken or looped. The announcement's gradient is neither.
-        entryCost = stream.upstreams.getFloodCost(entry);
-        score += entryCost;
-      } else if (entry.equals(parent) || (entryCost < ceiling && !entry.isChild(nowUs))) {
-        score += isForwarder || !entry.isSendingData(nowUs) ? entryCost / 2 : entryCost / 8;
-        if (!isServing(entry, layer, nowUs)) {
-          score +=
-              entry.isSendingData(nowUs) || entry.promisedUntilUs > nowUs || entryCost == 0
-                  ? RENEWAL_PENALTY
-                  : NEW_FORWARDER_PENALTY;
-        }
-        score += advert != null && advert.newestSequence() < newestSequence - 2 ? 2 * UNIT : 0;
-        score -= entry.equals(parent) ? UNIT / 4 : 0;
-      } else {
-        continue;
-      }
-      if (entryCost < Upstream.NO_PATH && score < bestScore) {
-        best = entry;
-        bestScore = score;
-      }
+  private boolean tryAddRoute(long nowUs) {
+    if (nowUs - routedUs < ROUTE_INTERVAL_US) {
+      return false;
     }
-    return best;
+    routedUs = nowUs;
+    int source = StreamId.getSource(state.getId());
+    Route route = router.findRoute(source);
+    if (route != null && upstreams.findOrAdd(route.nextHop(), nowUs).isChild(nowUs)) {
+      // Distant link state differs from node to node.
+      route = router.findDetour(source, upstreams.listChildIds(nowUs));
+    }
+    if (route != null) {
+      upstreams.addRoute(route, nowUs);
+    }
+    return route != null;
+  }
+
+  private void sendJoin(Upstream supplier, int layer) {
+    Neighbor neighbor = supplier.getNeighbor();
+    signaler.sendRequest(
+        Outlet.toward(neighbor),
+        MediaCounter.MEDIA_JOINS_SENT,
+        new Join(state.getId(), neighbor.getId(), layer, repairer.getOldestNeeded()));
   }
 }

@@ -1,33 +1,32 @@
 package org.guardmesh.core.transport;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
+import org.guardmesh.core.airtime.FlowClass;
+import org.guardmesh.core.airtime.FlowRank;
+import org.guardmesh.core.airtime.RadioAirtime;
 import org.guardmesh.core.link.LinkLayer;
-import org.guardmesh.core.link.TrafficClass;
-import org.guardmesh.core.platform.Counters;
+import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.RefusedException;
-import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.routing.Flooder;
+import org.guardmesh.core.routing.Router;
+import org.guardmesh.core.routing.RoutingService;
 import org.guardmesh.core.routing.gradient.CommandGradient;
 import org.guardmesh.core.routing.uplink.UplinkService;
-import org.guardmesh.core.wire.Message;
 import org.guardmesh.core.wire.WireReader;
-import org.jspecify.annotations.Nullable;
 
-/** The table of streams that this node knows, and the services that their parts share. */
+/**
+ * Carries this node's video and voice: opens its streams, and passes messages to those of others.
+ */
 public final class Transport {
+  /** The usual time from the end of a custodian's burst to the start of its successor's. */
+  private static final long HANDOVER_US = 1_500;
 
-  private static final int MAX_STREAM_COUNT = 512;
-  private static final long SWEEP_INTERVAL_US = 1_000_000;
-
-  private static final long VOICE_TIMEOUT_US = 3_000_000;
-  private static final long SIGNAL_LIFETIME_US = 100_000;
-
-  /** Observes the streams of one kind. */
+  /** Observes the streams of one profile. */
   public interface Listener {
     /** Reports a stream that is new, or that has a new announcement. */
     void onStreamUpdated(Stream stream);
@@ -35,193 +34,215 @@ public final class Transport {
     void onStreamRemoved(Stream stream);
   }
 
-  final NodeContext context;
-  final LinkLayer link;
-  final Flooder flooder;
-  final CommandGradient gradient;
-  final UplinkService uplink;
-  private final CommandSites sites;
-  final Counters<MediaCounter> counters;
-  final Bottleneck bottleneck;
-  final ChannelAccess channel;
-  final TransitFeeds transit = new TransitFeeds();
-
-  private final Map<Long, Stream> streams = new LinkedHashMap<>();
-
-  /** A direct-mapped cache of {@link #streams}, whose keys would be boxed for every symbol. */
-  private final @Nullable Stream[] cache = new Stream[8];
-
-  private final Timer sweepTimer;
-
-  private @Nullable Listener videoListener;
-  private @Nullable Listener voiceListener;
+  private final NodeContext context;
+  private final Flooder flooder;
+  private final CommandGradient gradient;
+  private final RadioAirtime airtime;
+  private final ChannelTiming timing;
+  private final StreamTable streams;
+  private final Map<MediaProfile, Listener> listeners = new HashMap<>();
+  private final Map<Long, StreamWriter> writers = new HashMap<>();
   private int openedCount;
+  private long latestStart;
 
   public Transport(
       NodeContext context,
       LinkLayer link,
-      Flooder flooder,
+      RadioAirtime airtime,
+      RoutingService routing,
       CommandGradient gradient,
-      CommandSites sites,
-      UplinkService uplink) {
+      UplinkService uplink,
+      CommandSites sites) {
     this.context = context;
-    this.link = link;
-    this.flooder = flooder;
     this.gradient = gradient;
-    this.sites = sites;
-    this.uplink = uplink;
-    counters = context.getCounters(MediaCounter.class);
-    bottleneck = new Bottleneck(context, link);
-    channel = new ChannelAccess(context, link, bottleneck);
-    sweepTimer = context.createTimer(this::sweep);
-    new Dispatcher(this).register(link, flooder);
+    this.airtime = airtime;
+    flooder = routing.getFlooder();
+    timing = new ChannelTiming(context, link);
+    Router router = routing.getRouter();
+    ForwardingEngine engine = new ForwardingEngine(context, link, timing);
+    CandidateSelector candidates =
+        new CandidateSelector(gradient, uplink, timing, context.getCounters(MediaCounter.class));
+    streams =
+        new StreamTable(
+            context,
+            (id, isSource) ->
+                new Stream(
+                    id,
+                    isSource,
+                    context,
+                    link,
+                    router,
+                    airtime,
+                    timing,
+                    engine,
+                    gradient,
+                    candidates,
+                    sites),
+            this::onRemoved);
+    // A replayed symbol is harmless: it is either a duplicate or past its deadline.
+    link.registerReplaySafe(Symbol.TYPE, this::onSymbol);
+    link.register(
+        Status.TYPE,
+        (sender, status) ->
+            dispatch(status.advert().stream(), stream -> stream.onStatus(sender, status)));
+    link.register(
+        Solicit.TYPE,
+        (sender, solicit) ->
+            dispatch(solicit.stream(), stream -> stream.onSolicit(sender, solicit)));
+    link.register(Join.TYPE, this::onJoin);
+    link.register(RepairRequest.TYPE, this::onRepairRequest);
+    link.register(Handoff.TYPE, this::onHandoff);
+    flooder.register(
+        Announcement.TYPE,
+        (origin, copy, sender, senderCost, isFirstCopy) ->
+            onFloodCopy(origin, copy, sender, senderCost));
+    router.register(LimitReport.TYPE, (origin, report, hopCount) -> onLimitReport(report));
   }
 
-  public void setListeners(Listener video, Listener voice) {
-    videoListener = video;
-    voiceListener = voice;
-  }
-
-  /**
-   * Returns how often an unwatched camera announces itself: all of them, ten times a second at
-   * most.
-   */
-  public static long getIdleAnnouncementIntervalUs(int streamCount) {
-    return Math.max(5_000_000, streamCount * 100_000L);
+  public void setListener(MediaProfile profile, Listener listener) {
+    listeners.put(profile, listener);
   }
 
   /** Creates a stream of which this node is the source. */
-  public Stream open(boolean isVoice, String label) {
-    if (streams.size() >= MAX_STREAM_COUNT) {
-      evictIdleStream();
-    }
+  public StreamWriter open(MediaProfile profile, FlowClass flowClass, String label) {
     int bootTag = new WireReader(context.getBootId()).readInt();
     Stream stream =
-        add(StreamId.create(context.getDeviceId(), bootTag, openedCount++, isVoice), true);
-    stream.setLabel(label);
-    return stream;
+        streams.add(StreamId.create(context.getDeviceId(), bootTag, openedCount++, profile), true);
+    stream.getState().setLabel(label);
+    StreamWriter writer = new StreamWriter(context, flooder, stream, flowClass, takeStart());
+    writers.put(stream.getId(), writer);
+    return writer;
+  }
+
+  /**
+   * Returns the start of a flow that begins now: a hybrid logical clock in seconds, so that a wrong
+   * wall clock does not put the flow ahead of any that was announced before it.
+   */
+  public long takeStart() {
+    latestStart = peekStart();
+    return latestStart;
+  }
+
+  /** Returns whether a new flow of {@code flowClass} has airtime at this node. */
+  public boolean admits(FlowClass flowClass) {
+    return FlowRank.create(flowClass, peekStart(), context.getDeviceId())
+        < airtime.getCutoffs().admission();
+  }
+
+  /** Returns whether hosts are so slow that a hop costs far more time than airtime. */
+  public boolean isLatencyBound() {
+    return timing.isLatencyBound();
+  }
+
+  /** Adds a stream from an announcement, whether that was flooded or sent to this node. */
+  public void addAnnouncement(Announcement announcement) {
+    Stream stream = streams.findOrAdd(announcement.stream());
+    if (!stream.getState().isSource() && stream.onAnnouncement(announcement)) {
+      latestStart = Math.max(latestStart, FlowRank.getStart(announcement.baseRank()));
+      getListener(stream).onStreamUpdated(stream);
+    }
   }
 
   /** Refuses a capture time in the future, which would make a frame seem younger than it is. */
   public void checkCaptureTime(long captureTimeUs) throws RefusedException {
-    if (captureTimeUs < 0 || captureTimeUs > getNowUs()) {
+    long nowUs = context.getNowUs();
+    if (captureTimeUs < 0 || captureTimeUs > nowUs) {
       throw new RefusedException(
           "invalid",
           "capture time is "
               + captureTimeUs
               + " us; it must be 0 to the node's clock, "
-              + getNowUs()
+              + nowUs
               + " us");
     }
   }
 
-  public CommandGradient getGradient() {
-    return gradient;
+  private long peekStart() {
+    return Math.min(
+        FlowRank.MAX_START, Math.max(latestStart + 1, context.getHost().getWallTimeMs() / 1000));
   }
 
-  public CommandSites getSites() {
-    return sites;
-  }
-
-  /** Returns whether streams reach this node by push, so that it need not join their trees. */
-  boolean isServedByPush() {
-    return gradient.isCommand() && !sites.isSplit();
-  }
-
-  long getNowUs() {
-    return context.getNowUs();
-  }
-
-  /** Sends a short control message of {@code stream}. */
-  void signal(Stream stream, Outlet outlet, MediaCounter counter, Message message) {
-    counters.increment(counter);
-    outlet.send(
-        link,
-        stream.isVoice ? TrafficClass.SIGNAL : TrafficClass.VIDEO_SIGNAL,
-        message,
-        getNowUs() + SIGNAL_LIFETIME_US);
-  }
-
-  @Nullable Stream find(long id) {
-    int slot = StreamId.getSource(id) % cache.length;
-    Stream stream = cache[slot];
-    if (stream == null || stream.id != id) {
-      stream = streams.get(id);
-      cache[slot] = stream;
-    }
-    return stream;
-  }
-
-  @Nullable Stream findOrAdd(long id) {
-    Stream stream = find(id);
+  private void dispatch(long id, Consumer<Stream> handler) {
+    Stream stream = streams.find(id);
     if (stream != null) {
-      return stream;
+      handler.accept(stream);
     }
-    if (streams.size() >= MAX_STREAM_COUNT && !evictIdleStream()) {
-      counters.increment(MediaCounter.MEDIA_DROPPED_TABLE_FULL);
-      return null;
-    }
-    return add(id, false);
   }
 
-  private Stream add(long id, boolean isSource) {
-    Stream stream = new Stream(this, id, isSource);
-    streams.put(id, stream);
-
-    sweepTimer.scheduleNoLaterThan(getNowUs() + SWEEP_INTERVAL_US);
-    return stream;
-  }
-
-  private boolean evictIdleStream() {
-    long nowUs = getNowUs();
-    Stream oldest = null;
-    for (Stream stream : streams.values()) {
-      if (!isOpen(stream)
-          && !stream.isActive(nowUs)
-          && (oldest == null || stream.getHeardUs() < oldest.getHeardUs())) {
-        oldest = stream;
-      }
+  private void onFloodCopy(int origin, Announcement copy, Neighbor sender, int senderCost) {
+    if (origin == StreamId.getSource(copy.stream())) {
+      streams.findOrAdd(copy.stream()).onFloodCopy(sender, copy.version(), senderCost);
+      addAnnouncement(copy);
     }
-    if (oldest != null) {
-      remove(oldest);
+  }
+
+  private void onSymbol(Neighbor sender, Symbol symbol) {
+    long id = symbol.getBurst().advert().stream();
+    Stream stream = sender.isVerified() ? streams.findOrAdd(id) : streams.find(id);
+    if (stream == null) {
+      return;
     }
-    return oldest != null;
+    if (sender.getMedium() == Medium.RADIO && StreamId.getProfile(id).isBursty()) {
+      deferToBurst(symbol);
+    }
+    boolean wasEmpty = stream.getChunks().getKnownSequence() < 0;
+    stream.onSymbol(sender, symbol);
+    if (wasEmpty && stream.getChunks().getKnownSequence() >= 0) {
+      getListener(stream).onStreamUpdated(stream);
+    }
   }
 
-  private static boolean isOpen(Stream stream) {
-    return stream.isSource && stream.getState() != Announcement.State.ENDED;
+  private void deferToBurst(Symbol symbol) {
+    ChunkHeader header = symbol.getBurst().chunk();
+    long endUs = context.getNowUs() + timing.getBurstUs(header, symbol.getRemaining());
+    if (symbol.getRemaining() > 0) {
+      timing.onBurst(endUs);
+    }
+    Custody custody = symbol.getBurst().custody();
+    if (custody != null && custody.cost() < gradient.getCost(custody.path())) {
+      // The next custodian is hidden from this node, but not from this node's candidates.
+      timing.onBurstAhead(endUs + HANDOVER_US + timing.getBurstUs(header, header.getSymbolCount()));
+    }
   }
 
-  private void remove(Stream stream) {
-    streams.remove(stream.id);
-    Arrays.fill(cache, null);
-    stream.unsubscribe();
+  private void onJoin(Neighbor sender, Join join) {
+    if (join.parent() == context.getDeviceId() && join.layer() != Join.LEAVE) {
+      streams.findOrAdd(join.stream());
+    }
+    dispatch(join.stream(), stream -> stream.onJoin(sender, join));
+  }
+
+  private void onRepairRequest(Neighbor sender, RepairRequest request) {
+    if (request.holder() != context.getDeviceId()
+        && sender.getMedium() == Medium.RADIO
+        && StreamId.getProfile(request.stream()).isBursty()) {
+      // The request doubles as a clear-to-send: the holder may be hidden from this node.
+      timing.onBurst(context.getNowUs() + 300 + timing.getFullBurstUs(request.count()));
+    }
+    dispatch(request.stream(), stream -> stream.onRepairRequest(sender, request));
+  }
+
+  private void onHandoff(Neighbor sender, Handoff handoff) {
+    if (handoff.custody().indexOf(context.getDeviceId()) >= 0) {
+      streams.findOrAdd(handoff.stream());
+    }
+    dispatch(handoff.stream(), stream -> stream.onHandoff(sender, handoff));
+  }
+
+  private void onLimitReport(LimitReport report) {
+    StreamWriter writer = writers.get(report.stream());
+    if (writer != null) {
+      context.getCounters(MediaCounter.class).increment(MediaCounter.MEDIA_LIMITS_RECEIVED);
+      writer.onLimit(report);
+    }
+  }
+
+  private void onRemoved(Stream stream) {
+    writers.remove(stream.getId());
     getListener(stream).onStreamRemoved(stream);
   }
 
-  void reportUpdate(Stream stream) {
-    getListener(stream).onStreamUpdated(stream);
-  }
-
   private Listener getListener(Stream stream) {
-    return Objects.requireNonNull(stream.isVoice ? voiceListener : videoListener);
-  }
-
-  private void sweep() {
-    long nowUs = getNowUs();
-    for (Stream stream : new ArrayList<>(streams.values())) {
-      if (!isOpen(stream)
-          && nowUs - stream.getHeardUs()
-              > (stream.isVoice
-                  ? VOICE_TIMEOUT_US
-                  : 5 * getIdleAnnouncementIntervalUs(streams.size()) / 2)) {
-        remove(stream);
-      } else {
-        stream.window.removeExpired(nowUs);
-      }
-    }
-    if (!streams.isEmpty()) {
-      sweepTimer.scheduleAt(nowUs + SWEEP_INTERVAL_US);
-    }
+    return Objects.requireNonNull(listeners.get(stream.getState().getProfile()));
   }
 }

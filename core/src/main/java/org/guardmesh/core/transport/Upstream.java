@@ -2,6 +2,7 @@ package org.guardmesh.core.transport;
 
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.Timer;
 import org.jspecify.annotations.Nullable;
 
 /** What this node knows about one neighbor as a supplier of one stream. */
@@ -9,36 +10,38 @@ final class Upstream {
   static final int NO_PATH = Neighbor.UNUSABLE_COST;
 
   /** A forwarder sends at least one burst in this time, even with two lost in a row. */
-  private static final long ADVERT_LIFETIME_US = 450_000;
+  static final long ADVERT_LIFETIME_US = 450_000;
+
+  /** Guards move, and shadows change, within this time. */
+  private static final long GRADIENT_LIFETIME_US = 2_000_000;
 
   private static final int MAX_UNANSWERED_COUNT = 2;
   private static final long FAILURE_MEMORY_US = 300_000;
+  private static final double DELIVERY_GAIN = 0.04;
 
-  final Neighbor neighbor;
+  /** A longer run of lost symbols is an outage, which starvation handles. */
+  private static final int MAX_LOST_COUNT = 12;
 
-  /** The neighbor's cost in announcement {@code floodVersion}. */
-  int floodCost = NO_PATH;
+  private static final double MIN_DELIVERY = 0.1;
 
-  int floodVersion = -1;
-
-  /** Until then, another node's join to this neighbor is awaiting its answer. */
-  long promisedUntilUs;
-
-  long sentDataUs = Stream.LONG_AGO_US;
-  private long childUs = Stream.LONG_AGO_US;
-  private long advertUs = Stream.LONG_AGO_US;
+  private final Neighbor neighbor;
   private @Nullable Advert advert;
+  private long advertUs = Timer.DISTANT_PAST_US;
+  private long childUs = Timer.DISTANT_PAST_US;
+  private int gradientCost = NO_PATH;
+  private long gradientUs = Timer.DISTANT_PAST_US;
+  private long promisedUntilUs = Timer.DISTANT_PAST_US;
   private int unansweredCount;
   private long askedUs;
+  private double delivery;
+  private int serial = -1;
 
   Upstream(Neighbor neighbor) {
     this.neighbor = neighbor;
   }
 
-  void onAdvert(Advert newAdvert, long nowUs) {
-    advert = newAdvert;
-    advertUs = nowUs;
-    unansweredCount = 0;
+  Neighbor getNeighbor() {
+    return neighbor;
   }
 
   /** Returns the neighbor's advert if it is recent. */
@@ -46,21 +49,95 @@ final class Upstream {
     return nowUs - advertUs < ADVERT_LIFETIME_US ? advert : null;
   }
 
-  /** Records whether the neighbor subscribes to this node. */
-  void setChild(boolean isChild, long nowUs) {
-    childUs = isChild ? nowUs : Stream.LONG_AGO_US;
+  void onAdvert(Advert newAdvert, boolean isChild, long nowUs) {
+    serial = nowUs - advertUs > GRADIENT_LIFETIME_US ? -1 : serial;
+    advert = newAdvert;
+    advertUs = nowUs;
+    childUs = isChild ? nowUs : Timer.DISTANT_PAST_US;
+    unansweredCount = 0;
+  }
+
+  /** Measures the link from the gaps in the serial numbers of its radio symbols. */
+  void onSymbol(int newSerial) {
+    delivery = serial < 0 ? neighbor.getInboundDelivery() : delivery;
+    int lostCount = serial < 0 ? 0 : Math.min(MAX_LOST_COUNT, (newSerial - serial - 1) & 0xff);
+    for (int index = 0; index < lostCount; index++) {
+      delivery -= DELIVERY_GAIN * delivery;
+    }
+    delivery += DELIVERY_GAIN * (1 - delivery);
+    serial = newSerial;
+  }
+
+  /** Returns the share of the neighbor's symbols that arrive here. */
+  double getDelivery() {
+    return serial < 0
+        ? neighbor.getInboundDelivery()
+        : (delivery + neighbor.getInboundDelivery()) / 2;
+  }
+
+  /**
+   * Returns the link's cost: the expected transmissions for a symbol and for its repair request.
+   */
+  int getLinkCost() {
+    if (neighbor.getMedium() != Medium.RADIO) {
+      return neighbor.getCost();
+    }
+    double share = Math.max(MIN_DELIVERY, getDelivery());
+    return (int) (Neighbor.UNIT_COST / (share * share));
+  }
+
+  /**
+   * Returns the neighbor's cost from the source in a recent flood or route, or {@link #NO_PATH}.
+   */
+  int getGradientCost(long nowUs) {
+    return nowUs - gradientUs < GRADIENT_LIFETIME_US ? gradientCost : NO_PATH;
+  }
+
+  void setGradientCost(int cost, long nowUs) {
+    gradientCost = cost;
+    gradientUs = nowUs;
+  }
+
+  /** Returns the neighbor's own cost from the source, from its advert if that is recent. */
+  int getCost(long nowUs) {
+    Advert recent = getAdvert(nowUs);
+    return recent == null || recent.cost() == NO_PATH ? getGradientCost(nowUs) : recent.cost();
+  }
+
+  /** Returns whether the neighbor forwards the stream, even if its lease is about to end. */
+  boolean isForwarding(long nowUs) {
+    Advert recent = getAdvert(nowUs);
+    return recent != null && recent.isForwarding();
+  }
+
+  /** Returns whether the neighbor forwards {@code layer} and needs no renewal. */
+  boolean isServing(int layer, long nowUs) {
+    Advert recent = getAdvert(nowUs);
+    return recent != null && recent.leasedLayer() >= layer;
+  }
+
+  void markChild(long nowUs) {
+    childUs = nowUs;
   }
 
   boolean isChild(long nowUs) {
     return nowUs - childUs < ADVERT_LIFETIME_US;
   }
 
-  void onHeard() {
-    unansweredCount = 0;
+  /** Returns until when another node's join to this neighbor awaits its answer. */
+  long getPromisedUntilUs() {
+    return promisedUntilUs;
   }
 
-  boolean isSendingData(long nowUs) {
-    return nowUs - sentDataUs < ADVERT_LIFETIME_US;
+  /** Records such a join. Unanswered joins of others must not hold this node back for ever. */
+  void onJoinOverheard(long answerUs, long nowUs) {
+    if (promisedUntilUs < nowUs - getRetryUs()) {
+      promisedUntilUs = answerUs;
+    }
+  }
+
+  void onHeard() {
+    unansweredCount = 0;
   }
 
   /** Records a join or a repair request, which the neighbor's next advert answers. */
@@ -71,8 +148,12 @@ final class Upstream {
   }
 
   boolean isUnresponsive(long nowUs) {
-    return neighbor.isRemoved()
-        || (unansweredCount >= MAX_UNANSWERED_COUNT && nowUs - askedUs < FAILURE_MEMORY_US);
+    return unansweredCount >= MAX_UNANSWERED_COUNT && nowUs - askedUs < FAILURE_MEMORY_US;
+  }
+
+  /** Returns a cost that grows with each request in a row that the neighbor has not answered. */
+  int getSilencePenalty(long nowUs) {
+    return isUnresponsive(nowUs) ? 8 * Neighbor.UNIT_COST * (unansweredCount - 1) : 0;
   }
 
   /** Returns how long an answer from the neighbor takes on an idle link. */

@@ -6,92 +6,108 @@ import java.util.Comparator;
 import java.util.List;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.routing.Route;
 import org.jspecify.annotations.Nullable;
 
-/** The neighbors from which this node can get one stream. */
+/** The neighbors from which this node can get one stream, and its own cost from the source. */
 final class UpstreamTable {
-  private static final int CAPACITY = 16;
+  private static final int CAPACITY = 20;
 
   private final List<Upstream> entries = new ArrayList<>(4);
+  private @Nullable Upstream parent;
   private int floodVersion = -1;
 
   List<Upstream> getEntries() {
     return entries;
   }
 
-  @Nullable Upstream find(Neighbor neighbor) {
-    for (int index = 0; index < entries.size(); index++) {
-      if (entries.get(index).neighbor.equals(neighbor)) {
-        return entries.get(index);
-      }
-    }
-    return null;
+  /** Returns the supplier that this node depends on most. */
+  @Nullable Upstream getParent() {
+    return parent;
+  }
+
+  void setParent(@Nullable Upstream parent) {
+    this.parent = parent;
   }
 
   @Nullable Upstream find(Medium medium, int deviceId) {
     for (Upstream entry : entries) {
-      if (entry.neighbor.getId() == deviceId
-          && entry.neighbor.getMedium() == medium
-          && !entry.neighbor.isRemoved()) {
+      Neighbor neighbor = entry.getNeighbor();
+      if (neighbor.getId() == deviceId && neighbor.getMedium() == medium && !neighbor.isRemoved()) {
         return entry;
       }
     }
     return null;
   }
 
-  /**
-   * Returns the neighbor's entry. A full table evicts its least useful entry but {@code retained}.
-   */
-  Upstream findOrAdd(Neighbor neighbor, @Nullable Upstream retained, long nowUs) {
-    Upstream entry = find(neighbor);
-    if (entry == null) {
-      if (entries.size() == CAPACITY) {
-        entries.remove(
-            Collections.max(
-                entries,
-                Comparator.comparingInt(
-                    other -> other.equals(retained) ? -1 : getCostVia(other, nowUs))));
+  /** Returns the neighbor's entry. A full table evicts its least useful one. */
+  Upstream findOrAdd(Neighbor neighbor, long nowUs) {
+    for (int index = 0; index < entries.size(); index++) {
+      if (entries.get(index).getNeighbor().equals(neighbor)) {
+        return entries.get(index);
       }
-      entry = new Upstream(neighbor);
-      entries.add(entry);
     }
+    if (entries.size() == CAPACITY) {
+      entries.remove(
+          Collections.min(entries, Comparator.comparingDouble(entry -> getUtility(entry, nowUs))));
+    }
+    Upstream entry = new Upstream(neighbor);
+    entries.add(entry);
     return entry;
   }
 
-  void onFloodCopy(Upstream entry, int version, int cost) {
-    if (version >= entry.floodVersion) {
-      entry.floodVersion = version;
-      entry.floodCost = cost;
-      floodVersion = Math.max(floodVersion, version);
+  /** Records a copy of an announcement. Costs of different floods could form a loop together. */
+  void onFloodCopy(Neighbor sender, int version, int cost, long nowUs) {
+    if (version > floodVersion) {
+      floodVersion = version;
+      clearGradient(nowUs);
+    }
+    if (version == floodVersion) {
+      findOrAdd(sender, nowUs).setGradientCost(cost, nowUs);
     }
   }
 
-  /** Returns the entry's cost in the last two announcements, or {@link Upstream#NO_PATH}. */
-  int getFloodCost(Upstream entry) {
-    int lag = floodVersion - entry.floodVersion;
-    return lag > 1 ? Upstream.NO_PATH : entry.floodCost + lag * Neighbor.UNIT_COST;
+  int[] listChildIds(long nowUs) {
+    return entries.stream()
+        .filter(entry -> entry.isChild(nowUs))
+        .mapToInt(entry -> entry.getNeighbor().getId())
+        .toArray();
   }
 
-  /** Returns the entry's own cost from the source, from its advert if that is recent. */
-  int getCost(Upstream entry, long nowUs) {
-    Advert advert = entry.getAdvert(nowUs);
-    return advert == null ? getFloodCost(entry) : advert.cost();
+  /** Adds the link-state route to the source as a gradient. */
+  void addRoute(Route route, long nowUs) {
+    Neighbor nextHop = route.nextHop();
+    findOrAdd(nextHop, nowUs).setGradientCost(Math.max(0, route.cost() - nextHop.getCost()), nowUs);
   }
 
-  int getCostVia(Upstream entry, long nowUs) {
-    return entry.neighbor.isRemoved()
-        ? Upstream.NO_PATH
-        : Math.min(Upstream.NO_PATH, getCost(entry, nowUs) + entry.neighbor.getCost());
-  }
-
-  /** Returns the lowest cost through any neighbor that does not subscribe to this node. */
-  int getBestCost(long nowUs) {
-    int best = Upstream.NO_PATH;
+  /**
+   * Returns this node's cost from the source: through the best forwarder while data arrives, and
+   * otherwise through any neighbor.
+   */
+  int getOwnCost(boolean isReceiving, long nowUs) {
+    int treeCost = Upstream.NO_PATH;
+    int anyCost = Upstream.NO_PATH;
     for (Upstream entry : entries) {
-      if (!entry.isChild(nowUs)) {
-        best = Math.min(best, getCostVia(entry, nowUs));
+      int cost = entry.getCost(nowUs);
+      if (cost < treeCost && !entry.isChild(nowUs)) {
+        cost += entry.getLinkCost();
+        anyCost = Math.min(anyCost, cost);
+        treeCost = entry.isForwarding(nowUs) ? Math.min(treeCost, cost) : treeCost;
       }
     }
-    return best;
+    return isReceiving && treeCost < Upstream.NO_PATH ? treeCost : anyCost;
+  }
+
+  private void clearGradient(long nowUs) {
+    entries.forEach(entry -> entry.setGradientCost(Upstream.NO_PATH, nowUs));
+  }
+
+  private double getUtility(Upstream entry, long nowUs) {
+    if (entry.equals(parent)) {
+      return Double.MAX_VALUE;
+    }
+    return entry.getCost(nowUs) == Upstream.NO_PATH && !entry.isChild(nowUs)
+        ? 0
+        : entry.getDelivery() * (entry.isForwarding(nowUs) ? 4 : 1);
   }
 }

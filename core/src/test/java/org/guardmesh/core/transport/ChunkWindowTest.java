@@ -18,7 +18,8 @@ class ChunkWindowTest {
     completed.forEach(window::markBaseComplete);
     int newest = Collections.max(completed);
 
-    Advert advert = new Advert(0, 0, 0, 0, window.getNewestSequence(), window.getHeldMask(), -1, 0);
+    Advert advert =
+        new Advert(0, 0, 0, 0, false, window.getNewestSequence(), window.getHeldMask(), -1, 0);
 
     for (int sequence = Math.max(0, newest - Integer.SIZE); sequence <= newest + 2; sequence++) {
       assertThat(advert.holds(sequence))

@@ -121,6 +121,11 @@ final class BaselineVideo implements VideoApi {
   }
 
   @Override
+  public List<Integer> getPinnedSources() {
+    return List.of();
+  }
+
+  @Override
   public List<Feed> getFeeds() {
     return List.of();
   }

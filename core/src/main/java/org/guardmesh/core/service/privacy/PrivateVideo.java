@@ -114,6 +114,11 @@ public final class PrivateVideo implements VideoApi, VideoApi.Listener {
   }
 
   @Override
+  public List<Integer> getPinnedSources() {
+    return mesh.getPinnedSources();
+  }
+
+  @Override
   public List<Feed> getFeeds() {
     return mesh.getFeeds();
   }

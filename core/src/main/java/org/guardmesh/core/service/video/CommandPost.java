@@ -1,59 +1,79 @@
 package org.guardmesh.core.service.video;
 
-import java.util.Objects;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Storage;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.routing.Flooder;
+import org.guardmesh.core.routing.RoutingService;
+import org.guardmesh.core.transport.ChunkStore;
 import org.guardmesh.core.transport.CommandSites;
 import org.guardmesh.core.transport.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A screen's part in asking for feeds. Screens share their interests on the LAN, and the interested
- * screen with the lowest ID floods one {@link Demand} for all. Any other takes over if it stops.
+ * screen with the lowest ID sends the {@link Demand}s of all. Any other takes over if it stops.
  */
 final class CommandPost {
-  private static final long INTERVAL_US = 400_000;
+  private static final long INTEREST_INTERVAL_US = 400_000;
   private static final long INTEREST_TIMEOUT_US = 1_000_000;
+  private static final long CHECK_INTERVAL_US = 25_000;
 
   /** A feed that is this much overdue may have lost its path. */
-  private static final long STALL_US = 50_000;
+  private static final long STALL_US = 60_000;
 
-  private static final long STALL_CHECK_INTERVAL_US = 25_000;
+  /** A longer stall is a refusal or a partition, or the beacons have repaired the gradient. */
+  private static final long MAX_STALL_US = 2_500_000;
 
-  private final VideoService service;
+  private static final long RECOVERY_INTERVAL_US = 400_000;
+
   private final NodeContext context;
   private final LinkLayer link;
   private final Flooder flooder;
+  private final Keyring keyring;
   private final CommandSites sites;
-  private final CommandAdmission admission;
+  private final FeedDirectory directory;
+  private final Pins pins;
+  private final Supplier<int[]> watchedSources;
+  private final DemandSender demandSender;
+  private final Map<Integer, Long> interestUsBySource = new TreeMap<>();
   private final Timer interestTimer;
-  private final Timer demandTimer;
-  private final Timer stallTimer;
-  private @Nullable Demand sentDemand;
-  private long sentUs;
-  private long lowerScreenUs = Stream.LONG_AGO_US;
+  private final Timer checkTimer;
+  private long lowerScreenUs = Timer.DISTANT_PAST_US;
+  private long recoveryUs = Timer.DISTANT_PAST_US;
 
   CommandPost(
-      VideoService service,
       NodeContext context,
       LinkLayer link,
-      Flooder flooder,
-      CommandSites sites) {
-    this.sites = sites;
-    this.service = service;
+      RoutingService routing,
+      Keyring keyring,
+      Storage storage,
+      CommandSites sites,
+      FeedDirectory directory,
+      Supplier<int[]> watchedSources) {
     this.context = context;
     this.link = link;
-    this.flooder = flooder;
-    admission = new CommandAdmission(service);
+    this.keyring = keyring;
+    this.sites = sites;
+    this.directory = directory;
+    this.watchedSources = watchedSources;
+    flooder = routing.getFlooder();
+    demandSender = new DemandSender(routing.getRouter(), directory);
     interestTimer = context.createTimer(this::sendInterest);
-    demandTimer = context.createTimer(this::sendDemand);
-    stallTimer = context.createTimer(this::recoverStalledFeed);
+    checkTimer = context.createTimer(this::check);
+    pins = new Pins(context, link, flooder, keyring, storage, sites, this::onInterestChanged);
     link.register(Interest.TYPE, this::onInterest);
+  }
+
+  Pins getPins() {
+    return pins;
   }
 
   /** Publishes a change in this screen's watches or pins. */
@@ -61,95 +81,81 @@ final class CommandPost {
     interestTimer.scheduleAt(context.getNowUs());
   }
 
-  void onDemand(int origin, Demand demand) {
-    if (origin < context.getDeviceId()) {
-      admission.adopt(demand);
-    }
+  void onCameraStarted(int source) {
+    demandSender.forget(source);
   }
 
   private void sendInterest() {
     long nowUs = context.getNowUs();
-    Interest interest = new Interest(service.getWatchedSources(), service.getPins());
-    PinList pins = interest.pins();
-    if (pins != null) {
-      addInterests(pins.sources(), nowUs);
-    }
+    Interest interest = new Interest(watchedSources.get());
+    addInterests(pins.getSources(), nowUs);
     addInterests(interest.sources(), nowUs);
-    if (interest.sources().length > 0 || pins != null) {
-      link.broadcast(Medium.LAN, TrafficClass.SIGNAL, interest, nowUs + INTERVAL_US);
-      interestTimer.scheduleAt(nowUs + INTERVAL_US);
-      demandTimer.scheduleNoLaterThan(nowUs + INTERVAL_US);
+    if (interest.sources().length > 0 || pins.getSources().length > 0) {
+      link.broadcast(Medium.LAN, TrafficClass.SIGNAL, interest, nowUs + INTEREST_INTERVAL_US);
+      interestTimer.scheduleAt(nowUs + INTEREST_INTERVAL_US);
+      checkTimer.scheduleNoLaterThan(nowUs);
     }
   }
 
   private void onInterest(Neighbor sender, Interest interest) {
-    if (service.isCommand(sender.getId())) {
+    if (keyring.isCommand(sender.getId())) {
       long nowUs = context.getNowUs();
       lowerScreenUs = sender.getId() < context.getDeviceId() ? nowUs : lowerScreenUs;
-      service.mergePins(interest.pins());
       addInterests(interest.sources(), nowUs);
     }
   }
 
   private void addInterests(int[] sources, long nowUs) {
     for (int source : sources) {
-      if (admission.addInterest(source, nowUs)) {
-        demandTimer.scheduleNoLaterThan(nowUs + 1_000);
+      if (interestUsBySource.put(source, nowUs) == null && checkTimer.isPending()) {
+        checkTimer.scheduleAt(nowUs);
       }
     }
   }
 
-  private void sendDemand() {
+  private void check() {
     long nowUs = context.getNowUs();
-    admission.removeUnwatched(nowUs - INTEREST_TIMEOUT_US);
-    if (!interestTimer.isPending()) {
+    interestUsBySource.values().removeIf(interestUs -> nowUs - interestUs > INTEREST_TIMEOUT_US);
+    if (nowUs - lowerScreenUs < INTEREST_TIMEOUT_US) {
+      demandSender.clear();
       return;
     }
-    demandTimer.scheduleAt(nowUs + INTERVAL_US);
-    if (nowUs - lowerScreenUs > INTEREST_TIMEOUT_US) {
-
-      // The screens of a split command join the feeds' trees, which a push would only duplicate.
-      Demand demand =
-          sites.isSplit()
-              ? new Demand(new int[0], new int[0], service.getPins())
-              : admission.createDemand(service.getPins(), nowUs);
-      service.applyDemand(demand);
-      if (demand.sources().length > 0 || service.hasPinnedFeed() || service.hasRecentPinChange()) {
-        flooder.flood(TrafficClass.SIGNAL, demand, Flooder.UNLIMITED_HOPS);
-        sentDemand = demand;
-        sentUs = nowUs;
-        if (!stallTimer.isPending()) {
-          stallTimer.scheduleAt(nowUs + STALL_CHECK_INTERVAL_US);
-        }
-      }
+    // The screens of a split command join the feeds' trees, which a push would only duplicate.
+    Map<Integer, Demand> demands = new TreeMap<>();
+    for (int source : interestUsBySource.keySet()) {
+      demands.put(source, new Demand(sites.isServedByPush(), pins.contains(source)));
+    }
+    demands.values().removeIf(Demand.NONE::equals);
+    demandSender.update(demands, nowUs);
+    if (sites.isServedByPush()
+        && nowUs - recoveryUs > RECOVERY_INTERVAL_US
+        && !link.getLoadMonitor().isJammed()) {
+      recoverStalledFeed(nowUs);
+    }
+    if (!interestUsBySource.isEmpty()) {
+      checkTimer.scheduleAt(nowUs + CHECK_INTERVAL_US);
     }
   }
 
   /**
-   * Chunks that wait at a break follow the next flood out, so a feed that has just stalled gets one
-   * early. Its next chunk may have died with its custodian, so its source is asked for it again.
+   * Floods a request for a stalled feed's next chunk, which may have died with its custodian.
+   * Chunks that wait in a dead end follow the flood's links out.
    */
-  private void recoverStalledFeed() {
-    long nowUs = context.getNowUs();
-    if (nowUs - sentUs > 2 * INTERVAL_US) {
-      return;
-    }
-    Demand demand = Objects.requireNonNull(sentDemand);
-    for (Stream stream : service.getStreams()) {
-      long overdueUs = stream.getOverdueUs(nowUs);
+  private void recoverStalledFeed(long nowUs) {
+    for (Stream stream : directory.getStreams()) {
+      ChunkStore chunks = stream.getChunks();
+      long overdueUs = chunks.getArrivals().getOverdueUs(nowUs);
       if (overdueUs > STALL_US
-          && overdueUs < INTERVAL_US
-          && !link.getLoadMonitor().isJammed()
-          && demand.getLayer(stream.getSource()) >= 0) {
-        flooder.flood(TrafficClass.SIGNAL, demand, Flooder.UNLIMITED_HOPS);
+          && overdueUs < MAX_STALL_US
+          && !stream.getState().isEnded()
+          && interestUsBySource.containsKey(stream.getSource())) {
         flooder.flood(
             TrafficClass.SIGNAL,
-            new ResendRequest(stream.getSource(), stream.getNewestSequence() + 1),
+            new ResendRequest(stream.getSource(), chunks.getNewestSequence() + 1),
             Flooder.UNLIMITED_HOPS);
-        stallTimer.scheduleAt(nowUs + INTERVAL_US);
+        recoveryUs = nowUs;
         return;
       }
     }
-    stallTimer.scheduleAt(nowUs + STALL_CHECK_INTERVAL_US);
   }
 }

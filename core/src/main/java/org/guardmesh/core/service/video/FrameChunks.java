@@ -5,7 +5,7 @@ import java.util.List;
 import org.guardmesh.core.transport.Announcement;
 import org.guardmesh.core.transport.Chunk;
 import org.guardmesh.core.transport.ChunkHeader;
-import org.guardmesh.core.transport.Stream;
+import org.guardmesh.core.transport.ChunkStore;
 import org.guardmesh.core.wire.MalformedException;
 import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
@@ -13,11 +13,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Splits a video frame into chunks, and joins them again. */
 final class FrameChunks {
+  /** The largest payload, after end-to-end encryption. */
+  static final int MAX_FRAME_BYTES = VideoFrame.MAX_PAYLOAD_BYTES + 48;
+
   /** Two frame numbers, two part counts and a codec label. */
   private static final int MAX_HEADER_BYTES = 9 + 9 + 2 + 1 + Announcement.MAX_LABEL_BYTES;
 
   private static final int MAX_PART_BYTES = ChunkHeader.MAX_BYTES - MAX_HEADER_BYTES;
-  private static final int MAX_PART_COUNT = VideoFrame.MAX_PAYLOAD_BYTES / MAX_PART_BYTES + 1;
+  private static final int MAX_PART_COUNT = MAX_FRAME_BYTES / MAX_PART_BYTES + 1;
 
   /** A whole frame. {@code codec} is empty except in a keyframe. */
   record Assembled(VideoFrame frame, String codec, int endSequence) {}
@@ -49,8 +52,7 @@ final class FrameChunks {
 
   /** Returns the first chunk of the frame that the complete {@code chunk} belongs to. */
   static int getFirstSequence(Chunk chunk) {
-    return chunk.getHeader().sequence()
-        - new WireReader(chunk.getData()).readVarint(MAX_PART_COUNT);
+    return chunk.getSequence() - new WireReader(chunk.getData()).readVarint(MAX_PART_COUNT);
   }
 
   /**
@@ -58,8 +60,8 @@ final class FrameChunks {
    *
    * @throws MalformedException if the chunks do not form a frame
    */
-  static @Nullable Assembled assemble(Stream stream, int layer, int sequence) {
-    Chunk first = stream.findComplete(layer, sequence);
+  static @Nullable Assembled assemble(ChunkStore store, int layer, int sequence) {
+    Chunk first = store.findComplete(layer, sequence);
     if (first == null) {
       return null;
     }
@@ -68,7 +70,7 @@ final class FrameChunks {
     int partCount = reader.readVarint(MAX_PART_COUNT);
     List<Chunk> rest = new ArrayList<>(0);
     for (int part = 1; part < partCount; part++) {
-      Chunk chunk = stream.findComplete(layer, sequence + part);
+      Chunk chunk = store.findComplete(layer, sequence + part);
       if (chunk == null) {
         return null;
       }

@@ -4,17 +4,12 @@ import org.guardmesh.core.wire.IdList;
 import org.guardmesh.core.wire.Message;
 import org.guardmesh.core.wire.MessageType;
 import org.guardmesh.core.wire.WireWriter;
-import org.jspecify.annotations.Nullable;
 
 /** A screen's LAN broadcast of the {@code sources} that it watches, ascending. */
-record Interest(int[] sources, @Nullable PinList pins) implements Message {
+record Interest(int[] sources) implements Message {
+  static final int MAX_COUNT = 128;
   static final MessageType<Interest> TYPE =
-      new MessageType<>(
-          58,
-          reader ->
-              new Interest(
-                  IdList.read(reader, VideoService.MAX_WATCH_COUNT),
-                  PinList.decodeOptional(reader)));
+      new MessageType<>(58, reader -> new Interest(IdList.read(reader, MAX_COUNT)));
 
   @Override
   public MessageType<?> getType() {
@@ -24,6 +19,5 @@ record Interest(int[] sources, @Nullable PinList pins) implements Message {
   @Override
   public void encode(WireWriter writer) {
     IdList.write(writer, sources);
-    PinList.encodeOptional(writer, pins);
   }
 }

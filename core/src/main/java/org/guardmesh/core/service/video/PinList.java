@@ -5,15 +5,17 @@ import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.crypto.Signed;
 import org.guardmesh.core.wire.IdList;
 import org.guardmesh.core.wire.MalformedException;
+import org.guardmesh.core.wire.Message;
+import org.guardmesh.core.wire.MessageType;
 import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The feeds that command has pinned. The list with the higher version, then signer, replaces the
  * other, so any screen can change it.
  */
-record PinList(long version, int[] sources, Signed signed) {
+record PinList(long version, int[] sources, Signed signed) implements Message {
+  static final MessageType<PinList> TYPE = new MessageType<>(112, PinList::decode);
   static final int MAX_COUNT = 16;
   private static final String PURPOSE = "pins";
 
@@ -24,10 +26,7 @@ record PinList(long version, int[] sources, Signed signed) {
     return new PinList(version, sources, keyring.sign(PURPOSE, writer.toByteArray()));
   }
 
-  static @Nullable PinList decodeOptional(WireReader reader) {
-    if (reader.getRemaining() == 0) {
-      return null;
-    }
+  private static PinList decode(WireReader reader) {
     Signed signed = Signed.decode(reader);
     WireReader payload = new WireReader(signed.getPayload());
     PinList list = new PinList(payload.readVarint(), IdList.read(payload, MAX_COUNT), signed);
@@ -37,10 +36,14 @@ record PinList(long version, int[] sources, Signed signed) {
     return list;
   }
 
-  static void encodeOptional(WireWriter writer, @Nullable PinList list) {
-    if (list != null) {
-      list.signed.encode(writer);
-    }
+  @Override
+  public MessageType<?> getType() {
+    return TYPE;
+  }
+
+  @Override
+  public void encode(WireWriter writer) {
+    signed.encode(writer);
   }
 
   boolean isAuthentic(Keyring keyring) {

@@ -1,37 +1,54 @@
 package org.guardmesh.core.service.video;
 
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.transport.Chunk;
+import org.guardmesh.core.transport.ChunkStore;
 import org.guardmesh.core.transport.MediaCounter;
 import org.guardmesh.core.transport.Stream;
 import org.guardmesh.core.wire.MalformedException;
 import org.jspecify.annotations.Nullable;
 
-/** Turns one stream's chunks into frames that are in order, decodable and within their deadline. */
+/**
+ * Turns one stream's chunks into frames that are in order, decodable and within their deadline.
+ *
+ * <p>A frame that is being repaired is lost once a later one is shown, so while enhancement
+ * arrives, the frames after a gap wait briefly for it.
+ */
 final class Playout {
   /** Time left for the client to receive and show a frame. */
   private static final long DELIVERY_MARGIN_US = 20_000;
 
+  private static final long REORDER_WAIT_US = 80_000;
+
+  /** No frame waits once the picture has been still for this long. */
+  private static final long MAX_STILL_US = 170_000;
+
+  private static final long ENHANCEMENT_TIMEOUT_US = 600_000;
   private static final int MAX_WAITING_COUNT = 64;
   private static final int NEEDS_KEYFRAME = -1;
 
+  private record Waiting(VideoFrame frame, long releaseUs) {}
+
   private final NodeContext context;
   private final Stream stream;
+  private final ChunkStore chunks;
   private final Consumer<VideoFrame> output;
   private final Counters<MediaCounter> counters;
-
-  /** Enhancement frames whose reference has not been shown, by number. */
-  private final TreeMap<Long, VideoFrame> waiting = new TreeMap<>();
-
+  private final Timer timer;
+  private final TreeMap<Long, Waiting> waiting = new TreeMap<>();
   private final long[] shownNumbers = new long[32];
-  private int shownCount;
   private final long minCaptureUs;
+  private int shownCount;
+  private long shownUs = Timer.DISTANT_PAST_US;
+  private long enhancementUs = Timer.DISTANT_PAST_US;
   private long lastNumber;
+  private long newestBaseNumber = -1;
+  private long newestBaseDeadlineUs;
   private int nextSequence = NEEDS_KEYFRAME;
   private int triedKeySequence = -1;
 
@@ -47,25 +64,37 @@ final class Playout {
     this.context = context;
     this.stream = stream;
     this.output = output;
+    chunks = stream.getChunks();
     counters = context.getCounters(MediaCounter.class);
+    timer = context.createTimer(this::showWaiting);
     Arrays.fill(shownNumbers, -1);
+  }
+
+  void close() {
+    timer.cancel();
   }
 
   /** Returns whether only a keyframe that this node does not know of can continue playback. */
   boolean needsKeyframe() {
-    return nextSequence == NEEDS_KEYFRAME
-        && stream.getStartSequence(context.getNowUs()) <= triedKeySequence;
+    // The missing frame is past its deadline once the one before it is, by more than a frame
+    // interval.
+    boolean isExpired =
+        isBlocked()
+            && context.getNowUs() > newestBaseDeadlineUs
+            && chunks.getKnownSequence() > nextSequence + 1;
+    return (nextSequence == NEEDS_KEYFRAME || isExpired)
+        && chunks.getStartSequence(context.getNowUs()) <= triedKeySequence;
   }
 
   /** Returns whether a base chunk that is known to exist has not been played. */
   boolean isBlocked() {
-    return nextSequence <= stream.getKnownSequence();
+    return nextSequence <= chunks.getKnownSequence();
   }
 
   /** Delivers every frame that is ready, given that {@code chunk}, if any, has just completed. */
   void advance(@Nullable Chunk chunk) {
     try {
-      if (chunk == null || chunk.getHeader().layer() == 0) {
+      if (chunk == null || chunk.getLayer() == 0) {
         advanceBase();
       } else {
         addEnhancement(chunk);
@@ -74,49 +103,78 @@ final class Playout {
       counters.increment(MediaCounter.MEDIA_DROPPED_MALFORMED);
       nextSequence = NEEDS_KEYFRAME;
     }
-    showWaiting(Long.MAX_VALUE);
   }
 
   private void addEnhancement(Chunk chunk) {
     FrameChunks.Assembled assembled =
-        FrameChunks.assemble(
-            stream, chunk.getHeader().layer(), FrameChunks.getFirstSequence(chunk));
+        FrameChunks.assemble(chunks, chunk.getLayer(), FrameChunks.getFirstSequence(chunk));
     if (assembled != null) {
-      waiting.put(assembled.frame().number(), assembled.frame());
-      if (waiting.size() > MAX_WAITING_COUNT) {
-        waiting.pollFirstEntry();
-      }
+      enhancementUs = context.getNowUs();
+      add(assembled.frame());
     }
   }
 
   private void advanceBase() {
     while (true) {
-      FrameChunks.Assembled assembled = FrameChunks.assemble(stream, 0, nextSequence);
-      int keySequence = stream.getKeySequence();
+      FrameChunks.Assembled assembled = FrameChunks.assemble(chunks, 0, nextSequence);
+      int keySequence = chunks.getKeySequence();
       if (assembled == null && keySequence > Math.max(nextSequence, triedKeySequence)) {
-        assembled = FrameChunks.assemble(stream, 0, keySequence);
+        assembled = FrameChunks.assemble(chunks, 0, keySequence);
         triedKeySequence = assembled == null ? triedKeySequence : keySequence;
       }
       if (assembled == null) {
         return;
       }
       if (assembled.frame().isKeyframe()) {
-        stream.setLabel(assembled.codec());
+        stream.getState().setLabel(assembled.codec());
       }
-      showWaiting(assembled.frame().number());
-      nextSequence = show(assembled.frame()) ? assembled.endSequence() : NEEDS_KEYFRAME;
+      nextSequence = assembled.endSequence();
+      newestBaseNumber = assembled.frame().number();
+      newestBaseDeadlineUs = assembled.frame().getDeadlineUs();
+      add(assembled.frame());
     }
   }
 
-  /**
-   * Shows the decodable enhancement frames below {@code limit}, and drops those that are passed.
-   */
-  private void showWaiting(long limit) {
-    for (Iterator<VideoFrame> iterator = waiting.values().iterator(); iterator.hasNext(); ) {
-      VideoFrame frame = iterator.next();
-      if (frame.number() < limit && (frame.number() <= lastNumber || isDecodable(frame))) {
-        iterator.remove();
-        show(frame);
+  private void add(VideoFrame frame) {
+    long nowUs = context.getNowUs();
+    long waitUs = nowUs - enhancementUs < ENHANCEMENT_TIMEOUT_US ? REORDER_WAIT_US : 0;
+    waiting.put(
+        frame.number(),
+        new Waiting(
+            frame, Math.min(nowUs + waitUs, frame.getDeadlineUs() - 2 * DELIVERY_MARGIN_US)));
+    showWaiting();
+    if (waiting.size() > MAX_WAITING_COUNT) {
+      showFirst();
+    }
+  }
+
+  /** Shows the frames up to the newest one that can be shown and may not wait any longer. */
+  private void showWaiting() {
+    long nowUs = context.getNowUs();
+    while (true) {
+      long limit = -1;
+      long wakeUs = Timer.NEVER;
+      for (Waiting entry : waiting.values()) {
+        VideoFrame frame = entry.frame();
+        if (frame.layer() == 0 || frame.number() <= lastNumber || isDecodable(frame)) {
+          long releaseUs =
+              frame.number() <= lastNumber + 1
+                  ? nowUs
+                  : Math.min(entry.releaseUs(), shownUs + MAX_STILL_US);
+          limit = releaseUs <= nowUs ? frame.number() : limit;
+          wakeUs = Math.min(wakeUs, releaseUs);
+        }
+      }
+      if (limit < 0) {
+        if (wakeUs == Timer.NEVER) {
+          timer.cancel();
+        } else {
+          timer.scheduleAt(wakeUs);
+        }
+        return;
+      }
+      while (!waiting.isEmpty() && waiting.firstKey() <= limit) {
+        showFirst();
       }
     }
   }
@@ -130,17 +188,20 @@ final class Playout {
     return frame.isKeyframe();
   }
 
-  private boolean show(VideoFrame frame) {
+  private void showFirst() {
+    VideoFrame frame = waiting.pollFirstEntry().getValue().frame();
+    long nowUs = context.getNowUs();
     if (frame.number() <= lastNumber
         || frame.captureTimeUs() < minCaptureUs
         || !isDecodable(frame)
-        || context.getNowUs() + DELIVERY_MARGIN_US > frame.getDeadlineUs()) {
+        || nowUs + DELIVERY_MARGIN_US > frame.getDeadlineUs()) {
       counters.increment(MediaCounter.MEDIA_DROPPED_LATE_FRAME);
-      return false;
+      nextSequence = frame.number() == newestBaseNumber ? NEEDS_KEYFRAME : nextSequence;
+      return;
     }
     lastNumber = frame.number();
+    shownUs = nowUs;
     shownNumbers[shownCount++ & (shownNumbers.length - 1)] = lastNumber;
     output.accept(frame);
-    return true;
   }
 }

@@ -2,19 +2,22 @@ package org.guardmesh.core.service.video;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.guardmesh.core.link.LoadMonitor;
+import java.util.function.BooleanSupplier;
+import org.guardmesh.core.airtime.FlowClass;
+import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.routing.Flooder;
 import org.guardmesh.core.transport.Announcement;
-import org.guardmesh.core.transport.LayerGovernor;
 import org.guardmesh.core.transport.MediaCounter;
+import org.guardmesh.core.transport.MediaProfile;
 import org.guardmesh.core.transport.Stream;
+import org.guardmesh.core.transport.StreamWriter;
 import org.guardmesh.core.transport.Transport;
 
-/** This device's camera: decides which frames enter the mesh, and which go to command. */
+/** This device's camera: announces it, ranks it, and decides which frames go to command. */
 final class Publisher {
   /** A new camera listens this long for others that start with it, before it sends to command. */
   private static final long CONTENTION_US = 7_000;
@@ -22,89 +25,93 @@ final class Publisher {
   /** A new camera sends its base layer to command for this long before any screen asks. */
   private static final long SPECULATION_US = 1_500_000;
 
-  private static final int MAX_NEARBY_SPECULATIONS = 2;
-  private static final int NEARBY_HOP_COUNT = 4;
+  /**
+   * It does not if this many others have just started, because most of a crowd is never watched.
+   */
+  private static final int CROWD_COUNT = 3;
+
+  private static final long CROWD_WINDOW_US = 300_000;
+  private static final long CROWD_ANNOUNCEMENT_US = 2_000_000;
 
   /** With this many cameras on, an unwatched one stops without telling the venue. */
-  private static final int CROWD_STREAM_COUNT = 32;
+  private static final int SILENT_STOP_STREAM_COUNT = 32;
 
   /** Enhancement waits while a keyframe crosses the mesh and viewers join. */
-  private static final long KEYFRAME_PAUSE_US = 150_000;
+  private static final long KEYFRAME_PAUSE_US = 120_000;
 
-  private static final long START_PAUSE_US = 300_000;
-  private static final long MIN_KEYFRAME_INTERVAL_US = 300_000;
+  private static final long START_PAUSE_US = 250_000;
 
-  /** A viewer that does not know a keyframe of this age can still fetch it from a cache. */
-  private static final long KEYFRAME_REUSE_US = 600_000;
+  /** Under one frame interval, so that frames stay in order. */
+  private static final long MAX_FRAME_DELAY_US = 28_000;
 
-  /** Load that this camera leaves to a pinned one nearby, on a fully jammed channel. */
-  private static final double PIN_RESERVE = 0.3;
+  private static final long MIN_ANNOUNCEMENT_SPACING_US = 400_000;
+  private static final long MIN_ANNOUNCEMENT_INTERVAL_US = 5_000_000;
 
-  private static final long DEMAND_TIMEOUT_US = 3_000_000;
-  private static final long WATCHED_ANNOUNCEMENT_US = 1_500_000;
+  /** All cameras together announce themselves four times a second at most. */
+  private static final long ANNOUNCEMENT_INTERVAL_PER_STREAM_US = 250_000;
 
-  /** Viewers that are cut off cannot renew, and rejoin on the first announcement that they hear. */
-  private static final long VIEWER_MEMORY_US = 20_000_000;
+  private static final long STALL_TIMEOUT_US = 1_200_000;
+  private static final long WATCHED_TIMEOUT_US = 10_000_000;
 
-  private static final long CROWDED_ANNOUNCEMENT_US = 500_000;
-  private static final long MIN_ANNOUNCEMENT_INTERVAL_US = 200_000;
-
-  private final VideoService service;
   private final NodeContext context;
-  private final LoadMonitor load;
+  private final Transport transport;
+  private final FeedDirectory directory;
+  private final BooleanSupplier hasEmergency;
+  private final StreamWriter writer;
   private final Stream stream;
-  private final LayerGovernor governor;
+  private final KeyframeScheduler keyframes;
+  private final Counters<MediaCounter> counters;
   private final Timer announcementTimer;
   private final Timer contentionTimer;
-  private final Timer keyframeTimer;
   private final List<VideoFrame> firstFrames = new ArrayList<>();
   private final long startUs;
-  private long speculationEndUs = Stream.LONG_AGO_US;
-  private long demandUs = Stream.LONG_AGO_US;
-  private int demandedLayer = LayerGovernor.SUSPENDED;
-  private long keyframeUs = Stream.LONG_AGO_US;
+  private Demand demand = Demand.NONE;
+  private long demandUs = Timer.DISTANT_PAST_US;
+  private long watchedUs = Timer.DISTANT_PAST_US;
+  private long floodedUs = Timer.DISTANT_PAST_US;
+  private long frameUs;
   private long pausedUntilUs;
   private long lastNumber = -1;
   private long withheldNumber = -1;
-  private boolean isSuspended;
-  private boolean isAnnouncedSuspended;
-  private boolean isAnnouncedWatched;
-  private long watchedUs = Stream.LONG_AGO_US;
-  private long queriedUs = Stream.LONG_AGO_US;
   private boolean needsKeyframe = true;
+  private boolean hasOversizedFrame;
   private boolean isCommandDecodable;
 
   Publisher(
-      VideoService service,
       NodeContext context,
-      LoadMonitor load,
       Transport transport,
-      Stream stream) {
-    this.service = service;
+      FeedDirectory directory,
+      String codec,
+      BooleanSupplier hasEmergency,
+      Runnable cameraRequest) {
     this.context = context;
-    this.load = load;
-    this.stream = stream;
+    this.transport = transport;
+    this.directory = directory;
+    this.hasEmergency = hasEmergency;
+    writer = transport.open(MediaProfile.VIDEO, FlowClass.BASE, codec);
+    stream = writer.getStream();
+    keyframes = new KeyframeScheduler(context, cameraRequest);
+    counters = context.getCounters(MediaCounter.class);
     startUs = context.getNowUs();
+    frameUs = startUs;
     pausedUntilUs = startUs + START_PAUSE_US;
-    governor = new LayerGovernor(transport, LayerGovernor.SUSPENDED, 0, 0);
-    isSuspended = isShed();
     announcementTimer = context.createTimer(this::announce);
     contentionTimer = context.createTimer(this::endContention);
-    keyframeTimer = context.createTimer(this::askCamera);
     announcementTimer.scheduleAt(startUs + context.getRandom().nextLong(CONTENTION_US * 3 / 4));
     contentionTimer.scheduleAt(startUs + CONTENTION_US);
+  }
+
+  Stream getStream() {
+    return stream;
   }
 
   void stop() {
     announcementTimer.cancel();
     contentionTimer.cancel();
-    keyframeTimer.cancel();
-    stream.announce(
-        Announcement.State.ENDED,
-        0,
-        isAnnouncedWatched || service.getStreams().size() < CROWD_STREAM_COUNT
-            ? Flooder.UNLIMITED_HOPS
-            : 1);
+    keyframes.cancel();
+    boolean isFlooded =
+        isWatched(context.getNowUs()) || directory.getStreams().size() < SILENT_STOP_STREAM_COUNT;
+    writer.announce(Announcement.Phase.ENDED, 0, 0, isFlooded ? Flooder.UNLIMITED_HOPS : 1);
   }
 
   void publish(VideoFrame frame) throws RefusedException {
@@ -114,6 +121,7 @@ final class Publisher {
           "frame number " + frame.number() + " does not exceed the previous " + lastNumber);
     }
     lastNumber = frame.number();
+    frameUs = context.getNowUs();
     if (contentionTimer.isPending()) {
       firstFrames.add(frame);
     } else {
@@ -121,62 +129,68 @@ final class Publisher {
     }
   }
 
-  void onResendRequest(int sequence) {
-    // A jam explains the delay, and has no room for a second copy.
-    if (!load.isJammed()) {
-      stream.resend(sequence);
-    }
+  /**
+   * Records that a base frame was refused for its size, so that its successors cannot be decoded.
+   */
+  void onOversizedFrame(int byteCount) {
+    hasOversizedFrame = true;
+    needsKeyframe = true;
+    keyframes.onKeyframe(Math.min(byteCount, VideoFrame.MAX_PAYLOAD_BYTES), context.getNowUs());
   }
 
-  void onQuery(FeedQuery query) {
+  /** Returns why the source gives no video to a screen, or to a guard. */
+  Refusal getRefusal(boolean isForCommand) {
+    if (hasOversizedFrame) {
+      return Refusal.FRAME_TOO_LARGE;
+    }
+    if (context.getNowUs() - frameUs > STALL_TIMEOUT_US) {
+      return Refusal.NOT_PUBLISHING;
+    }
+    return (isForCommand ? writer.isRefused() : stream.isRefused())
+        ? Refusal.NO_AIRTIME
+        : Refusal.NONE;
+  }
+
+  Announcement createAnnouncement() {
+    return writer.createAnnouncement(Announcement.Phase.LIVE, 0, getAnnouncementIntervalUs());
+  }
+
+  void resend(int sequence) {
+    writer.resend(sequence);
+  }
+
+  void onRequest(FeedRequest request) {
     long nowUs = context.getNowUs();
-    queriedUs = nowUs;
-    if (query.needsGradient()) {
+    markWatched(nowUs);
+    if (request.needsGradient()) {
       announceSoon(nowUs);
     }
     boolean isAnswered =
-        query.keySequence() < stream.getKeySequence() && nowUs - keyframeUs < KEYFRAME_REUSE_US;
-    if (query.needsKeyframe() && !isAnswered && !isSuspended) {
-      requestKeyframe(nowUs);
+        request.keySequence() < stream.getChunks().getKeySequence()
+            && keyframes.hasRecentKeyframe(nowUs);
+    if (request.needsKeyframe() && !isAnswered) {
+      keyframes.request(nowUs);
     }
   }
 
-  /**
-   * Applies command's latest word on this feed; {@code layer} may be {@link
-   * LayerGovernor#SUSPENDED}.
-   */
-  void onDemand(int layer) {
+  void onDemand(Demand newDemand) {
+    demand = newDemand;
     demandUs = context.getNowUs();
-    demandedLayer = layer;
-    if (layer >= 0 && !isCommandDecodable && !isSuspended && stream.getKnownSequence() >= 0) {
-      requestKeyframe(demandUs);
+    markWatched(demandUs);
+    if (demand.isPushed() && !isCommandDecodable && !needsKeyframe) {
+      keyframes.request(demandUs);
     }
   }
 
   private void endContention() {
-    long nowUs = context.getNowUs();
-    int nearbyCount = 0;
-    for (Stream other : service.getStreams()) {
-      Announcement announcement = other.getAnnouncement();
-      if (!other.equals(stream)
-          && announcement != null
-          && announcement.isStarting()
-          && nowUs - other.getAnnouncedUs() < SPECULATION_US
-          && other.estimateHopCount() <= NEARBY_HOP_COUNT) {
-        nearbyCount++;
-      }
-    }
-    if (nearbyCount < MAX_NEARBY_SPECULATIONS) {
-      speculationEndUs = startUs + SPECULATION_US;
+    int startingCount = directory.countStarting(stream, startUs - CROWD_WINDOW_US);
+    if (startingCount < CROWD_COUNT) {
       announce();
     } else {
-      // In a crush, most cameras are never watched. They make themselves known at leisure.
       announcementTimer.scheduleAt(
-          nowUs
-              + CROWDED_ANNOUNCEMENT_US * Math.min(nearbyCount, 8)
-              + context
-                  .getRandom()
-                  .nextLong(CROWDED_ANNOUNCEMENT_US * 4 * Math.min(nearbyCount, 8)));
+          startUs
+              + CROWD_ANNOUNCEMENT_US
+              + context.getRandom().nextLong(CROWD_ANNOUNCEMENT_US * Math.min(startingCount, 8)));
     }
     firstFrames.forEach(this::send);
     firstFrames.clear();
@@ -184,113 +198,107 @@ final class Publisher {
 
   private void send(VideoFrame frame) {
     long nowUs = context.getNowUs();
-    updateSuspension(nowUs);
     if (nowUs >= frame.getDeadlineUs()) {
-      context.getCounters(MediaCounter.class).increment(MediaCounter.MEDIA_DROPPED_EXPIRED);
+      counters.increment(MediaCounter.MEDIA_DROPPED_EXPIRED);
       needsKeyframe |= frame.layer() == 0;
-    } else if (frame.isKeyframe() && !isSuspended) {
-      context.getCounters(MediaCounter.class).increment(MediaCounter.MEDIA_KEYFRAMES_PUBLISHED);
-      keyframeTimer.cancel();
-      keyframeUs = nowUs;
+    } else if (writer.isSuspended()) {
+      append(frame, nowUs);
+    } else if (frame.isKeyframe()) {
+      counters.increment(MediaCounter.MEDIA_KEYFRAMES_PUBLISHED);
+      keyframes.onKeyframe(frame.payload().length, nowUs);
       pausedUntilUs = Math.max(pausedUntilUs, nowUs + KEYFRAME_PAUSE_US);
       needsKeyframe = false;
+      hasOversizedFrame = false;
       isCommandDecodable = true;
       append(frame, nowUs);
-    } else if (isSuspended
-        || needsKeyframe
+    } else if (needsKeyframe
         || (frame.layer() > 0 && (nowUs < pausedUntilUs || frame.reference() == withheldNumber))) {
-      context.getCounters(MediaCounter.class).increment(MediaCounter.MEDIA_DROPPED_SHED);
+      counters.increment(MediaCounter.MEDIA_DROPPED_SHED);
       withheldNumber = frame.number();
     } else {
       append(frame, nowUs);
     }
-    if (needsKeyframe && !isSuspended) {
-      requestKeyframe(nowUs);
+    needsKeyframe |= writer.isSuspended();
+    if (needsKeyframe && !writer.isSuspended()) {
+      keyframes.request(nowUs);
     }
   }
 
   private void append(VideoFrame frame, long nowUs) {
-    int commandLayer =
-        nowUs - demandUs < DEMAND_TIMEOUT_US
-            ? demandedLayer
-            : nowUs < speculationEndUs ? 0 : LayerGovernor.SUSPENDED;
-    if (context.getConfig().role() == Role.SCREEN) {
-      commandLayer = VideoFrame.MAX_LAYER;
+    // The viewers of a refused feed are silent.
+    if (stream.hasChildren() || (isWatched(nowUs) && stream.isRefused())) {
+      markWatched(nowUs);
     }
-    isCommandDecodable &= commandLayer >= 0;
-    List<byte[]> chunks = FrameChunks.split(frame, stream.getLabel());
-    for (int index = 0; index < chunks.size(); index++) {
-      stream.append(
-          frame.layer(),
-          frame.captureTimeUs(),
-          chunks.get(index),
-          frame.isKeyframe() && index == 0,
-          index + 1 < chunks.size(),
-          isCommandDecodable && frame.layer() <= commandLayer);
-    }
-    if (!isCommandDecodable && commandLayer >= 0) {
-      requestKeyframe(nowUs);
-    }
+    demand = nowUs - demandUs < Demand.LIFETIME_US ? demand : Demand.NONE;
+    boolean isPushed =
+        demand.isPushed()
+            || context.getConfig().role() == Role.SCREEN
+            || (frame.layer() == 0 && isSpeculating(nowUs));
+    isCommandDecodable &= isPushed || frame.layer() > 0;
+    // Cameras that start together stay in phase.
+    long delayUs =
+        directory.overhearsOther(stream, nowUs)
+            ? context.getRandom().nextLong(MAX_FRAME_DELAY_US)
+            : 0;
+    writer.setFlowClass(getFlowClass(nowUs));
+    writer.append(
+        frame.layer(),
+        frame.captureTimeUs(),
+        FrameChunks.split(frame, stream.getState().getLabel()),
+        frame.isKeyframe(),
+        isPushed && isCommandDecodable,
+        frame.isKeyframe() ? 0 : delayUs);
   }
 
-  private void updateSuspension(long nowUs) {
-
-    isSuspended = isShed();
-    needsKeyframe |= isSuspended;
-    // Viewers stay silent while they believe the feed suspended, so its resumption is always
-    // announced.
-    boolean isNews =
-        isWatched(nowUs)
-            ? !isAnnouncedWatched || isSuspended != isAnnouncedSuspended
-            : isAnnouncedSuspended && !isSuspended;
-    if (isNews) {
-      announceSoon(nowUs);
-    }
+  private boolean isSpeculating(long nowUs) {
+    return nowUs - startUs < SPECULATION_US
+        && directory.countStarting(stream, startUs - CROWD_WINDOW_US)
+            < CROWD_COUNT + (nowUs - startUs) / CROWD_WINDOW_US;
   }
 
-  private boolean isShed() {
-    governor.setReserve(
-        service.isPinnedFeedNearby() ? PIN_RESERVE * (1 - load.getAvailableShare()) : 0);
-    return governor.getLayer() == LayerGovernor.SUSPENDED
-        && !service.isPinned(context.getDeviceId());
+  private FlowClass getFlowClass(long nowUs) {
+    if (demand.isPinned()) {
+      return FlowClass.PINNED_BASE;
+    }
+    if (!isWatched(nowUs)) {
+      return FlowClass.UNREQUESTED_BASE;
+    }
+    return hasEmergency.getAsBoolean() ? FlowClass.EMERGENCY_BASE : FlowClass.BASE;
   }
 
   private boolean isWatched(long nowUs) {
-    return stream.hasChildren(nowUs)
-        || nowUs - queriedUs < DEMAND_TIMEOUT_US
-        || nowUs - demandUs < DEMAND_TIMEOUT_US;
+    return nowUs - watchedUs < WATCHED_TIMEOUT_US;
   }
 
-  private void requestKeyframe(long nowUs) {
-    // A keyframe is three base frames' worth of airtime, so a busy channel gets fewer.
-    long intervalUs =
-        (long) (MIN_KEYFRAME_INTERVAL_US / Math.max(0.2, 1 - load.getNeighborhoodUtilization()));
-    keyframeTimer.scheduleNoLaterThan(Math.max(nowUs, keyframeUs + intervalUs));
+  /** A camera that was merely on must not displace the feeds that were admitted meanwhile. */
+  private void markWatched(long nowUs) {
+    if (!isWatched(nowUs) && nowUs - startUs > SPECULATION_US) {
+      writer.setStart(transport.takeStart());
+    }
+    watchedUs = nowUs;
   }
 
   private void announceSoon(long nowUs) {
-    announcementTimer.scheduleNoLaterThan(
-        Math.max(nowUs, stream.getAnnouncedUs() + MIN_ANNOUNCEMENT_INTERVAL_US));
+    announcementTimer.scheduleNoLaterThan(Math.max(nowUs, floodedUs + MIN_ANNOUNCEMENT_SPACING_US));
   }
 
-  private void askCamera() {
-    service.getListener().onKeyframeRequest();
+  private long getAnnouncementIntervalUs() {
+    return Math.min(
+        Announcement.MAX_INTERVAL_US,
+        Math.max(
+            MIN_ANNOUNCEMENT_INTERVAL_US,
+            directory.getStreams().size() * ANNOUNCEMENT_INTERVAL_PER_STREAM_US));
   }
 
   private void announce() {
-    long nowUs = context.getNowUs();
-    // A camera that nobody watches has no viewer to refuse.
-    isAnnouncedSuspended = isSuspended && (isAnnouncedSuspended || isWatched(nowUs));
-    stream.announce(
-        isAnnouncedSuspended ? Announcement.State.SUSPENDED : Announcement.State.LIVE,
+    floodedUs = context.getNowUs();
+    long intervalUs = getAnnouncementIntervalUs();
+    writer.announce(
+        Announcement.Phase.LIVE,
         0,
+        intervalUs,
         contentionTimer.isPending() ? 1 : Flooder.UNLIMITED_HOPS);
-    isAnnouncedWatched = isWatched(nowUs) || nowUs < speculationEndUs;
-    watchedUs = isAnnouncedWatched ? nowUs : watchedUs;
-    long intervalUs =
-        isAnnouncedWatched || (!isAnnouncedSuspended && nowUs - watchedUs < VIEWER_MEMORY_US)
-            ? WATCHED_ANNOUNCEMENT_US
-            : Transport.getIdleAnnouncementIntervalUs(service.getStreams().size());
-    announcementTimer.scheduleAt(nowUs + intervalUs - context.getRandom().nextLong(intervalUs / 4));
+    announcementTimer.scheduleAt(
+        floodedUs + intervalUs - context.getRandom().nextLong(intervalUs / 4));
   }
 }

@@ -52,5 +52,8 @@ public interface VideoApi {
   /** Pins a feed, so that it preempts unpinned ones and is the last video shed. Screens only. */
   void setPinned(int source, boolean isPinned) throws RefusedException;
 
+  /** Returns the sources that command has pinned, with their cameras on or off. Screens only. */
+  List<Integer> getPinnedSources();
+
   List<Feed> getFeeds();
 }

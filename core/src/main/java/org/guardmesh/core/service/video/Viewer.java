@@ -1,11 +1,11 @@
 package org.guardmesh.core.service.video;
 
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
-import org.guardmesh.core.routing.Flooder;
-import org.guardmesh.core.transport.Announcement;
 import org.guardmesh.core.transport.Chunk;
+import org.guardmesh.core.transport.ChunkStore;
 import org.guardmesh.core.transport.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,42 +17,57 @@ final class Viewer implements Stream.Consumer {
   private static final long REFUSAL_DELAY_US = 1_300_000;
 
   /** Repair gets this long to fill a gap before a keyframe is requested in its place. */
-  private static final long GAP_TIMEOUT_US = 300_000;
+  private static final long GAP_TIMEOUT_US = 350_000;
 
   /** A first keyframe may still be on its way for this long. */
-  private static final long START_GRACE_US = 250_000;
+  private static final long START_GRACE_US = 300_000;
 
   /** An announcement that was sent with the request may still be on its way for this long. */
   private static final long DISCOVERY_GRACE_US = 120_000;
 
-  private static final long MIN_QUERY_INTERVAL_US = 200_000;
+  private static final long MIN_REQUEST_INTERVAL_US = 200_000;
+  private static final int MAX_BACKOFF = 3;
   private static final long OUTAGE_US = 1_000_000;
   private static final long STREAM_SWITCH_SILENCE_US = 400_000;
 
-  private final VideoService service;
+  /** Outlasts the longest interval between requests, with one of them lost. */
+  private static final long REPLY_LIFETIME_US = 5_000_000;
+
   private final NodeContext context;
+  private final FeedDirectory directory;
+  private final VideoApi.Listener listener;
+  private final Consumer<FeedRequest> requestSender;
   private final int source;
   private final Timer timer;
   private @Nullable Stream stream;
   private @Nullable Playout playout;
   private long frameUs;
-  private long chunkUs = Stream.LONG_AGO_US;
+  private long chunkUs = Timer.DISTANT_PAST_US;
+  private long keyframeChunkUs = Timer.DISTANT_PAST_US;
   private long shownStream = -1;
   private long shownNumber;
-  private long cameraOffUs = Stream.LONG_AGO_US;
-  private String refusal = "";
-  private long queryAllowedUs;
-  private int queryCount;
+  private Refusal reported = Refusal.NONE;
+  private Refusal replied = Refusal.NONE;
+  private long repliedUs = Timer.DISTANT_PAST_US;
+  private long requestAllowedUs;
+  private int requestCount;
   private boolean isStarved;
   private boolean isKeyframeRequested;
 
-  Viewer(VideoService service, NodeContext context, int source) {
-    this.service = service;
+  Viewer(
+      NodeContext context,
+      FeedDirectory directory,
+      VideoApi.Listener listener,
+      Consumer<FeedRequest> requestSender,
+      int source) {
     this.context = context;
+    this.directory = directory;
+    this.listener = listener;
+    this.requestSender = requestSender;
     this.source = source;
     timer = context.createTimer(this::check);
     frameUs = context.getNowUs();
-    queryAllowedUs = frameUs + DISCOVERY_GRACE_US;
+    requestAllowedUs = frameUs + DISCOVERY_GRACE_US;
     timer.scheduleAt(frameUs + context.getRandom().nextLong(5_000));
   }
 
@@ -69,35 +84,30 @@ final class Viewer implements Stream.Consumer {
   /** Follows {@code candidate} unless the current stream is still delivering. */
   void offer(Stream candidate) {
     long nowUs = context.getNowUs();
-    if (candidate.equals(stream) || candidate.getState() == Announcement.State.ENDED) {
-      return;
-    }
-    if (stream != null
-        && stream.getState() != Announcement.State.ENDED
-        && nowUs - Math.max(stream.getProgressUs(), stream.getAnnouncedUs())
-            < STREAM_SWITCH_SILENCE_US) {
+    if (candidate.equals(stream)
+        || candidate.getState().isEnded()
+        || (stream != null
+            && !stream.getState().isEnded()
+            && nowUs - stream.getState().getAliveUs() < STREAM_SWITCH_SILENCE_US)) {
       return;
     }
     detach();
-    Announcement announcement = candidate.getAnnouncement();
-    boolean isStarting =
-        announcement != null
-            && announcement.isStarting()
-            && nowUs - candidate.getAnnouncedUs() < 1_000_000;
-    queryAllowedUs = isStarting ? nowUs + START_GRACE_US : nowUs;
+    requestAllowedUs =
+        FeedDirectory.isStarting(candidate, nowUs - OUTAGE_US)
+            ? candidate.getState().getAnnouncedUs() + START_GRACE_US
+            : nowUs;
     isStarved = false;
-    queryCount = 0;
+    requestCount = 0;
     stream = candidate;
-    cameraOffUs = candidate.getAliveUs() > cameraOffUs ? Stream.LONG_AGO_US : cameraOffUs;
-    // Frame numbers order one stream. Another's frames must be provably newer than the last one
-    // shown.
+    replied = candidate.getState().getAliveUs() > repliedUs ? Refusal.NONE : replied;
+    // Frame numbers order one stream. Another's frames must be provably newer than the last shown.
     boolean isResumed = candidate.getId() == shownStream;
     playout =
         new Playout(
             context,
             candidate,
             isResumed ? shownNumber : -1,
-            isResumed || shownStream < 0 ? Stream.LONG_AGO_US : frameUs,
+            isResumed || shownStream < 0 ? Timer.DISTANT_PAST_US : frameUs,
             this::deliver);
     candidate.subscribe(this);
     // The client's request must return before its first frame.
@@ -106,31 +116,43 @@ final class Viewer implements Stream.Consumer {
 
   void onStreamRemoved(Stream removed) {
     if (removed.equals(stream)) {
+      if (removed.getState().isEnded()) {
+        onReply(Refusal.NOT_PUBLISHING);
+      }
       detach();
     }
   }
 
-  void onCameraOff() {
-    cameraOffUs = context.getNowUs();
+  void onReply(Refusal refusal) {
+    replied = refusal;
+    repliedUs = context.getNowUs();
   }
 
-  void onQueryOverheard(FeedQuery query) {
-    if (query.needsKeyframe() || (playout != null && !playout.isBlocked())) {
-      queryAllowedUs = Math.max(queryAllowedUs, context.getNowUs() + drawQueryIntervalUs());
+  void onRequestOverheard(FeedRequest request) {
+    boolean isEquivalent =
+        playout == null
+            ? request.needsAnnouncement()
+            : request.needsKeyframe() || !playout.isBlocked();
+    if (isEquivalent) {
+      requestAllowedUs = Math.max(requestAllowedUs, context.getNowUs() + drawRequestIntervalUs());
     }
   }
 
   @Override
   public void onChunk(Chunk chunk) {
-    isStarved = false;
     long nowUs = context.getNowUs();
-    if (nowUs - chunkUs > OUTAGE_US && queryCount > 0) {
-      // The path is back, so the backoff of the queries that it lost no longer applies.
-      queryCount = 0;
-      queryAllowedUs = Math.min(queryAllowedUs, nowUs + MIN_QUERY_INTERVAL_US / 2);
-      timer.scheduleNoLaterThan(queryAllowedUs);
+    if (nowUs - chunkUs > OUTAGE_US && (requestCount > 0 || reported != Refusal.NONE)) {
+      // The path is back, so the backoff of the requests that it lost no longer applies.
+      requestCount = 0;
+      requestAllowedUs =
+          Math.min(
+              requestAllowedUs, nowUs + context.getRandom().nextLong(MIN_REQUEST_INTERVAL_US / 2));
+      timer.scheduleNoLaterThan(requestAllowedUs);
     }
+    isStarved = false;
+    replied = Refusal.NONE;
     chunkUs = nowUs;
+    keyframeChunkUs = chunk.getHeader().isKeyframe() ? nowUs : keyframeChunkUs;
     if (playout != null) {
       playout.advance(chunk);
     }
@@ -141,9 +163,15 @@ final class Viewer implements Stream.Consumer {
     isStarved = true;
   }
 
+  @Override
+  public boolean canUseChunks() {
+    return playout != null && !playout.needsKeyframe();
+  }
+
   private void detach() {
-    if (stream != null) {
+    if (stream != null && playout != null) {
       stream.unsubscribe();
+      playout.close();
     }
     stream = null;
     playout = null;
@@ -153,96 +181,86 @@ final class Viewer implements Stream.Consumer {
     frameUs = context.getNowUs();
     shownStream = Objects.requireNonNull(stream).getId();
     shownNumber = frame.number();
-    refusal = "";
-    queryCount = 0;
-    service.getListener().onVideoFrame(source, frame);
+    reported = Refusal.NONE;
+    requestCount = 0;
+    listener.onVideoFrame(source, frame);
   }
 
   private void check() {
     long nowUs = context.getNowUs();
     timer.scheduleAt(
         nowUs + CHECK_INTERVAL_US / 2 + context.getRandom().nextLong(CHECK_INTERVAL_US));
-    if (nowUs - frameUs > STREAM_SWITCH_SILENCE_US) {
-      Stream latest = service.findStream(source);
-      if (latest != null) {
-        offer(latest);
-      }
+    Stream latest = nowUs - frameUs > STREAM_SWITCH_SILENCE_US ? directory.find(source) : null;
+    if (latest != null) {
+      offer(latest);
     }
     if (playout != null) {
       playout.advance(null);
     }
-    boolean isShed =
-        stream != null
-            && (stream.getState() == Announcement.State.SUSPENDED
-                || (service.isRefusedAtCommand(source)
-                    && nowUs - stream.getAliveUs() < VideoService.SILENCE_TIMEOUT_US));
-    if (!isShed) {
-      sendQueryIfStuck(nowUs);
+    Refusal refusal = findRefusal(nowUs);
+    if (refusal != Refusal.NO_AIRTIME || nowUs - chunkUs < GAP_TIMEOUT_US) {
+      sendRequestIfStuck(nowUs);
     }
-    if (nowUs - frameUs > (isShed ? REFUSAL_DELAY_US / 3 : REFUSAL_DELAY_US)) {
-      String reason = isShed ? "no_airtime" : findRefusalReason(nowUs);
-      if (!reason.equals(refusal)) {
-        refusal = reason;
-        service.getListener().onVideoRefused(source, reason);
-      }
+    if (refusal != reported
+        && nowUs - frameUs
+            > (refusal == Refusal.NO_AIRTIME ? REFUSAL_DELAY_US / 3 : REFUSAL_DELAY_US)) {
+      reported = refusal;
+      listener.onVideoRefused(source, refusal.getReason());
     }
   }
 
   /**
-   * Infers the cause: a source that still shows signs of life is reachable, so airtime is short.
+   * Returns why no frame would be arriving now. Only an allocator's decision is a lack of airtime.
    */
-  private String findRefusalReason(long nowUs) {
-    if (nowUs - cameraOffUs < 10_000_000
-        || (stream != null && stream.getState() == Announcement.State.ENDED)) {
-      return "not_publishing";
+  private Refusal findRefusal(long nowUs) {
+    if (stream != null && stream.getState().isEnded()) {
+      return Refusal.NOT_PUBLISHING;
     }
-    return stream != null
-            && stream.getAliveUs()
-                > Math.max(frameUs + OUTAGE_US / 2, nowUs - VideoService.SILENCE_TIMEOUT_US)
-        ? "no_airtime"
-        : "unreachable";
+    if (replied != Refusal.NONE && nowUs - repliedUs < REPLY_LIFETIME_US) {
+      return replied;
+    }
+    if (stream != null && stream.isRefused()) {
+      return Refusal.NO_AIRTIME;
+    }
+    return nowUs - chunkUs < OUTAGE_US ? Refusal.WAITING_FOR_KEYFRAME : Refusal.UNREACHABLE;
   }
 
-  private void sendQueryIfStuck(long nowUs) {
-    if (nowUs < queryAllowedUs) {
+  private void sendRequestIfStuck(long nowUs) {
+    if (nowUs < requestAllowedUs) {
       timer.scheduleNoLaterThan(
-          queryAllowedUs + context.getRandom().nextLong(CHECK_INTERVAL_US / 2));
-      return;
-    }
-    if (stream == null || playout == null) {
-      sendQuery(new FeedQuery(source, true, true, -1), Flooder.UNLIMITED_HOPS, nowUs);
-    } else if (stream.getState() == Announcement.State.LIVE) {
+          requestAllowedUs + context.getRandom().nextLong(CHECK_INTERVAL_US / 2));
+    } else if (stream == null || playout == null) {
+      sendRequest(new FeedRequest(source, true, true, false, -1), nowUs);
+    } else if (!stream.getState().isEnded()) {
+      ChunkStore chunks = stream.getChunks();
+      long stuckUs = nowUs - Math.max(Math.max(frameUs, keyframeChunkUs), chunks.getKeyKnownUs());
       boolean needsKeyframe =
           isKeyframeRequested
               || playout.needsKeyframe()
               || (playout.isBlocked()
-                  && nowUs - Math.max(frameUs, stream.getKeyKnownUs())
-                      > GAP_TIMEOUT_US + 2 * Math.min(stream.getJitterUs(), GAP_TIMEOUT_US));
+                  && stuckUs
+                      > GAP_TIMEOUT_US
+                          + 2 * Math.min(chunks.getArrivals().getJitterUs(), GAP_TIMEOUT_US));
       if (needsKeyframe || isStarved) {
-        int hopLimit =
-            queryCount > 1
-                ? Flooder.UNLIMITED_HOPS
-                : Math.min(Flooder.UNLIMITED_HOPS, 2 * stream.estimateHopCount() + 2);
-        sendQuery(
-            new FeedQuery(source, needsKeyframe, isStarved, stream.getKeySequence()),
-            hopLimit,
+        sendRequest(
+            new FeedRequest(source, needsKeyframe, false, isStarved, chunks.getKeySequence()),
             nowUs);
       }
     }
   }
 
-  private void sendQuery(FeedQuery query, int hopLimit, long nowUs) {
+  private void sendRequest(FeedRequest request, long nowUs) {
     isKeyframeRequested = false;
     isStarved = false;
-    queryCount++;
-    queryAllowedUs = nowUs + drawQueryIntervalUs();
-    service.sendQuery(query, hopLimit);
+    requestCount++;
+    requestAllowedUs = nowUs + drawRequestIntervalUs();
+    requestSender.accept(request);
   }
 
-  private long drawQueryIntervalUs() {
-    int backoff =
-        Math.max(queryCount - 1, (int) Math.min(4, (context.getNowUs() - frameUs) / 1_000_000));
-    long intervalUs = MIN_QUERY_INTERVAL_US << Math.min(backoff, 4);
+  private long drawRequestIntervalUs() {
+    long backoff =
+        Math.max(requestCount - 1, (context.getNowUs() - Math.max(frameUs, chunkUs)) / OUTAGE_US);
+    long intervalUs = MIN_REQUEST_INTERVAL_US << Math.min(backoff, MAX_BACKOFF);
     return intervalUs + context.getRandom().nextLong(intervalUs / 2);
   }
 }

@@ -4,30 +4,41 @@ import java.util.ArrayList;
 import java.util.List;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
-import org.guardmesh.core.transport.Stream;
+import org.guardmesh.core.transport.MediaProfile;
+import org.guardmesh.core.transport.StreamWriter;
 import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
 
 /** Packs a talker's frames into chunks. One datagram for three frames saves most of the airtime. */
 final class Bundler {
-  /** Three 20 ms frames span 40 ms. */
-  private static final long BUNDLE_SPAN_US = 38_000;
+  /** The largest payload, after end-to-end encryption. */
+  static final int MAX_FRAME_BYTES = VoiceFrame.MAX_PAYLOAD_BYTES + 48;
 
-  private static final long FLUSH_DELAY_US = 55_000;
+  /** Three 20 ms frames span 40 ms. */
+  private static final long NORMAL_SPAN_US = 38_000;
+
+  private static final long FRAME_INTERVAL_US = 20_000;
+
+  /** Each this many simultaneous talkers add a frame to every chunk. */
+  private static final int TALKERS_PER_EXTRA_FRAME = 5;
+
+  private static final int MAX_EXTRA_FRAME_COUNT = 3;
+  private static final long FLUSH_MARGIN_US = 17_000;
 
   /** Empty chunks after the last one reveal its loss in time for a repair. */
   private static final int TRAILER_COUNT = 2;
 
   private final NodeContext context;
-  private final Stream stream;
+  private final StreamWriter writer;
   private final Timer timer;
   private final WireWriter bundle = new WireWriter();
   private long firstCaptureUs;
+  private long flushDelayUs;
   private int remainingTrailerCount;
 
-  Bundler(NodeContext context, Stream stream) {
+  Bundler(NodeContext context, StreamWriter writer) {
     this.context = context;
-    this.stream = stream;
+    this.writer = writer;
     timer = context.createTimer(this::flush);
   }
 
@@ -36,9 +47,9 @@ final class Bundler {
     WireReader reader = new WireReader(data);
     List<VoiceFrame> frames = new ArrayList<>(3);
     // Every chunk ends with a zero length, so that a trailer is not empty.
-    for (int length = reader.readVarint(VoiceFrame.MAX_PAYLOAD_BYTES + 1);
+    for (int length = reader.readVarint(MAX_FRAME_BYTES + 1);
         length > 0;
-        length = reader.readVarint(VoiceFrame.MAX_PAYLOAD_BYTES + 1)) {
+        length = reader.readVarint(MAX_FRAME_BYTES + 1)) {
       frames.add(
           new VoiceFrame(
               reader.readVarint(),
@@ -48,26 +59,35 @@ final class Bundler {
     return frames;
   }
 
-  void add(VoiceFrame frame) {
+  /**
+   * Returns the speech that a chunk spans. Many talkers trade delay for fewer datagrams, and on
+   * slow hosts a long path needs the time that the third frame would take.
+   */
+  static long getSpanUs(int talkerCount, boolean isLatencyBound) {
+    int extraCount = Math.min(MAX_EXTRA_FRAME_COUNT, talkerCount / TALKERS_PER_EXTRA_FRAME);
+    return NORMAL_SPAN_US + FRAME_INTERVAL_US * (isLatencyBound ? -1 : extraCount);
+  }
+
+  void add(VoiceFrame frame, long spanUs) {
+    flushDelayUs = spanUs + FLUSH_MARGIN_US;
     long offsetUs = frame.captureTimeUs() - firstCaptureUs;
     if (bundle.getSize() > 0
         && (offsetUs < 0
-            || offsetUs > 2 * BUNDLE_SPAN_US
-            || bundle.getSize() + frame.payload().length + 16 > Stream.MAX_VOICE_CHUNK_BYTES)) {
+            || offsetUs > spanUs + NORMAL_SPAN_US
+            || bundle.getSize() + frame.payload().length + 16
+                > MediaProfile.VOICE.maxChunkBytes())) {
       flush();
     }
     if (bundle.getSize() == 0) {
       firstCaptureUs = frame.captureTimeUs();
-      timer.scheduleAt(context.getNowUs() + FLUSH_DELAY_US);
+      timer.scheduleAt(context.getNowUs() + flushDelayUs);
     }
     bundle.writeVarint(frame.payload().length + 1L);
     bundle.writeVarint(frame.number());
     bundle.writeVarint(frame.captureTimeUs() - firstCaptureUs);
     bundle.writeBytes(frame.payload());
     remainingTrailerCount = TRAILER_COUNT;
-    // On slow hosts, a long path needs the time that the third frame would take.
-    if (frame.captureTimeUs() - firstCaptureUs
-        >= BUNDLE_SPAN_US / (stream.isLatencyBound() ? 2 : 1)) {
+    if (frame.captureTimeUs() - firstCaptureUs >= spanUs) {
       flush();
     }
   }
@@ -79,10 +99,10 @@ final class Bundler {
       remainingTrailerCount--;
     }
     bundle.writeVarint(0);
-    stream.append(0, firstCaptureUs, bundle.toByteArray(), false, false, true);
+    writer.append(0, firstCaptureUs, List.of(bundle.toByteArray()), false, true, 0);
     bundle.truncate(0);
     if (remainingTrailerCount > 0) {
-      timer.scheduleAt(nowUs + FLUSH_DELAY_US);
+      timer.scheduleAt(nowUs + flushDelayUs);
     }
   }
 }

@@ -1,5 +1,6 @@
 package org.guardmesh.core.service.voice;
 
+import java.util.function.Consumer;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.transport.Chunk;
@@ -12,18 +13,18 @@ final class Player implements Stream.Consumer {
   /** Held frames are released this long before their deadline. */
   private static final long RELEASE_MARGIN_US = 50_000;
 
-  private final VoiceService service;
+  private final Consumer<Chunk> output;
   private final NodeContext context;
   private final Stream stream;
   private final Timer timer;
   private int nextSequence;
 
-  Player(VoiceService service, NodeContext context, Stream stream) {
-    this.service = service;
+  Player(NodeContext context, Stream stream, Consumer<Chunk> output) {
+    this.output = output;
     this.context = context;
     this.stream = stream;
     timer = context.createTimer(this::play);
-    nextSequence = stream.getStartSequence(context.getNowUs());
+    nextSequence = stream.getChunks().getStartSequence(context.getNowUs());
     stream.subscribe(this);
     timer.scheduleAt(context.getNowUs());
   }
@@ -41,13 +42,18 @@ final class Player implements Stream.Consumer {
   @Override
   public void onStarved() {}
 
+  @Override
+  public boolean canUseChunks() {
+    return true;
+  }
+
   private void play() {
     long nowUs = context.getNowUs();
-    int knownSequence = stream.getKnownSequence();
+    int knownSequence = stream.getChunks().getKnownSequence();
     for (int sequence = Math.max(nextSequence, knownSequence - 16);
         sequence <= knownSequence;
         sequence++) {
-      Chunk chunk = stream.findComplete(0, sequence);
+      Chunk chunk = stream.getChunks().findComplete(0, sequence);
       if (chunk == null) {
         continue;
       }
@@ -58,7 +64,7 @@ final class Player implements Stream.Consumer {
         return;
       }
       nextSequence = sequence + 1;
-      service.play(stream, chunk);
+      output.accept(chunk);
     }
   }
 }

@@ -1,16 +1,21 @@
 package org.guardmesh.core.service.voice;
 
+import org.guardmesh.core.airtime.FlowClass;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.routing.Flooder;
 import org.guardmesh.core.transport.Announcement;
+import org.guardmesh.core.transport.MediaProfile;
 import org.guardmesh.core.transport.Stream;
+import org.guardmesh.core.transport.StreamWriter;
+import org.guardmesh.core.transport.Transport;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One held talk button: claims the floor, holds it, yields it, and claims it again when it is free.
  */
 final class Talker {
-  /** Long enough for a rival's claim to cross the venue. */
+  /** Long enough for a competing claim to cross the venue. */
   private static final long CONTENTION_US = 120_000;
 
   /** Frees the floor from a button that sticks. */
@@ -18,19 +23,37 @@ final class Talker {
 
   private static final long RETRY_INTERVAL_US = 200_000;
 
-  private final VoiceService service;
+  /** Each attempt on a full path loses a word, so the wait doubles from one refusal to the next. */
+  private static final long MIN_AIRTIME_WAIT_US = 1_000_000;
+
+  private static final long MAX_AIRTIME_WAIT_US = 8_000_000;
+  private static final String NO_AIRTIME = "no_airtime";
+
   private final NodeContext context;
+  private final Transport transport;
+  private final Claims claims;
+  private final VoiceApi.Listener listener;
   private final String talkgroup;
   private final int level;
   private final Timer timer;
-  private @Nullable Stream stream;
+  private @Nullable StreamWriter writer;
   private @Nullable Bundler bundler;
   private long limitUs = Timer.NEVER;
-  private boolean isRefusalReported;
+  private long airtimeWaitUs = MIN_AIRTIME_WAIT_US;
+  private long claimAllowedUs;
+  private String reportedReason = "";
 
-  Talker(VoiceService service, NodeContext context, String talkgroup, int level) {
-    this.service = service;
+  Talker(
+      NodeContext context,
+      Transport transport,
+      Claims claims,
+      VoiceApi.Listener listener,
+      String talkgroup,
+      int level) {
     this.context = context;
+    this.transport = transport;
+    this.claims = claims;
+    this.listener = listener;
     this.talkgroup = talkgroup;
     this.level = level;
     timer = context.createTimer(this::onTimer);
@@ -39,32 +62,39 @@ final class Talker {
 
   /** Sends {@code frame}, and returns false if this device does not hold the floor. */
   boolean send(VoiceFrame frame) {
-    if (bundler != null) {
-      bundler.add(frame);
+    if (bundler == null || writer == null) {
+      return false;
     }
-    return bundler != null;
+    bundler.add(frame, Bundler.getSpanUs(claims.countAlive(), transport.isLatencyBound()));
+    if (writer.isRefused()) {
+      timer.scheduleAt(context.getNowUs());
+    }
+    return true;
   }
 
   void release() {
     timer.cancel();
-    if (stream != null) {
-      stream.announce(Announcement.State.ENDED, 0);
+    if (writer != null) {
+      writer.announce(Announcement.Phase.ENDED, 0, 0, Flooder.UNLIMITED_HOPS);
     }
-    stream = null;
+    writer = null;
     bundler = null;
   }
 
   /** Reacts to a change in another device's claim on the talkgroup. */
-  void onRivalUpdated(Stream rival) {
+  void onCompetingClaim(Stream claim) {
     long nowUs = context.getNowUs();
     if (nowUs >= limitUs) {
       return;
     }
-    if (stream == null) {
+    if (writer == null) {
       timer.scheduleNoLaterThan(nowUs + context.getRandom().nextLong(30_000));
-    } else if (!yieldIfOutranked() && bundler != null && Claim.isAlive(rival, nowUs)) {
-      // The rival has missed this claim.
-      timer.scheduleNoLaterThan(Math.max(nowUs, stream.getAnnouncedUs() + 50_000));
+      return;
+    }
+    long announcedUs = writer.getStream().getState().getAnnouncedUs();
+    if (!yieldIfOutranked() && bundler != null && Claims.isAlive(claim, nowUs)) {
+      // The other device has missed this claim.
+      timer.scheduleNoLaterThan(Math.max(nowUs, announcedUs + 50_000));
     }
   }
 
@@ -72,54 +102,71 @@ final class Talker {
     long nowUs = context.getNowUs();
     if (nowUs >= limitUs) {
       release();
-      service.getListener().onTalkRefused(talkgroup, "time_limit");
-    } else if (stream != null && nowUs - stream.getAnnouncedUs() > Claim.TIMEOUT_US) {
+      listener.onTalkRefused(talkgroup, "time_limit");
+    } else if (writer != null && Claims.hasLapsed(writer.getStream(), nowUs)) {
       // The process was paused, and the others have freed the floor.
       refuse("busy");
+    } else if (writer != null && writer.isRefused()) {
+      claimAllowedUs = nowUs + airtimeWaitUs + context.getRandom().nextLong(airtimeWaitUs);
+      airtimeWaitUs = Math.min(MAX_AIRTIME_WAIT_US, 2 * airtimeWaitUs);
+      refuse(NO_AIRTIME);
     } else if (!yieldIfOutranked()) {
-      if (stream == null) {
+      if (writer == null) {
         claim(nowUs);
       } else {
-        hold(stream, nowUs);
+        hold(writer, nowUs);
       }
     }
   }
 
   private void claim(long nowUs) {
-    stream = service.openStream(talkgroup);
-    stream.announce(Announcement.State.PENDING, Claim.getRank(level, false));
+    FlowClass flowClass = level == Claims.NORMAL ? FlowClass.VOICE : FlowClass.EMERGENCY_VOICE;
+    if (nowUs < claimAllowedUs || !transport.admits(flowClass)) {
+      refuse(NO_AIRTIME);
+      return;
+    }
+    writer = transport.open(MediaProfile.VOICE, flowClass, talkgroup);
+    writer.announce(
+        Announcement.Phase.PENDING, Claims.getPrecedence(level, false), 0, Flooder.UNLIMITED_HOPS);
     timer.scheduleAt(nowUs + CONTENTION_US);
   }
 
-  private void hold(Stream claimed, long nowUs) {
-    claimed.announce(Announcement.State.LIVE, Claim.getRank(level, true));
-    timer.scheduleAt(nowUs + Claim.REFRESH_US);
+  private void hold(StreamWriter claimed, long nowUs) {
+    long intervalUs = claims.getRefreshIntervalUs();
+    claimed.announce(
+        Announcement.Phase.LIVE,
+        Claims.getPrecedence(level, true),
+        intervalUs,
+        Flooder.UNLIMITED_HOPS);
+    timer.scheduleAt(nowUs + intervalUs);
     if (bundler == null) {
       bundler = new Bundler(context, claimed);
       limitUs = Math.min(limitUs, nowUs + TIME_LIMIT_US);
-      isRefusalReported = false;
-      service.getListener().onTalkGranted(talkgroup);
+      reportedReason = "";
+      listener.onTalkGranted(talkgroup);
     }
   }
 
   private boolean yieldIfOutranked() {
     boolean isOutranked =
-        service.isOutranked(
-            talkgroup, Claim.getRank(level, bundler != null), context.getDeviceId());
+        claims.isOutranked(
+            talkgroup, Claims.getPrecedence(level, bundler != null), context.getDeviceId());
     if (isOutranked) {
       boolean isPreempted =
-          bundler != null && service.isOutranked(talkgroup, Claim.getRank(level, true), 0);
+          bundler != null && claims.isOutranked(talkgroup, Claims.getPrecedence(level, true), 0);
       refuse(isPreempted ? "preempted" : "busy");
     }
     return isOutranked;
   }
 
+  /** Refuses the floor. A preemption already implies that the floor is busy afterwards. */
   private void refuse(String reason) {
     release();
     timer.scheduleAt(context.getNowUs() + RETRY_INTERVAL_US);
-    if (!isRefusalReported) {
-      isRefusalReported = true;
-      service.getListener().onTalkRefused(talkgroup, reason);
+    if (reportedReason.isEmpty()
+        || reportedReason.equals(NO_AIRTIME) != reason.equals(NO_AIRTIME)) {
+      reportedReason = reason;
+      listener.onTalkRefused(talkgroup, reason);
     }
   }
 }

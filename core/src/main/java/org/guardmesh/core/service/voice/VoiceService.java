@@ -22,7 +22,7 @@ import org.guardmesh.core.wire.MalformedException;
 
 /** The voice API of one node: its talk buttons, its talkgroups and the claims that it has heard. */
 public final class VoiceService implements VoiceApi, Transport.Listener {
-  private static final int MAX_TALKGROUP_COUNT = 256;
+  private static final int MAX_TALKGROUP_COUNT = 512;
 
   /** Time left for the client to receive and play a frame. */
   private static final long DELIVERY_MARGIN_US = 10_000;
@@ -41,7 +41,7 @@ public final class VoiceService implements VoiceApi, Transport.Listener {
   private final long bootUs;
   private final Set<String> talkgroups;
   private final Map<String, Talker> talkers = new LinkedHashMap<>();
-  private final Set<Stream> claims = new LinkedHashSet<>();
+  private final Claims claims;
   private final Map<Stream, Player> players = new HashMap<>();
   private final Map<Integer, Played> playedBySource = new HashMap<>();
   private boolean isMonitoring;
@@ -54,6 +54,7 @@ public final class VoiceService implements VoiceApi, Transport.Listener {
     this.listener = listener;
     counters = context.getCounters(MediaCounter.class);
     bootUs = context.getNowUs();
+    claims = new Claims(context, keyring);
     talkgroups = new LinkedHashSet<>(context.getConfig().talkgroups());
   }
 
@@ -67,10 +68,16 @@ public final class VoiceService implements VoiceApi, Transport.Listener {
     }
     if (keyring.mayTalk(context.getDeviceId(), talkgroup)) {
       int emergencyLevel =
-          keyring.isCommand(context.getDeviceId()) ? Claim.COMMAND_EMERGENCY : Claim.EMERGENCY;
+          keyring.isCommand(context.getDeviceId()) ? Claims.COMMAND_EMERGENCY : Claims.EMERGENCY;
       talkers.put(
           talkgroup,
-          new Talker(this, context, talkgroup, isEmergency ? emergencyLevel : Claim.NORMAL));
+          new Talker(
+              context,
+              transport,
+              claims,
+              listener,
+              talkgroup,
+              isEmergency ? emergencyLevel : Claims.NORMAL));
     } else {
       listener.onTalkRefused(talkgroup, "forbidden");
     }
@@ -78,7 +85,7 @@ public final class VoiceService implements VoiceApi, Transport.Listener {
 
   @Override
   public void sendVoice(String talkgroup, VoiceFrame frame) throws RefusedException {
-    if (frame.payload().length > VoiceFrame.MAX_PAYLOAD_BYTES) {
+    if (frame.payload().length > Bundler.MAX_FRAME_BYTES) {
       throw new RefusedException(
           "too_large",
           "voice frame has "
@@ -132,7 +139,7 @@ public final class VoiceService implements VoiceApi, Transport.Listener {
 
   @Override
   public void onStreamUpdated(Stream stream) {
-    String talkgroup = stream.getLabel();
+    String talkgroup = stream.getState().getLabel();
     if (talkgroup.isEmpty()
         || stream.getSource() == context.getDeviceId()
         || !keyring.mayTalk(stream.getSource(), talkgroup)) {
@@ -144,8 +151,8 @@ public final class VoiceService implements VoiceApi, Transport.Listener {
     }
     talkers.forEach(
         (group, talker) -> {
-          if (contendsFor(stream, group)) {
-            talker.onRivalUpdated(stream);
+          if (claims.contendsFor(stream, group)) {
+            talker.onCompetingClaim(stream);
           }
         });
   }
@@ -159,30 +166,6 @@ public final class VoiceService implements VoiceApi, Transport.Listener {
       playedBySource.put(
           stream.getSource(), new Played(played.stream(), played.sourceTimeUs(), true));
     }
-  }
-
-  VoiceApi.Listener getListener() {
-    return listener;
-  }
-
-  Stream openStream(String talkgroup) {
-    return transport.open(true, talkgroup);
-  }
-
-  /**
-   * Returns whether a live claim on {@code talkgroup} precedes that of {@code rank} and {@code
-   * deviceId}.
-   */
-  boolean isOutranked(String talkgroup, int rank, int deviceId) {
-    long nowUs = context.getNowUs();
-    for (Stream claim : claims) {
-      if (contendsFor(claim, talkgroup)
-          && Claim.isAlive(claim, nowUs)
-          && Claim.precedes(Claim.getRank(claim, keyring), claim.getSource(), rank, deviceId)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** Delivers a chunk's frames, except those that are late or older than the source's last one. */
@@ -210,28 +193,23 @@ public final class VoiceService implements VoiceApi, Transport.Listener {
         counters.increment(MediaCounter.MEDIA_DROPPED_LATE_FRAME);
       } else {
         playedBySource.put(stream.getSource(), new Played(stream.getId(), sourceTimeUs, false));
-        listener.onVoiceFrame(stream.getSource(), stream.getLabel(), frame);
+        listener.onVoiceFrame(stream.getSource(), stream.getState().getLabel(), frame);
       }
     }
   }
 
-  private boolean contendsFor(Stream claim, String talkgroup) {
-    return claim.getLabel().equals(talkgroup) || Claim.isAllCall(claim, keyring);
-  }
-
   private boolean isAudible(Stream claim) {
-    return isMonitoring || talkgroups.contains(claim.getLabel()) || Claim.isAllCall(claim, keyring);
+    return isMonitoring
+        || talkgroups.contains(claim.getState().getLabel())
+        || claims.isAllCall(claim);
   }
 
   /** Listeners join while a claim is pending, so that its tree is ready by the grant. */
   private void updatePlayer(Stream stream) {
-    boolean isLosing =
-        stream.getState() == Announcement.State.PENDING
-            && isOutranked(stream.getLabel(), Claim.getRank(stream, keyring), stream.getSource());
-    if (isLosing || !isAudible(stream)) {
+    if (claims.isLosing(stream) || !isAudible(stream)) {
       closePlayer(stream);
-    } else if (!players.containsKey(stream) && stream.getState() != Announcement.State.ENDED) {
-      players.put(stream, new Player(this, context, stream));
+    } else if (!players.containsKey(stream) && !stream.getState().isEnded()) {
+      players.put(stream, new Player(context, stream, chunk -> play(stream, chunk)));
     }
   }
 

@@ -1,0 +1,16 @@
+package org.guardmesh.core.airtime;
+
+/** What a flow carries, from the last to lose airtime to the first. Alerts precede all of them. */
+public enum FlowClass {
+  EMERGENCY_VOICE,
+  VOICE,
+  PINNED_BASE,
+  EMERGENCY_BASE,
+  BASE,
+  /** The base layer that a new camera sends towards command before anyone asks. */
+  UNREQUESTED_BASE,
+  LAYER_1,
+  LAYER_2,
+  /** Uploads of footage and photos. */
+  BULK
+}

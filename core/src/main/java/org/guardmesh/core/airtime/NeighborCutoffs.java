@@ -1,0 +1,45 @@
+package org.guardmesh.core.airtime;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The cutoffs that neighbors advertise. They hear senders that are hidden from this node, so it
+ * obeys them too.
+ */
+final class NeighborCutoffs {
+  /** Outlasts one lost beacon. */
+  static final long LIFETIME_US = 800_000;
+
+  private record Report(int deviceId, Cutoffs cutoffs, long expiryUs) {}
+
+  private final List<Report> reports = new ArrayList<>(0);
+
+  /** Adds a report. A slow channel has fewer beacons, so there it lasts longer. */
+  void add(int deviceId, Cutoffs cutoffs, double slowdown, long nowUs) {
+    reports.removeIf(report -> report.deviceId() == deviceId);
+    reports.add(new Report(deviceId, cutoffs, nowUs + (long) (LIFETIME_US * Math.sqrt(slowdown))));
+  }
+
+  /**
+   * Returns the strictest cutoffs that {@code quorum} nodes agree on, this one included. The
+   * strictest of dozens would follow whichever estimate is the noisiest, or one slow device.
+   */
+  Cutoffs combine(Cutoffs own, int quorum, long nowUs) {
+    reports.removeIf(report -> report.expiryUs() <= nowUs);
+    if (reports.size() + 1 < quorum) {
+      return Cutoffs.NONE;
+    }
+    long[] admissions = new long[reports.size() + 1];
+    long[] terminations = new long[admissions.length];
+    for (int index = 0; index < admissions.length; index++) {
+      Cutoffs cutoffs = index < reports.size() ? reports.get(index).cutoffs() : own;
+      admissions[index] = cutoffs.admission();
+      terminations[index] = cutoffs.termination();
+    }
+    Arrays.sort(admissions);
+    Arrays.sort(terminations);
+    return new Cutoffs(admissions[quorum - 1], terminations[quorum - 1]);
+  }
+}

@@ -1,0 +1,50 @@
+package org.guardmesh.core.airtime;
+
+import org.guardmesh.core.platform.Timer;
+
+/**
+ * The level that a source sends along a path. A forwarder that lacks airtime reports its own level,
+ * so that nothing is carried only to be dropped there. Without a report the level rises again, one
+ * step at a time; after a refusal it first waits, for longer each time.
+ */
+public final class PathLimit {
+  private static final long LEVEL_STEP_US = 250_000;
+  private static final long MIN_HOLD_US = 500_000;
+  private static final long MAX_HOLD_US = 8_000_000;
+
+  /** Long enough for the forwarders' meters to show the stream's cost. */
+  static final long PROBE_US = 1_500_000;
+
+  private int reportedLevel = FlowRank.MAX_LEVEL;
+  private long nextStepUs = Timer.DISTANT_PAST_US;
+  private long holdUs;
+  private long probeStartUs = Timer.DISTANT_PAST_US;
+  private long holdEndUs = Timer.DISTANT_PAST_US;
+
+  public int getLevel(long nowUs) {
+    long stepCount = nowUs < nextStepUs ? 0 : 1 + (nowUs - nextStepUs) / LEVEL_STEP_US;
+    return (int) Math.min(FlowRank.MAX_LEVEL, reportedLevel + stepCount);
+  }
+
+  /** Returns whether the stream is new on the path, or is trying again after a refusal. */
+  public boolean isProbing(long nowUs) {
+    return nowUs < Math.max(holdEndUs, probeStartUs) + PROBE_US;
+  }
+
+  public void restartProbing(long nowUs) {
+    probeStartUs = nowUs;
+  }
+
+  public void onReport(int level, long nowUs) {
+    if (level >= getLevel(nowUs)) {
+      return;
+    }
+    reportedLevel = level;
+    nextStepUs = nowUs + LEVEL_STEP_US;
+    if (level == FlowRank.REFUSED_LEVEL) {
+      holdUs = nowUs - holdEndUs < MAX_HOLD_US ? Math.min(MAX_HOLD_US, 3 * holdUs) : MIN_HOLD_US;
+      holdEndUs = nowUs + holdUs;
+      nextStepUs = holdEndUs;
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package org.guardmesh.core.service.video;
+
+import java.util.function.BooleanSupplier;
+import org.guardmesh.core.crypto.Keyring;
+import org.guardmesh.core.link.TrafficClass;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.RefusedException;
+import org.guardmesh.core.routing.Router;
+import org.guardmesh.core.transport.Announcement;
+import org.guardmesh.core.transport.Stream;
+import org.guardmesh.core.transport.Transport;
+import org.jspecify.annotations.Nullable;
+
+/** This device as a source: checks its client's frames, and answers viewers and command. */
+final class Camera {
+  private final NodeContext context;
+  private final Transport transport;
+  private final FeedDirectory directory;
+  private final Router router;
+  private final Keyring keyring;
+  private final BooleanSupplier hasEmergency;
+  private final VideoApi.Listener listener;
+  private @Nullable Publisher publisher;
+
+  Camera(
+      NodeContext context,
+      Transport transport,
+      FeedDirectory directory,
+      Router router,
+      Keyring keyring,
+      BooleanSupplier hasEmergency,
+      VideoApi.Listener listener) {
+    this.context = context;
+    this.transport = transport;
+    this.directory = directory;
+    this.router = router;
+    this.keyring = keyring;
+    this.hasEmergency = hasEmergency;
+    this.listener = listener;
+    router.register(FeedRequest.TYPE, (origin, request, hopCount) -> onRequest(origin, request));
+    router.register(Demand.TYPE, (origin, demand, hopCount) -> onDemand(origin, demand));
+  }
+
+  /** Turns the camera on, and returns its new stream. */
+  Stream start(String codec) throws RefusedException {
+    Announcement.checkLabel("codec", codec);
+    stop();
+    publisher =
+        new Publisher(
+            context, transport, directory, codec, hasEmergency, listener::onKeyframeRequest);
+    return publisher.getStream();
+  }
+
+  void stop() {
+    if (publisher != null) {
+      publisher.stop();
+    }
+    publisher = null;
+  }
+
+  void publish(VideoFrame frame) throws RefusedException {
+    if (publisher == null) {
+      throw new RefusedException(
+          "not_publishing", "frame " + frame.number() + " arrived while the camera is off");
+    }
+    if (frame.payload().length > FrameChunks.MAX_FRAME_BYTES) {
+      if (frame.layer() == 0) {
+        publisher.onOversizedFrame(frame.payload().length);
+      }
+      throw new RefusedException(
+          "too_large",
+          "frame has "
+              + frame.payload().length
+              + " bytes; the limit is "
+              + VideoFrame.MAX_PAYLOAD_BYTES);
+    }
+    if (frame.layer() < 0 || frame.layer() > (frame.isKeyframe() ? 0 : VideoFrame.MAX_LAYER)) {
+      throw new RefusedException(
+          "invalid",
+          "layer is "
+              + frame.layer()
+              + "; it must be 0 to "
+              + VideoFrame.MAX_LAYER
+              + ", and 0 for a keyframe");
+    }
+    if (frame.reference() < VideoFrame.NO_REFERENCE || frame.reference() >= frame.number()) {
+      throw new RefusedException(
+          "invalid",
+          "reference " + frame.reference() + " does not precede frame number " + frame.number());
+    }
+    transport.checkCaptureTime(frame.captureTimeUs());
+    publisher.publish(frame);
+  }
+
+  void resend(int sequence) {
+    if (publisher != null) {
+      publisher.resend(sequence);
+    }
+  }
+
+  private void onRequest(int origin, FeedRequest request) {
+    if (!keyring.mayWatch(origin)) {
+      return;
+    }
+    Refusal refusal = getRefusal(origin);
+    if (publisher != null && refusal != Refusal.NO_AIRTIME) {
+      publisher.onRequest(request);
+    }
+    reply(
+        origin,
+        refusal,
+        publisher != null && request.needsAnnouncement() ? publisher.createAnnouncement() : null);
+  }
+
+  private void onDemand(int origin, Demand demand) {
+    if (!keyring.isCommand(origin)) {
+      return;
+    }
+    if (publisher != null) {
+      publisher.onDemand(demand);
+    }
+    reply(origin, demand.isPushed() ? getRefusal(origin) : Refusal.NONE, null);
+  }
+
+  private Refusal getRefusal(int requester) {
+    return publisher == null
+        ? Refusal.NOT_PUBLISHING
+        : publisher.getRefusal(keyring.isCommand(requester));
+  }
+
+  private void reply(int requester, Refusal refusal, @Nullable Announcement announcement) {
+    if (refusal != Refusal.NONE || announcement != null) {
+      router.send(
+          requester,
+          TrafficClass.VIDEO_SIGNAL,
+          new FeedReply(context.getDeviceId(), refusal, announcement));
+    }
+  }
+}

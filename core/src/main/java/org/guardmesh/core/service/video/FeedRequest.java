@@ -1,0 +1,48 @@
+package org.guardmesh.core.service.video;
+
+import org.guardmesh.core.wire.Message;
+import org.guardmesh.core.wire.MessageType;
+import org.guardmesh.core.wire.WireReader;
+import org.guardmesh.core.wire.WireWriter;
+
+/**
+ * A viewer's request, which is routed to the source. A one-hop copy lets it stand for every viewer
+ * that overhears it.
+ *
+ * @param needsKeyframe whether the viewer cannot continue from the keyframes that it knows
+ * @param needsAnnouncement whether the viewer knows no stream of the source
+ * @param needsGradient whether the viewer's joins find no path, so that only a flood can help
+ * @param keySequence the newest keyframe that the viewer knows, or -1
+ */
+record FeedRequest(
+    int source,
+    boolean needsKeyframe,
+    boolean needsAnnouncement,
+    boolean needsGradient,
+    int keySequence)
+    implements Message {
+  static final MessageType<FeedRequest> TYPE = new MessageType<>(56, FeedRequest::decode);
+
+  private static FeedRequest decode(WireReader reader) {
+    int source = reader.readU16();
+    int flags = reader.readU8();
+    return new FeedRequest(
+        source,
+        (flags & 1) != 0,
+        (flags & 2) != 0,
+        (flags & 4) != 0,
+        reader.readVarint(Integer.MAX_VALUE) - 1);
+  }
+
+  @Override
+  public MessageType<?> getType() {
+    return TYPE;
+  }
+
+  @Override
+  public void encode(WireWriter writer) {
+    writer.writeU16(source);
+    writer.writeU8((needsKeyframe ? 1 : 0) | (needsAnnouncement ? 2 : 0) | (needsGradient ? 4 : 0));
+    writer.writeVarint(keySequence + 1L);
+  }
+}

@@ -1,0 +1,57 @@
+package org.guardmesh.core.service.video;
+
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.platform.TokenBucket;
+
+/**
+ * Decides when the camera is asked for a keyframe. A keyframe costs every viewer airtime and helps
+ * only those that asked, so a few may come close together but not many.
+ */
+final class KeyframeScheduler {
+  private static final long MIN_INTERVAL_US = 200_000;
+
+  /** A keyframe of this many bytes for each second of the interval leaves time for other frames. */
+  private static final long MAX_BYTES_PER_SECOND = 160_000;
+
+  /** A cached keyframe starts new viewers for longer than the interval that this rate implies. */
+  private static final double SUSTAINED_PER_SECOND = 1;
+
+  private static final double BURST_COUNT = 2;
+
+  /** A viewer that does not know a keyframe of this age can still fetch it from a cache. */
+  private static final long REUSE_US = 500_000;
+
+  private final TokenBucket budget = new TokenBucket(SUSTAINED_PER_SECOND, BURST_COUNT);
+  private final Timer timer;
+  private long keyframeUs = Timer.DISTANT_PAST_US;
+  private long allowedUs;
+
+  KeyframeScheduler(NodeContext context, Runnable cameraRequest) {
+    timer = context.createTimer(cameraRequest);
+  }
+
+  void request(long nowUs) {
+    timer.scheduleNoLaterThan(Math.max(nowUs, allowedUs));
+  }
+
+  boolean hasRecentKeyframe(long nowUs) {
+    return nowUs - keyframeUs < REUSE_US;
+  }
+
+  void onKeyframe(int byteCount, long nowUs) {
+    timer.cancel();
+    budget.borrow(1, nowUs);
+    keyframeUs = nowUs;
+    // A camera that makes keyframes unasked must not run up a debt without end.
+    long debtFreeUs = Math.min(budget.getDebtFreeUs(), nowUs + (long) (1e6 / SUSTAINED_PER_SECOND));
+    allowedUs =
+        Math.max(
+            debtFreeUs,
+            nowUs + Math.max(MIN_INTERVAL_US, 1_000_000L * byteCount / MAX_BYTES_PER_SECOND));
+  }
+
+  void cancel() {
+    timer.cancel();
+  }
+}

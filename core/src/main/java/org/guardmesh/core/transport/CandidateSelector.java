@@ -1,0 +1,147 @@
+package org.guardmesh.core.transport;
+
+import java.util.List;
+import org.guardmesh.core.airtime.UplinkAirtime;
+import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.platform.Counters;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.routing.gradient.CommandGradient;
+import org.guardmesh.core.routing.gradient.CommandPath;
+import org.guardmesh.core.routing.uplink.UplinkService;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the path of a command-bound chunk, and the neighbors to which it is offered next. */
+final class CandidateSelector {
+  /** A chunk is in a dead end once its custodian's cost exceeds the chunk's lowest by this much. */
+  private static final int DEAD_END_COST = 2 * Neighbor.UNIT_COST;
+
+  private static final int MAX_UPLINK_ATTEMPTS = 2;
+  private static final long UPLINK_HOLD_DOWN_US = 1_000_000;
+  private static final int MAX_LONG_HOP_SYMBOLS = 1;
+  private static final long SUCCESSOR_LIFETIME_US = 3_000_000;
+
+  /**
+   * A chunk that returns more often is circling, and waits at each visit for the gradient to heal.
+   */
+  private static final int MAX_PROMPT_VISITS = 2;
+
+  private static final int MESH_ATTEMPT_PERIOD = 3;
+
+  private final CommandGradient gradient;
+  private final UplinkService uplink;
+  private final ChannelTiming timing;
+  private final Counters<MediaCounter> counters;
+  private final UplinkAirtime uplinkAirtime = new UplinkAirtime();
+  private @Nullable Neighbor successor;
+  private long successorUs;
+  private long uplinkFailedUs = Timer.DISTANT_PAST_US;
+
+  CandidateSelector(
+      CommandGradient gradient,
+      UplinkService uplink,
+      ChannelTiming timing,
+      Counters<MediaCounter> counters) {
+    this.gradient = gradient;
+    this.uplink = uplink;
+    this.timing = timing;
+    this.counters = counters;
+  }
+
+  /** Returns the path on which a chunk leaves its source, and has the source's uplink measured. */
+  CommandPath selectFirstPath() {
+    uplink.activate();
+    return gradient.getBestPath();
+  }
+
+  /** Returns the candidates, or null if the only path is an uplink that has no capacity. */
+  @Nullable List<Neighbor> select(Chunk chunk, long rank, long nowUs) {
+    CustodyRecord record = chunk.findOrAddCustody();
+    if (record.getVisitCount() > MAX_PROMPT_VISITS && record.getAttemptCount() == 0) {
+      return List.of();
+    }
+    if (record.getPath() == CommandPath.UPLINK) {
+      List<Neighbor> candidates = findCandidates(CommandPath.UPLINK, chunk);
+      boolean hasFailed =
+          candidates.isEmpty()
+              || nowUs - uplinkFailedUs < UPLINK_HOLD_DOWN_US
+              || record.getAttemptCount() >= 2 * MAX_UPLINK_ATTEMPTS
+              || isInDeadEnd(record);
+      if (!(hasFailed && gradient.hasMeshPath()) && fitsUplink(chunk, rank, candidates, nowUs)) {
+        return candidates;
+      }
+      if (!gradient.hasMeshPath()) {
+        return null;
+      }
+      record.switchPath(CommandPath.MESH, gradient.getCost(CommandPath.MESH));
+    }
+    // A flood leaves few candidates, so the mesh's alternate with those that do not answer.
+    boolean isFollowingFlood = record.getPath() == CommandPath.FLOOD;
+    if (isFollowingFlood
+        ? record.getAttemptCount() % MESH_ATTEMPT_PERIOD != MESH_ATTEMPT_PERIOD - 1
+        : chunk.getLayer() == 0 && isInDeadEnd(record)) {
+      List<Neighbor> candidates = findCandidates(CommandPath.FLOOD, chunk);
+      if (!candidates.isEmpty()) {
+        if (!isFollowingFlood) {
+          counters.increment(MediaCounter.MEDIA_DEAD_ENDS);
+          record.switchPath(CommandPath.FLOOD, gradient.getCost(CommandPath.FLOOD));
+        }
+        return candidates;
+      }
+    }
+    List<Neighbor> candidates = findCandidates(CommandPath.MESH, chunk);
+    // On a jammed channel, the gradient loses paths that data still proves.
+    return candidates.isEmpty() && successor != null && nowUs - successorUs < SUCCESSOR_LIFETIME_US
+        ? List.of(successor)
+        : candidates;
+  }
+
+  /** Records that {@code neighbor} has claimed a chunk from this node. */
+  void onClaimed(Neighbor neighbor, long nowUs) {
+    if (neighbor.getMedium() == Medium.RADIO) {
+      successor = neighbor;
+      successorUs = nowUs;
+    }
+  }
+
+  /** Penalizes candidates that have repeatedly not answered. */
+  void onUnanswered(CustodyRecord record, long nowUs) {
+    int attemptCount = record.getAttemptCount();
+    for (Neighbor candidate : record.getCandidates()) {
+      if (candidate.getMedium() == Medium.UPLINK && attemptCount >= MAX_UPLINK_ATTEMPTS) {
+        uplinkFailedUs = nowUs;
+        uplink.reportFailure(candidate);
+      }
+      if (attemptCount > 1) {
+        gradient.onUnanswered(candidate, attemptCount - 1);
+      }
+    }
+  }
+
+  private boolean fitsUplink(Chunk chunk, long rank, List<Neighbor> candidates, long nowUs) {
+    if (candidates.isEmpty() || candidates.get(0).getMedium() != Medium.UPLINK) {
+      return true;
+    }
+    uplink.activate();
+    ChunkHeader header = chunk.getHeader();
+    // A keyframe is charged as one chunk, so that it is not cut in the middle.
+    int byteCount = header.isKeyframe() && header.hasMore() ? 0 : header.length();
+    return chunk.findOrAddCustody().getAttemptCount() > 0
+        || uplinkAirtime.tryGrant(rank, byteCount, gradient.getUplinkRoundTripUs(), nowUs);
+  }
+
+  private List<Neighbor> findCandidates(CommandPath path, Chunk chunk) {
+    // A single frame crosses a long link far more often than a whole burst does.
+    boolean prefersLongHops =
+        chunk.getHeader().getSymbolCount() <= MAX_LONG_HOP_SYMBOLS || timing.isLatencyBound();
+    return gradient.findCandidates(
+        path,
+        Custody.MAX_CANDIDATE_COUNT,
+        chunk.findOrAddCustody().getAttemptCount(),
+        prefersLongHops);
+  }
+
+  private boolean isInDeadEnd(CustodyRecord record) {
+    return gradient.getCost(record.getPath()) > record.getCost() + DEAD_END_COST;
+  }
+}

@@ -1,0 +1,350 @@
+package org.guardmesh.core.transport;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.guardmesh.core.airtime.FlowRank;
+import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.routing.gradient.CommandGradient;
+import org.guardmesh.core.routing.gradient.CommandPath;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes one stream's chunks to command by anycast custody transfer down the command gradient.
+ *
+ * <p>No path is set up. A custodian's burst names a few candidates, closest to command first. Each
+ * has a time slot, and the first that has the whole chunk claims it, which silences the others and
+ * acknowledges the custodian. A lucky long reception is therefore used, and a shadowed, moved or
+ * dead neighbor costs one slot. Repair is needed only if no candidate has the whole chunk.
+ */
+final class CommandPolicy implements NextHopPolicy {
+  /** A candidate hears an earlier one's claim and first symbol before its own slot starts. */
+  private static final long SLOT_US = 900;
+
+  private static final long ACK_TIMEOUT_US = 3_000;
+
+  /** A lossy link drops out of the gradient for a beacon or two. */
+  private static final long NO_CANDIDATE_RETRY_US = 30_000;
+
+  private static final int MAX_BASE_ATTEMPTS = 40;
+  private static final int MAX_ENHANCEMENT_ATTEMPTS = 4;
+  private static final long COMMAND_BOUND_TIMEOUT_US = 1_000_000;
+
+  /**
+   * Host jitter makes two candidates forward a chunk, unless their slots are several latencies
+   * long.
+   */
+  private static final double SLOT_LATENCY_FACTOR = 2.5;
+
+  /** A duplicate of a single frame is cheap, and a long path has no time for long slots. */
+  private static final double SHORT_SLOT_LATENCY_FACTOR = 1;
+
+  /**
+   * From this host latency on, a keyframe's repair delays a join more than a parity symbol does.
+   */
+  private static final long KEYFRAME_PARITY_LATENCY_US = 800;
+
+  private final NodeContext context;
+  private final StreamState state;
+  private final ChunkStore store;
+  private final Grant grant;
+  private final CommandGradient gradient;
+  private final CandidateSelector selector;
+  private final Signaler signaler;
+  private final ChannelTiming timing;
+  private final ForwardingEngine.Lane lane;
+  private final Timer timer;
+  private final List<Chunk> unsettled = new ArrayList<>(0);
+  private long commandBoundUs = Timer.DISTANT_PAST_US;
+
+  CommandPolicy(
+      NodeContext context,
+      StreamState state,
+      ChunkStore store,
+      Grant grant,
+      CommandGradient gradient,
+      CandidateSelector selector,
+      Signaler signaler,
+      ChannelTiming timing,
+      ForwardingEngine.Lane lane) {
+    this.context = context;
+    this.state = state;
+    this.store = store;
+    this.grant = grant;
+    this.gradient = gradient;
+    this.selector = selector;
+    this.signaler = signaler;
+    this.timing = timing;
+    this.lane = lane;
+    timer = context.createTimer(this::checkTimeouts);
+  }
+
+  /** Marks a chunk at its source as bound for command, before {@link #onComplete}. */
+  void start(Chunk chunk, long nowUs) {
+    commandBoundUs = nowUs;
+    chunk.findOrAddCustody().offerLocally(selector.selectFirstPath());
+  }
+
+  /**
+   * Pushes a chunk that has left its source once more. The flood path supersedes what the nodes on
+   * the way remember of the first attempt.
+   */
+  void restart(Chunk chunk, long nowUs) {
+    CustodyRecord record = chunk.findCustody();
+    int cost = gradient.getCost(CommandPath.FLOOD);
+    if (record != null
+        && record.getPath() == CommandPath.MESH
+        && record.isSettled()
+        && cost != CommandGradient.NO_PATH) {
+      increment(MediaCounter.MEDIA_CHUNKS_RESENT);
+      record.switchPath(CommandPath.FLOOD, cost);
+      offer(chunk, record, nowUs);
+    }
+  }
+
+  /**
+   * Handles a custody statement from a {@link Handoff}, or from a burst that ends at {@code endUs}.
+   */
+  void onCustody(Neighbor sender, Chunk chunk, Custody custody, long endUs, long nowUs) {
+    CustodyRecord record = chunk.findOrAddCustody();
+    commandBoundUs = nowUs;
+    gradient.onCostHeard(sender, custody.gradientCost());
+    int index = custody.indexOf(context.getDeviceId());
+    if (record.supersedes(custody)) {
+      if (index >= 0 && record.getOfferer() == null) {
+        // The answer tells the sender that the chunk has left its path.
+        sendHandoff(sender, chunk, List.of());
+      }
+      return;
+    }
+    if (record.isHolding()
+        && custody.cost() < record.getCost()
+        && record.getCandidates().contains(sender)) {
+      selector.onClaimed(sender, nowUs);
+    }
+    record.merge(
+        sender,
+        custody,
+        index,
+        endUs,
+        index >= 0 && sender.getMedium() == Medium.RADIO ? getSlotUs() : 0);
+    if (index >= 0 && (chunk.isComplete() || !record.isOffered())) {
+      schedule(chunk, record.getSlotUs());
+    }
+    if (record.isSettled() && unsettled.remove(chunk) && unsettled.isEmpty()) {
+      timer.cancel();
+    }
+  }
+
+  @Override
+  public void onComplete(Chunk chunk, long nowUs) {
+    CustodyRecord record = chunk.findCustody();
+    Neighbor offerer = record == null ? null : record.getOfferer();
+    if (gradient.isCommand()
+        && !chunk.isOnLan()
+        && nowUs - commandBoundUs < COMMAND_BOUND_TIMEOUT_US) {
+      // Any command radio that completes a chunk shares it; the first copy cancels the others.
+      long delayUs =
+          record != null && offerer != null
+              ? record.getSlotIndex() * 500L
+              : 2_000 + timing.drawUs(2_000);
+      lane.submit(this, chunk, Outlet.LAN, chunk.getHeader().getSymbolCount(), nowUs + delayUs);
+    }
+    if (record != null && record.isOffered()) {
+      if (record.getSlotUs() <= nowUs || (offerer != null && offerer.getMedium() != Medium.RADIO)) {
+        claim(chunk, record, nowUs);
+      } else {
+        schedule(chunk, record.getSlotUs());
+      }
+    }
+  }
+
+  @Override
+  public boolean isPending(Chunk chunk, Outlet outlet) {
+    return chunk.isHeld() || (outlet.medium() == Medium.LAN && !chunk.isOnLan());
+  }
+
+  @Override
+  public void onShed(Chunk chunk, long nowUs) {
+    chunk.findOrAddCustody().abandon();
+    grant.reportLimit(Math.min(grant.getLevel(), chunk.getLevel() - 1), false, nowUs);
+  }
+
+  /** Returns the custody statement for a burst that ends at {@code endUs}, and times its answer. */
+  @Nullable Custody onBurst(Chunk chunk, Outlet outlet, long endUs) {
+    CustodyRecord record = chunk.findCustody();
+    if (record == null) {
+      return null;
+    }
+    if (record.isHolding() && record.isOfferedOn(outlet)) {
+      awaitClaim(chunk, record, endUs);
+      return createCustody(record, record.getCandidates());
+    }
+    return gradient.isCommand() && outlet.medium() == Medium.LAN
+        ? createCustody(record, List.of())
+        : null;
+  }
+
+  private void schedule(Chunk chunk, long timeUs) {
+    if (!unsettled.contains(chunk)) {
+      unsettled.add(chunk);
+    }
+    timer.scheduleNoLaterThan(timeUs);
+  }
+
+  /** Answers the pending offer, and takes custody unless the chunk has already passed this node. */
+  private void claim(Chunk chunk, CustodyRecord record, long nowUs) {
+    Neighbor offerer = record.getOfferer();
+    boolean isCommand = gradient.isCommand();
+    boolean isOnAir =
+        record.answerOffer(isCommand ? 0 : gradient.getCost(record.getPath()))
+            && !isCommand
+            && offer(chunk, record, nowUs);
+    // A short chunk that is sent at once is its own claim.
+    if (offerer != null
+        && !(isOnAir && offerer.getMedium() == Medium.RADIO && !state.getProfile().isBursty())) {
+      sendHandoff(offerer, chunk, List.of());
+    }
+  }
+
+  /** Offers a chunk to the current candidates, and returns whether it goes on the radio at once. */
+  private boolean offer(Chunk chunk, CustodyRecord record, long nowUs) {
+    List<Neighbor> candidates = selector.select(chunk, grant.getRank(chunk), nowUs);
+    if (candidates == null) {
+      increment(MediaCounter.MEDIA_DROPPED_SHED);
+      onShed(chunk, nowUs);
+      return false;
+    }
+    if (record.getAttemptCount()
+        >= (chunk.getLayer() == 0 ? MAX_BASE_ATTEMPTS : MAX_ENHANCEMENT_ATTEMPTS)) {
+      increment(MediaCounter.MEDIA_DROPPED_NO_ROUTE);
+      record.abandon();
+      return false;
+    }
+    if (chunk.getHeader().isProbe()
+        && !grant.admitsProbe()
+        && candidates.stream().anyMatch(candidate -> candidate.getMedium() == Medium.RADIO)) {
+      increment(MediaCounter.MEDIA_DROPPED_REFUSED);
+      record.abandon();
+      grant.reportLimit(FlowRank.REFUSED_LEVEL, false, nowUs);
+      return false;
+    }
+    record.hold(candidates);
+    if (candidates.isEmpty()) {
+      record.setTimeoutUs(nowUs + NO_CANDIDATE_RETRY_US);
+      schedule(chunk, record.getTimeoutUs());
+      return false;
+    }
+    Neighbor first = candidates.get(0);
+    boolean isRadio = first.getMedium() == Medium.RADIO;
+    boolean wasSent =
+        isRadio ? chunk.wasSentOnRadio() && grant.admits(chunk) : record.getAttemptCount() > 1;
+    if (wasSent && chunk.getHeader().getSymbolCount() > 1) {
+      // The candidates have probably received the chunk, and will ask for what they lack.
+      sendHandoff(first, chunk, candidates);
+      awaitClaim(chunk, record, nowUs);
+      return false;
+    }
+    return lane.submit(this, chunk, Outlet.toward(first), countSymbols(chunk, first), nowUs)
+            <= nowUs
+        && isRadio;
+  }
+
+  /** Adds a parity symbol where a repair would be slow. */
+  private int countSymbols(Chunk chunk, Neighbor first) {
+    ChunkHeader header = chunk.getHeader();
+    boolean hasParity =
+        header.isKeyframe()
+            ? timing.getLatencyUs() > KEYFRAME_PARITY_LATENCY_US
+            : chunk.getLayer() == 0 && timing.isLatencyBound();
+    return header.getSymbolCount() + (hasParity && first.getMedium() == Medium.RADIO ? 1 : 0);
+  }
+
+  private void sendHandoff(Neighbor neighbor, Chunk chunk, List<Neighbor> candidates) {
+    signaler.send(
+        Outlet.toward(neighbor),
+        candidates.isEmpty() ? MediaCounter.MEDIA_CLAIMS_SENT : MediaCounter.MEDIA_HANDOFFS_SENT,
+        new Handoff(
+            state.getId(),
+            chunk.getLayer(),
+            chunk.getSequence(),
+            createCustody(chunk.findOrAddCustody(), candidates)));
+  }
+
+  private Custody createCustody(CustodyRecord record, List<Neighbor> candidates) {
+    int[] ids = new int[candidates.size()];
+    Arrays.setAll(ids, index -> candidates.get(index).getId());
+    return new Custody(
+        record.getPath(),
+        ids,
+        gradient.isCommand() ? 0 : record.getCost(),
+        gradient.getCost(CommandPath.MESH));
+  }
+
+  private long getSlotUs() {
+    return timing.scaleByLoad(SLOT_US)
+        + (long)
+            ((state.getProfile().isBursty() ? SLOT_LATENCY_FACTOR : SHORT_SLOT_LATENCY_FACTOR)
+                * timing.getLatencyUs());
+  }
+
+  private void awaitClaim(Chunk chunk, CustodyRecord record, long fromUs) {
+    List<Neighbor> candidates = record.getCandidates();
+    long waitUs =
+        candidates.get(0).getMedium() == Medium.UPLINK
+            ? gradient.getUplinkRoundTripUs() * 5 / 4 + 30_000
+            : candidates.size() * getSlotUs()
+                + timing.getAnswerTimeoutUs(
+                    ACK_TIMEOUT_US << Math.min(record.getAttemptCount() / 6, 4));
+    record.setTimeoutUs(fromUs + waitUs + timing.drawUs(waitUs / 4));
+    schedule(chunk, record.getTimeoutUs());
+  }
+
+  private void checkTimeouts() {
+    long nowUs = context.getNowUs();
+    for (int index = unsettled.size() - 1; index >= 0; index--) {
+      Chunk chunk = unsettled.get(index);
+      CustodyRecord record = chunk.findOrAddCustody();
+      if (getClaimUs(chunk, record) <= nowUs) {
+        claim(chunk, record, nowUs);
+      }
+      if (store.isObsolete(chunk, nowUs) || record.isSettled()) {
+        unsettled.remove(index);
+        continue;
+      }
+      if (record.isHolding() && record.getTimeoutUs() <= nowUs) {
+        onClaimOverdue(chunk, record, nowUs);
+      }
+      long nextUs =
+          Math.min(
+              getClaimUs(chunk, record), record.isHolding() ? record.getTimeoutUs() : Timer.NEVER);
+      timer.scheduleNoLaterThan(Math.max(Math.min(nextUs, chunk.getExpiryUs()), nowUs + 1));
+    }
+  }
+
+  /** A candidate answers once it has the chunk, or knows that the chunk is past the offerer. */
+  private static long getClaimUs(Chunk chunk, CustodyRecord record) {
+    return record.getOfferer() != null && (chunk.isComplete() || !record.isOffered())
+        ? record.getSlotUs()
+        : Timer.NEVER;
+  }
+
+  private void onClaimOverdue(Chunk chunk, CustodyRecord record, long nowUs) {
+    if (record.isOfferedOn(Outlet.RADIO)
+        && timing.getQuietUs() > nowUs
+        && state.getProfile().isBursty()) {
+      record.setTimeoutUs(timing.getQuietUs() + 300 + timing.drawUs(1_000));
+      return;
+    }
+    selector.onUnanswered(record, nowUs);
+    increment(MediaCounter.MEDIA_CLAIM_TIMEOUTS);
+    offer(chunk, record, nowUs);
+  }
+
+  private void increment(MediaCounter counter) {
+    context.getCounters(MediaCounter.class).increment(counter);
+  }
+}

@@ -1,0 +1,135 @@
+package org.guardmesh.core.transport;
+
+import java.util.List;
+import org.guardmesh.core.airtime.FlowClass;
+import org.guardmesh.core.airtime.FlowRank;
+import org.guardmesh.core.airtime.PathLimit;
+import org.guardmesh.core.link.TrafficClass;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.routing.Flooder;
+
+/** The source's side of a stream: its announcements, its rank and its chunks. */
+public final class StreamWriter {
+  private final NodeContext context;
+  private final Flooder flooder;
+  private final Stream stream;
+  private final PathLimit limit = new PathLimit();
+  private final PathLimit treeLimit = new PathLimit();
+  private final int[] nextSequences = new int[FlowRank.MAX_LAYER + 1];
+  private final int[] frameCounts = new int[FlowRank.MAX_LAYER + 1];
+  private FlowClass flowClass;
+  private long start;
+  private int version;
+
+  StreamWriter(
+      NodeContext context, Flooder flooder, Stream stream, FlowClass flowClass, long start) {
+    this.context = context;
+    this.flooder = flooder;
+    this.stream = stream;
+    this.flowClass = flowClass;
+    this.start = start;
+  }
+
+  public Stream getStream() {
+    return stream;
+  }
+
+  public void setFlowClass(FlowClass flowClass) {
+    this.flowClass = flowClass;
+  }
+
+  /** Sets the stream's position within its class; see {@link Transport#takeStart}. */
+  public void setStart(long start) {
+    this.start = start;
+  }
+
+  /** Returns whether a forwarder has recently reported that it has no airtime for the stream. */
+  public boolean isRefused() {
+    return limit.getLevel(context.getNowUs()) == FlowRank.REFUSED_LEVEL || isSuspended();
+  }
+
+  /** Returns whether the stream has no airtime around its source, so that frames are discarded. */
+  public boolean isSuspended() {
+    return treeLimit.getLevel(context.getNowUs()) == FlowRank.REFUSED_LEVEL;
+  }
+
+  /** Floods the stream's state for {@code hopLimit} hops. */
+  public void announce(Announcement.Phase phase, int precedence, long intervalUs, int hopLimit) {
+    flooder.flood(TrafficClass.SIGNAL, createAnnouncement(phase, precedence, intervalUs), hopLimit);
+  }
+
+  /** Returns the stream's next announcement, and applies it at this node. */
+  public Announcement createAnnouncement(
+      Announcement.Phase phase, int precedence, long intervalUs) {
+    ChunkStore store = stream.getChunks();
+    boolean isStarting =
+        store.getKnownSequence() < 0 || store.getStartSequence(context.getNowUs()) == 0;
+    Announcement announcement =
+        new Announcement(
+            stream.getId(),
+            version++,
+            phase,
+            stream.getState().getLabel(),
+            precedence,
+            isStarting,
+            getRank(),
+            intervalUs);
+    stream.onAnnouncement(announcement);
+    return announcement;
+  }
+
+  /**
+   * Adds the chunks of one frame.
+   *
+   * @param isCommandBound whether command asks for the stream; the path's limit also applies
+   * @param delayUs how long the frame stays off the radio
+   */
+  public void append(
+      int layer,
+      long captureUs,
+      List<byte[]> chunks,
+      boolean isKeyframe,
+      boolean isCommandBound,
+      long delayUs) {
+    if (isSuspended()) {
+      stream.markRefused();
+      limit.restartProbing(context.getNowUs());
+      return;
+    }
+    int level = FlowRank.getFrameLevel(layer, frameCounts[layer]++);
+    if (layer == 0 && (!isCommandBound || nextSequences[0] == 0)) {
+      limit.restartProbing(context.getNowUs());
+    }
+    boolean isPushed = isCommandBound && level <= limit.getLevel(context.getNowUs());
+    for (int index = 0; index < chunks.size(); index++) {
+      byte[] data = chunks.get(index);
+      ChunkHeader header =
+          new ChunkHeader(
+              level,
+              nextSequences[layer]++,
+              data.length,
+              isKeyframe,
+              index + 1 < chunks.size(),
+              limit.isProbing(context.getNowUs()),
+              captureUs,
+              getRank());
+      stream.append(header, data, isKeyframe && index == 0, isPushed, delayUs);
+    }
+  }
+
+  /** Pushes a base chunk to command again, and the next, which has probably met the same break. */
+  public void resend(int sequence) {
+    if (!isRefused()) {
+      stream.resend(sequence);
+      stream.resend(sequence + 1);
+    }
+  }
+
+  void onLimit(LimitReport report) {
+    (report.isTree() ? treeLimit : limit).onReport(report.level(), context.getNowUs());
+  }
+
+  private long getRank() {
+    return FlowRank.create(flowClass, start, context.getDeviceId());
+  }
+}
