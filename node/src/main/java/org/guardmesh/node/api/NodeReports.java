@@ -183,15 +183,17 @@ public final class NodeReports {
   }
 
   Map<String, ?> describeFeeds() {
-    return formatList(
-        "feeds",
-        mesh.getVideo().getFeeds(),
-        feed ->
-            Json.createObject(
-                "source", feed.source(),
-                "codec", feed.codec(),
-                "pinned", feed.isPinned(),
-                "forwarding", feed.isForwarding()));
+    List<?> feeds =
+        mesh.getVideo().getFeeds().stream()
+            .map(
+                feed ->
+                    Json.createObject(
+                        "source", feed.source(),
+                        "codec", feed.codec(),
+                        "pinned", feed.isPinned(),
+                        "forwarding", feed.isForwarding()))
+            .toList();
+    return Json.createObject("feeds", feeds, "pinned_sources", mesh.getVideo().getPinnedSources());
   }
 
   private Roster getRoster() {

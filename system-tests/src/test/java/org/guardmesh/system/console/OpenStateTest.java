@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.guardmesh.node.testing.MediaSource;
+import org.guardmesh.node.testing.SocketClient;
 import org.guardmesh.system.testing.Polling;
 import org.junit.jupiter.api.Test;
 
@@ -124,6 +125,27 @@ class OpenStateTest extends VenueTestBase {
     handheld.waitForText("#alerts", "Resolved by backup");
     handheld.waitForText("#alerts", "Ended by backup");
     assertThat(handheld.getTexts("#nearby li, #orders li")).isEmpty();
+  }
+
+  @Test
+  void shouldKeepAPinWhenAllScreensRestartAndSpreadAnUnpinWithTheCameraOff() throws Exception {
+    Browser wall = openConsole(CONTROL);
+    Browser backup = openConsole(BACKUP);
+    SocketClient camera = venue.startCamera(BEN);
+    venue.submit(BEN, "text", "Flare");
+    wall.click(".feed [data-slot=pin]");
+    backup.waitForCount(".feed.pinned", 1);
+
+    camera.close();
+    stopNode(CONTROL, wall);
+    stopNode(BACKUP, backup);
+    venue.nodes.startNode(CONTROL);
+    venue.nodes.startNode(BACKUP);
+    wall.reloadPage();
+    backup.reloadPage();
+    wall.waitForCount(".feed.pinned", 1);
+    backup.click(".feed.pinned [data-slot=pin]");
+    wall.waitForCount(".feed.pinned", 0);
   }
 
   @Test

@@ -231,7 +231,7 @@ final class StubNode implements AutoCloseable {
               Map.of());
       case "get_nearest_guards" ->
           Map.of("guards", listNearestGuards((Integer) request.get("device")));
-      case "get_feeds" -> Map.of("feeds", listFeeds());
+      case "get_feeds" -> describeFeeds();
       case "get_alert_status" -> Map.of("id", request.get("id"), "status", "sending");
       case "submit_alert" -> Map.of("id", submitAlert(request), "status", "sending");
       default -> Map.of();
@@ -259,10 +259,10 @@ final class StubNode implements AutoCloseable {
         .toList();
   }
 
-  private List<?> listFeeds() {
-    return pinsBySource.entrySet().stream()
-        .map(pin -> Map.of("source", pin.getKey(), "pinned", pin.getValue()))
-        .toList();
+  private Map<String, ?> describeFeeds() {
+    return Map.of(
+        "feeds", pinsBySource.keySet().stream().map(source -> Map.of("source", source)).toList(),
+        "pinned_sources", pinsBySource.keySet().stream().filter(pinsBySource::get).toList());
   }
 
   private List<?> listTalkgroups() {

@@ -98,9 +98,9 @@ export interface MapDescription {
   floor_plan: { bottom_left: Point; top_right: Point } | null;
 }
 
-export interface Feed {
-  source: number;
-  pinned: boolean;
+export interface FeedList {
+  feeds: { source: number }[];
+  pinned_sources: number[];
 }
 
 /** Times are microseconds on the device clock. */

@@ -1,6 +1,6 @@
 import { compareByCreation } from "../alerts/alert-log.js";
 import { findAlertPosition } from "../api/positions.js";
-/** @import {Device, Entry, Feed} from "../api/types.d.ts" */
+/** @import {Device, Entry, FeedList} from "../api/types.d.ts" */
 /** @import {Session} from "../ui/session.js" */
 
 const FEED_POLL_INTERVAL_MS = 500;
@@ -39,11 +39,9 @@ export class WallState {
     connection.poll(
       "get_feeds",
       FEED_POLL_INTERVAL_MS,
-      (/** @type {{feeds: Feed[]}} */ { feeds }) => {
+      (/** @type {FeedList} */ { feeds, pinned_sources }) => {
         this.liveSources = new Set(feeds.map(({ source }) => source));
-        this.pinnedSources = new Set(
-          feeds.filter(({ pinned }) => pinned).map(({ source }) => source),
-        );
+        this.pinnedSources = new Set(pinned_sources);
         session.requestRender();
       },
     );
