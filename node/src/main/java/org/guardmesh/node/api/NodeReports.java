@@ -13,6 +13,7 @@ import org.guardmesh.core.api.session.Sessions;
 import org.guardmesh.core.crypto.Roster;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.AccessClass;
+import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.service.footage.RecorderStatus;
 import org.guardmesh.node.net.Network;
 import org.jspecify.annotations.Nullable;
@@ -149,7 +150,14 @@ public final class NodeReports {
     return formatList(
         "contacts",
         mesh.getPresence().getContacts(),
-        contact -> RosterJson.formatContact(contact, network.getWallTimeMs()));
+        contact ->
+            RosterJson.formatContact(
+                contact, isOnLan(contact.deviceId()), network.getWallTimeMs()));
+  }
+
+  private boolean isOnLan(int contactId) {
+    Neighbor neighbor = mesh.getLink().findNeighbor(Medium.LAN, contactId);
+    return neighbor != null && neighbor.getCost() != Neighbor.UNUSABLE_COST;
   }
 
   Map<String, ?> describeNeighbors() {

@@ -57,7 +57,8 @@ final class RosterJson {
         "name", identity.name(), "zone", identity.zone(), "staff_id", identity.staffId());
   }
 
-  static Map<String, ?> formatContact(PresenceService.Contact contact, long wallTimeMs) {
+  static Map<String, ?> formatContact(
+      PresenceService.Contact contact, boolean isOnLan, long wallTimeMs) {
     DeviceHealth health = contact.health();
     return Json.createObject(
         "id", contact.deviceId(),
@@ -67,6 +68,7 @@ final class RosterJson {
         "position", AlertJson.formatPosition(contact.position()),
         "utilization", contact.utilization(),
         "page_open", contact.isPageOpen(),
+        "on_lan", isOnLan,
         "battery_percent", health == null ? null : health.batteryPercent(),
         "version", health == null ? null : health.version(),
         "disk", health == null ? null : health.disk());

@@ -23,6 +23,7 @@ public final class MemoryNetwork {
 
   private final Map<Integer, Station> stations = new ConcurrentHashMap<>();
   private final Set<Integer> blockedIds = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> unpluggedIds = ConcurrentHashMap.newKeySet();
   private final Map<Integer, Duration> wallClockOffsets = new ConcurrentHashMap<>();
 
   /** Puts a device out of every other's radio range, or back. */
@@ -32,6 +33,11 @@ public final class MemoryNetwork {
     } else {
       blockedIds.remove(deviceId);
     }
+  }
+
+  /** Takes a device off the LAN. */
+  public void unplugLan(int deviceId) {
+    unpluggedIds.add(deviceId);
   }
 
   public void setWallClockOffset(int deviceId, Duration offset) {
@@ -73,6 +79,8 @@ public final class MemoryNetwork {
           (id, station) -> {
             if ((id == address || (address == BROADCAST && id != member.id()))
                 && station.media().contains(medium)
+                && (medium != Medium.LAN
+                    || !(unpluggedIds.contains(id) || unpluggedIds.contains(member.id())))
                 && (medium != Medium.RADIO || isInRadioRange(member, station.member()))) {
               Receiver receiver = station.receiver();
               Datagram datagram = new Datagram(bytes);

@@ -54,11 +54,9 @@ final class StaffPagesTest extends VenueTestBase {
     venue.giveOrder("North", "Evacuate");
     handheld.waitForText("#orders", "Evacuate");
     wall.waitForText("#incidents", "<b>Supervisor\nbefore the move\nsouth");
-    wall.saveScreenshot(java.nio.file.Path.of("/tmp/team/out/roster/w1.png"));
-    handheld.saveScreenshot(java.nio.file.Path.of("/tmp/team/out/roster/h1.png")); // SHOT
 
     wall.hold("#suspend-guard");
-    handheld.waitForText("#suspended", "suspended");
+    handheld.waitForText("#suspended", "suspended. It cannot raise an emergency");
     handheld.waitForCount("#emergency", 0);
     wall.waitForText(ROW, "suspended");
     wall.hold("#reinstate-guard");
@@ -80,8 +78,6 @@ final class StaffPagesTest extends VenueTestBase {
     handheld.release();
 
     wall.waitForText("#call-status", "Private call from Eve");
-    wall.saveScreenshot(java.nio.file.Path.of("/tmp/team/out/roster/w2.png"));
-    handheld.saveScreenshot(java.nio.file.Path.of("/tmp/team/out/roster/h2.png")); // SHOT
     wall.click("#reply-call");
     wall.waitForText("#call-status", "Private call with Eve");
     wall.press("#talk");

@@ -6,6 +6,9 @@ export const EVERYONE = "all";
 /** Sorts `zone-2` before `zone-10`. */
 export const compareNames = new Intl.Collator("en", { numeric: true }).compare;
 
+/** @type {Record<string, string>} The roles of the venue's unattended radios. */
+export const FIXED_RADIO_LABELS = { repeater: "repeater", wired_radio: "wired radio" };
+
 const DEVICE_LIST_PREFIX = "@";
 const EMERGENCY_CHANNEL_PREFIX = "emergency-";
 
@@ -63,6 +66,8 @@ export class Roster extends Emitter {
   #devices = new Map();
   /** @type {Device[]} */
   guards = [];
+  /** @type {Device[]} */
+  fixedRadios = [];
   /** @type {Talkgroup[]} */
   talkgroups = [];
   /** Whether the venue has a staff list, so that guards sign in. */
@@ -73,6 +78,7 @@ export class Roster extends Emitter {
     this.hasStaff = Boolean(staff_count);
     this.#devices = new Map(devices.map((device) => [device.id, device]));
     this.guards = devices.filter(({ role }) => role === "guard");
+    this.fixedRadios = devices.filter(({ role }) => role in FIXED_RADIO_LABELS);
     this.talkgroups = talkgroups.toSorted((a, b) => compareNames(a.name, b.name));
     this.emit("change");
   }

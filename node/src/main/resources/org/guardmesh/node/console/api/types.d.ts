@@ -13,7 +13,7 @@ export interface ReportedPosition extends Point {
 export interface Device {
   id: number;
   name: string;
-  role: "guard" | "screen" | "relay";
+  role: "guard" | "screen" | "relay" | "repeater" | "wired_radio";
   post: Point;
   talkgroups: string[];
   zone: string;
@@ -81,6 +81,7 @@ export interface Contact {
   position: ReportedPosition | null;
   utilization: number;
   page_open: boolean;
+  on_lan: boolean;
   battery_percent: number | null;
   version: string | null;
   disk: "ok" | "low" | "error";

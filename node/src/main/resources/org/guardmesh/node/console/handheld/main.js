@@ -1,4 +1,5 @@
 // The handheld page.
+import { FIXED_RADIO_LABELS } from "../api/roster.js";
 import { EvidenceState } from "../evidence/evidence-state.js";
 import { createFootageStatus } from "../evidence/footage-status.js";
 import { PrivateCall } from "../ui/private-call.js";
@@ -14,11 +15,13 @@ import { OrderStates } from "./order-states.js";
 import { reportPositions } from "./position-reporter.js";
 import { bindReportForm } from "./report-form.js";
 import { createTalkPanel } from "./talk-panel.js";
+import { createUnattendedNotice } from "./unattended-notice.js";
 import { Viewer } from "./viewer.js";
 
 const RENDER_INTERVAL_MS = 100;
 
 await startPage(RENDER_INTERVAL_MS, (session) => {
+  if (session.device.role in FIXED_RADIO_LABELS) return [createUnattendedNotice(session)];
   const call = new PrivateCall(session);
   const viewer = new Viewer(session);
   const livePanel = new LivePanel(session);

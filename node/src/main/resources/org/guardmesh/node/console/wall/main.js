@@ -11,6 +11,7 @@ import { createUnsentList } from "../ui/unsent-list.js";
 import { createAlertDetail } from "./alert-detail.js";
 import { createDispatch } from "./dispatch.js";
 import { createEscalation } from "./escalation.js";
+import { createFixedRadioList } from "./fixed-radios.js";
 import { GuardDialog } from "./guard-dialog.js";
 import { createIncidentPanel } from "./incident-panel.js";
 import { VenueMap } from "./map/venue-map.js";
@@ -49,6 +50,7 @@ await startPage(RENDER_INTERVAL_MS, (session) => {
     () => orderForm.render(),
     createOrderPanel(session),
     createRadioPanel(session, state, call),
+    createFixedRadioList(session),
     createRollCall(session, state, orderForm, guardDialog),
     () => guardDialog.render(),
     () => call.render(),

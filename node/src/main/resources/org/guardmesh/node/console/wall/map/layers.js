@@ -79,6 +79,20 @@ export function drawGuards(context, marks, radius) {
 }
 
 /**
+ * @param {Context} context
+ * @param {(Pixel & {hasFault: boolean})[]} marks
+ */
+export function drawFixedRadios(context, marks) {
+  const [working, faulty] = [new Path2D(), new Path2D()];
+  for (const { x, y, hasFault } of marks) {
+    (hasFault ? faulty : working).addPath(new Path2D(`M${x} ${y - 6}l6 6l-6 6l-6 -6z`));
+  }
+  context.fillStyle = COLORS.reported;
+  context.fill(working);
+  strokePath(context, faulty, COLORS.missing, 2);
+}
+
+/**
  * Writes each zone's name at its most central post, unless it would overprint another name.
  * @param {Context} context
  * @param {Map<string, Pixel[]>} postsByZone

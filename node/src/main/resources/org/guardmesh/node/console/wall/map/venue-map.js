@@ -1,9 +1,17 @@
-import { getElement, setText } from "../../ui/dom.js";
+import { getElement, setText, setVisible } from "../../ui/dom.js";
 import { formatCount } from "../../ui/labels.js";
 import { bindEnlargement } from "../enlargement.js";
+import { describeRadioFault } from "../fixed-radios.js";
 import { describeContact, describeLocation } from "../guard-health.js";
 import { FloorPlan } from "./floor-plan.js";
-import { drawGuards, drawLoad, drawReports, drawZoneNames, findNearest } from "./layers.js";
+import {
+  drawFixedRadios,
+  drawGuards,
+  drawLoad,
+  drawReports,
+  drawZoneNames,
+  findNearest,
+} from "./layers.js";
 import { createMarkers } from "./markers.js";
 import { Viewport } from "./viewport.js";
 /** @import {Session} from "../../ui/session.js" */
@@ -78,7 +86,9 @@ export class VenueMap {
   }
 
   #updateContent() {
-    const posts = this.#session.roster.guards.map(({ post }) => post);
+    const { guards, fixedRadios } = this.#session.roster;
+    setVisible(getElement("fixed-radio-legend"), fixedRadios.length > 0);
+    const posts = [...guards, ...fixedRadios].map(({ post }) => post);
     this.#viewport.setContent([...posts, ...this.#floorPlan.corners]);
   }
 
@@ -135,6 +145,13 @@ export class VenueMap {
       (viewport.width * viewport.height) / Math.max(1, this.#guardMarks.length),
     );
     drawGuards(context, this.#guardMarks, Math.min(4, spacingPx / 6));
+    drawFixedRadios(
+      context,
+      roster.fixedRadios.map((radio) => ({
+        ...viewport.project(radio.post),
+        hasFault: describeRadioFault(radio, contacts.byId?.get(radio.id)) !== "",
+      })),
+    );
     const fontSizePx = parseFloat(getComputedStyle(this.#canvas).fontSize);
     drawZoneNames(
       context,
