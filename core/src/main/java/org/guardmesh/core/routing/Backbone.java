@@ -21,9 +21,10 @@ final class Backbone {
   private static final long STATUS_LIFETIME_US = 100_000;
   private static final int MIN_GOOD_MEMBERS = 2;
 
-  // While nothing moves, a change takes this many evaluations in a row, which outlast shadowing.
-  private static final int JOIN_EVALUATIONS = 4;
-  private static final int RESIGN_EVALUATIONS = 4;
+  /** While nothing moves, a change takes this many evaluations in a row, to outlast shadowing. */
+  private static final int SETTLED_EVALUATIONS = 4;
+
+  private static final int UNSETTLED_EVALUATIONS = 3;
 
   /** A link that costs more is ignored if three cheaper ones bypass it. */
   private static final int MAX_BYPASSED_COST = 16 * Neighbor.UNIT_COST;
@@ -162,7 +163,9 @@ final class Backbone {
   /** Returns the status to adopt, given that the election's result is {@code isNeeded}. */
   private boolean debounce(boolean isNeeded) {
     contraryCount = isNeeded == isBackbone() ? 0 : contraryCount + 1;
-    if (!isChangeUrgent() && contraryCount < (isNeeded ? JOIN_EVALUATIONS : RESIGN_EVALUATIONS)) {
+    int urgentCount =
+        link.getNeighbors(Medium.RADIO).size() <= FEW_LINKS ? 1 : UNSETTLED_EVALUATIONS;
+    if (contraryCount < (isChangeUrgent() ? urgentCount : SETTLED_EVALUATIONS)) {
       return isBackbone();
     }
     contraryCount = 0;

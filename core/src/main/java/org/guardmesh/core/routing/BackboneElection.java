@@ -28,7 +28,7 @@ final class BackboneElection {
   static final int GOOD_COST = Neighbor.UNIT_COST;
 
   /** The highest cost of a detour that keeps a node out of the set; the gap is the hysteresis. */
-  static final int FAIR_COST = 6 * Neighbor.UNIT_COST;
+  static final int FAIR_COST = 12 * Neighbor.UNIT_COST;
 
   private BackboneElection() {}
 

@@ -16,6 +16,7 @@ final class LinkStateDatabase {
   /** A record is neither sent nor accepted this close to expiry, so that none is revived. */
   private static final int MAX_TRANSFER_AGE_TICKS = MAX_AGE_TICKS * 9 / 10;
 
+  private static final int MAX_WITHDRAWAL_DISTANCE = 2;
   private static final int PRESENT = 1 << 16;
   private static final int FROM_DOWNLINK = 1 << 17;
   private static final int MINOR = 1 << 18;
@@ -32,6 +33,7 @@ final class LinkStateDatabase {
 
   private @Nullable LinkStateRecord[] records = new LinkStateRecord[0];
   private int[] originationTicks = {};
+  private char[] senderIds = {};
 
   /** By device index: the member in the low half, and the epoch of its listing in the high half. */
   private int[] locations = {};
@@ -80,6 +82,11 @@ final class LinkStateDatabase {
     return headers[originIndex] >>> DISTANCE_SHIFT;
   }
 
+  /** Returns the neighbor from which the record first arrived. */
+  int getSenderIdAt(int originIndex) {
+    return senderIds[originIndex];
+  }
+
   boolean isMinorAt(int originIndex) {
     return (headers[originIndex] & MINOR) != 0;
   }
@@ -115,12 +122,18 @@ final class LinkStateDatabase {
   boolean isNew(LinkStateUpdate.Entry entry) {
     int originIndex = origins.findIndex(entry.record().origin());
     int header = originIndex == DeviceIndex.ABSENT ? 0 : headers[originIndex];
-    return (header == 0 || LinkStateRecord.isNewer(entry.record().sequence(), header))
+    // Far from its origin, a withdrawal matters only to those that hold the record before it.
+    boolean isRelevant =
+        !entry.record().isWithdrawal() || entry.distance() <= MAX_WITHDRAWAL_DISTANCE;
+    return (header == 0 ? isRelevant : LinkStateRecord.isNewer(entry.record().sequence(), header))
         && entry.ageTicks() < MAX_TRANSFER_AGE_TICKS;
   }
 
-  /** Stores {@code entry}, and returns whether it advertises a device that had no location. */
-  boolean store(LinkStateUpdate.Entry entry) {
+  /**
+   * Stores {@code entry} from the neighbor {@code senderId}, and returns whether it advertises a
+   * device that had no location.
+   */
+  boolean store(LinkStateUpdate.Entry entry, int senderId) {
     LinkStateRecord record = entry.record();
     int originIndex = origins.findOrAddIndex(record.origin());
     if (originIndex == headers.length) {
@@ -128,7 +141,9 @@ final class LinkStateDatabase {
       headers = Arrays.copyOf(headers, length);
       records = Arrays.copyOf(records, length);
       originationTicks = Arrays.copyOf(originationTicks, length);
+      senderIds = Arrays.copyOf(senderIds, length);
     }
+    senderIds[originIndex] = (char) senderId;
     headers[originIndex] =
         record.sequence()
             | PRESENT

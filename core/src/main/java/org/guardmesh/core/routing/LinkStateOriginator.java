@@ -120,15 +120,19 @@ final class LinkStateOriginator {
       LinkStateRecord other = database.findRecord(memberId);
       if (!record.hasMember(memberId)
           && (other == null || !other.hasMember(record.origin()))
-          && (isMinorDue
-              || (other != null
-                  && Arrays.stream(other.memberIds()).noneMatch(record::hasMember)))) {
+          && (isMinorDue || (other != null && !sharesMember(other, candidate)))) {
         return true;
       }
     }
     return candidate.isWithdrawal() != record.isWithdrawal()
-        || hasDegradedLink(candidate)
+        || (isMinorDue && hasDegradedLink(candidate))
         || !Arrays.stream(candidate.selectorIds()).allMatch(id -> isLocated(id, isMinorDue));
+  }
+
+  /** Returns whether a third member is advertised as adjacent to both, and still is. */
+  private boolean sharesMember(LinkStateRecord other, LinkStateRecord candidate) {
+    return Arrays.stream(other.memberIds())
+        .anyMatch(id -> record.hasMember(id) && candidate.hasMember(id));
   }
 
   /** Returns whether other nodes locate a selector here or, unless {@code isExact}, nearby. */

@@ -13,7 +13,8 @@ import org.guardmesh.core.wire.WireWriter;
  * <p>A member passes on one origin's changes no more often than an interval that grows with the
  * square of the distance, and a version that is overtaken while it waits is never sent. A ring of
  * the venue holds members in proportion to its distance, so the total rate grows with the logarithm
- * of the venue's size. A record that advertises a device for the first time does not wait.
+ * of the venue's size. A record that advertises a device for the first time does not wait, nor does
+ * a first record that is major.
  */
 final class LinkStateOutbox {
   private static final long INTERVAL_PER_SQUARE_HOP_US = 100_000;

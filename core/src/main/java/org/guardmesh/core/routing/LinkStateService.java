@@ -118,14 +118,19 @@ final class LinkStateService {
         originator.onOwnRecord(record);
         scheduleUpdate(0);
       } else if (database.isNew(entry)) {
+        boolean isNewMember =
+            !entry.isMinor()
+                && !record.isWithdrawal()
+                && database.findRecord(record.origin()) == null;
         boolean hasNewDevice =
             database.store(
-                entry.advance(sender.getStableCost() > MAX_SINGLE_HOP_COST ? 2 : 1, isDownlink));
+                entry.advance(sender.getStableCost() > MAX_SINGLE_HOP_COST ? 2 : 1, isDownlink),
+                sender.getId());
         if (hasNewDevice) {
           newDeviceUs = context.getNowUs();
         }
         if (backbone.isBackbone()) {
-          outbox.markChanged(record.origin(), hasNewDevice);
+          outbox.markChanged(record.origin(), hasNewDevice || isNewMember);
         }
       } else if (entry.distance() == 0) {
         correctRestartedOrigin(sender, record);
@@ -170,7 +175,7 @@ final class LinkStateService {
     LinkStateUpdate.Entry ownEntry = originator.pollEntry();
     if (ownEntry != null) {
       counters.increment(RoutingCounter.LINK_STATE_ORIGINATED);
-      database.store(ownEntry);
+      database.store(ownEntry, context.getDeviceId());
       outbox.markChanged(ownEntry.record().origin(), true);
     } else if (!backbone.isBackbone()) {
       return;

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.guardmesh.core.link.LinkLayer;
@@ -34,6 +35,12 @@ final class RouteFinder {
 
   /** Under load, a frame's seven attempts also hold up the frames behind it, for up to 30 ms. */
   private static final double LOADED_LOSS_COST = 200;
+
+  /** Nearer records are fresh, so a gap among them is real. */
+  private static final int MIN_REVERSE_HOPS = 4;
+
+  /** A record's broadcast hop spans about two routed ones. */
+  private static final int REVERSE_HOP_COST = 2 * Neighbor.UNIT_COST;
 
   private static final int[] NO_IDS = {};
 
@@ -69,6 +76,29 @@ final class RouteFinder {
 
   /** Returns the best route, which may lead back to a node that a packet has visited. */
   @Nullable Route findRoute(int destination) {
+    Route route = findShortestRoute(destination);
+    return route != null ? route : findReverseRoute(destination, this::findShortestRoute);
+  }
+
+  /**
+   * Returns the way back along which the destination's record came. Distant records differ in age,
+   * so their graph can have a gap that nodes nearer to it have already closed.
+   */
+  private @Nullable Route findReverseRoute(int destination, IntFunction<@Nullable Route> search) {
+    int originIndex = database.findOriginIndex(database.getLocation(destination));
+    if (originIndex == DeviceIndex.ABSENT
+        || database.getDistanceAt(originIndex) < MIN_REVERSE_HOPS) {
+      return null;
+    }
+    Route first = search.apply(database.getSenderIdAt(originIndex));
+    int hopCount = database.getDistanceAt(originIndex);
+    return first == null
+        ? null
+        : new Route(
+            destination, first.nextHop(), first.cost() + hopCount * REVERSE_HOP_COST, hopCount);
+  }
+
+  private @Nullable Route findShortestRoute(int destination) {
     int location = database.getLocation(destination);
     if (table != null) {
       Route route = table.findRoute(destination, location);
@@ -83,7 +113,10 @@ final class RouteFinder {
 
   /** Returns the best route that passes through none of {@code excludedIds}. */
   @Nullable Route findDetour(int destination, int[] excludedIds) {
-    return computeTable(excludedIds).findRoute(destination, database.getLocation(destination));
+    RouteTable detours = computeTable(excludedIds);
+    IntFunction<@Nullable Route> search = id -> detours.findRoute(id, database.getLocation(id));
+    Route route = search.apply(destination);
+    return route != null ? route : findReverseRoute(destination, search);
   }
 
   /** Returns the cheapest member outside {@code excludedIds}, whose database may be fuller. */
@@ -114,7 +147,7 @@ final class RouteFinder {
         .filter(id -> id != context.getDeviceId())
         .sorted()
         .distinct()
-        .mapToObj(this::findRoute)
+        .mapToObj(this::findShortestRoute)
         .filter(Objects::nonNull)
         .collect(Collectors.toList());
   }

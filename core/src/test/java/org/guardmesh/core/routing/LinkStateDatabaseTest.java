@@ -68,7 +68,7 @@ class LinkStateDatabaseTest {
   }
 
   private boolean store(int origin, int sequence, int ageTicks, int... selectorIds) {
-    return database.store(createEntry(origin, sequence, ageTicks, selectorIds));
+    return database.store(createEntry(origin, sequence, ageTicks, selectorIds), origin);
   }
 
   private static LinkStateUpdate.Entry createEntry(

@@ -110,4 +110,22 @@ class RoutingScenarioTest {
     assertThat(run.getCounter("flood_originated"))
         .isLessThan(run.getCounter("packet_originated") / 50);
   }
+
+  @Test
+  void shouldRouteAlongFortyHopsSoonAfterAColdStartWithoutFloods() {
+    TestRun run =
+        new TestVenue()
+            .addGuardGrid(80, 3, 8)
+            .simulate(
+                """
+    warmup_s: 12
+    duration_s: 4
+    events:
+      - {at_s: 0, action: ping, devices: "1,80,161,240", targets: "240,161,80,1",
+         interval_s: 0.2, duration_s: 3.5}
+    require: {route_outage_max_ms: {max: 500}}
+    """);
+    run.assertPassed();
+    assertThat(run.getCounter("packet_flooded_globally")).isZero();
+  }
 }
