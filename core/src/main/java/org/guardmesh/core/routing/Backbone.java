@@ -115,6 +115,13 @@ final class Backbone {
     return link.isUnsettled() || link.getNeighbors(Medium.RADIO).size() <= FEW_LINKS;
   }
 
+  /** Returns whether {@code neighbor} is a member behind a fair link that nothing bypasses. */
+  boolean isPassage(Neighbor neighbor) {
+    return !neighbor.isBypassed()
+        && neighbor.getStableCost() <= MAX_BYPASSED_COST
+        && statuses.isBackbone(neighbor);
+  }
+
   private void scheduleEvaluation() {
     long delayUs = MEAN_INTERVAL_US / 2 + context.getRandom().nextLong(MEAN_INTERVAL_US);
     timer.scheduleAt(context.getNowUs() + delayUs);

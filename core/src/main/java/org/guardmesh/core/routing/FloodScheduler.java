@@ -45,6 +45,9 @@ final class FloodScheduler {
   /** Lets the first backup suppress the others. */
   private static final long BACKUP_JITTER_US = 20_000;
 
+  /** After this many, the delay doubles each time, so that the copies outlast a shadow. */
+  private static final int PROMPT_TRANSMISSIONS = 2;
+
   /** A neighbor's copy takes two or three hops of a slow driver's latency to be heard here. */
   private static final int LATENCY_FACTOR = 4;
 
@@ -180,7 +183,7 @@ final class FloodScheduler {
     }
     if (pending.isForwardDue) {
       counters.increment(RoutingCounter.FLOOD_FORWARDED);
-    } else if (pending.isBackupNeeded(backbone.getDependents())
+    } else if (pending.isBackupNeeded(backbone.getDependents(), backbone::isPassage)
         && takeBackupBudget(pending, nowUs)) {
       counters.increment(RoutingCounter.FLOOD_BACKUP_SENT);
     } else {
@@ -218,7 +221,11 @@ final class FloodScheduler {
     link.broadcast(Medium.RADIO, flood.trafficClass(), flood, nowUs + QUEUE_LIFETIME_US);
     pending.transmissionCount++;
     pending.isForwardDue = false;
-    pending.deadlineUs = nowUs + link.getBacklogUs(flood.trafficClass()) + drawBackupDelayUs();
+    pending.deadlineUs =
+        nowUs
+            + link.getBacklogUs(flood.trafficClass())
+            + (drawBackupDelayUs()
+                << Math.max(0, pending.transmissionCount - PROMPT_TRANSMISSIONS));
     return flood.remainingHops() > 0;
   }
 

@@ -1,6 +1,7 @@
 package org.guardmesh.core.routing;
 
 import java.util.List;
+import java.util.function.Predicate;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.Medium;
 
@@ -8,6 +9,9 @@ import org.guardmesh.core.platform.Medium;
 final class PendingFlood {
   private static final int MAX_SENDERS = 12;
   private static final int MAX_TRANSMISSIONS = 4;
+
+  /** The limit while a member that no other link leads to has not been heard forwarding. */
+  private static final int MAX_PASSAGE_TRANSMISSIONS = 7;
 
   private static final int MIN_COPIES = 2;
 
@@ -61,7 +65,13 @@ final class PendingFlood {
   }
 
   /** Returns whether the copies heard so far leave a reason to transmit. */
-  boolean isBackupNeeded(List<Neighbor> dependents) {
+  boolean isBackupNeeded(List<Neighbor> dependents, Predicate<Neighbor> isPassage) {
+    if (transmissionCount > 0
+        && transmissionCount < MAX_PASSAGE_TRANSMISSIONS
+        && senderCount < MAX_SENDERS
+        && dependents.stream().anyMatch(other -> isPassage.test(other) && !hasSender(other))) {
+      return true;
+    }
     if (transmissionCount >= MAX_TRANSMISSIONS) {
       return false;
     }

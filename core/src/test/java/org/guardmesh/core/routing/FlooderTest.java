@@ -156,4 +156,16 @@ class FlooderTest {
         .isPositive();
     assertThat(network.getNode(3).floodedValues).containsExactly(7);
   }
+
+  @Test
+  void shouldCrossAPassageThatIsShadowedForAQuarterOfASecond() {
+    network.addChain(8);
+    network.bootAndSettle();
+    network.setLink(4, 5, null);
+    network.getNode(1).flood(7);
+    network.runForMs(250);
+    network.setLink(4, 5, TestNetwork.Link.CLEAN);
+    network.runForMs(750);
+    assertThat(network.getNode(8).floodedValues).containsExactly(7);
+  }
 }

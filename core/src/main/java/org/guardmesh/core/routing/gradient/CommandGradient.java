@@ -274,6 +274,13 @@ public final class CommandGradient {
     return neighbor.getMedium() == Medium.UPLINK ? 2 * Neighbor.UNIT_COST : neighbor.getCost();
   }
 
+  /** Advertising a shadow on a link without an alternative would only turn traffic back. */
+  private static int getAdvertisedLinkCost(Neighbor neighbor) {
+    return neighbor.getMedium() == Medium.RADIO && !neighbor.isBypassed()
+        ? neighbor.getStableCost()
+        : getLinkCost(neighbor);
+  }
+
   private void updateCosts() {
     if (isCommand()) {
       meshCost = 0;
@@ -312,7 +319,7 @@ public final class CommandGradient {
         cost = isCloser(neighbor, cost, meshCost) ? getLoadedCost(path, neighbor) : NO_PATH;
       }
       int index = bestCosts.length - 1;
-      cost += cost < bestCosts[index] ? (int) (linkFactor * getLinkCost(neighbor)) : 0;
+      cost += cost < bestCosts[index] ? (int) (linkFactor * getAdvertisedLinkCost(neighbor)) : 0;
       if (cost < bestCosts[index]) {
         for (; index > 0 && bestCosts[index - 1] > cost; index--) {
           bestCosts[index] = bestCosts[index - 1];
