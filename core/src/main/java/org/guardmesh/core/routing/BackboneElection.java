@@ -1,6 +1,8 @@
 package org.guardmesh.core.routing;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import org.guardmesh.core.link.Neighbor;
 
@@ -29,6 +31,9 @@ final class BackboneElection {
 
   /** The highest cost of a detour that keeps a node out of the set; the gap is the hysteresis. */
   static final int FAIR_COST = 12 * Neighbor.UNIT_COST;
+
+  /** The same for a link that only joins two groups of members. */
+  private static final int WEAK_COST = 48 * Neighbor.UNIT_COST;
 
   private BackboneElection() {}
 
@@ -64,6 +69,9 @@ final class BackboneElection {
    */
   static boolean isNeeded(
       List<? extends Link> links, List<? extends Link> essentialLinks, boolean isBackbone) {
+    if (!areMembersConnected(links, essentialLinks, isBackbone)) {
+      return true;
+    }
     int bestCost = Neighbor.UNUSABLE_COST;
     List<Link> ungrouped = new ArrayList<>();
     for (Link link : links) {
@@ -83,6 +91,23 @@ final class BackboneElection {
       }
     }
     return !essentialLinks.isEmpty();
+  }
+
+  /**
+   * Returns whether the members that neighbors may count on to reach this node are connected.
+   * Otherwise two adjacent nodes could each rely on a group that has no link to the other's.
+   */
+  private static boolean areMembersConnected(
+      List<? extends Link> links, List<? extends Link> essentialLinks, boolean isBackbone) {
+    int reliedCost = essentialLinks.stream().mapToInt(Link::getCost).reduce(FAIR_COST, Math::max);
+    List<Link> ungrouped = new ArrayList<>(links);
+    ungrouped.removeIf(link -> !link.isBackbone());
+    if (!ungrouped.isEmpty()) {
+      Link nearest = Collections.min(ungrouped, Comparator.comparingInt(Link::getCost));
+      ungrouped.remove(nearest);
+      extractGroup(nearest, ungrouped, isBackbone ? reliedCost : Math.max(reliedCost, WEAK_COST));
+    }
+    return ungrouped.stream().allMatch(link -> link.getCost() > reliedCost);
   }
 
   /** Moves the members that are connected to {@code first} out of {@code ungrouped}. */

@@ -94,12 +94,14 @@ final class LinkStateOutbox {
         return entries;
       }
       changedOrigins.clear(due.originIndex());
-      urgentOrigins.clear(due.originIndex());
+
       majorOrigins.clear(due.originIndex());
       repeatOrigins.set(
           due.originIndex(),
-          database.getDistanceAt(due.originIndex())
-              <= (database.isMinorAt(due.originIndex()) ? 0 : MAX_REPEAT_DISTANCE));
+          urgentOrigins.get(due.originIndex())
+              || database.getDistanceAt(due.originIndex())
+                  <= (database.isMinorAt(due.originIndex()) ? 0 : MAX_REPEAT_DISTANCE));
+      urgentOrigins.clear(due.originIndex());
       sentTicks[due.originIndex()] = nowTicks;
     }
     for (int originIndex : repeatOrigins.stream().toArray()) {

@@ -36,7 +36,7 @@ class BackboneElectionTest {
     }
   }
 
-  @Property(tries = 200, seed = "1")
+  @Property(tries = 2000, seed = "1")
   void membersShouldConnectEveryPairThatTheLinksConnect(
       @ForAll long seed,
       @ForAll @IntRange(min = 2, max = 80) int nodeCount,

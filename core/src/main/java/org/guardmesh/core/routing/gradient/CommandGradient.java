@@ -63,7 +63,10 @@ public final class CommandGradient {
 
   private static final long ADVERT_LIFETIME_US = 100_000;
 
+  // The results of the last computeCost: the lowest costs, and the neighbor of the first.
   private final int[] bestCosts = new int[AVERAGED_NEIGHBOR_COUNT];
+  private int bestId;
+
   private final NodeContext context;
   private final LinkLayer link;
   private final AdvertTable adverts = new AdvertTable();
@@ -76,6 +79,7 @@ public final class CommandGradient {
   private long pathSearchEndUs = Long.MAX_VALUE;
   private double load;
   private int meshCost = NO_PATH;
+  private int meshNextHopId;
   private int loadedCost = NO_PATH;
   private int uplinkCost = NO_PATH;
   private @Nullable Neighbor relay;
@@ -258,7 +262,10 @@ public final class CommandGradient {
     if (advert == null || path == CommandPath.UPLINK) {
       return advert == null ? NO_PATH : advert.uplinkCost();
     }
-    return ticks.isStale(advert.sequence(), context.getNowUs()) ? NO_PATH : advert.meshCost();
+    return advert.nextHopId() == context.getDeviceId()
+            || ticks.isStale(advert.sequence(), context.getNowUs())
+        ? NO_PATH
+        : advert.meshCost();
   }
 
   /** Two radio neighbors of nearly equal cost can each take the other to be closer. */
@@ -284,10 +291,12 @@ public final class CommandGradient {
   private void updateCosts() {
     if (isCommand()) {
       meshCost = 0;
+      meshNextHopId = 0;
       loadedCost = 0;
       return;
     }
     meshCost = hasMeshPath() ? computeCost(CommandPath.MESH, false) : NO_PATH;
+    meshNextHopId = meshCost == NO_PATH ? 0 : bestId;
     loadedCost = computeCost(CommandPath.MESH, true);
     long nowUs = context.getNowUs();
     pathSearchEndUs =
@@ -312,6 +321,7 @@ public final class CommandGradient {
    */
   private int computeCost(CommandPath path, boolean isLoaded) {
     Arrays.fill(bestCosts, NO_PATH);
+    bestId = 0;
     double linkFactor = isLoaded ? getLoadFactor() : 1;
     for (Neighbor neighbor : link.getNeighbors()) {
       int cost = getAdvertisedCost(path, neighbor);
@@ -325,6 +335,7 @@ public final class CommandGradient {
           bestCosts[index] = bestCosts[index - 1];
         }
         bestCosts[index] = cost;
+        bestId = index == 0 ? neighbor.getId() : bestId;
       }
     }
     int sum = 0;
@@ -448,6 +459,7 @@ public final class CommandGradient {
     return new GradientAdvert(
         tick,
         Math.max(minCost, meshCost),
+        meshNextHopId,
         Math.max(minCost, loadedCost),
         uplinkCost,
         context.getNowUs() - uplinkConfirmedUs);

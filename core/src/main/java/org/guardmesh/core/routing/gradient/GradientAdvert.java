@@ -8,11 +8,14 @@ import org.guardmesh.core.wire.WireWriter;
  * A beacon's entry for the command gradient.
  *
  * @param sequence the newest tick of command's shared counter that reached the sender over the mesh
+ * @param nextHopId the neighbor from which {@code meshCost} derives, or 0. That neighbor ignores
+ *     the cost (split horizon)
  * @param loadedCost the mesh cost with each link weighted by its sender's load
  * @param uplinkAgeUs how long ago a guard last vouched for its own uplink, as far as the sender
  *     knows
  */
-record GradientAdvert(int sequence, int meshCost, int loadedCost, int uplinkCost, long uplinkAgeUs)
+record GradientAdvert(
+    int sequence, int meshCost, int nextHopId, int loadedCost, int uplinkCost, long uplinkAgeUs)
     implements Message {
   private static final long AGE_UNIT_US = 20_000;
   static final MessageType<GradientAdvert> TYPE =
@@ -24,6 +27,7 @@ record GradientAdvert(int sequence, int meshCost, int loadedCost, int uplinkCost
                   reader.readU16(),
                   reader.readU16(),
                   reader.readU16(),
+                  reader.readU16(),
                   reader.readU8() * AGE_UNIT_US));
 
   /** Returns a copy whose mesh and loaded costs are higher by {@code increase}. */
@@ -32,6 +36,7 @@ record GradientAdvert(int sequence, int meshCost, int loadedCost, int uplinkCost
     return new GradientAdvert(
         sequence,
         Math.min(limit, meshCost + increase),
+        nextHopId,
         Math.min(limit, loadedCost + increase),
         uplinkCost,
         uplinkAgeUs);
@@ -46,6 +51,7 @@ record GradientAdvert(int sequence, int meshCost, int loadedCost, int uplinkCost
   public void encode(WireWriter writer) {
     writer.writeInt(sequence);
     writer.writeU16(meshCost);
+    writer.writeU16(nextHopId);
     writer.writeU16(loadedCost);
     writer.writeU16(uplinkCost);
     writer.writeU8((int) Math.min(255, uplinkAgeUs / AGE_UNIT_US + 1));
