@@ -176,7 +176,11 @@ public final class LoadMonitor {
   public void onHeard(OpenedDatagram datagram, int airtimeUs, long nowUs) {
     totalHeardUs += airtimeUs;
     dispersion.onFrame(
-        datagram.getSenderId(), datagram.getSequence(), datagram.getTimestampUs(), airtimeUs, nowUs);
+        datagram.getSenderId(),
+        datagram.getSequence(),
+        datagram.getTimestampUs(),
+        airtimeUs,
+        nowUs);
     heardUs += airtimeUs;
     if (estimator != null) {
       estimator.onFrame(airtimeUs, nowUs);

@@ -1,5 +1,7 @@
 package org.guardmesh.core.transport;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.guardmesh.core.airtime.UplinkAirtime;
 import org.guardmesh.core.link.Neighbor;
@@ -18,7 +20,7 @@ final class CandidateSelector {
 
   private static final int MAX_UPLINK_ATTEMPTS = 2;
   private static final long UPLINK_HOLD_DOWN_US = 1_000_000;
-  private static final int MAX_LONG_HOP_SYMBOLS = 1;
+
   private static final long SUCCESSOR_LIFETIME_US = 3_000_000;
 
   /**
@@ -27,6 +29,22 @@ final class CandidateSelector {
   private static final int MAX_PROMPT_VISITS = 2;
 
   private static final int MESH_ATTEMPT_PERIOD = 3;
+
+  /** With other candidates to fall back on, a lossy link counts for less than its cost. */
+  private static final double LINK_WEIGHT = 0.75;
+
+  /** A keyframe has parity, so that it can use longer links. */
+  private static final double KEYFRAME_LINK_WEIGHT = 0.4;
+
+  private static final double LONG_HOP_LINK_WEIGHT = 0.25;
+
+  /** After this many offers, a custodian prefers reliable links to long ones. */
+  private static final int RELIABLE_LINK_ATTEMPT = 2;
+
+  private static final int CLEAN_LINK_COST = 24;
+  private static final int LOSSY_LINK_COST = 80;
+  private static final int BURST_CANDIDATE_COUNT = 3;
+  private static final int SINGLE_FRAME_CANDIDATE_COUNT = 4;
 
   private final CommandGradient gradient;
   private final UplinkService uplink;
@@ -130,15 +148,41 @@ final class CandidateSelector {
         || uplinkAirtime.tryGrant(rank, byteCount, gradient.getUplinkRoundTripUs(), nowUs);
   }
 
+  /** Returns the next hops on {@code path}, closest to command first. */
   private List<Neighbor> findCandidates(CommandPath path, Chunk chunk) {
     // A single frame crosses a long link far more often than a whole burst does.
-    boolean prefersLongHops =
-        chunk.getHeader().getSymbolCount() <= MAX_LONG_HOP_SYMBOLS || timing.isLatencyBound();
-    return gradient.findCandidates(
-        path,
-        Custody.MAX_CANDIDATE_COUNT,
-        chunk.findOrAddCustody().getAttemptCount(),
-        prefersLongHops);
+    boolean isSingleFrame = chunk.getHeader().getSymbolCount() == 1;
+    double linkWeight =
+        isSingleFrame || timing.isLatencyBound()
+            ? LONG_HOP_LINK_WEIGHT
+            : chunk.getHeader().isKeyframe() ? KEYFRAME_LINK_WEIGHT : LINK_WEIGHT;
+    List<Neighbor> ranked =
+        gradient.rankNeighbors(
+            path,
+            chunk.findOrAddCustody().getAttemptCount() >= RELIABLE_LINK_ATTEMPT ? 1 : linkWeight);
+    if (ranked.isEmpty() || ranked.get(0).getMedium() != Medium.RADIO) {
+      return ranked.isEmpty() ? ranked : List.of(ranked.get(0));
+    }
+    ranked.removeIf(neighbor -> neighbor.getMedium() != Medium.RADIO);
+    List<Neighbor> candidates = new ArrayList<>();
+    int count = isSingleFrame ? SINGLE_FRAME_CANDIDATE_COUNT : BURST_CANDIDATE_COUNT;
+    addCandidates(ranked, CLEAN_LINK_COST, count, candidates);
+    addCandidates(ranked, LOSSY_LINK_COST, count, candidates);
+    candidates.sort(Comparator.comparingInt(neighbor -> gradient.getLoadedCost(path, neighbor)));
+    return candidates;
+  }
+
+  /** Fills {@code candidates} up to {@code count} with neighbors that hear each other's claims. */
+  private static void addCandidates(
+      List<Neighbor> ranked, int maxLinkCost, int count, List<Neighbor> candidates) {
+    for (Neighbor neighbor : ranked) {
+      if (candidates.size() < count
+          && !candidates.contains(neighbor)
+          && candidates.stream()
+              .allMatch(other -> neighbor.getCostTo(other.getId()) <= maxLinkCost)) {
+        candidates.add(neighbor);
+      }
+    }
   }
 
   private boolean isInDeadEnd(CustodyRecord record) {

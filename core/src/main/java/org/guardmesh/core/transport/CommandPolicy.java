@@ -21,10 +21,20 @@ import org.jspecify.annotations.Nullable;
  * dead neighbor costs one slot. Repair is needed only if no candidate has the whole chunk.
  */
 final class CommandPolicy implements NextHopPolicy {
-  /** A candidate hears an earlier one's claim and first symbol before its own slot starts. */
-  private static final long SLOT_US = 900;
+  /** On ideal hosts, a candidate hears an earlier one's claim before its own slot starts. */
+  private static final long SLOT_US = 550;
 
-  private static final long ACK_TIMEOUT_US = 3_000;
+  /**
+   * The wait after the last slot. It leaves time to repair a burst; a single frame is sent again.
+   */
+  private static final long BURST_CLAIM_TIMEOUT_US = 3_000;
+
+  private static final long FRAME_CLAIM_TIMEOUT_US = 1_000;
+
+  /** Nodes that an offer does not name spread their answers over this many slots. */
+  private static final int VOLUNTEER_SLOT_COUNT = 3;
+
+  private static final int MIN_VOLUNTEER_PROGRESS = Neighbor.UNIT_COST / 2;
 
   /** A lossy link drops out of the gradient for a beacon or two. */
   private static final long NO_CANDIDATE_RETRY_US = 30_000;
@@ -34,18 +44,10 @@ final class CommandPolicy implements NextHopPolicy {
   private static final long COMMAND_BOUND_TIMEOUT_US = 1_000_000;
 
   /**
-   * Host jitter makes two candidates forward a chunk, unless their slots are several latencies
-   * long.
+   * How many host latencies a later candidate waits for an earlier one's claim, before it sends a
+   * burst.
    */
-  private static final double SLOT_LATENCY_FACTOR = 2.5;
-
-  /** A duplicate of a single frame is cheap, and a long path has no time for long slots. */
-  private static final double SHORT_SLOT_LATENCY_FACTOR = 1;
-
-  /**
-   * From this host latency on, a keyframe's repair delays a join more than a parity symbol does.
-   */
-  private static final long KEYFRAME_PARITY_LATENCY_US = 800;
+  private static final double COMMIT_LATENCY_FACTOR = 2;
 
   private final NodeContext context;
   private final StreamState state;
@@ -133,10 +135,39 @@ final class CommandPolicy implements NextHopPolicy {
         index >= 0 && sender.getMedium() == Medium.RADIO ? getSlotUs() : 0);
     if (index >= 0 && (chunk.isComplete() || !record.isOffered())) {
       schedule(chunk, record.getSlotUs());
+    } else if (index < 0
+        && custody.candidates().length > 0
+        && sender.getMedium() == Medium.RADIO
+        && record.getOfferer() == null) {
+      long delayUs = drawVolunteerDelayUs(chunk, record, custody);
+      if (delayUs != Timer.NEVER) {
+        record.volunteer(sender, custody, endUs + delayUs);
+        schedule(chunk, record.getSlotUs());
+      }
     }
     if (record.isSettled() && unsettled.remove(chunk) && unsettled.isEmpty()) {
       timer.cancel();
     }
+  }
+
+  /**
+   * Repeats the claim that {@code requester} has missed, if it asks for symbols as a candidate of
+   * an offer that has just ended.
+   *
+   * @return whether the request needs no symbols
+   */
+  boolean answerStaleRequest(Neighbor requester, Chunk chunk, long nowUs) {
+    CustodyRecord record = chunk.findCustody();
+    boolean isStale =
+        record != null
+            && record.isClaimed()
+            && nowUs < record.getTimeoutUs()
+            && record.getTimeoutUs() != Timer.NEVER
+            && record.getCandidates().contains(requester);
+    if (isStale) {
+      sendHandoff(requester, chunk, List.of());
+    }
+    return isStale;
   }
 
   @Override
@@ -188,6 +219,33 @@ final class CommandPolicy implements NextHopPolicy {
         : null;
   }
 
+  /**
+   * Returns how long this node waits before it answers an offer that does not name it, or {@link
+   * Timer#NEVER}. After a lost claim, any node that heard it repeats it, or the custodian would
+   * start a second copy. After a lost offer, any node that has the chunk and is closer to command
+   * follows the candidates.
+   */
+  private long drawVolunteerDelayUs(Chunk chunk, CustodyRecord record, Custody offer) {
+    if (!offer.isRetry() && !gradient.isCommand()) {
+      return Timer.NEVER;
+    }
+    long slotUs = timing.scaleByLoad(SLOT_US) + timing.getLatencyUs();
+    long windowUs = VOLUNTEER_SLOT_COUNT * slotUs;
+    if (record.isPast(offer)) {
+      return timing.drawUs(record.getVisitCount() > 0 ? slotUs / 2 : windowUs);
+    }
+    int progress =
+        (offer.path() == CommandPath.MESH ? offer.gradientCost() : offer.cost())
+            - gradient.getCost(offer.path());
+    boolean hasChunk = chunk.isComplete() || !state.getProfile().isBursty();
+    if (!hasChunk
+        || offer.path() == CommandPath.UPLINK
+        || (progress < MIN_VOLUNTEER_PROGRESS && !gradient.isCommand())) {
+      return Timer.NEVER;
+    }
+    return offer.candidates().length * slotUs + timing.drawUs(windowUs);
+  }
+
   private void schedule(Chunk chunk, long timeUs) {
     if (!unsettled.contains(chunk)) {
       unsettled.add(chunk);
@@ -199,10 +257,19 @@ final class CommandPolicy implements NextHopPolicy {
   private void claim(Chunk chunk, CustodyRecord record, long nowUs) {
     Neighbor offerer = record.getOfferer();
     boolean isCommand = gradient.isCommand();
-    boolean isOnAir =
-        record.answerOffer(isCommand ? 0 : gradient.getCost(record.getPath()))
-            && !isCommand
-            && offer(chunk, record, nowUs);
+    boolean isOnAir = false;
+    if (record.answerOffer(isCommand) && !isCommand) {
+      long commitUs =
+          record.getSlotUs()
+              - (record.getSlotIndex() - 1) * getSlotUs()
+              + (long) (COMMIT_LATENCY_FACTOR * timing.getLatencyUs());
+      if (record.getSlotIndex() > 0 && commitUs > nowUs && state.getProfile().isBursty()) {
+        record.holdUntil(commitUs);
+        schedule(chunk, commitUs);
+      } else {
+        isOnAir = offer(chunk, record, nowUs);
+      }
+    }
     // A short chunk that is sent at once is its own claim.
     if (offerer != null
         && !(isOnAir && offerer.getMedium() == Medium.RADIO && !state.getProfile().isBursty())) {
@@ -212,6 +279,9 @@ final class CommandPolicy implements NextHopPolicy {
 
   /** Offers a chunk to the current candidates, and returns whether it goes on the radio at once. */
   private boolean offer(Chunk chunk, CustodyRecord record, long nowUs) {
+    if (record.getAttemptCount() == 0) {
+      record.commit(gradient.getCost(record.getPath()));
+    }
     List<Neighbor> candidates = selector.select(chunk, grant.getRank(chunk), nowUs);
     if (candidates == null) {
       increment(MediaCounter.MEDIA_DROPPED_SHED);
@@ -256,10 +326,7 @@ final class CommandPolicy implements NextHopPolicy {
   /** Adds a parity symbol where a repair would be slow. */
   private int countSymbols(Chunk chunk, Neighbor first) {
     ChunkHeader header = chunk.getHeader();
-    boolean hasParity =
-        header.isKeyframe()
-            ? timing.getLatencyUs() > KEYFRAME_PARITY_LATENCY_US
-            : chunk.getLayer() == 0 && timing.isLatencyBound();
+    boolean hasParity = header.isKeyframe() || (chunk.getLayer() == 0 && timing.isLatencyBound());
     return header.getSymbolCount() + (hasParity && first.getMedium() == Medium.RADIO ? 1 : 0);
   }
 
@@ -281,14 +348,14 @@ final class CommandPolicy implements NextHopPolicy {
         record.getPath(),
         ids,
         gradient.isCommand() ? 0 : record.getCost(),
-        gradient.getCost(CommandPath.MESH));
+        gradient.getCost(CommandPath.MESH),
+        !candidates.isEmpty() && record.getAttemptCount() > 1);
   }
 
+  /** A single frame is its own claim, so its slot includes the hosts' latency. */
   private long getSlotUs() {
     return timing.scaleByLoad(SLOT_US)
-        + (long)
-            ((state.getProfile().isBursty() ? SLOT_LATENCY_FACTOR : SHORT_SLOT_LATENCY_FACTOR)
-                * timing.getLatencyUs());
+        + (state.getProfile().isBursty() ? 0 : timing.getLatencyUs());
   }
 
   private void awaitClaim(Chunk chunk, CustodyRecord record, long fromUs) {
@@ -298,7 +365,10 @@ final class CommandPolicy implements NextHopPolicy {
             ? gradient.getUplinkRoundTripUs() * 5 / 4 + 30_000
             : candidates.size() * getSlotUs()
                 + timing.getAnswerTimeoutUs(
-                    ACK_TIMEOUT_US << Math.min(record.getAttemptCount() / 6, 4));
+                    (state.getProfile().isBursty()
+                            ? BURST_CLAIM_TIMEOUT_US
+                            : FRAME_CLAIM_TIMEOUT_US)
+                        << Math.min(record.getAttemptCount() / 6, 4));
     record.setTimeoutUs(fromUs + waitUs + timing.drawUs(waitUs / 4));
     schedule(chunk, record.getTimeoutUs());
   }
@@ -316,7 +386,11 @@ final class CommandPolicy implements NextHopPolicy {
         continue;
       }
       if (record.isHolding() && record.getTimeoutUs() <= nowUs) {
-        onClaimOverdue(chunk, record, nowUs);
+        if (record.getCandidates().isEmpty()) {
+          offer(chunk, record, nowUs);
+        } else {
+          onClaimOverdue(chunk, record, nowUs);
+        }
       }
       long nextUs =
           Math.min(

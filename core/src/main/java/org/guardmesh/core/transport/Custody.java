@@ -11,21 +11,23 @@ import org.guardmesh.core.wire.WireWriter;
  * @param candidates the devices that may take over, closest to command first; empty in a claim
  * @param cost the chunk's progress: see {@link CustodyRecord#getCost}
  * @param gradientCost the sender's mesh cost to command now, which may be newer than its beacon's
+ * @param isRetry whether an earlier offer went unanswered, so that any neighbor may answer this one
  */
-record Custody(CommandPath path, int[] candidates, int cost, int gradientCost) {
-  static final int MAX_CANDIDATE_COUNT = 3;
+record Custody(CommandPath path, int[] candidates, int cost, int gradientCost, boolean isRetry) {
+  static final int MAX_CANDIDATE_COUNT = 6;
 
   static Custody decode(WireReader reader) {
-    CommandPath path = CommandPath.values()[reader.readVarint(CommandPath.FLOOD.ordinal())];
+    int bits = reader.readVarint(2 * CommandPath.FLOOD.ordinal() + 1);
+    CommandPath path = CommandPath.values()[bits >> 1];
     int cost = reader.readU16();
     int gradientCost = reader.readU16();
     int[] candidates = new int[reader.readVarint(MAX_CANDIDATE_COUNT)];
     Arrays.setAll(candidates, index -> reader.readU16());
-    return new Custody(path, candidates, cost, gradientCost);
+    return new Custody(path, candidates, cost, gradientCost, (bits & 1) != 0);
   }
 
   void encode(WireWriter writer) {
-    writer.writeVarint(path.ordinal());
+    writer.writeVarint(path.ordinal() << 1 | (isRetry ? 1 : 0));
     writer.writeU16(cost);
     writer.writeU16(gradientCost);
     writer.writeVarint(candidates.length);

@@ -32,6 +32,7 @@ final class CustodyRecord {
   private @Nullable Neighbor offerer;
   private int slotIndex;
   private long slotUs;
+  private int laterSlotCount;
   private long slotsEndUs;
   private List<Neighbor> candidates = List.of();
   private int attemptCount;
@@ -49,6 +50,11 @@ final class CustodyRecord {
 
   boolean isOffered() {
     return phase == Phase.OFFERED;
+  }
+
+  /** Returns whether the latest custodian that this node knows of is another node. */
+  boolean isClaimed() {
+    return phase == Phase.OBSERVING;
   }
 
   boolean isHolding() {
@@ -133,6 +139,7 @@ final class CustodyRecord {
     if (index >= 0) {
       offerer = sender;
       slotIndex = index;
+      laterSlotCount = statement.candidates().length - index;
       slotUs = startUs + index * slotLengthUs;
       slotsEndUs = startUs + statement.candidates().length * slotLengthUs;
       phase = phase == Phase.OBSERVING && statement.cost() == cost ? Phase.OFFERED : phase;
@@ -143,8 +150,26 @@ final class CustodyRecord {
     }
   }
 
-  /** Ends the pending offer, and returns whether this node has taken custody at {@code ownCost}. */
-  boolean answerOffer(int ownCost) {
+  /** Answers an offer that does not name this node at {@code timeUs}, unless another node does. */
+  void volunteer(Neighbor sender, Custody offer, long timeUs) {
+    offerer = sender;
+    slotIndex = offer.candidates().length;
+    laterSlotCount = 0;
+    slotUs = timeUs;
+    slotsEndUs = timeUs;
+    phase = phase == Phase.OBSERVING && !isPast(offer) ? Phase.OFFERED : phase;
+  }
+
+  /** Returns whether the chunk is known to have a custodian beyond the sender of {@code offer}. */
+  boolean isPast(Custody offer) {
+    return supersedes(offer) || (offer.path() == path && cost < offer.cost());
+  }
+
+  /**
+   * Ends the pending offer, and returns whether this node has taken custody. An earlier slot yields
+   * a lower cost, so of two claims that cross, the earlier candidate's wins.
+   */
+  boolean answerOffer(boolean isCommand) {
     offerer = null;
     if (phase != Phase.OFFERED) {
       return false;
@@ -152,8 +177,20 @@ final class CustodyRecord {
     phase = Phase.DONE;
     attemptCount = 0;
     visitCount++;
-    cost = ownCost == 0 ? 0 : Math.max(1, Math.min(cost - 1, ownCost));
+    cost = isCommand ? 0 : Math.max(1, cost - 1 - laterSlotCount);
     return true;
+  }
+
+  /** Lowers the chunk's cost to this custodian's own, once no competing claim is expected. */
+  void commit(int ownCost) {
+    cost = Math.max(1, Math.min(cost, ownCost));
+  }
+
+  /** Keeps the chunk without offering it until {@code timeUs}. */
+  void holdUntil(long timeUs) {
+    phase = Phase.HOLDING;
+    candidates = List.of();
+    timeoutUs = timeUs;
   }
 
   void switchPath(CommandPath fallback, int ownCost) {

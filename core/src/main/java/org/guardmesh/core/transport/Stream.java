@@ -287,7 +287,9 @@ public final class Stream {
     Chunk chunk = store.findComplete(request.layer(), request.sequence());
     if (sender.getMedium() == Medium.RADIO && grant.getLevel() == FlowRank.REFUSED_LEVEL) {
       responder.onJoin(sender, nowUs);
-    } else if (chunk != null && request.count() > 0) {
+    } else if (chunk != null
+        && request.count() > 0
+        && !command.answerStaleRequest(sender, chunk, nowUs)) {
       tree.onRepairRequest(chunk, nowUs);
       lane.repair(chunk, Outlet.toward(sender), request.count(), nowUs);
     }

@@ -2,7 +2,6 @@ package org.guardmesh.core.routing.gradient;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
@@ -50,12 +49,6 @@ public final class CommandGradient {
 
   /** Gain for each beacon. Load is smoothed over seconds, so that paths do not follow bursts. */
   private static final double LOAD_GAIN = 0.15;
-
-  /** With other candidates to fall back on, a lossy link counts for less than its cost. */
-  private static final double CANDIDATE_LINK_WEIGHT = 0.75;
-
-  private static final double LONG_HOP_LINK_WEIGHT = 0.25;
-  private static final int MAX_COST_BETWEEN_CANDIDATES = 24;
 
   private static final int MIN_PROGRESS = Neighbor.UNIT_COST * 3 / 4;
   private static final int UNANSWERED_PENALTY = 24;
@@ -130,37 +123,6 @@ public final class CommandGradient {
   }
 
   /**
-   * Returns up to {@code count} next hops on {@code path} that hear each other, closest to command
-   * first. A later {@code attempt} prefers reliable links to long ones.
-   */
-  public List<Neighbor> findCandidates(
-      CommandPath path, int count, int attempt, boolean prefersLongHops) {
-    List<Neighbor> ranked =
-        rankNeighbors(
-            path,
-            attempt >= 2 ? 1 : prefersLongHops ? LONG_HOP_LINK_WEIGHT : CANDIDATE_LINK_WEIGHT);
-    List<Neighbor> candidates = new ArrayList<>(count);
-    if (ranked.isEmpty()) {
-      return candidates;
-    }
-    if (ranked.get(0).getMedium() != Medium.RADIO) {
-      return List.of(ranked.get(0));
-    }
-
-    for (Neighbor neighbor : ranked) {
-      if (candidates.size() < count
-          && neighbor.getMedium() == Medium.RADIO
-          && hearsAll(neighbor, candidates)
-          && (candidates.isEmpty()
-              || getAdvertisedCost(path, neighbor) <= getCost(path) - Neighbor.UNIT_COST / 2)) {
-        candidates.add(neighbor);
-      }
-    }
-    candidates.sort(Comparator.comparingInt(neighbor -> getLoadedCost(path, neighbor)));
-    return candidates;
-  }
-
-  /**
    * Adopts a higher mesh cost that {@code neighbor} has sent with data. A chunk that enters a dead
    * end raises the cost of each node that it visits, and so leaves in milliseconds instead of
    * beacon periods.
@@ -204,19 +166,10 @@ public final class CommandGradient {
     return relayRoundTripUs;
   }
 
-  private static boolean hearsAll(Neighbor neighbor, List<Neighbor> others) {
-    for (Neighbor other : others) {
-      if (neighbor.getCostTo(other.getId()) > MAX_COST_BETWEEN_CANDIDATES) {
-        return false;
-      }
-    }
-    return true;
-  }
-
   /**
    * Returns the neighbors that are closer to command, by their cost plus the weighted link cost.
    */
-  private List<Neighbor> rankNeighbors(CommandPath path, double linkWeight) {
+  public List<Neighbor> rankNeighbors(CommandPath path, double linkWeight) {
     List<Neighbor> ranked = new ArrayList<>();
     if (isCommand()) {
       return ranked;
