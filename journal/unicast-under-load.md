@@ -1,0 +1,45 @@
+# Unicast under load and in a surge
+
+All figures are simulated, from `RoutingBenchmark`, seed 1 unless noted, one run each. "Before" is 8252119. The surge moves 300 of 750 Pemberton guards, with 60 pairs sending 3,300 pings.
+The *harsh* radio is `{signals: false, sense_range_m: 32, base_loss: 0.05, shadow_share: 0.06}`.
+
+## Problem
+
+Joins, keyframe requests and demand now use the routes. On the field profile `surge-field.yaml` had an outage of 11.7 s. On the harsh radio, 300 pings a second collapsed the channel with no video at all.
+
+## The collapse
+
+A failed hop is retried over another neighbor. If only the acknowledgement was lost or late, the packet forks, and each copy fails again.
+
+| Harsh radio | Delivered | Failed hops | Floods | Longest outage, ms |
+|---|---|---|---|---|
+| Before | 2,516 | 23,674 | 1,403 | 4,901 |
+| Movement detection, and twice the detours before a flood | 2,624 | 33,259 | 1,878 | 3,630 |
+| ... and a timeout of twice the slowest recent round trip | 2,828 | 19,494 | 1,173 | 2,560 |
+| That, with acknowledgements in the bulk class | 1,699 | 103,294 | 7,023 | 7,133 |
+| That, with four failures for a packet in place of eight | 3,199 | 6,127 | 724 | 1,178 |
+| **That, with a retry budget of 3 a second for each node** | 3,267 | 2,551 | 169 | 803 |
+
+The budget dropped only 54 packets. It removes the burst that starts the collapse. The wider contention window for acknowledgements was a wrong guess: they then wait behind failing frames.
+
+On the field profile the same surge went from 3,022 delivered, 895 floods and 1,551 ms when idle, to 3,299, 79 and 504 ms with another 13% of load.
+
+## Smaller steps
+
+- **Stronger first hops under load.** On a strip at 30% busy, a cost for predicted loss cut failed hops from 481 to 124 and p99 from 217 to 172 ms, for 36% more hops. We kept 40% of that weight, and only with a signal: without one it
+  cost more hops than it saved failures. A longer timeout removed no failure.
+- **Both ends watch a link,** and a moving crowd repeats its recent records. Traces showed packets circling beside a wall on a link that only the departed end had advertised. The first cut forwarded hops little, and
+  the second cut the longest outage from 1,138 to about 600 ms on one seed. Neither is beyond the noise between seeds.
+- **Faster scope did not help.** With a tenth of the interval, floods and outages were the same on two harsh seeds, and worse on the field profile.
+- **Gaps in distant link state.** With lazy records, up to 11% of packets on an idle strip were flooded, because a new member's record was still waiting for its scope interval. Each node now remembers from which neighbor a record came,
+  and follows that back, as BATMAN does; first records also skip the wait. Six runs then had 2 floods in 4,290 packets.
+
+## Queries
+
+We first designed one search from each destination, to get alternative next hops. Its best hop equals that of one search from the source, so 48 destinations share one search over the backbone alone. With cold caches, 48 queries on
+Pemberton take 1.3 ms of CPU time at the median and 2.1 ms at p99, on a busy 32-core machine. It was 2.3 ms before the cold start stopped leaving a withdrawal for most nodes.
+
+## What is left
+
+For several seconds after a surge, paths are 1.3 to 1.8 times as long as before it, and on the harsh radio up to 9% of packets still end in a flood. Most circle in a pocket beside a wall. A destination that answered a flood, and left
+a route behind as in AODV, would make one flood serve a whole flow. A local flood of 8 hops also covers far more ground on a fading radio than was intended.
