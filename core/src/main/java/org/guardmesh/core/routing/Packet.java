@@ -70,7 +70,15 @@ record Packet(
     return trafficClass == TrafficClass.UPLOAD;
   }
 
-  boolean hasVisited(int deviceId) {
+  /**
+ * Returns the key under which forwarders merge copies. It changes before {@code recentIds} forgets
+ * a forwarder, so that a packet which returns after a long detour is not dropped as a copy.
+ */
+long getForwardingKey() {
+return getKey() | (long) (hopCount / MAX_RECENT_IDS) << (Long.SIZE - Byte.SIZE);
+}
+
+boolean hasVisited(int deviceId) {
     return Arrays.stream(recentIds).anyMatch(id -> id == deviceId);
   }
 

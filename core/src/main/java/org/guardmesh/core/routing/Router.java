@@ -143,8 +143,8 @@ public final class Router {
     if (packet.isUpload()) {
       return true;
     }
-    DuplicateFilter.Result result =
-        duplicates.add(packet.getKey(), packet.trafficClass(), context.getNowUs());
+    long key = packet.destination() == context.getDeviceId() ? packet.getKey() : packet.getForwardingKey();
+DuplicateFilter.Result result = duplicates.add(key, packet.trafficClass(), context.getNowUs());
     if (result == DuplicateFilter.Result.DUPLICATE) {
       counters.increment(RoutingCounter.PACKET_DROPPED_DUPLICATE);
     } else if (result == DuplicateFilter.Result.FULL) {
