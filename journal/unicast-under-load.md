@@ -33,6 +33,8 @@ On the field profile the same surge went from 3,022 delivered, 895 floods and 1,
 - **Faster scope did not help.** With a tenth of the interval, floods and outages were the same on two harsh seeds, and worse on the field profile.
 - **Gaps in distant link state.** With lazy records, up to 11% of packets on an idle strip were flooded, because a new member's record was still waiting for its scope interval. Each node now remembers from which neighbor a record came,
   and follows that back, as BATMAN does; first records also skip the wait. Six runs then had 2 floods in 4,290 packets.
+- **Long detours were dropped as copies.** `surge-routes.yaml` missed its limit on seed 2 (1,069 ms). With more detours allowed, packets returned to a forwarder that had left their list of 24. Its duplicate key now changes
+  every 24 hops. In the 750-guard surge, that took lost pings from 9 and 21 to 5 and 10 on two seeds.
 
 ## Queries
 

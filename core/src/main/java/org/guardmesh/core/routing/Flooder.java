@@ -90,9 +90,9 @@ public final class Flooder {
    * Makes OLSR's multipoint relays (MPRs) forward floods in place of the backbone. Every node of a
    * venue must call this at boot, as {@code sim --protocol guardmesh-mpr} does.
    *
-   * <p>MPRs need almost no backups and no election. They are off because a
-   * flood takes 1.7 to 2.6 times as many transmissions on a fading radio, for the same reach. Turn
-   * them on to compare with OLSR. See journal/multipoint-relays.md.
+   * <p>MPRs need almost no backups and no election. They are off because a flood takes 1.7 to 2.6
+   * times as many transmissions on a fading radio, for the same reach. Turn them on to compare with
+   * OLSR. See journal/multipoint-relays.md.
    */
   public void enableMprs() {
     scheduler.enableMprs();

@@ -71,14 +71,15 @@ record Packet(
   }
 
   /**
- * Returns the key under which forwarders merge copies. It changes before {@code recentIds} forgets
- * a forwarder, so that a packet which returns after a long detour is not dropped as a copy.
- */
-long getForwardingKey() {
-return getKey() | (long) (hopCount / MAX_RECENT_IDS) << (Long.SIZE - Byte.SIZE);
-}
+   * Returns the key under which forwarders merge copies. It changes before {@code recentIds}
+   * forgets a forwarder, so that a packet which returns after a long detour is not dropped as a
+   * copy.
+   */
+  long getForwardingKey() {
+    return getKey() | (long) (hopCount / MAX_RECENT_IDS) << (Long.SIZE - Byte.SIZE);
+  }
 
-boolean hasVisited(int deviceId) {
+  boolean hasVisited(int deviceId) {
     return Arrays.stream(recentIds).anyMatch(id -> id == deviceId);
   }
 

@@ -5,7 +5,8 @@ import org.guardmesh.core.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The message inside a flood or a routed packet. Forwarders copy {@code body}, so a node without a handler carries the message unchanged.
+ * The message inside a flood or a routed packet. Forwarders copy {@code body}, so a node without a
+ * handler carries the message unchanged.
  *
  * @param message the decoded body, or null if its type is not registered
  */

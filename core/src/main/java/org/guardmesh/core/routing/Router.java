@@ -143,8 +143,9 @@ public final class Router {
     if (packet.isUpload()) {
       return true;
     }
-    long key = packet.destination() == context.getDeviceId() ? packet.getKey() : packet.getForwardingKey();
-DuplicateFilter.Result result = duplicates.add(key, packet.trafficClass(), context.getNowUs());
+    long key =
+        packet.destination() == context.getDeviceId() ? packet.getKey() : packet.getForwardingKey();
+    DuplicateFilter.Result result = duplicates.add(key, packet.trafficClass(), context.getNowUs());
     if (result == DuplicateFilter.Result.DUPLICATE) {
       counters.increment(RoutingCounter.PACKET_DROPPED_DUPLICATE);
     } else if (result == DuplicateFilter.Result.FULL) {

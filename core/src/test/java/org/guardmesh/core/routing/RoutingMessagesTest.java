@@ -2,6 +2,7 @@ package org.guardmesh.core.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import net.jqwik.api.ForAll;
@@ -43,6 +44,20 @@ class RoutingMessagesTest {
     int[] ids = new int[count];
     Arrays.setAll(ids, index -> (index + 1) * (65_535 / count));
     return ids;
+  }
+
+  @Test
+  void shouldChangeTheForwardingKeyBeforeAPacketForgetsAForwarder() {
+    Packet packet = new Packet(null, 1, 1, 2, TrafficClass.BULK, 0, 0, new int[0], null);
+    List<Long> keys = new ArrayList<>();
+    for (int forwarderId = 0; forwarderId < 100; forwarderId++) {
+      for (int earlierId = 0; earlierId < forwarderId; earlierId++) {
+        assertThat(packet.hasVisited(earlierId) || packet.getForwardingKey() != keys.get(earlierId))
+            .isTrue();
+      }
+      keys.add(packet.getForwardingKey());
+      packet = packet.advance(forwarderId);
+    }
   }
 
   private static List<Message> createSamples() {
