@@ -12,6 +12,7 @@ import org.guardmesh.core.wire.WireWriter;
  * @param parent the device that the sender subscribes to, or 0
  * @param leasedLayer the highest layer that the sender forwards and needs no renewal for, or -1
  * @param isForwarding whether the sender has a lease, even one that needs renewal
+ * @param isLive whether the sender is the source or has lately received new chunks
  * @param newestSequence the sender's newest complete base chunk, or -1
  * @param heldMask bit i is set if the sender holds base chunk {@code newestSequence - 1 - i}
  * @param keySequence the first chunk of a keyframe that a new viewer can start from, or -1
@@ -23,6 +24,7 @@ record Advert(
     int parent,
     int leasedLayer,
     boolean isForwarding,
+    boolean isLive,
     int newestSequence,
     int heldMask,
     int keySequence,
@@ -37,12 +39,18 @@ record Advert(
   private static final int LIFETIME_UNIT_US = 8_000;
 
   static Advert decode(WireReader reader) {
+    long stream = reader.readUnsigned(StreamId.BYTES);
+    int cost = reader.readU16();
+    int parent = reader.readU16();
+    int leasedLayer = reader.readVarint(FlowRank.MAX_LAYER + 1) - 1;
+    int flags = reader.readVarint(3);
     return new Advert(
-        reader.readUnsigned(StreamId.BYTES),
-        reader.readU16(),
-        reader.readU16(),
-        reader.readVarint(FlowRank.MAX_LAYER + 1) - 1,
-        reader.readVarint(1) == 1,
+        stream,
+        cost,
+        parent,
+        leasedLayer,
+        (flags & 1) != 0,
+        (flags & 2) != 0,
         reader.readVarint(MAX_SEQUENCE) - 1,
         reader.readInt(),
         reader.readVarint(MAX_SEQUENCE) - 1,
@@ -54,7 +62,7 @@ record Advert(
     writer.writeU16(cost);
     writer.writeU16(parent);
     writer.writeVarint(leasedLayer + 1L);
-    writer.writeVarint(isForwarding ? 1 : 0);
+    writer.writeVarint((isForwarding ? 1 : 0) | (isLive ? 2 : 0));
     writer.writeVarint(newestSequence + 1L);
     writer.writeInt(heldMask);
     writer.writeVarint(keySequence + 1L);

@@ -11,6 +11,7 @@ public final class ArrivalClock {
   /** The least delay rises by this much with each chunk, so that it follows a change of route. */
   private static final long BASELINE_DRIFT_US = 500;
 
+  private final PlayoutDelay playoutDelay = new PlayoutDelay();
   private long intervalUs;
   private long newestSourceTimeUs = -1;
   private long progressUs = Timer.DISTANT_PAST_US;
@@ -47,11 +48,19 @@ public final class ArrivalClock {
     return queueingDelayUs;
   }
 
+  /** Returns the minimum age at which to show a frame; see {@link PlayoutDelay}. */
+  public long getPlayoutDelayUs(long nowUs) {
+    return playoutDelay.getUs(nowUs);
+  }
+
   /** Records a complete chunk whose sequence is {@code distance} above the newest before it. */
   void onChunk(Chunk chunk, int distance, long nowUs) {
     long delayUs = nowUs - chunk.getCaptureUs();
     minDelayUs = Math.min(minDelayUs + BASELINE_DRIFT_US, delayUs);
     queueingDelayUs += (delayUs - minDelayUs - queueingDelayUs) / 4;
+    if (chunk.getHeader().isKeyframe() && distance > 0) {
+      playoutDelay.onKeyframeChunk(delayUs - minDelayUs, nowUs);
+    }
     if (distance > 0) {
       ChunkHeader header = chunk.getHeader();
       long gapUs = header.sourceTimeUs() - newestSourceTimeUs;

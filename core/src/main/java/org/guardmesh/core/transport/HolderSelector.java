@@ -10,6 +10,9 @@ final class HolderSelector {
   /** A holder with a lower chance is asked only after a solicit has found no better one. */
   private static final double MIN_CHANCE = 0.2;
 
+  /** The parent may have the chunk queued, and then answers with that burst. */
+  private static final double PARENT_PREFERENCE = 2;
+
   /** The custodian's answer also renews its offer. */
   private static final double CUSTODIAN_PREFERENCE = 2;
 
@@ -21,22 +24,22 @@ final class HolderSelector {
    * @param asked the neighbors that have been asked for the chunk, once for each request
    */
   static @Nullable Upstream select(
-      List<Upstream> entries, Chunk chunk, List<Neighbor> asked, boolean isLastResort, long nowUs) {
+      UpstreamTable upstreams,
+      Chunk chunk,
+      List<Neighbor> asked,
+      boolean isLastResort,
+      long nowUs) {
     Neighbor custodian = chunk.isOffered() ? chunk.findOrAddCustody().getOfferer() : null;
     Upstream best = null;
     double bestChance = isLastResort || custodian != null || chunk.getLayer() > 0 ? 0 : MIN_CHANCE;
-    for (Upstream entry : entries) {
+    for (Upstream entry : upstreams.getEntries()) {
       Neighbor neighbor = entry.getNeighbor();
-      Advert advert = entry.getAdvert(nowUs);
-      boolean isHolder =
-          neighbor.equals(custodian)
-              || chunk.getSenders().contains(neighbor)
-              || (chunk.getLayer() == 0 && advert != null && advert.holds(chunk.getSequence()));
-      if (isHolder && !neighbor.isRemoved()) {
+      if ((neighbor.equals(custodian) || entry.holds(chunk, nowUs)) && !neighbor.isRemoved()) {
         double chance =
             entry.getDelivery()
                 * neighbor.getOutboundDelivery()
                 * (neighbor.equals(custodian) ? CUSTODIAN_PREFERENCE : 1)
+                * (entry.equals(upstreams.getParent()) ? PARENT_PREFERENCE : 1)
                 / (1 + Collections.frequency(asked, neighbor));
         if (chance > bestChance) {
           best = entry;

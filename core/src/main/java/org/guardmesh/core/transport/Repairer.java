@@ -26,6 +26,12 @@ final class Repairer {
 
   private static final long FORWARDER_DELAY_US = 5_000;
 
+  /** Without siblings, no other forwarder will send the missing symbols. */
+  private static final long CHAIN_DELAY_US = 300;
+
+  /** Among several forwarders, a chunk is often overheard in part before the parent has it. */
+  private static final long PARENT_TIMEOUT_US = 60_000;
+
   /** A neighbor advertises a chunk as soon as it has it, and may be about to send it. */
   private static final int EMPTY_CHUNK_DELAY_SYMBOLS = 10;
 
@@ -251,7 +257,10 @@ final class Repairer {
     }
     long delayUs =
         audience.hasChildren(nowUs)
-            ? FORWARDER_DELAY_US + latencyUs / 2
+            ? (state.getProfile().isBursty() && !upstreams.hasSiblings(nowUs)
+                    ? CHAIN_DELAY_US
+                    : FORWARDER_DELAY_US)
+                + latencyUs / 2
             : LEAF_DELAY_US + 2 * latencyUs;
     delayUs += chunk.isEmpty() ? timing.getFullBurstUs(EMPTY_CHUNK_DELAY_SYMBOLS) : 0;
     return timing.drawBackoffUs() + delayUs + timing.drawUs(delayUs);
@@ -301,9 +310,11 @@ final class Repairer {
                 && audience.canUseChunks(nowUs)))) {
       return nowUs + timing.scaleByLoad(30_000);
     }
+    if (isDueFromParent(chunk, nowUs)) {
+      return nowUs + 4_000 + timing.drawUs(4_000);
+    }
     Upstream holder =
-        HolderSelector.select(
-            upstreams.getEntries(), chunk, fetch.asked, fetch.solicitCount > 1, nowUs);
+        HolderSelector.select(upstreams, chunk, fetch.asked, fetch.solicitCount > 1, nowUs);
     if (holder == null) {
       return findHolder(fetch, nowUs);
     }
@@ -331,6 +342,18 @@ final class Repairer {
     asked.add(holder);
     fetch.asked.add(neighbor);
     return nowUs + retryUs + timing.drawUs(retryUs / 2);
+  }
+
+  /** Returns whether the parent has yet to send the chunk, which would make a repair redundant. */
+  private boolean isDueFromParent(Chunk chunk, long nowUs) {
+    Upstream parent = upstreams.getParent();
+    return state.getProfile().isBursty()
+        && !chunk.isOffered()
+        && nowUs - chunk.getDiscoveredUs() < PARENT_TIMEOUT_US
+        && parent != null
+        && parent.isForwarding(nowUs)
+        && !parent.holds(chunk, nowUs)
+        && upstreams.hasSiblings(nowUs);
   }
 
   /** Solicits a holder once the parent has had its time, and returns when to check again. */

@@ -78,9 +78,16 @@ public final class Stream {
         new CommandPolicy(
             context, state, store, grant, gradient, candidates, signaler, timing, lane);
     repairer = new Repairer(context, state, store, upstreams, audience, grant, signaler, timing);
+    JoinRoute route =
+        new JoinRoute(
+            upstreams,
+            excludedIds ->
+                excludedIds.length == 0
+                    ? router.findRoute(StreamId.getSource(id))
+                    : router.findDetour(StreamId.getSource(id), excludedIds));
     subscription =
         new Subscription(
-            context, state, store, upstreams, audience, grant, repairer, signaler, timing, router);
+            context, state, store, upstreams, audience, grant, repairer, signaler, timing, route);
     responder =
         new Responder(context, store, audience, grant, this::createAdvert, signaler, timing);
   }
@@ -271,7 +278,7 @@ public final class Stream {
       if (!state.isSource()) {
         repairer.require(join.fromSequence(), hadAudience);
         upstreams.findOrAdd(sender, nowUs).markChild(nowUs);
-        subscription.refresh(600);
+        subscription.onChildJoin(join);
       }
       responder.onJoin(sender, nowUs);
     }
@@ -325,8 +332,7 @@ public final class Stream {
   }
 
   private Upstream onAdvert(Neighbor sender, Advert advert, long nowUs) {
-    Upstream entry = upstreams.findOrAdd(sender, nowUs);
-    entry.onAdvert(advert, advert.parent() == context.getDeviceId(), nowUs);
+    Upstream entry = upstreams.onAdvert(sender, advert, context.getDeviceId(), nowUs);
     if (!state.isSource()) {
       store.mergeAdvert(advert, nowUs);
       if (audience.isPresent(nowUs)) {
@@ -351,12 +357,14 @@ public final class Stream {
   private Advert createAdvert(Outlet outlet, long nowUs) {
     Upstream parent = upstreams.getParent();
     long keyLifetimeUs = store.getKeyLifetimeUs(nowUs);
+    boolean isReceiving = store.getArrivals().isReceiving(nowUs);
     return new Advert(
         getId(),
-        state.isSource() ? 0 : upstreams.getOwnCost(store.getArrivals().isReceiving(nowUs), nowUs),
+        state.isSource() ? 0 : upstreams.getOwnCost(isReceiving, nowUs),
         parent == null ? 0 : parent.getNeighbor().getId(),
         leases.getAdvertisedLayer(outlet, nowUs),
         leases.isLeased(outlet, nowUs),
+        state.isSource() || isReceiving,
         store.getNewestSequence(),
         store.getHeldMask(),
         keyLifetimeUs > 0 ? store.getKeySequence() : -1,

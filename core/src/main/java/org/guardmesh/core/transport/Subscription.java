@@ -3,8 +3,7 @@ package org.guardmesh.core.transport;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
-import org.guardmesh.core.routing.Route;
-import org.guardmesh.core.routing.Router;
+import org.guardmesh.core.transport.SupplierSelector.Choice;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,10 +12,13 @@ import org.jspecify.annotations.Nullable;
 final class Subscription {
   private static final long REVIEW_INTERVAL_US = 200_000;
   private static final long MAX_SOLICIT_INTERVAL_US = 800_000;
-  private static final long ROUTE_INTERVAL_US = 300_000;
+  private static final long JOIN_DELAY_US = 600;
 
-  /** After this many unanswered solicits, the consumer asks the source for a fresh gradient. */
-  private static final int MAX_STARVATION_COUNT = 3;
+  /** After this many unanswered solicits, a parent that answers but has no data is given up. */
+  private static final int REROUTE_STARVATION_COUNT = 4;
+
+  /** After this many, link state has failed too, and the consumer asks the source for a flood. */
+  private static final int FLOOD_STARVATION_COUNT = 5;
 
   private final NodeContext context;
   private final StreamState state;
@@ -27,7 +29,7 @@ final class Subscription {
   private final Repairer repairer;
   private final Signaler signaler;
   private final ChannelTiming timing;
-  private final Router router;
+  private final JoinRoute route;
   private final SupplierSelector selector;
   private final Timer joinTimer;
   private final Timer reviewTimer;
@@ -47,7 +49,7 @@ final class Subscription {
       Repairer repairer,
       Signaler signaler,
       ChannelTiming timing,
-      Router router) {
+      JoinRoute route) {
     this.context = context;
     this.state = state;
     this.store = store;
@@ -57,7 +59,7 @@ final class Subscription {
     this.repairer = repairer;
     this.signaler = signaler;
     this.timing = timing;
-    this.router = router;
+    this.route = route;
     selector = new SupplierSelector(upstreams, store, state.getProfile().minSupply());
     joinTimer = context.createTimer(this::attach);
     reviewTimer = context.createTimer(this::review);
@@ -78,8 +80,19 @@ final class Subscription {
     }
   }
 
+  /** Extends the branch for a child's {@code join}. */
+  void onChildJoin(Join join) {
+    if (join.recentIds().isEmpty()) {
+      refresh(JOIN_DELAY_US);
+    } else {
+      route.onRoutedJoin(join.recentIds());
+      refresh(0);
+    }
+  }
+
   /** Notes that a newer base chunk is complete. */
   void onProgress(long nowUs) {
+    route.reset();
     if (reviewTimer.isPending()) {
       resetStarvation(nowUs);
       reviewTimer.scheduleNoLaterThan(starvationUs);
@@ -147,6 +160,7 @@ final class Subscription {
       sendJoin(parent, Join.LEAVE);
     }
     upstreams.setParent(null);
+    route.reset();
     joinTimer.cancel();
   }
 
@@ -154,7 +168,8 @@ final class Subscription {
     starvationCount++;
     repairer.solicit(
         new Solicit(state.getId(), store.getNewestSequence() + 1, true, starvationCount > 1));
-    if (starvationCount >= MAX_STARVATION_COUNT) {
+    if (starvationCount >= FLOOD_STARVATION_COUNT
+        || (starvationCount > 1 && upstreams.getParent() == null)) {
       audience.onStarved();
     }
     long intervalUs =
@@ -170,15 +185,18 @@ final class Subscription {
       return;
     }
     int layer = audience.getRequiredLayer(nowUs);
-    SupplierSelector.Choice choice = selectSupplier(layer, nowUs);
-    if (isPoor(choice, nowUs) && tryAddRoute(nowUs)) {
-      choice = selectSupplier(layer, nowUs);
-    }
+    Choice choice = selectSupplier(layer, nowUs);
+
     upstreams.setParent(choice == null ? null : choice.supplier());
-    if (choice == null || !choice.needsJoin()) {
+    if (choice == null) {
       return;
     }
     Upstream supplier = choice.supplier();
+    if (!choice.needsJoin()) {
+      // A supplier without data sends no advert that would ask for a renewal.
+      reviewTimer.scheduleNoLaterThan(supplier.getAdvertUs() + Upstream.ADVERT_LIFETIME_US);
+      return;
+    }
     long allowedUs = Math.max(supplier.getPromisedUntilUs(), signaler.getNextRequestUs());
     if (allowedUs > nowUs) {
       joinTimer.scheduleAt(allowedUs + timing.drawUs(supplier.getRetryUs()));
@@ -192,33 +210,38 @@ final class Subscription {
     joinTimer.scheduleAt(nowUs + retryUs + timing.drawUs(retryUs / 2));
   }
 
-  private SupplierSelector.@Nullable Choice selectSupplier(int layer, long nowUs) {
-    return starvationCount >= MAX_STARVATION_COUNT
-        ? selector.followGradient(layer, nowUs)
-        : selector.select(layer, audience.hasChildren(nowUs), repairer.getRepairedShare(), nowUs);
+  /** Prefers a neighbor that is known to lead to the source, then link state, then a flood. */
+  private @Nullable Choice selectSupplier(int layer, long nowUs) {
+    Choice choice =
+        starvationCount >= FLOOD_STARVATION_COUNT && upstreams.hasGradient(nowUs)
+            ? selector.followGradient(layer, nowUs)
+            : selectKnownSupplier(layer, nowUs);
+    if (choice != null && choice.isSatisfactory(nowUs)) {
+      return choice;
+    }
+    Upstream nextHop = route.follow(nowUs);
+    if (nextHop != null && (choice == null || choice.isWorseThan(nextHop, nowUs))) {
+      return Choice.of(nextHop, layer, nowUs);
+    }
+    return choice == null ? selector.followGradient(layer, nowUs) : choice;
   }
 
-  private static boolean isPoor(SupplierSelector.@Nullable Choice choice, long nowUs) {
-    return choice == null
-        || choice.supplier().isUnresponsive(nowUs)
-        || choice.supplier().getDelivery() < 0.5;
-  }
-
-  private boolean tryAddRoute(long nowUs) {
-    if (nowUs - routedUs < ROUTE_INTERVAL_US) {
-      return false;
-    }
-    routedUs = nowUs;
-    int source = StreamId.getSource(state.getId());
-    Route route = router.findRoute(source);
-    if (route != null && upstreams.findOrAdd(route.nextHop(), nowUs).isChild(nowUs)) {
-      // Distant link state differs from node to node.
-      route = router.findDetour(source, upstreams.listChildIds(nowUs));
-    }
-    if (route != null) {
-      upstreams.addRoute(route, nowUs);
-    }
-    return route != null;
+  private @Nullable Choice selectKnownSupplier(int layer, long nowUs) {
+    boolean isForwarder = audience.hasChildren(nowUs);
+    boolean hasValidCosts =
+        store.getArrivals().isReceiving(nowUs)
+            || (!route.isFollowed() && (!isForwarder || upstreams.hasGradient(nowUs)));
+    Choice choice =
+        hasValidCosts
+            ? selector.select(layer, isForwarder, repairer.getRepairedShare(), nowUs)
+            : selector.selectAhead(layer, nowUs);
+    Upstream parent = upstreams.getParent();
+    // A break starves every node behind it, but only the one whose parent is silent can mend it.
+    boolean keepsParent =
+        choice == null && !route.isFollowed() && starvationCount < REROUTE_STARVATION_COUNT;
+    return keepsParent && parent != null && !parent.isDescendant(nowUs)
+        ? Choice.of(parent, layer, nowUs)
+        : choice;
   }
 
   private void sendJoin(Upstream supplier, int layer) {
@@ -226,6 +249,11 @@ final class Subscription {
     signaler.sendRequest(
         Outlet.toward(neighbor),
         MediaCounter.MEDIA_JOINS_SENT,
-        new Join(state.getId(), neighbor.getId(), layer, repairer.getOldestNeeded()));
+        new Join(
+            state.getId(),
+            neighbor.getId(),
+            layer,
+            repairer.getOldestNeeded(),
+            route.extendPath(supplier, context.getDeviceId())));
   }
 }

@@ -25,8 +25,31 @@ final class SupplierSelector {
   private static final double MIN_IMPROVEMENT = 0.15;
   private static final int NEW_FORWARDER_PENALTY = 100;
 
-  /** The supplier to depend on, and whether it must be sent a join. */
-  record Choice(Upstream supplier, boolean needsJoin) {}
+  /** Below this delivery ratio, a route through one more hop is better. */
+  private static final double WEAK_DELIVERY = 0.5;
+
+  /**
+   * The supplier to depend on.
+   *
+   * @param isWeak whether a neighbor with a better link would be worth recruiting
+   */
+  record Choice(Upstream supplier, boolean needsJoin, boolean isWeak) {
+    static Choice of(Upstream supplier, int layer, long nowUs) {
+      return new Choice(supplier, !supplier.isServing(layer, nowUs), false);
+    }
+
+    boolean isSatisfactory(long nowUs) {
+      return !isWeak && !isUnanswered(nowUs);
+    }
+
+    boolean isWorseThan(Upstream other, long nowUs) {
+      return isUnanswered(nowUs) || other.getDelivery() > supplier.getDelivery() + MIN_IMPROVEMENT;
+    }
+
+    private boolean isUnanswered(long nowUs) {
+      return needsJoin && supplier.isUnresponsive(nowUs);
+    }
+  }
 
   private final UpstreamTable upstreams;
   private final ChunkStore store;
@@ -44,8 +67,24 @@ final class SupplierSelector {
         isForwarder
             ? upstreams.getOwnCost(store.getArrivals().isReceiving(nowUs), nowUs)
             : Upstream.NO_PATH;
-    Predicate<Upstream> isEligible =
-        entry -> entry.getCost(nowUs) < ceiling && !entry.isChild(nowUs);
+    return selectAmong(
+        entry -> entry.getCost(nowUs) < ceiling && !entry.isDescendant(nowUs),
+        layer,
+        repairedShare > (isForwarder ? FORWARDER_REPAIRED_SHARE : LEAF_REPAIRED_SHARE),
+        nowUs);
+  }
+
+  /** Returns the choice among the neighbors with newer data, which cannot depend on this node. */
+  @Nullable Choice selectAhead(int layer, long nowUs) {
+    return selectAmong(
+        entry -> entry.isAhead(store.getNewestSequence(), nowUs) && !entry.isDescendant(nowUs),
+        layer,
+        true,
+        nowUs);
+  }
+
+  private @Nullable Choice selectAmong(
+      Predicate<Upstream> isEligible, int layer, boolean mayRecruit, long nowUs) {
     double supply = 0;
     Upstream serving = null;
     for (Upstream entry : upstreams.getEntries()) {
@@ -54,8 +93,7 @@ final class SupplierSelector {
         serving = serving == null || entry.getDelivery() > serving.getDelivery() ? entry : serving;
       }
     }
-    boolean mayRecruit =
-        repairedShare > (isForwarder ? FORWARDER_REPAIRED_SHARE : LEAF_REPAIRED_SHARE);
+
     Upstream best = null;
     int bestScore = Integer.MAX_VALUE;
     for (int index = 0;
@@ -87,10 +125,13 @@ final class SupplierSelector {
         }
       }
     }
-    if (best != null) {
-      return new Choice(best, true);
+    Upstream supplier = best == null ? serving : best;
+    if (supplier == null) {
+      return null;
     }
-    return serving == null ? null : new Choice(serving, false);
+    boolean isWeak =
+        (mayRecruit || !supplier.isForwarding(nowUs)) && supplier.getDelivery() < WEAK_DELIVERY;
+    return new Choice(supplier, best != null, isWeak);
   }
 
   /** Returns the choice of a node whose tree may be broken or looped, which a gradient is not. */
@@ -107,7 +148,7 @@ final class SupplierSelector {
         bestCost = cost;
       }
     }
-    return best == null ? null : new Choice(best, !best.isServing(layer, nowUs));
+    return best == null ? null : Choice.of(best, layer, nowUs);
   }
 
   private static boolean isReachable(Upstream entry) {

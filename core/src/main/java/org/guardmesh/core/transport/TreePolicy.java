@@ -48,8 +48,12 @@ final class TreePolicy implements NextHopPolicy {
   @Override
   public void onComplete(Chunk chunk, long nowUs) {
     for (Outlet outlet : leases.getOutlets(chunk.getLayer(), nowUs)) {
-      boolean isStaggered = !state.isSource() && outlet.medium() == Medium.RADIO;
+      boolean isStaggered =
+          !state.isSource()
+              && outlet.medium() == Medium.RADIO
+              && (!state.getProfile().isBursty() || upstreams.hasSiblings(nowUs));
       int count = chunk.getHeader().getSymbolCount();
+
       lane.submit(
           this, chunk, outlet, count, nowUs + (isStaggered ? drawStaggerUs(chunk.getHeader()) : 0));
     }

@@ -27,7 +27,7 @@ final class Upstream {
   private final Neighbor neighbor;
   private @Nullable Advert advert;
   private long advertUs = Timer.DISTANT_PAST_US;
-  private long childUs = Timer.DISTANT_PAST_US;
+  private long descendantUs = Timer.DISTANT_PAST_US;
   private int gradientCost = NO_PATH;
   private long gradientUs = Timer.DISTANT_PAST_US;
   private long promisedUntilUs = Timer.DISTANT_PAST_US;
@@ -49,11 +49,22 @@ final class Upstream {
     return nowUs - advertUs < ADVERT_LIFETIME_US ? advert : null;
   }
 
-  void onAdvert(Advert newAdvert, boolean isChild, long nowUs) {
+  long getAdvertUs() {
+    return advertUs;
+  }
+
+  /** Returns whether the neighbor is known to have all of {@code chunk}. */
+  boolean holds(Chunk chunk, long nowUs) {
+    Advert recent = getAdvert(nowUs);
+    return chunk.getSenders().contains(neighbor)
+        || (chunk.getLayer() == 0 && recent != null && recent.holds(chunk.getSequence()));
+  }
+
+  void onAdvert(Advert newAdvert, boolean isDescendant, long nowUs) {
     serial = nowUs - advertUs > GRADIENT_LIFETIME_US ? -1 : serial;
     advert = newAdvert;
     advertUs = nowUs;
-    childUs = isChild ? nowUs : Timer.DISTANT_PAST_US;
+    descendantUs = isDescendant ? nowUs : Timer.DISTANT_PAST_US;
     unansweredCount = 0;
   }
 
@@ -86,9 +97,7 @@ final class Upstream {
     return (int) (Neighbor.UNIT_COST / (share * share));
   }
 
-  /**
-   * Returns the neighbor's cost from the source in a recent flood or route, or {@link #NO_PATH}.
-   */
+  /** Returns the neighbor's cost from the source in a recent flood, or {@link #NO_PATH}. */
   int getGradientCost(long nowUs) {
     return nowUs - gradientUs < GRADIENT_LIFETIME_US ? gradientCost : NO_PATH;
   }
@@ -104,6 +113,14 @@ final class Upstream {
     return recent == null || recent.cost() == NO_PATH ? getGradientCost(nowUs) : recent.cost();
   }
 
+  /**
+   * Returns whether the neighbor receives the stream and has a base chunk after {@code sequence}.
+   */
+  boolean isAhead(int sequence, long nowUs) {
+    Advert recent = getAdvert(nowUs);
+    return recent != null && recent.isLive() && recent.newestSequence() > sequence;
+  }
+
   /** Returns whether the neighbor forwards the stream, even if its lease is about to end. */
   boolean isForwarding(long nowUs) {
     Advert recent = getAdvert(nowUs);
@@ -117,11 +134,12 @@ final class Upstream {
   }
 
   void markChild(long nowUs) {
-    childUs = nowUs;
+    descendantUs = nowUs;
   }
 
-  boolean isChild(long nowUs) {
-    return nowUs - childUs < ADVERT_LIFETIME_US;
+  /** Returns whether the neighbor gets the stream through this node. */
+  boolean isDescendant(long nowUs) {
+    return nowUs - descendantUs < ADVERT_LIFETIME_US;
   }
 
   /** Returns until when another node's join to this neighbor awaits its answer. */
@@ -147,8 +165,12 @@ final class Upstream {
     askedUs = nowUs;
   }
 
+  int getUnansweredCount(long nowUs) {
+    return nowUs - askedUs < FAILURE_MEMORY_US ? unansweredCount : 0;
+  }
+
   boolean isUnresponsive(long nowUs) {
-    return unansweredCount >= MAX_UNANSWERED_COUNT && nowUs - askedUs < FAILURE_MEMORY_US;
+    return getUnansweredCount(nowUs) >= MAX_UNANSWERED_COUNT;
   }
 
   /** Returns a cost that grows with each request in a row that the neighbor has not answered. */

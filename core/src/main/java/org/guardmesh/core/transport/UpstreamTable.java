@@ -6,12 +6,14 @@ import java.util.Comparator;
 import java.util.List;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.Medium;
-import org.guardmesh.core.routing.Route;
 import org.jspecify.annotations.Nullable;
 
 /** The neighbors from which this node can get one stream, and its own cost from the source. */
 final class UpstreamTable {
   private static final int CAPACITY = 20;
+
+  /** On a fading radio, a few frames arrive from forwarders that are several hops away. */
+  private static final double MIN_SIBLING_DELIVERY = 0.2;
 
   private final List<Upstream> entries = new ArrayList<>(4);
   private @Nullable Upstream parent;
@@ -67,29 +69,51 @@ final class UpstreamTable {
     }
   }
 
-  int[] listChildIds(long nowUs) {
-    return entries.stream()
-        .filter(entry -> entry.isChild(nowUs))
-        .mapToInt(entry -> entry.getNeighbor().getId())
-        .toArray();
+  /** Records {@code advert}. A descendant's children are descendants too, whatever their cost. */
+  Upstream onAdvert(Neighbor sender, Advert advert, int ownId, long nowUs) {
+    Upstream entry = findOrAdd(sender, nowUs);
+    Upstream senderParent = find(sender.getMedium(), advert.parent());
+    entry.onAdvert(
+        advert,
+        advert.parent() == ownId || (senderParent != null && senderParent.isDescendant(nowUs)),
+        nowUs);
+    return entry;
   }
 
-  /** Adds the link-state route to the source as a gradient. */
-  void addRoute(Route route, long nowUs) {
-    Neighbor nextHop = route.nextHop();
-    findOrAdd(nextHop, nowUs).setGradientCost(Math.max(0, route.cost() - nextHop.getCost()), nowUs);
+  boolean hasGradient(long nowUs) {
+    return entries.stream().anyMatch(entry -> entry.getGradientCost(nowUs) < Upstream.NO_PATH);
+  }
+
+  /** Returns whether a forwarder is in range other than the parent, its parent and descendants. */
+  boolean hasSiblings(long nowUs) {
+    Advert parentAdvert = parent == null ? null : parent.getAdvert(nowUs);
+    int grandparentId = parentAdvert == null ? 0 : parentAdvert.parent();
+    for (Upstream entry : entries) {
+      if (entry.isForwarding(nowUs)
+          && !entry.equals(parent)
+          && !entry.isDescendant(nowUs)
+          && entry.getNeighbor().getId() != grandparentId
+          && entry.getDelivery() > MIN_SIBLING_DELIVERY) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
    * Returns this node's cost from the source: through the best forwarder while data arrives, and
-   * otherwise through any neighbor.
+   * otherwise through any neighbor that has data or a gradient, so that starved nodes do not count
+   * to infinity.
    */
   int getOwnCost(boolean isReceiving, long nowUs) {
     int treeCost = Upstream.NO_PATH;
     int anyCost = Upstream.NO_PATH;
     for (Upstream entry : entries) {
-      int cost = entry.getCost(nowUs);
-      if (cost < treeCost && !entry.isChild(nowUs)) {
+      int cost =
+          isReceiving || entry.isAhead(-1, nowUs)
+              ? entry.getCost(nowUs)
+              : entry.getGradientCost(nowUs);
+      if (cost < treeCost && !entry.isDescendant(nowUs)) {
         cost += entry.getLinkCost();
         anyCost = Math.min(anyCost, cost);
         treeCost = entry.isForwarding(nowUs) ? Math.min(treeCost, cost) : treeCost;
@@ -106,7 +130,7 @@ final class UpstreamTable {
     if (entry.equals(parent)) {
       return Double.MAX_VALUE;
     }
-    return entry.getCost(nowUs) == Upstream.NO_PATH && !entry.isChild(nowUs)
+    return entry.getCost(nowUs) == Upstream.NO_PATH && !entry.isDescendant(nowUs)
         ? 0
         : entry.getDelivery() * (entry.isForwarding(nowUs) ? 4 : 1);
   }

@@ -19,7 +19,8 @@ class ChunkWindowTest {
     int newest = Collections.max(completed);
 
     Advert advert =
-        new Advert(0, 0, 0, 0, false, window.getNewestSequence(), window.getHeldMask(), -1, 0);
+        new Advert(
+            0, 0, 0, 0, false, true, window.getNewestSequence(), window.getHeldMask(), -1, 0);
 
     for (int sequence = Math.max(0, newest - Integer.SIZE); sequence <= newest + 2; sequence++) {
       assertThat(advert.holds(sequence))

@@ -65,6 +65,29 @@ class FanOutTest {
     assertThat(run.assertPassed().metrics().get("video_join_max_ms")).isLessThan(1000);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"ideal", "field"})
+  void distantViewerJoinsAlongRoutesWithoutAFlood(String profile) {
+    // The first announcement's gradient expires at 2 s, and the next one follows after 3.75 s.
+    TestRun run =
+        new TestRun(
+            new TestVenue()
+                .addGuardGrid(30, 2, 10)
+                .parseScenario(
+                    "profile: "
+                        + profile
+                        + "\n"
+                        + PUBLISH
+                        + "  - {at_s: 2.5, action: watch, devices: 60, source: 1, duration_s: 2}"),
+            MeshNode::new);
+
+    long floodCount = run.runUntil(2.4).getNode(1).getCounters().get("flood_originated");
+
+    assertThat(run.runUntil(3.5).getNode(1).getCounters())
+        .containsEntry("flood_originated", floodCount);
+    assertThat(run.finish().assertPassed().metrics().get("video_join_max_ms")).isLessThan(600);
+  }
+
   @Test
   void largeKeyframesArriveWhole() {
     TestRun run =

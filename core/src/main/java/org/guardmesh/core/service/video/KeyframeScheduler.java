@@ -28,7 +28,13 @@ final class KeyframeScheduler {
   private long allowedUs;
 
   KeyframeScheduler(NodeContext context, Runnable cameraRequest) {
-    timer = context.createTimer(cameraRequest);
+    timer =
+        context.createTimer(
+            () -> {
+              // An encoder takes a few frames to answer, and would answer each further request too.
+              allowedUs = context.getNowUs() + MIN_INTERVAL_US;
+              cameraRequest.run();
+            });
   }
 
   void request(long nowUs) {

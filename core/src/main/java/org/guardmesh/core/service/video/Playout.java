@@ -9,7 +9,7 @@ import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.transport.Chunk;
 import org.guardmesh.core.transport.ChunkStore;
 import org.guardmesh.core.transport.MediaCounter;
-import org.guardmesh.core.transport.Stream;
+import org.guardmesh.core.transport.StreamState;
 import org.guardmesh.core.wire.MalformedException;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +35,7 @@ final class Playout {
   private record Waiting(VideoFrame frame, long releaseUs) {}
 
   private final NodeContext context;
-  private final Stream stream;
+  private final StreamState state;
   private final ChunkStore chunks;
   private final Consumer<VideoFrame> output;
   private final Counters<MediaCounter> counters;
@@ -55,16 +55,17 @@ final class Playout {
   /** Plays frames after {@code lastNumber} that were captured after {@code minCaptureUs}. */
   Playout(
       NodeContext context,
-      Stream stream,
+      StreamState state,
+      ChunkStore chunks,
       long lastNumber,
       long minCaptureUs,
       Consumer<VideoFrame> output) {
     this.lastNumber = lastNumber;
     this.minCaptureUs = minCaptureUs;
     this.context = context;
-    this.stream = stream;
+    this.state = state;
     this.output = output;
-    chunks = stream.getChunks();
+    this.chunks = chunks;
     counters = context.getCounters(MediaCounter.class);
     timer = context.createTimer(this::showWaiting);
     Arrays.fill(shownNumbers, -1);
@@ -126,7 +127,7 @@ final class Playout {
         return;
       }
       if (assembled.frame().isKeyframe()) {
-        stream.getState().setLabel(assembled.codec());
+        state.setLabel(assembled.codec());
       }
       nextSequence = assembled.endSequence();
       newestBaseNumber = assembled.frame().number();
@@ -152,6 +153,7 @@ final class Playout {
   private void showWaiting() {
     long nowUs = context.getNowUs();
     while (true) {
+      long delayUs = shownCount == 0 ? 0 : chunks.getArrivals().getPlayoutDelayUs(nowUs);
       long limit = -1;
       long wakeUs = Timer.NEVER;
       for (Waiting entry : waiting.values()) {
@@ -161,6 +163,7 @@ final class Playout {
               frame.number() <= lastNumber + 1
                   ? nowUs
                   : Math.min(entry.releaseUs(), shownUs + MAX_STILL_US);
+          releaseUs = Math.max(releaseUs, frame.captureTimeUs() + delayUs);
           limit = releaseUs <= nowUs ? frame.number() : limit;
           wakeUs = Math.min(wakeUs, releaseUs);
         }

@@ -42,6 +42,8 @@ final class Viewer implements Stream.Consumer {
   private @Nullable Stream stream;
   private @Nullable Playout playout;
   private long frameUs;
+  private long checkUs;
+  private long resumeUs = Timer.DISTANT_PAST_US;
   private long chunkUs = Timer.DISTANT_PAST_US;
   private long keyframeChunkUs = Timer.DISTANT_PAST_US;
   private long shownStream = -1;
@@ -67,6 +69,7 @@ final class Viewer implements Stream.Consumer {
     this.source = source;
     timer = context.createTimer(this::check);
     frameUs = context.getNowUs();
+    checkUs = frameUs;
     requestAllowedUs = frameUs + DISCOVERY_GRACE_US;
     timer.scheduleAt(frameUs + context.getRandom().nextLong(5_000));
   }
@@ -105,7 +108,8 @@ final class Viewer implements Stream.Consumer {
     playout =
         new Playout(
             context,
-            candidate,
+            candidate.getState(),
+            candidate.getChunks(),
             isResumed ? shownNumber : -1,
             isResumed || shownStream < 0 ? Timer.DISTANT_PAST_US : frameUs,
             this::deliver);
@@ -190,6 +194,9 @@ final class Viewer implements Stream.Consumer {
     long nowUs = context.getNowUs();
     timer.scheduleAt(
         nowUs + CHECK_INTERVAL_US / 2 + context.getRandom().nextLong(CHECK_INTERVAL_US));
+    // A process that was paused has heard nothing, which says nothing about the source.
+    resumeUs = nowUs - checkUs > OUTAGE_US ? nowUs : resumeUs;
+    checkUs = nowUs;
     Stream latest = nowUs - frameUs > STREAM_SWITCH_SILENCE_US ? directory.find(source) : null;
     if (latest != null) {
       offer(latest);
@@ -202,6 +209,7 @@ final class Viewer implements Stream.Consumer {
       sendRequestIfStuck(nowUs);
     }
     if (refusal != reported
+        && nowUs - resumeUs > START_GRACE_US
         && nowUs - frameUs
             > (refusal == Refusal.NO_AIRTIME ? REFUSAL_DELAY_US / 3 : REFUSAL_DELAY_US)) {
       reported = refusal;
