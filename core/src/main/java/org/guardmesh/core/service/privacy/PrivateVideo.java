@@ -74,6 +74,9 @@ public final class PrivateVideo implements VideoApi, VideoApi.Listener {
 
   @Override
   public void publishFrame(VideoFrame frame) throws RefusedException {
+    if (frame.layer() == 0 && frame.payload().length > VideoFrame.MAX_PAYLOAD_BYTES) {
+      reportOversizedFrame();
+    }
     PrivacyService.checkPayloadSize("video", frame.payload(), VideoFrame.MAX_PAYLOAD_BYTES);
     if (!directory.isVideoRestricted() && !hasMarker(frame.payload())) {
       mesh.publishFrame(frame);
@@ -82,6 +85,11 @@ public final class PrivateVideo implements VideoApi, VideoApi.Listener {
     byte[] ciphertext = encryptor.encrypt(KeyName.VIDEO, frame.number(), frame.payload());
     ByteBuffer payload = ByteBuffer.allocate(Long.BYTES + ciphertext.length);
     mesh.publishFrame(replacePayload(frame, payload.putLong(MARKER).put(ciphertext).array()));
+  }
+
+  @Override
+  public void reportOversizedFrame() {
+    mesh.reportOversizedFrame();
   }
 
   @Override

@@ -64,9 +64,7 @@ final class Camera {
           "not_publishing", "frame " + frame.number() + " arrived while the camera is off");
     }
     if (frame.payload().length > FrameChunks.MAX_FRAME_BYTES) {
-      if (frame.layer() == 0) {
-        publisher.onOversizedFrame(frame.payload().length);
-      }
+
       throw new RefusedException(
           "too_large",
           "frame has "
@@ -90,6 +88,12 @@ final class Camera {
     }
     transport.checkCaptureTime(frame.captureTimeUs());
     publisher.publish(frame);
+  }
+
+  void onOversizedFrame() {
+    if (publisher != null) {
+      publisher.onOversizedFrame(VideoFrame.MAX_PAYLOAD_BYTES);
+    }
   }
 
   void resend(int sequence) {

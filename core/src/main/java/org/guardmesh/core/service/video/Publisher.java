@@ -50,7 +50,7 @@ final class Publisher {
   /** All cameras together announce themselves four times a second at most. */
   private static final long ANNOUNCEMENT_INTERVAL_PER_STREAM_US = 250_000;
 
-  private static final long STALL_TIMEOUT_US = 1_200_000;
+  private static final long STALL_TIMEOUT_US = 900_000;
   private static final long WATCHED_TIMEOUT_US = 10_000_000;
 
   private final NodeContext context;

@@ -14,8 +14,7 @@ public interface VideoApi {
      * Reports that a watched source gives no video. The request stays in force, and the next frame
      * ends the refusal.
      *
-     * @param reason {@code not_publishing}, {@code unreachable}, {@code no_airtime} or {@code
-     *     forbidden}
+     * @param reason one of the reasons of {@code video_refused} in docs/api.md
      */
     void onVideoRefused(int source, String reason);
 
@@ -35,6 +34,9 @@ public interface VideoApi {
   void startPublishing(String codec) throws RefusedException;
 
   void publishFrame(VideoFrame frame) throws RefusedException;
+
+  /** Reports a base frame that was dropped for its size, so that viewers are told the cause. */
+  default void reportOversizedFrame() {}
 
   void stopPublishing();
 

@@ -113,6 +113,11 @@ public final class VideoService implements VideoApi, Transport.Listener {
   }
 
   @Override
+  public void reportOversizedFrame() {
+    camera.onOversizedFrame();
+  }
+
+  @Override
   public void stopPublishing() {
     camera.stop();
   }

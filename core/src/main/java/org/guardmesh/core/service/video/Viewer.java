@@ -52,6 +52,10 @@ final class Viewer implements Stream.Consumer {
   private Refusal replied = Refusal.NONE;
   private long repliedUs = Timer.DISTANT_PAST_US;
   private long requestAllowedUs;
+
+  /** When this node last sent or overheard a request. */
+  private long requestUs = Timer.DISTANT_PAST_US;
+
   private int requestCount;
   private boolean isStarved;
   private boolean isKeyframeRequested;
@@ -133,10 +137,11 @@ final class Viewer implements Stream.Consumer {
   }
 
   void onRequestOverheard(FeedRequest request) {
+    requestUs = context.getNowUs();
     boolean isEquivalent =
         playout == null
             ? request.needsAnnouncement()
-            : request.needsKeyframe() || !playout.isBlocked();
+            : request.needsKeyframe() || (request.needsGradient() && !playout.isBlocked());
     if (isEquivalent) {
       requestAllowedUs = Math.max(requestAllowedUs, context.getNowUs() + drawRequestIntervalUs());
     }
@@ -234,7 +239,13 @@ final class Viewer implements Stream.Consumer {
   }
 
   private void sendRequestIfStuck(long nowUs) {
-    if (nowUs < requestAllowedUs) {
+    if (chunkUs != Timer.DISTANT_PAST_US
+        && requestUs < chunkUs + OUTAGE_US
+        && findRefusal(nowUs) == Refusal.UNREACHABLE) {
+      // Only the source can tell a stalled camera from a broken path.
+      requestUs = nowUs;
+      requestSender.accept(new FeedRequest(source, false, false, false, -1));
+    } else if (nowUs < requestAllowedUs) {
       timer.scheduleNoLaterThan(
           requestAllowedUs + context.getRandom().nextLong(CHECK_INTERVAL_US / 2));
     } else if (stream == null || playout == null) {
@@ -261,6 +272,7 @@ final class Viewer implements Stream.Consumer {
     isKeyframeRequested = false;
     isStarved = false;
     requestCount++;
+    requestUs = nowUs;
     requestAllowedUs = nowUs + drawRequestIntervalUs();
     requestSender.accept(request);
   }

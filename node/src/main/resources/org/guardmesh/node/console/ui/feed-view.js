@@ -16,6 +16,7 @@ const BLANK_LABELS = {
   waiting_for_keyframe: "No picture: waiting for a keyframe",
   slow_client: "No picture: this page is too slow",
   frame_too_large: "No picture: the camera's frames are too large",
+  too_many_watches: "No picture: this device watches too many cameras",
   undecodable: "No picture: this browser cannot decode it",
   node_down: "No picture: this device's node is not running",
 };
