@@ -42,6 +42,7 @@ public final class MediaService {
             context,
             link,
             routing,
+            gradient,
             sites,
             transport,
             keyring,

@@ -16,7 +16,13 @@ import org.jspecify.annotations.Nullable;
 /** Chooses the path of a command-bound chunk, and the neighbors to which it is offered next. */
 final class CandidateSelector {
   /** A chunk is in a dead end once its custodian's cost exceeds the chunk's lowest by this much. */
-  private static final int DEAD_END_COST = 2 * Neighbor.UNIT_COST;
+  static final int DEAD_END_COST = 2 * Neighbor.UNIT_COST;
+
+  /**
+   * In a dead end that is this much deeper, a chunk waits at each hop for a flood, and leaves it
+   * the airtime.
+   */
+  private static final double DEEP_DEAD_END_FACTOR = 1.1;
 
   private static final int MAX_UPLINK_ATTEMPTS = 2;
   private static final long UPLINK_HOLD_DOWN_US = 1_000_000;
@@ -28,7 +34,11 @@ final class CandidateSelector {
    */
   private static final int MAX_PROMPT_VISITS = 2;
 
-  private static final int MESH_ATTEMPT_PERIOD = 3;
+  /**
+   * A flood takes the cheapest path, so if it costs this much more than the beacons claim, they are
+   * outdated.
+   */
+  private static final double OUTDATED_COST_FACTOR = 1.15;
 
   /** With other candidates to fall back on, a lossy link counts for less than its cost. */
   private static final double LINK_WEIGHT = 0.75;
@@ -93,11 +103,9 @@ final class CandidateSelector {
       }
       record.switchPath(CommandPath.MESH, gradient.getCost(CommandPath.MESH));
     }
-    // A flood leaves few candidates, so the mesh's alternate with those that do not answer.
+
     boolean isFollowingFlood = record.getPath() == CommandPath.FLOOD;
-    if (isFollowingFlood
-        ? record.getAttemptCount() % MESH_ATTEMPT_PERIOD != MESH_ATTEMPT_PERIOD - 1
-        : chunk.getLayer() == 0 && isInDeadEnd(record)) {
+    if (isFollowingFlood || isInDeadEnd(record) || isMeshOutdated()) {
       List<Neighbor> candidates = findCandidates(CommandPath.FLOOD, chunk);
       if (!candidates.isEmpty()) {
         if (!isFollowingFlood) {
@@ -106,6 +114,12 @@ final class CandidateSelector {
         }
         return candidates;
       }
+    }
+    if (record.getAttemptCount() == 0
+        && !isFollowingFlood
+        && gradient.getCost(CommandPath.MESH)
+            > DEEP_DEAD_END_FACTOR * record.getCost() + 2 * DEAD_END_COST) {
+      return List.of();
     }
     List<Neighbor> candidates = findCandidates(CommandPath.MESH, chunk);
     // On a jammed channel, the gradient loses paths that data still proves.
@@ -125,13 +139,14 @@ final class CandidateSelector {
   /** Penalizes candidates that have repeatedly not answered. */
   void onUnanswered(CustodyRecord record, long nowUs) {
     int attemptCount = record.getAttemptCount();
+    int unansweredCount = record.countTimeout();
     for (Neighbor candidate : record.getCandidates()) {
       if (candidate.getMedium() == Medium.UPLINK && attemptCount >= MAX_UPLINK_ATTEMPTS) {
         uplinkFailedUs = nowUs;
         uplink.reportFailure(candidate);
       }
-      if (attemptCount > 1) {
-        gradient.onUnanswered(candidate, attemptCount - 1);
+      if (unansweredCount > 1) {
+        gradient.onUnanswered(candidate, unansweredCount - 1);
       }
     }
   }
@@ -183,6 +198,12 @@ final class CandidateSelector {
         candidates.add(neighbor);
       }
     }
+  }
+
+  private boolean isMeshOutdated() {
+    int floodCost = gradient.getCost(CommandPath.FLOOD);
+    return floodCost != CommandGradient.NO_PATH
+        && floodCost > OUTDATED_COST_FACTOR * gradient.getCost(CommandPath.MESH) + DEAD_END_COST;
   }
 
   private boolean isInDeadEnd(CustodyRecord record) {

@@ -113,7 +113,7 @@ final class CommandPolicy implements NextHopPolicy {
   void onCustody(Neighbor sender, Chunk chunk, Custody custody, long endUs, long nowUs) {
     CustodyRecord record = chunk.findOrAddCustody();
     commandBoundUs = nowUs;
-    gradient.onCostHeard(sender, custody.gradientCost());
+    gradient.onCostHeard(custody.path(), sender, custody.gradientCost());
     int index = custody.indexOf(context.getDeviceId());
     if (record.supersedes(custody)) {
       if (index >= 0 && record.getOfferer() == null) {
@@ -158,12 +158,12 @@ final class CommandPolicy implements NextHopPolicy {
    */
   boolean answerStaleRequest(Neighbor requester, Chunk chunk, long nowUs) {
     CustodyRecord record = chunk.findCustody();
+    if (record == null || !record.getCandidates().contains(requester)) {
+      return false;
+    }
+    record.onCandidateHeard();
     boolean isStale =
-        record != null
-            && record.isClaimed()
-            && nowUs < record.getTimeoutUs()
-            && record.getTimeoutUs() != Timer.NEVER
-            && record.getCandidates().contains(requester);
+        record.isClaimed() && nowUs < record.getTimeoutUs() && record.getTimeoutUs() != Timer.NEVER;
     if (isStale) {
       sendHandoff(requester, chunk, List.of());
     }
@@ -235,7 +235,7 @@ final class CommandPolicy implements NextHopPolicy {
       return timing.drawUs(record.getVisitCount() > 0 ? slotUs / 2 : windowUs);
     }
     int progress =
-        (offer.path() == CommandPath.MESH ? offer.gradientCost() : offer.cost())
+        Math.min(offer.gradientCost(), offer.cost() + CandidateSelector.DEAD_END_COST)
             - gradient.getCost(offer.path());
     boolean hasChunk = chunk.isComplete() || !state.getProfile().isBursty();
     if (!hasChunk
@@ -348,7 +348,8 @@ final class CommandPolicy implements NextHopPolicy {
         record.getPath(),
         ids,
         gradient.isCommand() ? 0 : record.getCost(),
-        gradient.getCost(CommandPath.MESH),
+        gradient.getCost(
+            record.getPath() == CommandPath.FLOOD ? CommandPath.FLOOD : CommandPath.MESH),
         !candidates.isEmpty() && record.getAttemptCount() > 1);
   }
 

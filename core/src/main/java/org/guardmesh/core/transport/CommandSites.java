@@ -56,8 +56,7 @@ public final class CommandSites {
     timer = context.createTimer(this::announceIfDue);
     flooder.register(
         SiteAnnouncement.TYPE,
-        (origin, message, sender, cost, isFirstCopy) ->
-            onScreenFlood(origin, sender, cost, isFirstCopy));
+        (origin, message, sender, cost, isFirstCopy) -> onAnnouncement(origin, isFirstCopy));
     if (context.getConfig().role() == Role.SCREEN) {
       timer.scheduleAt(context.getNowUs() + LAN_TIMEOUT_US);
     }
@@ -73,13 +72,11 @@ public final class CommandSites {
     return context.getNowUs() - remoteScreenUs < SPLIT_TIMEOUT_US;
   }
 
-  /** Records a copy of a flood that only screens originate, with its sender's cost from there. */
-  public void onScreenFlood(int origin, Neighbor sender, int senderCost, boolean isFirstCopy) {
-    if (!keyring.isCommand(origin)) {
-      return;
-    }
-    gradient.onCommandFlood(sender, senderCost, isFirstCopy);
-    if (isFirstCopy && context.getConfig().role() == Role.SCREEN && !isOnLan(origin)) {
+  private void onAnnouncement(int origin, boolean isFirstCopy) {
+    if (isFirstCopy
+        && keyring.isCommand(origin)
+        && context.getConfig().role() == Role.SCREEN
+        && !isOnLan(origin)) {
       if (!isSplit()) {
         resetInterval();
       }

@@ -10,7 +10,8 @@ import org.guardmesh.core.wire.WireWriter;
  *
  * @param candidates the devices that may take over, closest to command first; empty in a claim
  * @param cost the chunk's progress: see {@link CustodyRecord#getCost}
- * @param gradientCost the sender's mesh cost to command now, which may be newer than its beacon's
+ * @param gradientCost the sender's cost to command now: by the flood on that path, and otherwise by
+ *     the mesh
  * @param isRetry whether an earlier offer went unanswered, so that any neighbor may answer this one
  */
 record Custody(CommandPath path, int[] candidates, int cost, int gradientCost, boolean isRetry) {

@@ -37,6 +37,7 @@ final class CustodyRecord {
   private List<Neighbor> candidates = List.of();
   private int attemptCount;
   private int visitCount;
+  private int unansweredCount;
   private long timeoutUs;
 
   CommandPath getPath() {
@@ -99,6 +100,17 @@ final class CustodyRecord {
 
   int getAttemptCount() {
     return attemptCount;
+  }
+
+  /**
+   * Counts an offer that has timed out, and returns how many have since a candidate was last heard.
+   */
+  int countTimeout() {
+    return ++unansweredCount;
+  }
+
+  void onCandidateHeard() {
+    unansweredCount = 0;
   }
 
   long getTimeoutUs() {
@@ -177,6 +189,7 @@ final class CustodyRecord {
     phase = Phase.DONE;
     attemptCount = 0;
     visitCount++;
+    unansweredCount = 0;
     cost = isCommand ? 0 : Math.max(1, cost - 1 - laterSlotCount);
     return true;
   }
@@ -197,6 +210,7 @@ final class CustodyRecord {
     path = fallback;
     cost = ownCost;
     attemptCount = 0;
+    unansweredCount = 0;
   }
 
   void hold(List<Neighbor> newCandidates) {

@@ -3,6 +3,7 @@ package org.guardmesh.core.routing.gradient;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
@@ -52,12 +53,11 @@ public final class CommandGradient {
 
   private static final int MIN_PROGRESS = Neighbor.UNIT_COST * 3 / 4;
   private static final int UNANSWERED_PENALTY = 24;
-  private static final int AVERAGED_NEIGHBOR_COUNT = 4;
 
   private static final long ADVERT_LIFETIME_US = 100_000;
 
   // The results of the last computeCost: the lowest costs, and the neighbor of the first.
-  private final int[] bestCosts = new int[AVERAGED_NEIGHBOR_COUNT];
+  private final BestCosts bestCosts = new BestCosts();
   private int bestId;
 
   private final NodeContext context;
@@ -66,7 +66,7 @@ public final class CommandGradient {
 
   private final CommandTicks ticks = new CommandTicks();
   private final AdvertTrigger trigger;
-  private final FloodGradient flood = new FloodGradient();
+  private final FloodGradient flood;
   private long screenExpiryUs = Long.MIN_VALUE / 2;
   private long uplinkConfirmedUs = Long.MIN_VALUE / 2;
   private long pathSearchEndUs = Long.MAX_VALUE;
@@ -82,6 +82,7 @@ public final class CommandGradient {
     this.context = context;
     this.link = link;
     trigger = new AdvertTrigger(context, link, this::advertiseIfChanged);
+    flood = new FloodGradient(context, link, this::isCommand);
     link.register(GradientAdvert.TYPE, this::onAdvert);
     link.addRemovalListener(neighbor -> adverts.store(neighbor, null, context.getNowUs()));
     link.addBeaconSource(this::appendAdvert);
@@ -123,35 +124,53 @@ public final class CommandGradient {
   }
 
   /**
-   * Adopts a higher mesh cost that {@code neighbor} has sent with data. A chunk that enters a dead
-   * end raises the cost of each node that it visits, and so leaves in milliseconds instead of
-   * beacon periods.
+   * Adopts the cost that {@code neighbor} has sent with data. A chunk that enters a dead end raises
+   * the cost of each node that it visits, and so leaves in milliseconds instead of beacon periods.
    */
-  public void onCostHeard(Neighbor neighbor, int cost) {
+  public void onCostHeard(CommandPath path, Neighbor neighbor, int cost) {
+    if (path == CommandPath.FLOOD) {
+      flood.setCost(neighbor, cost);
+      return;
+    }
     GradientAdvert advert = adverts.find(neighbor);
-    if (advert != null && cost > advert.meshCost() + Neighbor.UNIT_COST / 4) {
+    if (advert != null
+        && advert.meshCost() != NO_PATH
+        && Math.abs(cost - advert.meshCost()) > Neighbor.UNIT_COST / 4) {
       adverts.store(neighbor, advert.raise(cost - advert.meshCost()), context.getNowUs());
     }
   }
 
-  /** Penalizes a candidate until its next beacon, after {@code retryCount} unanswered retries. */
+  /**
+   * Penalizes a candidate until its next beacon, after {@code retryCount} unanswered retries. In a
+   * chain, the only other way leads back, so a penalty would only raise every cost behind this
+   * node.
+   */
   public void onUnanswered(Neighbor neighbor, int retryCount) {
+    if (link.getNeighbors().stream().filter(other -> other.getMedium() != Medium.UPLINK).count()
+        <= 2) {
+      return;
+    }
     int penalty = UNANSWERED_PENALTY * Math.min(retryCount, 4);
-    flood.addPenalty(neighbor, penalty);
+    flood.setCost(neighbor, flood.getCost(neighbor) + penalty);
     GradientAdvert advert = adverts.find(neighbor);
     if (advert != null && advert.meshCost() != NO_PATH) {
       adverts.store(neighbor, advert.raise(penalty), context.getNowUs());
     }
   }
 
-  /** Records a copy of a flood that a screen originated, with its sender's cost from there. */
-  public void onCommandFlood(Neighbor sender, int senderCost, boolean isFirstCopy) {
-    if (isFirstCopy) {
-      flood.startFlood(context.getNowUs());
-    }
-    if (sender.getMedium() == Medium.RADIO) {
-      flood.addCopy(sender, senderCost);
-    }
+  /**
+   * Rebuilds {@link CommandPath#FLOOD} from this screen, and asks {@code source} to resend {@code
+   * sequence} on it.
+   */
+  public void startFlood(int source, int sequence) {
+    flood.originate(new CostFlood(ticks.advance(), 0, source, sequence));
+  }
+
+  /**
+   * Sets the receiver of the {@code sequence} of each {@link #startFlood} that names this device.
+   */
+  public void setResendListener(IntConsumer listener) {
+    flood.setResendListener(listener);
   }
 
   /** Offers this guard's uplink to the gradient, or withdraws it with null. */
@@ -268,12 +287,8 @@ public final class CommandGradient {
             : NO_PATH;
   }
 
-  /**
-   * Returns the mean cost through the best few neighbors. The minimum alone would follow whichever
-   * long link has been lucky, whereas the mean grows smoothly with distance and favors redundancy.
-   */
   private int computeCost(CommandPath path, boolean isLoaded) {
-    Arrays.fill(bestCosts, NO_PATH);
+    bestCosts.clear();
     bestId = 0;
     double linkFactor = isLoaded ? getLoadFactor() : 1;
     for (Neighbor neighbor : link.getNeighbors()) {
@@ -281,21 +296,12 @@ public final class CommandGradient {
       if (isLoaded) {
         cost = isCloser(neighbor, cost, meshCost) ? getLoadedCost(path, neighbor) : NO_PATH;
       }
-      int index = bestCosts.length - 1;
-      cost += cost < bestCosts[index] ? (int) (linkFactor * getAdvertisedLinkCost(neighbor)) : 0;
-      if (cost < bestCosts[index]) {
-        for (; index > 0 && bestCosts[index - 1] > cost; index--) {
-          bestCosts[index] = bestCosts[index - 1];
-        }
-        bestCosts[index] = cost;
-        bestId = index == 0 ? neighbor.getId() : bestId;
+      if (cost < bestCosts.getBound()
+          && bestCosts.add(cost + (int) (linkFactor * getAdvertisedLinkCost(neighbor)))) {
+        bestId = neighbor.getId();
       }
     }
-    int sum = 0;
-    for (int cost : bestCosts) {
-      sum += Math.min(cost, bestCosts[0] + (int) (linkFactor * Neighbor.UNIT_COST));
-    }
-    return Math.min(NO_PATH, sum / bestCosts.length);
+    return bestCosts.getMean((int) (linkFactor * Neighbor.UNIT_COST));
   }
 
   private double getLoadFactor() {
@@ -304,9 +310,7 @@ public final class CommandGradient {
 
   /** Returns the same as {@link #getAdvertisedCost}, with each link weighted by its load. */
   public int getLoadedCost(CommandPath path, Neighbor neighbor) {
-    if (path == CommandPath.FLOOD) {
-      return flood.getPenalizedCost(neighbor);
-    }
+
     GradientAdvert advert = path == CommandPath.MESH ? adverts.find(neighbor) : null;
     return advert == null ? getAdvertisedCost(path, neighbor) : advert.loadedCost();
   }

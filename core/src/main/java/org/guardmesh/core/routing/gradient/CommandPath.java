@@ -6,7 +6,7 @@ public enum CommandPath {
   MESH,
   /** Radio links to a guard with a working uplink, then that uplink to a relay. */
   UPLINK,
-  /** The radio links over which command's latest flood came; see {@link FloodGradient}. */
+  /** Radio links, by the costs of command's latest flood; see {@link FloodGradient}. */
   FLOOD;
 
   /** Returns whether a chunk may leave {@code failed} for this path. It never returns. */

@@ -1,90 +1,175 @@
 package org.guardmesh.core.routing.gradient;
 
-import java.util.Arrays;
+import static org.guardmesh.core.routing.gradient.CommandGradient.NO_PATH;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
+import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.link.TrafficClass;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Timer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The costs to command that the copies of its latest flood carried.
+ * Costs to command that one flood builds from nothing. They contain no dead end that is older than
+ * that flood, whereas the beacons' costs take seconds to rise behind a break. They ignore load.
  *
- * <p>They lead along the backbone and ignore load, so their paths are worse than the beacons'. But
- * one flood replaces all of them, so they contain no dead end that is older than that flood,
- * whereas the beacons' costs take seconds to rise behind a break. See journal/dead-ends.md.
+ * <p>A node delays its copy in proportion to the link's cost, so that the cheapest path arrives
+ * first, and not the one with the longest links. See journal/custody-on-a-fading-radio.md.
  */
 final class FloodGradient {
-  /** Outlasts two lost floods of command's demand. */
-  private static final long LIFETIME_US = 1_300_000;
+  /** Long enough for the beacons' costs to settle. */
+  private static final long LIFETIME_US = 4_000_000;
 
-  /** Of more copies than this, the ones with the cheapest paths are kept. */
-  private static final int CAPACITY = 16;
+  /** After this long, an older tick means that command's counter has restarted. */
+  private static final long TICK_MEMORY_US = 60_000_000;
 
-  private final @Nullable Neighbor[] senders = new Neighbor[CAPACITY];
-  private final int[] costs = new int[CAPACITY];
-  private final int[] pathCosts = new int[CAPACITY];
-  private final int[] penalties = new int[CAPACITY];
-  private int senderCount;
-  private int ownCost = CommandGradient.NO_PATH;
-  private long floodUs = Long.MIN_VALUE / 2;
+  private static final long DELAY_PER_COST_US = 130;
+  private static final long JITTER_US = 2_000;
+  private static final long QUEUE_LIFETIME_US = 100_000;
 
-  /** Forgets the previous flood. */
-  void startFlood(long nowUs) {
-    Arrays.fill(senders, null);
-    senderCount = 0;
-    ownCost = CommandGradient.NO_PATH;
-    floodUs = nowUs;
+  /** A node stays silent after this many copies from close neighbors that cost no less. */
+  private static final int REDUNDANT_COPY_COUNT = 6;
+
+  private static final int CLOSE_LINK_COST = 2 * Neighbor.UNIT_COST;
+
+  /** A node repeats its copy until it hears the flood continue beyond it. */
+  private static final int MAX_SEND_COUNT = 3;
+
+  private static final long REPEAT_INTERVAL_US = 25_000;
+
+  private record Entry(int tick, int cost) {}
+
+  private final NodeContext context;
+  private final LinkLayer link;
+  private final BooleanSupplier isCommand;
+  private final Timer timer;
+  private final BestCosts bestCosts = new BestCosts();
+  private final Map<Neighbor, Entry> entries = new HashMap<>();
+  private IntConsumer resendListener = sequence -> {};
+  private @Nullable CostFlood flood;
+  private long startUs;
+  private long expiryUs = Timer.DISTANT_PAST_US;
+  private int advertisedCost;
+  private int peerCopyCount;
+  private int sendCount;
+  private boolean hasContinued;
+
+  FloodGradient(NodeContext context, LinkLayer link, BooleanSupplier isCommand) {
+    this.context = context;
+    this.link = link;
+    this.isCommand = isCommand;
+    timer = context.createTimer(this::forward);
+    link.register(CostFlood.TYPE, this::onCopy);
+    link.addRemovalListener(entries::remove);
   }
 
-  void addCopy(Neighbor sender, int senderCost) {
-    int pathCost = senderCost + sender.getCost();
-    int index = senderCount;
-    if (senderCount < CAPACITY) {
-      senderCount++;
-    } else {
-      index = 0;
-      for (int other = 1; other < CAPACITY; other++) {
-        index = pathCosts[other] > pathCosts[index] ? other : index;
-      }
-      if (pathCost >= pathCosts[index]) {
-        return;
-      }
-    }
-    senders[index] = sender;
-    costs[index] = senderCost;
-    pathCosts[index] = pathCost;
-    penalties[index] = 0;
-    ownCost = Math.min(ownCost, pathCost);
+  /** Sets the receiver of the sequence number in each flood that names this device. */
+  void setResendListener(IntConsumer listener) {
+    resendListener = listener;
+  }
+
+  /** Starts a flood from all of command's radios. */
+  void originate(CostFlood newFlood) {
+    adopt(newFlood);
+    advertisedCost = 0;
+    broadcast(Medium.LAN, newFlood);
+    timer.scheduleAt(context.getNowUs());
   }
 
   /** Returns this node's cost, or {@link CommandGradient#NO_PATH} without a recent flood. */
   int getOwnCost(long nowUs) {
-    return nowUs - floodUs < LIFETIME_US ? ownCost : CommandGradient.NO_PATH;
+    return nowUs < expiryUs ? computeCost(false) : NO_PATH;
   }
 
-  /** Returns the cost in the neighbor's copy, or {@link CommandGradient#NO_PATH}. */
+  /** Returns the neighbor's cost, or {@link CommandGradient#NO_PATH}. */
   int getCost(Neighbor neighbor) {
-    int index = findIndex(neighbor);
-    return index < 0 ? CommandGradient.NO_PATH : costs[index];
+    Entry entry = entries.get(neighbor);
+    return entry == null ? NO_PATH : entry.cost();
   }
 
-  /** Returns {@link #getCost} plus the neighbor's penalties. */
-  int getPenalizedCost(Neighbor neighbor) {
-    int index = findIndex(neighbor);
-    return index < 0 ? CommandGradient.NO_PATH : costs[index] + penalties[index];
-  }
-
-  /** Lowers a neighbor's rank until the next flood. */
-  void addPenalty(Neighbor neighbor, int penalty) {
-    int index = findIndex(neighbor);
-    if (index >= 0) {
-      penalties[index] += penalty;
+  /** Replaces a neighbor's cost until the next flood. */
+  void setCost(Neighbor neighbor, int cost) {
+    if (flood != null && neighbor.getMedium() == Medium.RADIO && !neighbor.isRemoved()) {
+      entries.put(neighbor, new Entry(flood.tick(), Math.min(NO_PATH, cost)));
     }
   }
 
-  private int findIndex(Neighbor neighbor) {
-    int index = senderCount - 1;
-    while (index >= 0 && !neighbor.equals(senders[index])) {
-      index--;
+  private int computeCost(boolean ignoresEarlierFloods) {
+    bestCosts.clear();
+    int tick = Objects.requireNonNull(flood).tick();
+    entries.forEach(
+        (neighbor, entry) -> {
+          if (entry.tick() == tick || !ignoresEarlierFloods) {
+            bestCosts.add(entry.cost() + neighbor.getCost());
+          }
+        });
+    return isCommand.getAsBoolean() ? 0 : bestCosts.getMean(Neighbor.UNIT_COST);
+  }
+
+  private void adopt(CostFlood newFlood) {
+    flood = newFlood;
+    startUs = context.getNowUs();
+    advertisedCost = NO_PATH;
+    peerCopyCount = 0;
+    sendCount = 0;
+    hasContinued = false;
+    timer.cancel();
+  }
+
+  private void onCopy(Neighbor sender, CostFlood copy) {
+    long nowUs = context.getNowUs();
+    int tickDistance = flood == null ? 1 : copy.tick() - flood.tick();
+    if (tickDistance < 0 && nowUs - startUs < TICK_MEMORY_US) {
+      return;
     }
-    return index;
+    if (tickDistance != 0) {
+      adopt(copy);
+    }
+    setCost(sender, copy.cost());
+    int linkCost = sender.getCost();
+    advertisedCost = computeCost(true);
+    if (sendCount == 0 && advertisedCost != NO_PATH) {
+      timer.scheduleNoLaterThan(
+          nowUs + linkCost * DELAY_PER_COST_US + context.getRandom().nextLong(JITTER_US));
+    }
+    if (sender.getMedium() == Medium.RADIO) {
+      hasContinued |= copy.cost() > advertisedCost;
+      peerCopyCount +=
+          linkCost <= CLOSE_LINK_COST && copy.cost() > advertisedCost - Neighbor.UNIT_COST / 2
+              ? 1
+              : 0;
+    }
+  }
+
+  private void forward() {
+    CostFlood current = Objects.requireNonNull(flood);
+    long nowUs = context.getNowUs();
+    boolean isFirst = sendCount++ == 0;
+    if (peerCopyCount < REDUNDANT_COPY_COUNT && (isFirst || !hasContinued)) {
+      context
+          .getCounters(GradientCounter.class)
+          .increment(GradientCounter.GRADIENT_FLOOD_COPIES_SENT);
+      broadcast(Medium.RADIO, current.withCost(advertisedCost));
+      if (sendCount < MAX_SEND_COUNT) {
+        timer.scheduleAt(nowUs + REPEAT_INTERVAL_US + context.getRandom().nextLong(JITTER_US));
+      }
+    }
+    if (isFirst) {
+      entries.values().removeIf(entry -> entry.tick() != current.tick());
+      expiryUs = nowUs + LIFETIME_US;
+      if (current.source() == context.getDeviceId()) {
+        resendListener.accept(current.sequence());
+      }
+    }
+  }
+
+  private void broadcast(Medium medium, CostFlood copy) {
+    link.broadcast(medium, TrafficClass.VIDEO_SIGNAL, copy, context.getNowUs() + QUEUE_LIFETIME_US);
   }
 }

@@ -11,8 +11,8 @@ import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Storage;
 import org.guardmesh.core.platform.Timer;
-import org.guardmesh.core.routing.Flooder;
 import org.guardmesh.core.routing.RoutingService;
+import org.guardmesh.core.routing.gradient.CommandGradient;
 import org.guardmesh.core.transport.ChunkStore;
 import org.guardmesh.core.transport.CommandSites;
 import org.guardmesh.core.transport.Stream;
@@ -36,7 +36,7 @@ final class CommandPost {
 
   private final NodeContext context;
   private final LinkLayer link;
-  private final Flooder flooder;
+  private final CommandGradient gradient;
   private final Keyring keyring;
   private final CommandSites sites;
   private final FeedDirectory directory;
@@ -53,6 +53,7 @@ final class CommandPost {
       NodeContext context,
       LinkLayer link,
       RoutingService routing,
+      CommandGradient gradient,
       Keyring keyring,
       Storage storage,
       CommandSites sites,
@@ -64,11 +65,13 @@ final class CommandPost {
     this.sites = sites;
     this.directory = directory;
     this.watchedSources = watchedSources;
-    flooder = routing.getFlooder();
+    this.gradient = gradient;
     demandSender = new DemandSender(routing.getRouter(), directory);
     interestTimer = context.createTimer(this::sendInterest);
     checkTimer = context.createTimer(this::check);
-    pins = new Pins(context, link, flooder, keyring, storage, sites, this::onInterestChanged);
+    pins =
+        new Pins(
+            context, link, routing.getFlooder(), keyring, storage, sites, this::onInterestChanged);
     link.register(Interest.TYPE, this::onInterest);
   }
 
@@ -149,10 +152,7 @@ final class CommandPost {
           && overdueUs < MAX_STALL_US
           && !stream.getState().isEnded()
           && interestUsBySource.containsKey(stream.getSource())) {
-        flooder.flood(
-            TrafficClass.SIGNAL,
-            new ResendRequest(stream.getSource(), chunks.getNewestSequence() + 1),
-            Flooder.UNLIMITED_HOPS);
+        gradient.startFlood(stream.getSource(), chunks.getNewestSequence() + 1);
         recoveryUs = nowUs;
         return;
       }

@@ -19,6 +19,7 @@ import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.platform.Storage;
 import org.guardmesh.core.routing.Router;
 import org.guardmesh.core.routing.RoutingService;
+import org.guardmesh.core.routing.gradient.CommandGradient;
 import org.guardmesh.core.transport.Announcement;
 import org.guardmesh.core.transport.CommandSites;
 import org.guardmesh.core.transport.MediaCounter;
@@ -52,6 +53,7 @@ public final class VideoService implements VideoApi, Transport.Listener {
       NodeContext context,
       LinkLayer link,
       RoutingService routing,
+      CommandGradient gradient,
       CommandSites sites,
       Transport transport,
       Keyring keyring,
@@ -68,7 +70,15 @@ public final class VideoService implements VideoApi, Transport.Listener {
     commandPost =
         context.getConfig().role() == Role.SCREEN
             ? new CommandPost(
-                context, link, routing, keyring, storage, sites, directory, this::getWatchedSources)
+                context,
+                link,
+                routing,
+                gradient,
+                keyring,
+                storage,
+                sites,
+                directory,
+                this::getWatchedSources)
             : null;
     link.register(
         FeedRequest.TYPE,
@@ -88,18 +98,7 @@ public final class VideoService implements VideoApi, Transport.Listener {
           shareWithPeers(reply);
           onReply(reply);
         });
-    routing
-        .getFlooder()
-        .register(
-            ResendRequest.TYPE,
-            (origin, request, sender, cost, isFirstCopy) -> {
-              sites.onScreenFlood(origin, sender, cost, isFirstCopy);
-              if (isFirstCopy
-                  && request.source() == context.getDeviceId()
-                  && keyring.isCommand(origin)) {
-                camera.resend(request.sequence());
-              }
-            });
+    gradient.setResendListener(camera::resend);
   }
 
   @Override
