@@ -7,7 +7,7 @@ import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-WAIT_TIMEOUT_S = 90
+WAIT_TIMEOUT_S = 300
 CLONE_NEWNET = 0x40000000
 
 

@@ -54,13 +54,9 @@ def connect_client(device_id: int) -> Client:
     return Client(websocket.create_connection(url, socket=tcp_socket))
 
 
-def is_cpu_idle() -> bool:
-    def read_idle_s() -> float:
-        return float(Path("/proc/uptime").read_text().split()[1])
-
-    start_idle_s = read_idle_s()
-    time.sleep(2)
-    return read_idle_s() - start_idle_s > 1.5
+def is_warm_up_finished() -> bool:
+    logs = [get_bundle(device_id) / "log" for device_id in DEVICE_IDS]
+    return all(log.exists() and "the warm-up has ended" in log.read_text() for log in logs)
 
 
 class DeploymentTest(unittest.TestCase):
@@ -78,15 +74,16 @@ class DeploymentTest(unittest.TestCase):
         run_command(enrollment_script)
         run_command("chown -R 65534 /tmp/venue")
         run_on_device(3, "ip link add eth0 up type dummy; ip address add 10.45.0.3/24 dev eth0")
-        *setup_commands, node_command = device_script.splitlines()
+        setup_command, doctor_command, node_command = device_script.splitlines()
         for device_id in DEVICE_IDS:
-            run_on_device(device_id, "\n".join(setup_commands))
+            run_on_device(device_id, setup_command)
+        run_on_device(3, doctor_command)
         for device_id in DEVICE_IDS:
             script = f"exec &>log {SERVICE_PREFIX} {node_command}"
             cls.nodes[device_id] = subprocess.Popen(
                 ["bash", "-ec", format_device_command(device_id, script)]
             )
-        wait_until("the nodes have warmed up", is_cpu_idle)
+        wait_until("the nodes have warmed up", is_warm_up_finished)
         cls.clients = {device_id: connect_client(device_id) for device_id in DEVICE_IDS}
 
     @classmethod
@@ -136,7 +133,7 @@ class DeploymentTest(unittest.TestCase):
             self.assertTrue(self.clients[1].call("ping", target=2)["replied"])
             self.assertEqual(self.get_signals(1)["signal_dbm"], signal_dbm)
 
-    def test_2_node_filters_foreign_and_repeated_frames(self) -> None:
+    def test_3_node_filters_foreign_and_repeated_frames(self) -> None:
         body = bytes.fromhex("0000 aaaa0300000088b5 00")  # The datagram has no valid version.
         retry = bytearray(build_header(0x88, 9, 1, 24) + body)
         retry[retry[2] + 1] = 0x08
@@ -158,7 +155,7 @@ class DeploymentTest(unittest.TestCase):
         }
         self.assertEqual({name: after[name] - before[name] for name in expected}, expected)
 
-    def test_3_node_reads_queue_length(self) -> None:
+    def test_4_node_reads_queue_length(self) -> None:
         address = self.clients[1].call("get_status")["interfaces"][0]["address"]
         self.assertEqual(self.get_signals(1)["queue_length"], 0)
         medium = BusyMedium()
@@ -180,7 +177,7 @@ class DeploymentTest(unittest.TestCase):
             medium.drop_held_frames()
         wait_until("the queue is empty", lambda: self.get_signals(1)["queue_length"] == 0)
 
-    def test_4_doctor_reports_a_radio_that_is_not_set_up(self) -> None:
+    def test_5_doctor_reports_a_radio_that_is_not_set_up(self) -> None:
         report = run_on_device(
             1,
             """ip link set wlan0 down; iw dev wlan0 set type managed; ip link set wlan0 up
@@ -192,7 +189,7 @@ class DeploymentTest(unittest.TestCase):
         self.assertRegex(report, r"warn +power_save +on")
         self.assertRegex(report, r"fail +node +cannot use wlan0")
 
-    def test_5_running_nodes_follow_a_change_to_ibss(self) -> None:
+    def test_6_running_nodes_follow_a_change_to_ibss(self) -> None:
         for device_id in DEVICE_IDS:
             run_on_device(device_id, "guardmesh radio setup --country us --mode ibss --channel 149")
         wait_until("a route exists", lambda: self.clients[1].call("ping", target=3)["replied"])
@@ -207,7 +204,7 @@ class DeploymentTest(unittest.TestCase):
         self.assertEqual(self.get_signals(1)["queue_length"], 0)
         self.assertLess(self.get_signals(1)["signal_dbm"], 0)
 
-    def test_6_node_reads_busy_time(self) -> None:
+    def test_7_node_reads_busy_time(self) -> None:
         """hwsim's survey has only the last scan, so a longer scan makes its counters advance."""
         run_on_device(1, "iw dev wlan0 scan freq 5180 5745 5200 >/dev/null; sleep 2")
         self.assertIsNone(self.get_signals(1)["busy_us"])
