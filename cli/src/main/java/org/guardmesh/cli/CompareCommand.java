@@ -31,8 +31,16 @@ final class CompareCommand implements Runnable {
       names = "--measure",
       paramLabel = "NAME",
       split = ",",
-      description = "Some of join, incidents, feeds, surge, idle and alert; the default is all.")
+      description =
+          "Some of join, incidents, feeds, served, surge, idle and alert; the default is all.")
   private List<Measure> measures = List.of(Measure.values());
+
+  @Option(
+      names = "--offered",
+      paramLabel = "N",
+      split = ",",
+      description = "The numbers of cameras for the measure served (default: 4,12,24).")
+  private List<Integer> offeredCounts = List.of(4, 12, 24);
 
   @Option(names = "--seed", paramLabel = "N", split = ",", description = "The seeds (default: 1).")
   private List<Long> seeds = List.of(1L);
@@ -56,6 +64,7 @@ final class CompareCommand implements Runnable {
             name -> profileOption.readScenario(scenarioDirectory.resolve(name)),
             protocols,
             measures,
+            offeredCounts,
             seeds)
         .printTable(jobCount, spec.commandLine().getOut());
   }

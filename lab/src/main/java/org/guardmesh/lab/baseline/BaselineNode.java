@@ -4,6 +4,7 @@ import java.util.Map;
 import org.guardmesh.core.api.ClientListener;
 import org.guardmesh.core.api.Protocol;
 import org.guardmesh.core.platform.Datagram;
+import org.guardmesh.core.platform.Host;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.RefusedException;
@@ -37,6 +38,9 @@ final class BaselineNode implements Protocol, PingApi {
   @Override
   public void onDatagram(Medium medium, long address, Datagram datagram, int signalDbm) {
     Packet packet = Packet.decode(datagram);
+    if (signalDbm != Host.SIGNAL_UNAVAILABLE) {
+      routing.onSignal(packet.sender(), signalDbm);
+    }
     for (Packet.Part part : packet.parts()) {
       if (part instanceof Packet.Data data) {
         forwarder.onData(packet.sender(), data);
@@ -46,14 +50,14 @@ final class BaselineNode implements Protocol, PingApi {
     }
   }
 
-  private void deliverData(Packet.Data data) {
-    WireReader reader = new WireReader(data.body());
-    int origin = data.getOrigin();
-    switch (data.port()) {
+  private void deliverData(int origin, Packet.Port port, byte[] body) {
+    WireReader reader = new WireReader(body);
+    switch (port) {
       case ALERT -> alerts.onAlert(origin, reader);
       case VOICE -> voice.onBundle(origin, reader);
       case SUBSCRIPTION -> video.onSubscription(origin);
-      case VIDEO -> video.onFragment(origin, Fragment.decode(data.body()));
+      case KEYFRAME_REQUEST -> listener.onKeyframeRequest();
+      case VIDEO -> video.onFragment(origin, Fragment.decode(body));
       case PING ->
           listener.onPing(origin, reader.readLong(), reader.readBytes(reader.getRemaining()));
     }

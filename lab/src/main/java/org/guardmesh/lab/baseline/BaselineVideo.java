@@ -1,5 +1,6 @@
 package org.guardmesh.lab.baseline;
 
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +14,8 @@ import org.guardmesh.core.service.video.VideoFrame;
 
 /**
  * Video with periodic keyframes and no admission control. A protocol with unicast routes sends one
- * stream to each subscriber, and the others flood one stream with parity.
+ * stream to each subscriber, a multicast protocol one to its group, and the others flood one stream
+ * with parity.
  */
 final class BaselineVideo implements VideoApi {
   private static final long SUBSCRIBE_RETRY_US = 200_000;
@@ -27,6 +29,7 @@ final class BaselineVideo implements VideoApi {
   private final Listener listener;
   private final Map<Integer, FeedBuffer> buffersBySource = new TreeMap<>();
   private final Map<Integer, Long> expiryUsBySubscriber = new LinkedHashMap<>();
+  private final Set<String> watchedGroups = new HashSet<>();
   private final Timer subscribeTimer;
   private int subscribeRound;
   private long keyframeUs;
@@ -38,11 +41,21 @@ final class BaselineVideo implements VideoApi {
     this.forwarder = forwarder;
     this.listener = listener;
     subscribeTimer = context.createTimer(this::sendSubscriptions);
+    forwarder
+        .getMulticast()
+        .ifPresent(multicast -> multicast.addMembership(watchedGroups::contains));
+  }
+
+  private static String getGroupName(int source) {
+    return "v" + source;
   }
 
   @Override
   public void startPublishing(String codec) {
     keyframeUs = context.getNowUs();
+    forwarder
+        .getMulticast()
+        .ifPresent(multicast -> multicast.openStream(getGroupName(context.getDeviceId())));
   }
 
   @Override
@@ -58,10 +71,14 @@ final class BaselineVideo implements VideoApi {
     if (frame.layer() > settings.get(Setting.MAX_LAYER)) {
       return;
     }
+    boolean isFlooded = !forwarder.hasRoutes() && forwarder.getMulticast().isEmpty();
+    List<byte[]> fragments = Fragment.encodeFrame(frame, isFlooded);
+    if (!forwarder.hasRoutes()) {
+      forwarder.sendToGroup(getGroupName(context.getDeviceId()), Packet.Port.VIDEO, fragments);
+      return;
+    }
     expiryUsBySubscriber.values().removeIf(expiryUs -> expiryUs < nowUs);
-    List<byte[]> fragments = Fragment.encodeFrame(frame, !forwarder.hasRoutes());
-    for (int destination :
-        forwarder.hasRoutes() ? expiryUsBySubscriber.keySet() : Set.of(Packet.Data.EVERYONE)) {
+    for (int destination : expiryUsBySubscriber.keySet()) {
       fragments.forEach(fragment -> forwarder.send(destination, Packet.Port.VIDEO, fragment));
     }
   }
@@ -69,6 +86,9 @@ final class BaselineVideo implements VideoApi {
   @Override
   public void stopPublishing() {
     expiryUsBySubscriber.clear();
+    forwarder
+        .getMulticast()
+        .ifPresent(multicast -> multicast.closeStream(getGroupName(context.getDeviceId())));
   }
 
   void onSubscription(int subscriber) {
@@ -82,7 +102,7 @@ final class BaselineVideo implements VideoApi {
 
   @Override
   public void watch(int source) {
-    getBuffer(source).setWatched(true, context.getNowUs());
+    setWatched(source, true);
     if (forwarder.hasRoutes()) {
       subscribeTimer.scheduleAt(context.getNowUs());
     }
@@ -95,7 +115,17 @@ final class BaselineVideo implements VideoApi {
 
   @Override
   public void unwatch(int source) {
-    getBuffer(source).setWatched(false, context.getNowUs());
+    setWatched(source, false);
+  }
+
+  private void setWatched(int source, boolean isWatched) {
+    getBuffer(source).setWatched(isWatched, context.getNowUs());
+    if (isWatched) {
+      watchedGroups.add(getGroupName(source));
+    } else {
+      watchedGroups.remove(getGroupName(source));
+    }
+    forwarder.getMulticast().ifPresent(Routing.Multicast::refreshMemberships);
   }
 
   private FeedBuffer getBuffer(int source) {

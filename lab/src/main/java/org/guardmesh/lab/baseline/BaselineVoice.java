@@ -12,12 +12,15 @@ import org.guardmesh.core.service.voice.VoiceFrame;
 import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
 
-/** Voice that is flooded in bundles. There is no floor control: every press is granted. */
+/**
+ * Voice that is flooded or multicast in bundles. There is no floor control: every press is granted.
+ */
 final class BaselineVoice implements VoiceApi {
   /** 100 ms of speech, which cuts the packet rate by five and still leaves 300 ms for the path. */
   private static final int BUNDLE_FRAME_COUNT = 5;
 
   private static final int MAX_BUNDLE_BYTES = 900;
+  private static final String GROUP_PREFIX = "t";
 
   private final NodeContext context;
   private final Forwarder forwarder;
@@ -32,10 +35,21 @@ final class BaselineVoice implements VoiceApi {
     this.forwarder = forwarder;
     this.listener = listener;
     talkgroups = context.getConfig().talkgroups();
+    forwarder.getMulticast().ifPresent(multicast -> multicast.addMembership(this::isMember));
+  }
+
+  private boolean isMember(String groupName) {
+    return groupName.startsWith(GROUP_PREFIX)
+        && isListening(groupName.substring(GROUP_PREFIX.length()));
+  }
+
+  private boolean isListening(String talkgroup) {
+    return isMonitoring || talkgroups.contains(talkgroup);
   }
 
   @Override
   public void pressTalk(String talkgroup, boolean isEmergency) {
+    forwarder.getMulticast().ifPresent(multicast -> multicast.openStream(GROUP_PREFIX + talkgroup));
     listener.onTalkGranted(talkgroup);
   }
 
@@ -53,6 +67,9 @@ final class BaselineVoice implements VoiceApi {
   @Override
   public void releaseTalk(String talkgroup) {
     sendBundle(talkgroup);
+    forwarder
+        .getMulticast()
+        .ifPresent(multicast -> multicast.closeStream(GROUP_PREFIX + talkgroup));
   }
 
   private void sendBundle(String talkgroup) {
@@ -67,12 +84,13 @@ final class BaselineVoice implements VoiceApi {
       writer.writeVarint(frame.payload().length);
       writer.writeBytes(frame.payload());
     }
-    forwarder.send(Packet.Data.EVERYONE, Packet.Port.VOICE, writer.toByteArray());
+    forwarder.sendToGroup(
+        GROUP_PREFIX + talkgroup, Packet.Port.VOICE, List.of(writer.toByteArray()));
   }
 
   void onBundle(int source, WireReader reader) {
     String talkgroup = reader.readString(Member.MAX_TALKGROUP_BYTES);
-    while ((isMonitoring || talkgroups.contains(talkgroup)) && reader.getRemaining() > 0) {
+    while (isListening(talkgroup) && reader.getRemaining() > 0) {
       long number = reader.readVarint();
       byte[] payload = reader.readBytes(reader.readVarint(VoiceFrame.MAX_PAYLOAD_BYTES));
       if (number > latestFrameBySource.getOrDefault(source, -1L)) {

@@ -28,7 +28,13 @@ final class Baselines {
     SMF(
         SmfRouting::new,
         "keyframe_ms=500,max_layer=0,hello_ms=500,hold_hellos=3,min_link_percent=70,"
-            + "data_jitter_ms=60,mpr_coverage=3");
+            + "data_jitter_ms=60,mpr_coverage=3"),
+    ODMRP(
+        OdmrpRouting::new,
+        "keyframe_ms=4000,max_layer=0,hello_ms=1000,hold_hellos=8,min_link_percent=75,"
+            + "mpr_coverage=2,update_ms=3000,control_jitter_ms=15,data_jitter_ms=4,"
+            + "forwarder_hold_ms=1500,forwarder_penalty=300,weak_signal_dbm=66,recovery_ms=300,"
+            + "repair_ms=14,leaf_repair_ms=220,repair_timeout_ms=1400");
 
     @SuppressWarnings("ImmutableEnumChecker") // A constructor reference has no state.
     private final Function<Station, Routing> routingFactory;

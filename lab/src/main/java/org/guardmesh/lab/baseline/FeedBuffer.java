@@ -45,8 +45,11 @@ final class FeedBuffer {
   }
 
   void setWatched(boolean isNowWatched, long nowUs) {
+    // A client repeats its request after it drops a late frame, and would drop a replay again.
+    if (isNowWatched != isWatched) {
+      latestShown = -1;
+    }
     isWatched = isNowWatched;
-    latestShown = -1;
     assemblies.values().forEach(assembly -> assembly.isShown = false);
     playFrames(nowUs);
   }

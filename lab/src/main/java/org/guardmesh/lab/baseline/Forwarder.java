@@ -2,14 +2,15 @@ package org.guardmesh.lab.baseline;
 
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.Optional;
 
 /** Sends, floods and routes application messages with one {@link Routing}. */
 final class Forwarder {
   private final Station station;
   private final Routing routing;
-  private final Consumer<Packet.Data> receiver;
+  private final Routing.Receiver receiver;
   private final int flow;
   private final Map<Integer, DuplicateWindow> windowsByFlow = new HashMap<>();
   private int nextSequence;
@@ -34,11 +35,27 @@ final class Forwarder {
     }
   }
 
-  Forwarder(Station station, Routing routing, Consumer<Packet.Data> receiver) {
+  Forwarder(Station station, Routing routing, Routing.Receiver receiver) {
     this.station = station;
     this.routing = routing;
     this.receiver = receiver;
     flow = station.deviceId << 16 | station.context.getRandom().nextInt(1 << 16);
+    getMulticast().ifPresent(multicast -> multicast.setReceiver(receiver));
+  }
+
+  Optional<Routing.Multicast> getMulticast() {
+    return routing instanceof Routing.Multicast multicast
+        ? Optional.of(multicast)
+        : Optional.empty();
+  }
+
+  /** Sends {@code bodies} to a group's members, or floods them if the routing has no groups. */
+  void sendToGroup(String groupName, Packet.Port port, List<byte[]> bodies) {
+    if (routing instanceof Routing.Multicast multicast) {
+      multicast.sendBurst(groupName, port, bodies);
+    } else {
+      bodies.forEach(body -> send(Packet.Data.EVERYONE, port, body));
+    }
   }
 
   boolean hasRoutes() {
@@ -62,7 +79,7 @@ final class Forwarder {
     }
     boolean isDestination = data.destination() == station.deviceId;
     if (isDestination || data.destination() == Packet.Data.EVERYONE) {
-      receiver.accept(data);
+      receiver.onMessage(data.getOrigin(), data.port(), data.body());
     }
     if (data.hopCount() == Packet.Data.MAX_HOP_COUNT) {
       station.counters.increment(BaselineCounter.HOP_LIMIT);

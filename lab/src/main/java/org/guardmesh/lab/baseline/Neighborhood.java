@@ -9,6 +9,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Link sensing and two-hop knowledge from periodic hellos (RFC 3626, sections 6 to 8 and 14). */
 final class Neighborhood {
+  /** The result of {@link Link#getCost} for a radio link that loses nothing. */
+  static final int LOSSLESS_RADIO_COST = 100;
+
+  private static final int LAN_COST = 1;
+  private static final int COST_PER_SQUARED_DB = 10;
+  private static final int MAX_LINK_COST = 5_000;
+  private static final double SIGNAL_SMOOTHING = 0.25;
   private static final int WINDOW_HELLOS = 16;
 
   /** How far below the admission threshold a link's delivery must fall before it is dropped. */
@@ -39,6 +46,7 @@ final class Neighborhood {
     private long heardUs;
     private long selectedUs = Long.MIN_VALUE;
     private boolean isAdmitted;
+    private double meanSignalDbm = Double.NaN;
 
     private Link(int neighbor, Medium medium, Packet.Hello hello) {
       this.neighbor = neighbor;
@@ -48,6 +56,28 @@ final class Neighborhood {
 
     int getDeliveryPercent() {
       return 100 * Integer.bitCount(receivedMask & ((1 << WINDOW_HELLOS) - 1)) / observedCount;
+    }
+
+    /**
+     * Returns the cost of sending a full-size frame, from the mean received power or, without one,
+     * from the hellos' delivery.
+     */
+    int getCost() {
+      if (medium == Medium.LAN) {
+        return LAN_COST;
+      }
+      double delivery = getDeliveryPercent() / 100.0;
+      double deficitDb =
+          Math.max(0, -station.settings.get(Setting.WEAK_SIGNAL_DBM) - meanSignalDbm);
+      double cost =
+          Double.isNaN(meanSignalDbm)
+              ? LOSSLESS_RADIO_COST / (delivery * delivery)
+              : LOSSLESS_RADIO_COST + COST_PER_SQUARED_DB * deficitDb * deficitDb;
+      return (int) Math.min(MAX_LINK_COST, cost);
+    }
+
+    boolean hasRecentHello() {
+      return station.context.getNowUs() - heardUs <= 2 * helloIntervalUs;
     }
 
     private boolean isHeard() {
@@ -95,6 +125,16 @@ final class Neighborhood {
   boolean isSelectedBy(int neighbor) {
     Link link = links.get(neighbor);
     return link != null && link.isSelector();
+  }
+
+  void onSignal(int sender, int signalDbm) {
+    Link link = links.get(sender);
+    if (link != null) {
+      link.meanSignalDbm =
+          Double.isNaN(link.meanSignalDbm)
+              ? signalDbm
+              : link.meanSignalDbm + SIGNAL_SMOOTHING * (signalDbm - link.meanSignalDbm);
+    }
   }
 
   void onHello(int sender, Medium medium, long address, Packet.Hello hello) {

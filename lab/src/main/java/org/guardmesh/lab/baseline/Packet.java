@@ -17,6 +17,11 @@ record Packet(int sender, List<Part> parts) {
   private static final int TOPOLOGY_CONTROL = 2;
   private static final int ORIGINATOR = 3;
   private static final int DATA = 4;
+  private static final int JOIN_QUERY = 5;
+  private static final int REPAIR_REQUEST = 6;
+  private static final int STREAM_DATA = 7;
+  private static final int JOIN_REPLY = 8;
+  private static final int KEYFRAME_REQUEST = 9;
 
   /** A message in a packet. */
   sealed interface Part {
@@ -88,7 +93,7 @@ record Packet(int sender, List<Part> parts) {
     static final int MAX_HOP_COUNT = 255;
 
     int getOrigin() {
-      return flow >>> 16;
+      return Packet.getOrigin(flow);
     }
 
     Data addHop() {
@@ -108,12 +113,111 @@ record Packet(int sender, List<Part> parts) {
     }
   }
 
+  /**
+   * ODMRP's announcement of a stream.
+   *
+   * @param stream the source's device ID in the high half, and a counter
+   * @param cost the cost of the sender's path from the source
+   * @param childCount the neighbors that receive the stream from the sender
+   */
+  record JoinQuery(int stream, int round, int cost, int childCount, String groupName)
+      implements Part {
+    @Override
+    public void encode(WireWriter writer) {
+      writer.writeU8(JOIN_QUERY);
+      writer.writeInt(stream);
+      writer.writeVarint(round);
+      writer.writeU16(cost);
+      writer.writeU8(childCount);
+      writer.writeString(groupName);
+    }
+  }
+
+  /** Asks a neighbor to repeat the packets that it has of {@code missingSequences}. */
+  record RepairRequest(int stream, int[] missingSequences) implements Part {
+    @Override
+    public void encode(WireWriter writer) {
+      writer.writeU8(REPAIR_REQUEST);
+      writer.writeInt(stream);
+      writer.writeU8(missingSequences.length);
+      Arrays.stream(missingSequences).forEach(writer::writeVarint);
+    }
+
+    private static RepairRequest decode(WireReader reader) {
+      int stream = reader.readInt();
+      int[] sequences = new int[reader.readU8()];
+      Arrays.setAll(sequences, unused -> reader.readVarint(Integer.MAX_VALUE));
+      return new RepairRequest(stream, sequences);
+    }
+  }
+
+  /**
+   * Asks an upstream neighbor to forward a stream from {@code nextSequence}, or withdraws that
+   * request.
+   */
+  record JoinReply(int stream, boolean isJoining, int nextSequence) implements Part {
+    @Override
+    public void encode(WireWriter writer) {
+      writer.writeU8(JOIN_REPLY);
+      writer.writeInt(stream);
+      writer.writeU8(isJoining ? 1 : 0);
+      writer.writeVarint(nextSequence);
+    }
+  }
+
+  /**
+   * A multicast message.
+   *
+   * @param followerCount the further messages of its frame
+   * @param isAfterLoss whether the sender has stopped repairing the earlier messages
+   */
+  record StreamData(
+      int stream,
+      int sequence,
+      int followerCount,
+      boolean isRepair,
+      boolean isAfterLoss,
+      Port port,
+      byte[] body)
+      implements Part {
+    StreamData toRepair() {
+      return new StreamData(stream, sequence, followerCount, true, isAfterLoss, port, body);
+    }
+
+    StreamData toForwarded(boolean isNowAfterLoss) {
+      return new StreamData(stream, sequence, followerCount, false, isNowAfterLoss, port, body);
+    }
+
+    @Override
+    public void encode(WireWriter writer) {
+      writer.writeU8(STREAM_DATA);
+      writer.writeInt(stream);
+      writer.writeVarint(sequence);
+      writer.writeU8(followerCount);
+      writer.writeU8(isRepair ? 1 : 0);
+      writer.writeU8(isAfterLoss ? 1 : 0);
+      writer.writeU8(port.ordinal());
+      writer.writeVarint(body.length);
+      writer.writeBytes(body);
+    }
+  }
+
+  /** Travels up a stream's forwarders after one of them has given up a repair. */
+  record KeyframeRequest(int stream) implements Part {
+    @Override
+    public void encode(WireWriter writer) {
+      writer.writeU8(KEYFRAME_REQUEST);
+      writer.writeInt(stream);
+    }
+  }
+
   /** The application that a {@link Data} message is for. */
   enum Port {
     ALERT(AccessClass.VO),
     VOICE(AccessClass.VO),
     PING(AccessClass.VI),
     SUBSCRIPTION(AccessClass.VI),
+    KEYFRAME_REQUEST(AccessClass.VI),
     VIDEO(AccessClass.BE);
 
     private static final List<Port> VALUES = List.of(values());
@@ -123,6 +227,11 @@ record Packet(int sender, List<Part> parts) {
     Port(AccessClass accessClass) {
       this.accessClass = accessClass;
     }
+  }
+
+  /** Returns the device ID in a flow's or a stream's identifier. */
+  static int getOrigin(int identifier) {
+    return identifier >>> 16;
   }
 
   static Packet decode(Datagram datagram) {
@@ -151,6 +260,27 @@ record Packet(int sender, List<Part> parts) {
               reader.readVarint(Integer.MAX_VALUE),
               reader.readU16(),
               reader.readU8(),
+              Port.VALUES.get(reader.readU8()),
+              reader.readBytes(reader.readVarint(Host.MAX_DATAGRAM_BYTES)));
+      case JOIN_QUERY ->
+          new JoinQuery(
+              reader.readInt(),
+              reader.readVarint(Integer.MAX_VALUE),
+              reader.readU16(),
+              reader.readU8(),
+              reader.readString(Host.MAX_DATAGRAM_BYTES));
+      case JOIN_REPLY ->
+          new JoinReply(
+              reader.readInt(), reader.readU8() == 1, reader.readVarint(Integer.MAX_VALUE));
+      case KEYFRAME_REQUEST -> new KeyframeRequest(reader.readInt());
+      case REPAIR_REQUEST -> RepairRequest.decode(reader);
+      case STREAM_DATA ->
+          new StreamData(
+              reader.readInt(),
+              reader.readVarint(Integer.MAX_VALUE),
+              reader.readU8(),
+              reader.readU8() == 1,
+              reader.readU8() == 1,
               Port.VALUES.get(reader.readU8()),
               reader.readBytes(reader.readVarint(Host.MAX_DATAGRAM_BYTES)));
       default -> throw new MalformedException("unknown baseline message type " + type);

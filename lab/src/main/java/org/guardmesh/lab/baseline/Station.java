@@ -32,6 +32,7 @@ final class Station {
   private final List<Medium> media;
   private final Bundle controlBundle;
   private final Map<AccessClass, Bundle> dataBundles = new EnumMap<>(AccessClass.class);
+  private final Map<AccessClass, Bundle> radioStreamBundles = new EnumMap<>(AccessClass.class);
   private final ArrayDeque<Runnable> videoQueue = new ArrayDeque<>();
   private final Timer drainTimer;
 
@@ -44,7 +45,7 @@ final class Station {
         Arrays.stream(new Medium[] {Medium.RADIO, Medium.LAN})
             .filter(context.getConfig().media()::contains)
             .toList();
-    controlBundle = new Bundle(CONTROL_CLASS, settings.getUs(Setting.CONTROL_JITTER_MS));
+    controlBundle = new Bundle(media, CONTROL_CLASS, settings.getUs(Setting.CONTROL_JITTER_MS));
     drainTimer = context.createTimer(this::drainVideoQueue);
   }
 
@@ -53,7 +54,7 @@ final class Station {
     new Repeater(intervalUs, action).timer.scheduleAt(context.getNowUs() + drawUs(intervalUs));
   }
 
-  private long drawUs(long maxUs) {
+  long drawUs(long maxUs) {
     return context.getRandom().nextLong(maxUs + 1);
   }
 
@@ -83,19 +84,37 @@ final class Station {
     dataBundles
         .computeIfAbsent(
             data.port().accessClass,
-            accessClass -> new Bundle(accessClass, settings.getUs(Setting.DATA_JITTER_MS)))
+            accessClass -> new Bundle(media, accessClass, settings.getUs(Setting.DATA_JITTER_MS)))
         .add(data);
   }
 
-  void unicast(Neighborhood.Link link, Packet.Data data) {
+  void broadcastStreamData(Medium medium, Packet.StreamData data) {
+    AccessClass accessClass = data.port().accessClass;
+    if (medium == Medium.LAN) {
+      sendPart(medium, Host.BROADCAST, accessClass, data);
+      return;
+    }
+    radioStreamBundles
+        .computeIfAbsent(
+            accessClass,
+            unused ->
+                new Bundle(List.of(medium), accessClass, settings.getUs(Setting.DATA_JITTER_MS)))
+        .add(data);
+  }
+
+  void unicastControl(Neighborhood.Link link, Packet.Part part) {
+    sendPart(link.medium, link.address, CONTROL_CLASS, part);
+  }
+
+  private void sendPart(Medium medium, long address, AccessClass accessClass, Packet.Part part) {
     WireWriter writer = new WireWriter();
     writer.writeU16(deviceId);
-    data.encode(writer);
-    Runnable send =
-        () ->
-            context
-                .getHost()
-                .send(link.medium, link.address, data.port().accessClass, writer.toByteArray());
+    part.encode(writer);
+    context.getHost().send(medium, address, accessClass, writer.toByteArray());
+  }
+
+  void unicast(Neighborhood.Link link, Packet.Data data) {
+    Runnable send = () -> sendPart(link.medium, link.address, data.port().accessClass, data);
     if (data.port() != Packet.Port.VIDEO || link.medium != Medium.RADIO) {
       send.run();
     } else if (videoQueue.size() == MAX_QUEUED_UNICASTS) {
@@ -138,13 +157,15 @@ final class Station {
    * so that neighbors, which heard the same burst, do not all contend for the medium at once.
    */
   private final class Bundle {
+    private final List<Medium> targetMedia;
     private final AccessClass accessClass;
     private final long maxJitterUs;
     private final List<Packet.Part> parts = new ArrayList<>();
     private final WireWriter writer = new WireWriter();
     private final Timer timer = context.createTimer(this::flush);
 
-    Bundle(AccessClass accessClass, long maxJitterUs) {
+    Bundle(List<Medium> targetMedia, AccessClass accessClass, long maxJitterUs) {
+      this.targetMedia = targetMedia;
       this.accessClass = accessClass;
       this.maxJitterUs = maxJitterUs;
     }
@@ -179,7 +200,8 @@ final class Station {
 
     private void sendPacket() {
       byte[] bytes = writer.toByteArray();
-      media.forEach(medium -> context.getHost().send(medium, Host.BROADCAST, accessClass, bytes));
+      targetMedia.forEach(
+          medium -> context.getHost().send(medium, Host.BROADCAST, accessClass, bytes));
       startPacket();
     }
   }

@@ -20,12 +20,14 @@ import org.guardmesh.lab.scenario.Scenario;
  *
  * @param scenarioLoader returns the scenario of a file name
  * @param protocols names with optional settings, one for each row
+ * @param offeredCounts the numbers of cameras for {@link Measure#SERVED}
  * @param seeds with several, a cell shows the range of their values
  */
 public record Comparison(
     Function<String, Scenario> scenarioLoader,
     List<String> protocols,
     List<Measure> measures,
+    List<Integer> offeredCounts,
     List<Long> seeds) {
 
   /** Runs up to {@code jobCount} simulations at once, and prints each row when it is complete. */
@@ -38,18 +40,18 @@ public record Comparison(
                         .map(seed -> new Experiment(scenarioLoader, protocol, seed))
                         .toList())
             .toList();
-    List<String> columns = measures.stream().flatMap(measure -> measure.columns.stream()).toList();
+    List<String> columns =
+        listTasks().stream().flatMap(task -> task.listColumns().stream()).toList();
     printRow(out, "Protocol", columns);
     printRow(out, "---", Collections.nCopies(columns.size(), "---:"));
     ExecutorService executor = Executors.newFixedThreadPool(jobCount);
     try {
       ArrayDeque<CompletableFuture<List<Double>>> results = new ArrayDeque<>();
       for (List<Experiment> row : rows) {
-        for (Measure measure : measures) {
+        for (Experiment.Task task : listTasks()) {
           row.forEach(
               each ->
-                  results.add(
-                      CompletableFuture.supplyAsync(() -> each.runMeasure(measure), executor)));
+                  results.add(CompletableFuture.supplyAsync(() -> each.runTask(task), executor)));
         }
       }
       protocols.forEach(protocol -> printRow(out, "`" + protocol + "`", takeCells(results)));
@@ -60,12 +62,22 @@ public record Comparison(
     }
   }
 
+  private List<Experiment.Task> listTasks() {
+    List<Experiment.Task> tasks = new ArrayList<>();
+    for (Measure measure : measures) {
+      for (int offeredCount : measure == Measure.SERVED ? offeredCounts : List.of(0)) {
+        tasks.add(new Experiment.Task(measure, offeredCount));
+      }
+    }
+    return tasks;
+  }
+
   private List<String> takeCells(ArrayDeque<CompletableFuture<List<Double>>> results) {
     List<String> cells = new ArrayList<>();
-    for (Measure measure : measures) {
+    for (Experiment.Task task : listTasks()) {
       List<List<Double>> valuesBySeed = new ArrayList<>();
       seeds.forEach(unused -> valuesBySeed.add(results.remove().join()));
-      for (int column = 0; column < measure.columns.size(); column++) {
+      for (int column = 0; column < task.listColumns().size(); column++) {
         TreeSet<Double> values = new TreeSet<>();
         for (List<Double> seedValues : valuesBySeed) {
           values.add(seedValues.get(column));

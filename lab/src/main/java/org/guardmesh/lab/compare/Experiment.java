@@ -23,6 +23,7 @@ import org.guardmesh.lab.scenario.DeviceIds;
 import org.guardmesh.lab.scenario.Limit;
 import org.guardmesh.lab.scenario.Scenario;
 import org.guardmesh.lab.sim.Simulation;
+import org.guardmesh.node.input.InputException;
 
 /** The measurements of the comparison, for one protocol and one seed. */
 public final class Experiment {
@@ -40,6 +41,8 @@ public final class Experiment {
     JOIN("Join p50, ms", "Join p99, ms", "Live share"),
     INCIDENTS("Incidents served"),
     FEEDS("Feeds served without voice"),
+    /** The count is {@code video_served_feed_count}, for each number of offered cameras. */
+    SERVED("Served of %d", "Voice share with %d"),
     SURGE("Outage p50, ms", "Outage p99, ms", "Surge airtime, %"),
     IDLE("Idle airtime, %"),
     ALERT("Alert transmissions", "Alert reach, %");
@@ -49,6 +52,15 @@ public final class Experiment {
 
     Measure(String... columns) {
       this.columns = List.of(columns);
+    }
+  }
+
+  /** One job of the comparison. Only {@link Measure#SERVED} uses {@code offeredCount}. */
+  record Task(Measure measure, int offeredCount) {
+    List<String> listColumns() {
+      return measure.columns.stream()
+          .map(column -> column.replace("%d", String.valueOf(offeredCount)))
+          .toList();
     }
   }
 
@@ -64,12 +76,13 @@ public final class Experiment {
     this.seed = seed;
   }
 
-  /** Returns a value for each of the measure's columns. */
-  List<Double> runMeasure(Measure measure) {
-    return switch (measure) {
+  /** Returns a value for each of the task's columns. */
+  List<Double> runTask(Task task) {
+    return switch (task.measure()) {
       case JOIN -> measureJoin();
       case INCIDENTS -> List.of((double) countServedIncidents(true));
       case FEEDS -> List.of((double) countServedIncidents(false));
+      case SERVED -> measureServedFeeds(task.offeredCount());
       case SURGE -> measureSurge();
       case IDLE -> List.of(100 * simulate(readScenario("idle")).getMetric("airtime_busy_mean"));
       case ALERT -> measureAlert();
@@ -97,25 +110,12 @@ public final class Experiment {
     Scenario scenario = readScenario("capacity-24");
     Map<String, Limit> limits = new TreeMap<>(readScenario("capacity-6").require());
     limits.keySet().removeIf(metric -> !hasVoice && !metric.startsWith("video_"));
-    List<Integer> cameras = new ArrayList<>();
-    for (Action action : scenario.events()) {
-      if (action instanceof Action.Publish publish) {
-        cameras.addAll(publish.devices().ids());
-      }
-    }
     int servedCount = 0;
     for (int count : INCIDENT_COUNTS) {
-      if (count > cameras.size()) {
+      if (count > listCameras(scenario).size()) {
         break;
       }
-      Set<Integer> live = Set.copyOf(cameras.subList(0, count));
-      Predicate<Action> isDropped =
-          action ->
-              (action instanceof Action.Talk && !hasVoice)
-                  || (action instanceof Action.Watch watch && !live.contains(watch.source()))
-                  || (action instanceof Action.Publish publish
-                      && !live.containsAll(publish.devices().ids()));
-      List<Action> events = scenario.events().stream().filter(isDropped.negate()).toList();
+      List<Action> events = selectEvents(scenario, count, hasVoice);
       CheckResult result = simulate(replaceWorkload(scenario, events, limits)).result();
       if (!result.requirements().stream().allMatch(CheckResult.LimitOutcome::isMet)) {
         break;
@@ -123,6 +123,40 @@ public final class Experiment {
       servedCount = count;
     }
     return servedCount;
+  }
+
+  private List<Double> measureServedFeeds(int offeredCount) {
+    Scenario scenario = readScenario("capacity-24");
+    int cameraCount = listCameras(scenario).size();
+    if (offeredCount < 1 || offeredCount > cameraCount) {
+      throw new InputException(
+          "--offered: expected 1 to " + cameraCount + ", found " + offeredCount);
+    }
+    Outcome outcome =
+        simulate(replaceWorkload(scenario, selectEvents(scenario, offeredCount, true), Map.of()));
+    return List.of(outcome.getMetric("video_served_feed_count"), outcome.getMetric("voice_share"));
+  }
+
+  private static List<Integer> listCameras(Scenario scenario) {
+    List<Integer> cameras = new ArrayList<>();
+    for (Action action : scenario.events()) {
+      if (action instanceof Action.Publish publish) {
+        cameras.addAll(publish.devices().ids());
+      }
+    }
+    return cameras;
+  }
+
+  /** Returns the events that remain with only the first {@code cameraCount} cameras. */
+  private static List<Action> selectEvents(Scenario scenario, int cameraCount, boolean hasVoice) {
+    Set<Integer> live = Set.copyOf(listCameras(scenario).subList(0, cameraCount));
+    Predicate<Action> isDropped =
+        action ->
+            (action instanceof Action.Talk && !hasVoice)
+                || (action instanceof Action.Watch watch && !live.contains(watch.source()))
+                || (action instanceof Action.Publish publish
+                    && !live.containsAll(publish.devices().ids()));
+    return scenario.events().stream().filter(isDropped.negate()).toList();
   }
 
   /**

@@ -3,9 +3,11 @@ package org.guardmesh.lab.baseline;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.guardmesh.core.service.video.VideoApi;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.lab.check.CheckResult;
 import org.guardmesh.lab.check.Checker;
@@ -30,14 +32,14 @@ class BaselinesTest {
         .parseScenario("warmup_s: 20\nduration_s: 20\nevents:\n" + events);
   }
 
-  private static CheckResult checkRun(String protocol, Scenario scenario) {
+  static CheckResult checkRun(String protocol, Scenario scenario) {
     Checker checker = new Checker(scenario);
     new Simulation(scenario, Protocols.getFactory(protocol), checker).run();
     return checker.finish();
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"flood", "olsr:selector_hold_ms=2500", "batman", "smf"})
+  @ValueSource(strings = {"flood", "olsr:selector_hold_ms=2500", "batman", "smf", "odmrp"})
   void carriesVideoVoiceAndProbesOverSeveralHops(String protocol) {
     CheckResult result =
         checkRun(
@@ -87,6 +89,26 @@ class BaselinesTest {
     TestRun run = new TestRun(scenario, Protocols.getFactory(protocol)).runUntil(5);
     assertThat(run.getEvents(HistoryEvent.AlertShow.class)).hasSize(DEVICE_COUNT);
     return run.getCounter("baseline_alert_transmissions");
+  }
+
+  @Test
+  void repeatedWatchDoesNotReplayShownFrames() {
+    List<Long> shownNumbers = new ArrayList<>();
+    VideoApi.Listener listener =
+        (VideoApi.Listener)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {VideoApi.Listener.class},
+                (proxy, method, arguments) ->
+                    shownNumbers.add(((VideoFrame) arguments[1]).number()));
+    FeedBuffer buffer = new FeedBuffer(1, listener);
+    byte[] keyframe = Fragment.encodeFrame(new VideoFrame(7, 0, -1, 0, new byte[9]), false).get(0);
+    buffer.addFragment(Fragment.decode(keyframe), 0);
+
+    buffer.setWatched(true, 0);
+    buffer.setWatched(true, 0);
+
+    assertThat(shownNumbers).containsExactly(7L);
   }
 
   @Test

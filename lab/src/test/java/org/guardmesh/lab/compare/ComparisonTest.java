@@ -32,6 +32,7 @@ class ComparisonTest {
             name -> ScenarioReader.readScenario(directory.resolve(name)),
             List.of("flood"),
             List.of(measures),
+            List.of(1, 2),
             List.of(1L, 2L))
         .printTable(2, new PrintWriter(table));
     return table.toString();
@@ -58,6 +59,9 @@ class ComparisonTest {
     assertThat(printTable(Measure.INCIDENTS, Measure.IDLE, Measure.ALERT))
         .contains(
             "| Protocol | Incidents served | Idle airtime, % |", "| `flood` | 1 | 0 | 3 | 100 |");
+    assertThat(printTable(Measure.SERVED))
+        .contains("| Served of 1 | Voice share with 1 | Served of 2 |")
+        .contains("| `flood` | 1 | no samples | 1 |");
   }
 
   @Test
