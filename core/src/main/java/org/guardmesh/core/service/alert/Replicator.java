@@ -187,13 +187,16 @@ final class Replicator {
     }
     long pushWaitUs = uplinkPusher.getTimeoutUs(sender);
     for (RecordId head : digest.recentHeads()) {
-      int count = chains.getCount(head.chain());
-      if (head.sequence() > count) {
+      if (head.sequence() > chains.getCount(head.chain())) {
         getClient(sender).request(head, sender, pushWaitUs);
-        expectedCount += head.sequence() - count;
-        expectedHash += head.chain().computeHash(head.sequence());
-        expectedHash -= head.chain().computeHash(count);
       }
+      // Also where this node leads: two neighbors that each lead on a busy chain would otherwise
+      // both count the other as behind, and neither would ask for its older records.
+      Chain chain = chains.findChain(head.chain());
+      int count = chain == null ? 0 : chain.publishedCount;
+      expectedCount += head.sequence() - count;
+      expectedHash += head.chain().computeHash(head.sequence());
+      expectedHash -= head.chain().computeHash(count);
     }
     if (digest.count() < expectedCount
         || (digest.count() == expectedCount && digest.hash() == expectedHash)) {
