@@ -2,6 +2,8 @@ package org.guardmesh.node;
 
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.guardmesh.core.api.MeshNode;
@@ -14,12 +16,14 @@ import org.guardmesh.node.api.NodeReports;
 import org.guardmesh.node.api.RollCallStatus;
 import org.guardmesh.node.config.NodeSettings;
 import org.guardmesh.node.loop.EventLoop;
+import org.guardmesh.node.loop.Log;
 import org.guardmesh.node.loop.NodeCounter;
 import org.guardmesh.node.loop.TimerSlack;
 import org.guardmesh.node.net.Network;
 import org.guardmesh.node.rtp.RtpGateway;
 import org.guardmesh.node.storage.DataDirectory;
 import org.guardmesh.node.storage.FileStorage;
+import org.guardmesh.node.storage.IoErrors;
 import org.jspecify.annotations.Nullable;
 
 /** One running device: the protocol with its interfaces, disk and API, on the calling thread. */
@@ -30,6 +34,7 @@ public final class Node implements AutoCloseable {
   private final EventLoop loop = new EventLoop();
   private final TimerSlack timerSlack = new TimerSlack();
   private final FileStorage storage;
+  private final List<FileStorage> storages = new ArrayList<>();
   private final Network network;
   private final MeshNode mesh;
   private final Sessions sessions;
@@ -47,12 +52,20 @@ public final class Node implements AutoCloseable {
     String token =
         settings.api().token() != null ? settings.api().token() : dataDirectory.loadToken();
     storage = dataDirectory.openStorage(loop);
+    storages.add(storage);
+    openUpdatesDirectory(settings, credentials);
     ProtocolEvents events = new ProtocolEvents();
     byte[] entropy = new byte[ENTROPY_BYTES];
     new SecureRandom().nextBytes(entropy);
     mesh =
         new MeshNode(
-            network.createNodeConfig(credentials), credentials, network, storage, events, entropy);
+            network.createNodeConfig(credentials),
+            credentials,
+            network,
+            storage,
+            List.copyOf(storages),
+            events,
+            entropy);
     mesh.getAlerts().setRetentionS(TimeUnit.HOURS.toSeconds(settings.retentionHours()));
     storage.checkWrites();
     counters = mesh.getContext().getCounters(NodeCounter.class);
@@ -70,6 +83,19 @@ public final class Node implements AutoCloseable {
     api.addOperations(evidence.createOperations());
     reports.setRecorderState(evidence::findRecorderState);
     network.start(loop, mesh::onDatagram, counters);
+  }
+
+  /** Opens the second copy of the venue updates, which outlasts the loss of the data directory. */
+  private void openUpdatesDirectory(NodeSettings settings, Credentials credentials) {
+    // The key epochs of an earlier venue must not lock the device out of a new one.
+    String name = credentials.getRoster().getVenueId() + "-" + credentials.getDeviceId();
+    try {
+      storages.add(FileStorage.open(settings.updatesDirectory().resolve(name), loop));
+    } catch (IOException exception) {
+      Log.warn(
+          "cannot open updates_directory, so only data_directory keeps revocations: "
+              + IoErrors.describe(exception));
+    }
   }
 
   public int getApiPort() {
@@ -128,7 +154,7 @@ public final class Node implements AutoCloseable {
   /** Syncs the pending writes, closes the sockets and releases the data directory. */
   @Override
   public void close() throws IOException {
-    storage.close();
+    storages.forEach(FileStorage::close);
     evidence.close();
     loop.close();
     dataDirectory.close();

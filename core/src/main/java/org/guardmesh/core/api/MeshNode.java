@@ -1,6 +1,7 @@
 package org.guardmesh.core.api;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import org.guardmesh.core.crypto.Credentials;
 import org.guardmesh.core.crypto.Keyring;
@@ -24,6 +25,7 @@ import org.guardmesh.core.service.revocation.SecurityService;
 import org.guardmesh.core.service.staff.StaffService;
 import org.guardmesh.core.service.video.VideoApi;
 import org.guardmesh.core.service.voice.VoiceApi;
+import org.guardmesh.core.wire.DatagramCodec;
 
 /** The guardmesh protocol: the composition of one device's services. */
 public final class MeshNode implements Protocol {
@@ -48,6 +50,18 @@ public final class MeshNode implements Protocol {
       Storage storage,
       ClientListener listener,
       byte[] entropy) {
+    this(config, credentials, host, storage, List.of(storage), listener, entropy);
+  }
+
+  /** Boots a node that keeps its venue updates in each of {@code updateStorages}. */
+  public MeshNode(
+      NodeConfig config,
+      Credentials credentials,
+      Host host,
+      Storage storage,
+      List<Storage> updateStorages,
+      ClientListener listener,
+      byte[] entropy) {
     this.listener = listener;
     context = new NodeContext(config, host, entropy);
     keyring = new Keyring(credentials);
@@ -56,7 +70,7 @@ public final class MeshNode implements Protocol {
     routing = new RoutingService(context, link, listener);
     commandGradient = new CommandGradient(context, link);
     UplinkService uplink = new UplinkService(context, link, commandGradient);
-    security = new SecurityService(context, link, keyring, storage);
+    security = new SecurityService(context, link, keyring, updateStorages);
     staff = new StaffService(context, link, routing.getFlooder(), keyring, storage, listener);
     alerts = new AlertService(context, link, routing, commandGradient, keyring, storage, listener);
     privacy = new PrivacyService(context, routing, keyring, listener, listener);
@@ -93,7 +107,10 @@ public final class MeshNode implements Protocol {
 
   @Override
   public void onDatagram(Medium medium, long address, Datagram datagram, int signalDbm) {
-    link.onDatagram(medium, address, datagram, signalDbm);
+    if (security.isKeyChecked()
+        || DatagramCodec.peekEpoch(datagram.getBytes()) == Keyring.RECOVERY_EPOCH) {
+      link.onDatagram(medium, address, datagram, signalDbm);
+    }
   }
 
   @Override
@@ -101,7 +118,9 @@ public final class MeshNode implements Protocol {
     long nowUs = context.getNowUs();
     link.getLoadMonitor().onPoll(context.getTimers().getNextDeadlineUs(), nowUs);
     context.getTimers().runDueTimers(nowUs);
-    link.flush();
+    if (security.isKeyChecked()) {
+      link.flush();
+    }
     return context.getTimers().getNextDeadlineUs();
   }
 

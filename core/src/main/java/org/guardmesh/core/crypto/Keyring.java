@@ -143,7 +143,7 @@ public final class Keyring {
    * lost it. Until it gets it back, only the recovery key connects it to other devices.
    */
   public void requireEpoch(int epoch) {
-    minimumEpoch = epoch;
+    minimumEpoch = Math.max(minimumEpoch, epoch);
     sendKey = createEpochKey(sendKey.epoch(), sendKey.key());
     retireOldKeys();
   }

@@ -24,6 +24,9 @@ final class GapSearch {
   /** A step considers this many gaps, the largest for which a proposal exists. */
   private static final int MAX_GAP_COUNT = 16;
 
+  /** Bounds a step's searches, of which each cut vertex needs its own. */
+  private static final int MAX_CUT_COUNT = 256;
+
   private static final int MAX_PROPOSALS_PER_GAP = 16;
 
   /** Makes a post worth a detour of a few metres, compared with a generated site. */
@@ -42,12 +45,14 @@ final class GapSearch {
   private final MeshGraph graph;
   private final SiteTable sites;
   private final Coverage coverage;
+  private final List<Coverage.Gap> cuts;
   private final BitSet connected = new BitSet();
 
   GapSearch(MeshGraph graph, SiteTable sites) {
     this.graph = graph;
     this.sites = sites;
     coverage = new Coverage(graph);
+    cuts = coverage.getCuts().stream().limit(MAX_CUT_COUNT).toList();
     IntStream.range(0, graph.getSize()).filter(coverage::isConnected).forEach(connected::set);
   }
 
@@ -56,7 +61,7 @@ final class GapSearch {
     List<Proposal> proposals = findChainsToIslands(maxCount);
     return selectBest(
         proposals.isEmpty()
-            ? collectProposals(coverage.getCuts(), cut -> findBypasses(cut, maxCount))
+            ? collectProposals(cuts, cut -> findBypasses(cut, maxCount))
             : proposals);
   }
 
@@ -64,9 +69,7 @@ final class GapSearch {
   List<Station> findWiredRadio() {
     List<Proposal> proposals = collectProposals(coverage.getIslands(), this::findWiredSites);
     return selectBest(
-        proposals.isEmpty()
-            ? collectProposals(coverage.getCuts(), this::findWiredSites)
-            : proposals);
+        proposals.isEmpty() ? collectProposals(cuts, this::findWiredSites) : proposals);
   }
 
   private List<Station> selectBest(List<Proposal> proposals) {
@@ -163,16 +166,21 @@ final class GapSearch {
     BitSet targets = (BitSet) connected.clone();
     cut.streamMembers().forEach(targets::clear);
     targets.clear(cut.getCutVertex());
-    List<Proposal> bypasses = new ArrayList<>();
+    // A search takes time in proportion to its origins.
+    return origins.cardinality() <= targets.cardinality()
+        ? findShortestChains(origins, targets, maxCount)
+        : findShortestChains(targets, origins, maxCount);
+  }
+
+  private List<Proposal> findShortestChains(BitSet origins, BitSet targets, int maxCount) {
+    List<Proposal> chains = new ArrayList<>();
     ChainSearch search = new ChainSearch(origins);
-    for (int length = 1; length <= maxCount && bypasses.isEmpty() && !targets.isEmpty(); length++) {
+    for (int length = 1; length <= maxCount && chains.isEmpty(); length++) {
       for (Proposal chain : search.extendChains()) {
-        findRadios(chain)
-            .filter(targets::get)
-            .forEach(radio -> bypasses.add(endChain(chain, radio)));
+        findRadios(chain).filter(targets::get).forEach(radio -> chains.add(endChain(chain, radio)));
       }
     }
-    return bypasses;
+    return chains;
   }
 
   private IntStream findRadios(Proposal proposal) {

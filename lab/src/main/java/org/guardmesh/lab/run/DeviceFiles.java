@@ -27,6 +27,7 @@ record DeviceFiles(Path directory) {
     Path data = directory.resolve(DATA_NAME);
     if (!keepsDisk) {
       deleteTree(data);
+      deleteTree(directory.resolve("updates"));
     } else if (!Files.isDirectory(data)) {
       throw new IOException(
           data

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 public record NodeSettings(
     Path credentialsFile,
     Path dataDirectory,
+    Path updatesDirectory,
     int retentionHours,
     long footageCapacityBytes,
     ApiSettings api,
@@ -27,6 +28,7 @@ public record NodeSettings(
         new NodeSettings(
             credentialsFile,
             dataDirectory,
+            file.getPath("updates_directory", "updates"),
             file.getInt("retention_hours", 1, 30 * 24, 24),
             (long) file.getInt("footage_max_mib", 16, 8192, FootageService.DEFAULT_CAPACITY_MIB)
                 << 20,

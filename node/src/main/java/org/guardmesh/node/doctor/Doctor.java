@@ -74,6 +74,7 @@ public final class Doctor {
           medium.name().toLowerCase(Locale.ROOT), name -> doctor.checkInterface(name, medium));
     }
     doctor.runCheck("disk", doctor::checkDisk);
+    doctor.runCheck("disk", doctor::checkUpdatesDirectory);
     doctor.runCheck("api", doctor::checkApi);
     return doctor.findings;
   }
@@ -185,6 +186,21 @@ public final class Doctor {
       return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
     } finally {
       Files.delete(file);
+    }
+  }
+
+  private void checkUpdatesDirectory(String name) {
+    Path directory = settings.updatesDirectory().toAbsolutePath();
+    while (Files.notExists(directory) && directory.getParent() != null) {
+      directory = directory.getParent();
+    }
+    if (!Files.isDirectory(directory) || !Files.isWritable(directory)) {
+      addFinding(
+          Verdict.WARN,
+          name,
+          "cannot write to "
+              + settings.updatesDirectory()
+              + ", so losing the data directory would lose revocations; set updates_directory");
     }
   }
 

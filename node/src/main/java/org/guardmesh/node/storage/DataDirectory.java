@@ -91,9 +91,7 @@ public final class DataDirectory implements AutoCloseable {
 
   /** Opens the protocol's files. {@code completionExecutor} runs the completions of writes. */
   public FileStorage openStorage(Executor completionExecutor) throws IOException {
-    Path directory = path.resolve("store").toAbsolutePath();
-    createDirectory(directory);
-    return new FileStorage(directory, completionExecutor);
+    return FileStorage.open(path.resolve("store"), completionExecutor);
   }
 
   /** Creates a private directory and its parents, and syncs each new directory entry. */

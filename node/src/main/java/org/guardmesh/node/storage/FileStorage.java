@@ -66,6 +66,12 @@ public final class FileStorage implements Storage, AutoCloseable {
     writerThread.start();
   }
 
+  /** Opens {@code directory}, which is created if necessary. */
+  public static FileStorage open(Path directory, Executor completionExecutor) throws IOException {
+    DataDirectory.createDirectory(directory.toAbsolutePath());
+    return new FileStorage(directory.toAbsolutePath(), completionExecutor);
+  }
+
   /**
    * Writes and deletes a small file, so that {@link #getError} reports an unusable disk, and the
    * write path is linked, before the first alert.

@@ -47,11 +47,12 @@ public final class SecurityService {
   private final NodeContext context;
   private final LinkLayer link;
   private final Keyring keyring;
-  private final UpdateFiles files;
+  private final List<UpdateFiles> copies = new ArrayList<>();
   private final Counters<SecurityCounter> counters;
   private final RevocationPusher pusher;
   private final NewEpochBuffer buffer;
   private final UpdateFetcher fetcher;
+  private final BootKeyCheck bootCheck;
   private final Timer retirementTimer;
   private final TokenBucket replyBudget = new TokenBucket(200, 200);
 
@@ -63,19 +64,22 @@ public final class SecurityService {
   private long nextRecoveryUs;
   private long recoveryIntervalUs = REQUEST_INTERVAL_US;
 
-  /** Applies the updates in {@code storage} to {@code keyring}, and joins the exchange. */
-  public SecurityService(NodeContext context, LinkLayer link, Keyring keyring, Storage storage) {
+  /** Applies the updates in any of {@code storages} to {@code keyring}, and joins the exchange. */
+  public SecurityService(
+      NodeContext context, LinkLayer link, Keyring keyring, List<Storage> storages) {
     this.context = context;
     this.link = link;
     this.keyring = keyring;
-    this.files = new UpdateFiles(context, storage, keyring);
     this.counters = context.getCounters(SecurityCounter.class);
     this.pusher = new RevocationPusher(context, link);
     this.buffer = new NewEpochBuffer(context, link, keyring, this::requestUpdates);
     this.fetcher = new UpdateFetcher(context, link, keyring);
     this.retirementTimer = context.createTimer(keyring::retireOldKeys);
     this.advertiseUntilUs = context.getNowUs() + ADVERTISE_US;
-    files.restore();
+    storages.forEach(storage -> copies.add(new UpdateFiles(context, storage, keyring)));
+    copies.forEach(UpdateFiles::restore);
+    copies.forEach(UpdateFiles::write);
+    this.bootCheck = new BootKeyCheck(context, link, keyring, this::requestUpdates);
     link.addBeaconSource(this::appendVersion);
     link.registerReplaySafe(VenueVersion.TYPE, this::onVersion);
     link.registerReplaySafe(UpdateRequest.TYPE, this::onRequest);
@@ -84,6 +88,11 @@ public final class SecurityService {
     link.setUnknownEpochListener(this::onUnknownEpoch);
     link.registerRecovery(VenueVersion.TYPE, this::onRecoveryVersion);
     link.registerRecovery(VenueUpdate.TYPE, (medium, address, update) -> onUpdate(update, medium));
+  }
+
+  /** Until this holds, the node must send and accept only datagrams under the recovery key. */
+  public boolean isKeyChecked() {
+    return bootCheck.isFinished();
   }
 
   public Keyring getKeyring() {
@@ -143,9 +152,9 @@ public final class SecurityService {
       retirementTimer.scheduleAt(nowUs + RETIREMENT_DELAY_US);
       buffer.onKeyChanged();
       // Storage keeps call order, so no restart finds a later alert on the disk without this key.
-      files.write();
+      copies.forEach(UpdateFiles::write);
     } else {
-      files.scheduleWrite();
+      copies.forEach(UpdateFiles::scheduleWrite);
     }
     recoveryIntervalUs = REQUEST_INTERVAL_US;
     // The later updates of a long transfer wait for the regular beacons.

@@ -52,6 +52,7 @@ final class UpdateFiles {
     } catch (IOException failure) {
       throw new UncheckedIOException("cannot list the data directory", failure);
     }
+    this.storedVersion = keyring.getRoster().getVersion();
     this.markers = new EpochMarkers(storage, namesAtBoot, this::countFailure);
   }
 
@@ -66,13 +67,14 @@ final class UpdateFiles {
       }
     }
     List<VenueUpdate> updates = new ArrayList<>();
-    storedVersion = keyring.getRoster().getVersion();
     for (VenueUpdate update : updatesByIndex.values()) {
       if (update.isApplicableTo(storedVersion)) {
         updates.add(update);
         storedVersion = update.getIndex() + 1;
       }
     }
+    // Another storage may have supplied some already.
+    updates.removeIf(update -> update.getIndex() < keyring.getRoster().getVersion());
     if (!updates.isEmpty()) {
       keyring.setRoster(keyring.getRoster().apply(updates));
     }
@@ -108,6 +110,9 @@ final class UpdateFiles {
   void write() {
     timer.cancel();
     Roster roster = keyring.getRoster();
+    if (storedVersion == roster.getVersion()) {
+      return;
+    }
     int firstIndex = storedVersion;
     WireWriter writer = new WireWriter();
     roster.getUpdatesFrom(firstIndex).forEach(update -> update.encode(writer));

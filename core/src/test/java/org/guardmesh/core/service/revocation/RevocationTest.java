@@ -29,6 +29,8 @@ import org.guardmesh.core.testing.TestNetwork.Link;
 import org.guardmesh.core.wire.DatagramCodec;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Key changes and roster updates in a running mesh: a chain 1-2-3-4-5-6, with 7 beside 2 and 3. */
 final class RevocationTest {
@@ -297,6 +299,56 @@ final class RevocationTest {
     assertThat(getKeyring(clients.get(6)).getVenueKey(1))
         .isNotNull()
         .isNotEqualTo(getKeyring(clients.get(2)).getVenueKey(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void asksItsNeighborsBeforeItUsesTheKeyOfAnOldOrEmptyDisk(boolean isEmpty) throws Exception {
+    Map<String, byte[]> oldFiles = isEmpty ? Map.of() : Map.copyOf(devices.get(2).getFiles());
+    revoke();
+    network.runForMs(5000);
+
+    // Only the revoked device is heard for the first 80 ms.
+    List<TestDevice> neighbors = List.of(devices.get(1), devices.get(3));
+    neighbors.forEach(neighbor -> network.connect(Medium.RADIO, devices.get(2), neighbor, null));
+    clients.get(2).restartWithDisk(oldFiles);
+    clients.get(2).send("secret");
+    clients.get(6).send("from the revoked device");
+    network.runForMs(80);
+    neighbors.forEach(neighbor -> network.connect(devices.get(2), neighbor));
+    network.runForMs(10_000);
+
+    assertThat(clients.get(6).readTexts()).containsExactly("from the revoked device");
+    assertThat(clients.get(5).readTexts()).containsExactly("secret");
+  }
+
+  @Test
+  void deliversAnAlertSoonAfterAFirstStartWithoutCommand() throws Exception {
+    TestNetwork island = new TestNetwork(2);
+    List<TestDevice> guards = island.addGuards(2);
+    island.connect(guards.get(0), guards.get(1));
+    List<AlertClient> nodes = AlertClient.bootAll(guards);
+
+    nodes.get(0).send("help");
+    island.runForMs(500);
+
+    assertThat(nodes.get(1).readTexts()).containsExactly("help");
+  }
+
+  @Test
+  void waitsOnlyBrieflyForAKeyThatIsAnnouncedButNeverSupplied() throws Exception {
+    clients.get(2).restart();
+    clients
+        .get(6)
+        .getNode()
+        .getLink()
+        .sendRecovery(Medium.RADIO, devices.get(2).getAddress(), new KeyEpoch(5));
+    clients.get(2).send("help");
+
+    network.runForMs(1900);
+    assertThat(clients.get(5).readTexts()).isEmpty();
+    network.runForMs(1500);
+    assertThat(clients.get(5).readTexts()).containsExactly("help");
   }
 
   /** Restarts device 3 with only the revoked device in range, which hides the revocation. */
