@@ -65,3 +65,22 @@ With real processes, a talk that began 0.7 s after a revocation lost its first 1
 revocations ([independent-check.md](independent-check.md)). My guess was that the guard stays a neighbor and a relay until its timeout. The simulator did not
 confirm it, with a talk 0.3 s after revoking a forwarder: on a ring of 16 devices, five listeners played every frame in each of six seeds, and on
 a grid of 8 by 2, all 2,175 frames were played for each of 12 revoked guards. Dropping a revoked neighbor at once was therefore not built; it is the first thing to try.
+
+## An erased or rolled-back disk
+
+Markers in the data directory cannot survive its loss, and a node cannot tell an empty disk from a first start, or an old one from a night switched off.
+
+| Option | Verdict |
+|---|---|
+| Wait until a screen confirms the key | Stops an island's emergency after a battery swap, and a venue that starts before command. A revoked screen would confirm. |
+| Wait until two neighbors confirm it | Stops two guards alone. One revoked device can send under two IDs. |
+| Listen for a later epoch before sending | Needs a whole beacon interval, which is seconds in a crowd. |
+| Broadcast the existing update request at boot | Each of 40 neighbors would answer with up to eight datagrams. |
+| Broadcast only the epoch, and hold the venue key for 150 ms (chosen) | Three small broadcasts for each boot. It helps only with an informed device in reach. |
+| A second copy of the updates beside the credentials (chosen) | Needs no neighbor. It does not help if the whole disk is restored. |
+
+My first test of the boot check passed without it: on a loss-free link, the neighbors' answer to the first beacon beats the disk sync of an alert. With the informed neighbors
+faded for 80 ms, the test fails without the check and passes with it.
+
+The delay also shifted the seeds of `ReplicationTest`, and exposed a fault in alert repair: two partitions with a steady flow of alerts took over 5 s to merge on 15 of 30 seeds, and on 5 without the delay.
+Never skipping two summaries in a row brought the worst to 3.0 s. Discounting a digest's named heads in both directions brought it to 1.15 s, with 103 summaries in `alert-storm.yaml` against 106.
