@@ -66,8 +66,8 @@ while the node carries no media, once the emulator does the same.
 ## Unicast blocking broadcasts
 
 One socket held both, and ARP-pending unicast filled it. Broadcasts now leave through the socket that is bound to the broadcast address. `AbsentNeighborTest` fills the unicast
-buffer, and then 20 of 20 broadcasts arrive. On a LAN, three absent screens can still delay *unicast* to others for up to 3 s; `radio setup --mode ibss` shortens the ARP queue to prevent that on the radio.
+buffer, and then 20 of 20 broadcasts arrive, against 0 with one socket. On a LAN, three absent screens can still delay *unicast* to others for up to 3 s; `radio setup --mode ibss` shortens the ARP queue to prevent that on the radio.
 
 ## The test in CI
 
-QEMU runs with `-icount`, so deadlines are in instructions, and the test cannot fail because the host is slow. The price is one emulated CPU: 7 to 11 minutes of one core on a host with a load average of 30 to 70, most of it starting JVMs.
+QEMU runs with `-icount`, so deadlines are in instructions, and the test cannot fail because the host is slow. The price is one emulated CPU: 7 to 12 minutes of one core on a host with a load average of 30 to 80, most of it starting JVMs.

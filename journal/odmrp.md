@@ -2,8 +2,8 @@
 
 ## Problem
 
-The earlier baselines serve at most one feed, because they have neither a multicast tree nor repair. Beating them says little. This one was developed until it stopped
-improving, as a competitor would develop it. It keeps ODMRP's queries, replies and soft-state forwarding group, but most of its capacity comes from the additions below.
+The earlier baselines serve at most one feed, because they have neither a multicast tree nor repair. Beating them says little. This one was developed as a
+competitor would develop it. It keeps ODMRP's queries, replies and soft-state forwarding group, but most of its capacity comes from the additions below.
 
 All figures are simulated, on `capacity-24.yaml` with its first N cameras and all its voice and alerts. The search used seed 1, one run each, and an 8 s warm-up. "Served" is
 a threshold at 93%, so it moves by several feeds between near-equal settings; the live share at the screens is the steadier guide.
@@ -66,8 +66,9 @@ With them:
 | ideal, 13 | `repair_timeout_ms=1400`, `forwarder_hold_ms=1100`, `keyframe_ms=8000` | 4 | 0.980 | 0.83 |
 
 One setting suits both profiles, since the ideal one has no signal strength. [baselines.md](../docs/baselines.md) has its figures on three seeds, two of which the search did not use.
+At e20fec2 it serves at best 7 to 8 feeds on the ideal profile and 3 to 4 on the field profile. That is below the 9 and 5 above, which are the best of many noisy runs.
 
 ## What favors it, and what does not
 
 It sends no authentication tags, no enhancement layers and no alert repair, has no floor control, and does not know a frame's age, so it can show stale media.
-Taking its best offered load gives it perfect admission control. Against it: the search was local, with about 110 runs on one venue, and it has no erasure code.
+Taking its best offered load gives it perfect admission control. Against it: the search was local, with about 120 runs on one venue, and it has no erasure code.
