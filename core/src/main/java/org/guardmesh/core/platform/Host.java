@@ -45,11 +45,6 @@ public interface Host {
     return getTimeUs();
   }
 
-  /** Returns how long the driver now lets datagrams wait, so that one wake-up reads several. */
-  default long getReceiveDelayUs() {
-    return 0;
-  }
-
   /** Reports that the protocol made or verified a signature. A simulator charges time for it. */
   default void onSignatureOperation() {}
 }

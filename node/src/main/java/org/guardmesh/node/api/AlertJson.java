@@ -77,8 +77,12 @@ final class AlertJson {
         "alerts", formatEntries(entries, directory), "cursor", cursor, "current", isCurrent);
   }
 
-  static List<?> formatEntries(List<AlertApi.Entry> entries, Directory directory) {
-    return entries.stream().map(entry -> formatEntry(entry, directory)).toList();
+  /**
+   * Formats each entry only as it is written, so that a large page dies in the young generation.
+   */
+  static Iterable<Map<String, ?>> formatEntries(List<AlertApi.Entry> entries, Directory directory) {
+    return () ->
+        entries.stream().<Map<String, ?>>map(entry -> formatEntry(entry, directory)).iterator();
   }
 
   private static Map<String, ?> formatEntry(AlertApi.Entry entry, Directory directory) {

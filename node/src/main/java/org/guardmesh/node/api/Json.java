@@ -6,11 +6,14 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.jr.ob.JSON;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
+import org.guardmesh.node.loop.EventLoop;
 import org.jspecify.annotations.Nullable;
 
 /** Converts between JSON text and maps, lists, strings, numbers and booleans. */
@@ -49,6 +52,19 @@ public final class Json {
       return MAPPER.asBytes(object);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
+    }
+  }
+
+  /** Encodes outside the heap, where a large unread reply would cause full collections. */
+  static ByteBuf encodeDirect(Map<String, ?> object) {
+    ByteBuf buffer = EventLoop.ALLOCATOR.directBuffer();
+    try {
+      MAPPER.write(object, new ByteBufOutputStream(buffer));
+      return buffer.capacity(buffer.writerIndex()).retain();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    } finally {
+      buffer.release();
     }
   }
 

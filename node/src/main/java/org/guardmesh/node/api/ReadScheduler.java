@@ -13,7 +13,7 @@ final class ReadScheduler {
   private static final long BURST_US = 20_000;
 
   /** A longer request was slowed by class loading or by the host, and is charged no more. */
-  private static final long MAX_COST_US = 25_000;
+  private static final long MAX_COST_US = 60_000;
 
   private final EventLoop loop;
   private final LongSupplier clockUs;

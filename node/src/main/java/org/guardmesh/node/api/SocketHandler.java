@@ -143,7 +143,9 @@ final class SocketHandler extends ConnectionHandler<WebSocketFrame> {
           request.omitFields("op", "call"),
           result -> {
             if (call != null) {
-              events.sendJson(Json.createObject("call", call, "result", result));
+              events.send(
+                  new TextWebSocketFrame(
+                      Json.encodeDirect(Json.createObject("call", call, "result", result))));
             }
           });
     } catch (ApiException exception) {
