@@ -13,9 +13,9 @@ import org.guardmesh.node.NodeMain;
 
 /** Starts and signals this host's node processes. */
 final class NodeLauncher implements AutoCloseable {
-  private static final long NODE_MEMORY_MB = 60;
+  private static final long NODE_MEMORY_MB = 65;
 
-  /** Flags that bring a node to about 50 MB and 15 threads. */
+  /** Flags that bring a node to about 55 MB and 15 threads. */
   private static final List<String> LEAN_OPTIONS =
       List.of(
           "-XX:+UseSerialGC",

@@ -6,12 +6,16 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.core.api.session.ProtocolEvents;
 import org.guardmesh.core.api.session.Sessions;
 import org.guardmesh.core.crypto.Credentials;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.Storage;
+import org.guardmesh.core.service.footage.FootageStorage;
 import org.guardmesh.node.api.ApiServer;
 import org.guardmesh.node.api.NodeReports;
 import org.guardmesh.node.api.RollCallStatus;
@@ -20,6 +24,7 @@ import org.guardmesh.node.config.MapSettings;
 import org.guardmesh.node.loop.EventLoop;
 import org.guardmesh.node.loop.NodeCounter;
 import org.guardmesh.node.net.Network;
+import org.jspecify.annotations.Nullable;
 
 /** A device of the warm-up venue: the real protocol, sessions and API, on a disk that discards. */
 final class VirtualDevice {
@@ -44,6 +49,7 @@ final class VirtualDevice {
             entropy);
     Counters<NodeCounter> counters = mesh.getContext().getCounters(NodeCounter.class);
     sessions = new Sessions(mesh, events);
+    sessions.addCaptureListener(mesh.openFootage(new DiscardingStorage(), Integer.MAX_VALUE));
     network.start(loop, mesh::onDatagram, counters);
   }
 
@@ -74,7 +80,17 @@ final class VirtualDevice {
     sessions.dispatchEvents();
   }
 
-  private final class DiscardingStorage implements Storage {
+  private final class DiscardingStorage implements Storage, FootageStorage {
+    @Override
+    public NavigableMap<String, Long> listFileSizes() {
+      return new TreeMap<>();
+    }
+
+    @Override
+    public void readFileAsync(String name, Consumer<byte @Nullable []> callback) {
+      completions.add(failure -> callback.accept(null));
+    }
+
     @Override
     public List<String> listFiles() {
       return List.of();
@@ -89,6 +105,9 @@ final class VirtualDevice {
     public void append(String name, byte[] bytes, Completion completion) {
       completions.add(completion);
     }
+
+    @Override
+    public void delete(String name) {}
 
     @Override
     public void delete(String name, Completion completion) {

@@ -138,7 +138,7 @@ class ConnectionLimitsTest {
   }
 
   @Test
-  void oversizedKeyframeGetsErrorAndKeepsTheConnection() throws Exception {
+  void oversizedKeyframeIsExplainedToPublisherAndViewer() throws Exception {
     page.call("publish", "codec", "vp8");
 
     page.sendBinary(
@@ -154,6 +154,10 @@ class ConnectionLimitsTest {
     assertThat(page.takeMessage(message -> message.has("error")).at("/error/reason").asText())
         .isEqualTo("too_large");
     assertThat(page.call("get_status").at("/result/publishing").asBoolean()).isTrue();
+    SocketClient viewer = nodes.connect(1);
+    viewer.call("watch", "source", LocalNodes.SCREEN_ID);
+    assertThat(viewer.takeEvent("video_refused").get("reason").asText())
+        .isEqualTo("frame_too_large");
   }
 
   private long getCounter(String name) throws Exception {
