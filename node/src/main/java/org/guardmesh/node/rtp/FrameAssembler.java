@@ -22,6 +22,7 @@ final class FrameAssembler {
   private final Depacketizer depacketizer;
   private final Counters<RtpCounter> counters;
   private final Consumer<VideoFrame> output;
+  private final Runnable oversizeListener;
   private final List<byte[]> payloads = new ArrayList<>();
   private final long[] referenceByLayer = new long[VideoFrame.MAX_LAYER + 1];
   private int payloadBytes;
@@ -36,10 +37,12 @@ final class FrameAssembler {
       Depacketizer depacketizer,
       Counters<RtpCounter> counters,
       long nowUs,
-      Consumer<VideoFrame> output) {
+      Consumer<VideoFrame> output,
+      Runnable oversizeListener) {
     this.depacketizer = depacketizer;
     this.counters = counters;
     this.output = output;
+    this.oversizeListener = oversizeListener;
     stream = new InboundStream(Packetizer.VIDEO_CLOCK_RATE_HZ, counters, nowUs, this::addPacket);
   }
 
@@ -78,6 +81,7 @@ final class FrameAssembler {
               + " bytes or "
               + MAX_PACKETS_PER_FRAME
               + " packets");
+      oversizeListener.run();
       isDamaged = true;
     } else if (packet.payload().length > 0) {
       payloads.add(packet.payload());

@@ -49,7 +49,8 @@ final class VideoInput implements SessionListener {
                 : new H264Depacketizer(settings.parameterSets()),
             gateway.counters,
             gateway.sessions.getTimeUs(),
-            this::publishFrame);
+            this::publishFrame,
+            this::reportOversizedFrame);
     controlSocket =
         gateway.openSocket(
             RtpGateway.toControlAddress(settings.address()), isSender, this::onControlDatagram);
@@ -75,13 +76,26 @@ final class VideoInput implements SessionListener {
     }
   }
 
+  private void startPublishing() throws RefusedException {
+    if (!isPublishing) {
+      session.startPublishing(settings.codec().name().toLowerCase(Locale.ROOT));
+      isPublishing = true;
+      Log.info("publishing the RTP video on " + UdpSocket.formatAddress(settings.address()));
+    }
+  }
+
+  private void reportOversizedFrame() {
+    try {
+      startPublishing();
+      gateway.sessions.getProtocol().getVideo().reportOversizedFrame();
+    } catch (RefusedException exception) {
+      gateway.counters.increment(RtpCounter.RTP_DROPPED_REFUSED);
+    }
+  }
+
   private void publishFrame(VideoFrame frame) {
     try {
-      if (!isPublishing) {
-        session.startPublishing(settings.codec().name().toLowerCase(Locale.ROOT));
-        isPublishing = true;
-        Log.info("publishing the RTP video on " + UdpSocket.formatAddress(settings.address()));
-      }
+      startPublishing();
       session.publishFrame(frame);
       gateway.counters.increment(RtpCounter.RTP_FRAMES_IN);
     } catch (RefusedException exception) {

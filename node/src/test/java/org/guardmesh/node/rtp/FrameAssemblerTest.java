@@ -31,6 +31,7 @@ class FrameAssemblerTest {
               new byte[32])
           .getCounters(RtpCounter.class);
   private final List<VideoFrame> frames = new ArrayList<>();
+  private boolean isOversizeReported;
   private long nowUs = 5_000_000;
   private FrameAssembler assembler = createAssembler(new Vp8Depacketizer(List.of(0, 2, 1, 2)));
 
@@ -40,7 +41,8 @@ class FrameAssemblerTest {
   private int timestamp = Integer.MAX_VALUE - TICKS_PER_FRAME;
 
   private FrameAssembler createAssembler(Depacketizer depacketizer) {
-    return new FrameAssembler(depacketizer, counters, nowUs, frames::add);
+    return new FrameAssembler(
+        depacketizer, counters, nowUs, frames::add, () -> isOversizeReported = true);
   }
 
   private void sendPicture(List<byte[]> payloads) {
@@ -264,6 +266,7 @@ class FrameAssemblerTest {
     sendPicture(payloads);
 
     assertThat(frames).isEmpty();
+    assertThat(isOversizeReported).isTrue();
     assertThat(assembler.isWaitingForKeyframe()).isTrue();
   }
 
