@@ -1,5 +1,7 @@
 # A node's CPU and memory
 
+This entry ends at release 0.3.0. [node-latency.md](node-latency.md) continues it, and builds the beacon batching that is rejected below.
+
 Goals: under 1% of a core when idle, under 5% when forwarding a feed, under 80 MB, and no growth beyond the retained alerts. **Idle CPU misses its
 goal by a factor of two, forwarding is at its goal without margin, and memory meets its goal apart from brief peaks and retained alerts.** The
 [second round](#second-round) has the latest figures; the sections before it describe release 0.2.0.

@@ -1,0 +1,100 @@
+# Why processes are slower than the simulator, and idle CPU
+
+**Problem.** On one machine, `run` of `sector.yaml` had joins and alerts 2 to 3 times slower than `sim`, for no known reason. An idle node took 1.9% of a
+core, against a goal of 1%.
+
+**Result.** Cold code was about half of the gap in the median alert, and is removed. The rest comes from 245 nodes sharing 32 cores and one disk. The
+simulator is still not within 25%. Idle CPU is halved, and is at about its goal.
+
+Timings are wall-clock, on an otherwise idle 32-core AMD EPYC virtual machine, for `sector.yaml` cut to its first 10 s (6 s in the traces): nine alerts and
+the fight, without faults. CPU times are from `schedstat` on a shared Xeon at load averages of 25 to 115.
+
+## Trace of an alert
+
+A temporary build recorded the start and duration of each request, signature, sync and event in every process, on the host's monotonic clock. Median / p95
+over the nodes, in ms, with the new warm-up, in one of two runs:
+
+| Stage | First alert | Second alert | Alert that starts the fight |
+|---|---|---|---|
+| From the request to arrival | 14 / 23 | 13 / 28 | 31 / 67 |
+| Signature check | 0.2 / 1 | 0.3 / 2 | 0.3 / 2 |
+| Until the storage thread runs | 0.9 / 4 | 1.9 / 9 | 4.5 / 25 |
+| Sync of the log | 43 / 51 | 2.7 / 9 | 3.4 / 17 |
+| Sync of the mirror, and three wake-ups | 39 / 48 | 6.5 / 16 | 11 / 44 |
+| Event to the client | 0.5 / 3 | 0.5 / 6 | 0.4 / 9 |
+| Total | 97 / 108 | 31 / 47 | 69 / 104 |
+
+The simulated median is 18 to 22 ms. The mesh itself is as fast as simulated until the fight starts; then every handover between threads waits for a core.
+The first alert makes 245 nodes create two files each on one disk, which no handheld shares.
+
+## Cold code
+
+The warm-up loaded the classes, but sent 10 alerts and 100 frames, and the JVM compiles a method after about 256 calls. So the first incident ran
+interpreted, and then every node compiled the same methods at once. The warm-up now delivers 280 alerts, sends 300 frames of each medium and joins 20 times.
+Three alternating runs each:
+
+| | Join p99 | Alert reach, p50 | Alert reach, p99 | Node CPU | Node PSS |
+|---|---|---|---|---|---|
+| Before (ecba2e2) | 156, 148, 154 | 60, 65, 60 | 132, 141, 122 | 6.7% | 48 MB |
+| After (ee31084) | 159, 117, 120 | 42, 41, 40 | 119, 125, 105 | 6.0% | 53 MB |
+| Simulated | 79 | 21 | 67 | | |
+| Simulated, 0.6 + 0.5 ms a hop | 105 | 24 | 71 | | |
+
+Each part by itself, in ms of CPU time for each of 58 nodes, idle time subtracted, in single runs:
+
+| Cumulative | Four alerts: event loop + compiler | 2 s of video: event loop + compiler | Methods discarded |
+|---|---|---|---|
+| Before | 12 + 8.8 | 93 + 28 | |
+| Longer warm-up | 11 + 0.9 | 119 + 17 | 123 |
+| Drivers loaded before it | 12 + 1.8 | 94 + 11 | 24 |
+
+So the measurable gain is in the compiler's time, not the interpreter's as I had expected. The last row matters only in `run`: loading a second implementation of
+`Host` and `Storage` at power-on discarded the code that had inlined the first.
+
+A class-loading log later showed that the new footage store cost a camera 7 to 14 ms at its first frame, and up to 50 ms for locale data at its first clip.
+The warm-up now includes it. That gain was not timed by itself.
+
+**Cost.** The start takes 4.0 s of CPU time instead of 2.0 s in `run`, so a sector starts 15 s later and a restart takes longer. With both compilers it is
+8.6 s instead of 5.5 s, and 84 instead of 77 MB stay resident, which misses the old goal of 80 MB. A real node serves requests meanwhile.
+
+## No gain
+
+| Guess | Result, two runs each |
+|---|---|
+| `CompileThresholdScaling=0.05` instead of a longer warm-up | Much worse: slowest join 470 ms against 167 and 178, with the emulator's lag over its limit. |
+| Data on tmpfs | First alert 32 and 34 ms against 49 and 96; the next two were unchanged. It hides real syncs, so it is not used. |
+| Creating the log files at boot | First alert 71 and 34 ms against 98 and 128, but in one run the second rose from 31 to 53, and two runs with further changes had 69 and 106. Not kept: each boot would leave empty segments. |
+| No disk snapshot at time 0 | 64 and 113 ms: within the noise. |
+| Nodes at the emulator's priority | Shorter wake-ups, but the emulator lagged by over 5 ms. |
+| Signatures | 0.3 ms a hop. |
+| Collections | 0.75 ms at the median, and no full one during an incident. |
+
+The profile under video is flat: decryption 19%, the selector 16%, client events 12%. To try next: sync the log and its mirror at once, which would save a
+handheld one sync for each alert; and a disk for each host's nodes that is not also the system disk.
+
+## Idle CPU
+
+An idle node woke for each of about 90 beacons a second, and found its caches cold each time. `idle_batch_ms` avoided that by sleeping, which delayed the first
+alert at every hop, and lost the arrival times from which clock bounds come.
+
+Now the sender sets a header bit on a periodic beacon of a settled device. Early beacons, and datagrams with anything but link state beside the beacon, lack it.
+Two socket filters steer those datagrams to a second socket that the selector ignores. The loop reads that socket whenever it wakes, before other input and
+before its timers, and at least every 100 ms. So a node's own beacon always reflects what has arrived, and nothing that travels in periodic beacons is slower.
+A reaction to a periodic beacon can be up to 100 ms later. Neither `sim` nor `run` models that; the namespace and hwsim tests run it.
+
+`SIOCGSTAMP` gives each beacon's arrival time. That is wall-clock time, and an arrival that seems too early would understate media age. The conversion therefore
+takes the latest time that any clock offset since the last batch allows.
+
+Side by side on one bridge with 41 nodes, over 40 s, 70 s after the start:
+
+| | Event loop | Process | Wake-ups a second |
+|---|---|---|---|
+| Each beacon wakes the node | 1.39%, 1.34% | 1.51%, 1.52% | 104 |
+| Batched | 0.50%, 0.50% | 0.62%, 0.76% | 15 |
+| Batched, C1 only | 0.56% | 0.62% | 15 |
+
+With a roster of 2,462 the process took 0.68% and 0.72%. `NodeCostBenchmark` reads higher: 1.04%, 1.13% and 0.94%. In its last run `schedstat` gave 0.53% for
+the event loop and 0.28% for the compilers, which were still at work after two minutes.
+
+C1 alone would save 10 MB, 20 MB of peak and half of the start's CPU time. I kept C2, because earlier runs showed half as much CPU time again without it when
+each datagram wakes the node. Higher C2 thresholds saved nothing, and less inlining in C1 only 2 MB.
