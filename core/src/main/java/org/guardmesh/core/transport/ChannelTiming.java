@@ -25,6 +25,7 @@ final class ChannelTiming {
   private final NodeContext context;
   private final LinkLayer link;
   private final LoadMonitor load;
+  private final RequestBudget requestBudget = new RequestBudget();
   private long quietUs;
   private long clearAheadUs;
 
@@ -32,6 +33,10 @@ final class ChannelTiming {
     this.context = context;
     this.link = link;
     load = link.getLoadMonitor();
+  }
+
+  RequestBudget getRequestBudget() {
+    return requestBudget;
   }
 
   long drawUs(long boundUs) {

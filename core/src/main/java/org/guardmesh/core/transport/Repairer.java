@@ -3,6 +3,7 @@ package org.guardmesh.core.transport;
 import java.util.ArrayList;
 import java.util.List;
 import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
 import org.jspecify.annotations.Nullable;
@@ -208,7 +209,7 @@ final class Repairer {
 
   void solicit(Solicit solicit) {
     long nowUs = context.getNowUs();
-    if (nowUs >= signaler.getNextRequestUs()) {
+    if (nowUs >= signaler.getNextRequestUs(audience.hasChildren(nowUs))) {
       solicitAllowedUs = nowUs + timing.getAnswerTimeoutUs(10_000);
       signaler.sendRequest(Outlet.RADIO, MediaCounter.MEDIA_SOLICITS_SENT, solicit);
     }
@@ -318,8 +319,9 @@ final class Repairer {
     if (holder == null) {
       return findHolder(fetch, nowUs);
     }
-    if (asked.isEmpty() && !chunk.isOffered() && nowUs < signaler.getNextRequestUs()) {
-      return signaler.getNextRequestUs() + timing.drawBackoffUs();
+    long allowedUs = signaler.getNextRequestUs(audience.hasChildren(nowUs));
+    if (asked.isEmpty() && !chunk.isOffered() && nowUs < allowedUs) {
+      return allowedUs + timing.drawBackoffUs();
     }
     if (!asked.contains(holder)) {
       holder.onAsked(nowUs);
@@ -334,11 +336,13 @@ final class Repairer {
         MediaCounter.MEDIA_REPAIR_REQUESTS_SENT,
         new RepairRequest(
             state.getId(), neighbor.getId(), chunk.getLayer(), chunk.getSequence(), count));
+    // A radio loses an answer, whereas an uplink has usually only queued it.
+    int requestsPerBackoff = neighbor.getMedium() == Medium.UPLINK ? 1 : REQUESTS_PER_BACKOFF;
     // The answers to this round's earlier requests come first, each with its pacing.
     long retryUs =
         (timing.getAnswerTimeoutUs(holder.getRetryUs() / 2)
                 + timing.getFullBurstUs(3 * asked.size() * count))
-            << Math.min(fetch.requestCount++ / REQUESTS_PER_BACKOFF, 4);
+            << Math.min(fetch.requestCount++ / requestsPerBackoff, 4);
     asked.add(holder);
     fetch.asked.add(neighbor);
     return nowUs + retryUs + timing.drawUs(retryUs / 2);

@@ -41,6 +41,7 @@ public final class Stream {
   private final UpstreamTable upstreams = new UpstreamTable();
   private final Leases leases = new Leases();
   private final SourceClock clock = new SourceClock();
+  private final Signaler signaler;
   private final Audience audience;
   private final ForwardingEngine.Lane lane;
   private final TreePolicy tree;
@@ -64,7 +65,7 @@ public final class Stream {
     this.context = context;
     this.timing = timing;
     MediaProfile profile = StreamId.getProfile(id);
-    Signaler signaler = new Signaler(context, link, timing, profile);
+    signaler = new Signaler(context, link, timing, profile);
     store = new ChunkStore(context, profile);
     state = new StreamState(id, isSource, store, context.getNowUs());
     grant = new Grant(id, airtime, router);
@@ -260,6 +261,7 @@ public final class Stream {
   void onJoin(Neighbor sender, Join join) {
     long nowUs = context.getNowUs();
     grant.chargeSignal(sender, 0);
+    signaler.chargeRequest(sender.getMedium());
     if (join.parent() != context.getDeviceId()) {
       // The answer may make this node's own join unnecessary.
       Upstream entry = upstreams.find(sender.getMedium(), join.parent());
@@ -287,6 +289,7 @@ public final class Stream {
   void onRepairRequest(Neighbor sender, RepairRequest request) {
     long nowUs = context.getNowUs();
     grant.chargeSignal(sender, request.layer());
+    signaler.chargeRequest(sender.getMedium());
     if (request.holder() != context.getDeviceId()) {
       repairer.onRequestOverheard(sender, request, nowUs);
       return;
@@ -305,6 +308,7 @@ public final class Stream {
   void onSolicit(Neighbor sender, Solicit solicit) {
     long nowUs = context.getNowUs();
     grant.chargeSignal(sender, 0);
+    signaler.chargeRequest(sender.getMedium());
     responder.onSolicit(sender, solicit, nowUs);
     repairer.onSolicitOverheard(nowUs);
     subscription.onSolicitOverheard(solicit, nowUs);

@@ -197,7 +197,7 @@ final class Subscription {
       reviewTimer.scheduleNoLaterThan(supplier.getAdvertUs() + Upstream.ADVERT_LIFETIME_US);
       return;
     }
-    long allowedUs = Math.max(supplier.getPromisedUntilUs(), signaler.getNextRequestUs());
+    long allowedUs = Math.max(supplier.getPromisedUntilUs(), signaler.getNextJoinUs());
     if (allowedUs > nowUs) {
       joinTimer.scheduleAt(allowedUs + timing.drawUs(supplier.getRetryUs()));
       return;

@@ -18,6 +18,7 @@ final class TreePolicy implements NextHopPolicy {
   private static final long STAGGER_WINDOW_US = 1_500;
 
   private static final int STAGGER_BURSTS = 2;
+  private static final int CHAIN_PARITY_COUNT = 1;
 
   /** A forwarder whose silence caused a repair is harder to suppress for this long. */
   private static final long NEEDED_US = 500_000;
@@ -48,14 +49,20 @@ final class TreePolicy implements NextHopPolicy {
   @Override
   public void onComplete(Chunk chunk, long nowUs) {
     for (Outlet outlet : leases.getOutlets(chunk.getLayer(), nowUs)) {
-      boolean isStaggered =
-          !state.isSource()
-              && outlet.medium() == Medium.RADIO
-              && (!state.getProfile().isBursty() || upstreams.hasSiblings(nowUs));
+      boolean isRelayed = !state.isSource() && outlet.medium() == Medium.RADIO;
       int count = chunk.getHeader().getSymbolCount();
-
-      lane.submit(
-          this, chunk, outlet, count, nowUs + (isStaggered ? drawStaggerUs(chunk.getHeader()) : 0));
+      if (isRelayed && state.getProfile().isBursty() && !upstreams.hasSiblings(nowUs)) {
+        // On a chain, no other burst replaces a lost symbol, and the repairs of all hops add up.
+        lane.submit(
+            this,
+            chunk,
+            outlet,
+            count + (count > 1 && chunk.getLayer() == 0 ? CHAIN_PARITY_COUNT : 0),
+            nowUs);
+      } else {
+        lane.submit(
+            this, chunk, outlet, count, nowUs + (isRelayed ? drawStaggerUs(chunk.getHeader()) : 0));
+      }
     }
   }
 

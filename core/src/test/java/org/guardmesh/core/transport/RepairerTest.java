@@ -27,6 +27,7 @@ class RepairerTest {
     private final TreeFixture node;
     private final Audience audience;
     private final Grant grant;
+    private final RequestBudget budget;
     private final Repairer repairer;
     private final List<RepairRequest> requests = new ArrayList<>();
     private final List<Solicit> solicits = new ArrayList<>();
@@ -44,6 +45,7 @@ class RepairerTest {
               routing.getFlooder(),
               new CommandGradient(context, node.link),
               node.stacks.get(0).keyring());
+      budget = timing.getRequestBudget();
       grant = new Grant(STREAM, new RadioAirtime(context, node.link), routing.getRouter());
       audience = new Audience(new Leases(), grant, sites, FlowRank.MAX_LAYER);
       audience.setConsumer(this);
@@ -143,6 +145,20 @@ class RepairerTest {
     assertThat(subscriber.requests).isEmpty();
     subscriber.runForMs(25);
     assertThat(subscriber.requests).extracting(RepairRequest::holder).containsOnly(3);
+  }
+
+  @Test
+  void leafWaitsWhileItsNeighborsHaveSpentTheRequestBudget() {
+    Subscriber subscriber = new Subscriber(1);
+    IntStream.range(0, 1_000)
+        .forEach(index -> subscriber.budget.onRequest(subscriber.node.getNowUs()));
+    subscriber.addAdvert(2, createForwarderAdvert(0, 0, 0));
+
+    subscriber.runForMs(95);
+    assertThat(subscriber.requests).isEmpty();
+    assertThat(subscriber.budget.getAllowedUs(true)).isLessThan(subscriber.node.getNowUs());
+    subscriber.runForMs(50);
+    assertThat(subscriber.requests).isNotEmpty();
   }
 
   @Test
