@@ -57,6 +57,20 @@ The warm-up now includes it. That gain was not timed by itself.
 **Cost.** The start takes 4.0 s of CPU time instead of 2.0 s in `run`, so a sector starts 15 s later and a restart takes longer. With both compilers it is
 8.6 s instead of 5.5 s, and 84 instead of 77 MB stay resident, which misses the old goal of 80 MB. A real node serves requests meanwhile.
 
+## Against release 0.3.0
+
+Commit 7b30908 also has the new media path and a second sync for each alert. Three alternating runs each, then the simulator with 0.6 + 0.5 ms a hop:
+
+| | Join p99 | Alert reach, p50 | Alert reach, p99 | Video age, p50 | Node CPU |
+|---|---|---|---|---|---|
+| 0.3.0 | 174, 151, 161 | 74, 49, 50 | 208, 163, 132 | 48, 37, 42 | 6.8% |
+| Simulated | 101 | 20 | 44 | 35 | |
+| 7b30908 | 186, 155, 194 | 54, 40, 38 | 154, 110, 116 | 104, 85, 90 | 5.3% to 5.8% |
+| Simulated | 120 | 24 | 71 | 67 | |
+
+Joins are no faster than in 0.3.0: the new media path is slower here in the simulator too. The first run of 0.3.0 was over the lag limit. An earlier series, on a
+host that withheld CPU time, was over it in all six runs, with joins of 741, 1,486 and 278 ms for 0.3.0 against 540, 317 and 329.
+
 ## No gain
 
 | Guess | Result, two runs each |
