@@ -27,6 +27,9 @@ final class AlertLink {
   /** The highest access class has only four backoff slots, which is too few for more contenders. */
   private static final int MAX_PROMOTED_NEIGHBOR_COUNT = 11;
 
+  /** Collisions grow with the square of the senders: 16 ms for 40 neighbors, and 900 ms for 300. */
+  private static final long SPREAD_PER_SQUARED_NEIGHBOR_US = 10;
+
   private final NodeContext context;
   private final LinkLayer link;
   private final RepairContention contention;
@@ -78,6 +81,12 @@ final class AlertLink {
 
   int getRadioNeighborCount() {
     return link.getNeighbors(Medium.RADIO).size();
+  }
+
+  /** Returns the interval over which to spread a request that every radio neighbor may send too. */
+  long getRequestSpreadUs() {
+    int neighborCount = getRadioNeighborCount();
+    return SPREAD_PER_SQUARED_NEIGHBOR_US * neighborCount * neighborCount;
   }
 
   boolean isSparse() {

@@ -17,10 +17,7 @@ final class ReceiptRequester {
 
   private static final long FIRST_RETRY_US = 40_000;
   private static final long MAX_RETRY_US = 500_000;
-  private static final long CROWD_RETRY_SPREAD_US = 1_000_000;
-
-  /** Collisions grow with the square of the senders: 16 ms for 40 neighbors, and 900 ms for 300. */
-  private static final long SPREAD_PER_SQUARED_NEIGHBOR_US = 10;
+  private static final long MAX_RETRY_SPREAD_US = 1_000_000;
 
   private final NodeContext context;
   private final AlertLink link;
@@ -47,7 +44,7 @@ final class ReceiptRequester {
 
   /** Returns the wait before a first request, in which {@link SharedReceipts} may replace it. */
   long drawFirstDelayUs() {
-    return isContended() ? drawSpreadUs() : 0;
+    return isContended() ? context.getRandom().nextLong(1 + link.getRequestSpreadUs()) : 0;
   }
 
   /** Requests receipts of {@code head}, and schedules the next attempt in {@code retry}. */
@@ -88,12 +85,14 @@ final class ReceiptRequester {
 
   private void scheduleRetry(Backoff retry) {
     retry.onAttempt(context);
-    long dueUs = retry.getDueUs();
-    if (link.isSaturated()) {
-      long spreadUs = link.getContention().isCrowdStorm() ? CROWD_RETRY_SPREAD_US : 0;
-      dueUs = context.getNowUs() + MAX_RETRY_US + context.getRandom().nextLong(1 + spreadUs);
-    }
-    retry.setDueUs(dueUs + Math.min(retry.getAttemptCount(), 2) * drawSpreadUs());
+    long dueUs = link.isSaturated() ? context.getNowUs() + MAX_RETRY_US : retry.getDueUs();
+    long spreadUs =
+        link.getContention().isCrowdStorm()
+            ? MAX_RETRY_SPREAD_US
+            : Math.min(
+                MAX_RETRY_SPREAD_US,
+                Math.min(retry.getAttemptCount(), 2) * link.getRequestSpreadUs());
+    retry.setDueUs(dueUs + context.getRandom().nextLong(1 + spreadUs));
   }
 
   private boolean isContended() {
@@ -101,12 +100,5 @@ final class ReceiptRequester {
         || link.isSaturated()
         || link.isDense()
         || link.getContention().isHigh();
-  }
-
-  private long drawSpreadUs() {
-    int neighborCount = link.getRadioNeighborCount();
-    return context
-        .getRandom()
-        .nextLong(1 + SPREAD_PER_SQUARED_NEIGHBOR_US * neighborCount * neighborCount);
   }
 }

@@ -46,6 +46,9 @@ final class RepairClient {
    */
   private static final long MAX_SMALL_TIMEOUT_US = 350_000;
 
+  private static final int FIRST_SPREAD_DIVISOR = 5;
+  private static final long MAX_FOLLOW_UP_BACKOFF_US = 100_000;
+
   private static final long SATURATED_TIMEOUT_US = 300_000;
 
   private static final long MIN_SUMMARY_INTERVAL_US = 100_000;
@@ -74,6 +77,7 @@ final class RepairClient {
   /** The consecutive rounds that timed out without a new record. */
   private int unansweredCount;
 
+  private boolean hasNewInventory;
   private long inventoryExpiryUs;
   private long nextFetchUs;
   private @Nullable Neighbor summaryPeer;
@@ -140,6 +144,7 @@ final class RepairClient {
       }
     }
     if (!inventory.isUrgent()) {
+      hasNewInventory = true;
       inventoryExpiryUs = context.getNowUs() + INVENTORY_LIFETIME_US;
     }
   }
@@ -209,8 +214,19 @@ final class RepairClient {
         + (source.isVerified() ? 0 : UNVERIFIED_WAIT_US);
   }
 
+  /** Equal digests hide neighbors that all lack the same record, so their number counts too. */
   private long getBackoffUs() {
-    return medium == Medium.RADIO ? link.getContention().getBackoffUs() : 0;
+    if (medium != Medium.RADIO) {
+      return 0;
+    }
+    long spreadUs = link.getRequestSpreadUs();
+    return link.getContention().getBackoffUs()
+        + (unansweredCount == 0 ? spreadUs / FIRST_SPREAD_DIVISOR : spreadUs);
+  }
+
+  /** Few neighbors make a request that follows from a unicast, so it needs no long wait. */
+  private long getFollowUpBackoffUs() {
+    return Math.min(getBackoffUs(), MAX_FOLLOW_UP_BACKOFF_US);
   }
 
   private boolean isCrowdStorm() {
@@ -284,12 +300,13 @@ final class RepairClient {
       }
       return;
     }
-    long delayUs = fetchSlot.pollDelayUs(getBackoffUs());
+    long delayUs = fetchSlot.pollDelayUs(hasNewInventory ? getFollowUpBackoffUs() : getBackoffUs());
     if (delayUs > 0) {
       nextFetchUs = nowUs + delayUs;
       timer.scheduleAt(nextFetchUs);
       return;
     }
+    hasNewInventory = false;
     transmitFetch(source, selection.ranges);
     peer = source;
     replyCount = 0;
@@ -335,7 +352,9 @@ final class RepairClient {
       summarySlot.cancel();
       return;
     }
-    long delayUs = summarySlot.pollDelayUs(getBackoffUs());
+    long delayUs =
+        summarySlot.pollDelayUs(
+            summaryPeerDigest == null ? getFollowUpBackoffUs() : getBackoffUs());
     if (delayUs > 0) {
       summaryTimer.scheduleAt(nowUs + delayUs);
       return;

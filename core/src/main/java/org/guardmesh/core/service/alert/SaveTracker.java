@@ -270,7 +270,10 @@ final class SaveTracker implements AlertLog.Observer {
         link.getContention().isHigh()
             || (link.isCrowded()
                 && announcer.hasAppended(CROWD_STORM_RECORD_COUNT, CROWD_STORM_PERIOD_US));
-    if ((announcer.isStorm() && progress.queryDeferralCount == 0)
+    // Without the sender's own copy, only a screen's receipt can save the record.
+    if (log.getWriter().isFailing()) {
+      progress.queryRetry.resetAttempts();
+    } else if ((announcer.isStorm() && progress.queryDeferralCount == 0)
         || (isContended && progress.queryDeferralCount < MAX_QUERY_DEFERRALS)) {
       progress.queryDeferralCount++;
       progress.queryRetry.setDueUs(

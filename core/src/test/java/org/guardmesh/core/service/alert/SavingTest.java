@@ -72,6 +72,23 @@ final class SavingTest {
   }
 
   @Test
+  void asksCommandAtOnceInAStormIfItsOwnDiskIsFull() throws Exception {
+    List<TestDevice> devices = new ArrayList<>(network.addGuards(6));
+    devices.add(network.addDevice(7, Role.SCREEN, Medium.RADIO));
+    for (int index = 1; index < devices.size(); index++) {
+      network.connect(devices.get(index - 1), devices.get(index));
+    }
+    AlertClient sender = AlertClient.bootAll(devices).get(0);
+    network.runForMs(5000);
+    sender.getDisk().setFull(true);
+    for (int index = 0; index < 20; index++) {
+      sender.send("fight");
+    }
+    network.runForMs(450);
+    assertThat(sender.getReportedStatuses().values()).hasSize(20).containsOnly(Status.DELIVERED);
+  }
+
+  @Test
   void doesNotCountARelaysCopy() throws Exception {
     List<TestDevice> devices = new ArrayList<>(network.addGuards(2));
     devices.add(network.addDevice(3, Role.RELAY, Medium.RADIO));

@@ -1,0 +1,38 @@
+# Chaos seeds 7499 and 903101
+
+0.3.0 generated both, and they are kept in `scenarios/regressions/`. Each is run with several seeds here, since any change shifts a history. The **wait** is the longest time for which a device
+lacked a saved alert while connected to a holder, in simulated ms. Reseeded, 0.3.0 fails 5 of 8 runs of 7499, and 3 of 8 of 903101.
+
+## 7499: an island that still hears the mesh
+
+I expected the relay's restart to be the cause. A trace showed an island that elected its bridge 4 s after a one-way cut. Its guards still heard command's
+ticks, and a tick counts while any one link seems two-way. Weak links time out last, so one of them kept the whole island "connected" for 3.3 s.
+
+| Variant, cumulative | Mean wait | Runs that broke a promise |
+|---|---|---|
+| Start | 5,751 | 6 of 8 |
+| A guard is also isolated once a third of its well-heard, verified neighbors have dropped it | 4,551 | 3 of 8 |
+| Check at each beacon; pace the search by two-way neighbors; prefer two-way witnesses and sources; later routing changes | 4,818 | 3 of 10 |
+| Send a push's second copy 50 ms later; a lower bar for "well heard" | 4,208 | 3 of 12 |
+| A guard that already has a relay counts unverified neighbors too, which covers one that rebooted behind the cut | 3,464 | 0 of 12 |
+
+In 0.3.0, bundles of about 560 to 705 bytes were repeated neither by the pacer nor by the pusher. My first fix queued every bundle twice, and traces then showed "1%" double losses far too often:
+both copies of a small bundle were packed into one datagram. The isolation rule adds no election and no probe on `sector.yaml` and `sector-field.yaml` (seed 1).
+
+## 903101: a congested relay
+
+Several islands share a relay that is capped at 34 kB/s, and that resumes from a 4.7 s pause just after 42 alerts. In the next second it is offered about twice its capacity.
+Its queue doubles the round trip, paths are graded poor, 40 guards keep searching (10 to 15 kB/s), and each new bridge brings pushes, summaries and link state.
+
+| Variant | Mean wait | Runs that broke a promise |
+|---|---|---|
+| Start | 4,199 | 2 of 8 |
+| The relay sends summaries only to bridges that differ; the changes above | 4,044 | 2 of 12 |
+| **Kept:** also, media and link state of all bridges yield to a repair | 4,068 | 2 of 12 |
+| They yield to any alert datagram (link state could starve) | 3,602 | 0 of 12 |
+| No second copy of what the pacer repeats | 4,030 | 3 of 16 |
+| That, and a fetch timeout of 600 ms; a confirmation timeout of 1.3 s; 10 tolerated probes | 4,288; 4,074; 4,107 | 5; 5; 4 of 16 |
+| No push from an old summary, no copies with over 3 bridges, 300 ms of lingering, a bridge timeout of 1.25 s | 3,644 | 2 of 16 |
+
+**This is not fixed.** No variant differs from the others beyond the noise of so few runs. The kept one at least restores the loss order: video no longer takes 20 kB/s while alerts wait.
+What is missing is one congestion controller for the relay's whole uplink side, which also paces probe replies and tells searching guards to slow down.
