@@ -74,3 +74,19 @@ its fix.
 
 An experiment with broadcast repair replies on a saturated channel, with no other change, gained nothing: 10 of 18 runs of
 six jammed scenarios failed, against 9. Broadcasts help only once media has yielded.
+
+## Rooms, tunnels, full disks and both profiles
+
+The generator changed, so the seeds from here on are new scenarios. [choked-islands.md](choked-islands.md) follows up the old 7499.
+
+| Seeds | Failed | Cause |
+|---|---|---|
+| 143 fault seeds of 1 to 150 | 11 | Not traced. Reading the code for it showed that a screen with a full disk ended a receipt request's walk. |
+| 151 to 650 | 574, 579 | Retries chose witnesses that could not hear the sender; probably the same walk. |
+| 651 to 1,000 | 750 | A roll call in a room under 85% jamming. Reseeded, 1 of 4 runs still misses by 70 ms. |
+| 285 fault seeds of 1,001 to 1,300, after the media rewrite | 1030, 1032, 1166, 1204 | A full disk's query waited for a storm; retry waits added up in a jammed room; a roll call with many full disks (still fails); not traced. |
+
+Every failure is a missed 5 s deadline, never a wrong answer. The fixes for 1030 and 1032 follow from their timelines, and those seeds were not rerun.
+
+A random radio has no known capacity, so a load sweep takes its limits from its own lighter steps. The old media path failed 4 of 7 sweeps,
+and the first version of the new one 6 of 15. Only 1 of those first 7 had its video in one neighborhood, where the loss order can be checked.

@@ -34,5 +34,15 @@ Its queue doubles the round trip, paths are graded poor, 40 guards keep searchin
 | That, and a fetch timeout of 600 ms; a confirmation timeout of 1.3 s; 10 tolerated probes | 4,288; 4,074; 4,107 | 5; 5; 4 of 16 |
 | No push from an old summary, no copies with over 3 bridges, 300 ms of lingering, a bridge timeout of 1.25 s | 3,644 | 2 of 16 |
 
+After the media rewrite:
+
+| Variant | Mean wait | Runs that broke a promise |
+|---|---|---|
+| With over 3 bridges, the relay waits for a second differing digest | 4,503 | 5 of 16 |
+| **Kept:** no further change | 4,580 | 5 of 16 |
+| A push timeout of at most 1.1 s, and a bridge timeout of 1.25 s | 4,647 | 6 of 16 |
+| Video's repair requests yield too | 4,247 | 5 of 16 |
+| That, and small alert datagrams batched for 60 ms | 4,395 | 6 of 16 |
+
 **This is not fixed.** No variant differs from the others beyond the noise of so few runs. The kept one at least restores the loss order: video no longer takes 20 kB/s while alerts wait.
 What is missing is one congestion controller for the relay's whole uplink side, which also paces probe replies and tells searching guards to slow down.
