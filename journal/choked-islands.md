@@ -15,6 +15,7 @@ ticks, and a tick counts while any one link seems two-way. Weak links time out l
 | Check at each beacon; pace the search by two-way neighbors; prefer two-way witnesses and sources; later routing changes | 4,818 | 3 of 10 |
 | Send a push's second copy 50 ms later; a lower bar for "well heard" | 4,208 | 3 of 12 |
 | A guard that already has a relay counts unverified neighbors too, which covers one that rebooted behind the cut | 3,464 | 0 of 12 |
+| The same, after later changes to media, routing and booting | 3,754 | 2 of 12 |
 
 In 0.3.0, bundles of about 560 to 705 bytes were repeated neither by the pacer nor by the pusher. My first fix queued every bundle twice, and traces then showed "1%" double losses far too often:
 both copies of a small bundle were packed into one datagram. The isolation rule adds no election and no probe on `sector.yaml` and `sector-field.yaml` (seed 1).
