@@ -1,7 +1,9 @@
 package org.guardmesh.core.airtime;
 
+import org.guardmesh.core.link.UplinkPacer;
+
 /**
- * The capacity that this guard's uplink has for media, and its grants.
+ * The capacity that one direction of an uplink has for media, and its grants.
  *
  * <p>Guards that share a cell cannot hear each other, so each lowers its own rate when the cell's
  * queue grows, as in LEDBAT (RFC 6817). A higher class may use more of the rate's burst allowance.
@@ -20,6 +22,10 @@ public final class UplinkAirtime {
   private static final double GAIN = 0.2;
   private static final double MAX_DECREASE = 0.4;
   private static final double TARGET_QUEUE_US = 12_000;
+
+  /** Jitter grows with the round trip, and a smaller target would take it for a queue. */
+  private static final double TARGET_QUEUE_SHARE = 0.4;
+
   private static final long UPDATE_INTERVAL_US = 150_000;
 
   /**
@@ -31,11 +37,19 @@ public final class UplinkAirtime {
   private static final long LAYER_1_BURST_US = 40_000;
   private static final long LAYER_2_BURST_US = 15_000;
 
-  private double rate = INITIAL_RATE;
+  private double rate;
   private long minRoundTripUs = Long.MAX_VALUE / 2;
   private long busyUntilUs;
   private long updatedUs;
   private long offeredBytes;
+
+  /**
+   * On a choked path feedback takes a second, in which a feed would queue ahead of alerts, so the
+   * rate starts at its minimum.
+   */
+  public UplinkAirtime(long roundTripUs) {
+    rate = roundTripUs < UplinkPacer.FAST_ROUND_TRIP_US ? INITIAL_RATE : MIN_RATE;
+  }
 
   /** Returns the estimate in bytes a second. */
   double getRate() {
@@ -67,11 +81,14 @@ public final class UplinkAirtime {
 
   private void updateRate(long roundTripUs, long nowUs) {
     minRoundTripUs = Math.min(minRoundTripUs + BASELINE_DRIFT_US, roundTripUs);
-    double room = 1 - (roundTripUs - minRoundTripUs) / TARGET_QUEUE_US;
+    double room =
+        1
+            - (roundTripUs - minRoundTripUs)
+                / Math.max(TARGET_QUEUE_US, TARGET_QUEUE_SHARE * minRoundTripUs);
     double offeredRate = 1e6 * offeredBytes / (nowUs - updatedUs);
     if (room < 0) {
       rate = Math.max(MIN_RATE, rate * (1 + Math.max(-MAX_DECREASE, GAIN * room)) + RATE_STEP);
-    } else if (rate < 2 * offeredRate) {
+    } else if (rate < Math.max(INITIAL_RATE, 2 * offeredRate)) {
       rate = Math.min(MAX_RATE, rate * (1 + GAIN * room) + RATE_STEP);
     }
     offeredBytes = 0;

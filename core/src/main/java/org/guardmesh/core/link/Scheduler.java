@@ -32,6 +32,7 @@ final class Scheduler {
   private final @Nullable Transmitter radio;
   private final @Nullable Transmitter lan;
   private final Map<Neighbor, UplinkPeer> uplinkPeers = new HashMap<>();
+  private final UplinkPacer.AlertPriority alertPriority = new UplinkPacer.AlertPriority();
 
   /** The transmitters that have queued messages. */
   private final List<Transmitter> active = new ArrayList<>();
@@ -164,7 +165,7 @@ final class Scheduler {
   private UplinkPeer getUplinkPeer(Neighbor neighbor) {
     UplinkPeer peer = uplinkPeers.get(neighbor);
     if (peer == null) {
-      UplinkPacer pacer = new UplinkPacer(context.getNowUs());
+      UplinkPacer pacer = new UplinkPacer(alertPriority, context.getNowUs());
       peer = new UplinkPeer(new Transmitter(context, Medium.UPLINK, sender, pacer, null), pacer);
       uplinkPeers.put(neighbor, peer);
     }

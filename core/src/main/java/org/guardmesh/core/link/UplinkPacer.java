@@ -4,9 +4,8 @@ package org.guardmesh.core.link;
  * Paces one uplink peer at a rate that falls when the cell's queue grows. The cell ignores
  * priority, so a backlog must form here, where alerts overtake it and late media is dropped.
  *
- * <p>Video has a second limit. On a choked cell, feedback takes a second, in which a feed at full
- * rate would queue seconds of data ahead of every guard's alerts. So video starts slowly there, and
- * stops whenever the round trip shows a queue.
+ * <p>Video waits whenever the round trip shows a queue. Its rate is not set here, but by its
+ * grants.
  */
 public final class UplinkPacer implements Pacer {
   /** A path with a longer round trip is too slow for voice, and is taken to be choked. */
@@ -15,7 +14,6 @@ public final class UplinkPacer implements Pacer {
   /** Enough for alerts and voice. */
   private static final long MIN_RATE_KBPS = 192;
 
-  private static final long MIN_VIDEO_RATE_KBPS = 64;
   private static final long MAX_RATE_KBPS = 20_000;
   private static final int MAX_REPEATED_BYTES = 600;
   private static final long BURST_US = 10_000;
@@ -24,49 +22,54 @@ public final class UplinkPacer implements Pacer {
   private static final double INCREASE_FACTOR = 1.3;
   private static final double FAST_INCREASE_FACTOR = 2;
 
+  /**
+   * Until when other traffic waits for an alert, so that no retry meets a queue. All of a node's
+   * choked paths share it, because their bottleneck may be that node's own connection.
+   */
+  static final class AlertPriority {
+    private long mediaResumeUs;
+    private long controlResumeUs;
+  }
+
   private final RatePacer total = new RatePacer(MAX_RATE_KBPS, BURST_US);
-  private final RatePacer video = new RatePacer(MAX_RATE_KBPS, BURST_US);
+  private final AlertPriority alertPriority;
   private boolean isCongested;
   private boolean isFast;
   private long lastRoundTripUs;
 
-  /**
-   * On a choked cell, media waits one round trip after an alert, so that no retry meets a queue.
-   */
-  private long mediaResumeUs;
-
-  private long controlResumeUs;
   private long adjustedUs;
   private long totalBytes;
-  private long videoBytes;
 
-  public UplinkPacer(long nowUs) {
+  UplinkPacer(AlertPriority alertPriority, long nowUs) {
+    this.alertPriority = alertPriority;
     adjustedUs = nowUs;
   }
 
   @Override
   public long getWaitUs(TrafficClass trafficClass, long nowUs) {
-    long waitUs = total.getWaitUs(trafficClass, nowUs);
-    if (nowUs < mediaResumeUs && (trafficClass == TrafficClass.VOICE || isVideo(trafficClass))) {
-      return mediaResumeUs - nowUs;
+    boolean isMedia = trafficClass == TrafficClass.VOICE || isVideo(trafficClass);
+    long resumeUs =
+        isMedia
+            ? alertPriority.mediaResumeUs
+            : trafficClass == TrafficClass.CONTROL ? alertPriority.controlResumeUs : 0;
+    if (!isFast && nowUs < resumeUs) {
+      return resumeUs - nowUs;
     }
-    if (nowUs < controlResumeUs && trafficClass == TrafficClass.CONTROL) {
-      return controlResumeUs - nowUs;
-    }
-    if (!isVideo(trafficClass)) {
-      return waitUs;
-    }
-    return isCongested
+    return isCongested && isVideo(trafficClass)
         ? ADJUSTMENT_INTERVAL_US
-        : Math.max(waitUs, video.getWaitUs(trafficClass, nowUs));
+        : total.getWaitUs(trafficClass, nowUs);
   }
 
-  /** On a choked cell a loss costs a second, and the faster of two copies also beats the jitter. */
+  /**
+   * On a choked cell a loss costs a second, and the faster of two copies also beats the jitter. On
+   * any other, a repair is too late for voice.
+   */
   @Override
   public int getCopyCount(TrafficClass trafficClass, int datagramBytes) {
     boolean carriesAlerts =
         trafficClass == TrafficClass.ALERT || trafficClass == TrafficClass.BEACON;
-    return carriesAlerts && !isFast && !isCongested && datagramBytes <= MAX_REPEATED_BYTES ? 2 : 1;
+    boolean isRepeated = isFast ? trafficClass == TrafficClass.VOICE : carriesAlerts;
+    return isRepeated && !isCongested && datagramBytes <= MAX_REPEATED_BYTES ? 2 : 1;
   }
 
   @Override
@@ -74,27 +77,20 @@ public final class UplinkPacer implements Pacer {
     total.onSent(trafficClass, datagramBytes, nowUs);
     totalBytes += datagramBytes;
     if (trafficClass == TrafficClass.ALERT && !isFast) {
-      mediaResumeUs = nowUs + lastRoundTripUs;
-    }
-    if (isVideo(trafficClass)) {
-      video.onSent(trafficClass, datagramBytes, nowUs);
-      videoBytes += datagramBytes;
+      holdMedia(nowUs);
     }
   }
 
   @Override
   public long getBacklogUs(TrafficClass trafficClass, int queuedBytes, long nowUs) {
-    long backlogUs = total.getBacklogUs(trafficClass, queuedBytes, nowUs);
-    return isVideo(trafficClass)
-        ? Math.max(backlogUs, video.getBacklogUs(trafficClass, queuedBytes, nowUs))
-        : backlogUs;
+    return total.getBacklogUs(trafficClass, queuedBytes, nowUs);
   }
 
   /** On a choked path, holds media and control traffic for one round trip. */
   void yieldToAlertRepair(long nowUs) {
     if (!isFast) {
-      mediaResumeUs = nowUs + lastRoundTripUs;
-      controlResumeUs = mediaResumeUs;
+      holdMedia(nowUs);
+      alertPriority.controlResumeUs = alertPriority.mediaResumeUs;
     }
   }
 
@@ -103,16 +99,12 @@ public final class UplinkPacer implements Pacer {
     return lastRoundTripUs;
   }
 
-  /** Adjusts the rates, at most once in the round trip that a change takes to show. */
+  /** Adjusts the rate, at most once in the round trip that a change takes to show. */
   public void onFeedback(boolean showsQueue, long roundTripUs, long nowUs) {
     isCongested = showsQueue;
     lastRoundTripUs = roundTripUs;
     isFast = roundTripUs < FAST_ROUND_TRIP_US;
-    if (isFast) {
-      video.setRateKbps(MAX_RATE_KBPS);
-    } else if (video.getRateKbps() == MAX_RATE_KBPS) {
-      video.setRateKbps(MIN_VIDEO_RATE_KBPS);
-    }
+
     long elapsedUs = nowUs - adjustedUs;
     if (elapsedUs < Math.max(ADJUSTMENT_INTERVAL_US, roundTripUs)) {
       return;
@@ -123,15 +115,13 @@ public final class UplinkPacer implements Pacer {
             ? DECREASE_FACTOR * usedKbps
             : (isFast ? FAST_INCREASE_FACTOR : INCREASE_FACTOR) * total.getRateKbps();
     total.setRateKbps(Math.max(MIN_RATE_KBPS, Math.min(MAX_RATE_KBPS, (long) nextKbps)));
-    if (!isFast) {
-      // Only a rate that has been used is known to fit.
-      long videoKbps = Math.min(video.getRateKbps(), 8000 * videoBytes / elapsedUs);
-      double factor = isCongested ? DECREASE_FACTOR : INCREASE_FACTOR;
-      video.setRateKbps(Math.max(MIN_VIDEO_RATE_KBPS, (long) (factor * videoKbps)));
-    }
+
     adjustedUs = nowUs;
     totalBytes = 0;
-    videoBytes = 0;
+  }
+
+  private void holdMedia(long nowUs) {
+    alertPriority.mediaResumeUs = Math.max(alertPriority.mediaResumeUs, nowUs + lastRoundTripUs);
   }
 
   private static boolean isVideo(TrafficClass trafficClass) {

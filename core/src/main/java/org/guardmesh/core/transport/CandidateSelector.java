@@ -3,7 +3,6 @@ package org.guardmesh.core.transport;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import org.guardmesh.core.airtime.UplinkAirtime;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.Medium;
@@ -60,7 +59,7 @@ final class CandidateSelector {
   private final UplinkService uplink;
   private final ChannelTiming timing;
   private final Counters<MediaCounter> counters;
-  private final UplinkAirtime uplinkAirtime = new UplinkAirtime();
+  private final UplinkGrants uplinkGrants;
   private @Nullable Neighbor successor;
   private long successorUs;
   private long uplinkFailedUs = Timer.DISTANT_PAST_US;
@@ -68,10 +67,12 @@ final class CandidateSelector {
   CandidateSelector(
       CommandGradient gradient,
       UplinkService uplink,
+      UplinkGrants uplinkGrants,
       ChannelTiming timing,
       Counters<MediaCounter> counters) {
     this.gradient = gradient;
     this.uplink = uplink;
+    this.uplinkGrants = uplinkGrants;
     this.timing = timing;
     this.counters = counters;
   }
@@ -157,10 +158,9 @@ final class CandidateSelector {
     }
     uplink.activate();
     ChunkHeader header = chunk.getHeader();
-    // A keyframe is charged as one chunk, so that it is not cut in the middle.
-    int byteCount = header.isKeyframe() && header.hasMore() ? 0 : header.length();
+
     return chunk.findOrAddCustody().getAttemptCount() > 0
-        || uplinkAirtime.tryGrant(rank, byteCount, gradient.getUplinkRoundTripUs(), nowUs);
+        || uplinkGrants.tryGrant(candidates.get(0), header, header.getSymbolCount(), rank, nowUs);
   }
 
   /** Returns the next hops on {@code path}, closest to command first. */

@@ -131,7 +131,8 @@ final class CommandPolicy implements NextHopPolicy {
         sender,
         custody,
         index,
-        endUs,
+        // The burst ended on the air one latency before this host sees it end.
+        index == 0 ? endUs - timing.getLatencyUs() : endUs,
         index >= 0 && sender.getMedium() == Medium.RADIO ? getSlotUs() : 0);
     if (index >= 0 && (chunk.isComplete() || !record.isOffered())) {
       schedule(chunk, record.getSlotUs());

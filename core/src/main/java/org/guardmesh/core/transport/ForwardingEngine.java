@@ -2,6 +2,7 @@ package org.guardmesh.core.transport;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Counters;
@@ -120,11 +121,14 @@ final class ForwardingEngine {
   private final NodeContext context;
   private final LinkLayer link;
   private final ChannelTiming timing;
+  private final UplinkGrants uplinkGrants;
   private final Counters<MediaCounter> counters;
   private final Timer timer;
   private final List<Burst> bursts = new ArrayList<>(0);
 
-  ForwardingEngine(NodeContext context, LinkLayer link, ChannelTiming timing) {
+  ForwardingEngine(
+      NodeContext context, LinkLayer link, ChannelTiming timing, UplinkGrants uplinkGrants) {
+    this.uplinkGrants = uplinkGrants;
     this.context = context;
     this.link = link;
     this.timing = timing;
@@ -180,13 +184,30 @@ final class ForwardingEngine {
         return;
       }
       int count = next.chunk.getHeader().getSymbolCount() == 1 ? 1 : next.count;
-      send(next, count, nowUs);
+      if (tryChargeUplink(next, count, nowUs)) {
+        send(next, count, nowUs);
+      } else {
+        counters.increment(MediaCounter.MEDIA_DROPPED_SHED);
+      }
       next.count -= count;
       next.readyUs = nowUs + COPY_SPACING_US + timing.getLatencyUs();
       if (next.count == 0) {
         bursts.remove(next);
       }
     }
+  }
+
+  /** A chunk in custody was charged when its path was selected. */
+  private boolean tryChargeUplink(Burst burst, int count, long nowUs) {
+    Chunk chunk = burst.chunk;
+    return burst.outlet.medium() != Medium.UPLINK
+        || chunk.isHeld()
+        || uplinkGrants.tryGrant(
+            Objects.requireNonNull(burst.outlet.peer()),
+            chunk.getHeader(),
+            count,
+            burst.lane.grant.getRank(chunk),
+            nowUs);
   }
 
   private boolean dropIfObsolete(Burst burst, long nowUs) {

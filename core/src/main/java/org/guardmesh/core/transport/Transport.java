@@ -59,9 +59,11 @@ public final class Transport {
     flooder = routing.getFlooder();
     timing = new ChannelTiming(context, link);
     Router router = routing.getRouter();
-    ForwardingEngine engine = new ForwardingEngine(context, link, timing);
+    UplinkGrants uplinkGrants = new UplinkGrants(link, gradient);
+    ForwardingEngine engine = new ForwardingEngine(context, link, timing, uplinkGrants);
     CandidateSelector candidates =
-        new CandidateSelector(gradient, uplink, timing, context.getCounters(MediaCounter.class));
+        new CandidateSelector(
+            gradient, uplink, uplinkGrants, timing, context.getCounters(MediaCounter.class));
     streams =
         new StreamTable(
             context,

@@ -22,6 +22,13 @@ final class FrameChunks {
   private static final int MAX_PART_BYTES = ChunkHeader.MAX_BYTES - MAX_HEADER_BYTES;
   private static final int MAX_PART_COUNT = MAX_FRAME_BYTES / MAX_PART_BYTES + 1;
 
+  /**
+   * A small keyframe has shorter parts, because each hop stores a whole part before it forwards it.
+   */
+  private static final int SHORT_PART_BYTES = ChunkHeader.MAX_BYTES * 3 / 5 - MAX_HEADER_BYTES;
+
+  private static final int MAX_SHORT_PART_COUNT = 5;
+
   /** A whole frame. {@code codec} is empty except in a keyframe. */
   record Assembled(VideoFrame frame, String codec, int endSequence) {}
 
@@ -30,7 +37,12 @@ final class FrameChunks {
   /** Returns the chunks of {@code frame}, which have equal sizes so that they pipeline evenly. */
   static List<byte[]> split(VideoFrame frame, String codec) {
     byte[] payload = frame.payload();
-    int partCount = Math.max(1, (payload.length + MAX_PART_BYTES - 1) / MAX_PART_BYTES);
+    int partCount = countParts(payload, MAX_PART_BYTES);
+    if (frame.isKeyframe()) {
+      partCount =
+          Math.max(
+              partCount, Math.min(MAX_SHORT_PART_COUNT, countParts(payload, SHORT_PART_BYTES)));
+    }
     List<byte[]> chunks = new ArrayList<>(partCount);
     for (int part = 0; part < partCount; part++) {
       WireWriter writer = new WireWriter();
@@ -91,6 +103,10 @@ final class FrameChunks {
         new VideoFrame(number, layer, reference, first.getCaptureUs(), payload),
         codec,
         sequence + 1 + rest.size());
+  }
+
+  private static int countParts(byte[] payload, int maxPartBytes) {
+    return Math.max(1, (payload.length + maxPartBytes - 1) / maxPartBytes);
   }
 
   private static byte[] appendParts(byte[] start, List<Chunk> rest) {
