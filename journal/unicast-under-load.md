@@ -41,6 +41,26 @@ On the field profile the same surge went from 3,022 delivered, 895 floods and 1,
 We first designed one search from each destination, to get alternative next hops. Its best hop equals that of one search from the source, so 48 destinations share one search over the backbone alone. With cold caches, 48 queries on
 Pemberton take 1.3 ms of CPU time at the median and 2.1 ms at p99, on a busy 32-core machine. It was 2.3 ms before the cold start stopped leaving a withdrawal for most nodes.
 
+## Not solved: video and pings together on the harsh radio
+
+`surge.yaml` on the harsh radio, with 0.5 ms + 1 ms of processing, fails seeds 1 to 5 at cd0c6ea: outages of 2.7 to 4.4 s, and freezes of 6.5 to 8.7 s. The busiest radio is 70-85% busy for 4 s after the movement.
+Media then refuses its only feed with `no_airtime`, and in two runs whose pings stopped at 15 s it stayed mostly off while that radio was about 10% busy.
+
+| Variant, on 9a2fa1c | Outage p99, s | Freeze p99, s |
+|---|---|---|
+| Unchanged (seeds 1, 2) | 2.6, 2.4 | 8.1, 8.3 |
+| No pings | | 0.5, 0.6 |
+| No media | 0.5, 0.8 | |
+| With signals (seeds 1-3) | 0.5, 0.9, 1.3 | 0.6, 7.5, 5.7 |
+| Small bulk unicasts in the video access class | 0.6, 1.5, 1.7 | 1.3, 9.7, 9.5 |
+| ... in the background class | 0.5, 3.2, 3.4 | 0.4, 6.6, 8.6 |
+| Fallback budgets of 12 and 8 floods a second, and no backups for bulk floods under load (seeds 2-4) | 1.3, 0.5, 4.2 | 1.3, 0.5, 8.0 |
+| The last two together | 4.8, 4.2, 3.3 | 6.4, 8.4, 6.4 |
+| ... and bulk retries charged by load | 1.1, 3.1, 1.9 | 0.5, 8.2, 7.0 |
+
+**Wrong guess:** that failing unicasts block base video in the radio's best-effort queue. No variant was kept. Routed bulk packets are outside the airtime allocator, so they outlast
+base video, against the rank. The next step is to give them a grant.
+
 ## What is left
 
 For several seconds after a surge, paths are 1.3 to 1.8 times as long as before it, and on the harsh radio up to 9% of packets still end in a flood. Most circle in a pocket beside a wall. A destination that answered a flood, and left
