@@ -9,10 +9,10 @@ package org.guardmesh.core.airtime;
  */
 final class CapacityEstimator {
   /** A delay on a quieter channel comes from poor links, which shedding would not improve. */
-  static final double MIN_UTILIZATION = 0.4;
+  static final double MIN_UTILIZATION = 0.5;
 
   static final double MAX_UTILIZATION = 0.8;
-  static final double INITIAL_UTILIZATION = 0.62;
+  static final double INITIAL_UTILIZATION = 0.7;
   static final double TARGET_DELAY_US = 35_000;
 
   /** Each foreign burst lines up the waiting senders, so less of what it leaves can be used. */

@@ -20,15 +20,28 @@ final class CutoffPlanner {
    * The capacity is safe for a mix of flows. Refusing the best feed helps only voice, so while
    * voice is on time, the two may exceed a threshold by this share of the capacity.
    */
-  static final double PRIORITY_MARGIN = 0.5;
+  static final double PRIORITY_MARGIN = 0.7;
 
   /** The share of the capacity that must be free before a terminated flow returns. */
-  private static final double READMISSION_MARGIN = 0.2;
+  private static final double READMISSION_MARGIN = 0.1;
 
   /** Routine feeds leave a pinned one room to survive a sudden loss of capacity. */
   private static final double PIN_RESERVE_FACTOR = 2;
 
+  private static final double VOICE_DELAY_LIMIT_US = 30_000;
+  private static final double PINNED_VOICE_DELAY_LIMIT_US = 100_000;
+  private static final double LATE_VOICE_US = 60_000;
   private static final double MAX_PIN_RESERVE = 0.45;
+
+  /** For the same reason, their airtime counts this much more against the admission threshold. */
+  private static final double TRANSIT_WEIGHT = 0.6;
+
+  /** The share of the capacity that late voice takes from video. */
+  private static final double LATE_VOICE_RESERVE = 0.5;
+
+  /** Enhancement starts to yield at half of this hop delay, and has no airtime at all of it. */
+  private static final double MAX_ENHANCEMENT_DELAY_US = 60_000;
+
   private static final double NOTICEABLE_SHARE = 0.03;
   private static final long FIRST_OPTIONAL_RANK = FlowRank.getFirst(FlowClass.UNREQUESTED_BASE);
 
@@ -37,22 +50,36 @@ final class CutoffPlanner {
    *
    * @param admissible the part of {@code capacity} up to which new flows are admitted
    * @param transit the airtime of base video and voice on their way to command
-   * @param voiceHealth from 1 while voice is on time, to 0 once it is late
+   * @param mayTerminate whether anything besides the meters shows an overload
+   * @param hopDelayUs how long base video and voice wait at each hop
+   * @param voiceDelayUs the same for voice alone
    */
-  record Budget(double capacity, double admissible, double transit, double voiceHealth) {}
+  record Budget(
+      double capacity,
+      double admissible,
+      double transit,
+      boolean mayTerminate,
+      double hopDelayUs,
+      double voiceDelayUs) {}
 
   private final Escalation escalation = new Escalation();
+
+  private static double clampShare(double value) {
+    return Math.max(0, Math.min(1, value));
+  }
 
   /** Returns this node's own cutoffs, given the ones that have applied for {@code elapsedUs}. */
   Cutoffs plan(List<FlowMeter> flows, Budget budget, Cutoffs applied, double elapsedUs) {
     double capacity = budget.capacity();
-    double margin = PRIORITY_MARGIN * capacity * budget.voiceHealth();
+
     List<Allocator.Demand> demands = new ArrayList<>();
     long bestVideoRank = FIRST_OPTIONAL_RANK - 1;
     double admitted = 0;
+    long bestVoiceRank = FIRST_VIDEO_RANK - 1;
     double pinned = 0;
     for (FlowMeter flow : flows) {
       flow.addDemands(demands);
+      bestVoiceRank = Math.min(bestVoiceRank, flow.getRank());
       pinned +=
           FlowRank.getFlowClass(flow.getRank()) == FlowClass.PINNED_BASE ? flow.getBaseRate() : 0;
       bestVideoRank =
@@ -61,7 +88,19 @@ final class CutoffPlanner {
               : Math.min(bestVideoRank, flow.getRank());
       admitted += flow.getRank() < applied.termination() ? flow.getBaseRate() : 0;
     }
+    double margin =
+        PRIORITY_MARGIN
+            * capacity
+            * clampShare(
+                2
+                    - 2
+                        * budget.voiceDelayUs()
+                        / (pinned > 0 ? PINNED_VOICE_DELAY_LIMIT_US : VOICE_DELAY_LIMIT_US));
     demands.add(new Allocator.Demand(bestVideoRank + 1, margin));
+    demands.add(
+        new Allocator.Demand(
+            FIRST_VIDEO_RANK,
+            LATE_VOICE_RESERVE * capacity * clampShare(budget.voiceDelayUs() / LATE_VOICE_US - 1)));
     demands.add(
         new Allocator.Demand(
             FlowRank.getFirst(FlowClass.BASE),
@@ -69,22 +108,36 @@ final class CutoffPlanner {
     demands.add(
         new Allocator.Demand(
             FlowRank.getFirst(FlowClass.LAYER_1), TRANSIT_RESERVE_FACTOR * budget.transit()));
-    long admission = Allocator.findCutoff(demands, budget.admissible() + margin);
+    long admission =
+        Allocator.findCutoff(
+            demands,
+            budget.admissible()
+                    / (1
+                        + TRANSIT_WEIGHT * Math.min(1, budget.transit() / Math.max(1e-6, admitted)))
+                + margin);
     if (admission >= FlowRank.getFirst(FlowClass.LAYER_1)) {
       admission =
           Math.max(
               FlowRank.getFirst(FlowClass.LAYER_1),
-              Allocator.findCutoff(demands, ENHANCEMENT_SHARE * capacity + margin));
+              Allocator.findCutoff(
+                  demands,
+                  ENHANCEMENT_SHARE
+                          * capacity
+                          * clampShare(2 - 2 * budget.hopDelayUs() / MAX_ENHANCEMENT_DELAY_US)
+                      + margin));
     }
     demands.add(new Allocator.Demand(applied.termination(), READMISSION_MARGIN * capacity));
     long target = Allocator.findCutoff(demands, capacity + margin);
+    target = budget.mayTerminate() ? target : Math.max(target, escalation.getCutoff());
     long[] ranks =
         flows.stream()
             .filter(flow -> flow.getBaseRate() > NOTICEABLE_SHARE * capacity)
             .mapToLong(FlowMeter::getRank)
             .toArray();
+    // Refusing the only talker would help nobody.
+    target = Math.max(target, bestVoiceRank + 1);
     return new Cutoffs(
-        admission,
+        Math.max(admission, bestVoiceRank + 1),
         escalation.advance(
             target < FIRST_OPTIONAL_RANK ? target : FlowRank.NO_CUTOFF,
             ranks,

@@ -19,6 +19,10 @@ final class Escalation {
   private long cutoff = FlowRank.NO_CUTOFF;
   private double progress;
 
+  long getCutoff() {
+    return cutoff;
+  }
+
   /**
    * Moves the cutoff towards {@code target}, and returns it.
    *

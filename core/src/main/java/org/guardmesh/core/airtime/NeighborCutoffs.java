@@ -12,22 +12,22 @@ final class NeighborCutoffs {
   /** Outlasts one lost beacon. */
   static final long LIFETIME_US = 800_000;
 
-  private record Report(int deviceId, Cutoffs cutoffs, long expiryUs) {}
+  private record Report(int deviceId, Cutoffs cutoffs, long receivedUs) {}
 
   private final List<Report> reports = new ArrayList<>(0);
 
-  /** Adds a report. A slow channel has fewer beacons, so there it lasts longer. */
-  void add(int deviceId, Cutoffs cutoffs, double slowdown, long nowUs) {
+  void add(int deviceId, Cutoffs cutoffs, long nowUs) {
     reports.removeIf(report -> report.deviceId() == deviceId);
-    reports.add(new Report(deviceId, cutoffs, nowUs + (long) (LIFETIME_US * Math.sqrt(slowdown))));
+    reports.add(new Report(deviceId, cutoffs, nowUs));
   }
 
   /**
    * Returns the strictest cutoffs that {@code quorum} nodes agree on, this one included. The
    * strictest of dozens would follow whichever estimate is the noisiest, or one slow device.
    */
-  Cutoffs combine(Cutoffs own, int quorum, long nowUs) {
-    reports.removeIf(report -> report.expiryUs() <= nowUs);
+  Cutoffs combine(Cutoffs own, int quorum, double slowdown, long nowUs) {
+    // A slow channel has fewer beacons.
+    reports.removeIf(report -> nowUs - report.receivedUs() > LIFETIME_US * Math.sqrt(slowdown));
     if (reports.size() + 1 < quorum) {
       return Cutoffs.NONE;
     }

@@ -10,7 +10,7 @@ import org.guardmesh.core.platform.Timer;
 public final class PathLimit {
   private static final long LEVEL_STEP_US = 250_000;
   private static final long MIN_HOLD_US = 500_000;
-  private static final long MAX_HOLD_US = 8_000_000;
+  private static final long MAX_HOLD_US = 4_500_000;
 
   /** Long enough for the forwarders' meters to show the stream's cost. */
   static final long PROBE_US = 1_500_000;
@@ -31,18 +31,27 @@ public final class PathLimit {
     return nowUs < Math.max(holdEndUs, probeStartUs) + PROBE_US;
   }
 
+  /** Returns for how much longer a refusal applies, or 0. */
+  public long getHoldUs(long nowUs) {
+    return Math.max(0, holdEndUs - nowUs);
+  }
+
   public void restartProbing(long nowUs) {
     probeStartUs = nowUs;
   }
 
-  public void onReport(int level, long nowUs) {
+  /** Applies a report. A pinned feed retries promptly, because the others make way for it. */
+  public void onReport(int level, FlowClass flowClass, long nowUs) {
     if (level >= getLevel(nowUs)) {
       return;
     }
     reportedLevel = level;
     nextStepUs = nowUs + LEVEL_STEP_US;
     if (level == FlowRank.REFUSED_LEVEL) {
-      holdUs = nowUs - holdEndUs < MAX_HOLD_US ? Math.min(MAX_HOLD_US, 3 * holdUs) : MIN_HOLD_US;
+      holdUs =
+          flowClass != FlowClass.PINNED_BASE && nowUs - holdEndUs < MAX_HOLD_US
+              ? Math.min(MAX_HOLD_US, 3 * holdUs)
+              : MIN_HOLD_US;
       holdEndUs = nowUs + holdUs;
       nextStepUs = holdEndUs;
     }

@@ -19,7 +19,7 @@ public final class RadioAirtime {
   private static final double LOAD_TIME_CONSTANT_US = 400_000;
 
   /** The share of the capacity up to which new flows are admitted. */
-  private static final double ADMISSIBLE_SHARE = 0.56;
+  private static final double ADMISSIBLE_SHARE = 0.75;
 
   /** The share of the capacity that other traffic cannot take from the media. */
   private static final double MIN_MEDIA_SHARE = 0.35;
@@ -27,10 +27,24 @@ public final class RadioAirtime {
   /** Uploads are not metered at the neighbors, so they stay far below the capacity. */
   private static final double MAX_UPLOAD_UTILIZATION = 0.25;
 
-  private static final double MAX_VOICE_DELAY_US = 30_000;
-
   /** A sender hardly disturbs a neighbor that it hears less well than this. */
   private static final double MIN_VOTER_DELIVERY = 0.2;
+
+  /**
+   * A node at the edge of a busy area must not charge all of its load to the few frames that it
+   * hears.
+   */
+  private static final double MAX_LOSS_FACTOR = 2.2;
+
+  /**
+   * Without this much delay or foreign traffic, an overload is taken for an error of the estimate.
+   */
+  private static final double MIN_TERMINATION_DELAY_US = 25_000;
+
+  /** Under more foreign traffic than this, too few beacons arrive for a quorum. */
+  private static final double SILENCING_SHARE = 0.88;
+
+  private static final double JAMMED_SHARE = 0.72;
 
   private static final int NEIGHBORS_PER_VOTE = 8;
   private static final int MAX_QUORUM = 3;
@@ -102,7 +116,7 @@ public final class RadioAirtime {
 
   private void onAdvert(Neighbor sender, Cutoffs advert) {
     if (sender.getInboundDelivery() >= MIN_VOTER_DELIVERY) {
-      neighborCutoffs.add(sender.getId(), advert, load.getSlowdown(), context.getNowUs());
+      neighborCutoffs.add(sender.getId(), advert, context.getNowUs());
     }
   }
 
@@ -139,8 +153,8 @@ public final class RadioAirtime {
             FlowRank.NO_CUTOFF);
     cutoffs =
         neighborCutoffs
-            .combine(own, quorum, nowUs)
-            .restrict(load.isSaturated() ? own : ownShedding)
+            .combine(own, quorum, load.getSlowdown(), nowUs)
+            .restrict(foreignShare > SILENCING_SHARE ? own : ownShedding)
             .restrict(getAlertCutoffs());
   }
 
@@ -158,7 +172,7 @@ public final class RadioAirtime {
     double weight = elapsedUs / (elapsedUs + LOAD_TIME_CONSTANT_US);
     long observedUs = load.getTotalObservedUs() - sampledAirtimeUs;
     sampledAirtimeUs += observedUs;
-    utilization += weight * (load.getUtilization() - utilization);
+    utilization += weight * (load.getSharedUtilization() - utilization);
     // A low radio rate also slows frames, but leaves the channel idle whenever the mesh is.
     double availableShare = (1.001 - load.getBusyShare()) / (1.001 - load.getUtilization());
     foreignShare += weight * (1 - availableShare - foreignShare);
@@ -172,14 +186,24 @@ public final class RadioAirtime {
   /** Meters count nominal airtime, so the capacity is converted at the measured exchange rate. */
   private CutoffPlanner.Budget createBudget() {
     double total =
-        estimator.getCapacity() / Math.max(1, utilization / Math.max(1e-3, observedShare));
+        estimator.getCapacity()
+            / Math.max(
+                1,
+                Math.min(
+                    MAX_LOSS_FACTOR * load.getSlowdown(),
+                    utilization / Math.max(1e-3, observedShare)));
     double capacity = Math.max(MIN_MEDIA_SHARE * total, total - Math.max(0, unmeteredShare));
     // Capacity that enhancement has proved says little about as many converging base layers.
     double admissibleShare =
         ADMISSIBLE_SHARE
             * Math.min(1, CapacityEstimator.INITIAL_UTILIZATION / estimator.getCapacity());
-    double voiceHealth = Math.max(0, Math.min(1, 2 - 2 * voiceDelay.getUs() / MAX_VOICE_DELAY_US));
+
     return new CutoffPlanner.Budget(
-        capacity, admissibleShare * capacity, transitShare, voiceHealth);
+        capacity,
+        admissibleShare * capacity,
+        transitShare,
+        foreignShare > JAMMED_SHARE || hopDelay.getUs() > MIN_TERMINATION_DELAY_US,
+        hopDelay.getUs(),
+        voiceDelay.getUs());
   }
 }

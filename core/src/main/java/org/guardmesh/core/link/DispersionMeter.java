@@ -16,7 +16,7 @@ final class DispersionMeter {
   /** Limits the effect of a pause of this node between two frames. */
   private static final long MAX_GAP_US = 40_000;
 
-  private static final int WINDOW_COUNT = 48;
+  private static final int WINDOW_COUNT = 28;
   private static final int MIN_SAMPLE_COUNT = 8;
   private static final long LIFETIME_US = 1_000_000;
   private static final int SENDER_COUNT = 8;

@@ -15,11 +15,8 @@ public final class LoadMonitor {
   private static final long SAMPLE_INTERVAL_US = 50_000;
   private static final double TIME_CONSTANT_US = 110_000;
 
-  /** How long a neighbor's report stays the maximum: more than one beacon interval. */
-  private static final long REPORT_LIFETIME_US = 400_000;
-
-  /** The maximum of many noisy inferences is biased upwards, which this factor offsets. */
-  private static final double INFERRED_REPORT_FACTOR = 0.88;
+  /** Each report moves the mean this much, and so does each sample of this node's own. */
+  private static final double REPORT_GAIN = 0.12;
 
   /** If foreign traffic leaves less than this, each hop takes several attempts. */
   private static final double SATURATED_SHARE = 0.3;
@@ -37,7 +34,7 @@ public final class LoadMonitor {
   /**
    * Backoff and in-order delivery on a slow host widen the spacing of frames by up to this factor.
    */
-  private static final double IDLE_SLOWDOWN = 1.2;
+  private static final double IDLE_SLOWDOWN = 1.1;
 
   private final Host host;
   private final DispersionMeter dispersion = new DispersionMeter();
@@ -50,7 +47,7 @@ public final class LoadMonitor {
 
   private long totalSentUs;
   private long sampledSentUs;
-  private long enhancementSentUs = Long.MIN_VALUE / 2;
+
   private long heardUs;
   private long totalHeardUs;
   private double slowdown = 1;
@@ -61,8 +58,7 @@ public final class LoadMonitor {
   private double busyShare;
   private double slowAvailableShare = 1;
 
-  private double peakReport;
-  private long peakReportExpiryUs;
+  private double meanReport;
 
   public LoadMonitor(Host host) {
     this.host = host;
@@ -132,10 +128,13 @@ public final class LoadMonitor {
     return neighborCount >= CROWD_NEIGHBOR_COUNT && isJammed();
   }
 
-  /** Returns the highest utilization that this node or a neighbor reports. */
-  public double getNeighborhoodUtilization() {
-    double reported = estimator == null ? peakReport : INFERRED_REPORT_FACTOR * peakReport;
-    return Math.max(getUtilization(), host.getTimeUs() < peakReportExpiryUs ? reported : 0);
+  /**
+   * Returns the utilization to allocate by. Without a busy time, one node's estimate is off by
+   * about 0.15, so it is the mean of the neighbors' estimates.
+   */
+  public double getSharedUtilization() {
+    double own = getUtilization();
+    return estimator == null ? own : meanReport;
   }
 
   /** Returns whether the channel was last seen so idle that few frames wait for it. */
@@ -148,15 +147,7 @@ public final class LoadMonitor {
     return totalSentUs;
   }
 
-  /** Returns when this node last handed enhancement video to the radio. */
-  public long getEnhancementSentUs() {
-    return enhancementSentUs;
-  }
-
-  void onSent(TrafficClass trafficClass, int airtimeUs, long nowUs) {
-    if (trafficClass == TrafficClass.ENHANCEMENT_VIDEO) {
-      enhancementSentUs = nowUs;
-    }
+  void onSent(int airtimeUs, long nowUs) {
     totalSentUs += airtimeUs;
     if (estimator != null) {
       estimator.onFrame(airtimeUs, nowUs + airtimeUs);
@@ -196,10 +187,7 @@ public final class LoadMonitor {
 
   /** Records a neighbor's reported utilization, and how long its beacon waited for the channel. */
   public void onBeacon(double utilization, long accessDelayUs, long nowUs) {
-    if (utilization >= peakReport || nowUs >= peakReportExpiryUs) {
-      peakReport = utilization;
-      peakReportExpiryUs = nowUs + REPORT_LIFETIME_US;
-    }
+    meanReport += REPORT_GAIN * (utilization - meanReport);
     if (estimator != null) {
       estimator.onBeacon(accessDelayUs, nowUs);
     }
@@ -242,6 +230,7 @@ public final class LoadMonitor {
     sampledSentUs = totalSentUs;
     heardUs = 0;
     slowdown = Math.max(estimator == null ? measuredSlowdown : 0, 1 / getAvailableShare());
+    meanReport += REPORT_GAIN * (getUtilization() - meanReport);
     double slowWeight = elapsedUs / (elapsedUs + SLOW_TIME_CONSTANT_US);
     slowAvailableShare += slowWeight * (getAvailableShare() - slowAvailableShare);
   }

@@ -19,8 +19,10 @@ public final class RadioPacer implements Pacer {
   /** More frames than fit in {@link #TARGET_US}, and a power of two. */
   private static final int HISTORY_SIZE = 16;
 
-  /** Contention gives a sender some airtime even on a saturated channel. */
-  private static final double MIN_DRAIN_SHARE = 0.01;
+  /**
+   * Contention gives a sender this share of what foreign traffic leaves, however busy the mesh is.
+   */
+  private static final double MIN_DRAIN_SHARE = 0.4;
 
   /** Below 1, so that a sender without signals backs off when it leaves no idle time. */
   private static final double OWN_SHARE_FACTOR = 0.85;
@@ -63,7 +65,7 @@ public final class RadioPacer implements Pacer {
     int index = trafficClass.getAccessClass().ordinal();
     historyUs[getHistoryIndex(index, sentCounts[index]++)] = (short) (frameUs + Airtime.ACCESS_US);
     queuedUs[index] += frameUs + Airtime.ACCESS_US;
-    load.onSent(trafficClass, frameUs, nowUs);
+    load.onSent(frameUs, nowUs);
   }
 
   @Override
@@ -118,6 +120,7 @@ public final class RadioPacer implements Pacer {
 
   private double getDrainShare() {
     return Math.max(
-        MIN_DRAIN_SHARE, 1 - load.getBusyShare() + OWN_SHARE_FACTOR * load.getOwnShare());
+        MIN_DRAIN_SHARE / load.getSlowdown(),
+        1 - load.getBusyShare() + OWN_SHARE_FACTOR * load.getOwnShare());
   }
 }

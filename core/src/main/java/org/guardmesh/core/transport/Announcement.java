@@ -16,6 +16,7 @@ import org.guardmesh.core.wire.WireWriter;
  * @param precedence for voice, the floor claim's; 0 for video
  * @param isStarting whether the stream is so new that its first chunks are still of use
  * @param baseRank see {@link FlowRank}
+ * @param suspensionUs for how long the source withholds the stream for lack of airtime, or 0
  * @param intervalUs the longest time until the source's next announcement
  */
 public record Announcement(
@@ -26,7 +27,8 @@ public record Announcement(
     int precedence,
     boolean isStarting,
     long baseRank,
-    long intervalUs)
+    long intervalUs,
+    long suspensionUs)
     implements Message {
   public static final int MAX_LABEL_BYTES = 32;
   public static final long MAX_INTERVAL_US = 120_000_000;
@@ -61,7 +63,12 @@ public record Announcement(
         reader.readVarint(127),
         reader.readVarint(1) == 1,
         reader.readUnsigned(FlowRank.BYTES),
-        reader.readVarint((int) (MAX_INTERVAL_US / INTERVAL_UNIT_US)) * INTERVAL_UNIT_US);
+        readDurationUs(reader),
+        readDurationUs(reader));
+  }
+
+  private static long readDurationUs(WireReader reader) {
+    return reader.readVarint((int) (MAX_INTERVAL_US / INTERVAL_UNIT_US)) * INTERVAL_UNIT_US;
   }
 
   @Override
@@ -79,5 +86,6 @@ public record Announcement(
     writer.writeVarint(isStarting ? 1 : 0);
     writer.writeUnsigned(baseRank, FlowRank.BYTES);
     writer.writeVarint(intervalUs / INTERVAL_UNIT_US);
+    writer.writeVarint(suspensionUs / INTERVAL_UNIT_US);
   }
 }

@@ -12,7 +12,8 @@ import org.guardmesh.core.wire.WireWriter;
  *
  * @param level see {@link FlowRank}; each layer has its own {@code sequence}
  * @param hasMore whether the source sent the next chunk of the layer at the same time
- * @param isProbe whether the stream has yet to be admitted on its path to command
+ * @param probesPath whether the stream has yet to be admitted on its path to command
+ * @param probesTree the same for the tree around its source
  * @param sourceTimeUs the capture time on the source's clock
  * @param baseRank the stream's rank when the chunk was made
  */
@@ -22,7 +23,8 @@ public record ChunkHeader(
     int length,
     boolean isKeyframe,
     boolean hasMore,
-    boolean isProbe,
+    boolean probesPath,
+    boolean probesTree,
     long sourceTimeUs,
     long baseRank) {
   /** What a datagram has left after the largest symbol header. */
@@ -41,15 +43,16 @@ public record ChunkHeader(
   private static final int OVERHEAD_BYTES = 100;
 
   static ChunkHeader decode(WireReader reader, MediaProfile profile) {
-    int bits = reader.readVarint(8 * FlowRank.MAX_LEVEL + 7);
+    int bits = reader.readVarint(16 * FlowRank.MAX_LEVEL + 15);
     ChunkHeader header =
         new ChunkHeader(
-            bits >> 3,
+            bits >> 4,
             reader.readVarint(Advert.MAX_SEQUENCE - 1),
             reader.readVarint(profile.maxChunkBytes()),
             (bits & 2) != 0,
             (bits & 1) != 0,
             (bits & 4) != 0,
+            (bits & 8) != 0,
             reader.readVarint(),
             reader.readUnsigned(FlowRank.BYTES));
     if (header.length == 0 || header.getLayer() < 0 || header.getLayer() > profile.maxLayer()) {
@@ -59,7 +62,12 @@ public record ChunkHeader(
   }
 
   void encode(WireWriter writer) {
-    writer.writeVarint(level << 3 | (isProbe ? 4 : 0) | (isKeyframe ? 2 : 0) | (hasMore ? 1 : 0));
+    writer.writeVarint(
+        level << 4
+            | (probesTree ? 8 : 0)
+            | (probesPath ? 4 : 0)
+            | (isKeyframe ? 2 : 0)
+            | (hasMore ? 1 : 0));
     writer.writeVarint(sequence);
     writer.writeVarint(length);
     writer.writeVarint(sourceTimeUs);

@@ -295,7 +295,7 @@ final class CommandPolicy implements NextHopPolicy {
       record.abandon();
       return false;
     }
-    if (chunk.getHeader().isProbe()
+    if (chunk.getHeader().probesPath()
         && !grant.admitsProbe()
         && candidates.stream().anyMatch(candidate -> candidate.getMedium() == Medium.RADIO)) {
       increment(MediaCounter.MEDIA_DROPPED_REFUSED);

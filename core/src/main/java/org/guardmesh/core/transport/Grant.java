@@ -18,6 +18,9 @@ final class Grant {
   /** Longer than a report takes to reach the source and the path to drain. */
   private static final long REPORT_INTERVAL_US = 300_000;
 
+  /** Covers the rounding of a suspension, and the flood that extends it. */
+  private static final long SUSPENSION_MARGIN_US = 300_000;
+
   private static final int SIGNAL_AIRTIME_US = Airtime.getFrameUs(70);
 
   private final long stream;
@@ -28,6 +31,7 @@ final class Grant {
   private long upstreamRefusalEndUs = Timer.DISTANT_PAST_US;
   private long reportedUs = Timer.DISTANT_PAST_US;
   private int reportedLevel;
+  private long suspensionEndUs = Timer.DISTANT_PAST_US;
 
   Grant(long stream, RadioAirtime airtime, Router router) {
     this.stream = stream;
@@ -74,7 +78,8 @@ final class Grant {
     }
     return getLevel() == FlowRank.REFUSED_LEVEL
         ? REFUSAL_US
-        : Math.max(0, upstreamRefusalEndUs - nowUs);
+        : Math.max(
+            0, Math.min(REFUSAL_US, Math.max(suspensionEndUs, upstreamRefusalEndUs) - nowUs));
   }
 
   /** Returns whether a refusal applies, or has ended so recently that it may be renewed. */
@@ -84,6 +89,15 @@ final class Grant {
 
   void onUpstreamRefusal(long endUs) {
     upstreamRefusalEndUs = Math.max(upstreamRefusalEndUs, endUs);
+  }
+
+  /**
+   * Applies the source's announcement that it withholds the stream for {@code durationUs}, or no
+   * longer.
+   */
+  void onSuspension(long durationUs, long nowUs) {
+    suspensionEndUs =
+        durationUs == 0 ? Timer.DISTANT_PAST_US : nowUs + durationUs + SUSPENSION_MARGIN_US;
   }
 
   /** Ends an upstream refusal, which new data disproves. */

@@ -118,6 +118,11 @@ public final class Stream {
     return grant.wasRefusedRecently(context.getNowUs());
   }
 
+  /** Returns whether this node itself has no airtime for the stream now. */
+  public boolean isRefusedLocally() {
+    return grant.getLevel() == FlowRank.REFUSED_LEVEL;
+  }
+
   /** Returns whether any neighbor subscribes to this node. */
   public boolean hasChildren() {
     return audience.hasChildren(context.getNowUs());
@@ -167,9 +172,8 @@ public final class Stream {
     onComplete(chunk, nowUs);
   }
 
-  /** Tells the neighbors that ask that this source is withholding the stream. */
-  void markRefused() {
-    grant.onUpstreamRefusal(context.getNowUs() + Grant.REFUSAL_US);
+  boolean hasRoomToResume() {
+    return grant.admitsProbe();
   }
 
   /** Pushes a base chunk from the source to command again. */
@@ -185,6 +189,7 @@ public final class Stream {
     boolean isNew = state.merge(announcement, context.getNowUs());
     if (isNew) {
       grant.setBaseRank(announcement.baseRank());
+      grant.onSuspension(announcement.suspensionUs(), context.getNowUs());
     }
     if (state.isEnded()) {
       grant.close();

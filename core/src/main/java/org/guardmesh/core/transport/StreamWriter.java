@@ -20,6 +20,7 @@ public final class StreamWriter {
   private FlowClass flowClass;
   private long start;
   private int version;
+  private boolean wasSuspended;
 
   StreamWriter(
       NodeContext context, Flooder flooder, Stream stream, FlowClass flowClass, long start) {
@@ -41,6 +42,7 @@ public final class StreamWriter {
   /** Sets the stream's position within its class; see {@link Transport#takeStart}. */
   public void setStart(long start) {
     this.start = start;
+    treeLimit.restartProbing(context.getNowUs());
   }
 
   /** Returns whether a forwarder has recently reported that it has no airtime for the stream. */
@@ -73,7 +75,8 @@ public final class StreamWriter {
             precedence,
             isStarting,
             getRank(),
-            intervalUs);
+            intervalUs,
+            treeLimit.getHoldUs(context.getNowUs()));
     stream.onAnnouncement(announcement);
     return announcement;
   }
@@ -91,14 +94,25 @@ public final class StreamWriter {
       boolean isKeyframe,
       boolean isCommandBound,
       long delayUs) {
+    if (wasSuspended && !isSuspended() && !stream.hasRoomToResume()) {
+      treeLimit.onReport(FlowRank.REFUSED_LEVEL, flowClass, context.getNowUs());
+      wasSuspended = false;
+    }
+    if (wasSuspended != isSuspended()) {
+      wasSuspended = isSuspended();
+      repeatAnnouncement();
+    }
     if (isSuspended()) {
-      stream.markRefused();
+
       limit.restartProbing(context.getNowUs());
       return;
     }
     int level = FlowRank.getFrameLevel(layer, frameCounts[layer]++);
     if (layer == 0 && (!isCommandBound || nextSequences[0] == 0)) {
       limit.restartProbing(context.getNowUs());
+    }
+    if (nextSequences[0] == 0) {
+      treeLimit.restartProbing(context.getNowUs());
     }
     boolean isPushed = isCommandBound && level <= limit.getLevel(context.getNowUs());
     for (int index = 0; index < chunks.size(); index++) {
@@ -111,6 +125,7 @@ public final class StreamWriter {
               isKeyframe,
               index + 1 < chunks.size(),
               limit.isProbing(context.getNowUs()),
+              treeLimit.isProbing(context.getNowUs()),
               captureUs,
               getRank());
       stream.append(header, data, isKeyframe && index == 0, isPushed, delayUs);
@@ -126,7 +141,14 @@ public final class StreamWriter {
   }
 
   void onLimit(LimitReport report) {
-    (report.isTree() ? treeLimit : limit).onReport(report.level(), context.getNowUs());
+    (report.isTree() ? treeLimit : limit).onReport(report.level(), flowClass, context.getNowUs());
+  }
+
+  private void repeatAnnouncement() {
+    Announcement last = stream.getState().getAnnouncement();
+    if (last != null) {
+      announce(last.phase(), last.precedence(), last.intervalUs(), Flooder.UNLIMITED_HOPS);
+    }
   }
 
   private long getRank() {

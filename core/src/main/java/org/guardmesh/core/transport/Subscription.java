@@ -37,7 +37,6 @@ final class Subscription {
   private int unansweredJoinCount;
   private long starvationUs;
   private int starvationCount;
-  private long routedUs = Timer.DISTANT_PAST_US;
 
   Subscription(
       NodeContext context,

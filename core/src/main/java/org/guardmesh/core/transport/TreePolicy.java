@@ -9,8 +9,8 @@ import org.guardmesh.core.platform.Medium;
  */
 final class TreePolicy implements NextHopPolicy {
   /**
-   * A refusal this close to the source stops the whole feed, whose viewers would otherwise keep
-   * looking for detours. Farther away, it affects only the branch behind it.
+   * A new feed that does not fit this close to its source is suspended as a whole, or its viewers
+   * would keep looking for detours. Farther away, a refusal affects only the branch behind it.
    */
   private static final int CORE_COST = 100;
 
@@ -49,6 +49,12 @@ final class TreePolicy implements NextHopPolicy {
   @Override
   public void onComplete(Chunk chunk, long nowUs) {
     for (Outlet outlet : leases.getOutlets(chunk.getLayer(), nowUs)) {
+      if (outlet.medium() == Medium.RADIO
+          && chunk.getHeader().probesTree()
+          && isCore(nowUs)
+          && !grant.admitsProbe()) {
+        grant.reportLimit(FlowRank.REFUSED_LEVEL, true, nowUs);
+      }
       boolean isRelayed = !state.isSource() && outlet.medium() == Medium.RADIO;
       int count = chunk.getHeader().getSymbolCount();
       if (isRelayed && state.getProfile().isBursty() && !upstreams.hasSiblings(nowUs)) {
@@ -85,11 +91,13 @@ final class TreePolicy implements NextHopPolicy {
 
   @Override
   public void onShed(Chunk chunk, long nowUs) {
-    if (chunk.getLayer() == 0
-        && (state.getProfile().isAllOrNothing()
-            || (!state.isSource() && upstreams.getOwnCost(true, nowUs) < CORE_COST))) {
+    if (state.getProfile().isAllOrNothing()) {
       grant.reportLimit(FlowRank.REFUSED_LEVEL, true, nowUs);
     }
+  }
+
+  private boolean isCore(long nowUs) {
+    return !state.isSource() && upstreams.getOwnCost(true, nowUs) < CORE_COST;
   }
 
   /** Siblings complete a chunk at the same instant, and may be hidden from each other. */

@@ -101,7 +101,15 @@ class RepairerTest {
     long nowUs = subscriber.node.getNowUs();
     ChunkHeader header =
         new ChunkHeader(
-            FlowRank.getFrameLevel(0, 0), 0, ChunkHeader.MAX_BYTES, false, false, false, nowUs, 0);
+            FlowRank.getFrameLevel(0, 0),
+            0,
+            ChunkHeader.MAX_BYTES,
+            false,
+            false,
+            false,
+            false,
+            nowUs,
+            0);
     BurstHeader burst = new BurstHeader(advert, header, nowUs, 0, 0, null, "");
     for (int index : new int[] {0, 1, 1, 4}) {
       subscriber

@@ -31,6 +31,7 @@ public final class TestStream {
             isKeyframe,
             false,
             false,
+            false,
             captureUs,
             0);
     Chunk chunk = store.create(header, data, false, nowUs);

@@ -75,6 +75,7 @@ final class Publisher {
   private long withheldNumber = -1;
   private boolean needsKeyframe = true;
   private boolean hasOversizedFrame;
+  private boolean wasRefused;
   private boolean isCommandDecodable;
 
   Publisher(
@@ -219,6 +220,11 @@ final class Publisher {
       append(frame, nowUs);
     }
     needsKeyframe |= writer.isSuspended();
+    // Every viewer needs a keyframe after a refusal, and would take a second to ask.
+    if (wasRefused && !stream.isRefusedLocally()) {
+      keyframes.request(nowUs);
+    }
+    wasRefused = stream.isRefusedLocally();
     if (needsKeyframe && !writer.isSuspended()) {
       keyframes.request(nowUs);
     }

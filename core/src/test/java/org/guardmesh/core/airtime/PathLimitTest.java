@@ -1,0 +1,32 @@
+package org.guardmesh.core.airtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PathLimitTest {
+  private final PathLimit limit = new PathLimit();
+
+  @Test
+  void levelFollowsAReportAndThenRisesStepByStep() {
+    limit.onReport(3, FlowClass.BASE, 0);
+
+    assertThat(IntStream.range(0, 40).map(step -> limit.getLevel(step * 100_000L)).distinct())
+        .containsExactly(3, 4, 5, 6, 7, 8, 9);
+  }
+
+  @Test
+  void repeatedRefusalsWaitLongerAndEndInAProbe() {
+    limit.onReport(FlowRank.REFUSED_LEVEL, FlowClass.BASE, 0);
+    long firstHoldUs = limit.getHoldUs(0);
+    limit.onReport(FlowRank.REFUSED_LEVEL, FlowClass.BASE, firstHoldUs);
+    long endUs = firstHoldUs + limit.getHoldUs(firstHoldUs);
+
+    assertThat(endUs).isGreaterThan(2 * firstHoldUs);
+    assertThat(limit.getLevel(endUs - 1)).isEqualTo(FlowRank.REFUSED_LEVEL);
+    assertThat(limit.getLevel(endUs)).isEqualTo(FlowRank.BASE_LEVEL);
+    assertThat(limit.isProbing(endUs)).isTrue();
+    assertThat(limit.isProbing(endUs + PathLimit.PROBE_US)).isFalse();
+  }
+}
