@@ -67,17 +67,24 @@ final class JoinRoute {
     return ids.subList(Math.max(0, ids.size() - Join.MAX_RECENT_COUNT), ids.size());
   }
 
-  /** Starts to follow the route, and returns its next hop, or null without a route. */
-  @Nullable Upstream follow(long nowUs) {
+  /**
+   * Starts to follow the route, and returns its next hop, or null without a route.
+   *
+   * @param hasData whether data still arrives. If not, a descendant has none either and will follow
+   *     its own route, so it need not be avoided.
+   */
+  @Nullable Upstream follow(boolean hasData, long nowUs) {
+    Predicate<Upstream> isExcluded =
+        entry -> hasFailed(entry, nowUs) || (hasData && entry.isDescendant(nowUs));
     boolean isOutdated =
         nextHop == null
             ? nowUs - computedUs >= RETRY_INTERVAL_US
             : nowUs - computedUs >= HOLD_US
-                || isDownstream(nextHop, nowUs)
-                || hasFailed(nextHop, nowUs);
+                || isExcluded.test(nextHop)
+                || downstreamIds.contains(nextHop.getNeighbor().getId());
     if (isOutdated) {
       computedUs = nowUs;
-      Route route = findRoute(entry -> entry.isDescendant(nowUs) || hasFailed(entry, nowUs));
+      Route route = findRoute(isExcluded);
       if (route == null) {
         // A silent link may be the only one, and after a move the path may lead through a child.
         route = findRoute(entry -> false);
@@ -96,10 +103,6 @@ final class JoinRoute {
                     .filter(isExcluded)
                     .mapToInt(entry -> entry.getNeighbor().getId()))
             .toArray());
-  }
-
-  private boolean isDownstream(Upstream entry, long nowUs) {
-    return entry.isDescendant(nowUs) || downstreamIds.contains(entry.getNeighbor().getId());
   }
 
   private static boolean hasFailed(Upstream entry, long nowUs) {

@@ -218,7 +218,7 @@ final class Subscription {
     if (choice != null && choice.isSatisfactory(nowUs)) {
       return choice;
     }
-    Upstream nextHop = route.follow(nowUs);
+    Upstream nextHop = route.follow(hasCurrentData(nowUs), nowUs);
     if (nextHop != null && (choice == null || choice.isWorseThan(nextHop, nowUs))) {
       return Choice.of(nextHop, layer, nowUs);
     }
@@ -228,8 +228,11 @@ final class Subscription {
   private @Nullable Choice selectKnownSupplier(int layer, long nowUs) {
     boolean isForwarder = audience.hasChildren(nowUs);
     boolean hasValidCosts =
-        store.getArrivals().isReceiving(nowUs)
-            || (!route.isFollowed() && (!isForwarder || upstreams.hasGradient(nowUs)));
+        route.isFollowed()
+            ? hasCurrentData(nowUs)
+            : !isForwarder
+                || store.getArrivals().isReceiving(nowUs)
+                || upstreams.hasGradient(nowUs);
     Choice choice =
         hasValidCosts
             ? selector.select(layer, isForwarder, repairer.getRepairedShare(), nowUs)
@@ -241,6 +244,12 @@ final class Subscription {
     return keepsParent && parent != null && !parent.isDescendant(nowUs)
         ? Choice.of(parent, layer, nowUs)
         : choice;
+  }
+
+  private boolean hasCurrentData(long nowUs) {
+    ArrivalClock arrivals = store.getArrivals();
+    return nowUs - arrivals.getProgressUs()
+        < arrivals.getExpectedGapUs() + timing.getAnswerTimeoutUs(state.getProfile().overdueUs());
   }
 
   private void sendJoin(Upstream supplier, int layer) {

@@ -12,6 +12,13 @@ import org.jspecify.annotations.Nullable;
 final class UpstreamTable {
   private static final int CAPACITY = 20;
 
+  /**
+   * A branch that is cut off from the tree can live on overheard chunks for command, while its
+   * costs count to infinity. This bound makes its cheapest forwarder reject the others and join
+   * upstream.
+   */
+  private static final int MAX_TREE_DETOUR_COST = 32;
+
   /** On a fading radio, a few frames arrive from forwarders that are several hops away. */
   private static final double MIN_SIBLING_DELIVERY = 0.2;
 
@@ -119,7 +126,9 @@ final class UpstreamTable {
         treeCost = entry.isForwarding(nowUs) ? Math.min(treeCost, cost) : treeCost;
       }
     }
-    return isReceiving && treeCost < Upstream.NO_PATH ? treeCost : anyCost;
+    return isReceiving && parent != null && treeCost < Upstream.NO_PATH
+        ? Math.min(treeCost, anyCost + MAX_TREE_DETOUR_COST)
+        : anyCost;
   }
 
   private void clearGradient(long nowUs) {

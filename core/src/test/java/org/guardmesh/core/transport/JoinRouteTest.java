@@ -18,37 +18,46 @@ class JoinRouteTest {
   void routeAvoidsTheJoinsEarlierHops() {
     route.onRoutedJoin(List.of(2, 3));
 
-    Upstream nextHop = route.follow(node.getNowUs());
+    Upstream nextHop = route.follow(true, node.getNowUs());
 
     assertThat(nextHop.getNeighbor().getId()).isEqualTo(4);
     assertThat(route.extendPath(nextHop, 1)).containsExactly(2, 3, 1);
   }
 
   @Test
+  void descendantIsAvoidedOnlyWhileDataArrives() {
+    Upstream child =
+        node.addAdvert(2, TreeFixture.createForwarderAdvert(50, TreeFixture.OWN_ID, 5));
+
+    assertThat(route.follow(false, node.getNowUs())).isSameAs(child);
+    assertThat(route.follow(true, node.getNowUs())).isNotSameAs(child);
+  }
+
+  @Test
   void nextHopIsKeptUntilThreeJoinsAreUnanswered() {
-    Upstream first = route.follow(node.getNowUs());
+    Upstream first = route.follow(true, node.getNowUs());
     first.onAsked(node.getNowUs());
     first.onAsked(node.getNowUs());
-    assertThat(route.follow(node.getNowUs())).isSameAs(first);
+    assertThat(route.follow(true, node.getNowUs())).isSameAs(first);
     assertThat(computationCount).isOne();
 
     first.onAsked(node.getNowUs());
-    assertThat(route.follow(node.getNowUs()).getNeighbor().getId()).isEqualTo(3);
+    assertThat(route.follow(true, node.getNowUs()).getNeighbor().getId()).isEqualTo(3);
   }
 
   @Test
   void silentNextHopIsKeptIfItIsTheOnlyOne() {
     route.onRoutedJoin(List.of(2, 3));
-    Upstream only = route.follow(node.getNowUs());
+    Upstream only = route.follow(true, node.getNowUs());
     IntStream.range(0, 5).forEach(index -> only.onAsked(node.getNowUs()));
 
-    assertThat(route.follow(node.getNowUs())).isSameAs(only);
+    assertThat(route.follow(true, node.getNowUs())).isSameAs(only);
   }
 
   @Test
   void longPathKeepsItsLastHopsOnTheWire() {
     route.onRoutedJoin(List.of(11, 12, 13, 14, 15, 16));
-    List<Integer> ids = route.extendPath(route.follow(node.getNowUs()), 1);
+    List<Integer> ids = route.extendPath(route.follow(true, node.getNowUs()), 1);
 
     assertThat(ids).containsExactly(12, 13, 14, 15, 16, 1);
     MessageAssertions.assertRoundTrip(new Join(TreeFixture.STREAM, 2, 0, -1, ids));

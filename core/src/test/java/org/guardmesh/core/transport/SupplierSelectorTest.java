@@ -58,6 +58,16 @@ class SupplierSelectorTest {
   }
 
   @Test
+  void forwarderLeavesABranchThatCostsFarMoreThanOverheardData() {
+    TestStream.addChunk(node.store, 0, 5, new byte[1], false, node.getNowUs(), node.getNowUs());
+    node.upstreams.setParent(node.addAdvert(2, createForwarderAdvert(400, 0, 5)));
+    Upstream custodian = node.addAdvert(3, createOverhearerAdvert(200, 5));
+
+    assertThat(selector.select(0, true, 0, node.getNowUs()))
+        .isEqualTo(new Choice(custodian, true, false));
+  }
+
+  @Test
   void silentForwarderIsForgotten() {
     node.addAdvert(2, createForwarderAdvert(50, 0, 5));
 

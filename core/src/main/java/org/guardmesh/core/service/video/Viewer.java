@@ -33,6 +33,9 @@ final class Viewer implements Stream.Consumer {
   /** Outlasts the longest interval between requests, with one of them lost. */
   private static final long REPLY_LIFETIME_US = 5_000_000;
 
+  /** An overloaded channel also loses the messages that would renew its refusal. */
+  private static final long RENEWAL_TIMEOUT_US = 3_000_000;
+
   private final NodeContext context;
   private final FeedDirectory directory;
   private final VideoApi.Listener listener;
@@ -43,6 +46,7 @@ final class Viewer implements Stream.Consumer {
   private @Nullable Playout playout;
   private long frameUs;
   private long checkUs;
+  private long noAirtimeUs;
   private long resumeUs = Timer.DISTANT_PAST_US;
   private long chunkUs = Timer.DISTANT_PAST_US;
   private long keyframeChunkUs = Timer.DISTANT_PAST_US;
@@ -212,6 +216,12 @@ final class Viewer implements Stream.Consumer {
     Refusal refusal = findRefusal(nowUs);
     if (refusal != Refusal.NO_AIRTIME || nowUs - chunkUs < GAP_TIMEOUT_US) {
       sendRequestIfStuck(nowUs);
+    }
+    noAirtimeUs = refusal == Refusal.NO_AIRTIME ? nowUs : noAirtimeUs;
+    if (refusal == Refusal.UNREACHABLE
+        && reported == Refusal.NO_AIRTIME
+        && nowUs - noAirtimeUs < RENEWAL_TIMEOUT_US) {
+      return;
     }
     if (refusal != reported
         && nowUs - resumeUs > START_GRACE_US
