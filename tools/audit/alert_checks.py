@@ -25,6 +25,17 @@ class AlertChecks:
             disk = timeline.get_disk(event["device"], event["t"])
             self.shows[disk].append(event)
             self.show_times[event["key"]].setdefault(disk, event["t"])
+        self.volatile_entries = {
+            (disk, show["key"])
+            for disk, shows in self.shows.items()
+            for show in shows
+            if not show["durable"]
+        }
+        self.losses = list(record.select_events("disk_lost", "writes_lost"))
+
+    def count_losses(self, device: int, time: float) -> int:
+        """Counts lost disks and restarts with a full disk, which count as a rollback."""
+        return sum(loss["device"] == device and loss["t"] <= time for loss in self.losses)
 
     def check_alert_saved_early(self) -> Iterator[str]:
         for event in self.record.select_events("alert_saved"):
@@ -47,9 +58,14 @@ class AlertChecks:
                 peer
                 for peer in self.timeline.devices
                 for time in self.timeline.find_window_ends(sender, peer, start, DEADLINE_S)
-                if peer != sender and time < end
+                if peer != sender
+                and time < end
+                and not self.timeline.is_disk_full(peer, time - DEADLINE_S, time)
             }
-            if len(peers) >= 2 or peers & self.timeline.screens:
+            has_quorum = len(peers) >= 2 and not self.timeline.is_disk_full(
+                sender, end - DEADLINE_S, end
+            )
+            if has_quorum or peers & self.timeline.screens:
                 yield f"alert {key} of device {sender} at {start:.2f} s: saved at {saved_time:.2f}"
 
     def check_alert_missed(self) -> Iterator[str]:
@@ -65,7 +81,10 @@ class AlertChecks:
         for disk, held_time in self.show_times[key].items():
             start = max(saved_time, held_time)
             for time in self.timeline.find_window_ends(device, disk[0], start, DEADLINE_S):
-                if self.timeline.get_disk(disk[0], time) == disk:
+                has_lost_entry = (disk, key) in self.volatile_entries and (
+                    self.count_losses(disk[0], held_time) != self.count_losses(disk[0], time)
+                )
+                if self.timeline.get_disk(disk[0], time) == disk and not has_lost_entry:
                     yield time
 
     def check_alert_lost(self) -> Iterator[str]:
@@ -75,7 +94,7 @@ class AlertChecks:
         }
         for device in self.timeline.devices:
             keys = [entry["key"] for entry in logs.get(device, [])]
-            if keys != [show["key"] for show in self.shows[self.timeline.get_final_disk(device)]]:
+            if keys != self.list_expected_keys(device, set(keys)):
                 yield f"the final log of device {device} differs from what its client was given"
             for key in self.saves.keys() - keys:
                 if any(
@@ -84,6 +103,37 @@ class AlertChecks:
                     for holder in self.saves[key]["disks"]
                 ):
                     yield f"saved alert {key} is not in the final log of device {device}"
+
+    def list_expected_keys(self, device: int, final_keys: set[int]) -> list[int]:
+        """A restart can move an entry that was not durable, or remove it if it was not saved."""
+        disk = self.timeline.get_final_disk(device)
+        entries: dict[int, Event] = {}
+        for event in self.record.select_events("alert_show", "alert_repeat"):
+            if event["device"] == device and self.timeline.get_disk(device, event["t"]) == disk:
+                entries.pop(event["key"], None)
+                entries[event["key"]] = event
+        return [key for key, entry in entries.items() if entry["durable"] or key in final_keys]
+
+    def check_alert_durable(self) -> Iterator[str]:
+        for event in self.record.select_events("alert_show", "alert_repeat"):
+            if event["durable"] and not event["stored"]:
+                yield f"marked durable, but not in the log files: {event}"
+
+    def check_alert_holder(self) -> Iterator[str]:
+        """Every copy of an alert, exported ones too, names its sender's holder at submission."""
+        holders: dict[int, set[str | None]] = defaultdict(set)
+        for submit in self.record.select_events("alert_submit"):
+            holders[submit["key"]].add(submit["holder"])
+        entries = list(self.record.select_events("alert_show", "alert_repeat", "alert_urgent"))
+        entries += [e for log in self.record.select_events("final_log") for e in log["entries"]]
+        names: dict[str, str] = {}
+        for entry in entries:
+            name, expected = entry["sender_name"], holders[entry["key"]]
+            if names.setdefault(entry["id"], name) != name or not expected & {name, None}:
+                yield f"expected {expected}, first shown as {names[entry['id']]}: {entry}"
+        for row in self.record.select_events("export_row"):
+            if row["kind"] == "alert" and names.get(row["subject"], row["name"]) != row["name"]:
+                yield f"expected {names[row['subject']]}: {row}"
 
     def check_alert_duplicate(self) -> Iterator[str]:
         for disk, shows in self.shows.items():
@@ -94,13 +144,13 @@ class AlertChecks:
     def check_alert_id(self) -> Iterator[str]:
         ids: dict[int, str] = {}
         keys: dict[str, int] = {}
-        for event in self.record.select_events("alert_saved", "alert_show"):
+        for event in self.record.select_events("alert_saved", "alert_show", "alert_urgent"):
             key, alert_id = event["key"], event["id"]
             if ids.setdefault(key, alert_id) != alert_id or keys.setdefault(alert_id, key) != key:
                 yield f"alert {key} has ID {alert_id} at device {event['device']}; first {ids[key]}"
 
     def check_alert_content(self) -> Iterator[str]:
-        for show in self.record.select_events("alert_show"):
+        for show in self.record.select_events("alert_show", "alert_repeat", "alert_urgent"):
             submit = self.submits.get(show["key"], {})
             expected = [submit.get(name) for name in ("device", "text", "emergency")]
             if [show["sender"], show["text"], show["emergency"]] != expected:
@@ -121,8 +171,8 @@ class AlertChecks:
                     yield f"alert {key} is marked late without cause at device {show['device']}"
                 keys.append(key)
 
-    def get_sender_disk(self, key: int) -> tuple[int, int]:
-        return self.timeline.get_disk(self.submits[key]["device"], self.submits[key]["t"])
+    def get_sender_disk(self, key: int) -> int:
+        return self.count_losses(self.submits[key]["device"], self.submits[key]["t"])
 
     def check_alert_current(self) -> Iterator[str]:
         """A restarted node is not current before it has what all its neighbors had at its start."""

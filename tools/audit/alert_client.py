@@ -4,9 +4,13 @@ import asyncio
 import itertools
 import random
 from collections.abc import Iterator
+from typing import Any
 
 from connection import API_TOKEN, Connection, Message, send_http_get
-from venue import Node
+from roster import get_staff_name
+from venue import LOG_PATTERN, Node
+
+ENTRY_FIELDS = ("id", "sender", "sender_name", "text", "emergency", "late", "durable")
 
 
 def get_marker(key: int) -> str:
@@ -15,7 +19,7 @@ def get_marker(key: int) -> str:
 
 def summarize_entry(entry: Message) -> Message:
     """The key of an alert is its request ID."""
-    fields = {name: entry[name] for name in ("id", "sender", "text", "emergency", "late")}
+    fields = {name: entry[name] for name in ENTRY_FIELDS}
     return {"key": entry["request_id"], **fields}
 
 
@@ -32,6 +36,11 @@ class AlertClient:
         self.last_saved: Message | None = None
         self.keys_by_id: dict[str, int] = {}
         self.saved_signal = asyncio.Event()
+        # The IDs of entries that were not durable, in this session and in earlier ones.
+        self.volatile_ids: set[str] = set()
+        self.repeatable_ids: set[str] = set()
+        # None while the client cannot know who is signed in.
+        self.holder_name: str | None = None
 
     def submit_alerts(self, count: int) -> None:
         for key in itertools.islice(self.keys, count if self.connection else 0):
@@ -42,13 +51,35 @@ class AlertClient:
 
     def send_alert(self, alert: Message) -> None:
         assert self.connection
-        self.record.add_event("alert_submit", device=self.node.id, key=alert["request_id"], **alert)
+        key, holder = alert["request_id"], self.holder_name
+        self.record.add_event("alert_submit", device=self.node.id, key=key, holder=holder, **alert)
         self.connection.send_request("submit_alert", **alert)
+
+    def sign_in(self, code: str) -> None:
+        if self.connection:
+            self.holder_name = get_staff_name(code)
+            self.connection.send_request("sign_in", code=code)
+
+    def send_invalid_request(self, expected_reason: str, operation: str, **fields: Any) -> None:
+        if self.connection:
+            self.connection.send_request(operation, context=expected_reason, **fields)
+
+    def reuse_request_id(self) -> None:
+        if alert := self.last_saved:
+            changes: list[Message] = [{"text": "other"}, {"emergency": not alert["emergency"]}]
+            fields = alert | self.generator.choice(changes)
+            self.send_invalid_request("request_id_reused", "submit_alert", **fields)
+
+    def handle_lost_writes(self) -> None:
+        """A retry could now make a second alert, and the last sign-in may be lost."""
+        self.unsaved.clear()
+        self.last_saved = None
+        self.holder_name = None
 
     def handle_disk_loss(self, is_cursor_lost: bool) -> None:
         """Keeps a cursor from the lost part of the log, which must then read from the start."""
-        self.unsaved.clear()
-        self.last_saved = None
+        self.handle_lost_writes()
+        self.repeatable_ids.clear()
         self.newest_shown_key = 0
         if not is_cursor_lost:
             self.cursor = ""
@@ -56,25 +87,40 @@ class AlertClient:
     async def run_session(self, connection: Connection) -> None:
         self.connection = connection
         try:
+            self.record.add_event("subscribe", device=self.node.id)
             connection.send_request("subscribe_alerts", cursor=self.cursor)
             # Repeating a saved alert must return its first ID.
             for alert in filter(None, [self.last_saved, *self.unsaved.values()]):
                 self.send_alert(alert)
+            self.reuse_request_id()
             while True:
                 message = await connection.receive_message()
                 assert isinstance(message, dict), "media arrived on the alert connection"
                 self.handle_message(message)
         finally:
             self.connection = None
+            self.repeatable_ids |= self.volatile_ids
+            self.volatile_ids.clear()
+            if any(request["op"] == "sign_in" for request in connection.requests.values()):
+                self.holder_name = None
 
     def handle_message(self, message: Message) -> None:
         device_id = self.node.id
-        if "error" in message:
+        if expected_reason := message.get("request", {}).get("context"):
+            reason = message.get("error", {}).get("reason")
+            self.record.add_event(
+                "refusal", device=device_id, expected_reason=expected_reason, reason=reason
+            )
+        elif "error" in message:
             self.record.add_event("error", device=device_id, detail=str(message))
-        elif message.get("event") == "alerts":
+        elif message.get("event") == "urgent_alerts":
             for entry in map(summarize_entry, message["alerts"]):
-                self.record.add_event("alert_show", device=device_id, **entry)
-                self.newest_shown_key = max(self.newest_shown_key, entry["key"])
+                self.record.add_event("alert_urgent", device=device_id, **entry)
+        elif message.get("event") == "roster_changed":
+            version = message["roster_version"]
+            self.record.add_event("roster_changed", device=device_id, version=version)
+        elif message.get("event") == "alerts":
+            self.handle_entries(message["alerts"])
             self.cursor = message["cursor"]
             if message["current"]:
                 self.record.add_event("alerts_current", device=device_id)
@@ -83,6 +129,17 @@ class AlertClient:
         elif message["request"]["op"] == "submit_alert":
             self.keys_by_id[message["result"]["id"]] = message["request"]["request_id"]
             self.handle_status(message["result"])
+
+    def handle_entries(self, entries: list[Message]) -> None:
+        log_bytes = self.node.read_files(LOG_PATTERN)
+        for entry in map(summarize_entry, entries):
+            kind = "alert_repeat" if entry["id"] in self.repeatable_ids else "alert_show"
+            self.repeatable_ids.discard(entry["id"])
+            if not entry["durable"]:
+                self.volatile_ids.add(entry["id"])
+            is_stored = get_marker(entry["key"]).encode() in log_bytes
+            self.record.add_event(kind, device=self.node.id, stored=is_stored, **entry)
+            self.newest_shown_key = max(self.newest_shown_key, entry["key"])
 
     def handle_status(self, status: Message) -> None:
         key = self.keys_by_id.get(status["id"])

@@ -12,16 +12,20 @@ import os
 import shutil
 import sys
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 
 from alert_checks import AlertChecks
 from corruptions import CORRUPTIONS
+from evidence_checks import EvidenceChecks
 from media_checks import LONG_OUTAGE_S, MediaChecks
 from media_client import VIDEO, VOICE
 from record import Record
+from refusal_checks import RefusalChecks
+from roster_checks import RosterChecks
 from schedule import Schedule
 from timeline import Timeline
+from urgent_checks import UrgentChecks
 from venue import Venue
 
 DEFAULT_LAUNCHER = Path(__file__).resolve().parents[2] / "guardmesh"
@@ -29,7 +33,7 @@ MAX_PRINTED_VIOLATIONS = 4
 
 
 class NodeChecks:
-    def __init__(self, record: Record) -> None:
+    def __init__(self, record: Record, timeline: Timeline) -> None:
         self.record = record
 
     def check_node_error(self) -> Iterator[str]:
@@ -45,17 +49,25 @@ class NodeChecks:
         return (str(event) for event in events if event["status"] != event["expected_status"])
 
 
-def create_checks(record: Record, timeline: Timeline) -> dict[str, Callable[[], Iterator[str]]]:
-    return {
-        name.removeprefix("check_"): getattr(group, name)
-        for group in (
-            AlertChecks(record, timeline),
-            MediaChecks(record, timeline),
-            NodeChecks(record),
-        )
-        for name in vars(type(group))
-        if name.startswith("check_")
-    }
+CHECK_GROUPS = (
+    AlertChecks,
+    UrgentChecks,
+    MediaChecks,
+    RefusalChecks,
+    RosterChecks,
+    EvidenceChecks,
+    NodeChecks,
+)
+GROUPS_BY_CHECK = {
+    name.removeprefix("check_"): group
+    for group in CHECK_GROUPS
+    for name in vars(group)
+    if name.startswith("check_")
+}
+
+
+def run_check(name: str, record: Record, timeline: Timeline) -> list[str]:
+    return list(getattr(GROUPS_BY_CHECK[name](record, timeline), f"check_{name}")())
 
 
 def print_summary(record: Record, timeline: Timeline) -> None:
@@ -66,7 +78,12 @@ def print_summary(record: Record, timeline: Timeline) -> None:
     print(
         f"alerts: {len(alerts.submits)} submitted, {len(alerts.saves)} saved, {len(shows)} shown,"
         f" {sum(show['late'] for show in shows)} of them marked late"
+        f" and {sum(not show['durable'] for show in shows)} not durable"
     )
+    for event in record.select_events("backlog_urgent"):
+        print(f"{event['text']} behind the backlog: {event['delay_s'] * 1000:.0f} ms")
+    due_count = len(EvidenceChecks(record, timeline).list_due_captures())
+    print(f"footage: {due_count} video frames due in the export")
     for name, media_type in (("video", VIDEO), ("voice", VOICE)):
         frames = list(media.get_ages(media_type, "t"))
         ages = sorted(age_s * 1000 for age_s, frame in frames if frame["shown"]) or [0]
@@ -97,10 +114,10 @@ def check_record(record: Record) -> int:
     timeline = Timeline(record)
     print_summary(record, timeline)
     exit_code = 0
-    for name, check in create_checks(record, timeline).items():
-        violations = list(check())
+    for name in GROUPS_BY_CHECK:
+        violations = run_check(name, record, timeline)
         corrupted = Record(CORRUPTIONS[name](record.events))
-        is_detected = len(list(create_checks(corrupted, timeline)[name]())) > len(violations)
+        is_detected = len(run_check(name, corrupted, timeline)) > len(violations)
         result = f"FAIL ({len(violations)})" if violations else "pass"
         print(f"{name:22}{result:12}corruption {'detected' if is_detected else 'NOT DETECTED'}")
         for violation in violations[:MAX_PRINTED_VIOLATIONS]:

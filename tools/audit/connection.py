@@ -63,6 +63,16 @@ class Connection:
         self.requests[self.call_count] = {**request, "context": context}
         self.send_message(TEXT, json.dumps(request).encode())
 
+    async def call_operation(self, operation: str, **fields: Any) -> Message:
+        """Returns the result, on a connection that has no other reader. Discards events."""
+        self.send_request(operation, **fields)
+        while True:
+            message = await self.receive_message()
+            if isinstance(message, dict) and message.get("call") == self.call_count:
+                if "error" in message:
+                    raise RuntimeError(f"the node refused a valid request: {message}")
+                return dict(message["result"])
+
     def send_message(self, opcode: int, payload: bytes) -> None:
         if self.writer.is_closing():
             return

@@ -5,7 +5,7 @@ from typing import Any
 
 from media_client import VIDEO, VOICE
 from record import Event
-from venue import SCREEN_IDS
+from roster import PRIVATE_TALKGROUP, RECORDER_ID, SCREEN_IDS
 
 Corruption = Callable[[list[Event]], list[Event]]
 
@@ -74,6 +74,12 @@ def lose_voice_in_shortage(events: list[Event]) -> list[Event]:
     return remove_events("frame", type=VOICE)(extended)
 
 
+def add_unexported_frame(events: list[Event]) -> list[Event]:
+    """Attributes a frame from about 3 s before the end to a device without a camera."""
+    index = find_indexes(events, "capture", {"type": VIDEO})[-270]
+    return [*events[:index], events[index] | {"device": SCREEN_IDS[0]}, *events[index:]]
+
+
 def remove_first_entry(log: Event) -> Event:
     return {"entries": log["entries"][1:]}
 
@@ -99,6 +105,36 @@ CORRUPTIONS: dict[str, Corruption] = {
     "viewer_progress": remove_events("frame", device=SCREEN_IDS[1], type=VIDEO),
     "talk_silent_refusal": remove_events("talk_granted"),
     "shed_order": lose_voice_in_shortage,
+    "alert_durable": change_event("alert_show", lambda e: {"stored": False}, durable=True),
+    "alert_holder": change_event("alert_show", lambda e: {"sender_name": "Another holder"}),
+    "urgent_missed": remove_events("alert_urgent", device=SCREEN_IDS[0]),
+    "urgent_late": remove_events("alert_urgent", device=SCREEN_IDS[0]),
+    "urgent_duplicate": repeat_event("alert_urgent"),
+    "urgent_backlog": change_event("backlog_urgent", lambda e: {"delay_s": 1.1}),
+    "viewer_shed_order": lose_voice_in_shortage,
+    "listener_progress": remove_events("frame", talkgroup=PRIVATE_TALKGROUP, device=SCREEN_IDS[0]),
+    "request_refusal": change_event(
+        "refusal", lambda e: {"reason": None}, reason="request_id_reused"
+    ),
+    "refusal_reason": change_event(
+        "video_refused", lambda e: {"reason": "forbidden"}, reason="slow_client"
+    ),
+    "emergency_refused": change_event(
+        "talk_granted", lambda e: {"event": "talk_refused", "talkgroup": "emergency-1"}
+    ),
+    "roster_event": remove_events("roster_changed"),
+    "private_stored": change_event(
+        "stored_speech", lambda e: {"talkgroups": [PRIVATE_TALKGROUP]}, device=RECORDER_ID
+    ),
+    "revocation_leak": change_event(
+        "revocation_alert", lambda e: {"readers": [e["revoked"], RECORDER_ID]}
+    ),
+    "revocation_recovery": change_event(
+        "revocation_recovery", lambda e: {"missing": [1]}, missing=[]
+    ),
+    "footage_lost": add_unexported_frame,
+    "footage_corrupt": change_event("export_video", lambda e: {"hashes": [*e["hashes"], "0"]}),
+    "export_incomplete": remove_events("export_row", kind="alert"),
     "node_error": change_event("fault", lambda e: {"event": "error"}),
     "clock_step": change_event("clock", lambda e: {"step_s": 0.01, "session": ""}),
     "api_access": change_event("access", lambda e: {"status": 200}),

@@ -7,6 +7,7 @@ from collections.abc import Iterator
 
 from media_client import VIDEO, VOICE, get_session_start
 from record import Event, Record
+from roster import PRIVATE_TALKGROUP, ZONES
 from timeline import Timeline
 
 MAX_AGE_S = {VIDEO: 1.5, VOICE: 0.4}
@@ -28,6 +29,14 @@ Flow = tuple[str, int, int]
 
 def get_watch(event: Event) -> Watch:
     return event["session"], event["source"]
+
+
+def compute_device_shares(outcomes: dict[Flow, list[bool]]) -> dict[tuple[str, int], float]:
+    """Returns the shown share for each class and device with at least MIN_DUE_COUNT frames."""
+    totals: dict[tuple[str, int], list[bool]] = defaultdict(list)
+    for (name, device, _), values in outcomes.items():
+        totals[name, device] += values
+    return {key: sum(x) / len(x) for key, x in totals.items() if len(x) >= MIN_DUE_COUNT}
 
 
 class MediaChecks:
@@ -118,7 +127,9 @@ class MediaChecks:
                 elif event["event"] == "frame" and event["t"] > end_time:
                     yield f"not watched: {event}"
         for frame in (frame for frame in self.frames if frame["type"] == VOICE):
-            if frame["talkgroup"] not in self.timeline.talkgroups[frame["device"]]:
+            device, talkgroup = frame["device"], frame["talkgroup"]
+            capture_time = frame["deadline"] - MAX_AGE_S[VOICE]
+            if not any(self.timeline.get_memberships(device, talkgroup, capture_time)):
                 yield f"not in the talkgroup: {frame}"
 
     def find_waits(self, is_refusal_sufficient: bool) -> Iterator[tuple[Event, Event]]:
@@ -201,6 +212,30 @@ class MediaChecks:
             if shares[lower] > shares[higher] + SHED_TOLERANCE:
                 yield f"{lower} got {shares[lower]:.3f}, but {higher} only {shares[higher]:.3f}"
 
+    def check_viewer_shed_order(self) -> Iterator[str]:
+        """The loss order holds at each device, over all that is due there."""
+        shortage = next(self.record.select_events("shortage_end"))
+        outcomes = self.get_outcomes(shortage["start_time"] + SHED_DELAY_S, shortage["t"])
+        shares = compute_device_shares(outcomes)
+        for device in self.timeline.devices:
+            for lower, higher in itertools.combinations(("enhancement", "base", "voice"), 2):
+                low, high = shares.get((lower, device), 0), shares.get((higher, device), 1)
+                if low > high + SHED_TOLERANCE:
+                    yield f"device {device} got {low:.3f} of {lower}, but {high:.3f} of {higher}"
+
+    def check_listener_progress(self) -> Iterator[str]:
+        """Each listener hears each kind of talkgroup, which its total for a talker could hide."""
+        shortage = next(self.record.select_events("shortage_end"))
+        change_time = self.timeline.roster_change["t"]
+        periods = [("emergency-", shortage["start_time"], shortage["t"])]
+        periods += [(prefix, 0, math.inf) for prefix in ("emergency-", "call-", PRIVATE_TALKGROUP)]
+        periods += [(name, change_time, math.inf) for name in (*ZONES, PRIVATE_TALKGROUP)]
+        for prefix, start, end in periods:
+            shares = compute_device_shares(self.get_outcomes(start, end, prefix))
+            for (_, device), share in shares.items():
+                if share < MIN_SHOWN_SHARE:
+                    yield f"device {device} played {share:.3f} of {prefix} from {start:.1f} s"
+
     def get_shortage_shares(self) -> dict[str, float]:
         event = next(self.record.select_events("shortage_end"))
         return self.get_shown_shares(event["start_time"] + SHED_DELAY_S, event["t"])
@@ -212,7 +247,9 @@ class MediaChecks:
             totals[name] += values
         return {name: sum(values) / len(values) for name, values in totals.items() if values}
 
-    def get_outcomes(self, start_time: float, end_time: float) -> dict[Flow, list[bool]]:
+    def get_outcomes(
+        self, start_time: float, end_time: float, talkgroup_prefix: str = ""
+    ) -> dict[Flow, list[bool]]:
         """For each flow, whether each frame that was due at the connected device was shown."""
         shown = {(f["device"], f["source"], f["frame"]) for f in self.frames if f["shown"]}
         watches = self.find_watch_intervals()
@@ -221,9 +258,15 @@ class MediaChecks:
             start, end = capture["t"] - 1, capture["t"] + 1
             if not start_time <= capture["t"] <= end_time:
                 continue
+            if not capture.get("talkgroup", "").startswith(talkgroup_prefix):
+                continue
             if capture["type"] == VOICE:
-                name, groups = "voice", self.timeline.talkgroups
-                devices = [device for device in groups if capture["talkgroup"] in groups[device]]
+                name, talkgroup = "voice", capture["talkgroup"]
+                devices = [
+                    device
+                    for device in self.timeline.devices
+                    if all(self.timeline.get_memberships(device, talkgroup, capture["t"]))
+                ]
             else:
                 name = "enhancement" if capture["layer"] else "base"
                 devices = [d for d, first, last in watches[source] if first < start and end < last]

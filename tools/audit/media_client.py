@@ -1,6 +1,7 @@
 """A client that publishes, watches, talks and listens as docs/api.md describes."""
 
 import asyncio
+import hashlib
 import itertools
 import math
 import random
@@ -12,7 +13,8 @@ from typing import Any
 
 from connection import BINARY, ClockMapping, Connection, Message
 from record import Event
-from venue import Node, get_talkgroups
+from roster import EMERGENCY_CHANNELS, SCREEN_IDS, choose_talkgroup, get_talkgroups
+from venue import Node
 
 HEADER = struct.Struct(">BBHqqq")
 VIDEO, VOICE = 1, 2
@@ -29,6 +31,14 @@ class MediaRole:
     is_talker: bool = False
     is_slow: bool = False
     frame_numbers: Iterator[int] = field(default_factory=lambda: itertools.count(1))
+
+
+def hash_payload(payload: bytes) -> str:
+    return hashlib.sha256(payload).hexdigest()[:16]
+
+
+def get_speech_marker(talkgroup: str) -> bytes:
+    return f"<speech {talkgroup}>".encode()
 
 
 def get_session_start(session_id: str) -> float:
@@ -62,6 +72,9 @@ class MediaSession:
             tasks.create_task(self.sample_clock())
             await self.clock_signal.wait()
             self.connection.send_request("listen")
+            if self.node.id in SCREEN_IDS:
+                talkgroups = get_talkgroups(self.node.id, is_changed=False) + EMERGENCY_CHANNELS
+                self.connection.send_request("set_talkgroups", talkgroups=talkgroups)
             for source in self.role.sources:
                 tasks.create_task(self.run_viewer(source))
             if self.role.is_publisher:
@@ -114,7 +127,8 @@ class MediaSession:
                 reference = previous_frame if layer == 2 else previous_base
                 size = LAYER_BYTES[layer]
             payload = random.randbytes(int(size * random.uniform(0.3, 1.7)))
-            self.send_frame(VIDEO, layer, number, struct.pack(">q", reference) + payload)
+            body = struct.pack(">q", reference) + payload
+            self.send_frame(VIDEO, layer, number, body, payload_hash=hash_payload(payload))
             index, previous_frame = index + 1, number
             if layer == 0:
                 previous_base = number
@@ -123,15 +137,16 @@ class MediaSession:
     async def run_talker(self) -> None:
         while True:
             await asyncio.sleep(self.generator.uniform(0.5, 5))
-            talkgroup = self.generator.choice(get_talkgroups(self.node.id))
-            emergency = self.generator.random() < 0.15
+            talkgroup = choose_talkgroup(self.node.id, self.generator)
+            emergency = self.generator.random() < 0.15 or talkgroup in EMERGENCY_CHANNELS
             release_time = self.record.get_time() + self.generator.uniform(1.5, 4)
             self.has_floor = False
             self.add_event("talk", talkgroup=talkgroup, emergency=emergency)
             self.connection.send_request("talk", talkgroup=talkgroup, emergency=emergency)
             while self.record.get_time() < release_time:
                 if self.has_floor:
-                    body = talkgroup.encode() + random.randbytes(80)
+                    marker = get_speech_marker(talkgroup)
+                    body = talkgroup.encode() + marker + random.randbytes(80 - len(marker))
                     number = next(self.role.frame_numbers)
                     self.send_frame(VOICE, len(talkgroup), number, body, talkgroup=talkgroup)
                 await self.wait_for_tick(0.02)
@@ -166,7 +181,7 @@ class MediaSession:
             self.add_event(kind, source=message["source"], reason=message["reason"])
         elif kind in ("talk_granted", "talk_refused"):
             self.has_floor = kind == "talk_granted"
-            self.add_event(kind, reason=message.get("reason"))
+            self.add_event(kind, talkgroup=message["talkgroup"], reason=message.get("reason"))
 
     def handle_frame(self, data: bytes) -> None:
         """Records the deadline as the last instant at which a documented client plays the frame."""

@@ -9,12 +9,26 @@ from typing import Any
 
 from alert_client import AlertClient
 from connection import API_TOKEN, Connection, send_http_get
+from final_stages import run_final_stages
 from media_client import MediaRole, MediaSession
-from venue import DEVICE_IDS, SCREEN_IDS, Node, Venue, get_column
+from roster import (
+    DEVICE_IDS,
+    OUTSIDER_IDS,
+    PRIVATE_TALKER_IDS,
+    PRIVATE_TALKGROUP,
+    SCREEN_IDS,
+    STAFF_CODES,
+    get_column,
+    list_audible_talkgroups,
+)
+from venue import LOG_PATTERN, Node, Venue
 
 PROCESS_FAULTS = ["keep", "empty", "old", "pause", "pause", "keep", "empty", "old", "pause"]
+PROCESS_FAULTS += ["corrupt", "corrupt", "full", "full_restart"]
 NETWORK_FAULTS = ["split", "single", "pair", "one_way", "loss", "split", "pair"]
 SETTLE_S = 8
+# Longer than the alert deadline, so that a node must show alerts from memory.
+FULL_DISK_S = 6
 SHORTAGE_S = 12
 SHORTAGE_RATES_KBPS = (1500, 2500, 4000, 6000)
 
@@ -49,10 +63,14 @@ class Device:
         self.tasks.append(asyncio.create_task(session))
         self.tasks[-1].add_done_callback(handle_end)
 
-    async def kill(self) -> None:
+    def stop_clients(self) -> None:
+        """Ends the interval in which the timeline counts the device as running."""
         self.node.record.add_event("kill", device=self.node.id)
         while self.tasks:
             self.tasks.pop().cancel()
+
+    async def kill(self) -> None:
+        self.stop_clients()
         await self.node.kill()
 
 
@@ -70,7 +88,7 @@ class Schedule:
             generator.randint(13, 18),
         ]
         self.busy_ids = [*self.sources[:2], *generator.sample(DEVICE_IDS, 3)]
-        talker_ids = generator.sample(DEVICE_IDS, 6)
+        talker_ids = [*generator.sample(DEVICE_IDS, 6), generator.choice(PRIVATE_TALKER_IDS)]
         slow_ids = [SCREEN_IDS[0], self.sources[0] + 2]
         self.devices: dict[int, Device] = {}
         for device_id, node in venue.nodes.items():
@@ -92,30 +110,34 @@ class Schedule:
         candidates = self.busy_ids if generator.random() < 0.6 else DEVICE_IDS
         return self.devices[generator.choice(candidates)]
 
-    def report_fault(self, fault: str, device_ids: list[int]) -> None:
-        event = self.record.add_event("fault", fault=fault, devices=device_ids)
-        print(f"{event['t']:6.1f} s  {fault} {device_ids}", flush=True)
-
     async def run(self) -> None:
         devices = self.devices.values()
+        await self.venue.enroll_devices()
         try:
             await asyncio.gather(*(device.start() for device in devices))
             async with asyncio.TaskGroup() as tasks:
                 lag_task = tasks.create_task(self.measure_lag())
                 alert_task = tasks.create_task(self.submit_alerts())
+                staff_task = tasks.create_task(self.send_staff_requests())
                 await asyncio.sleep(SETTLE_S)
                 for device in devices:
                     device.node.save_backup()
                 self.backup_key = next(self.keys)
-                await asyncio.gather(self.inject_process_faults(), self.inject_network_faults())
+                await asyncio.gather(
+                    self.inject_process_faults(), self.inject_network_faults(), self.change_roster()
+                )
                 await self.limit_capacity()
                 await self.kill_all_nodes()
                 await asyncio.sleep(SETTLE_S)
                 alert_task.cancel()
+                staff_task.cancel()
                 await asyncio.sleep(SETTLE_S)
                 lag_task.cancel()
             await asyncio.gather(*(device.alerts.read_final_log() for device in devices))
             await self.send_unauthorized_requests()
+            for device in devices:
+                device.stop_clients()
+            await run_final_stages(self.venue, self.sources, self.create_generator("final stages"))
         finally:
             await asyncio.gather(*(device.kill() for device in devices))
 
@@ -134,8 +156,50 @@ class Schedule:
             self.choose_device(generator).alerts.submit_alerts(count)
             await asyncio.sleep(generator.expovariate(2))
 
+    async def send_staff_requests(self) -> None:
+        """Changes holders within the sign-in rate limit, and sends requests that must fail."""
+        generator = self.create_generator("staff")
+        for code, device_id in zip(STAFF_CODES, itertools.cycle(OUTSIDER_IDS)):
+            client = self.devices[device_id].alerts
+            client.submit_alerts(generator.randrange(2))
+            client.sign_in(code)
+            client.submit_alerts(generator.randrange(2))
+            client.send_invalid_request("forbidden", "talk", talkgroup=PRIVATE_TALKGROUP.upper())
+            client.send_invalid_request(
+                "forbidden", "set_talkgroups", talkgroups=[PRIVATE_TALKGROUP]
+            )
+            self.devices[generator.choice(SCREEN_IDS)].alerts.send_invalid_request(
+                "unknown_talkgroup", "submit_alert", kind="order", subject="west", text="Evacuate"
+            )
+            self.choose_device(generator).alerts.reuse_request_id()
+            await asyncio.sleep(1.5)
+
+    async def change_roster(self) -> None:
+        """Publishes during the faults, through the first node that is running."""
+        generator = self.create_generator("roster")
+        await asyncio.sleep(generator.uniform(10, 30))
+        await self.venue.write_roster(is_changed=True)
+        start_time = self.record.get_time()
+        for device_id in generator.sample(DEVICE_IDS, 4):
+            with contextlib.suppress(OSError, EOFError):
+                await self.venue.publish_change(device_id, "publish")
+                status = await self.venue.nodes[device_id].call_operation("get_status")
+                self.record.add_event(
+                    "roster_published",
+                    device=device_id,
+                    start_time=start_time,
+                    version=status["roster_version"],
+                    talkgroups=list_audible_talkgroups(is_changed=True),
+                )
+                return
+        raise RuntimeError("'venue publish' failed on four nodes; see commands.log")
+
     async def restart_device(self, device: Device, disk: str) -> None:
-        if disk != "keep":
+        if disk == "corrupt":
+            device.node.flip_bit(LOG_PATTERN, device.generator)
+        elif disk == "full_restart":
+            device.alerts.handle_lost_writes()
+        elif disk != "keep":
             device.node.replace_disk(disk)
             is_cursor_lost = disk == "empty" or device.alerts.newest_shown_key > self.backup_key
             device.alerts.handle_disk_loss(is_cursor_lost)
@@ -144,15 +208,23 @@ class Schedule:
 
     async def inject_process_fault(self, device: Device, fault: str, duration_s: float) -> None:
         """The fault follows a burst of the device's alerts by at most 40 ms."""
+        if fault.startswith("full"):
+            device.node.set_disk_full(True)
+            device.alerts.submit_alerts(3)
+            await asyncio.sleep(FULL_DISK_S if fault == "full" else duration_s)
         device.alerts.submit_alerts(5)
         await asyncio.sleep(device.generator.uniform(0, 0.04))
-        self.report_fault(fault if fault == "pause" else f"kill_{fault}", [device.node.id])
+        name = fault if fault in ("pause", "full", "full_restart") else f"kill_{fault}"
+        self.venue.report_fault(name, [device.node.id])
         if fault == "pause":
             await device.node.pause(duration_s)
-        else:
+        elif fault != "full":
             await device.kill()
             await asyncio.sleep(duration_s / 2)
             await self.restart_device(device, fault)
+        if device.node.is_disk_full:
+            await asyncio.sleep(1)
+            device.node.set_disk_full(False)
 
     async def inject_process_faults(self) -> None:
         generator = self.create_generator("process faults")
@@ -176,7 +248,7 @@ class Schedule:
                 if (sender in side) == (receiver in side)
                 or (fault == "one_way" and receiver in side)
             }
-            self.report_fault(fault, side)
+            self.venue.report_fault(fault, side)
             if fault == "loss":
                 self.venue.set_links(links, loss_percent=25)
             else:
@@ -188,7 +260,7 @@ class Schedule:
 
     async def limit_capacity(self) -> None:
         rate_kbps = self.create_generator("capacity").choice(SHORTAGE_RATES_KBPS)
-        self.report_fault("shortage", DEVICE_IDS)
+        self.venue.report_fault("shortage", DEVICE_IDS)
         self.venue.network.set_capacity(rate_kbps)
         start_time = self.record.get_time()
         await asyncio.sleep(SHORTAGE_S)
@@ -204,7 +276,7 @@ class Schedule:
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(sender.alerts.saved_signal.wait(), SETTLE_S)
         devices = self.devices.values()
-        self.report_fault("kill_all", DEVICE_IDS)
+        self.venue.report_fault("kill_all", DEVICE_IDS)
         await asyncio.gather(*(device.kill() for device in devices))
         await asyncio.gather(
             *(self.restart_device(d, "empty" if d is sender else "keep") for d in devices)

@@ -5,6 +5,8 @@ from collections import defaultdict
 
 from record import Record
 
+ROSTER_DEADLINE_S = 5
+
 Interval = tuple[float, float]
 
 
@@ -30,6 +32,11 @@ class Timeline:
         self.disk_loss_times: dict[int, list[float]] = defaultdict(list)
         for event in record.select_events("disk_lost"):
             self.disk_loss_times[event["device"]].append(event["t"])
+        self.full_disk_intervals: dict[int, list[Interval]] = defaultdict(list)
+        for event in record.select_events("disk_full", "disk_freed"):
+            full = self.full_disk_intervals[event["device"]]
+            is_start = event["event"] == "disk_full"
+            full.append((event["t"], math.inf) if is_start else (full.pop()[0], event["t"]))
         self.stalls = [(e["t"] - e["lag_s"], e["t"]) for e in record.select_events("lag")]
         # The intervals of a device with itself are those in which it was running.
         self.intervals: dict[tuple[int, int], list[Interval]] = defaultdict(list)
@@ -50,6 +57,28 @@ class Timeline:
             for pair in start_times.keys() - pairs:
                 self.intervals[pair].append((start_times.pop(pair), event["t"]))
             start_times |= {pair: event["t"] for pair in pairs - start_times.keys()}
+
+        self.roster_change = next(record.select_events("roster_published"))
+        self.changed_talkgroups: dict[int, list[str]] = dict(self.roster_change["talkgroups"])
+        origin, time = self.roster_change["device"], self.roster_change["t"]
+        self.roster_due_times = {
+            device: min([math.inf, *self.find_window_ends(device, origin, time, ROSTER_DEADLINE_S)])
+            for device in self.devices
+        }
+
+    def get_memberships(self, device: int, talkgroup: str, time: float) -> list[bool]:
+        """For each roster that the device may have within 1 s of time, whether it is a member."""
+        rosters = []
+        if time < self.roster_due_times[device]:
+            rosters.append(self.talkgroups)
+        if time > self.roster_change["start_time"] - 1:
+            rosters.append(self.changed_talkgroups)
+        return [talkgroup in roster[device] for roster in rosters]
+
+    def is_disk_full(self, device: int, start_time: float, end_time: float) -> bool:
+        """Returns whether the disk was full at any time in the range."""
+        intervals = self.full_disk_intervals[device]
+        return any(start < end_time and start_time < end for start, end in intervals)
 
     def get_disk(self, device: int, time: float) -> tuple[int, int]:
         """Identifies the disk that the device had at that time."""
