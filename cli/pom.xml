@@ -86,6 +86,10 @@
                     <attribute name="Multi-Release" value="true"/>
                   </manifest>
                 </jar>
+                <!-- JNA would copy its library from the jar to a temporary file, which fails on a full disk. -->
+                <unzip src="${net.java.dev.jna:jna:jar}" dest="${project.build.directory}/lib/native">
+                  <patternset includes="com/sun/jna/linux-*/*"/>
+                </unzip>
               </target>
             </configuration>
           </execution>

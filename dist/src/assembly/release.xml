@@ -31,6 +31,10 @@
   </files>
   <fileSets>
     <fileSet>
+      <directory>../cli/target/lib/native</directory>
+      <outputDirectory>lib/native</outputDirectory>
+    </fileSet>
+    <fileSet>
       <directory>..</directory>
       <outputDirectory>.</outputDirectory>
       <includes>

@@ -78,6 +78,21 @@ class ReleaseArchiveIT {
       node.destroy();
     }
     assertThat(node.waitFor()).isZero();
+    assertStartsOnFullDisk(config);
+  }
+
+  /** A file size limit of 0 fails every write, in the temporary directory too. */
+  private static void assertStartsOnFullDisk(String config) throws Exception {
+    String port = Files.readString(directory.resolve(config).resolveSibling("data/api-port"));
+    Files.writeString(directory.resolve(config), "radio_interface = missing0\napi_port = " + port);
+    Process node =
+        startCommand("bash", "-c", "ulimit -f 0; exec ./guardmesh node --config " + config);
+    try {
+      assertThat(node.inputReader().lines().anyMatch(line -> line.startsWith("ready"))).isTrue();
+    } finally {
+      node.destroy();
+    }
+    node.waitFor();
   }
 
   private static Process startCommand(String... command) throws Exception {
