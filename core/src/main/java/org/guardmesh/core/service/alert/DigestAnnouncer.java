@@ -38,9 +38,6 @@ final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.BeaconSource
   /** Limits a whole neighborhood to 100 separate digests a second. */
   private static final long DIGEST_SPACING_US = 10_000;
 
-  /** A neighbor that lacks more records than this is told which of them to fetch out of order. */
-  private static final int BACKLOG_COUNT = 100;
-
   private static final int MAX_URGENT_IDS = 8;
 
   private final NodeContext context;
@@ -89,7 +86,7 @@ final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.BeaconSource
   /** Notes that {@code neighbor} has {@code lagCount} fewer records than this node. */
   void onNeighborLagging(Neighbor neighbor, long lagCount) {
     long nowUs = context.getNowUs();
-    if (lagCount > BACKLOG_COUNT) {
+    if (lagCount > UrgentAlerts.BACKLOG_COUNT) {
       backlogUntilUs = nowUs + RECENT_US;
     }
     if (neighbor.getMedium() != Medium.RADIO) {
@@ -124,7 +121,7 @@ final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.BeaconSource
     if (medium == Medium.RADIO) {
       lastRadioDigestUs = context.getNowUs();
     }
-    if (context.getNowUs() < backlogUntilUs) {
+    if (context.getNowUs() < backlogUntilUs || urgentAlerts.hasRecordAheadOfBacklog()) {
       List<RecordId> urgentIds = urgentAlerts.listPublishedIds(MAX_URGENT_IDS);
       if (!urgentIds.isEmpty()) {
         beacon.add(new Inventory(true, urgentIds));

@@ -136,6 +136,13 @@ final class RepairClient {
   void onInventory(Neighbor source, Inventory inventory) {
     for (RecordId head : inventory.heads()) {
       if (!chains.contains(head)) {
+        Gap gap = gaps.findGap(head.chain());
+        if (inventory.isUrgent()
+            && gap != null
+            && head.sequence() > gap.lastSequence + UrgentAlerts.BACKLOG_COUNT) {
+          // The present source is far from having this record.
+          gap.source = source;
+        }
         request(head, source, 0);
         if (inventory.isUrgent()) {
           gaps.addUrgentId(head);

@@ -85,6 +85,11 @@ final class RepairServer {
     ArrayDeque<AlertRecord> records = new ArrayDeque<>();
     int remainingBytes = fetch.window() * Bundle.MAX_BYTES;
     for (Fetch.Range range : fetch.ranges()) {
+      AlertRecord urgent = urgentAlerts.findAheadOfBacklog(range.first());
+      if (urgent != null && remainingBytes > 0) {
+        records.add(urgent);
+        remainingBytes -= urgent.getSize();
+      }
       Chain chain = chains.findChain(range.first().chain());
       if (chain == null) {
         continue;

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.guardmesh.core.platform.NodeContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The open emergencies and orders. Each is listed as soon as its signature is verified, so it waits
@@ -19,6 +20,9 @@ import org.guardmesh.core.platform.NodeContext;
 final class UrgentAlerts implements AlertLog.Observer {
   /** Past this, the oldest order or else the oldest emergency is left to the log. */
   private static final int MAX_OPEN_COUNT = 1024;
+
+  /** A node that lacks more records than this fetches the urgent ones out of order. */
+  static final int BACKLOG_COUNT = 100;
 
   private record OpenRecord(long serial, AlertRecord record, long receivedAtMs) {}
 
@@ -72,7 +76,25 @@ final class UrgentAlerts implements AlertLog.Observer {
   List<RecordId> listPublishedIds(int limit) {
     List<RecordId> ids = new ArrayList<>(openRecords.keySet());
     Collections.reverse(ids);
-    return ids.stream().filter(chains::isPublished).limit(limit).collect(Collectors.toList());
+    return ids.stream()
+        .filter(id -> chains.isPublished(id) || isAheadOfBacklog(id))
+        .limit(limit)
+        .collect(Collectors.toList());
+  }
+
+  /** Returns whether an open record has overtaken a backlog that this node is still fetching. */
+  boolean hasRecordAheadOfBacklog() {
+    return earlyArrivalMsById.keySet().stream().anyMatch(id -> findAheadOfBacklog(id) != null);
+  }
+
+  /** Returns the open record {@code id} if it has overtaken a backlog, so that peers can too. */
+  @Nullable AlertRecord findAheadOfBacklog(RecordId id) {
+    OpenRecord open = openRecords.get(id);
+    return open != null && isAheadOfBacklog(id) ? open.record() : null;
+  }
+
+  private boolean isAheadOfBacklog(RecordId id) {
+    return id.sequence() - chains.getCount(id.chain()) > BACKLOG_COUNT;
   }
 
   /** Implements {@link AlertApi#readUrgentAlerts}. */

@@ -94,6 +94,29 @@ final class UrgentAlertsTest {
   }
 
   @Test
+  void listsAnEmergencyBehindNeighborsThatAreCatchingUpThemselves() {
+    addBacklog(2500);
+    String id = log.addRecord(SECOND_SCREEN, Draft.ofText("open", true));
+    List<TestDevice> devices = clients.stream().map(AlertClient::getDevice).toList();
+    network.connectAll(devices, null);
+    for (int index = 1; index < devices.size(); index++) {
+      network.connectAll(devices.subList(index - 1, index + 1), new Link(0, 10_000, 0));
+    }
+    Map<String, byte[]> files = log.createFiles();
+    clients.forEach(client -> client.restartWithDisk(client.equals(screen) ? files : Map.of()));
+    network.runForMs(1000);
+    reader.restartWithDisk(Map.of());
+
+    network.runForMs(1000);
+    assertThat(reader.readUrgentIds()).containsExactly(id);
+    assertThat(clients.get(1).readTexts()).doesNotContain("open");
+
+    network.runForMs(20_000);
+    assertThat(reader.readEntries().size()).isEqualTo(5001);
+    assertThat(reader.getAlerts().isCurrent()).isTrue();
+  }
+
+  @Test
   void sendsAndListsAnEmergencyWhileEveryDiskIsStalled() throws Exception {
     network.runForMs(2000);
     clients.forEach(client -> client.getDisk().setStalled(true));
