@@ -28,7 +28,7 @@ class FixedRadioTest {
         - {at_s: 4, action: talk, devices: 7, talkgroup: all, duration_s: 2}
       require:
         connected_share: {min: 1}
-        video_join_max_ms: {max: 2000}
+        video_join_max_ms: {max: 1000}
         video_live_share: {min: 0.98}
         voice_share: {min: 0.98}
       """;

@@ -94,7 +94,7 @@ class ConsoleAcceptanceTest extends ChainTestBase {
 
   @Test
   void shouldDeliverConfirmAndEndAnOrder() {
-    wall.waitForText("#roll-summary", " of 5 in contact");
+    wall.waitForText("#roll-summary", "5 of 5 in contact");
     wall.type("#order-text", "Evacuate");
     wall.type("#order-target", "everyone");
     wall.press("#send-order");

@@ -39,8 +39,14 @@ class HandheldPageTest extends PageTestBase {
     assertThat(waitForRequest("submit_alert", 2))
         .containsAllEntriesOf(Map.of("kind", "resolve", "type", "false_alarm", "subject", "1-0"));
     page.waitForText("#own-emergencies", "command does not know yet");
+    page.waitForCount("#own-emergencies [data-action=cancel]", 0);
     node.sendEvent("alert_status", "id", "1-2", "status", "delivered");
     page.waitForText("#alerts .progress", "False alarm");
+    assertThat(
+            node.getRequests("submit_alert").stream()
+                .map(request -> request.get("request_id"))
+                .distinct())
+        .hasSize(2);
   }
 
   @Test

@@ -17,15 +17,10 @@ class WallPageTest extends PageTestBase {
   void shouldEscalateAnEmergencyUntilItIsAcknowledged() {
     node.openIn(page);
     node.addEntry(1, "text", "first");
-    node.addEntry(
-        2,
-        "emergency",
-        true,
-        "text",
-        MARKUP,
-        "received_at_ms",
-        System.currentTimeMillis() - 15_000);
+    node.addEntry(2, "emergency", true, "text", MARKUP);
     page.waitForText("#emergencies", MARKUP);
+
+    page.evaluate("probe.advanceClock(15000)");
     page.waitForText("#emergencies", "Unanswered for");
     page.waitForText("#escalation[data-state=escalated]", "Emergency in zone-1 not acknowledged");
     page.waitForCondition("probe.toneFrequenciesHz.length > 0");

@@ -116,7 +116,9 @@ class RtpAndEvidenceTest {
 
     assertThat(ffmpeg.readHashes("live.md5")).isSubsetOf(clipHashes);
     Path export = exportRecording();
-    assertThat(hashExportedVideo(export, ".mkv")).hasSizeGreaterThan(30).isSubsetOf(clipHashes);
+    assertThat(hashExportedVideo(export, ".mkv"))
+        .hasSizeGreaterThan(Math.max(30, countFramesBeforeCrash()))
+        .isSubsetOf(clipHashes);
     assertThat(export.resolve("timeline.csv"))
         .content()
         .contains("the recorder crashed", "Device 1");
@@ -296,6 +298,14 @@ class RtpAndEvidenceTest {
 
   private long measureSecondSegmentBytes() {
     return directory.resolve("recording/00000002.gmev").toFile().length();
+  }
+
+  private int countFramesBeforeCrash() throws Exception {
+    Path recording = Files.createDirectory(directory.resolve("first-segment"));
+    Files.copy(directory.resolve("recording/00000001.gmev"), recording.resolve("00000001.gmev"));
+    Path output = directory.resolve("first-export");
+    new IncidentExport(recording).writeExport(ExportSelection.ALL, output);
+    return hashExportedVideo(output, ".mkv").size();
   }
 
   private Path exportRecording() throws IOException {
