@@ -171,6 +171,29 @@ class AlertChecks:
                     yield f"alert {key} is marked late without cause at device {show['device']}"
                 keys.append(key)
 
+    def check_alert_true_order(self) -> Iterator[str]:
+        """Others show no late mark for an alert that the sender's neighbors had at its restart."""
+        for show in self.record.select_events("alert_show"):
+            sender, key = show["sender"], show["key"]
+            if show["late"] and show["device"] != sender:
+                loss_times = [
+                    loss["t"]
+                    for loss in self.losses
+                    if loss["device"] == sender and self.submits[key]["t"] < loss["t"] < show["t"]
+                ]
+                if all(self.is_held_by_neighbors(key, sender, time) for time in loss_times):
+                    yield f"alert {key} is late at device {show['device']} at {show['t']:.2f} s"
+
+    def is_held_by_neighbors(self, key: int, sender: int, loss_time: float) -> bool:
+        starts = (e["t"] for e in self.record.select_events("up") if e["device"] == sender)
+        start = next(time for time in starts if time > loss_time)
+        return all(
+            self.timeline.is_connected(peer, peer, loss_time, start)
+            and self.timeline.is_connected(sender, peer, start, start + 1)
+            and self.show_times[key].get(self.timeline.get_disk(peer, start), math.inf) < loss_time
+            for peer in self.timeline.neighbors[sender]
+        )
+
     def get_sender_disk(self, key: int) -> int:
         return self.count_losses(self.submits[key]["device"], self.submits[key]["t"])
 

@@ -64,6 +64,10 @@ class AlertClient:
         if self.connection:
             self.connection.send_request(operation, context=expected_reason, **fields)
 
+    def press_forbidden_talkgroup(self, talkgroup: str) -> None:
+        if self.connection:
+            self.connection.send_request("talk", talkgroup=talkgroup)
+
     def reuse_request_id(self) -> None:
         if alert := self.last_saved:
             changes: list[Message] = [{"text": "other"}, {"emergency": not alert["emergency"]}]
@@ -107,15 +111,16 @@ class AlertClient:
     def handle_message(self, message: Message) -> None:
         device_id = self.node.id
         if expected_reason := message.get("request", {}).get("context"):
-            reason = message.get("error", {}).get("reason")
-            self.record.add_event(
-                "refusal", device=device_id, expected_reason=expected_reason, reason=reason
-            )
+            self.add_refusal(expected_reason, message.get("error", {}))
         elif "error" in message:
             self.record.add_event("error", device=device_id, detail=str(message))
         elif message.get("event") == "urgent_alerts":
             for entry in map(summarize_entry, message["alerts"]):
                 self.record.add_event("alert_urgent", device=device_id, **entry)
+        elif message.get("event") in ("talk_granted", "talk_refused"):
+            assert self.connection
+            self.connection.send_request("end_talk", talkgroup=message["talkgroup"])
+            self.add_refusal("forbidden", message)
         elif message.get("event") == "roster_changed":
             version = message["roster_version"]
             self.record.add_event("roster_changed", device=device_id, version=version)
@@ -129,6 +134,10 @@ class AlertClient:
         elif message["request"]["op"] == "submit_alert":
             self.keys_by_id[message["result"]["id"]] = message["request"]["request_id"]
             self.handle_status(message["result"])
+
+    def add_refusal(self, expected_reason: str, answer: Message) -> None:
+        reasons = {"expected_reason": expected_reason, "reason": answer.get("reason")}
+        self.record.add_event("refusal", device=self.node.id, **reasons)
 
     def handle_entries(self, entries: list[Message]) -> None:
         log_bytes = self.node.read_files(LOG_PATTERN)

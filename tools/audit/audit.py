@@ -8,6 +8,7 @@ import argparse
 import asyncio
 import gc
 import math
+import multiprocessing
 import os
 import shutil
 import sys
@@ -30,6 +31,9 @@ from venue import Venue
 
 DEFAULT_LAUNCHER = Path(__file__).resolve().parents[2] / "guardmesh"
 MAX_PRINTED_VIOLATIONS = 4
+WORKER_COUNT = 6
+
+worker_inputs: list[tuple[Record, Timeline]] = []
 
 
 class NodeChecks:
@@ -68,6 +72,14 @@ GROUPS_BY_CHECK = {
 
 def run_check(name: str, record: Record, timeline: Timeline) -> list[str]:
     return list(getattr(GROUPS_BY_CHECK[name](record, timeline), f"check_{name}")())
+
+
+def evaluate_check(name: str) -> tuple[list[str], bool]:
+    """Returns the violations, and whether the check detects its corruption."""
+    [(record, timeline)] = worker_inputs
+    violations = run_check(name, record, timeline)
+    corrupted = Record(CORRUPTIONS[name](record.events))
+    return violations, len(run_check(name, corrupted, timeline)) > len(violations)
 
 
 def print_summary(record: Record, timeline: Timeline) -> None:
@@ -114,10 +126,11 @@ def check_record(record: Record) -> int:
     timeline = Timeline(record)
     print_summary(record, timeline)
     exit_code = 0
-    for name in GROUPS_BY_CHECK:
-        violations = run_check(name, record, timeline)
-        corrupted = Record(CORRUPTIONS[name](record.events))
-        is_detected = len(run_check(name, corrupted, timeline)) > len(violations)
+    # Forked workers share the record, which is too large to send to them.
+    context = multiprocessing.get_context("fork")
+    with context.Pool(WORKER_COUNT, worker_inputs.append, [(record, timeline)]) as pool:
+        results = pool.map(evaluate_check, GROUPS_BY_CHECK, chunksize=1)
+    for name, (violations, is_detected) in zip(GROUPS_BY_CHECK, results, strict=True):
         result = f"FAIL ({len(violations)})" if violations else "pass"
         print(f"{name:22}{result:12}corruption {'detected' if is_detected else 'NOT DETECTED'}")
         for violation in violations[:MAX_PRINTED_VIOLATIONS]:

@@ -5,7 +5,7 @@ from typing import Any
 
 from media_client import VIDEO, VOICE
 from record import Event
-from roster import PRIVATE_TALKGROUP, RECORDER_ID, SCREEN_IDS
+from roster import ADDED_MEMBER_ID, PRIVATE_TALKGROUP, RECORDER_ID, SCREEN_IDS
 
 Corruption = Callable[[list[Event]], list[Event]]
 
@@ -64,6 +64,11 @@ def swap_alerts(events: list[Event]) -> list[Event]:
     return swapped
 
 
+def mark_shows_late(events: list[Event]) -> list[Event]:
+    indexes = set(find_indexes(events, "alert_show", {})[-20:])
+    return [e | {"late": True} if index in indexes else e for index, e in enumerate(events)]
+
+
 def report_current_at_start(events: list[Event]) -> list[Event]:
     return [e | {"event": "alerts_current"} if e["event"] == "up" else e for e in events]
 
@@ -80,6 +85,13 @@ def add_unexported_frame(events: list[Event]) -> list[Event]:
     return [*events[:index], events[index] | {"device": SCREEN_IDS[0]}, *events[index:]]
 
 
+def report_no_airtime(events: list[Event]) -> list[Event]:
+    """Replaces every video frame of one screen."""
+    indexes = set(find_indexes(events, "frame", {"device": RECORDER_ID, "type": VIDEO}))
+    refusal = {"event": "video_refused", "reason": "no_airtime"}
+    return [e | refusal if index in indexes else e for index, e in enumerate(events)]
+
+
 def remove_first_entry(log: Event) -> Event:
     return {"entries": log["entries"][1:]}
 
@@ -93,6 +105,7 @@ CORRUPTIONS: dict[str, Corruption] = {
     "alert_id": change_event("alert_show", lambda e: {"id": e["id"] + "0"}),
     "alert_content": change_event("alert_show", lambda e: {"text": e["text"][1:]}),
     "alert_order": swap_alerts,
+    "alert_true_order": mark_shows_late,
     "alert_current": report_current_at_start,
     "video_stale": change_event("frame", lambda e: {"deadline": e["t"] + 1.5}, type=VIDEO),
     "voice_stale": change_event("frame", lambda e: {"deadline": e["t"] + 0.4}, type=VOICE),
@@ -110,15 +123,15 @@ CORRUPTIONS: dict[str, Corruption] = {
     "urgent_missed": remove_events("alert_urgent", device=SCREEN_IDS[0]),
     "urgent_late": remove_events("alert_urgent", device=SCREEN_IDS[0]),
     "urgent_duplicate": repeat_event("alert_urgent"),
-    "urgent_backlog": change_event("backlog_urgent", lambda e: {"delay_s": 1.1}),
+    "urgent_backlog": change_event("fault", lambda e: {"event": "backlog_urgent", "delay_s": 1.1}),
     "viewer_shed_order": lose_voice_in_shortage,
-    "listener_progress": remove_events("frame", talkgroup=PRIVATE_TALKGROUP, device=SCREEN_IDS[0]),
+    "listener_progress": remove_events(
+        "frame", talkgroup=PRIVATE_TALKGROUP, device=ADDED_MEMBER_ID
+    ),
     "request_refusal": change_event(
         "refusal", lambda e: {"reason": None}, reason="request_id_reused"
     ),
-    "refusal_reason": change_event(
-        "video_refused", lambda e: {"reason": "forbidden"}, reason="slow_client"
-    ),
+    "refusal_reason": report_no_airtime,
     "emergency_refused": change_event(
         "talk_granted", lambda e: {"event": "talk_refused", "talkgroup": "emergency-1"}
     ),

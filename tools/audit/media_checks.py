@@ -1,5 +1,6 @@
 """The video and voice promises. Each check yields one description for each violation."""
 
+import functools
 import itertools
 import math
 from collections import defaultdict
@@ -54,6 +55,10 @@ class MediaChecks:
                 self.watches[get_watch(event)].append(event)
         for events in self.watches.values():
             events.append(self.find_next_kill(events[0]))
+
+    @functools.cached_property
+    def shown_frames(self) -> set[tuple[int, int, int]]:
+        return {(f["device"], f["source"], f["frame"]) for f in self.frames if f["shown"]}
 
     def find_next_kill(self, event: Event) -> Event:
         """Finds the kill that ended the event's session, whose last events can trail it."""
@@ -251,8 +256,7 @@ class MediaChecks:
         self, start_time: float, end_time: float, talkgroup_prefix: str = ""
     ) -> dict[Flow, list[bool]]:
         """For each flow, whether each frame that was due at the connected device was shown."""
-        shown = {(f["device"], f["source"], f["frame"]) for f in self.frames if f["shown"]}
-        watches = self.find_watch_intervals()
+        shown, watches = self.shown_frames, self.find_watch_intervals()
         outcomes: dict[Flow, list[bool]] = defaultdict(list)
         for (source, number), capture in self.captures.items():
             start, end = capture["t"] - 1, capture["t"] + 1

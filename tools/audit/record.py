@@ -14,6 +14,7 @@ class Record:
     def __init__(self, events: list[Event]) -> None:
         self.events = events
         self.start_time = time.monotonic()
+        self.selections: dict[tuple[str, ...], list[Event]] = {}
 
     @classmethod
     def load(cls, path: Path) -> "Record":
@@ -30,7 +31,10 @@ class Record:
     def add_event(self, kind: str, /, **fields: Any) -> Event:
         event = {"t": self.get_time(), "event": kind, **fields}
         self.events.append(event)
+        self.selections.clear()
         return event
 
     def select_events(self, *kinds: str) -> Iterator[Event]:
-        return (event for event in self.events if event["event"] in kinds)
+        if kinds not in self.selections:
+            self.selections[kinds] = [event for event in self.events if event["event"] in kinds]
+        return iter(self.selections[kinds])

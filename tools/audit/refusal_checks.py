@@ -10,7 +10,6 @@ from timeline import Interval, Timeline
 
 # A reason may lag its cause by this long.
 REASON_LAG_S = 5
-TRANSIENT_REASONS = ("not_publishing", "unreachable", "waiting_for_keyframe")
 
 
 class RefusalChecks:
@@ -52,7 +51,11 @@ class RefusalChecks:
             running_s = self.timeline.get_running_time(viewer, time - REASON_LAG_S, time)
             return is_slow or not math.isclose(running_s, REASON_LAG_S)
         false_intervals: list[Interval]
-        if reason in TRANSIENT_REASONS:
+        if reason == "waiting_for_keyframe":
+            # It is true after any lost base frame, but a keyframe or another reason must follow.
+            running_intervals = self.timeline.intervals[viewer, viewer]
+            false_intervals = [(max(start, time), end) for start, end in running_intervals]
+        elif reason in ("not_publishing", "unreachable"):
             false_intervals = self.timeline.intervals[viewer, refusal["source"]]
         elif reason == "no_airtime":
             false_intervals = []

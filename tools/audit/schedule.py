@@ -164,7 +164,7 @@ class Schedule:
             client.submit_alerts(generator.randrange(2))
             client.sign_in(code)
             client.submit_alerts(generator.randrange(2))
-            client.send_invalid_request("forbidden", "talk", talkgroup=PRIVATE_TALKGROUP.upper())
+            client.press_forbidden_talkgroup(PRIVATE_TALKGROUP.upper())
             client.send_invalid_request(
                 "forbidden", "set_talkgroups", talkgroups=[PRIVATE_TALKGROUP]
             )

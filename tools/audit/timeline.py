@@ -37,6 +37,7 @@ class Timeline:
             full = self.full_disk_intervals[event["device"]]
             is_start = event["event"] == "disk_full"
             full.append((event["t"], math.inf) if is_start else (full.pop()[0], event["t"]))
+        self.final_log_time = next(record.select_events("final_log"))["t"]
         self.stalls = [(e["t"] - e["lag_s"], e["t"]) for e in record.select_events("lag")]
         # The intervals of a device with itself are those in which it was running.
         self.intervals: dict[tuple[int, int], list[Interval]] = defaultdict(list)
@@ -120,4 +121,5 @@ class Timeline:
         return any(start <= start_time and end_time <= end for start, end in intervals)
 
     def get_final_disk(self, device: int) -> tuple[int, int]:
-        return self.get_disk(device, math.inf)
+        """Ignores the final stages, which replace disks after the final logs have been read."""
+        return self.get_disk(device, self.final_log_time)
