@@ -89,6 +89,14 @@ apart. A rate of 100 a second gave a higher live share but up to twice the keyfr
 A camera that takes 60 ms to answer was asked again meanwhile, and made up to three keyframes for one group of viewers. One request in 200 ms took
 `sector-field` from six keyframes to three.
 
-`sector-field` now costs 10.1 + 2.6 for the tree, and 7.6 + 0.6 for the path to command. Its enhancement share is 0.55-0.59 against a goal of 0.8. It was
-0.67 on two seeds before these changes, at 53 s of airtime against 45 s; the cause of that drop is not traced. Its slowest joins are those of restarted
-viewers: about 250 ms, and 400 ms since a boot starts with a 150 ms key check. Next to try: let command join the tree where the two overlap.
+| `sector-field`, seeds 1-4 | Before f6f27c4 | With all changes |
+|---|---|---|
+| Tree + repair | 9.9 + 3.6 | 10.2 + 2.7 |
+| Path to command + repair | 7.8 + 0.8 | 7.6 + 0.7 |
+| Repair requests | 21,600 | 16,600 |
+| Enhancement share (goal 0.8) | 0.54 | 0.58 |
+| Join p99 | 334 ms | 369 ms |
+
+A slightly earlier state of the media rewrite had an enhancement share of 0.67 on two seeds, at 53 s of airtime against 45 s; that drop is not traced.
+The slowest joins are those of restarted viewers. Join p99 was 203 ms until a boot began with a 150 ms key check.
+Next to try: let command join the tree where the two overlap.
