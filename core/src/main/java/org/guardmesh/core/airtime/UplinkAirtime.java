@@ -59,7 +59,9 @@ public final class UplinkAirtime {
   /** Returns whether {@code byteCount} bytes of {@code rank} fit, and if so charges them. */
   public boolean tryGrant(long rank, int byteCount, long roundTripUs, long nowUs) {
     offeredBytes += byteCount;
-    if (nowUs - updatedUs >= Math.max(UPDATE_INTERVAL_US, 2 * roundTripUs)) {
+    // An interval that included the queue would grow faster than time passes on an overloaded cell.
+    if (nowUs - updatedUs
+        >= Math.max(UPDATE_INTERVAL_US, 2 * Math.min(minRoundTripUs, roundTripUs))) {
       updateRate(roundTripUs, nowUs);
     }
     boolean isGranted = busyUntilUs - nowUs <= getBurstUs(FlowRank.getFlowClass(rank));

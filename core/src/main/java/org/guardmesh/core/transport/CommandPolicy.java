@@ -24,12 +24,11 @@ final class CommandPolicy implements NextHopPolicy {
   /** On ideal hosts, a candidate hears an earlier one's claim before its own slot starts. */
   private static final long SLOT_US = 550;
 
-  /**
-   * The wait after the last slot. It leaves time to repair a burst; a single frame is sent again.
-   */
-  private static final long BURST_CLAIM_TIMEOUT_US = 3_000;
+  /** A single frame is longer than a claim, and queues behind other talkers' frames. */
+  private static final long FRAME_SLOT_US = 900;
 
-  private static final long FRAME_CLAIM_TIMEOUT_US = 1_000;
+  /** The wait after the last slot. With a shorter one, needless retries overload a busy channel. */
+  private static final long CLAIM_TIMEOUT_US = 3_000;
 
   /** Nodes that an offer does not name spread their answers over this many slots. */
   private static final int VOLUNTEER_SLOT_COUNT = 3;
@@ -356,8 +355,9 @@ final class CommandPolicy implements NextHopPolicy {
 
   /** A single frame is its own claim, so its slot includes the hosts' latency. */
   private long getSlotUs() {
-    return timing.scaleByLoad(SLOT_US)
-        + (state.getProfile().isBursty() ? 0 : timing.getLatencyUs());
+    return state.getProfile().isBursty()
+        ? timing.scaleByLoad(SLOT_US)
+        : timing.scaleByLoad(FRAME_SLOT_US) + timing.getLatencyUs();
   }
 
   private void awaitClaim(Chunk chunk, CustodyRecord record, long fromUs) {
@@ -367,10 +367,7 @@ final class CommandPolicy implements NextHopPolicy {
             ? gradient.getUplinkRoundTripUs() * 5 / 4 + 30_000
             : candidates.size() * getSlotUs()
                 + timing.getAnswerTimeoutUs(
-                    (state.getProfile().isBursty()
-                            ? BURST_CLAIM_TIMEOUT_US
-                            : FRAME_CLAIM_TIMEOUT_US)
-                        << Math.min(record.getAttemptCount() / 6, 4));
+                    CLAIM_TIMEOUT_US << Math.min(record.getAttemptCount() / 6, 4));
     record.setTimeoutUs(fromUs + waitUs + timing.drawUs(waitUs / 4));
     schedule(chunk, record.getTimeoutUs());
   }

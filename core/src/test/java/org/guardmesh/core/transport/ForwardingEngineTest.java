@@ -1,0 +1,157 @@
+package org.guardmesh.core.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.guardmesh.core.airtime.Cutoffs;
+import org.guardmesh.core.airtime.FlowClass;
+import org.guardmesh.core.airtime.FlowRank;
+import org.guardmesh.core.airtime.RadioAirtime;
+import org.guardmesh.core.link.LinkLayer;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.routing.Router;
+import org.guardmesh.core.routing.RoutingService;
+import org.guardmesh.core.routing.gradient.CommandGradient;
+import org.guardmesh.core.testing.TestDevice;
+import org.guardmesh.core.testing.TestNetwork;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The engine of one device, as heard by its radio neighbor. */
+class ForwardingEngineTest {
+  private static final int STREAM_COUNT = 12;
+  private static final List<FlowClass> VIDEO_CLASSES =
+      List.of(FlowClass.PINNED_BASE, FlowClass.EMERGENCY_BASE, FlowClass.BASE);
+
+  private static final class Harness implements NextHopPolicy {
+    final TreeFixture fixture;
+    final RadioAirtime airtime;
+    final ForwardingEngine engine;
+    final Router router;
+    final SplittableRandom random;
+    final List<Long> submittedRanks = new ArrayList<>();
+    final List<Long> receivedRanks = new ArrayList<>();
+    final List<Long> shedRanks = new ArrayList<>();
+    final List<Runnable> repairs = new ArrayList<>();
+
+    Harness(long seed) {
+      fixture = new TreeFixture(seed, 2);
+      random = new SplittableRandom(seed);
+      NodeContext context = fixture.context;
+      LinkLayer link = fixture.link;
+      airtime = new RadioAirtime(context, link);
+      router = new RoutingService(context, link, TestNetwork.createSilentListener()).getRouter();
+      engine =
+          new ForwardingEngine(
+              context,
+              link,
+              new ChannelTiming(context, link),
+              new UplinkGrants(link, new CommandGradient(context, link)));
+      fixture
+          .stacks
+          .get(1)
+          .link()
+          .register(
+              Symbol.TYPE,
+              (sender, symbol) -> receivedRanks.add(getRank(symbol.getBurst().chunk())));
+    }
+
+    static long getRank(ChunkHeader header) {
+      return FlowRank.getLevelRank(header.baseRank(), header.level());
+    }
+
+    /** Submits one chunk of two symbols for each of several streams, with random ranks. */
+    void submitChunks() {
+      long nowUs = fixture.getNowUs();
+      for (int source = 1; source <= STREAM_COUNT; source++) {
+        long id = StreamId.create(source, 0, 0, MediaProfile.VIDEO);
+        long baseRank =
+            FlowRank.create(
+                VIDEO_CLASSES.get(random.nextInt(VIDEO_CLASSES.size())),
+                random.nextInt(100),
+                source);
+        ChunkStore store = new ChunkStore(fixture.context, MediaProfile.VIDEO);
+        Grant grant = new Grant(id, airtime, router);
+        grant.setBaseRank(baseRank);
+        BurstEncoder encoder =
+            new BurstEncoder(
+                new StreamState(id, true, store, nowUs),
+                new SourceClock(),
+                (outlet, timeUs) -> TreeFixture.createForwarderAdvert(0, 0, 0),
+                0);
+        ForwardingEngine.Lane lane =
+            engine.createLane(
+                MediaProfile.VIDEO, store, grant, encoder, (chunk, outlet, endUs) -> null);
+        ChunkHeader header =
+            new ChunkHeader(
+                FlowRank.getFrameLevel(source % 2 * random.nextInt(3), 0),
+                0,
+                2_000,
+                false,
+                false,
+                false,
+                nowUs,
+                baseRank);
+        Chunk chunk = store.create(header, new byte[header.length()], false, nowUs);
+        lane.submit(this, chunk, Outlet.RADIO, 2, nowUs);
+        submittedRanks.add(getRank(header));
+        repairs.add(() -> lane.repair(chunk, Outlet.RADIO, 1, fixture.getNowUs()));
+      }
+    }
+
+    @Override
+    public void onComplete(Chunk chunk, long nowUs) {}
+
+    @Override
+    public boolean isPending(Chunk chunk, Outlet outlet) {
+      return true;
+    }
+
+    @Override
+    public void onShed(Chunk chunk, long nowUs) {
+      shedRanks.add(getRank(chunk.getHeader()));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void sendsReadyChunksInRankOrder(long seed) {
+    Harness harness = new Harness(seed);
+
+    harness.submitChunks();
+    harness.fixture.network.runForMs(100);
+
+    assertThat(harness.receivedRanks)
+        .hasSize(2 * STREAM_COUNT)
+        .hasSameElementsAs(harness.submittedRanks)
+        .isSorted();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void sendsNeitherDataNorRepairsWithoutAGrant(long seed) {
+    Harness harness = new Harness(seed);
+    long cutoff = FlowRank.create(FlowClass.EMERGENCY_BASE, harness.random.nextInt(100), 0);
+    TestDevice.LinkStack neighbor = harness.fixture.stacks.get(1);
+    neighbor.link().addBeaconSource((medium, beacon) -> beacon.add(new Cutoffs(cutoff, cutoff)));
+    harness.fixture.network.runForMs(2_000);
+
+    harness.submitChunks();
+    harness.fixture.network.runForMs(50);
+    harness.repairs.forEach(Runnable::run);
+    harness.fixture.network.runForMs(50);
+
+    List<Long> grantedRanks =
+        harness.submittedRanks.stream().filter(rank -> rank < cutoff).toList();
+    assertThat(harness.receivedRanks)
+        .isNotEmpty()
+        .hasSize(3 * grantedRanks.size())
+        .hasSameElementsAs(grantedRanks);
+    assertThat(harness.shedRanks)
+        .isNotEmpty()
+        .hasSize(STREAM_COUNT - grantedRanks.size())
+        .allMatch(rank -> rank >= cutoff);
+  }
+}
