@@ -50,6 +50,7 @@ final class CandidateSelector {
   /** After this many offers, a custodian prefers reliable links to long ones. */
   private static final int RELIABLE_LINK_ATTEMPT = 2;
 
+  private static final double MIN_FORWARDER_DELIVERY = 0.55;
   private static final int CLEAN_LINK_COST = 24;
   private static final int LOSSY_LINK_COST = 80;
   private static final int BURST_CANDIDATE_COUNT = 3;
@@ -84,7 +85,7 @@ final class CandidateSelector {
   }
 
   /** Returns the candidates, or null if the only path is an uplink that has no capacity. */
-  @Nullable List<Neighbor> select(Chunk chunk, long rank, long nowUs) {
+  @Nullable List<Neighbor> select(Chunk chunk, long rank, UpstreamTable upstreams, long nowUs) {
     CustodyRecord record = chunk.findOrAddCustody();
     if (record.getVisitCount() > MAX_PROMPT_VISITS && record.getAttemptCount() == 0) {
       return List.of();
@@ -123,6 +124,11 @@ final class CandidateSelector {
       return List.of();
     }
     List<Neighbor> candidates = findCandidates(CommandPath.MESH, chunk);
+    if (record.getAttemptCount() == 0
+        && !chunk.getHeader().isKeyframe()
+        && chunk.getHeader().getSymbolCount() > 1) {
+      prependForwarder(candidates, upstreams, nowUs);
+    }
     // On a jammed channel, the gradient loses paths that data still proves.
     return candidates.isEmpty() && successor != null && nowUs - successorUs < SUCCESSOR_LIFETIME_US
         ? List.of(successor)
@@ -185,6 +191,35 @@ final class CandidateSelector {
     addCandidates(ranked, LOSSY_LINK_COST, count, candidates);
     candidates.sort(Comparator.comparingInt(neighbor -> gradient.getLoadedCost(path, neighbor)));
     return candidates;
+  }
+
+  /** Gives the first slot to a forwarder of the stream's tree, whose one burst then serves both. */
+  private void prependForwarder(List<Neighbor> candidates, UpstreamTable upstreams, long nowUs) {
+    if (candidates.isEmpty()
+        || candidates.get(0).getMedium() != Medium.RADIO
+        || gradient.getAdvertisedCost(CommandPath.MESH, candidates.get(0)) == 0) {
+      return;
+    }
+    int maxCost = gradient.getCost(CommandPath.MESH) - Neighbor.UNIT_COST;
+    upstreams.getEntries().stream()
+        .filter(entry -> entry.isForwarding(nowUs))
+        .map(Upstream::getNeighbor)
+        .filter(
+            neighbor ->
+                neighbor.getMedium() == Medium.RADIO
+                    && neighbor.getDeliveryRatio() > MIN_FORWARDER_DELIVERY
+                    && gradient.getAdvertisedCost(CommandPath.MESH, neighbor) <= maxCost)
+        .min(
+            Comparator.comparingInt(
+                neighbor -> gradient.getAdvertisedCost(CommandPath.MESH, neighbor)))
+        .ifPresent(
+            forwarder -> {
+              candidates.removeIf(
+                  other ->
+                      other.equals(forwarder)
+                          || other.getCostTo(forwarder.getId()) > LOSSY_LINK_COST);
+              candidates.add(0, forwarder);
+            });
   }
 
   /** Fills {@code candidates} up to {@code count} with neighbors that hear each other's claims. */

@@ -51,6 +51,7 @@ final class CommandPolicy implements NextHopPolicy {
   private final NodeContext context;
   private final StreamState state;
   private final ChunkStore store;
+  private final UpstreamTable upstreams;
   private final Grant grant;
   private final CommandGradient gradient;
   private final CandidateSelector selector;
@@ -65,6 +66,7 @@ final class CommandPolicy implements NextHopPolicy {
       NodeContext context,
       StreamState state,
       ChunkStore store,
+      UpstreamTable upstreams,
       Grant grant,
       CommandGradient gradient,
       CandidateSelector selector,
@@ -74,6 +76,7 @@ final class CommandPolicy implements NextHopPolicy {
     this.context = context;
     this.state = state;
     this.store = store;
+    this.upstreams = upstreams;
     this.grant = grant;
     this.gradient = gradient;
     this.selector = selector;
@@ -282,7 +285,7 @@ final class CommandPolicy implements NextHopPolicy {
     if (record.getAttemptCount() == 0) {
       record.commit(gradient.getCost(record.getPath()));
     }
-    List<Neighbor> candidates = selector.select(chunk, grant.getRank(chunk), nowUs);
+    List<Neighbor> candidates = selector.select(chunk, grant.getRank(chunk), upstreams, nowUs);
     if (candidates == null) {
       increment(MediaCounter.MEDIA_DROPPED_SHED);
       onShed(chunk, nowUs);

@@ -77,7 +77,7 @@ public final class Stream {
     tree = new TreePolicy(state, leases, upstreams, grant, timing, lane);
     command =
         new CommandPolicy(
-            context, state, store, grant, gradient, candidates, signaler, timing, lane);
+            context, state, store, upstreams, grant, gradient, candidates, signaler, timing, lane);
     repairer = new Repairer(context, state, store, upstreams, audience, grant, signaler, timing);
     JoinRoute route =
         new JoinRoute(

@@ -92,6 +92,7 @@ class ForwardingEngineTest {
                 false,
                 false,
                 false,
+                false,
                 nowUs,
                 baseRank);
         Chunk chunk = store.create(header, new byte[header.length()], false, nowUs);
