@@ -101,3 +101,8 @@ The pacer had a video rate for each peer, beside the uplink's capacity estimate,
 
 Media on all of a relay's choked paths now yields to an alert on any of them. In `chaos-903101.yaml`, the slowest alert on seed 6 went from 5,191 to 3,788 ms. **That does not fix the scenario:**
 3 of 16 seeds still miss the 5 s. Holding link state too, for up to 3 s, gave 3 of 16, and so did also holding video's requests. See [choked-islands.md](choked-islands.md).
+
+## What is left
+
+On the first 16 s of `match-night-harsh.yaml` (seed 1), the worst talker went from 0.85 to 0.99, with the short voice timeouts that were later withdrawn. The whole scenario
+still fails on that seed: the voice share is 0.933, and the worst talker, who starts as 48 guards crash, gets 0.64. Command's all-call was refused twice for lack of airtime. Neither was traced.
