@@ -60,6 +60,7 @@ public final class FootageService implements CaptureListener {
   private final PhotoFetcher photoFetcher;
   private String codec = "";
   private boolean isFirstFrame;
+  private boolean hasDroppedVideo;
   private long keyframeDueUs;
 
   /**
@@ -186,8 +187,16 @@ public final class FootageService implements CaptureListener {
         frame.captureTimeUs(),
         codec,
         frame.payload(),
-        failure -> {});
+        this::onVideoStored);
     isFirstFrame = false;
+  }
+
+  /** The frames that are stored after a dropped one are undecodable until the next keyframe. */
+  private void onVideoStored(@Nullable IOException failure) {
+    if (hasDroppedVideo && failure == null) {
+      keyframeDueUs = context.getNowUs();
+    }
+    hasDroppedVideo = failure != null;
   }
 
   /** Private speech is not stored, because the recorder may not be in its audience. */

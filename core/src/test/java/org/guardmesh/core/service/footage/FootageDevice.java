@@ -2,6 +2,7 @@ package org.guardmesh.core.service.footage;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -11,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.guardmesh.core.api.ClientListener;
 import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.platform.Storage;
@@ -31,6 +33,7 @@ final class FootageDevice implements FootageStorage, Archive {
   long capacityBytes = 1L << 30;
   long diskBytes = Long.MAX_VALUE;
   boolean isArchiveFailing;
+  int keyframeRequestCount;
   private final SplittableRandom random = new SplittableRandom(1);
   private long nextNumber;
 
@@ -39,7 +42,7 @@ final class FootageDevice implements FootageStorage, Archive {
   }
 
   void boot() {
-    node = device.bootNode();
+    node = device.bootNode(createListener());
     try {
       footage = node.openFootage(this, capacityBytes);
     } catch (IOException exception) {
@@ -49,6 +52,17 @@ final class FootageDevice implements FootageStorage, Archive {
       footage.startRecorder(this);
     }
     footage.onCameraStarted("vp8");
+  }
+
+  private ClientListener createListener() {
+    return (ClientListener)
+        Proxy.newProxyInstance(
+            ClientListener.class.getClassLoader(),
+            new Class<?>[] {ClientListener.class},
+            (proxy, method, arguments) -> {
+              keyframeRequestCount += method.getName().equals("onKeyframeRequest") ? 1 : 0;
+              return null;
+            });
   }
 
   /** Captures one frame, and returns its hash. */

@@ -197,6 +197,19 @@ class FootageServiceTest {
   }
 
   @Test
+  void requestsOneKeyframeWhenTheDiskRecovers() {
+    camera.diskBytes = 0;
+    captureForS(3);
+    assertThat(camera.keyframeRequestCount).isZero();
+
+    camera.diskBytes = Long.MAX_VALUE;
+    captureForS(1);
+    assertThat(camera.keyframeRequestCount).isEqualTo(1);
+    captureForS(3);
+    assertThat(camera.keyframeRequestCount).isEqualTo(1);
+  }
+
+  @Test
   void storeThatIsFullOfEmergencyFootageDropsRoutineFootageAndSaysSo() throws RefusedException {
     camera.capacityBytes = 1_020_000;
     setCameraLink(null);
