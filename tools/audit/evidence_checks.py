@@ -30,7 +30,8 @@ class EvidenceChecks:
             source, start, end = capture["device"], capture["t"], capture["t"] + SYNC_MARGIN_S
             if (
                 timeline.is_connected(source, source, start, end)
-                and not timeline.is_disk_full(source, start, end)
+                # Only a successful sync shows the node that it must request a keyframe.
+                and not timeline.is_disk_full(source, start - SYNC_MARGIN_S, end)
                 and timeline.get_disk(source, start) == timeline.get_final_disk(source)
             ):
                 captures.append(capture)

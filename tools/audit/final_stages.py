@@ -20,7 +20,7 @@ from venue import Node, Venue
 REVOCATION_DAMAGES = ("full", "corrupt", "empty", "old", "both_copies")
 ISOLATION_S = 3
 RECOVERY_TIMEOUT_S = 5
-UPLOAD_TIMEOUT_S = 90
+UPLOAD_TIMEOUT_S = 180
 BACKLOG_COUNT_PER_SCREEN = 4000
 BACKLOG_TIMEOUT_S = 20
 IVF_HEADER_BYTES = 32

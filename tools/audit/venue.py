@@ -75,6 +75,8 @@ class Node:
                 cwd=self.directory,
                 stdout=log,
                 stderr=log,
+                # A paused node would get SIGHUP if the shell that started the audit exited.
+                start_new_session=True,
             )
         self.apply_file_size_limit()
         while self.process.poll() is None:
