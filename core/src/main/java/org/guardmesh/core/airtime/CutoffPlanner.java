@@ -29,7 +29,7 @@ final class CutoffPlanner {
   private static final double PIN_RESERVE_FACTOR = 2;
 
   private static final double VOICE_DELAY_LIMIT_US = 30_000;
-  private static final double PINNED_VOICE_DELAY_LIMIT_US = 100_000;
+  private static final double PINNED_VOICE_DELAY_LIMIT_US = 250_000;
   private static final double LATE_VOICE_US = 60_000;
   private static final double MAX_PIN_RESERVE = 0.45;
 
@@ -128,7 +128,8 @@ final class CutoffPlanner {
     }
     demands.add(new Allocator.Demand(applied.termination(), READMISSION_MARGIN * capacity));
     long target = Allocator.findCutoff(demands, capacity + margin);
-    target = budget.mayTerminate() ? target : Math.max(target, escalation.getCutoff());
+    target =
+        budget.mayTerminate() || pinned > 0 ? target : Math.max(target, escalation.getCutoff());
     long[] ranks =
         flows.stream()
             .filter(flow -> flow.getBaseRate() > NOTICEABLE_SHARE * capacity)

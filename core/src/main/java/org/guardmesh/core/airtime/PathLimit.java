@@ -36,6 +36,14 @@ public final class PathLimit {
     return Math.max(0, holdEndUs - nowUs);
   }
 
+  /** Shortens a refusal to the minimum, because the source has seen that there is airtime again. */
+  public void shortenHold(long nowUs) {
+    if (nowUs < holdEndUs && nowUs >= holdEndUs - holdUs + MIN_HOLD_US) {
+      holdEndUs = nowUs;
+      nextStepUs = nowUs;
+    }
+  }
+
   public void restartProbing(long nowUs) {
     probeStartUs = nowUs;
   }

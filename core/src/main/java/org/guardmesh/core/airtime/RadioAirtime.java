@@ -8,6 +8,7 @@ import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.wire.Message;
 
 /**
@@ -44,10 +45,21 @@ public final class RadioAirtime {
   /** Under more foreign traffic than this, too few beacons arrive for a quorum. */
   private static final double SILENCING_SHARE = 0.88;
 
-  private static final double JAMMED_SHARE = 0.72;
+  private static final double JAMMED_SHARE = 0.5;
+
+  /**
+   * At this hop delay a quorum takes longer than a pinned feed can wait, so routine video yields at
+   * once.
+   */
+  private static final double PREEMPTION_DELAY_US = 20_000;
+
+  private static final long PREEMPTION_US = 400_000;
 
   private static final int NEIGHBORS_PER_VOTE = 8;
   private static final int MAX_QUORUM = 3;
+
+  private static final Cutoffs NO_ROUTINE_VIDEO =
+      new Cutoffs(FlowRank.getFirst(FlowClass.BASE), FlowRank.getFirst(FlowClass.BASE));
 
   private final NodeContext context;
   private final LinkLayer link;
@@ -60,6 +72,7 @@ public final class RadioAirtime {
   private final List<FlowMeter> flows = new ArrayList<>(0);
   private long updatedUs;
   private long sampledAirtimeUs;
+  private long preemptionEndUs = Timer.DISTANT_PAST_US;
   private long meteredUs;
   private long transitUs;
   private double utilization;
@@ -95,6 +108,11 @@ public final class RadioAirtime {
   /** Charges {@code flow} for a frame that this node has sent or overheard. */
   public void charge(FlowMeter flow, int layer, boolean isKeyframe, long airtimeUs) {
     meteredUs += airtimeUs;
+    if (layer == 0
+        && FlowRank.getFlowClass(flow.getRank()) == FlowClass.PINNED_BASE
+        && hopDelay.getUs() > PREEMPTION_DELAY_US) {
+      preemptionEndUs = context.getNowUs() + PREEMPTION_US;
+    }
     if (flow.charge(layer, isKeyframe, (double) airtimeUs, context.getNowUs())) {
       flows.add(flow);
     }
@@ -155,6 +173,7 @@ public final class RadioAirtime {
         neighborCutoffs
             .combine(own, quorum, load.getSlowdown(), nowUs)
             .restrict(foreignShare > SILENCING_SHARE ? own : ownShedding)
+            .restrict(nowUs < preemptionEndUs ? NO_ROUTINE_VIDEO : Cutoffs.NONE)
             .restrict(getAlertCutoffs());
   }
 

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * the stream's parts, which do not know each other's events.
  */
 public final class Stream {
+
   /** An uplink reorders the symbols of a burst by about this much. */
   private static final long UPLINK_BURST_US = 25_000;
 
@@ -170,6 +171,11 @@ public final class Stream {
       command.start(chunk, nowUs);
     }
     onComplete(chunk, nowUs);
+  }
+
+  /** Returns whether this neighborhood has airtime left for enhancement layers. */
+  boolean hasSpareAirtime() {
+    return grant.getLevel() > FlowRank.BASE_LEVEL;
   }
 
   boolean hasRoomToResume() {

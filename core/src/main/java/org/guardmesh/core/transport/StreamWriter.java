@@ -94,6 +94,10 @@ public final class StreamWriter {
       boolean isKeyframe,
       boolean isCommandBound,
       long delayUs) {
+    // A base layer must not wait while its neighbors send enhancement.
+    if (stream.hasSpareAirtime()) {
+      treeLimit.shortenHold(context.getNowUs());
+    }
     if (wasSuspended && !isSuspended() && !stream.hasRoomToResume()) {
       treeLimit.onReport(FlowRank.REFUSED_LEVEL, flowClass, context.getNowUs());
       wasSuspended = false;

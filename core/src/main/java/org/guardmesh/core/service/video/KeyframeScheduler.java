@@ -41,6 +41,10 @@ final class KeyframeScheduler {
     timer.scheduleNoLaterThan(Math.max(nowUs, allowedUs));
   }
 
+  long getKeyframeUs() {
+    return keyframeUs;
+  }
+
   boolean hasRecentKeyframe(long nowUs) {
     return nowUs - keyframeUs < REUSE_US;
   }

@@ -39,6 +39,11 @@ final class Publisher {
   /** Enhancement waits while a keyframe crosses the mesh and viewers join. */
   private static final long KEYFRAME_PAUSE_US = 120_000;
 
+  /** Keyframes this close together show that viewers lose base frames. */
+  private static final long RECOVERY_INTERVAL_US = 2_000_000;
+
+  private static final long RECOVERY_PAUSE_US = 1_000_000;
+
   private static final long START_PAUSE_US = 250_000;
 
   /** Under one frame interval, so that frames stay in order. */
@@ -206,8 +211,12 @@ final class Publisher {
       append(frame, nowUs);
     } else if (frame.isKeyframe()) {
       counters.increment(MediaCounter.MEDIA_KEYFRAMES_PUBLISHED);
+      long previousUs = keyframes.getKeyframeUs();
+      boolean isRecovery =
+          nowUs - previousUs < RECOVERY_INTERVAL_US && previousUs > startUs + START_PAUSE_US;
       keyframes.onKeyframe(frame.payload().length, nowUs);
-      pausedUntilUs = Math.max(pausedUntilUs, nowUs + KEYFRAME_PAUSE_US);
+      pausedUntilUs =
+          Math.max(pausedUntilUs, nowUs + (isRecovery ? RECOVERY_PAUSE_US : KEYFRAME_PAUSE_US));
       needsKeyframe = false;
       hasOversizedFrame = false;
       isCommandDecodable = true;
@@ -221,7 +230,7 @@ final class Publisher {
     }
     needsKeyframe |= writer.isSuspended();
     // Every viewer needs a keyframe after a refusal, and would take a second to ask.
-    if (wasRefused && !stream.isRefusedLocally()) {
+    if (wasRefused && !stream.isRefusedLocally() && !frame.isKeyframe()) {
       keyframes.request(nowUs);
     }
     wasRefused = stream.isRefusedLocally();
