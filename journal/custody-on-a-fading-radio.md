@@ -57,6 +57,8 @@ enough peers.
 The first version repeated the mistake that the beacons' gradient had already corrected: a minimum follows lucky links. The gain over the backbone flood is small here.
 On a ring that is cut in one place, the freeze went from 624 to 584 ms, the base share from 0.94 to 1.00, and enhancement from 0.42 to 0.78 (3 seeds).
 **The whole scenario still misses its limit of 1 s:** on seed 1, the freeze p99 was 1,173 ms before this work and 1,699 ms after it, with other changes in between.
+Command asked only for the chunk after its newest, so a gap behind later chunks waited for a keyframe. It now asks for the gap. Over seeds 1 to 4 of a later build,
+that took the mean from 1,066 to 823 ms, and the one failing seed from 1,989 to 1,044 ms.
 Only video starts a flood, so a talker without a feed beside it still waits for the beacons.
 
 When three of command's four radios crash under two feeds and a talker (East, 2 seeds), the freeze p99 is 170 ms on the ideal profile and 197 ms on the field profile. Nothing was changed for it.

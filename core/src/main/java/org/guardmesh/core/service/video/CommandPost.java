@@ -32,6 +32,9 @@ final class CommandPost {
   /** A longer stall is a refusal or a partition, or the beacons have repaired the gradient. */
   private static final long MAX_STALL_US = 2_500_000;
 
+  /** A chunk that more than this many later ones have overtaken is taken to be lost. */
+  private static final int MAX_REORDERING = 1;
+
   private static final long RECOVERY_INTERVAL_US = 400_000;
 
   private final NodeContext context;
@@ -141,6 +144,21 @@ final class CommandPost {
   }
 
   /**
+   * Returns the first base chunk that playback lacks, which is the next one unless there is a gap.
+   */
+  private static int findMissingSequence(ChunkStore chunks) {
+    int missingSequence = chunks.getNewestSequence() + 1;
+    int firstSequence = Math.max(chunks.getKeySequence() + 1, missingSequence - Integer.SIZE);
+    for (int sequence = missingSequence - 1; sequence >= Math.max(1, firstSequence); sequence--) {
+      if (chunks.findComplete(0, sequence) == null
+          && chunks.findComplete(0, sequence - 1) != null) {
+        missingSequence = sequence;
+      }
+    }
+    return missingSequence;
+  }
+
+  /**
    * Floods a request for a stalled feed's next chunk, which may have died with its custodian.
    * Chunks that wait in a dead end follow the flood's links out.
    */
@@ -148,11 +166,12 @@ final class CommandPost {
     for (Stream stream : directory.getStreams()) {
       ChunkStore chunks = stream.getChunks();
       long overdueUs = chunks.getArrivals().getOverdueUs(nowUs);
-      if (overdueUs > STALL_US
+      int sequence = findMissingSequence(chunks);
+      if ((overdueUs > STALL_US || sequence + MAX_REORDERING < chunks.getNewestSequence())
           && overdueUs < MAX_STALL_US
           && !stream.getState().isEnded()
           && interestUsBySource.containsKey(stream.getSource())) {
-        gradient.startFlood(stream.getSource(), chunks.getNewestSequence() + 1);
+        gradient.startFlood(stream.getSource(), sequence);
         recoveryUs = nowUs;
         return;
       }
