@@ -14,7 +14,7 @@ final class CutoffPlanner {
    * A chunk on its way to command crosses dozens of hops, whose delays add up. Enhancement leaves
    * this multiple of such chunks' airtime free.
    */
-  private static final double TRANSIT_RESERVE_FACTOR = 2;
+  private static final double TRANSIT_RESERVE_FACTOR = 1.05;
 
   /**
    * The capacity is safe for a mix of flows. Refusing the best feed helps only voice, so while
@@ -29,7 +29,7 @@ final class CutoffPlanner {
   private static final double PIN_RESERVE_FACTOR = 2;
 
   private static final double VOICE_DELAY_LIMIT_US = 30_000;
-  private static final double PINNED_VOICE_DELAY_LIMIT_US = 250_000;
+  private static final double PINNED_VOICE_DELAY_LIMIT_US = 130_000;
   private static final double LATE_VOICE_US = 60_000;
   private static final double MAX_PIN_RESERVE = 0.45;
 

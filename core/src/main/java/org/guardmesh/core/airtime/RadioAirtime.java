@@ -20,7 +20,7 @@ public final class RadioAirtime {
   private static final double LOAD_TIME_CONSTANT_US = 400_000;
 
   /** The share of the capacity up to which new flows are admitted. */
-  private static final double ADMISSIBLE_SHARE = 0.75;
+  private static final double ADMISSIBLE_SHARE = 0.8;
 
   /** The share of the capacity that other traffic cannot take from the media. */
   private static final double MIN_MEDIA_SHARE = 0.35;

@@ -38,6 +38,23 @@ class FanOutTest {
   }
 
   @Test
+  void keyframesForJoiningViewersDoNotWithholdEnhancement() {
+    TestRun run =
+        new TestVenue()
+            .addGuardGrid(8, 1, 15)
+            .simulate(
+                PUBLISH
+                    + "  - {at_s: 0, action: watch, devices: 2, source: 1, duration_s: 8}\n"
+                    + "  - {at_s: 2, action: watch, devices: 4, source: 1, duration_s: 6}\n"
+                    + "  - {at_s: 3.7, action: watch, devices: 6, source: 1, duration_s: 4}\n"
+                    + "  - {at_s: 5.4, action: watch, devices: 8, source: 1, duration_s: 2}");
+
+    assertThat(run.getCounter("media_keyframes_published")).isGreaterThanOrEqualTo(4);
+    // A pause of 1 s for each of the three joins would cost over a third of the frames.
+    assertThat(run.assertPassed().metrics().get("video_enhancement_share")).isGreaterThan(0.75);
+  }
+
+  @Test
   void forwardingStopsAfterTheLastViewerLeaves() {
     TestRun run =
         new TestRun(

@@ -12,6 +12,7 @@ import org.guardmesh.core.wire.WireWriter;
  * @param needsKeyframe whether the viewer cannot continue from the keyframes that it knows
  * @param needsAnnouncement whether the viewer knows no stream of the source
  * @param needsGradient whether the viewer's joins find no path, so that only a flood can help
+ * @param hasLostPicture whether the viewer has already shown the feed, unlike one that joins
  * @param keySequence the newest keyframe that the viewer knows, or -1
  */
 record FeedRequest(
@@ -19,6 +20,7 @@ record FeedRequest(
     boolean needsKeyframe,
     boolean needsAnnouncement,
     boolean needsGradient,
+    boolean hasLostPicture,
     int keySequence)
     implements Message {
   static final MessageType<FeedRequest> TYPE = new MessageType<>(56, FeedRequest::decode);
@@ -31,6 +33,7 @@ record FeedRequest(
         (flags & 1) != 0,
         (flags & 2) != 0,
         (flags & 4) != 0,
+        (flags & 8) != 0,
         reader.readVarint(Integer.MAX_VALUE) - 1);
   }
 
@@ -42,7 +45,11 @@ record FeedRequest(
   @Override
   public void encode(WireWriter writer) {
     writer.writeU16(source);
-    writer.writeU8((needsKeyframe ? 1 : 0) | (needsAnnouncement ? 2 : 0) | (needsGradient ? 4 : 0));
+    writer.writeU8(
+        (needsKeyframe ? 1 : 0)
+            | (needsAnnouncement ? 2 : 0)
+            | (needsGradient ? 4 : 0)
+            | (hasLostPicture ? 8 : 0));
     writer.writeVarint(keySequence + 1L);
   }
 }

@@ -22,6 +22,8 @@ final class KeyframeScheduler {
   /** A viewer that does not know a keyframe of this age can still fetch it from a cache. */
   private static final long REUSE_US = 500_000;
 
+  private static final long RECOVERY_INTERVAL_US = 2_000_000;
+
   private final TokenBucket budget = new TokenBucket(SUSTAINED_PER_SECOND, BURST_COUNT);
   private final Timer timer;
   private long keyframeUs = Timer.DISTANT_PAST_US;
@@ -41,8 +43,9 @@ final class KeyframeScheduler {
     timer.scheduleNoLaterThan(Math.max(nowUs, allowedUs));
   }
 
-  long getKeyframeUs() {
-    return keyframeUs;
+  /** Returns whether a viewer that loses its picture now has done so soon after a keyframe. */
+  boolean isRecovering(long nowUs) {
+    return nowUs - keyframeUs < RECOVERY_INTERVAL_US;
   }
 
   boolean hasRecentKeyframe(long nowUs) {

@@ -39,9 +39,7 @@ final class Publisher {
   /** Enhancement waits while a keyframe crosses the mesh and viewers join. */
   private static final long KEYFRAME_PAUSE_US = 120_000;
 
-  /** Keyframes this close together show that viewers lose base frames. */
-  private static final long RECOVERY_INTERVAL_US = 2_000_000;
-
+  /** It waits longer if viewers lose base frames again soon after a keyframe. */
   private static final long RECOVERY_PAUSE_US = 1_000_000;
 
   private static final long START_PAUSE_US = 250_000;
@@ -175,6 +173,9 @@ final class Publisher {
         request.keySequence() < stream.getChunks().getKeySequence()
             && keyframes.hasRecentKeyframe(nowUs);
     if (request.needsKeyframe() && !isAnswered) {
+      if (request.hasLostPicture() && keyframes.isRecovering(nowUs)) {
+        pausedUntilUs = Math.max(pausedUntilUs, nowUs + RECOVERY_PAUSE_US);
+      }
       keyframes.request(nowUs);
     }
   }
@@ -211,12 +212,9 @@ final class Publisher {
       append(frame, nowUs);
     } else if (frame.isKeyframe()) {
       counters.increment(MediaCounter.MEDIA_KEYFRAMES_PUBLISHED);
-      long previousUs = keyframes.getKeyframeUs();
-      boolean isRecovery =
-          nowUs - previousUs < RECOVERY_INTERVAL_US && previousUs > startUs + START_PAUSE_US;
+
       keyframes.onKeyframe(frame.payload().length, nowUs);
-      pausedUntilUs =
-          Math.max(pausedUntilUs, nowUs + (isRecovery ? RECOVERY_PAUSE_US : KEYFRAME_PAUSE_US));
+      pausedUntilUs = Math.max(pausedUntilUs, nowUs + KEYFRAME_PAUSE_US);
       needsKeyframe = false;
       hasOversizedFrame = false;
       isCommandDecodable = true;

@@ -254,12 +254,12 @@ final class Viewer implements Stream.Consumer {
         && findRefusal(nowUs) == Refusal.UNREACHABLE) {
       // Only the source can tell a stalled camera from a broken path.
       requestUs = nowUs;
-      requestSender.accept(new FeedRequest(source, false, false, false, -1));
+      requestSender.accept(new FeedRequest(source, false, false, false, false, -1));
     } else if (nowUs < requestAllowedUs) {
       timer.scheduleNoLaterThan(
           requestAllowedUs + context.getRandom().nextLong(CHECK_INTERVAL_US / 2));
     } else if (stream == null || playout == null) {
-      sendRequest(new FeedRequest(source, true, true, false, -1), nowUs);
+      sendRequest(new FeedRequest(source, true, true, false, false, -1), nowUs);
     } else if (!stream.getState().isEnded()) {
       ChunkStore chunks = stream.getChunks();
       long stuckUs = nowUs - Math.max(Math.max(frameUs, keyframeChunkUs), chunks.getKeyKnownUs());
@@ -272,7 +272,8 @@ final class Viewer implements Stream.Consumer {
                           + 2 * Math.min(chunks.getArrivals().getJitterUs(), GAP_TIMEOUT_US));
       if (needsKeyframe || isStarved) {
         sendRequest(
-            new FeedRequest(source, needsKeyframe, false, isStarved, chunks.getKeySequence()),
+            new FeedRequest(
+                source, needsKeyframe, false, isStarved, shownStream >= 0, chunks.getKeySequence()),
             nowUs);
       }
     }
