@@ -62,7 +62,7 @@ public final class FaultyDisk implements Storage {
   }
 
   @Override
-  public byte[] readFile(String name) {
+  public byte[] readFile(String name) throws IOException {
     return device.readFile(name);
   }
 

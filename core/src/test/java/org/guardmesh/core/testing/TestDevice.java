@@ -2,6 +2,8 @@ package org.guardmesh.core.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.FileNotFoundException;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -202,7 +204,10 @@ public final class TestDevice implements Host, Storage {
   }
 
   @Override
-  public byte[] readFile(String name) {
+  public byte[] readFile(String name) throws IOException {
+    if (!files.containsKey(name)) {
+      throw new FileNotFoundException(name);
+    }
     return files.get(name);
   }
 
