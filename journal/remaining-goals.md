@@ -9,6 +9,7 @@
 | Feeds served with weak cells | The count fell from 20-23 during the later tree and custody changes. Which one did it is not traced. | The transit reserve and the admission share do not restore it. | Bisect from c9ba484. |
 | The worst talker on the harsh radio; freezes in `festival` | Long paths, and the detour after a crash | [custody-on-a-fading-radio.md](custody-on-a-fading-radio.md) | Symbols pooled among command's radios |
 | A surge on the harsh radio | Routed bulk traffic has no airtime grant. | [unicast-under-load.md](unicast-under-load.md) | Grant it last. |
+| Feeds return slowly after command was cut off (`CommandPathTest`) | Retries towards the missing screen read as overload, so 4 of 7 feeds are refused for 3.6 s or more. 0.3.0 passed this test. | No delay samples after 5 or 8 claim timeouts in a row: no change. Clearing the hold when command's demand returns: all 7 within 3.7 s, still too slow. | Stop pushing once the gradient is stale. |
 | Alerts over 5 s | Congested relays, for the seeds that were traced | [choked-islands.md](choked-islands.md) | One congestion controller for each relay |
 | Join p99 and enhancement | See below. | [distant-viewers.md](distant-viewers.md), [allocator.md](allocator.md) | Forwarding credits; scheduling of hidden forwarders |
 | Joins with real processes | Shared cores and disks, and each hop's transit | [node-latency.md](node-latency.md) | A run of the whole venue |
