@@ -13,6 +13,7 @@
 | Alerts over 5 s | Congested relays, for the seeds that were traced | [choked-islands.md](choked-islands.md) | One congestion controller for each relay |
 | Join p99 and enhancement | See below. | [distant-viewers.md](distant-viewers.md), [allocator.md](allocator.md) | Forwarding credits; scheduling of hidden forwarders |
 | Joins with real processes | Shared cores and disks, and each hop's transit | [node-latency.md](node-latency.md) | A run of the whole venue |
+| Restarts in `run` take over 10 s | A restarted JVM does the whole warm-up before it boots. | | Start the JVM during the downtime. |
 | The simulator's speed | Cache misses for each delivered frame | [simulator-speed.md](simulator-speed.md) | Prefetching the receivers' state |
 
 ## The join's roofline on the field profile
