@@ -49,3 +49,14 @@ The last rule is CoDel's. Unlike a count, it ignores the burst of late symbols t
 
 No base layer is shed for a bottleneck, so when the base layers alone do not fit, all of them suffer: the audit's three feeds need more than 2.5 Mbps where
 they cross. Suspending feeds in an order that all cameras share would keep one whole. A policer without a queue is not detected; it is less harmful, as repairs work there.
+
+## With the allocator
+
+The [allocator](allocator.md) has no such detector. The audit's base share at 2.5 Mbps was 0.07 at ec38f67, and 0.31 in one run at fe2a220; the cause is unconfirmed.
+Restoring the detector gained nothing (simulated at 9eb34db: 18 devices, three feeds, no signals, four seeds), so it was dropped. Repair requests barely fell, so it may rarely have fired.
+
+| Base share | 1.5 Mbps | 2.5 Mbps | 4 Mbps |
+|---|---|---|---|
+| No detector | 0.31 | 0.41 | 0.92 |
+| The detector, 150 ms between requests, and shedding | 0.27 | 0.39 | 0.96 |
+| ... and a lower capacity | 0.31 | 0.42 | 0.79 |
