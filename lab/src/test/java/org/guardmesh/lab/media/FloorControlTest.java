@@ -96,4 +96,17 @@ class FloorControlTest {
     assertThat(listGrants(run)).containsExactly(1, 12);
     assertThat(listRefusals(run)).containsExactly("1 busy");
   }
+
+  @Test
+  void talkerThatResumesFromAPauseRegainsAFreeFloorWithoutARefusal() {
+    TestRun run =
+        simulate(
+            """
+        - {at_s: 0, action: talk, devices: 1, talkgroup: all, duration_s: 7, emergency: true}
+        - {at_s: 1, action: pause, devices: 1, duration_s: 3}
+        """);
+
+    assertThat(listRefusals(run)).isEmpty();
+    assertThat(run.getEvents(HistoryEvent.VoicePlay.class)).anyMatch(play -> play.timeMs() > 6_000);
+  }
 }

@@ -104,8 +104,10 @@ final class Talker {
       release();
       listener.onTalkRefused(talkgroup, "time_limit");
     } else if (writer != null && Claims.hasLapsed(writer.getStream(), nowUs)) {
-      // The process was paused, and the others have freed the floor.
-      refuse("busy");
+      // The process was paused, and the others have freed the floor. It is busy only if one of them
+      // has taken it, which the next claim finds out.
+      release();
+      timer.scheduleAt(nowUs + RETRY_INTERVAL_US);
     } else if (writer != null && writer.isRefused()) {
       claimAllowedUs = nowUs + airtimeWaitUs + context.getRandom().nextLong(airtimeWaitUs);
       airtimeWaitUs = Math.min(MAX_AIRTIME_WAIT_US, 2 * airtimeWaitUs);

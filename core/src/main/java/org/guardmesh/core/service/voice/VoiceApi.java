@@ -13,7 +13,8 @@ public interface VoiceApi {
     /**
      * Reports that the floor is refused or taken away. A grant may follow until the release.
      *
-     * @param reason {@code busy}, {@code preempted}, {@code time_limit} or {@code forbidden}
+     * @param reason {@code busy}, {@code preempted}, {@code time_limit}, {@code no_airtime} or
+     *     {@code forbidden}
      */
     void onTalkRefused(String talkgroup, String reason);
 
