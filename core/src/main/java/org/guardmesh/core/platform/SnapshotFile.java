@@ -2,7 +2,9 @@ package org.guardmesh.core.platform;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Supplier;
@@ -23,6 +25,7 @@ public final class SnapshotFile {
   private final Runnable failureListener;
   private final Timer timer;
   private final NavigableSet<Long> generations = new TreeSet<>();
+  private final List<Storage.Completion> pendingCompletions = new ArrayList<>();
   private boolean isWriting;
   private boolean isWriteDue;
 
@@ -69,6 +72,14 @@ public final class SnapshotFile {
     timer.scheduleNoLaterThan(context.getNowUs() + delayUs);
   }
 
+  /**
+   * Stores the state at once, and passes the outcome of the first attempt to {@code completion}.
+   */
+  public void writeNow(Storage.Completion completion) {
+    pendingCompletions.add(completion);
+    write();
+  }
+
   private void write() {
     isWriteDue = isWriting;
     if (isWriting) {
@@ -76,10 +87,15 @@ public final class SnapshotFile {
     }
     isWriting = true;
     long generation = generations.isEmpty() ? 1 : generations.last() + 1;
+    List<Storage.Completion> completions = new ArrayList<>(pendingCompletions);
+    pendingCompletions.clear();
     storage.append(
         prefix + generation,
         appendChecksum(encoder.get()),
-        failure -> onWritten(generation, failure));
+        failure -> {
+          onWritten(generation, failure);
+          completions.forEach(completion -> completion.onComplete(failure));
+        });
   }
 
   private void onWritten(long generation, @Nullable IOException failure) {
@@ -87,7 +103,7 @@ public final class SnapshotFile {
     if (failure != null) {
       failureListener.run();
       deleteFile(generation);
-      scheduleWrite(RETRY_US);
+      scheduleWrite(pendingCompletions.isEmpty() ? RETRY_US : 0);
       return;
     }
     generations.forEach(this::deleteFile);

@@ -70,7 +70,7 @@ final class MutationHarness {
     camera.getVoice().pressTalk("all", false);
     camera.getPing().sendPing(3, 1, new byte[32], true);
     viewers.forEach(viewer -> viewer.getVideo().watch(1));
-    screen.getVideo().setPinned(1, true);
+    screen.getVideo().setPinned(1, true, failure -> {});
     screen.getVideo().watch(2);
     for (int step = 0; step < 60; step++) {
       if (step == 20) {

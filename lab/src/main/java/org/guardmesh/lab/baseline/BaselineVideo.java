@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.RefusedException;
+import org.guardmesh.core.platform.Storage;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.service.video.VideoApi;
 import org.guardmesh.core.service.video.VideoFrame;
@@ -146,7 +147,8 @@ final class BaselineVideo implements VideoApi {
   }
 
   @Override
-  public void setPinned(int source, boolean isPinned) throws RefusedException {
+  public void setPinned(int source, boolean isPinned, Storage.Completion completion)
+      throws RefusedException {
     throw new RefusedException("unsupported", "the baselines have no feed priorities");
   }
 

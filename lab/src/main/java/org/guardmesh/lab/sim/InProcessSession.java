@@ -154,7 +154,7 @@ final class InProcessSession implements NodeSession {
 
   @Override
   public void setPinned(int source, boolean isPinned) {
-    addRequest(session -> node.getVideo().setPinned(source, isPinned));
+    addRequest(session -> node.getVideo().setPinned(source, isPinned, failure -> {}));
   }
 
   @Override

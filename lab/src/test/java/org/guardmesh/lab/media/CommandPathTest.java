@@ -251,13 +251,13 @@ class CommandPathTest {
                 MeshNode::new)
             .runUntil(1);
 
-    assertThatThrownBy(() -> run.getNode(2).getVideo().setPinned(1, true))
+    assertThatThrownBy(() -> run.getNode(2).getVideo().setPinned(1, true, failure -> {}))
         .isInstanceOf(RefusedException.class);
-    run.getNode(5).getVideo().setPinned(1, true);
+    run.getNode(5).getVideo().setPinned(1, true, failure -> {});
     run.runUntil(3);
     assertThat(List.of(1, 4))
         .allMatch(device -> run.getNode(device).getVideo().getFeeds().get(0).isPinned());
-    run.getNode(4).getVideo().setPinned(1, false);
+    run.getNode(4).getVideo().setPinned(1, false, failure -> {});
     run.runUntil(5);
     assertThat(List.of(1, 5))
         .noneMatch(device -> run.getNode(device).getVideo().getFeeds().get(0).isPinned());

@@ -66,14 +66,7 @@ final class Operations {
     addReport("routes", reports::describeRoutes);
     addReport("feeds", reports::describeFeeds);
     addReport("counters", () -> Json.createObject("counters", reports.getCounters()));
-    add(
-        "set_pinned",
-        "POST /pin",
-        List.of("source", "pinned"),
-        toHandler(
-            request ->
-                mesh.getVideo()
-                    .setPinned(request.getDeviceId("source"), request.getBoolean("pinned", true))));
+    add("set_pinned", "POST /pin", List.of("source", "pinned"), this::setPinned);
     addDispatchOperations(new DispatchOperations(mesh, map));
     add(
         "set_talkgroups",
@@ -203,6 +196,15 @@ final class Operations {
   private Map<String, ?> publishUpdate(Request request) throws ApiException, RefusedException {
     mesh.getSecurity().submitUpdate(request.getBase64("update"));
     return Json.createObject("roster_version", mesh.getKeyring().getRoster().getVersion());
+  }
+
+  private void setPinned(Request request, Consumer<Map<String, ?>> reply)
+      throws ApiException, RefusedException {
+    mesh.getVideo()
+        .setPinned(
+            request.getDeviceId("source"),
+            request.getBoolean("pinned", true),
+            failure -> reply.accept(Json.createObject("durable", failure == null)));
   }
 
   private void sendPing(Request request, Consumer<Map<String, ?>> reply)

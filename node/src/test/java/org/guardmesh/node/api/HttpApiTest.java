@@ -17,6 +17,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.guardmesh.core.crypto.Person;
 import org.guardmesh.core.crypto.SignInKey;
 import org.guardmesh.core.crypto.VenueAuthority;
@@ -110,6 +114,30 @@ class HttpApiTest {
     } else if (!expected.isNumber()) {
       assertThat(actual.asText()).startsWith(expected.asText().replace("...", ""));
     }
+  }
+
+  @Test
+  void openApiAndManualListEveryErrorReason() throws IOException {
+    Pattern pattern = Pattern.compile("(?:Refused|Api)Exception\\([\\s\\d,]*\"([a-z_]+)\"");
+    Set<String> reasons = new TreeSet<>();
+    for (String directory : List.of("../core/src/main/java", "src/main/java")) {
+      try (Stream<Path> paths = Files.walk(Path.of(directory))) {
+        for (Path file : paths.filter(Files::isRegularFile).toList()) {
+          pattern
+              .matcher(Files.readString(file))
+              .results()
+              .forEach(match -> reasons.add(match.group(1)));
+        }
+      }
+    }
+
+    JsonNode listed =
+        openApi.at("/components/schemas/Error/properties/error/properties/reason/examples");
+    assertThat(listed.valueStream().map(JsonNode::asText))
+        .isNotEmpty()
+        .containsExactlyElementsOf(reasons);
+    assertThat(Files.readString(Path.of("../docs/api.md")).split("## Operations", 2)[0])
+        .contains(reasons.stream().map(reason -> "`" + reason + "`").toList());
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.util.Set;
 import org.guardmesh.core.crypto.Directory;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.RefusedException;
+import org.guardmesh.core.platform.Storage;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.service.video.VideoApi;
 import org.guardmesh.core.service.video.VideoFrame;
@@ -117,8 +118,9 @@ public final class PrivateVideo implements VideoApi, VideoApi.Listener {
   }
 
   @Override
-  public void setPinned(int source, boolean isPinned) throws RefusedException {
-    mesh.setPinned(source, isPinned);
+  public void setPinned(int source, boolean isPinned, Storage.Completion completion)
+      throws RefusedException {
+    mesh.setPinned(source, isPinned, completion);
   }
 
   @Override

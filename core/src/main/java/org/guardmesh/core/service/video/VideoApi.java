@@ -2,6 +2,7 @@ package org.guardmesh.core.service.video;
 
 import java.util.List;
 import org.guardmesh.core.platform.RefusedException;
+import org.guardmesh.core.platform.Storage;
 
 /** Publishing this device's camera and watching others. */
 public interface VideoApi {
@@ -51,8 +52,12 @@ public interface VideoApi {
    */
   void requestKeyframe(int source);
 
-  /** Pins a feed, so that it preempts unpinned ones and is the last video shed. Screens only. */
-  void setPinned(int source, boolean isPinned) throws RefusedException;
+  /**
+   * Pins a feed, so that it preempts unpinned ones and is the last video shed. Screens only. The
+   * change applies at once; {@code completion} reports whether this screen has stored it.
+   */
+  void setPinned(int source, boolean isPinned, Storage.Completion completion)
+      throws RefusedException;
 
   /** Returns the sources that command has pinned, with their cameras on or off. Screens only. */
   List<Integer> getPinnedSources();

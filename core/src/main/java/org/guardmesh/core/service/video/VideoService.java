@@ -155,11 +155,12 @@ public final class VideoService implements VideoApi, Transport.Listener {
   }
 
   @Override
-  public void setPinned(int source, boolean isPinned) throws RefusedException {
+  public void setPinned(int source, boolean isPinned, Storage.Completion completion)
+      throws RefusedException {
     if (commandPost == null) {
       throw new RefusedException("forbidden", "only a screen can pin a feed");
     }
-    commandPost.getPins().setPinned(source, isPinned);
+    commandPost.getPins().setPinned(source, isPinned, completion);
   }
 
   @Override

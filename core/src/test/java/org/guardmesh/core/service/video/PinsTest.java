@@ -1,0 +1,124 @@
+package org.guardmesh.core.service.video;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.RefusedException;
+import org.guardmesh.core.platform.Role;
+import org.guardmesh.core.testing.TestDevice;
+import org.guardmesh.core.testing.TestNetwork;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The pins of two screens on a LAN. */
+class PinsTest {
+  private final TestNetwork network = new TestNetwork(1);
+  private final TestDevice firstDevice = network.addDevice(1, Role.SCREEN, Medium.LAN);
+  private final TestDevice secondDevice = network.addDevice(2, Role.SCREEN, Medium.LAN);
+  private VideoApi first;
+  private VideoApi second;
+
+  @BeforeEach
+  void bootScreens() {
+    setConnected(true);
+    first = firstDevice.bootNode().getVideo();
+    second = secondDevice.bootNode().getVideo();
+    network.runForMs(3_000);
+  }
+
+  @Test
+  void concurrentChangesAllApply() throws RefusedException {
+    setPinned(first, 10, true);
+    assertPinsConvergeTo(10);
+    setPinned(first, 11, true);
+    setPinned(second, 12, true);
+    setPinned(second, 10, false);
+
+    assertPinsConvergeTo(11, 12);
+  }
+
+  @Test
+  void mergeMayExceedTheLimitAndThenOnlyNewPinsAreRefused() throws RefusedException {
+    setConnected(false);
+    for (int source = 10; source < 26; source++) {
+      setPinned(first, source, true);
+      setPinned(second, source + 16, true);
+    }
+    network.runForMs(5_000);
+    setConnected(true);
+    assertPinsConvergeTo(IntStream.range(10, 42).toArray());
+
+    assertThatThrownBy(() -> setPinned(first, 50, true)).hasMessageContaining("at most 16");
+    setPinned(first, 41, false);
+    assertPinsConvergeTo(IntStream.range(10, 41).toArray());
+  }
+
+  @Test
+  void pinOfAScreenWithAnEmptyDiskSupersedesAnEarlierUnpin() throws RefusedException {
+    setPinned(first, 10, true);
+    setPinned(first, 11, true);
+    setPinned(first, 11, false);
+    assertPinsConvergeTo(10);
+    firstDevice.crash();
+    firstDevice.getFiles().clear();
+    first = firstDevice.bootNode().getVideo();
+    setPinned(first, 11, true);
+
+    assertPinsConvergeTo(10, 11);
+  }
+
+  @Test
+  void oldDiskDoesNotRestoreAPinWhoseUnpinWasEvicted() throws RefusedException {
+    setPinned(first, 10, true);
+    setPinned(first, 11, true);
+    assertPinsConvergeTo(10, 11);
+    secondDevice.crash();
+    for (int source = 11; source < 11 + 2 * PinTable.MAX_CHANGE_COUNT; source++) {
+      setPinned(first, source, false);
+    }
+    network.runForMs(5_000);
+    second = secondDevice.bootNode().getVideo();
+    assertThat(second.getPinnedSources()).containsExactly(10, 11);
+
+    assertPinsConvergeTo(10);
+  }
+
+  @Test
+  void eachCompletionFollowsTheWriteOfItsChange() throws RefusedException {
+    setConnected(false);
+    List<Map<String, byte[]>> disks = new ArrayList<>();
+    first.setPinned(10, true, failure -> disks.add(Map.copyOf(firstDevice.getFiles())));
+    first.setPinned(11, true, failure -> disks.add(Map.copyOf(firstDevice.getFiles())));
+    assertThat(disks).isEmpty();
+    network.runForMs(1_000);
+
+    assertThat(disks).hasSize(2);
+    for (int index = 0; index < disks.size(); index++) {
+      firstDevice.crash();
+      firstDevice.getFiles().clear();
+      firstDevice.getFiles().putAll(disks.get(index));
+      assertThat(firstDevice.bootNode().getVideo().getPinnedSources()).contains(10 + index);
+    }
+  }
+
+  private static void setPinned(VideoApi screen, int source, boolean isPinned)
+      throws RefusedException {
+    screen.setPinned(source, isPinned, failure -> {});
+  }
+
+  private void setConnected(boolean isConnected) {
+    network.connect(
+        Medium.LAN, firstDevice, secondDevice, isConnected ? TestNetwork.Link.CLEAN : null);
+  }
+
+  private void assertPinsConvergeTo(int... sources) {
+    network.runForMs(8_000);
+    assertThat(List.of(first.getPinnedSources(), second.getPinnedSources()))
+        .containsOnly(IntStream.of(sources).boxed().toList());
+  }
+}
