@@ -51,7 +51,7 @@ public final class TestDevice implements Host, Storage {
   private long clockOriginUs;
   private long wallClockStepMs;
   private boolean isUplinkDetached;
-  private boolean reportsJamming;
+  private int busyPercent;
   private double driftPpm;
   private long wakeUpUs = Timer.NEVER;
 
@@ -149,7 +149,12 @@ public final class TestDevice implements Host, Storage {
 
   /** Makes the radio report a channel that is 90% busy. Links are not affected. */
   public void reportJamming() {
-    reportsJamming = true;
+    reportBusyPercent(90);
+  }
+
+  /** Makes the radio report a channel that is {@code percent} busy. Links are not affected. */
+  public void reportBusyPercent(int percent) {
+    busyPercent = percent;
   }
 
   public Member getMember() {
@@ -190,7 +195,7 @@ public final class TestDevice implements Host, Storage {
 
   @Override
   public long getRadioBusyUs() {
-    return reportsJamming ? getTimeUs() * 9 / 10 : UNAVAILABLE;
+    return busyPercent > 0 ? getTimeUs() * busyPercent / 100 : UNAVAILABLE;
   }
 
   @Override

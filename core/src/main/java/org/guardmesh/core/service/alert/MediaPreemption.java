@@ -40,6 +40,14 @@ final class MediaPreemption {
   /** On a quieter channel, a lag has another cause. */
   private static final double MIN_BUSY_SHARE = 0.25;
 
+  private static final double LIGHT_LOAD_SHARE = 0.4;
+
+  /**
+   * Under a light load, a shorter lag is a restarted device that catches up, or a neighbor that has
+   * stopped hearing this node and not yet said so.
+   */
+  private static final long LIGHT_LOAD_LAG_US = 2_000_000;
+
   private static final long SUSPENSION_US = 700_000;
 
   /** Outlasts the gaps between the few digests that a crowded channel delivers. */
@@ -101,8 +109,7 @@ final class MediaPreemption {
       episodesByDeviceId.put(deviceId, new Episode(startUs, nowUs));
     }
     long lagUs = nowUs - startUs;
-    boolean isPersistent =
-        lagUs > VIDEO_LAG_US && link.getLoadMonitor().getBusyShare() > MIN_BUSY_SHARE;
+    boolean isPersistent = isPersistent(lagUs, link.getLoadMonitor().getBusyShare());
     boolean isJammed = isSaturated && link.getLoadMonitor().isJammed();
     if (link.isCrowded() && lagCount <= MAX_LAG_COUNT) {
       beaconNoticeUntilUs = nowUs + REPORT_GAP_US;
@@ -116,6 +123,12 @@ final class MediaPreemption {
       postponeNotice();
       link.broadcast(Medium.RADIO, TrafficClass.ALERT, new OverdueNotice(isJammed), nextNoticeUs);
     }
+  }
+
+  /** Returns whether media is a likely cause of a lag of {@code lagUs} at {@code busyShare}. */
+  private static boolean isPersistent(long lagUs, double busyShare) {
+    return busyShare > MIN_BUSY_SHARE
+        && lagUs > (busyShare > LIGHT_LOAD_SHARE ? VIDEO_LAG_US : LIGHT_LOAD_LAG_US);
   }
 
   /** A notice is not passed on, and replaces this node's own for a while. */

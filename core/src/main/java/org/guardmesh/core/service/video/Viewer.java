@@ -218,9 +218,7 @@ final class Viewer implements Stream.Consumer {
       sendRequestIfStuck(nowUs);
     }
     noAirtimeUs = refusal == Refusal.NO_AIRTIME ? nowUs : noAirtimeUs;
-    if (refusal == Refusal.UNREACHABLE
-        && reported == Refusal.NO_AIRTIME
-        && nowUs - noAirtimeUs < RENEWAL_TIMEOUT_US) {
+    if (refusal == Refusal.UNREACHABLE && isReplyPending(nowUs)) {
       return;
     }
     if (refusal != reported
@@ -230,6 +228,12 @@ final class Viewer implements Stream.Consumer {
       reported = refusal;
       listener.onVideoRefused(source, refusal.getReason());
     }
+  }
+
+  /** Returns whether the reported reason stands, because the source may yet answer. */
+  private boolean isReplyPending(long nowUs) {
+    return (reported == Refusal.NO_AIRTIME && nowUs - noAirtimeUs < RENEWAL_TIMEOUT_US)
+        || (reported == Refusal.WAITING_FOR_KEYFRAME && nowUs - chunkUs < 2 * OUTAGE_US);
   }
 
   /**

@@ -10,6 +10,8 @@ import org.guardmesh.core.testing.TestDevice;
 import org.guardmesh.core.testing.TestNetwork;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The reach and the limit of a suspension, on a jammed chain of three devices. */
 final class MediaPreemptionTest {
@@ -66,6 +68,24 @@ final class MediaPreemptionTest {
     }
 
     assertThat(suspendedMs).isBetween(10_000, 30_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30, 1900, false", "30, 2300, true", "50, 800, true"})
+  void lagMustLastLongerUnderALightLoad(int busyPercent, int lagMs, boolean isSuspensionExpected) {
+    TestNetwork ownNetwork = new TestNetwork(1);
+    TestDevice device = ownNetwork.addGuards(1).get(0);
+    device.reportBusyPercent(busyPercent);
+    TestDevice.LinkStack stack = device.bootLinkStack();
+    MediaPreemption preemption = new MediaPreemption(stack.context(), stack.link());
+    ownNetwork.runForMs(3000);
+    for (int timeMs = 0; timeMs < lagMs; timeMs += 100) {
+      preemption.onOverdue(LAGGING_ID, 60, false);
+      ownNetwork.runForMs(100);
+    }
+
+    assertThat(stack.link().isSuspended(TrafficClass.BASE_VIDEO, MEDIA_CODE))
+        .isEqualTo(isSuspensionExpected);
   }
 
   private static boolean isVoiceSuspended(LinkLayer link) {

@@ -84,6 +84,19 @@ class RefusalTest {
     assertVideoResumes();
   }
 
+  @Test
+  void sourceWhoseAnswerIsSlowIsNotUnreachable() throws RefusedException {
+    publishDeltaFrames(3_000);
+    viewer.getSession().watch(1);
+    publishDeltaFrames(3_000);
+    network.connect(
+        Medium.RADIO, devices.get(0), devices.get(1), new TestNetwork.Link(0, 100_000, 0));
+    runForMs(4_000);
+
+    assertThat(viewer.getEvents())
+        .containsExactly("waiting_for_keyframe video", "not_publishing video");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void forwarderOutageIsNeverALackOfAirtime(int index) throws RefusedException {
