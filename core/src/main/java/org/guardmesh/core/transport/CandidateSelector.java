@@ -63,6 +63,7 @@ final class CandidateSelector {
   private final UplinkGrants uplinkGrants;
   private @Nullable Neighbor successor;
   private long successorUs;
+  private long returnedUs = Timer.DISTANT_PAST_US;
   private long uplinkFailedUs = Timer.DISTANT_PAST_US;
 
   CandidateSelector(
@@ -87,16 +88,20 @@ final class CandidateSelector {
   /** Returns the candidates, or null if the only path is an uplink that has no capacity. */
   @Nullable List<Neighbor> select(Chunk chunk, long rank, UpstreamTable upstreams, long nowUs) {
     CustodyRecord record = chunk.findOrAddCustody();
-    if (record.getVisitCount() > MAX_PROMPT_VISITS && record.getAttemptCount() == 0) {
-      return List.of();
+    if (record.getVisitCount() > 1) {
+      // The chunk has returned, so the successor's claims did not prove a path.
+      successor = null;
+      returnedUs = record.getAttemptCount() + record.getWaitCount() == 0 ? nowUs : returnedUs;
     }
+
     if (record.getPath() == CommandPath.UPLINK) {
       List<Neighbor> candidates = findCandidates(CommandPath.UPLINK, chunk);
       boolean hasFailed =
           candidates.isEmpty()
               || nowUs - uplinkFailedUs < UPLINK_HOLD_DOWN_US
               || record.getAttemptCount() >= 2 * MAX_UPLINK_ATTEMPTS
-              || isInDeadEnd(record);
+              || isInDeadEnd(record)
+              || isBackingOff(record);
       if (!(hasFailed && gradient.hasMeshPath()) && fitsUplink(chunk, rank, candidates, nowUs)) {
         return candidates;
       }
@@ -106,6 +111,10 @@ final class CandidateSelector {
       record.switchPath(CommandPath.MESH, gradient.getCost(CommandPath.MESH));
     }
 
+    if (gradient.isSilentSince(returnedUs)) {
+      // Command is cut off, and the costs are counting to infinity. Every offer would circle.
+      return List.of();
+    }
     boolean isFollowingFlood = record.getPath() == CommandPath.FLOOD;
     if (isFollowingFlood || isInDeadEnd(record) || isMeshOutdated()) {
       List<Neighbor> candidates = findCandidates(CommandPath.FLOOD, chunk);
@@ -114,10 +123,13 @@ final class CandidateSelector {
           counters.increment(MediaCounter.MEDIA_DEAD_ENDS);
           record.switchPath(CommandPath.FLOOD, gradient.getCost(CommandPath.FLOOD));
         }
-        return candidates;
+        return isBackingOff(record) ? List.of() : candidates;
       }
     }
-    if (record.getAttemptCount() == 0
+    if (isBackingOff(record)) {
+      return List.of();
+    }
+    if (record.getAttemptCount() + record.getWaitCount() == 0
         && !isFollowingFlood
         && gradient.getCost(CommandPath.MESH)
             > DEEP_DEAD_END_FACTOR * record.getCost() + 2 * DEAD_END_COST) {
@@ -136,8 +148,8 @@ final class CandidateSelector {
   }
 
   /** Records that {@code neighbor} has claimed a chunk from this node. */
-  void onClaimed(Neighbor neighbor, long nowUs) {
-    if (neighbor.getMedium() == Medium.RADIO) {
+  void onClaimed(Neighbor neighbor, CustodyRecord record, long nowUs) {
+    if (neighbor.getMedium() == Medium.RADIO && record.getVisitCount() == 1) {
       successor = neighbor;
       successorUs = nowUs;
     }
@@ -233,6 +245,12 @@ final class CandidateSelector {
         candidates.add(neighbor);
       }
     }
+  }
+
+  /** A chunk that circles waits twice as long at each further visit. */
+  private static boolean isBackingOff(CustodyRecord record) {
+    int excessVisitCount = record.getVisitCount() - MAX_PROMPT_VISITS;
+    return excessVisitCount > 0 && record.getWaitCount() < Math.pow(2, excessVisitCount - 1);
   }
 
   private boolean isMeshOutdated() {

@@ -127,7 +127,7 @@ final class CommandPolicy implements NextHopPolicy {
     if (record.isHolding()
         && custody.cost() < record.getCost()
         && record.getCandidates().contains(sender)) {
-      selector.onClaimed(sender, nowUs);
+      selector.onClaimed(sender, record, nowUs);
     }
     record.merge(
         sender,
@@ -291,7 +291,7 @@ final class CommandPolicy implements NextHopPolicy {
       onShed(chunk, nowUs);
       return false;
     }
-    if (record.getAttemptCount()
+    if (record.getAttemptCount() + record.getWaitCount()
         >= (chunk.getLayer() == 0 ? MAX_BASE_ATTEMPTS : MAX_ENHANCEMENT_ATTEMPTS)) {
       increment(MediaCounter.MEDIA_DROPPED_NO_ROUTE);
       record.abandon();

@@ -36,6 +36,7 @@ final class CustodyRecord {
   private long slotsEndUs;
   private List<Neighbor> candidates = List.of();
   private int attemptCount;
+  private int waitCount;
   private int visitCount;
   private int unansweredCount;
   private long timeoutUs;
@@ -100,6 +101,13 @@ final class CustodyRecord {
 
   int getAttemptCount() {
     return attemptCount;
+  }
+
+  /**
+   * Returns how often this node has kept the chunk without an offer, since it last took custody.
+   */
+  int getWaitCount() {
+    return waitCount;
   }
 
   /**
@@ -188,6 +196,7 @@ final class CustodyRecord {
     }
     phase = Phase.DONE;
     attemptCount = 0;
+    waitCount = 0;
     visitCount++;
     unansweredCount = 0;
     cost = isCommand ? 0 : Math.max(1, cost - 1 - laterSlotCount);
@@ -209,6 +218,7 @@ final class CustodyRecord {
   void switchPath(CommandPath fallback, int ownCost) {
     path = fallback;
     cost = ownCost;
+    visitCount = Math.min(visitCount, 1);
     attemptCount = 0;
     unansweredCount = 0;
   }
@@ -216,7 +226,11 @@ final class CustodyRecord {
   void hold(List<Neighbor> newCandidates) {
     phase = Phase.HOLDING;
     candidates = newCandidates;
-    attemptCount++;
+    if (newCandidates.isEmpty()) {
+      waitCount++;
+    } else {
+      attemptCount++;
+    }
     timeoutUs = Timer.NEVER;
   }
 

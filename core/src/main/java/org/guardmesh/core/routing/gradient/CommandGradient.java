@@ -103,6 +103,15 @@ public final class CommandGradient {
     return isCommand() ? 0 : ticks.getAgeUs(context.getNowUs());
   }
 
+  /**
+   * Returns whether command's ticks stopped before {@code timeUs}, and no flood has followed them.
+   */
+  public boolean isSilentSince(long timeUs) {
+    long nowUs = context.getNowUs();
+    return ticks.isOverdueSince(timeUs, link.getBeaconIntervalUs(), nowUs)
+        && nowUs - flood.getStartUs() > ticks.getAgeUs(nowUs);
+  }
+
   /** Returns the path that costs less now. */
   public CommandPath getBestPath() {
     return uplinkCost < meshCost ? CommandPath.UPLINK : CommandPath.MESH;

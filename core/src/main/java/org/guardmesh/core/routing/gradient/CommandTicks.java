@@ -71,10 +71,19 @@ final class CommandTicks {
     return tick - pathTick > 0;
   }
 
+  /** Returns whether the next tick is overdue, and none has arrived since {@code timeUs}. */
+  boolean isOverdueSince(long timeUs, long beaconIntervalUs, long nowUs) {
+    return newestUs < timeUs && getAgeUs(nowUs) >= getBreakTimeoutUs(beaconIntervalUs);
+  }
+
   /** Returns whether {@code tick}, from a neighbor that is not cheaper, reveals a break. */
   boolean revealsBreak(int tick, long beaconIntervalUs, long nowUs) {
-    return nowUs - pathUs >= Math.max(MIN_BREAK_TIMEOUT_US, BREAK_INTERVALS * beaconIntervalUs)
+    return nowUs - pathUs >= getBreakTimeoutUs(beaconIntervalUs)
         && tick - pathTick >= MIN_BREAK_TICKS;
+  }
+
+  private static long getBreakTimeoutUs(long beaconIntervalUs) {
+    return Math.max(MIN_BREAK_TIMEOUT_US, BREAK_INTERVALS * beaconIntervalUs);
   }
 
   /** Marks the ticks so far as stale, and follows the path that has brought {@code tick}. */

@@ -53,7 +53,7 @@ final class FloodGradient {
   private final Map<Neighbor, Entry> entries = new HashMap<>();
   private IntConsumer resendListener = sequence -> {};
   private @Nullable CostFlood flood;
-  private long startUs;
+  private long startUs = Timer.DISTANT_PAST_US;
   private long expiryUs = Timer.DISTANT_PAST_US;
   private int advertisedCost;
   private int peerCopyCount;
@@ -85,6 +85,11 @@ final class FloodGradient {
   /** Returns this node's cost, or {@link CommandGradient#NO_PATH} without a recent flood. */
   int getOwnCost(long nowUs) {
     return nowUs < expiryUs ? computeCost(false) : NO_PATH;
+  }
+
+  /** Returns when the latest flood reached this node. */
+  long getStartUs() {
+    return startUs;
   }
 
   /** Returns the neighbor's cost, or {@link CommandGradient#NO_PATH}. */
