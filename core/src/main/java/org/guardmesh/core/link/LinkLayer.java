@@ -150,30 +150,26 @@ public final class LinkLayer {
       Medium medium, TrafficClass trafficClass, Message message, long deadlineUs) {
     if (medium == Medium.UPLINK) {
       uplinkPort.broadcast(trafficClass, message, deadlineUs);
-    } else if (medium == Medium.RADIO && isSuspended(trafficClass, message.getType().code())) {
-      context
-          .getCounters(SchedulerCounter.class)
-          .increment(SchedulerCounter.SEND_MEDIA_SUSPENDED_DROPS);
     } else if (context.getConfig().media().contains(medium)) {
-      scheduler.enqueue(medium, null, trafficClass, scheduler.encode(message), deadlineUs);
+      enqueue(medium, null, trafficClass, message, deadlineUs);
     }
   }
 
   /**
-   * Makes room for alerts on the radio until {@code untilUs}: drops broadcasts of video, voice and
-   * probes, and holds the control class back.
+   * Makes room for alerts on the radio until {@code untilUs}: drops video, voice and probes, and
+   * holds the control class back.
    */
   public void suspendMediaUntil(long untilUs) {
     mediaSuspendedUntilUs = untilUs;
     scheduler.suspendControlUntil(untilUs);
   }
 
-  /** Drops radio broadcasts of video until {@code untilUs}. */
+  /** Drops video on the radio until {@code untilUs}. */
   public void suspendVideoUntil(long untilUs) {
     videoSuspendedUntilUs = untilUs;
   }
 
-  /** Returns whether a radio broadcast of message type {@code code} now yields to alerts. */
+  /** Returns whether a radio message of type {@code code} now yields to alerts. */
   public boolean isSuspended(TrafficClass trafficClass, int code) {
     long nowUs = context.getNowUs();
     if (trafficClass == TrafficClass.BASE_VIDEO
@@ -195,8 +191,22 @@ public final class LinkLayer {
   /** Queues a unicast, which the radio retries and no other device overhears. */
   public void unicast(
       Neighbor neighbor, TrafficClass trafficClass, Message message, long deadlineUs) {
-    scheduler.enqueue(
-        neighbor.getMedium(), neighbor, trafficClass, scheduler.encode(message), deadlineUs);
+    enqueue(neighbor.getMedium(), neighbor, trafficClass, message, deadlineUs);
+  }
+
+  private void enqueue(
+      Medium medium,
+      @Nullable Neighbor destination,
+      TrafficClass trafficClass,
+      Message message,
+      long deadlineUs) {
+    if (medium == Medium.RADIO && isSuspended(trafficClass, message.getType().code())) {
+      context
+          .getCounters(SchedulerCounter.class)
+          .increment(SchedulerCounter.SEND_MEDIA_SUSPENDED_DROPS);
+    } else {
+      scheduler.enqueue(medium, destination, trafficClass, scheduler.encode(message), deadlineUs);
+    }
   }
 
   /** Sends a message at once under the recovery key. The caller limits the rate. */

@@ -4,6 +4,7 @@ import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Counters;
+import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.TokenBucket;
 import org.guardmesh.core.wire.Message;
@@ -54,6 +55,7 @@ public final class Router {
   }
 
   private final NodeContext context;
+  private final LinkLayer link;
   private final RouteFinder routes;
   private final HopSender hopSender;
   private final PacketFlooder packetFlooder;
@@ -66,6 +68,7 @@ public final class Router {
 
   Router(NodeContext context, LinkLayer link, Flooder flooder, RouteFinder routes) {
     this.context = context;
+    this.link = link;
     this.routes = routes;
     this.counters = context.getCounters(RoutingCounter.class);
     this.hopSender = new HopSender(context, link, this::onHopFailure);
@@ -198,7 +201,10 @@ public final class Router {
       nextHop = routes.findDefaultHop(received.recentIds());
       packet = received.addDetour(NO_ROUTE_WEIGHT);
     }
-    if (nextHop != null && packet.detourWeight() < MAX_DETOUR_WEIGHT) {
+    if ((nextHop == null || nextHop.getMedium() == Medium.RADIO)
+        && link.isSuspended(packet.trafficClass(), packet.payload().code())) {
+      counters.increment(RoutingCounter.PACKET_DROPPED_SUSPENDED);
+    } else if (nextHop != null && packet.detourWeight() < MAX_DETOUR_WEIGHT) {
       hopSender.send(packet, nextHop);
     } else if (packet.isUpload()) {
       counters.increment(RoutingCounter.PACKET_DROPPED_NO_ROUTE);

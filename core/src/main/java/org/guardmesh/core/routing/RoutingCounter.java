@@ -22,6 +22,8 @@ public enum RoutingCounter implements Counter {
   FLOOD_DROPPED_QUEUE_FULL,
   /** Floods of media signals or pings that this node did not send, as alerts were overdue. */
   FLOOD_DROPPED_SUSPENDED,
+  /** Routed media signals or pings that this node did not send, as alerts were overdue. */
+  PACKET_DROPPED_SUSPENDED,
   /** Versions of this node's link-state record. */
   LINK_STATE_ORIGINATED,
   /** Bytes of link state that this node sent. */

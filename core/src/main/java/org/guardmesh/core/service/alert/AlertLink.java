@@ -127,6 +127,11 @@ final class AlertLink {
     preemption.onOverdue(context.getDeviceId(), 1, link.getLoadMonitor().isJammed());
   }
 
+  /** Notes a burst of records on a crowded channel, of which some are certain to be overdue. */
+  void onCrowdBurst() {
+    preemption.onOverdue(context.getDeviceId(), 1, true);
+  }
+
   /** Notes that a verified radio neighbor holds more records than this node. */
   void onNeighborAhead(long ownCount, long neighborCount) {
     preemption.onNeighborAhead(ownCount, neighborCount, isSaturated());

@@ -40,6 +40,9 @@ final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.BeaconSource
 
   private static final int MAX_URGENT_IDS = 8;
 
+  private static final int CROWD_BURST_RECORD_COUNT = 3;
+  private static final long CROWD_BURST_PERIOD_US = 2_000_000;
+
   private final NodeContext context;
   private final LinkLayer linkLayer;
   private final AlertLink link;
@@ -83,6 +86,11 @@ final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.BeaconSource
     return hasAppended(StormReceipts.STORM_RECORD_COUNT, StormReceipts.PERIOD_US);
   }
 
+  /** Returns whether more records arrive than floods can carry on a crowded channel. */
+  boolean isCrowdBurst() {
+    return hasAppended(CROWD_BURST_RECORD_COUNT, CROWD_BURST_PERIOD_US) && link.isCrowded();
+  }
+
   /** Notes that {@code neighbor} has {@code lagCount} fewer records than this node. */
   void onNeighborLagging(Neighbor neighbor, long lagCount) {
     long nowUs = context.getNowUs();
@@ -113,6 +121,9 @@ final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.BeaconSource
   public void onAppended(AlertRecord record) {
     appendCount++;
     historyTimesUs[getSlot(1)] = context.getNowUs();
+    if (isCrowdBurst()) {
+      link.onCrowdBurst();
+    }
     startRepeats();
   }
 

@@ -12,7 +12,10 @@ final class ReceiptRequester {
   /** Two must answer. The third hides one slow sync or lost request. */
   private static final int WITNESS_COUNT = 3;
 
-  /** A unicast is retried by the radio and can walk on, so every third attempt is one. */
+  /**
+   * A unicast is retried by the radio and can walk on, so every third attempt is one, except in a
+   * crowd's storm.
+   */
   private static final int UNICAST_INTERVAL = 3;
 
   private static final long FIRST_RETRY_US = 40_000;
@@ -79,7 +82,7 @@ final class ReceiptRequester {
   private boolean isBroadcastDue(List<Neighbor> witnesses, int attempt) {
     return isContended()
         && !link.isSparse()
-        && (attempt + 1) % UNICAST_INTERVAL != 0
+        && ((attempt + 1) % UNICAST_INTERVAL != 0 || link.getContention().isCrowdStorm())
         && witnesses.stream().allMatch(witness -> witness.getMedium() == Medium.RADIO);
   }
 

@@ -19,11 +19,6 @@ import org.guardmesh.core.service.alert.AlertApi.Status;
  */
 final class SaveTracker implements AlertLog.Observer {
 
-  /** On a crowded channel routes fail and each query floods, so few records are a storm. */
-  private static final int CROWD_STORM_RECORD_COUNT = 3;
-
-  private static final long CROWD_STORM_PERIOD_US = 2_000_000;
-
   /** Keeps the query off the path to command while an incident's first keyframe is on it. */
   private static final long QUERY_DELAY_US = 250_000;
 
@@ -266,10 +261,11 @@ final class SaveTracker implements AlertLog.Observer {
 
   private void sendDeliveryQuery(Progress progress, long nowUs) {
 
+    // On a crowded channel routes fail and each query floods, so the neighbors' receipts go first.
     boolean isContended =
         link.getContention().isHigh()
-            || (link.isCrowded()
-                && announcer.hasAppended(CROWD_STORM_RECORD_COUNT, CROWD_STORM_PERIOD_US));
+            || announcer.isCrowdBurst()
+            || (link.isCrowded() && progress.savedCount < progress.chain.publishedCount);
     // Without the sender's own copy, only a screen's receipt can save the record.
     if (log.getWriter().isFailing()) {
       progress.queryRetry.resetAttempts();

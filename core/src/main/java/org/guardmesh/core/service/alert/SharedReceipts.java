@@ -18,6 +18,9 @@ final class SharedReceipts implements AlertLog.Observer {
   /** An older record's sender has made its own request by now. */
   private static final long MAX_AGE_US = 1_000_000;
 
+  /** On a crowded channel, most requests and receipts are lost. */
+  private static final long MAX_CROWD_AGE_US = 4_000_000;
+
   /** Two receipts save a record, and a third allows for a lost broadcast. */
   private static final int SUFFICIENT_RECEIPT_COUNT = 3;
 
@@ -94,7 +97,8 @@ final class SharedReceipts implements AlertLog.Observer {
   }
 
   private void broadcastReceipt() {
-    heads.values().removeIf(head -> context.getNowUs() - head.addedUs > MAX_AGE_US);
+    long maxAgeUs = link.isCrowded() ? MAX_CROWD_AGE_US : MAX_AGE_US;
+    heads.values().removeIf(head -> context.getNowUs() - head.addedUs > maxAgeUs);
     if (heads.values().stream().anyMatch(head -> head.isRequested)) {
       List<RecordId> ids =
           heads.values().stream().map(head -> head.id).collect(Collectors.toList());
