@@ -184,7 +184,7 @@ final class Outbox implements AlertLog.Observer {
       tail.lastRecord = AlertRecord.sign(keyring, next.id(), tail.lastRecord, heads, next.body());
       if (!log.getChains().contains(next.id())) {
         unpublished.add(tail.lastRecord);
-        urgentAlerts.onVerified(tail.lastRecord);
+        urgentAlerts.onSigned(tail.lastRecord);
         log.append(tail.lastRecord, false, context.getHost().getWallTimeMs());
       }
     }

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The open emergencies and orders. Each is listed as soon as its signature is verified, so it waits
- * neither for its predecessors nor for the disk.
+ * neither for its predecessors nor for the disk. This device's own are listed when they could be
+ * flooded: a crash before that erases the record, and the client's retry gets another ID.
  */
 final class UrgentAlerts implements AlertLog.Observer {
   /** Past this, the oldest order or else the oldest emergency is left to the log. */
@@ -23,6 +24,9 @@ final class UrgentAlerts implements AlertLog.Observer {
 
   /** A node that lacks more records than this fetches the urgent ones out of order. */
   static final int BACKLOG_COUNT = 100;
+
+  /** Precedes every reader's position, so that no page has the record. */
+  private static final long UNLISTED_SERIAL = 0;
 
   private record OpenRecord(long serial, AlertRecord record, long receivedAtMs) {}
 
@@ -54,6 +58,16 @@ final class UrgentAlerts implements AlertLog.Observer {
       long nowMs = context.getHost().getWallTimeMs();
       earlyArrivalMsById.put(record.getId(), nowMs);
       addIfOpen(record, nowMs);
+    }
+  }
+
+  /** Notes a record that this node has just made, and not yet written. */
+  void onSigned(AlertRecord record) {
+    onVerified(record);
+    if (!log.getWriter().isFailing()) {
+      openRecords.computeIfPresent(
+          record.getId(),
+          (id, open) -> new OpenRecord(UNLISTED_SERIAL, record, open.receivedAtMs()));
     }
   }
 
@@ -146,6 +160,16 @@ final class UrgentAlerts implements AlertLog.Observer {
     }
   }
 
+  @Override
+  public void onSynced(AlertRecord record) {
+    listIfUnlisted(record.getId());
+  }
+
+  @Override
+  public void onWriteFailed() {
+    new ArrayList<>(openRecords.keySet()).forEach(this::listIfUnlisted);
+  }
+
   private boolean isExpired(RecordId id) {
     return chains.contains(id) && chains.findEntry(id) == null;
   }
@@ -167,6 +191,15 @@ final class UrgentAlerts implements AlertLog.Observer {
       openRecords.remove(selectEvictedId());
     }
     openRecords.put(record.getId(), new OpenRecord(++lastSerial, record, receivedAtMs));
+  }
+
+  private void listIfUnlisted(RecordId id) {
+    OpenRecord open = openRecords.get(id);
+    if (open != null && open.serial() == UNLISTED_SERIAL) {
+      // Pages need the listed records in the order of their serials.
+      openRecords.remove(id);
+      openRecords.put(id, new OpenRecord(++lastSerial, open.record(), open.receivedAtMs()));
+    }
   }
 
   private RecordId selectEvictedId() {

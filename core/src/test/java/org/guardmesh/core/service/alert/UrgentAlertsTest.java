@@ -68,6 +68,20 @@ final class UrgentAlertsTest {
         .isEqualTo(screen.readEntries().stream().sorted(bySender).map(Entry::id).toList());
   }
 
+  @Test
+  void listsAnOwnEmergencyOnlyOnceACrashWouldKeepItsId() throws Exception {
+    network.runForMs(3000);
+    String id = reader.getAlerts().submitAlert(Draft.ofText("help", true));
+    List<Entry> entries = List.of();
+    for (int timeMs = 0; timeMs < 50 && entries.isEmpty(); timeMs++) {
+      network.runForMs(1);
+      entries = reader.getAlerts().readUrgentAlerts("", 0, 10).entries();
+    }
+
+    assertThat(entries).map(Entry::id).containsExactly(id);
+    assertThat(entries).allMatch(Entry::isDurable);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void listsANewEmergencyDuringACatchUpAndFetchesItsSenderFirst(boolean isFloodLost)
