@@ -58,14 +58,15 @@ public final class NodeMain {
 
   private static void runUntilStopped(NodeSettings settings, CompletableFuture<Integer> exitCode)
       throws IOException {
+    EmulatorSettings emulator = settings.emulator();
+    CompletableFuture<Boolean> powerOn = new CompletableFuture<>();
+    if (emulator != null) {
+      Daemons.start("launcher", () -> readLauncherInput(powerOn));
+    }
     Credentials credentials = CredentialsFile.read(settings.credentialsFile());
     settings.checkRole(credentials.getMember().role());
-    EmulatorSettings emulator = settings.emulator();
-    if (emulator != null) {
-      initializeDrivers();
-      WarmUp.run();
-      waitForPowerOn();
-    }
+    WarmUp warmUp = new WarmUp();
+    boolean needsWarmUp = emulator == null || warmUpUntilPowerOn(warmUp, powerOn);
     Network network =
         emulator == null
             ? new SystemNetwork(settings.interfaces())
@@ -82,9 +83,9 @@ public final class NodeMain {
               + node.getApiPort()
               + "/");
       System.out.println("ready api_port=" + node.getApiPort());
-      if (emulator == null) {
+      if (needsWarmUp) {
         // A restarted device must be able to send an alert at once, so it serves between the steps.
-        scheduleWarmUpStep(node, new WarmUp());
+        scheduleWarmUpStep(node, warmUp);
       }
       Thread watchdog =
           Watchdog.start(node::getIterationCount, Watchdog.DEFAULT_TIMEOUT_MS, EXIT_DEFECT);
@@ -142,16 +143,22 @@ public final class NodeMain {
   }
 
   /**
-   * Waits for a line from the launcher, which starts the JVMs ahead of the emulated power-on. The
-   * end of the input means that the launcher is gone, so the node exits.
+   * Blocks until {@code powerOn} completes, and returns whether warm-up steps remain. The launcher
+   * starts a first boot's JVM ahead of time, and powers a restarted one on at once.
    */
-  private static void waitForPowerOn() {
-    CompletableFuture<Boolean> powerOn = new CompletableFuture<>();
-    Daemons.start("launcher", () -> readLauncherInput(powerOn));
-    System.out.println("standby");
-    powerOn.join();
+  private static boolean warmUpUntilPowerOn(WarmUp warmUp, CompletableFuture<Boolean> powerOn) {
+    initializeDrivers();
+    while (!powerOn.isDone()) {
+      if (!runWarmUpStep(warmUp)) {
+        System.out.println("standby");
+        powerOn.join();
+        return false;
+      }
+    }
+    return true;
   }
 
+  /** Any input is the power-on. Its end means that the launcher is gone, so the node exits. */
   private static void readLauncherInput(CompletableFuture<Boolean> powerOn) {
     try {
       while (System.in.read() >= 0) {

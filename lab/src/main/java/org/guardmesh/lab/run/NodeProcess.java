@@ -8,7 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.stream.Stream;
 
-/** One boot of a node: a JVM that loads, waits on standby, and runs from {@link #powerOn}. */
+/** One boot of a node: a JVM that warms up, or waits on standby, until {@link #powerOn}. */
 final class NodeProcess {
   private static final String STANDBY_LINE = "standby";
   private static final String READY_PREFIX = "ready api_port=";

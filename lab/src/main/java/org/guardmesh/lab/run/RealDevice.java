@@ -78,12 +78,11 @@ final class RealDevice {
     return startProcess().standby;
   }
 
+  /** Powers the device on. After a crash its JVM starts cold, as on a real handheld. */
   void boot() {
     Boot current = boot != null ? boot : startProcess();
-    current.isPoweredOn = true;
-    if (current.standby.isDone()) {
-      current.powerOn();
-    }
+    environment.listener().onPowerState(device.id(), PowerState.RUNNING);
+    var unused = current.process.thenAccept(NodeProcess::powerOn);
   }
 
   void crash(Disk disk) {
@@ -175,7 +174,6 @@ final class RealDevice {
     final long clockOriginUs;
     final CompletableFuture<NodeProcess> process = new CompletableFuture<>();
     final CompletableFuture<Void> standby = new CompletableFuture<>();
-    boolean isPoweredOn;
     boolean isPaused;
     @Nullable WebSocketSession session;
 
@@ -183,20 +181,9 @@ final class RealDevice {
       this.clockOriginUs = clockOriginUs;
     }
 
-    void powerOn() {
-      environment.listener().onPowerState(device.id(), PowerState.RUNNING);
-      var unused = process.thenAccept(NodeProcess::powerOn);
-    }
-
     @Override
     public void onStandby() {
-      runIfCurrent(
-          () -> {
-            standby.complete(null);
-            if (isPoweredOn) {
-              powerOn();
-            }
-          });
+      runIfCurrent(() -> standby.complete(null));
     }
 
     @Override

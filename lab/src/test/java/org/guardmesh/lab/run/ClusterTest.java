@@ -2,8 +2,10 @@ package org.guardmesh.lab.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.contentOf;
 import static org.assertj.core.api.Assertions.within;
 
+import java.io.File;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
@@ -17,6 +19,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import org.guardmesh.lab.history.HistoryEvent;
 import org.guardmesh.lab.scenario.Action;
 import org.guardmesh.lab.scenario.DeviceIds;
@@ -51,6 +56,24 @@ class ClusterTest {
             .isEqualTo(disk == Disk.KEEP ? 1 : 0);
       }
     }
+  }
+
+  @Test
+  void restartedNodeServesBeforeItsWarmUpEnds() throws IOException {
+    File logFile = DeviceFiles.of(directory, 1).getLogFile().toFile();
+    Supplier<List<String>> readStages =
+        () ->
+            Pattern.compile("serves|warm-up has ended")
+                .matcher(contentOf(logFile))
+                .results()
+                .map(MatchResult::group)
+                .toList();
+    try (Cluster cluster = launch(new TestVenue().addGuard(0, 0), RunOptions.DEFAULTS)) {
+      cluster.scheduleAction(new Action.Crash(cluster.getTimeS(), DeviceIds.of(1), 0.0, Disk.KEEP));
+      waitUntil(cluster, () -> readStages.get().size() == 4);
+    }
+    assertThat(readStages.get())
+        .containsExactly("warm-up has ended", "serves", "serves", "warm-up has ended");
   }
 
   @Test

@@ -27,7 +27,7 @@ public final class WarmUp implements AutoCloseable {
   private static final int TICK_MS = 20;
 
   /** What the clients received, which shows that the incident exercised each path. */
-  public record Result(int videoFrameCount, int voiceFrameCount, Set<String> eventNames) {}
+  record Result(int videoFrameCount, int voiceFrameCount, Set<String> eventNames) {}
 
   private final EventLoop loop = new EventLoop();
   private final VirtualRadio radio = new VirtualRadio();
@@ -35,14 +35,8 @@ public final class WarmUp implements AutoCloseable {
   private final List<WarmUpClient> clients = new ArrayList<>();
   private int tick = -DISCOVERY_MS / TICK_MS;
 
-  /** Runs every step on the calling thread. */
-  public static Result run() throws IOException {
-    try (WarmUp warmUp = new WarmUp()) {
-      while (!warmUp.isFinished()) {
-        warmUp.runStep();
-      }
-      return warmUp.clients.get(1).getResult();
-    }
+  Result getResult() {
+    return clients.get(1).getResult();
   }
 
   public boolean isFinished() {

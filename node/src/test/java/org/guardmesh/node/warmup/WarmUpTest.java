@@ -8,7 +8,13 @@ import org.junit.jupiter.api.Test;
 class WarmUpTest {
   @Test
   void incidentExercisesAlertsVideoAndVoiceOverThreeHops() throws IOException {
-    WarmUp.Result result = WarmUp.run();
+    WarmUp.Result result;
+    try (WarmUp warmUp = new WarmUp()) {
+      while (!warmUp.isFinished()) {
+        warmUp.runStep();
+      }
+      result = warmUp.getResult();
+    }
 
     assertThat(result.videoFrameCount()).isGreaterThan(75);
     assertThat(result.voiceFrameCount()).isGreaterThan(256);
