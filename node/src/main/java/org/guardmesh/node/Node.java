@@ -107,6 +107,11 @@ public final class Node implements AutoCloseable {
     return iterationCount.get();
   }
 
+  /** Runs {@code task} once on the event loop, after {@code delayMs}. */
+  void runAfter(long delayMs, Runnable task) {
+    loop.schedule(delayMs, task);
+  }
+
   /** Runs {@code task} once, when the event loop would next wait. */
   void runWhenIdle(Runnable task) {
     idleTask = task;

@@ -27,6 +27,12 @@ public final class NodeMain {
   private static final int EXIT_DEFECT = 70;
   private static final long SHUTDOWN_TIMEOUT_S = 5;
 
+  /**
+   * The first warm-up steps block for up to 200 ms each. A waiting alert, the neighbors' handshakes
+   * and the catch-up go first.
+   */
+  private static final long WARM_UP_DELAY_MS = 2_000;
+
   private NodeMain() {}
 
   public static void main(String[] arguments) {
@@ -84,8 +90,7 @@ public final class NodeMain {
               + "/");
       System.out.println("ready api_port=" + node.getApiPort());
       if (needsWarmUp) {
-        // A restarted device must be able to send an alert at once, so it serves between the steps.
-        scheduleWarmUpStep(node, warmUp);
+        node.runAfter(WARM_UP_DELAY_MS, () -> scheduleWarmUpStep(node, warmUp));
       }
       Thread watchdog =
           Watchdog.start(node::getIterationCount, Watchdog.DEFAULT_TIMEOUT_MS, EXIT_DEFECT);
