@@ -13,7 +13,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "staff", description = "Replace the list of people who can sign in on a device.")
-final class VenueStaffCommand extends VenueCommand.Change {
+final class VenueStaffCommand extends VenueChangeCommand {
   private static final String CODES_FILE = "sign-in-codes.csv";
 
   @Parameters(
