@@ -29,10 +29,7 @@ abstract class VenueChangeCommand extends VenueSubcommand {
     }
     venue.save();
     Roster roster = venue.getAuthority().getRoster();
-    List<String> lines = new ArrayList<>();
-    if (!description.isEmpty()) {
-      lines.add(description);
-    }
+    List<String> lines = new ArrayList<>(description.lines().toList());
     boolean isPublishing = isPublishing();
     if (isPublishing) {
       publish(roster);

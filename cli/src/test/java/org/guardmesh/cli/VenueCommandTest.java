@@ -245,6 +245,13 @@ final class VenueCommandTest {
     }
   }
 
+  @Test
+  void staffPrintsItsTalkgroupsOnTheirOwnLine() throws IOException {
+    assertThat(setStaff("1,Steward,north,\n")).isZero();
+
+    assertThat(output.toString().lines()).contains("Talkgroups: north (1).");
+  }
+
   private void assertRejected(int exitCode, String messagePart) {
     assertThat(exitCode).isEqualTo(2);
     assertThat(output.toString()).hasLineCount(1).contains(messagePart);

@@ -52,7 +52,8 @@ public final class IncidentExport {
     recording = Files.isDirectory(nested) ? nested : source;
     if (!Files.isDirectory(recording) || Segments.listIndexes(recording).isEmpty()) {
       throw new InputException(
-          source + ": not a directory with a recording; a screen records with 'record = true'");
+          source
+              + ": not a directory with a recording; give the data_directory or record_directory of a screen with 'record = true'");
     }
     index = RecordingIndex.read(recording);
     alerts = new AlertSelector(index);
