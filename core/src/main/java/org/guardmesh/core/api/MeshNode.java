@@ -25,7 +25,6 @@ import org.guardmesh.core.service.revocation.SecurityService;
 import org.guardmesh.core.service.staff.StaffService;
 import org.guardmesh.core.service.video.VideoApi;
 import org.guardmesh.core.service.voice.VoiceApi;
-import org.guardmesh.core.wire.DatagramCodec;
 
 /** The guardmesh protocol: the composition of one device's services. */
 public final class MeshNode implements Protocol {
@@ -107,10 +106,7 @@ public final class MeshNode implements Protocol {
 
   @Override
   public void onDatagram(Medium medium, long address, Datagram datagram, int signalDbm) {
-    if (security.isKeyChecked()
-        || DatagramCodec.peekEpoch(datagram.getBytes()) == Keyring.RECOVERY_EPOCH) {
-      link.onDatagram(medium, address, datagram, signalDbm);
-    }
+    link.onDatagram(medium, address, datagram, signalDbm);
   }
 
   @Override
@@ -118,9 +114,7 @@ public final class MeshNode implements Protocol {
     long nowUs = context.getNowUs();
     link.getLoadMonitor().onPoll(context.getTimers().getNextDeadlineUs(), nowUs);
     context.getTimers().runDueTimers(nowUs);
-    if (security.isKeyChecked()) {
-      link.flush();
-    }
+    link.flush();
     return context.getTimers().getNextDeadlineUs();
   }
 

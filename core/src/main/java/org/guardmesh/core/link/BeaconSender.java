@@ -64,6 +64,7 @@ final class BeaconSender {
   private long sentUs;
   private long intervalUs = RADIO_INTERVAL_US;
   private boolean isEarlyBeaconPending;
+  private boolean isPaused;
   private double meanAirtimeUs = 100;
   private int reportAge = REPORT_PERIOD;
 
@@ -93,6 +94,12 @@ final class BeaconSender {
     return intervalUs;
   }
 
+  /** Stops the beacons, or resumes them with one that is sent at once. */
+  void setPaused(boolean isPaused) {
+    this.isPaused = isPaused;
+    timer.scheduleAt(context.getNowUs());
+  }
+
   /** Brings the next beacon forward, as far as the budget allows. */
   void sendSoon() {
     if (!isEarlyBeaconPending) {
@@ -108,7 +115,7 @@ final class BeaconSender {
    * and go all the time, so their echoes wait for the periodic beacon.
    */
   void onEchoDue(Neighbor neighbor) {
-    if (neighbor.getHandshake().isUrgent()) {
+    if (neighbor.getHandshake().isUrgent() && !isPaused) {
       echoes.scheduleUrgent();
     } else if (medium != Medium.RADIO
         || table.getEnvironment().isSparse()
@@ -118,6 +125,9 @@ final class BeaconSender {
   }
 
   private void sendBeacon() {
+    if (isPaused) {
+      return;
+    }
     long nowUs = context.getNowUs();
     sentUs = nowUs;
     scheduler.setBeaconRoutine(
@@ -151,7 +161,7 @@ final class BeaconSender {
         Math.max(budget.getDebtFreeUs(), nowUs + (long) (intervalUs * jitter)));
   }
 
-  private Beacon createBeacon() {
+  Beacon createBeacon() {
     boolean isUnsettled = medium == Medium.RADIO && table.getEnvironment().isUnsettled();
     counters.increment(LinkCounter.BEACONS_SENT);
     counters.add(LinkCounter.UNSETTLED_BEACONS_SENT, isUnsettled ? 1 : 0);

@@ -52,19 +52,22 @@ final class DatagramSender {
         isDeferrable);
   }
 
-  /** Sends one message at once, to any device at {@code address}. */
-  void sendUnqueued(Medium medium, long address, Message message) {
-    sendUnqueued(medium, address, keyring.getSendEpoch(), message);
+  /** Sends {@code messages} in one datagram at once, to any device at {@code address}. */
+  void sendUnqueued(Medium medium, long address, Message... messages) {
+    sendUnqueued(medium, address, keyring.getSendEpoch(), messages);
   }
 
   /** Does the same under the key of {@code epoch}. */
-  void sendUnqueued(Medium medium, long address, int epoch, Message message) {
+  void sendUnqueued(Medium medium, long address, int epoch, Message... messages) {
     long nowUs = host.getTimeUs();
     if (codec.getLastTimestampUs() - nowUs >= ClockBound.MAX_TIMESTAMP_LEAD_US) {
       counters.increment(SchedulerCounter.SEND_QUEUE_FULL_DROPS);
       return;
     }
-    DatagramCodec.writeMessage(resetBuffer(), message);
+    resetBuffer();
+    for (Message message : messages) {
+      DatagramCodec.writeMessage(buffer, message);
+    }
     byte[] datagram =
         codec.seal(medium, DatagramCodec.ANY_DEVICE, 0, epoch, getKey(epoch), nowUs, buffer);
     // A neighbor without the current key can read nothing else, so video must not delay recovery.

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.Datagram;
+import org.guardmesh.core.platform.Host;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.wire.DatagramCodec;
@@ -91,6 +92,52 @@ public final class LinkLayer {
     dispatcher.registerRecovery(type, handler);
   }
 
+  /**
+   * Enters passive mode, for a venue key that may be outdated. A passive link layer senses its
+   * radio neighbors, but delivers and sends only messages under the recovery key. Others stay
+   * queued.
+   */
+  public void enterPassiveMode() {
+    dispatcher.enterPassiveMode();
+    setBeaconsPaused(true);
+  }
+
+  /** Leaves passive mode, and delivers the buffered messages if {@code isKeyUnchanged}. */
+  public void leavePassiveMode(boolean isKeyUnchanged) {
+    setBeaconsPaused(false);
+    dispatcher.leavePassiveMode(isKeyUnchanged);
+  }
+
+  /**
+   * Makes passive mode buffer messages of the replay-safe {@code type} instead of dropping them.
+   */
+  public void bufferWhilePassive(MessageType<?> type) {
+    dispatcher.enableBuffering(type);
+  }
+
+  private void setBeaconsPaused(boolean isPaused) {
+    for (BeaconSender beaconSender : beaconSenders) {
+      if (beaconSender != null) {
+        beaconSender.setPaused(isPaused);
+      }
+    }
+  }
+
+  public boolean isPassive() {
+    return dispatcher.isPassive();
+  }
+
+  /**
+   * Broadcasts {@code message} and a bare beacon on the radio at once, even in passive mode, so it
+   * must hold no secret. The caller limits the rate.
+   */
+  public void sendHello(Message message) {
+    BeaconSender beaconSender = beaconSenders[Medium.RADIO.ordinal()];
+    if (beaconSender != null) {
+      sender.sendUnqueued(Medium.RADIO, Host.BROADCAST, beaconSender.createBeacon(), message);
+    }
+  }
+
   public void setUnknownEpochListener(UnknownEpochListener listener) {
     receiver.setUnknownEpochListener(listener);
   }
@@ -112,6 +159,17 @@ public final class LinkLayer {
     BeaconSender beaconSender = findEarlySender(medium);
     if (beaconSender != null) {
       beaconSender.sendSoon();
+    }
+  }
+
+  /**
+   * Sends an unverified {@code neighbor} an echo ahead of the next beacon, within the budget for
+   * urgent echoes.
+   */
+  public void sendEchoSoon(Neighbor neighbor) {
+    if (!neighbor.isVerified()) {
+      neighbor.getHandshake().makeUrgent(context.getNowUs());
+      onEchoDue(neighbor);
     }
   }
 
@@ -259,11 +317,17 @@ public final class LinkLayer {
   }
 
   public void onDatagram(Medium medium, long address, Datagram datagram, int signalDbm) {
-    receiver.onDatagram(medium, address, datagram, signalDbm);
+    if (medium == Medium.RADIO
+        || !isPassive()
+        || DatagramCodec.peekEpoch(datagram.getBytes()) == Keyring.RECOVERY_EPOCH) {
+      receiver.onDatagram(medium, address, datagram, signalDbm);
+    }
   }
 
   /** Packs queued messages into datagrams and hands them to the host as its queues allow. */
   public void flush() {
-    scheduler.flush();
+    if (!isPassive()) {
+      scheduler.flush();
+    }
   }
 }

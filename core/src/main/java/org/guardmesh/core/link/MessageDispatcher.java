@@ -1,6 +1,7 @@
 package org.guardmesh.core.link;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.Medium;
@@ -13,6 +14,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Passes each message to the service that registered its type. */
 final class MessageDispatcher {
+  private static final int MAX_BUFFERED_COUNT = 256;
+
+  private record Delivery(LinkLayer.Handler<Message> handler, Neighbor sender, Message message) {}
+
   private record RecoveryRegistration<M extends Message>(
       MessageType<M> type, LinkLayer.RecoveryHandler<M> handler) {
     void dispatch(Medium medium, long address, OpenedDatagram datagram) {
@@ -31,6 +36,9 @@ final class MessageDispatcher {
 
   private final List<RecoveryRegistration<?>> recoveryRegistrations = new ArrayList<>();
   private final Counters<LinkCounter> counters;
+  private final boolean[] isBuffered = new boolean[MessageType.CODE_COUNT];
+  private final List<Delivery> buffered = new ArrayList<>(0);
+  private boolean isPassive;
 
   MessageDispatcher(NodeContext context) {
     counters = context.getCounters(LinkCounter.class);
@@ -51,12 +59,37 @@ final class MessageDispatcher {
     recoveryRegistrations.add(new RecoveryRegistration<>(type, handler));
   }
 
+  boolean isPassive() {
+    return isPassive;
+  }
+
+  void enableBuffering(MessageType<?> type) {
+    isBuffered[type.code()] = true;
+  }
+
+  void enterPassiveMode() {
+    isPassive = true;
+  }
+
+  void leavePassiveMode(boolean deliversBuffered) {
+    isPassive = false;
+    if (deliversBuffered) {
+      // Only a verified sender's message can date those of the others.
+      buffered.sort(Comparator.comparing(delivery -> !delivery.sender().isVerified()));
+      buffered.forEach(
+          delivery -> delivery.handler().onMessage(delivery.sender(), delivery.message()));
+    }
+    buffered.clear();
+  }
+
   @SuppressWarnings("unchecked") // register() pairs each handler with the decoder of its type.
   void dispatch(Neighbor sender, OpenedDatagram datagram, int index, boolean isFresh) {
     int code = datagram.getTypeCode(index);
     LinkLayer.Handler<?> handler = code < handlers.length ? handlers[code] : null;
     if (handler == null) {
       counters.increment(LinkCounter.MESSAGE_UNKNOWN_TYPE_DROPS);
+    } else if (isPassive && (!isBuffered[code] || buffered.size() == MAX_BUFFERED_COUNT)) {
+      counters.increment(LinkCounter.MESSAGE_UNVERIFIED_DROPS);
     } else if (!isFresh && !isReplaySafe[code]) {
       counters.increment(
           sender.isVerified()
@@ -66,7 +99,11 @@ final class MessageDispatcher {
       try {
         Message decoded = datagram.findDecoded(index);
         Message message = decoded != null ? decoded : datagram.getMessage(index, types[code]);
-        ((LinkLayer.Handler<Message>) handler).onMessage(sender, message);
+        if (isPassive) {
+          buffered.add(new Delivery((LinkLayer.Handler<Message>) handler, sender, message));
+        } else {
+          ((LinkLayer.Handler<Message>) handler).onMessage(sender, message);
+        }
       } catch (MalformedException e) {
         counters.increment(LinkCounter.MALFORMED_DROPS);
       }

@@ -42,6 +42,10 @@ final class Audience {
     return hasChildren(nowUs) || (consumer != null && consumer.canUseChunks());
   }
 
+  boolean isStarting() {
+    return consumer != null && consumer.isStarting();
+  }
+
   void onChunk(Chunk chunk) {
     if (consumer != null) {
       consumer.onChunk(chunk);

@@ -25,6 +25,9 @@ final class Repairer {
   private static final int MAX_ENHANCEMENT_REQUESTS = 3;
   private static final long LEAF_DELAY_US = 25_000;
 
+  /** The delay of a leaf whose viewer has no picture yet. */
+  private static final long STARTING_DELAY_US = 8_000;
+
   private static final long FORWARDER_DELAY_US = 5_000;
 
   /** Without siblings, no other forwarder will send the missing symbols. */
@@ -110,7 +113,9 @@ final class Repairer {
     }
     long nowUs = context.getNowUs();
     // What this node knew before a silence would have it fetch frames that no viewer can use.
-    if (!needsStart || store.getArrivals().isReceiving(nowUs)) {
+    if (!needsStart
+        || store.getArrivals().isReceiving(nowUs)
+        || nowUs - store.getKeyKnownUs() < Upstream.ADVERT_LIFETIME_US) {
       scan(nowUs);
     }
   }
@@ -262,7 +267,7 @@ final class Repairer {
                     ? CHAIN_DELAY_US
                     : FORWARDER_DELAY_US)
                 + latencyUs / 2
-            : LEAF_DELAY_US + 2 * latencyUs;
+            : (audience.isStarting() ? STARTING_DELAY_US : LEAF_DELAY_US) + 2 * latencyUs;
     delayUs += chunk.isEmpty() ? timing.getFullBurstUs(EMPTY_CHUNK_DELAY_SYMBOLS) : 0;
     return timing.drawBackoffUs() + delayUs + timing.drawUs(delayUs);
   }

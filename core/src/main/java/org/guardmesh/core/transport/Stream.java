@@ -32,6 +32,11 @@ public final class Stream {
      * wasted.
      */
     boolean canUseChunks();
+
+    /** Returns whether the consumer waits for its first picture. */
+    default boolean isStarting() {
+      return false;
+    }
   }
 
   private final NodeContext context;
@@ -149,6 +154,16 @@ public final class Stream {
 
   public void unsubscribe() {
     audience.setConsumer(null);
+  }
+
+  /**
+   * Tells a neighbor that does not know the stream about the cached keyframe, unless another node
+   * does.
+   */
+  public void advertiseKeyframe(Neighbor neighbor) {
+    long nowUs = context.getNowUs();
+    responder.onSolicit(
+        neighbor, new Solicit(getId(), store.getStartSequence(nowUs), false, false), nowUs);
   }
 
   void close() {

@@ -83,10 +83,8 @@ public final class Transport {
             this::onRemoved);
     // A replayed symbol is harmless: it is either a duplicate or past its deadline.
     link.registerReplaySafe(Symbol.TYPE, this::onSymbol);
-    link.register(
-        Status.TYPE,
-        (sender, status) ->
-            dispatch(status.advert().stream(), stream -> stream.onStatus(sender, status)));
+    link.bufferWhilePassive(Symbol.TYPE);
+    link.register(Status.TYPE, this::onStatus);
     link.register(
         Solicit.TYPE,
         (sender, solicit) ->
@@ -189,6 +187,23 @@ public final class Transport {
     }
     boolean wasEmpty = stream.getChunks().getKnownSequence() < 0;
     stream.onSymbol(sender, symbol);
+    reportFirstChunk(stream, wasEmpty);
+  }
+
+  private void onStatus(Neighbor sender, Status status) {
+    Advert advert = status.advert();
+    Stream stream =
+        advert.keySequence() < 0
+            ? streams.find(advert.stream())
+            : streams.findOrAdd(advert.stream());
+    if (stream != null) {
+      boolean wasEmpty = stream.getChunks().getKnownSequence() < 0;
+      stream.onStatus(sender, status);
+      reportFirstChunk(stream, wasEmpty);
+    }
+  }
+
+  private void reportFirstChunk(Stream stream, boolean wasEmpty) {
     if (wasEmpty && stream.getChunks().getKnownSequence() >= 0) {
       getListener(stream).onStreamUpdated(stream);
     }

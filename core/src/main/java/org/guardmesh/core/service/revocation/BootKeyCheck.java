@@ -30,9 +30,9 @@ final class BootKeyCheck {
   private final Timer timer;
   private final TokenBucket answerBudget = new TokenBucket(50, 50);
   private int queryCount;
+  private int bootEpoch;
   private int announcedEpoch;
   private boolean isAnswered;
-  private boolean isFinished;
 
   BootKeyCheck(
       NodeContext context, LinkLayer link, Keyring keyring, NewEpochBuffer.Requester requester) {
@@ -42,18 +42,19 @@ final class BootKeyCheck {
     this.requester = requester;
     timer = context.createTimer(this::queryOrFinish);
     link.registerRecovery(KeyEpoch.TYPE, this::onKeyEpoch);
-    timer.scheduleAt(context.getNowUs());
   }
 
-  boolean isFinished() {
-    return isFinished;
+  void start() {
+    bootEpoch = keyring.getRoster().getEpoch();
+    link.enterPassiveMode();
+    timer.scheduleAt(context.getNowUs());
   }
 
   private void queryOrFinish() {
     int epoch = keyring.getRoster().getEpoch();
     if (queryCount >= (announcedEpoch > epoch ? MAX_QUERY_COUNT : MIN_QUERY_COUNT)) {
       keyring.retireOldKeys();
-      isFinished = true;
+      link.leavePassiveMode(Math.max(epoch, announcedEpoch) == bootEpoch);
       return;
     }
     KeyEpoch query = new KeyEpoch(epoch);

@@ -52,7 +52,7 @@ public final class SecurityService {
   private final RevocationPusher pusher;
   private final NewEpochBuffer buffer;
   private final UpdateFetcher fetcher;
-  private final BootKeyCheck bootCheck;
+
   private final Timer retirementTimer;
   private final TokenBucket replyBudget = new TokenBucket(200, 200);
 
@@ -79,7 +79,7 @@ public final class SecurityService {
     storages.forEach(storage -> copies.add(new UpdateFiles(context, storage, keyring)));
     copies.forEach(UpdateFiles::restore);
     copies.forEach(UpdateFiles::write);
-    this.bootCheck = new BootKeyCheck(context, link, keyring, this::requestUpdates);
+    new BootKeyCheck(context, link, keyring, this::requestUpdates).start();
     link.addBeaconSource(this::appendVersion);
     link.registerReplaySafe(VenueVersion.TYPE, this::onVersion);
     link.registerReplaySafe(UpdateRequest.TYPE, this::onRequest);
@@ -88,11 +88,6 @@ public final class SecurityService {
     link.setUnknownEpochListener(this::onUnknownEpoch);
     link.registerRecovery(VenueVersion.TYPE, this::onRecoveryVersion);
     link.registerRecovery(VenueUpdate.TYPE, (medium, address, update) -> onUpdate(update, medium));
-  }
-
-  /** Until this holds, the node must send and accept only datagrams under the recovery key. */
-  public boolean isKeyChecked() {
-    return bootCheck.isFinished();
   }
 
   public Keyring getKeyring() {

@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import org.guardmesh.core.airtime.FlowClass;
 import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.link.LinkLayer;
+import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
@@ -43,6 +44,7 @@ public final class VideoService implements VideoApi, Transport.Listener {
   private final VideoApi.Listener listener;
   private final FeedDirectory directory = new FeedDirectory();
   private final Map<Integer, Viewer> viewers = new TreeMap<>();
+  private final KeyframePrefetcher prefetcher;
   private final Camera camera;
   private final @Nullable CommandPost commandPost;
 
@@ -80,10 +82,8 @@ public final class VideoService implements VideoApi, Transport.Listener {
                 directory,
                 this::getWatchedSources)
             : null;
-    link.register(
-        FeedRequest.TYPE,
-        (sender, request) ->
-            withViewer(request.source(), viewer -> viewer.onRequestOverheard(request)));
+    link.register(FeedRequest.TYPE, this::onRequestOverheard);
+    prefetcher = new KeyframePrefetcher(context, link, directory, viewers.values());
     link.register(
         FeedReply.TYPE,
         (sender, reply) -> {
@@ -129,7 +129,9 @@ public final class VideoService implements VideoApi, Transport.Listener {
     } else if (viewers.size() >= Interest.MAX_COUNT) {
       listener.onVideoRefused(source, Refusal.TOO_MANY_WATCHES.getReason());
     } else {
-      Viewer viewer = new Viewer(context, directory, listener, this::sendRequest, source);
+      Viewer viewer =
+          new Viewer(context, directory, listener, this::sendRequest, link::isPassive, source);
+      prefetcher.onWatch();
       viewers.put(source, viewer);
       Stream stream = directory.find(source);
       if (stream != null) {
@@ -220,6 +222,17 @@ public final class VideoService implements VideoApi, Transport.Listener {
     context.getCounters(MediaCounter.class).increment(MediaCounter.MEDIA_QUERIES_SENT);
     shareWithPeers(request);
     router.send(request.source(), TrafficClass.VIDEO_SIGNAL, request);
+  }
+
+  private void onRequestOverheard(Neighbor sender, FeedRequest request) {
+    withViewer(request.source(), viewer -> viewer.onRequestOverheard(request));
+    Stream stream =
+        request.needsAnnouncement() && sender.getMedium() == Medium.RADIO
+            ? directory.find(request.source())
+            : null;
+    if (stream != null) {
+      stream.advertiseKeyframe(sender);
+    }
   }
 
   private void onReply(FeedReply reply) {

@@ -1,6 +1,7 @@
 package org.guardmesh.core.service.video;
 
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
@@ -25,6 +26,12 @@ final class Viewer implements Stream.Consumer {
   /** An announcement that was sent with the request may still be on its way for this long. */
   private static final long DISCOVERY_GRACE_US = 120_000;
 
+  private static final long PASSIVE_CHECK_INTERVAL_US = 5_000;
+  private static final long PREFETCH_SPREAD_US = 30_000;
+
+  /** A cached keyframe serves a booting neighbor if it is still usable after this time. */
+  private static final long PREFETCH_LEAD_US = 600_000;
+
   private static final long MIN_REQUEST_INTERVAL_US = 200_000;
   private static final int MAX_BACKOFF = 3;
   private static final long OUTAGE_US = 1_000_000;
@@ -40,8 +47,10 @@ final class Viewer implements Stream.Consumer {
   private final FeedDirectory directory;
   private final VideoApi.Listener listener;
   private final Consumer<FeedRequest> requestSender;
+  private final BooleanSupplier isLinkPassive;
   private final int source;
   private final Timer timer;
+  private final Timer prefetchTimer;
   private @Nullable Stream stream;
   private @Nullable Playout playout;
   private long frameUs;
@@ -69,27 +78,37 @@ final class Viewer implements Stream.Consumer {
       FeedDirectory directory,
       VideoApi.Listener listener,
       Consumer<FeedRequest> requestSender,
+      BooleanSupplier isLinkPassive,
       int source) {
+    this.isLinkPassive = isLinkPassive;
     this.context = context;
     this.directory = directory;
     this.listener = listener;
     this.requestSender = requestSender;
     this.source = source;
     timer = context.createTimer(this::check);
+    prefetchTimer = context.createTimer(this::sendPrefetchRequest);
     frameUs = context.getNowUs();
     checkUs = frameUs;
-    requestAllowedUs = frameUs + DISCOVERY_GRACE_US;
+    requestAllowedUs = frameUs + (isLinkPassive.getAsBoolean() ? 0 : DISCOVERY_GRACE_US);
     timer.scheduleAt(frameUs + context.getRandom().nextLong(5_000));
   }
 
   void close() {
     timer.cancel();
+    prefetchTimer.cancel();
     detach();
   }
 
   void requestKeyframe() {
     isKeyframeRequested = true;
     timer.scheduleAt(context.getNowUs());
+  }
+
+  /** Asks for a keyframe on behalf of a booting neighbor, unless another viewer does so first. */
+  void prefetchKeyframe() {
+    prefetchTimer.scheduleNoLaterThan(
+        context.getNowUs() + context.getRandom().nextLong(PREFETCH_SPREAD_US));
   }
 
   /** Follows {@code candidate} unless the current stream is still delivering. */
@@ -142,6 +161,9 @@ final class Viewer implements Stream.Consumer {
 
   void onRequestOverheard(FeedRequest request) {
     requestUs = context.getNowUs();
+    if (request.needsKeyframe()) {
+      prefetchTimer.cancel();
+    }
     boolean isEquivalent =
         playout == null
             ? request.needsAnnouncement()
@@ -177,6 +199,11 @@ final class Viewer implements Stream.Consumer {
   }
 
   @Override
+  public boolean isStarting() {
+    return stream == null || shownStream != stream.getId();
+  }
+
+  @Override
   public boolean canUseChunks() {
     return playout != null && !playout.needsKeyframe();
   }
@@ -199,8 +226,22 @@ final class Viewer implements Stream.Consumer {
     listener.onVideoFrame(source, frame);
   }
 
+  private void sendPrefetchRequest() {
+    long nowUs = context.getNowUs();
+    if (stream != null
+        && nowUs - chunkUs < GAP_TIMEOUT_US
+        && stream.getChunks().getStartSequence(nowUs + PREFETCH_LEAD_US) < 0) {
+      requestSender.accept(
+          new FeedRequest(source, true, false, false, false, stream.getChunks().getKeySequence()));
+    }
+  }
+
   private void check() {
     long nowUs = context.getNowUs();
+    if (isLinkPassive.getAsBoolean()) {
+      timer.scheduleAt(nowUs + PASSIVE_CHECK_INTERVAL_US);
+      return;
+    }
     timer.scheduleAt(
         nowUs + CHECK_INTERVAL_US / 2 + context.getRandom().nextLong(CHECK_INTERVAL_US));
     // A process that was paused has heard nothing, which says nothing about the source.
