@@ -15,6 +15,9 @@ final class VideoCheck {
   private static final double CONTINUATION_MS = 1000;
   private static final double UNWATCH_GRACE_MS = 100;
 
+  /** A keyframe cannot cross one hop in this time, so a faster join came from the node's cache. */
+  private static final double CACHED_JOIN_MS = 5;
+
   /** A viewing that is shorter than this and gets no live frame gives no join sample. */
   private static final double MIN_VIEWING_MS = 1000;
 
@@ -37,6 +40,7 @@ final class VideoCheck {
   private final CaptureLog captures;
   private final ShedOrder shedOrder;
   private final Samples joinsMs = new Samples();
+  private final Samples uncachedJoinsMs = new Samples();
   private final Samples screenJoinsMs = new Samples();
   private final Samples freezesMs = new Samples();
   private final Share liveShare = new Share();
@@ -130,6 +134,7 @@ final class VideoCheck {
     checkCameras();
     captures.finish();
     findings.addDistribution("video_join", joinsMs);
+    findings.addDistribution("video_uncached_join", uncachedJoinsMs);
     findings.addDistribution("video_screen_join", screenJoinsMs);
     findings.addDistribution("video_freeze", freezesMs);
     findings.addShare("video_live_share", liveShare);
@@ -192,6 +197,9 @@ final class VideoCheck {
     double joinMs = findJoinMs(viewing, waitsMs);
     if (Double.isFinite(joinMs) || eligible.getTotalMs() >= MIN_VIEWING_MS) {
       joinsMs.add(joinMs);
+      if (joinMs > CACHED_JOIN_MS) {
+        uncachedJoinsMs.add(joinMs);
+      }
       if (isScreen) {
         screenJoinsMs.add(joinMs);
       }

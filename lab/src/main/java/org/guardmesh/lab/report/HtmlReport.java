@@ -113,7 +113,8 @@ final class HtmlReport {
 
   private void renderCharts() {
     markup.append("<h2>Distributions and airtime</h2><div class=\"columns\">%n");
-    renderDistributions("Request to first live frame", "video_join", "video_screen_join");
+    renderDistributions(
+        "Request to first live frame", "video_join", "video_uncached_join", "video_screen_join");
     renderDistributions("Age at playout", "video_age", "voice_age");
     renderDistributions("Alert latency", "alert_reach", "alert_saved");
     renderDistributions("Longest break", "video_freeze", "route_outage");

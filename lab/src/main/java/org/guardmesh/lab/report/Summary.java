@@ -11,6 +11,8 @@ public final class Summary {
   private static final Set<String> HEADLINE_METRICS =
       Set.of(
           "video_join_p99_ms",
+          "video_uncached_join_p50_ms",
+          "video_uncached_join_p99_ms",
           "video_live_share",
           "voice_share",
           "alert_reach_p99_ms",

@@ -9,6 +9,7 @@ public final class Metrics {
   private static final List<String> PERCENTILE_FAMILIES =
       List.of(
           "video_join",
+          "video_uncached_join",
           "video_screen_join",
           "video_freeze",
           "video_age",

@@ -38,6 +38,15 @@ class MediaPromisesTest {
   }
 
   @Test
+  void joinFromACacheIsNotAnUncachedJoin() {
+    assertThat(createViewing().showVideo(2, 0, 200, 1, 1).check().metrics())
+        .containsEntry("video_join_p99_ms", 1.0)
+        .doesNotContainKey("video_uncached_join_p99_ms");
+    assertThat(createViewing().showVideo(2, 0, 200, 1, 6).check().metrics())
+        .containsEntry("video_uncached_join_p99_ms", 6.0);
+  }
+
+  @Test
   void joinIgnoresOldFramesAndFramesWithoutContinuation() {
     CheckResult old =
         createViewing().showVideo(2, 0, 20, 1, 600).showVideo(2, 60, 200, 1, 0).check();
