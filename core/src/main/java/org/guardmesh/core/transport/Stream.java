@@ -33,7 +33,7 @@ public final class Stream {
      */
     boolean canUseChunks();
 
-    /** Returns whether the consumer waits for its first picture. */
+    /** Returns whether the consumer waits for its first live picture. */
     default boolean isStarting() {
       return false;
     }

@@ -15,6 +15,7 @@ import net.jqwik.api.Property;
 import org.guardmesh.core.airtime.FlowRank;
 import org.guardmesh.core.airtime.RadioAirtime;
 import org.guardmesh.core.link.LinkLayer;
+import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.routing.RoutingService;
 import org.guardmesh.core.routing.gradient.CommandGradient;
@@ -25,6 +26,7 @@ class RepairerTest {
   /** A node that needs every chunk from 0 on, and what its neighbors hear of it. */
   private static final class Subscriber implements Stream.Consumer {
     private final TreeFixture node;
+    private final CommandGradient gradient;
     private final Audience audience;
     private final Grant grant;
     private final RequestBudget budget;
@@ -34,17 +36,14 @@ class RepairerTest {
 
     Subscriber(long seed) {
       node = new TreeFixture(seed, 4);
+      gradient = new CommandGradient(node.context, node.link);
       NodeContext context = node.context;
       RoutingService routing =
           new RoutingService(context, node.link, TestNetwork.createSilentListener());
       ChannelTiming timing = new ChannelTiming(context, node.link);
       CommandSites sites =
           new CommandSites(
-              context,
-              node.link,
-              routing.getFlooder(),
-              new CommandGradient(context, node.link),
-              node.stacks.get(0).keyring());
+              context, node.link, routing.getFlooder(), gradient, node.stacks.get(0).keyring());
       budget = timing.getRequestBudget();
       grant = new Grant(STREAM, new RadioAirtime(context, node.link), routing.getRouter());
       audience = new Audience(new Leases(), grant, sites, FlowRank.MAX_LAYER);
@@ -140,6 +139,32 @@ class RepairerTest {
 
     subscriber.runForMs(1_500);
     assertThat(subscriber.requests.size() + subscriber.solicits.size()).isEqualTo(sentCount);
+  }
+
+  @Test
+  void uplinkRequestsBackOffAfterEveryAttempt() {
+    Subscriber subscriber = new Subscriber(1);
+    TreeFixture node = subscriber.node;
+    List<Long> timesUs = new ArrayList<>();
+    node.bootRelay(subscriber.gradient)
+        .register(RepairRequest.TYPE, (sender, request) -> timesUs.add(node.getNowUs()));
+    Advert advert = createForwarderAdvert(0, 0, 0);
+    node.store.mergeAdvert(advert, node.getNowUs());
+
+    for (int timeMs = 0; timeMs < 1_500; timeMs += 100) {
+      node.upstreams.onAdvert(
+          node.link.findNeighbor(Medium.UPLINK, TreeFixture.RELAY_ID),
+          advert,
+          TreeFixture.OWN_ID,
+          node.getNowUs());
+      subscriber.repairer.scan(node.getNowUs());
+      subscriber.runForMs(100);
+    }
+
+    assertThat(timesUs).hasSize(4);
+    assertThat(timesUs.get(1) - timesUs.get(0)).isGreaterThanOrEqualTo(75_000);
+    assertThat(timesUs.get(2) - timesUs.get(1)).isGreaterThanOrEqualTo(150_000);
+    assertThat(timesUs.get(3) - timesUs.get(2)).isGreaterThanOrEqualTo(300_000);
   }
 
   @Test

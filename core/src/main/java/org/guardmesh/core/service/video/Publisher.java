@@ -39,6 +39,9 @@ final class Publisher {
   /** Enhancement waits while a keyframe crosses the mesh and viewers join. */
   private static final long KEYFRAME_PAUSE_US = 120_000;
 
+  /** A path of many hops carries about 250 kB/s. */
+  private static final long KEYFRAME_PAUSE_US_PER_BYTE = 4;
+
   /** It waits longer if viewers lose base frames again soon after a keyframe. */
   private static final long RECOVERY_PAUSE_US = 1_000_000;
 
@@ -94,7 +97,15 @@ final class Publisher {
     this.hasEmergency = hasEmergency;
     writer = transport.open(MediaProfile.VIDEO, FlowClass.BASE, codec);
     stream = writer.getStream();
-    keyframes = new KeyframeScheduler(context, cameraRequest);
+    keyframes =
+        new KeyframeScheduler(
+            context,
+            () -> {
+              // Frames that are captured while the encoder responds would collide with the
+              // keyframe.
+              pausedUntilUs = Math.max(pausedUntilUs, context.getNowUs() + KEYFRAME_PAUSE_US);
+              cameraRequest.run();
+            });
     counters = context.getCounters(MediaCounter.class);
     startUs = context.getNowUs();
     frameUs = startUs;
@@ -214,7 +225,9 @@ final class Publisher {
       counters.increment(MediaCounter.MEDIA_KEYFRAMES_PUBLISHED);
 
       keyframes.onKeyframe(frame.payload().length, nowUs);
-      pausedUntilUs = Math.max(pausedUntilUs, nowUs + KEYFRAME_PAUSE_US);
+      long pauseUs =
+          Math.max(KEYFRAME_PAUSE_US, KEYFRAME_PAUSE_US_PER_BYTE * frame.payload().length);
+      pausedUntilUs = Math.max(pausedUntilUs, nowUs + pauseUs);
       needsKeyframe = false;
       hasOversizedFrame = false;
       isCommandDecodable = true;

@@ -20,6 +20,11 @@ final class Viewer implements Stream.Consumer {
   /** Repair gets this long to fill a gap before a keyframe is requested in its place. */
   private static final long GAP_TIMEOUT_US = 350_000;
 
+  /** The same for a start from the cache, whose missing chunks are no longer in transit. */
+  private static final long CACHE_GAP_TIMEOUT_US = 120_000;
+
+  private static final long LIVE_AGE_US = 500_000;
+
   /** A first keyframe may still be on its way for this long. */
   private static final long START_GRACE_US = 300_000;
 
@@ -71,6 +76,7 @@ final class Viewer implements Stream.Consumer {
 
   private int requestCount;
   private boolean isStarved;
+  private boolean hasCaughtUp;
   private boolean isKeyframeRequested;
 
   Viewer(
@@ -200,7 +206,7 @@ final class Viewer implements Stream.Consumer {
 
   @Override
   public boolean isStarting() {
-    return stream == null || shownStream != stream.getId();
+    return !hasCaughtUp;
   }
 
   @Override
@@ -221,6 +227,7 @@ final class Viewer implements Stream.Consumer {
     frameUs = context.getNowUs();
     shownStream = Objects.requireNonNull(stream).getId();
     shownNumber = frame.number();
+    hasCaughtUp |= frameUs - frame.captureTimeUs() < LIVE_AGE_US;
     reported = Refusal.NONE;
     requestCount = 0;
     listener.onVideoFrame(source, frame);
@@ -311,10 +318,7 @@ final class Viewer implements Stream.Consumer {
       boolean needsKeyframe =
           isKeyframeRequested
               || playout.needsKeyframe()
-              || (playout.isBlocked()
-                  && stuckUs
-                      > GAP_TIMEOUT_US
-                          + 2 * Math.min(chunks.getArrivals().getJitterUs(), GAP_TIMEOUT_US));
+              || (playout.isBlocked() && stuckUs >= getGapTimeoutUs(chunks, nowUs));
       if (needsKeyframe || isStarved) {
         sendRequest(
             new FeedRequest(
@@ -322,6 +326,14 @@ final class Viewer implements Stream.Consumer {
             nowUs);
       }
     }
+  }
+
+  private long getGapTimeoutUs(ChunkStore chunks, long nowUs) {
+    if (!hasCaughtUp && keyframeChunkUs == Timer.DISTANT_PAST_US && shownStream >= 0) {
+      // The gap is in what this node overheard. Nothing repairs it once its keyframe is too old.
+      return chunks.getStartSequence(nowUs) < 0 ? 0 : CACHE_GAP_TIMEOUT_US;
+    }
+    return GAP_TIMEOUT_US + 2 * Math.min(chunks.getArrivals().getJitterUs(), GAP_TIMEOUT_US);
   }
 
   private void sendRequest(FeedRequest request, long nowUs) {
