@@ -277,7 +277,9 @@ final class Publisher {
   }
 
   private boolean isSpeculating(long nowUs) {
+    // A second refusal would triple the hold, which then delays the first screen that asks.
     return nowUs - startUs < SPECULATION_US
+        && !writer.isRefused()
         && directory.countStarting(stream, startUs - CROWD_WINDOW_US)
             < CROWD_COUNT + (nowUs - startUs) / CROWD_WINDOW_US;
   }

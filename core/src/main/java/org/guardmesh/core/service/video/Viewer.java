@@ -54,6 +54,7 @@ final class Viewer implements Stream.Consumer {
   private final Consumer<FeedRequest> requestSender;
   private final BooleanSupplier isLinkPassive;
   private final int source;
+  private final long startUs;
   private final Timer timer;
   private final Timer prefetchTimer;
   private @Nullable Stream stream;
@@ -94,7 +95,8 @@ final class Viewer implements Stream.Consumer {
     this.source = source;
     timer = context.createTimer(this::check);
     prefetchTimer = context.createTimer(this::sendPrefetchRequest);
-    frameUs = context.getNowUs();
+    startUs = context.getNowUs();
+    frameUs = startUs;
     checkUs = frameUs;
     requestAllowedUs = frameUs + (isLinkPassive.getAsBoolean() ? 0 : DISCOVERY_GRACE_US);
     timer.scheduleAt(frameUs + context.getRandom().nextLong(5_000));
@@ -332,6 +334,9 @@ final class Viewer implements Stream.Consumer {
     if (!hasCaughtUp && keyframeChunkUs == Timer.DISTANT_PAST_US && shownStream >= 0) {
       // The gap is in what this node overheard. Nothing repairs it once its keyframe is too old.
       return chunks.getStartSequence(nowUs) < 0 ? 0 : CACHE_GAP_TIMEOUT_US;
+    }
+    if (!hasCaughtUp && chunks.getKeyKnownUs() < startUs && chunks.getStartSequence(nowUs) < 0) {
+      return CACHE_GAP_TIMEOUT_US;
     }
     return GAP_TIMEOUT_US + 2 * Math.min(chunks.getArrivals().getJitterUs(), GAP_TIMEOUT_US);
   }
