@@ -5,26 +5,36 @@ import org.guardmesh.core.link.UplinkPacer;
 /**
  * The capacity that one direction of an uplink has for media, and its grants.
  *
- * <p>Guards that share a cell cannot hear each other, so each lowers its own rate when the cell's
- * queue grows, as in LEDBAT (RFC 6817). A higher class may use more of the rate's burst allowance.
- * What is not granted continues over the mesh, so that the two capacities add up.
+ * <p>Guards that share a cell cannot hear each other, so each lowers its own rates when the cell's
+ * queue grows, as in LEDBAT (RFC 6817). Enhancement has a rate of its own with a shorter target, so
+ * that it yields to the base layers of other guards too. What is not granted continues over the
+ * mesh, so that the two capacities add up. See journal/shared-cells.md.
  */
 public final class UplinkAirtime {
-  /** In bytes a second: voice alone, one base layer with voice, and several whole feeds. */
-  private static final double MIN_RATE = 8_000;
+  /** In bytes a second: voice alone, and one base layer with voice. */
+  private static final double MIN_BASE_RATE = 8_000;
 
-  private static final double INITIAL_RATE = 50_000;
-  private static final double MAX_RATE = 2_500_000;
+  private static final double IDLE_BASE_RATE = 50_000;
+  private static final double BASE_RATE_STEP = 1_000;
+  private static final double MIN_ENHANCEMENT_RATE = 1_000;
+  private static final double IDLE_ENHANCEMENT_RATE = 25_000;
+  private static final double ENHANCEMENT_RATE_STEP = 500;
 
-  /** The additive step, which makes the guards of a cell converge on equal rates. */
-  private static final double RATE_STEP = 3_000;
-
-  private static final double GAIN = 0.2;
-  private static final double MAX_DECREASE = 0.4;
   private static final double TARGET_QUEUE_US = 12_000;
 
   /** Jitter grows with the round trip, and a smaller target would take it for a queue. */
   private static final double TARGET_QUEUE_SHARE = 0.4;
+
+  /** Enhancement's share of the delay that the path can add before it is too slow for voice. */
+  private static final double HEADROOM_SHARE = 0.35;
+
+  /** A path without headroom still has this much jitter. */
+  private static final double MIN_TARGET_SHARE = 0.15;
+
+  private static final double BASE_TARGET_FACTOR = 2;
+
+  /** At this multiple of its target, enhancement stops without waiting for its rate to fall. */
+  private static final double MAX_ENHANCEMENT_QUEUE_RATIO = 1.5;
 
   private static final long UPDATE_INTERVAL_US = 150_000;
 
@@ -34,41 +44,60 @@ public final class UplinkAirtime {
   private static final long BASELINE_DRIFT_US = 100;
 
   private static final long BASE_BURST_US = 200_000;
-  private static final long LAYER_1_BURST_US = 40_000;
-  private static final long LAYER_2_BURST_US = 15_000;
+  private static final long LAYER_1_BURST_US = 80_000;
+  private static final long LAYER_2_BURST_US = 30_000;
 
-  private double rate;
+  private final UplinkRate base;
+  private final UplinkRate enhancement;
   private long minRoundTripUs = Long.MAX_VALUE / 2;
-  private long busyUntilUs;
   private long updatedUs;
-  private long offeredBytes;
 
   /**
    * On a choked path feedback takes a second, in which a feed would queue ahead of alerts, so the
-   * rate starts at its minimum.
+   * rates start at their minimum.
    */
   public UplinkAirtime(long roundTripUs) {
-    rate = roundTripUs < UplinkPacer.FAST_ROUND_TRIP_US ? INITIAL_RATE : MIN_RATE;
+    boolean isChoked = roundTripUs >= UplinkPacer.FAST_ROUND_TRIP_US;
+    base = new UplinkRate(MIN_BASE_RATE, IDLE_BASE_RATE, BASE_RATE_STEP, isChoked);
+    enhancement =
+        new UplinkRate(
+            MIN_ENHANCEMENT_RATE, IDLE_ENHANCEMENT_RATE, ENHANCEMENT_RATE_STEP, isChoked);
   }
 
-  /** Returns the estimate in bytes a second. */
+  /** Returns the estimate for voice and base video, in bytes a second. */
   double getRate() {
-    return rate;
+    return base.getRate();
   }
 
   /** Returns whether {@code byteCount} bytes of {@code rank} fit, and if so charges them. */
   public boolean tryGrant(long rank, int byteCount, long roundTripUs, long nowUs) {
-    offeredBytes += byteCount;
+    minRoundTripUs = Math.min(minRoundTripUs, roundTripUs);
+    double enhancementRatio = getQueueRatio(roundTripUs, 1);
     // An interval that included the queue would grow faster than time passes on an overloaded cell.
-    if (nowUs - updatedUs
-        >= Math.max(UPDATE_INTERVAL_US, 2 * Math.min(minRoundTripUs, roundTripUs))) {
-      updateRate(roundTripUs, nowUs);
+    if (nowUs - updatedUs >= Math.max(UPDATE_INTERVAL_US, 2 * minRoundTripUs)) {
+      base.update(getQueueRatio(roundTripUs, BASE_TARGET_FACTOR), nowUs - updatedUs);
+      enhancement.update(enhancementRatio, nowUs - updatedUs);
+      minRoundTripUs += BASELINE_DRIFT_US;
+      updatedUs = nowUs;
     }
-    boolean isGranted = busyUntilUs - nowUs <= getBurstUs(FlowRank.getFlowClass(rank));
-    if (isGranted) {
-      busyUntilUs = Math.max(busyUntilUs, nowUs) + (long) (1e6 * byteCount / rate);
-    }
-    return isGranted;
+    FlowClass flowClass = FlowRank.getFlowClass(rank);
+    return flowClass.compareTo(FlowClass.LAYER_1) < 0
+        ? base.tryCharge(byteCount, getBurstUs(flowClass), nowUs)
+        : enhancementRatio < MAX_ENHANCEMENT_QUEUE_RATIO
+            && roundTripUs < UplinkPacer.FAST_ROUND_TRIP_US
+            && base.hasRoom(BASE_BURST_US, nowUs)
+            && enhancement.tryCharge(byteCount, getBurstUs(flowClass), nowUs);
+  }
+
+  /** Returns the queueing delay over {@code factor} times the target for enhancement. */
+  private double getQueueRatio(long roundTripUs, double factor) {
+    double targetUs =
+        Math.min(
+            TARGET_QUEUE_SHARE * minRoundTripUs,
+            HEADROOM_SHARE * (UplinkPacer.FAST_ROUND_TRIP_US - minRoundTripUs));
+    return (roundTripUs - minRoundTripUs)
+        / (factor
+            * Math.max(Math.max(TARGET_QUEUE_US, MIN_TARGET_SHARE * minRoundTripUs), targetUs));
   }
 
   private static long getBurstUs(FlowClass flowClass) {
@@ -79,21 +108,5 @@ public final class UplinkAirtime {
       case LAYER_1 -> LAYER_1_BURST_US;
       case LAYER_2, BULK -> LAYER_2_BURST_US;
     };
-  }
-
-  private void updateRate(long roundTripUs, long nowUs) {
-    minRoundTripUs = Math.min(minRoundTripUs + BASELINE_DRIFT_US, roundTripUs);
-    double room =
-        1
-            - (roundTripUs - minRoundTripUs)
-                / Math.max(TARGET_QUEUE_US, TARGET_QUEUE_SHARE * minRoundTripUs);
-    double offeredRate = 1e6 * offeredBytes / (nowUs - updatedUs);
-    if (room < 0) {
-      rate = Math.max(MIN_RATE, rate * (1 + Math.max(-MAX_DECREASE, GAIN * room)) + RATE_STEP);
-    } else if (rate < Math.max(INITIAL_RATE, 2 * offeredRate)) {
-      rate = Math.min(MAX_RATE, rate * (1 + GAIN * room) + RATE_STEP);
-    }
-    offeredBytes = 0;
-    updatedUs = nowUs;
   }
 }

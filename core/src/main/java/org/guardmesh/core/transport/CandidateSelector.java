@@ -3,6 +3,8 @@ package org.guardmesh.core.transport;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.guardmesh.core.airtime.FlowClass;
+import org.guardmesh.core.airtime.FlowRank;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.Medium;
@@ -101,7 +103,10 @@ final class CandidateSelector {
               || nowUs - uplinkFailedUs < UPLINK_HOLD_DOWN_US
               || record.getAttemptCount() >= 2 * MAX_UPLINK_ATTEMPTS
               || isInDeadEnd(record)
-              || isBackingOff(record);
+              || isBackingOff(record)
+              || (rank < FlowRank.getFirst(FlowClass.PINNED_BASE)
+                  && candidates.get(0).getMedium() == Medium.UPLINK
+                  && !gradient.isUplinkFast());
       if (!(hasFailed && gradient.hasMeshPath()) && fitsUplink(chunk, rank, candidates, nowUs)) {
         return candidates;
       }
@@ -253,7 +258,8 @@ final class CandidateSelector {
     return excessVisitCount > 0 && record.getWaitCount() < Math.pow(2, excessVisitCount - 1);
   }
 
-  private boolean isMeshOutdated() {
+  /** Returns whether the latest flood has found no path as cheap as the beacons claim. */
+  boolean isMeshOutdated() {
     int floodCost = gradient.getCost(CommandPath.FLOOD);
     return floodCost != CommandGradient.NO_PATH
         && floodCost > OUTDATED_COST_FACTOR * gradient.getCost(CommandPath.MESH) + DEAD_END_COST;

@@ -48,6 +48,35 @@ class UplinkAirtimeTest {
   }
 
   @Test
+  void enhancementYieldsToTheBaseLayersOfOtherGuards() {
+    long idleRoundTripUs = 150_000;
+    List<UplinkAirtime> guards =
+        IntStream.range(0, 12).mapToObj(index -> new UplinkAirtime(idleRoundTripUs)).toList();
+    long queueUs = 0;
+    int baseCount = 0;
+    int grantedBaseCount = 0;
+    for (long nowUs = 0; nowUs < 20_000_000; nowUs += STEP_US) {
+      queueUs = Math.max(0, queueUs - STEP_US);
+      long roundTripUs = idleRoundTripUs + queueUs;
+      for (int index = 0; index < guards.size(); index++) {
+        // Eight base layers of 25 kB/s fill 80% of the cell's 250 kB/s.
+        boolean isBase = index < 8;
+        int byteCount = isBase ? 250 : 1_000;
+        boolean isGranted =
+            guards
+                .get(index)
+                .tryGrant(isBase ? BASE_RANK : LAYER_2_RANK, byteCount, roundTripUs, nowUs);
+        queueUs += isGranted ? 4L * byteCount : 0;
+        baseCount += isBase ? 1 : 0;
+        grantedBaseCount += isBase && isGranted ? 1 : 0;
+      }
+    }
+
+    assertThat((double) grantedBaseCount / baseCount).isGreaterThan(0.99);
+    assertThat(queueUs).isLessThan(80_000);
+  }
+
+  @Test
   void noRankIsGrantedWhileAHigherOneIsRefused() {
     SplittableRandom random = new SplittableRandom(1);
     UplinkAirtime airtime = new UplinkAirtime(50_000);

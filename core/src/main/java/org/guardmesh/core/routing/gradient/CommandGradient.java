@@ -10,6 +10,7 @@ import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Role;
+import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.wire.Message;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,14 @@ public final class CommandGradient {
 
   /** An uplink with a longer round trip cannot carry voice, and serves only without a mesh path. */
   private static final long MAX_LIVE_ROUND_TRIP_US = 250_000;
+
+  /**
+   * A fast uplink stays in the gradient with a queue of up to this round trip and duration, which
+   * its grants drain. Otherwise feeds would move to the neighbors' uplinks in the same cell.
+   */
+  private static final long MAX_QUEUED_ROUND_TRIP_US = 450_000;
+
+  private static final long MAX_QUEUED_US = 3_000_000;
 
   /**
    * A node that has just booted or resumed lacks a mesh path only because it has not listened. It
@@ -77,6 +86,8 @@ public final class CommandGradient {
   private int uplinkCost = NO_PATH;
   private @Nullable Neighbor relay;
   private long relayRoundTripUs;
+  private long uplinkFastUs = Timer.DISTANT_PAST_US;
+  private boolean isUplinkLive;
 
   public CommandGradient(NodeContext context, LinkLayer link) {
     this.context = context;
@@ -186,7 +197,15 @@ public final class CommandGradient {
   public void setUplink(@Nullable Neighbor relay, long roundTripUs) {
     this.relay = relay;
     this.relayRoundTripUs = roundTripUs;
+    long nowUs = context.getNowUs();
+    uplinkFastUs = relay != null && isUplinkFast() ? nowUs : uplinkFastUs;
+    isUplinkLive = roundTripUs <= MAX_QUEUED_ROUND_TRIP_US && nowUs - uplinkFastUs < MAX_QUEUED_US;
     updateCosts();
+  }
+
+  /** Returns whether this guard's uplink is fast enough for voice. */
+  public boolean isUplinkFast() {
+    return relayRoundTripUs <= MAX_LIVE_ROUND_TRIP_US;
   }
 
   /** Returns the round trip of this guard's uplink, or 0 if it has not been measured. */
@@ -234,9 +253,7 @@ public final class CommandGradient {
     }
     if (neighbor.getMedium() == Medium.UPLINK) {
       boolean isUsable =
-          path == CommandPath.UPLINK
-              && neighbor.equals(relay)
-              && (relayRoundTripUs <= MAX_LIVE_ROUND_TRIP_US || isCutOff());
+          path == CommandPath.UPLINK && neighbor.equals(relay) && (isUplinkLive || isCutOff());
       return isUsable ? 0 : NO_PATH;
     }
     GradientAdvert advert = adverts.find(neighbor);
