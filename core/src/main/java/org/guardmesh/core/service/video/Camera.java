@@ -110,10 +110,11 @@ final class Camera {
     if (publisher != null && refusal != Refusal.NO_AIRTIME) {
       publisher.onRequest(request);
     }
-    reply(
-        origin,
-        refusal,
-        publisher != null && request.needsAnnouncement() ? publisher.createAnnouncement() : null);
+    Announcement announcement =
+        publisher != null && request.needsAnnouncement() ? publisher.createAnnouncement() : null;
+    if (refusal != Refusal.NONE || announcement != null || request.isProbe()) {
+      sendReply(origin, refusal, announcement);
+    }
   }
 
   private void onDemand(int origin, Demand demand) {
@@ -123,7 +124,10 @@ final class Camera {
     if (publisher != null) {
       publisher.onDemand(demand);
     }
-    reply(origin, demand.isPushed() ? getRefusal(origin) : Refusal.NONE, null);
+    Refusal refusal = demand.isPushed() ? getRefusal(origin) : Refusal.NONE;
+    if (refusal != Refusal.NONE) {
+      sendReply(origin, refusal, null);
+    }
   }
 
   private Refusal getRefusal(int requester) {
@@ -132,12 +136,10 @@ final class Camera {
         : publisher.getRefusal(keyring.isCommand(requester));
   }
 
-  private void reply(int requester, Refusal refusal, @Nullable Announcement announcement) {
-    if (refusal != Refusal.NONE || announcement != null) {
-      router.send(
-          requester,
-          TrafficClass.VIDEO_SIGNAL,
-          new FeedReply(context.getDeviceId(), refusal, announcement));
-    }
+  private void sendReply(int requester, Refusal refusal, @Nullable Announcement announcement) {
+    router.send(
+        requester,
+        TrafficClass.VIDEO_SIGNAL,
+        new FeedReply(context.getDeviceId(), refusal, announcement));
   }
 }

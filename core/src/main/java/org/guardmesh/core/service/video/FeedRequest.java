@@ -25,6 +25,15 @@ record FeedRequest(
     implements Message {
   static final MessageType<FeedRequest> TYPE = new MessageType<>(56, FeedRequest::decode);
 
+  /** Returns a request for nothing but a reply. */
+  static FeedRequest createProbe(int source) {
+    return new FeedRequest(source, false, false, false, false, -1);
+  }
+
+  boolean isProbe() {
+    return !needsKeyframe && !needsAnnouncement && !needsGradient;
+  }
+
   private static FeedRequest decode(WireReader reader) {
     int source = reader.readU16();
     int flags = reader.readU8();

@@ -40,6 +40,7 @@ final class Viewer implements Stream.Consumer {
   private static final long MIN_REQUEST_INTERVAL_US = 200_000;
   private static final int MAX_BACKOFF = 3;
   private static final long OUTAGE_US = 1_000_000;
+  private static final long PROBE_TIMEOUT_US = 250_000;
   private static final long STREAM_SWITCH_SILENCE_US = 400_000;
 
   /** Outlasts the longest interval between requests, with one of them lost. */
@@ -72,8 +73,8 @@ final class Viewer implements Stream.Consumer {
   private long repliedUs = Timer.DISTANT_PAST_US;
   private long requestAllowedUs;
 
-  /** When this node last sent or overheard a request. */
-  private long requestUs = Timer.DISTANT_PAST_US;
+  /** When this node last sent or overheard a probe. */
+  private long probeUs = Timer.DISTANT_PAST_US;
 
   private int requestCount;
   private boolean isStarved;
@@ -168,7 +169,7 @@ final class Viewer implements Stream.Consumer {
   }
 
   void onRequestOverheard(FeedRequest request) {
-    requestUs = context.getNowUs();
+    probeUs = request.isProbe() ? context.getNowUs() : probeUs;
     if (request.needsKeyframe()) {
       prefetchTimer.cancel();
     }
@@ -280,10 +281,18 @@ final class Viewer implements Stream.Consumer {
     }
   }
 
-  /** Returns whether the reported reason stands, because the source may yet answer. */
+  /** Returns whether it is too early to report that the source does not answer. */
   private boolean isReplyPending(long nowUs) {
     return (reported == Refusal.NO_AIRTIME && nowUs - noAirtimeUs < RENEWAL_TIMEOUT_US)
-        || (reported == Refusal.WAITING_FOR_KEYFRAME && nowUs - chunkUs < 2 * OUTAGE_US);
+        || (reported == Refusal.WAITING_FOR_KEYFRAME && nowUs - getContactUs() < 2 * OUTAGE_US)
+        || (reported == Refusal.NONE
+            && chunkUs != Timer.DISTANT_PAST_US
+            && nowUs - frameUs < REFUSAL_DELAY_US + PROBE_TIMEOUT_US);
+  }
+
+  /** Returns when a chunk or a reply of the source last arrived. */
+  private long getContactUs() {
+    return Math.max(chunkUs, repliedUs);
   }
 
   /**
@@ -299,16 +308,17 @@ final class Viewer implements Stream.Consumer {
     if (stream != null && stream.isRefused()) {
       return Refusal.NO_AIRTIME;
     }
-    return nowUs - chunkUs < OUTAGE_US ? Refusal.WAITING_FOR_KEYFRAME : Refusal.UNREACHABLE;
+    return nowUs - getContactUs() < OUTAGE_US ? Refusal.WAITING_FOR_KEYFRAME : Refusal.UNREACHABLE;
   }
 
   private void sendRequestIfStuck(long nowUs) {
     if (chunkUs != Timer.DISTANT_PAST_US
-        && requestUs < chunkUs + OUTAGE_US
+        && probeUs < getContactUs() + OUTAGE_US + PROBE_TIMEOUT_US
+        && nowUs - probeUs > PROBE_TIMEOUT_US
         && findRefusal(nowUs) == Refusal.UNREACHABLE) {
-      // Only the source can tell a stalled camera from a broken path.
-      requestUs = nowUs;
-      requestSender.accept(new FeedRequest(source, false, false, false, false, -1));
+      // Only the source can tell a stalled camera from a broken path. It is asked twice.
+      probeUs = nowUs;
+      requestSender.accept(FeedRequest.createProbe(source));
     } else if (nowUs < requestAllowedUs) {
       timer.scheduleNoLaterThan(
           requestAllowedUs + context.getRandom().nextLong(CHECK_INTERVAL_US / 2));
@@ -345,7 +355,6 @@ final class Viewer implements Stream.Consumer {
     isKeyframeRequested = false;
     isStarved = false;
     requestCount++;
-    requestUs = nowUs;
     requestAllowedUs = nowUs + drawRequestIntervalUs();
     requestSender.accept(request);
   }

@@ -97,6 +97,24 @@ class RefusalTest {
         .containsExactly("waiting_for_keyframe video", "not_publishing video");
   }
 
+  @Test
+  void sourceThatAnswersIsNotUnreachableThoughNoDataArrives() throws RefusedException {
+    startWatching();
+    // The source drops an expired base frame, and withholds the frames that depend on it.
+    camera.publishFrame(
+        new VideoFrame(
+            nextNumber,
+            0,
+            nextNumber - 1,
+            devices.get(0).getTimeUs() - VideoFrame.MAX_AGE_US,
+            new byte[100]));
+    nextNumber++;
+    publishDeltaFrames(6_000);
+
+    assertThat(viewer.getEvents()).containsExactly("waiting_for_keyframe video");
+    assertVideoResumes();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void forwarderOutageIsNeverALackOfAirtime(int index) throws RefusedException {
