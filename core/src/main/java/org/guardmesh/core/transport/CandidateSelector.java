@@ -65,6 +65,7 @@ final class CandidateSelector {
   private final UplinkGrants uplinkGrants;
   private @Nullable Neighbor successor;
   private long successorUs;
+  private boolean wasMeshOutdated;
   private long returnedUs = Timer.DISTANT_PAST_US;
   private long uplinkFailedUs = Timer.DISTANT_PAST_US;
 
@@ -87,7 +88,7 @@ final class CandidateSelector {
     return gradient.getBestPath();
   }
 
-  /** Returns the candidates, or null if the only path is an uplink that has no capacity. */
+  /** Returns the candidates, or null if the path has no capacity for the chunk. */
   @Nullable List<Neighbor> select(Chunk chunk, long rank, UpstreamTable upstreams, long nowUs) {
     CustodyRecord record = chunk.findOrAddCustody();
     if (record.getVisitCount() > 1) {
@@ -122,6 +123,10 @@ final class CandidateSelector {
     }
     boolean isFollowingFlood = record.getPath() == CommandPath.FLOOD;
     if (isFollowingFlood || isInDeadEnd(record) || isMeshOutdated()) {
+      if (chunk.getLayer() > 0) {
+        // The detour first has to carry the backlog of base chunks.
+        return null;
+      }
       List<Neighbor> candidates = findCandidates(CommandPath.FLOOD, chunk);
       if (!candidates.isEmpty()) {
         if (!isFollowingFlood) {
@@ -261,8 +266,12 @@ final class CandidateSelector {
   /** Returns whether the latest flood has found no path as cheap as the beacons claim. */
   boolean isMeshOutdated() {
     int floodCost = gradient.getCost(CommandPath.FLOOD);
-    return floodCost != CommandGradient.NO_PATH
-        && floodCost > OUTDATED_COST_FACTOR * gradient.getCost(CommandPath.MESH) + DEAD_END_COST;
+    // While the beacons' costs rise, they pass the threshold long before the dead end has filled.
+    double factor = wasMeshOutdated ? 1 : OUTDATED_COST_FACTOR;
+    wasMeshOutdated =
+        floodCost != CommandGradient.NO_PATH
+            && floodCost > factor * gradient.getCost(CommandPath.MESH) + DEAD_END_COST;
+    return wasMeshOutdated;
   }
 
   private boolean isInDeadEnd(CustodyRecord record) {

@@ -38,6 +38,7 @@ final class CommandPolicy implements NextHopPolicy {
   /** A lossy link drops out of the gradient for a beacon or two. */
   private static final long NO_CANDIDATE_RETRY_US = 30_000;
 
+  private static final int MAX_RESEND_COUNT = 32;
   private static final int MAX_BASE_ATTEMPTS = 40;
   private static final int MAX_ENHANCEMENT_ATTEMPTS = 4;
   private static final long COMMAND_BOUND_TIMEOUT_US = 1_000_000;
@@ -93,10 +94,23 @@ final class CommandPolicy implements NextHopPolicy {
   }
 
   /**
-   * Pushes a chunk that has left its source once more. The flood path supersedes what the nodes on
-   * the way remember of the first attempt.
+   * Pushes a base chunk once more at its source, and all later ones if they have gone into a dead
+   * end too.
    */
-  void restart(Chunk chunk, long nowUs) {
+  void resend(int firstSequence, long nowUs) {
+    int count = selector.isMeshOutdated() ? MAX_RESEND_COUNT : 1;
+    for (int index = 0;
+        index < count && index <= store.getNewestSequence() - firstSequence;
+        index++) {
+      Chunk chunk = store.findComplete(0, firstSequence + index);
+      if (chunk != null && !store.isSuperseded(chunk.getSequence())) {
+        restart(chunk, nowUs);
+      }
+    }
+  }
+
+  /** The flood path supersedes what the nodes on the way remember of the first attempt. */
+  private void restart(Chunk chunk, long nowUs) {
     CustodyRecord record = chunk.findCustody();
     int cost = gradient.getCost(CommandPath.FLOOD);
     if (record != null

@@ -197,12 +197,9 @@ public final class Stream {
     return grant.admitsProbe();
   }
 
-  /** Pushes a base chunk from the source to command again. */
+  /** Pushes base chunks from the source to command again, starting at {@code sequence}. */
   void resend(int sequence) {
-    Chunk chunk = store.findComplete(0, sequence);
-    if (chunk != null && !store.isSuperseded(sequence)) {
-      command.restart(chunk, context.getNowUs());
-    }
+    command.resend(sequence, context.getNowUs());
   }
 
   /** Adopts {@code announcement} and returns true if it is newer than the current one. */

@@ -149,7 +149,7 @@ public final class CommandGradient {
    */
   public void onCostHeard(CommandPath path, Neighbor neighbor, int cost) {
     if (path == CommandPath.FLOOD) {
-      flood.setCost(neighbor, cost);
+      flood.raiseCost(neighbor, cost);
       return;
     }
     GradientAdvert advert = adverts.find(neighbor);
@@ -171,7 +171,7 @@ public final class CommandGradient {
       return;
     }
     int penalty = UNANSWERED_PENALTY * Math.min(retryCount, 4);
-    flood.setCost(neighbor, flood.getCost(neighbor) + penalty);
+    flood.raiseCost(neighbor, flood.getCost(neighbor) + penalty);
     GradientAdvert advert = adverts.find(neighbor);
     if (advert != null && advert.meshCost() != NO_PATH) {
       adverts.store(neighbor, advert.raise(penalty), context.getNowUs());

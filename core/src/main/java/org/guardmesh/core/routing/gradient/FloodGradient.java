@@ -3,6 +3,7 @@ package org.guardmesh.core.routing.gradient;
 import static org.guardmesh.core.routing.gradient.CommandGradient.NO_PATH;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -13,6 +14,7 @@ import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.wire.Message;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +69,7 @@ final class FloodGradient {
     timer = context.createTimer(this::forward);
     link.register(CostFlood.TYPE, this::onCopy);
     link.addRemovalListener(entries::remove);
+    link.addBeaconSource(this::appendCost);
   }
 
   /** Sets the receiver of the sequence number in each flood that names this device. */
@@ -98,8 +101,15 @@ final class FloodGradient {
     return entry == null ? NO_PATH : entry.cost();
   }
 
-  /** Replaces a neighbor's cost until the next flood. */
-  void setCost(Neighbor neighbor, int cost) {
+  /** Raises a known cost. A lower one may stem from an earlier flood, and would open a dead end. */
+  void raiseCost(Neighbor neighbor, int cost) {
+    entries.computeIfPresent(
+        neighbor,
+        (unused, entry) ->
+            new Entry(entry.tick(), Math.max(entry.cost(), Math.min(NO_PATH, cost))));
+  }
+
+  private void setCost(Neighbor neighbor, int cost) {
     if (flood != null && neighbor.getMedium() == Medium.RADIO && !neighbor.isRemoved()) {
       entries.put(neighbor, new Entry(flood.tick(), Math.min(NO_PATH, cost)));
     }
@@ -108,12 +118,13 @@ final class FloodGradient {
   private int computeCost(boolean ignoresEarlierFloods) {
     bestCosts.clear();
     int tick = Objects.requireNonNull(flood).tick();
-    entries.forEach(
-        (neighbor, entry) -> {
-          if (entry.tick() == tick || !ignoresEarlierFloods) {
-            bestCosts.add(entry.cost() + neighbor.getCost());
-          }
-        });
+    // A rarely heard device is no candidate, so a cost through it would make this node a dead end.
+    for (Neighbor neighbor : link.getNeighbors(Medium.RADIO)) {
+      Entry entry = entries.get(neighbor);
+      if (entry != null && (entry.tick() == tick || !ignoresEarlierFloods)) {
+        bestCosts.add(entry.cost() + neighbor.getCost());
+      }
+    }
     return isCommand.getAsBoolean() ? 0 : bestCosts.getMean(Neighbor.UNIT_COST);
   }
 
@@ -155,6 +166,7 @@ final class FloodGradient {
   private void forward() {
     CostFlood current = Objects.requireNonNull(flood);
     long nowUs = context.getNowUs();
+
     boolean isFirst = sendCount++ == 0;
     if (peerCopyCount < REDUNDANT_COPY_COUNT && (isFirst || !hasContinued)) {
       context
@@ -171,6 +183,17 @@ final class FloodGradient {
       if (current.source() == context.getDeviceId()) {
         resendListener.accept(current.sequence());
       }
+    }
+  }
+
+  /**
+   * Most nodes stay silent in the flood, so it leaves each with few and poor candidates. Beacons
+   * add the others.
+   */
+  private void appendCost(Medium medium, List<Message> beacon) {
+    int cost = context.getNowUs() < expiryUs ? computeCost(true) : NO_PATH;
+    if (medium == Medium.RADIO && flood != null && cost != NO_PATH) {
+      beacon.add(flood.withCost(cost));
     }
   }
 

@@ -37,6 +37,12 @@ final class CommandPost {
 
   private static final long RECOVERY_INTERVAL_US = 400_000;
 
+  /**
+   * A flood and its answer cross a long detour in this time. Another flood would discard the costs
+   * meanwhile.
+   */
+  private static final long RECOVERY_TIMEOUT_US = 900_000;
+
   private final NodeContext context;
   private final LinkLayer link;
   private final CommandGradient gradient;
@@ -51,6 +57,7 @@ final class CommandPost {
   private final Timer checkTimer;
   private long lowerScreenUs = Timer.DISTANT_PAST_US;
   private long recoveryUs = Timer.DISTANT_PAST_US;
+  private int recoverySource;
 
   CommandPost(
       NodeContext context,
@@ -167,12 +174,17 @@ final class CommandPost {
       ChunkStore chunks = stream.getChunks();
       long overdueUs = chunks.getArrivals().getOverdueUs(nowUs);
       int sequence = findMissingSequence(chunks);
-      if ((overdueUs > STALL_US || sequence + MAX_REORDERING < chunks.getNewestSequence())
+      boolean hasGap = sequence + MAX_REORDERING < chunks.getNewestSequence();
+      boolean isAnswerPending =
+          stream.getSource() == recoverySource && nowUs - recoveryUs < RECOVERY_TIMEOUT_US;
+      if ((overdueUs > STALL_US || hasGap)
+          && !isAnswerPending
           && overdueUs < MAX_STALL_US
           && !stream.getState().isEnded()
           && interestUsBySource.containsKey(stream.getSource())) {
         gradient.startFlood(stream.getSource(), sequence);
         recoveryUs = nowUs;
+        recoverySource = stream.getSource();
         return;
       }
     }
