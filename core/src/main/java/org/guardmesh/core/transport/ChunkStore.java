@@ -17,6 +17,7 @@ public final class ChunkStore {
   private final MediaProfile profile;
   private final ChunkWindow window = new ChunkWindow();
   private final ArrivalClock arrivals;
+  private long playedCaptureUs = Timer.DISTANT_PAST_US;
   private int knownSequence = -1;
   private int keySequence = -1;
   private long keyExpiryUs;
@@ -66,6 +67,16 @@ public final class ChunkStore {
       return Math.max(0, knownSequence - profile.startBacklog());
     }
     return nowUs < keyExpiryUs ? keySequence : -1;
+  }
+
+  /** Records that the local consumer has shown the frame captured at {@code captureUs}. */
+  public void onFramePlayed(long captureUs) {
+    playedCaptureUs = captureUs;
+  }
+
+  /** Returns whether the local consumer has already shown a frame after that of {@code chunk}. */
+  boolean isBehindPlayout(Chunk chunk) {
+    return chunk.getCaptureUs() < playedCaptureUs;
   }
 
   long getKeyLifetimeUs(long nowUs) {

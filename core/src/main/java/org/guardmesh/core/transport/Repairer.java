@@ -280,7 +280,9 @@ final class Repairer {
       return false;
     }
     return chunk.getLayer() > 0
-        ? chunk.getLayer() <= audience.getRequiredLayer(nowUs) && grant.admits(chunk)
+        ? chunk.getLayer() <= audience.getRequiredLayer(nowUs)
+            && grant.admits(chunk)
+            && (audience.hasChildren(nowUs) || !store.isBehindPlayout(chunk))
         : chunk.getSequence() >= firstSequence && !store.isSuperseded(chunk.getSequence());
   }
 

@@ -57,7 +57,9 @@ final class TreePolicy implements NextHopPolicy {
       }
       boolean isRelayed = !state.isSource() && outlet.medium() == Medium.RADIO;
       int count = chunk.getHeader().getSymbolCount();
-      if (isRelayed && state.getProfile().isBursty() && !upstreams.hasSiblings(nowUs)) {
+      // The custodians of a chunk for command are siblings too.
+      boolean isChain = chunk.findCustody() == null && !upstreams.hasSiblings(nowUs);
+      if (isRelayed && state.getProfile().isBursty() && isChain) {
         // On a chain, no other burst replaces a lost symbol, and the repairs of all hops add up.
         lane.submit(
             this,

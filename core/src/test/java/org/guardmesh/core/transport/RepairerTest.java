@@ -15,6 +15,7 @@ import net.jqwik.api.Property;
 import org.guardmesh.core.airtime.FlowRank;
 import org.guardmesh.core.airtime.RadioAirtime;
 import org.guardmesh.core.link.LinkLayer;
+import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.routing.RoutingService;
@@ -70,6 +71,31 @@ class RepairerTest {
       return entry;
     }
 
+    /** Adds the first chunk of {@code layer}, with the symbols at {@code indexes} of its five. */
+    Chunk addPartialChunk(int layer, int... indexes) {
+      Advert advert = createForwarderAdvert(0, 0, 0);
+      Neighbor sender = addAdvert(2, advert).getNeighbor();
+      long nowUs = node.getNowUs();
+      ChunkHeader header =
+          new ChunkHeader(
+              FlowRank.getFrameLevel(layer, 0),
+              0,
+              ChunkHeader.MAX_BYTES,
+              false,
+              false,
+              false,
+              false,
+              nowUs,
+              0);
+      BurstHeader burst = new BurstHeader(advert, header, nowUs, 0, 0, null, "");
+      Chunk chunk = node.store.findOrAdd(layer, 0, nowUs);
+      for (int index : indexes) {
+        chunk.addSymbol(sender, new Symbol(burst, index, 0, 0, new byte[0]), nowUs, 1_000_000);
+      }
+      repairer.onSymbol(chunk, nowUs, nowUs);
+      return chunk;
+    }
+
     void completeChunk(int sequence) {
       repairer.onComplete(
           TestStream.addChunk(
@@ -93,31 +119,22 @@ class RepairerTest {
   }
 
   @Test
+  void leafRepairsEnhancementOnlyAheadOfItsPlayout() {
+    Subscriber subscriber = new Subscriber(1);
+    Chunk overtaken = subscriber.addPartialChunk(1, 0);
+    subscriber.runForMs(2);
+    subscriber.addPartialChunk(2, 0);
+
+    subscriber.node.store.onFramePlayed(overtaken.getCaptureUs() + 1_000);
+    subscriber.runForMs(100);
+
+    assertThat(subscriber.requests).extracting(RepairRequest::layer).contains(2).doesNotContain(1);
+  }
+
+  @Test
   void asksForExactlyTheMissingSymbols() {
     Subscriber subscriber = new Subscriber(1);
-    Advert advert = createForwarderAdvert(0, 0, 0);
-    Upstream sender = subscriber.addAdvert(2, advert);
-    long nowUs = subscriber.node.getNowUs();
-    ChunkHeader header =
-        new ChunkHeader(
-            FlowRank.getFrameLevel(0, 0),
-            0,
-            ChunkHeader.MAX_BYTES,
-            false,
-            false,
-            false,
-            false,
-            nowUs,
-            0);
-    BurstHeader burst = new BurstHeader(advert, header, nowUs, 0, 0, null, "");
-    for (int index : new int[] {0, 1, 1, 4}) {
-      subscriber
-          .node
-          .store
-          .find(0, 0)
-          .addSymbol(
-              sender.getNeighbor(), new Symbol(burst, index, 0, 0, new byte[0]), nowUs, 1_000_000);
-    }
+    subscriber.addPartialChunk(0, 0, 1, 1, 4);
 
     subscriber.runForMs(100);
 

@@ -72,6 +72,16 @@ class TreePolicyTest {
   }
 
   @Test
+  void pathToCommandReplacesParity() {
+    Chunk chunk = addChunk(0, 3_000);
+    chunk.findOrAddCustody();
+
+    forwardChunk(chunk, 0);
+
+    assertThat(sent).hasSize(3);
+  }
+
+  @Test
   void overheardChunkIsSkippedUnlessASkipHasCausedARepair() {
     Chunk skipped = addChunk(0, 3_000);
     forwardChunk(skipped, 5);

@@ -204,6 +204,7 @@ final class Playout {
     }
     lastNumber = frame.number();
     shownUs = nowUs;
+    chunks.onFramePlayed(frame.captureTimeUs());
     shownNumbers[shownCount++ & (shownNumbers.length - 1)] = lastNumber;
     output.accept(frame);
   }
