@@ -146,9 +146,8 @@ final class CandidateSelector {
       return List.of();
     }
     List<Neighbor> candidates = findCandidates(CommandPath.MESH, chunk);
-    if (record.getAttemptCount() == 0
-        && !chunk.getHeader().isKeyframe()
-        && chunk.getHeader().getSymbolCount() > 1) {
+    if (record.getAttemptCount() == 0 && chunk.getHeader().getSymbolCount() > 1) {
+
       prependForwarder(candidates, upstreams, nowUs);
     }
     // On a jammed channel, the gradient loses paths that data still proves.

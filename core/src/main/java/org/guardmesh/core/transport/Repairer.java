@@ -39,7 +39,7 @@ final class Repairer {
   /** A neighbor advertises a chunk as soon as it has it, and may be about to send it. */
   private static final int EMPTY_CHUNK_DELAY_SYMBOLS = 10;
 
-  /** After this many requests, each asks for a spare symbol. */
+  /** After this many requests, each asks for a spare symbol. For a keyframe, all do. */
   private static final int SPARE_SYMBOL_REQUEST_COUNT = 2;
 
   private static final int REQUESTS_PER_BACKOFF = 6;
@@ -334,10 +334,11 @@ final class Repairer {
       holder.onAsked(nowUs);
     }
     Neighbor neighbor = holder.getNeighbor();
+    boolean needsSpare =
+        fetch.requestCount >= SPARE_SYMBOL_REQUEST_COUNT
+            || (!chunk.isOffered() && !chunk.isEmpty() && chunk.getHeader().isKeyframe());
     int count =
-        Math.min(
-            ChunkHeader.MAX_SYMBOL_COUNT,
-            chunk.getMissingCount() + (fetch.requestCount >= SPARE_SYMBOL_REQUEST_COUNT ? 1 : 0));
+        Math.min(ChunkHeader.MAX_SYMBOL_COUNT, chunk.getMissingCount() + (needsSpare ? 1 : 0));
     signaler.sendRequest(
         Outlet.toward(neighbor),
         MediaCounter.MEDIA_REPAIR_REQUESTS_SENT,
