@@ -3,7 +3,6 @@ package org.guardmesh.core.service.alert;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Packs records into datagrams. It puts before a record the later records that the receiver needs
@@ -38,8 +37,7 @@ final class BundlePacker {
     int size = 0;
     while (!queue.isEmpty()) {
       AlertRecord record = queue.element();
-      List<AlertRecord> group = listCompanions(record, isFlood);
-      group.add(record);
+      List<AlertRecord> group = listWithCompanions(record, isFlood);
       group.removeIf(next -> records.stream().anyMatch(held -> held.getId().equals(next.getId())));
       int groupSize = new Bundle(group).getSize();
       if (size + groupSize > Bundle.MAX_BYTES) {
@@ -52,34 +50,34 @@ final class BundlePacker {
     return new Bundle(records);
   }
 
-  private List<AlertRecord> listCompanions(AlertRecord record, boolean isFlood) {
-    List<AlertRecord> companions = new ArrayList<>(1);
+  private List<AlertRecord> listWithCompanions(AlertRecord record, boolean isFlood) {
+    List<AlertRecord> group = new ArrayList<>(1);
     LogEntry entry = record.isUrgent() ? chains.findEntry(record.getId()) : null;
-    if (entry != null && entry.resolutionId != null) {
-      addIfPublished(log.readRecord(entry.resolutionId), companions);
+    AlertRecord resolution =
+        entry == null || entry.resolutionId == null ? null : log.readRecord(entry.resolutionId);
+    if (resolution != null && chains.isPublished(resolution.getId())) {
+      group.add(resolution);
     }
+    group.add(record);
     Chain chain = record.getId().sequence() == 1 ? chains.findChain(record.getId().chain()) : null;
-    if (chain != null
-        && chain.lastMerge != null
-        && chain.lastMerge.getId().sequence() > 1
-        && (isFlood || canSupplyEarlierChains(chain))) {
-      addIfPublished(chain.lastMerge, companions);
+    if (chain != null && chain.lastMerge != null && chain.lastMerge.getId().sequence() > 1) {
+      boolean isPublished = chains.isPublished(chain.lastMerge.getId());
+      if (isPublished && (isFlood || canSupplyEarlierChains(chain))) {
+        group.add(group.size() - 1, chain.lastMerge);
+      } else if (isPublished || chain.id.bootId() != log.getWriterId()) {
+        // Behind the record, a merge delays nothing, and still keeps it from being marked late.
+        group.add(chain.lastMerge);
+      }
     }
-    return companions;
+    return group;
   }
 
   /**
-   * A merge makes the receiver refuse the chain until it has the earlier ones. This condition
-   * ensures that repair from this node alone always completes.
+   * A merge ahead of the first record makes the receiver refuse the chain until it has the earlier
+   * ones. This condition ensures that repair from this node alone always completes.
    */
   private boolean canSupplyEarlierChains(Chain chain) {
     return chain.earlierHeads.stream().allMatch(chains::isPublished)
         && !chains.isEarlier(chain.id, chain.id);
-  }
-
-  private void addIfPublished(@Nullable AlertRecord record, List<AlertRecord> records) {
-    if (record != null && chains.isPublished(record.getId())) {
-      records.add(record);
-    }
   }
 }

@@ -20,7 +20,9 @@ final class Chain {
   /** The highest head of each of the sender's other chains that a record of this one has named. */
   List<RecordId> earlierHeads = List.of();
 
-  /** The last record of this chain in the log that is a {@link RecordBody.Merge}. */
+  /**
+   * This chain's last known {@link RecordBody.Merge}, which may still wait for its predecessors.
+   */
   @Nullable AlertRecord lastMerge;
 
   private final List<LogEntry> entries = new ArrayList<>(1);

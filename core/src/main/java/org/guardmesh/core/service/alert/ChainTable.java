@@ -111,6 +111,10 @@ final class ChainTable {
       chain.earlierHeads = RecordId.mergeHeads(chain.earlierHeads, record.getHeads());
     }
     if (record.isMerge()) {
+      if (chain.lastMerge == null
+          || record.getId().sequence() > chain.lastMerge.getId().sequence()) {
+        chain.lastMerge = record;
+      }
       List<RecordId> heads = ((RecordBody.Merge) record.decodeBody()).earlierHeads();
       chain.earlierHeads = RecordId.mergeHeads(chain.earlierHeads, heads);
     }
@@ -155,9 +159,6 @@ final class ChainTable {
     chain.add(entry);
     if (record.isExpiry()) {
       return;
-    }
-    if (record.isMerge()) {
-      chain.lastMerge = record;
     }
     List<Chain> heads =
         headsBySender.computeIfAbsent(chain.id.sender(), sender -> new ArrayList<>(1));

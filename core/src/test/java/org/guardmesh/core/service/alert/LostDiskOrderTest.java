@@ -117,6 +117,23 @@ final class LostDiskOrderTest {
   }
 
   @Test
+  void marksNothingLateWhenASenderServesNewAlertsBeforeItHasItsOldOnes() throws Exception {
+    for (int seed = 1; seed <= 10; seed++) {
+      bootAndSend(seed);
+      RecordId oldHead = RecordId.parse(expectedIds.get(39));
+      LogBuilder log = new LogBuilder(network);
+      // The merge is several datagrams behind the first record.
+      for (int index = 0; index < 45; index++) {
+        expectedIds.add(log.addRecord(1, Draft.ofText("new".repeat(100), false)));
+      }
+      log.addRecord(1, new RecordBody.Merge(List.of(oldHead)));
+      sender.restartWithDisk(log.createFiles());
+      network.runForMs(5000);
+      clients.subList(1, 4).forEach(this::assertTrueOrder);
+    }
+  }
+
+  @Test
   void reportsItsOldAlertsDeliveredOnceItHasThemBack() throws Exception {
     bootAndSend(1);
     sender.restartWithDisk(Map.of());
