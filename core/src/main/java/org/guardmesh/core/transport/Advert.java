@@ -1,5 +1,6 @@
 package org.guardmesh.core.transport;
 
+import java.util.function.IntPredicate;
 import org.guardmesh.core.airtime.FlowRank;
 import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
@@ -67,6 +68,31 @@ record Advert(
     writer.writeInt(heldMask);
     writer.writeVarint(keySequence + 1L);
     writer.writeU8((int) (keyLifetimeUs / LIFETIME_UNIT_US));
+  }
+
+  /**
+   * Returns this advert without the chunks that {@code isQueued}, which a neighbor would request
+   * just before they are sent anyway.
+   */
+  Advert omitChunks(IntPredicate isQueued) {
+    long heldBits = newestSequence < 0 ? 0 : Integer.toUnsignedLong(heldMask) << 1 | 1;
+    for (int distance = 0; heldBits >>> distance != 0; distance++) {
+      if (isQueued.test(newestSequence - distance)) {
+        heldBits &= ~(1L << distance);
+      }
+    }
+    int omittedCount = Long.numberOfTrailingZeros(heldBits);
+    return new Advert(
+        stream,
+        cost,
+        parent,
+        leasedLayer,
+        isForwarding,
+        isLive,
+        heldBits == 0 ? -1 : newestSequence - omittedCount,
+        (int) (heldBits >>> (omittedCount + 1)),
+        keySequence,
+        keyLifetimeUs);
   }
 
   /** Returns whether the sender holds base chunk {@code sequence}; past the mask, it may. */

@@ -27,6 +27,12 @@ final class ForwardingEngine {
 
   private static final double HIDDEN_HOP_COUNT = 2;
 
+  /** A large keyframe fills every hop for a long time, so repairs and siblings need room too. */
+  private static final double LARGE_KEYFRAME_HOP_COUNT = 4;
+
+  /** The chunks of a small keyframe are shorter than this. */
+  private static final int LARGE_KEYFRAME_SYMBOL_COUNT = 4;
+
   /** A burst is built only when the radio is about to send it, so that its advert is current. */
   private static final long MAX_BACKLOG_US = 3_000;
 
@@ -67,6 +73,20 @@ final class ForwardingEngine {
       return sentUs;
     }
 
+    /** Returns whether base chunk {@code sequence} waits for its first radio burst. */
+    boolean isQueued(int sequence) {
+      for (Burst burst : bursts) {
+        if (burst.lane.equals(this)
+            && burst.chunk.getLayer() == 0
+            && burst.chunk.getSequence() == sequence
+            && !burst.policies.isEmpty()
+            && burst.outlet.medium() == Medium.RADIO) {
+          return !burst.chunk.wasSentOnRadio();
+        }
+      }
+      return false;
+    }
+
     /** Keeps whole chunks off the radio until {@code timeUs}. */
     void holdUntil(long timeUs) {
       pacedUntilUs = Math.max(pacedUntilUs, timeUs);
@@ -85,9 +105,11 @@ final class ForwardingEngine {
     void repair(Chunk chunk, Outlet outlet, int count, long nowUs) {
       if (outlet.medium() != Medium.RADIO
           || nowUs >= chunk.getSentUntilUs() + timing.getLatencyUs()) {
-        enqueue(this, chunk, outlet, Math.min(count, chunk.getHeader().getSymbolCount()), nowUs)
-                .isRepair =
-            true;
+        ChunkHeader header = chunk.getHeader();
+        int maxCount =
+            header.getSymbolCount()
+                + (header.isKeyframe() && outlet.medium() == Medium.RADIO ? 1 : 0);
+        enqueue(this, chunk, outlet, Math.min(count, maxCount), nowUs).isRepair = true;
       }
     }
   }
@@ -237,7 +259,7 @@ final class ForwardingEngine {
     long startUs = Math.max(burst.readyUs, timing.getQuietUs());
     boolean isHeld = burst.chunk.isHeld();
     if (!burst.policies.isEmpty()
-        || (!isHeld && burst.count == burst.chunk.getHeader().getSymbolCount())) {
+        || (!isHeld && burst.count >= burst.chunk.getHeader().getSymbolCount())) {
       startUs =
           Math.max(startUs, Math.max(lane.pacedUntilUs, isHeld ? timing.getClearAheadUs() : 0));
     }
@@ -259,7 +281,9 @@ final class ForwardingEngine {
     lane.sentUs = nowUs;
     if (isRadio) {
       chunk.markSentOnRadio(endUs);
-      lane.holdUntil(endUs + Math.min(MAX_PACING_US, (long) (HIDDEN_HOP_COUNT * durationUs)));
+      lane.holdUntil(
+          endUs
+              + Math.min(MAX_PACING_US, (long) (getPacingFactor(chunk.getHeader()) * durationUs)));
     } else if (burst.outlet.medium() == Medium.LAN) {
       chunk.markOnLan();
     }
@@ -280,6 +304,12 @@ final class ForwardingEngine {
             ? MediaCounter.MEDIA_SYMBOLS_REPAIRED
             : MediaCounter.MEDIA_SYMBOLS_FORWARDED,
         count);
+  }
+
+  private static double getPacingFactor(ChunkHeader header) {
+    return header.isKeyframe() && header.getSymbolCount() >= LARGE_KEYFRAME_SYMBOL_COUNT
+        ? LARGE_KEYFRAME_HOP_COUNT
+        : HIDDEN_HOP_COUNT;
   }
 
   /**

@@ -13,7 +13,7 @@ public final class StreamWriter {
   private final NodeContext context;
   private final Flooder flooder;
   private final Stream stream;
-  private final PathLimit limit = new PathLimit();
+  private PathLimit limit = new PathLimit();
   private final PathLimit treeLimit = new PathLimit();
   private final int[] nextSequences = new int[FlowRank.MAX_LAYER + 1];
   private final int[] frameCounts = new int[FlowRank.MAX_LAYER + 1];
@@ -36,6 +36,11 @@ public final class StreamWriter {
   }
 
   public void setFlowClass(FlowClass flowClass) {
+    if (this.flowClass == FlowClass.UNREQUESTED_BASE && flowClass != FlowClass.UNREQUESTED_BASE) {
+      // A refusal of the unrequested feed says nothing about its new rank.
+      limit = new PathLimit();
+      limit.restartProbing(context.getNowUs());
+    }
     this.flowClass = flowClass;
   }
 

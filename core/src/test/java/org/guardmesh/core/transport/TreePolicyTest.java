@@ -25,6 +25,7 @@ class TreePolicyTest {
 
   private final TreeFixture node = new TreeFixture(1, SIBLING_ID);
   private final List<Symbol> sent = new ArrayList<>();
+  private ForwardingEngine.Lane lane;
   private TreePolicy policy;
   private int nextSequence;
 
@@ -40,7 +41,7 @@ class TreePolicyTest {
     BurstEncoder encoder =
         new BurstEncoder(
             state, new SourceClock(), (outlet, nowUs) -> createForwarderAdvert(48, 2, 0), 0);
-    ForwardingEngine.Lane lane =
+    lane =
         new ForwardingEngine(node.context, node.link, timing, uplinkGrants)
             .createLane(
                 MediaProfile.VIDEO, node.store, grant, encoder, (chunk, outlet, endUs) -> null);
@@ -79,6 +80,20 @@ class TreePolicyTest {
     forwardChunk(chunk, 0);
 
     assertThat(sent).hasSize(3);
+  }
+
+  @Test
+  void advertOmitsAChunkUntilItIsSent() {
+    forwardChunk(addChunk(0, 3_000), 0);
+    forwardChunk(addChunk(0, 3_000), 0);
+    Advert advert = new Advert(STREAM, 0, 0, 0, true, true, 2, 0b11, -1, 0);
+
+    policy.onComplete(addChunk(0, 3_000), node.getNowUs());
+    assertThat(advert.omitChunks(lane::isQueued))
+        .isEqualTo(new Advert(STREAM, 0, 0, 0, true, true, 1, 0b1, -1, 0));
+
+    node.network.runForMs(50);
+    assertThat(advert.omitChunks(lane::isQueued)).isEqualTo(advert);
   }
 
   @Test

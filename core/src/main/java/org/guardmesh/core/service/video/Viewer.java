@@ -23,6 +23,9 @@ final class Viewer implements Stream.Consumer {
   /** The same for a start from the cache, whose missing chunks are no longer in transit. */
   private static final long CACHE_GAP_TIMEOUT_US = 120_000;
 
+  /** The same for any other viewer that has had no live picture. */
+  private static final long START_GAP_TIMEOUT_US = 350_000;
+
   private static final long LIVE_AGE_US = 500_000;
 
   /** A first keyframe may still be on its way for this long. */
@@ -348,7 +351,8 @@ final class Viewer implements Stream.Consumer {
     if (!hasCaughtUp && chunks.getKeyKnownUs() < startUs && chunks.getStartSequence(nowUs) < 0) {
       return CACHE_GAP_TIMEOUT_US;
     }
-    return GAP_TIMEOUT_US + 2 * Math.min(chunks.getArrivals().getJitterUs(), GAP_TIMEOUT_US);
+    long timeoutUs = hasCaughtUp ? GAP_TIMEOUT_US : START_GAP_TIMEOUT_US;
+    return timeoutUs + 2 * Math.min(chunks.getArrivals().getJitterUs(), timeoutUs);
   }
 
   private void sendRequest(FeedRequest request, long nowUs) {
