@@ -3,9 +3,12 @@
 
 import argparse
 import csv
+import itertools
 import json
+import math
 import random
 import re
+import shutil
 import statistics
 import subprocess
 import sys
@@ -19,20 +22,28 @@ ROOT_DIRECTORY = Path(__file__).resolve().parents[2]
 DEVICE_FILE = ROOT_DIRECTORY / "scenarios/gate/devices.csv"
 SAMPLE_INTERVAL_S = 5
 PERIOD_COUNT = 6
-# The limit on a node's growth from the last period of the first half to the last of the second.
-MAX_GROWTH_SHARE = 0.05
+# The limits on a node's growth from the last period of the first half to the last of the second.
+# The JVM resizes its heap in steps of about 5% of the process, so the live heap is the finer test.
+MAX_RESIDENT_GROWTH_MB = 7
+MAX_LIVE_HEAP_GROWTH_MB = 2
 
 
 class Sample(NamedTuple):
     time_s: float
     device: int
     pid: int
-    memory_mb: float
+    resident_mb: float
+    live_heap_mb: float | None = None
 
 
 def read_device_ids(role: str) -> list[int]:
     with DEVICE_FILE.open() as lines:
         return [int(row["id"]) for row in csv.DictReader(lines) if row["role"] == role]
+
+
+def list_stable_ids() -> list[int]:
+    """Returns the devices that never restart."""
+    return read_device_ids("guard")[1:] + read_device_ids("screen") + read_device_ids("relay")
 
 
 def create_events(minute: int, generator: random.Random) -> Iterator[dict[str, object]]:
@@ -97,6 +108,13 @@ def sample_nodes(run_pid: int, time_s: float) -> Iterator[Sample]:
             yield Sample(time_s, int(device[1]), int(directory.name), int(memory_kb[1]) / 1024)
 
 
+def measure_live_heap_mb(pid: int) -> float | None:
+    """Forces a full collection. Returns None if the process has exited."""
+    result = subprocess.run(["jcmd", str(pid), "GC.class_histogram"], capture_output=True)
+    total = re.search(rb"^Total +\d+ +(\d+)", result.stdout, re.MULTILINE)
+    return int(total[1]) / 2**20 if total else None
+
+
 def record_samples(run: subprocess.Popen[bytes], path: Path) -> list[Sample]:
     """Samples the nodes until run ends, and writes each sample to path."""
     samples: list[Sample] = []
@@ -104,29 +122,41 @@ def record_samples(run: subprocess.Popen[bytes], path: Path) -> list[Sample]:
     with path.open("w", buffering=1, newline="") as output:
         writer = csv.writer(output)
         writer.writerow(Sample._fields)
+        device_ids = itertools.cycle(list_stable_ids())
         while run.poll() is None:
+            measured_id = next(device_ids)
             new_samples = list(sample_nodes(run.pid, round(time.monotonic() - start_time)))
+            # jcmd's signal would end a JVM that is still starting.
+            new_samples = [
+                x._replace(live_heap_mb=measure_live_heap_mb(x.pid))
+                if x.device == measured_id and any(earlier.pid == x.pid for earlier in samples)
+                else x
+                for x in new_samples
+            ]
             writer.writerows(new_samples)
             samples += new_samples
             time.sleep(SAMPLE_INTERVAL_S)
     return samples
 
 
-def report_memory(samples: list[Sample]) -> bool:
-    """Prints each node's median memory in each period, and returns whether all are flat."""
+def report_memory(samples: list[Sample], field_name: str, max_growth_mb: float) -> bool:
+    """Prints each node's median of field_name by period, and returns whether all are flat."""
     period_s = (samples[-1].time_s + 1) / PERIOD_COUNT
     sizes_mb: dict[tuple[int, int], list[float]] = defaultdict(list)
     for sample in samples:
-        sizes_mb[sample.device, int(sample.time_s / period_s)].append(sample.memory_mb)
-    print("Median resident anonymous memory in MB, in the period that ends at each minute:")
+        if size_mb := getattr(sample, field_name):
+            sizes_mb[sample.device, int(sample.time_s / period_s)].append(size_mb)
+    print(f"Median {field_name}, in the period that ends at each minute:")
     titles = (f"{(index + 1) * period_s / 60:8.0f}" for index in range(PERIOD_COUNT))
-    print(f"device{''.join(titles)}  growth in the second half")
-    growth_shares = []
-    for device in sorted({sample.device for sample in samples} - {read_device_ids("guard")[0]}):
-        medians = [statistics.median(sizes_mb[device, x] or [0]) for x in range(PERIOD_COUNT)]
-        growth_shares.append(medians[-1] / max(1, medians[PERIOD_COUNT // 2 - 1]) - 1)
-        print(f"{device:6}{''.join(f'{x:8.1f}' for x in medians)}  {growth_shares[-1]:+.1%}")
-    return max(growth_shares) <= MAX_GROWTH_SHARE
+    print(f"device{''.join(titles)}  growth in the second half (limit: {max_growth_mb} MB)")
+    growths_mb = []
+    for device in list_stable_ids():
+        medians = [
+            statistics.median(sizes_mb[device, x] or [math.nan]) for x in range(PERIOD_COUNT)
+        ]
+        growths_mb.append(medians[-1] - medians[PERIOD_COUNT // 2 - 1])
+        print(f"{device:6}{''.join(f'{x:8.1f}' for x in medians)}  {growths_mb[-1]:+.1f}")
+    return all(growth_mb <= max_growth_mb for growth_mb in growths_mb)
 
 
 def main() -> int:
@@ -138,10 +168,10 @@ def main() -> int:
         "--launcher", type=Path, default=ROOT_DIRECTORY / "guardmesh", help="guardmesh's path"
     )
     arguments = parser.parse_args()
-    if not 1 <= arguments.minutes <= 120:
-        parser.error(f"--minutes is {arguments.minutes}; it must be 1 to 120")
-    if not Path("/proc/self/status").exists():
-        parser.error("reading the nodes' memory needs Linux")
+    if not 15 <= arguments.minutes <= 120:
+        parser.error(f"--minutes is {arguments.minutes}; it must be 15 to 120")
+    if not Path("/proc/self/status").exists() or not shutil.which("jcmd"):
+        parser.error("reading the nodes' memory needs Linux, and the JDK's jcmd on the path")
     arguments.output.mkdir(parents=True, exist_ok=True)
     scenario_path = write_scenario(arguments.output, arguments.minutes, arguments.seed)
     command = [arguments.launcher.resolve(), "run", scenario_path, "--output", arguments.output]
@@ -149,9 +179,10 @@ def main() -> int:
         samples = record_samples(run, arguments.output / "memory.csv")
     if run.returncode not in (0, 1) or not samples:
         return 2
-    is_flat = report_memory(samples)
+    is_flat = report_memory(samples, "resident_mb", MAX_RESIDENT_GROWTH_MB)
+    is_flat &= report_memory(samples, "live_heap_mb", MAX_LIVE_HEAP_GROWTH_MB)
     print(f"Promises and limits: {'pass' if run.returncode == 0 else 'FAIL'}")
-    print(f"Memory growth of at most {MAX_GROWTH_SHARE:.0%}: {'pass' if is_flat else 'FAIL'}")
+    print(f"Flat memory: {'pass' if is_flat else 'FAIL'}")
     return 0 if run.returncode == 0 and is_flat else 1
 
 
