@@ -112,3 +112,43 @@ the event loop and 0.28% for the compilers, which were still at work after two m
 
 C1 alone would save 10 MB, 20 MB of peak and half of the start's CPU time. I kept C2, because earlier runs showed half as much CPU time again without it when
 each datagram wakes the node. Higher C2 thresholds saved nothing, and less inlining in C1 only 2 MB.
+
+## Restarts
+
+Ten simultaneous restarts broke `unexpected_downtime` on `sector-field`. I first assumed that a real handheld had the same delay, but only `run` finished the
+warm-up before the boot. Now the warm-up stops at power-on, which for a restart is at once, and continues between requests.
+
+Three alternating runs each, wall-clock, on an idle 32-core AMD EPYC virtual machine, with `sector-field.yaml` cut to 29 s. The lag's p99 was 4.5 to 6.1 ms,
+over its limit in five of the six.
+
+| | From power-on to the API, ten nodes, s | Join p99, ms |
+|---|---|---|
+| Before (9b0b4ce) | 6.7-8.4, 5.3-6.6, 6.1-7.5 | 439, 633, 545 |
+| After (edabc28) | 1.4-1.9, 1.5-2.2, 1.3-2.1 | 459, 786, 629 |
+
+The joins are slower, probably because the ten restarted viewers, who are 6% of all, now join with cold code. They make that request about 5 s earlier.
+
+A real node with a roster of 2,462, from launch to its reply to a first alert, in CPU time of the main thread on a loaded host:
+
+| | Three runs, ms | Kept |
+|---|---|---|
+| The warm-up starts with the API | 1,161, 1,225, 1,221 | |
+| It starts 2 s later | 1,184, 1,198, 1,184 | Yes. The first request takes 180 ms instead of 220, and no step blocks the catch-up. |
+| And a class-data archive | 606, 619, 642 | No. It has 26 MB, fits one JVM build, and would have to be made on the device after each upgrade. It is the next thing to try. |
+
+The systemd unit also waited 1 s before a restart, and now waits 100 ms.
+
+## With a core for each node
+
+If the remaining gap comes from shared cores, it must vanish on a small venue. The same six runs played ten incidents and 20 alerts on the 16 devices of `gate.yaml`,
+with every device watching. The simulator had 0.6 + 0.5 ms a hop, on one seed.
+
+| p99, ms | Join, processes | Join, simulated | Alert reach, processes | Alert reach, simulated |
+|---|---|---|---|---|
+| 9b0b4ce | 129, 124, 130 | 118 | 55, 96, 96 | 66 |
+| edabc28 | 115, 128, 118 | 115 | 61, 191, 184 | 107 |
+
+Joins agree within 12%. The p99 of 20 alerts is the slowest one or two, which a single lost flood decides, so these runs settle nothing for alerts.
+
+Idle CPU was measured again with `schedstat`, 100 s after the start, among 41 nodes with a roster of 2,462: 0.80% and 0.84% of a core, of which the event loop took 0.5.
+C2 thresholds of a third of the default gave 0.63% in one run, with a second more of CPU time at the start, and ten times the default gave 1.34%. Neither is kept.
