@@ -122,7 +122,8 @@ final class FloodGradient {
     for (Neighbor neighbor : link.getNeighbors(Medium.RADIO)) {
       Entry entry = entries.get(neighbor);
       if (entry != null && (entry.tick() == tick || !ignoresEarlierFloods)) {
-        bestCosts.add(entry.cost() + neighbor.getCost());
+        // A long link that shadowing favors at present would draw every chunk, and then fail.
+ bestCosts.add(entry.cost() + Math.max(neighbor.getCost(), neighbor.getStableCost()));
       }
     }
     return isCommand.getAsBoolean() ? 0 : bestCosts.getMean(Neighbor.UNIT_COST);
