@@ -5,6 +5,7 @@ import java.util.List;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.LoadMonitor;
 import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
@@ -61,6 +62,7 @@ final class FloodScheduler {
   private static final int NON_MEMBER_BACKUP_TOKENS = 5;
 
   private static final double LIGHT_UTILIZATION = 0.3;
+  private static final double CONGESTED_UTILIZATION = 0.5;
   private static final double LOAD_FACTOR_SLOPE = 10;
 
   private final NodeContext context;
@@ -85,6 +87,10 @@ final class FloodScheduler {
   /** Returns the multiplier of an optional transmission's charge: 1 when idle, 3 at 50% load. */
   static double getLoadFactor(LoadMonitor load) {
     return 1 + LOAD_FACTOR_SLOPE * Math.max(0, load.getUtilization() - LIGHT_UTILIZATION);
+  }
+
+  static boolean isCongested(LoadMonitor load) {
+    return load.getSharedUtilization() > CONGESTED_UTILIZATION || load.isJammed();
   }
 
   void enableMprs() {
@@ -194,7 +200,7 @@ final class FloodScheduler {
 
   /**
    * An origin that nobody answered is exempt, and half of the budget is kept for a stalled flood. A
-   * crowded channel has no budget.
+   * crowded channel has no budget, and a congested one none for bulk traffic.
    */
   private boolean takeBackupBudget(PendingFlood pending, long nowUs) {
     double amount =
@@ -203,6 +209,8 @@ final class FloodScheduler {
     int reserve = pending.getCopyCount() <= MAX_STALLED_COPIES ? 0 : BACKUP_BURST / 2;
     if (pending.getCopyCount() == 0
         || (!link.isCrowded()
+            && !(pending.flood.trafficClass() == TrafficClass.BULK
+                && isCongested(link.getLoadMonitor()))
             && backupBudget.getTokens(nowUs) >= reserve + amount
             && backupBudget.tryTake(amount, nowUs))) {
       return true;

@@ -3,7 +3,9 @@ package org.guardmesh.core.routing;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
@@ -11,6 +13,7 @@ import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.wire.MessageType;
 
 /** Sends packets over one hop, and reports those that the next hop does not acknowledge. */
 final class HopSender {
@@ -40,11 +43,16 @@ final class HopSender {
   private static final long MAX_TIMEOUT_US = 250_000;
   private static final long PEAK_HALF_LIFE_US = 2_000_000;
 
+  private static final double BUSY_UTILIZATION = 0.3;
+  private static final long CONFIRMATION_LIFETIME_US = 350_000;
+
   private record Transmission(Packet packet, Neighbor nextHop, long sentUs, long deadlineUs) {}
 
   private final NodeContext context;
   private final LinkLayer link;
+  private final MessageType<Packet> unacknowledgedType;
   private final FailureListener listener;
+  private final Map<Neighbor, Long> acknowledgedUsByNeighbor = new HashMap<>();
   private final Counters<RoutingCounter> counters;
   private final List<Transmission> unacknowledged = new ArrayList<>();
   private final ArrayDeque<Transmission> timedOut = new ArrayDeque<>();
@@ -52,18 +60,31 @@ final class HopSender {
   private long peakRoundTripUs;
   private long peakTimeUs;
 
-  HopSender(NodeContext context, LinkLayer link, FailureListener listener) {
+  /** Creates the sender. A packet of {@code unacknowledgedType} asks for no acknowledgement. */
+  HopSender(
+      NodeContext context,
+      LinkLayer link,
+      MessageType<Packet> unacknowledgedType,
+      FailureListener listener) {
     this.context = context;
     this.link = link;
+    this.unacknowledgedType = unacknowledgedType;
     this.listener = listener;
     this.counters = context.getCounters(RoutingCounter.class);
     this.timer = context.createTimer(this::onTimer);
     link.register(HopAcknowledgement.TYPE, this::onAcknowledgement);
+    link.addRemovalListener(acknowledgedUsByNeighbor::remove);
   }
 
   void send(Packet packet, Neighbor nextHop) {
     counters.increment(RoutingCounter.PACKET_FORWARDED);
     long nowUs = context.getNowUs();
+    if (maySkipAcknowledgement(packet, nextHop, nowUs)) {
+      counters.increment(RoutingCounter.PACKET_SENT_UNACKNOWLEDGED);
+      link.unicast(
+          nextHop, packet.trafficClass(), packet.withType(unacknowledgedType), nowUs + LIFETIME_US);
+      return;
+    }
     long deadlineUs =
         nowUs + link.getBacklogUs(nextHop, packet.trafficClass()) + getTimeoutUs(nextHop);
     if (isAcknowledging(nextHop)
@@ -75,6 +96,17 @@ final class HopSender {
     } else {
       link.unicast(nextHop, packet.trafficClass(), packet, nowUs + LIFETIME_US);
     }
+  }
+
+  /**
+   * Acknowledgements double the frames of bulk traffic, and each lost one starts a second copy. On
+   * a busy channel that would displace base video, so they only confirm that the link still exists.
+   */
+  private boolean maySkipAcknowledgement(Packet packet, Neighbor nextHop, long nowUs) {
+    return packet.trafficClass() == TrafficClass.BULK
+        && link.getLoadMonitor().getSharedUtilization() > BUSY_UTILIZATION
+        && nowUs - acknowledgedUsByNeighbor.getOrDefault(nextHop, Timer.DISTANT_PAST_US)
+            < CONFIRMATION_LIFETIME_US;
   }
 
   void acknowledge(Packet packet, Neighbor sender) {
@@ -125,7 +157,9 @@ final class HopSender {
 
   private void onAcknowledgement(Neighbor sender, HopAcknowledgement message) {
     long key = DuplicateFilter.toKey(message.origin(), message.sequence());
-    removeAcknowledged(unacknowledged, key, sender);
+    if (removeAcknowledged(unacknowledged, key, sender)) {
+      acknowledgedUsByNeighbor.put(sender, context.getNowUs());
+    }
     if (removeAcknowledged(timedOut, key, sender)) {
       counters.increment(RoutingCounter.PACKET_ACKNOWLEDGED_LATE);
     }

@@ -113,6 +113,19 @@ record Packet(
         payload);
   }
 
+  Packet withType(MessageType<Packet> newType) {
+    return new Packet(
+        newType,
+        origin,
+        sequence,
+        destination,
+        trafficClass,
+        hopCount,
+        detourWeight,
+        recentIds,
+        payload);
+  }
+
   /** Returns the packet as the payload of a flood of {@code floodedType}. */
   Packet toFlooded(MessageType<Packet> floodedType) {
     return new Packet(

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
 import org.guardmesh.core.link.LoadMonitor;
+import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.TokenBucket;
@@ -27,7 +28,13 @@ final class PacketFlooder {
 
   private static final int MAX_RECENT_FLOODS = 64;
 
-  private record RecentFlood(int destination, long timeUs) {}
+  /**
+   * In congestion, many viewers' requests to one source fail together, and one flood serves them
+   * all.
+   */
+  private static final long CONGESTED_INTERVAL_US = 150_000;
+
+  private record RecentFlood(int destination, int payloadCode, boolean isLocal, long timeUs) {}
 
   /** One of the two flood radii, with its own wire type so that a receiver can charge it. */
   private record Scope(MessageType<Packet> type, int hopLimit, TokenBucket budget) {}
@@ -38,7 +45,7 @@ final class PacketFlooder {
   private final Counters<RoutingCounter> counters;
   private final Scope local;
   private final Scope global;
-  private final ArrayDeque<RecentFlood> recentLocalFloods = new ArrayDeque<>();
+  private final ArrayDeque<RecentFlood> recentFloods = new ArrayDeque<>();
 
   PacketFlooder(
       NodeContext context,
@@ -93,27 +100,45 @@ final class PacketFlooder {
 
   private boolean isRepeated(Packet packet) {
     long oldestUs = context.getNowUs() - ESCALATION_US;
-    return recentLocalFloods.stream()
+    return recentFloods.stream()
         .anyMatch(
-            flood -> flood.destination() == packet.destination() && flood.timeUs() > oldestUs);
+            flood ->
+                flood.isLocal()
+                    && flood.destination() == packet.destination()
+                    && flood.timeUs() > oldestUs);
+  }
+
+  private boolean isRedundant(Packet packet) {
+    long oldestUs = context.getNowUs() - CONGESTED_INTERVAL_US;
+    return packet.trafficClass() != TrafficClass.ALERT
+        && FloodScheduler.isCongested(load)
+        && recentFloods.stream()
+            .anyMatch(
+                flood ->
+                    flood.destination() == packet.destination()
+                        && flood.payloadCode() == packet.payload().code()
+                        && flood.timeUs() > oldestUs);
   }
 
   private void recordFlood(Packet packet, Scope scope) {
     scope.budget().borrow(FloodScheduler.getLoadFactor(load), context.getNowUs());
-    recentLocalFloods.removeIf(flood -> flood.destination() == packet.destination());
-    if (scope.equals(local)) {
-      if (recentLocalFloods.size() == MAX_RECENT_FLOODS) {
-        recentLocalFloods.remove();
-      }
-      recentLocalFloods.add(new RecentFlood(packet.destination(), context.getNowUs()));
+    recentFloods.removeIf(flood -> flood.destination() == packet.destination());
+    if (recentFloods.size() == MAX_RECENT_FLOODS) {
+      recentFloods.remove();
     }
+    recentFloods.add(
+        new RecentFlood(
+            packet.destination(),
+            packet.payload().code(),
+            scope.equals(local),
+            context.getNowUs()));
   }
 
   private void flood(Packet packet, boolean isGlobalPreferred) {
     long nowUs = context.getNowUs();
     boolean isGlobal = isGlobalPreferred && global.budget().getTokens(nowUs) >= 1;
     Scope scope = isGlobal ? global : local;
-    if (scope.budget().getTokens(nowUs) >= 1) {
+    if (scope.budget().getTokens(nowUs) >= 1 && !isRedundant(packet)) {
       recordFlood(packet, scope);
       counters.increment(
           isGlobal

@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Carries messages to any device over the link-state routes.
  *
- * <p>Each hop is acknowledged. A forwarder whose next hop is silent, or has already had the packet,
- * takes a detour; after too many detours it hands the packet to the {@link PacketFlooder}.
+ * <p>Hops are acknowledged; see {@link HopSender}. A forwarder whose next hop is silent, or has
+ * already had the packet, takes a detour; after too many detours it hands the packet to the {@link
+ * PacketFlooder}.
  *
  * <p>An {@link TrafficClass#UPLOAD} packet is never acknowledged, flooded or entered in the
  * duplicate filter: its loss is the congestion signal, and its volume must not displace other
@@ -62,6 +63,7 @@ public final class Router {
   private final Counters<RoutingCounter> counters;
   private final PayloadRegistry<Handler<Message>> payloads = new PayloadRegistry<>();
   private final MessageType<Packet> type = new Packet.Codec(19, payloads).type;
+  private final MessageType<Packet> unacknowledgedType = new Packet.Codec(25, payloads).type;
   private final DuplicateFilter duplicates = new DuplicateFilter();
   private final TokenBucket retryBudget = new TokenBucket(RETRIES_PER_SECOND, RETRY_BURST);
   private int nextSequence;
@@ -71,11 +73,17 @@ public final class Router {
     this.link = link;
     this.routes = routes;
     this.counters = context.getCounters(RoutingCounter.class);
-    this.hopSender = new HopSender(context, link, this::onHopFailure);
+    this.hopSender = new HopSender(context, link, unacknowledgedType, this::onHopFailure);
     this.packetFlooder =
         new PacketFlooder(context, link.getLoadMonitor(), flooder, payloads, this::onFloodedPacket);
     this.nextSequence = context.getRandom().nextInt();
-    link.register(type, this::onPacket);
+    link.register(
+        type,
+        (sender, packet) -> {
+          hopSender.acknowledge(packet, sender);
+          onPacket(sender, packet);
+        });
+    link.register(unacknowledgedType, (sender, packet) -> onPacket(sender, packet.withType(type)));
   }
 
   @SuppressWarnings("unchecked") // The registry returns the handler only for payloads of its type.
@@ -119,7 +127,6 @@ public final class Router {
   }
 
   private void onPacket(Neighbor sender, Packet packet) {
-    hopSender.acknowledge(packet, sender);
     if (isNew(packet)) {
       dispatch(packet.advance(sender.getId()));
     }

@@ -36,6 +36,8 @@ public enum RoutingCounter implements Counter {
   PACKET_ORIGINATED,
   /** Routed packets that this node sent to a next hop. */
   PACKET_FORWARDED,
+  /** Bulk packets that asked for no acknowledgement, because the channel was busy. */
+  PACKET_SENT_UNACKNOWLEDGED,
   /** Routed packets that reached this node as their destination. */
   PACKET_DELIVERED,
   /** Routed packets that a next hop did not acknowledge in time. */

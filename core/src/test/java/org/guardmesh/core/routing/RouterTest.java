@@ -163,6 +163,43 @@ class RouterTest {
   }
 
   @Test
+  void shouldAcknowledgeFewBulkPacketsOnABusyChannelAndStillDetectACrash() {
+    network.addGrid(4, 2, TestNetwork.Link.CLEAN);
+    network.nodes.forEach(node -> node.device.reportBusyPercent(98));
+    network.bootAndSettle();
+    sendEvery10Ms(0, 100);
+    int nextHopId = network.getNode(1).routing.listRoutes().get(2).nextHop().getId();
+    network.getNode(nextHopId).device.crash();
+    sendEvery10Ms(100, 200);
+
+    assertThat(network.getNode(1).getCounter(RoutingCounter.PACKET_SENT_UNACKNOWLEDGED))
+        .isGreaterThan(100);
+    assertThat(network.getNode(4).routedValues)
+        .filteredOn(value -> value < 100 || value >= 170)
+        .hasSize(130);
+  }
+
+  private void sendEvery10Ms(int firstValue, int endValue) {
+    for (int value = firstValue; value < endValue; value++) {
+      network.getNode(1).send(4, value);
+      network.runForMs(10);
+    }
+  }
+
+  @Test
+  void shouldFloodOneOfManyLikePacketsOnACongestedChannel() {
+    network.addGrid(4, 4, TestNetwork.Link.CLEAN);
+    network.nodes.forEach(node -> node.device.reportJamming());
+    network.bootAndSettle();
+    for (RoutingNetwork.Node node : network.nodes) {
+      node.send(999, 0);
+      network.runForMs(25);
+    }
+    network.runForMs(500);
+    assertThat(network.sumCounter(RoutingCounter.FLOOD_ORIGINATED)).isBetween(1L, 8L);
+  }
+
+  @Test
   void shouldAdvertiseMoreSelectorsThanOneRecordHolds() {
     network.addChain(4);
     for (int count = 0; count < LinkStateRecord.MAX_SELECTORS + 10; count++) {

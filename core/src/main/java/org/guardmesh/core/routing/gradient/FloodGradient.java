@@ -123,7 +123,7 @@ final class FloodGradient {
       Entry entry = entries.get(neighbor);
       if (entry != null && (entry.tick() == tick || !ignoresEarlierFloods)) {
         // A long link that shadowing favors at present would draw every chunk, and then fail.
- bestCosts.add(entry.cost() + Math.max(neighbor.getCost(), neighbor.getStableCost()));
+        bestCosts.add(entry.cost() + Math.max(neighbor.getCost(), neighbor.getStableCost()));
       }
     }
     return isCommand.getAsBoolean() ? 0 : bestCosts.getMean(Neighbor.UNIT_COST);

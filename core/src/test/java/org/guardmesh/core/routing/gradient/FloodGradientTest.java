@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.testing.TestDevice;
 import org.guardmesh.core.testing.TestNetwork;
 import org.junit.jupiter.api.Test;
@@ -48,6 +49,26 @@ class FloodGradientTest {
         .doesNotContain(CommandGradient.NO_PATH);
     network.runForMs(5_000);
     assertThat(getCost(2)).isEqualTo(CommandGradient.NO_PATH);
+  }
+
+  @Test
+  void sourceThatMissedTheFloodLearnsItFromBeacons() {
+    List<Integer> sequences = new ArrayList<>();
+    gradients.get(2).setResendListener(sequences::add);
+    setLinksToSource(null);
+    runFlood(1, 41);
+    assertThat(sequences).isEmpty();
+
+    setLinksToSource(TestNetwork.Link.CLEAN);
+    network.runForMs(1_500);
+
+    assertThat(sequences).containsExactly(41);
+    assertThat(getCost(2)).isLessThan(CommandGradient.NO_PATH);
+  }
+
+  private void setLinksToSource(TestNetwork.Link link) {
+    network.setLink(Medium.RADIO, devices.get(1), devices.get(2), link);
+    network.setLink(Medium.RADIO, devices.get(3), devices.get(2), link);
   }
 
   @Test
