@@ -2,7 +2,6 @@ package org.guardmesh.core.service.alert;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,7 +19,7 @@ final class LogScan {
   final Set<LogFrame> otherFrames = new LinkedHashSet<>();
 
   /** The files that could be read. A compaction must not delete any other. */
-  final List<SegmentFile> files = new ArrayList<>();
+  final Set<SegmentFile> files = new LinkedHashSet<>();
 
   int lastSegment;
   int damagedFileCount;
@@ -28,12 +27,16 @@ final class LogScan {
 
   private final Map<ChainId, ChainId> sharedChainIds = new HashMap<>();
 
+  /** The offset at which the last scan of each readable file ended. */
+  private final Map<SegmentFile, Long> endOffsetsByFile = new HashMap<>();
+
   LogScan(Storage storage) {
     for (String name : listNames(storage)) {
       SegmentFile file = SegmentFile.parse(name);
       if (file != null) {
         lastSegment = Math.max(lastSegment, file.segment());
-        damagedFileCount += scanFile(storage, file) ? 0 : 1;
+        damagedFileCount += scanFile(storage, file, 0) ? 0 : 1;
+        scanBeyondDamage(storage, file);
       } else if (SegmentFile.isLogName(name)) {
         unsupportedFileCount++;
       }
@@ -49,9 +52,26 @@ final class LogScan {
     }
   }
 
-  /** Adds the frames before the first damaged one, and returns whether the file is intact. */
-  private boolean scanFile(Storage storage, SegmentFile file) {
-    long nextOffset = 0;
+  /**
+   * A segment's two files have the same bytes, so the end of the longer scan is a frame boundary in
+   * the other file. That file may have more, such as a batch that a crash kept from the mirror.
+   */
+  private void scanBeyondDamage(Storage storage, SegmentFile file) {
+    Long endOffset = endOffsetsByFile.get(file);
+    Long otherEndOffset = endOffsetsByFile.get(file.getOtherCopy());
+    if (endOffset != null && otherEndOffset != null && !endOffset.equals(otherEndOffset)) {
+      scanFile(
+          storage,
+          endOffset < otherEndOffset ? file : file.getOtherCopy(),
+          Math.max(endOffset, otherEndOffset));
+    }
+  }
+
+  /**
+   * Adds the frames from {@code startOffset} to a damaged one, and returns whether there is none.
+   */
+  private boolean scanFile(Storage storage, SegmentFile file, long startOffset) {
+    long nextOffset = startOffset;
     while (true) {
       long blockOffset = nextOffset;
       byte[] block;
@@ -64,6 +84,7 @@ final class LogScan {
           LogFrame.decodeAll(block, (frame, offset) -> addFrame(frame, file, blockOffset + offset));
       if (nextOffset == blockOffset) {
         files.add(file);
+        endOffsetsByFile.put(file, nextOffset);
         return block.length == 0;
       }
     }

@@ -83,6 +83,22 @@ final class RecoveryTest {
   }
 
   @Test
+  void keepsAnUnmirroredTailBehindACorruptFrame() throws Exception {
+    AlertClient sender = clients.get(0);
+    Map<String, byte[]> files = sender.getDevice().getFiles();
+    sendAll(sender, "a", "b");
+    byte[] mirror = files.get("alerts-v1-00000001.mirror");
+    sendAll(sender, "c");
+    files.put("alerts-v1-00000001.mirror", mirror);
+    files.get("alerts-v1-00000001.log")[50] ^= 1;
+    clients.forEach(client -> client.getDevice().crash());
+    sender.restart();
+    network.runForMs(1000);
+
+    assertThat(sender.listStoredTexts()).containsExactly("a", "b", "c");
+  }
+
+  @Test
   void fetchesAgainWhatIsCorruptInBothCopies() throws Exception {
     sendAll(clients.get(0), "a", "b", "c");
     AlertClient reader = clients.get(1);
