@@ -147,6 +147,7 @@ final class ForwardingEngine {
   private final Counters<MediaCounter> counters;
   private final Timer timer;
   private final List<Burst> bursts = new ArrayList<>(0);
+  private long keyframeTransitEndUs = Timer.DISTANT_PAST_US;
 
   ForwardingEngine(
       NodeContext context, LinkLayer link, ChannelTiming timing, UplinkGrants uplinkGrants) {
@@ -165,6 +166,14 @@ final class ForwardingEngine {
       BurstEncoder encoder,
       CustodySource custodySource) {
     return new Lane(profile, store, grant, encoder, custodySource);
+  }
+
+  /**
+   * Drops command-bound enhancement on the radio until {@code timeUs}. The allocator reacts only
+   * after a keyframe has passed, and on a long path the collisions of all hops add up.
+   */
+  void reserveForKeyframe(long timeUs) {
+    keyframeTransitEndUs = Math.max(keyframeTransitEndUs, timeUs);
   }
 
   private Burst enqueue(Lane lane, Chunk chunk, Outlet outlet, int count, long readyUs) {
@@ -238,6 +247,14 @@ final class ForwardingEngine {
         || (chunk.getLayer() > 0 && nowUs - burst.readyUs > ENHANCEMENT_DELAY_LIMIT_US)) {
       counters.increment(MediaCounter.MEDIA_DROPPED_EXPIRED);
       return true;
+    }
+    if (chunk.getLayer() > 0
+        && chunk.isHeld()
+        && nowUs < keyframeTransitEndUs
+        && burst.outlet.medium() == Medium.RADIO
+        && chunk.findOrAddCustody().isOfferedOn(burst.outlet)) {
+      counters.increment(MediaCounter.MEDIA_DROPPED_SHED);
+      chunk.findOrAddCustody().abandon();
     }
     burst.policies.removeIf(policy -> !policy.isPending(chunk, burst.outlet));
     if (burst.outlet.medium() == Medium.RADIO && !burst.lane.grant.admits(chunk)) {

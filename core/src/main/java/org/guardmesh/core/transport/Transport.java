@@ -26,6 +26,12 @@ public final class Transport {
   /** The usual time from the end of a custodian's burst to the start of its successor's. */
   private static final long HANDOVER_US = 1_500;
 
+  /** The other chunks of a keyframe follow one that was overheard within this time. */
+  private static final long KEYFRAME_SPREAD_US = 150_000;
+
+  /** A new camera's keyframe follows its announcement within this time. */
+  private static final long FIRST_KEYFRAME_DELAY_US = 400_000;
+
   /** Observes the streams of one profile. */
   public interface Listener {
     /** Reports a stream that is new, or that has a new announcement. */
@@ -39,6 +45,7 @@ public final class Transport {
   private final CommandGradient gradient;
   private final RadioAirtime airtime;
   private final ChannelTiming timing;
+  private final ForwardingEngine engine;
   private final StreamTable streams;
   private final Map<MediaProfile, Listener> listeners = new HashMap<>();
   private final Map<Long, StreamWriter> writers = new HashMap<>();
@@ -60,7 +67,7 @@ public final class Transport {
     timing = new ChannelTiming(context, link);
     Router router = routing.getRouter();
     UplinkGrants uplinkGrants = new UplinkGrants(link, gradient);
-    ForwardingEngine engine = new ForwardingEngine(context, link, timing, uplinkGrants);
+    engine = new ForwardingEngine(context, link, timing, uplinkGrants);
     CandidateSelector candidates =
         new CandidateSelector(
             gradient, uplink, uplinkGrants, timing, context.getCounters(MediaCounter.class));
@@ -138,6 +145,11 @@ public final class Transport {
   public void addAnnouncement(Announcement announcement) {
     Stream stream = streams.findOrAdd(announcement.stream());
     if (!stream.getState().isSource() && stream.onAnnouncement(announcement)) {
+      if (announcement.isStarting()
+          && !stream.getState().isEnded()
+          && stream.getState().getProfile().isBursty()) {
+        engine.reserveForKeyframe(context.getNowUs() + FIRST_KEYFRAME_DELAY_US);
+      }
       latestStart = Math.max(latestStart, FlowRank.getStart(announcement.baseRank()));
       getListener(stream).onStreamUpdated(stream);
     }
@@ -216,6 +228,9 @@ public final class Transport {
       timing.onBurst(endUs);
     }
     Custody custody = symbol.getBurst().custody();
+    if (custody != null && header.isKeyframe()) {
+      engine.reserveForKeyframe(endUs + KEYFRAME_SPREAD_US);
+    }
     if (custody != null && custody.cost() < gradient.getCost(custody.path())) {
       // The next custodian is hidden from this node, but not from this node's candidates.
       timing.onBurstAhead(endUs + HANDOVER_US + timing.getBurstUs(header, header.getSymbolCount()));

@@ -26,6 +26,7 @@ class TreePolicyTest {
   private final TreeFixture node = new TreeFixture(1, SIBLING_ID);
   private final List<Symbol> sent = new ArrayList<>();
   private ForwardingEngine.Lane lane;
+  private ForwardingEngine engine;
   private TreePolicy policy;
   private int nextSequence;
 
@@ -41,10 +42,10 @@ class TreePolicyTest {
     BurstEncoder encoder =
         new BurstEncoder(
             state, new SourceClock(), (outlet, nowUs) -> createForwarderAdvert(48, 2, 0), 0);
+    engine = new ForwardingEngine(node.context, node.link, timing, uplinkGrants);
     lane =
-        new ForwardingEngine(node.context, node.link, timing, uplinkGrants)
-            .createLane(
-                MediaProfile.VIDEO, node.store, grant, encoder, (chunk, outlet, endUs) -> null);
+        engine.createLane(
+            MediaProfile.VIDEO, node.store, grant, encoder, (chunk, outlet, endUs) -> null);
     Leases leases = new Leases();
     leases.renew(Outlet.RADIO, FlowRank.MAX_LAYER, node.getNowUs(), node.context.getRandom());
     policy = new TreePolicy(state, leases, node.upstreams, grant, timing, lane);
@@ -94,6 +95,20 @@ class TreePolicyTest {
 
     node.network.runForMs(50);
     assertThat(advert.omitChunks(lane::isQueued)).isEqualTo(advert);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 100000, false", "1, 0, true", "0, 100000, true"})
+  void keyframeInTransitEndsOnlyTheCustodyOfEnhancement(
+      int layer, long reservedUs, boolean isHeld) {
+    Chunk chunk = addChunk(layer, 3_000);
+    chunk.findOrAddCustody().hold(List.of(node.getNeighbor(4)));
+
+    engine.reserveForKeyframe(node.getNowUs() + reservedUs);
+    forwardChunk(chunk, 0);
+
+    assertThat(chunk.isHeld()).isEqualTo(isHeld);
+    assertThat(sent).hasSize(3);
   }
 
   @Test
