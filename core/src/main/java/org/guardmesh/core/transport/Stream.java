@@ -386,16 +386,17 @@ public final class Stream {
     long keyLifetimeUs = store.getKeyLifetimeUs(nowUs);
     boolean isReceiving = store.getArrivals().isReceiving(nowUs);
     return new Advert(
-        getId(),
-        state.isSource() ? 0 : upstreams.getOwnCost(isReceiving, nowUs),
-        parent == null ? 0 : parent.getNeighbor().getId(),
-        leases.getAdvertisedLayer(outlet, nowUs),
-        leases.isLeased(outlet, nowUs),
-        state.isSource() || isReceiving,
-        store.getNewestSequence(),
-        store.getHeldMask(),
-        keyLifetimeUs > 0 ? store.getKeySequence() : -1,
-        keyLifetimeUs);
+            getId(),
+            state.isSource() ? 0 : upstreams.getOwnCost(isReceiving, nowUs),
+            parent == null ? 0 : parent.getNeighbor().getId(),
+            leases.getAdvertisedLayer(outlet, nowUs),
+            leases.isLeased(outlet, nowUs),
+            state.isSource() || isReceiving,
+            store.getNewestSequence(),
+            store.getHeldMask(),
+            keyLifetimeUs > 0 ? store.getKeySequence() : -1,
+            keyLifetimeUs)
+        .omitChunks(lane::isQueued);
   }
 
   private @Nullable Custody createCustody(Chunk chunk, Outlet outlet, long endUs) {
