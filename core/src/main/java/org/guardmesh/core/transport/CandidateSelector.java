@@ -28,6 +28,9 @@ final class CandidateSelector {
   private static final int MAX_UPLINK_ATTEMPTS = 2;
   private static final long UPLINK_HOLD_DOWN_US = 1_000_000;
 
+  /** For this long after a flood, a detour carries no enhancement, so that the backlog drains. */
+  private static final long BACKLOG_US = 1_200_000;
+
   private static final long SUCCESSOR_LIFETIME_US = 3_000_000;
 
   /**
@@ -39,7 +42,7 @@ final class CandidateSelector {
    * A flood takes the cheapest path, so if it costs this much more than the beacons claim, they are
    * outdated.
    */
-  private static final double OUTDATED_COST_FACTOR = 1.15;
+  private static final double OUTDATED_COST_FACTOR = 1.1;
 
   /** With other candidates to fall back on, a lossy link counts for less than its cost. */
   private static final double LINK_WEIGHT = 0.75;
@@ -105,7 +108,7 @@ final class CandidateSelector {
               || record.getAttemptCount() >= 2 * MAX_UPLINK_ATTEMPTS
               || isInDeadEnd(record)
               || isBackingOff(record)
-              || (rank < FlowRank.getFirst(FlowClass.PINNED_BASE)
+              || (isVoice(rank)
                   && candidates.get(0).getMedium() == Medium.UPLINK
                   && !gradient.isUplinkFast());
       if (!(hasFailed && gradient.hasMeshPath()) && fitsUplink(chunk, rank, candidates, nowUs)) {
@@ -122,9 +125,11 @@ final class CandidateSelector {
       return List.of();
     }
     boolean isFollowingFlood = record.getPath() == CommandPath.FLOOD;
-    if (isFollowingFlood || isInDeadEnd(record) || isMeshOutdated()) {
-      if (chunk.getLayer() > 0) {
-        // The detour first has to carry the backlog of base chunks.
+    // Voice has no time for the needless detours of a flood that has crossed congestion.
+    boolean mayFollowFlood = !(isVoice(rank) && gradient.isCongested());
+    if (isFollowingFlood || (mayFollowFlood && (isInDeadEnd(record) || isMeshOutdated()))) {
+      if (chunk.getLayer() > 0
+          && (isInDeadEnd(record) || nowUs - gradient.getFloodStartUs() < BACKLOG_US)) {
         return null;
       }
       List<Neighbor> candidates = findCandidates(CommandPath.FLOOD, chunk);
@@ -254,6 +259,10 @@ final class CandidateSelector {
         candidates.add(neighbor);
       }
     }
+  }
+
+  private static boolean isVoice(long rank) {
+    return rank < FlowRank.getFirst(FlowClass.PINNED_BASE);
   }
 
   /** A chunk that circles waits twice as long at each further visit. */

@@ -60,6 +60,7 @@ public final class CommandGradient {
   /** Gain for each beacon. Load is smoothed over seconds, so that paths do not follow bursts. */
   private static final double LOAD_GAIN = 0.15;
 
+  private static final double CONGESTED_UTILIZATION = 0.5;
   private static final int MIN_PROGRESS = Neighbor.UNIT_COST * 3 / 4;
   private static final int UNANSWERED_PENALTY = 24;
 
@@ -121,6 +122,16 @@ public final class CommandGradient {
     long nowUs = context.getNowUs();
     return ticks.isOverdueSince(timeUs, link.getBeaconIntervalUs(), nowUs)
         && nowUs - flood.getStartUs() > ticks.getAgeUs(nowUs);
+  }
+
+  /** Returns when the latest flood reached this node. */
+  public long getFloodStartUs() {
+    return flood.getStartUs();
+  }
+
+  /** Returns whether so many frames collide here that a flood's costs are far too high. */
+  public boolean isCongested() {
+    return link.getLoadMonitor().getSharedUtilization() > CONGESTED_UTILIZATION;
   }
 
   /** Returns the path that costs less now. */

@@ -45,6 +45,15 @@ final class FloodGradient {
 
   private static final long REPEAT_INTERVAL_US = 25_000;
 
+  /** A long link that shadowing favors at present would draw every chunk, and then fail. */
+  private static final int MAX_LINK_GAIN = 2;
+
+  /**
+   * A node hears few copies, which does not mean that it has few paths. With half of the beacons'
+   * charge for that, the two costs agree where nothing is broken.
+   */
+  private static final int MAX_EXCESS_COST = 8;
+
   private record Entry(int tick, int cost) {}
 
   private final NodeContext context;
@@ -122,11 +131,12 @@ final class FloodGradient {
     for (Neighbor neighbor : link.getNeighbors(Medium.RADIO)) {
       Entry entry = entries.get(neighbor);
       if (entry != null && (entry.tick() == tick || !ignoresEarlierFloods)) {
-        // A long link that shadowing favors at present would draw every chunk, and then fail.
-        bestCosts.add(entry.cost() + Math.max(neighbor.getCost(), neighbor.getStableCost()));
+
+        bestCosts.add(
+            entry.cost() + Math.max(neighbor.getCost(), neighbor.getStableCost() / MAX_LINK_GAIN));
       }
     }
-    return isCommand.getAsBoolean() ? 0 : bestCosts.getMean(Neighbor.UNIT_COST);
+    return isCommand.getAsBoolean() ? 0 : bestCosts.getMean(MAX_EXCESS_COST);
   }
 
   private void adopt(CostFlood newFlood) {

@@ -13,6 +13,7 @@ import org.guardmesh.core.platform.Storage;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.routing.RoutingService;
 import org.guardmesh.core.routing.gradient.CommandGradient;
+import org.guardmesh.core.transport.Chunk;
 import org.guardmesh.core.transport.ChunkStore;
 import org.guardmesh.core.transport.CommandSites;
 import org.guardmesh.core.transport.Stream;
@@ -28,6 +29,9 @@ final class CommandPost {
 
   /** A feed that is this much overdue may have lost its path. */
   private static final long STALL_US = 60_000;
+
+  /** The first keyframe spreads out on a long path, whose jitter is not known yet. */
+  private static final long START_STALL_US = 300_000;
 
   /** A longer stall is a refusal or a partition, or the beacons have repaired the gradient. */
   private static final long MAX_STALL_US = 2_500_000;
@@ -58,6 +62,7 @@ final class CommandPost {
   private long lowerScreenUs = Timer.DISTANT_PAST_US;
   private long recoveryUs = Timer.DISTANT_PAST_US;
   private int recoverySource;
+  private int recoverySequence;
 
   CommandPost(
       NodeContext context,
@@ -165,6 +170,12 @@ final class CommandPost {
     return missingSequence;
   }
 
+  /** Returns whether playback has not got past the stream's first keyframe. */
+  private static boolean isStarting(ChunkStore chunks, int missingSequence) {
+    Chunk previous = chunks.findComplete(0, Math.max(0, missingSequence - 1));
+    return chunks.getKeySequence() == 0 && (previous == null || previous.getHeader().isKeyframe());
+  }
+
   /**
    * Floods a request for a stalled feed's next chunk, which may have died with its custodian.
    * Chunks that wait in a dead end follow the flood's links out.
@@ -176,15 +187,19 @@ final class CommandPost {
       int sequence = findMissingSequence(chunks);
       boolean hasGap = sequence + MAX_REORDERING < chunks.getNewestSequence();
       boolean isAnswerPending =
-          stream.getSource() == recoverySource && nowUs - recoveryUs < RECOVERY_TIMEOUT_US;
+          stream.getSource() == recoverySource
+              && nowUs - recoveryUs < RECOVERY_TIMEOUT_US
+              && (hasGap || sequence == recoverySequence);
       if ((overdueUs > STALL_US || hasGap)
           && !isAnswerPending
+          && (overdueUs > START_STALL_US || !isStarting(chunks, sequence))
           && overdueUs < MAX_STALL_US
           && !stream.getState().isEnded()
           && interestUsBySource.containsKey(stream.getSource())) {
         gradient.startFlood(stream.getSource(), sequence);
         recoveryUs = nowUs;
         recoverySource = stream.getSource();
+        recoverySequence = sequence;
         return;
       }
     }
