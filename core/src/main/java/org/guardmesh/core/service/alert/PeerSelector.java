@@ -49,16 +49,8 @@ final class PeerSelector {
    * attempt} 0 and a random one after that, in case the nearest has failed.
    */
   @Nullable Integer selectScreen(int attempt) {
-    // The gradient is free to read, whereas listing the routes computes them all.
-    if (!gradient.isCommand() && gradient.getNextHop() == null) {
-      return null;
-    }
-    List<Route> routes = new ArrayList<>(routing.listRoutes());
-    routes.removeIf(
-        route ->
-            route.destination() == context.getDeviceId()
-                || !keyring.isCommand(route.destination()));
-    if (routes.isEmpty()) {
+    List<Route> routes = listScreenRoutes();
+ if (routes.isEmpty()) {
       return null;
     }
     return attempt == 0
@@ -92,6 +84,17 @@ final class PeerSelector {
         .limit(count)
         .map(Candidate::neighbor)
         .collect(Collectors.toList());
+  }
+
+  /** Returns the routes to the screens other than this node. */
+  List<Route> listScreenRoutes() {
+    // The gradient is free to read, whereas listing the routes computes them all.
+    if (!gradient.isCommand() && gradient.getNextHop() == null) {
+      return List.of();
+    }
+    return routing.listRoutes().stream()
+      .filter(route -> route.destination() != context.getDeviceId() && keyring.isCommand(route.destination()))
+      .collect(Collectors.toList());
   }
 
   /** Returns whether the receipt of {@code deviceId} counts towards a save. */

@@ -24,6 +24,7 @@ final class SaveTracker implements AlertLog.Observer {
 
   private static final long FIRST_QUERY_RETRY_US = 1_000_000;
   private static final long MAX_QUERY_RETRY_US = 16_000_000;
+ private static final long UNSAVED_QUERY_RETRY_US = 500_000;
 
   /** How long a sender waits for {@link StormReceipts} before it asks for itself. */
   private static final long STORM_QUERY_DELAY_US = 2_500_000;
@@ -267,10 +268,9 @@ final class SaveTracker implements AlertLog.Observer {
             || announcer.isCrowdBurst()
             || (link.isCrowded() && progress.savedCount < progress.chain.publishedCount);
     // Without the sender's own copy, only a screen's receipt can save the record.
-    if (log.getWriter().isFailing()) {
-      progress.queryRetry.resetAttempts();
-    } else if ((announcer.isStorm() && progress.queryDeferralCount == 0)
-        || (isContended && progress.queryDeferralCount < MAX_QUERY_DEFERRALS)) {
+    boolean needsScreen = log.getWriter().isFailing();
+if (!needsScreen && ((announcer.isStorm() && progress.queryDeferralCount == 0)
+        || (isContended && progress.queryDeferralCount < MAX_QUERY_DEFERRALS))) {
       progress.queryDeferralCount++;
       progress.queryRetry.setDueUs(
           nowUs + STORM_QUERY_DELAY_US + context.getRandom().nextLong(STORM_QUERY_DELAY_US));
@@ -286,5 +286,8 @@ final class SaveTracker implements AlertLog.Observer {
     counters.increment(AlertCounter.ALERT_DELIVERY_QUERIES);
     router.send(screen, TrafficClass.ALERT, new DeliveryQuery(progress.chain.getPublishedHead()));
     progress.queryRetry.onAttempt(context);
+if (needsScreen) {
+ progress.queryRetry.advanceTo(nowUs + UNSAVED_QUERY_RETRY_US + context.getRandom().nextLong(UNSAVED_QUERY_RETRY_US));
+}
   }
 }

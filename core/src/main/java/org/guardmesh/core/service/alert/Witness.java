@@ -1,5 +1,7 @@
 package org.guardmesh.core.service.alert;
 
+import java.util.Collections;
+import org.guardmesh.core.routing.Route;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -22,6 +24,9 @@ final class Witness implements AlertLog.Observer {
 
   /** Makes a walk's next hop random enough that repeated walks find every device in reach. */
   private static final int WALK_ATTEMPT = 3;
+
+ /** A screen whose disk fails forwards a delivery query to this many other screens. */
+ private static final int MAX_DELEGATE_COUNT = 6;
 
   private record Waiting(RecordId head, Runnable reply, long deadlineUs) {}
 
@@ -118,7 +123,13 @@ final class Witness implements AlertLog.Observer {
   }
 
   private void onQuery(int origin, DeliveryQuery query) {
-    enqueue(query.head(), () -> router.send(origin, TrafficClass.ALERT, signReceipt(query.head())));
+    int sender = query.head().getSender();
+enqueue(query.head(), () -> router.send(sender, TrafficClass.ALERT, signReceipt(query.head())));
+if (writer.isFailing() && origin == sender && !chains.isSynced(query.head())) {
+  List<Route> routes = new ArrayList<>(peers.listScreenRoutes());
+  Collections.rotate(routes, context.getRandom().nextInt());
+  routes.stream().limit(MAX_DELEGATE_COUNT).forEach(route -> router.send(route.destination(), TrafficClass.ALERT, query));
+}
   }
 
   private void enqueue(RecordId head, Runnable reply) {
