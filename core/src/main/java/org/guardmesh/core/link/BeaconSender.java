@@ -181,6 +181,7 @@ final class BeaconSender {
     double targetShare = Math.min(TARGET_SHARE, MAX_FREE_AIRTIME_FRACTION * freeShare);
     budget.setRate(1e6 * MAX_SHARE * targetShare / TARGET_SHARE * fraction, context.getNowUs());
     scheduler.setControlFraction(fraction * freeShare);
+
     echoes.setBudgetFraction(fraction * freeShare);
     double roundUs = meanAirtimeUs / fraction;
     long budgetedUs = Math.min(MAX_INTERVAL_US, (long) (roundUs / targetShare));

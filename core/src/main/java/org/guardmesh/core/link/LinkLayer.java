@@ -78,12 +78,21 @@ public final class LinkLayer {
 
   /** Delivers {@code type} from verified neighbors, in datagrams that are provably recent. */
   public <M extends Message> void register(MessageType<M> type, Handler<M> handler) {
-    dispatcher.register(type, handler, false);
+    dispatcher.register(type, handler, null);
   }
 
   /** Delivers {@code type} from any holder of the venue key. The handler must tolerate replays. */
   public <M extends Message> void registerReplaySafe(MessageType<M> type, Handler<M> handler) {
-    dispatcher.register(type, handler, true);
+    dispatcher.register(type, handler, handler);
+  }
+
+  /**
+   * Delivers what {@link #register} would to {@code handler}, and the rest to {@code
+   * replaySafeHandler}.
+   */
+  public <M extends Message> void registerWithFallback(
+      MessageType<M> type, Handler<M> handler, Handler<M> replaySafeHandler) {
+    dispatcher.register(type, handler, replaySafeHandler);
   }
 
   /** Delivers {@code type} from datagrams under the recovery key, which reach no other handler. */
@@ -207,7 +216,11 @@ public final class LinkLayer {
   public void broadcast(
       Medium medium, TrafficClass trafficClass, Message message, long deadlineUs) {
     if (medium == Medium.UPLINK) {
-      uplinkPort.broadcast(trafficClass, message, deadlineUs);
+      for (Neighbor bridge : uplinkPort.getBridges()) {
+        if (uplinkPort.tryAdmitBroadcast(bridge, trafficClass, message)) {
+          unicast(bridge, trafficClass, message, deadlineUs);
+        }
+      }
     } else if (context.getConfig().media().contains(medium)) {
       enqueue(medium, null, trafficClass, message, deadlineUs);
     }
@@ -236,14 +249,37 @@ public final class LinkLayer {
       return nowUs < Math.max(videoSuspendedUntilUs, mediaSuspendedUntilUs);
     }
     boolean isAlert = code >= FIRST_ALERT_CODE && code < FIRST_MEDIA_CODE;
-    boolean isMedia = code >= FIRST_MEDIA_CODE && code <= LAST_MEDIA_CODE;
+
     return nowUs < mediaSuspendedUntilUs
-        && (isMedia || (trafficClass == TrafficClass.BULK && !isAlert));
+        && (isMedia(code) || (trafficClass == TrafficClass.BULK && !isAlert));
+  }
+
+  /**
+   * An uplink's pacer holds media by class, but voice signals share their class with the probes.
+   */
+  private boolean isYielding(
+      Medium medium, @Nullable Neighbor destination, TrafficClass trafficClass, int code) {
+    if (medium == Medium.RADIO) {
+      return isSuspended(trafficClass, code);
+    }
+    return trafficClass == TrafficClass.SIGNAL
+        && isMedia(code)
+        && destination != null
+        && uplinkPort.isMediaHeld(destination);
+  }
+
+  private static boolean isMedia(int code) {
+    return code >= FIRST_MEDIA_CODE && code <= LAST_MEDIA_CODE;
   }
 
   /** Returns {@link LoadMonitor#isCrowded} for this node's radio neighbors. */
   public boolean isCrowded() {
     return load.isCrowded(table.getNeighbors(Medium.RADIO).size());
+  }
+
+  /** Returns whether most frames collide, on a crowded or a collapsed radio channel. */
+  public boolean isColliding() {
+    return isCrowded() || load.isCollapsed();
   }
 
   /** Queues a unicast, which the radio retries and no other device overhears. */
@@ -258,7 +294,7 @@ public final class LinkLayer {
       TrafficClass trafficClass,
       Message message,
       long deadlineUs) {
-    if (medium == Medium.RADIO && isSuspended(trafficClass, message.getType().code())) {
+    if (isYielding(medium, destination, trafficClass, message.getContentCode())) {
       context
           .getCounters(SchedulerCounter.class)
           .increment(SchedulerCounter.SEND_MEDIA_SUSPENDED_DROPS);

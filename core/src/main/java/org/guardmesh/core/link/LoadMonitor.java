@@ -29,6 +29,12 @@ public final class LoadMonitor {
   /** From about this many contenders on, most frames collide in the gaps of foreign traffic. */
   private static final int CROWD_NEIGHBOR_COUNT = 12;
 
+  /**
+   * With fewer contenders for each whole channel, losses come from hidden terminals and pass
+   * without help.
+   */
+  private static final int MIN_COLLAPSE_CONTENTION = 80;
+
   private static final double QUIET_SHARE = 0.1;
 
   /**
@@ -37,6 +43,7 @@ public final class LoadMonitor {
   private static final double IDLE_SLOWDOWN = 1.1;
 
   private final Host host;
+  private final CollisionMeter collisions = new CollisionMeter();
   private final DispersionMeter dispersion = new DispersionMeter();
 
   /** Null while the radio reports its busy time. */
@@ -59,6 +66,7 @@ public final class LoadMonitor {
   private double slowAvailableShare = 1;
 
   private double meanReport;
+  private int contenderCount;
 
   public LoadMonitor(Host host) {
     this.host = host;
@@ -126,6 +134,38 @@ public final class LoadMonitor {
    */
   public boolean isCrowded(int neighborCount) {
     return neighborCount >= CROWD_NEIGHBOR_COUNT && isJammed();
+  }
+
+  /** Returns whether so many devices contend that most frames have collided in the last second. */
+  public boolean isCollapsed() {
+    return collisions.isCollapsed(host.getTimeUs())
+        && contenderCount >= CROWD_NEIGHBOR_COUNT
+        && contenderCount / slowAvailableShare > MIN_COLLAPSE_CONTENTION;
+  }
+
+  /** Estimates how many devices share the channel with this node. */
+  public int getContenderCount() {
+    return contenderCount;
+  }
+
+  /** Returns how many contenders would leave this node as small a share of a nominal channel. */
+  public double getContention() {
+    return contenderCount * getSlowdown();
+  }
+
+  /**
+   * Sets the contenders to the geometric mean of the two counts. The usable links are too few just
+   * after a crowd boots, and the listed ones are too many beside a crowd.
+   */
+  void setNeighborCounts(int usableCount, int listedCount) {
+    contenderCount = (int) Math.sqrt((1.0 + usableCount) * listedCount);
+  }
+
+  /**
+   * Records a frame on a good link that follows {@code gapCount} missing ones in {@code silenceUs}.
+   */
+  void onSequenceGap(int gapCount, long silenceUs, long nowUs) {
+    collisions.onFrame(gapCount, silenceUs, slowdown, nowUs);
   }
 
   /**

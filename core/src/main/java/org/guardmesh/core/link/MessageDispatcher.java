@@ -32,7 +32,8 @@ final class MessageDispatcher {
   private final LinkLayer.@Nullable Handler<?>[] handlers =
       new LinkLayer.Handler<?>[MessageType.CODE_COUNT];
   private final MessageType<?>[] types = new MessageType<?>[MessageType.CODE_COUNT];
-  private final boolean[] isReplaySafe = new boolean[MessageType.CODE_COUNT];
+  private final LinkLayer.@Nullable Handler<?>[] replaySafeHandlers =
+      new LinkLayer.Handler<?>[MessageType.CODE_COUNT];
 
   private final List<RecoveryRegistration<?>> recoveryRegistrations = new ArrayList<>();
   private final Counters<LinkCounter> counters;
@@ -44,14 +45,20 @@ final class MessageDispatcher {
     counters = context.getCounters(LinkCounter.class);
   }
 
+  /**
+   * Registers {@code handler} for datagrams that are provably recent, and {@code replaySafeHandler}
+   * for the others.
+   */
   <M extends Message> void register(
-      MessageType<M> type, LinkLayer.Handler<M> handler, boolean toleratesReplays) {
+      MessageType<M> type,
+      LinkLayer.Handler<M> handler,
+      LinkLayer.@Nullable Handler<M> replaySafeHandler) {
     if (handlers[type.code()] != null) {
       throw new IllegalStateException("message type " + type.code() + " has a handler");
     }
     handlers[type.code()] = handler;
     types[type.code()] = type;
-    isReplaySafe[type.code()] = toleratesReplays;
+    replaySafeHandlers[type.code()] = replaySafeHandler;
   }
 
   <M extends Message> void registerRecovery(
@@ -86,11 +93,12 @@ final class MessageDispatcher {
   void dispatch(Neighbor sender, OpenedDatagram datagram, int index, boolean isFresh) {
     int code = datagram.getTypeCode(index);
     LinkLayer.Handler<?> handler = code < handlers.length ? handlers[code] : null;
+    LinkLayer.Handler<?> selected = handler == null || isFresh ? handler : replaySafeHandlers[code];
     if (handler == null) {
       counters.increment(LinkCounter.MESSAGE_UNKNOWN_TYPE_DROPS);
     } else if (isPassive && (!isBuffered[code] || buffered.size() == MAX_BUFFERED_COUNT)) {
       counters.increment(LinkCounter.MESSAGE_UNVERIFIED_DROPS);
-    } else if (!isFresh && !isReplaySafe[code]) {
+    } else if (selected == null) {
       counters.increment(
           sender.isVerified()
               ? LinkCounter.MESSAGE_STALE_DROPS
@@ -100,9 +108,9 @@ final class MessageDispatcher {
         Message decoded = datagram.findDecoded(index);
         Message message = decoded != null ? decoded : datagram.getMessage(index, types[code]);
         if (isPassive) {
-          buffered.add(new Delivery((LinkLayer.Handler<Message>) handler, sender, message));
+          buffered.add(new Delivery((LinkLayer.Handler<Message>) selected, sender, message));
         } else {
-          ((LinkLayer.Handler<Message>) handler).onMessage(sender, message);
+          ((LinkLayer.Handler<Message>) selected).onMessage(sender, message);
         }
       } catch (MalformedException e) {
         counters.increment(LinkCounter.MALFORMED_DROPS);

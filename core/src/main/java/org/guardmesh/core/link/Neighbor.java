@@ -289,6 +289,15 @@ public final class Neighbor {
   }
 
   /** Returns whether {@code datagram} is not a duplicate, and records it. */
+  /** Returns the timestamp, on the neighbor's clock, of its newest datagram that has arrived. */
+  public long getNewestTimestampUs() {
+    return replayWindow.getNewestTimestampUs();
+  }
+
+  int countSkipped(OpenedDatagram datagram) {
+    return replayWindow.countSkipped(datagram.getTimestampUs(), datagram.getSequence());
+  }
+
   boolean acceptSequence(OpenedDatagram datagram) {
     return replayWindow.accept(datagram.getTimestampUs(), datagram.getSequence());
   }
@@ -413,7 +422,7 @@ public final class Neighbor {
     isRemoved = true;
   }
 
-  private long getSilenceUs() {
+  long getSilenceUs() {
     return host.getTimeUs() - lastHeardUs;
   }
 

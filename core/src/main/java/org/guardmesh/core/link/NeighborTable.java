@@ -133,12 +133,17 @@ public final class NeighborTable {
       surveyRadio(load);
     }
     int changeWeight = 0;
+    int usableCount = 0;
     for (Neighbor neighbor : getNeighbors(medium)) {
       boolean isUsable = neighbor.getStableCost() != Neighbor.UNUSABLE_COST;
+      usableCount += isUsable ? 1 : 0;
       if (isUsable != neighbor.wasUsable) {
         neighbor.wasUsable = isUsable;
         changeWeight += getChangeWeight(neighbor);
       }
+    }
+    if (medium == Medium.RADIO) {
+      load.setNeighborCounts(usableCount, getNeighbors(medium).size());
     }
     return changeWeight;
   }

@@ -11,7 +11,7 @@ public interface Pacer {
   /**
    * Returns how many copies of a datagram to send. The receiver's replay window drops the extras.
    */
-  default int getCopyCount(TrafficClass trafficClass, int datagramBytes) {
+  default int getCopyCount(TrafficClass trafficClass, int datagramBytes, long nowUs) {
     return 1;
   }
 

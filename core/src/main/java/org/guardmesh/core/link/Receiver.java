@@ -126,9 +126,13 @@ final class Receiver {
       counters.increment(LinkCounter.NEIGHBOR_TABLE_FULL_DROPS);
       return;
     }
+    int gapCount = sender.countSkipped(datagram);
     if (!sender.acceptSequence(datagram)) {
       counters.increment(LinkCounter.DATAGRAM_REPLAY_DROPS);
       return;
+    }
+    if (medium == Medium.RADIO && sender.quality.getStableLevel() <= LinkQuality.FAIR_LEVEL) {
+      load.onSequenceGap(gapCount, sender.getSilenceUs(), nowUs);
     }
     Echoes echoes = datagram.findMessage(Echoes.TYPE);
     boolean hasEcho =

@@ -21,6 +21,17 @@ final class ReplayWindow {
   private long word2;
   private long word3;
 
+  long getNewestTimestampUs() {
+    return Math.max(0, newestTimestampUs);
+  }
+
+  /** Returns how many datagrams lie between the newest one and a later one, or else 0. */
+  int countSkipped(long timestampUs, int sequence) {
+    return newestTimestampUs < 0 || timestampUs <= newestTimestampUs
+        ? 0
+        : Math.max(0, (short) (sequence - newestSequence - 1));
+  }
+
   /** Returns whether the datagram is new, and records it. */
   boolean accept(long timestampUs, int sequence) {
     if (timestampUs > newestTimestampUs) {

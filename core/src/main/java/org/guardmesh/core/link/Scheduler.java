@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.platform.TokenBucket;
 import org.guardmesh.core.wire.DatagramCodec;
@@ -29,10 +30,11 @@ final class Scheduler {
   private final NodeContext context;
   private final DatagramSender sender;
   private final TokenBucket controlBudget;
+
   private final @Nullable Transmitter radio;
   private final @Nullable Transmitter lan;
   private final Map<Neighbor, UplinkPeer> uplinkPeers = new HashMap<>();
-  private final UplinkPacer.AlertPriority alertPriority = new UplinkPacer.AlertPriority();
+  private final UplinkPacer.SharedState uplinkState;
 
   /** The transmitters that have queued messages. */
   private final List<Transmitter> active = new ArrayList<>();
@@ -44,9 +46,10 @@ final class Scheduler {
   Scheduler(NodeContext context, DatagramSender sender, LoadMonitor load) {
     this.context = context;
     this.sender = sender;
+    uplinkState = new UplinkPacer.SharedState(context.getConfig().role() == Role.RELAY);
     controlBudget = new TokenBucket(CONTROL_US_PER_SECOND, CONTROL_BURST_US);
     Set<Medium> media = context.getConfig().media();
-    Pacer radioPacer = new RadioPacer(context.getHost(), load);
+    Pacer radioPacer = new ContentionPacer(new RadioPacer(context.getHost(), load), load);
     radio =
         media.contains(Medium.RADIO)
             ? new Transmitter(context, Medium.RADIO, sender, radioPacer, controlBudget)
@@ -79,6 +82,10 @@ final class Scheduler {
     if (radio != null) {
       radio.suspendControlUntil(untilUs);
     }
+  }
+
+  UplinkPacer.SharedState getUplinkState() {
+    return uplinkState;
   }
 
   UplinkPacer getUplinkPacer(Neighbor peer) {
@@ -165,7 +172,7 @@ final class Scheduler {
   private UplinkPeer getUplinkPeer(Neighbor neighbor) {
     UplinkPeer peer = uplinkPeers.get(neighbor);
     if (peer == null) {
-      UplinkPacer pacer = new UplinkPacer(alertPriority, context.getNowUs());
+      UplinkPacer pacer = new UplinkPacer(uplinkState, context.getNowUs());
       peer = new UplinkPeer(new Transmitter(context, Medium.UPLINK, sender, pacer, null), pacer);
       uplinkPeers.put(neighbor, peer);
     }

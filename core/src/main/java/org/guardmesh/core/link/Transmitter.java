@@ -120,7 +120,7 @@ final class Transmitter {
     long address = destination == null ? Host.BROADCAST : destination.getAddress();
     int destinationId = destination == null ? DatagramCodec.ANY_DEVICE : destination.getId();
     byte[] sealed = sender.seal(medium, destinationId, ++sequence, isDeferrable);
-    for (int copies = pacer.getCopyCount(leader, sealed.length); copies > 0; copies--) {
+    for (int copies = pacer.getCopyCount(leader, sealed.length, nowUs); copies > 0; copies--) {
       sender.transmit(medium, address, accessClass, sealed);
       pacer.onSent(leader, sealed.length, nowUs);
     }

@@ -1,5 +1,8 @@
 package org.guardmesh.core.link;
 
+import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.platform.TokenBucket;
+
 /**
  * Paces one uplink peer at a rate that falls when the cell's queue grows. The cell ignores
  * priority, so a backlog must form here, where alerts overtake it and late media is dropped.
@@ -22,40 +25,92 @@ public final class UplinkPacer implements Pacer {
   private static final double INCREASE_FACTOR = 1.3;
   private static final double FAST_INCREASE_FACTOR = 2;
 
+  /** A sixth of the narrowest usable path, which has 256 kbps. */
+  private static final int RELAY_REDUNDANCY_BYTES_PER_SECOND = 5000;
+
+  /** Less than a relay's, since several bridges can share a cell. */
+  private static final int GUARD_REDUNDANCY_BYTES_PER_SECOND = 1500;
+
+  private static final double REDUNDANCY_BURST_S = 3;
+
   /**
-   * Until when other traffic waits for an alert, so that no retry meets a queue. All of a node's
-   * choked paths share it, because their bottleneck may be that node's own connection.
+   * After a small datagram of alerts on a choked path, further alerts are batched for this long.
    */
-  static final class AlertPriority {
+  private static final long ALERT_BATCH_US = 80_000;
+
+  /** A fast path is probed each second, and a choked one that carries video four times as often. */
+  private static final long FEEDBACK_TIMEOUT_US = 1_500_000;
+
+  /** Longer than any guard's probe interval. */
+  private static final long IDLE_FEEDBACK_TIMEOUT_US = 4_000_000;
+
+  private static final long VIDEO_ACTIVITY_US = 1_000_000;
+
+  /**
+   * What all of a node's choked paths share, because their bottleneck may be its own connection.
+   */
+  static final class SharedState {
+    /** Until when other traffic waits for an alert, so that no retry meets a queue. */
     private long mediaResumeUs;
+
     private long controlResumeUs;
+
+    /** Second copies hide losses while alerts are few, but in a storm they would fill the path. */
+    private final TokenBucket redundancyBytes;
+
+    private final boolean isRelay;
+
+    SharedState(boolean isRelay) {
+      this.isRelay = isRelay;
+      int rate = isRelay ? RELAY_REDUNDANCY_BYTES_PER_SECOND : GUARD_REDUNDANCY_BYTES_PER_SECOND;
+      redundancyBytes = new TokenBucket(rate, REDUNDANCY_BURST_S * rate);
+    }
+
+    void holdMediaUntil(long untilUs) {
+      mediaResumeUs = Math.max(mediaResumeUs, untilUs);
+    }
   }
 
   private final RatePacer total = new RatePacer(MAX_RATE_KBPS, BURST_US);
-  private final AlertPriority alertPriority;
+  private final SharedState sharedState;
   private boolean isCongested;
   private boolean isFast;
   private long lastRoundTripUs;
 
   private long adjustedUs;
   private long totalBytes;
+  private long feedbackUs;
+  private long nextAlertUs;
+  private long videoResumeUs;
+  private long videoActiveUntilUs;
 
-  UplinkPacer(AlertPriority alertPriority, long nowUs) {
-    this.alertPriority = alertPriority;
+  /**
+   * When video stops unless feedback arrives. A full queue drops the probes that would report it.
+   */
+  private long videoTimeoutUs = Timer.NEVER;
+
+  UplinkPacer(SharedState sharedState, long nowUs) {
+    this.sharedState = sharedState;
     adjustedUs = nowUs;
   }
 
   @Override
   public long getWaitUs(TrafficClass trafficClass, long nowUs) {
-    boolean isMedia = trafficClass == TrafficClass.VOICE || isVideo(trafficClass);
+    boolean isMedia =
+        trafficClass == TrafficClass.VOICE
+            || trafficClass == TrafficClass.VIDEO_SIGNAL
+            || isVideo(trafficClass);
     long resumeUs =
         isMedia
-            ? alertPriority.mediaResumeUs
-            : trafficClass == TrafficClass.CONTROL ? alertPriority.controlResumeUs : 0;
-    if (!isFast && nowUs < resumeUs) {
+            ? sharedState.mediaResumeUs
+            : trafficClass == TrafficClass.CONTROL
+                ? sharedState.controlResumeUs
+                : trafficClass == TrafficClass.ALERT ? nextAlertUs : 0;
+    if (!isKnownFast(nowUs) && nowUs < resumeUs) {
       return resumeUs - nowUs;
     }
-    return isCongested && isVideo(trafficClass)
+    return (isCongested || nowUs < videoResumeUs || nowUs >= videoTimeoutUs)
+            && isVideo(trafficClass)
         ? ADJUSTMENT_INTERVAL_US
         : total.getWaitUs(trafficClass, nowUs);
   }
@@ -65,19 +120,37 @@ public final class UplinkPacer implements Pacer {
    * any other, a repair is too late for voice.
    */
   @Override
-  public int getCopyCount(TrafficClass trafficClass, int datagramBytes) {
+  public int getCopyCount(TrafficClass trafficClass, int datagramBytes, long nowUs) {
     boolean carriesAlerts =
         trafficClass == TrafficClass.ALERT || trafficClass == TrafficClass.BEACON;
     boolean isRepeated = isFast ? trafficClass == TrafficClass.VOICE : carriesAlerts;
-    return isRepeated && !isCongested && datagramBytes <= MAX_REPEATED_BYTES ? 2 : 1;
+    return isRepeated
+            && !isCongested
+            && datagramBytes <= MAX_REPEATED_BYTES
+            && (isFast || tryTakeRedundancy(datagramBytes, nowUs))
+        ? 2
+        : 1;
   }
 
   @Override
   public void onSent(TrafficClass trafficClass, int datagramBytes, long nowUs) {
     total.onSent(trafficClass, datagramBytes, nowUs);
     totalBytes += datagramBytes;
+    if (isVideo(trafficClass)) {
+      videoActiveUntilUs = nowUs + VIDEO_ACTIVITY_US;
+      videoTimeoutUs =
+          Math.min(
+              videoTimeoutUs,
+              nowUs
+                  + (sharedState.isRelay || isFast
+                      ? IDLE_FEEDBACK_TIMEOUT_US
+                      : FEEDBACK_TIMEOUT_US));
+    }
     if (trafficClass == TrafficClass.ALERT && !isFast) {
       holdMedia(nowUs);
+      if (datagramBytes <= MAX_REPEATED_BYTES && lastRoundTripUs > 0) {
+        nextAlertUs = nowUs + ALERT_BATCH_US;
+      }
     }
   }
 
@@ -90,7 +163,7 @@ public final class UplinkPacer implements Pacer {
   void yieldToAlertRepair(long nowUs) {
     if (!isFast) {
       holdMedia(nowUs);
-      alertPriority.controlResumeUs = alertPriority.mediaResumeUs;
+      sharedState.controlResumeUs = sharedState.mediaResumeUs;
     }
   }
 
@@ -102,6 +175,8 @@ public final class UplinkPacer implements Pacer {
   /** Adjusts the rate, at most once in the round trip that a change takes to show. */
   public void onFeedback(boolean showsQueue, long roundTripUs, long nowUs) {
     isCongested = showsQueue;
+    feedbackUs = nowUs;
+    videoTimeoutUs = Timer.NEVER;
     lastRoundTripUs = roundTripUs;
     isFast = roundTripUs < FAST_ROUND_TRIP_US;
 
@@ -120,8 +195,32 @@ public final class UplinkPacer implements Pacer {
     totalBytes = 0;
   }
 
+  boolean tryTakeRedundancy(int byteCount, long nowUs) {
+    return !isCongested && sharedState.redundancyBytes.tryTake(byteCount, nowUs);
+  }
+
+  void holdVideoUntil(long untilUs) {
+    videoResumeUs = untilUs;
+  }
+
+  boolean isCongested() {
+    return isCongested;
+  }
+
+  boolean isSendingVideo(long nowUs) {
+    return nowUs < videoActiveUntilUs;
+  }
+
+  boolean isMediaHeld(long nowUs) {
+    return nowUs < sharedState.mediaResumeUs && !isKnownFast(nowUs);
+  }
+
+  private boolean isKnownFast(long nowUs) {
+    return isFast && nowUs - feedbackUs < FEEDBACK_TIMEOUT_US;
+  }
+
   private void holdMedia(long nowUs) {
-    alertPriority.mediaResumeUs = Math.max(alertPriority.mediaResumeUs, nowUs + lastRoundTripUs);
+    sharedState.holdMediaUntil(nowUs + lastRoundTripUs);
   }
 
   private static boolean isVideo(TrafficClass trafficClass) {

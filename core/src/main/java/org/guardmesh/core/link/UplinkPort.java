@@ -2,8 +2,10 @@ package org.guardmesh.core.link;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.wire.Message;
 
 /**
@@ -17,6 +19,9 @@ public final class UplinkPort {
   private final Scheduler scheduler;
   private final List<LinkLayer.BeaconSource> beaconSources;
   private final List<Neighbor> bridges = new ArrayList<>();
+  private BiConsumer<Neighbor, List<Message>> bridgeContentSource = (bridge, content) -> {};
+  private long alertsOverdueUntilUs;
+  private long bottleneckUntilUs;
 
   UplinkPort(
       NodeContext context,
@@ -47,12 +52,18 @@ public final class UplinkPort {
     }
   }
 
+  /** Sets the source of the beacon content that differs for each bridge. */
+  public void setBridgeContentSource(BiConsumer<Neighbor, List<Message>> source) {
+    bridgeContentSource = source;
+  }
+
   /** Sends a bridge the content that the other services add to beacons. */
   public void sendBeaconContent(Neighbor bridge) {
     List<Message> content = new ArrayList<>();
     for (LinkLayer.BeaconSource source : beaconSources) {
       source.appendTo(Medium.UPLINK, content);
     }
+    bridgeContentSource.accept(bridge, content);
     long deadlineUs = context.getNowUs() + Echoes.MAX_QUEUE_US;
     for (Message message : content) {
       scheduler.enqueue(
@@ -94,16 +105,64 @@ public final class UplinkPort {
         bridge -> scheduler.getUplinkPacer(bridge).yieldToAlertRepair(context.getNowUs()));
   }
 
+  /** Returns whether the last probe of {@code peer} showed a queue. */
+  public boolean isCongested(Neighbor peer) {
+    return !peer.isRemoved() && scheduler.getUplinkPacer(peer).isCongested();
+  }
+
+  public void setBottleneckUntil(long untilUs) {
+    bottleneckUntilUs = untilUs;
+  }
+
+  /** Returns whether this relay's own connection, which all its paths share, may be full. */
+  public boolean isBottleneck() {
+    return context.getNowUs() < bottleneckUntilUs;
+  }
+
+  /** Holds media on every choked path until {@code untilUs}. */
+  public void holdMediaUntil(long untilUs) {
+    scheduler.getUplinkState().holdMediaUntil(untilUs);
+  }
+
+  /** Returns whether this node has sent video to {@code peer} in the last second. */
+  public boolean isSendingVideo(Neighbor peer) {
+    return scheduler.getUplinkPacer(peer).isSendingVideo(context.getNowUs());
+  }
+
+  /** Holds video for {@code peer} until {@code untilUs}, however fast the path. */
+  public void holdVideoUntil(Neighbor peer, long untilUs) {
+    scheduler.getUplinkPacer(peer).holdVideoUntil(untilUs);
+  }
+
+  public void setAlertsOverdueUntil(long untilUs) {
+    alertsOverdueUntilUs = untilUs;
+  }
+
+  /** Returns whether this node's alert log has differed from its bridges' for too long. */
+  public boolean hasOverdueAlerts() {
+    return context.getNowUs() < alertsOverdueUntilUs;
+  }
+
   public void removeSilentPeers() {
     table.removeExpired(Medium.UPLINK);
   }
 
-  void broadcast(TrafficClass trafficClass, Message message, long deadlineUs) {
-    if (!bridges.isEmpty()) {
-      byte[] encoded = scheduler.encode(message);
-      for (Neighbor bridge : bridges) {
-        scheduler.enqueue(Medium.UPLINK, bridge, trafficClass, encoded, deadlineUs);
-      }
-    }
+  /**
+   * Relays serve each other over the LAN, so a guard's alert for its second relay is a second copy.
+   */
+  boolean tryAdmitBroadcast(Neighbor bridge, TrafficClass trafficClass, Message message) {
+    return trafficClass != TrafficClass.ALERT
+        || context.getConfig().role() == Role.RELAY
+        || bridge.equals(bridges.get(0))
+        || getRoundTripUs(bridge) < UplinkPacer.FAST_ROUND_TRIP_US
+        || scheduler
+            .getUplinkPacer(bridge)
+            .tryTakeRedundancy(scheduler.encode(message).length, context.getNowUs());
+  }
+
+  boolean isMediaHeld(Neighbor peer) {
+    return peer.getMedium() == Medium.UPLINK
+        && !peer.isRemoved()
+        && scheduler.getUplinkPacer(peer).isMediaHeld(context.getNowUs());
   }
 }

@@ -11,6 +11,7 @@ import org.guardmesh.core.wire.WireWriter;
  *
  * @param remainingHops how many more times the message may be forwarded
  * @param cost the sum of link costs from {@code origin} to the sender of this copy
+ * @param isRelayed whether this copy has passed through a relay
  */
 record Flood(
     MessageType<Flood> type,
@@ -19,10 +20,14 @@ record Flood(
     TrafficClass trafficClass,
     int remainingHops,
     int cost,
+    boolean isRelayed,
     Payload payload)
     implements Message {
   static final int HEADER_BYTES = 11;
-  static final int MAX_COST = 0xffff;
+  static final int MAX_COST = 0x7fff;
+
+  /** The bit of the cost field that holds {@link #isRelayed}. */
+  private static final int RELAYED_FLAG = 0x8000;
 
   /** Decodes the floods that carry the types in one node's registry. */
   static final class Codec implements MessageType.Decoder<Flood> {
@@ -35,13 +40,19 @@ record Flood(
 
     @Override
     public Flood decode(WireReader reader) {
+      int origin = reader.readU16();
+      int sequence = reader.readInt();
+      TrafficClass trafficClass = PayloadRegistry.readTrafficClass(reader);
+      int remainingHops = reader.readU8();
+      int costField = reader.readU16();
       return new Flood(
           type,
-          reader.readU16(),
-          reader.readInt(),
-          PayloadRegistry.readTrafficClass(reader),
-          reader.readU8(),
-          reader.readU16(),
+          origin,
+          sequence,
+          trafficClass,
+          remainingHops,
+          costField & MAX_COST,
+          (costField & RELAYED_FLAG) != 0,
           payloads.readPayload(reader, Flooder.MAX_PAYLOAD_BYTES));
     }
   }
@@ -53,7 +64,12 @@ record Flood(
   /** Returns the copy to forward after receiving this one over a link of {@code linkCost}. */
   Flood advance(int linkCost) {
     int pathCost = Math.min(MAX_COST, cost + linkCost);
-    return new Flood(type, origin, sequence, trafficClass, remainingHops - 1, pathCost, payload);
+    return new Flood(
+        type, origin, sequence, trafficClass, remainingHops - 1, pathCost, isRelayed, payload);
+  }
+
+  Flood toRelayed() {
+    return new Flood(type, origin, sequence, trafficClass, remainingHops, cost, true, payload);
   }
 
   @Override
@@ -62,12 +78,17 @@ record Flood(
   }
 
   @Override
+  public int getContentCode() {
+    return payload.getContentCode();
+  }
+
+  @Override
   public void encode(WireWriter writer) {
     writer.writeU16(origin);
     writer.writeInt(sequence);
     writer.writeVarint(trafficClass.ordinal());
     writer.writeU8(remainingHops);
-    writer.writeU16(cost);
+    writer.writeU16(cost | (isRelayed ? RELAYED_FLAG : 0));
     payload.encode(writer);
   }
 }

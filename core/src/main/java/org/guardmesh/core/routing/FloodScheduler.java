@@ -126,6 +126,7 @@ final class FloodScheduler {
       delayUs = drawBackupDelayUs();
     }
     long nowUs = context.getNowUs();
+
     pending.deadlineUs = nowUs + getHoldUs(nowUs) + delayUs;
     add(pending);
   }
@@ -187,6 +188,7 @@ final class FloodScheduler {
       // The process was paused, and the other nodes may have forgotten this flood by now.
       return false;
     }
+
     if (pending.isForwardDue) {
       counters.increment(RoutingCounter.FLOOD_FORWARDED);
     } else if (pending.isBackupNeeded(backbone.getDependents(), backbone::isPassage)
@@ -200,7 +202,7 @@ final class FloodScheduler {
 
   /**
    * An origin that nobody answered is exempt, and half of the budget is kept for a stalled flood. A
-   * crowded channel has no budget, and a congested one none for bulk traffic.
+   * colliding channel has no budget, and a congested one none for bulk traffic.
    */
   private boolean takeBackupBudget(PendingFlood pending, long nowUs) {
     double amount =
@@ -208,7 +210,7 @@ final class FloodScheduler {
             * getLoadFactor(link.getLoadMonitor());
     int reserve = pending.getCopyCount() <= MAX_STALLED_COPIES ? 0 : BACKUP_BURST / 2;
     if (pending.getCopyCount() == 0
-        || (!link.isCrowded()
+        || (!link.isColliding()
             && !(pending.flood.trafficClass() == TrafficClass.BULK
                 && isCongested(link.getLoadMonitor()))
             && backupBudget.getTokens(nowUs) >= reserve + amount

@@ -1,5 +1,7 @@
 package org.guardmesh.core.routing;
 
+import java.util.HashMap;
+import java.util.Map;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
@@ -39,6 +41,7 @@ public final class Flooder {
   private final PayloadRegistry<Handler<Message>> payloads = new PayloadRegistry<>();
   private final MessageType<Flood> type = new Flood.Codec(payloads).type;
   private final DuplicateFilter duplicates = new DuplicateFilter();
+  private final Map<Integer, LinkLayer.Handler<Message>> replaySafeHandlers = new HashMap<>();
   private final boolean hasRadio;
   private final boolean hasLan;
   private int nextSequence;
@@ -52,12 +55,19 @@ public final class Flooder {
     this.hasRadio = context.getConfig().media().contains(Medium.RADIO);
     this.hasLan = context.getConfig().media().contains(Medium.LAN);
     this.nextSequence = context.getRandom().nextInt();
-    link.register(type, this::onCopy);
+    link.registerWithFallback(type, this::onCopy, this::onUnverifiedCopy);
   }
 
   @SuppressWarnings("unchecked") // The registry returns the handler only for payloads of its type.
   public <M extends Message> void register(MessageType<M> payloadType, Handler<M> handler) {
     payloads.register(payloadType, (Handler<Message>) handler);
+  }
+
+  /** Delivers the copies of a registered type that may be replays. These are never forwarded. */
+  @SuppressWarnings("unchecked") // The handler is looked up by the code of its type.
+  public <M extends Message> void registerReplaySafe(
+      MessageType<M> payloadType, LinkLayer.Handler<M> handler) {
+    replaySafeHandlers.put(payloadType.code(), (LinkLayer.Handler<Message>) handler);
   }
 
   /** Floods {@code message} once, best effort, for at most {@code hopLimit} hops. */
@@ -68,7 +78,8 @@ public final class Flooder {
     counters.increment(RoutingCounter.FLOOD_ORIGINATED);
     int origin = context.getDeviceId();
     Payload payload = Payload.create(message, MAX_PAYLOAD_BYTES);
-    Flood flood = new Flood(type, origin, nextSequence++, trafficClass, hopLimit - 1, 0, payload);
+    Flood flood =
+        new Flood(type, origin, nextSequence++, trafficClass, hopLimit - 1, 0, false, payload);
     if (duplicates.add(flood.getKey(), trafficClass, context.getNowUs())
         == DuplicateFilter.Result.FULL) {
       counters.increment(RoutingCounter.FLOOD_DROPPED_FILTER_FULL);
@@ -110,7 +121,7 @@ public final class Flooder {
     if (isFirstCopy) {
       counters.increment(RoutingCounter.FLOOD_RECEIVED);
       if (copy.remainingHops() > 0) {
-        forward(sender, copy, linkCost);
+        forward(sender, sender.getMedium() == Medium.UPLINK ? copy.toRelayed() : copy, linkCost);
       }
     } else {
       scheduler.onDuplicate(sender, copy, linkCost);
@@ -124,13 +135,22 @@ public final class Flooder {
     }
   }
 
+  private void onUnverifiedCopy(Neighbor sender, Flood copy) {
+    counters.increment(RoutingCounter.FLOOD_DROPPED_UNVERIFIED);
+    LinkLayer.Handler<Message> handler = replaySafeHandlers.get(copy.payload().code());
+    Message message = copy.payload().message();
+    if (handler != null && message != null) {
+      handler.onMessage(sender, message);
+    }
+  }
+
   private void forward(Neighbor sender, Flood copy, int linkCost) {
     // The LAN loses nothing, so the first gateway's copy serves all of it.
     if (hasLan && sender.getMedium() != Medium.LAN) {
       broadcast(Medium.LAN, copy.advance(linkCost));
     }
-    // A relay passes an uplink's copy to the other bridges; a guard does not echo it.
-    if (!hasRadio || sender.getMedium() != Medium.UPLINK) {
+    // A relay passes an uplink's copy to the other bridges; no guard returns it.
+    if (!hasRadio || !copy.isRelayed()) {
       broadcast(Medium.UPLINK, copy.advance(linkCost));
     }
     if (hasRadio) {

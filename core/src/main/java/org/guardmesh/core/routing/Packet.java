@@ -138,6 +138,11 @@ record Packet(
   }
 
   @Override
+  public int getContentCode() {
+    return payload.getContentCode();
+  }
+
+  @Override
   public void encode(WireWriter writer) {
     writer.writeU16(origin);
     writer.writeInt(sequence);

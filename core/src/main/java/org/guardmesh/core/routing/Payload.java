@@ -27,6 +27,10 @@ record Payload(int code, byte[] body, @Nullable Message message) {
     return new Payload(code, writer.toByteArray(), message);
   }
 
+  int getContentCode() {
+    return message == null ? code : message.getContentCode();
+  }
+
   void encode(WireWriter writer) {
     writer.writeU8(code);
     writer.writeBytes(body);

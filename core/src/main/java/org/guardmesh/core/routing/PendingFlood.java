@@ -56,7 +56,7 @@ final class PendingFlood {
     if (transmissionCount == 0
         && copy.cost() + linkCost < flood.cost()
         && copy.remainingHops() > 0) {
-      flood = copy.advance(linkCost);
+      flood = (flood.isRelayed() ? copy.toRelayed() : copy).advance(linkCost);
     }
   }
 

@@ -20,6 +20,8 @@ public enum RoutingCounter implements Counter {
   FLOOD_DROPPED_FILTER_FULL,
   /** Floods delivered but not forwarded, because too many were awaiting transmission. */
   FLOOD_DROPPED_QUEUE_FULL,
+  /** Copies not forwarded, as their sender was unverified or their datagram too old. */
+  FLOOD_DROPPED_UNVERIFIED,
   /** Floods of media signals or pings that this node did not send, as alerts were overdue. */
   FLOOD_DROPPED_SUSPENDED,
   /** Routed media signals or pings that this node did not send, as alerts were overdue. */

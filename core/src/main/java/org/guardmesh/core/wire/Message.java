@@ -10,6 +10,11 @@ public interface Message {
 
   MessageType<?> getType();
 
+  /** Returns the type code of the innermost message that this one carries, or else its own. */
+  default int getContentCode() {
+    return getType().code();
+  }
+
   /** Writes the body, without type or length. */
   void encode(WireWriter writer);
 }

@@ -56,6 +56,30 @@ final class RepairUnderLoadTest {
   }
 
   @Test
+  void deliversARollCallInADenseRoomWhoseMediaRepairsCollide() {
+    TestRun run =
+        new TestVenue()
+            .addGuardGrid(20, 10, 2)
+            .addScreen(0, -2)
+            .simulate(
+                """
+                warmup_s: 3
+                duration_s: 8
+                radio: {signals: false, base_loss: 0.2}
+                events:
+                  - {at_s: 0, action: talk, devices: 200, talkgroup: all, duration_s: 8}
+                  - {at_s: 0, action: publish, devices: 120, duration_s: 8}
+                  - {at_s: 0, action: watch, devices: 130-201, source: 120, duration_s: 8}
+                  - {at_s: 0.5, action: jam, x_m: 20, y_m: 10, radius_m: 60, share: 0.6,
+                     duration_s: 7.5}
+                  - {at_s: 1, action: alert, devices: 1-200, text: Present, spread_s: 1}
+                """);
+
+    run.assertPassed();
+    assertThat(run.getEvents(HistoryEvent.AlertShow.class)).hasSize(200 * 201);
+  }
+
+  @Test
   void deliversABurstToAJammedCrowdThatAlsoCarriesMedia() {
     TestRun run =
         new TestVenue()

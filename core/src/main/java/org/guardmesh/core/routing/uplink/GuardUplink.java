@@ -56,6 +56,9 @@ final class GuardUplink {
   private static final double WELL_HEARD_DELIVERY = 0.45;
   private static final int MIN_LOST_LINK_COUNT = 2;
 
+  /** A neighbor that is unverified this long after a boot is behind a permanent one-way link. */
+  private static final long BOOT_HANDSHAKE_US = 10_000_000;
+
   private static final long MAX_SEARCH_DELAY_US = 400_000;
   private static final long SWITCH_MARGIN_US = 20_000;
 
@@ -67,6 +70,7 @@ final class GuardUplink {
   private final ProberElection proberElection;
   private final BridgeElection bridgeElection;
   private final Timer timer;
+  private final long handshakeEndUs;
 
   /** Empty until the first probe, because most guards never send one. */
   private final List<RelayPath> paths = new ArrayList<>();
@@ -86,6 +90,7 @@ final class GuardUplink {
     counters = context.getCounters(UplinkCounter.class);
     proberElection = new ProberElection(context);
     bridgeElection = new BridgeElection(context, link);
+    handshakeEndUs = context.getNowUs() + BOOT_HANDSHAKE_US;
     timer = context.createTimer(this::update);
     timer.scheduleAt(context.getNowUs() + BOOT_GRACE_US);
     link.register(ProbeReply.TYPE, this::onReply);
@@ -93,9 +98,7 @@ final class GuardUplink {
         ProberAnnouncement.TYPE,
         (sender, message) ->
             proberElection.onAnnouncement(sender, message.grade(), getGrade(), context.getNowUs()));
-    link.register(
-        BridgeAnnouncement.TYPE,
-        (sender, message) -> bridgeElection.onAnnouncement(sender, message, context.getNowUs()));
+    link.register(BridgeAnnouncement.TYPE, this::onBridgeAnnouncement);
     link.addBeaconSource(this::appendAnnouncements);
   }
 
@@ -127,6 +130,13 @@ final class GuardUplink {
     }
   }
 
+  private void onBridgeAnnouncement(Neighbor sender, BridgeAnnouncement announcement) {
+    bridgeElection.onAnnouncement(sender, announcement, context.getNowUs());
+    if (mode == Mode.BRIDGE && !bridgeElection.isBridge()) {
+      timer.scheduleNoLaterThan(context.getNowUs());
+    }
+  }
+
   private void onReply(Neighbor sender, ProbeReply reply) {
     for (RelayPath path : paths) {
       if (sender.getMedium() == Medium.UPLINK && path.getAddress() == sender.getAddress()) {
@@ -134,6 +144,9 @@ final class GuardUplink {
         boolean isNewPeer = previousRelay != sender;
         path.onReply(sender, reply, context.getNowUs());
         port.adaptRate(sender, path.isCongested(), path.getRoundTripUs());
+        if (reply.holdsVideo()) {
+          port.holdVideoUntil(sender, context.getNowUs() + ProbeReply.VIDEO_HOLD_US);
+        }
         if (selected == null || selected == path || isBridged(path)) {
           bridgeElection.onReply(context.getNowUs());
         }
@@ -184,14 +197,14 @@ final class GuardUplink {
   /**
    * Returns whether a third of the well-heard neighbors have stopped hearing this guard. After a
    * one-way cut, the last links take seconds to time out, and until then they simulate a mesh path.
-   * A guard that has a relay also counts unverified neighbors, because a mistake then costs no
-   * search.
+   * A guard that has just booted and has a relay also counts unverified neighbors, because a
+   * mistake then costs no search.
    */
   private boolean hasLostOutboundLinks() {
     int heardCount = 0;
     int lostCount = 0;
     for (Neighbor neighbor : link.getNeighbors(Medium.RADIO)) {
-      if ((neighbor.isVerified() || selected != null)
+      if ((neighbor.isVerified() || (selected != null && context.getNowUs() < handshakeEndUs))
           && neighbor.getInboundDelivery() >= WELL_HEARD_DELIVERY) {
         heardCount++;
         lostCount += neighbor.getOutboundDelivery() == 0 ? 1 : 0;
@@ -295,20 +308,24 @@ final class GuardUplink {
     if (isFast && isInDoubt) {
       return FAST_PROBE_INTERVAL_US;
     }
+    Neighbor relay = path.getRelay();
     long intervalUs;
     if (isFast && context.getNowUs() < activeEndUs) {
       intervalUs = FAST_PROBE_INTERVAL_US;
+    } else if (!isFast && relay != null && port.isSendingVideo(relay)) {
+      return BRIDGE_PROBE_INTERVAL_US;
     } else {
       intervalUs =
           switch (mode) {
-            case BRIDGE -> BRIDGE_PROBE_INTERVAL_US;
+            case BRIDGE -> (path.isCongested() ? 2 : 1) * BRIDGE_PROBE_INTERVAL_US;
             case SEARCH -> getSearchIntervalUs();
             // Hundreds of guards may go live at once in one choked cell.
             case ACTIVE -> Math.max(STANDBY_PROBE_INTERVAL_US / 2, 2 * path.getRoundTripUs());
             case STANDBY, OFF -> isFast ? STANDBY_PROBE_INTERVAL_US : MAX_PROBE_INTERVAL_US;
           };
     }
-    boolean isAlternate = current != null && current != path && !isBridged(path);
+    boolean isAlternate =
+        current != null && current != path && (!isBridged(path) || (!isFast && !isInDoubt));
     return Math.min(
         MAX_PROBE_INTERVAL_US, isAlternate ? ALTERNATE_FACTOR * intervalUs : intervalUs);
   }

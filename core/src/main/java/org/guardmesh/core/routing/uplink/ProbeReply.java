@@ -5,9 +5,16 @@ import org.guardmesh.core.wire.MessageType;
 import org.guardmesh.core.wire.WireWriter;
 
 /** A relay's answer to a {@link Probe}, which says whether the relay hears a screen. */
-record ProbeReply(int sequence, boolean reachesCommand) implements Message {
+record ProbeReply(int sequence, boolean reachesCommand, boolean holdsVideo) implements Message {
+  /**
+   * How long both ends send no video after a reply with {@code holdsVideo}, as alerts are overdue.
+   */
+  static final long VIDEO_HOLD_US = 1_500_000;
+
   static final MessageType<ProbeReply> TYPE =
-      new MessageType<>(73, reader -> new ProbeReply(reader.readU16(), (reader.readU8() & 1) != 0));
+      new MessageType<>(
+          73,
+          reader -> new ProbeReply(reader.readU16(), reader.readU8() != 0, reader.readU8() != 0));
 
   @Override
   public MessageType<?> getType() {
@@ -18,5 +25,6 @@ record ProbeReply(int sequence, boolean reachesCommand) implements Message {
   public void encode(WireWriter writer) {
     writer.writeU16(sequence);
     writer.writeU8(reachesCommand ? 1 : 0);
+    writer.writeU8(holdsVideo ? 1 : 0);
   }
 }

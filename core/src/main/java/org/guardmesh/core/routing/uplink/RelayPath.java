@@ -20,6 +20,9 @@ final class RelayPath {
   private static final double POOR_LOSS = 0.5;
   private static final long QUEUE_THRESHOLD_US = 80_000;
 
+  /** A longer round trip is a queue, even one that is so old that it has become the minimum. */
+  private static final long MAX_IDLE_ROUND_TRIP_US = 1_400_000;
+
   /** A round trip that changes by this factor is not jitter. */
   private static final int STEP_FACTOR = 3;
 
@@ -107,12 +110,15 @@ final class RelayPath {
    * well above it.
    */
   boolean isCongested() {
+    long lastSampleUs = recentRoundTripsUs[(replyCount - 1) & (RECENT_SAMPLE_COUNT - 1)];
+    if (lastSampleUs > MAX_IDLE_ROUND_TRIP_US) {
+      return true;
+    }
     if (replyCount < RECENT_SAMPLE_COUNT) {
       return false;
     }
     long baseUs = Math.min(minimumUs, previousMinimumUs);
-    if (recentRoundTripsUs[(replyCount - 1) & (RECENT_SAMPLE_COUNT - 1)]
-        > STEP_FACTOR * baseUs + QUEUE_THRESHOLD_US) {
+    if (lastSampleUs > STEP_FACTOR * baseUs + QUEUE_THRESHOLD_US) {
       return true;
     }
     for (long sampleUs : recentRoundTripsUs) {

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.link.UplinkPacer;
 import org.guardmesh.core.link.UplinkPort;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.Medium;
@@ -16,6 +17,12 @@ import org.guardmesh.core.platform.Timer;
 final class RelayUplink {
   private static final long SWEEP_INTERVAL_US = 1_000_000;
   private static final long BRIDGE_TIMEOUT_US = 4_000_000;
+
+  /**
+   * For this long after a fast path has slowed, the bottleneck may be the relay's own connection,
+   * which all paths share.
+   */
+  private static final long BOTTLENECK_TIMEOUT_US = 10_000_000;
 
   /** One bridging guard's timers. */
   private static final class Bridge {
@@ -46,9 +53,18 @@ final class RelayUplink {
       return;
     }
     counters.increment(UplinkCounter.UPLINK_PROBES_ANSWERED);
-    port.sendKeepalive(guard, new ProbeReply(probe.sequence(), gradient.isCommand()));
+    long nowUs = context.getNowUs();
+    boolean isFast = isFast(1000L * probe.roundTripMs());
+    boolean holdsVideo = port.hasOverdueAlerts() && (!isFast || port.isBottleneck());
+    port.sendKeepalive(guard, new ProbeReply(probe.sequence(), gradient.isCommand(), holdsVideo));
     if (!guard.isVerified()) {
       return;
+    }
+    if (holdsVideo) {
+      port.holdVideoUntil(guard, nowUs + ProbeReply.VIDEO_HOLD_US);
+    }
+    if (!isFast && isFast(port.getRoundTripUs(guard))) {
+      port.setBottleneckUntil(nowUs + BOTTLENECK_TIMEOUT_US);
     }
     port.adaptRate(guard, probe.isCongested(), 1000L * probe.roundTripMs());
     port.setBridge(guard, probe.isBridge());
@@ -56,13 +72,16 @@ final class RelayUplink {
       bridges.remove(guard);
       return;
     }
-    long nowUs = context.getNowUs();
     Bridge bridge = bridges.computeIfAbsent(guard, unused -> new Bridge());
     bridge.requestedUs = nowUs;
     if (nowUs >= bridge.beaconContentDueUs) {
       bridge.beaconContentDueUs = nowUs + UplinkService.BEACON_CONTENT_SPACING_US;
       port.sendBeaconContent(guard);
     }
+  }
+
+  private static boolean isFast(long roundTripUs) {
+    return roundTripUs > 0 && roundTripUs < UplinkPacer.FAST_ROUND_TRIP_US;
   }
 
   private void sweep() {

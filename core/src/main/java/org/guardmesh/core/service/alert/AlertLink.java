@@ -89,6 +89,23 @@ final class AlertLink {
     return SPREAD_PER_SQUARED_NEIGHBOR_US * neighborCount * neighborCount;
   }
 
+  /** Returns how many times longer frames take than on an idle channel at the nominal rate. */
+  double getSlowdown() {
+    return link.getLoadMonitor().getSlowdown();
+  }
+
+  boolean isCollapsed() {
+    return link.getLoadMonitor().isCollapsed();
+  }
+
+  long getBacklogUs() {
+    return link.getBacklogUs(TrafficClass.ALERT);
+  }
+
+  int getContenderCount() {
+    return link.getLoadMonitor().getContenderCount();
+  }
+
   boolean isSparse() {
     return getRadioNeighborCount() <= SPARSE_NEIGHBOR_COUNT;
   }

@@ -18,6 +18,9 @@ import org.guardmesh.core.wire.Message;
 final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.BeaconSource {
   private static final int MAX_RECENT_HEADS = 12;
 
+  /** A bridge's summaries reveal larger differences. */
+  private static final int MAX_UPLINK_HEADS = 2;
+
   /** Bounds the search for distinct chains at the end of the log. */
   private static final int MAX_SCANNED_ENTRIES = 256;
 
@@ -88,7 +91,8 @@ final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.BeaconSource
 
   /** Returns whether more records arrive than floods can carry on a crowded channel. */
   boolean isCrowdBurst() {
-    return hasAppended(CROWD_BURST_RECORD_COUNT, CROWD_BURST_PERIOD_US) && link.isCrowded();
+    return hasAppended(CROWD_BURST_RECORD_COUNT, CROWD_BURST_PERIOD_US)
+        && (link.isCrowded() || (link.isDense() && link.isCollapsed()));
   }
 
   /** Notes that {@code neighbor} has {@code lagCount} fewer records than this node. */
@@ -138,7 +142,7 @@ final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.BeaconSource
         beacon.add(new Inventory(true, urgentIds));
       }
     }
-    beacon.add(createDigest());
+    beacon.add(createDigest(medium));
   }
 
   private void startRepeats() {
@@ -176,11 +180,11 @@ final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.BeaconSource
 
   private void broadcastDigest(Medium medium) {
     if (!linkLayer.getNeighbors(medium).isEmpty()) {
-      link.broadcast(medium, TrafficClass.ALERT, createDigest());
+      link.broadcast(medium, TrafficClass.ALERT, createDigest(medium));
     }
   }
 
-  private Digest createDigest() {
+  private Digest createDigest(Medium medium) {
     long nowUs = context.getNowUs();
     List<RecordId> heads;
     if (nowUs < lagUntilUs) {
@@ -191,6 +195,9 @@ final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.BeaconSource
         entryCount++;
       }
       heads = listLastHeads(entryCount);
+    }
+    if (medium == Medium.UPLINK) {
+      heads = heads.subList(0, Math.min(heads.size(), MAX_UPLINK_HEADS));
     }
     return new Digest(chains.getDigestCount(), chains.getDigestHash(), heads);
   }

@@ -110,12 +110,14 @@ final class MediaPreemption {
     }
     long lagUs = nowUs - startUs;
     boolean isPersistent = isPersistent(lagUs, link.getLoadMonitor().getBusyShare());
-    boolean isJammed = isSaturated && link.getLoadMonitor().isJammed();
+    // The collisions of a collapsed channel stop repair as a jam does.
+    boolean isCollapsed = link.getLoadMonitor().isCollapsed();
+    boolean isJammed = isCollapsed || (isSaturated && link.getLoadMonitor().isJammed());
     if (link.isCrowded() && lagCount <= MAX_LAG_COUNT) {
       beaconNoticeUntilUs = nowUs + REPORT_GAP_US;
     }
-    boolean stopsVoice = isSaturated || lagUs > VOICE_LAG_US;
-    if ((isSaturated || isPersistent)
+    boolean stopsVoice = isSaturated || isCollapsed || lagUs > VOICE_LAG_US;
+    if ((isSaturated || isCollapsed || isPersistent)
         && trySuspend(stopsVoice)
         && (isJammed || isPersistent)
         && lagCount <= MAX_LAG_COUNT
@@ -150,7 +152,7 @@ final class MediaPreemption {
 
   private boolean trySuspend(boolean stopsVoice) {
     long nowUs = context.getNowUs();
-    long untilUs = nowUs + (link.isCrowded() ? CROWD_SUSPENSION_US : SUSPENSION_US);
+    long untilUs = nowUs + (link.isColliding() ? CROWD_SUSPENSION_US : SUSPENSION_US);
     if (!budget.tryTake((double) Math.max(0, untilUs - Math.max(nowUs, suspendedUntilUs)), nowUs)) {
       return false;
     }

@@ -9,7 +9,9 @@ import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.crypto.Member;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.routing.Route;
 import org.guardmesh.core.routing.RoutingService;
 import org.guardmesh.core.routing.gradient.CommandGradient;
@@ -23,11 +25,16 @@ final class PeerSelector {
    */
   private static final int MAX_SCORE = 12 * Neighbor.UNIT_COST;
 
+  /** Retries at the radio's pace would fill a choked cell. */
+  private static final int UPLINK_REQUESTS_PER_ROUND_TRIP = 3;
+
   private final NodeContext context;
   private final LinkLayer link;
   private final RoutingService routing;
   private final CommandGradient gradient;
   private final Keyring keyring;
+
+  private long nextUplinkUs;
 
   private record Candidate(Neighbor neighbor, int score) {}
 
@@ -50,7 +57,7 @@ final class PeerSelector {
    */
   @Nullable Integer selectScreen(int attempt) {
     List<Route> routes = listScreenRoutes();
- if (routes.isEmpty()) {
+    if (routes.isEmpty()) {
       return null;
     }
     return attempt == 0
@@ -70,7 +77,8 @@ final class PeerSelector {
       int id = neighbor.getId();
       if ((attempt > 0 || neighbor.isVerified())
           && id != context.getDeviceId()
-          && !path.contains(id)) {
+          && !path.contains(id)
+          && (neighbor.getMedium() != Medium.UPLINK || context.getNowUs() >= nextUplinkUs)) {
         candidates.add(
             new Candidate(
                 neighbor,
@@ -79,11 +87,20 @@ final class PeerSelector {
                     + context.getRandom().nextInt(noise)));
       }
     }
-    return candidates.stream()
-        .sorted(Comparator.comparingInt(Candidate::score))
-        .limit(count)
-        .map(Candidate::neighbor)
-        .collect(Collectors.toList());
+    List<Neighbor> witnesses =
+        candidates.stream()
+            .sorted(Comparator.comparingInt(Candidate::score))
+            .limit(count)
+            .map(Candidate::neighbor)
+            .collect(Collectors.toList());
+    for (Neighbor witness : witnesses) {
+      if (witness.getMedium() == Medium.UPLINK && context.getConfig().role() != Role.RELAY) {
+        nextUplinkUs =
+            context.getNowUs()
+                + link.getUplinkPort().getRoundTripUs(witness) / UPLINK_REQUESTS_PER_ROUND_TRIP;
+      }
+    }
+    return witnesses;
   }
 
   /** Returns the routes to the screens other than this node. */
@@ -93,8 +110,11 @@ final class PeerSelector {
       return List.of();
     }
     return routing.listRoutes().stream()
-      .filter(route -> route.destination() != context.getDeviceId() && keyring.isCommand(route.destination()))
-      .collect(Collectors.toList());
+        .filter(
+            route ->
+                route.destination() != context.getDeviceId()
+                    && keyring.isCommand(route.destination()))
+        .collect(Collectors.toList());
   }
 
   /** Returns whether the receipt of {@code deviceId} counts towards a save. */

@@ -10,7 +10,7 @@ import org.guardmesh.core.wire.WireWriter;
 /**
  * Asks nearby devices for a {@link Receipt} of {@code head}.
  *
- * @param witnessCount how many devices along a random walk are to answer
+ * @param witnessCount how many devices along a random walk are to answer; a long walk branches
  * @param addresseeIds the neighbors that are to answer a broadcast request; empty in a unicast
  * @param records the record {@code head} if this is the first hop, in case the flood missed it
  */
@@ -19,7 +19,7 @@ record ReceiptRequest(
     implements Message {
   static final MessageType<ReceiptRequest> TYPE = new MessageType<>(39, ReceiptRequest::decode);
 
-  static final int MAX_WITNESS_COUNT = 3;
+  static final int MAX_WITNESS_COUNT = 9;
 
   /** As many as fit in a datagram beside the largest record. */
   static final int MAX_ADDRESSEE_COUNT = 18;

@@ -18,6 +18,9 @@ final class ReceiptRequester {
    */
   private static final int UNICAST_INTERVAL = 3;
 
+  /** By this attempt, most links around the sender must be one-way, or most disks full. */
+  private static final int BRANCHING_ATTEMPT = 4;
+
   private static final long FIRST_RETRY_US = 40_000;
   private static final long MAX_RETRY_US = 500_000;
   private static final long MAX_RETRY_SPREAD_US = 1_000_000;
@@ -68,10 +71,10 @@ final class ReceiptRequester {
           TrafficClass.ALERT,
           new ReceiptRequest(head, 1, ReturnPath.EMPTY, ids, records));
     } else {
-      // The request walks on to further devices if the neighbors are too few or did not answer.
-      int witnessCount = witnesses.size() < 2 || attempt >= 2 ? 2 + attempt % 2 : 1;
+
       ReceiptRequest request =
-          new ReceiptRequest(head, witnessCount, ReturnPath.EMPTY, List.of(), records);
+          new ReceiptRequest(
+              head, getWalkLength(witnesses, attempt), ReturnPath.EMPTY, List.of(), records);
       witnesses.forEach(witness -> link.unicast(witness, request));
     }
     context.getCounters(AlertCounter.class).increment(AlertCounter.ALERT_WITNESS_ROUNDS);
@@ -84,6 +87,14 @@ final class ReceiptRequester {
         && !link.isSparse()
         && ((attempt + 1) % UNICAST_INTERVAL != 0 || link.getContention().isCrowdStorm())
         && witnesses.stream().allMatch(witness -> witness.getMedium() == Medium.RADIO);
+  }
+
+  /** The request walks on to further devices if the neighbors are too few or did not answer. */
+  private int getWalkLength(List<Neighbor> witnesses, int attempt) {
+    if (attempt >= BRANCHING_ATTEMPT && !isContended()) {
+      return ReceiptRequest.MAX_WITNESS_COUNT;
+    }
+    return witnesses.size() < 2 || attempt >= 2 ? 2 + attempt % 2 : 1;
   }
 
   private void scheduleRetry(Backoff retry) {

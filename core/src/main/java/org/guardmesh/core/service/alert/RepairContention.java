@@ -1,6 +1,7 @@
 package org.guardmesh.core.service.alert;
 
 import org.guardmesh.core.link.LinkLayer;
+import org.guardmesh.core.link.LoadMonitor;
 import org.guardmesh.core.platform.Medium;
 
 /**
@@ -33,6 +34,12 @@ final class RepairContention {
 
   private static final long MAX_CROWD_BACKOFF_US = 3_000_000;
   private static final double STORM_DISAGREEMENT = 0.5;
+
+  /** Keeps a neighborhood's broadcast summaries to about 2% of the channel. */
+  private static final long SUMMARY_SLOT_US = 15_000;
+
+  private static final long MIN_SUMMARY_INTERVAL_US = 250_000;
+  private static final long MAX_SUMMARY_INTERVAL_US = 1_000_000;
 
   private final LinkLayer link;
   private int previousHash;
@@ -67,6 +74,14 @@ final class RepairContention {
    */
   boolean isCrowdStorm() {
     return disagreement > STORM_DISAGREEMENT && link.isCrowded();
+  }
+
+  /** Returns the mean time between the broadcast summaries of a node that lags. */
+  long getSummaryIntervalUs() {
+    LoadMonitor load = link.getLoadMonitor();
+    double maxUs = MAX_SUMMARY_INTERVAL_US * Math.sqrt(load.getSlowdown());
+    double intervalUs = SUMMARY_SLOT_US * disagreement * load.getContention();
+    return (long) Math.max(MIN_SUMMARY_INTERVAL_US, Math.min(intervalUs, maxUs));
   }
 
   boolean isHigh() {

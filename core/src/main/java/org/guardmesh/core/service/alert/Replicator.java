@@ -7,6 +7,7 @@ import java.util.function.BiConsumer;
 import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.link.UplinkPort;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
@@ -26,10 +27,14 @@ final class Replicator {
   /** A cell reorders datagrams by up to about a quarter of its round trip. */
   private static final int REORDERING_DIVISOR = 4;
 
+  /** In a storm, media leaves a choked cell to the bridges for this long after each record. */
+  private static final long STORM_HOLD_US = 1_500_000;
+
   private static final long UNSET = Long.MAX_VALUE;
 
   private final NodeContext context;
   private final AlertLink link;
+  private final UplinkPort uplinkPort;
   private final AlertLog log;
   private final ChainTable chains;
   private final UrgentAlerts urgentAlerts;
@@ -38,7 +43,8 @@ final class Replicator {
   private final RepairSpreader spreader;
   private final UplinkPusher uplinkPusher;
   private final RepairServer server;
-  private final CrowdResponder responder;
+  private final BroadcastResponder responder;
+  private final SummaryBroadcaster broadcaster;
   private final Map<Medium, RepairClient> clients = new EnumMap<>(Medium.class);
   private final Counters<AlertCounter> counters;
   private BiConsumer<Neighbor, Digest> digestListener = (sender, digest) -> {};
@@ -59,6 +65,7 @@ final class Replicator {
       UrgentAlerts urgentAlerts) {
     this.context = context;
     this.link = link;
+    this.uplinkPort = linkLayer.getUplinkPort();
     this.log = log;
     this.chains = log.getChains();
     this.counters = context.getCounters(AlertCounter.class);
@@ -66,20 +73,22 @@ final class Replicator {
     this.inbox = new Inbox(context, keyring, log, urgentAlerts, this::request);
     this.announcer = new DigestAnnouncer(context, linkLayer, link, log, urgentAlerts);
     this.spreader = new RepairSpreader(context, link, flooder, new BundlePacker(log));
-    UplinkRepeater repeater = new UplinkRepeater(context, linkLayer.getUplinkPort(), link);
-    this.uplinkPusher = new UplinkPusher(context, linkLayer.getUplinkPort(), link, log, repeater);
+    UplinkRepeater repeater = new UplinkRepeater(context, uplinkPort, link);
+    this.uplinkPusher = new UplinkPusher(context, uplinkPort, link, log, repeater);
     this.server = new RepairServer(context, link, log, urgentAlerts, repeater);
-    this.responder = new CrowdResponder(context, link, server, log);
+    this.responder = new BroadcastResponder(context, link, server, log);
+    this.broadcaster = new SummaryBroadcaster(context, link, chains);
     log.addObserver(announcer);
     log.addObserver(uplinkPusher);
     linkLayer.addBeaconSource(announcer);
-    linkLayer.addBeaconSource(uplinkPusher);
+    uplinkPort.setBridgeContentSource(uplinkPusher::appendSummary);
     flooder.register(Bundle.TYPE, this::onFlood);
+    flooder.registerReplaySafe(Bundle.TYPE, this::acceptRecords);
     linkLayer.registerReplaySafe(Bundle.TYPE, this::onPush);
     linkLayer.registerReplaySafe(FetchReply.TYPE, this::onFetchReply);
     link.registerRequest(Digest.TYPE, this::onDigest);
     link.registerRequest(Summary.TYPE, this::onSummary);
-    link.registerRequest(BridgeSummary.TYPE, uplinkPusher::onSummary);
+    link.registerRequest(DetailedSummary.TYPE, this::onDetailedSummary);
     link.registerRequest(Inventory.TYPE, this::onInventory);
     link.registerRequest(Fetch.TYPE, server::answerFetch);
     link.registerRequest(BroadcastFetch.TYPE, this::onBroadcastFetch);
@@ -119,14 +128,17 @@ final class Replicator {
   private void onFlood(int origin, Bundle bundle, Neighbor sender, int cost, boolean isFirstCopy) {
     if (isFirstCopy) {
       uplinkPusher.onFlooded(bundle.records());
+      responder.onFlooded(bundle.records());
+      if (announcer.isStorm()) {
+        uplinkPort.holdMediaUntil(context.getNowUs() + STORM_HOLD_US);
+      }
       inbox.accept(bundle.records(), sender);
     }
   }
 
   /** Accepts records that a neighbor sent outside a flood and unasked. */
   void onPush(Neighbor sender, Bundle bundle) {
-    responder.onRecordsOverheard(bundle.records());
-    List<AlertRecord> newRecords = inbox.accept(bundle.records(), sender);
+    List<AlertRecord> newRecords = acceptRecords(sender, bundle);
     if (!newRecords.isEmpty()) {
       spreader.onDemand();
       forwardRepaired(newRecords, sender);
@@ -134,13 +146,21 @@ final class Replicator {
   }
 
   private void onFetchReply(Neighbor sender, FetchReply reply) {
-    responder.onRecordsOverheard(reply.bundle().records());
-    List<AlertRecord> newRecords = inbox.accept(reply.bundle().records(), sender);
+    List<AlertRecord> newRecords = acceptRecords(sender, reply.bundle());
     counters.add(AlertCounter.ALERT_REPAIRED, newRecords.size());
     getClient(sender).onReply(sender, reply, newRecords.size());
+    if (reply.requester() == context.getDeviceId() && reply.replyCount() > 1) {
+      broadcaster.onPullProgress();
+    }
     if (!newRecords.isEmpty()) {
       forwardRepaired(newRecords, sender);
     }
+  }
+
+  /** Returns the records of {@code bundle} that were new. */
+  private List<AlertRecord> acceptRecords(Neighbor sender, Bundle bundle) {
+    responder.onRecordsOverheard(bundle.records());
+    return inbox.accept(bundle.records(), sender);
   }
 
   private void forwardRepaired(List<AlertRecord> records, Neighbor source) {
@@ -157,6 +177,11 @@ final class Replicator {
       uplinkPusher.onDigest(sender, isEqual);
     } else if (sender.getMedium() == Medium.RADIO) {
       link.getContention().onRadioDigest(digest);
+      if (isEqual) {
+        broadcaster.onEqualDigest();
+      } else if (digest.count() >= chains.getDigestCount()) {
+        broadcaster.onRecordsMissing(digest.count());
+      }
     }
     if (isEqual) {
       hasMatched |= sender.isVerified();
@@ -178,7 +203,7 @@ final class Replicator {
     if (digest.count() < expectedCount && sender.getMedium() == Medium.RADIO) {
       spreader.onDemand();
       if (link.getContention().isCrowdStorm()) {
-        responder.onNeighborLagging(expectedCount - digest.count());
+        responder.onNeighborLagging(sender, expectedCount - digest.count());
       }
     } else if (digest.count() > expectedCount
         && sender.getMedium() == Medium.RADIO
@@ -222,11 +247,23 @@ final class Replicator {
     }
   }
 
+  private void onDetailedSummary(Neighbor sender, DetailedSummary message) {
+    Summary summary = message.summary();
+    if (sender.getMedium() == Medium.UPLINK) {
+      uplinkPusher.onSummary(sender, message);
+      return;
+    }
+    responder.onSummary(sender, summary);
+    if (summary.hasMoreThan(summary.computeCounterpart(chains))) {
+      broadcaster.onRecordsMissing(summary.getRecordCount());
+    }
+  }
+
   private void onBroadcastFetch(Neighbor sender, BroadcastFetch message) {
     if (message.holder() == context.getDeviceId()) {
       server.answerFetch(sender, message.fetch());
     } else {
-      responder.onFetchOverheard(message.fetch());
+      responder.onFetchOverheard(sender, message.fetch());
     }
   }
 

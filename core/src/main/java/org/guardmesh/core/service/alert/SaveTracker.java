@@ -24,7 +24,7 @@ final class SaveTracker implements AlertLog.Observer {
 
   private static final long FIRST_QUERY_RETRY_US = 1_000_000;
   private static final long MAX_QUERY_RETRY_US = 16_000_000;
- private static final long UNSAVED_QUERY_RETRY_US = 500_000;
+  private static final long UNSAVED_QUERY_RETRY_US = 500_000;
 
   /** How long a sender waits for {@link StormReceipts} before it asks for itself. */
   private static final long STORM_QUERY_DELAY_US = 2_500_000;
@@ -269,8 +269,9 @@ final class SaveTracker implements AlertLog.Observer {
             || (link.isCrowded() && progress.savedCount < progress.chain.publishedCount);
     // Without the sender's own copy, only a screen's receipt can save the record.
     boolean needsScreen = log.getWriter().isFailing();
-if (!needsScreen && ((announcer.isStorm() && progress.queryDeferralCount == 0)
-        || (isContended && progress.queryDeferralCount < MAX_QUERY_DEFERRALS))) {
+    if (!needsScreen
+        && ((announcer.isStorm() && progress.queryDeferralCount == 0)
+            || (isContended && progress.queryDeferralCount < MAX_QUERY_DEFERRALS))) {
       progress.queryDeferralCount++;
       progress.queryRetry.setDueUs(
           nowUs + STORM_QUERY_DELAY_US + context.getRandom().nextLong(STORM_QUERY_DELAY_US));
@@ -286,8 +287,9 @@ if (!needsScreen && ((announcer.isStorm() && progress.queryDeferralCount == 0)
     counters.increment(AlertCounter.ALERT_DELIVERY_QUERIES);
     router.send(screen, TrafficClass.ALERT, new DeliveryQuery(progress.chain.getPublishedHead()));
     progress.queryRetry.onAttempt(context);
-if (needsScreen) {
- progress.queryRetry.advanceTo(nowUs + UNSAVED_QUERY_RETRY_US + context.getRandom().nextLong(UNSAVED_QUERY_RETRY_US));
-}
+    if (needsScreen) {
+      progress.queryRetry.advanceTo(
+          nowUs + UNSAVED_QUERY_RETRY_US + context.getRandom().nextLong(UNSAVED_QUERY_RETRY_US));
+    }
   }
 }

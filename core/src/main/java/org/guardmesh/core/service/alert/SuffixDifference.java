@@ -11,7 +11,7 @@ import java.util.List;
  */
 final class SuffixDifference {
   /** A longer backlog is left to the pull, which is paced. */
-  private static final int MAX_RECORD_COUNT = 400;
+  static final int MAX_RECORD_COUNT = 400;
 
   private static final int MAX_SCANNED_ENTRIES = 4096;
 

@@ -1,6 +1,7 @@
 package org.guardmesh.core.service.alert;
 
 import java.util.Arrays;
+import java.util.SplittableRandom;
 import org.guardmesh.core.wire.Message;
 import org.guardmesh.core.wire.MessageType;
 import org.guardmesh.core.wire.WireReader;
@@ -16,6 +17,7 @@ final class Summary implements Message {
   private static final int CHAINS_PER_BUCKET = 6;
 
   private static final int DETAILED_BUCKETS_PER_CHAIN = 6;
+  private static final int BUCKET_COUNT_RANGE = 8;
 
   private final long[] counts;
   private final int[] hashes;
@@ -30,10 +32,15 @@ final class Summary implements Message {
     return compute(chains, Math.min(bucketCount, MAX_BUCKET_COUNT));
   }
 
-  /** Returns a summary in which few senders share a bucket. */
-  static Summary computeDetailed(ChainTable chains) {
-    int bucketCount = 1 + chains.getChains().size() * DETAILED_BUCKETS_PER_CHAIN;
-    return compute(chains, Math.min(bucketCount, MAX_BUCKET_COUNT));
+  /**
+   * Returns a summary in which few senders share a bucket. The bucket count varies, so that the
+   * next one separates them.
+   */
+  static Summary computeDetailed(ChainTable chains, SplittableRandom random) {
+    int bucketCount =
+        2 * BUCKET_COUNT_RANGE + chains.getChains().size() * DETAILED_BUCKETS_PER_CHAIN;
+    return compute(
+        chains, Math.min(bucketCount, MAX_BUCKET_COUNT) - random.nextInt(BUCKET_COUNT_RANGE));
   }
 
   /** Returns the summary of {@code chains} with the same buckets as this one. */
@@ -81,7 +88,9 @@ final class Summary implements Message {
     writer.writeU8(counts.length - 1);
     for (int bucket = 0; bucket < counts.length; bucket++) {
       writer.writeVarint(counts[bucket]);
-      writer.writeInt(hashes[bucket]);
+      if (counts[bucket] > 0) {
+        writer.writeInt(hashes[bucket]);
+      }
     }
   }
 
@@ -89,7 +98,7 @@ final class Summary implements Message {
     Summary summary = new Summary(1 + reader.readVarint(MAX_BUCKET_COUNT - 1));
     for (int bucket = 0; bucket < summary.counts.length; bucket++) {
       summary.counts[bucket] = reader.readVarint();
-      summary.hashes[bucket] = reader.readInt();
+      summary.hashes[bucket] = summary.counts[bucket] > 0 ? reader.readInt() : 0;
     }
     return summary;
   }

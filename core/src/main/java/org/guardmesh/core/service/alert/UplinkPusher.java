@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.link.UplinkPort;
@@ -16,6 +15,7 @@ import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.platform.TokenBucket;
 import org.guardmesh.core.wire.Message;
 import org.jspecify.annotations.Nullable;
 
@@ -27,9 +27,14 @@ import org.jspecify.annotations.Nullable;
  * it is pushed. Each later summary is a selective acknowledgement, so a loss costs one round trip.
  * If the guess is wrong, the pull still repairs the difference.
  */
-final class UplinkPusher implements AlertLog.Observer, LinkLayer.BeaconSource {
+final class UplinkPusher implements AlertLog.Observer {
   /** Bounds each peer's table of sent records. */
   private static final int MAX_SENT_COUNT = 4096;
+
+  /** A relay stops video once its bridges have differed from it for this long, up to the limit. */
+  private static final long MIN_LAG_US = 1_000_000;
+
+  private static final long MAX_LAG_US = 8_000_000;
 
   /** How long one digest is evidence that the logs are equal, or differ. */
   private static final long EVIDENCE_US = 1_000_000;
@@ -37,7 +42,16 @@ final class UplinkPusher implements AlertLog.Observer, LinkLayer.BeaconSource {
   /** Lets the beacon content for both relays share one turn. */
   private static final long SUMMARY_TURN_US = 1_000;
 
+  /** Keeps small summaries to about 1 kB/s. */
+  private static final long SUMMARY_SPACING_PER_CHAIN_US = 12_000;
+
   private static final long TIMEOUT_MARGIN_US = 100_000;
+
+  /**
+   * As in RFC 8985, a record is lost once a datagram sent this much later has arrived, however long
+   * the queue.
+   */
+  private static final long MAX_REORDERING_US = 250_000;
 
   /** Lets the datagrams of one repair arrive, so that they are passed on in full bundles. */
   private static final long BATCH_DELAY_US = 20_000;
@@ -48,7 +62,10 @@ final class UplinkPusher implements AlertLog.Observer, LinkLayer.BeaconSource {
     final Map<RecordId, Long> sentUsById = new LinkedHashMap<>();
 
     @Nullable Summary summary;
-    long summaryUs;
+
+    /** When this node sent the newest datagram that the peer had when it made the summary. */
+    long heardUs;
+
     long nextReplyUs;
 
     void markSent(Collection<AlertRecord> records, long nowUs) {
@@ -72,9 +89,17 @@ final class UplinkPusher implements AlertLog.Observer, LinkLayer.BeaconSource {
   private final Counters<AlertCounter> counters;
   private final Timer timer;
   private final Map<Neighbor, Peer> peers = new HashMap<>();
+
+  /**
+   * In bytes. A relay that is the bottleneck serves one bridge at a time, within 256 kbps. Other
+   * bridges of the same island then get the records by radio.
+   */
+  private final TokenBucket pushBudget = new TokenBucket(18000, 4_000);
+
   private @Nullable Summary cachedSummary;
   private long summaryTurnUs;
   private long equalUntilUs;
+  private long differentSinceUs;
   private long differentUntilUs;
 
   UplinkPusher(
@@ -97,10 +122,10 @@ final class UplinkPusher implements AlertLog.Observer, LinkLayer.BeaconSource {
         : 0;
   }
 
-  @Override
-  public void appendTo(Medium medium, List<Message> beacon) {
-    if (medium == Medium.UPLINK && !isRelay() && isSummaryDue() && tryTakeSummaryTurn()) {
-      beacon.add(new BridgeSummary(getLocalSummary()));
+  /** Adds a guard's summary to its beacon content for {@code relay}. */
+  void appendSummary(Neighbor relay, List<Message> content) {
+    if (!isRelay() && isSummaryDue() && tryTakeSummaryTurn()) {
+      content.add(createSummary(relay));
     }
   }
 
@@ -121,7 +146,10 @@ final class UplinkPusher implements AlertLog.Observer, LinkLayer.BeaconSource {
     }
   }
 
-  /** Notes records from {@code source}. A guard's relays serve each other over the LAN. */
+  /**
+   * Notes records that were exchanged with {@code source}. A guard's relays serve each other over
+   * the LAN.
+   */
   void onRepaired(List<AlertRecord> records, Neighbor source) {
     if (source.getMedium() != Medium.UPLINK) {
       return;
@@ -141,25 +169,44 @@ final class UplinkPusher implements AlertLog.Observer, LinkLayer.BeaconSource {
       }
     } else {
       if (isRelay() ? tryTakeReplyTurn(sender) : !isSummaryDue()) {
-        link.unicast(sender, TrafficClass.BEACON, new BridgeSummary(getLocalSummary()));
+        link.unicast(sender, TrafficClass.BEACON, createSummary(sender));
       }
-      differentUntilUs = context.getNowUs() + EVIDENCE_US;
+      onDifference();
     }
   }
 
-  void onSummary(Neighbor sender, BridgeSummary message) {
+  void onSummary(Neighbor sender, DetailedSummary message) {
     if (setSummary(sender, message.summary())) {
+      getPeer(sender).heardUs = Math.min(context.getNowUs(), message.heardUs());
       pushMissing(sender);
     }
   }
 
-  /** A cell's upstream is its narrowest part, so a guard sends two summaries in a round trip. */
+  private void onDifference() {
+    long nowUs = context.getNowUs();
+    if (nowUs >= differentUntilUs + EVIDENCE_US) {
+      differentSinceUs = nowUs;
+    }
+    differentUntilUs = nowUs + EVIDENCE_US;
+    long lagUs = nowUs - differentSinceUs;
+    if (lagUs > MIN_LAG_US && lagUs < MAX_LAG_US) {
+      port.setAlertsOverdueUntil(differentUntilUs + EVIDENCE_US);
+    }
+  }
+
+  /**
+   * A cell's upstream is its narrowest part, so a guard sends only two large summaries in a round
+   * trip.
+   */
   private boolean tryTakeSummaryTurn() {
     long nowUs = context.getNowUs();
     if (port.getBridges().isEmpty()) {
       return true;
     }
-    if (nowUs - summaryTurnUs >= port.getRoundTripUs(port.getBridges().get(0)) / 2) {
+    if (nowUs - summaryTurnUs
+        >= Math.min(
+            SUMMARY_SPACING_PER_CHAIN_US * chains.getChains().size(),
+            port.getRoundTripUs(port.getBridges().get(0)) / 2)) {
       summaryTurnUs = nowUs;
     }
     return nowUs - summaryTurnUs <= SUMMARY_TURN_US;
@@ -193,32 +240,43 @@ final class UplinkPusher implements AlertLog.Observer, LinkLayer.BeaconSource {
       return false;
     }
     peer.summary = summary;
-    peer.summaryUs = context.getNowUs();
+
     return true;
   }
 
   private void pushMissing(Neighbor bridge) {
     Peer peer = getPeer(bridge);
-    if (peer.summary == null) {
+    if (peer.summary == null
+        || (port.isBottleneck() && pushBudget.getDebtFreeUs() > context.getNowUs())) {
       return;
     }
-    long lostBeforeUs = peer.summaryUs - getTimeoutUs(bridge);
     Collection<RecordId> ids = SuffixDifference.listMissing(log, peer.summary);
+    long lostBeforeUs =
+        peer.heardUs
+            - Math.min(MAX_REORDERING_US, TIMEOUT_MARGIN_US + port.getRoundTripUs(bridge) / 4);
     ids.removeIf(id -> peer.sentUsById.getOrDefault(id, Long.MIN_VALUE) > lostBeforeUs);
     ArrayDeque<AlertRecord> records = log.readPublishedRecords(ids);
-    peer.markSent(records, context.getNowUs());
+    onRepaired(List.copyOf(records), bridge);
     List<Bundle> bundles = new ArrayList<>();
     while (!records.isEmpty()) {
       bundles.add(packer.takeForRepair(records));
+    }
+    if (port.isBottleneck()) {
+      pushBudget.borrow(bundles.stream().mapToInt(Bundle::getSize).sum(), context.getNowUs());
     }
     counters.add(AlertCounter.ALERT_PUSHES, bundles.size());
     bundles.forEach(bundle -> link.unicast(bridge, bundle));
     repeater.onSent(bridge, bundles);
   }
 
+  private DetailedSummary createSummary(Neighbor peer) {
+    return new DetailedSummary(
+        Summary.computeDetailed(chains, context.getRandom()), peer.getNewestTimestampUs());
+  }
+
   private Summary getLocalSummary() {
     if (cachedSummary == null || cachedSummary.getRecordCount() != chains.getDigestCount()) {
-      cachedSummary = Summary.computeDetailed(chains);
+      cachedSummary = Summary.computeDetailed(chains, context.getRandom());
     }
     return cachedSummary;
   }

@@ -15,6 +15,8 @@ import org.guardmesh.core.platform.Timer;
 final class UplinkRepeater {
   private static final int MAX_BUNDLE_COUNT = 10;
 
+  private static final int MAX_CONGESTED_BUNDLE_COUNT = 2;
+
   /** Keeps the copies out of one datagram, and lets other peers' first copies pass. */
   private static final long DELAY_US = 50_000;
 
@@ -37,7 +39,10 @@ final class UplinkRepeater {
   void onSent(Neighbor peer, List<Bundle> bundles) {
     if (peer.getMedium() == Medium.UPLINK
         && !bundles.isEmpty()
-        && bundles.size() <= MAX_BUNDLE_COUNT
+        && bundles.size()
+            <= (port.isBottleneck() || port.isCongested(peer)
+                ? MAX_CONGESTED_BUNDLE_COUNT
+                : MAX_BUNDLE_COUNT)
         && port.getRoundTripUs(peer) >= UplinkPacer.FAST_ROUND_TRIP_US) {
       port.yieldToAlertRepair();
       repeats.add(new Repeat(peer, bundles, context.getNowUs() + DELAY_US));

@@ -1,8 +1,7 @@
 package org.guardmesh.core.service.alert;
 
-import java.util.Collections;
-import org.guardmesh.core.routing.Route;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import org.guardmesh.core.crypto.Keyring;
@@ -12,6 +11,7 @@ import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.routing.Route;
 import org.guardmesh.core.routing.Router;
 
 /** Forwards other devices' receipt requests and replies, and signs a receipt after the sync. */
@@ -25,8 +25,10 @@ final class Witness implements AlertLog.Observer {
   /** Makes a walk's next hop random enough that repeated walks find every device in reach. */
   private static final int WALK_ATTEMPT = 3;
 
- /** A screen whose disk fails forwards a delivery query to this many other screens. */
- private static final int MAX_DELEGATE_COUNT = 6;
+  private static final int BRANCH_LENGTH = 2;
+
+  /** A screen whose disk fails forwards a delivery query to this many other screens. */
+  private static final int MAX_DELEGATE_COUNT = 6;
 
   private record Waiting(RecordId head, Runnable reply, long deadlineUs) {}
 
@@ -115,21 +117,30 @@ final class Witness implements AlertLog.Observer {
     }
     if (remainingCount > 0) {
       Bundle noRecords = new Bundle(List.of());
-      for (Neighbor next : peers.selectWitnesses(1, WALK_ATTEMPT, path)) {
+      // The receipts of branches behind a relay would each cross two cells.
+      if (role == Role.RELAY) {
+        remainingCount = Math.min(remainingCount, BRANCH_LENGTH + 1);
+      }
+      int branchCount = Math.max(1, remainingCount / BRANCH_LENGTH);
+      for (Neighbor next : peers.selectWitnesses(branchCount, WALK_ATTEMPT, path)) {
         link.unicast(
-            next, new ReceiptRequest(request.head(), remainingCount, path, List.of(), noRecords));
+            next,
+            new ReceiptRequest(
+                request.head(), remainingCount / branchCount, path, List.of(), noRecords));
       }
     }
   }
 
   private void onQuery(int origin, DeliveryQuery query) {
     int sender = query.head().getSender();
-enqueue(query.head(), () -> router.send(sender, TrafficClass.ALERT, signReceipt(query.head())));
-if (writer.isFailing() && origin == sender && !chains.isSynced(query.head())) {
-  List<Route> routes = new ArrayList<>(peers.listScreenRoutes());
-  Collections.rotate(routes, context.getRandom().nextInt());
-  routes.stream().limit(MAX_DELEGATE_COUNT).forEach(route -> router.send(route.destination(), TrafficClass.ALERT, query));
-}
+    enqueue(query.head(), () -> router.send(sender, TrafficClass.ALERT, signReceipt(query.head())));
+    if (writer.isFailing() && origin == sender && !chains.isSynced(query.head())) {
+      List<Route> routes = new ArrayList<>(peers.listScreenRoutes());
+      Collections.rotate(routes, context.getRandom().nextInt());
+      routes.stream()
+          .limit(MAX_DELEGATE_COUNT)
+          .forEach(route -> router.send(route.destination(), TrafficClass.ALERT, query));
+    }
   }
 
   private void enqueue(RecordId head, Runnable reply) {

@@ -89,6 +89,29 @@ final class SavingTest {
   }
 
   @Test
+  void findsTheOnlyScreenWithAWorkingDiskIfItsOwnIsFull() throws Exception {
+    List<TestDevice> devices = new ArrayList<>(network.addGuards(1));
+    devices.add(network.addDevice(2, Role.SCREEN, Medium.RADIO, Medium.LAN));
+    for (int id = 3; id <= 8; id++) {
+      devices.add(network.addDevice(id, Role.SCREEN, Medium.LAN));
+    }
+    TestDevice previous = devices.get(0);
+    for (int id = 10; id < 10 + ReturnPath.MAX_LENGTH; id++) {
+      TestDevice guard = network.addDevice(id, Role.GUARD, Medium.RADIO);
+      network.connect(previous, guard);
+      devices.add(guard);
+      previous = guard;
+    }
+    network.connect(previous, devices.get(1));
+    List<AlertClient> clients = AlertClient.bootAll(devices);
+    network.runForMs(8000);
+    clients.subList(0, 7).forEach(client -> client.getDisk().setFull(true));
+    String id = clients.get(0).send("fight");
+    network.runForMs(600);
+    assertThat(clients.get(0).getAlerts().getAlertStatus(id)).isEqualTo(Status.DELIVERED);
+  }
+
+  @Test
   void doesNotCountARelaysCopy() throws Exception {
     List<TestDevice> devices = new ArrayList<>(network.addGuards(2));
     devices.add(network.addDevice(3, Role.RELAY, Medium.RADIO));
