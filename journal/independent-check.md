@@ -247,3 +247,21 @@ its corruption. Outside the shortage, the worst viewer got 0.90 of a source's ba
 | `CommandPathTest` | No assertion or limit changed. |
 
 All five restored tests pass.
+
+## Repeating seed 23
+
+A seed fixes the faults but not their timing, so six runs of seed 23 on successive builds, and one of seed 24, kept finding races. Load averages were 40 to 60.
+No check was changed. Each fix has a test that fails without it.
+
+| Finding | Cause | Outcome |
+|---|---|---|
+| An emergency channel reports `busy` | A claim that lapsed during a pause was reported as another's. | Fixed: the talker claims again, and reports only a claim that it hears. |
+| `unreachable` for a connected source | The viewer reported it in the instant in which it asked the source, and a source without a refusal did not answer. | Fixed. Waiting for the answer was not enough; the source now always answers, and is asked twice. Outside the tool's stalls it did not recur in four runs. |
+| `no_airtime` when a device restarts | Its catch-up took 0.53 s on a channel that was 28% busy, which counted as overdue alerts. | Under 40% the lag must now last 2 s. The refusal came once more, for a cause that was not logged, and not after the [warm-up was delayed](node-latency.md#restarts). |
+| `no_airtime` when a forwarder dies | Repairs raise the hop delay to 60-75 ms at a utilization of 0.2 to 0.3, and admission closes. | A matter of the [allocator](allocator.md); open in these runs. |
+| An emergency has two IDs | The sender's own subscribers got it before the write, and the node was killed 4 ms after the request. | Fixed: they get it after the sync, or after 500 ms. |
+| A retry makes a second alert | A kill came between the log's sync and the mirror's, and then a bit of the log was flipped. Reading stopped at the damage. This was inferred from the timing, and reproduced in a test. | Fixed: reading continues where the mirror ends. A flip within that last batch still counts as a rolled-back disk. |
+| New alerts are marked `late` after a lost disk, in two runs | Probably a node that lacked the earlier chain served the new one without its merge, which a test reproduces. | Fixed for that path. |
+
+Two failures were the tool's. It recorded one submission 0.4 ms after the node's kill, and expected it to be saved. In every run its process stalled for 1.7 to 5.2 s
+after the venue-wide crash. In the last run that was the only failure: 35 reports of `not_publishing`, while its cameras had stopped.
