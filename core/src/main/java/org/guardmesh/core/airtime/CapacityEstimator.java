@@ -26,14 +26,34 @@ final class CapacityEstimator {
   /** Above the initial value, only a load of this share of the estimate proves that it can rise. */
   private static final double PROVING_SHARE = 0.7;
 
+  /** A notice also reaches quiet nodes, whose utilization is not the one that overloads. */
+  static final double MIN_OVERLOAD_UTILIZATION = 0.35;
+
+  private static final double OVERLOAD_RECOVERY_PER_US = 0.02 / 1e6;
+
   private double capacity = INITIAL_UTILIZATION;
+
+  /** The utilization at the latest overloads, which the estimate exceeds again only slowly. */
+  private double overloadUtilization = 1;
 
   /** Returns the usable share of the airtime that foreign traffic leaves. */
   double getCapacity() {
-    return capacity;
+    return Math.min(overloadUtilization, capacity);
+  }
+
+  void onOverload(double utilization) {
+    overloadUtilization =
+        Math.min(overloadUtilization, Math.max(MIN_OVERLOAD_UTILIZATION, utilization));
+  }
+
+  /** Forgets what has lowered the estimate. */
+  void reset() {
+    overloadUtilization = 1;
+    capacity = Math.max(capacity, INITIAL_UTILIZATION);
   }
 
   void update(double utilization, double foreignShare, double delayUs, double elapsedUs) {
+    overloadUtilization = Math.min(1, overloadUtilization + OVERLOAD_RECOVERY_PER_US * elapsedUs);
     double excess = delayUs / TARGET_DELAY_US - 1;
     if (excess > 0) {
       capacity -= DECREASE_PER_US * Math.min(1, excess) * Math.min(elapsedUs, MAX_STEP_US);

@@ -1,30 +1,16 @@
 package org.guardmesh.core.airtime;
 
-import org.guardmesh.core.wire.Message;
-import org.guardmesh.core.wire.MessageType;
-import org.guardmesh.core.wire.WireWriter;
-
 /**
- * The first ranks that have no airtime in a neighborhood. A node that is limited says so in its
- * beacons.
+ * The first ranks that have no airtime in a neighborhood.
  *
- * <p>As in pre-congestion notification (RFC 5559) there are two thresholds. The gap between them is
- * what keeps an admitted feed from being displaced by noise, or by the feeds that keep trying.
+ * <p>As in pre-congestion notification (RFC 5559) there are two. Admission follows a prediction,
+ * and termination only an observed overload, so an admitted feed is not displaced by noise.
  *
  * @param admission applies to enhancement, and to flows that are still probing their path
- * @param termination applies to base layers and voice that have been admitted
+ * @param termination applies to flows that have been admitted
  */
-public record Cutoffs(long admission, long termination) implements Message {
+public record Cutoffs(long admission, long termination) {
   static final Cutoffs NONE = new Cutoffs(FlowRank.NO_CUTOFF, FlowRank.NO_CUTOFF);
-  static final MessageType<Cutoffs> TYPE =
-      new MessageType<>(
-          61,
-          reader ->
-              new Cutoffs(
-                  reader.readUnsigned(FlowRank.BYTES),
-                  reader.getRemaining() == 0
-                      ? FlowRank.NO_CUTOFF
-                      : reader.readUnsigned(FlowRank.BYTES)));
 
   /** No cutoff refuses an emergency call, and nothing is admitted that would be terminated. */
   public Cutoffs {
@@ -34,25 +20,10 @@ public record Cutoffs(long admission, long termination) implements Message {
 
   /** Returns the first rank that a flow which is not probing must not send. */
   public long getSendCutoff() {
-    return Math.min(
-        termination, Math.max(admission, FlowRank.getFirst(FlowClass.UNREQUESTED_BASE)));
+    return Math.min(termination, Math.max(admission, FlowRank.FIRST_OPTIONAL));
   }
 
-  Cutoffs restrict(Cutoffs other) {
-    return new Cutoffs(
-        Math.min(admission, other.admission), Math.min(termination, other.termination));
-  }
-
-  @Override
-  public MessageType<?> getType() {
-    return TYPE;
-  }
-
-  @Override
-  public void encode(WireWriter writer) {
-    writer.writeUnsigned(admission, FlowRank.BYTES);
-    if (termination != FlowRank.NO_CUTOFF) {
-      writer.writeUnsigned(termination, FlowRank.BYTES);
-    }
+  Cutoffs terminateFrom(long rank) {
+    return new Cutoffs(admission, Math.min(termination, rank));
   }
 }

@@ -13,6 +13,8 @@ public final class FlowMeter {
   private static final double BASE_TIME_CONSTANT_US = 800_000;
   private static final double ENHANCEMENT_TIME_CONSTANT_US = 400_000;
   private static final double KEYFRAME_TIME_CONSTANT_US = 300_000;
+  private static final double USAGE_TIME_CONSTANT_US = 300_000;
+  private static final double LATE_TIME_CONSTANT_US = 500_000;
   private static final double SUSTAINED_TIME_CONSTANT_US = 2_500_000;
 
   /** A new flow's first chunk stands for this much time. */
@@ -31,6 +33,9 @@ public final class FlowMeter {
   /** A readmitted flow keeps its airtime for this long, while its viewers return. */
   private static final long RESUMPTION_US = 2_500_000;
 
+  /** A new flow can take this long to overload a path. */
+  private static final long ESTABLISHED_US = 3_000_000;
+
   private static final long IDLE_TIMEOUT_US = 3_000_000;
 
   private final double[] charges = new double[FlowRank.MAX_LAYER + 1];
@@ -39,12 +44,16 @@ public final class FlowMeter {
   private double keyframeCharge;
   private double keyframeRate;
   private double sustainedKeyframeRate;
+  private double baseUsage;
+  private double enhancementUsage;
+  private double lateCount;
   private double ageUs;
   private long chargedUs;
   private double refusedRate;
   private long refusedUs = Timer.DISTANT_PAST_US;
   private long rank;
   private boolean isActive;
+  private boolean isEstablished;
   private boolean isClosed;
 
   public FlowMeter(long rank, int maxLayer) {
@@ -63,6 +72,38 @@ public final class FlowMeter {
   /** Frees the capacity of a stream that has ended. */
   public void close() {
     isClosed = true;
+  }
+
+  boolean isVoice() {
+    return rank < FlowRank.FIRST_VIDEO;
+  }
+
+  /** Returns whether the flow has had airtime here for a few seconds. */
+  boolean isEstablished() {
+    return isEstablished;
+  }
+
+  void onLateChunk() {
+    lateCount++;
+  }
+
+  /** Returns the decaying count of late chunks. */
+  double getLateCount() {
+    return lateCount;
+  }
+
+  void clearLateCount() {
+    lateCount = 0;
+  }
+
+  double getEnhancementUsage() {
+    return enhancementUsage;
+  }
+
+  /** Adds the airtime that the flow has just used, without any prediction. */
+  void addUsage(List<Allocator.Demand> usage) {
+    usage.add(new Allocator.Demand(rank, baseUsage));
+    usage.add(new Allocator.Demand(FlowRank.getFirst(FlowClass.LAYER_1), enhancementUsage));
   }
 
   /** Adds a cost, and returns whether it starts a period of activity. */
@@ -120,6 +161,11 @@ public final class FlowMeter {
           (keyframeCharge - sustainedKeyframeRate * elapsedUs)
               / (elapsedUs + SUSTAINED_TIME_CONSTANT_US);
     }
+    double usageWindowUs = elapsedUs + USAGE_TIME_CONSTANT_US;
+    baseUsage += (charges[0] + keyframeCharge - baseUsage * elapsedUs) / usageWindowUs;
+    enhancementUsage += (charges[1] + charges[2] - enhancementUsage * elapsedUs) / usageWindowUs;
+    lateCount *= LATE_TIME_CONSTANT_US / (elapsedUs + LATE_TIME_CONSTANT_US);
+    isEstablished = ageUs >= ESTABLISHED_US && nowUs - refusedUs >= ESTABLISHED_US;
     keyframeCharge = 0;
     Arrays.fill(charges, 0);
     isActive = !isClosed && nowUs - chargedUs < IDLE_TIMEOUT_US;

@@ -27,6 +27,11 @@ public final class FlowRank {
   private static final int CLASS_SHIFT = 50;
   private static final List<FlowClass> CLASSES = List.of(FlowClass.values());
 
+  static final long FIRST_VIDEO = getFirst(FlowClass.PINNED_BASE);
+
+  /** No user is told of a refusal from this rank on. */
+  static final long FIRST_OPTIONAL = getFirst(FlowClass.UNREQUESTED_BASE);
+
   private FlowRank() {}
 
   /** Returns the rank of a base layer or of voice. A lower {@code start} is older. */

@@ -10,7 +10,10 @@ import org.guardmesh.core.platform.Timer;
 public final class PathLimit {
   private static final long LEVEL_STEP_US = 250_000;
   private static final long MIN_HOLD_US = 500_000;
-  private static final long MAX_HOLD_US = 4_500_000;
+  private static final long MAX_HOLD_US = 10_000_000;
+
+  /** Each attempt costs a keyframe, whose burst can break the feeds that do fit. */
+  private static final int HOLD_FACTOR = 5;
 
   /** Long enough for the forwarders' meters to show the stream's cost. */
   static final long PROBE_US = 1_500_000;
@@ -44,6 +47,13 @@ public final class PathLimit {
     }
   }
 
+  /** Forgets every report, and probes again. */
+  public void reset(long nowUs) {
+    reportedLevel = FlowRank.MAX_LEVEL;
+    holdEndUs = Timer.DISTANT_PAST_US;
+    restartProbing(nowUs);
+  }
+
   public void restartProbing(long nowUs) {
     probeStartUs = nowUs;
   }
@@ -58,7 +68,7 @@ public final class PathLimit {
     if (level == FlowRank.REFUSED_LEVEL) {
       holdUs =
           flowClass != FlowClass.PINNED_BASE && nowUs - holdEndUs < MAX_HOLD_US
-              ? Math.min(MAX_HOLD_US, 3 * holdUs)
+              ? Math.min(MAX_HOLD_US, HOLD_FACTOR * holdUs)
               : MIN_HOLD_US;
       holdEndUs = nowUs + holdUs;
       nextStepUs = holdEndUs;

@@ -8,19 +8,19 @@ import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
-import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.wire.Message;
 
 /**
- * The one owner of this node's radio airtime. It meters the flows in range, fits them into the
- * estimated capacity in rank order, and agrees the resulting cutoffs with the neighbors.
+ * The one owner of this node's radio airtime. It meters the flows in range, admits them in rank
+ * order up to the estimated capacity, and terminates them in reverse order when a better one is
+ * late.
  */
 public final class RadioAirtime {
   private static final long UPDATE_INTERVAL_US = 100_000;
   private static final double LOAD_TIME_CONSTANT_US = 400_000;
 
   /** The share of the capacity up to which new flows are admitted. */
-  private static final double ADMISSIBLE_SHARE = 0.8;
+  private static final double ADMISSIBLE_SHARE = 0.88;
 
   /** The share of the capacity that other traffic cannot take from the media. */
   private static final double MIN_MEDIA_SHARE = 0.35;
@@ -37,50 +37,37 @@ public final class RadioAirtime {
    */
   private static final double MAX_LOSS_FACTOR = 2.2;
 
-  /**
-   * Without this much delay or foreign traffic, an overload is taken for an error of the estimate.
-   */
-  private static final double MIN_TERMINATION_DELAY_US = 25_000;
+  /** What was learned under this much foreign traffic does not apply once it has ended. */
+  private static final double HEAVY_FOREIGN_SHARE = 0.7;
 
-  /** Under more foreign traffic than this, too few beacons arrive for a quorum. */
-  private static final double SILENCING_SHARE = 0.88;
-
-  private static final double JAMMED_SHARE = 0.5;
-
-  /**
-   * At this hop delay a quorum takes longer than a pinned feed can wait, so routine video yields at
-   * once.
-   */
-  private static final double PREEMPTION_DELAY_US = 20_000;
-
-  private static final long PREEMPTION_US = 400_000;
+  /** Enhancement that takes this much leaves room for a further base layer when it yields. */
+  private static final double AMPLE_ENHANCEMENT_UTILIZATION = 0.2;
 
   private static final int NEIGHBORS_PER_VOTE = 8;
   private static final int MAX_QUORUM = 3;
-
-  private static final Cutoffs NO_ROUTINE_VIDEO =
-      new Cutoffs(FlowRank.getFirst(FlowClass.BASE), FlowRank.getFirst(FlowClass.BASE));
 
   private final NodeContext context;
   private final LinkLayer link;
   private final LoadMonitor load;
   private final CapacityEstimator estimator = new CapacityEstimator();
-  private final CutoffPlanner planner = new CutoffPlanner();
+  private final Termination termination = new Termination();
+  private final Preemption preemption = new Preemption();
+  private final NoticeSender noticeSender;
   private final DelayAverage hopDelay = new DelayAverage();
   private final DelayAverage voiceDelay = new DelayAverage();
   private final NeighborCutoffs neighborCutoffs = new NeighborCutoffs();
   private final List<FlowMeter> flows = new ArrayList<>(0);
+
   private long updatedUs;
   private long sampledAirtimeUs;
-  private long preemptionEndUs = Timer.DISTANT_PAST_US;
   private long meteredUs;
   private long transitUs;
-  private double utilization;
-  private double foreignShare;
   private double observedShare;
   private double unmeteredShare;
   private double transitShare;
-  private Cutoffs own = Cutoffs.NONE;
+  private boolean wasHeavilyJammed;
+  private ChannelState channel = new ChannelState(0, 0, 0);
+  private long ownAdmission = FlowRank.NO_CUTOFF;
   private Cutoffs cutoffs = Cutoffs.NONE;
 
   public RadioAirtime(NodeContext context, LinkLayer link) {
@@ -88,12 +75,14 @@ public final class RadioAirtime {
     this.link = link;
     load = link.getLoadMonitor();
     updatedUs = context.getNowUs();
-    link.register(Cutoffs.TYPE, this::onAdvert);
+    noticeSender = new NoticeSender(context, link);
+    link.register(OverloadNotice.TYPE, (sender, notice) -> onNotice(notice));
+    link.register(AdmissionAdvert.TYPE, this::onAdvert);
     link.addBeaconSource(this::appendAdvert);
     link.setUploadGate(
         () ->
             getCutoffs().admission() > FlowRank.getFirst(FlowClass.BULK)
-                && utilization < MAX_UPLOAD_UTILIZATION);
+                && channel.utilization() < MAX_UPLOAD_UTILIZATION);
   }
 
   /** Returns the cutoffs that apply to what this node sends on the radio. */
@@ -105,15 +94,30 @@ public final class RadioAirtime {
     return cutoffs;
   }
 
+  /** Returns how much longer than usual the load makes a chunk wait at each hop. */
+  public long getCongestionDelayUs() {
+    return channel.getCongestionDelayUs();
+  }
+
+  /** Returns whether foreign traffic takes most of the channel. */
+  public boolean isJammed() {
+    return channel.isJammed();
+  }
+
+  /** Returns whether enhancement uses airtime here that would carry another base layer. */
+  public boolean hasAmpleEnhancement() {
+    return load.getSlowdown() * flows.stream().mapToDouble(FlowMeter::getEnhancementUsage).sum()
+        > AMPLE_ENHANCEMENT_UTILIZATION;
+  }
+
   /** Charges {@code flow} for a frame that this node has sent or overheard. */
   public void charge(FlowMeter flow, int layer, boolean isKeyframe, long airtimeUs) {
+    long nowUs = context.getNowUs();
     meteredUs += airtimeUs;
-    if (layer == 0
-        && FlowRank.getFlowClass(flow.getRank()) == FlowClass.PINNED_BASE
-        && hopDelay.getUs() > PREEMPTION_DELAY_US) {
-      preemptionEndUs = context.getNowUs() + PREEMPTION_US;
+    if (layer == 0) {
+      preemption.onBaseFrame(flow.getRank(), isKeyframe, flows.size(), hopDelay.getUs(), nowUs);
     }
-    if (flow.charge(layer, isKeyframe, (double) airtimeUs, context.getNowUs())) {
+    if (flow.charge(layer, isKeyframe, (double) airtimeUs, nowUs)) {
       flows.add(flow);
     }
   }
@@ -125,24 +129,44 @@ public final class RadioAirtime {
 
   /** Records how long a chunk of voice or base video has waited at this node or at a neighbor. */
   public void addHopDelay(FlowMeter flow, long delayUs) {
-    if (flow.getRank() < CutoffPlanner.FIRST_VIDEO_RANK) {
+    if (flow.isVoice()) {
       voiceDelay.add((double) delayUs);
     }
     // A slow channel explains part of a delay, but the deadlines do not grow with it.
     hopDelay.add(delayUs / Math.sqrt(load.getSlowdown()));
   }
 
-  private void onAdvert(Neighbor sender, Cutoffs advert) {
+  /**
+   * Records a chunk of voice or base video that has waited here too long, since {@code startUs}.
+   */
+  public void onLateChunk(FlowMeter flow, long startUs) {
+    if (!termination.isDraining(startUs)) {
+      flow.onLateChunk();
+    }
+  }
+
+  private void onAdvert(Neighbor sender, AdmissionAdvert advert) {
     if (sender.getInboundDelivery() >= MIN_VOTER_DELIVERY) {
-      neighborCutoffs.add(sender.getId(), advert, context.getNowUs());
+      neighborCutoffs.add(sender.getId(), advert.cutoff(), context.getNowUs());
     }
   }
 
   private void appendAdvert(Medium medium, List<Message> beacon) {
     if (medium == Medium.RADIO) {
       getCutoffs();
-      if (!own.equals(Cutoffs.NONE)) {
-        beacon.add(own);
+      if (ownAdmission != FlowRank.NO_CUTOFF) {
+        beacon.add(new AdmissionAdvert(ownAdmission));
+      }
+    }
+  }
+
+  private void onNotice(OverloadNotice notice) {
+    noticeSender.onCopy(notice);
+    if (termination.onOverload(notice.cutoff(), context.getNowUs())) {
+      estimator.onOverload(channel.utilization());
+      cutoffs = cutoffs.terminateFrom(notice.cutoff());
+      if (notice.remainingHopCount() > 0) {
+        noticeSender.send(new OverloadNotice(notice.cutoff(), notice.remainingHopCount() - 1));
       }
     }
   }
@@ -150,79 +174,94 @@ public final class RadioAirtime {
   private void update(long nowUs) {
     double elapsedUs = (double) (nowUs - updatedUs);
     updatedUs = nowUs;
-    sampleLoad(elapsedUs);
-    estimator.update(utilization, foreignShare, hopDelay.getUs(), elapsedUs);
-    hopDelay.decay(elapsedUs);
-    voiceDelay.decay(elapsedUs);
-    flows.removeIf(
-        flow ->
-            !flow.update(
-                cutoffs.getSendCutoff(), utilization / estimator.getCapacity(), elapsedUs, nowUs));
-    if (!flows.isEmpty() || !own.equals(Cutoffs.NONE)) {
-      own =
-          planner.plan(flows, createBudget(), cutoffs, Math.min(elapsedUs, LOAD_TIME_CONSTANT_US));
+    sampleChannel(elapsedUs);
+    double capacityShare = channel.utilization() / estimator.getCapacity();
+    flows.removeIf(flow -> !flow.update(cutoffs.getSendCutoff(), capacityShare, elapsedUs, nowUs));
+    if (!flows.isEmpty() || ownAdmission != FlowRank.NO_CUTOFF) {
+      ownAdmission = AdmissionPlanner.findCutoff(flows, createBudget(), cutoffs.termination());
     }
+    updateTermination(nowUs);
     int quorum =
         Math.min(MAX_QUORUM, 1 + link.getNeighbors(Medium.RADIO).size() / NEIGHBORS_PER_VOTE);
     // A node may shed enhancement on its own estimate, which is too noisy to refuse a feed on.
-    Cutoffs ownShedding =
-        new Cutoffs(
-            Math.max(own.admission(), FlowRank.getFirst(FlowClass.UNREQUESTED_BASE)),
-            FlowRank.NO_CUTOFF);
+    long admission =
+        Math.min(
+            Math.max(ownAdmission, FlowRank.FIRST_OPTIONAL),
+            neighborCutoffs.combine(ownAdmission, quorum, load.getSlowdown(), nowUs));
     cutoffs =
-        neighborCutoffs
-            .combine(own, quorum, load.getSlowdown(), nowUs)
-            .restrict(foreignShare > SILENCING_SHARE ? own : ownShedding)
-            .restrict(nowUs < preemptionEndUs ? NO_ROUTINE_VIDEO : Cutoffs.NONE)
-            .restrict(getAlertCutoffs());
+        new Cutoffs(
+            admission,
+            Math.min(
+                termination.getCutoff(), Math.min(preemption.getCutoff(nowUs), getAlertCutoff())));
+  }
+
+  private void updateTermination(long nowUs) {
+    wasHeavilyJammed |= channel.foreignShare() > HEAVY_FOREIGN_SHARE;
+    if (wasHeavilyJammed && !channel.isJammed()) {
+      wasHeavilyJammed = false;
+      termination.reset(nowUs);
+      estimator.reset();
+    }
+    long previousCutoff = termination.getCutoff();
+    if (termination.update(flows, channel, ownAdmission, nowUs)) {
+      noticeSender.send(
+          new OverloadNotice(termination.getCutoff(), OverloadNotice.MAX_REMAINING_HOP_COUNT));
+    }
+    if (termination.getCutoff() < previousCutoff) {
+      estimator.onOverload(channel.utilization());
+    }
   }
 
   /** Overdue alerts precede every flow. */
-  private Cutoffs getAlertCutoffs() {
-    if (link.isSuspended(TrafficClass.VOICE, Cutoffs.TYPE.code())) {
-      return new Cutoffs(0, 0);
+  private long getAlertCutoff() {
+    if (link.isSuspended(TrafficClass.VOICE, AdmissionAdvert.TYPE.code())) {
+      return 0;
     }
-    return link.isSuspended(TrafficClass.BASE_VIDEO, Cutoffs.TYPE.code())
-        ? new Cutoffs(CutoffPlanner.FIRST_VIDEO_RANK, CutoffPlanner.FIRST_VIDEO_RANK)
-        : Cutoffs.NONE;
+    return link.isSuspended(TrafficClass.BASE_VIDEO, AdmissionAdvert.TYPE.code())
+        ? FlowRank.FIRST_VIDEO
+        : FlowRank.NO_CUTOFF;
   }
 
-  private void sampleLoad(double elapsedUs) {
+  private void sampleChannel(double elapsedUs) {
     double weight = elapsedUs / (elapsedUs + LOAD_TIME_CONSTANT_US);
     long observedUs = load.getTotalObservedUs() - sampledAirtimeUs;
     sampledAirtimeUs += observedUs;
-    utilization += weight * (load.getSharedUtilization() - utilization);
-    // A low radio rate also slows frames, but leaves the channel idle whenever the mesh is.
-    double availableShare = (1.001 - load.getBusyShare()) / (1.001 - load.getUtilization());
-    foreignShare += weight * (1 - availableShare - foreignShare);
     observedShare += weight * (observedUs / elapsedUs - observedShare);
     unmeteredShare += weight * ((observedUs - meteredUs) / elapsedUs - unmeteredShare);
     transitShare += weight * (transitUs / elapsedUs - transitShare);
     meteredUs = 0;
     transitUs = 0;
+    double utilization =
+        channel.utilization() + weight * (load.getSharedUtilization() - channel.utilization());
+    // A low radio rate also slows frames, but leaves the channel idle whenever the mesh is.
+    double availableShare = (1.001 - load.getBusyShare()) / (1.001 - load.getUtilization());
+    double foreignShare =
+        channel.foreignShare() + weight * (1 - availableShare - channel.foreignShare());
+    estimator.update(utilization, foreignShare, hopDelay.getUs(), elapsedUs);
+    hopDelay.decay(elapsedUs);
+    voiceDelay.decay(elapsedUs);
+    channel = new ChannelState(utilization, foreignShare, hopDelay.getUs());
   }
 
   /** Meters count nominal airtime, so the capacity is converted at the measured exchange rate. */
-  private CutoffPlanner.Budget createBudget() {
+  private AdmissionPlanner.Budget createBudget() {
     double total =
         estimator.getCapacity()
             / Math.max(
                 1,
                 Math.min(
                     MAX_LOSS_FACTOR * load.getSlowdown(),
-                    utilization / Math.max(1e-3, observedShare)));
+                    channel.utilization() / Math.max(1e-3, observedShare)));
     double capacity = Math.max(MIN_MEDIA_SHARE * total, total - Math.max(0, unmeteredShare));
     // Capacity that enhancement has proved says little about as many converging base layers.
     double admissibleShare =
         ADMISSIBLE_SHARE
             * Math.min(1, CapacityEstimator.INITIAL_UTILIZATION / estimator.getCapacity());
-
-    return new CutoffPlanner.Budget(
+    return new AdmissionPlanner.Budget(
         capacity,
         admissibleShare * capacity,
         transitShare,
-        foreignShare > JAMMED_SHARE || hopDelay.getUs() > MIN_TERMINATION_DELAY_US,
         hopDelay.getUs(),
-        voiceDelay.getUs());
+        channel.limitToLoad(voiceDelay.getUs()));
   }
 }

@@ -102,10 +102,9 @@ final class ChannelTiming {
 
   /** Returns a delay for a burst that has deferred to another, as its neighbors' have. */
   long drawBackoffUs() {
-    double utilization = load.getUtilization();
     return drawUs(
         (long)
-            ((IDLE_BACKOFF_US + SATURATED_BACKOFF_US * utilization * utilization)
+            ((IDLE_BACKOFF_US + SATURATED_BACKOFF_US * load.getUtilization())
                 * load.getSlowdown()));
   }
 

@@ -39,6 +39,12 @@ final class CommandPolicy implements NextHopPolicy {
   private static final long NO_CANDIDATE_RETRY_US = 30_000;
 
   private static final int MAX_RESEND_COUNT = 32;
+  private static final double CONGESTION_TIMEOUT_FACTOR = 0.7;
+
+  /** From this congestion delay on, a few unanswered offers say nothing about the candidates. */
+  private static final long COLLISION_DELAY_US = 5_000;
+
+  private static final int MAX_COLLISION_COUNT = 4;
   private static final int MAX_BASE_ATTEMPTS = 40;
   private static final int MAX_ENHANCEMENT_ATTEMPTS = 4;
   private static final long COMMAND_BOUND_TIMEOUT_US = 1_000_000;
@@ -279,7 +285,8 @@ final class CommandPolicy implements NextHopPolicy {
       long commitUs =
           record.getSlotUs()
               - (record.getSlotIndex() - 1) * getSlotUs()
-              + (long) (COMMIT_LATENCY_FACTOR * timing.getLatencyUs());
+              + (long) (COMMIT_LATENCY_FACTOR * timing.getLatencyUs())
+              + grant.getCongestionDelayUs() / 2;
       if (record.getSlotIndex() > 0 && commitUs > nowUs && state.getProfile().isBursty()) {
         record.holdUntil(commitUs);
         schedule(chunk, commitUs);
@@ -327,6 +334,9 @@ final class CommandPolicy implements NextHopPolicy {
     }
     Neighbor first = candidates.get(0);
     boolean isRadio = first.getMedium() == Medium.RADIO;
+    if (isRadio) {
+      grant.checkDelay(chunk, chunk.getDiscoveredUs(), nowUs);
+    }
     boolean wasSent =
         isRadio ? chunk.wasSentOnRadio() && grant.admits(chunk) : record.getAttemptCount() > 1;
     if (wasSent && chunk.getHeader().getSymbolCount() > 1) {
@@ -385,6 +395,8 @@ final class CommandPolicy implements NextHopPolicy {
             : candidates.size() * getSlotUs()
                 + timing.getAnswerTimeoutUs(
                     CLAIM_TIMEOUT_US << Math.min(record.getAttemptCount() / 6, 4));
+    // A retry that crosses a late claim starts a second copy of the chunk, which adds to the load.
+    waitUs += (long) (CONGESTION_TIMEOUT_FACTOR * grant.getCongestionDelayUs());
     record.setTimeoutUs(fromUs + waitUs + timing.drawUs(waitUs / 4));
     schedule(chunk, record.getTimeoutUs());
   }
@@ -429,7 +441,11 @@ final class CommandPolicy implements NextHopPolicy {
       record.setTimeoutUs(timing.getQuietUs() + 300 + timing.drawUs(1_000));
       return;
     }
-    selector.onUnanswered(record, nowUs);
+    if (grant.getCongestionDelayUs() < COLLISION_DELAY_US
+        || !record.isOfferedOn(Outlet.RADIO)
+        || record.getAttemptCount() > MAX_COLLISION_COUNT) {
+      selector.onUnanswered(record, nowUs);
+    }
     increment(MediaCounter.MEDIA_CLAIM_TIMEOUTS);
     offer(chunk, record, nowUs);
   }

@@ -265,6 +265,9 @@ final class ForwardingEngine {
       burst.policies.forEach(policy -> policy.onShed(chunk, nowUs));
       return true;
     }
+    if (burst.outlet.medium() == Medium.RADIO) {
+      burst.lane.grant.checkDelay(chunk, burst.readyUs, nowUs);
+    }
     return burst.policies.isEmpty() && !burst.isRepair;
   }
 

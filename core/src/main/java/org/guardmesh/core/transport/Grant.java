@@ -23,6 +23,9 @@ final class Grant {
 
   private static final int SIGNAL_AIRTIME_US = Airtime.getFrameUs(70);
 
+  /** A chunk is late once it has spent this share of its lifetime at one hop. */
+  private static final double LATE_AGE_SHARE = 0.125;
+
   private final long stream;
   private final RadioAirtime airtime;
   private final Router router;
@@ -31,6 +34,8 @@ final class Grant {
   private long upstreamRefusalEndUs = Timer.DISTANT_PAST_US;
   private long reportedUs = Timer.DISTANT_PAST_US;
   private int reportedLevel;
+  private int lateSequence = -1;
+  private long lateUs = Timer.DISTANT_PAST_US;
   private long suspensionEndUs = Timer.DISTANT_PAST_US;
 
   Grant(long stream, RadioAirtime airtime, Router router) {
@@ -68,6 +73,11 @@ final class Grant {
   /** Returns whether there is room here for the stream to start using a path. */
   boolean admitsProbe() {
     return meter.getRank() < airtime.getCutoffs().admission();
+  }
+
+  /** Returns how much longer than usual the load delays an answer. Voice overtakes that load. */
+  long getCongestionDelayUs() {
+    return StreamId.getProfile(stream).isBursty() ? airtime.getCongestionDelayUs() : 0;
   }
 
   /** Returns for how long subscribers should not ask for the stream, or 0. */
@@ -123,6 +133,22 @@ final class Grant {
     }
     if (symbol.getRemaining() == 0 && burst.hopDelayMs() != BurstHeader.NO_DELAY_SAMPLE) {
       airtime.addHopDelay(meter, burst.hopDelayMs() * 1_000L);
+    }
+  }
+
+  /**
+   * Reports a chunk that has waited too long for the radio since {@code startUs}, once for each
+   * frame.
+   */
+  void checkDelay(Chunk chunk, long startUs, long nowUs) {
+    MediaProfile profile = StreamId.getProfile(stream);
+    if (chunk.getLayer() == 0
+        && nowUs - startUs > LATE_AGE_SHARE * profile.maxAgeUs()
+        && nowUs - lateUs > profile.chunkIntervalUs()
+        && chunk.getSequence() != lateSequence) {
+      lateUs = nowUs;
+      lateSequence = chunk.getSequence();
+      airtime.onLateChunk(meter, startUs);
     }
   }
 

@@ -49,6 +49,7 @@ final class Repairer {
     private final Chunk chunk;
     private final List<Neighbor> asked = new ArrayList<>(0);
     private long nextRequestUs;
+    private long firstRequestUs = Timer.NEVER;
     private int requestCount;
     private int solicitCount;
 
@@ -259,7 +260,8 @@ final class Repairer {
       // A candidate asks only after all slots have passed, and the one that lacks least asks first.
       return Math.max(0, custody.getSlotsEndUs() - burstEndUs)
           + (450 + latencyUs / 2) * (chunk.getMissingCount() - 1)
-          + 150L * custody.getSlotIndex();
+          + 150L * custody.getSlotIndex()
+          + grant.getCongestionDelayUs() * (custody.getSlotIndex() + 1) / 10;
     }
     long delayUs =
         audience.hasChildren(nowUs)
@@ -308,6 +310,7 @@ final class Repairer {
   /** Takes the next step of a fetch that is due, and returns when the one after it is. */
   private long advance(Fetch fetch, List<Upstream> asked, long nowUs) {
     Chunk chunk = fetch.chunk;
+    grant.checkDelay(chunk, fetch.firstRequestUs, nowUs);
     if (state.getProfile().isBursty() && nowUs < timing.getQuietUs()) {
       return timing.getQuietUs() + 200 + timing.drawBackoffUs() / 2;
     }
@@ -325,6 +328,9 @@ final class Repairer {
         HolderSelector.select(upstreams, chunk, fetch.asked, fetch.solicitCount > 1, nowUs);
     if (holder == null) {
       return findHolder(fetch, nowUs);
+    }
+    if (holder.getNeighbor().getMedium() == Medium.RADIO) {
+      fetch.firstRequestUs = Math.min(fetch.firstRequestUs, nowUs);
     }
     long allowedUs = signaler.getNextRequestUs(audience.hasChildren(nowUs));
     if (asked.isEmpty() && !chunk.isOffered() && nowUs < allowedUs) {
@@ -351,6 +357,7 @@ final class Repairer {
         (timing.getAnswerTimeoutUs(holder.getRetryUs() / 2)
                 + timing.getFullBurstUs(3 * asked.size() * count))
             << Math.min(fetch.requestCount++ / requestsPerBackoff, 4);
+    retryUs += grant.getCongestionDelayUs() / 2;
     asked.add(holder);
     fetch.asked.add(neighbor);
     return nowUs + retryUs + timing.drawUs(retryUs / 2);

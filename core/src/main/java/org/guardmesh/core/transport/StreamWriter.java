@@ -4,16 +4,23 @@ import java.util.List;
 import org.guardmesh.core.airtime.FlowClass;
 import org.guardmesh.core.airtime.FlowRank;
 import org.guardmesh.core.airtime.PathLimit;
+import org.guardmesh.core.airtime.RadioAirtime;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.routing.Flooder;
 
 /** The source's side of a stream: its announcements, its rank and its chunks. */
 public final class StreamWriter {
+  /**
+   * The collisions of its own frames look like foreign traffic for this long after a stream stops.
+   */
+  private static final long SELF_INTERFERENCE_US = 1_500_000;
+
   private final NodeContext context;
   private final Flooder flooder;
+  private final RadioAirtime airtime;
   private final Stream stream;
-  private PathLimit limit = new PathLimit();
+  private final PathLimit limit = new PathLimit();
   private final PathLimit treeLimit = new PathLimit();
   private final int[] nextSequences = new int[FlowRank.MAX_LAYER + 1];
   private final int[] frameCounts = new int[FlowRank.MAX_LAYER + 1];
@@ -21,11 +28,19 @@ public final class StreamWriter {
   private long start;
   private int version;
   private boolean wasSuspended;
+  private boolean isSuspendedByJam;
+  private long sentUs;
 
   StreamWriter(
-      NodeContext context, Flooder flooder, Stream stream, FlowClass flowClass, long start) {
+      NodeContext context,
+      Flooder flooder,
+      RadioAirtime airtime,
+      Stream stream,
+      FlowClass flowClass,
+      long start) {
     this.context = context;
     this.flooder = flooder;
+    this.airtime = airtime;
     this.stream = stream;
     this.flowClass = flowClass;
     this.start = start;
@@ -36,10 +51,12 @@ public final class StreamWriter {
   }
 
   public void setFlowClass(FlowClass flowClass) {
-    if (this.flowClass == FlowClass.UNREQUESTED_BASE && flowClass != FlowClass.UNREQUESTED_BASE) {
-      // A refusal of the unrequested feed says nothing about its new rank.
-      limit = new PathLimit();
-      limit.restartProbing(context.getNowUs());
+    if (flowClass.compareTo(this.flowClass) < 0) {
+      // A refusal says nothing about a better class.
+      limit.reset(context.getNowUs());
+      if (isSuspended()) {
+        treeLimit.reset(context.getNowUs());
+      }
     }
     this.flowClass = flowClass;
   }
@@ -99,10 +116,7 @@ public final class StreamWriter {
       boolean isKeyframe,
       boolean isCommandBound,
       long delayUs) {
-    // A base layer must not wait while its neighbors send enhancement.
-    if (stream.hasSpareAirtime()) {
-      treeLimit.shortenHold(context.getNowUs());
-    }
+    shortenSuspension(context.getNowUs());
     if (wasSuspended && !isSuspended() && !stream.hasRoomToResume()) {
       treeLimit.onReport(FlowRank.REFUSED_LEVEL, flowClass, context.getNowUs());
       wasSuspended = false;
@@ -116,6 +130,7 @@ public final class StreamWriter {
       limit.restartProbing(context.getNowUs());
       return;
     }
+    sentUs = context.getNowUs();
     int level = FlowRank.getFrameLevel(layer, frameCounts[layer]++);
     if (layer == 0 && (!isCommandBound || nextSequences[0] == 0)) {
       limit.restartProbing(context.getNowUs());
@@ -151,6 +166,21 @@ public final class StreamWriter {
 
   void onLimit(LimitReport report) {
     (report.isTree() ? treeLimit : limit).onReport(report.level(), flowClass, context.getNowUs());
+  }
+
+  /**
+   * Spare airtime at the source alone proves nothing, because the bottleneck may be elsewhere. But
+   * a jam ends for everyone, and a base layer must not wait while its neighbors send enhancement.
+   */
+  private void shortenSuspension(long nowUs) {
+    isSuspendedByJam =
+        isSuspended()
+            && (isSuspendedByJam || (nowUs - sentUs > SELF_INTERFERENCE_US && airtime.isJammed()));
+    if (stream.hasSpareAirtime()
+        && isSuspended()
+        && (isSuspendedByJam || airtime.hasAmpleEnhancement())) {
+      treeLimit.shortenHold(nowUs);
+    }
   }
 
   private void repeatAnnouncement() {

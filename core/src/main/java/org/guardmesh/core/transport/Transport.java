@@ -116,7 +116,8 @@ public final class Transport {
     Stream stream =
         streams.add(StreamId.create(context.getDeviceId(), bootTag, openedCount++, profile), true);
     stream.getState().setLabel(label);
-    StreamWriter writer = new StreamWriter(context, flooder, stream, flowClass, takeStart());
+    StreamWriter writer =
+        new StreamWriter(context, flooder, airtime, stream, flowClass, takeStart());
     writers.put(stream.getId(), writer);
     return writer;
   }

@@ -93,7 +93,7 @@ final class TreePolicy implements NextHopPolicy {
 
   @Override
   public void onShed(Chunk chunk, long nowUs) {
-    if (state.getProfile().isAllOrNothing()) {
+    if (state.getProfile().isAllOrNothing() || (state.isSource() && chunk.getLayer() == 0)) {
       grant.reportLimit(FlowRank.REFUSED_LEVEL, true, nowUs);
     }
   }

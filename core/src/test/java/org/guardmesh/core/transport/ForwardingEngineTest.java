@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import org.guardmesh.core.airtime.Cutoffs;
 import org.guardmesh.core.airtime.FlowClass;
 import org.guardmesh.core.airtime.FlowRank;
+import org.guardmesh.core.airtime.OverloadNotice;
 import org.guardmesh.core.airtime.RadioAirtime;
 import org.guardmesh.core.link.LinkLayer;
+import org.guardmesh.core.link.TrafficClass;
+import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.routing.Router;
 import org.guardmesh.core.routing.RoutingService;
 import org.guardmesh.core.routing.gradient.CommandGradient;
@@ -136,8 +139,11 @@ class ForwardingEngineTest {
     Harness harness = new Harness(seed);
     long cutoff = FlowRank.create(FlowClass.EMERGENCY_BASE, harness.random.nextInt(100), 0);
     TestDevice.LinkStack neighbor = harness.fixture.stacks.get(1);
-    neighbor.link().addBeaconSource((medium, beacon) -> beacon.add(new Cutoffs(cutoff, cutoff)));
     harness.fixture.network.runForMs(2_000);
+    neighbor
+        .link()
+        .broadcast(Medium.RADIO, TrafficClass.SIGNAL, new OverloadNotice(cutoff, 0), Timer.NEVER);
+    harness.fixture.network.runForMs(10);
 
     harness.submitChunks();
     harness.fixture.network.runForMs(50);

@@ -18,7 +18,7 @@ final class Viewer implements Stream.Consumer {
   private static final long REFUSAL_DELAY_US = 1_300_000;
 
   /** Repair gets this long to fill a gap before a keyframe is requested in its place. */
-  private static final long GAP_TIMEOUT_US = 350_000;
+  private static final long GAP_TIMEOUT_US = 800_000;
 
   /** The same for a start from the cache, whose missing chunks are no longer in transit. */
   private static final long CACHE_GAP_TIMEOUT_US = 120_000;

@@ -12,14 +12,14 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
-/** The meters and the planner in a closed loop, with flows that obey the cutoff. */
-class CutoffPlannerTest {
+/** The meters, admission and termination in a closed loop, with flows that obey the cutoff. */
+class NeighborhoodTest {
   private static final long STEP_US = 100_000;
   private static final double CAPACITY = 0.5;
   private static final double OVERLOAD_DELAY_US = 100_000;
 
   private static final class Neighborhood {
-    private final CutoffPlanner planner = new CutoffPlanner();
+    private final Termination termination = new Termination();
     private final Map<FlowMeter, Double> baseShares = new LinkedHashMap<>();
     private Cutoffs cutoffs = Cutoffs.NONE;
     private double load;
@@ -27,17 +27,13 @@ class CutoffPlannerTest {
 
     FlowMeter addFlow(FlowClass flowClass, double baseShare) {
       long rank = FlowRank.create(flowClass, baseShares.size(), 1);
-      FlowMeter flow =
-          new FlowMeter(rank, rank < CutoffPlanner.FIRST_VIDEO_RANK ? 0 : FlowRank.MAX_LAYER);
+      FlowMeter flow = new FlowMeter(rank, rank < FlowRank.FIRST_VIDEO ? 0 : FlowRank.MAX_LAYER);
       baseShares.put(flow, baseShare);
       return flow;
     }
 
     int getLevel(FlowMeter flow) {
-      int maxLevel =
-          flow.getRank() < CutoffPlanner.FIRST_VIDEO_RANK
-              ? FlowRank.BASE_LEVEL
-              : FlowRank.MAX_LEVEL;
+      int maxLevel = flow.isVoice() ? FlowRank.BASE_LEVEL : FlowRank.MAX_LEVEL;
       return Math.min(maxLevel, FlowRank.getGrantedLevel(flow.getRank(), cutoffs.getSendCutoff()));
     }
 
@@ -54,15 +50,18 @@ class CutoffPlannerTest {
         baseShares
             .keySet()
             .forEach(flow -> flow.update(cutoffs.getSendCutoff(), load / CAPACITY, STEP_US, nowUs));
-        CutoffPlanner.Budget budget =
-            new CutoffPlanner.Budget(
-                CAPACITY,
-                0.7 * CAPACITY,
-                0,
-                load > CAPACITY && overloadDelayUs > 0,
-                load > CAPACITY ? overloadDelayUs : 0,
-                0);
-        cutoffs = planner.plan(new ArrayList<>(baseShares.keySet()), budget, cutoffs, STEP_US);
+        List<FlowMeter> flows = new ArrayList<>(baseShares.keySet());
+        double delayUs = load > CAPACITY ? overloadDelayUs : 0;
+        flows.stream()
+            .filter(flow -> delayUs > 0 && !flow.isVoice() && getLevel(flow) > 0)
+            .forEach(FlowMeter::onLateChunk);
+        long admission =
+            AdmissionPlanner.findCutoff(
+                flows,
+                new AdmissionPlanner.Budget(CAPACITY, 0.7 * CAPACITY, 0, delayUs, 0),
+                cutoffs.termination());
+        termination.update(flows, new ChannelState(load, 0, delayUs), admission, nowUs);
+        cutoffs = new Cutoffs(admission, termination.getCutoff());
         loadSum += load;
       }
       return loadSum / stepCount;
