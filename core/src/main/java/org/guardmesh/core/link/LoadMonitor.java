@@ -154,8 +154,8 @@ public final class LoadMonitor {
   }
 
   /**
-   * Sets the contenders to the geometric mean of the two counts. The usable links are too few just
-   * after a crowd boots, and the listed ones are too many beside a crowd.
+   * Sets the contenders to the geometric mean of the two counts. Beside a crowd, most listed
+   * devices are too distant to matter.
    */
   void setNeighborCounts(int usableCount, int listedCount) {
     contenderCount = (int) Math.sqrt((1.0 + usableCount) * listedCount);

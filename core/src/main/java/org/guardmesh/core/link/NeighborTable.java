@@ -143,7 +143,9 @@ public final class NeighborTable {
       }
     }
     if (medium == Medium.RADIO) {
-      load.setNeighborCounts(usableCount, getNeighbors(medium).size());
+      int listedCount = getNeighbors(medium).size();
+      // Just after a crowd boots or moves, few of its links are usable yet.
+      load.setNeighborCounts(environment.isUnsettled() ? listedCount : usableCount, listedCount);
     }
     return changeWeight;
   }

@@ -140,7 +140,8 @@ public final class Router {
 
   private void onHopFailure(Packet packet, Neighbor nextHop) {
     routes.reportFailure(nextHop);
-    if (packet.trafficClass() == TrafficClass.ALERT || retryBudget.tryTake(1, context.getNowUs())) {
+    if ((packet.trafficClass() == TrafficClass.ALERT && !link.isColliding())
+        || retryBudget.tryTake(1, context.getNowUs())) {
       forward(packet, nextHop);
     } else if (routes.isLastSeenNearby(packet.destination())) {
       packetFlooder.floodNearby(packet);

@@ -94,6 +94,10 @@ final class AlertLink {
     return link.getLoadMonitor().getSlowdown();
   }
 
+  boolean isColliding() {
+    return link.isColliding();
+  }
+
   boolean isCollapsed() {
     return link.getLoadMonitor().isCollapsed();
   }
@@ -111,13 +115,14 @@ final class AlertLink {
   }
 
   /**
-   * Returns whether this node and {@code neighbor} are both in a crowd on a jammed radio. A unicast
-   * then mostly collides, and the radio repeats that collision up to seven times.
+   * Returns whether this node and {@code neighbor} are both in a crowd on a jammed or collapsed
+   * radio. A unicast then mostly collides, and the radio repeats that collision up to seven times.
    */
   boolean sharesCrowd(Neighbor neighbor) {
     return neighbor.getMedium() == Medium.RADIO
-        && link.isCrowded()
-        && link.getLoadMonitor().isCrowded(neighbor.getNeighborIds().length);
+        && (link.isCrowded()
+            ? link.getLoadMonitor().isCrowded(neighbor.getNeighborIds().length)
+            : isCollapsed() && neighbor.getNeighborIds().length > MAX_PROMOTED_NEIGHBOR_COUNT);
   }
 
   /** Returns the class to use for {@code trafficClass}, so that alerts are the last to starve. */

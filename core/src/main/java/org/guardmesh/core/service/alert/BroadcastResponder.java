@@ -35,6 +35,9 @@ final class BroadcastResponder {
 
   private static final int MAX_GUESSED_COUNT = 64;
 
+  /** Outside a crowd's storm, a guess must fit in about one datagram. */
+  private static final int MAX_DENSE_LAG_COUNT = 5;
+
   /** The flood of a younger record may still reach the requester. */
   private static final long IN_FLIGHT_US = 150_000;
 
@@ -78,9 +81,14 @@ final class BroadcastResponder {
 
   /**
    * Offers the end of the log to a neighbor that has {@code lagCount} fewer records. It is twice as
-   * long as the lag, since neighbors store records in different orders.
+   * long as the lag, since neighbors store records in different orders. It does so only where
+   * digests are rare.
    */
   void onNeighborLagging(Neighbor neighbor, long lagCount) {
+    if (!link.getContention().isCrowdStorm()
+        && !(link.isDense() && lagCount <= MAX_DENSE_LAG_COUNT && !hasRecentArrivals())) {
+      return;
+    }
     List<LogEntry> entries = log.getEntries();
     int count = (int) Math.min(Math.min(entries.size(), MAX_GUESSED_COUNT), 2 * lagCount);
     addRequests(
@@ -100,9 +108,15 @@ final class BroadcastResponder {
       for (AlertRecord record : records) {
         if (requestedUsById.remove(record.getId()) != null) {
           unansweredSinceUs = context.getNowUs();
+          holderCount = Math.min(2 * holderCount, link.getContenderCount());
         }
       }
     }
+  }
+
+  private boolean hasRecentArrivals() {
+    removeOldArrivals();
+    return !recentArrivals.isEmpty();
   }
 
   private void removeOldArrivals() {
@@ -124,7 +138,7 @@ final class BroadcastResponder {
     // A requester at the edge of a crowd has far fewer holders than this node has neighbors.
     int reportedCount = requester.getNeighborIds().length;
     int count =
-        reportedCount > 0
+        reportedCount > 0 && !(link.isColliding())
             ? Math.min(reportedCount, link.getContenderCount())
             : link.getContenderCount();
     if (!timer.isPending() || 2 * count < holderCount) {
@@ -138,9 +152,11 @@ final class BroadcastResponder {
 
   /**
    * While no other holder answers, they are fewer than assumed, as at a door between two crowds.
+   * Collisions would hide the answers too.
    */
   private boolean tryReduceHolderCount() {
-    if (context.getNowUs() - unansweredSinceUs < ANSWER_TIMEOUT_US * link.getSlowdown()) {
+    if ((link.isColliding())
+        || context.getNowUs() - unansweredSinceUs < ANSWER_TIMEOUT_US * link.getSlowdown()) {
       return false;
     }
     holderCount = 1 + holderCount / 4;

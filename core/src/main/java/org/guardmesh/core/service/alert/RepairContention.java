@@ -70,16 +70,17 @@ final class RepairContention {
   }
 
   /**
-   * Returns whether most neighbors need repair on a {@link LinkLayer#isCrowded crowded} channel.
+   * Returns whether most neighbors need repair on a {@link LinkLayer#isColliding colliding}
+   * channel.
    */
   boolean isCrowdStorm() {
-    return disagreement > STORM_DISAGREEMENT && link.isCrowded();
+    return disagreement > STORM_DISAGREEMENT && link.isColliding();
   }
 
   /** Returns the mean time between the broadcast summaries of a node that lags. */
   long getSummaryIntervalUs() {
     LoadMonitor load = link.getLoadMonitor();
-    double maxUs = MAX_SUMMARY_INTERVAL_US * Math.sqrt(load.getSlowdown());
+    double maxUs = MAX_SUMMARY_INTERVAL_US * load.getSlowdown();
     double intervalUs = SUMMARY_SLOT_US * disagreement * load.getContention();
     return (long) Math.max(MIN_SUMMARY_INTERVAL_US, Math.min(intervalUs, maxUs));
   }

@@ -56,7 +56,7 @@ final class RepairSpreader {
       return;
     }
     // On a congested channel links fail, and most nodes become members.
-    if ((link.isCollapsed() || link.isCrowded())
+    if (link.isColliding()
         && context.getRandom().nextInt(1 + link.getContenderCount()) > CONGESTED_SPREADER_COUNT) {
       return;
     }

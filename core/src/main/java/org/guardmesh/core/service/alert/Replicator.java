@@ -178,9 +178,9 @@ final class Replicator {
     } else if (sender.getMedium() == Medium.RADIO) {
       link.getContention().onRadioDigest(digest);
       if (isEqual) {
-        broadcaster.onEqualDigest();
+        broadcaster.onEqualDigest(sender);
       } else if (digest.count() >= chains.getDigestCount()) {
-        broadcaster.onRecordsMissing(digest.count());
+        broadcaster.onRecordsMissing(sender, digest.count());
       }
     }
     if (isEqual) {
@@ -202,9 +202,7 @@ final class Replicator {
     }
     if (digest.count() < expectedCount && sender.getMedium() == Medium.RADIO) {
       spreader.onDemand();
-      if (link.getContention().isCrowdStorm()) {
-        responder.onNeighborLagging(sender, expectedCount - digest.count());
-      }
+      responder.onNeighborLagging(sender, expectedCount - digest.count());
     } else if (digest.count() > expectedCount
         && sender.getMedium() == Medium.RADIO
         && sender.isVerified()) {
@@ -248,14 +246,11 @@ final class Replicator {
   }
 
   private void onDetailedSummary(Neighbor sender, DetailedSummary message) {
-    Summary summary = message.summary();
     if (sender.getMedium() == Medium.UPLINK) {
       uplinkPusher.onSummary(sender, message);
-      return;
-    }
-    responder.onSummary(sender, summary);
-    if (summary.hasMoreThan(summary.computeCounterpart(chains))) {
-      broadcaster.onRecordsMissing(summary.getRecordCount());
+    } else {
+      responder.onSummary(sender, message.summary());
+      broadcaster.onSummary(sender, message.summary());
     }
   }
 

@@ -1,9 +1,11 @@
 package org.guardmesh.core.service.alert;
 
+import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Broadcasts a detailed summary while this node stays behind its radio neighbors, which their
@@ -28,6 +30,10 @@ final class SummaryBroadcaster {
   /** The count that this node has at least once it holds the neighbors' records. */
   private long targetCount;
 
+  /** A neighbor's summary that shows missing records, which counts alone hide in a storm. */
+  private @Nullable Summary leadingSummary;
+
+  private int holderId;
   private long lagStartUs;
   private long evidenceEndUs = Long.MIN_VALUE;
 
@@ -38,8 +44,10 @@ final class SummaryBroadcaster {
     this.timer = context.createTimer(this::broadcastSummary);
   }
 
-  /** Notes that a radio neighbor with {@code recordCount} records has one that this node lacks. */
-  void onRecordsMissing(long recordCount) {
+  /**
+   * Notes that {@code neighbor}, with {@code recordCount} records, has one that this node lacks.
+   */
+  void onRecordsMissing(Neighbor neighbor, long recordCount) {
     long nowUs = context.getNowUs();
     if (recordCount - chains.getDigestCount() > SuffixDifference.MAX_RECORD_COUNT) {
       return;
@@ -49,6 +57,7 @@ final class SummaryBroadcaster {
       targetCount = 0;
     }
     evidenceEndUs = nowUs + EVIDENCE_US;
+    holderId = neighbor.getId();
     targetCount = Math.max(targetCount, Math.max(recordCount, chains.getDigestCount() + 1));
     if (!timer.isPending()) {
       timer.scheduleAt(
@@ -57,9 +66,24 @@ final class SummaryBroadcaster {
     }
   }
 
-  /** Notes that a radio neighbor has exactly this node's records. */
-  void onEqualDigest() {
-    if (chains.getDigestCount() >= targetCount) {
+  void onSummary(Neighbor neighbor, Summary summary) {
+    if (isLeading(summary)) {
+      leadingSummary = summary;
+      onRecordsMissing(neighbor, summary.getRecordCount());
+    }
+  }
+
+  /** Notes that {@code neighbor} has exactly this node's records. */
+  void onEqualDigest(Neighbor neighbor) {
+    // In a tunnel, the next device lacks the same records, and new ones raise the count.
+    if (link.isSparse() && neighbor.getId() != holderId) {
+      return;
+    }
+    if (leadingSummary != null
+        && (context.getNowUs() >= evidenceEndUs || !isLeading(leadingSummary))) {
+      leadingSummary = null;
+    }
+    if (chains.getDigestCount() >= targetCount && leadingSummary == null) {
       evidenceEndUs = Long.MIN_VALUE;
       timer.cancel();
     }
@@ -68,7 +92,14 @@ final class SummaryBroadcaster {
   /** Notes a large reply to this node's own fetch. Broadcast repair would repeat the next ones. */
   void onPullProgress() {
     lagStartUs = context.getNowUs();
-    timer.cancel();
+    timer.scheduleAt(
+        lagStartUs
+            + MIN_LAG_US
+            + context.getRandom().nextLong(link.getContention().getSummaryIntervalUs()));
+  }
+
+  private boolean isLeading(Summary summary) {
+    return summary.hasMoreThan(summary.computeCounterpart(chains));
   }
 
   private void broadcastSummary() {
