@@ -10,6 +10,7 @@ package org.guardmesh.core.airtime;
 record ChannelState(double utilization, double foreignShare, double hopDelayUs) {
   private static final double JAMMED_SHARE = 0.5;
   private static final double LOADED_UTILIZATION = 0.45;
+  private static final double JAMMED_UTILIZATION = 0.37;
   private static final double LOADED_DELAY_US = 30_000;
   private static final double USUAL_DELAY_US = 10_000;
 
@@ -24,7 +25,8 @@ record ChannelState(double utilization, double foreignShare, double hopDelayUs) 
    * Returns whether load can explain a late chunk. Collisions hide airtime from the utilization.
    */
   boolean isLoaded() {
-    return utilization > LOADED_UTILIZATION || hopDelayUs > LOADED_DELAY_US;
+    return utilization > (isJammed() ? JAMMED_UTILIZATION : LOADED_UTILIZATION)
+        || hopDelayUs > LOADED_DELAY_US;
   }
 
   /** Returns the part of {@code delayUs} that this utilization can explain. */

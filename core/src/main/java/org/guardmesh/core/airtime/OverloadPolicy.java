@@ -6,7 +6,7 @@ import java.util.List;
 /** Decides which flows must stop because a better one is late. See journal/termination.md. */
 final class OverloadPolicy {
   /** Each step keeps this share of the airtime that is in use. */
-  private static final double RETAINED_SHARE = 0.7;
+  private static final double RETAINED_SHARE = 0.8;
 
   /** A terminated talker loses the floor, so the steps among talkers are smaller. */
   private static final double VOICE_RETAINED_SHARE = 0.9;
@@ -22,10 +22,11 @@ final class OverloadPolicy {
   private OverloadPolicy() {}
 
   /** Returns the best rank whose chunks are repeatedly late, or {@link FlowRank#NO_CUTOFF}. */
-  static long findLateRank(List<FlowMeter> flows) {
+  static long findLateRank(List<FlowMeter> flows, boolean isJammed) {
     long lateRank = FlowRank.NO_CUTOFF;
     for (FlowMeter flow : flows) {
-      if (flow.getLateCount() >= (flow.isVoice() ? MIN_LATE_VOICE_COUNT : MIN_LATE_COUNT)) {
+      if (flow.getLateCount()
+          >= (flow.isVoice() && !isJammed ? MIN_LATE_VOICE_COUNT : MIN_LATE_COUNT)) {
         lateRank = Math.min(lateRank, flow.getRank());
       }
     }
@@ -40,10 +41,10 @@ final class OverloadPolicy {
   static long findCutoff(List<FlowMeter> flows, long lateRank, long sparedCutoff) {
     List<Allocator.Demand> usage = new ArrayList<>();
 
-    boolean isVoiceLost = false;
+    double lateVoiceCount = 0;
     for (FlowMeter flow : flows) {
       flow.addUsage(usage);
-      isVoiceLost |= flow.isVoice() && flow.getLateCount() >= PINNED_LATE_COUNT;
+      lateVoiceCount = Math.max(lateVoiceCount, flow.isVoice() ? flow.getLateCount() : 0);
     }
     double total = usage.stream().mapToDouble(Allocator.Demand::amount).sum();
     long cutoff = Allocator.findCutoff(usage, RETAINED_SHARE * total);
@@ -55,7 +56,8 @@ final class OverloadPolicy {
         lateRank + 1,
         switch (FlowRank.getFlowClass(lateRank)) {
           case EMERGENCY_VOICE, VOICE ->
-              cutoff < FlowRank.FIRST_VIDEO || isVoiceLost
+              lateVoiceCount
+                      >= (cutoff < FlowRank.FIRST_VIDEO ? MIN_LATE_VOICE_COUNT : PINNED_LATE_COUNT)
                   ? cutoff
                   : Math.max(cutoff, FlowRank.getFirst(FlowClass.EMERGENCY_BASE));
           case PINNED_BASE -> Math.min(cutoff, FlowRank.getFirst(FlowClass.BASE));

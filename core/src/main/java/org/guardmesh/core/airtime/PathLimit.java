@@ -12,17 +12,20 @@ public final class PathLimit {
   private static final long MIN_HOLD_US = 500_000;
   private static final long MAX_HOLD_US = 10_000_000;
 
-  /** Each attempt costs a keyframe, whose burst can break the feeds that do fit. */
-  private static final int HOLD_FACTOR = 5;
-
   /** Long enough for the forwarders' meters to show the stream's cost. */
   static final long PROBE_US = 1_500_000;
 
+  private final int holdFactor;
   private int reportedLevel = FlowRank.MAX_LEVEL;
   private long nextStepUs = Timer.DISTANT_PAST_US;
   private long holdUs;
   private long probeStartUs = Timer.DISTANT_PAST_US;
   private long holdEndUs = Timer.DISTANT_PAST_US;
+
+  /** Creates a limit whose wait grows by {@code holdFactor} with each refusal in a row. */
+  public PathLimit(int holdFactor) {
+    this.holdFactor = holdFactor;
+  }
 
   public int getLevel(long nowUs) {
     long stepCount = nowUs < nextStepUs ? 0 : 1 + (nowUs - nextStepUs) / LEVEL_STEP_US;
@@ -68,7 +71,7 @@ public final class PathLimit {
     if (level == FlowRank.REFUSED_LEVEL) {
       holdUs =
           flowClass != FlowClass.PINNED_BASE && nowUs - holdEndUs < MAX_HOLD_US
-              ? Math.min(MAX_HOLD_US, HOLD_FACTOR * holdUs)
+              ? Math.min(MAX_HOLD_US, holdFactor * holdUs)
               : MIN_HOLD_US;
       holdEndUs = nowUs + holdUs;
       nextStepUs = holdEndUs;

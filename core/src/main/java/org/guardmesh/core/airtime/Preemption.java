@@ -8,7 +8,7 @@ import org.guardmesh.core.platform.Timer;
 final class Preemption {
   private static final double PINNED_DELAY_US = 20_000;
   private static final long PINNED_DURATION_US = 400_000;
-  private static final double KEYFRAME_DELAY_US = 6_000;
+  private static final double KEYFRAME_DELAY_US = 8_000;
   private static final long KEYFRAME_DURATION_US = 200_000;
 
   /** A feed beside one talker pauses its own enhancement for a keyframe. */

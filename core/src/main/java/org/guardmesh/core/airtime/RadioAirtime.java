@@ -8,6 +8,7 @@ import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.wire.Message;
 
 /**
@@ -40,8 +41,11 @@ public final class RadioAirtime {
   /** What was learned under this much foreign traffic does not apply once it has ended. */
   private static final double HEAVY_FOREIGN_SHARE = 0.7;
 
+  /** For this long after that, all feeds resume at once, which says nothing about the capacity. */
+  private static final long JAM_RECOVERY_US = 2_500_000;
+
   /** Enhancement that takes this much leaves room for a further base layer when it yields. */
-  private static final double AMPLE_ENHANCEMENT_UTILIZATION = 0.2;
+  private static final double AMPLE_ENHANCEMENT_UTILIZATION = 0.08;
 
   private static final int NEIGHBORS_PER_VOTE = 8;
   private static final int MAX_QUORUM = 3;
@@ -60,6 +64,7 @@ public final class RadioAirtime {
 
   private long updatedUs;
   private long sampledAirtimeUs;
+  private long jamEndUs = Timer.DISTANT_PAST_US;
   private long meteredUs;
   private long transitUs;
   private double observedShare;
@@ -200,6 +205,9 @@ public final class RadioAirtime {
     if (wasHeavilyJammed && !channel.isJammed()) {
       wasHeavilyJammed = false;
       termination.reset(nowUs);
+      jamEndUs = nowUs;
+    }
+    if (nowUs - jamEndUs < JAM_RECOVERY_US) {
       estimator.reset();
     }
     long previousCutoff = termination.getCutoff();

@@ -88,10 +88,14 @@ final class Termination {
       flows.forEach(FlowMeter::clearLateCount);
       return false;
     }
-    long lateRank = OverloadPolicy.findLateRank(flows);
+    long lateRank = OverloadPolicy.findLateRank(flows, channel.isJammed());
     if (lateRank < cutoff && channel.isLoaded()) {
       long sparedCutoff = channel.isJammed() ? 0 : findSparedCutoff(flows, nowUs);
-      onOverload(OverloadPolicy.findCutoff(flows, lateRank, sparedCutoff), nowUs);
+      onOverload(
+          mustYieldToVoice(flows, channel, lateRank)
+              ? lateRank
+              : OverloadPolicy.findCutoff(flows, lateRank, sparedCutoff),
+          nowUs);
       loweredUs = nowUs;
       return true;
     }
@@ -120,6 +124,17 @@ final class Termination {
         .skip((nowUs - getEpisodeStartUs(nowUs)) / PERSISTENCE_US)
         .findFirst()
         .orElse(0L);
+  }
+
+  /**
+   * A jam destroys voice without making it late. If even the last feed is late there, the talker is
+   * losing too.
+   */
+  private boolean mustYieldToVoice(List<FlowMeter> flows, ChannelState channel, long lateRank) {
+    return channel.isJammed()
+        && cutoff == lateRank + 1
+        && lateRank >= FlowRank.getFirst(FlowClass.EMERGENCY_BASE)
+        && flows.stream().anyMatch(FlowMeter::isVoice);
   }
 
   private long getEpisodeStartUs(long nowUs) {

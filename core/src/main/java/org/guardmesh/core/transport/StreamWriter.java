@@ -16,12 +16,19 @@ public final class StreamWriter {
    */
   private static final long SELF_INTERFERENCE_US = 1_500_000;
 
+  private static final int PATH_HOLD_FACTOR = 3;
+
+  /**
+   * Each return of a suspended feed costs a keyframe, whose burst can break the feeds that do fit.
+   */
+  private static final int TREE_HOLD_FACTOR = 5;
+
   private final NodeContext context;
   private final Flooder flooder;
   private final RadioAirtime airtime;
   private final Stream stream;
-  private final PathLimit limit = new PathLimit();
-  private final PathLimit treeLimit = new PathLimit();
+  private final PathLimit limit = new PathLimit(PATH_HOLD_FACTOR);
+  private final PathLimit treeLimit = new PathLimit(TREE_HOLD_FACTOR);
   private final int[] nextSequences = new int[FlowRank.MAX_LAYER + 1];
   private final int[] frameCounts = new int[FlowRank.MAX_LAYER + 1];
   private FlowClass flowClass;
@@ -176,8 +183,10 @@ public final class StreamWriter {
     isSuspendedByJam =
         isSuspended()
             && (isSuspendedByJam || (nowUs - sentUs > SELF_INTERFERENCE_US && airtime.isJammed()));
-    if (stream.hasSpareAirtime()
-        && isSuspended()
+    if (isSuspendedByJam && !airtime.isJammed() && stream.hasRoomToResume()) {
+      treeLimit.reset(nowUs);
+    } else if (isSuspended()
+        && stream.hasSpareAirtime()
         && (isSuspendedByJam || airtime.hasAmpleEnhancement())) {
       treeLimit.shortenHold(nowUs);
     }

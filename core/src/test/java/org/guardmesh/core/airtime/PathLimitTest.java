@@ -6,7 +6,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PathLimitTest {
-  private final PathLimit limit = new PathLimit();
+  private final PathLimit limit = new PathLimit(3);
 
   @Test
   void levelFollowsAReportAndThenRisesStepByStep() {

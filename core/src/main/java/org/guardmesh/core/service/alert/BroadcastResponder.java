@@ -138,7 +138,7 @@ final class BroadcastResponder {
     // A requester at the edge of a crowd has far fewer holders than this node has neighbors.
     int reportedCount = requester.getNeighborIds().length;
     int count =
-        reportedCount > 0 && !(link.isColliding())
+        reportedCount > 0 && !link.isColliding()
             ? Math.min(reportedCount, link.getContenderCount())
             : link.getContenderCount();
     if (!timer.isPending() || 2 * count < holderCount) {
@@ -155,7 +155,7 @@ final class BroadcastResponder {
    * Collisions would hide the answers too.
    */
   private boolean tryReduceHolderCount() {
-    if ((link.isColliding())
+    if (link.isColliding()
         || context.getNowUs() - unansweredSinceUs < ANSWER_TIMEOUT_US * link.getSlowdown()) {
       return false;
     }
