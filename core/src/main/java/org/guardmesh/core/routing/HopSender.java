@@ -44,7 +44,13 @@ final class HopSender {
   private static final long PEAK_HALF_LIFE_US = 2_000_000;
 
   private static final double BUSY_UTILIZATION = 0.3;
-  private static final long CONFIRMATION_LIFETIME_US = 350_000;
+  private static final long CONFIRMATION_LIFETIME_US = 550_000;
+
+  /**
+   * All hops acknowledge the same packets, so that losses on different hops do not add up to an
+   * outage.
+   */
+  private static final int ACKNOWLEDGED_SEQUENCE_STEP = 3;
 
   private record Transmission(Packet packet, Neighbor nextHop, long sentUs, long deadlineUs) {}
 
@@ -104,6 +110,7 @@ final class HopSender {
    */
   private boolean maySkipAcknowledgement(Packet packet, Neighbor nextHop, long nowUs) {
     return packet.trafficClass() == TrafficClass.BULK
+        && packet.sequence() % ACKNOWLEDGED_SEQUENCE_STEP != 0
         && link.getLoadMonitor().getSharedUtilization() > BUSY_UTILIZATION
         && nowUs - acknowledgedUsByNeighbor.getOrDefault(nextHop, Timer.DISTANT_PAST_US)
             < CONFIRMATION_LIFETIME_US;

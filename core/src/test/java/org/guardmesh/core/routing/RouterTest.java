@@ -173,7 +173,7 @@ class RouterTest {
     sendEvery10Ms(100, 200);
 
     assertThat(network.getNode(1).getCounter(RoutingCounter.PACKET_SENT_UNACKNOWLEDGED))
-        .isGreaterThan(100);
+        .isGreaterThan(60);
     assertThat(network.getNode(4).routedValues)
         .filteredOn(value -> value < 100 || value >= 170)
         .hasSize(130);
