@@ -265,3 +265,6 @@ No check was changed. Each fix has a test that fails without it.
 
 Two failures were the tool's. It recorded one submission 0.4 ms after the node's kill, and expected it to be saved. In every run its process stalled for 1.7 to 5.2 s
 after the venue-wide crash. In the last run that was the only failure: 35 reports of `not_publishing`, while its cameras had stopped.
+
+A seventh run, on 6f05f8c, had the allocator that limits the voice delay by the load. The tool stalled for under 1 s, and 41 checks passed. `refusal_reason` still failed,
+with eight reports of `no_airtime` that lasted 0.9 to 5.1 s, around a kill and two cuts. Their cause on that build was not logged.
