@@ -112,4 +112,5 @@ At 94a05dd, against the published figures before this work:
 | `sector-field` | 5 | 383-459 | 197-296 | 47-73 | 233-305 | 0.69-0.74 | 0.66-0.77 |
 
 The key check is now the ideal profile's p99, so 100 ms needs a shorter check, and also first keyframes at command within about 115 ms (now 114-158).
-Most of the fall in `match-night-field`'s enhancement is not traced: limit reports keep its screens at the base layer for 10 s at a time, and routing changed meanwhile too.
+Most of the fall in `match-night-field`'s enhancement came from limit reports that kept its screens at the base layer for 10 s at a time. The probable cause, cost floods that
+read as breaks, was changed in 8f44cda; these figures precede it.
