@@ -69,3 +69,20 @@ Answering lagging digests too, with longer slots, then took 4,568 ms to 4,032 (2
 
 These fixes cost some of the gain. The second set had 2,390 ms and no miss before them, and has 2,623 ms and 2 misses of 77 with them. It was chosen from the slowest of
 4,000 scenarios. In the first set, the suspensions cost 4% of the voice frames.
+
+## The harder case after the media rewrite
+
+After the allocator landed, the test failed on 18 of 18 seeds. This time I counted every datagram by its main message. About 600 small frames a second fit. In the first second of the alerts, 2,663 were
+offered, and 130 of them were alert floods. Routed packets, their acknowledgements and their floods were 1,022, and joins 544. The suspension had covered only broadcasts, and began only when a record was 700 ms overdue.
+From here on, the measure also includes the wait for a save.
+
+| Variant (18 to 49 seeds) | Mean, ms | Over 5 s |
+|---|---|---|
+| Before | 5,872 | 18 of 18 |
+| The suspension covers unicasts; three records in 2 s start it; no unicast receipt requests in a storm | 3,490 | 0 of 18 |
+| ... without the early start | 3,881 | 1 of 18 |
+| ... with the unicast receipt requests | 4,119 | 1 of 18 |
+| It also covers routed limit reports, and delivery queries wait for the save (dcd32f0) | 2,971 | 0 of 49 |
+| With the spacing of datagrams from [dense-collapse.md](dense-collapse.md) (ee3262f) | 1,912 | 0 of 41; the worst is 2.9 s |
+
+Voice rose from 0.35 to 0.57 of its frames too, because media's signals had also been colliding with media. Spacing datagrams only during a suspension gained nothing: the damage is done before it starts.
