@@ -45,6 +45,8 @@ The first row was a mistake: every needless flood read as a break, resent a firs
 The ranges nearly touch, so the threshold errs towards a break. A report from the dead end to the source would be better evidence, and is the next step.
 What is left of the freeze is about 400 ms until the source resends, and up to 470 ms for a backlog whose chunks collide with each other.
 
+**The whole scenario still misses 1 s on seeds 1 and 3 of 5** at a759b2e (1,011 and 1,829 ms). Neither was traced. One known gap is that a chunk which is lost on the flood's path cannot be resent.
+
 In the crowd of `match-night-harsh.yaml`, a flood's costs were about twice the beacons', and a talker that followed them got 0.46 to 0.57 through. Without any floods the same talker also failed
 on one of two seeds of a cut, so they are not the only cause. With voice off floods in congestion, and the new scale, seeds 1 to 3 gave 0.89, 0.93 and 0.81.
 

@@ -23,7 +23,8 @@ The test venue has every third guard and only the screens' watches, so 22 of its
 
 The last row's live share was 0.987 against 0.994. A separate rate alone was not enough, because the escape through the neighbors bypassed every rate.
 
-The whole scenario then served a mean of 20.7 feeds and passed on seeds 1 to 3, with a worst talker of at least 0.89. Most of the others start last in a dead zone, and are refused on the radio.
+The whole scenario then served a mean of 20.7 feeds and passed on seeds 1 to 3, with a worst talker of at least 0.89. At a759b2e, seeds 4 and 5 passed with a mean of 21.
+The feeds that are not served are among the last to start, and are refused on the radio.
 Between two islands, enhancement stayed at 0.72 on a weak cell, and fell from 0.92 to 0.88 on a good one (2 seeds).
 
 A first version let enhancement use its minimum rate on a choked cell, and `ChokedCellTest` missed an alert's deadline. A path that is too slow for voice now carries none.
