@@ -47,7 +47,12 @@ final class AdmissionPlanner {
    * @param voiceDelayUs the same for voice alone
    */
   record Budget(
-      double capacity, double admissible, double transit, double hopDelayUs, double voiceDelayUs) {}
+      double capacity,
+      double admissible,
+      double transit,
+      double hopDelayUs,
+      double voiceDelayUs,
+      boolean isJammed) {}
 
   private AdmissionPlanner() {}
 
@@ -98,8 +103,9 @@ final class AdmissionPlanner {
           ENHANCEMENT_SHARE * capacity * getHeadroom(budget.hopDelayUs(), MAX_ENHANCEMENT_DELAY_US);
       return Math.max(FIRST_ENHANCEMENT_RANK, Allocator.findCutoff(demands, limit + margin));
     }
-    // Refusing the only talker would help nobody.
-    return Math.max(cutoff, bestVoiceRank + 1);
+    // Refusing the only talker would help nobody. The only feed stops if it makes voice late.
+    boolean sparesFeed = !budget.isJammed() && cutoff >= FlowRank.FIRST_VIDEO;
+    return Math.max(cutoff, (sparesFeed ? bestVideoRank : bestVoiceRank) + 1);
   }
 
   /** Returns 1 up to half of {@code limitUs}, and falls linearly to 0 at all of it. */

@@ -11,6 +11,7 @@ record ChannelState(double utilization, double foreignShare, double hopDelayUs) 
   private static final double JAMMED_SHARE = 0.5;
   private static final double LOADED_UTILIZATION = 0.45;
   private static final double JAMMED_UTILIZATION = 0.37;
+  private static final double DELAYED_UTILIZATION = 0.31;
   private static final double LOADED_DELAY_US = 30_000;
   private static final double USUAL_DELAY_US = 10_000;
 
@@ -26,7 +27,7 @@ record ChannelState(double utilization, double foreignShare, double hopDelayUs) 
    */
   boolean isLoaded() {
     return utilization > (isJammed() ? JAMMED_UTILIZATION : LOADED_UTILIZATION)
-        || hopDelayUs > LOADED_DELAY_US;
+        || (utilization > DELAYED_UTILIZATION && hopDelayUs > LOADED_DELAY_US);
   }
 
   /** Returns the part of {@code delayUs} that this utilization can explain. */

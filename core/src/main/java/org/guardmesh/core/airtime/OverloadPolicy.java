@@ -16,7 +16,10 @@ final class OverloadPolicy {
 
   private static final double MIN_LATE_VOICE_COUNT = 4;
 
-  /** A pinned feed yields only to voice of which most chunks are late. */
+  /**
+   * A pinned feed, and without a jam the best one, yields only to voice of which most chunks are
+   * late.
+   */
   private static final double PINNED_LATE_COUNT = 5.5;
 
   private OverloadPolicy() {}
@@ -38,12 +41,15 @@ final class OverloadPolicy {
    *
    * @param sparedCutoff the flows before this rank yield only to voice and pinned feeds
    */
-  static long findCutoff(List<FlowMeter> flows, long lateRank, long sparedCutoff) {
+  static long findCutoff(
+      List<FlowMeter> flows, boolean isJammed, long lateRank, long sparedCutoff) {
     List<Allocator.Demand> usage = new ArrayList<>();
 
     double lateVoiceCount = 0;
+    long bestVideoRank = FlowRank.FIRST_OPTIONAL - 1;
     for (FlowMeter flow : flows) {
       flow.addUsage(usage);
+      bestVideoRank = flow.isVoice() ? bestVideoRank : Math.min(bestVideoRank, flow.getRank());
       lateVoiceCount = Math.max(lateVoiceCount, flow.isVoice() ? flow.getLateCount() : 0);
     }
     double total = usage.stream().mapToDouble(Allocator.Demand::amount).sum();
@@ -59,7 +65,11 @@ final class OverloadPolicy {
               lateVoiceCount
                       >= (cutoff < FlowRank.FIRST_VIDEO ? MIN_LATE_VOICE_COUNT : PINNED_LATE_COUNT)
                   ? cutoff
-                  : Math.max(cutoff, FlowRank.getFirst(FlowClass.EMERGENCY_BASE));
+                  : Math.max(
+                      cutoff,
+                      Math.max(
+                          FlowRank.getFirst(FlowClass.EMERGENCY_BASE),
+                          isJammed ? 0 : bestVideoRank + 1));
           case PINNED_BASE -> Math.min(cutoff, FlowRank.getFirst(FlowClass.BASE));
           default -> Math.max(cutoff, sparedCutoff);
         });

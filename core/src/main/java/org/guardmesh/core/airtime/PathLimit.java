@@ -57,6 +57,13 @@ public final class PathLimit {
     restartProbing(nowUs);
   }
 
+  /** Renews a refusal for the shortest time, without counting it as a failed attempt. */
+  public void extendHold(long nowUs) {
+    reportedLevel = FlowRank.REFUSED_LEVEL;
+    holdEndUs = nowUs + MIN_HOLD_US;
+    nextStepUs = holdEndUs;
+  }
+
   public void restartProbing(long nowUs) {
     probeStartUs = nowUs;
   }

@@ -45,8 +45,11 @@ public final class RadioAirtime {
   private static final long JAM_RECOVERY_US = 2_500_000;
 
   /** Enhancement that takes this much leaves room for a further base layer when it yields. */
-  private static final double AMPLE_ENHANCEMENT_UTILIZATION = 0.08;
+  private static final double AMPLE_ENHANCEMENT_UTILIZATION = 0.12;
 
+  private static final double FULL_DELAY_US = 10_000;
+  private static final double FULL_ENHANCEMENT_UTILIZATION = 0.08;
+  private static final int FULL_FEED_COUNT = 4;
   private static final int NEIGHBORS_PER_VOTE = 8;
   private static final int MAX_QUORUM = 3;
 
@@ -111,8 +114,22 @@ public final class RadioAirtime {
 
   /** Returns whether enhancement uses airtime here that would carry another base layer. */
   public boolean hasAmpleEnhancement() {
-    return load.getSlowdown() * flows.stream().mapToDouble(FlowMeter::getEnhancementUsage).sum()
-        > AMPLE_ENHANCEMENT_UTILIZATION;
+    return getEnhancementUtilization() > AMPLE_ENHANCEMENT_UTILIZATION;
+  }
+
+  /**
+   * Returns whether the base layers before {@code rank} already queue here, so that the start of
+   * another feed's tree would break them.
+   */
+  public boolean isFullBefore(long rank) {
+    long cutoff = Math.min(Math.min(rank, FlowRank.FIRST_OPTIONAL), getCutoffs().termination());
+    return channel.hopDelayUs() > FULL_DELAY_US
+        && !channel.isJammed()
+        && getEnhancementUtilization() < FULL_ENHANCEMENT_UTILIZATION
+        && flows.stream()
+                .filter(flow -> !flow.isVoice() && flow.isEstablished() && flow.getRank() < cutoff)
+                .count()
+            >= FULL_FEED_COUNT;
   }
 
   /** Charges {@code flow} for a frame that this node has sent or overheard. */
@@ -148,6 +165,10 @@ public final class RadioAirtime {
     if (!termination.isDraining(startUs)) {
       flow.onLateChunk();
     }
+  }
+
+  private double getEnhancementUtilization() {
+    return load.getSlowdown() * flows.stream().mapToDouble(FlowMeter::getEnhancementUsage).sum();
   }
 
   private void onAdvert(Neighbor sender, AdmissionAdvert advert) {
@@ -270,6 +291,7 @@ public final class RadioAirtime {
         admissibleShare * capacity,
         transitShare,
         hopDelay.getUs(),
-        channel.limitToLoad(voiceDelay.getUs()));
+        channel.limitToLoad(voiceDelay.getUs()),
+        channel.isJammed());
   }
 }

@@ -94,7 +94,7 @@ final class Termination {
       onOverload(
           mustYieldToVoice(flows, channel, lateRank)
               ? lateRank
-              : OverloadPolicy.findCutoff(flows, lateRank, sparedCutoff),
+              : OverloadPolicy.findCutoff(flows, channel.isJammed(), lateRank, sparedCutoff),
           nowUs);
       loweredUs = nowUs;
       return true;

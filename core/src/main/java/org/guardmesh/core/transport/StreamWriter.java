@@ -7,13 +7,12 @@ import org.guardmesh.core.airtime.PathLimit;
 import org.guardmesh.core.airtime.RadioAirtime;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.routing.Flooder;
 
 /** The source's side of a stream: its announcements, its rank and its chunks. */
 public final class StreamWriter {
-  /**
-   * The collisions of its own frames look like foreign traffic for this long after a stream stops.
-   */
+  /** A stream's own load still shows in the measurements for this long after it stops. */
   private static final long SELF_INTERFERENCE_US = 1_500_000;
 
   private static final int PATH_HOLD_FACTOR = 3;
@@ -36,7 +35,7 @@ public final class StreamWriter {
   private int version;
   private boolean wasSuspended;
   private boolean isSuspendedByJam;
-  private long sentUs;
+  private long sentUs = Timer.DISTANT_PAST_US;
 
   StreamWriter(
       NodeContext context,
@@ -61,7 +60,7 @@ public final class StreamWriter {
     if (flowClass.compareTo(this.flowClass) < 0) {
       // A refusal says nothing about a better class.
       limit.reset(context.getNowUs());
-      if (isSuspended()) {
+      if (isSuspended() && flowClass != FlowClass.BASE) {
         treeLimit.reset(context.getNowUs());
       }
     }
@@ -124,10 +123,7 @@ public final class StreamWriter {
       boolean isCommandBound,
       long delayUs) {
     shortenSuspension(context.getNowUs());
-    if (wasSuspended && !isSuspended() && !stream.hasRoomToResume()) {
-      treeLimit.onReport(FlowRank.REFUSED_LEVEL, flowClass, context.getNowUs());
-      wasSuspended = false;
-    }
+    checkRoomToStart(context.getNowUs());
     if (wasSuspended != isSuspended()) {
       wasSuspended = isSuspended();
       repeatAnnouncement();
@@ -189,6 +185,25 @@ public final class StreamWriter {
         && stream.hasSpareAirtime()
         && (isSuspendedByJam || airtime.hasAmpleEnhancement())) {
       treeLimit.shortenHold(nowUs);
+    }
+  }
+
+  /**
+   * Keeps a stream that is about to start or resume off the air, if its source can see that it will
+   * not fit.
+   */
+  private void checkRoomToStart(long nowUs) {
+    if (isSuspended() || !(wasSuspended || nextSequences[0] == 0)) {
+      return;
+    }
+    boolean isFull = flowClass.compareTo(FlowClass.BASE) >= 0 && airtime.isFullBefore(getRank());
+    if (isFull || (wasSuspended && !stream.hasRoomToResume())) {
+      if (nowUs - sentUs < SELF_INTERFERENCE_US) {
+        treeLimit.extendHold(nowUs);
+      } else {
+        treeLimit.onReport(FlowRank.REFUSED_LEVEL, flowClass, nowUs);
+      }
+      wasSuspended = false;
     }
   }
 

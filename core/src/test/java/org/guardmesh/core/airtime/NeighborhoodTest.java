@@ -58,7 +58,7 @@ class NeighborhoodTest {
         long admission =
             AdmissionPlanner.findCutoff(
                 flows,
-                new AdmissionPlanner.Budget(CAPACITY, 0.7 * CAPACITY, 0, delayUs, 0),
+                new AdmissionPlanner.Budget(CAPACITY, 0.7 * CAPACITY, 0, delayUs, 0, false),
                 cutoffs.termination());
         termination.update(flows, new ChannelState(load, 0, delayUs), admission, nowUs);
         cutoffs = new Cutoffs(admission, termination.getCutoff());

@@ -20,6 +20,9 @@ final class Viewer implements Stream.Consumer {
   /** Repair gets this long to fill a gap before a keyframe is requested in its place. */
   private static final long GAP_TIMEOUT_US = 800_000;
 
+  /** By this time the missing chunk is about to expire, however slow the path is. */
+  private static final long MAX_GAP_TIMEOUT_US = 1_050_000;
+
   /** The same for a start from the cache, whose missing chunks are no longer in transit. */
   private static final long CACHE_GAP_TIMEOUT_US = 120_000;
 
@@ -352,7 +355,7 @@ final class Viewer implements Stream.Consumer {
       return CACHE_GAP_TIMEOUT_US;
     }
     long timeoutUs = hasCaughtUp ? GAP_TIMEOUT_US : START_GAP_TIMEOUT_US;
-    return timeoutUs + 2 * Math.min(chunks.getArrivals().getJitterUs(), timeoutUs);
+    return Math.min(MAX_GAP_TIMEOUT_US, timeoutUs + 2 * chunks.getArrivals().getJitterUs());
   }
 
   private void sendRequest(FeedRequest request, long nowUs) {
