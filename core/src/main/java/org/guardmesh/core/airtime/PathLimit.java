@@ -10,12 +10,15 @@ import org.guardmesh.core.platform.Timer;
 public final class PathLimit {
   private static final long LEVEL_STEP_US = 250_000;
   private static final long MIN_HOLD_US = 500_000;
-  private static final long MAX_HOLD_US = 10_000_000;
+
+  /** A refusal this soon after the end of the previous one continues the backoff. */
+  private static final long RECURRENCE_US = 10_000_000;
 
   /** Long enough for the forwarders' meters to show the stream's cost. */
   static final long PROBE_US = 1_500_000;
 
   private final int holdFactor;
+  private final long maxHoldUs;
   private int reportedLevel = FlowRank.MAX_LEVEL;
   private long nextStepUs = Timer.DISTANT_PAST_US;
   private long holdUs;
@@ -23,7 +26,8 @@ public final class PathLimit {
   private long holdEndUs = Timer.DISTANT_PAST_US;
 
   /** Creates a limit whose wait grows by {@code holdFactor} with each refusal in a row. */
-  public PathLimit(int holdFactor) {
+  public PathLimit(int holdFactor, long maxHoldUs) {
+    this.maxHoldUs = maxHoldUs;
     this.holdFactor = holdFactor;
   }
 
@@ -77,8 +81,8 @@ public final class PathLimit {
     nextStepUs = nowUs + LEVEL_STEP_US;
     if (level == FlowRank.REFUSED_LEVEL) {
       holdUs =
-          flowClass != FlowClass.PINNED_BASE && nowUs - holdEndUs < MAX_HOLD_US
-              ? Math.min(MAX_HOLD_US, holdFactor * holdUs)
+          flowClass != FlowClass.PINNED_BASE && nowUs - holdEndUs < RECURRENCE_US
+              ? Math.min(maxHoldUs, holdFactor * holdUs)
               : MIN_HOLD_US;
       holdEndUs = nowUs + holdUs;
       nextStepUs = holdEndUs;

@@ -129,6 +129,11 @@ public final class Stream {
     return grant.getLevel() == FlowRank.REFUSED_LEVEL;
   }
 
+  /** Returns whether the load around this node delays the stream's repairs. */
+  public boolean isCongested() {
+    return grant.getCongestionDelayUs() > 0;
+  }
+
   /** Returns whether any neighbor subscribes to this node. */
   public boolean hasChildren() {
     return audience.hasChildren(context.getNowUs());

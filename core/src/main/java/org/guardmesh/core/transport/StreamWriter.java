@@ -16,18 +16,21 @@ public final class StreamWriter {
   private static final long SELF_INTERFERENCE_US = 1_500_000;
 
   private static final int PATH_HOLD_FACTOR = 3;
+  private static final long MAX_PATH_HOLD_US = 10_000_000;
 
   /**
    * Each return of a suspended feed costs a keyframe, whose burst can break the feeds that do fit.
    */
-  private static final int TREE_HOLD_FACTOR = 5;
+  private static final int TREE_HOLD_FACTOR = 7;
+
+  private static final long MAX_TREE_HOLD_US = 24_000_000;
 
   private final NodeContext context;
   private final Flooder flooder;
   private final RadioAirtime airtime;
   private final Stream stream;
-  private final PathLimit limit = new PathLimit(PATH_HOLD_FACTOR);
-  private final PathLimit treeLimit = new PathLimit(TREE_HOLD_FACTOR);
+  private final PathLimit limit = new PathLimit(PATH_HOLD_FACTOR, MAX_PATH_HOLD_US);
+  private final PathLimit treeLimit = new PathLimit(TREE_HOLD_FACTOR, MAX_TREE_HOLD_US);
   private final int[] nextSequences = new int[FlowRank.MAX_LAYER + 1];
   private final int[] frameCounts = new int[FlowRank.MAX_LAYER + 1];
   private FlowClass flowClass;
@@ -164,6 +167,14 @@ public final class StreamWriter {
     if (!isRefused()) {
       stream.resend(sequence);
       stream.resend(sequence + 1);
+    }
+  }
+
+  /** Retries a refused stream at once if the feed of {@code endedRank} may have had its airtime. */
+  void onFeedEnded(long endedRank) {
+    if (endedRank < getRank()) {
+      limit.shortenHold(context.getNowUs());
+      treeLimit.shortenHold(context.getNowUs());
     }
   }
 

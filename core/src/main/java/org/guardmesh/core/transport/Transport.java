@@ -152,6 +152,9 @@ public final class Transport {
         engine.reserveForKeyframe(context.getNowUs() + FIRST_KEYFRAME_DELAY_US);
       }
       latestStart = Math.max(latestStart, FlowRank.getStart(announcement.baseRank()));
+      if (stream.getState().isEnded() && stream.getState().getProfile().isBursty()) {
+        writers.values().forEach(writer -> writer.onFeedEnded(announcement.baseRank()));
+      }
       getListener(stream).onStreamUpdated(stream);
     }
   }

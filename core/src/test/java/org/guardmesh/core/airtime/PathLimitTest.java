@@ -6,7 +6,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PathLimitTest {
-  private final PathLimit limit = new PathLimit(3);
+  private final PathLimit limit = new PathLimit(3, 10_000_000);
 
   @Test
   void levelFollowsAReportAndThenRisesStepByStep() {

@@ -27,7 +27,7 @@ final class Viewer implements Stream.Consumer {
   private static final long CACHE_GAP_TIMEOUT_US = 120_000;
 
   /** The same for any other viewer that has had no live picture. */
-  private static final long START_GAP_TIMEOUT_US = 350_000;
+  private static final long SHORT_GAP_TIMEOUT_US = 350_000;
 
   private static final long LIVE_AGE_US = 500_000;
 
@@ -67,6 +67,7 @@ final class Viewer implements Stream.Consumer {
   private @Nullable Stream stream;
   private @Nullable Playout playout;
   private long frameUs;
+  private long enhancementUs = Timer.DISTANT_PAST_US;
   private long checkUs;
   private long noAirtimeUs;
   private long resumeUs = Timer.DISTANT_PAST_US;
@@ -236,6 +237,7 @@ final class Viewer implements Stream.Consumer {
     frameUs = context.getNowUs();
     shownStream = Objects.requireNonNull(stream).getId();
     shownNumber = frame.number();
+    enhancementUs = frame.layer() > 0 ? frameUs : enhancementUs;
     hasCaughtUp |= frameUs - frame.captureTimeUs() < LIVE_AGE_US;
     reported = Refusal.NONE;
     requestCount = 0;
@@ -354,7 +356,11 @@ final class Viewer implements Stream.Consumer {
     if (!hasCaughtUp && chunks.getKeyKnownUs() < startUs && chunks.getStartSequence(nowUs) < 0) {
       return CACHE_GAP_TIMEOUT_US;
     }
-    long timeoutUs = hasCaughtUp ? GAP_TIMEOUT_US : START_GAP_TIMEOUT_US;
+    // With spare airtime a keyframe harms nobody, and a gap is more probably a lost chunk than a
+    // late one.
+    boolean hasSpareAirtime =
+        frameUs - enhancementUs < OUTAGE_US / 2 && !Objects.requireNonNull(stream).isCongested();
+    long timeoutUs = hasCaughtUp && !hasSpareAirtime ? GAP_TIMEOUT_US : SHORT_GAP_TIMEOUT_US;
     return Math.min(MAX_GAP_TIMEOUT_US, timeoutUs + 2 * chunks.getArrivals().getJitterUs());
   }
 
