@@ -26,7 +26,7 @@ final class Viewer implements Stream.Consumer {
   /** The same for a start from the cache, whose missing chunks are no longer in transit. */
   private static final long CACHE_GAP_TIMEOUT_US = 120_000;
 
-  /** The same for any other viewer that has had no live picture. */
+  /** The same for any other viewer that has had no live picture, or that has spare airtime. */
   private static final long SHORT_GAP_TIMEOUT_US = 350_000;
 
   private static final long LIVE_AGE_US = 500_000;
