@@ -16,15 +16,15 @@ import time
 from collections import defaultdict
 from collections.abc import Iterator
 from pathlib import Path
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 ROOT_DIRECTORY = Path(__file__).resolve().parents[2]
 DEVICE_FILE = ROOT_DIRECTORY / "scenarios/gate/devices.csv"
 SAMPLE_INTERVAL_S = 5
 PERIOD_COUNT = 6
 # The limits on a node's growth from the last period of the first half to the last of the second.
-# The JVM resizes its heap in steps of about 5% of the process, so the live heap is the finer test.
-MAX_RESIDENT_GROWTH_MB = 7
+# Only resident memory shows a native leak, and only the live heap is unaffected by heap resizing.
+MAX_RESIDENT_GROWTH_PERCENT = 5
 MAX_LIVE_HEAP_GROWTH_MB = 2
 
 
@@ -139,7 +139,9 @@ def record_samples(run: subprocess.Popen[bytes], path: Path) -> list[Sample]:
     return samples
 
 
-def report_memory(samples: list[Sample], field_name: str, max_growth_mb: float) -> bool:
+def report_memory(
+    samples: list[Sample], field_name: str, max_growth: float, unit: Literal["%", "MB"]
+) -> bool:
     """Prints each node's median of field_name by period, and returns whether all are flat."""
     period_s = (samples[-1].time_s + 1) / PERIOD_COUNT
     sizes_mb: dict[tuple[int, int], list[float]] = defaultdict(list)
@@ -148,15 +150,17 @@ def report_memory(samples: list[Sample], field_name: str, max_growth_mb: float) 
             sizes_mb[sample.device, int(sample.time_s / period_s)].append(size_mb)
     print(f"Median {field_name}, in the period that ends at each minute:")
     titles = (f"{(index + 1) * period_s / 60:8.0f}" for index in range(PERIOD_COUNT))
-    print(f"device{''.join(titles)}  growth in the second half (limit: {max_growth_mb} MB)")
-    growths_mb = []
+    print(f"device{''.join(titles)}  growth in the second half (limit: {max_growth} {unit})")
+    growths = []
     for device in list_stable_ids():
         medians = [
             statistics.median(sizes_mb[device, x] or [math.nan]) for x in range(PERIOD_COUNT)
         ]
-        growths_mb.append(medians[-1] - medians[PERIOD_COUNT // 2 - 1])
-        print(f"{device:6}{''.join(f'{x:8.1f}' for x in medians)}  {growths_mb[-1]:+.1f}")
-    return all(growth_mb <= max_growth_mb for growth_mb in growths_mb)
+        baseline_mb = medians[PERIOD_COUNT // 2 - 1]
+        growth_mb = medians[-1] - baseline_mb
+        growths.append(100 * growth_mb / baseline_mb if unit == "%" else growth_mb)
+        print(f"{device:6}{''.join(f'{x:8.1f}' for x in medians)}  {growths[-1]:+.1f} {unit}")
+    return all(growth <= max_growth for growth in growths)
 
 
 def main() -> int:
@@ -179,8 +183,8 @@ def main() -> int:
         samples = record_samples(run, arguments.output / "memory.csv")
     if run.returncode not in (0, 1) or not samples:
         return 2
-    is_flat = report_memory(samples, "resident_mb", MAX_RESIDENT_GROWTH_MB)
-    is_flat &= report_memory(samples, "live_heap_mb", MAX_LIVE_HEAP_GROWTH_MB)
+    is_flat = report_memory(samples, "resident_mb", MAX_RESIDENT_GROWTH_PERCENT, "%")
+    is_flat &= report_memory(samples, "live_heap_mb", MAX_LIVE_HEAP_GROWTH_MB, "MB")
     print(f"Promises and limits: {'pass' if run.returncode == 0 else 'FAIL'}")
     print(f"Flat memory: {'pass' if is_flat else 'FAIL'}")
     return 0 if run.returncode == 0 and is_flat else 1
