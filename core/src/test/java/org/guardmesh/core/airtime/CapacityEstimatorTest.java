@@ -17,6 +17,18 @@ class CapacityEstimatorTest {
   }
 
   @Test
+  void overloadLowersItForLongerThanDelayDoes() {
+    CapacityEstimator estimator = new CapacityEstimator();
+    estimator.onOverload(0.4);
+
+    assertThat(estimator.getCapacity()).isEqualTo(0.4);
+    assertThat(runForTenSeconds(estimator, 0.05, 0, 0))
+        .isStrictlyBetween(0.4, CapacityEstimator.INITIAL_UTILIZATION);
+    estimator.reset();
+    assertThat(estimator.getCapacity()).isEqualTo(CapacityEstimator.INITIAL_UTILIZATION);
+  }
+
+  @Test
   void risesOnlyUnderALoadThatProvesIt() {
     CapacityEstimator estimator = new CapacityEstimator();
 

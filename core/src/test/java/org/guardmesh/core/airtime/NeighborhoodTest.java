@@ -94,6 +94,17 @@ class NeighborhoodTest {
   }
 
   @Test
+  void bestFeedIsAdmittedBeyondTheEstimate() {
+    Neighborhood neighborhood = new Neighborhood();
+    FlowMeter best = neighborhood.addFlow(FlowClass.BASE, 1.8 * CAPACITY);
+    FlowMeter second = neighborhood.addFlow(FlowClass.BASE, 0.05);
+
+    neighborhood.run(50, 0);
+
+    assertThat(neighborhood.cutoffs.admission()).isBetween(best.getRank() + 1, second.getRank());
+  }
+
+  @Test
   void loadBetweenTheThresholdsRefusesProbesAndTerminatesNothing() {
     Neighborhood neighborhood = new Neighborhood();
     List<FlowMeter> feeds =

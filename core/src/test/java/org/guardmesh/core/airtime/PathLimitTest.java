@@ -9,6 +9,20 @@ class PathLimitTest {
   private final PathLimit limit = new PathLimit(3, 10_000_000);
 
   @Test
+  void extendedHoldIsShortAndResetForgetsTheBackoff() {
+    limit.onReport(FlowRank.REFUSED_LEVEL, FlowClass.BASE, 0);
+    long firstHoldUs = limit.getHoldUs(0);
+    limit.extendHold(firstHoldUs);
+    assertThat(limit.getHoldUs(firstHoldUs)).isEqualTo(firstHoldUs);
+
+    limit.reset(firstHoldUs);
+    assertThat(limit.getLevel(firstHoldUs)).isEqualTo(FlowRank.MAX_LEVEL);
+    assertThat(limit.isProbing(firstHoldUs)).isTrue();
+    limit.onReport(FlowRank.REFUSED_LEVEL, FlowClass.BASE, firstHoldUs);
+    assertThat(limit.getHoldUs(firstHoldUs)).isEqualTo(firstHoldUs);
+  }
+
+  @Test
   void levelFollowsAReportAndThenRisesStepByStep() {
     limit.onReport(3, FlowClass.BASE, 0);
 

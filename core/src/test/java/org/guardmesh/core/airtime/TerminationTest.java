@@ -56,6 +56,27 @@ class TerminationTest {
   }
 
   @Test
+  void delayWithoutLoadIsABrokenLink() {
+    channel = new ChannelState(0.05, 0, 100_000);
+    addEstablishedFeeds(3);
+    runSteps(100, flows.get(0));
+    assertThat(countRunning()).isEqualTo(3);
+    assertThat(channel.getCongestionDelayUs()).isZero();
+    assertThat(LOADED.getCongestionDelayUs()).isPositive();
+  }
+
+  @Test
+  void lastFeedYieldsToATalkerOnlyUnderAJam() {
+    addFlow(FlowClass.VOICE);
+    addEstablishedFeeds(1);
+    runSteps(50, flows.get(1));
+    assertThat(countRunning()).isEqualTo(2);
+    channel = new ChannelState(0.6, 0.9, 5_000);
+    runSteps(6, flows.get(1));
+    assertThat(termination.getCutoff()).isEqualTo(flows.get(1).getRank());
+  }
+
+  @Test
   void briefOverloadStopsOnlyTheNewFeed() {
     addEstablishedFeeds(8);
     addFlow(FlowClass.BASE);
