@@ -20,6 +20,8 @@ from venue import Node, Venue
 REVOCATION_DAMAGES = ("full", "corrupt", "empty", "old", "both_copies")
 ISOLATION_S = 3
 RECOVERY_TIMEOUT_S = 5
+# A node retries a failed write every 5 s.
+REWRITE_TIMEOUT_S = 10
 UPLOAD_TIMEOUT_S = 180
 BACKLOG_COUNT_PER_SCREEN = 4000
 BACKLOG_TIMEOUT_S = 20
@@ -62,9 +64,15 @@ class RevocationStage:
         self.generator = generator
         self.cursors = dict.fromkeys(DEVICE_IDS, "")
         self.readers: dict[str, set[int]] = {}
+        self.revocation_patterns: list[str] = []
 
     async def run(self) -> None:
-        old_epoch = (await self.damaged.call_operation("get_status"))["key_epoch"]
+        status = await self.damaged.call_operation("get_status")
+        old_epoch = status["key_epoch"]
+        self.revocation_patterns = [
+            f"{directory}/**/venue-v1-updates-{status['roster_version']}-*"
+            for directory in ("data", "updates")
+        ]
         self.damaged.set_disk_full(True)
         await self.venue.publish_change(SCREEN_IDS[0], "revoke", str(self.revoked.id))
         for node in self.venue.nodes.values():
@@ -73,11 +81,19 @@ class RevocationStage:
                     node, "get_status", lambda s: s["key_epoch"] > old_epoch, RECOVERY_TIMEOUT_S
                 )
         for damage in REVOCATION_DAMAGES:
+            if damage == "corrupt":
+                await self.wait_for_revocation_files()
             await self.restart_neighbor(damage)
         for text, readers in self.readers.items():
             self.record.add_event(
                 "revocation_alert", text=text, revoked=self.revoked.id, readers=sorted(readers)
             )
+
+    async def wait_for_revocation_files(self) -> None:
+        async with asyncio.timeout(REWRITE_TIMEOUT_S):
+            for pattern in self.revocation_patterns:
+                while not self.damaged.read_files(pattern):
+                    await asyncio.sleep(0.2)
 
     async def restart_neighbor(self, damage: str) -> None:
         """Leaves it alone with the revoked device, unless only its peers have the revocation."""
@@ -108,8 +124,8 @@ class RevocationStage:
 
     def damage_disk(self, damage: str) -> None:
         if damage == "corrupt":
-            for directory in ("data", "updates"):
-                self.damaged.flip_bit(f"{directory}/**/venue-v1-updates-*", self.generator)
+            for pattern in self.revocation_patterns:
+                self.damaged.flip_bit(pattern, self.generator)
         elif damage == "both_copies":
             self.damaged.replace_disk("empty")
             shutil.rmtree(self.damaged.directory / "updates")
