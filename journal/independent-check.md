@@ -268,3 +268,55 @@ after the venue-wide crash. In the last run that was the only failure: 35 report
 
 A seventh run, on 6f05f8c, had the allocator that limits the voice delay by the load. The tool stalled for under 1 s, and 41 checks passed. `refusal_reason` still failed,
 with eight reports of `no_airtime` that lasted 0.9 to 5.1 s, around a kill and two cuts. Their cause on that build was not logged.
+
+## The fifth check, before the release of 0.4.0
+
+### Promises that changed since 9b0b4ce
+
+The promises on saved alerts, alert order, media age, the order of losses and refusals are unchanged, and [the audit checks them](../docs/audit.md#checks).
+
+| Promise | Checked by |
+|---|---|
+| A pin is stored when `set_pinned` replies, and pins merge feed by feed | The new `pin_durable` and `pin_merge`. They do not cover a full disk, over 16 pins or eviction. |
+| A sender's own subscribers get an emergency after its sync | `alert_id`, `urgent_late` |
+| `unreachable` means that the source did not answer | `refusal_reason` |
+| Only an overload terminates an admitted flow, and a pinned feed stops last | Only `TerminationTest` and the scenarios. The audit has no shared airtime, and pins nothing in its shortage. |
+| During the key check, a node sends only a keyframe hint and discards buffered media of an old key | Only `PassiveModeTest`. The audit's revocation stage has no media. The limit of one keyframe a second for replayed hints has no test. |
+
+### Results
+
+Load averages were 8 to 32. No check was loosened, and each detected its corruption.
+
+| Seed | Commit | Checks passed | Failed | Alerts saved | Worst viewer's base and voice share | Base share in the shortage |
+|---|---|---|---|---|---|---|
+| 23, without the pin stage | 9dfcb63 | 42 of 42 | | 859 | 0.95, 0.89 | 0.35 at 2.5 Mbps |
+| 31 | 9dfcb63 | Aborted | | | | |
+| 31 | e27c025 | 42 of 44 | `footage_lost`, `node_error` | 1,020 | 0.83, 0.97 | 0.64 at 2.5 Mbps |
+| 32 | e27c025 | 41 of 44 | The same, and `refusal_reason` | 942 | 0.85, 0.88 | 1.00 at 6 Mbps |
+| 23 | e27c025 | 43 of 44 | `refusal_reason` | 993 | 0.84, 0.94 | 0.43 at 2.5 Mbps |
+
+| Failure | At fault | Evidence |
+|---|---|---|
+| `refusal_reason` | The product | Seven reports of `no_airtime` on unlimited links, for 0.3 to 2.7 s. All came in a one-way split, within 4 s of two kills. The cause was not isolated. |
+| `footage_lost`, `node_error` | The product is slow, but the 180 s timeout is the check's and no promise | 20 and 30 MB still awaited upload on idle links. Of the 4,885 frames that the exports lacked, 4,736 were in the cameras' clips and 117 more in a later export. The other 32 were in the recording, in a reported gap, without their reference. The pin stage adds about 27 s of footage. |
+| The aborted run | The check | It corrupted a file of venue updates 0.5 s after freeing the disk, before the node's retry at 5 s, and found none. Earlier runs therefore probably corrupted the roster change and not the revocation. It now waits for both copies of the revocation and corrupts those, which is stricter. |
+
+### The soak limit
+
+After an hour failed the limit of 5% on resident memory, it became 7 MB, beside a new 2 MB on the live heap ([node-cost.md](node-cost.md#an-hour-under-load)).
+That is weaker: 7 MB is about 10.5%, and the live heap cannot show a leak of direct buffers or other native memory.
+
+The first limit was not shown to be wrong. It cannot tell one heap resize from a leak, and most cameras did rise once and then stay flat. But the failing node
+rose by 6 MB in about four steps over 21 minutes, and one resize explains half of that. The 5% is restored beside the 2 MB. **Both runs up to then miss it:** the hour
+with 9.0% on one node, and the 30 minutes with 5.3%, 6.4% and 7.9%. A workload in which every guard publishes during the first half would separate the two causes.
+
+### Tests changed since 9b0b4ce
+
+| Test | Review |
+|---|---|
+| `ForwardingEngineTest` | As strict for the engine. It no longer sends a cutoff in a beacon, and no other unit test did. The new `AdmissionAdvertTest` does. |
+| `CutoffPlannerTest`, now `NeighborhoodTest` | As strict: the same cases and limits, with late chunks as the input. |
+| `NeighborCutoffsTest` | As strict for admission. Termination no longer has a quorum. |
+| `RepairerTest`, `TreeFixture`, `TestDevice`, `WarmUpTest` | As strict. Only their setup changed. |
+| `PathLimitTest`, `UplinkPacerTest`, `RoutingMessagesTest`, `MutationHarness`, `CommandPathTest` | As strict. They follow new signatures. |
+| The others, and the checker's `VideoCheck` | Only additions. |

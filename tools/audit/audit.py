@@ -21,6 +21,7 @@ from corruptions import CORRUPTIONS
 from evidence_checks import EvidenceChecks
 from media_checks import LONG_OUTAGE_S, MediaChecks
 from media_client import VIDEO, VOICE
+from pin_checks import PinChecks
 from record import Record
 from refusal_checks import RefusalChecks
 from roster_checks import RosterChecks
@@ -58,6 +59,7 @@ CHECK_GROUPS = (
     UrgentChecks,
     MediaChecks,
     RefusalChecks,
+    PinChecks,
     RosterChecks,
     EvidenceChecks,
     NodeChecks,

@@ -135,6 +135,8 @@ CORRUPTIONS: dict[str, Corruption] = {
     "emergency_refused": change_event(
         "talk_granted", lambda e: {"event": "talk_refused", "talkgroup": "emergency-1"}
     ),
+    "pin_durable": change_event("pins_restored", lambda e: {"sources": e["sources"][1:] or [1]}),
+    "pin_merge": change_event("pins_merged", lambda e: {"sources": e["sources"][1:] or [1]}),
     "roster_event": remove_events("roster_changed"),
     "private_stored": change_event(
         "stored_speech", lambda e: {"talkgroups": [PRIVATE_TALKGROUP]}, device=RECORDER_ID

@@ -11,6 +11,7 @@ from alert_client import AlertClient
 from connection import API_TOKEN, Connection, send_http_get
 from final_stages import run_final_stages
 from media_client import MediaRole, MediaSession
+from pin_stage import run_pin_stage
 from roster import (
     DEVICE_IDS,
     OUTSIDER_IDS,
@@ -129,6 +130,8 @@ class Schedule:
                 await self.limit_capacity()
                 await self.kill_all_nodes()
                 await asyncio.sleep(SETTLE_S)
+                await run_pin_stage(self.venue, self.restart_screen, self.create_generator("pins"))
+                await asyncio.sleep(SETTLE_S)
                 alert_task.cancel()
                 staff_task.cancel()
                 await asyncio.sleep(SETTLE_S)
@@ -205,6 +208,11 @@ class Schedule:
             device.alerts.handle_disk_loss(is_cursor_lost)
         await device.start()
         device.alerts.submit_alerts(2)
+
+    async def restart_screen(self, screen_id: int) -> None:
+        self.venue.report_fault("kill_keep", [screen_id])
+        await self.devices[screen_id].kill()
+        await self.restart_device(self.devices[screen_id], "keep")
 
     async def inject_process_fault(self, device: Device, fault: str, duration_s: float) -> None:
         """The fault follows a burst of the device's alerts by at most 40 ms."""
