@@ -301,6 +301,10 @@ Load averages were 8 to 32. No check was loosened, and each detected its corrupt
 | `footage_lost`, `node_error` | The product is slow, but the 180 s timeout is the check's and no promise | 20 and 30 MB still awaited upload on idle links. Of the 4,885 frames that the exports lacked, 4,736 were in the cameras' clips and 117 more in a later export. The other 32 were in the recording, in a reported gap, without their reference. The pin stage adds about 27 s of footage. |
 | The aborted run | The check | It corrupted a file of venue updates 0.5 s after freeing the disk, before the node's retry at 5 s, and found none. Earlier runs therefore probably corrupted the roster change and not the revocation. It now waits for both copies of the revocation and corrupts those, which is stricter. |
 
+Seed 23 then ran on the commit "Keep the holds of the best feeds short", with the earlier audit, which lacks the pin stage and the revocation fix. It passed 41 of 42 checks,
+with a base share of 0.20 in the shortage. `refusal_reason` found 14 false reports of `no_airtime`: two of up to 2.2 s in the one-way split, and 12 of 0.2 s or less
+at one instant, 4 s after their source was killed and lost its disk.
+
 ### The soak limit
 
 After an hour failed the limit of 5% on resident memory, it became 7 MB, beside a new 2 MB on the live heap ([node-cost.md](node-cost.md#an-hour-under-load)).
