@@ -60,5 +60,6 @@ A claim timeout of a few milliseconds fired while the claim was still queued. Th
 | Holds on the path to command that grow by 5 | A cell that was choked for 4 s cost 13 s of video. They grow by 3. |
 | Suspended feeds retry every 10 s | Two that were refused together retried together, and broke nine feeds that had been stable for 13 s. They now wait up to 24 s, or until a better feed ends. That makes the harm rarer, and often later than the scenario's end; it does not remove it. |
 | The long wait for repair everywhere | A chunk that a crash had destroyed froze `festival`'s screens for 1.8 s. A viewer with spare airtime waits 350 ms again. |
+| The same long holds for every feed | On `match-night-harsh` the fight itself, once stopped for voice, stayed off for up to 40 s. The cut-down workloads had no such case. The limit now grows with the number of better feeds. |
 
 The meter-based termination was deleted, not kept behind a switch, because it was better on no workload.

@@ -18,7 +18,7 @@ public final class PathLimit {
   static final long PROBE_US = 1_500_000;
 
   private final int holdFactor;
-  private final long maxHoldUs;
+
   private int reportedLevel = FlowRank.MAX_LEVEL;
   private long nextStepUs = Timer.DISTANT_PAST_US;
   private long holdUs;
@@ -26,8 +26,7 @@ public final class PathLimit {
   private long holdEndUs = Timer.DISTANT_PAST_US;
 
   /** Creates a limit whose wait grows by {@code holdFactor} with each refusal in a row. */
-  public PathLimit(int holdFactor, long maxHoldUs) {
-    this.maxHoldUs = maxHoldUs;
+  public PathLimit(int holdFactor) {
     this.holdFactor = holdFactor;
   }
 
@@ -72,8 +71,8 @@ public final class PathLimit {
     probeStartUs = nowUs;
   }
 
-  /** Applies a report. A pinned feed retries promptly, because the others make way for it. */
-  public void onReport(int level, FlowClass flowClass, long nowUs) {
+  /** Applies a report. A repeated refusal lasts at most {@code maxHoldUs}. */
+  public void onReport(int level, long maxHoldUs, long nowUs) {
     if (level >= getLevel(nowUs)) {
       return;
     }
@@ -81,8 +80,8 @@ public final class PathLimit {
     nextStepUs = nowUs + LEVEL_STEP_US;
     if (level == FlowRank.REFUSED_LEVEL) {
       holdUs =
-          flowClass != FlowClass.PINNED_BASE && nowUs - holdEndUs < RECURRENCE_US
-              ? Math.min(maxHoldUs, holdFactor * holdUs)
+          nowUs - holdEndUs < RECURRENCE_US
+              ? Math.max(MIN_HOLD_US, Math.min(maxHoldUs, holdFactor * holdUs))
               : MIN_HOLD_US;
       holdEndUs = nowUs + holdUs;
       nextStepUs = holdEndUs;

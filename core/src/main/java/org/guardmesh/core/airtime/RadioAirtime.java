@@ -241,8 +241,8 @@ public final class RadioAirtime {
     }
   }
 
-  /** Overdue alerts precede every flow. */
-  private long getAlertCutoff() {
+  /** Returns the first rank that yields to overdue alerts, which precede every flow. */
+  public long getAlertCutoff() {
     if (link.isSuspended(TrafficClass.VOICE, AdmissionAdvert.TYPE.code())) {
       return 0;
     }

@@ -80,6 +80,14 @@ final class Grant {
     return StreamId.getProfile(stream).isBursty() ? airtime.getCongestionDelayUs() : 0;
   }
 
+  /**
+   * Returns whether the stream yields to overdue alerts, which without a jam takes less time than
+   * to suspend and resume it.
+   */
+  boolean isPausedForAlerts() {
+    return !airtime.isJammed() && meter.getRank() >= airtime.getAlertCutoff();
+  }
+
   /** Returns for how long subscribers should not ask for the stream, or 0. */
   long getRefusalUs(long nowUs) {
     if (StreamId.getProfile(stream).isAllOrNothing()) {

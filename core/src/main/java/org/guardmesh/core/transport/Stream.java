@@ -115,6 +115,10 @@ public final class Stream {
     return store;
   }
 
+  long getBaseRank() {
+    return grant.getBaseRank();
+  }
+
   public FlowClass getFlowClass() {
     return FlowRank.getFlowClass(grant.getBaseRank());
   }

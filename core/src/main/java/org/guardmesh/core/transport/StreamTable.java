@@ -48,6 +48,17 @@ final class StreamTable {
     return stream;
   }
 
+  /** Returns the number of live feeds whose rank precedes {@code rank}. */
+  long countFeedsBefore(long rank) {
+    return streams.values().stream()
+        .filter(
+            stream ->
+                stream.getState().getProfile().isBursty()
+                    && !stream.getState().isEnded()
+                    && stream.getBaseRank() < rank)
+        .count();
+  }
+
   Stream findOrAdd(long id) {
     Stream stream = find(id);
     return stream == null ? add(id, false) : stream;

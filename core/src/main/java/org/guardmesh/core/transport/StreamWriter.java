@@ -25,12 +25,16 @@ public final class StreamWriter {
 
   private static final long MAX_TREE_HOLD_US = 24_000_000;
 
+  /** The longest hold is this much times the square of the number of better feeds. */
+  private static final long HOLD_UNIT_US = 700_000;
+
   private final NodeContext context;
   private final Flooder flooder;
   private final RadioAirtime airtime;
+  private final StreamTable streams;
   private final Stream stream;
-  private final PathLimit limit = new PathLimit(PATH_HOLD_FACTOR, MAX_PATH_HOLD_US);
-  private final PathLimit treeLimit = new PathLimit(TREE_HOLD_FACTOR, MAX_TREE_HOLD_US);
+  private final PathLimit limit = new PathLimit(PATH_HOLD_FACTOR);
+  private final PathLimit treeLimit = new PathLimit(TREE_HOLD_FACTOR);
   private final int[] nextSequences = new int[FlowRank.MAX_LAYER + 1];
   private final int[] frameCounts = new int[FlowRank.MAX_LAYER + 1];
   private FlowClass flowClass;
@@ -44,12 +48,14 @@ public final class StreamWriter {
       NodeContext context,
       Flooder flooder,
       RadioAirtime airtime,
+      StreamTable streams,
       Stream stream,
       FlowClass flowClass,
       long start) {
     this.context = context;
     this.flooder = flooder;
     this.airtime = airtime;
+    this.streams = streams;
     this.stream = stream;
     this.flowClass = flowClass;
     this.start = start;
@@ -179,7 +185,8 @@ public final class StreamWriter {
   }
 
   void onLimit(LimitReport report) {
-    (report.isTree() ? treeLimit : limit).onReport(report.level(), flowClass, context.getNowUs());
+    (report.isTree() ? treeLimit : limit)
+        .onReport(report.level(), getMaxHoldUs(report.isTree()), context.getNowUs());
   }
 
   /**
@@ -212,10 +219,25 @@ public final class StreamWriter {
       if (nowUs - sentUs < SELF_INTERFERENCE_US) {
         treeLimit.extendHold(nowUs);
       } else {
-        treeLimit.onReport(FlowRank.REFUSED_LEVEL, flowClass, nowUs);
+        treeLimit.onReport(FlowRank.REFUSED_LEVEL, getMaxHoldUs(true), nowUs);
       }
       wasSuspended = false;
     }
+  }
+
+  /**
+   * A long hold protects the better feeds from a retry, so it is short if there are few. Under a
+   * jam it protects voice. The others make way for a pinned feed.
+   */
+  private long getMaxHoldUs(boolean isTree) {
+    if (flowClass == FlowClass.PINNED_BASE) {
+      return 0;
+    }
+    long limitUs = isTree ? MAX_TREE_HOLD_US : MAX_PATH_HOLD_US;
+    long betterCount = streams.countFeedsBefore(getRank());
+    return airtime.isJammed()
+        ? limitUs
+        : Math.min(limitUs, betterCount * betterCount * HOLD_UNIT_US);
   }
 
   private void repeatAnnouncement() {

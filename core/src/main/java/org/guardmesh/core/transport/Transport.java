@@ -117,7 +117,7 @@ public final class Transport {
         streams.add(StreamId.create(context.getDeviceId(), bootTag, openedCount++, profile), true);
     stream.getState().setLabel(label);
     StreamWriter writer =
-        new StreamWriter(context, flooder, airtime, stream, flowClass, takeStart());
+        new StreamWriter(context, flooder, airtime, streams, stream, flowClass, takeStart());
     writers.put(stream.getId(), writer);
     return writer;
   }

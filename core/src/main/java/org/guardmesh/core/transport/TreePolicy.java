@@ -93,7 +93,8 @@ final class TreePolicy implements NextHopPolicy {
 
   @Override
   public void onShed(Chunk chunk, long nowUs) {
-    if (state.getProfile().isAllOrNothing() || (state.isSource() && chunk.getLayer() == 0)) {
+    if (state.getProfile().isAllOrNothing()
+        || (state.isSource() && chunk.getLayer() == 0 && !grant.isPausedForAlerts())) {
       grant.reportLimit(FlowRank.REFUSED_LEVEL, true, nowUs);
     }
   }

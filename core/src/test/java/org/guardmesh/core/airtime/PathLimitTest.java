@@ -6,11 +6,24 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PathLimitTest {
-  private final PathLimit limit = new PathLimit(3, 10_000_000);
+  private static final long MAX_HOLD_US = 10_000_000;
+
+  private final PathLimit limit = new PathLimit(3);
+
+  @Test
+  void holdStopsGrowingAtItsLimit() {
+    long nowUs = 0;
+    for (int count = 0; count < 8; count++) {
+      nowUs += limit.getHoldUs(nowUs);
+      limit.onReport(FlowRank.REFUSED_LEVEL, 700_000, nowUs);
+    }
+
+    assertThat(limit.getHoldUs(nowUs)).isEqualTo(700_000);
+  }
 
   @Test
   void extendedHoldIsShortAndResetForgetsTheBackoff() {
-    limit.onReport(FlowRank.REFUSED_LEVEL, FlowClass.BASE, 0);
+    limit.onReport(FlowRank.REFUSED_LEVEL, MAX_HOLD_US, 0);
     long firstHoldUs = limit.getHoldUs(0);
     limit.extendHold(firstHoldUs);
     assertThat(limit.getHoldUs(firstHoldUs)).isEqualTo(firstHoldUs);
@@ -18,13 +31,13 @@ class PathLimitTest {
     limit.reset(firstHoldUs);
     assertThat(limit.getLevel(firstHoldUs)).isEqualTo(FlowRank.MAX_LEVEL);
     assertThat(limit.isProbing(firstHoldUs)).isTrue();
-    limit.onReport(FlowRank.REFUSED_LEVEL, FlowClass.BASE, firstHoldUs);
+    limit.onReport(FlowRank.REFUSED_LEVEL, MAX_HOLD_US, firstHoldUs);
     assertThat(limit.getHoldUs(firstHoldUs)).isEqualTo(firstHoldUs);
   }
 
   @Test
   void levelFollowsAReportAndThenRisesStepByStep() {
-    limit.onReport(3, FlowClass.BASE, 0);
+    limit.onReport(3, MAX_HOLD_US, 0);
 
     assertThat(IntStream.range(0, 40).map(step -> limit.getLevel(step * 100_000L)).distinct())
         .containsExactly(3, 4, 5, 6, 7, 8, 9);
@@ -32,9 +45,9 @@ class PathLimitTest {
 
   @Test
   void repeatedRefusalsWaitLongerAndEndInAProbe() {
-    limit.onReport(FlowRank.REFUSED_LEVEL, FlowClass.BASE, 0);
+    limit.onReport(FlowRank.REFUSED_LEVEL, MAX_HOLD_US, 0);
     long firstHoldUs = limit.getHoldUs(0);
-    limit.onReport(FlowRank.REFUSED_LEVEL, FlowClass.BASE, firstHoldUs);
+    limit.onReport(FlowRank.REFUSED_LEVEL, MAX_HOLD_US, firstHoldUs);
     long endUs = firstHoldUs + limit.getHoldUs(firstHoldUs);
 
     assertThat(endUs).isGreaterThan(2 * firstHoldUs);

@@ -44,6 +44,10 @@ final class Viewer implements Stream.Consumer {
   private static final long PREFETCH_LEAD_US = 600_000;
 
   private static final long MIN_REQUEST_INTERVAL_US = 200_000;
+
+  /** This many feeds do not fill a path between them. */
+  private static final int FEW_FEED_COUNT = 4;
+
   private static final int MAX_BACKOFF = 3;
   private static final long OUTAGE_US = 1_000_000;
   private static final long PROBE_TIMEOUT_US = 250_000;
@@ -359,7 +363,8 @@ final class Viewer implements Stream.Consumer {
     // With spare airtime a keyframe harms nobody, and a gap is more probably a lost chunk than a
     // late one.
     boolean hasSpareAirtime =
-        frameUs - enhancementUs < OUTAGE_US / 2 && !Objects.requireNonNull(stream).isCongested();
+        (frameUs - enhancementUs < OUTAGE_US / 2 || directory.getStreams().size() <= FEW_FEED_COUNT)
+            && !Objects.requireNonNull(stream).isCongested();
     long timeoutUs = hasCaughtUp && !hasSpareAirtime ? GAP_TIMEOUT_US : SHORT_GAP_TIMEOUT_US;
     return Math.min(MAX_GAP_TIMEOUT_US, timeoutUs + 2 * chunks.getArrivals().getJitterUs());
   }
