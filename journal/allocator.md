@@ -63,3 +63,5 @@ Feeds served, as the mean of seeds 1 to 5; for `angles`, the enhancement share.
 | 0.95 | 1 | 12 | 6.2 | 14.4 | 0.17 |
 
 0.8 and 1.05 were chosen between these rows. They were thus tuned on the seeds that performance.md reports; the chaos seeds there are fresh.
+
+[termination.md](termination.md) later replaced the upper threshold, which allowed 0.88 and 0.7.

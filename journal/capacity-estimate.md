@@ -33,3 +33,4 @@ With no limits and no enhancement, 8 of 8 offered feeds were served, so the scen
 | Charging at most 3, 4 or 9 times a heard frame's airtime, not 2.2 | No difference beyond the seeds' noise in the jamming scenarios |
 
 Next: feed the viewers' loss of base frames to the estimator. Hop delay is sampled only from chunks that arrive, so it probably understates a collapse.
+[termination.md](termination.md) has the result.

@@ -4,16 +4,15 @@
 
 | Miss | What limits it | Tried | Next |
 |---|---|---|---|
-| Collapse with a wide sense range, and in random load sweeps | The capacity estimate is too high where most sensed frames cannot be decoded. The sweeps' failures are not traced. | [capacity-estimate.md](capacity-estimate.md) | Lower the estimate on viewers' base loss, and below its present floor. |
-| `capacity-12` against `capacity-24` | One admission share serves both badly: 0.75 refuses the twelfth feed on 4 of 5 seeds, and 0.85 collapses `capacity-24` on 2 of 5. It is 0.8. | [allocator.md](allocator.md) | Termination that converges, so that a wrong admission costs one feed. |
-| Feeds served with weak cells | The count fell from 20-23 during the later tree and custody changes. Which one did it is not traced. | The transit reserve and the admission share do not restore it. | Bisect from c9ba484. |
-| The worst talker on the harsh radio; freezes in `festival` | Long paths, and the detour after a crash | [custody-on-a-fading-radio.md](custody-on-a-fading-radio.md) | Symbols pooled among command's radios |
-| A surge on the harsh radio | Routed bulk traffic has no airtime grant. | [unicast-under-load.md](unicast-under-load.md) | Grant it last. |
-| Feeds return slowly after command was cut off (`CommandPathTest`) | Retries towards the missing screen read as overload, so 4 of 7 feeds are refused for 3.6 s or more. 0.3.0 passed this test. | No delay samples after 5 or 8 claim timeouts in a row: no change. Clearing the hold when command's demand returns: all 7 within 3.7 s, still too slow. | Stop pushing once the gradient is stale. |
-| Alerts over 5 s | Congested relays, for the seeds that were traced | [choked-islands.md](choked-islands.md) | One congestion controller for each relay |
-| Join p99 and enhancement | See below. | [distant-viewers.md](distant-viewers.md), [allocator.md](allocator.md) | Forwarding credits; scheduling of hidden forwarders |
+| Feeds served with a wide sense range, and random load sweeps | A new feed's first keyframe and 150 joins overload the paths beside it for about 2 s before termination works. The better feeds then miss the 0.93 live share by a few points. | [termination.md](termination.md) | Ask the paths in a new tree's area for room before the first keyframe. Spread that keyframe in time under load. |
+| Freezes of 1 to 2 s on `match-night-field` (seed 5) and `festival` (seed 4) | Logs show refusals with no overload notice, at a utilization of 0.15 to 0.45 and a hop delay under 15 ms. That leaves `MediaPreemption`, which stops video for overdue alerts. On match night it follows the restart of many guards. Which device lags is not traced. | Not suspending the whole feed for it: 2.3 to 2.1 s | Do not count a lag that is shrinking, or that of a neighbor behind a poor link. Check the change against chaos. |
+| Video on `match-night-harsh` | Late voice now stops even the best feed, and each return costs a keyframe that makes voice late again. The live share fell from 0.87-0.97 to a mean of 0.80, while the worst talker's misses fell from 4 seeds to 1. | Short holds for the best feeds: 0.78 to 0.80 | Stop the best feed only for voice that is lost at several devices. |
+| About 3% of the jamming scenarios' seeds | Termination goes too deep at 80% jamming, or one feed outlasts the talker at 96%. | [termination.md](termination.md) | Let listeners report lost voice, not only late voice. |
+| The freeze at `festival`'s crash | The detour, and chunks lost on it | [recovery-after-a-break.md](recovery-after-a-break.md) | Resend on the flood's path too. |
+| Route outage in a surge on the harsh radio | Hop acknowledgements and floods compete with video. | [unicast-under-load.md](unicast-under-load.md) | |
+| Alerts over 5 s | Dense rooms under a jam, and choked relays, for the seeds that were traced | [dense-collapse.md](dense-collapse.md), [choked-islands.md](choked-islands.md) | See those entries. |
+| Join p99 of 100 ms on the ideal profile; enhancement | A restarted viewer's 150 ms key check; the cost of trees and repairs | [join-time.md](join-time.md) | See that entry, and below. |
 | Joins with real processes | Shared cores and disks, and each hop's transit | [node-latency.md](node-latency.md) | A run of the whole venue |
-| Restarts in `run` take over 10 s | A restarted JVM does the whole warm-up before it boots. | | Start the JVM during the downtime. |
 | The simulator's speed | Cache misses for each delivered frame | [simulator-speed.md](simulator-speed.md) | Prefetching the receivers' state |
 
 ## The join's roofline on the field profile
