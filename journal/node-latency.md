@@ -152,3 +152,20 @@ Joins agree within 12%. The p99 of 20 alerts is the slowest one or two, which a 
 
 Idle CPU was measured again with `schedstat`, 100 s after the start, among 41 nodes with a roster of 2,462: 0.80% and 0.84% of a core, of which the event loop took 0.5.
 C2 thresholds of a third of the default gave 0.63% in one run, with a second more of CPU time at the start, and ten times the default gave 1.34%. Neither is kept.
+
+## Alternating runs of three versions
+
+Wall-clock time on one 32-core virtual machine, three runs of each commit in turn. Each pair of rows is one comparison. 7924363 is 0.4.0 before its last change to holds.
+
+| Command | Commit | Duration, s | Join p99, ms | Enhancement | Lag p99, ms |
+|---|---|---|---|---|---|
+| `sim match-night.yaml` | d3fc5fa | 61, 83, 82 | 133 (simulated) | 0.81 | |
+| | 7924363 | 78, 146, 99 | 150 (simulated) | 0.89 | |
+| `run sector.yaml` | d3fc5fa | 88, 82, 81 | 309, 220, 262 | 0.73, 0.67, 0.81 | 3.3, 2.3, 2.1 |
+| | 7924363 | 98, 94, 95 | 397, 547, 405 | 0.86, 0.86, 0.87 | 2.9, 2.3, 2.3 |
+| `run sector.yaml` | 448782f | 86, 81, 81 | 282, 439, 301 | 0.53, 0.40, 0.53 | 8.7, 17.9, 12.2 |
+| | 7924363 | 99, 100, 95 | 662, 615, 421 | 0.64, 0.79, 0.86 | 9.9, 4.8, 3.0 |
+
+A lag over 5 ms invalidates a run's timings. The run of 7924363 with a lag of 9.9 ms failed, with every promise held; which limit it missed was not recorded.
+With real processes, 0.4.0 joins more slowly than both older versions, and the run takes about 45% more CPU time. Restarted viewers that join on cold code are the
+probable cause of the first, but neither is traced. `sim` was not timed against 448782f.
