@@ -34,3 +34,17 @@ longer than the claim's lifetime gives up first, for the same reason.
 
 Bundles of three frames cost 0.25% of a forwarder's airtime; single frames would cost 0.5%. Two empty chunks follow the last, as otherwise
 nothing would reveal its loss in time.
+
+## The order of waiting
+
+Among pending claims the lower device ID won, so two guards who alternated kept a screen waiting for 26 s (simulated). A claim now carries how long its button
+had been held when the floor became free.
+
+| Option | Result |
+|---|---|
+| The wait until the claim is sent | Rejected on paper: the loser's next claim has waited longer than the winner's pending one, so they overtake each other in turn. |
+| A flooded request from each refused button | Rejected: a venue-wide flood for each refusal. |
+| **The wait until the floor became free** | Constant during one contention, and costs at most 2 bytes in a pending claim. |
+
+The order alone does not help a distant button: the release must reach it and its claim must return, which takes twice the 120 ms of contention. So no claim is
+granted within 320 ms after the floor became free. A press on a floor that has been free for 200 ms is as fast as before.

@@ -31,6 +31,7 @@ public record Announcement(
     long suspensionUs)
     implements Message {
   public static final int MAX_LABEL_BYTES = 32;
+  public static final int MAX_PRECEDENCE = (1 << 21) - 1;
   public static final long MAX_INTERVAL_US = 120_000_000;
   public static final MessageType<Announcement> TYPE = new MessageType<>(55, Announcement::decode);
 
@@ -60,7 +61,7 @@ public record Announcement(
         reader.readVarint(Integer.MAX_VALUE),
         phases[reader.readVarint(phases.length - 1)],
         reader.readString(MAX_LABEL_BYTES),
-        reader.readVarint(127),
+        reader.readVarint(MAX_PRECEDENCE),
         reader.readVarint(1) == 1,
         reader.readUnsigned(FlowRank.BYTES),
         readDurationUs(reader),

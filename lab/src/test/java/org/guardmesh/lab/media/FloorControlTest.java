@@ -42,6 +42,53 @@ class FloorControlTest {
   }
 
   @Test
+  void heldButtonsAreGrantedInTheOrderOfWaiting() {
+    TestRun run =
+        simulate(
+            """
+        - {at_s: 0, action: talk, devices: 1, talkgroup: all, duration_s: 2}
+        - {at_s: 0.5, action: talk, devices: 13, talkgroup: all, duration_s: 3}
+        - {at_s: 1, action: talk, devices: 7, talkgroup: all, duration_s: 4}
+        - {at_s: 1.5, action: talk, devices: 2, talkgroup: all, duration_s: 6}
+        """);
+
+    assertThat(listGrants(run)).containsExactly(1, 13, 7, 2);
+  }
+
+  @Test
+  void longestWaitingButtonSucceedsADeadTalker() {
+    TestRun run =
+        simulate(
+            """
+        - {at_s: 0, action: talk, devices: 1, talkgroup: all, duration_s: 6}
+        - {at_s: 0.5, action: talk, devices: 12, talkgroup: all, duration_s: 5}
+        - {at_s: 1.1, action: talk, devices: 2, talkgroup: all, duration_s: 6}
+        - {at_s: 2, action: crash, devices: 1}
+        """);
+
+    assertThat(listGrants(run)).containsExactly(1, 12, 2);
+  }
+
+  @Test
+  void talkerThatPressesAgainAtOnceYieldsToADistantWaitingButton() {
+    TestRun run =
+        new TestVenue()
+            .addGuardGrid(24, 2, 12)
+            .simulate(
+                """
+        warmup_s: 10
+        duration_s: 6
+        events:
+        - {at_s: 0, action: talk, devices: 1, talkgroup: all, duration_s: 2}
+        - {at_s: 1, action: talk, devices: 48, talkgroup: all, duration_s: 3}
+        - {at_s: 2.001, action: talk, devices: 1, talkgroup: all, duration_s: 3}
+        """);
+
+    run.assertPassed();
+    assertThat(listGrants(run)).containsExactly(1, 48, 1);
+  }
+
+  @Test
   void emergencyPreemptsAndTheHeldButtonGetsTheFloorBack() {
     TestRun run =
         simulate(

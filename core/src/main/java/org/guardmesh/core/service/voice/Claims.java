@@ -5,22 +5,20 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.transport.Announcement;
 import org.guardmesh.core.transport.Stream;
 import org.guardmesh.core.transport.StreamState;
 
 /**
- * The floor claims of other devices, and their order. Every device evaluates it alike, so no
- * arbiter is needed.
+ * The floor claims of other devices, this device's released ones, and their order. Every device
+ * evaluates it alike, so no arbiter is needed.
  *
  * <p>Command's emergency precedes a guard's, which precedes a normal claim. Within a level, a claim
- * that has been granted precedes one that has not, and then the lower device ID.
+ * that has been granted precedes one that has not, then the one that has waited longer, and then
+ * the lower device ID.
  */
 final class Claims {
-  static final int NORMAL = 0;
-  static final int EMERGENCY = 1;
-  static final int COMMAND_EMERGENCY = 2;
-
   private static final long MIN_REFRESH_US = 700_000;
 
   /** All holders together repeat their claims about five times a second at most. */
@@ -40,17 +38,8 @@ final class Claims {
     this.keyring = keyring;
   }
 
-  static int getPrecedence(int level, boolean isGranted) {
-    return 2 * level + (isGranted ? 1 : 0);
-  }
-
   static boolean isAlive(Stream claim, long nowUs) {
-    StreamState state = claim.getState();
-    return !state.isEnded()
-        && nowUs - state.getAliveUs()
-            < (state.getPhase() == Announcement.Phase.PENDING
-                ? PENDING_TIMEOUT_US
-                : getTimeoutUs(state));
+    return !claim.getState().isEnded() && nowUs < getEndUs(claim.getState());
   }
 
   /** Returns whether a claim has gone unrepeated for so long that other devices have dropped it. */
@@ -85,7 +74,7 @@ final class Claims {
    */
   boolean isAllCall(Stream claim) {
     return claim.getState().getLabel().equals(ALL_TALKGROUP)
-        && getPrecedence(claim) / 2 == COMMAND_EMERGENCY;
+        && getPrecedence(claim).level() == Precedence.COMMAND_EMERGENCY;
   }
 
   boolean contendsFor(Stream claim, String talkgroup) {
@@ -99,25 +88,52 @@ final class Claims {
   }
 
   /** Returns whether a live claim on {@code talkgroup} precedes that of {@code deviceId}. */
-  boolean isOutranked(String talkgroup, int precedence, int deviceId) {
+  boolean isOutranked(String talkgroup, Precedence precedence, int deviceId) {
     for (Stream claim : streams) {
-      int other =
-          contendsFor(claim, talkgroup) && isAlive(claim, context.getNowUs())
-              ? getPrecedence(claim)
-              : -1;
-      if (other > precedence || (other == precedence && claim.getSource() < deviceId)) {
-        return true;
+      if (contendsFor(claim, talkgroup) && isAlive(claim, context.getNowUs())) {
+        int order = getPrecedence(claim).compareTo(precedence);
+        if (order > 0 || (order == 0 && claim.getSource() < deviceId)) {
+          return true;
+        }
       }
     }
     return false;
   }
 
+  /**
+   * Returns the latest time, up to now, at which a granted claim of at least {@code level} held the
+   * floor of {@code talkgroup}, or {@link Timer#DISTANT_PAST_US}.
+   */
+  long getLastHeldUs(String talkgroup, int level) {
+    long heldUs = Timer.DISTANT_PAST_US;
+    for (Stream claim : streams) {
+      Precedence precedence = getPrecedence(claim);
+      if (contendsFor(claim, talkgroup) && precedence.isGranted() && precedence.level() >= level) {
+        heldUs = Math.max(heldUs, getEndUs(claim.getState()));
+      }
+    }
+    return Math.min(heldUs, context.getNowUs());
+  }
+
   /** Data proves a grant whose announcement was lost. */
-  private int getPrecedence(Stream claim) {
+  private Precedence getPrecedence(Stream claim) {
     Announcement announcement = claim.getState().getAnnouncement();
-    int maxLevel = keyring.isCommand(claim.getSource()) ? COMMAND_EMERGENCY : EMERGENCY;
-    int level = announcement == null ? NORMAL : Math.min(announcement.precedence() / 2, maxLevel);
-    return getPrecedence(level, claim.getState().getPhase() == Announcement.Phase.LIVE);
+    int maxLevel =
+        keyring.isCommand(claim.getSource()) ? Precedence.COMMAND_EMERGENCY : Precedence.EMERGENCY;
+    Precedence announced =
+        Precedence.decode(announcement == null ? 0 : announcement.precedence(), maxLevel);
+    return claim.getState().getPhase() == Announcement.Phase.LIVE
+        ? Precedence.createGranted(announced.level())
+        : announced;
+  }
+
+  /** Returns when a claim was released, or when it times out without another sign of life. */
+  private static long getEndUs(StreamState state) {
+    return switch (state.getPhase()) {
+      case PENDING -> state.getAliveUs() + PENDING_TIMEOUT_US;
+      case LIVE -> state.getAliveUs() + getTimeoutUs(state);
+      case ENDED -> state.getAnnouncedUs();
+    };
   }
 
   /** Outlasts one lost repetition; a talker that died frees the floor after it. */

@@ -23,6 +23,12 @@ final class Talker {
 
   private static final long RETRY_INTERVAL_US = 200_000;
 
+  /**
+   * No claim is granted this soon after the floor became free, so that every waiting button can
+   * learn of that, by a flood or at its next retry, and its claim can cross the venue.
+   */
+  private static final long HANDOVER_US = RETRY_INTERVAL_US + CONTENTION_US;
+
   /** Each attempt on a full path loses a word, so the wait doubles from one refusal to the next. */
   private static final long MIN_AIRTIME_WAIT_US = 1_000_000;
 
@@ -35,7 +41,10 @@ final class Talker {
   private final VoiceApi.Listener listener;
   private final String talkgroup;
   private final int level;
+  private final long pressUs;
   private final Timer timer;
+  private Precedence precedence;
+  private long lastHeldUs = Timer.DISTANT_PAST_US;
   private @Nullable StreamWriter writer;
   private @Nullable Bundler bundler;
   private long limitUs = Timer.NEVER;
@@ -56,6 +65,8 @@ final class Talker {
     this.listener = listener;
     this.talkgroup = talkgroup;
     this.level = level;
+    pressUs = context.getNowUs();
+    precedence = Precedence.createPending(level, 0);
     timer = context.createTimer(this::onTimer);
     timer.scheduleAt(context.getNowUs());
   }
@@ -75,7 +86,8 @@ final class Talker {
   void release() {
     timer.cancel();
     if (writer != null) {
-      writer.announce(Announcement.Phase.ENDED, 0, 0, Flooder.UNLIMITED_HOPS);
+      writer.announce(Announcement.Phase.ENDED, precedence.encode(), 0, Flooder.UNLIMITED_HOPS);
+      claims.add(writer.getStream());
     }
     writer = null;
     bundler = null;
@@ -100,6 +112,10 @@ final class Talker {
 
   private void onTimer() {
     long nowUs = context.getNowUs();
+    if (writer == null) {
+      lastHeldUs = Math.max(lastHeldUs, claims.getLastHeldUs(talkgroup, level));
+      precedence = Precedence.createPending(level, Math.max(0, lastHeldUs - pressUs));
+    }
     if (nowUs >= limitUs) {
       release();
       listener.onTalkRefused(talkgroup, "time_limit");
@@ -122,24 +138,21 @@ final class Talker {
   }
 
   private void claim(long nowUs) {
-    FlowClass flowClass = level == Claims.NORMAL ? FlowClass.VOICE : FlowClass.EMERGENCY_VOICE;
+    FlowClass flowClass = level == Precedence.NORMAL ? FlowClass.VOICE : FlowClass.EMERGENCY_VOICE;
     if (nowUs < claimAllowedUs || !transport.admits(flowClass)) {
       refuse(NO_AIRTIME);
       return;
     }
     writer = transport.open(MediaProfile.VOICE, flowClass, talkgroup);
-    writer.announce(
-        Announcement.Phase.PENDING, Claims.getPrecedence(level, false), 0, Flooder.UNLIMITED_HOPS);
-    timer.scheduleAt(nowUs + CONTENTION_US);
+    writer.announce(Announcement.Phase.PENDING, precedence.encode(), 0, Flooder.UNLIMITED_HOPS);
+    timer.scheduleAt(Math.max(nowUs + CONTENTION_US, lastHeldUs + HANDOVER_US));
   }
 
   private void hold(StreamWriter claimed, long nowUs) {
     long intervalUs = claims.getRefreshIntervalUs();
+    precedence = Precedence.createGranted(level);
     claimed.announce(
-        Announcement.Phase.LIVE,
-        Claims.getPrecedence(level, true),
-        intervalUs,
-        Flooder.UNLIMITED_HOPS);
+        Announcement.Phase.LIVE, precedence.encode(), intervalUs, Flooder.UNLIMITED_HOPS);
     timer.scheduleAt(nowUs + intervalUs);
     if (bundler == null) {
       bundler = new Bundler(context, claimed);
@@ -150,12 +163,9 @@ final class Talker {
   }
 
   private boolean yieldIfOutranked() {
-    boolean isOutranked =
-        claims.isOutranked(
-            talkgroup, Claims.getPrecedence(level, bundler != null), context.getDeviceId());
+    boolean isOutranked = claims.isOutranked(talkgroup, precedence, context.getDeviceId());
     if (isOutranked) {
-      boolean isPreempted =
-          bundler != null && claims.isOutranked(talkgroup, Claims.getPrecedence(level, true), 0);
+      boolean isPreempted = bundler != null && claims.isOutranked(talkgroup, precedence, 0);
       refuse(isPreempted ? "preempted" : "busy");
     }
     return isOutranked;

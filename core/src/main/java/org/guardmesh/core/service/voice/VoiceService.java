@@ -68,7 +68,9 @@ public final class VoiceService implements VoiceApi, Transport.Listener {
     }
     if (keyring.mayTalk(context.getDeviceId(), talkgroup)) {
       int emergencyLevel =
-          keyring.isCommand(context.getDeviceId()) ? Claims.COMMAND_EMERGENCY : Claims.EMERGENCY;
+          keyring.isCommand(context.getDeviceId())
+              ? Precedence.COMMAND_EMERGENCY
+              : Precedence.EMERGENCY;
       talkers.put(
           talkgroup,
           new Talker(
@@ -77,7 +79,7 @@ public final class VoiceService implements VoiceApi, Transport.Listener {
               claims,
               listener,
               talkgroup,
-              isEmergency ? emergencyLevel : Claims.NORMAL));
+              isEmergency ? emergencyLevel : Precedence.NORMAL));
     } else {
       listener.onTalkRefused(talkgroup, "forbidden");
     }
