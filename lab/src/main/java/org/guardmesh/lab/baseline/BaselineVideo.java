@@ -10,6 +10,7 @@ import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.platform.Storage;
 import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.service.video.Preview;
 import org.guardmesh.core.service.video.VideoApi;
 import org.guardmesh.core.service.video.VideoFrame;
 
@@ -58,6 +59,10 @@ final class BaselineVideo implements VideoApi {
         .getMulticast()
         .ifPresent(multicast -> multicast.openStream(getGroupName(context.getDeviceId())));
   }
+
+  /** A baseline refuses no feed, so it requests no preview. */
+  @Override
+  public void publishPreview(Preview preview) {}
 
   @Override
   public void publishFrame(VideoFrame frame) {

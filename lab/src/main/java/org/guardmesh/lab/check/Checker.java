@@ -79,6 +79,10 @@ public final class Checker implements HistorySink {
           capture.ref(),
           capture.bytes(),
           timeMs);
+    } else if (event instanceof HistoryEvent.PreviewCapture capture) {
+      video.onPreviewCapture(capture.device(), capture.frame(), capture.bytes(), timeMs);
+    } else if (event instanceof HistoryEvent.PreviewShow show) {
+      video.onPreviewShow(show.device(), show.source(), show.frame(), timeMs);
     } else if (event instanceof HistoryEvent.Publish publish) {
       video.onPublish(publish.device(), timeMs);
     } else if (event instanceof HistoryEvent.Unpublish unpublish) {

@@ -11,6 +11,7 @@ public enum Promise {
   ALERT_ID("Each alert has one ID, and no two share one"),
   ALERT_ORDER("A sender's alerts are shown in send order"),
   VIDEO_STALE("No video is shown more than 1.5 s after capture"),
+  PREVIEW_STALE("No preview is shown more than 1.5 s after capture"),
   VOICE_STALE("No voice is played more than 400 ms after capture"),
   VIDEO_UNDECODABLE("Each frame's reference was shown before it"),
   MEDIA_ORDER("Each source's frames only go forward"),

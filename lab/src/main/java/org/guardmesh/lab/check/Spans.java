@@ -16,6 +16,26 @@ final class Spans {
     this.bounds = bounds;
   }
 
+  /** Merges intervals that are added in order of their start. */
+  static final class Builder {
+    private double[] bounds = new double[2];
+    private int size;
+
+    void add(double startMs, double endMs) {
+      if (size > 0 && startMs <= bounds[size - 1]) {
+        bounds[size - 1] = Math.max(bounds[size - 1], endMs);
+      } else if (startMs < endMs) {
+        bounds = size < bounds.length ? bounds : Arrays.copyOf(bounds, 2 * size);
+        bounds[size++] = startMs;
+        bounds[size++] = endMs;
+      }
+    }
+
+    Spans build() {
+      return new Spans(Arrays.copyOf(bounds, size));
+    }
+  }
+
   /** Returns one interval, or the empty set unless {@code startMs} precedes {@code endMs}. */
   static Spans of(double startMs, double endMs) {
     return startMs < endMs ? new Spans(new double[] {startMs, endMs}) : EMPTY;

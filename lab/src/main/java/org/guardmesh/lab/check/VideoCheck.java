@@ -27,6 +27,7 @@ final class VideoCheck {
   private static final double JOIN_ALLOWANCE_MS = 1000;
   private static final int FRAMES_PER_SECOND = 30;
   private static final int MIN_CAMERA_KBPS = 900;
+  private static final int MIN_PREVIEW_BYTES = 2400;
   private static final int MIN_BITRATE_FRAME_COUNT = 300;
 
   /** Keyed by the device twice, because a device has one camera. */
@@ -38,6 +39,7 @@ final class VideoCheck {
   private final Connectivity connectivity;
   private final Findings findings;
   private final CaptureLog captures;
+  private final CaptureLog previews;
   private final ShedOrder shedOrder;
   private final Samples joinsMs = new Samples();
   private final Samples uncachedJoinsMs = new Samples();
@@ -47,6 +49,7 @@ final class VideoCheck {
   private final Share screenLiveShare = new Share();
   private final Map<Audience, Share> liveShareByAudience = new HashMap<>();
   private final Map<Audience, Share> servedShareByAudience = new HashMap<>();
+  private final Map<Audience, Share> visibleShareByAudience = new HashMap<>();
   private long capturedBytes;
   private long capturedFrameCount;
 
@@ -59,10 +62,15 @@ final class VideoCheck {
     private final Samples showTimesMs = new Samples();
     private final BitSet liveShows = new BitSet();
     private final Samples refusalTimesMs = new Samples();
+    private final CaptureLog.Decoder previewDecoder = new CaptureLog.Decoder();
 
-    private Viewing(int device, int source, double startMs) {
+    /** When the viewer had an unexpired picture. Its requests for one source share this. */
+    private final Spans.Builder visibleSpans;
+
+    private Viewing(int device, int source, double startMs, @Nullable Viewing previous) {
       super(device, startMs);
       this.source = source;
+      visibleSpans = previous == null ? new Spans.Builder() : previous.visibleSpans;
     }
   }
 
@@ -71,6 +79,7 @@ final class VideoCheck {
     this.connectivity = connectivity;
     this.findings = findings;
     this.captures = new CaptureLog("video", MAX_AGE_MS, Promise.VIDEO_STALE, findings);
+    this.previews = new CaptureLog("preview", MAX_AGE_MS, Promise.PREVIEW_STALE, findings);
     this.shedOrder = shedOrder;
   }
 
@@ -87,10 +96,38 @@ final class VideoCheck {
   }
 
   void onWatch(int device, int source, double timeMs) {
-    viewings.open(device, source, () -> new Viewing(device, source, timeMs));
+    Viewing previous = viewings.getLatest(device, source);
+    viewings.open(device, source, () -> new Viewing(device, source, timeMs, previous));
   }
 
   void onShow(int device, int source, long frame, double timeMs) {
+    Viewing viewing = checkRequested(device, source, timeMs);
+    Capture capture = captures.checkDelivery(viewing.decoder, device, source, frame, timeMs);
+    addVisibleSpan(viewing, capture, timeMs);
+    if (timeMs <= viewing.endMs) {
+      if (capture != null && timeMs - capture.timeMs() <= LIVE_MS) {
+        viewing.liveShows.set(viewing.showTimesMs.getCount());
+      }
+      viewing.showTimesMs.add(timeMs);
+    }
+  }
+
+  void onPreviewCapture(int device, long frame, int bytes, double timeMs) {
+    previews.add(device, frame, timeMs, ShedOrder.Tier.BASE, null, "");
+    if (bytes < MIN_PREVIEW_BYTES) {
+      findings.addViolation(
+          Promise.WORKLOAD, "preview %d of device %d has only %d bytes", frame, device, bytes);
+    }
+  }
+
+  void onPreviewShow(int device, int source, long frame, double timeMs) {
+    Viewing viewing = checkRequested(device, source, timeMs);
+    Capture capture = previews.checkDelivery(viewing.previewDecoder, device, source, frame, timeMs);
+    addVisibleSpan(viewing, capture, timeMs);
+  }
+
+  /** Returns the device's latest request for {@code source}, or an unrecorded one without it. */
+  private Viewing checkRequested(int device, int source, double timeMs) {
     Viewing viewing = viewings.getLatest(device, source);
     if (viewing == null || timeMs > viewing.endMs + UNWATCH_GRACE_MS) {
       findings.addViolation(
@@ -100,13 +137,12 @@ final class VideoCheck {
           source,
           timeMs);
     }
-    CaptureLog.Decoder decoder = viewing == null ? new CaptureLog.Decoder() : viewing.decoder;
-    Capture capture = captures.checkDelivery(decoder, device, source, frame, timeMs);
-    if (viewing != null && timeMs <= viewing.endMs) {
-      if (capture != null && timeMs - capture.timeMs() <= LIVE_MS) {
-        viewing.liveShows.set(viewing.showTimesMs.getCount());
-      }
-      viewing.showTimesMs.add(timeMs);
+    return viewing == null ? new Viewing(device, source, timeMs, null) : viewing;
+  }
+
+  private static void addVisibleSpan(Viewing viewing, @Nullable Capture capture, double timeMs) {
+    if (capture != null) {
+      viewing.visibleSpans.add(timeMs, capture.timeMs() + MAX_AGE_MS);
     }
   }
 
@@ -133,6 +169,7 @@ final class VideoCheck {
     }
     checkCameras();
     captures.finish();
+    previews.finish();
     findings.addDistribution("video_join", joinsMs);
     findings.addDistribution("video_uncached_join", uncachedJoinsMs);
     findings.addDistribution("video_screen_join", screenJoinsMs);
@@ -143,13 +180,16 @@ final class VideoCheck {
         .values()
         .forEach(share -> findings.addWorstShare("video_worst_feed_share", share));
     if (liveShare.hasSamples()) {
-      findings.metrics.put("video_served_feed_count", (double) countServedFeeds());
+      findings.metrics.put("video_served_feed_count", countFeeds(servedShareByAudience));
+    }
+    if (visibleShareByAudience.values().stream().anyMatch(Share::hasSamples)) {
+      findings.metrics.put("video_visible_feed_count", countFeeds(visibleShareByAudience));
     }
   }
 
-  private int countServedFeeds() {
+  private static double countFeeds(Map<Audience, Share> shareByAudience) {
     Map<Integer, Boolean> isServedBySource = new HashMap<>();
-    servedShareByAudience.forEach(
+    shareByAudience.forEach(
         (audience, share) -> {
           if (share.hasSamples()) {
             isServedBySource.merge(
@@ -217,6 +257,10 @@ final class VideoCheck {
     servedShareByAudience
         .computeIfAbsent(audience, unused -> new Share())
         .add(liveMs, Math.max(0, eligible.getTotalMs() - JOIN_ALLOWANCE_MS));
+    Spans due = eligible.clip(eligible.getStartMs(0) + JOIN_ALLOWANCE_MS, eligible.getLastMs());
+    visibleShareByAudience
+        .computeIfAbsent(audience, unused -> new Share())
+        .add(due.intersect(viewing.visibleSpans.build()).getTotalMs(), due.getTotalMs());
     captures.forEachDueFrame(
         captures.getCaptures(viewing.source), eligible, viewing.decoder, shedOrder::add);
   }

@@ -1,11 +1,15 @@
 package org.guardmesh.lab.client;
 
 import java.util.ArrayDeque;
+import org.guardmesh.core.service.video.Preview;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.lab.history.HistoryEvent;
 import org.jspecify.annotations.Nullable;
 
-/** Publishes 30 frames a second, with a keyframe first and after each request for one. */
+/**
+ * Publishes 30 frames a second, with a keyframe first and after each request for one. A requested
+ * preview is captured with the next frame.
+ */
 final class Camera {
   private static final double FRAME_PERIOD_US = 1e6 / 30;
 
@@ -18,6 +22,8 @@ final class Camera {
   private double keyframeScale;
   private long nextNumber;
   private boolean isKeyframeDue;
+  private long nextPreviewNumber;
+  private boolean isPreviewDue;
 
   Camera(ClientContext context) {
     this.context = context;
@@ -29,6 +35,7 @@ final class Camera {
     if (ticker == null) {
       ScriptedMedia.Encoder encoder = context.media.openEncoder(context.deviceId, nextNumber);
       isKeyframeDue = true;
+      isPreviewDue = false;
       context.getSession().startPublishing(context.media.getCodec());
       ticker = context.startTicker(FRAME_PERIOD_US, () -> captureFrame(encoder));
     }
@@ -50,6 +57,10 @@ final class Camera {
 
   void requestKeyframe() {
     keyframeDueTimesUs.add(context.clock.getTimeUs() + context.keyframeDelayUs);
+  }
+
+  void requestPreview() {
+    isPreviewDue = true;
   }
 
   private void captureFrame(ScriptedMedia.Encoder encoder) {
@@ -75,5 +86,20 @@ final class Camera {
             frame.isKeyframe() ? null : frame.reference(),
             frame.payload().length));
     context.getSession().publishFrame(frame);
+    if (isPreviewDue) {
+      isPreviewDue = false;
+      context
+          .media
+          .createPreview(context.deviceId, nextPreviewNumber)
+          .ifPresent(this::publishPreview);
+    }
+  }
+
+  private void publishPreview(byte[] payload) {
+    Preview preview = new Preview(nextPreviewNumber++, context.getSession().getTimeUs(), payload);
+    context.history.accept(
+        new HistoryEvent.PreviewCapture(
+            context.clock.getTimeMs(), context.deviceId, preview.number(), payload.length));
+    context.getSession().publishPreview(preview);
   }
 }

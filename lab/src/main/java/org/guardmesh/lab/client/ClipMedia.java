@@ -2,11 +2,12 @@ package org.guardmesh.lab.client;
 
 import java.nio.ByteBuffer;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.lab.clip.DemoClip;
 
-/** The demo's decodable video and speech. It ignores the keyframe scale. */
+/** The demo's decodable video and speech. It ignores the keyframe scale, and has no previews. */
 public final class ClipMedia implements ScriptedMedia {
   private final DemoClip clip = DemoClip.load();
   private final Set<ByteBuffer> payloads = new HashSet<>();
@@ -43,6 +44,11 @@ public final class ClipMedia implements ScriptedMedia {
   @Override
   public boolean isIntact(int source, VideoFrame frame) {
     return payloads.contains(ByteBuffer.wrap(frame.payload()));
+  }
+
+  @Override
+  public Optional<byte[]> createPreview(int source, long number) {
+    return Optional.empty();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.guardmesh.lab.client;
 
+import org.guardmesh.core.service.video.Preview;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.VoiceFrame;
 
@@ -20,6 +21,8 @@ public interface NodeSession {
   void startPublishing(String codec);
 
   void publishFrame(VideoFrame frame);
+
+  void publishPreview(Preview preview);
 
   void stopPublishing();
 

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.guardmesh.core.service.video.Preview;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.VoiceFrame;
 import org.guardmesh.lab.history.HistoryEvent;
@@ -208,6 +209,16 @@ final class ScriptedClient {
     @Override
     public void onKeyframeRequest() {
       dispatch(camera::requestKeyframe);
+    }
+
+    @Override
+    public void onPreviewRequest() {
+      dispatch(camera::requestPreview);
+    }
+
+    @Override
+    public void onPreview(int source, Preview preview) {
+      dispatch(() -> getViewer(source).onPreview(preview));
     }
 
     @Override

@@ -7,6 +7,8 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import org.guardmesh.core.service.video.Preview;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.lab.scenario.Seeds;
 
@@ -47,6 +49,13 @@ public final class TraceMedia implements ScriptedMedia {
         && Arrays.equals(
             frame.payload(),
             createPayload(source, frame.number(), frame.layer(), frame.reference(), byteCount));
+  }
+
+  @Override
+  public Optional<byte[]> createPreview(int source, long number) {
+    return Optional.of(
+        Seeds.createBytes(
+            Preview.TARGET_PAYLOAD_BYTES, seed, Seeds.Stream.PREVIEW_PAYLOAD, source, number));
   }
 
   @Override

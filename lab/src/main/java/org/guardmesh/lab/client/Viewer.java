@@ -1,11 +1,13 @@
 package org.guardmesh.lab.client;
 
+import java.util.Arrays;
 import java.util.BitSet;
+import org.guardmesh.core.service.video.Preview;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.lab.history.HistoryEvent;
 
 /**
- * Shows one source's frames.
+ * Shows one source's frames and previews.
  *
  * <p>The viewer records whatever its node delivers, so that the checker sees the node's errors. It
  * discards only what the node cannot have prevented: frames that expired or were in transit between
@@ -16,6 +18,7 @@ final class Viewer {
   private final int source;
   private final BitSet shownFrames = new BitSet();
   private boolean isWatching;
+  private long lastPreviewNumber;
 
   /** Until this time, frames of an ended request can still be in transit from the node. */
   private long drainEndUs = Long.MIN_VALUE;
@@ -35,6 +38,7 @@ final class Viewer {
       isWatching = true;
       hasDiverged = context.clock.getTimeUs() <= drainEndUs;
       shownFrames.clear();
+      lastPreviewNumber = -1;
       context.getSession().watch(source);
     }
   }
@@ -48,7 +52,7 @@ final class Viewer {
   }
 
   void onFrame(VideoFrame frame) {
-    if (!isWatching && context.clock.getTimeUs() <= drainEndUs) {
+    if (isDraining()) {
       return;
     }
     if (!context.media.isIntact(source, frame)) {
@@ -66,12 +70,32 @@ final class Viewer {
     }
   }
 
+  void onPreview(Preview preview) {
+    if (isDraining()) {
+      return;
+    }
+    byte[] expected = context.media.createPreview(source, preview.number()).orElse(null);
+    if (!Arrays.equals(preview.payload(), expected)) {
+      context.reportCorruption("preview " + source + "/" + preview.number());
+    } else if (!context.isExpired(preview.getDeadlineUs())
+        && (!hasDiverged || preview.number() > lastPreviewNumber)) {
+      lastPreviewNumber = preview.number();
+      context.history.accept(
+          new HistoryEvent.PreviewShow(
+              context.clock.getTimeMs(), context.deviceId, source, preview.number()));
+    }
+  }
+
   void onRefused(String reason) {
     if (isWatching) {
       context.history.accept(
           new HistoryEvent.VideoRefused(
               context.clock.getTimeMs(), context.deviceId, source, reason));
     }
+  }
+
+  private boolean isDraining() {
+    return !isWatching && context.clock.getTimeUs() <= drainEndUs;
   }
 
   private boolean isDecodable(VideoFrame frame) {

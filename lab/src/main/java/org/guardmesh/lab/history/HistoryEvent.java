@@ -59,6 +59,14 @@ public sealed interface HistoryEvent {
   @JsonTypeName("video_show")
   record VideoShow(double timeMs, int device, int source, long frame) implements HistoryEvent {}
 
+  /** The camera submits a preview. */
+  @JsonTypeName("preview_capture")
+  record PreviewCapture(double timeMs, int device, long frame, int bytes) implements HistoryEvent {}
+
+  /** A viewer shows a preview. */
+  @JsonTypeName("preview_show")
+  record PreviewShow(double timeMs, int device, int source, long frame) implements HistoryEvent {}
+
   /** A viewer is told why it gets no video. */
   @JsonTypeName("video_refused")
   record VideoRefused(double timeMs, int device, int source, String reason)

@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.guardmesh.core.service.video.Preview;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.VoiceFrame;
 import org.guardmesh.lab.client.NodeEvents;
@@ -132,12 +133,17 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
 
   @Override
   public void startPublishing(String codec) {
-    send(createRequest("publish").put("codec", codec));
+    send(createRequest("publish").put("codec", codec).put("previews", true));
   }
 
   @Override
   public void publishFrame(VideoFrame frame) {
     write(new BinaryWebSocketFrame(Unpooled.wrappedBuffer(MediaFrames.encodeVideo(0, frame))));
+  }
+
+  @Override
+  public void publishPreview(Preview preview) {
+    write(new BinaryWebSocketFrame(Unpooled.wrappedBuffer(MediaFrames.encodePreview(0, preview))));
   }
 
   @Override
@@ -147,7 +153,7 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
 
   @Override
   public void watch(int source) {
-    send(createRequest("watch").put("source", source));
+    send(createRequest("watch").put("source", source).put("previews", true));
   }
 
   @Override
@@ -224,6 +230,8 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
         client.onVideoFrame(video.source(), video.frame());
       } else if (message instanceof MediaFrames.Voice voice) {
         client.onVoiceFrame(voice.source(), voice.talkgroup(), voice.frame());
+      } else if (message instanceof MediaFrames.Still still) {
+        client.onPreview(still.source(), still.preview());
       }
     }
   }
@@ -245,6 +253,7 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
       }
       case "alert_status" -> onAlertStatus(event);
       case "keyframe_request" -> receiver.onKeyframeRequest();
+      case "preview_request" -> receiver.onPreviewRequest();
       case "video_refused" -> receiver.onVideoRefused(source, reason);
       case "talk_granted" -> receiver.onTalkGranted(talkgroup);
       case "talk_refused" -> receiver.onTalkRefused(talkgroup, reason);

@@ -16,7 +16,8 @@ public final class Seeds {
     DEVICE,
     DISK,
     CREDENTIALS,
-    CHAOS
+    CHAOS,
+    PREVIEW_PAYLOAD
   }
 
   private Seeds() {}

@@ -18,6 +18,7 @@ import org.guardmesh.core.api.session.Sessions;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.core.service.footage.FootageService;
+import org.guardmesh.core.service.video.Preview;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.VoiceFrame;
 import org.guardmesh.lab.client.NodeEvents;
@@ -138,6 +139,11 @@ final class InProcessSession implements NodeSession {
   }
 
   @Override
+  public void publishPreview(Preview preview) {
+    addRequest(session -> session.publishPreview(preview));
+  }
+
+  @Override
   public void stopPublishing() {
     addRequest(ClientSession::stopPublishing);
   }
@@ -221,6 +227,16 @@ final class InProcessSession implements NodeSession {
     @Override
     public void onKeyframeRequest() {
       client.onKeyframeRequest();
+    }
+
+    @Override
+    public void onPreviewRequest() {
+      client.onPreviewRequest();
+    }
+
+    @Override
+    public void onPreview(int source, Preview preview) {
+      client.onPreview(source, preview);
     }
 
     @Override

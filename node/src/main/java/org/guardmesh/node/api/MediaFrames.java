@@ -2,27 +2,32 @@ package org.guardmesh.node.api;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import org.guardmesh.core.service.video.Preview;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.VoiceFrame;
 import org.guardmesh.node.codec.VideoCodec;
 
-/** The API's binary messages, each one video or voice frame; see docs/api.md. */
+/** The API's binary messages, each one video frame, voice frame or preview; see docs/api.md. */
 public final class MediaFrames {
   private static final byte VIDEO = 1;
   private static final byte VOICE = 2;
+  private static final byte PREVIEW = 3;
   private static final int COMMON_HEADER_BYTES = 28;
   private static final int VIDEO_HEADER_BYTES = COMMON_HEADER_BYTES + Long.BYTES;
 
   public static final int MAX_MESSAGE_BYTES = VIDEO_HEADER_BYTES + VideoCodec.MAX_INPUT_BYTES;
 
   /** A decoded message. {@code source} is 0 in a message from a client. */
-  public sealed interface Message permits Video, Voice {}
+  public sealed interface Message permits Video, Voice, Still {}
 
   /** A video frame. */
   public record Video(int source, VideoFrame frame) implements Message {}
 
   /** A voice frame. */
   public record Voice(int source, String talkgroup, VoiceFrame frame) implements Message {}
+
+  /** A preview. */
+  public record Still(int source, Preview preview) implements Message {}
 
   private MediaFrames() {}
 
@@ -60,6 +65,18 @@ public final class MediaFrames {
         .array();
   }
 
+  public static byte[] encodePreview(int source, Preview preview) {
+    return ByteBuffer.allocate(COMMON_HEADER_BYTES + preview.payload().length)
+        .put(PREVIEW)
+        .put((byte) 0)
+        .putShort((short) source)
+        .putLong(preview.number())
+        .putLong(preview.captureTimeUs())
+        .putLong(source == 0 ? 0 : preview.getDeadlineUs())
+        .put(preview.payload())
+        .array();
+  }
+
   /**
    * Decodes the remaining bytes of {@code message}.
    *
@@ -84,9 +101,12 @@ public final class MediaFrames {
       String talkgroup = new String(readBytes(message, layerOrNameLength), StandardCharsets.UTF_8);
       byte[] payload = readBytes(message, message.remaining());
       return new Voice(source, talkgroup, new VoiceFrame(number, captureTimeUs, payload));
+    } else if (type == PREVIEW) {
+      byte[] payload = readBytes(message, message.remaining());
+      return new Still(source, new Preview(number, captureTimeUs, payload));
     }
     throw new IllegalArgumentException(
-        "the first byte must be 1 (video) or 2 (voice), not " + type);
+        "the first byte must be 1 (video), 2 (voice) or 3 (preview), not " + type);
   }
 
   private static void requireBytes(ByteBuffer message, int byteCount, String field) {

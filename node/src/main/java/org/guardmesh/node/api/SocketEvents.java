@@ -5,11 +5,13 @@ import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.util.Base64;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import org.guardmesh.core.api.session.SessionListener;
 import org.guardmesh.core.crypto.Directory;
 import org.guardmesh.core.service.alert.AlertApi;
+import org.guardmesh.core.service.video.Preview;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.VoiceFrame;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,11 @@ final class SocketEvents implements SessionListener {
 
   private final ConnectionHandler<?> handler;
   private final Directory directory;
+
+  /** The sources whose previews the client requested. Other clients may not know the message. */
+  private final BitSet previewSources = new BitSet();
+
+  private boolean isMakingPreviews;
   private long writabilityChangeUs;
   private boolean hasUnflushedWrites;
 
@@ -111,6 +118,30 @@ final class SocketEvents implements SessionListener {
   @Override
   public void onKeyframeRequest() {
     sendJson(Json.createObject("event", "keyframe_request"));
+  }
+
+  void setMakingPreviews(boolean isMakingPreviews) {
+    this.isMakingPreviews = isMakingPreviews;
+  }
+
+  void setPreviewsEnabled(int source, boolean isEnabled) {
+    previewSources.set(source, isEnabled);
+  }
+
+  @Override
+  public void onPreviewRequest() {
+    if (isMakingPreviews) {
+      sendJson(Json.createObject("event", "preview_request"));
+    }
+  }
+
+  @Override
+  public void onPreview(int source, Preview preview) {
+    if (previewSources.get(source)) {
+      send(
+          new BinaryWebSocketFrame(
+              Unpooled.wrappedBuffer(MediaFrames.encodePreview(source, preview))));
+    }
   }
 
   @Override

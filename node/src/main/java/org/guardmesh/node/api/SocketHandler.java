@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import org.guardmesh.core.api.session.ClientSession;
 import org.guardmesh.core.platform.RefusedException;
+import org.guardmesh.core.service.video.Preview;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.VoiceFrame;
 import org.guardmesh.node.loop.RateLimitedLog;
@@ -38,12 +39,9 @@ final class SocketHandler extends ConnectionHandler<WebSocketFrame> {
         "subscribe_alerts",
         List.of("cursor"),
         request -> session.subscribeAlerts(request.getString("cursor", "")));
-    add(
-        "publish",
-        List.of("codec"),
-        request -> session.startPublishing(request.getString("codec")));
+    add("publish", List.of("codec", "previews"), this::publish);
     add("unpublish", List.of(), request -> session.stopPublishing());
-    add("watch", List.of("source"), request -> session.watch(request.getDeviceId("source")));
+    add("watch", List.of("source", "previews"), this::watch);
     add("unwatch", List.of("source"), request -> session.unwatch(request.getDeviceId("source")));
     add(
         "listen",
@@ -153,6 +151,18 @@ final class SocketHandler extends ConnectionHandler<WebSocketFrame> {
     }
   }
 
+  private void publish(Request request) throws ApiException, RefusedException {
+    boolean isMakingPreviews = request.getBoolean("previews", false);
+    session.startPublishing(request.getString("codec"));
+    events.setMakingPreviews(isMakingPreviews);
+  }
+
+  private void watch(Request request) throws ApiException, RefusedException {
+    int source = request.getDeviceId("source");
+    events.setPreviewsEnabled(source, request.getBoolean("previews", false));
+    session.watch(source);
+  }
+
   private void sendProbe(Request request) throws ApiException, RefusedException {
     services
         .sessions()
@@ -188,6 +198,11 @@ final class SocketHandler extends ConnectionHandler<WebSocketFrame> {
             voice.talkgroup(),
             new VoiceFrame(
                 frame.number(), checkCaptureTime(frame.captureTimeUs()), frame.payload()));
+      } else if (message instanceof MediaFrames.Still still) {
+        Preview preview = still.preview();
+        session.publishPreview(
+            new Preview(
+                preview.number(), checkCaptureTime(preview.captureTimeUs()), preview.payload()));
       }
     } catch (RefusedException refusal) {
       throw new ApiException(refusal);

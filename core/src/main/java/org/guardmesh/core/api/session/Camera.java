@@ -1,6 +1,7 @@
 package org.guardmesh.core.api.session;
 
 import org.guardmesh.core.platform.RefusedException;
+import org.guardmesh.core.service.video.Preview;
 import org.guardmesh.core.service.video.VideoApi;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class Camera {
   private final VideoApi video;
   private @Nullable SessionListener publisher;
+  private long lastPreviewNumber;
 
   Camera(VideoApi video) {
     this.video = video;
@@ -24,14 +26,32 @@ final class Camera {
     }
     video.startPublishing(codec);
     publisher = client;
+    lastPreviewNumber = -1;
   }
 
   void publishFrame(SessionListener client, VideoFrame frame) throws RefusedException {
-    if (!client.equals(publisher)) {
-      throw new RefusedException(
-          "not_publishing", "a video frame needs a preceding publish request");
-    }
+    checkPublisher(client, "a video frame");
     video.publishFrame(frame);
+  }
+
+  void publishPreview(SessionListener client, Preview preview) throws RefusedException {
+    checkPublisher(client, "a preview");
+    if (preview.number() <= lastPreviewNumber) {
+      throw new RefusedException(
+          "invalid",
+          "preview number is " + preview.number() + "; it must exceed " + lastPreviewNumber);
+    }
+    if (preview.payload().length == 0) {
+      throw new RefusedException("invalid", "preview " + preview.number() + " has no payload");
+    }
+    video.publishPreview(preview);
+    lastPreviewNumber = preview.number();
+  }
+
+  private void checkPublisher(SessionListener client, String subject) throws RefusedException {
+    if (!client.equals(publisher)) {
+      throw new RefusedException("not_publishing", subject + " needs a preceding publish request");
+    }
   }
 
   void stop(SessionListener client) {
@@ -44,6 +64,12 @@ final class Camera {
   void onKeyframeRequest() {
     if (publisher != null) {
       publisher.onKeyframeRequest();
+    }
+  }
+
+  void onPreviewRequest() {
+    if (publisher != null) {
+      publisher.onPreviewRequest();
     }
   }
 }

@@ -4,6 +4,7 @@ import java.util.Collection;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.core.service.footage.CaptureListener;
+import org.guardmesh.core.service.video.Preview;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.VoiceFrame;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,10 @@ public final class ClientSession {
   public void publishFrame(VideoFrame frame) throws RefusedException {
     sessions.getCamera().publishFrame(listener, frame);
     sessions.getCaptureListeners().forEach(capture -> capture.onVideoCaptured(frame));
+  }
+
+  public void publishPreview(Preview preview) throws RefusedException {
+    sessions.getCamera().publishPreview(listener, preview);
   }
 
   public void stopPublishing() {

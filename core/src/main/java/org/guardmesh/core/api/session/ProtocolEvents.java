@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.guardmesh.core.api.ClientListener;
 import org.guardmesh.core.service.alert.AlertApi;
+import org.guardmesh.core.service.video.Preview;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.VoiceFrame;
 
@@ -65,6 +66,16 @@ public final class ProtocolEvents implements ClientListener {
   @Override
   public void onKeyframeRequest() {
     add(sessions -> sessions.getCamera().onKeyframeRequest());
+  }
+
+  @Override
+  public void onPreviewRequest() {
+    add(sessions -> sessions.getCamera().onPreviewRequest());
+  }
+
+  @Override
+  public void onPreview(int source, Preview preview) {
+    add(sessions -> sessions.getFeeds().onPreview(source, preview));
   }
 
   @Override

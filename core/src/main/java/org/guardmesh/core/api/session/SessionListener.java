@@ -2,6 +2,7 @@ package org.guardmesh.core.api.session;
 
 import java.util.List;
 import org.guardmesh.core.service.alert.AlertApi;
+import org.guardmesh.core.service.video.Preview;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.VoiceFrame;
 
@@ -42,6 +43,12 @@ public interface SessionListener {
   default void onVideoRefused(int source, String reason) {}
 
   default void onKeyframeRequest() {}
+
+  /** Asks for one {@link ClientSession#publishPreview preview}. A client need not answer. */
+  default void onPreviewRequest() {}
+
+  /** Delivers a still of a watched source. A refusal of its video stays in force. */
+  default void onPreview(int source, Preview preview) {}
 
   default void onTalkGranted(String talkgroup) {}
 

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.RefusedException;
+import org.guardmesh.core.service.video.Preview;
 import org.guardmesh.core.service.video.VideoApi;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.jspecify.annotations.Nullable;
@@ -134,6 +135,27 @@ final class WatchedFeeds {
           offerFrame(source, feed, viewer, frame);
         }
       }
+    }
+  }
+
+  void onPreview(int source, Preview preview) {
+    Feed feed = feeds.get(source);
+    if (feed != null) {
+      for (Viewer viewer : List.copyOf(feed.viewers)) {
+        if (viewer.isReceivingEvents) {
+          offerPreview(source, viewer, preview);
+        }
+      }
+    }
+  }
+
+  private void offerPreview(int source, Viewer viewer, Preview preview) {
+    if (clockUs.getAsLong() > preview.getDeadlineUs()) {
+      counters.increment(SessionCounter.CLIENT_MEDIA_DROPPED_LATE);
+    } else if (!viewer.client.canAcceptMedia()) {
+      counters.increment(SessionCounter.CLIENT_VIDEO_DROPPED_SLOW_READER);
+    } else {
+      viewer.client.onPreview(source, preview);
     }
   }
 

@@ -12,6 +12,7 @@ import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.platform.Storage;
 import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.service.video.Preview;
 import org.guardmesh.core.service.video.VideoApi;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.jspecify.annotations.Nullable;
@@ -79,13 +80,23 @@ public final class PrivateVideo implements VideoApi, VideoApi.Listener {
       reportOversizedFrame();
     }
     PrivacyService.checkPayloadSize("video", frame.payload(), VideoFrame.MAX_PAYLOAD_BYTES);
-    if (!directory.isVideoRestricted() && !hasMarker(frame.payload())) {
-      mesh.publishFrame(frame);
-      return;
+    mesh.publishFrame(replacePayload(frame, encryptIfRestricted(frame.number(), frame.payload())));
+  }
+
+  @Override
+  public void publishPreview(Preview preview) throws RefusedException {
+    PrivacyService.checkPayloadSize("preview", preview.payload(), Preview.MAX_PAYLOAD_BYTES);
+    byte[] payload = encryptIfRestricted(getAuthenticatedNumber(preview), preview.payload());
+    mesh.publishPreview(replacePayload(preview, payload));
+  }
+
+  private byte[] encryptIfRestricted(long number, byte[] plaintext) {
+    if (!directory.isVideoRestricted() && !hasMarker(plaintext)) {
+      return plaintext;
     }
-    byte[] ciphertext = encryptor.encrypt(KeyName.VIDEO, frame.number(), frame.payload());
+    byte[] ciphertext = encryptor.encrypt(KeyName.VIDEO, number, plaintext);
     ByteBuffer payload = ByteBuffer.allocate(Long.BYTES + ciphertext.length);
-    mesh.publishFrame(replacePayload(frame, payload.putLong(MARKER).put(ciphertext).array()));
+    return payload.putLong(MARKER).put(ciphertext).array();
   }
 
   @Override
@@ -135,21 +146,44 @@ public final class PrivateVideo implements VideoApi, VideoApi.Listener {
 
   @Override
   public void onVideoFrame(int source, VideoFrame frame) {
-    byte[] payload = frame.payload();
+    decryptIfMarked(
+        source,
+        frame.number(),
+        frame.payload(),
+        frame.getDeadlineUs(),
+        plaintext -> onDecrypted(source, frame, plaintext));
+  }
+
+  @Override
+  public void onPreview(int source, Preview preview) {
+    decryptIfMarked(
+        source,
+        getAuthenticatedNumber(preview),
+        preview.payload(),
+        preview.getDeadlineUs(),
+        plaintext -> {
+          if (plaintext != null) {
+            listener.onPreview(source, replacePayload(preview, plaintext));
+          }
+        });
+  }
+
+  private void decryptIfMarked(
+      int source, long number, byte[] payload, long deadlineUs, Decryptor.Receiver receiver) {
     if (hasMarker(payload)) {
-      decryptor.decrypt(
-          source,
-          KeyName.VIDEO,
-          frame.number(),
-          Arrays.copyOfRange(payload, Long.BYTES, payload.length),
-          frame.getDeadlineUs(),
-          plaintext -> onDecrypted(source, frame, plaintext));
+      byte[] ciphertext = Arrays.copyOfRange(payload, Long.BYTES, payload.length);
+      decryptor.decrypt(source, KeyName.VIDEO, number, ciphertext, deadlineUs, receiver);
       return;
     }
     if (decryptor.discardFrames(source, KeyName.VIDEO)) {
       interruptedSources.add(source);
     }
-    deliverFrame(source, frame);
+    receiver.onPlaintext(payload);
+  }
+
+  @Override
+  public void onPreviewRequest() {
+    listener.onPreviewRequest();
   }
 
   @Override
@@ -212,5 +246,14 @@ public final class PrivateVideo implements VideoApi, VideoApi.Listener {
   private static VideoFrame replacePayload(VideoFrame frame, byte[] payload) {
     return new VideoFrame(
         frame.number(), frame.layer(), frame.reference(), frame.captureTimeUs(), payload);
+  }
+
+  private static Preview replacePayload(Preview preview, byte[] payload) {
+    return new Preview(preview.number(), preview.captureTimeUs(), payload);
+  }
+
+  /** Negative, so that a preview's ciphertext cannot pass for a frame's, or the reverse. */
+  private static long getAuthenticatedNumber(Preview preview) {
+    return ~preview.number();
   }
 }

@@ -21,6 +21,15 @@ public interface VideoApi {
 
     /** Asks the camera to make its next frame a keyframe. */
     void onKeyframeRequest();
+
+    /** Asks the camera for one {@link VideoApi#publishPreview preview}. It may never answer. */
+    void onPreviewRequest();
+
+    /**
+     * Delivers a preview of a watched source: in order, once for each watch, and before its
+     * deadline. It does not end a refusal.
+     */
+    void onPreview(int source, Preview preview);
   }
 
   /**
@@ -35,6 +44,9 @@ public interface VideoApi {
   void startPublishing(String codec) throws RefusedException;
 
   void publishFrame(VideoFrame frame) throws RefusedException;
+
+  /** Answers {@link Listener#onPreviewRequest}. A preview that no viewer needs is dropped. */
+  void publishPreview(Preview preview) throws RefusedException;
 
   /** Reports a base frame that was dropped for its size, so that viewers are told the cause. */
   default void reportOversizedFrame() {}

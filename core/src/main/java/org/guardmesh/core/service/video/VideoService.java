@@ -112,6 +112,9 @@ public final class VideoService implements VideoApi, Transport.Listener {
   }
 
   @Override
+  public void publishPreview(Preview preview) throws RefusedException {}
+
+  @Override
   public void reportOversizedFrame() {
     camera.onOversizedFrame();
   }
