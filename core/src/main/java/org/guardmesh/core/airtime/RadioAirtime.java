@@ -87,10 +87,16 @@ public final class RadioAirtime {
     link.register(OverloadNotice.TYPE, (sender, notice) -> onNotice(notice));
     link.register(AdmissionAdvert.TYPE, this::onAdvert);
     link.addBeaconSource(this::appendAdvert);
-    link.setUploadGate(
-        () ->
-            getCutoffs().admission() > FlowRank.getFirst(FlowClass.BULK)
-                && channel.utilization() < MAX_UPLOAD_UTILIZATION);
+    link.setUploadGate(this::isUploadAdmitted);
+  }
+
+  /** A priority upload displaces enhancement layers, and any other upload uses spare airtime. */
+  private boolean isUploadAdmitted(TrafficClass trafficClass) {
+    long admission = getCutoffs().admission();
+    return trafficClass == TrafficClass.PRIORITY_UPLOAD
+        ? admission >= FlowRank.getFirst(FlowClass.LAYER_1)
+        : admission > FlowRank.getFirst(FlowClass.BULK)
+            && channel.utilization() < MAX_UPLOAD_UTILIZATION;
   }
 
   /** Returns the cutoffs that apply to what this node sends on the radio. */

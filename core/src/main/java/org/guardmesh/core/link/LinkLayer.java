@@ -2,8 +2,8 @@ package org.guardmesh.core.link;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.Datagram;
@@ -151,8 +151,8 @@ public final class LinkLayer {
     receiver.setUnknownEpochListener(listener);
   }
 
-  /** Drops the upload class on the radio whenever {@code gate} is false. */
-  public void setUploadGate(BooleanSupplier gate) {
+  /** Drops an upload on the radio whenever {@code gate} rejects its class. */
+  public void setUploadGate(Predicate<TrafficClass> gate) {
     scheduler.setUploadGate(gate);
   }
 

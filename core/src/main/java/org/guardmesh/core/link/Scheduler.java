@@ -5,7 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Role;
@@ -41,7 +41,7 @@ final class Scheduler {
 
   private final Timer retryTimer;
   private boolean isFlushDue;
-  private BooleanSupplier uploadGate = () -> true;
+  private Predicate<TrafficClass> uploadGate = trafficClass -> true;
 
   Scheduler(NodeContext context, DatagramSender sender, LoadMonitor load) {
     this.context = context;
@@ -74,7 +74,7 @@ final class Scheduler {
     }
   }
 
-  void setUploadGate(BooleanSupplier gate) {
+  void setUploadGate(Predicate<TrafficClass> gate) {
     uploadGate = gate;
   }
 
@@ -116,9 +116,7 @@ final class Scheduler {
           .increment(SchedulerCounter.SEND_NEIGHBOR_REMOVED_DROPS);
       return;
     }
-    if (medium == Medium.RADIO
-        && trafficClass == TrafficClass.UPLOAD
-        && !uploadGate.getAsBoolean()) {
+    if (medium == Medium.RADIO && trafficClass.isUpload() && !uploadGate.test(trafficClass)) {
       context.getCounters(SchedulerCounter.class).increment(SchedulerCounter.SEND_UPLOAD_DROPS);
       return;
     }

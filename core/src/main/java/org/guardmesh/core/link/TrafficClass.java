@@ -20,10 +20,10 @@ public enum TrafficClass {
   BASE_VIDEO(AccessClass.BE),
   /** Alert catch-up and other transfers that their sender paces. */
   BULK(AccessClass.BE),
+  /** An emergency's footage, and footage that an export awaits. */
+  PRIORITY_UPLOAD(AccessClass.BK),
   ENHANCEMENT_VIDEO(AccessClass.BK),
-  /**
-   * Stored footage and photos. Only the two ends repair a loss, and they slow down when they do.
-   */
+  /** Other footage, and photos. */
   UPLOAD(AccessClass.BK);
 
   private final AccessClass accessClass;
@@ -34,5 +34,10 @@ public enum TrafficClass {
 
   public AccessClass getAccessClass() {
     return accessClass;
+  }
+
+  /** Returns whether only the two ends repair a loss, and slow down when they do. */
+  public boolean isUpload() {
+    return this == PRIORITY_UPLOAD || this == UPLOAD;
   }
 }

@@ -226,6 +226,6 @@ public final class UplinkPacer implements Pacer {
   private static boolean isVideo(TrafficClass trafficClass) {
     return trafficClass == TrafficClass.BASE_VIDEO
         || trafficClass == TrafficClass.ENHANCEMENT_VIDEO
-        || trafficClass == TrafficClass.UPLOAD;
+        || trafficClass.isUpload();
   }
 }

@@ -67,7 +67,7 @@ record Packet(
   }
 
   boolean isUpload() {
-    return trafficClass == TrafficClass.UPLOAD;
+    return trafficClass.isUpload();
   }
 
   /**
