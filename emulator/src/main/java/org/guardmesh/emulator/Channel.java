@@ -5,6 +5,15 @@ package org.guardmesh.emulator;
  * three methods in order for each frame, whose times are in the sender's {@link Transceiver}.
  */
 interface Channel {
+  /**
+   * Announces that the state of {@code station} matters from {@code timeUs} on: while it has frames
+   * to send, and at least until {@code endUs}.
+   */
+  default void trackRadio(int station, long timeUs, long endUs) {}
+
+  /** See {@link Network#setLocalStations}. */
+  default void setLocalRadios(int[] stations) {}
+
   void startFrame(int sender, int rateMbps, int frameBits);
 
   /** Makes the channel busy at the radios that sense the frame, and starts their receptions. */

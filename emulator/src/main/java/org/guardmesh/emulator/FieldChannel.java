@@ -35,6 +35,9 @@ final class FieldChannel implements Channel {
   /** The distance between two senders beyond which neither affects the other's frames. */
   private final double maxSenderDistanceM;
 
+  /** Null if every radio is evaluated. */
+  private @Nullable TrackedRadios trackedRadios;
+
   FieldChannel(
       FieldParameters radio,
       FieldPropagation propagation,
@@ -49,6 +52,32 @@ final class FieldChannel implements Channel {
     frames = new Transmission[transceivers.length];
     receptions = new FrameReception[transceivers.length];
     maxSenderDistanceM = radio.computeInterferenceRangeM() + radio.computeSenseRangeM();
+  }
+
+  @Override
+  public void setLocalRadios(int[] stations) {
+    trackedRadios = new TrackedRadios(transceivers, stations);
+  }
+
+  /** A radio that becomes tracked senses the frames that are on the air. */
+  @Override
+  public void trackRadio(int station, long timeUs, long endUs) {
+    if (trackedRadios == null || !trackedRadios.add(station, endUs)) {
+      return;
+    }
+    Transceiver<?> radio = transceivers[station];
+    int[] stations = {station};
+    for (Transmission frame : airborneFrames) {
+      if (receptions[frame.sender()] != null
+          && frame.sender() != station
+          && propagation.isInReach(frame.sender(), station)
+          && propagation.findPowers(frame, stations, FieldParameters.DETECTION_DBM).count > 0) {
+        radio.addMeshBusy(frame.startUs(), frame.endUs(), frame.startUs() + Timing.DETECTION_US);
+        if (radio.untrackedReceptionEndUs <= frame.startUs()) {
+          radio.untrackedReceptionEndUs = frame.endUs();
+        }
+      }
+    }
   }
 
   @Override
@@ -110,7 +139,7 @@ final class FieldChannel implements Channel {
 
   /** Makes the channel busy wherever the frame is detectable, and returns the idle radios there. */
   private FrameReception senseFrame(Transmission frame, long timeUs) {
-    int[] candidates = propagation.getCandidates(frame.sender());
+    int[] candidates = findCandidates(frame.sender(), timeUs);
     ReceivedPowers powers =
         propagation.findPowers(frame, candidates, FieldParameters.DETECTION_DBM);
     int[] stations = new int[powers.count];
@@ -121,7 +150,8 @@ final class FieldChannel implements Channel {
       Transceiver<?> radio = transceivers[station];
       if (reachability.isPowered(station)) {
         radio.addMeshBusy(frame.startUs(), frame.endUs(), timeUs);
-        if (radio.receivingFrom == Transceiver.NONE && radio.transmitEndUs <= frame.startUs()) {
+        if (radio.receivingFrom == Transceiver.NONE
+            && Math.max(radio.transmitEndUs, radio.untrackedReceptionEndUs) <= frame.startUs()) {
           stations[idleCount] = station;
           powersDbm[idleCount++] = powers.powersDbm[i];
         }
@@ -129,6 +159,12 @@ final class FieldChannel implements Channel {
     }
     return new FrameReception(
         frame, Arrays.copyOf(stations, idleCount), Arrays.copyOf(powersDbm, idleCount));
+  }
+
+  private int[] findCandidates(int sender, long timeUs) {
+    return trackedRadios == null
+        ? propagation.getCandidates(sender)
+        : trackedRadios.findNear(sender, propagation, timeUs);
   }
 
   /** Returns whether {@code other} lasts beyond {@code timeUs}, near enough to {@code sender}. */
@@ -150,7 +186,7 @@ final class FieldChannel implements Channel {
       return;
     }
     int[] stations =
-        Arrays.stream(propagation.getCandidates(frame.sender()))
+        Arrays.stream(findCandidates(frame.sender(), timeUs))
             .filter(
                 station ->
                     reachability.isPowered(station)

@@ -85,6 +85,21 @@ final class FieldPropagation extends Topology {
         >= FieldParameters.LINK_DBM;
   }
 
+  /** Takes the present shadowing, and the greatest gain that fading can add. */
+  @Override
+  boolean canSense(int sender, int station, long timeUs) {
+    float powerDbm =
+        computeMeanPowerDbm(getSquaredDistance(sender, station))
+            + shadowing.getGainDb(keys[sender] * keys[station], shadowing.getStep(timeUs))
+            + fading.getMaxGainDb();
+    return powerDbm >= FieldParameters.DETECTION_DBM
+        && powerDbm - getObstacleLossDb(sender, station) >= FieldParameters.DETECTION_DBM;
+  }
+
+  /** A list has no state that depends on earlier ones, so none is built before it is needed. */
+  @Override
+  void mergeCandidates(int radioCount) {}
+
   @Override
   void onPositionsChanged() {
     walls.updateMasks();
@@ -106,8 +121,7 @@ final class FieldPropagation extends Topology {
       double dy = yM[station] - senderYM;
       double dz = zM[station] - senderZM;
       float powerDbm =
-          powerAt1MDbm
-              - halfExponent * Decibels.fromRatioAtLeastOne((float) (dx * dx + dy * dy + dz * dz))
+          computeMeanPowerDbm(dx * dx + dy * dy + dz * dz)
               + shadowing.getGainDb(senderKey * keys[station], frame.shadowStep())
               + fading.getGainDb(frame.fadingKey() * keys[station]);
       powers.indexes[count] = index;
@@ -115,6 +129,10 @@ final class FieldPropagation extends Topology {
       count += countIfAtLeast(powerDbm, minDbm);
     }
     return count;
+  }
+
+  private float computeMeanPowerDbm(double squaredDistanceM) {
+    return powerAt1MDbm - halfExponent * Decibels.fromRatioAtLeastOne((float) squaredDistanceM);
   }
 
   /** Returns 1 or 0 without a branch, which the processor could not predict. */

@@ -1,5 +1,6 @@
 package org.guardmesh.emulator;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntToLongFunction;
@@ -38,6 +39,7 @@ public final class Network<P> {
   private final Reachability reachability;
   private final Mobility mobility;
   private final Topology topology;
+  private final Channel channel;
   private final StationTables<P> stationTables;
   private final SocketBuffers<P> sockets;
   private final RadioModel<P> radio;
@@ -88,7 +90,6 @@ public final class Network<P> {
     long propagationSeed = random.nextLong();
     SplittableRandom radioRandom = random.split();
     Transceiver<P>[] transceivers = Transceiver.createArray(count, mode, startUs);
-    Channel channel;
     if (venue.radio() instanceof FieldParameters field) {
       FieldPropagation propagation =
           new FieldPropagation(venue, field, mobility, propagationSeed, startUs);
@@ -128,6 +129,25 @@ public final class Network<P> {
     uplinks = new Uplinks<>(venue, scheduler, mobility, reachability, random.split(), sockets);
     airtime = new AirtimeSampler(venue, radio, reachability, startUs);
     jamRandom = random.split();
+  }
+
+  /**
+   * Declares that only the radio receptions and interface signals of {@code stations} are needed.
+   * The field profile then evaluates a frame at another radio only while that one contends for the
+   * channel or is the addressee, so the others' receptions and busy times are incomplete.
+   */
+  public void setLocalStations(int[] stations) {
+    channel.setLocalRadios(
+        Arrays.stream(stations).filter(index -> venue.stations().get(index).hasRadio()).toArray());
+  }
+
+  /**
+   * Returns false if walls or shadowing keep {@code station} from sensing the frames that {@code
+   * sender} sends now. It may return true at any distance.
+   */
+  public boolean canSense(int sender, int station) {
+    topology.advanceTo(getTimeUs());
+    return topology.canSense(sender, station, getTimeUs());
   }
 
   public long getTimeUs() {

@@ -104,6 +104,7 @@ final class Radio<P> implements RadioModel<P> {
     if (queue.frames.size() == AccessQueue.CAPACITY) {
       return;
     }
+    channel.trackRadio(sender, clock.getTimeUs(), clock.getTimeUs());
     if (queue.frames.isEmpty()
         && queue.backoffSlots == 0
         && radio.isChannelBusy(clock.getTimeUs())) {
@@ -168,6 +169,9 @@ final class Radio<P> implements RadioModel<P> {
     AccessQueue.Frame<P> frame = radio.activeQueue.frames.element();
     int rateMbps = frame.destination() == Network.BROADCAST ? broadcastMbps : Timing.UNICAST_MBPS;
     transmit(station, rateMbps, Timing.getFrameBits(frame.sizeBytes()));
+    if (frame.destination() != Network.BROADCAST) {
+      channel.trackRadio(frame.destination(), timeUs, radio.transmitEndUs + Timing.NAV_US);
+    }
     for (int mask = expiredMask & (expiredMask - 1); mask != 0; mask &= mask - 1) {
       onInternalCollision(radio, radio.queues.get(Integer.numberOfTrailingZeros(mask)));
     }

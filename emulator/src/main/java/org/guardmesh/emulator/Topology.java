@@ -47,6 +47,14 @@ abstract class Topology {
   /** Returns whether two radios are linked in both directions, shadowing and faults aside. */
   abstract boolean isTwoWay(int first, int second);
 
+  /**
+   * Returns false if {@code station} cannot sense a frame that {@code sender} starts at about
+   * {@code timeUs}, although it is in range.
+   */
+  boolean canSense(int sender, int station, long timeUs) {
+    return true;
+  }
+
   /** Runs after each change of the positions. */
   void onPositionsChanged() {}
 
@@ -70,11 +78,15 @@ abstract class Topology {
   }
 
   /** Brings the candidates of up to {@code radioCount} more radios up to date. */
-  final void mergeCandidates(int radioCount) {
+  void mergeCandidates(int radioCount) {
     int endIndex = Math.min(mergedCount + radioCount, radios.length);
     while (mergedCount < endIndex) {
       getCandidates(radios[mergedCount++]);
     }
+  }
+
+  final boolean isInReach(int first, int second) {
+    return getSquaredDistance(first, second) < reachM * reachM;
   }
 
   final double getSquaredDistance(int first, int second) {

@@ -26,6 +26,9 @@ final class Transceiver<P> {
   /** The sender of the frame that this radio is synchronized to, or {@link #NONE}. */
   int receivingFrom = NONE;
 
+  /** The end of a frame that this radio was synchronized to before it was tracked. */
+  long untrackedReceptionEndUs = Long.MIN_VALUE;
+
   long receiveStartUs;
   boolean isReceptionCorrupt;
   boolean hasBackoff;

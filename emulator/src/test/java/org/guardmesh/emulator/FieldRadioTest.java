@@ -84,6 +84,40 @@ class FieldRadioTest {
   }
 
   @Test
+  void idleRemoteRadiosAreNotEvaluated() {
+    Harness harness = new Harness(STEADY, createGuardLine(4, 1));
+    harness.network.setLocalStations(new int[] {1});
+
+    assertThat(harness.findHearers(0)).containsExactly(1);
+    assertThat(harness.findHearers(2)).containsExactly(1);
+    assertThat(harness.network.getMeshBusyUs(3)).isZero();
+  }
+
+  @Test
+  void remoteRadioDefersToAFrameThatBeganWhileItWasIdle() {
+    Harness harness = new Harness(STEADY, createGuardLine(3, 1));
+    harness.network.setLocalStations(new int[] {1});
+
+    harness.send(0, LinkType.RADIO, Network.BROADCAST, 1400);
+    harness.advanceBy(200);
+    harness.broadcast(2);
+    harness.advanceBy(2000);
+
+    assertThat(harness.countDeliveries(1)).isEqualTo(2);
+  }
+
+  @Test
+  void remoteAddresseeAcknowledges() {
+    Harness harness = new Harness(STEADY, createGuardLine(2, 5));
+    harness.network.setLocalStations(new int[] {0});
+
+    harness.send(0, LinkType.RADIO, 1, 100);
+    harness.advanceBy(100_000);
+
+    assertThat(harness.network.getTransmitUs(0)).isEqualTo(80);
+  }
+
+  @Test
   void signalsFalseRemovesEverySignal() {
     Harness harness = new Harness(createRadio(24, 9, false), createGuardLine(2, 5));
 

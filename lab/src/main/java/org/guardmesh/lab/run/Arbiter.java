@@ -11,12 +11,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import org.HdrHistogram.Histogram;
 import org.guardmesh.emulator.PowerState;
 import org.guardmesh.emulator.Receptions;
+import org.guardmesh.lab.report.VenueSurvey;
 import org.guardmesh.lab.scenario.Action;
 import org.guardmesh.lab.scenario.Device;
+import org.guardmesh.lab.scenario.DeviceIds;
 import org.guardmesh.node.net.EmulatorSignals;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,13 @@ final class Arbiter implements AutoCloseable {
   private final SharedClock clock;
   private final @Nullable HistoryMerger history;
   private final NetworkReplica replica;
+
+  /** Present on the first of several hosts. */
+  private final @Nullable ReferenceModel reference;
+
+  /** Present on a single host, whose replica is the whole model. */
+  private final @Nullable VenueSurvey survey;
+
   private final PeerLinks peers;
   private final Thread thread;
   private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
@@ -59,6 +68,9 @@ final class Arbiter implements AutoCloseable {
     replica =
         new NetworkReplica(
             plan, signals, history == null ? event -> {} : history::addEvent, new ReplicaOutput());
+    boolean isSingleHost = plan.hosts().names().size() == 1;
+    survey = isSingleHost ? replica.startRecording() : null;
+    reference = history == null || isSingleHost ? null : new ReferenceModel(plan, history, outcome);
     peers = new PeerLinks(plan, new PeerInput());
     thread = Threads.startThread("arbiter", Threads.wrapTask(outcome, this::runTicks));
   }
@@ -73,14 +85,18 @@ final class Arbiter implements AutoCloseable {
   }
 
   void submit(Submission submission) {
-    inbox.add(() -> replica.submitLocal(submission));
+    inbox.add(
+        () -> {
+          replica.submitLocal(submission);
+          addToReference(submission);
+        });
   }
 
   /** Changes the state of a device of this host, in every host's model. */
   void setPowerState(int deviceId, PowerState state) {
     inbox.add(
         () -> {
-          replica.setPowerState(deviceId, state);
+          applyPowerState(deviceId, state);
           peers.writeToAll(
               MessageKind.POWER, body -> body.writeShort(deviceId).writeByte(state.ordinal()));
         });
@@ -90,20 +106,43 @@ final class Arbiter implements AutoCloseable {
     inbox.add(() -> replica.scheduleAction(change));
   }
 
-  /** Applies {@code function} to the replica on the model's thread. */
-  <T> CompletableFuture<T> callReplica(Function<NetworkReplica, T> function) {
-    return CompletableFuture.supplyAsync(() -> function.apply(replica), inbox::add);
+  /**
+   * Powers a lost host's devices off in this host's models, and returns those that were not off.
+   */
+  CompletableFuture<List<Integer>> powerOff(DeviceIds devices) {
+    return callOnModelThread(
+        () -> {
+          List<Integer> poweredIds =
+              devices.ids().stream()
+                  .filter(id -> replica.getPowerState(id) != PowerState.OFF)
+                  .toList();
+          poweredIds.forEach(id -> applyPowerState(id, PowerState.OFF));
+          return poweredIds;
+        });
   }
 
   CompletableFuture<ArbiterResult> measure() {
-    return callReplica(
-        model ->
+    return callOnModelThread(
+        () ->
             new ArbiterResult(
                 Histograms.encode(modelLagUs),
-                Histograms.encode(model.getTransitUs()),
-                model.getLocalReceptionCount(),
-                model.getTotalReceptionCount(),
+                Histograms.encode(replica.getTransitUs()),
+                replica.getLocalReceptionCount(),
                 List.copyOf(lostPeers)));
+  }
+
+  /**
+   * Completes when the history has all components and airtime. Only the first host records them.
+   */
+  CompletableFuture<ReferenceModel.Result> finishRecording() {
+    return callOnModelThread(
+            () ->
+                reference != null
+                    ? reference.finish(plan.scenario().getEndUs())
+                    : CompletableFuture.completedFuture(
+                        new ReferenceModel.Result(
+                            replica.getLocalReceptionCount(), Objects.requireNonNull(survey))))
+        .thenCompose(result -> result);
   }
 
   @Override
@@ -116,6 +155,9 @@ final class Arbiter implements AutoCloseable {
       Thread.currentThread().interrupt();
     }
     peers.close();
+    if (reference != null) {
+      reference.close();
+    }
   }
 
   private void runTicks() {
@@ -149,8 +191,29 @@ final class Arbiter implements AutoCloseable {
     modelTimeUs = timeUs;
     if (history != null && timeUs >= watermarkUs + WATERMARK_PERIOD_US) {
       watermarkUs = timeUs;
-      history.setWatermark(plan.shards().size(), timeUs / 1000.0);
+      CompletableFuture<Long> recordedUntil =
+          reference == null ? CompletableFuture.completedFuture(timeUs) : reference.advance(timeUs);
+      var unused =
+          recordedUntil.thenAccept(
+              recordedUs -> history.setWatermark(plan.shards().size(), recordedUs / 1000.0));
     }
+  }
+
+  private void addToReference(Submission submission) {
+    if (reference != null) {
+      reference.addSubmission(submission);
+    }
+  }
+
+  private void applyPowerState(int deviceId, PowerState state) {
+    replica.setPowerState(deviceId, state);
+    if (reference != null) {
+      reference.setPowerState(modelTimeUs, deviceId, state);
+    }
+  }
+
+  private <T> CompletableFuture<T> callOnModelThread(Supplier<T> supplier) {
+    return CompletableFuture.supplyAsync(supplier, inbox::add);
   }
 
   private Distributor getDistributor(int shardIndex) {
@@ -192,7 +255,11 @@ final class Arbiter implements AutoCloseable {
       switch (kind) {
         case SUBMISSION -> {
           Submission submission = Submission.read(body);
-          inbox.add(() -> replica.submitRemote(submission));
+          inbox.add(
+              () -> {
+                replica.submitRemote(submission);
+                addToReference(submission);
+              });
         }
         case DELIVERY -> {
           // The first host's lag counts, and the transit does not.
@@ -207,7 +274,7 @@ final class Arbiter implements AutoCloseable {
         case POWER -> {
           int deviceId = body.readUnsignedShort();
           PowerState state = PowerState.values()[body.readByte()];
-          inbox.add(() -> replica.setPowerState(deviceId, state));
+          inbox.add(() -> applyPowerState(deviceId, state));
         }
         default -> throw new IOException("an arbiter cannot send " + kind);
       }

@@ -9,12 +9,7 @@ import java.util.List;
  * @param modelLag how far the model was behind real time, sampled over time
  * @param transit from a datagram's arrival at another host's distributor to its entry here
  * @param localReceptionCount the radio frames handed to this host's devices
- * @param totalReceptionCount the radio frames that any station received in this host's model
  * @param lostPeers the hosts whose connection to this one ended early
  */
 record ArbiterResult(
-    byte[] modelLag,
-    byte[] transit,
-    long localReceptionCount,
-    long totalReceptionCount,
-    List<String> lostPeers) {}
+    byte[] modelLag, byte[] transit, long localReceptionCount, List<String> lostPeers) {}

@@ -15,7 +15,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import org.guardmesh.emulator.PowerState;
 import org.guardmesh.lab.history.HistoryEvent;
 import org.guardmesh.lab.scenario.Device;
 import org.guardmesh.lab.scenario.DeviceIds;
@@ -104,18 +103,12 @@ final class Coordinator implements AutoCloseable {
     }
     DeviceIds devices = new DeviceIds(shard.devices().stream().map(Device::id).sorted().toList());
     continueWith(
-        arbiter.callReplica(
-            replica -> {
-              for (int id : devices.ids()) {
-                if (replica.getPowerState(id) != PowerState.OFF) {
-                  history.addEvent(new HistoryEvent.Crash(lastHeardUs / 1000.0, id, Disk.KEEP));
-                  replica.setPowerState(id, PowerState.OFF);
-                }
-              }
-              return new RunResult.HostLoss(plan.getHostName(shard), lastHeardUs / 1e6, devices);
-            }),
-        loss -> {
-          hostLosses.add(loss);
+        arbiter.powerOff(devices),
+        poweredIds -> {
+          poweredIds.forEach(
+              id -> history.addEvent(new HistoryEvent.Crash(lastHeardUs / 1000.0, id, Disk.KEEP)));
+          hostLosses.add(
+              new RunResult.HostLoss(plan.getHostName(shard), lastHeardUs / 1e6, devices));
           endShard(shard);
         });
   }
@@ -127,8 +120,9 @@ final class Coordinator implements AutoCloseable {
           arbiter
               .measure()
               .thenCombine(
-                  arbiter.callReplica(NetworkReplica::getSurvey),
-                  (first, survey) -> RunResult.combine(plan, results, hostLosses, first, survey)),
+                  arbiter.finishRecording(),
+                  (first, reference) ->
+                      RunResult.combine(plan, results, hostLosses, first, reference)),
           result -> history.finish(() -> outcome.complete(result)));
     }
   }

@@ -11,7 +11,7 @@ import org.guardmesh.emulator.Venue;
 
 /**
  * Decides how much each host's {@link NetworkReplica} needs of a datagram. It follows the stations'
- * present positions and ignores walls, so it may name more hosts than necessary.
+ * present positions and shadowing, and may name more hosts than necessary.
  */
 final class InterestMap {
   /** What one host needs of a datagram. */
@@ -82,7 +82,7 @@ final class InterestMap {
     }
     radioExpiriesUs[sender] = network.getTimeUs() + CACHE_LIFETIME_US;
     Arrays.fill(interests, Interest.NONE);
-    // The first host replays every frame, for the history's airtime.
+    // The first host replays every frame, in its ReferenceModel.
     interests[0] = Interest.AIRTIME;
     Point origin = network.getPosition(sender);
     for (int station : radios) {
@@ -90,8 +90,10 @@ final class InterestMap {
       if (interests[hostIndex] != Interest.PAYLOAD) {
         Point position = network.getPosition(station);
         double distanceM = origin.getDistanceM(position.xM(), position.yM()) - MARGIN_M;
-        if (distanceM <= airtimeRangeM) {
-          interests[hostIndex] = distanceM <= payloadRangeM ? Interest.PAYLOAD : Interest.AIRTIME;
+        if (distanceM <= payloadRangeM && network.canSense(sender, station)) {
+          interests[hostIndex] = Interest.PAYLOAD;
+        } else if (distanceM <= airtimeRangeM) {
+          interests[hostIndex] = Interest.AIRTIME;
         }
       }
     }

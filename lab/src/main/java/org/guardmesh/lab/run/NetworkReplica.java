@@ -8,14 +8,12 @@ import org.guardmesh.emulator.Network;
 import org.guardmesh.emulator.PowerState;
 import org.guardmesh.emulator.Receptions;
 import org.guardmesh.emulator.Venue;
-import org.guardmesh.lab.client.NetworkScript;
 import org.guardmesh.lab.history.HistorySink;
 import org.guardmesh.lab.report.VenueSurvey;
 import org.guardmesh.lab.run.InterestMap.Interest;
 import org.guardmesh.lab.scenario.Action;
 import org.guardmesh.lab.scenario.Scenario;
 import org.guardmesh.lab.sim.VirtualClock;
-import org.guardmesh.node.net.EmulatorRecords;
 import org.guardmesh.node.net.EmulatorSignals;
 
 /**
@@ -23,17 +21,15 @@ import org.guardmesh.node.net.EmulatorSignals;
  *
  * <p>All copies have the same seed and script, and therefore the same positions, shadowing and
  * faults. Each also gets the datagrams of the other hosts' nearby senders, which contend, collide
- * and are lost in it like those of its own. The first host's copy gets every frame's airtime, and
- * decides the uplinks for all. This class has no clock and no sockets, and is not thread-safe.
+ * and are lost in it like those of its own. The first host's copy decides the uplinks for all. This
+ * class has no clock and no sockets, and is not thread-safe.
  */
 final class NetworkReplica {
   /**
    * The delay of a frame without its payload. Such frames travel in batches, and one delay that
    * exceeds the batching and the transit keeps their relative times exact.
    */
-  static final long AIRTIME_DELAY_US = 30_000;
-
-  private static final long SURVEY_PERIOD_US = 1_000_000;
+  static final long AIRTIME_DELAY_US = 80_000;
 
   /** Takes what a replica has for other hosts and for nodes. */
   interface Output {
@@ -43,13 +39,13 @@ final class NetworkReplica {
     void deliver(int shardIndex, Delivery delivery);
   }
 
-  private final Scenario scenario;
   private final int hostIndex;
   private final Output output;
   private final Placement placement;
   private final VirtualClock clock;
   private final Network<Submission> network;
-  private final NetworkScript script;
+  private final ScriptedNetwork model;
+  private final boolean hasLocalRadios;
   private final InterestMap interests;
   private final SignalWriter signals;
 
@@ -60,20 +56,24 @@ final class NetworkReplica {
   private final byte[][] signalsDbmByShard;
   private final int[] receiverCountsByShard;
   private final Histogram transitUs = new Histogram(2);
-  private final VenueSurvey survey = new VenueSurvey();
   private long localReceptionCount;
-  private long totalReceptionCount;
 
-  /** Creates a replica. That of the first host records components and airtime in history. */
+  /** Creates a replica. {@code history} gets events only after {@link #startRecording}. */
   NetworkReplica(RunPlan plan, EmulatorSignals signalFile, HistorySink history, Output output) {
     this.output = output;
-    scenario = plan.scenario();
+    Scenario scenario = plan.scenario();
     hostIndex = plan.hosts().localIndex();
-    placement = new Placement(plan);
-    clock = new VirtualClock(scenario.getStartUs());
+    model = new ScriptedNetwork(plan, history, this::onDelivery);
+    placement = model.placement;
+    clock = model.clock;
+    network = model.network;
     Venue venue = scenario.createVenue();
-    network = new Network<>(venue, scenario.seed(), scenario.getStartUs(), this::onDelivery);
-    script = new NetworkScript(scenario, network, clock, history);
+    int[] localStations = placement.listStations(hostIndex);
+    hasLocalRadios =
+        Arrays.stream(localStations).anyMatch(index -> venue.stations().get(index).hasRadio());
+    if (plan.hosts().names().size() > 1) {
+      network.setLocalStations(localStations);
+    }
     interests = new InterestMap(venue, network, placement, plan.hosts().names().size());
     signals = new SignalWriter(network, placement, hostIndex, signalFile);
     SplittableRandom random = new SplittableRandom(scenario.seed() + hostIndex);
@@ -86,15 +86,11 @@ final class NetworkReplica {
     signalsDbmByShard =
         Arrays.stream(receiverIdsByShard).map(ids -> new byte[ids.length]).toArray(byte[][]::new);
     receiverCountsByShard = new int[plan.shards().size()];
-    clock.schedulePeriodically(
-        scenario.getStartUs() - Math.floorMod(scenario.getStartUs(), Network.UPDATE_PERIOD_US),
-        Network.UPDATE_PERIOD_US,
-        network::updatePositions);
-    script.scheduleChanges();
-    if (plan.hosts().isFirstLocal()) {
-      script.startRecording();
-      clock.schedulePeriodically(0, SURVEY_PERIOD_US, () -> survey.sampleLoad(scenario, network));
-    }
+  }
+
+  /** See {@link ScriptedNetwork#startRecording}. Only the replica of a single host can record. */
+  VenueSurvey startRecording() {
+    return model.startRecording();
   }
 
   /** Takes a datagram from a node of this host, and forwards it to the hosts that need it. */
@@ -117,6 +113,9 @@ final class NetworkReplica {
 
   /** Takes a datagram that another host forwarded. */
   void submitRemote(Submission submission) {
+    if (submission.linkType() == LinkType.RADIO && !hasLocalRadios) {
+      return;
+    }
     long entryUs = scheduleEntry(submission);
     if (entryUs >= 0 && submission.hasPayload()) {
       transitUs.recordValue(entryUs - submission.sendTimeUs());
@@ -124,7 +123,7 @@ final class NetworkReplica {
   }
 
   void setPowerState(int deviceId, PowerState state) {
-    script.setPowerState(placement.getStation(deviceId), state);
+    model.setPowerState(deviceId, state);
   }
 
   PowerState getPowerState(int deviceId) {
@@ -132,18 +131,12 @@ final class NetworkReplica {
   }
 
   void scheduleAction(Action.NetworkChange change) {
-    script.scheduleAction(change);
+    model.scheduleAction(change);
   }
 
   /** Runs the model up to {@code timeUs}, and updates the interface signals. */
   void runUntil(long timeUs) {
-    for (long taskUs = clock.getNextTaskUs(); taskUs <= timeUs; taskUs = clock.getNextTaskUs()) {
-      network.advanceTo(taskUs);
-      clock.setTimeUs(taskUs);
-      clock.runNextTask();
-    }
-    network.advanceTo(timeUs);
-    clock.setTimeUs(timeUs);
+    model.runUntil(timeUs);
     signals.writeSignals();
   }
 
@@ -155,15 +148,6 @@ final class NetworkReplica {
   /** Returns the radio frames handed to this host's devices, from time 0 on. */
   long getLocalReceptionCount() {
     return localReceptionCount;
-  }
-
-  /** Returns the radio frames that any station received in this model, from time 0 on. */
-  long getTotalReceptionCount() {
-    return totalReceptionCount;
-  }
-
-  VenueSurvey getSurvey() {
-    return survey;
   }
 
   private long scheduleEntry(Submission submission) {
@@ -178,19 +162,7 @@ final class NetworkReplica {
   }
 
   private void send(int sender, Submission submission) {
-    int destinationId = submission.destinationId();
-    if (destinationId == EmulatorRecords.BROADCAST_PEER
-        || placement.getStation(destinationId) != Placement.NO_STATION) {
-      network.send(
-          sender,
-          submission.linkType(),
-          destinationId == EmulatorRecords.BROADCAST_PEER
-              ? Network.BROADCAST
-              : placement.getStation(destinationId),
-          submission.category(),
-          submission,
-          submission.sizeBytes());
-    }
+    model.send(submission);
     if (submission.linkType() == LinkType.RADIO && placement.getHostIndex(sender) == hostIndex) {
       signals.onFrameOffered(sender, submission.category());
     }
@@ -224,7 +196,6 @@ final class NetworkReplica {
     }
     if (linkType == LinkType.RADIO && network.getTimeUs() >= 0) {
       localReceptionCount += decidedCount;
-      totalReceptionCount += count;
     }
   }
 }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PeerLinks implements AutoCloseable {
   /** The longest wait of a message that is not urgent. Packets cost more than bytes do. */
-  private static final long BATCH_US = 10_000;
+  private static final long BATCH_US = 50_000;
 
   private static final long HEARTBEAT_PERIOD_US = 1_000_000;
 

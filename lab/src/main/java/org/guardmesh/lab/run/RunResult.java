@@ -23,7 +23,7 @@ import org.guardmesh.lab.scenario.DeviceIds;
  * @param transit from a datagram's arrival at its distributor to its entry into another host's
  *     model
  * @param receptionCount the radio frames that the hosts handed to their nodes
- * @param replayedReceptionCount the same in the first host's model, which saw every frame
+ * @param replayedReceptionCount the same in the first host's replay of every frame
  * @param brokenLinks the pairs of hosts that both finished, but lost the connection between them
  * @param clockErrorMs the largest bound on the error of any host's history clock
  * @param lastStartS the time at which the last node first answered its API
@@ -65,7 +65,8 @@ public record RunResult(
       Map<Integer, ShardResult> resultsByShard,
       List<HostLoss> hostLosses,
       ArbiterResult firstArbiter,
-      VenueSurvey survey) {
+      ReferenceModel.Result reference) {
+    VenueSurvey survey = reference.survey();
     Collection<ShardResult> shards = resultsByShard.values();
     Map<String, List<byte[]>> lagHistogramsByHost = new LinkedHashMap<>();
     Map<String, ArbiterResult> arbitersByHost = new LinkedHashMap<>();
@@ -99,7 +100,7 @@ public record RunResult(
         lagsByHost,
         Lag.of(arbiters.stream().map(ArbiterResult::transit)),
         arbiters.stream().mapToLong(ArbiterResult::localReceptionCount).sum(),
-        firstArbiter.totalReceptionCount(),
+        reference.receptionCount(),
         brokenLinks,
         shards.stream().mapToDouble(ShardResult::clockErrorUs).max().orElse(0) / 1000,
         shards.stream().mapToLong(ShardResult::lastStartUs).max().orElse(0) / 1e6,

@@ -35,6 +35,16 @@ final class Threads {
     loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
+  /** Discards the waiting tasks of {@code worker}, and returns when its running task has ended. */
+  static void stopWorker(ExecutorService worker) {
+    worker.shutdownNow();
+    try {
+      worker.awaitTermination(1, TimeUnit.MINUTES);
+    } catch (InterruptedException interrupt) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
   /** Ends the run with any failure of {@code future}. */
   static void propagateFailure(CompletableFuture<?> future, CompletableFuture<?> outcome) {
     var unused =

@@ -39,6 +39,7 @@ class NetworkReplicaTest {
     "5, false, profile: field",
     "40, false, profile: field",
     "20, true, profile: field",
+    "100, false, profile: field",
     "20, true, radio: {sense_range_m: 25}",
     "100, true, radio: {sense_range_m: 25}"
   })
@@ -62,7 +63,25 @@ class NetworkReplicaTest {
       receptionCounts.add((long) hosts.run().size());
     }
     assertThat(receptionCounts.get(0)).isGreaterThan(5_000);
-    assertThat(receptionCounts.get(1)).isCloseTo(receptionCounts.get(0), withinPercentage(5));
+    assertThat(receptionCounts.get(1)).isCloseTo(receptionCounts.get(0), withinPercentage(2));
+  }
+
+  @Test
+  void aFieldHostThatCannotSenseASenderGetsOnlyItsAirtime() throws IOException {
+    Scenario scenario =
+        new TestVenue()
+            .addGuard(0, 0)
+            .addGuard(10, 0)
+            .addGuard(80, 0)
+            .parseScenario(HEADER + "profile: field");
+    VirtualHosts hosts = new VirtualHosts(scenario, 3);
+    for (long timeUs = 0; timeUs < 1_000_000; timeUs += 10_000) {
+      hosts.submit(timeUs, 1, LinkType.RADIO, 0);
+    }
+    hosts.run();
+
+    assertThat(hosts.payloadCounts).containsExactly(0, 100, 0);
+    assertThat(hosts.forwardCounts).containsExactly(0, 100, 100);
   }
 
   @Test
@@ -126,7 +145,12 @@ class NetworkReplicaTest {
     private final List<Reception> receptions = new ArrayList<>();
     private final Placement placement;
 
+    private final int[] forwardCounts;
+    private final int[] payloadCounts;
+
     VirtualHosts(Scenario scenario, int hostCount) throws IOException {
+      forwardCounts = new int[hostCount];
+      payloadCounts = new int[hostCount];
       List<String> names = IntStream.range(0, hostCount).mapToObj(String::valueOf).toList();
       EmulatorSignals signals = new EmulatorSignals(directory.resolve("signals.bin"));
       placement = new Placement(RunPlan.create(scenario, new Hosts(names, 0, 0, false)));
@@ -160,6 +184,8 @@ class NetworkReplicaTest {
 
     @Override
     public void forward(int hostIndex, Submission submission) {
+      forwardCounts[hostIndex]++;
+      payloadCounts[hostIndex] += submission.hasPayload() ? 1 : 0;
       clock.schedule(
           clock.getTimeUs() + TRANSIT_US, () -> replicas.get(hostIndex).submitRemote(submission));
     }
