@@ -36,4 +36,9 @@ public record LinkBudget(FieldParameters radio, List<Wall> walls) {
   public boolean isLinked(Station first, Station second) {
     return computeMeanPowerDbm(first, second) >= FieldParameters.LINK_DBM;
   }
+
+  /** Returns whether, at the mean power, a frame from one post makes the other's channel busy. */
+  public boolean isSensed(Station first, Station second) {
+    return computeMeanPowerDbm(first, second) >= FieldParameters.DETECTION_DBM;
+  }
 }

@@ -16,6 +16,12 @@ public sealed interface RadioProfile permits RadioParameters, FieldParameters {
     return Timing.UNICAST_MBPS;
   }
 
+  /** Returns the time on air of one attempt to send a UDP payload, without an acknowledgement. */
+  default int getFrameUs(int payloadBytes, boolean isBroadcast) {
+    return Timing.getFrameUs(
+        Timing.getFrameBits(payloadBytes), isBroadcast ? broadcastMbps() : Timing.UNICAST_MBPS);
+  }
+
   /** Returns the number of senders from which a radio accepts frames at one time. */
   default int maxStations() {
     return Network.MAX_STATIONS;

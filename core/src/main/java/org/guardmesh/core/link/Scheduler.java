@@ -100,7 +100,9 @@ final class Scheduler {
   byte[] encode(Message message) {
     WireWriter writer = sender.resetBuffer();
     DatagramCodec.writeMessage(writer, message);
-    return writer.toByteArray();
+    byte[] bytes = writer.toByteArray();
+    MessageObserver.findObserver(context.getHost()).onMessageEncoded(message, bytes);
+    return bytes;
   }
 
   /** Queues a message; {@code destination} is null for a broadcast on the radio or the LAN. */

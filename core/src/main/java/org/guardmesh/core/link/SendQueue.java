@@ -28,14 +28,16 @@ public final class SendQueue {
   private static final int CAPACITY_BYTES = Host.MAX_DATAGRAM_BYTES - DatagramCodec.OVERHEAD_BYTES;
 
   private final Counters<SchedulerCounter> counters;
+  private final MessageObserver observer;
   private final List<ArrayDeque<Entry>> queues = new ArrayList<>();
   private final int[] queuedBytes = new int[TrafficClass.values().length];
 
   /** Bit {@code i} is set when the class with ordinal {@code i} has an entry. */
   private int nonEmptyMask;
 
-  public SendQueue(Counters<SchedulerCounter> counters) {
+  public SendQueue(Counters<SchedulerCounter> counters, MessageObserver observer) {
     this.counters = counters;
+    this.observer = observer;
     for (int index = 0; index < queuedBytes.length; index++) {
       queues.add(new ArrayDeque<>(4));
     }
@@ -112,6 +114,7 @@ public final class SendQueue {
           break;
         }
         datagram.writeBytes(entry.bytes());
+        observer.onMessagePacked(trafficClass, entry.bytes());
       }
       entries.remove();
       onRemoved(index, entry);

@@ -42,7 +42,7 @@ final class Transmitter {
     this.pacer = pacer;
     this.controlBudget = controlBudget;
     this.counters = context.getCounters(SchedulerCounter.class);
-    this.queue = new SendQueue(counters);
+    this.queue = new SendQueue(counters, MessageObserver.findObserver(context.getHost()));
   }
 
   void enqueue(TrafficClass trafficClass, SendQueue.Entry entry) {

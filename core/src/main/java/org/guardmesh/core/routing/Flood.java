@@ -83,6 +83,11 @@ record Flood(
   }
 
   @Override
+  public String getPurpose() {
+    return Message.super.getPurpose() + "/" + payload.getPurpose();
+  }
+
+  @Override
   public void encode(WireWriter writer) {
     writer.writeU16(origin);
     writer.writeInt(sequence);

@@ -143,6 +143,11 @@ record Packet(
   }
 
   @Override
+  public String getPurpose() {
+    return Message.super.getPurpose() + "/" + payload.getPurpose();
+  }
+
+  @Override
   public void encode(WireWriter writer) {
     writer.writeU16(origin);
     writer.writeInt(sequence);

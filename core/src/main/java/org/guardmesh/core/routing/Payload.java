@@ -31,6 +31,10 @@ record Payload(int code, byte[] body, @Nullable Message message) {
     return message == null ? code : message.getContentCode();
   }
 
+  String getPurpose() {
+    return message == null ? "type " + code : message.getPurpose();
+  }
+
   void encode(WireWriter writer) {
     writer.writeU8(code);
     writer.writeBytes(body);

@@ -15,6 +15,14 @@ public interface Message {
     return getType().code();
   }
 
+  /**
+   * Returns the name under which a report counts this message's airtime. A type with several uses
+   * may append a colon and the use.
+   */
+  default String getPurpose() {
+    return getClass().getName();
+  }
+
   /** Writes the body, without type or length. */
   void encode(WireWriter writer);
 }

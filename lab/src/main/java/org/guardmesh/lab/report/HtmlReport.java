@@ -32,6 +32,7 @@ final class HtmlReport {
     report.renderUnserved();
     report.renderTables();
     report.renderCharts();
+    survey.getAirtimeSplit().ifPresent(split -> AirtimeSection.render(report.markup, split));
     new VenueMap(scenario, survey).render(report.markup);
     return report.markup.toString();
   }

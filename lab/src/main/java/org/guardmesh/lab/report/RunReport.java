@@ -1,6 +1,8 @@
 package org.guardmesh.lab.report;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectWriter;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -20,11 +22,17 @@ import org.guardmesh.lab.scenario.Scenario;
 public final class RunReport {
   public static final String METRICS_FILE_NAME = "metrics.json";
   public static final String HTML_FILE_NAME = "report.html";
+  public static final String AIRTIME_FILE_NAME = "airtime.json";
+
+  private static final ObjectWriter JSON_WRITER =
+      new ObjectMapper()
+          .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .writerWithDefaultPrettyPrinter();
 
   private RunReport() {}
 
   /**
-   * Writes both files to {@code outputDirectory}, and prints the table.
+   * Writes the files to {@code outputDirectory}, and prints the table.
    *
    * @param survey the run's observations for the map, which may be empty
    */
@@ -37,6 +45,10 @@ public final class RunReport {
       throws IOException {
     Files.createDirectories(outputDirectory);
     writeMetrics(scenario, result, outputDirectory.resolve(METRICS_FILE_NAME));
+    Path airtimeFile = outputDirectory.resolve(AIRTIME_FILE_NAME);
+    if (survey.getAirtimeSplit().isPresent()) {
+      JSON_WRITER.writeValue(airtimeFile.toFile(), survey.getAirtimeSplit().get());
+    }
     Path htmlFile = outputDirectory.resolve(HTML_FILE_NAME);
     Files.writeString(htmlFile, HtmlReport.renderPage(scenario, result, survey));
     out.println("Report: " + htmlFile);
@@ -59,7 +71,7 @@ public final class RunReport {
           kind.name().toLowerCase(Locale.ROOT), result.unserved().getOrDefault(kind, List.of()));
     }
     document.put("metrics", result.metrics());
-    new ObjectMapper().writerWithDefaultPrettyPrinter().writeValue(file.toFile(), document);
+    JSON_WRITER.writeValue(file.toFile(), document);
   }
 
   private static List<String> listMissed(List<CheckResult.LimitOutcome> outcomes) {

@@ -3,11 +3,14 @@ package org.guardmesh.lab.report;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.guardmesh.core.service.video.VideoApi;
 import org.guardmesh.emulator.Network;
+import org.guardmesh.lab.airtime.AirtimeSplit;
 import org.guardmesh.lab.scenario.Device;
 import org.guardmesh.lab.scenario.Scenario;
+import org.jspecify.annotations.Nullable;
 
 /** What a run's harness observes for the report's map, sampled about once a second. */
 public final class VenueSurvey {
@@ -15,6 +18,7 @@ public final class VenueSurvey {
   private final Map<Integer, Map<Integer, Integer>> forwardingSamplesBySource = new TreeMap<>();
   private final Map<Integer, Long> busyUsByDevice = new HashMap<>();
   private long previousTimeUs;
+  private @Nullable AirtimeSplit airtimeSplit;
 
   /** Records each radio's load since the previous call. The first call only sets the origin. */
   public void sampleLoad(Scenario scenario, Network<?> network) {
@@ -45,6 +49,15 @@ public final class VenueSurvey {
             .merge(device, 1, Integer::sum);
       }
     }
+  }
+
+  public void setAirtimeSplit(AirtimeSplit airtimeSplit) {
+    this.airtimeSplit = airtimeSplit;
+  }
+
+  /** Returns the split, which only a simulation has. */
+  public Optional<AirtimeSplit> getAirtimeSplit() {
+    return Optional.ofNullable(airtimeSplit);
   }
 
   Map<Integer, Double> getPeakLoadByDevice() {

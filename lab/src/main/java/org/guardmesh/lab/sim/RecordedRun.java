@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.guardmesh.core.api.Protocol;
 import org.guardmesh.emulator.RadioModel;
+import org.guardmesh.lab.airtime.AirtimeProbe;
 import org.guardmesh.lab.check.CheckResult;
 import org.guardmesh.lab.check.Checker;
 import org.guardmesh.lab.client.HarnessClock;
@@ -73,7 +74,9 @@ public final class RecordedRun {
       clock.schedulePeriodically(
           scenario.getStartUs(), PROGRESS_CHECK_PERIOD_US, () -> run.printProgressIfDue(clock));
       run.scheduleSurvey(simulation, survey);
+      AirtimeProbe probe = simulation.startAirtimeProbe();
       simulation.run();
+      survey.setAirtimeSplit(probe.getSplit());
     }
     run.printProgress(simulation.getClock());
     writeJson(outputDirectory.resolve("counters.json"), simulation.getTotalCounters());

@@ -11,14 +11,18 @@ import java.util.TreeMap;
 import org.guardmesh.core.api.Protocol;
 import org.guardmesh.core.api.session.Sessions;
 import org.guardmesh.core.crypto.Credentials;
+import org.guardmesh.core.link.MessageObserver;
+import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.AccessClass;
 import org.guardmesh.core.platform.Datagram;
 import org.guardmesh.core.platform.Host;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeConfig;
+import org.guardmesh.core.wire.Message;
 import org.guardmesh.emulator.AccessCategory;
 import org.guardmesh.emulator.LinkType;
 import org.guardmesh.emulator.Network;
+import org.guardmesh.lab.airtime.DatagramLabels;
 import org.guardmesh.lab.scenario.ClockErrors;
 import org.guardmesh.lab.scenario.Disk;
 import org.guardmesh.lab.scenario.Profile;
@@ -27,7 +31,7 @@ import org.guardmesh.lab.scenario.Seeds;
 import org.jspecify.annotations.Nullable;
 
 /** One device's clocks, disk and power state, and the node that runs on it. */
-final class SimulatedDevice implements Host {
+final class SimulatedDevice implements Host, MessageObserver {
   private static final int ENTROPY_BYTES = 32;
   private static final long UNKNOWN_DEADLINE = Long.MIN_VALUE;
   private static final long FIELD_SIGNATURE_US = 1000;
@@ -70,6 +74,7 @@ final class SimulatedDevice implements Host {
 
   private @Nullable Protocol node;
   private @Nullable InProcessSession session;
+  private @Nullable DatagramLabels labels;
   private boolean isPaused;
   private boolean hasClientWork;
   private long sendCountWindowUs;
@@ -316,8 +321,29 @@ final class SimulatedDevice implements Host {
     return EPOCH_MS + wallClockOffsetMs + Math.floorDiv(clock.getTimeUs(), 1000);
   }
 
+  void setLabels(DatagramLabels labels) {
+    this.labels = labels;
+  }
+
+  @Override
+  public void onMessageEncoded(Message message, byte[] bytes) {
+    if (labels != null) {
+      labels.onMessageEncoded(message, bytes);
+    }
+  }
+
+  @Override
+  public void onMessagePacked(TrafficClass trafficClass, byte[] bytes) {
+    if (labels != null) {
+      labels.onMessagePacked(trafficClass, bytes);
+    }
+  }
+
   @Override
   public void send(Medium medium, long address, AccessClass accessClass, byte[] bytes) {
+    if (labels != null) {
+      labels.onDatagramSent(bytes, medium == Medium.RADIO, address == BROADCAST);
+    }
     if (isBusy()) {
       int radioFrameCount = medium == Medium.RADIO ? 1 : 0;
       postponedSendCounts[accessClass.ordinal()] += radioFrameCount;

@@ -16,6 +16,7 @@ import org.guardmesh.emulator.LinkType;
 import org.guardmesh.emulator.Network;
 import org.guardmesh.emulator.RadioModel;
 import org.guardmesh.emulator.Receptions;
+import org.guardmesh.lab.airtime.AirtimeProbe;
 import org.guardmesh.lab.client.HarnessClock;
 import org.guardmesh.lab.client.NetworkScript;
 import org.guardmesh.lab.history.HistoryEvent;
@@ -133,6 +134,13 @@ public final class Simulation {
     network.advanceTo(horizonUs);
     clock.setTimeUs(horizonUs);
     synchronizeShardClocks();
+  }
+
+  /** Starts to attribute airtime to purposes. Call it before the run. */
+  public AirtimeProbe startAirtimeProbe() {
+    AirtimeProbe probe = new AirtimeProbe(scenario, network, clock);
+    stationIndexes.forEach((id, station) -> getDevice(id).setLabels(probe.getLabels(station)));
+    return probe;
   }
 
   /** Returns the clock on which an observer can schedule tasks. No node runs during a task. */
