@@ -135,14 +135,14 @@ final class Arbiter implements AutoCloseable {
    * Completes when the history has all components and airtime. Only the first host records them.
    */
   CompletableFuture<ReferenceModel.Result> finishRecording() {
-    return callOnModelThread(
-            () ->
+    return callOnModelThread(replica::getLocalReceptionCount)
+        .thenComposeAsync(
+            receptionCount ->
                 reference != null
                     ? reference.finish(plan.scenario().getEndUs())
                     : CompletableFuture.completedFuture(
-                        new ReferenceModel.Result(
-                            replica.getLocalReceptionCount(), Objects.requireNonNull(survey))))
-        .thenCompose(result -> result);
+                        new ReferenceModel.Result(receptionCount, Objects.requireNonNull(survey))),
+            inbox::add);
   }
 
   @Override
