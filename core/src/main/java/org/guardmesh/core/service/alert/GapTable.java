@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The records that neighbors on one medium hold and this node lacks, and the order in which to
- * fetch them: open emergencies and orders, then the rest of their senders' logs, then all others.
+ * fetch them: open emergencies and orders, then the rest of their senders' logs, then all others. A
+ * chain that waits for another one is skipped, since the {@link Inbox} holds few such records.
  */
 final class GapTable {
   private static final int MAX_GAP_COUNT = 16_384;
@@ -48,6 +49,7 @@ final class GapTable {
     long nextDueUs = Long.MAX_VALUE;
 
     private final boolean needsTwoWaySource;
+    private boolean hasUnblockedGap;
 
     private Selection(boolean needsTwoWaySource) {
       this.needsTwoWaySource = needsTwoWaySource;
@@ -151,6 +153,10 @@ final class GapTable {
       prioritySenders.clear();
     }
     selectGaps(selection, false, maxRecordCount, nowUs);
+    if (!selection.hasUnblockedGap) {
+      // No source of their predecessors is known. The next summary names one, and these gaps again.
+      gaps.clear();
+    }
     return selection;
   }
 
@@ -171,10 +177,28 @@ final class GapTable {
         iterator.remove();
       } else {
         hasGap = true;
-        selection.offerRange(gap, range, nowUs);
+        if (!isBlocked(gap.chain)) {
+          selection.hasUnblockedGap = true;
+          selection.offerRange(gap, range, nowUs);
+        }
       }
     }
     return hasGap;
+  }
+
+  private boolean isBlocked(ChainId id) {
+    return inbox.isBlocked(id) || awaitsEarlierChain(id);
+  }
+
+  /** Returns whether a merge has put a chain that is being fetched before the empty {@code id}. */
+  private boolean awaitsEarlierChain(ChainId id) {
+    ChainTable chains = log.getChains();
+    Chain chain = chains.findChain(id);
+    return chain != null
+        && chain.getCount() == 0
+        && chain.earlierHeads.stream()
+            .anyMatch(head -> !chains.contains(head) && gaps.containsKey(head.chain()))
+        && !chains.isEarlier(id, id);
   }
 
   private Fetch.@Nullable Range findMissingRange(Gap gap) {

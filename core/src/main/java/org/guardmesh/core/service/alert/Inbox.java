@@ -57,6 +57,12 @@ final class Inbox {
     return chains.contains(id) || pending.containsKey(id);
   }
 
+  /** Returns whether the next record of {@code chain} is here, and waits for another chain. */
+  boolean isBlocked(ChainId chain) {
+    return !pending.isEmpty()
+        && pending.containsKey(new RecordId(chain, chains.getCount(chain) + 1));
+  }
+
   /** Accepts the valid records among {@code records}, and returns those that were new. */
   List<AlertRecord> accept(List<AlertRecord> records, Neighbor sender) {
     List<AlertRecord> newRecords = selectNewAuthentic(records);
@@ -175,12 +181,25 @@ final class Inbox {
 
   private void deferRecord(AlertRecord record, RecordId missing) {
     if (pending.size() == MAX_PENDING_COUNT) {
-      counters.add(AlertCounter.ALERT_DROPPED_PENDING_FULL, pending.size());
-      clearPending();
+      evictPending();
     }
     if (pending.put(record.getId(), record) == null) {
       pendingByPredecessor.computeIfAbsent(missing, id -> new ArrayList<>(1)).add(record);
     }
+  }
+
+  /** Keeps each chain's next record, without which its successors would be fetched again. */
+  private void evictPending() {
+    int previousCount = pending.size();
+    pending.keySet().removeIf(id -> id.sequence() != chains.getCount(id.chain()) + 1);
+    if (pending.size() > MAX_PENDING_COUNT / 2) {
+      pending.clear();
+    }
+    pendingByPredecessor
+        .values()
+        .forEach(successors -> successors.removeIf(next -> !pending.containsKey(next.getId())));
+    pendingByPredecessor.values().removeIf(List::isEmpty);
+    counters.add(AlertCounter.ALERT_DROPPED_PENDING_FULL, previousCount - pending.size());
   }
 
   private void clearPending() {

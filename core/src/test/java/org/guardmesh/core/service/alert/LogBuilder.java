@@ -17,6 +17,7 @@ final class LogBuilder {
   private final List<LogFrame> frames = new ArrayList<>();
   private final Map<Integer, AlertRecord> lastRecordBySender = new HashMap<>();
   private final Map<Integer, Keyring> keyringBySender = new HashMap<>();
+  private int bootCount;
 
   /** Each sender must be enrolled in {@code network}, which happens when its first device boots. */
   LogBuilder(TestNetwork network) {
@@ -29,6 +30,11 @@ final class LogBuilder {
     return file.toByteArray();
   }
 
+  /** Makes each sender's next record start a chain that follows its previous one. */
+  void restartSenders() {
+    bootCount++;
+  }
+
   /** Appends a record of {@code sender}, and returns its ID. */
   String addRecord(int sender, AlertApi.Draft draft) {
     return addRecord(sender, new RecordBody.Content(0, new Position(0, 0), draft, null, Map.of()));
@@ -38,12 +44,13 @@ final class LogBuilder {
     Keyring keyring =
         keyringBySender.computeIfAbsent(
             sender, id -> new Keyring(network.getAuthority().issueCredentials(id)));
-    AlertRecord previous = lastRecordBySender.get(sender);
-    RecordId id =
-        new RecordId(
-            new ChainId(sender, sender), previous == null ? 1 : previous.getId().sequence() + 1);
+    ChainId chain = new ChainId(sender, sender + ((long) bootCount << Integer.SIZE));
+    AlertRecord last = lastRecordBySender.get(sender);
+    AlertRecord previous = last != null && last.getId().chain().equals(chain) ? last : null;
+    List<RecordId> heads = last != null && previous == null ? List.of(last.getId()) : List.of();
+    RecordId id = new RecordId(chain, previous == null ? 1 : previous.getId().sequence() + 1);
 
-    AlertRecord record = AlertRecord.sign(keyring, id, previous, List.of(), body);
+    AlertRecord record = AlertRecord.sign(keyring, id, previous, heads, body);
     lastRecordBySender.put(sender, record);
     frames.add(new LogFrame.Entry(frames.size() + 1, 1, 0, false, record, 0));
     return id.toString();

@@ -24,6 +24,7 @@ import org.guardmesh.core.testing.TestNetwork;
 import org.guardmesh.core.testing.TestNetwork.Link;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every alert reaches every connected device, whatever the flood missed. */
@@ -102,6 +103,35 @@ final class ReplicationTest {
     network.runForMs(5000);
     assertThat(returning.readEntries()).hasSize(10_000);
     assertThat(returning.getAlerts().isCurrent()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 4800, 5", "300, 30, 5", "20, 5000, 50"})
+  void catchesUpOnManyBootsOfOneSenderWithoutFetchingMuchTwice(
+      int bootCount, int alertsPerBoot, int limitS) {
+    TestNetwork network = new TestNetwork(1);
+    List<TestDevice> guards = network.addGuards(2);
+    network.connect(guards.get(0), guards.get(1));
+    network
+        .getAuthority()
+        .enroll(List.of(new Member(100, "screen", Role.SCREEN, new Position(0, 0), List.of())));
+    LogBuilder log = new LogBuilder(network);
+    List<String> ids = new ArrayList<>();
+    for (int boot = 0; boot < bootCount; boot++) {
+      log.restartSenders();
+      for (int count = 0; count < alertsPerBoot; count++) {
+        ids.add(log.addRecord(100, Draft.ofText("report", false)));
+      }
+    }
+    guards.get(0).getFiles().putAll(log.createFiles());
+    AlertClient returning = AlertClient.bootAll(guards).get(1);
+    network.runForMs(1000L * limitS);
+
+    List<String> shownIds = returning.readEntries().stream().map(AlertApi.Entry::id).toList();
+    assertThat(shownIds.size()).isEqualTo(ids.size());
+    assertThat(shownIds).isEqualTo(ids);
+    assertThat(returning.getAlerts().isCurrent()).isTrue();
+    assertThat(returning.getCounter("alert_repaired")).isLessThan(ids.size() * 11L / 10);
   }
 
   @ParameterizedTest
