@@ -3,53 +3,32 @@ package org.guardmesh.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Base64;
 import java.util.List;
-import java.util.stream.Stream;
 import org.guardmesh.node.testing.LocalNodes;
 import org.guardmesh.node.testing.SocketClient;
 import org.guardmesh.node.testing.Waits;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Data directories, a recording and a venue that release 0.3.0 wrote open whole. */
-final class Release030FilesTest {
-  @TempDir Path directory;
-  private final StringWriter output = new StringWriter();
-
-  @BeforeEach
-  void copyFixtures() throws Exception {
-    Path fixtures = Path.of(Release030FilesTest.class.getResource("release-0.3.0").toURI());
-    try (Stream<Path> paths = Files.walk(fixtures)) {
-      for (Path path : paths.skip(1).toList()) {
-        Files.copy(path, directory.resolve(fixtures.relativize(path)));
-      }
-    }
+final class Release030FilesTest extends ReleaseFilesTestBase {
+  Release030FilesTest() {
+    super("release-0.3.0");
   }
 
   @ParameterizedTest
   @ValueSource(ints = {2, 3})
   void nodeWithoutPeersHasEveryEntryCursorAndRevocation(int deviceId) throws Exception {
-    JsonNode expected =
-        SocketClient.JSON.readTree(directory.resolve("alerts-" + deviceId + ".json").toFile());
+    JsonNode expected = readJson("alerts-" + deviceId + ".json");
     try (LocalNodes nodes = createStoppedNodes()) {
       nodes.startNode(deviceId);
       SocketClient client = nodes.connect(deviceId);
       JsonNode actual = client.call("read_alerts").at("/result/alerts");
       assertThat(actual).hasSize(7);
-      for (int index = 0; index < actual.size(); index++) {
-        assertThat(actual.get(index).properties())
-            .containsAll(expected.get("alerts").get(index).properties());
-      }
+      assertHasFields(actual, expected.get("alerts"));
       assertThat(
               client
                   .call("read_alerts", "cursor", expected.at("/alerts/5/cursor").asText())
@@ -91,45 +70,12 @@ final class Release030FilesTest {
   void recordingExportsWithEveryAlertAndTheSameMedia() throws Exception {
     Path export = directory.resolve("new-export");
     runCommand("incident", "export", directory.resolve("device-3/data"), "--output", export);
-    JsonNode alerts = SocketClient.JSON.readTree(directory.resolve("alerts-3.json").toFile());
+    JsonNode alerts = readJson("alerts-3.json");
     assertThat(Files.readString(export.resolve("timeline.csv")))
         .contains(alerts.findValuesAsText("id"))
         .contains(alerts.findValuesAsText("text"))
         .contains("30 frames", "50 frames", "Gate");
     assertHasFrames(export.resolve("0001-20270108T143029Z-video-1.webm"), "video-frames.txt");
     assertHasFrames(export.resolve("0002-20270108T143029Z-voice-1.webm"), "voice-frames.txt");
-  }
-
-  private void assertHasFrames(Path mediaFile, String framesFileName) throws IOException {
-    List<String> frames =
-        Files.readAllLines(directory.resolve(framesFileName)).stream()
-            .map(line -> new String(Base64.getDecoder().decode(line), StandardCharsets.ISO_8859_1))
-            .toList();
-    assertThat(Files.readString(mediaFile, StandardCharsets.ISO_8859_1))
-        .containsSubsequence(frames);
-  }
-
-  /** Returns three nodes that have the fixtures' credentials and data directories. */
-  private LocalNodes createStoppedNodes() throws Exception {
-    LocalNodes nodes = new LocalNodes(directory.resolve("nodes"));
-    for (int deviceId = 1; deviceId <= 3; deviceId++) {
-      nodes.stopNode(deviceId);
-      for (String name : List.of("credentials.bin", "data")) {
-        Path target = nodes.getConfigFile(deviceId).resolveSibling(name);
-        Files.move(target, target.resolveSibling("unused-" + name));
-        Files.move(directory.resolve("device-" + deviceId).resolve(name), target);
-      }
-    }
-    return nodes;
-  }
-
-  private void runCommand(Object... arguments) {
-    PrintWriter writer = new PrintWriter(output, true);
-    int exitCode =
-        Main.createCommandLine()
-            .setOut(writer)
-            .setErr(writer)
-            .execute(Stream.of(arguments).map(Object::toString).toArray(String[]::new));
-    assertThat(exitCode).as(output.toString()).isZero();
   }
 }
