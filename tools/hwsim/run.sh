@@ -3,7 +3,7 @@
 # The guest has no network device, and the host loads no module. docs/wifi.md has the details.
 #
 # Usage: run.sh RELEASE_ARCHIVE OUTPUT_DIRECTORY [SCRIPT]
-#   SCRIPT          test_deployment.py (the default) or compare_modes.py
+#   SCRIPT          test_deployment.py (the default), test_systemd.py or compare_modes.py
 #   KERNEL_PACKAGE  a Debian kernel meta-package (default: linux-image-6.12-amd64)
 # Requires Debian 12 on x86-64, with Java under /usr and the packages that .ci/run lists for hwsim.
 set -euo pipefail
@@ -20,8 +20,8 @@ package_root=$PWD/$meta_package
 download_packages() {
   local kernel_package package_file
   kernel_package=$(apt-cache depends "$meta_package" | awk '$1 == "Depends:" { print $2 }')
-  apt-get download -qq -o APT::Sandbox::User=root "$kernel_package" busybox-static wireless-regdb
-  for package_file in "$kernel_package"_*.deb busybox-static_*.deb wireless-regdb_*.deb; do
+  apt-get download -qq -o APT::Sandbox::User=root "$kernel_package" busybox-static udev wireless-regdb
+  for package_file in "$kernel_package"_*.deb busybox-static_*.deb udev_*.deb wireless-regdb_*.deb; do
     dpkg -x "$package_file" "$package_root.new"
     rm "$package_file"
   done
@@ -33,12 +33,13 @@ build_initramfs() {
   local module_file module_name
   rm -rf guest-root
   mkdir -p guest-root/{boot,etc,firmware,modules,opt/guardmesh,scripts}
-  cp "$package_root/bin/busybox" guest-root/boot
+  cp "$package_root"/bin/{busybox,udevadm} guest-root/boot
   cp -r /etc/java-*-openjdk guest-root/etc
   cp "$package_root/lib/firmware/regulatory.db-debian" guest-root/firmware/regulatory.db
   cp "$package_root/lib/firmware/regulatory.db.p7s-debian" guest-root/firmware/regulatory.db.p7s
   cp "$source_directory"/*.py guest-root/scripts
   cp "$source_directory/init" guest-root
+  cp "$release_archive" guest-root/guardmesh-VERSION.tar.gz
   tar -xzf "$release_archive" -C guest-root/opt/guardmesh --strip-components=1
   modprobe -d "$package_root" -S "$kernel_version" --show-depends -a \
     virtio_pci 9pnet_virtio 9p dummy mac80211_hwsim |

@@ -177,6 +177,26 @@ class DeploymentTest(unittest.TestCase):
             medium.drop_held_frames()
         wait_until("the queue is empty", lambda: self.get_signals(1)["queue_length"] == 0)
 
+    def test_5_doctor_fails_a_channel_on_which_linux_drops_injected_frames(self) -> None:
+        run_on_device(1, "guardmesh radio setup --country US")
+        self.assertEqual(self.count_injected_frames(5180), 1)
+        self.assertEqual(self.count_injected_frames(5865), 0)
+        report = run_on_device(1, "guardmesh doctor", is_checked=False)
+        self.assertRegex(report, r"fail +channel .* 5865 MHz .*NO_IR")
+        self.assertRegex(report, r"ok +rate .* driver mac80211_hwsim")
+
+        report = run_on_device(1, "guardmesh radio setup --country JP --channel 149", False)
+        self.assertRegex(report, r"may not transmit on channel 149 in country JP: .* disabled")
+
+    def count_injected_frames(self, frequency_mhz: int) -> int:
+        """Injects one frame on device 1, and returns how many copies reach the driver."""
+        run_on_device(1, f"iw dev guardmesh-mon set freq {frequency_mhz}")
+        capture = Capture()
+        with enter_device(1), socket.socket(socket.AF_PACKET, socket.SOCK_RAW) as sender:
+            sender.sendto(build_header(0x88, 9, 8, 24) + b"\0\0marker", ("wlan0", 0))
+        time.sleep(1)
+        return sum(frame.data.endswith(b"marker") for frame in capture.stop_capture())
+
     def test_5_doctor_reports_a_radio_that_is_not_set_up(self) -> None:
         report = run_on_device(
             1,

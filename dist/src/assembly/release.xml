@@ -22,7 +22,7 @@
       <source>guardmesh.service</source>
     </file>
     <file>
-      <source>guardmesh-radio.service</source>
+      <source>guardmesh-radio@.service</source>
     </file>
     <file>
       <source>../cli/target/lib/bcprov-unsigned.jar</source>

@@ -23,7 +23,7 @@ final class RadioCommand {
       name = "setup",
       description =
           "Set the country, mode, channel, rates and address of radio_interface. This disconnects"
-              + " it from any access point. Run it as root after each boot.")
+              + " it from any access point. Run it as root whenever the interface appears.")
   static final class Setup implements Callable<Integer> {
     @Spec private CommandSpec spec;
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.guardmesh.node.doctor.Doctor.Finding;
 import org.guardmesh.node.doctor.Doctor.Verdict;
 import org.guardmesh.node.wifi.Nl80211;
@@ -15,6 +16,15 @@ import org.guardmesh.node.wifi.WifiDevice;
 final class RadioChecks {
   /** mac80211's IEEE80211_IBSS_MAX_STA_ENTRIES. */
   private static final int MAX_IBSS_STATION_COUNT = 128;
+
+  /**
+   * mt7915e, mt7921e/s/u, mt7925e/u, mt798x-wmac and mt7996e. They ignore the radiotap rate, and
+   * broadcast at the interface's multicast or basic rate. A monitor has neither, and gets the
+   * lowest.
+   */
+  private static final Pattern FIXED_RATE_DRIVER = Pattern.compile("mt79.*");
+
+  private static final int LOWEST_RATE_MBPS = 6;
 
   private static final String SETUP_ADVICE = "; run guardmesh radio setup";
 
@@ -60,7 +70,7 @@ final class RadioChecks {
           return;
         }
       }
-      checkChannel(driver.readCountry(), driver.readFrequencyMhz());
+      checkChannel(driver);
     }
   }
 
@@ -80,21 +90,42 @@ final class RadioChecks {
         "mode",
         "injection, as " + RadioAddresses.formatMacAddress(device.macAddress()));
     addFinding(Verdict.OK, "stations", "injection has no station limit");
-    addFinding(
-        Verdict.OK, "rate", "the node requests " + broadcastMbps + " Mbps in each broadcast");
+    findings.add(judgeInjectionRate(device.readDriverName(), broadcastMbps));
     addFinding(Verdict.OK, "power_save", "a monitor interface never sleeps");
   }
 
-  private void checkChannel(String country, int frequencyMhz) {
+  static Finding judgeInjectionRate(String driverName, int broadcastMbps) {
+    if (FIXED_RATE_DRIVER.matcher(driverName).matches() && broadcastMbps != LOWEST_RATE_MBPS) {
+      return new Finding(
+          Verdict.FAIL,
+          "rate",
+          ("driver %s ignores broadcast_mbps %d and broadcasts at %d Mbps; use another radio, or"
+                  + " set broadcast_mbps = %3$d on every device")
+              .formatted(driverName, broadcastMbps, LOWEST_RATE_MBPS));
+    }
+    return new Finding(
+        Verdict.OK,
+        "rate",
+        "the node requests %d Mbps of driver %s in each broadcast"
+            .formatted(broadcastMbps, driverName));
+  }
+
+  private void checkChannel(Nl80211 driver) throws IOException {
+    String country = driver.readCountry();
+    int frequencyMhz = driver.readFrequencyMhz();
+    String restriction = driver.findTransmitRestriction(frequencyMhz);
     if (frequencyMhz < 0) {
       addFinding(Verdict.FAIL, "channel", device.name() + " is on no channel" + SETUP_ADVICE);
-    } else if (frequencyMhz < 5_000) {
-      addFinding(Verdict.WARN, "channel", frequencyMhz + " MHz is below 5 GHz" + SETUP_ADVICE);
-    } else if (country.equals("00")) {
+    } else if (restriction != null) {
       addFinding(
           Verdict.FAIL,
           "channel",
-          "no country is set, so Linux transmits nothing on 5 GHz" + SETUP_ADVICE);
+          "Linux transmits nothing on %d MHz in country %s: %s%s"
+              .formatted(frequencyMhz, country, restriction, SETUP_ADVICE));
+    } else if (frequencyMhz < 5_000) {
+      addFinding(Verdict.WARN, "channel", frequencyMhz + " MHz is below 5 GHz" + SETUP_ADVICE);
+    } else if (country.equals("00")) {
+      addFinding(Verdict.FAIL, "channel", "no country is set" + SETUP_ADVICE);
     } else {
       addFinding(Verdict.OK, "channel", frequencyMhz + " MHz in country " + country);
     }

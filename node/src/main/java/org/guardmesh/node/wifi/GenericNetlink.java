@@ -45,17 +45,24 @@ final class GenericNetlink implements AutoCloseable {
     return replies.isEmpty() ? new NetlinkAttributes(ByteBuffer.allocate(0)) : replies.get(0);
   }
 
-  /** Returns the entries of a dump with one attribute; there are none if that is unsupported. */
-  List<NetlinkAttributes> requestDump(int command, int type, byte[] value) throws IOException {
-    return sendRequest(command, NLM_F_DUMP, type, value);
+  /**
+   * Returns the entries of a dump with one attribute and the flag attributes {@code flagTypes};
+   * there are none if that is unsupported.
+   */
+  List<NetlinkAttributes> requestDump(int command, int type, byte[] value, int... flagTypes)
+      throws IOException {
+    return sendRequest(command, NLM_F_DUMP, type, value, flagTypes);
   }
 
-  private List<NetlinkAttributes> sendRequest(int command, int flags, int type, byte[] value)
-      throws IOException {
+  private List<NetlinkAttributes> sendRequest(
+      int command, int flags, int type, byte[] value, int... flagTypes) throws IOException {
     ByteBuffer request = socket.clearBuffer().order(ByteOrder.nativeOrder());
     request.putInt(0).putShort((short) familyId).putShort((short) (NLM_F_REQUEST | flags));
     request.putLong(0).put((byte) command).put((byte) 1).putShort((short) 0);
     NetlinkAttributes.writeAttribute(request, type, value);
+    for (int flagType : flagTypes) {
+      NetlinkAttributes.writeAttribute(request, flagType, new byte[0]);
+    }
     request.putInt(0, request.position());
     socket.sendBuffer();
     List<NetlinkAttributes> replies = new ArrayList<>();

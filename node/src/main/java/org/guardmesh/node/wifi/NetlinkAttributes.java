@@ -2,6 +2,8 @@ package org.guardmesh.node.wifi;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
 
 /** A sequence of netlink attributes. A missing attribute reads as an empty one. */
 final class NetlinkAttributes {
@@ -27,15 +29,44 @@ final class NetlinkAttributes {
   }
 
   ByteBuffer getBytes(int type) {
-    int offset = 0;
-    while (offset + HEADER_BYTES <= bytes.limit()) {
-      int length = bytes.getChar(offset);
-      if ((bytes.getChar(offset + 2) & TYPE_MASK) == type) {
-        return bytes.slice(offset + HEADER_BYTES, length - HEADER_BYTES).order(bytes.order());
-      }
-      offset += alignLength(length);
+    int offset = findOffset(type);
+    return offset == MISSING ? ByteBuffer.allocate(0) : getValueAt(offset);
+  }
+
+  boolean hasFlag(int type) {
+    return findOffset(type) != MISSING;
+  }
+
+  /** Returns the elements of an array, in which each attribute's type is its index. */
+  List<NetlinkAttributes> listElements() {
+    List<NetlinkAttributes> elements = new ArrayList<>();
+    for (int offset = 0; hasAttributeAt(offset); offset = getNextOffset(offset)) {
+      elements.add(new NetlinkAttributes(getValueAt(offset)));
     }
-    return ByteBuffer.allocate(0);
+    return elements;
+  }
+
+  private int findOffset(int type) {
+    for (int offset = 0; hasAttributeAt(offset); offset = getNextOffset(offset)) {
+      if ((bytes.getChar(offset + 2) & TYPE_MASK) == type) {
+        return offset;
+      }
+    }
+    return MISSING;
+  }
+
+  private boolean hasAttributeAt(int offset) {
+    return offset + HEADER_BYTES <= bytes.limit();
+  }
+
+  private int getNextOffset(int offset) {
+    return offset + alignLength(bytes.getChar(offset));
+  }
+
+  private ByteBuffer getValueAt(int offset) {
+    return bytes
+        .slice(offset + HEADER_BYTES, bytes.getChar(offset) - HEADER_BYTES)
+        .order(bytes.order());
   }
 
   NetlinkAttributes getNested(int type) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * must not run on the event loop. The constants are those of {@code linux/nl80211.h}.
  */
 public final class Nl80211 implements AutoCloseable {
+  private static final int CMD_GET_WIPHY = 1;
   private static final int CMD_GET_INTERFACE = 5;
   private static final int CMD_GET_STATION = 17;
   private static final int CMD_GET_MESH_CONFIG = 28;
@@ -24,11 +25,18 @@ public final class Nl80211 implements AutoCloseable {
   private static final int ATTR_IFTYPE = 5;
   private static final int ATTR_MAC = 6;
   private static final int ATTR_STA_INFO = 21;
+  private static final int ATTR_WIPHY_BANDS = 22;
   private static final int ATTR_REG_ALPHA2 = 33;
   private static final int ATTR_MESH_CONFIG = 35;
   private static final int ATTR_WIPHY_FREQ = 38;
   private static final int ATTR_SURVEY_INFO = 84;
   private static final int ATTR_PS_STATE = 93;
+  private static final int ATTR_SPLIT_WIPHY_DUMP = 174;
+  private static final int BAND_ATTR_FREQS = 1;
+  private static final int FREQUENCY_ATTR_FREQ = 1;
+  private static final int FREQUENCY_ATTR_DISABLED = 2;
+  private static final int FREQUENCY_ATTR_NO_IR = 3;
+  private static final int FREQUENCY_ATTR_RADAR = 5;
   private static final int IFTYPE_ADHOC = 1;
   private static final int IFTYPE_MONITOR = 6;
   private static final int IFTYPE_MESH_POINT = 7;
@@ -97,6 +105,36 @@ public final class Nl80211 implements AutoCloseable {
   public String readCountry() throws IOException {
     ByteBuffer code = requestOne(CMD_GET_REG).getBytes(ATTR_REG_ALPHA2);
     return StandardCharsets.US_ASCII.decode(code).toString().replace("\0", "");
+  }
+
+  /**
+   * Returns why the radio may not start a transmission on {@code frequencyMhz}, or null if it may.
+   * Linux tunes a monitor to such a channel, and then drops each injected frame without an error.
+   */
+  public @Nullable String findTransmitRestriction(int frequencyMhz) throws IOException {
+    for (NetlinkAttributes part :
+        netlink.requestDump(CMD_GET_WIPHY, ATTR_IFINDEX, interfaceIndex, ATTR_SPLIT_WIPHY_DUMP)) {
+      for (NetlinkAttributes band : part.getNested(ATTR_WIPHY_BANDS).listElements()) {
+        for (NetlinkAttributes channel : band.getNested(BAND_ATTR_FREQS).listElements()) {
+          if (channel.getNumber(FREQUENCY_ATTR_FREQ) == frequencyMhz) {
+            return describeRestriction(channel);
+          }
+        }
+      }
+    }
+    return "the radio has no such channel";
+  }
+
+  private static @Nullable String describeRestriction(NetlinkAttributes channel) {
+    if (channel.hasFlag(FREQUENCY_ATTR_DISABLED)) {
+      return "the channel is disabled";
+    }
+    if (channel.hasFlag(FREQUENCY_ATTR_RADAR)) {
+      return "the channel needs radar detection";
+    }
+    return channel.hasFlag(FREQUENCY_ATTR_NO_IR)
+        ? "the channel is flagged NO_IR (no initiating radiation)"
+        : null;
   }
 
   public boolean isPowerSaving() throws IOException {

@@ -64,7 +64,7 @@ public record RadioSetup(
     String ip = "ip link set dev " + interfaceName;
     String iw = "iw dev " + interfaceName;
     String macAddress = RadioAddresses.formatMacAddress(RadioAddresses.getMacAddress(deviceId));
-    int frequencyMhz = 5_000 + 5 * channel;
+    int frequencyMhz = getFrequencyMhz();
     List<String> commands = new ArrayList<>();
     commands.add("iw reg set " + country);
     commands.add(ip + " down");
@@ -106,6 +106,10 @@ public record RadioSetup(
     return commands;
   }
 
+  private int getFrequencyMhz() {
+    return 5_000 + 5 * channel;
+  }
+
   /** Runs the commands. Repeating it gives the same state. */
   public void apply() throws IOException, InterruptedException {
     WifiDevice device = WifiDevice.find(interfaceName);
@@ -117,6 +121,7 @@ public record RadioSetup(
     try (Nl80211 driver = new Nl80211(device.index())) {
       runCommand(commands.get(0));
       waitForCountry(driver);
+      checkChannel(driver);
     }
     for (String command : commands.subList(1, commands.size())) {
       runCommand(command);
@@ -132,6 +137,16 @@ public record RadioSetup(
                 .formatted(driver.readCountry(), country));
       }
       Thread.sleep(COUNTRY_POLL_MS);
+    }
+  }
+
+  /** A radio's own regulatory rules can restrict a channel that the country allows. */
+  private void checkChannel(Nl80211 driver) throws IOException {
+    String restriction = driver.findTransmitRestriction(getFrequencyMhz());
+    if (restriction != null) {
+      throw new InputException(
+          "--channel: %s may not transmit on channel %d in country %s: %s; 'iw phy' lists its channels"
+              .formatted(interfaceName, channel, country, restriction));
     }
   }
 

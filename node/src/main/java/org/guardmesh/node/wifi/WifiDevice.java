@@ -30,6 +30,12 @@ public record WifiDevice(
         Integer.parseInt(readAttribute(directory, "mtu")));
   }
 
+  /** Returns the name of the kernel driver, such as {@code ath9k}, or "" if sysfs has none. */
+  public String readDriverName() throws IOException {
+    Path link = Path.of("/sys/class/net", name, "device/driver");
+    return Files.isSymbolicLink(link) ? Files.readSymbolicLink(link).toFile().getName() : "";
+  }
+
   private static String readAttribute(Path directory, String name) throws IOException {
     return Files.readString(directory.resolve(name)).strip();
   }

@@ -17,6 +17,25 @@ class RadioChecksTest {
         .isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "mt7915e, 24, FAIL",
+    "mt7921u, 12, FAIL",
+    "mt7925e, 24, FAIL",
+    "mt7996e, 24, FAIL",
+    "mt798x-wmac, 24, FAIL",
+    "mt7921u, 6, OK",
+    "mt76x2u, 24, OK",
+    "ath9k, 24, OK"
+  })
+  void injectionRateFailsOnADriverThatIgnoresIt(
+      String driverName, int broadcastMbps, Doctor.Verdict expected) {
+    Doctor.Finding finding = RadioChecks.judgeInjectionRate(driverName, broadcastMbps);
+
+    assertThat(finding.verdict()).isEqualTo(expected);
+    assertThat(finding.detail()).contains(driverName);
+  }
+
   @Test
   void rateWarningNamesTheSlowNeighbor() {
     Doctor.Finding finding =
