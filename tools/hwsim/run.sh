@@ -42,7 +42,7 @@ build_initramfs() {
   cp "$release_archive" guest-root/guardmesh-VERSION.tar.gz
   tar -xzf "$release_archive" -C guest-root/opt/guardmesh --strip-components=1
   modprobe -d "$package_root" -S "$kernel_version" --show-depends -a \
-    virtio_pci 9pnet_virtio 9p dummy mac80211_hwsim |
+    virtio_pci 9pnet_virtio 9p dummy veth mac80211_hwsim |
     awk '$1 == "insmod" && !seen[$2]++ { print $2 }' | while read -r module_file; do
     module_name=$(basename "${module_file%.xz}")
     xz -dcf "$module_file" >"guest-root/modules/$module_name"

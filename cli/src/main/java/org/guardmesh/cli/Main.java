@@ -24,6 +24,7 @@ import picocli.CommandLine.Command;
       CompareCommand.class,
       NodeCommand.class,
       RadioCommand.class,
+      PhoneCommand.class,
       DoctorCommand.class,
       PlanCommand.class,
       VenueCommand.class,

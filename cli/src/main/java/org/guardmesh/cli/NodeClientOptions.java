@@ -16,6 +16,8 @@ import picocli.CommandLine.Option;
 final class NodeClientOptions {
   private static final Pattern NODE_URL =
       Pattern.compile("(https?://[\\w.:\\[\\]-]+)(/[^#]*)?(#.*)?");
+  private static final Pattern LOOPBACK_ORIGIN =
+      Pattern.compile("(?i)http://(localhost|127(\\.\\d{1,3}){3}|\\[::1])(:\\d+)?");
   private static final Pattern LINK_TOKEN = Pattern.compile("[#&]token=([^&]*)");
 
   @Option(
@@ -50,6 +52,10 @@ final class NodeClientOptions {
     Matcher urlParts = NODE_URL.matcher(url);
     if (!urlParts.matches()) {
       throw new InputException("--url: expected a link such as http://127.0.0.1:8700/#token=TOKEN");
+    }
+    if (url.startsWith("http:") && !LOOPBACK_ORIGIN.matcher(urlParts.group(1)).matches()) {
+      throw new InputException(
+          "--url: plain http would expose the token; expected https, localhost or 127.0.0.1");
     }
     Matcher linkToken = LINK_TOKEN.matcher(url);
     String token = linkToken.find() ? linkToken.group(1) : System.getenv("GUARDMESH_TOKEN");

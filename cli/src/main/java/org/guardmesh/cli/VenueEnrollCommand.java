@@ -8,10 +8,12 @@ import java.util.List;
 import org.guardmesh.core.crypto.Member;
 import org.guardmesh.core.crypto.Roster;
 import org.guardmesh.core.crypto.VenueAuthority;
+import org.guardmesh.core.platform.Role;
 import org.guardmesh.node.enrollment.BundleWriter;
 import org.guardmesh.node.enrollment.RosterFile;
 import org.guardmesh.node.enrollment.VenueDirectory;
 import org.guardmesh.node.input.InputException;
+import org.guardmesh.node.phone.PhoneAuthority;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -58,15 +60,25 @@ final class VenueEnrollCommand extends VenueSubcommand {
           "The location of x_m = y_m = 0 and the compass bearing of the y axis, in degrees. With it, handhelds report their positions.")
   private @Nullable String mapOrigin;
 
+  @Option(
+      names = "--phone-interface",
+      paramLabel = "NAME",
+      description =
+          "The guards' interface to their phones. Each guard gets a new HTTPS certificate.")
+  private @Nullable String phoneInterface;
+
   @Override
   void run(VenueDirectory venue, PrintWriter out) throws IOException {
     BundleWriter writer =
-        new BundleWriter(radioInterface, lanInterface, relays, uplinkPort, mapOrigin);
+        new BundleWriter(
+            radioInterface, lanInterface, relays, uplinkPort, mapOrigin, phoneInterface);
     VenueAuthority authority = venue.getAuthority();
     Roster previous = authority.getRoster();
     List<RosterFile.Row> rows = selectRows(authority, writer, out);
     List<Member> members = rows.stream().map(RosterFile.Row::member).toList();
     long unchangedCount = members.stream().filter(authority::isEnrolledAs).count();
+    PhoneAuthority phoneAuthority =
+        phoneInterface == null ? null : PhoneAuthority.open(directory, previous.getVenueId());
     authority.enroll(members);
     venue.save();
     Path bundles = outputDirectory != null ? outputDirectory : directory.resolve("bundles");
@@ -75,6 +87,9 @@ final class VenueEnrollCommand extends VenueSubcommand {
       int id = row.member().id();
       if (writer.write(bundles.resolve(String.valueOf(id)), row, authority.issueCredentials(id))) {
         keptCount++;
+      }
+      if (phoneAuthority != null && phoneInterface != null && row.member().role() == Role.GUARD) {
+        phoneAuthority.writeBundleFiles(bundles.resolve(String.valueOf(id)), id, phoneInterface);
       }
     }
     long newCount =
@@ -88,6 +103,10 @@ final class VenueEnrollCommand extends VenueSubcommand {
     out.println(
         VenueCommand.describeTalkgroups(
             members.stream().map(Member::talkgroups).toList(), authority.getRoster()));
+    if (phoneAuthority != null) {
+      out.printf(
+          "Install %s on each phone.%n", directory.resolve(PhoneAuthority.ROOT_CERTIFICATE_FILE));
+    }
     if (keptCount > 0) {
       out.printf(
           "Existing node.conf files that differ were kept: %d. Delete one to have it rewritten.%n",

@@ -6,37 +6,55 @@ import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Decides which requests the local API accepts. */
+/** Decides which requests one listener of the API accepts. */
 final class AccessPolicy {
   private static final Pattern LOOPBACK_HOST =
       Pattern.compile("(localhost|127\\.0\\.0\\.1|\\[::1])(:\\d{1,5})?");
 
-  private final byte[] token;
+  private final boolean isLoopback;
   private final List<String> origins;
+  private final Predicate<String> tokenCheck;
 
-  AccessPolicy(String token, List<String> origins) {
-    this.token = token.getBytes(StandardCharsets.UTF_8);
+  private AccessPolicy(boolean isLoopback, List<String> origins, Predicate<String> tokenCheck) {
+    this.isLoopback = isLoopback;
     this.origins = origins;
+    this.tokenCheck = tokenCheck;
+  }
+
+  static AccessPolicy forLoopback(String token, List<String> origins) {
+    byte[] expected = token.getBytes(StandardCharsets.UTF_8);
+    return new AccessPolicy(
+        true,
+        origins,
+        given -> MessageDigest.isEqual(expected, given.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  static AccessPolicy forPhone(String origin, Predicate<String> tokenCheck) {
+    return new AccessPolicy(false, List.of(origin), tokenCheck);
   }
 
   /**
-   * Rejects another site's page, whether it sends its own origin or rebinds its name to loopback.
+   * Rejects another site's page, whether it sends its own origin or rebinds its name to this node.
    */
   void checkOrigin(HttpHeaders headers) throws ApiException {
     String host = headers.get(HttpHeaderNames.HOST, "").toLowerCase(Locale.ROOT);
-    if (!LOOPBACK_HOST.matcher(host).matches()
+    if (!(isLoopback && LOOPBACK_HOST.matcher(host).matches())
         && !origins.contains("http://" + host)
         && !origins.contains("https://" + host)) {
-      throw new ApiException(
-          403, "forbidden_origin", "Host", "Host must be localhost or a host of api_origins");
+      String expected =
+          isLoopback ? "localhost or a host of api_origins" : "that of " + origins.get(0);
+      throw new ApiException(403, "forbidden_origin", "Host", "Host must be " + expected);
     }
     String origin = headers.get(HttpHeaderNames.ORIGIN);
-    if (origin != null && !origin.equals("http://" + host) && !origins.contains(origin)) {
-      throw new ApiException(
-          403, "forbidden_origin", "Origin", "Origin must be this node or one of api_origins");
+    if (origin != null
+        && !(isLoopback && origin.equals("http://" + host))
+        && !origins.contains(origin)) {
+      String expected = isLoopback ? "this node or one of api_origins" : origins.get(0);
+      throw new ApiException(403, "forbidden_origin", "Origin", "Origin must be " + expected);
     }
   }
 
@@ -46,12 +64,15 @@ final class AccessPolicy {
         queryToken != null
             ? queryToken
             : headers.get(HttpHeaderNames.AUTHORIZATION, "").replaceFirst("(?i)^Bearer +", "");
-    if (!MessageDigest.isEqual(token, given.getBytes(StandardCharsets.UTF_8))) {
+    if (!tokenCheck.test(given)) {
       throw new ApiException(
           401,
           "unauthorized",
           "Authorization",
-          "expected the header 'Authorization: Bearer TOKEN', with the token in the node's api-token file");
+          "expected the header 'Authorization: Bearer TOKEN', with the token "
+              + (isLoopback
+                  ? "in the node's api-token file"
+                  : "of the last 'guardmesh phone pair'"));
     }
   }
 }

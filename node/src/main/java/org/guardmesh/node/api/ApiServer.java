@@ -8,6 +8,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.function.Consumer;
 import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.core.api.session.Sessions;
 import org.guardmesh.core.platform.Counters;
@@ -15,7 +16,7 @@ import org.guardmesh.node.config.ApiSettings;
 import org.guardmesh.node.loop.EventLoop;
 import org.guardmesh.node.loop.NodeCounter;
 
-/** The HTTP and WebSocket server on loopback; see docs/api.md. */
+/** The HTTP and WebSocket server, on loopback and for a phone; see docs/api.md. */
 public final class ApiServer {
   /** The kernel's buffer is small, so that the node soon notices a client that does not read. */
   private static final int SEND_BUFFER_BYTES = 64 * 1024;
@@ -28,7 +29,11 @@ public final class ApiServer {
       Sessions sessions,
       ConnectionTable connections,
       ReadScheduler reads,
-      Counters<NodeCounter> counters) {}
+      Counters<NodeCounter> counters) {
+    Services withAccess(AccessPolicy policy) {
+      return new Services(policy, operations, reports, sessions, connections, reads, counters);
+    }
+  }
 
   private final Services services;
   private final int port;
@@ -45,7 +50,7 @@ public final class ApiServer {
     Counters<NodeCounter> counters = mesh.getContext().getCounters(NodeCounter.class);
     services =
         new Services(
-            new AccessPolicy(token, settings.origins()),
+            AccessPolicy.forLoopback(token, settings.origins()),
             new Operations(mesh, sessions, reports, settings.map(), loop),
             reports,
             sessions,
@@ -53,27 +58,44 @@ public final class ApiServer {
             new ReadScheduler(loop, sessions::getTimeUs),
             counters);
     ChannelFuture binding =
-        new ServerBootstrap()
-            .group(loop.getNettyLoop())
-            .channel(NioServerSocketChannel.class)
-            .childOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES)
-            .childHandler(
-                new ChannelInitializer<SocketChannel>() {
-                  @Override
-                  protected void initChannel(SocketChannel channel) {
-                    HttpHandler.install(services.connections().addConnection(channel), services);
-                  }
-                })
-            .bind("127.0.0.1", settings.port());
+        bind(
+            loop,
+            "127.0.0.1",
+            settings.port(),
+            channel ->
+                HttpHandler.install(services.connections().addConnection(channel), services));
     while (!binding.isDone()) {
       loop.runOnce(0);
     }
+    checkBinding(binding, "api_port " + settings.port());
+    port = ((InetSocketAddress) binding.channel().localAddress()).getPort();
+    if (settings.phone() != null) {
+      PhoneListener.start(settings.phone(), mesh.getContext().getDeviceId(), services, loop);
+    }
+  }
+
+  static ChannelFuture bind(
+      EventLoop loop, String address, int port, Consumer<SocketChannel> initializer) {
+    return new ServerBootstrap()
+        .group(loop.getNettyLoop())
+        .channel(NioServerSocketChannel.class)
+        .childOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES)
+        .childHandler(
+            new ChannelInitializer<SocketChannel>() {
+              @Override
+              protected void initChannel(SocketChannel channel) {
+                initializer.accept(channel);
+              }
+            })
+        .bind(address, port);
+  }
+
+  /** Throws unless the completed {@code binding} of the port {@code setting} has succeeded. */
+  static void checkBinding(ChannelFuture binding, String setting) throws IOException {
     if (!binding.isSuccess()) {
       throw new IOException(
-          "cannot listen on api_port " + settings.port() + ": " + binding.cause().getMessage(),
-          binding.cause());
+          "cannot listen on " + setting + ": " + binding.cause().getMessage(), binding.cause());
     }
-    port = ((InetSocketAddress) binding.channel().localAddress()).getPort();
   }
 
   public void addOperations(EvidenceOperations evidence) {

@@ -9,8 +9,14 @@ import org.jspecify.annotations.Nullable;
  * @param port the loopback TCP port, or 0 for any free one
  * @param token the configured token, or null for the one in the data directory
  * @param origins the web origins, other than the node's own, that may call the API
+ * @param phone the HTTPS listener, or null if the API is on loopback only
  */
-public record ApiSettings(int port, @Nullable String token, List<String> origins, MapSettings map) {
+public record ApiSettings(
+    int port,
+    @Nullable String token,
+    List<String> origins,
+    MapSettings map,
+    @Nullable PhoneSettings phone) {
   public static final int DEFAULT_PORT = 8700;
 
   static ApiSettings read(ConfigFile file) {
@@ -27,6 +33,10 @@ public record ApiSettings(int port, @Nullable String token, List<String> origins
       }
     }
     return new ApiSettings(
-        file.getInt("api_port", 0, 65_535, DEFAULT_PORT), token, origins, MapSettings.read(file));
+        file.getInt("api_port", 0, 65_535, DEFAULT_PORT),
+        token,
+        origins,
+        MapSettings.read(file),
+        PhoneSettings.read(file));
   }
 }

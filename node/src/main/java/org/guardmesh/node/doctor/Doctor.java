@@ -22,6 +22,7 @@ import org.guardmesh.core.platform.Host;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.node.client.ApiClient;
 import org.guardmesh.node.config.NodeSettings;
+import org.guardmesh.node.config.PhoneSettings;
 import org.guardmesh.node.input.CredentialsFile;
 import org.guardmesh.node.input.InputException;
 import org.guardmesh.node.net.InterfaceBinding;
@@ -76,6 +77,7 @@ public final class Doctor {
     doctor.runCheck("disk", doctor::checkDisk);
     doctor.runCheck("disk", doctor::checkUpdatesDirectory);
     doctor.runCheck("api", doctor::checkApi);
+    doctor.runCheck("phone", doctor::checkPhone);
     return doctor.findings;
   }
 
@@ -201,6 +203,14 @@ public final class Doctor {
           "cannot write to "
               + settings.updatesDirectory()
               + ", so losing the data directory would lose revocations; set updates_directory");
+    }
+  }
+
+  private void checkPhone(String name) throws IOException {
+    PhoneSettings phone = settings.api().phone();
+    if (phone != null) {
+      int deviceId = CredentialsFile.read(settings.credentialsFile()).getDeviceId();
+      PhoneChecks.checkLink(phone, deviceId, findings);
     }
   }
 

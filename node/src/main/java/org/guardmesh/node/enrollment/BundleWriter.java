@@ -12,6 +12,7 @@ import org.guardmesh.core.crypto.Credentials;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.node.config.GeoReference;
 import org.guardmesh.node.input.InputException;
+import org.guardmesh.node.storage.SecretFiles;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +25,8 @@ public record BundleWriter(
     String lanInterface,
     List<String> relays,
     int uplinkPort,
-    @Nullable String mapOrigin) {
+    @Nullable String mapOrigin,
+    @Nullable String phoneInterface) {
   private static final String CONFIG_FILE = "node.conf";
   private static final String CREDENTIALS_FILE = "credentials.bin";
 
@@ -38,6 +40,12 @@ public record BundleWriter(
     checkInterfaceName("--lan-interface", lanInterface);
     if (radioInterface.equals(lanInterface)) {
       throw new InputException("--lan-interface: must differ from --radio-interface");
+    }
+    if (phoneInterface != null) {
+      checkInterfaceName("--phone-interface", phoneInterface);
+      if (phoneInterface.equals(radioInterface)) {
+        throw new InputException("--phone-interface: must differ from --radio-interface");
+      }
     }
     for (String relay : relays) {
       String[] parts = relay.split(":", -1);
@@ -95,6 +103,9 @@ public record BundleWriter(
     }
     if (role == Role.RELAY) {
       lines.add("uplink_port = " + uplinkPort);
+    }
+    if (role == Role.GUARD && phoneInterface != null) {
+      lines.add("phone_interface = " + phoneInterface);
     }
     GeoReference reference = mapOrigin == null ? null : GeoReference.parse(mapOrigin);
     if (role == Role.GUARD && reference != null) {

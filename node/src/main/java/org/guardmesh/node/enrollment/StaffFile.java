@@ -16,6 +16,7 @@ import org.guardmesh.core.crypto.VenueAuthority.StaffMember;
 import org.guardmesh.node.input.CsvCells;
 import org.guardmesh.node.input.CsvTable;
 import org.guardmesh.node.input.InputException;
+import org.guardmesh.node.storage.SecretFiles;
 
 /** Reads the staff list, and writes the sign-in codes that the authority generates for it. */
 public final class StaffFile {

@@ -9,6 +9,7 @@ import java.security.SecureRandom;
 import org.guardmesh.core.crypto.VenueAuthority;
 import org.guardmesh.core.wire.MalformedException;
 import org.guardmesh.node.input.InputException;
+import org.guardmesh.node.storage.SecretFiles;
 
 /**
  * The administrator's copy of the venue authority. It is locked while open, because two commands at

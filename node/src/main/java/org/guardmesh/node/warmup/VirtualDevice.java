@@ -59,7 +59,7 @@ final class VirtualDevice {
         new NodeReports(
             mesh, network, new RollCallStatus(sessions, Path.of(""), () -> null), sessions);
     return new ApiServer(
-            new ApiSettings(0, token, List.of(), MapSettings.NONE),
+            new ApiSettings(0, token, List.of(), MapSettings.NONE, null),
             token,
             mesh,
             sessions,

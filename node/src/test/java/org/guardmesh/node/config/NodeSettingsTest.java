@@ -42,6 +42,7 @@ class NodeSettingsTest {
           lan_interface = wlan0       | :2: lan_interface: must differ
           relays = relay.example:8702 | :2: relays: expected an IPv4 address
           relays = 192.0.2.1:0        | :2: relays: expected an integer from 1 to 65535
+          phone_interface = wlan0     | :2: phone_interface: must differ from radio_interface
           api_token = short           | :2: api_token: must have 16
           api_origins = *             | :2: api_origins: must list
           """)

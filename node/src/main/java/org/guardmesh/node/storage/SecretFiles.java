@@ -1,4 +1,4 @@
-package org.guardmesh.node.enrollment;
+package org.guardmesh.node.storage;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -6,13 +6,12 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
-import org.guardmesh.node.storage.DataDirectory;
 
 /** Writes files and directories that only their owner can read. */
-final class SecretFiles {
+public final class SecretFiles {
   private SecretFiles() {}
 
-  static void createDirectories(Path directory) throws IOException {
+  public static void createDirectories(Path directory) throws IOException {
     Files.createDirectories(
         directory,
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
@@ -23,7 +22,17 @@ final class SecretFiles {
    *
    * @param isDurable whether the new contents must survive a power loss
    */
-  static void replace(Path file, byte[] bytes, boolean isDurable) throws IOException {
+  public static void replace(Path file, byte[] bytes, boolean isDurable) throws IOException {
+    replace(file, bytes, isDurable, "rw-------");
+  }
+
+  /** Replaces {@code file}, which holds no secret, atomically and durably, with mode 0644. */
+  public static void replaceReadable(Path file, byte[] bytes) throws IOException {
+    replace(file, bytes, true, "rw-r--r--");
+  }
+
+  private static void replace(Path file, byte[] bytes, boolean isDurable, String permissions)
+      throws IOException {
     Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
     Path temporary =
         Files.createTempFile(
@@ -33,6 +42,7 @@ final class SecretFiles {
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     try {
       Files.write(temporary, bytes);
+      Files.setPosixFilePermissions(temporary, PosixFilePermissions.fromString(permissions));
       if (isDurable) {
         DataDirectory.sync(temporary);
       }
