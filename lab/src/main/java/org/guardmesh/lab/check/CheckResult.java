@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param unserved one line for each case, by kind; these do not affect {@link #isPassed}
  * @param metrics by name; a metric without samples is absent
  * @param distributions by family, such as {@code video_join}
+ * @param feeds the cameras that were requested while they were on, in order of the first request
  * @param requirements the scenario's {@code require} limits
  * @param goals the scenario's goals, which do not affect {@link #isPassed}
  */
@@ -20,6 +21,7 @@ public record CheckResult(
     Map<Unserved, List<String>> unserved,
     Map<String, Double> metrics,
     Map<String, Distribution> distributions,
+    List<FeedResult> feeds,
     List<AirtimeSample> airtime,
     List<LimitOutcome> requirements,
     List<LimitOutcome> goals) {

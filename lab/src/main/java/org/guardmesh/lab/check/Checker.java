@@ -162,6 +162,7 @@ public final class Checker implements HistorySink {
         findings.unserved,
         findings.metrics,
         findings.distributions,
+        findings.feeds,
         network.airtime,
         applyLimits(scenario.require()),
         applyLimits(scenario.goal()));

@@ -13,6 +13,7 @@ final class Findings {
 
   final Map<String, Double> metrics = new TreeMap<>();
   final Map<String, Distribution> distributions = new TreeMap<>();
+  final List<FeedResult> feeds = new ArrayList<>();
   final Map<Unserved, List<String>> unserved = new EnumMap<>(Unserved.class);
   private final long[] violationCounts = new long[Promise.values().length];
   private final Map<Promise, List<String>> examples = new EnumMap<>(Promise.class);

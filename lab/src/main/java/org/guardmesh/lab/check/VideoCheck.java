@@ -1,10 +1,10 @@
 package org.guardmesh.lab.check;
 
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.Collections;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The video promises and metrics. */
@@ -20,9 +20,6 @@ final class VideoCheck {
 
   /** A viewing that is shorter than this and gets no live frame gives no join sample. */
   private static final double MIN_VIEWING_MS = 1000;
-
-  /** A served feed is live for this share of the requested time, less an allowance per request. */
-  private static final double MIN_SERVED_SHARE = 0.93;
 
   private static final double JOIN_ALLOWANCE_MS = 1000;
   private static final int FRAMES_PER_SECOND = 30;
@@ -47,32 +44,9 @@ final class VideoCheck {
   private final Samples freezesMs = new Samples();
   private final Share liveShare = new Share();
   private final Share screenLiveShare = new Share();
-  private final Map<Audience, Share> liveShareByAudience = new HashMap<>();
-  private final Map<Audience, Share> servedShareByAudience = new HashMap<>();
-  private final Map<Audience, Share> visibleShareByAudience = new HashMap<>();
+  private final Map<Integer, FeedTally> talliesBySource = new LinkedHashMap<>();
   private long capturedBytes;
   private long capturedFrameCount;
-
-  private record Audience(int source, boolean isScreen) {}
-
-  /** One {@code watch} request and what the viewer got. */
-  static final class Viewing extends Request {
-    private final int source;
-    private final CaptureLog.Decoder decoder = new CaptureLog.Decoder();
-    private final Samples showTimesMs = new Samples();
-    private final BitSet liveShows = new BitSet();
-    private final Samples refusalTimesMs = new Samples();
-    private final CaptureLog.Decoder previewDecoder = new CaptureLog.Decoder();
-
-    /** When the viewer had an unexpired picture. Its requests for one source share this. */
-    private final Spans.Builder visibleSpans;
-
-    private Viewing(int device, int source, double startMs, @Nullable Viewing previous) {
-      super(device, startMs);
-      this.source = source;
-      visibleSpans = previous == null ? new Spans.Builder() : previous.visibleSpans;
-    }
-  }
 
   VideoCheck(Roster roster, Connectivity connectivity, Findings findings, ShedOrder shedOrder) {
     this.roster = roster;
@@ -149,8 +123,7 @@ final class VideoCheck {
   void onRefused(int device, int source, String reason, double timeMs) {
     Viewing viewing = viewings.getLatest(device, source);
     if (viewing != null) {
-      viewing.refusalReason = reason;
-      viewing.refusalTimesMs.add(timeMs);
+      viewing.addRefusal(reason, timeMs);
     }
   }
 
@@ -176,27 +149,26 @@ final class VideoCheck {
     findings.addDistribution("video_freeze", freezesMs);
     findings.addShare("video_live_share", liveShare);
     findings.addShare("video_screen_live_share", screenLiveShare);
-    liveShareByAudience
-        .values()
-        .forEach(share -> findings.addWorstShare("video_worst_feed_share", share));
-    if (liveShare.hasSamples()) {
-      findings.metrics.put("video_served_feed_count", countFeeds(servedShareByAudience));
+    talliesBySource.forEach((source, tally) -> findings.feeds.add(tally.createResult(source)));
+    addFeedMetrics();
+  }
+
+  private void addFeedMetrics() {
+    for (FeedTally tally : talliesBySource.values()) {
+      for (FeedTally.Shares shares : tally.sharesByIsScreen.values()) {
+        findings.addWorstShare("video_worst_feed_share", shares.live);
+        if (shares.visible.hasSamples()) {
+          findings.metrics.put("video_visible_feed_count", countFeeds(FeedResult::isVisible));
+        }
+      }
     }
-    if (visibleShareByAudience.values().stream().anyMatch(Share::hasSamples)) {
-      findings.metrics.put("video_visible_feed_count", countFeeds(visibleShareByAudience));
+    if (liveShare.hasSamples()) {
+      findings.metrics.put("video_served_feed_count", countFeeds(FeedResult::isServed));
     }
   }
 
-  private static double countFeeds(Map<Audience, Share> shareByAudience) {
-    Map<Integer, Boolean> isServedBySource = new HashMap<>();
-    shareByAudience.forEach(
-        (audience, share) -> {
-          if (share.hasSamples()) {
-            isServedBySource.merge(
-                audience.source(), share.getValue() >= MIN_SERVED_SHARE, Boolean::logicalAnd);
-          }
-        });
-    return Collections.frequency(isServedBySource.values(), true);
+  private double countFeeds(Predicate<FeedResult> isCounted) {
+    return (double) findings.feeds.stream().filter(isCounted).count();
   }
 
   /** Silence runs from the request or a frame to the next frame or refusal. */
@@ -224,19 +196,30 @@ final class VideoCheck {
   }
 
   private void measureViewing(Viewing viewing) {
-    Spans eligible =
+    Spans requested =
         viewing
             .getSpan()
             .intersect(cameras.getSpans(viewing.source, viewing.source))
-            .intersect(connectivity.getConnected(viewing.device, viewing.source));
+            .intersect(connectivity.getRunning(viewing.device));
+    if (requested.isEmpty()) {
+      return;
+    }
+    Spans eligible = requested.intersect(connectivity.getConnected(viewing.device, viewing.source));
+    FeedTally tally = talliesBySource.computeIfAbsent(viewing.source, unused -> new FeedTally());
+    tally.isOffered |= requested.getTotalMs() > JOIN_ALLOWANCE_MS;
+    addStalls(viewing, requested, eligible, tally.stalls);
     if (eligible.isEmpty()) {
+      tally.disconnectedViewerCount++;
       return;
     }
     boolean isScreen = roster.isScreen(viewing.device);
     double[] waitsMs = eligible.splitAt(viewing.showTimesMs);
+    double[] gapsMs = Arrays.copyOfRange(waitsMs, 1, waitsMs.length);
     double joinMs = findJoinMs(viewing, waitsMs);
     if (Double.isFinite(joinMs) || eligible.getTotalMs() >= MIN_VIEWING_MS) {
       joinsMs.add(joinMs);
+      double freezeMs = Arrays.stream(gapsMs).max().orElse(Double.POSITIVE_INFINITY);
+      tally.viewers.add(new FeedResult.Viewer(viewing.device, isScreen, joinMs, freezeMs));
       if (joinMs > CACHED_JOIN_MS) {
         uncachedJoinsMs.add(joinMs);
       }
@@ -244,7 +227,6 @@ final class VideoCheck {
         screenJoinsMs.add(joinMs);
       }
     }
-    double[] gapsMs = Arrays.copyOfRange(waitsMs, 1, waitsMs.length);
     Arrays.stream(gapsMs).max().ifPresent(freezesMs::add);
     double liveMs = Arrays.stream(gapsMs).map(gapMs -> Math.min(gapMs, LIVE_MS)).sum();
     double viewingMs = gapsMs.length == 0 ? waitsMs[0] : Arrays.stream(gapsMs).sum();
@@ -252,17 +234,35 @@ final class VideoCheck {
     if (isScreen) {
       screenLiveShare.add(liveMs, viewingMs);
     }
-    Audience audience = new Audience(viewing.source, isScreen);
-    liveShareByAudience.computeIfAbsent(audience, unused -> new Share()).add(liveMs, viewingMs);
-    servedShareByAudience
-        .computeIfAbsent(audience, unused -> new Share())
-        .add(liveMs, Math.max(0, eligible.getTotalMs() - JOIN_ALLOWANCE_MS));
+    FeedTally.Shares shares = tally.getShares(isScreen);
+    shares.live.add(liveMs, viewingMs);
+    shares.served.add(liveMs, Math.max(0, eligible.getTotalMs() - JOIN_ALLOWANCE_MS));
     Spans due = eligible.clip(eligible.getStartMs(0) + JOIN_ALLOWANCE_MS, eligible.getLastMs());
-    visibleShareByAudience
-        .computeIfAbsent(audience, unused -> new Share())
-        .add(due.intersect(viewing.visibleSpans.build()).getTotalMs(), due.getTotalMs());
+    shares.visible.add(due.intersect(viewing.visibleSpans.build()).getTotalMs(), due.getTotalMs());
     captures.forEachDueFrame(
         captures.getCaptures(viewing.source), eligible, viewing.decoder, shedOrder::add);
+  }
+
+  private void addStalls(
+      Viewing viewing, Spans requested, Spans eligible, List<FeedResult.Stall> stalls) {
+    double previousMs = viewing.startMs;
+    for (int show = 0; show <= viewing.showTimesMs.getCount(); show++) {
+      double showMs = viewing.showTimesMs.getOrInfinity(show);
+      double limitMs = show == 0 ? FeedResult.MAX_JOIN_MS : LIVE_MS;
+      if (requested.getTotalMs(previousMs, showMs) > limitMs) {
+        Spans wait = requested.clip(previousMs, showMs);
+        stalls.add(
+            new FeedResult.Stall(
+                viewing.device,
+                roster.isScreen(viewing.device),
+                show == 0,
+                wait.getStartMs(0),
+                wait.getLastMs(),
+                eligible.getTotalMs(previousMs, showMs) <= limitMs,
+                viewing.findMainRefusal(previousMs, wait.getLastMs())));
+      }
+      previousMs = showMs;
+    }
   }
 
   private static double findJoinMs(Viewing viewing, double[] waitsMs) {

@@ -25,12 +25,17 @@ final class HtmlReport {
     this.result = result;
   }
 
-  static String renderPage(Scenario scenario, CheckResult result, VenueSurvey survey)
+  static String renderPage(
+      Scenario scenario, CheckResult result, List<FeedReport> feeds, VenueSurvey survey)
       throws IOException {
     HtmlReport report = new HtmlReport(result);
     report.renderHeading(scenario);
     report.renderUnserved();
     report.renderTables();
+    if (!feeds.isEmpty()) {
+      report.markup.append("<h2>Feeds</h2>%n");
+      feeds.forEach(feed -> feed.render(report.markup));
+    }
     report.renderCharts();
     survey.getAirtimeSplit().ifPresent(split -> AirtimeSection.render(report.markup, split));
     new VenueMap(scenario, survey).render(report.markup);
@@ -58,6 +63,9 @@ final class HtmlReport {
         scenario.devices().size(),
         Figures.formatValue(scenario.durationS()),
         scenario.seed());
+    FeedTotals totals = FeedTotals.sumFeeds(result.feeds());
+    markup.append(
+        "<p class=\"%s\">%s</p>%n", totals.hasShortfall() ? "bad" : "good", totals.formatLine());
   }
 
   private void renderUnserved() {

@@ -16,13 +16,12 @@ import org.guardmesh.lab.check.CheckResult;
 import org.guardmesh.lab.check.Unserved;
 import org.guardmesh.lab.scenario.Scenario;
 
-/**
- * Presents a run's verdict: a table on the terminal, {@code metrics.json} and {@code report.html}.
- */
+/** Presents a run's verdict: a table on the terminal, JSON files and {@code report.html}. */
 public final class RunReport {
   public static final String METRICS_FILE_NAME = "metrics.json";
   public static final String HTML_FILE_NAME = "report.html";
   public static final String AIRTIME_FILE_NAME = "airtime.json";
+  public static final String FEEDS_FILE_NAME = "feeds.json";
 
   private static final ObjectWriter JSON_WRITER =
       new ObjectMapper()
@@ -45,12 +44,14 @@ public final class RunReport {
       throws IOException {
     Files.createDirectories(outputDirectory);
     writeMetrics(scenario, result, outputDirectory.resolve(METRICS_FILE_NAME));
+    List<FeedReport> feeds = FeedReport.createReports(scenario, result.feeds(), survey);
+    JSON_WRITER.writeValue(outputDirectory.resolve(FEEDS_FILE_NAME).toFile(), feeds);
     Path airtimeFile = outputDirectory.resolve(AIRTIME_FILE_NAME);
     if (survey.getAirtimeSplit().isPresent()) {
       JSON_WRITER.writeValue(airtimeFile.toFile(), survey.getAirtimeSplit().get());
     }
     Path htmlFile = outputDirectory.resolve(HTML_FILE_NAME);
-    Files.writeString(htmlFile, HtmlReport.renderPage(scenario, result, survey));
+    Files.writeString(htmlFile, HtmlReport.renderPage(scenario, result, feeds, survey));
     out.println("Report: " + htmlFile);
     Summary.printSummary(scenario.name(), result, out);
   }
@@ -63,6 +64,7 @@ public final class RunReport {
     Map<String, Object> document = new LinkedHashMap<>();
     document.put("scenario", scenario.name());
     document.put("passed", result.isPassed());
+    document.put("video", FeedTotals.sumFeeds(result.feeds()));
     document.put("violations", violations);
     document.put("missed_requirements", listMissed(result.requirements()));
     document.put("missed_goals", listMissed(result.goals()));

@@ -48,6 +48,7 @@ public final class Summary {
                 out.println("  and " + (cases.size() - MAX_UNSERVED_LINES) + " more in the report");
               }
             });
+    out.println(FeedTotals.sumFeeds(result.feeds()).formatLine());
     out.println(scenarioName + ": " + (result.isPassed() ? "PASS" : "FAIL"));
     out.flush();
   }

@@ -73,7 +73,7 @@ public final class RecordedRun {
       HarnessClock clock = simulation.getClock();
       clock.schedulePeriodically(
           scenario.getStartUs(), PROGRESS_CHECK_PERIOD_US, () -> run.printProgressIfDue(clock));
-      run.scheduleSurvey(simulation, survey);
+      scheduleSurvey(scenario, simulation, survey);
       AirtimeProbe probe = simulation.startAirtimeProbe();
       simulation.run();
       survey.setAirtimeSplit(probe.getSplit());
@@ -92,7 +92,8 @@ public final class RecordedRun {
     return result;
   }
 
-  private void scheduleSurvey(Simulation simulation, VenueSurvey survey) {
+  /** Makes {@code survey} sample the load and the forwarders each second. */
+  public static void scheduleSurvey(Scenario scenario, Simulation simulation, VenueSurvey survey) {
     simulation
         .getClock()
         .schedulePeriodically(
@@ -103,7 +104,7 @@ public final class RecordedRun {
               for (Device device : scenario.devices()) {
                 Protocol node = simulation.findNode(device.id());
                 if (node != null) {
-                  survey.recordFeeds(device.id(), node.getVideo().getFeeds());
+                  survey.sampleFeeds(device.id(), node.getVideo().getFeeds());
                 }
               }
             });

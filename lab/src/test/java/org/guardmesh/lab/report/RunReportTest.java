@@ -36,11 +36,16 @@ class RunReportTest {
     RunReport.publish(history.scenario, history.check(), survey, directory, new PrintWriter(table));
 
     assertThat(table.toString())
-        .contains("BROKEN corrupt x1", "test: FAIL")
+        .contains(
+            "BROKEN corrupt x1", "Feeds served: 0 of 1. Failed viewers: 1 of 2.", "test: FAIL")
         .containsPattern("video_join_max_ms +never +<= 1000 FAILED");
     JsonNode json = new ObjectMapper().readTree(directory.resolve("metrics.json").toFile());
     assertThat(json.at("/metrics/video_join_p50_ms").asDouble()).isEqualTo(30);
     assertThat(json.at("/violations/corrupt").asInt()).isEqualTo(1);
+    JsonNode feed = new ObjectMapper().readTree(directory.resolve("feeds.json").toFile()).get(0);
+    assertThat(feed.at("/interruptions/0/is_join").asBoolean()).isTrue();
+    assertThat(feed.at("/interruptions/0/viewer_position/x_m").asDouble()).isEqualTo(20);
+    assertThat(feed.at("/viewers/1/join_ms").asText()).isEqualTo("Infinity");
     assertThat(Files.readString(directory.resolve("report.html")))
         .contains("&lt;script>", "&lt;b>one", "Feed of device 1", "two (2) 50% busy", "Airtime")
         .doesNotContain("<script", "<b>one", "http", "NaN", "Infinity");
