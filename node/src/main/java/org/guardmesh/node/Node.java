@@ -73,6 +73,7 @@ public final class Node implements AutoCloseable {
     RollCallStatus rollCallStatus =
         new RollCallStatus(sessions, settings.dataDirectory(), storage::getError);
     mesh.getPresence().setStatusSource(rollCallStatus);
+    mesh.getCalls().setPageOpenSource(sessions::isPageOpen);
     NodeReports reports = new NodeReports(mesh, network, rollCallStatus, sessions);
     api = new ApiServer(settings.api(), token, mesh, sessions, reports, loop);
     if (settings.api().port() == 0) {

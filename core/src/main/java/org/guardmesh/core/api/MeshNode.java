@@ -17,6 +17,7 @@ import org.guardmesh.core.routing.RoutingService;
 import org.guardmesh.core.routing.gradient.CommandGradient;
 import org.guardmesh.core.routing.uplink.UplinkService;
 import org.guardmesh.core.service.alert.AlertService;
+import org.guardmesh.core.service.call.CallService;
 import org.guardmesh.core.service.footage.FootageService;
 import org.guardmesh.core.service.footage.FootageStorage;
 import org.guardmesh.core.service.presence.PresenceService;
@@ -39,6 +40,7 @@ public final class MeshNode implements Protocol {
   private final StaffService staff;
   private final PrivacyService privacy;
   private final PresenceService presence;
+  private final CallService calls;
   private final ClientListener listener;
 
   /** Boots a node; see {@link Protocol.Factory#create}. */
@@ -86,6 +88,7 @@ public final class MeshNode implements Protocol {
             privacy.getVideo(),
             privacy.getVoice());
     privacy.attach(media.getVideo(), media.getVoice());
+    calls = new CallService(context, routing.getRouter(), keyring.getDirectory());
     presence = new PresenceService(context, link, commandGradient, storage);
   }
 
@@ -170,6 +173,10 @@ public final class MeshNode implements Protocol {
 
   public StaffService getStaff() {
     return staff;
+  }
+
+  public CallService getCalls() {
+    return calls;
   }
 
   public PresenceService getPresence() {

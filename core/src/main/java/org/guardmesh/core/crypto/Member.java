@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.guardmesh.core.platform.Position;
 import org.guardmesh.core.platform.Role;
+import org.guardmesh.core.wire.MalformedException;
 import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
 
@@ -18,6 +19,9 @@ public record Member(int id, String name, Role role, Position post, List<String>
   public static final int MAX_NAME_BYTES = 128;
   public static final int MAX_TALKGROUP_BYTES = 32;
   public static final int MAX_TALKGROUPS = 14;
+
+  /** Set in the role's byte if a level other than 0 follows the post. */
+  private static final int LEVEL_FLAG = 0x40;
 
   /** Checks the limits that let an entry fit in one {@link VenueUpdate}. */
   public Member {
@@ -43,19 +47,29 @@ public record Member(int id, String name, Role role, Position post, List<String>
   void encode(WireWriter writer) {
     writer.writeU16(id);
     writer.writeString(name);
-    writer.writeU8(role.ordinal());
+    writer.writeU8(role.ordinal() | (post.level() != 0 ? LEVEL_FLAG : 0));
     writer.writeLong(Double.doubleToLongBits(post.xM()));
     writer.writeLong(Double.doubleToLongBits(post.yM()));
+    if (post.level() != 0) {
+      writer.writeU16(post.level() & 0xffff);
+    }
     Talkgroups.encodeList(talkgroups, writer);
   }
 
   static Member decode(WireReader reader) {
     int id = reader.readU16();
     String name = reader.readString(MAX_NAME_BYTES);
-    Role role = Role.values()[reader.readVarint(Role.values().length - 1)];
+    int roleByte = reader.readU8();
+    int roleIndex = roleByte & ~LEVEL_FLAG;
+    if (roleIndex >= Role.values().length) {
+      throw new MalformedException("unknown role " + roleIndex);
+    }
+    Role role = Role.values()[roleIndex];
     Position post =
         new Position(
-            Double.longBitsToDouble(reader.readLong()), Double.longBitsToDouble(reader.readLong()));
+            Double.longBitsToDouble(reader.readLong()),
+            Double.longBitsToDouble(reader.readLong()),
+            (roleByte & LEVEL_FLAG) == 0 ? 0 : (short) reader.readU16());
     return new Member(id, name, role, post, Talkgroups.decodeList(reader));
   }
 }

@@ -5,8 +5,8 @@ import java.util.List;
 import org.guardmesh.emulator.Elevation;
 import org.guardmesh.emulator.Point;
 import org.guardmesh.emulator.Station;
-import org.guardmesh.lab.scenario.LevelColumns;
 import org.guardmesh.lab.scenario.VenueFiles;
+import org.guardmesh.node.enrollment.LevelColumns;
 import org.guardmesh.node.input.CsvTable;
 import org.guardmesh.node.input.InputException;
 
@@ -41,7 +41,7 @@ public record Site(Point position, Elevation elevation, boolean hasLan, Access a
   private static Site parseRow(CsvTable.Row row) {
     return new Site(
         new Point(VenueFiles.getCoordinate(row, "x_m"), VenueFiles.getCoordinate(row, "y_m")),
-        LevelColumns.parseElevation(row),
+        new Elevation(LevelColumns.parseSiteLevel(row), LevelColumns.getHeightM(row)),
         !row.has("lan") || row.getBoolean("lan"),
         Access.KNOWN);
   }

@@ -58,7 +58,7 @@ public record Device(
   }
 
   public Member toMember() {
-    return new Member(id, name, role, new Position(xM, yM), talkgroups);
+    return new Member(id, name, role, new Position(xM, yM, elevation.level()), talkgroups);
   }
 
   public double getDistanceM(double otherXM, double otherYM) {

@@ -21,6 +21,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.guardmesh.emulator.Elevation;
 import org.guardmesh.emulator.Wall;
+import org.guardmesh.node.enrollment.LevelColumns;
 
 /**
  * Writes a scenario in its plain form: devices as IDs and ranges, explicit defaults, and

@@ -2,10 +2,10 @@ package org.guardmesh.lab.scenario;
 
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.guardmesh.core.crypto.Member;
 import org.guardmesh.emulator.Elevation;
 import org.guardmesh.emulator.Wall;
+import org.guardmesh.node.enrollment.LevelColumns;
 import org.guardmesh.node.enrollment.RosterFile;
 import org.guardmesh.node.input.CsvTable;
 import org.guardmesh.node.input.Fields;
@@ -20,13 +20,7 @@ public final class VenueFiles {
   private VenueFiles() {}
 
   public static List<Device> readDevices(Path file) {
-    List<RosterFile.Row> rows = RosterFile.read(file);
-    List<Elevation> elevations =
-        LevelColumns.parseElevations(CsvTable.readRows(file, DEVICE_COLUMNS));
-    List<Device> devices =
-        IntStream.range(0, rows.size())
-            .mapToObj(index -> toDevice(rows.get(index), elevations.get(index)))
-            .toList();
+    List<Device> devices = RosterFile.read(file).stream().map(VenueFiles::toDevice).toList();
     if (devices.stream().noneMatch(Device::hasClient)) {
       throw new InputException(file + ": expected at least one guard or screen");
     }
@@ -50,7 +44,7 @@ public final class VenueFiles {
     return fields.getDouble(name, -MAX_COORDINATE_M, MAX_COORDINATE_M);
   }
 
-  private static Device toDevice(RosterFile.Row row, Elevation elevation) {
+  private static Device toDevice(RosterFile.Row row) {
     Member member = row.member();
     return new Device(
         member.id(),
@@ -58,7 +52,7 @@ public final class VenueFiles {
         member.role(),
         member.post().xM(),
         member.post().yM(),
-        elevation,
+        new Elevation(member.post().level(), row.heightM()),
         row.hasRadio(),
         member.talkgroups());
   }

@@ -22,13 +22,15 @@ final class AlertJson {
           "request_id",
           "age_ms",
           "expires_at_ms");
-  private static final List<String> POSITION_FIELDS = List.of("x_m", "y_m", "source", "age_ms");
+  private static final List<String> POSITION_FIELDS =
+      List.of("x_m", "y_m", "level", "source", "age_ms");
 
   private static final long MAX_COORDINATE_M = 1_000_000;
 
   private AlertJson() {}
 
-  static AlertApi.Draft readDraft(Request request) throws ApiException {
+  /** Reads a draft, whose position is on {@code defaultLevel} unless it names a level. */
+  static AlertApi.Draft readDraft(Request request, int defaultLevel) throws ApiException {
     AlertApi.Kind kind =
         switch (request.getString("kind", "alert")) {
           case "alert" -> AlertApi.Kind.ALERT;
@@ -43,13 +45,14 @@ final class AlertJson {
         request.getBoolean("emergency", false),
         request.getString("text", ""),
         request.getString("subject", ""),
-        request.has("position") ? readPosition(request.getObject("position")) : null,
+        request.has("position") ? readPosition(request.getObject("position"), defaultLevel) : null,
         request.getLong("request_id", 1, Request.MAX_SAFE_INTEGER, 0));
   }
 
-  private static AlertApi.ReportedPosition readPosition(Request request) throws ApiException {
+  private static AlertApi.ReportedPosition readPosition(Request request, int defaultLevel)
+      throws ApiException {
     request.rejectFieldsOtherThan(POSITION_FIELDS);
-    return readPosition(request, readPoint(request));
+    return readPosition(request, readPoint(request).withLevel(readLevel(request, defaultLevel)));
   }
 
   /** Returns {@code point} with the source and age that {@code request} gives. */
@@ -65,6 +68,10 @@ final class AlertJson {
   static Position readPoint(Request request) throws ApiException {
     return new Position(
         request.getDouble("x_m", MAX_COORDINATE_M), request.getDouble("y_m", MAX_COORDINATE_M));
+  }
+
+  static int readLevel(Request request, int defaultLevel) throws ApiException {
+    return (int) request.getLong("level", -Position.MAX_LEVEL, Position.MAX_LEVEL, defaultLevel);
   }
 
   static long readAgeMs(Request request) throws ApiException {
@@ -138,7 +145,11 @@ final class AlertJson {
   }
 
   static Map<String, @Nullable Object> formatPoint(Position point) {
-    return Json.createObject("x_m", point.xM(), "y_m", point.yM());
+    Map<String, @Nullable Object> object = Json.createObject("x_m", point.xM(), "y_m", point.yM());
+    if (point.level() != 0) {
+      object.put("level", point.level());
+    }
+    return object;
   }
 
   static @Nullable Map<String, ?> formatPosition(AlertApi.@Nullable ReportedPosition position) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.guardmesh.core.api.MeshNode;
+import org.guardmesh.core.crypto.Member;
 import org.guardmesh.core.platform.Position;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.service.presence.NearestGuards;
@@ -14,8 +15,8 @@ import org.guardmesh.node.config.MapSettings;
 /** The operations on positions: this device's own, the guards near an incident, the floor plan. */
 final class DispatchOperations {
   static final List<String> POSITION_FIELDS =
-      List.of("x_m", "y_m", "latitude", "longitude", "source", "age_ms");
-  static final List<String> NEAREST_FIELDS = List.of("device", "x_m", "y_m", "limit");
+      List.of("x_m", "y_m", "level", "latitude", "longitude", "source", "age_ms");
+  static final List<String> NEAREST_FIELDS = List.of("device", "x_m", "y_m", "level", "limit");
 
   private static final int DEFAULT_GUARD_COUNT = 10;
   private static final int MAX_GUARD_COUNT = 100;
@@ -34,7 +35,14 @@ final class DispatchOperations {
   void setPosition(Request request) throws ApiException, RefusedException {
     boolean isFix = request.has("latitude") || request.has("longitude");
     Position point = isFix ? projectFix(request) : AlertJson.readPoint(request);
-    mesh.getPresence().setPosition(AlertJson.readPosition(request, point));
+    int level = AlertJson.readLevel(request, getPostLevel(mesh, mesh.getContext().getDeviceId()));
+    mesh.getPresence().setPosition(AlertJson.readPosition(request, point.withLevel(level)));
+  }
+
+  /** Returns the level that applies to a device's position if the client gives none. */
+  static int getPostLevel(MeshNode mesh, int deviceId) {
+    Member member = mesh.getKeyring().getRoster().findMember(deviceId);
+    return member == null ? 0 : member.post().level();
   }
 
   Map<String, ?> describeMap() {
@@ -61,7 +69,11 @@ final class DispatchOperations {
 
   Map<String, ?> findNearestGuards(Request request) throws ApiException, RefusedException {
     int deviceId = request.getDeviceId("device");
-    Position point = request.has("x_m") || request.has("y_m") ? AlertJson.readPoint(request) : null;
+    int level = AlertJson.readLevel(request, getPostLevel(mesh, deviceId));
+    Position point =
+        request.has("x_m") || request.has("y_m")
+            ? AlertJson.readPoint(request).withLevel(level)
+            : null;
     long limit = request.getLong("limit", 1, MAX_GUARD_COUNT, DEFAULT_GUARD_COUNT);
     NearestGuards finder =
         new NearestGuards(
@@ -78,7 +90,7 @@ final class DispatchOperations {
   }
 
   private Position projectFix(Request request) throws ApiException, RefusedException {
-    request.rejectFieldsOtherThan(List.of("latitude", "longitude", "source", "age_ms"));
+    request.rejectFieldsOtherThan(List.of("latitude", "longitude", "level", "source", "age_ms"));
     GeoReference reference = settings.geoReference();
     if (reference == null) {
       throw new RefusedException(
@@ -95,9 +107,15 @@ final class DispatchOperations {
 
   private static Map<String, ?> formatCandidate(NearestGuards.Candidate candidate) {
     return Json.createObject(
-        "id", candidate.deviceId(),
-        "basis", candidate.basis(),
-        "distance_m", candidate.distanceM(),
-        "hop_count", candidate.hopCount());
+        "id",
+        candidate.deviceId(),
+        "basis",
+        candidate.basis(),
+        "distance_m",
+        candidate.distanceM(),
+        "level_difference",
+        candidate.levelDifference(),
+        "hop_count",
+        candidate.hopCount());
   }
 }

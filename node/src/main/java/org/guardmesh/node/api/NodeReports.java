@@ -14,6 +14,7 @@ import org.guardmesh.core.crypto.Roster;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.AccessClass;
 import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.service.call.Call;
 import org.guardmesh.core.service.footage.RecorderStatus;
 import org.guardmesh.node.net.Network;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,7 @@ public final class NodeReports {
   }
 
   Map<String, @Nullable Object> getStatus() {
+    Long syncAgeUs = mesh.getAlerts().getSyncAgeUs();
     Map<String, @Nullable Object> status =
         RosterJson.formatDevice(
             mesh.getKeyring().getDirectory(),
@@ -91,6 +93,10 @@ public final class NodeReports {
             mesh.getLink().getLoadMonitor().getBusyShare(),
             "alerts_current",
             mesh.getAlerts().isCurrent(),
+            "alerts_sync_age_ms",
+            syncAgeUs == null ? null : syncAgeUs / 1_000,
+            "private_call",
+            formatCall(mesh.getCalls().getLastCall()),
             "position",
             AlertJson.formatPosition(mesh.getPresence().findOwnPosition()),
             "publishing",
@@ -104,6 +110,17 @@ public final class NodeReports {
             "interfaces",
             network.getInterfaceStates().stream().map(NodeReports::formatInterface).toList()));
     return status;
+  }
+
+  private @Nullable Map<String, ?> formatCall(@Nullable Call call) {
+    return call == null
+        ? null
+        : Json.createObject(
+            "id", Long.toHexString(call.getId()),
+            "state", call.getState(),
+            "peer", RosterJson.formatHolder(call.getPeerId(), call.getPeer()),
+            "peer_silence_ms", (network.getTimeUs() - call.getHeardUs()) / 1_000,
+            "peer_page_open", call.isPeerPageOpen());
   }
 
   private Map<String, ?> getRadioSignals() {

@@ -77,6 +77,12 @@ final class Operations {
     addImmediate(
         "publish_venue_update", "POST /venue-updates", List.of("update"), this::publishUpdate);
     add("ping", "POST /ping", List.of("target", "timeout_ms"), this::sendPing);
+    add(
+        "start_call",
+        "POST /call",
+        List.of("peer"),
+        toHandler(request -> mesh.getCalls().startCall(request.getDeviceId("peer"))));
+    add("end_call", "POST /end-call", List.of(), toHandler(request -> mesh.getCalls().endCall()));
   }
 
   /** Returns whether {@code route}, such as {@code GET /api/v1/alerts}, can have a large reply. */
@@ -143,8 +149,10 @@ final class Operations {
     if (mesh.getContext().getHost().getWallTimeMs() > expiresAtMs) {
       throw new RefusedException("expired", "the node's wall clock is past expires_at_ms");
     }
+    int level = DispatchOperations.getPostLevel(mesh, mesh.getContext().getDeviceId());
     return describeAlertStatus(
-        mesh.getAlerts().submitAlert(AlertJson.readDraft(request), AlertJson.readAgeMs(request)));
+        mesh.getAlerts()
+            .submitAlert(AlertJson.readDraft(request, level), AlertJson.readAgeMs(request)));
   }
 
   private Map<String, ?> readAlerts(Request request) throws ApiException {

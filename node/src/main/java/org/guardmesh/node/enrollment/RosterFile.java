@@ -18,7 +18,7 @@ public final class RosterFile {
       List.of("id", "name", "role", "x_m", "y_m", "radio", "talkgroups");
 
   /** One device of the file. */
-  public record Row(int lineNumber, Member member, boolean hasRadio) {}
+  public record Row(int lineNumber, Member member, double heightM, boolean hasRadio) {}
 
   private RosterFile() {}
 
@@ -28,10 +28,11 @@ public final class RosterFile {
     Map<Integer, Integer> lineNumbersById = new HashMap<>();
     List<CsvTable.Row> table = CsvTable.readRows(file, COLUMNS);
     TalkgroupColumn talkgroups = new TalkgroupColumn(table);
+    LevelColumns levels = new LevelColumns(table);
     for (CsvTable.Row row : table) {
       Member member;
       try {
-        member = parseMember(row, talkgroups.readNames(row));
+        member = parseMember(row, levels.getLevel(row), talkgroups.readNames(row));
       } catch (IllegalArgumentException overLimit) {
         throw new InputException(file, row.getLineNumber(), String.valueOf(overLimit.getMessage()));
       }
@@ -47,7 +48,9 @@ public final class RosterFile {
             "talkgroups",
             "an empty cell for a repeater or wired_radio, which forwards every talkgroup");
       }
-      rows.add(new Row(row.getLineNumber(), member, row.getBoolean("radio")));
+      rows.add(
+          new Row(
+              row.getLineNumber(), member, LevelColumns.getHeightM(row), row.getBoolean("radio")));
     }
     if (rows.isEmpty()) {
       throw new InputException(file + ": expected at least one device below the header");
@@ -55,14 +58,15 @@ public final class RosterFile {
     return rows;
   }
 
-  private static Member parseMember(CsvTable.Row row, List<String> talkgroups) {
+  private static Member parseMember(CsvTable.Row row, int level, List<String> talkgroups) {
     return new Member(
         row.getInt("id", 1, Member.MAX_ID),
         row.getString("name"),
         row.getEnum("role", Role.class),
         new Position(
             row.getDouble("x_m", -MAX_COORDINATE_M, MAX_COORDINATE_M),
-            row.getDouble("y_m", -MAX_COORDINATE_M, MAX_COORDINATE_M)),
+            row.getDouble("y_m", -MAX_COORDINATE_M, MAX_COORDINATE_M),
+            level),
         talkgroups);
   }
 }

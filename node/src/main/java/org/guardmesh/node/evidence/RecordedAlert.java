@@ -74,7 +74,7 @@ public record RecordedAlert(
   }
 
   private static String formatText(AlertApi.Entry entry) {
-    if (entry.confirmers().isEmpty()) {
+    if (entry.content().kind() != AlertApi.Kind.CONFIRMED || entry.confirmers().isEmpty()) {
       return entry.content().text();
     }
     return new TreeMap<>(entry.confirmers())
@@ -90,6 +90,8 @@ public record RecordedAlert(
         reported == null
             ? "assigned post"
             : reported.source() + ", " + reported.ageMs() / 1000 + " s old";
-    return String.format(Locale.ROOT, "x %.1f m, y %.1f m (%s)", point.xM(), point.yM(), source);
+    String level = point.level() == 0 ? "" : ", level " + point.level();
+    return String.format(
+        Locale.ROOT, "x %.1f m, y %.1f m%s (%s)", point.xM(), point.yM(), level, source);
   }
 }

@@ -166,6 +166,8 @@ class HttpApiTest {
                 + "\"}",
             "ping",
             "{\"target\": 1}"));
+    bodies.put("start_call", "{\"peer\": 2}");
+    bodies.put("end_call", "{}");
     bodies.put("add_photo", "{\"jpeg\": \"/9j/\"}");
     bodies.put("start_export", "{\"alert_id\": \"" + alertId + "\"}");
     Waits.waitUntil(

@@ -91,7 +91,7 @@ final class Admission implements AlertLog.Observer {
     writer.writeU8(draft.isEmergency() ? 1 : 0);
     List.of(draft.type(), draft.text(), draft.subject()).forEach(writer::writeString);
     if (position != null) {
-      RecordBody.Content.encodePosition(position.position(), writer);
+      RecordBody.Content.encodePosition(position.position(), true, writer);
       writer.writeString(position.source());
     }
     SHA256Digest digest = new SHA256Digest();

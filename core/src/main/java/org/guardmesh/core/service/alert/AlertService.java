@@ -1,7 +1,9 @@
 package org.guardmesh.core.service.alert;
 
 import java.util.List;
+import java.util.Map;
 import org.guardmesh.core.crypto.Directory;
+import org.guardmesh.core.crypto.Identity;
 import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.platform.NodeContext;
@@ -93,6 +95,14 @@ public final class AlertService implements AlertApi {
     retention.setPeriodS(periodS);
   }
 
+  /**
+   * Returns the time since a neighbor last had exactly this node's records, or null if none has had
+   * them since the start.
+   */
+  public @Nullable Long getSyncAgeUs() {
+    return replicator.getSyncAgeUs();
+  }
+
   /** Returns whether this device has raised an emergency that is neither resolved nor expired. */
   public boolean hasOwnOpenEmergency() {
     return urgentAlerts.hasOwnOpenEmergency();
@@ -109,8 +119,9 @@ public final class AlertService implements AlertApi {
     }
     RecordId id = admission.findRequest(draft);
     if (id == null) {
+      Map<Integer, Identity> holders = OrderSubject.findHolders(draft, directory);
       admission.takeToken(draft.isEmergency());
-      id = outbox.add(draft, ageMs);
+      id = outbox.add(draft, ageMs, holders);
       admission.addRequest(draft, id);
       context.getCounters(AlertCounter.class).increment(AlertCounter.ALERT_SUBMITTED);
     }

@@ -40,8 +40,9 @@ final class ConfirmationCollector implements AlertLog.Observer {
 
   private final Timer publishTimer;
 
-  private final Map<RecordId, Set<Integer>> publishedByOrder = new HashMap<>();
-  private final Map<RecordId, Map<Integer, Identity>> unpublishedByOrder = new LinkedHashMap<>();
+  private final Map<RecordId, Set<Recipient>> publishedByOrder = new HashMap<>();
+  private final Map<RecordId, Map<Recipient, OrderConfirmation>> unpublishedByOrder =
+      new LinkedHashMap<>();
 
   ConfirmationCollector(
       NodeContext context, Router router, Keyring keyring, AlertLog log, Outbox outbox) {
@@ -56,10 +57,10 @@ final class ConfirmationCollector implements AlertLog.Observer {
         OrderConfirmation.TYPE, (origin, confirmation, hopCount) -> collect(confirmation));
   }
 
-  /** Returns whether a {@code CONFIRMED} record lists {@code guardId}. */
-  boolean isPublished(RecordId order, int guardId) {
-    Set<Integer> guardIds = publishedByOrder.get(order);
-    return guardIds != null && guardIds.contains(guardId);
+  /** Returns whether a {@code CONFIRMED} record lists {@code recipient}. */
+  boolean isPublished(RecordId order, Recipient recipient) {
+    Set<Recipient> recipients = publishedByOrder.get(order);
+    return recipients != null && recipients.contains(recipient);
   }
 
   boolean isOrder(RecordId id) {
@@ -80,23 +81,27 @@ final class ConfirmationCollector implements AlertLog.Observer {
       ChainTable chains = log.getChains();
       publishedByOrder.keySet().removeIf(order -> chains.contains(order) && !isOrder(order));
     } else if (record.getKind() == AlertApi.Kind.CONFIRMED) {
-      AlertApi.Draft draft = record.decodeContent().draft();
-      RecordId order = RecordId.parse(draft.subject());
+      RecordBody.Content content = record.decodeContent();
+      RecordId order = RecordId.parse(content.draft().subject());
       if (order != null) {
-        addGuardIds(draft.text(), publishedByOrder.computeIfAbsent(order, id -> new HashSet<>()));
+        Set<Recipient> recipients = publishedByOrder.computeIfAbsent(order, id -> new HashSet<>());
+        content.confirmers().forEach((id, holder) -> recipients.add(Recipient.of(id, holder)));
+        if (content.confirmers().isEmpty()) {
+          addGuardIds(content.draft().text(), recipients);
+        }
       }
     }
   }
 
-  /** Ignores what is not a device ID, because the text is only known to come from a screen. */
-  private static void addGuardIds(String text, Set<Integer> guardIds) {
+  /** Reads a record of release 0.3.0, which has only device IDs, and ignores its other text. */
+  private static void addGuardIds(String text, Set<Recipient> recipients) {
     int id = 0;
     for (int index = 0; index <= text.length(); index++) {
       int digit = index < text.length() ? Character.digit(text.charAt(index), 10) : -1;
       if (digit >= 0) {
         id = Math.min(10 * id + digit, Member.MAX_ID + 1);
       } else {
-        guardIds.add(id);
+        recipients.add(new Recipient(id, ""));
         id = 0;
       }
     }
@@ -104,10 +109,10 @@ final class ConfirmationCollector implements AlertLog.Observer {
 
   private void collect(OrderConfirmation confirmation) {
     RecordId order = confirmation.order();
-    int guardId = confirmation.signed().getSigner();
+    Recipient recipient = Recipient.of(confirmation.signed().getSigner(), confirmation.author());
     if (context.getConfig().role() != Role.SCREEN
         || !isOrder(order)
-        || isPublished(order, guardId)) {
+        || isPublished(order, recipient)) {
       return;
     }
     if (!keyring.verify(OrderConfirmation.PURPOSE, confirmation.signed())) {
@@ -115,8 +120,8 @@ final class ConfirmationCollector implements AlertLog.Observer {
       return;
     }
     unpublishedByOrder
-        .computeIfAbsent(order, id -> new TreeMap<>())
-        .put(guardId, confirmation.author());
+        .computeIfAbsent(order, id -> new LinkedHashMap<>())
+        .put(recipient, confirmation);
     publishTimer.scheduleNoLaterThan(context.getNowUs() + PUBLISH_DELAY_US);
   }
 
@@ -125,19 +130,21 @@ final class ConfirmationCollector implements AlertLog.Observer {
     unpublishedByOrder.clear();
   }
 
-  private void publishGuards(RecordId order, Map<Integer, Identity> guards) {
-    Map<Integer, Identity> page = new LinkedHashMap<>();
+  private void publishGuards(RecordId order, Map<Recipient, OrderConfirmation> confirmations) {
+    Map<Integer, Identity> page = new TreeMap<>();
     int pageBytes = 0;
-    for (Map.Entry<Integer, Identity> guard : guards.entrySet()) {
+    for (OrderConfirmation confirmation : confirmations.values()) {
+      int deviceId = confirmation.signed().getSigner();
       WireWriter identity = new WireWriter();
-      guard.getValue().encode(identity);
+      confirmation.author().encode(identity);
       int guardBytes = ID_BYTES + identity.getSize();
-      if (pageBytes + guardBytes > MAX_GUARD_BYTES) {
+      // A record names one holder for each device.
+      if (pageBytes + guardBytes > MAX_GUARD_BYTES || page.containsKey(deviceId)) {
         publishRecord(order, page);
-        page = new LinkedHashMap<>();
+        page = new TreeMap<>();
         pageBytes = 0;
       }
-      page.put(guard.getKey(), guard.getValue());
+      page.put(deviceId, confirmation.author());
       pageBytes += guardBytes;
     }
     publishRecord(order, page);

@@ -14,11 +14,16 @@ import org.guardmesh.core.routing.Router;
 import org.guardmesh.core.service.alert.AlertApi.Status;
 import org.jspecify.annotations.Nullable;
 
-/** Repeats this guard's confirmations, across restarts, until a screen's record lists them. */
+/**
+ * Repeats the confirmations of this device's holders, across restarts, until a screen's record
+ * lists them.
+ */
 final class ConfirmationSender implements AlertLog.Observer {
   private static final String ID_PREFIX = "confirm-";
   private static final long FIRST_RETRY_US = 4_000_000;
   private static final long MAX_RETRY_US = 16_000_000;
+
+  private record Key(RecordId order, Recipient recipient) {}
 
   private record Pending(Identity author, Backoff retry) {}
 
@@ -30,7 +35,7 @@ final class ConfirmationSender implements AlertLog.Observer {
   private final AlertApi.Listener listener;
   private final ConfirmationCollector collector;
   private final Timer timer;
-  private final Map<RecordId, Pending> pendingOrders = new LinkedHashMap<>();
+  private final Map<Key, Pending> pendingOrders = new LinkedHashMap<>();
 
   ConfirmationSender(
       NodeContext context,
@@ -50,7 +55,10 @@ final class ConfirmationSender implements AlertLog.Observer {
     this.timer = context.createTimer(this::onTimer);
   }
 
-  /** Confirms the order {@code subject}, and returns an ID for {@link #findStatus}. */
+  /**
+   * Confirms the order {@code subject}, and returns an ID for {@link #findStatus}, which answers
+   * for the present holder.
+   */
   String confirm(String subject) throws RefusedException {
     RecordId order = RecordId.parse(subject);
     if (order == null || !collector.isOrder(order)) {
@@ -70,10 +78,11 @@ final class ConfirmationSender implements AlertLog.Observer {
     if (order == null) {
       return null;
     }
-    if (isPublished(order)) {
+    Key key = createKey(order, getHolder());
+    if (isPublished(key)) {
       return Status.DELIVERED;
     }
-    return pendingOrders.containsKey(order) ? Status.SENDING : null;
+    return pendingOrders.containsKey(key) ? Status.SENDING : null;
   }
 
   @Override
@@ -87,10 +96,12 @@ final class ConfirmationSender implements AlertLog.Observer {
   @Override
   public void onAppended(AlertRecord record) {
     if (record.getKind() == AlertApi.Kind.CONFIRMED) {
-      for (RecordId order : new ArrayList<>(pendingOrders.keySet())) {
-        if (isPublished(order)) {
-          pendingOrders.remove(order);
-          listener.onAlertStatus(ID_PREFIX + order, Status.DELIVERED);
+      for (Key key : new ArrayList<>(pendingOrders.keySet())) {
+        if (isPublished(key)) {
+          pendingOrders.remove(key);
+          if (key.equals(createKey(key.order(), getHolder()))) {
+            listener.onAlertStatus(ID_PREFIX + key.order(), Status.DELIVERED);
+          }
         }
       }
     }
@@ -99,11 +110,15 @@ final class ConfirmationSender implements AlertLog.Observer {
   @Override
   public void saveState(List<LogFrame> frames) {
     pendingOrders.forEach(
-        (order, pending) -> frames.add(new LogFrame.Confirmation(order, pending.author())));
+        (key, pending) -> frames.add(new LogFrame.Confirmation(key.order(), pending.author())));
   }
 
-  private boolean isPublished(RecordId order) {
-    return collector.isPublished(order, context.getDeviceId());
+  private Key createKey(RecordId order, Identity holder) {
+    return new Key(order, Recipient.of(context.getDeviceId(), holder));
+  }
+
+  private boolean isPublished(Key key) {
+    return collector.isPublished(key.order(), key.recipient());
   }
 
   private Identity getHolder() {
@@ -111,20 +126,21 @@ final class ConfirmationSender implements AlertLog.Observer {
   }
 
   private boolean addPending(RecordId order, Identity author, long dueUs) {
-    if (isPublished(order) || pendingOrders.containsKey(order)) {
+    Key key = createKey(order, author);
+    if (isPublished(key) || pendingOrders.containsKey(key)) {
       return false;
     }
     Backoff retry = new Backoff(FIRST_RETRY_US, MAX_RETRY_US);
     retry.setDueUs(dueUs);
-    pendingOrders.put(order, new Pending(author, retry));
+    pendingOrders.put(key, new Pending(author, retry));
     timer.scheduleNoLaterThan(dueUs);
     return true;
   }
 
   private void onTimer() {
-    pendingOrders.keySet().removeIf(order -> !collector.isOrder(order));
+    pendingOrders.keySet().removeIf(key -> !collector.isOrder(key.order()));
     pendingOrders.forEach(
-        (order, pending) -> {
+        (key, pending) -> {
           Backoff retry = pending.retry();
           if (retry.getDueUs() <= context.getNowUs()) {
             Integer screen = peers.selectScreen(retry.getAttemptCount());
@@ -134,7 +150,7 @@ final class ConfirmationSender implements AlertLog.Observer {
               router.send(
                   screen,
                   TrafficClass.BULK,
-                  OrderConfirmation.sign(keyring, order, pending.author()));
+                  OrderConfirmation.sign(keyring, key.order(), pending.author()));
             }
             retry.onAttempt(context);
           }

@@ -66,25 +66,29 @@ sealed interface RecordBody {
     private static final int REQUEST_ID_FLAG = 4;
     private static final int AUTHOR_FLAG = 8;
     private static final int CONFIRMERS_FLAG = 16;
+    private static final int LEVELS_FLAG = 32;
     private static final double CENTIMETRES_PER_METRE = 100;
 
     @Override
     public void encode(WireWriter writer) {
       ReportedPosition position = draft.position();
+      boolean hasLevels =
+          post.level() != 0 || (position != null && position.position().level() != 0);
       writer.writeU8(draft.kind().ordinal());
       writer.writeU8(
           (draft.isEmergency() ? EMERGENCY_FLAG : 0)
               | (position != null ? POSITION_FLAG : 0)
               | (draft.requestId() != 0 ? REQUEST_ID_FLAG : 0)
               | (author != null ? AUTHOR_FLAG : 0)
+              | (hasLevels ? LEVELS_FLAG : 0)
               | (confirmers.isEmpty() ? 0 : CONFIRMERS_FLAG));
       writer.writeVarint(Math.max(0, createdAtMs));
-      encodePosition(post, writer);
+      encodePosition(post, hasLevels, writer);
       writer.writeString(draft.type());
       writer.writeString(draft.text());
       writer.writeString(draft.subject());
       if (position != null) {
-        encodePosition(position.position(), writer);
+        encodePosition(position.position(), hasLevels, writer);
         writer.writeString(position.source());
         writer.writeVarint(position.ageMs());
       }
@@ -108,7 +112,8 @@ sealed interface RecordBody {
       }
       int flags = reader.readU8();
       long createdAtMs = reader.readVarint();
-      Position post = decodePosition(reader);
+      boolean hasLevels = (flags & LEVELS_FLAG) != 0;
+      Position post = decodePosition(reader, hasLevels);
       String type = reader.readString(AlertApi.MAX_LABEL_BYTES);
       String text = reader.readString(AlertApi.MAX_TEXT_BYTES);
       String subject = reader.readString(AlertApi.MAX_SUBJECT_BYTES);
@@ -116,7 +121,7 @@ sealed interface RecordBody {
           (flags & POSITION_FLAG) == 0
               ? null
               : new ReportedPosition(
-                  decodePosition(reader),
+                  decodePosition(reader, hasLevels),
                   reader.readString(AlertApi.MAX_LABEL_BYTES),
                   reader.readVarint());
       long requestId = (flags & REQUEST_ID_FLAG) == 0 ? 0 : reader.readLong();
@@ -130,14 +135,19 @@ sealed interface RecordBody {
       return new Content(createdAtMs, post, draft, author, confirmers);
     }
 
-    static void encodePosition(Position position, WireWriter writer) {
+    static void encodePosition(Position position, boolean hasLevel, WireWriter writer) {
       writer.writeInt((int) Math.rint(position.xM() * CENTIMETRES_PER_METRE));
       writer.writeInt((int) Math.rint(position.yM() * CENTIMETRES_PER_METRE));
+      if (hasLevel) {
+        writer.writeU16(position.level() & 0xffff);
+      }
     }
 
-    private static Position decodePosition(WireReader reader) {
+    private static Position decodePosition(WireReader reader, boolean hasLevel) {
       return new Position(
-          reader.readInt() / CENTIMETRES_PER_METRE, reader.readInt() / CENTIMETRES_PER_METRE);
+          reader.readInt() / CENTIMETRES_PER_METRE,
+          reader.readInt() / CENTIMETRES_PER_METRE,
+          hasLevel ? (short) reader.readU16() : 0);
     }
   }
 }

@@ -12,6 +12,7 @@ import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.routing.Flooder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings every record to this node: from floods, and by anti-entropy for those that it missed.
@@ -54,6 +55,7 @@ final class Replicator {
   private long caughtUpIndex = UNSET;
 
   private boolean hasMatched;
+  private long lastMatchUs = UNSET;
 
   Replicator(
       NodeContext context,
@@ -105,6 +107,10 @@ final class Replicator {
   /** Implements {@link AlertApi#isCurrent}. */
   boolean isCurrent() {
     return log.isReadableThrough(caughtUpIndex);
+  }
+
+  @Nullable Long getSyncAgeUs() {
+    return lastMatchUs == UNSET ? null : context.getNowUs() - lastMatchUs;
   }
 
   /** Returns whether a neighbor has had exactly this node's records since the previous call. */
@@ -184,7 +190,10 @@ final class Replicator {
       }
     }
     if (isEqual) {
-      hasMatched |= sender.isVerified();
+      if (sender.isVerified()) {
+        hasMatched = true;
+        lastMatchUs = context.getNowUs();
+      }
     } else {
       hasUnnamedRecords = onDifferentDigest(sender, digest);
     }

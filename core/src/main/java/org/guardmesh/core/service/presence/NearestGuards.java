@@ -23,6 +23,9 @@ public final class NearestGuards {
   /** The typical length of a radio hop, which orders hop counts among distances. */
   private static final double HOP_LENGTH_M = 20;
 
+  /** The walk that takes as long as the stairs between two levels. The console has the same. */
+  private static final double LEVEL_LENGTH_M = 25;
+
   /** What a guard's rank rests on. */
   public enum Basis {
     /** Fresh positions of both the guard and the incident. */
@@ -36,11 +39,18 @@ public final class NearestGuards {
   /**
    * A guard in contact, with a page open.
    *
-   * @param distanceM measured between positions, or from an assigned post where there is none
+   * @param distanceM horizontal, between positions, or from an assigned post where there is none
+   * @param levelDifference how many levels the guard is above the incident; negative if below
    */
-  public record Candidate(int deviceId, Basis basis, double distanceM, @Nullable Integer hopCount) {
+  public record Candidate(
+      int deviceId,
+      Basis basis,
+      double distanceM,
+      int levelDifference,
+      @Nullable Integer hopCount) {
     private double estimateDistanceM() {
-      return basis == Basis.HOPS && hopCount != null ? hopCount * HOP_LENGTH_M : distanceM;
+      return (basis == Basis.HOPS && hopCount != null ? hopCount * HOP_LENGTH_M : distanceM)
+          + Math.abs(levelDifference) * LEVEL_LENGTH_M;
     }
   }
 
@@ -79,13 +89,15 @@ public final class NearestGuards {
       Member guard = directory.getRoster().findMember(contact.deviceId());
       if (guard != null && guard.id() != senderId && isAvailable(guard, contact)) {
         Position position = findFreshPosition(contact);
+        Position point = position != null ? position : guard.post();
         Integer hopCount = hopCounts.get(guard.id());
         Basis fallback = hopCount != null ? Basis.HOPS : Basis.POST;
         candidates.add(
             new Candidate(
                 guard.id(),
                 position != null && incidentPosition != null ? Basis.POSITION : fallback,
-                origin.getDistanceM(position != null ? position : guard.post()),
+                origin.getDistanceM(point),
+                point.level() - origin.level(),
                 hopCount));
       }
     }

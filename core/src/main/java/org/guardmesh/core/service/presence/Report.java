@@ -38,6 +38,9 @@ record Report(
   private static final int UTILIZATION_UNIT_PERCENT = 4;
   private static final int MAX_PERCENT = 100;
 
+  /** A position's level is above its age in one varint, so that level 0 takes no byte. */
+  private static final int LEVEL_SHIFT = 31;
+
   /** Returns the report on a clock that reads {@code offsetUs} more. */
   Report shiftClock(long offsetUs) {
     return new Report(
@@ -68,7 +71,7 @@ record Report(
   /** Returns an upper bound on the bytes that the report adds to a batch. */
   int getMaxEncodedBytes() {
     return 5
-        + (position == null ? 0 : 14 + MAX_SOURCE_BYTES)
+        + (position == null ? 0 : 16 + MAX_SOURCE_BYTES)
         + (health == null ? 0 : DeviceHealth.MAX_ENCODED_BYTES);
   }
 
@@ -86,7 +89,9 @@ record Report(
     if (position != null) {
       writer.writeInt(Float.floatToIntBits((float) position.position().xM()));
       writer.writeInt(Float.floatToIntBits((float) position.position().yM()));
-      writer.writeVarint(Math.min(Integer.MAX_VALUE, position.ageMs() / 1000));
+      writer.writeVarint(
+          (position.position().level() & 0xffffL) << LEVEL_SHIFT
+              | Math.min(Integer.MAX_VALUE, position.ageMs() / 1000));
       writer.writeString(position.source());
     }
   }
@@ -103,8 +108,12 @@ record Report(
 
   private static AlertApi.ReportedPosition readPosition(WireReader reader) {
     Position point = new Position(readCoordinate(reader), readCoordinate(reader));
-    long ageMs = 1000L * reader.readVarint(Integer.MAX_VALUE);
-    return new AlertApi.ReportedPosition(point, reader.readValidString(MAX_SOURCE_BYTES), ageMs);
+    long levelAndAge = reader.readVarint();
+    long ageMs = 1000 * (levelAndAge & Integer.MAX_VALUE);
+    return new AlertApi.ReportedPosition(
+        point.withLevel((short) (levelAndAge >>> LEVEL_SHIFT)),
+        reader.readValidString(MAX_SOURCE_BYTES),
+        ageMs);
   }
 
   private static float readCoordinate(WireReader reader) {

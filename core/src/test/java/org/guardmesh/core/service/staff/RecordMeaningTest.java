@@ -69,6 +69,47 @@ final class RecordMeaningTest {
   }
 
   @Test
+  void keepsOneConfirmationForEachPersonOnWhicheverDevice() throws Exception {
+    chain.signIn(1, "A1");
+    String order = submit(SCREEN_ID, Kind.ORDER, "all");
+    chain.setLinkAfter(1, false);
+    String id = submit(1, Kind.ACKNOWLEDGE, order);
+    chain.signIn(1, "A2");
+    assertThat(getAlerts(1).getAlertStatus(id)).isNull();
+    submit(1, Kind.ACKNOWLEDGE, order);
+    chain.getClient(1).restart();
+
+    chain.setLinkAfter(1, true);
+    chain.runForMs(20_000);
+    chain.signIn(2, "A1");
+
+    assertThat(readEntries(SCREEN_ID))
+        .flatMap(entry -> entry.confirmers().values())
+        .containsExactlyInAnyOrder(FIRST, SECOND);
+    assertThat(getAlerts(2).getAlertStatus(id)).isEqualTo(AlertApi.Status.DELIVERED);
+  }
+
+  @Test
+  void namesTheHoldersOfAnOrdersDevicesAsFarAsTheyFit() throws Exception {
+    chain.signIn(1, "A1");
+    for (int length : List.of(10, AlertApi.MAX_TEXT_BYTES - 7)) {
+      submitDispatch(length);
+    }
+    assertRefused("too_large", () -> submitDispatch(AlertApi.MAX_TEXT_BYTES - 6));
+
+    assertThat(readEntries(3))
+        .extracting(AlertApi.Entry::confirmers)
+        .containsExactly(Map.of(1, FIRST), Map.of(1, new Identity("", "", "A1")));
+  }
+
+  private void submitDispatch(int textLength) throws Exception {
+    getAlerts(SCREEN_ID)
+        .submitAlert(
+            new AlertApi.Draft(Kind.ORDER, "", true, "t".repeat(textLength), "@1,2", null, 0));
+    chain.runForMs(1000);
+  }
+
+  @Test
   void keepsARevokedScreensResolutionOnANodeThatCatchesUpLater() throws Exception {
     submit(SCREEN_ID, Kind.RESOLVE, submit(1, Kind.ALERT, ""));
     chain.getAuthority().revoke(List.of(SCREEN_ID));

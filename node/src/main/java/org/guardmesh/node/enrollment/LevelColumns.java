@@ -1,22 +1,21 @@
-package org.guardmesh.lab.scenario;
+package org.guardmesh.node.enrollment;
 
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import org.guardmesh.emulator.Elevation;
+import org.guardmesh.core.platform.Position;
 import org.guardmesh.node.input.CsvTable;
 import org.guardmesh.node.input.Fields;
 
 /** A roster's optional {@code level} and {@code z_m} columns. Either one implies the other. */
 public final class LevelColumns {
-  static final String LEVEL = "level";
-  static final String HEIGHT = "z_m";
+  public static final String LEVEL = "level";
+  public static final String HEIGHT = "z_m";
 
-  private static final int MAX_LEVEL = 500;
   private static final double STOREY_HEIGHT_M = 4;
-  private static final double MAX_HEIGHT_M = MAX_LEVEL * STOREY_HEIGHT_M;
+  private static final double MAX_HEIGHT_M = Position.MAX_LEVEL * STOREY_HEIGHT_M;
 
   /** Heights with smaller steps between them, such as the rows of a stand, are one level. */
   private static final double MIN_STOREY_HEIGHT_M = 2.5;
@@ -24,7 +23,7 @@ public final class LevelColumns {
   private final boolean hasLevels;
   private final Map<Double, Integer> levelsByHeightM = new TreeMap<>();
 
-  private LevelColumns(List<CsvTable.Row> rows) {
+  LevelColumns(List<CsvTable.Row> rows) {
     hasLevels = rows.stream().anyMatch(row -> row.has(LEVEL));
     if (!hasLevels) {
       rows.forEach(row -> levelsByHeightM.put(getHeightM(row), 0));
@@ -32,25 +31,20 @@ public final class LevelColumns {
     }
   }
 
-  static List<Elevation> parseElevations(List<CsvTable.Row> rows) {
-    LevelColumns columns = new LevelColumns(rows);
-    return rows.stream().map(row -> new Elevation(columns.getLevel(row), getHeightM(row))).toList();
-  }
-
   /** Parses a row of a table other than the roster, whose heights cannot imply the levels. */
-  public static Elevation parseElevation(CsvTable.Row row) {
+  public static int parseSiteLevel(CsvTable.Row row) {
     if (!row.has(LEVEL) && getHeightM(row) != 0) {
       throw row.createError(LEVEL, "a value is required, because z_m is not 0");
     }
-    return new Elevation(row.has(LEVEL) ? parseLevel(row) : 0, getHeightM(row));
+    return row.has(LEVEL) ? parseLevel(row) : 0;
   }
 
   /** Returns the value of a row's {@code level} cell. */
-  static int parseLevel(Fields row) {
-    return row.getInt(LEVEL, -MAX_LEVEL, MAX_LEVEL);
+  public static int parseLevel(Fields row) {
+    return row.getInt(LEVEL, -Position.MAX_LEVEL, Position.MAX_LEVEL);
   }
 
-  private int getLevel(CsvTable.Row row) {
+  int getLevel(CsvTable.Row row) {
     if (!hasLevels) {
       return Objects.requireNonNull(levelsByHeightM.get(getHeightM(row)));
     }
@@ -61,7 +55,7 @@ public final class LevelColumns {
     return row.has(LEVEL) ? parseLevel(row) : 0;
   }
 
-  private static double getHeightM(CsvTable.Row row) {
+  public static double getHeightM(CsvTable.Row row) {
     return row.getDouble(
         HEIGHT,
         -MAX_HEIGHT_M,
