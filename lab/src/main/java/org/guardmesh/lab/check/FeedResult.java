@@ -37,6 +37,7 @@ public record FeedResult(
    * One viewer's long wait for a frame of a camera that was on.
    *
    * @param isJoin whether it waited for its first frame
+   * @param durationMs without the time in which the viewer was paused or the camera was off
    * @param isDisconnected whether the wait is short without the time in which the camera was paused
    *     or had no path to the viewer
    * @param refusalReason the reason that stood for longest during the wait
@@ -46,7 +47,7 @@ public record FeedResult(
       boolean isScreen,
       boolean isJoin,
       double startMs,
-      double endMs,
+      double durationMs,
       boolean isDisconnected,
       @Nullable String refusalReason) {}
 

@@ -257,7 +257,7 @@ final class VideoCheck {
                 roster.isScreen(viewing.device),
                 show == 0,
                 wait.getStartMs(0),
-                wait.getLastMs(),
+                wait.getTotalMs(),
                 eligible.getTotalMs(previousMs, showMs) <= limitMs,
                 viewing.findMainRefusal(previousMs, wait.getLastMs())));
       }

@@ -98,7 +98,7 @@ public final class FeedExplainer {
     RadioLoad busiestRadio = findBusiestRadio(path, startS);
     double[] durationsS =
         stalls.stream()
-            .mapToDouble(stall -> Math.rint(stall.endMs() - stall.startMs()) / 1000)
+            .mapToDouble(stall -> Math.rint(stall.durationMs()) / 1000)
             .sorted()
             .toArray();
     return new Interruption(

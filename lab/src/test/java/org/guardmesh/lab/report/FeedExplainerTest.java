@@ -10,6 +10,8 @@ import org.guardmesh.lab.check.CheckResult;
 import org.guardmesh.lab.check.Checker;
 import org.guardmesh.lab.check.TestHistory;
 import org.guardmesh.lab.history.HistoryEvent.Components;
+import org.guardmesh.lab.history.HistoryEvent.Pause;
+import org.guardmesh.lab.history.HistoryEvent.Resume;
 import org.guardmesh.lab.history.HistoryEvent.VideoRefused;
 import org.guardmesh.lab.history.HistoryEvent.Watch;
 import org.guardmesh.lab.report.Interruption.Cause;
@@ -51,6 +53,14 @@ class FeedExplainerTest {
     assertThat(interruption.cause()).isEqualTo(Cause.UNKNOWN);
     assertThat(FeedTotals.sumFeeds(createFreeze().check().feeds()).formatLine())
         .isEqualTo("Feeds served: 0 of 1. Failed viewers: 2 of 3.");
+  }
+
+  @Test
+  void waitExcludesTheViewersOwnPause() {
+    TestHistory history = createFreeze();
+    List.of(2, 3).forEach(guard -> history.add(new Pause(1000, guard), new Resume(2000, guard)));
+
+    assertThat(explainOnly(history).durationS()).isEqualTo(1.025);
   }
 
   @Test
