@@ -16,6 +16,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.guardmesh.core.service.video.Preview;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.VoiceFrame;
 import org.guardmesh.lab.clip.DemoClip;
@@ -129,6 +130,12 @@ final class StubNode implements AutoCloseable {
     }
   }
 
+  /** Resumes a stopped feed for a page that is still watching it. */
+  synchronized void resumeCamera(int source) {
+    startCamera(source);
+    startWatch(source);
+  }
+
   /** Sets how old video frames are when they are sent. */
   synchronized void setVideoAgeMs(long ageMs) {
     videoAgeUs = ageMs * 1000;
@@ -183,6 +190,16 @@ final class StubNode implements AutoCloseable {
     VideoFrame frame =
         new VideoFrame(++frameNumber, 0, VideoFrame.NO_REFERENCE, getTimeUs(), payload);
     server.sendFrame(MediaFrames.encodeVideo(source, frame));
+  }
+
+  void sendPreview(int source, byte[] payload, long ageMs) {
+    Preview preview = new Preview(getTimeUs(), getTimeUs() - ageMs * 1000, payload);
+    server.sendFrame(MediaFrames.encodePreview(source, preview));
+  }
+
+  /** Returns the previews that the page has published. */
+  List<Preview> getPreviews() {
+    return server.getPreviews().stream().map(MediaFrames.Still::preview).toList();
   }
 
   void sendVoice(int source, String talkgroup, long number, long ageMs) {

@@ -25,10 +25,13 @@ import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.guardmesh.node.api.Json;
+import org.guardmesh.node.api.MediaFrames;
 
 /** The transport of {@link StubNode}: the console's files and one WebSocket, on loopback. */
 final class StubServer implements AutoCloseable {
@@ -37,6 +40,7 @@ final class StubServer implements AutoCloseable {
 
   private final EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
   private final Consumer<Map<String, Object>> requestHandler;
+  private final List<MediaFrames.Still> previews = new CopyOnWriteArrayList<>();
   private final int port;
   private volatile Channel socket;
   private volatile boolean isAccepting = true;
@@ -78,6 +82,10 @@ final class StubServer implements AutoCloseable {
     if (!isAccepting) {
       socket.close().syncUninterruptibly();
     }
+  }
+
+  List<MediaFrames.Still> getPreviews() {
+    return previews;
   }
 
   void sendJson(Map<String, ?> message) {
@@ -126,6 +134,9 @@ final class StubServer implements AutoCloseable {
       } else if (message instanceof TextWebSocketFrame frame && isAccepting) {
         socket = context.channel();
         requestHandler.accept(Json.decode(ByteBufUtil.getBytes(frame.content())));
+      } else if (message instanceof BinaryWebSocketFrame frame
+          && MediaFrames.decode(frame.content().nioBuffer()) instanceof MediaFrames.Still still) {
+        previews.add(still);
       }
     }
 

@@ -191,7 +191,8 @@ export class Connection extends Emitter {
     if (typeof data !== "string") {
       const frame = decodeFrame(data);
       if ("talkgroup" in frame) this.emit("voice", frame);
-      else this.emit("video", frame);
+      else if ("layer" in frame) this.emit("video", frame);
+      else this.emit("preview", frame);
       return;
     }
     const message = JSON.parse(data);

@@ -5,6 +5,7 @@ export const NO_REFERENCE = -1;
 
 const KIND_VIDEO = 1;
 const KIND_VOICE = 2;
+const KIND_PREVIEW = 3;
 const HEADER_BYTES = 28;
 const REFERENCE_BYTES = 8;
 
@@ -21,9 +22,14 @@ export function encodeVoiceFrame(frame) {
   return encodeFrame(KIND_VOICE, talkgroup.length, frame, talkgroup);
 }
 
+/** @param {MediaFrame} preview */
+export function encodePreview(preview) {
+  return encodeFrame(KIND_PREVIEW, 0, preview, new Uint8Array());
+}
+
 /**
  * @param {ArrayBuffer} message
- * @returns {(VideoFields | VoiceFields) & Delivery}
+ * @returns {(VideoFields | VoiceFields | MediaFrame) & Delivery} a video frame, voice frame or preview
  */
 export function decodeFrame(message) {
   const view = new DataView(message);
@@ -40,6 +46,9 @@ export function decodeFrame(message) {
       reference: Number(view.getBigInt64(HEADER_BYTES)),
       payload: new Uint8Array(message, HEADER_BYTES + REFERENCE_BYTES),
     };
+  }
+  if (view.getUint8(0) === KIND_PREVIEW) {
+    return { ...header, payload: new Uint8Array(message, HEADER_BYTES) };
   }
   const nameBytes = view.getUint8(1);
   return {

@@ -132,11 +132,13 @@ export interface Events {
   status: Status;
   video: VideoFields & Delivery;
   voice: VoiceFields & Delivery;
+  preview: MediaFrame & Delivery;
   alerts: { alerts: Entry[]; cursor: string; current: boolean };
   urgent_alerts: { alerts: Entry[] };
   roster_changed: object;
   alert_status: { id: string; status: AlertStatus };
   keyframe_request: object;
+  preview_request: object;
   video_codec: { source: number; codec: string };
   video_refused: { source: number; reason: string };
   talk_granted: { talkgroup: string };

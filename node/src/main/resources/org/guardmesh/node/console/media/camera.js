@@ -1,7 +1,8 @@
 import { isDisconnection } from "../api/connection.js";
 import { Emitter } from "../api/emitter.js";
-import { encodeVideoFrame } from "../api/frames.js";
+import { encodePreview, encodeVideoFrame } from "../api/frames.js";
 import { CODECS, LayeredEncoder } from "./layered-encoder.js";
+import { PreviewEncoder } from "./preview-encoder.js";
 import { readTrack } from "./track-reader.js";
 import { applyOrientation } from "./upright-picture.js";
 /** @import {Connection} from "../api/connection.js" */
@@ -37,6 +38,10 @@ export class Camera extends Emitter {
   /** @type {LayeredEncoder | undefined} */
   #encoder;
   #isPublishing = false;
+  #previewEncoder = new PreviewEncoder();
+  #isPreviewDue = false;
+  #isEncodingPreview = false;
+  #previewCount = 0;
   #retryTimer = 0;
   #stallTimer = 0;
 
@@ -49,6 +54,7 @@ export class Camera extends Emitter {
     this.#connection = connection;
     this.#codecName = codecName;
     connection.on("keyframe_request", () => this.#encoder?.requestKeyframe());
+    connection.on("preview_request", () => (this.#isPreviewDue = true));
     connection.on("open", () => this.#publish());
     connection.on("close", () => {
       this.#isPublishing = false;
@@ -111,7 +117,7 @@ export class Camera extends Emitter {
     const signal = this.#attempt?.signal;
     if (!signal || !this.#connection.isOpen) return;
     try {
-      await this.#connection.call("publish", { codec: CODECS[this.#codecName] });
+      await this.#connection.call("publish", { codec: CODECS[this.#codecName], previews: true });
       if (signal.aborted) return;
       this.#isPublishing = true;
       this.#encoder?.requestKeyframe();
@@ -151,13 +157,36 @@ export class Camera extends Emitter {
   async #sendPicture(encoder, picture, captureTimeMs) {
     const ageMs = performance.now() - captureTimeMs + SENSOR_DELAY_MS;
     const captureTimeUs = this.#connection.clock.getLowerBoundUs() - ageMs * 1000;
-    const frame = await encoder.encodePicture(applyOrientation(picture));
+    const uprightPicture = applyOrientation(picture);
+    if (this.#isPreviewDue && !this.#isEncodingPreview) {
+      this.#sendPreview(uprightPicture, captureTimeUs);
+    }
+    const frame = await encoder.encodePicture(uprightPicture);
     // The camera can stop, or the node restart, while the picture is being encoded.
     const isCurrent = frame && this.#isPublishing && encoder === this.#encoder;
     if (isCurrent && this.#connection.sendFrame(encodeVideoFrame({ ...frame, captureTimeUs }))) {
       this.#setSending(true);
     } else {
       encoder.requestKeyframe();
+    }
+  }
+
+  /**
+   * @param {VideoFrame} picture
+   * @param {number} captureTimeUs
+   */
+  async #sendPreview(picture, captureTimeUs) {
+    const attempt = this.#attempt;
+    this.#isPreviewDue = false;
+    this.#isEncodingPreview = true;
+    try {
+      const payload = await this.#previewEncoder.encodePicture(picture);
+      if (payload && this.#isPublishing && attempt === this.#attempt) {
+        const number = this.#previewCount++;
+        this.#connection.sendFrame(encodePreview({ number, captureTimeUs, payload }));
+      }
+    } finally {
+      this.#isEncodingPreview = false;
     }
   }
 }

@@ -1,13 +1,11 @@
 import { isDisconnection } from "../api/connection.js";
 import { Emitter } from "../api/emitter.js";
 import { NO_REFERENCE } from "../api/frames.js";
+import { ExpiringCanvas } from "./expiring-canvas.js";
 /** @import {Connection} from "../api/connection.js" */
 /** @import {Events} from "../api/types.d.ts" */
 /** @import {DecodeResult} from "./decoder-worker.js" */
 
-/** A picture is removed this long before its deadline, to cover timer and display delay. */
-const DISPLAY_MARGIN_MS = 50;
-const EXPIRY_CHECK_INTERVAL_MS = 250;
 /** With this many frames waiting for the decoder, enhancement frames are skipped. */
 const MAX_PENDING_ENHANCEMENT = 4;
 /** With this many, decoding stops until the next keyframe. */
@@ -43,9 +41,6 @@ export class FeedPlayer extends Emitter {
   /** The last frame of each layer that the decoder was given. VP8 and VP9 do not detect a gap. */
   #decodedNumbers = [NO_REFERENCE, NO_REFERENCE, NO_REFERENCE];
   #layerShownAtMs = [-Infinity, -Infinity, -Infinity];
-  /** @type {ReceivedFrame | undefined} */
-  #shownFrame;
-  #expiryTimer = 0;
   #restartedAtMs = -Infinity;
   #restartIntervalMs = MIN_RESTART_INTERVAL_MS;
 
@@ -58,7 +53,11 @@ export class FeedPlayer extends Emitter {
     super();
     this.#connection = connection;
     this.#source = source;
-    this.#canvas = canvas;
+    this.#canvas = new ExpiringCanvas(
+      canvas,
+      () => connection.clock,
+      () => this.#blankPicture(this.#refusal ?? "stale"),
+    );
     this.#worker.onmessage = ({ data }) => this.#onDecoded(data);
     this.#resizeObserver = new ResizeObserver(([{ contentRect }]) => {
       const { width, height } = contentRect;
@@ -84,10 +83,11 @@ export class FeedPlayer extends Emitter {
 
   /** Returns an upper bound on the age of the picture, and the highest layer of the last second. */
   getQuality() {
-    if (!this.#shownFrame) return undefined;
+    const ageMs = this.#canvas.getAgeMs();
+    if (ageMs === undefined) return undefined;
     const windowStartMs = performance.now() - LAYER_WINDOW_MS;
     return {
-      ageMs: -this.#connection.clock.getRemainingMs(this.#shownFrame.captureTimeUs),
+      ageMs,
       layer: Math.max(
         0,
         this.#layerShownAtMs.findLastIndex((timeMs) => timeMs > windowStartMs),
@@ -99,13 +99,13 @@ export class FeedPlayer extends Emitter {
     this.#removeListeners.forEach((removeListener) => removeListener());
     this.#worker.terminate();
     this.#resizeObserver.disconnect();
-    clearTimeout(this.#expiryTimer);
+    this.#canvas.clearPicture();
     this.#connection.send("unwatch", { source: this.#source });
   }
 
   #watch() {
     this.#restartedAtMs = performance.now();
-    this.#connection.call("watch", { source: this.#source }).catch((error) => {
+    this.#connection.call("watch", { source: this.#source, previews: true }).catch((error) => {
       if (!isDisconnection(error)) this.#setRefusal(error.reason);
     });
   }
@@ -125,7 +125,7 @@ export class FeedPlayer extends Emitter {
   /** @param {string} reason */
   #setRefusal(reason) {
     this.#refusal = reason;
-    if (!this.#shownFrame) this.#blankPicture(reason);
+    if (!this.#canvas.shownFrame) this.#blankPicture(reason);
   }
 
   /** @param {ReceivedFrame} frame */
@@ -166,46 +166,20 @@ export class FeedPlayer extends Emitter {
         if (pendingNumber === number) break;
       }
     }
-    if (!frame || this.#getDisplayTimeMs(frame) <= 0) {
+    if (!frame) {
       bitmap.close();
-      if (frame && !this.#shownFrame) this.#blankPicture(this.#refusal ?? "stale");
-      return;
-    }
-    // The layout takes the aspect ratio from the canvas's attributes, not from its bitmap.
-    const { width, height } = bitmap;
-    if (this.#canvas.width !== width || this.#canvas.height !== height) {
-      Object.assign(this.#canvas, { width, height });
-    }
-    this.#canvas.getContext("bitmaprenderer")?.transferFromImageBitmap(bitmap);
-    this.#shownFrame = frame;
-    this.#restartIntervalMs = MIN_RESTART_INTERVAL_MS;
-    this.#layerShownAtMs[frame.layer] = performance.now();
-    this.#setBlankReason(undefined);
-    this.#checkExpiry();
-  }
-
-  /** @param {ReceivedFrame} frame */
-  #getDisplayTimeMs(frame) {
-    return this.#connection.clock.getRemainingMs(frame.deadlineUs) - DISPLAY_MARGIN_MS;
-  }
-
-  /** Polls as well as waiting for the deadline, because timers do not count suspend. */
-  #checkExpiry() {
-    clearTimeout(this.#expiryTimer);
-    const remainingMs = this.#shownFrame ? this.#getDisplayTimeMs(this.#shownFrame) : 0;
-    if (remainingMs <= 0) {
+    } else if (this.#canvas.showPicture(bitmap, frame)) {
+      this.#restartIntervalMs = MIN_RESTART_INTERVAL_MS;
+      this.#layerShownAtMs[frame.layer] = performance.now();
+      this.#setBlankReason(undefined);
+    } else if (!this.#canvas.shownFrame) {
       this.#blankPicture(this.#refusal ?? "stale");
-      return;
     }
-    const delayMs = Math.min(remainingMs, EXPIRY_CHECK_INTERVAL_MS);
-    this.#expiryTimer = window.setTimeout(() => this.#checkExpiry(), delayMs);
   }
 
   /** @param {string} reason */
   #blankPicture(reason) {
-    clearTimeout(this.#expiryTimer);
-    this.#shownFrame = undefined;
-    this.#canvas.getContext("bitmaprenderer")?.transferFromImageBitmap(null);
+    this.#canvas.clearPicture();
     this.#setBlankReason(reason);
   }
 

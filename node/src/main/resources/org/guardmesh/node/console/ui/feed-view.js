@@ -1,29 +1,31 @@
 import { FeedPlayer } from "../media/feed-player.js";
+import { PreviewPlayer } from "../media/preview-player.js";
 import { fillSlots, getSlot, setState } from "./dom.js";
 /** @import {Session} from "./session.js" */
 
 const LABEL_INTERVAL_MS = 500;
 const LAYER_LABELS = ["Base layer", "2 of 3 layers", "All layers"];
 /** @type {Record<string, string>} */
-const BLANK_LABELS = {
-  connecting: "Connecting…",
-  stale: "No picture: video is delayed or lost",
-  not_publishing: "No picture: the camera is off",
-  unreachable: "No picture: the camera is out of contact",
-  no_airtime: "No picture: the radio is overloaded. Retrying",
-  no_key: "No picture: waiting for the camera's key",
-  forbidden: "No picture: this device may not watch it",
-  waiting_for_keyframe: "No picture: waiting for a keyframe",
-  slow_client: "No picture: this page is too slow",
-  frame_too_large: "No picture: the camera's frames are too large",
-  too_many_watches: "No picture: this device watches too many cameras",
-  undecodable: "No picture: this browser cannot decode it",
-  node_down: "No picture: this device's node is not running",
+const REASON_LABELS = {
+  stale: "video is delayed or lost",
+  not_publishing: "the camera is off",
+  unreachable: "the camera is out of contact",
+  no_airtime: "the radio is overloaded. Retrying",
+  no_key: "waiting for the camera's key",
+  forbidden: "this device may not watch it",
+  waiting_for_keyframe: "waiting for a keyframe",
+  slow_client: "this page is too slow",
+  frame_too_large: "the camera's frames are too large",
+  too_many_watches: "this device watches too many cameras",
+  undecodable: "this browser cannot decode it",
+  node_down: "this device's node is not running",
 };
 
-/** Shows a feed with its name, age and layer, or the reason that there is no picture. */
+/** Shows a feed with its name, age and layer, or the reason that there is no video, and a still. */
 export class FeedView {
   player;
+  #previewPlayer;
+  #stillCanvas = document.createElement("canvas");
   #roster;
   #source;
   #root;
@@ -39,10 +41,12 @@ export class FeedView {
     this.#source = source;
     this.#root = root;
     const canvas = document.createElement("canvas");
-    getSlot(root, "picture").replaceChildren(canvas);
+    getSlot(root, "picture").replaceChildren(canvas, this.#stillCanvas);
     root.dataset.source = String(source);
     this.player = new FeedPlayer(connection, source, canvas);
     this.player.on("change", () => this.#render());
+    this.#previewPlayer = new PreviewPlayer(connection, source, this.#stillCanvas);
+    this.#previewPlayer.on("change", () => this.#render());
     this.#timer = setInterval(() => this.#render(), LABEL_INTERVAL_MS);
     this.#render();
   }
@@ -50,18 +54,37 @@ export class FeedView {
   close() {
     clearInterval(this.#timer);
     this.player.close();
+    this.#previewPlayer.close();
   }
 
   #render() {
     const { blankReason } = this.player;
     const quality = this.player.getQuality();
-    setState(this.#root, blankReason ?? "live");
+    const stillAgeMs = blankReason ? this.#previewPlayer.getAgeMs() : undefined;
+    const hasStill = stillAgeMs !== undefined;
+    this.#stillCanvas.hidden = !hasStill;
+    setState(this.#root, hasStill ? "still" : (blankReason ?? "live"));
+    const videoLabel = quality
+      ? `${LAYER_LABELS[quality.layer]} · ${formatAge(quality.ageMs)}`
+      : "";
     fillSlots(this.#root, {
       name: `${this.#roster.getName(this.#source)} · ${this.#roster.getZone(this.#source)}`,
-      reason: blankReason ? (BLANK_LABELS[blankReason] ?? `No picture: ${blankReason}`) : "",
-      quality: quality
-        ? `${LAYER_LABELS[quality.layer]} · ${(quality.ageMs / 1000).toFixed(1)} s`
-        : "",
+      reason: blankReason ? describeReason(blankReason, hasStill) : "",
+      quality: hasStill ? `Still · ${formatAge(stillAgeMs)}` : videoLabel,
     });
   }
+}
+
+/** @param {number} ageMs */
+function formatAge(ageMs) {
+  return `${(ageMs / 1000).toFixed(1)} s`;
+}
+
+/**
+ * @param {string} reason
+ * @param {boolean} hasStill
+ */
+function describeReason(reason, hasStill) {
+  if (reason === "connecting") return hasStill ? "Still picture. Connecting…" : "Connecting…";
+  return `${hasStill ? "Still picture, no video" : "No picture"}: ${REASON_LABELS[reason] ?? reason}`;
 }
