@@ -246,6 +246,44 @@ final class VenueCommandTest {
   }
 
   @Test
+  void readsTheCodesOfAColumnWithAnotherNameOrNamesTheDoubtfulColumn() throws IOException {
+    for (String column : List.of("Badge Number", "Badge No.", "PIN code", "Sign-in code")) {
+      assertThat(setStaff("Staff ID,Name,Talkgroups," + column, "1,A,north,12345678\n")).isZero();
+      assertThat(output.toString()).contains("Generated codes: 0");
+    }
+    assertRejected(
+        setStaff("Staff ID,Name,Talkgroups,Card ID", "1,A,north,12345678\n"),
+        "the column card_id may hold sign-in codes");
+    for (String columns : List.of("Post code", "Card ID,Code")) {
+      assertThat(setStaff("Staff ID,Name,Talkgroups," + columns, "1,A,north,AB1 2CD\n")).isZero();
+      assertThat(output.toString()).contains("Generated codes: 1");
+    }
+  }
+
+  @Test
+  void keepsAnEnrolledZoneWithSpacesWholeInTheStaffList() throws IOException {
+    enroll(HEADER + "1,A,guard,0,0,true,North Stand; all\n");
+
+    assertThat(setStaff("1,A,North Stand,\n2,B,north stand all supervisors,\n")).isZero();
+
+    assertThat(output.toString())
+        .contains("Talkgroups: all (1), North Stand (2), supervisors (1).");
+    assertRejected(
+        setStaff("1,A,South Stand,\n"), "csv:2: talkgroups: 'South Stand' is not a talkgroup");
+    assertThat(setStaff("1,A,South Stand;,\n")).isZero();
+  }
+
+  @Test
+  void namesLostLeadingZerosAndWritesTheCodesWithAByteOrderMark() throws IOException {
+    assertThat(setStaff("0041,Müller,north,\n")).isZero();
+
+    assertThat(Files.readString(directory.resolve("venue/sign-in-codes.csv")))
+        .startsWith("\uFEFFstaff_id");
+    assertRejected(setStaff("41,Müller,north,\n"), "csv:2: staff_id: 41 was 0041");
+    assertRejected(setStaff("0041,Müller,north,1234\n"), "dropped leading zeros");
+  }
+
+  @Test
   void staffPrintsItsTalkgroupsOnTheirOwnLine() throws IOException {
     assertThat(setStaff("1,Steward,north,\n")).isZero();
 
@@ -273,8 +311,11 @@ final class VenueCommandTest {
   }
 
   private int setStaff(String rows) throws IOException {
-    Path file =
-        Files.writeString(directory.resolve("staff.csv"), "Staff ID,Name,Talkgroups,Code\n" + rows);
+    return setStaff("Staff ID,Name,Talkgroups,Code", rows);
+  }
+
+  private int setStaff(String header, String rows) throws IOException {
+    Path file = Files.writeString(directory.resolve("staff.csv"), header + "\n" + rows);
     return run("staff", file.toString());
   }
 

@@ -54,7 +54,9 @@ public final class MeshNode implements Protocol {
     this(config, credentials, host, storage, List.of(storage), listener, entropy);
   }
 
-  /** Boots a node that keeps its venue updates in each of {@code updateStorages}. */
+  /**
+   * Boots a node that keeps its venue updates and assignments in each of {@code updateStorages}.
+   */
   public MeshNode(
       NodeConfig config,
       Credentials credentials,
@@ -72,7 +74,15 @@ public final class MeshNode implements Protocol {
     commandGradient = new CommandGradient(context, link);
     UplinkService uplink = new UplinkService(context, link, commandGradient);
     security = new SecurityService(context, link, keyring, updateStorages);
-    staff = new StaffService(context, link, routing.getFlooder(), keyring, storage, listener);
+    staff =
+        new StaffService(
+            context,
+            link,
+            routing,
+            security,
+            updateStorages,
+            listener,
+            listener::onAlertsAvailable);
     alerts = new AlertService(context, link, routing, commandGradient, keyring, storage, listener);
     privacy = new PrivacyService(context, routing, keyring, listener, listener);
     media =

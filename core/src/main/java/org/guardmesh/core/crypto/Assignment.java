@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A signed statement about who holds a device, in which zone, or that it is suspended. Devices make
- * these without the venue authority. A device has one slot for each kind, which holds the
- * assignment with the highest version.
+ * these without the venue authority. A device has one slot for each kind, and a person one for
+ * transfers. A slot holds the assignment with the highest version.
  *
  * @param deviceId the device that the statement is about
  * @param version the signer's wall clock in ms, raised above the assignments that this one replaces

@@ -6,7 +6,7 @@ import org.guardmesh.core.wire.WireWriter;
 
 /** What an {@link Assignment} states. */
 public sealed interface AssignmentBody {
-  /** Assignments of one device replace each other only within a slot. */
+  /** Assignments replace each other only within one slot of one device or person. */
   enum Slot {
     HOLDER,
     RELEASE,
@@ -42,10 +42,20 @@ public sealed interface AssignmentBody {
    *
    * @param zoneChange the move that the person brings along from their previous device
    * @param transferVersion only a {@link Transfer} with a higher version applies to this sign-in
+   * @param listingVersion the value of {@link Roster#getListingVersion} on the signing device
    */
-  record SignIn(SignInKey.Proof proof, ZoneChange zoneChange, long transferVersion)
+  record SignIn(
+      SignInKey.Proof proof, ZoneChange zoneChange, long transferVersion, int listingVersion)
       implements AssignmentBody {
-    private static final int CODE = 1;
+    private static final int CODE = 6;
+
+    /** The format that release 0.4.0 stored, whose {@code listingVersion} is 0. */
+    private static final int UNVERSIONED_CODE = 1;
+
+    /** A code that was withdrawn and issued again identifies another person. */
+    public boolean isOfSamePerson(SignIn other) {
+      return proof.isOfSamePerson(other.proof) && listingVersion == other.listingVersion;
+    }
 
     @Override
     public Slot getSlot() {
@@ -58,6 +68,7 @@ public sealed interface AssignmentBody {
       proof.encode(writer);
       zoneChange.encode(writer);
       writer.writeVarint(transferVersion);
+      writer.writeVarint(listingVersion);
     }
   }
 
@@ -128,9 +139,12 @@ public sealed interface AssignmentBody {
   static AssignmentBody decode(WireReader reader) {
     int code = reader.readU8();
     return switch (code) {
-      case SignIn.CODE ->
+      case SignIn.CODE, SignIn.UNVERSIONED_CODE ->
           new SignIn(
-              SignInKey.Proof.decode(reader), ZoneChange.decode(reader), reader.readVarint());
+              SignInKey.Proof.decode(reader),
+              ZoneChange.decode(reader),
+              reader.readVarint(),
+              code == SignIn.CODE ? reader.readVarint(Integer.MAX_VALUE) : 0);
       case SignOut.CODE -> new SignOut();
       case Release.CODE -> new Release(SignInKey.Proof.decode(reader));
       case Transfer.CODE ->

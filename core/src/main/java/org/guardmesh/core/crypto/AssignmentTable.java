@@ -1,9 +1,13 @@
 package org.guardmesh.core.crypto;
 
-import java.util.Collection;
-import java.util.Collections;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.guardmesh.core.crypto.AssignmentBody.Release;
 import org.guardmesh.core.crypto.AssignmentBody.SignIn;
 import org.guardmesh.core.crypto.AssignmentBody.Slot;
@@ -14,14 +18,24 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The latest {@link Assignment} of each slot. Tables that were given the same assignments are
- * equal, in whatever order they got them, and hold at most four for each device.
+ * equal, in whatever order they got them. They hold at most four for each device, and the transfers
+ * of the {@link #MAX_MOVED_PERSON_COUNT} people who were moved last.
  */
 public final class AssignmentTable {
+  /** Bounds the table over a season. It exceeds the people of one shift. */
+  public static final int MAX_MOVED_PERSON_COUNT = 4096;
+
   private static final int SLOT_COUNT = Slot.values().length;
 
   private final Map<Integer, Assignment> assignments = new HashMap<>();
-  private @Nullable Map<String, Assignment> cachedTransfersByStaffId;
+  private final Map<String, Assignment> transfersByStaffId = new HashMap<>();
+  private final NavigableSet<Assignment> transfersByAge =
+      new TreeSet<>(
+          Comparator.comparingLong(Assignment::version)
+              .thenComparingInt(Assignment::getHash)
+              .thenComparing(AssignmentTable::getMovedStaffId));
   private long versionSum;
+  private long suspensionVersionSum;
   private int hashSum;
 
   /** Stores a verified {@code assignment} if it is the latest, and returns whether it is. */
@@ -30,22 +44,58 @@ public final class AssignmentTable {
       return false;
     }
     Slot slot = assignment.body().getSlot();
-    Assignment previous = assignments.put(toKey(assignment.deviceId(), slot), assignment);
-    versionSum += assignment.version() - (previous == null ? 0 : previous.version());
-    hashSum += assignment.getHash() - (previous == null ? 0 : previous.getHash());
-    if (slot == Slot.TRANSFER) {
-      cachedTransfersByStaffId = null;
+    Assignment previous = findReplaced(assignment);
+    String staffId = getMovedStaffId(assignment);
+    if (staffId.isEmpty()) {
+      assignments.put(toKey(assignment.deviceId(), slot), assignment);
+    } else {
+      if (previous != null) {
+        transfersByStaffId.remove(getMovedStaffId(previous));
+        transfersByAge.remove(previous);
+      }
+      transfersByStaffId.put(staffId, assignment);
+      transfersByAge.add(assignment);
     }
+    long increase = assignment.version() - (previous == null ? 0 : previous.version());
+    versionSum += increase;
+    suspensionVersionSum += slot == Slot.SUSPENSION ? increase : 0;
+    hashSum += assignment.getHash() - (previous == null ? 0 : previous.getHash());
     return true;
   }
 
   /** Returns whether {@link #merge} would store {@code assignment}. */
   public boolean isNew(Assignment assignment) {
-    return assignment.supersedes(find(assignment.deviceId(), assignment.body().getSlot()));
+    return assignment.supersedes(findReplaced(assignment));
   }
 
-  public Collection<Assignment> getAssignments() {
-    return Collections.unmodifiableCollection(assignments.values());
+  /** Returns the version that an assignment of {@code body} must exceed to be stored. */
+  public long getReplacedVersion(int deviceId, AssignmentBody body) {
+    Assignment replaced = findReplaced(deviceId, body);
+    return replaced == null ? 0 : replaced.version();
+  }
+
+  /** Returns a copy of the assignments. */
+  public List<Assignment> getAssignments() {
+    List<Assignment> all = new ArrayList<>(assignments.values());
+    all.addAll(transfersByAge);
+    return all;
+  }
+
+  public int getSize() {
+    return assignments.size() + transfersByAge.size();
+  }
+
+  /** Returns the suspensions and reinstatements, newest first. */
+  public List<Assignment> listSuspensions() {
+    return assignments.values().stream()
+        .filter(assignment -> assignment.body() instanceof Suspension)
+        .sorted(Comparator.comparingLong(Assignment::version).reversed())
+        .collect(Collectors.toList());
+  }
+
+  /** Returns the part of {@link #getVersionSum} that suspensions and reinstatements contribute. */
+  public long getSuspensionVersionSum() {
+    return suspensionVersionSum;
   }
 
   /** Returns a sum that never falls. A table with a higher one has something that this lacks. */
@@ -81,16 +131,7 @@ public final class AssignmentTable {
 
   /** Returns the latest transfer of a person, on whichever device they held then. */
   public @Nullable Assignment findTransfer(String staffId) {
-    if (cachedTransfersByStaffId == null) {
-      cachedTransfersByStaffId = new HashMap<>();
-      for (Assignment assignment : assignments.values()) {
-        if (assignment.body() instanceof Transfer transfer
-            && assignment.supersedes(cachedTransfersByStaffId.get(transfer.staffId()))) {
-          cachedTransfersByStaffId.put(transfer.staffId(), assignment);
-        }
-      }
-    }
-    return cachedTransfersByStaffId.get(staffId);
+    return transfersByStaffId.get(staffId);
   }
 
   /** Returns command's move of {@code holder}, or of the device if nobody holds it. */
@@ -98,7 +139,6 @@ public final class AssignmentTable {
     SignIn signIn = findSignIn(deviceId);
     if (holder == null || signIn == null) {
       return findBody(deviceId, Slot.TRANSFER) instanceof Transfer transfer
-              && transfer.staffId().isEmpty()
               && getVersion(deviceId, Slot.TRANSFER) > getVersion(deviceId, Slot.HOLDER)
           ? transfer.zoneChange()
           : ZoneChange.NONE;
@@ -112,6 +152,25 @@ public final class AssignmentTable {
   boolean isSuspended(int deviceId) {
     return findBody(deviceId, Slot.SUSPENSION) instanceof Suspension suspension
         && suspension.isSuspended();
+  }
+
+  private @Nullable Assignment findReplaced(Assignment assignment) {
+    return findReplaced(assignment.deviceId(), assignment.body());
+  }
+
+  /** In a full table, a person's first transfer replaces the oldest transfer of anybody. */
+  private @Nullable Assignment findReplaced(int deviceId, AssignmentBody body) {
+    if (!(body instanceof Transfer transfer) || transfer.staffId().isEmpty()) {
+      return find(deviceId, body.getSlot());
+    }
+    Assignment previous = findTransfer(transfer.staffId());
+    return previous == null && transfersByAge.size() == MAX_MOVED_PERSON_COUNT
+        ? transfersByAge.first()
+        : previous;
+  }
+
+  private static String getMovedStaffId(Assignment assignment) {
+    return assignment.body() instanceof Transfer transfer ? transfer.staffId() : "";
   }
 
   private @Nullable AssignmentBody findBody(int deviceId, Slot slot) {

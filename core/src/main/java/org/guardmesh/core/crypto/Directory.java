@@ -19,6 +19,9 @@ public final class Directory {
   private final AssignmentTable assignments = new AssignmentTable();
   private final List<Runnable> changeListeners = new ArrayList<>();
   private Roster roster;
+  private boolean isIncomplete;
+  private int presumedSuspendedId;
+  private boolean isAwaitingSuspensions;
 
   Directory(Roster roster) {
     this.roster = roster;
@@ -45,7 +48,7 @@ public final class Directory {
   /** Returns the person who is signed in on {@code deviceId}, if any. */
   public @Nullable Person findHolder(int deviceId) {
     SignIn signIn = assignments.findSignIn(deviceId);
-    return signIn == null ? null : roster.findPerson(signIn.proof());
+    return signIn == null ? null : roster.findPerson(signIn);
   }
 
   public Identity getIdentity(int deviceId) {
@@ -88,7 +91,36 @@ public final class Directory {
   }
 
   public boolean isSuspended(int deviceId) {
-    return assignments.isSuspended(deviceId);
+    return assignments.isSuspended(deviceId) || (isIncomplete && deviceId == presumedSuspendedId);
+  }
+
+  /** Returns whether this node has lost assignments, so that it cannot know a private audience. */
+  public boolean isIncomplete() {
+    return isIncomplete;
+  }
+
+  /**
+   * Records that this node has lost assignments.
+   *
+   * @param presumedSuspendedId a device that counts as suspended until {@link #markComplete}, or 0
+   */
+  public void markIncomplete(int presumedSuspendedId) {
+    this.presumedSuspendedId = presumedSuspendedId;
+    isIncomplete = true;
+  }
+
+  public void markComplete() {
+    isIncomplete = false;
+  }
+
+  /** Sets whether a neighbor has announced suspensions that this node is still fetching. */
+  public void setAwaitingSuspensions(boolean isAwaiting) {
+    isAwaitingSuspensions = isAwaiting;
+  }
+
+  /** Returns false while {@code deviceId} is suspended, or may be about to learn that it is. */
+  public boolean mayReadAlerts(int deviceId) {
+    return !isAwaitingSuspensions && !isSuspended(deviceId);
   }
 
   /** Refuses a request with the reason {@code invalid} unless {@code deviceId} is a guard. */

@@ -125,6 +125,19 @@ public final class Roster {
     return entry == null ? null : entry.person();
   }
 
+  /** Returns the person of {@code signIn}, unless they have left the staff list since. */
+  public @Nullable Person findPerson(AssignmentBody.SignIn signIn) {
+    return getListingVersion(signIn.proof()) == signIn.listingVersion()
+        ? findPerson(signIn.proof())
+        : null;
+  }
+
+  /** Returns the version since which the person of {@code proof} is listed, or -1 if unlisted. */
+  public int getListingVersion(SignInKey.Proof proof) {
+    StaffEntry entry = staff.findByKey(proof.publicKey());
+    return entry == null ? -1 : entry.listingVersion();
+  }
+
   /** Returns the talkgroups that have a member or were declared, in alphabetical order. */
   public List<String> listTalkgroups() {
     return getTalkgroups().listNames();
@@ -326,7 +339,8 @@ public final class Roster {
     } else if (change instanceof StaffEntry entry) {
       Person person = entry.person();
       person = new Person(person.staffId(), person.name(), unifySpellings(person.talkgroups()));
-      staff.put(new StaffEntry(person, entry.publicKey(), entry.hasLongCode()));
+      staff.put(
+          new StaffEntry(person, entry.publicKey(), entry.hasLongCode(), entry.listingVersion()));
     } else if (change instanceof StaffRemoval removal) {
       staff.remove(removal.staffId());
     } else if (change instanceof TalkgroupDeclaration declaration) {

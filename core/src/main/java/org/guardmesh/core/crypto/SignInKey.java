@@ -64,6 +64,13 @@ public final class SignInKey {
     return SEPARATORS.matcher(composed).replaceAll("").toUpperCase(Locale.ROOT);
   }
 
+  /**
+   * Returns the normalized {@code code} as a spreadsheet saves it: a number has no leading zeros.
+   */
+  public static String stripLeadingZeros(String code) {
+    return normalizeCode(code).replaceFirst("^0+(?=[0-9]+$)", "");
+  }
+
   public Proof createProof(int deviceId) {
     return new Proof(getPublicKey(), key.sign(PURPOSE, deviceId, new byte[0]).getSignature());
   }

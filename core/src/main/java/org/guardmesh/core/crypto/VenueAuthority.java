@@ -99,10 +99,15 @@ public final class VenueAuthority {
     for (StaffMember member : staff) {
       Person person = member.person();
       person = new Person(person.staffId(), person.name(), applySpellings(person.talkgroups()));
-      StaffEntry entry = new StaffEntry(person, member.key().getPublicKey(), member.hasLongCode());
+      byte[] publicKey = member.key().getPublicKey();
+      StaffEntry previous = roster.getStaff().findByKey(publicKey);
+      int listingVersion =
+          previous != null && previous.person().staffId().equals(person.staffId())
+              ? previous.listingVersion()
+              : roster.getVersion();
+      StaffEntry entry = new StaffEntry(person, publicKey, member.hasLongCode(), listingVersion);
       checkCodeLength(entry, roster::isPrivate);
       staffIds.add(person.staffId());
-      StaffEntry previous = roster.getStaff().findByKey(entry.publicKey());
       if (previous == null || !previous.person().equals(person)) {
         additions.add(entry);
       }

@@ -68,9 +68,18 @@ sealed interface VenueChange {
     }
   }
 
-  /** Adds a person to the staff list, or replaces the entry with the same staff ID. */
-  record StaffEntry(Person person, byte[] publicKey, boolean hasLongCode) implements VenueChange {
-    private static final int CODE = 6;
+  /**
+   * Adds a person to the staff list, or replaces the entry with the same staff ID.
+   *
+   * @param listingVersion the roster version since which the staff ID has had this key without
+   *     interruption. A sign-in is valid only for the listing under which it was made.
+   */
+  record StaffEntry(Person person, byte[] publicKey, boolean hasLongCode, int listingVersion)
+      implements VenueChange {
+    private static final int CODE = 11;
+
+    /** The format that release 0.4.0 stored, whose {@code listingVersion} is 0. */
+    private static final int UNVERSIONED_CODE = 6;
 
     @Override
     public void encode(WireWriter writer) {
@@ -78,6 +87,7 @@ sealed interface VenueChange {
       person.encode(writer);
       writer.writeBytes(publicKey);
       writer.writeU8(hasLongCode ? 1 : 0);
+      writer.writeVarint(listingVersion);
     }
   }
 
@@ -141,9 +151,12 @@ sealed interface VenueChange {
       case EpochStart.CODE -> new EpochStart(reader.readVarint(Integer.MAX_VALUE));
       case Permission.CODE ->
           new Permission(reader.readString(Member.MAX_TALKGROUP_BYTES), reader.readU8());
-      case StaffEntry.CODE ->
+      case StaffEntry.CODE, StaffEntry.UNVERSIONED_CODE ->
           new StaffEntry(
-              Person.decode(reader), reader.readBytes(SigningKey.KEY_BYTES), reader.readU8() != 0);
+              Person.decode(reader),
+              reader.readBytes(SigningKey.KEY_BYTES),
+              reader.readU8() != 0,
+              code == StaffEntry.CODE ? reader.readVarint(Integer.MAX_VALUE) : 0);
       case StaffRemoval.CODE -> new StaffRemoval(reader.readString(Person.MAX_STAFF_ID_BYTES));
       case TalkgroupDeclaration.CODE ->
           new TalkgroupDeclaration(

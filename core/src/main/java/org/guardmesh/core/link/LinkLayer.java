@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.bouncycastle.util.Arrays;
 import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.Datagram;
@@ -52,6 +54,7 @@ public final class LinkLayer {
   private final List<BeaconSource> beaconSources = new ArrayList<>();
   private final @Nullable BeaconSender[] beaconSenders = new BeaconSender[Medium.values().length];
   private final UplinkPort uplinkPort;
+  private Supplier<@Nullable Message> alertPreamble = () -> null;
   private long videoSuspendedUntilUs;
   private long mediaSuspendedUntilUs;
 
@@ -248,10 +251,8 @@ public final class LinkLayer {
         || trafficClass == TrafficClass.VIDEO_SIGNAL) {
       return nowUs < Math.max(videoSuspendedUntilUs, mediaSuspendedUntilUs);
     }
-    boolean isAlert = code >= FIRST_ALERT_CODE && code < FIRST_MEDIA_CODE;
-
     return nowUs < mediaSuspendedUntilUs
-        && (isMedia(code) || (trafficClass == TrafficClass.BULK && !isAlert));
+        && (isMedia(code) || (trafficClass == TrafficClass.BULK && !isAlert(code)));
   }
 
   /**
@@ -266,6 +267,10 @@ public final class LinkLayer {
         && isMedia(code)
         && destination != null
         && uplinkPort.isMediaHeld(destination);
+  }
+
+  private static boolean isAlert(int code) {
+    return code >= FIRST_ALERT_CODE && code < FIRST_MEDIA_CODE;
   }
 
   private static boolean isMedia(int code) {
@@ -299,13 +304,34 @@ public final class LinkLayer {
           .getCounters(SchedulerCounter.class)
           .increment(SchedulerCounter.SEND_MEDIA_SUSPENDED_DROPS);
     } else {
-      scheduler.enqueue(medium, destination, trafficClass, scheduler.encode(message), deadlineUs);
+      byte[] encoded = scheduler.encode(message);
+      Message preamble = isAlert(message.getContentCode()) ? alertPreamble.get() : null;
+      if (preamble != null) {
+        byte[] prefix = scheduler.encode(preamble);
+        if (prefix.length + encoded.length <= Message.MAX_BODY_BYTES) {
+          encoded = Arrays.concatenate(prefix, encoded);
+        } else {
+          scheduler.enqueue(medium, destination, trafficClass, prefix, deadlineUs);
+        }
+      }
+      scheduler.enqueue(medium, destination, trafficClass, encoded, deadlineUs);
     }
   }
 
-  /** Sends a message at once under the recovery key. The caller limits the rate. */
-  public void sendRecovery(Medium medium, long address, Message message) {
-    sender.sendUnqueued(medium, address, Keyring.RECOVERY_EPOCH, message);
+  /**
+   * Puts the message that {@code source} returns, if any, before each alert message that this node
+   * sends or forwards: in the same datagram if both fit.
+   */
+  public void setAlertPreamble(Supplier<@Nullable Message> source) {
+    alertPreamble = source;
+  }
+
+  /**
+   * Sends {@code messages} in one datagram at once, under the recovery key. The caller limits the
+   * rate.
+   */
+  public void sendRecovery(Medium medium, long address, Message... messages) {
+    sender.sendUnqueued(medium, address, Keyring.RECOVERY_EPOCH, messages);
   }
 
   /** Returns the estimated wait until the radio has sent all that is queued at or above a class. */

@@ -20,6 +20,7 @@ public final class FaultyDisk implements Storage {
   private final TestDevice device;
   private final List<Runnable> stalledOperations = new ArrayList<>();
   private boolean isFull;
+  private boolean isOutOfInodes;
   private boolean isStalled;
   private int operationsUntilCrash = -1;
   private Tear tear = Tear.NOTHING;
@@ -32,6 +33,11 @@ public final class FaultyDisk implements Storage {
   /** Makes each append store half of its bytes and fail. */
   public void setFull(boolean isFull) {
     this.isFull = isFull;
+  }
+
+  /** Makes each append fail without creating its file. */
+  public void setOutOfInodes(boolean isOutOfInodes) {
+    this.isOutOfInodes = isOutOfInodes;
   }
 
   /** Holds appends back, or lets the held ones proceed. */
@@ -72,6 +78,9 @@ public final class FaultyDisk implements Storage {
       stalledOperations.add(() -> append(name, bytes, completion));
     } else if (operationsUntilCrash-- == 0) {
       device.append(name, tearWrite(bytes), failure -> crash());
+    } else if (isOutOfInodes) {
+      device.delete(
+          "", failure -> completion.onComplete(new IOException("No space left on device")));
     } else if (isFull) {
       device.append(
           name,

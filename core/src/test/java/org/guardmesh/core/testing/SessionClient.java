@@ -16,6 +16,7 @@ import org.guardmesh.core.service.voice.VoiceFrame;
 /** A device's media client, which uses the node through a session as a page does. */
 public final class SessionClient implements SessionListener {
   private final TestDevice device;
+  private final FaultyDisk disk;
   private final List<String> events = new ArrayList<>();
   private final List<String> speech = new ArrayList<>();
   private final List<VideoFrame> videoFrames = new ArrayList<>();
@@ -26,12 +27,13 @@ public final class SessionClient implements SessionListener {
   /** Boots {@code device}. */
   public SessionClient(TestDevice device) {
     this.device = device;
+    this.disk = new FaultyDisk(device);
     restart();
   }
 
   public void restart() {
     ProtocolEvents protocolEvents = new ProtocolEvents();
-    node = device.bootNode(protocolEvents);
+    node = device.bootNode(protocolEvents, disk);
     sessions = new Sessions(node, protocolEvents);
     session = sessions.open(this);
     session.setListening(true);
@@ -39,6 +41,10 @@ public final class SessionClient implements SessionListener {
 
   public TestDevice getDevice() {
     return device;
+  }
+
+  public FaultyDisk getDisk() {
+    return disk;
   }
 
   public MeshNode getNode() {

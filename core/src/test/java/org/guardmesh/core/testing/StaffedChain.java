@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.guardmesh.core.crypto.Member;
@@ -78,15 +79,18 @@ public final class StaffedChain {
 
   /** Replaces the staff list. Everybody gets a generated code. */
   public void setStaff(List<Person> staff) {
+    setStaff(staff, person -> authority.deriveSignInCode(person.staffId()));
+  }
+
+  /** Replaces the staff list, with the codes that {@code codeFunction} returns. */
+  public void setStaff(List<Person> staff, Function<Person, String> codeFunction) {
     String venueId = authority.getRoster().getVenueId();
     authority.setStaff(
         staff.stream()
             .map(
                 person ->
                     new StaffMember(
-                        person,
-                        new SignInKey(authority.deriveSignInCode(person.staffId()), venueId),
-                        true))
+                        person, new SignInKey(codeFunction.apply(person), venueId), true))
             .toList());
   }
 

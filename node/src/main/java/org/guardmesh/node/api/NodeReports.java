@@ -77,6 +77,8 @@ public final class NodeReports {
             getRoster().isRevoked(deviceId),
             "awaiting_key",
             mesh.getKeyring().isAwaitingKey(),
+            "awaiting_assignments",
+            mesh.getKeyring().getDirectory().isIncomplete(),
             "version",
             RollCallStatus.VERSION,
             "uptime_ms",
@@ -151,6 +153,9 @@ public final class NodeReports {
     }
     if (mesh.getKeyring().isAwaitingKey()) {
       problems.add("awaiting_key");
+    }
+    if (mesh.getKeyring().getDirectory().isIncomplete()) {
+      problems.add("awaiting_assignments");
     }
     return problems;
   }

@@ -171,20 +171,20 @@ final class Operations {
   }
 
   private void addStaffOperations(StaffService staff, RollCallStatus rollCallStatus) {
-    addImmediate("sign_in", "POST /sign-in", List.of("code"), this::signIn);
-    add("sign_out", "POST /sign-out", List.of(), toHandler(request -> staff.signOut()));
+    add("sign_in", "POST /sign-in", List.of("code"), this::signIn);
+    add("sign_out", "POST /sign-out", List.of(), toStaffHandler(request -> staff.signOut()));
     add(
         "move_guards",
         "POST /move",
         List.of("devices", "zone"),
-        toHandler(
+        toStaffHandler(
             request ->
                 staff.moveGuards(request.getDeviceIds("devices"), request.getString("zone"))));
     add(
         "set_suspended",
         "POST /suspension",
         List.of("device", "suspended"),
-        toHandler(
+        toStaffHandler(
             request ->
                 staff.setSuspended(
                     request.getDeviceId("device"), request.getBoolean("suspended", true))));
@@ -196,9 +196,30 @@ final class Operations {
             request -> rollCallStatus.setBatteryPercent((int) request.getLong("percent", 0, 100))));
   }
 
-  private Map<String, ?> signIn(Request request) throws ApiException, RefusedException {
+  /** Returns a handler that replies once the assignment that {@code action} makes is on disk. */
+  private Operation.Handler toStaffHandler(Action action) {
+    return (request, reply) -> {
+      action.perform(request);
+      replyAfterSync(Map.of(), reply);
+    };
+  }
+
+  private void replyAfterSync(Map<String, ?> fields, Consumer<Map<String, ?>> reply) {
+    mesh.getStaff()
+        .syncAssignments(
+            failure -> {
+              Map<String, @Nullable Object> result = Json.createObject("durable", failure == null);
+              result.putAll(fields);
+              reply.accept(result);
+            });
+  }
+
+  private void signIn(Request request, Consumer<Map<String, ?>> reply)
+      throws ApiException, RefusedException {
     mesh.getStaff().signIn(request.getString("code"));
-    return RosterJson.formatIdentity(getDirectory().getIdentity(mesh.getContext().getDeviceId()));
+    replyAfterSync(
+        RosterJson.formatIdentity(getDirectory().getIdentity(mesh.getContext().getDeviceId())),
+        reply);
   }
 
   private Map<String, ?> publishUpdate(Request request) throws ApiException, RefusedException {

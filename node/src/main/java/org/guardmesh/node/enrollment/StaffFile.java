@@ -5,25 +5,28 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.guardmesh.core.crypto.Person;
+import org.guardmesh.core.crypto.Roster;
 import org.guardmesh.core.crypto.SignInKey;
+import org.guardmesh.core.crypto.Talkgroups;
 import org.guardmesh.core.crypto.VenueAuthority;
 import org.guardmesh.core.crypto.VenueAuthority.StaffMember;
 import org.guardmesh.node.input.CsvCells;
 import org.guardmesh.node.input.CsvTable;
 import org.guardmesh.node.input.InputException;
+import org.guardmesh.node.input.TextFiles;
 import org.guardmesh.node.storage.SecretFiles;
 
 /** Reads the staff list, and writes the sign-in codes that the authority generates for it. */
 public final class StaffFile {
   private static final List<String> COLUMNS = List.of("staff_id", "name", TalkgroupColumn.NAME);
-
-  /** The optional column of a person's own code has any one of these names. */
-  private static final List<String> CODE_COLUMNS = List.of("code", "pin", "badge", "badge_code");
 
   private static final int MIN_CODE_LENGTH = 6;
   private static final int MAX_CODE_LENGTH = 64;
@@ -45,7 +48,8 @@ public final class StaffFile {
               + " people below the header, found "
               + table.size());
     }
-    TalkgroupColumn talkgroups = new TalkgroupColumn(table);
+    TalkgroupColumn talkgroups = new TalkgroupColumn(table, listTalkgroups(authority.getRoster()));
+    List<String> codeColumns = CodeColumns.select(file, table);
     Map<String, Integer> lineNumbersById = new HashMap<>();
     Map<String, Integer> lineNumbersByCode = new HashMap<>();
     List<Row> rows = new ArrayList<>();
@@ -59,12 +63,52 @@ public final class StaffFile {
         throw new InputException(file, row.getLineNumber(), String.valueOf(overLimit.getMessage()));
       }
       checkUnique(row, "staff_id", person.staffId().toUpperCase(Locale.ROOT), lineNumbersById);
-      Optional<String> ownCode = readCode(row);
+      Optional<String> ownCode = readCode(row, codeColumns);
       String code = ownCode.orElseGet(() -> authority.deriveSignInCode(person.staffId()));
       checkUnique(row, "code", SignInKey.normalizeCode(code), lineNumbersByCode);
       rows.add(new Row(person, code, ownCode.isEmpty()));
     }
+    checkLeadingZeros(file, lineNumbersById, authority.getRoster());
     return rows;
+  }
+
+  /** Omits a word of a longer name that no device has by itself: an earlier import split it off. */
+  private static List<String> listTalkgroups(Roster roster) {
+    Set<String> enrolledNames = new HashSet<>();
+    roster.listMembers().forEach(member -> enrolledNames.addAll(member.talkgroups()));
+    Set<String> words = new HashSet<>();
+    for (String name : roster.listTalkgroups()) {
+      if (name.contains(" ")) {
+        words.addAll(List.of(Talkgroups.normalizeName(name).split(" ", -1)));
+      }
+    }
+    return roster.listTalkgroups().stream()
+        .filter(
+            name -> enrolledNames.contains(name) || !words.contains(Talkgroups.normalizeName(name)))
+        .toList();
+  }
+
+  /** A staff ID that lost its zeros would replace the person, with another generated code. */
+  private static void checkLeadingZeros(
+      Path file, Map<String, Integer> lineNumbersById, Roster roster) {
+    Set<String> previousIds =
+        roster.listStaff().stream().map(Person::staffId).collect(Collectors.toSet());
+    for (String previousId : previousIds) {
+      String strippedId = SignInKey.stripLeadingZeros(previousId);
+      Integer lineNumber = lineNumbersById.get(strippedId);
+      if (previousId.matches("0[0-9]+")
+          && lineNumber != null
+          && !lineNumbersById.containsKey(previousId)
+          && !previousIds.contains(strippedId)) {
+        throw new InputException(
+            file,
+            lineNumber,
+            String.format(
+                "staff_id: %s was %s in the previous list, so a spreadsheet may have dropped its"
+                    + " leading zeros; format the column as text and restore them",
+                strippedId, previousId));
+      }
+    }
   }
 
   /** Derives each row's key, on all cores because that is deliberately slow. */
@@ -82,7 +126,7 @@ public final class StaffFile {
 
   /** Writes {@code rows} with their codes, as a CSV file that only its owner can read. */
   public static void writeCodes(Path file, List<Row> rows) throws IOException {
-    StringBuilder text = new StringBuilder("staff_id,name,code\n");
+    StringBuilder text = new StringBuilder(TextFiles.BYTE_ORDER_MARK + "staff_id,name,code\n");
     for (Row row : rows) {
       Person person = row.person();
       text.append(
@@ -102,8 +146,8 @@ public final class StaffFile {
   }
 
   /** Errors never quote a code, which is a secret. */
-  private static Optional<String> readCode(CsvTable.Row row) {
-    List<String> columns = CODE_COLUMNS.stream().filter(row::has).toList();
+  private static Optional<String> readCode(CsvTable.Row row, List<String> codeColumns) {
+    List<String> columns = codeColumns.stream().filter(row::has).toList();
     if (columns.isEmpty()) {
       return Optional.empty();
     }
@@ -120,8 +164,13 @@ public final class StaffFile {
       throw row.createError(
           columns.get(0),
           String.format(
-              "expected %d to %d characters, found %d; leave the cell empty to have a code generated",
-              MIN_CODE_LENGTH, MAX_CODE_LENGTH, length));
+              "expected %d to %d characters, found %d; %sleave the cell empty to have a code generated",
+              MIN_CODE_LENGTH,
+              MAX_CODE_LENGTH,
+              length,
+              length < MIN_CODE_LENGTH && code.matches("[0-9]+")
+                  ? "format the column as text if a spreadsheet dropped leading zeros, or "
+                  : ""));
     }
     return Optional.of(code);
   }

@@ -10,7 +10,7 @@ import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -25,7 +25,7 @@ public final class CsvTable {
 
   private final Path file;
   private final char separator;
-  private final Map<String, Integer> columnIndexes = new HashMap<>();
+  private final Map<String, Integer> columnIndexes = new LinkedHashMap<>();
 
   private CsvTable(Path file, char separator) {
     this.file = file;
@@ -44,6 +44,11 @@ public final class CsvTable {
 
     public int getLineNumber() {
       return lineNumber;
+    }
+
+    /** Returns the table's normalized column names, in file order. */
+    public List<String> listColumns() {
+      return List.copyOf(columnIndexes.keySet());
     }
 
     @Override

@@ -11,7 +11,8 @@ import java.nio.file.Path;
 public final class TextFiles {
   static final int MAX_FILE_BYTES = 16 << 20;
 
-  private static final String BYTE_ORDER_MARK = "\uFEFF";
+  /** Makes a spreadsheet read a CSV file as UTF-8. */
+  public static final String BYTE_ORDER_MARK = "\uFEFF";
 
   private TextFiles() {}
 

@@ -130,12 +130,12 @@ public final class AlertService implements AlertApi {
 
   @Override
   public List<Entry> readAlerts(String cursor, int limit) {
-    return isSuspended() ? List.of() : log.readEntries(cursor, limit);
+    return isLocked() ? List.of() : log.readEntries(cursor, limit);
   }
 
   @Override
   public UrgentPage readUrgentAlerts(String cursor, long afterSerial, int limit) {
-    return isSuspended()
+    return isLocked()
         ? new UrgentPage(List.of(), afterSerial)
         : urgentAlerts.readPage(cursor, afterSerial, limit);
   }
@@ -154,11 +154,11 @@ public final class AlertService implements AlertApi {
 
   @Override
   public boolean isCurrent() {
-    return !isSuspended() && replicator.isCurrent();
+    return !isLocked() && replicator.isCurrent();
   }
 
   /** A suspended device still stores and forwards records, but shows its finder none. */
-  private boolean isSuspended() {
-    return directory.isSuspended(context.getDeviceId());
+  private boolean isLocked() {
+    return !directory.mayReadAlerts(context.getDeviceId());
   }
 }

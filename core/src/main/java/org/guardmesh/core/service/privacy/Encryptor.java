@@ -112,6 +112,9 @@ final class Encryptor {
   }
 
   private boolean isInAudience(int deviceId, String label) {
+    if (directory.isIncomplete() && !keyring.isCommand(deviceId)) {
+      return false;
+    }
     return label.equals(KeyName.VIDEO)
         ? directory.mayWatch(deviceId)
         : directory.mayListenToPrivateLabel(deviceId, label);

@@ -80,6 +80,10 @@ public final class PrivateVoice implements VoiceApi, VoiceApi.Listener {
     Press press =
         new Press(
             talkgroup, directory.toLabel(talkgroup), directory.getRoster().isPrivate(talkgroup));
+    if (press.isPrivate() && directory.isIncomplete()) {
+      listener.onTalkRefused(talkgroup, "awaiting_assignments");
+      return;
+    }
     mesh.pressTalk(press.label(), isEmergency);
     pressesByNormalizedName.put(Talkgroups.normalizeName(talkgroup), press);
     if (press.isPrivate()) {

@@ -9,6 +9,8 @@ import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.platform.TokenBucket;
+import org.guardmesh.core.wire.Message;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks the devices in reach for a later key before this node uses the one that it booted with.
@@ -29,6 +31,7 @@ final class BootKeyCheck {
   private final NewEpochBuffer.Requester requester;
   private final Timer timer;
   private final TokenBucket answerBudget = new TokenBucket(50, 50);
+  private @Nullable BootCheckExtension extension;
   private int queryCount;
   private int bootEpoch;
   private int announcedEpoch;
@@ -44,6 +47,10 @@ final class BootKeyCheck {
     link.registerRecovery(KeyEpoch.TYPE, this::onKeyEpoch);
   }
 
+  void setExtension(BootCheckExtension extension) {
+    this.extension = extension;
+  }
+
   void start() {
     bootEpoch = keyring.getRoster().getEpoch();
     link.enterPassiveMode();
@@ -54,10 +61,16 @@ final class BootKeyCheck {
     int epoch = keyring.getRoster().getEpoch();
     if (queryCount >= (announcedEpoch > epoch ? MAX_QUERY_COUNT : MIN_QUERY_COUNT)) {
       keyring.retireOldKeys();
+      if (extension != null) {
+        extension.onKeyChecked();
+      }
       link.leavePassiveMode(Math.max(epoch, announcedEpoch) == bootEpoch);
       return;
     }
-    KeyEpoch query = new KeyEpoch(epoch);
+    Message[] query =
+        extension == null
+            ? new Message[] {new KeyEpoch(epoch)}
+            : new Message[] {new KeyEpoch(epoch), extension.createQuery()};
     for (Medium medium : List.of(Medium.RADIO, Medium.LAN)) {
       if (context.getConfig().media().contains(medium)) {
         link.sendRecovery(medium, Host.BROADCAST, query);

@@ -52,6 +52,7 @@ public final class SecurityService {
   private final RevocationPusher pusher;
   private final NewEpochBuffer buffer;
   private final UpdateFetcher fetcher;
+  private final BootKeyCheck bootCheck;
 
   private final Timer retirementTimer;
   private final TokenBucket replyBudget = new TokenBucket(200, 200);
@@ -79,7 +80,8 @@ public final class SecurityService {
     storages.forEach(storage -> copies.add(new UpdateFiles(context, storage, keyring)));
     copies.forEach(UpdateFiles::restore);
     copies.forEach(UpdateFiles::write);
-    new BootKeyCheck(context, link, keyring, this::requestUpdates).start();
+    this.bootCheck = new BootKeyCheck(context, link, keyring, this::requestUpdates);
+    bootCheck.start();
     link.addBeaconSource(this::appendVersion);
     link.registerReplaySafe(VenueVersion.TYPE, this::onVersion);
     link.registerReplaySafe(UpdateRequest.TYPE, this::onRequest);
@@ -88,6 +90,11 @@ public final class SecurityService {
     link.setUnknownEpochListener(this::onUnknownEpoch);
     link.registerRecovery(VenueVersion.TYPE, this::onRecoveryVersion);
     link.registerRecovery(VenueUpdate.TYPE, (medium, address, update) -> onUpdate(update, medium));
+  }
+
+  /** Adds {@code extension} to this boot's key check. Call it before the first poll. */
+  public void extendBootCheck(BootCheckExtension extension) {
+    bootCheck.setExtension(extension);
   }
 
   public Keyring getKeyring() {

@@ -19,6 +19,10 @@ record AssignmentDigest(long versionSum, int hashSum, boolean isRequest) impleme
     return new AssignmentDigest(table.getVersionSum(), table.getHashSum(), isRequest);
   }
 
+  boolean matches(AssignmentTable table) {
+    return versionSum == table.getVersionSum() && hashSum == table.getHashSum();
+  }
+
   /** Of two tables that differ, this holds for the digest of at least one. */
   boolean isAheadOf(AssignmentTable table) {
     return versionSum > table.getVersionSum()

@@ -73,6 +73,11 @@ final class AssignmentRepair {
         });
   }
 
+  /** Returns whether a neighbor has advertised assignments that this node still lacks. */
+  boolean isBehind() {
+    return peer != null && peerDigest.isAheadOf(table);
+  }
+
   private void appendDigest(Medium medium, List<Message> beacon) {
     if (table.getVersionSum() > 0 && (medium != Medium.RADIO || isRadioDigestDue())) {
       beacon.add(AssignmentDigest.create(table, false));
@@ -101,7 +106,7 @@ final class AssignmentRepair {
   }
 
   private void startRound() {
-    if (peer == null || !peerDigest.isAheadOf(table)) {
+    if (peer == null || !isBehind()) {
       roundIntervalUs = MIN_ROUND_INTERVAL_US;
       return;
     }

@@ -4,65 +4,37 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.guardmesh.core.crypto.Assignment;
-import org.guardmesh.core.crypto.AssignmentBody;
 import org.guardmesh.core.crypto.AssignmentTable;
 import org.guardmesh.core.crypto.Directory;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.NodeContext;
-import org.guardmesh.core.platform.SnapshotFile;
-import org.guardmesh.core.platform.Storage;
 import org.guardmesh.core.routing.Flooder;
-import org.guardmesh.core.wire.WireReader;
-import org.guardmesh.core.wire.WireWriter;
 
-/**
- * Floods, verifies and stores assignments. {@link AssignmentRepair} fetches what a flood missed.
- */
+/** Floods and verifies assignments. {@link AssignmentRepair} fetches what a flood missed. */
 final class AssignmentReplicator {
-  private static final String FILE_PREFIX = "assignments-v1-";
-
-  /**
-   * With the delay for each assignment, routine writes stay under 8 kB/s in a venue of any size.
-   */
-  private static final long MIN_WRITE_DELAY_US = 1_000_000;
-
-  private static final long WRITE_DELAY_PER_ASSIGNMENT_US = 25_000;
-
-  private final NodeContext context;
   private final Flooder flooder;
   private final Directory directory;
   private final AssignmentTable table;
   private final Consumer<List<Assignment>> receiptListener;
   private final Counters<StaffCounter> counters;
-  private final SnapshotFile file;
+  private final AssignmentStore store;
 
-  /**
-   * Restores the stored assignments. {@code receiptListener} gets the new ones from other nodes.
-   */
+  /** {@code receiptListener} gets the new ones from other nodes. */
   AssignmentReplicator(
       NodeContext context,
       LinkLayer link,
       Flooder flooder,
       Directory directory,
-      Storage storage,
+      AssignmentStore store,
       Consumer<List<Assignment>> receiptListener) {
-    this.context = context;
     this.flooder = flooder;
     this.directory = directory;
     this.table = directory.getAssignments();
     this.receiptListener = receiptListener;
     this.counters = context.getCounters(StaffCounter.class);
-    this.file =
-        new SnapshotFile(
-            context,
-            storage,
-            FILE_PREFIX,
-            this::encodeTable,
-            () -> counters.increment(StaffCounter.ASSIGNMENT_STORAGE_FAILURES));
-    // Signatures were verified on receipt.
-    AssignmentBatch.decode(new WireReader(file.load())).assignments().forEach(table::merge);
+    this.store = store;
     link.registerReplaySafe(AssignmentBatch.TYPE, (sender, batch) -> onBatch(batch));
     flooder.register(
         AssignmentBatch.TYPE,
@@ -82,7 +54,7 @@ final class AssignmentReplicator {
     }
   }
 
-  private void onBatch(AssignmentBatch batch) {
+  void onBatch(AssignmentBatch batch) {
     List<Assignment> applied = new ArrayList<>();
     for (Assignment assignment : batch.assignments()) {
       if (!table.isNew(assignment)) {
@@ -102,25 +74,7 @@ final class AssignmentReplicator {
   }
 
   private void applyAssignment(Assignment assignment) {
-    long routineDelayUs =
-        MIN_WRITE_DELAY_US + WRITE_DELAY_PER_ASSIGNMENT_US * table.getAssignments().size();
-    file.scheduleWrite(isCritical(assignment) ? 0 : routineDelayUs);
-    table.merge(assignment);
+    store.merge(assignment);
     counters.increment(StaffCounter.ASSIGNMENTS_APPLIED);
-  }
-
-  /** A restart must not undo this device's own state, or a device's removal from an audience. */
-  private boolean isCritical(Assignment assignment) {
-    return assignment.deviceId() == context.getDeviceId()
-        || assignment.signed().getSigner() == context.getDeviceId()
-        || assignment.body() instanceof AssignmentBody.Suspension
-        || directory.getTalkgroups(assignment.deviceId()).stream()
-            .anyMatch(directory.getRoster()::isPrivate);
-  }
-
-  private byte[] encodeTable() {
-    WireWriter writer = new WireWriter();
-    table.getAssignments().forEach(assignment -> assignment.encode(writer));
-    return writer.toByteArray();
   }
 }

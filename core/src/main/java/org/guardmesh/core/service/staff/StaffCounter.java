@@ -16,6 +16,12 @@ enum StaffCounter implements Counter {
   ASSIGNMENT_REPAIR_ROUNDS,
   /** Repair requests that the rate limit left unanswered; the neighbor asks again. */
   ASSIGNMENT_REPAIR_DROPPED_RATE_LIMIT,
+  /** Times that a neighbor's alert traffic announced suspensions that this node lacked. */
+  SUSPENSION_CATCH_UPS,
+  /** Those of them that ended by timeout, after which the node showed alerts again. */
+  SUSPENSION_CATCH_UP_TIMEOUTS,
+  /** Boots with no complete copy of the assignments. */
+  ASSIGNMENT_LOSSES,
   /** Failed reads and writes of the stored assignments. */
   ASSIGNMENT_STORAGE_FAILURES
 }

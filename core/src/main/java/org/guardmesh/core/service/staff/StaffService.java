@@ -26,12 +26,14 @@ import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.platform.Storage;
 import org.guardmesh.core.platform.TokenBucket;
-import org.guardmesh.core.routing.Flooder;
+import org.guardmesh.core.routing.RoutingService;
+import org.guardmesh.core.service.revocation.SecurityService;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Signs people in and out, and lets a screen move guards and suspend devices. Each operation takes
- * effect on this node at once, needs no other device, and spreads as a signed {@link Assignment}.
+ * effect on this node at once, needs no other device, and spreads as a signed {@link Assignment}. A
+ * caller confirms it only after {@link #syncAssignments}.
  */
 public final class StaffService {
   public static final int MAX_MOVE_COUNT = 200;
@@ -44,6 +46,7 @@ public final class StaffService {
   private final Keyring keyring;
   private final Directory directory;
   private final AssignmentTable table;
+  private final AssignmentStore store;
   private final AssignmentReplicator replicator;
 
   /** Limits the guessing of codes at the page. */
@@ -54,22 +57,38 @@ public final class StaffService {
   /** This boot's last sign-in or sign-out, until it has been repeated once. */
   private @Nullable AssignmentBody intendedHolder;
 
-  /** Restores the assignments in {@code storage}, and joins their replication. */
+  /**
+   * Restores the assignments in {@code storages}, and joins their replication.
+   *
+   * @param storages the data directory, and then any further copies
+   * @param alertAccessListener runs when this device may show alerts again
+   */
   public StaffService(
       NodeContext context,
       LinkLayer link,
-      Flooder flooder,
-      Keyring keyring,
-      Storage storage,
-      RosterListener listener) {
+      RoutingService routing,
+      SecurityService security,
+      List<Storage> storages,
+      RosterListener listener,
+      Runnable alertAccessListener) {
     this.context = context;
     this.deviceId = context.getDeviceId();
-    this.keyring = keyring;
+    this.keyring = security.getKeyring();
     this.directory = keyring.getDirectory();
     this.table = directory.getAssignments();
+    this.store = new AssignmentStore(context, directory, storages);
     this.replicator =
-        new AssignmentReplicator(context, link, flooder, directory, storage, this::onReceived);
-    new AssignmentRepair(context, link, table).start();
+        new AssignmentReplicator(
+            context, link, routing.getFlooder(), directory, store, this::onReceived);
+    AssignmentRepair repair = new AssignmentRepair(context, link, table);
+    repair.start();
+    security.extendBootCheck(new BootSuspensionCheck(context, link, keyring, replicator));
+    new SuspensionCatchUp(context, link, directory, alertAccessListener).start();
+    new SuspensionPusher(context, link, directory).start();
+    new LossRecovery(context, link, routing.getRouter(), keyring, repair, store).start();
+    if (store.isHolderUnknown() && context.getConfig().role().isAttended()) {
+      publishSignOut();
+    }
     directory.addChangeListener(
         new RosterNotifier(context, directory, listener)::onDirectoryChanged);
   }
@@ -89,15 +108,18 @@ public final class StaffService {
       throw new RefusedException("rate_limit", "too many sign-in attempts; retry in 10 s");
     }
     Roster roster = keyring.getRoster();
-    SignInKey.Proof proof = new SignInKey(code, roster.getVenueId()).createProof(deviceId);
+    SignInKey.Proof proof = createProof(code, roster);
     Person person = roster.findPerson(proof);
     if (person == null) {
       context.getCounters(StaffCounter.class).increment(StaffCounter.SIGN_IN_REFUSED_UNKNOWN_CODE);
       throw new RefusedException("unknown_code", "the code is not on this device's staff list");
     }
-    List<Assignment> previousSignIns = selectSignIns(table.getAssignments(), proof);
+    long shiftStart = Math.max(getTransferVersion(person.staffId()), getWallTimeMs());
+    SignIn newShift =
+        new SignIn(proof, ZoneChange.NONE, shiftStart, roster.getListingVersion(proof));
+    List<Assignment> previousSignIns = selectSignIns(table.getAssignments(), newShift);
     List<Assignment> assignments = new ArrayList<>();
-    assignments.add(createSignIn(person, proof, previousSignIns));
+    assignments.add(createSignIn(person, newShift, previousSignIns));
     for (Assignment previous : previousSignIns) {
       if (previous.deviceId() != deviceId) {
         assignments.add(createRelease(previous, proof));
@@ -109,9 +131,13 @@ public final class StaffService {
 
   public void signOut() {
     if (table.findSignIn(deviceId) != null) {
-      intendedHolder = new SignOut();
-      replicator.publish(List.of(signCurrent(deviceId, 0, intendedHolder)));
+      publishSignOut();
     }
+  }
+
+  /** Writes the assignments now, and passes null to {@code completion} once a copy is durable. */
+  public void syncAssignments(Storage.Completion completion) {
+    store.sync(completion);
   }
 
   /**
@@ -143,6 +169,20 @@ public final class StaffService {
     replicator.publish(List.of(signCurrent(guardId, 0, new Suspension(isSuspended))));
   }
 
+  private void publishSignOut() {
+    intendedHolder = new SignOut();
+    replicator.publish(List.of(signCurrent(deviceId, 0, intendedHolder)));
+  }
+
+  /** The staff list may have come from a spreadsheet, which drops a number's leading zeros. */
+  private SignInKey.Proof createProof(String code, Roster roster) {
+    SignInKey.Proof proof = new SignInKey(code, roster.getVenueId()).createProof(deviceId);
+    String strippedCode = SignInKey.stripLeadingZeros(code);
+    return roster.findPerson(proof) != null || strippedCode.equals(SignInKey.normalizeCode(code))
+        ? proof
+        : new SignInKey(strippedCode, roster.getVenueId()).createProof(deviceId);
+  }
+
   private void checkCommand(Set<Integer> guardIds) throws RefusedException {
     if (!keyring.isCommand(deviceId)) {
       throw new RefusedException("forbidden", "only a screen can move or suspend a guard");
@@ -161,7 +201,7 @@ public final class StaffService {
 
   /** A person who changes device during a shift keeps the zone that command moved them to. */
   private Assignment createSignIn(
-      Person person, SignInKey.Proof proof, List<Assignment> previousSignIns) {
+      Person person, SignIn newShift, List<Assignment> previousSignIns) {
     long previousVersion = getTransferVersion(person.staffId());
     if (!previousSignIns.isEmpty()) {
       Assignment latest =
@@ -170,11 +210,13 @@ public final class StaffService {
       previousVersion = Math.max(previousVersion, latest.version());
       if (getWallTimeMs() - latest.version() < MAX_SHIFT_MS) {
         ZoneChange change = table.getZoneChange(latest.deviceId(), person);
-        return signCurrent(deviceId, previousVersion, new SignIn(proof, change, transferVersion));
+        return signCurrent(
+            deviceId,
+            previousVersion,
+            new SignIn(newShift.proof(), change, transferVersion, newShift.listingVersion()));
       }
     }
-    long shiftStart = Math.max(previousVersion, getWallTimeMs());
-    return signCurrent(deviceId, shiftStart, new SignIn(proof, ZoneChange.NONE, shiftStart));
+    return signCurrent(deviceId, Math.max(previousVersion, newShift.transferVersion()), newShift);
   }
 
   /** The release has the version of the sign-in that it ends, so it ends no later one. */
@@ -194,7 +236,7 @@ public final class StaffService {
       return;
     }
     // The holder signed in on two devices that could not reach each other. The later one wins.
-    for (Assignment other : selectSignIns(received, own.proof())) {
+    for (Assignment other : selectSignIns(received, own)) {
       if (other.supersedes(table.find(deviceId, Slot.HOLDER))) {
         signOut();
         return;
@@ -207,14 +249,13 @@ public final class StaffService {
 
   /**
    * Returns the sign-ins among {@code assignments} that are in force for the person of {@code
-   * proof}.
+   * reference}.
    */
-  private List<Assignment> selectSignIns(
-      Collection<Assignment> assignments, SignInKey.Proof proof) {
+  private List<Assignment> selectSignIns(Collection<Assignment> assignments, SignIn reference) {
     List<Assignment> signIns = new ArrayList<>();
     for (Assignment assignment : assignments) {
       if (assignment.body() instanceof SignIn signIn
-          && signIn.proof().isOfSamePerson(proof)
+          && signIn.isOfSamePerson(reference)
           && signIn.equals(table.findSignIn(assignment.deviceId()))) {
         signIns.add(assignment);
       }
@@ -233,7 +274,7 @@ public final class StaffService {
   }
 
   private Assignment sign(int subjectId, long minimumVersion, AssignmentBody body) {
-    long version = Math.max(minimumVersion, table.getVersion(subjectId, body.getSlot()) + 1);
+    long version = Math.max(minimumVersion, table.getReplacedVersion(subjectId, body) + 1);
     return Assignment.sign(keyring, subjectId, Math.min(version, Assignment.MAX_VERSION), body);
   }
 

@@ -139,6 +139,64 @@ final class StaffServiceTest {
   }
 
   @Test
+  void restoresNoSignInWhenAPersonOrACodeReturnsToTheStaffList() throws Exception {
+    Person unaffected = new Person("A3", "Third guard", List.of("north"));
+    chain.setStaff(List.of(FIRST, SECOND, unaffected));
+    chain.publishRoster();
+    chain.signIn(1, "A1");
+    chain.signIn(2, "A2");
+    chain.signIn(3, "A3");
+    screen.getStaff().moveGuards(Set.of(2), "east");
+    chain.setStaff(List.of(unaffected));
+    chain.publishRoster();
+
+    Person renamed = new Person("A3", "Renamed guard", List.of("north"));
+    Person newHire = new Person("A9", "New hire", List.of("south"));
+    chain.setStaff(
+        List.of(FIRST, newHire, renamed),
+        person -> chain.getAuthority().deriveSignInCode(person.staffId().replace("A9", "A2")));
+    chain.publishRoster();
+
+    assertThat(handheld.getDirectory().findHolder(1)).isNull();
+    assertThat(getIdentityAtCommand(1).staffId()).isEmpty();
+    assertThat(getIdentityAtCommand(2).staffId()).isEmpty();
+    assertThat(getIdentityAtCommand(3).name()).isEqualTo("Renamed guard");
+    chain.signIn(4, "A2");
+    assertThat(getIdentityAtCommand(4)).isEqualTo(new Identity("New hire", "south", "A9"));
+  }
+
+  @Test
+  void keepsAPersonsMoveWhenTheNextHolderOfTheirOldDeviceIsMoved() throws Exception {
+    chain.signIn(2, "A1");
+    chain.setLinkAfter(1, false);
+    chain.signIn(1, "A1");
+    screen.getStaff().moveGuards(Set.of(2), "south");
+    chain.setLinkAfter(1, true);
+    chain.runForMs(8000);
+    assertThat(getIdentityAtCommand(1).zone()).isEqualTo("south");
+
+    chain.signIn(2, "A2");
+    screen.getStaff().moveGuards(Set.of(2), "east");
+    chain.runForMs(200);
+
+    assertThat(getIdentityAtCommand(2).zone()).isEqualTo("east");
+    assertThat(getIdentityAtCommand(1).zone()).isEqualTo("south");
+    assertThat(handheld.getDirectory().getIdentity(1).zone()).isEqualTo("south");
+  }
+
+  @Test
+  void acceptsABadgeWhoseLeadingZerosASpreadsheetDropped() throws Exception {
+    chain.setStaff(
+        List.of(FIRST, SECOND), person -> person.equals(FIRST) ? "12345678" : "0012345679");
+    chain.publishRoster();
+
+    handheld.getStaff().signIn("0012345678");
+    assertThat(handheld.getDirectory().findHolder(1)).isEqualTo(FIRST);
+    handheld.getStaff().signIn("0012345679");
+    assertThat(handheld.getDirectory().findHolder(1)).isEqualTo(SECOND);
+  }
+
+  @Test
   void silencesASuspendedDeviceAcrossRestartsUntilItIsReinstated() throws Exception {
     screen.getStaff().setSuspended(1, true);
     chain.runForMs(200);

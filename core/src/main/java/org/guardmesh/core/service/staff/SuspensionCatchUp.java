@@ -1,0 +1,214 @@
+package org.guardmesh.core.service.staff;
+
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.guardmesh.core.crypto.Assignment;
+import org.guardmesh.core.crypto.AssignmentTable;
+import org.guardmesh.core.crypto.Directory;
+import org.guardmesh.core.link.LinkLayer;
+import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.link.TrafficClass;
+import org.guardmesh.core.platform.Counters;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Role;
+import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.platform.TokenBucket;
+import org.guardmesh.core.wire.Message;
+import org.guardmesh.core.wire.MessageType;
+import org.guardmesh.core.wire.WireReader;
+import org.guardmesh.core.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Orders suspensions before alerts. Every alert message is preceded by a {@link Watermark} of the
+ * suspensions that its sender knows of. A guard that lacks some stores and forwards the alerts, but
+ * shows none until it has fetched the suspensions, since one of them may be its own.
+ */
+final class SuspensionCatchUp {
+  /** Limits the delay of alerts if the announced suspensions cannot be fetched. */
+  private static final long TIMEOUT_US = 2_000_000;
+
+  /** Most often the suspension's flood is still on its way. */
+  private static final long FIRST_FETCH_DELAY_US = 20_000;
+
+  private static final long RETRY_US = 100_000;
+  private static final long CONTENTION_PER_NEIGHBOR_US = 3_000;
+  private static final long QUEUE_LIFETIME_US = 500_000;
+  private static final int BATCHES_PER_REPLY = 2;
+
+  /** The sum of the versions of the suspensions that the sender has, or is fetching. */
+  record Watermark(long versionSum) implements Message {
+    static final MessageType<Watermark> TYPE =
+        new MessageType<>(93, reader -> new Watermark(reader.readVarint()));
+
+    @Override
+    public MessageType<?> getType() {
+      return TYPE;
+    }
+
+    @Override
+    public void encode(WireWriter writer) {
+      writer.writeVarint(versionSum);
+    }
+  }
+
+  /** Asks for the suspensions whose hashes it does not list. */
+  record SuspensionFetch(Set<Integer> knownHashes) implements Message {
+    static final MessageType<SuspensionFetch> TYPE = new MessageType<>(94, SuspensionFetch::decode);
+    static final int MAX_HASH_COUNT = Message.MAX_BODY_BYTES / Integer.BYTES;
+
+    @Override
+    public MessageType<?> getType() {
+      return TYPE;
+    }
+
+    @Override
+    public void encode(WireWriter writer) {
+      knownHashes.forEach(writer::writeInt);
+    }
+
+    private static SuspensionFetch decode(WireReader reader) {
+      Set<Integer> hashes = new LinkedHashSet<>();
+      while (reader.getRemaining() > 0) {
+        hashes.add(reader.readInt());
+      }
+      return new SuspensionFetch(hashes);
+    }
+  }
+
+  private final NodeContext context;
+  private final LinkLayer link;
+  private final Directory directory;
+  private final AssignmentTable table;
+  private final Runnable alertAccessListener;
+  private final Counters<StaffCounter> counters;
+  private final TokenBucket replyBudget = new TokenBucket(10, 10);
+  private final Timer fetchTimer;
+  private final Timer timeoutTimer;
+
+  /** The neighbor that announced {@link #awaitedSum} last, or null if nothing is awaited. */
+  private @Nullable Neighbor peer;
+
+  private long awaitedSum;
+  private long timedOutSum;
+  private boolean couldReadAlerts;
+
+  SuspensionCatchUp(
+      NodeContext context, LinkLayer link, Directory directory, Runnable alertAccessListener) {
+    this.context = context;
+    this.link = link;
+    this.directory = directory;
+    this.table = directory.getAssignments();
+    this.alertAccessListener = alertAccessListener;
+    this.counters = context.getCounters(StaffCounter.class);
+    this.fetchTimer = context.createTimer(this::sendFetch);
+    this.timeoutTimer = context.createTimer(this::onTimeout);
+    this.couldReadAlerts = directory.mayReadAlerts(context.getDeviceId());
+  }
+
+  void start() {
+    link.setAlertPreamble(this::createWatermark);
+    link.registerReplaySafe(Watermark.TYPE, this::onWatermark);
+    link.registerReplaySafe(SuspensionFetch.TYPE, this::onFetch);
+    directory.addChangeListener(this::updateState);
+  }
+
+  private @Nullable Message createWatermark() {
+    long versionSum = Math.max(awaitedSum, table.getSuspensionVersionSum());
+    return versionSum == 0 ? null : new Watermark(versionSum);
+  }
+
+  private void onWatermark(Neighbor sender, Watermark watermark) {
+    long versionSum = watermark.versionSum();
+    if (versionSum <= table.getSuspensionVersionSum()
+        || versionSum < awaitedSum
+        || versionSum == timedOutSum) {
+      return;
+    }
+    if (peer == null) {
+      counters.increment(StaffCounter.SUSPENSION_CATCH_UPS);
+      timeoutTimer.scheduleAt(context.getNowUs() + TIMEOUT_US);
+      scheduleFetch(FIRST_FETCH_DELAY_US);
+    }
+    if (peer == null || versionSum > awaitedSum || sender.getCost() <= peer.getCost()) {
+      peer = sender;
+    }
+    awaitedSum = versionSum;
+    updateState();
+  }
+
+  private void onTimeout() {
+    counters.increment(StaffCounter.SUSPENSION_CATCH_UP_TIMEOUTS);
+    timedOutSum = awaitedSum;
+    awaitedSum = 0;
+    updateState();
+  }
+
+  private void updateState() {
+    if (awaitedSum <= table.getSuspensionVersionSum()) {
+      peer = null;
+      awaitedSum = 0;
+      fetchTimer.cancel();
+      timeoutTimer.cancel();
+    }
+    directory.setAwaitingSuspensions(peer != null && context.getConfig().role() == Role.GUARD);
+    boolean mayReadAlerts = directory.mayReadAlerts(context.getDeviceId());
+    if (mayReadAlerts && !couldReadAlerts) {
+      alertAccessListener.run();
+    }
+    couldReadAlerts = mayReadAlerts;
+  }
+
+  /** Replies are broadcast, so of the neighbors that lack one suspension only the first asks. */
+  private void scheduleFetch(long delayUs) {
+    long windowUs = CONTENTION_PER_NEIGHBOR_US * (1 + link.getNeighbors(Medium.RADIO).size());
+    fetchTimer.scheduleAt(context.getNowUs() + delayUs + context.getRandom().nextLong(windowUs));
+  }
+
+  private void sendFetch() {
+    if (peer == null) {
+      return;
+    }
+    Set<Integer> knownHashes =
+        table.listSuspensions().stream()
+            .limit(SuspensionFetch.MAX_HASH_COUNT)
+            .map(Assignment::getHash)
+            .collect(Collectors.toCollection(LinkedHashSet::new));
+    link.unicast(peer, TrafficClass.ALERT, new SuspensionFetch(knownHashes), getDeadlineUs());
+    scheduleFetch(RETRY_US);
+  }
+
+  private void onFetch(Neighbor sender, SuspensionFetch fetch) {
+    List<Assignment> missing = listSuspensionsFor(table, sender.getId());
+    missing.removeIf(suspension -> fetch.knownHashes().contains(suspension.getHash()));
+    // On an uplink, a replay could direct the reply at any address on the Internet.
+    if (missing.isEmpty()
+        || (sender.getMedium() == Medium.UPLINK
+            ? !sender.isVerified()
+            : !replyBudget.tryTake(1, context.getNowUs()))) {
+      return;
+    }
+    for (AssignmentBatch batch : AssignmentBatch.pack(missing, BATCHES_PER_REPLY)) {
+      if (sender.getMedium() == Medium.UPLINK) {
+        link.unicast(sender, TrafficClass.ALERT, batch, getDeadlineUs());
+      } else {
+        link.broadcast(sender.getMedium(), TrafficClass.ALERT, batch, getDeadlineUs());
+      }
+    }
+  }
+
+  /** Returns the suspensions of {@code table}: that of {@code deviceId}, then the newest first. */
+  static List<Assignment> listSuspensionsFor(AssignmentTable table, int deviceId) {
+    List<Assignment> suspensions = table.listSuspensions();
+    suspensions.sort(Comparator.comparing(suspension -> suspension.deviceId() != deviceId));
+    return suspensions;
+  }
+
+  private long getDeadlineUs() {
+    return context.getNowUs() + QUEUE_LIFETIME_US;
+  }
+}

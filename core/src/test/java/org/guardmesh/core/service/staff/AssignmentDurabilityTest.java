@@ -1,0 +1,153 @@
+package org.guardmesh.core.service.staff;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.guardmesh.core.testing.StaffedChain.SCREEN_ID;
+import static org.guardmesh.core.testing.StaffedChain.assertRefused;
+
+import java.util.List;
+import org.guardmesh.core.crypto.Person;
+import org.guardmesh.core.testing.SessionClient;
+import org.guardmesh.core.testing.StaffedChain;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Sign-outs and suspensions across a disk fault and a restart. */
+final class AssignmentDurabilityTest {
+  private static final String GROUP = "supervisors";
+
+  private enum DiskFault {
+    FULL,
+    OUT_OF_INODES,
+    FLIPPED_BIT
+  }
+
+  private final StaffedChain chain = new StaffedChain();
+  private final SessionClient screen = chain.getClient(SCREEN_ID);
+  private final SessionClient handheld = chain.getClient(1);
+  private final SessionClient talker = chain.getClient(2);
+
+  @BeforeEach
+  void signInSupervisor() throws Exception {
+    List.of(2, SCREEN_ID).forEach(id -> chain.enrollDevice(id, "supervisor", GROUP, "all"));
+    chain.getAuthority().declareTalkgroup(GROUP, true);
+    chain.setStaff(List.of(new Person("S1", "Supervisor", List.of(GROUP))));
+    chain.publishRoster();
+    chain.signIn(1, "S1");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void keepsAnIsolatedSignOut(DiskFault fault) throws Exception {
+    chain.setLinkAfter(1, false);
+    startFault(handheld, fault);
+    handheld.getStaff().signOut();
+    restartAfterFault(handheld, fault);
+
+    assertThat(handheld.getDirectory().findHolder(1)).isNull();
+    chain.setLinkAfter(1, true);
+    chain.runForMs(8000);
+    chain.sendTalkSpurt(2, GROUP, "secret");
+    assertThat(handheld.getSpeech()).isEmpty();
+    assertThat(screen.getSpeech()).hasSize(50);
+    assertThat(screen.getDirectory().findHolder(1)).isNull();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void givesNoKeyToASuspendedMemberAndTalksAgainOnceCommandIsInReach(DiskFault fault)
+      throws Exception {
+    chain.setLinkAfter(1, false);
+    startFault(talker, fault);
+    screen.getStaff().setSuspended(1, true);
+    chain.runForMs(200);
+    chain.setLinkAfter(2, false);
+    restartAfterFault(talker, fault);
+    // A second boot must not take the rewritten snapshot for a complete one.
+    chain.runForMs(1000);
+    talker.restart();
+    chain.setLinkAfter(1, true);
+    chain.runForMs(15_000);
+
+    chain.sendTalkSpurt(2, GROUP, "secret");
+    assertThat(handheld.getSpeech()).isEmpty();
+    assertThat(talker.getEvents()).contains("awaiting_assignments " + GROUP);
+
+    chain.setLinkAfter(2, true);
+    chain.runForMs(10_000);
+    talker.restart();
+    chain.runForMs(3000);
+    chain.sendTalkSpurt(2, GROUP, "secret");
+    assertThat(handheld.getSpeech()).isEmpty();
+    assertThat(screen.getSpeech()).hasSize(50);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void staysSuspendedWithoutNeighborsUntilReinstated(DiskFault fault) throws Exception {
+    startFault(handheld, fault);
+    screen.getStaff().setSuspended(1, true);
+    chain.runForMs(200);
+    chain.setLinkAfter(1, false);
+    restartAfterFault(handheld, fault);
+
+    assertRefused("suspended", () -> chain.signIn(1, "S1"));
+    screen.getStaff().setSuspended(1, false);
+    chain.setLinkAfter(1, true);
+    chain.runForMs(10_000);
+    assertThat(handheld.getDirectory().isSuspended(1)).isFalse();
+  }
+
+  @Test
+  void spreadsASuspensionThatAnIsolatedScreenMadeOnAFullDisk() throws Exception {
+    chain.setLinkAfter(4, false);
+    startFault(screen, DiskFault.FULL);
+    screen.getStaff().setSuspended(1, true);
+    restartAfterFault(screen, DiskFault.FULL);
+    chain.setLinkAfter(4, true);
+    chain.runForMs(20_000);
+
+    assertThat(handheld.getDirectory().isSuspended(1)).isTrue();
+    chain.sendTalkSpurt(SCREEN_ID, GROUP, "secret");
+    assertThat(talker.getSpeech()).hasSize(50);
+    assertThat(screen.getDevice().getFiles().keySet())
+        .noneMatch(name -> name.contains("suspension"));
+  }
+
+  @Test
+  void keepsTheHolderIfTheDiskRecoversBeforeTheRestart() throws Exception {
+    handheld.getDisk().setFull(true);
+    chain.signIn(1, "S1");
+    handheld.getDisk().setFull(false);
+    chain.runForMs(6000);
+    handheld.restart();
+    chain.runForMs(3000);
+
+    chain.sendTalkSpurt(1, GROUP, "secret");
+
+    assertThat(talker.getSpeech()).hasSize(50);
+  }
+
+  private static void startFault(SessionClient client, DiskFault fault) {
+    client.getDisk().setFull(fault == DiskFault.FULL);
+    client.getDisk().setOutOfInodes(fault == DiskFault.OUT_OF_INODES);
+  }
+
+  private void restartAfterFault(SessionClient client, DiskFault fault) {
+    chain.runForMs(100);
+    client.getDevice().crash();
+    client.getDisk().setFull(false);
+    client.getDisk().setOutOfInodes(false);
+    client
+        .getDevice()
+        .getFiles()
+        .forEach(
+            (name, bytes) -> {
+              if (fault == DiskFault.FLIPPED_BIT && name.startsWith("assignments-v1-")) {
+                bytes[bytes.length / 2] ^= 1;
+              }
+            });
+    client.restart();
+  }
+}

@@ -1,0 +1,121 @@
+package org.guardmesh.core.service.staff;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.guardmesh.core.testing.StaffedChain.SCREEN_ID;
+
+import java.util.List;
+import org.guardmesh.core.crypto.Person;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.RefusedException;
+import org.guardmesh.core.service.alert.AlertApi;
+import org.guardmesh.core.testing.SessionClient;
+import org.guardmesh.core.testing.StaffedChain;
+import org.guardmesh.core.testing.TestNetwork;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A handheld that was suspended while it was away. */
+final class SuspensionCatchUpTest {
+  private static final int ALERT_COUNT = 20;
+
+  private enum Absence {
+    SWITCHED_OFF,
+    ERASED,
+    PARTITIONED,
+    PARTITIONED_WITH_A_NEIGHBOR
+  }
+
+  private final StaffedChain chain = new StaffedChain();
+  private final SessionClient screen = chain.getClient(SCREEN_ID);
+  private final SessionClient handheld = chain.getClient(1);
+
+  @ParameterizedTest
+  @EnumSource
+  void showsNoLaterAlertUntilItIsReinstated(Absence absence) throws Exception {
+    int cutAfterId = absence == Absence.PARTITIONED_WITH_A_NEIGHBOR ? 2 : 1;
+    chain.setLinkAfter(cutAfterId, false);
+    screen.getStaff().setSuspended(1, true);
+    sendAlerts();
+    chain.runForMs(10_000);
+
+    chain.setLinkAfter(cutAfterId, true);
+    if (absence == Absence.ERASED) {
+      handheld.getDevice().getFiles().clear();
+    }
+    if (absence == Absence.ERASED || absence == Absence.SWITCHED_OFF) {
+      handheld.restart();
+    }
+    for (int elapsedMs = 0; elapsedMs < 5000; elapsedMs++) {
+      chain.getNetwork().runForMs(1);
+      assertThat(readAlerts(handheld)).as("after %d ms", elapsedMs).isEmpty();
+    }
+
+    assertThat(readAlerts(chain.getClient(2))).hasSize(ALERT_COUNT);
+    screen.getStaff().setSuspended(1, false);
+    chain.runForMs(200);
+    assertThat(readAlerts(handheld)).hasSize(ALERT_COUNT);
+  }
+
+  @Test
+  void knowsItsSuspensionAndItsHoldersReleaseWhenTheKeyCheckEnds() throws Exception {
+    chain.setStaff(List.of(new Person("A1", "First guard", List.of("north"))));
+    chain.publishRoster();
+    chain.signIn(1, "A1");
+    handheld.getDevice().crash();
+    screen.getStaff().setSuspended(1, true);
+    chain.signIn(3, "A1");
+
+    handheld.restart();
+    chain.getNetwork().runForMs(151);
+
+    assertThat(handheld.getNode().getLink().isPassive()).isFalse();
+    assertThat(handheld.getDirectory().isSuspended(1)).isTrue();
+    assertThat(handheld.getDirectory().findHolder(1)).isNull();
+  }
+
+  @Test
+  void learnsOfItsSuspensionFromTheFirstBeaconsWithoutAnyAlert() throws Exception {
+    chain.setLinkAfter(1, false);
+    screen.getStaff().setSuspended(1, true);
+    chain.runForMs(10_000);
+
+    // The handheld's requests are not needed: the neighbor only has to hear it once.
+    chain.setLinkAfter(1, true);
+    while (chain.getClient(2).getNode().getLink().findNeighbor(Medium.RADIO, 1) == null) {
+      chain.getNetwork().runForMs(1);
+    }
+    chain
+        .getNetwork()
+        .setLink(Medium.RADIO, handheld.getDevice(), chain.getClient(2).getDevice(), null);
+    chain.runForMs(1000);
+
+    assertThat(handheld.getDirectory().isSuspended(1)).isTrue();
+  }
+
+  @Test
+  void showsAlertsAfterATimeoutIfTheSuspensionsCannotBeFetched() throws Exception {
+    SessionClient neighbor = chain.getClient(2);
+    chain.setLinkAfter(1, false);
+    screen.getStaff().setSuspended(3, true);
+    chain.runForMs(200);
+    chain
+        .getNetwork()
+        .setLink(Medium.RADIO, neighbor.getDevice(), handheld.getDevice(), TestNetwork.Link.CLEAN);
+
+    neighbor.getNode().getAlerts().submitAlert(AlertApi.Draft.ofText("Fight", true));
+    chain.runForMs(2100);
+
+    assertThat(readAlerts(handheld)).hasSize(1);
+  }
+
+  private void sendAlerts() throws RefusedException {
+    for (int index = 0; index < ALERT_COUNT; index++) {
+      screen.getNode().getAlerts().submitAlert(AlertApi.Draft.ofText("Alert " + index, false));
+    }
+  }
+
+  private static List<AlertApi.Entry> readAlerts(SessionClient client) {
+    return client.getNode().getAlerts().readAlerts("", 100);
+  }
+}
