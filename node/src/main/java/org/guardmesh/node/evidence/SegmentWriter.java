@@ -37,7 +37,7 @@ final class SegmentWriter implements AutoCloseable {
       long freeBytes = settings.directory().toFile().getUsableSpace() - settings.reserveBytes();
       if (freeBytes <= 0) {
         throw new FootageStorage.DiskFullException(
-            "the disk has no free space beyond record_reserve_mib");
+            "the disk has no free space beyond record_reserve_mib", 1 - freeBytes);
       }
       if (segment != null && segment.position() > MAX_SEGMENT_BYTES) {
         close();

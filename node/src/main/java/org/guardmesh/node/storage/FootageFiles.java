@@ -70,9 +70,10 @@ public final class FootageFiles implements FootageStorage, AutoCloseable {
 
   private void appendAndSync(Path file, byte[] bytes) throws IOException {
     DataDirectory.createDirectory(directory);
-    if (bytes.length > 0 && directory.toFile().getUsableSpace() < RESERVE_BYTES) {
+    long missingBytes = RESERVE_BYTES + bytes.length - directory.toFile().getUsableSpace();
+    if (bytes.length > 0 && missingBytes > 0) {
       throw new FootageStorage.DiskFullException(
-          "the disk has under " + (RESERVE_BYTES >> 20) + " MiB free");
+          "the disk has under " + (RESERVE_BYTES >> 20) + " MiB free", missingBytes);
     }
     boolean isNew = Files.notExists(file);
     DataDirectory.sync(

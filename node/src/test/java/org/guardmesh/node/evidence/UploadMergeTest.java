@@ -59,7 +59,7 @@ class UploadMergeTest extends RecordingTestBase {
             ORIGIN_MS + timeMs + SOURCE_WALL_ERROR_MS,
             false,
             List.of(range),
-            new Backlog.Offer(first, 0, true, false))
+            new Backlog.Offer(first, 0, true, false, false))
         .encode(payload);
     addRecord(RecordType.BACKLOG, timeMs, 0, 0, payload.toByteArray());
   }

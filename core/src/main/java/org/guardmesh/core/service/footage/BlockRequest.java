@@ -8,9 +8,11 @@ import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
 
 /**
- * Asks for some blocks of an object. Each {@link Block} of the answer repeats {@code downloadId}.
+ * Asks for some blocks of an object. Each {@link Block} of the answer repeats {@code downloadId},
+ * and is sent with the same priority.
  */
-record BlockRequest(int downloadId, ObjectKey key, List<Integer> indexes) implements Message {
+record BlockRequest(int downloadId, ObjectKey key, List<Integer> indexes, boolean hasPriority)
+    implements Message {
   static final MessageType<BlockRequest> TYPE = new MessageType<>(3, BlockRequest::decode);
 
   /** Bounds the burst that one request causes. */
@@ -27,6 +29,7 @@ record BlockRequest(int downloadId, ObjectKey key, List<Integer> indexes) implem
     indexes.forEach(writer::writeU16);
     writer.writeInt(downloadId);
     key.encode(writer);
+    writer.writeU8(hasPriority ? 1 : 0);
   }
 
   private static BlockRequest decode(WireReader reader) {
@@ -34,6 +37,7 @@ record BlockRequest(int downloadId, ObjectKey key, List<Integer> indexes) implem
     for (int remaining = reader.readVarint(MAX_BLOCK_COUNT); remaining > 0; remaining--) {
       indexes.add(reader.readU16());
     }
-    return new BlockRequest(reader.readInt(), ObjectKey.decode(reader), indexes);
+    return new BlockRequest(
+        reader.readInt(), ObjectKey.decode(reader), indexes, reader.readVarint(1) == 1);
   }
 }

@@ -74,7 +74,7 @@ final class BlockServer {
 
   private void sendBlocks(int peer, BlockRequest request, byte @Nullable [] object) {
     if (object == null) {
-      channel.send(peer, new Block(request.downloadId(), 0, 0, new byte[0]));
+      channel.send(peer, new Block(request.downloadId(), 0, 0, new byte[0]), request.hasPriority());
       return;
     }
     for (int index : request.indexes()) {
@@ -82,7 +82,10 @@ final class BlockServer {
       if (start < object.length) {
         byte[] data =
             Arrays.copyOfRange(object, start, Math.min(object.length, start + Block.BYTES));
-        channel.send(peer, new Block(request.downloadId(), object.length, index, data));
+        channel.send(
+            peer,
+            new Block(request.downloadId(), object.length, index, data),
+            request.hasPriority());
         counters.increment(FootageCounter.FOOTAGE_BLOCKS_SENT);
       }
     }

@@ -3,10 +3,13 @@ package org.guardmesh.core.service.footage;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.NodeContext;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +29,11 @@ final class ClipStore {
   private long byteCount;
   private long nextSequence;
 
+  /** The index of the clip with this boot's newest keyframe, unless its pictures are broken. */
+  private int keyframeIndex = StoredClip.NO_INDEX;
+
+  private boolean isKeyframeNeeded;
+
   ClipStore(NodeContext context, FootageStorage storage, long capacityBytes) throws IOException {
     this.storage = storage;
     this.capacityBytes = capacityBytes;
@@ -38,6 +46,7 @@ final class ClipStore {
           if (clip != null) {
             clip.byteCount = size;
             clip.isEmergency = fileSizes.containsKey(fileName + StoredClip.EMERGENCY_SUFFIX);
+            clip.hasMarker = clip.isEmergency;
             found.add(clip);
           } else if (fileName.endsWith(StoredClip.EMERGENCY_SUFFIX)
               && !fileSizes.containsKey(fileName.replace(StoredClip.EMERGENCY_SUFFIX, ""))) {
@@ -57,10 +66,6 @@ final class ClipStore {
     return clips.get(id);
   }
 
-  long getByteCount() {
-    return byteCount;
-  }
-
   long getCapacityBytes() {
     return capacityBytes;
   }
@@ -75,43 +80,120 @@ final class ClipStore {
     nextSequence = clip.sequence + 1;
   }
 
+  /** Sets the dependency of {@code clip}, whose first picture is being written. */
+  void onFirstPicture(StoredClip clip, boolean isKeyframe) {
+    clip.keyframeIndex =
+        isKeyframe || keyframeIndex == StoredClip.NO_INDEX ? clip.id.index() : keyframeIndex;
+  }
+
+  void onKeyframeStored(StoredClip clip) {
+    clip.hasKeyframe = true;
+    keyframeIndex = clip.id.index();
+  }
+
+  /** Returns whether an eviction since the last call has made the next pictures undecodable. */
+  boolean pollKeyframeNeeded() {
+    boolean wasNeeded = isKeyframeNeeded;
+    isKeyframeNeeded = false;
+    return wasNeeded;
+  }
+
+  /** Returns the clips that pass {@code filter}, and the earlier ones that their pictures need. */
+  List<StoredClip> selectWithDependencies(Predicate<StoredClip> filter) {
+    StoredClip firstVideo =
+        clips.values().stream()
+            .filter(clip -> clip.keyframeIndex != StoredClip.NO_INDEX && filter.test(clip))
+            .findFirst()
+            .orElse(null);
+    return clips.values().stream()
+        .filter(clip -> filter.test(clip) || (firstVideo != null && firstVideo.dependsOn(clip)))
+        .collect(Collectors.toList());
+  }
+
   /**
    * Evicts clips until {@code writer} can grow by {@code addedBytes}, and returns whether it can.
    */
   boolean reserveSpace(StoredClip writer, int addedBytes) {
-    while (byteCount + addedBytes > capacityBytes || clips.size() > MAX_CLIP_COUNT) {
-      if (!evictClip(writer)) {
-        return false;
-      }
+    long missingBytes =
+        Math.max(byteCount + addedBytes - capacityBytes, clips.size() > MAX_CLIP_COUNT ? 1 : 0);
+    if (missingBytes > 0 && !evictClips(writer, missingBytes, writer.getContentPriority())) {
+      return false;
     }
-    writer.byteCount += addedBytes;
-    byteCount += addedBytes;
+    addBytes(writer, addedBytes);
     return true;
+  }
+
+  /** Changes the size of {@code clip} by {@code addedBytes}, which is negative after a failure. */
+  void addBytes(StoredClip clip, int addedBytes) {
+    clip.byteCount += addedBytes;
+    byteCount += addedBytes;
   }
 
   /**
-   * Deletes the oldest clip of the lowest priority, unless that is above the one of {@code writer}.
+   * Frees {@code missingBytes} by deleting clips of at most {@code maxPriority}, other than {@code
+   * writer}. If they are too small for that, it deletes nothing and returns false.
    */
-  boolean evictClip(StoredClip writer) {
-    StoredClip victim =
+  boolean evictClips(StoredClip writer, long missingBytes, StoredClip.Priority maxPriority) {
+    List<StoredClip> candidates =
         clips.values().stream()
             .filter(clip -> !clip.equals(writer))
-            .min(Comparator.comparing(StoredClip::getRetentionPriority))
-            .orElse(null);
-    if (victim == null
-        || victim.getRetentionPriority().compareTo(writer.getContentPriority()) > 0) {
+            .filter(clip -> clip.getRetentionPriority().compareTo(maxPriority) <= 0)
+            .collect(Collectors.toList());
+    if (candidates.stream().mapToLong(clip -> clip.byteCount).sum() < missingBytes) {
       return false;
     }
-    if (victim.receiptSigners.isEmpty()) {
-      counters.increment(FootageCounter.FOOTAGE_CLIPS_EVICTED);
+    long targetBytes = byteCount - missingBytes;
+    while (byteCount > targetBytes) {
+      StoredClip victim = selectVictim(candidates);
+      candidates.remove(victim);
+      if (victim.receiptSigners.isEmpty()) {
+        counters.increment(FootageCounter.FOOTAGE_CLIPS_EVICTED);
+        removeDependencies(victim);
+      }
+      deleteClip(victim);
     }
-    deleteClip(victim);
     return true;
   }
 
+  /** The pictures after a lost clip are undecodable, so no earlier clip is of use to them. */
+  private void removeDependencies(StoredClip lost) {
+    clips.values().stream()
+        .filter(clip -> clip.dependsOn(lost))
+        .forEach(clip -> clip.keyframeIndex = clip.id.index());
+    if (lost.keyframeIndex != StoredClip.NO_INDEX
+        && keyframeIndex != StoredClip.NO_INDEX
+        && lost.id.index() >= keyframeIndex) {
+      keyframeIndex = StoredClip.NO_INDEX;
+      isKeyframeNeeded = true;
+    }
+  }
+
+  /**
+   * Returns the oldest clip of the lowest priority. If that belongs to a finished group of
+   * pictures, it returns the group's last clip instead, so that the others stay decodable.
+   */
+  private StoredClip selectVictim(List<StoredClip> candidates) {
+    StoredClip oldest =
+        Collections.min(candidates, Comparator.comparing(StoredClip::getRetentionPriority));
+    if (oldest.id.index() >= keyframeIndex) {
+      return oldest;
+    }
+    return candidates.stream()
+        .filter(clip -> clip.dependsOn(oldest) && !clip.hasKeyframe)
+        .filter(clip -> clip.getRetentionPriority() == oldest.getRetentionPriority())
+        .reduce(oldest, (earlier, later) -> later);
+  }
+
+  /** Marks {@code clip} as an emergency's footage. Another call retries a failed marker. */
   void markEmergency(StoredClip clip) {
     clip.isEmergency = true;
-    storage.append(clip.getFileName() + StoredClip.EMERGENCY_SUFFIX, new byte[0], failure -> {});
+    if (!clip.hasMarker) {
+      clip.hasMarker = true;
+      storage.append(
+          clip.getFileName() + StoredClip.EMERGENCY_SUFFIX,
+          new byte[0],
+          failure -> clip.hasMarker = failure == null);
+    }
   }
 
   void deleteClip(StoredClip clip) {

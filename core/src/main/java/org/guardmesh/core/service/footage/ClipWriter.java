@@ -5,11 +5,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.guardmesh.core.crypto.Identity;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Storage;
 import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
@@ -21,11 +23,14 @@ final class ClipWriter {
 
   private static final long IDLE_TIMEOUT_US = 1_500_000;
 
-  /** The footage of this time before an emergency is part of it. */
-  private static final long PRE_ROLL_US = 30_000_000;
-
-  /** Bounds the memory that a stalled disk can hold. */
+  /** Bounds the memory that a stalled or full disk can hold: about 25 s of video. */
   private static final int MAX_PENDING_BYTES = 4 << 20;
+
+  /** How long frames wait for free space before clips are evicted and photos refused. */
+  private static final long DISK_FULL_TIMEOUT_US = 5_000_000;
+
+  /** A disk that is full again this soon after an eviction is not waited for. */
+  private static final long EVICTION_MEMORY_US = 30_000_000;
 
   private static final int FRAME_OVERHEAD_BYTES = 128;
 
@@ -34,6 +39,14 @@ final class ClipWriter {
       ClipFrame frame, byte[] payload, Identity holder, Storage.Completion completion) {
     int getByteCount() {
       return payload.length + FRAME_OVERHEAD_BYTES;
+    }
+
+    boolean isVideo() {
+      return !isPhoto() && frame.kind() != ClipFrame.Kind.VOICE;
+    }
+
+    boolean isKeyframe() {
+      return isVideo() && frame.reference() == VideoFrame.NO_REFERENCE;
     }
 
     boolean isPhoto() {
@@ -66,7 +79,7 @@ final class ClipWriter {
   private final NodeContext context;
   private final FootageStorage storage;
   private final ClipStore store;
-  private final BooleanSupplier hasOpenEmergency;
+  private final EmergencyMarker marker;
   private final Counters<FootageCounter> counters;
   private final Timer timer;
   private final long bootId;
@@ -81,9 +94,11 @@ final class ClipWriter {
 
   private long lastFrameUs;
 
-  /** The last time at which an emergency was open. A frame may be written after its resolution. */
-  private long lastEmergencyUs = Long.MIN_VALUE;
+  /** The last write's failure, if that was for lack of space, and when such failures began. */
+  private FootageStorage.@Nullable DiskFullException diskFull;
 
+  private long diskFullSinceUs;
+  private long immediateEvictionUntilUs = Long.MIN_VALUE;
   private @Nullable String error;
 
   ClipWriter(
@@ -94,10 +109,10 @@ final class ClipWriter {
     this.context = context;
     this.storage = storage;
     this.store = store;
-    this.hasOpenEmergency = hasOpenEmergency;
     counters = context.getCounters(FootageCounter.class);
     timer = context.createTimer(this::onTimer);
     bootId = new WireReader(context.getBootId()).readUnsigned(7);
+    marker = new EmergencyMarker(context, store, hasOpenEmergency, bootId);
   }
 
   long getBootId() {
@@ -109,9 +124,15 @@ final class ClipWriter {
     return open != null && open.clip.equals(clip);
   }
 
-  /** Returns why the last frames were dropped, or null if they were stored. */
+  /** Returns why the last frames were dropped or are waiting, or null if they were stored. */
   @Nullable String getError() {
     return error;
+  }
+
+  /** Returns whether one of this device's emergencies has opened since the last call. */
+  boolean pollNewEmergency() {
+    updateEmergencyPeriod();
+    return marker.pollNewEmergency();
   }
 
   void addFrame(ClipFrame frame, byte[] payload, Identity holder, Storage.Completion completion) {
@@ -119,10 +140,12 @@ final class ClipWriter {
     pending.add(added);
     pendingBytes += added.getByteCount();
     while (pendingBytes > MAX_PENDING_BYTES) {
-      dropFrames(List.of(takeFrame()), new IOException("the disk is too slow"));
+      dropFrames(
+          List.of(takeFrame()),
+          diskFull != null ? diskFull : new IOException("the disk is too slow"));
     }
     lastFrameUs = context.getNowUs();
-    updateEmergencyTime();
+    updateEmergencyPeriod();
     timer.scheduleNoLaterThan(lastFrameUs + (added.isPhoto() ? 0 : FLUSH_INTERVAL_US));
   }
 
@@ -133,32 +156,19 @@ final class ClipWriter {
 
   private void onTimer() {
     long nowUs = context.getNowUs();
-    markEmergencyClips();
+    updateEmergencyPeriod();
+    marker.markClips();
     flush();
     if (!isWriting && nowUs - lastFrameUs >= IDLE_TIMEOUT_US) {
       open = null;
     }
-    if (isWriting || nowUs - lastFrameUs < PRE_ROLL_US) {
+    if (isWriting || nowUs - lastFrameUs < EmergencyMarker.PRE_ROLL_US) {
       timer.scheduleAt(nowUs + FLUSH_INTERVAL_US);
     }
   }
 
-  private void updateEmergencyTime() {
-    if (hasOpenEmergency.getAsBoolean()) {
-      lastEmergencyUs = context.getNowUs();
-    }
-  }
-
-  private void markEmergencyClips() {
-    updateEmergencyTime();
-    for (StoredClip clip : store.getClips()) {
-      if (!clip.isEmergency
-          && clip.id.bootId() == bootId
-          && clip.startUs <= lastEmergencyUs
-          && lastEmergencyUs - clip.endUs < PRE_ROLL_US) {
-        store.markEmergency(clip);
-      }
-    }
+  private void updateEmergencyPeriod() {
+    marker.updatePeriod(pending.isEmpty() ? Long.MAX_VALUE : pending.element().frame.captureUs());
   }
 
   /** Starts writing the pending frames, unless a write is in progress. */
@@ -192,7 +202,11 @@ final class ClipWriter {
       current.frameCount++;
       current.payloadBytes += next.payload.length;
       clip.endUs = Math.max(clip.endUs, next.frame.captureUs());
+      if (next.isVideo() && clip.keyframeIndex == StoredClip.NO_INDEX) {
+        store.onFirstPicture(clip, next.isKeyframe());
+      }
     } while (!pending.isEmpty() && current.canAppend(pending.element()));
+    marker.markClips();
 
     if (!store.reserveSpace(clip, bytes.getSize())) {
       abandonClip(clip, isNewClip);
@@ -209,11 +223,13 @@ final class ClipWriter {
           if (failure == null) {
             counters.add(FootageCounter.FOOTAGE_BYTES_STORED, bytes.getSize());
             onWritten(clip, batch);
+            if (hasRemainder) {
+              flush();
+            }
           } else {
-            onWriteFailed(clip, isNewClip, batch, failure);
-          }
-          if (hasRemainder || failure != null) {
-            flush();
+            store.addBytes(clip, -bytes.getSize());
+            abandonClip(clip, isNewClip);
+            onWriteFailed(clip, batch, failure);
           }
         });
   }
@@ -233,31 +249,71 @@ final class ClipWriter {
             startWallMs,
             first.isPhoto());
     store.addClip(clip);
-    markEmergencyClips();
     open = new OpenClip(clip, first.holder);
     return open;
   }
 
   private void onWritten(StoredClip clip, List<PendingFrame> batch) {
     error = null;
+    diskFull = null;
+    if (batch.stream().anyMatch(PendingFrame::isKeyframe)) {
+      store.onKeyframeStored(clip);
+    }
     if (clip.isPhoto) {
       open = null;
     }
     batch.forEach(written -> written.completion.onComplete(null));
   }
 
-  /** Retries after an eviction if the disk is full. No other failure may cost stored footage. */
-  private void onWriteFailed(
-      StoredClip clip, boolean isNewClip, List<PendingFrame> batch, IOException failure) {
-    abandonClip(clip, isNewClip);
-    if (!(failure instanceof FootageStorage.DiskFullException) || !store.evictClip(clip)) {
+  /** No failure but a lasting lack of space may cost stored footage. */
+  private void onWriteFailed(StoredClip clip, List<PendingFrame> batch, IOException failure) {
+    if (!(failure instanceof FootageStorage.DiskFullException cause)) {
       dropFrames(batch, failure);
+      flush();
       return;
     }
+    long nowUs = context.getNowUs();
+    diskFullSinceUs = diskFull == null ? nowUs : diskFullSinceUs;
+    diskFull = cause;
+    boolean isLasting =
+        nowUs - diskFullSinceUs >= DISK_FULL_TIMEOUT_US || nowUs < immediateEvictionUntilUs;
+    if (isLasting && store.evictClips(clip, cause.getMissingBytes(), getEvictionLimit(clip))) {
+      immediateEvictionUntilUs = nowUs + EVICTION_MEMORY_US;
+      requeueFrames(batch);
+      flush();
+    } else if (isLasting && !clip.isEmergency && marker.hasEmergencySince(clip)) {
+      dropFrames(batch, cause); // The emergency's frames behind them can evict more.
+      flush();
+    } else {
+      error = String.valueOf(cause.getMessage());
+      requeueFrames(batch);
+      if (isLasting) {
+        refusePhotos(cause);
+      }
+    }
+  }
+
+  /** Photos and emergency footage yield to a full disk only when the memory is filling up too. */
+  private StoredClip.Priority getEvictionLimit(StoredClip writer) {
+    return pendingBytes > MAX_PENDING_BYTES / 2
+        ? writer.getContentPriority()
+        : StoredClip.Priority.ROUTINE;
+  }
+
+  private void requeueFrames(List<PendingFrame> batch) {
     for (int index = batch.size() - 1; index >= 0; index--) {
       pending.addFirst(batch.get(index));
       pendingBytes += batch.get(index).getByteCount();
     }
+  }
+
+  /** A client waits for the result of each photo. It is told, so the footage has no gap. */
+  private void refusePhotos(IOException cause) {
+    List<PendingFrame> photos =
+        pending.stream().filter(PendingFrame::isPhoto).collect(Collectors.toList());
+    pending.removeIf(PendingFrame::isPhoto);
+    photos.forEach(photo -> pendingBytes -= photo.getByteCount());
+    photos.forEach(photo -> photo.completion.onComplete(cause));
   }
 
   /** Closes a clip whose tail may be garbage, and deletes it if it has no synced frame. */

@@ -19,6 +19,7 @@ final class Download {
   final int id;
   final int peer;
   final ObjectKey key;
+  boolean hasPriority;
 
   private final CongestionWindow window;
   private final Counters<FootageCounter> counters;
@@ -86,7 +87,7 @@ final class Download {
         indexes.add(index);
       }
     }
-    return indexes.isEmpty() ? null : new BlockRequest(id, key, indexes);
+    return indexes.isEmpty() ? null : new BlockRequest(id, key, indexes, hasPriority);
   }
 
   /** Stores {@code block}, and returns false if the peer lacks the object or contradicts itself. */

@@ -1,7 +1,9 @@
 package org.guardmesh.core.service.footage;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -44,13 +46,15 @@ final class Downloader {
   }
 
   /** Passes the object to {@code callback} later, or null if {@code peer} lacks it or is silent. */
-  void downloadObject(int peer, ObjectKey key, Consumer<byte @Nullable []> callback) {
+  void downloadObject(
+      int peer, ObjectKey key, boolean hasPriority, Consumer<byte @Nullable []> callback) {
     Download download = interrupted.remove(new Target(peer, key));
     if (download == null) {
       CongestionWindow window = windows.computeIfAbsent(peer, unused -> new CongestionWindow());
       download =
           new Download(nextId++, peer, key, window, context.getCounters(FootageCounter.class));
     }
+    download.hasPriority = hasPriority;
     download.resetTimeoutCount();
     active.put(download, callback);
     timer.scheduleNoLaterThan(context.getNowUs());
@@ -76,7 +80,9 @@ final class Downloader {
 
   private void onTimer() {
     long nowUs = context.getNowUs();
-    for (Download download : new ArrayList<>(active.keySet())) {
+    List<Download> downloads = new ArrayList<>(active.keySet());
+    downloads.sort(Comparator.comparing(download -> !download.hasPriority));
+    for (Download download : downloads) {
       if (download.getDeadlineUs() <= nowUs) {
         download.onTimeout(nowUs);
       }
@@ -97,7 +103,7 @@ final class Downloader {
         return;
       }
       budget.borrow(request.indexes().size(), nowUs);
-      channel.send(download.peer, request);
+      channel.send(download.peer, request, download.hasPriority);
       active.put(download, Objects.requireNonNull(active.remove(download)));
     }
     timer.scheduleNoLaterThan(budget.getDebtFreeUs());

@@ -1,6 +1,7 @@
 package org.guardmesh.core.service.footage;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -34,6 +35,7 @@ public final class FootageService implements CaptureListener {
   /**
    * The state of this device's store.
    *
+   * @param clipCount the clips that await upload, whose size is {@code byteCount}
    * @param evictedClipCount the clips that were deleted without a receipt since this boot
    * @param error why the last frames were not stored, or null
    */
@@ -94,17 +96,25 @@ public final class FootageService implements CaptureListener {
     channel.register(
         BlockRequest.TYPE,
         (peer, request) -> {
-          uploader.onBlockRequest(peer);
-          server.onRequest(peer, request);
+          if (uploader.acceptBlockRequest(peer, request)) {
+            server.onRequest(peer, request);
+          }
         });
   }
 
   /** Announces this screen as a recorder, and receives uploads into {@code archive}. */
-  public void startRecorder(Archive archive) {
+  public FootageRequester startRecorder(Archive archive) {
+    UploadReceiver receiver =
+        new UploadReceiver(context, channel, keyring, downloader, photos, archive);
+    FootageRequester requester = new FootageRequester(context, channel);
     channel.register(
         Backlog.TYPE,
-        new UploadReceiver(context, channel, keyring, downloader, photos, archive)::onBacklog);
+        (source, backlog) -> {
+          receiver.onBacklog(source, backlog);
+          requester.onBacklog(source, backlog);
+        });
     new RecorderAnnouncer(context, link, flooder, recorders, archive).start();
+    return requester;
   }
 
   /** Returns the recorders that this device has heard of since it booted, by device ID. */
@@ -113,9 +123,10 @@ public final class FootageService implements CaptureListener {
   }
 
   public Status getStatus() {
+    List<StoredClip> awaiting = uploader.listAwaitingUpload();
     return new Status(
-        clips.getClips().size(),
-        clips.getByteCount(),
+        awaiting.size(),
+        awaiting.stream().mapToLong(clip -> clip.byteCount).sum(),
         clips.getCapacityBytes(),
         context.getCounters(FootageCounter.class).get(FootageCounter.FOOTAGE_CLIPS_EVICTED),
         writer.getError());
@@ -174,8 +185,16 @@ public final class FootageService implements CaptureListener {
 
   @Override
   public void onVideoCaptured(VideoFrame frame) {
-    if (frame.isKeyframe() || context.getNowUs() >= keyframeDueUs) {
-      keyframeDueUs = context.getNowUs() + MAX_KEYFRAME_INTERVAL_US;
+    long nowUs = context.getNowUs();
+    // An emergency must not depend on a long pre-roll, which a full store evicts first.
+    boolean needsOwnKeyframe =
+        writer.pollNewEmergency()
+            && keyframeDueUs - nowUs < MAX_KEYFRAME_INTERVAL_US - ClipManifest.MAX_DURATION_US;
+    if (clips.pollKeyframeNeeded()
+        || needsOwnKeyframe
+        || frame.isKeyframe()
+        || nowUs >= keyframeDueUs) {
+      keyframeDueUs = nowUs + MAX_KEYFRAME_INTERVAL_US;
       if (!frame.isKeyframe()) {
         keyframeRequester.run();
       }

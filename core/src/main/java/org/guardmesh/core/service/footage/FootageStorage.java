@@ -11,12 +11,20 @@ import org.jspecify.annotations.Nullable;
  * queue, so that no alert waits behind them.
  */
 public interface FootageStorage {
-  /** The failure of an append for lack of space, which deleting a clip can cure. */
+  /** The failure of an append for lack of space. */
   final class DiskFullException extends IOException {
     private static final long serialVersionUID = 1;
 
-    public DiskFullException(String message) {
+    private final long missingBytes;
+
+    /** The append would succeed with {@code missingBytes} more of free space. */
+    public DiskFullException(String message, long missingBytes) {
       super(message);
+      this.missingBytes = missingBytes;
+    }
+
+    long getMissingBytes() {
+      return missingBytes;
     }
   }
 

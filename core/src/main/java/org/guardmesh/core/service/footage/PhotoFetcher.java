@@ -94,6 +94,7 @@ final class PhotoFetcher {
     downloader.downloadObject(
         peer,
         new ObjectKey.Photo(id),
+        false,
         photo -> {
           if (photo != null
               && photo.length <= FootageService.MAX_PHOTO_BYTES

@@ -43,15 +43,16 @@ final class RecorderAnnouncer {
     long nowUs = context.getNowUs();
     timer.scheduleAt(nowUs + LAN_INTERVAL_US);
     RecorderStatus status = archive.getStatus();
-    table.setStatus(context.getDeviceId(), status, true);
-    link.broadcast(Medium.LAN, TrafficClass.CONTROL, status, nowUs + LAN_INTERVAL_US);
+    RecorderAnnouncement announcement = new RecorderAnnouncement(status, table.listPeers());
+    table.onAnnouncement(context.getDeviceId(), announcement, true);
+    link.broadcast(Medium.LAN, TrafficClass.CONTROL, announcement, nowUs + LAN_INTERVAL_US);
     if (status.state() != announcedState) {
       announcedState = status.state();
       floodIntervalUs = LAN_INTERVAL_US;
       nextFloodUs = nowUs;
     }
     if (nowUs >= nextFloodUs) {
-      flooder.flood(TrafficClass.CONTROL, status, Flooder.UNLIMITED_HOPS);
+      flooder.flood(TrafficClass.CONTROL, announcement, Flooder.UNLIMITED_HOPS);
       nextFloodUs = nowUs + floodIntervalUs;
       floodIntervalUs = Math.min(2 * floodIntervalUs, MAX_FLOOD_INTERVAL_US);
     }

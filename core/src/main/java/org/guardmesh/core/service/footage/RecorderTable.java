@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.platform.Medium;
@@ -13,12 +14,15 @@ import org.guardmesh.core.routing.Flooder;
 /** The recorders that this device has heard of since it booted. */
 final class RecorderTable {
   /** Each further recorder costs the airtime of every upload again. */
-  private static final int MAX_UPLOAD_TARGET_COUNT = 2;
+  static final int MAX_UPLOAD_TARGET_COUNT = 2;
+
+  /** Clips are kept for a recorder until no device that announces has heard it for this long. */
+  static final long ABSENCE_TIMEOUT_US = 3_600_000_000L;
 
   /** A recorder is offline once this many announcement intervals have passed without one. */
   private static final int TIMEOUT_INTERVAL_COUNT = 4;
 
-  private record Entry(RecorderStatus status, long expiryUs) {}
+  private record Entry(RecorderAnnouncement announcement, long heardUs, long expiryUs) {}
 
   private final NodeContext context;
   private final Keyring keyring;
@@ -27,22 +31,26 @@ final class RecorderTable {
   RecorderTable(NodeContext context, LinkLayer link, Flooder flooder, Keyring keyring) {
     this.context = context;
     this.keyring = keyring;
-    link.register(RecorderStatus.TYPE, (sender, status) -> setStatus(sender.getId(), status, true));
+    link.register(
+        RecorderAnnouncement.TYPE,
+        (sender, announcement) -> onAnnouncement(sender.getId(), announcement, true));
     flooder.register(
-        RecorderStatus.TYPE,
-        (origin, status, sender, cost, isFirstCopy) -> {
+        RecorderAnnouncement.TYPE,
+        (origin, announcement, sender, cost, isFirstCopy) -> {
           if (isFirstCopy) {
-            setStatus(origin, status, sender.getMedium() == Medium.LAN && sender.getId() == origin);
+            onAnnouncement(
+                origin, announcement, sender.getMedium() == Medium.LAN && sender.getId() == origin);
           }
         });
   }
 
-  void setStatus(int recorder, RecorderStatus status, boolean isOnLan) {
+  void onAnnouncement(int recorder, RecorderAnnouncement announcement, boolean isOnLan) {
     if (keyring.isCommand(recorder)) {
+      long nowUs = context.getNowUs();
       long intervalUs =
           isOnLan ? RecorderAnnouncer.LAN_INTERVAL_US : RecorderAnnouncer.MAX_FLOOD_INTERVAL_US;
       entries.put(
-          recorder, new Entry(status, context.getNowUs() + TIMEOUT_INTERVAL_COUNT * intervalUs));
+          recorder, new Entry(announcement, nowUs, nowUs + TIMEOUT_INTERVAL_COUNT * intervalUs));
     }
   }
 
@@ -55,14 +63,44 @@ final class RecorderTable {
             statuses.put(
                 recorder,
                 context.getNowUs() < entry.expiryUs
-                    ? entry.status
+                    ? entry.announcement.status()
                     : new RecorderStatus(RecorderStatus.State.OFFLINE, 0));
           }
         });
     return statuses;
   }
 
-  /** Returns the recorders that must sign for a clip before it is deleted. */
+  /** Returns the other recorders that this one has heard lately, for its announcement. */
+  List<Integer> listPeers() {
+    return listLowestIds(streamRecentIds().filter(recorder -> recorder != context.getDeviceId()));
+  }
+
+  /** Returns the recorders, working or not, whose receipts a clip awaits besides the targets'. */
+  List<Integer> listExpectedSigners() {
+    return listLowestIds(
+        Stream.concat(
+            streamRecentIds(),
+            entries.values().stream()
+                .filter(entry -> context.getNowUs() < entry.expiryUs)
+                .flatMap(entry -> entry.announcement.peers().stream())));
+  }
+
+  private Stream<Integer> streamRecentIds() {
+    return entries.entrySet().stream()
+        .filter(entry -> context.getNowUs() - entry.getValue().heardUs < ABSENCE_TIMEOUT_US)
+        .map(Map.Entry::getKey);
+  }
+
+  private List<Integer> listLowestIds(Stream<Integer> recorders) {
+    return recorders
+        .filter(keyring::isCommand)
+        .distinct()
+        .sorted()
+        .limit(MAX_UPLOAD_TARGET_COUNT)
+        .collect(Collectors.toList());
+  }
+
+  /** Returns the working recorders that clips are offered to. */
   List<Integer> listUploadTargets() {
     return getStatuses().entrySet().stream()
         .filter(entry -> entry.getValue().state() == RecorderStatus.State.RECORDING)

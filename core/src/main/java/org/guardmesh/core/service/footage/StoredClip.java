@@ -18,6 +18,8 @@ final class StoredClip {
       Pattern.compile(
           "(clip|still)-v1_(\\d{1,18})_(\\d{1,18})_(\\d{1,9})_(-?\\d{1,18})_(-?\\d{1,15})");
 
+  static final int NO_INDEX = -1;
+
   /** The order of eviction. Footage never evicts a clip of a later constant. */
   enum Priority {
     /** One recorder has signed for the clip, and another has not. */
@@ -41,6 +43,20 @@ final class StoredClip {
   long endUs;
   long byteCount;
   boolean isEmergency;
+
+  /** Whether the file that marks it as an emergency's footage is synced or being written. */
+  boolean hasMarker;
+
+  /** Whether a recorder has requested it for an export. */
+  boolean isAwaited;
+
+  /**
+   * The index of the clip with the keyframe that its first picture needs. It is {@link #NO_INDEX}
+   * without video, and for a clip of an earlier boot.
+   */
+  int keyframeIndex = NO_INDEX;
+
+  boolean hasKeyframe;
 
   /** Moves an unreadable clip behind the others, so that it does not block their upload. */
   int readFailureCount;
@@ -84,6 +100,19 @@ final class StoredClip {
         id.index(),
         startUs,
         startWallMs);
+  }
+
+  /** Returns whether this clip's first picture is undecodable without {@code earlier}. */
+  boolean dependsOn(StoredClip earlier) {
+    return keyframeIndex != NO_INDEX
+        && earlier.keyframeIndex != NO_INDEX
+        && keyframeIndex <= earlier.id.index()
+        && earlier.id.index() < id.index();
+  }
+
+  /** Returns whether its upload precedes enhancement layers. */
+  boolean hasUploadPriority() {
+    return isEmergency || isAwaited;
   }
 
   Priority getContentPriority() {

@@ -18,7 +18,7 @@ import org.guardmesh.core.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Routes messages between two devices in the lowest class, encrypted so that no forwarder reads
+ * Routes messages between two devices in an upload class, encrypted so that no forwarder reads
  * them.
  */
 final class UploadChannel {
@@ -77,7 +77,8 @@ final class UploadChannel {
         type.code(), (peer, reader) -> handler.onMessage(peer, type.decoder().decode(reader)));
   }
 
-  void send(int peer, Message message) {
+  /** With {@code hasPriority}, the message precedes enhancement layers. */
+  void send(int peer, Message message, boolean hasPriority) {
     WireWriter writer = new WireWriter();
     writer.writeU8(message.getType().code());
     message.encode(writer);
@@ -93,7 +94,7 @@ final class UploadChannel {
     if (key != null) {
       router.send(
           peer,
-          TrafficClass.UPLOAD,
+          hasPriority ? TrafficClass.PRIORITY_UPLOAD : TrafficClass.UPLOAD,
           new Envelope(key.encrypt(nextCounter++, NO_METADATA, writer.toByteArray())));
     }
   }

@@ -17,7 +17,7 @@ import org.guardmesh.core.wire.WireReader;
  * The recorder's side of uploads: downloads what the archive lacks of each offered clip, and signs.
  */
 final class UploadReceiver {
-  /** Routine uploads leave one of these free for an urgent one. */
+  /** Other uploads leave one of these free for one with priority. */
   private static final int MAX_ACTIVE_COUNT = 4;
 
   /** An offer with its clip's start on this device's clock. */
@@ -57,9 +57,9 @@ final class UploadReceiver {
       return;
     }
     archive.storeBacklog(source, backlog);
-    if (!active.containsKey(source)) {
-      queued.put(
-          source, new Job(source, backlog.offer(), context.getNowUs() - backlog.offer().ageUs()));
+    Backlog.Offer offer = backlog.offer();
+    if (offer != null && !active.containsKey(source)) {
+      queued.put(source, new Job(source, offer, context.getNowUs() - offer.ageUs()));
       startJobs();
     }
   }
@@ -67,8 +67,11 @@ final class UploadReceiver {
   private void startJobs() {
     while (!queued.isEmpty()) {
       Job job =
-          Collections.min(queued.values(), Comparator.comparing(each -> !each.offer.isUrgent()));
-      if (active.size() >= (job.offer.isUrgent() ? MAX_ACTIVE_COUNT : MAX_ACTIVE_COUNT - 1)) {
+          Collections.min(
+              queued.values(),
+              Comparator.comparing((Job each) -> !each.offer.hasPriority())
+                  .thenComparing(each -> !each.offer.isUrgent()));
+      if (active.size() >= (job.offer.hasPriority() ? MAX_ACTIVE_COUNT : MAX_ACTIVE_COUNT - 1)) {
         return;
       }
       queued.remove(job.source);
@@ -85,6 +88,7 @@ final class UploadReceiver {
     downloader.downloadObject(
         job.source,
         key,
+        job.offer.hasPriority(),
         bytes -> {
           if (bytes == null) {
             finishJob(job);
@@ -139,7 +143,7 @@ final class UploadReceiver {
           if (failure == null) {
             counters.increment(FootageCounter.FOOTAGE_CLIPS_RECEIVED);
             counters.add(FootageCounter.FOOTAGE_BYTES_RECEIVED, bytes.length);
-            channel.send(job.source, ClipReceipt.sign(keyring, manifest));
+            channel.send(job.source, ClipReceipt.sign(keyring, manifest), job.offer.hasPriority());
           }
           finishJob(job);
         });

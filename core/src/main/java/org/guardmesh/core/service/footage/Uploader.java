@@ -10,6 +10,7 @@ import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The source's side of uploads: offers its clips to the recorders, and deletes those signed for.
@@ -28,9 +29,10 @@ final class Uploader {
   /** Clips that are further apart are reported as separate ranges. */
   private static final long MAX_PAUSE_US = 2_000_000;
 
-  /** Photos are small and awaited, so they precede even an emergency's video. */
+  /** A clip without priority may get no airtime, so it must never block one with priority. */
   private static final Comparator<StoredClip> UPLOAD_ORDER =
       Comparator.comparing((StoredClip clip) -> clip.readFailureCount)
+          .thenComparing(clip -> !clip.hasUploadPriority())
           .thenComparing(clip -> !clip.isPhoto)
           .thenComparing(clip -> !clip.isEmergency);
 
@@ -38,6 +40,9 @@ final class Uploader {
   private static final class Schedule {
     long dueUs;
     long retryIntervalUs = MIN_RETRY_INTERVAL_US;
+
+    /** Whether the last offer had priority. */
+    boolean hasPriority;
   }
 
   private final NodeContext context;
@@ -66,6 +71,7 @@ final class Uploader {
     counters = context.getCounters(FootageCounter.class);
     timer = context.createTimer(this::onTimer);
     channel.register(ClipReceipt.TYPE, this::onReceipt);
+    channel.register(FootageRequest.TYPE, this::onFootageRequest);
     startPolling();
   }
 
@@ -74,12 +80,40 @@ final class Uploader {
     timer.scheduleNoLaterThan(context.getNowUs() + POLL_INTERVAL_US);
   }
 
-  /** Postpones the next offer to a recorder that is downloading the last one. */
-  void onBlockRequest(int recorder) {
+  /** Returns the clips that no recorder has, or that a working one still lacks. */
+  List<StoredClip> listAwaitingUpload() {
+    List<Integer> targets = recorders.listUploadTargets();
+    return store.getClips().stream()
+        .filter(clip -> clip.receiptSigners.isEmpty() || !clip.receiptSigners.containsAll(targets))
+        .collect(Collectors.toList());
+  }
+
+  /**
+   * Postpones the next offer to a recorder that is downloading the last one, and returns true. It
+   * returns false if that download must time out, to make way for a clip with priority.
+   */
+  boolean acceptBlockRequest(int recorder, BlockRequest request) {
     Schedule schedule = schedules.get(recorder);
-    if (schedule != null) {
-      schedule.retryIntervalUs = MIN_RETRY_INTERVAL_US;
-      schedule.dueUs = context.getNowUs() + MIN_RETRY_INTERVAL_US;
+    if (schedule == null || request.key() instanceof ObjectKey.Photo) {
+      return true;
+    }
+    if (schedule.hasPriority && !request.hasPriority()) {
+      return false;
+    }
+    schedule.retryIntervalUs = MIN_RETRY_INTERVAL_US;
+    schedule.dueUs = context.getNowUs() + MIN_RETRY_INTERVAL_US;
+    return true;
+  }
+
+  private void onFootageRequest(int recorder, FootageRequest request) {
+    if (keyring.isCommand(recorder) && keyring.mayWatch(recorder)) {
+      store
+          .selectWithDependencies(clip -> request.overlaps(getAgeUs(clip), getEndAgeUs(clip)))
+          .forEach(clip -> clip.isAwaited = true);
+      // A recorder that is no target would take the clip's airtime a third time.
+      StoredClip next =
+          recorders.listUploadTargets().contains(recorder) ? findNextClip(recorder) : null;
+      sendBacklog(recorder, next, true);
     }
   }
 
@@ -100,57 +134,75 @@ final class Uploader {
     long nowUs = context.getNowUs();
     List<Integer> targets = recorders.listUploadTargets();
     if (!targets.isEmpty()) {
+      List<Integer> expected = recorders.listExpectedSigners();
       for (StoredClip clip : new ArrayList<>(store.getClips())) {
-        if (clip.receiptSigners.containsAll(targets)) {
+        if (clip.receiptSigners.containsAll(targets) && clip.receiptSigners.containsAll(expected)) {
           store.deleteClip(clip);
           counters.increment(FootageCounter.FOOTAGE_CLIPS_UPLOADED);
         }
       }
     }
-    for (int recorder : targets) {
-      Schedule schedule = schedules.computeIfAbsent(recorder, unused -> new Schedule());
-      if (nowUs >= schedule.dueUs && sendOffer(recorder, nowUs)) {
-        schedule.dueUs = nowUs + schedule.retryIntervalUs;
-        schedule.retryIntervalUs = Math.min(2 * schedule.retryIntervalUs, MAX_RETRY_INTERVAL_US);
-      }
-    }
+    targets.forEach(recorder -> offerNextClip(recorder, nowUs));
     if (!store.getClips().isEmpty()) {
       startPolling();
     }
   }
 
-  /** Reports the backlog if a clip is ready for {@code recorder}, and returns whether one is. */
-  private boolean sendOffer(int recorder, long nowUs) {
-    List<StoredClip> unsigned =
-        store.getClips().stream()
-            .filter(clip -> !clip.receiptSigners.contains(recorder))
-            .collect(Collectors.toList());
-    StoredClip next =
-        unsigned.stream()
-            .filter(clip -> !writer.isOpen(clip))
-            .filter(
-                clip -> clip.isPhoto || !isOfThisBoot(clip) || nowUs - clip.endUs >= OFFER_DELAY_US)
-            .min(UPLOAD_ORDER)
-            .orElse(null);
+  private void offerNextClip(int recorder, long nowUs) {
+    StoredClip next = findNextClip(recorder);
     if (next == null) {
-      return false;
+      return;
     }
+    Schedule schedule = schedules.computeIfAbsent(recorder, unused -> new Schedule());
+    if (next.hasUploadPriority() && !schedule.hasPriority) {
+      schedule.dueUs = nowUs;
+      schedule.retryIntervalUs = MIN_RETRY_INTERVAL_US;
+    }
+    schedule.hasPriority = next.hasUploadPriority();
+    if (nowUs >= schedule.dueUs) {
+      sendBacklog(recorder, next, schedule.hasPriority);
+      schedule.dueUs = nowUs + schedule.retryIntervalUs;
+      schedule.retryIntervalUs = Math.min(2 * schedule.retryIntervalUs, MAX_RETRY_INTERVAL_US);
+    }
+  }
+
+  private List<StoredClip> listUnsignedClips(int recorder) {
+    return store.getClips().stream()
+        .filter(clip -> !clip.receiptSigners.contains(recorder))
+        .collect(Collectors.toList());
+  }
+
+  private @Nullable StoredClip findNextClip(int recorder) {
+    return listUnsignedClips(recorder).stream()
+        .filter(clip -> !writer.isOpen(clip))
+        .filter(clip -> clip.isPhoto || !isOfThisBoot(clip) || getEndAgeUs(clip) >= OFFER_DELAY_US)
+        .min(UPLOAD_ORDER)
+        .orElse(null);
+  }
+
+  private void sendBacklog(int recorder, @Nullable StoredClip next, boolean hasPriority) {
+    List<StoredClip> unsigned = listUnsignedClips(recorder);
     channel.send(
         recorder,
         new Backlog(
             context.getHost().getWallTimeMs(),
-            writer.isOpen(unsigned.get(unsigned.size() - 1)),
+            !unsigned.isEmpty() && writer.isOpen(unsigned.get(unsigned.size() - 1)),
             listRanges(unsigned),
-            new Backlog.Offer(
-                next.id, getAgeUs(next), isOfThisBoot(next), next.isPhoto || next.isEmergency)));
-    return true;
+            next == null ? null : createOffer(next)),
+        hasPriority);
+  }
+
+  private Backlog.Offer createOffer(StoredClip clip) {
+    boolean hasPriority = clip.hasUploadPriority();
+    return new Backlog.Offer(
+        clip.id, getAgeUs(clip), isOfThisBoot(clip), clip.isPhoto || hasPriority, hasPriority);
   }
 
   private List<Backlog.Range> listRanges(List<StoredClip> clips) {
     List<Backlog.Range> ranges = new ArrayList<>();
     for (StoredClip clip : clips) {
       long startAgeUs = getAgeUs(clip);
-      long endAgeUs = startAgeUs - (clip.endUs - clip.startUs);
+      long endAgeUs = getEndAgeUs(clip);
       Backlog.Range last = ranges.isEmpty() ? null : ranges.get(ranges.size() - 1);
       boolean isAdjacent =
           last != null
@@ -173,6 +225,10 @@ final class Uploader {
 
   private boolean isOfThisBoot(StoredClip clip) {
     return clip.id.bootId() == writer.getBootId();
+  }
+
+  private long getEndAgeUs(StoredClip clip) {
+    return getAgeUs(clip) - (clip.endUs - clip.startUs);
   }
 
   private long getAgeUs(StoredClip clip) {

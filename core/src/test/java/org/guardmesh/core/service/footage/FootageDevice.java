@@ -30,10 +30,17 @@ final class FootageDevice implements FootageStorage, Archive {
   final List<Backlog> backlogs = new ArrayList<>();
   MeshNode node;
   FootageService footage;
+  FootageRequester requester;
   long capacityBytes = 1L << 30;
   long diskBytes = Long.MAX_VALUE;
   boolean isArchiveFailing;
   int keyframeRequestCount;
+
+  /** Whether the camera answers a keyframe request. */
+  boolean isKeyframeOnRequest;
+
+  private int answeredRequestCount;
+  private final List<VideoFrame> capturedFrames = new ArrayList<>();
   private final SplittableRandom random = new SplittableRandom(1);
   private long nextNumber;
 
@@ -49,7 +56,7 @@ final class FootageDevice implements FootageStorage, Archive {
       throw new UncheckedIOException(exception);
     }
     if (device.getMember().role() == Role.SCREEN) {
-      footage.startRecorder(this);
+      requester = footage.startRecorder(this);
     }
     footage.onCameraStarted("vp8");
   }
@@ -70,10 +77,29 @@ final class FootageDevice implements FootageStorage, Archive {
     byte[] payload = new byte[FRAME_BYTES];
     random.nextBytes(payload);
     long number = nextNumber++;
-    footage.onVideoCaptured(new VideoFrame(number, 0, number - 1, device.getTimeUs(), payload));
+    boolean isKeyframe = isKeyframeOnRequest && answeredRequestCount < keyframeRequestCount;
+    answeredRequestCount = keyframeRequestCount;
+    long reference = isKeyframe ? VideoFrame.NO_REFERENCE : number - 1;
+    VideoFrame frame = new VideoFrame(number, 0, reference, device.getTimeUs(), payload);
+    capturedFrames.add(frame);
+    footage.onVideoCaptured(frame);
     long hash = Hashes.hashFrame(device.getMember().id(), number, payload);
     capturedPayloads.put(hash, payload);
     return hash;
+  }
+
+  /** Returns the hashes of this camera's frames that {@code recorder} can decode. */
+  List<Long> listDecodableFrames(FootageDevice recorder) {
+    List<Long> hashes = new ArrayList<>();
+    boolean isDecodable = false;
+    for (VideoFrame frame : capturedFrames) {
+      long hash = Hashes.hashFrame(device.getMember().id(), frame.number(), frame.payload());
+      isDecodable = (isDecodable || frame.isKeyframe()) && recorder.hasFrame(hash);
+      if (isDecodable) {
+        hashes.add(hash);
+      }
+    }
+    return hashes;
   }
 
   long getCount(FootageCounter counter) {
@@ -103,8 +129,9 @@ final class FootageDevice implements FootageStorage, Archive {
     device.delete(
         "",
         unused -> {
-          if (measureClipBytes() + bytes.length > diskBytes) {
-            completion.onComplete(new FootageStorage.DiskFullException("disk full"));
+          long missingBytes = measureClipBytes() + bytes.length - diskBytes;
+          if (bytes.length > 0 && missingBytes > 0) {
+            completion.onComplete(new FootageStorage.DiskFullException("disk full", missingBytes));
           } else {
             device.append(name, bytes, completion);
           }

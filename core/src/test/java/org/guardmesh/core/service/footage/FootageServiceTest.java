@@ -3,82 +3,21 @@ package org.guardmesh.core.service.footage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.SplittableRandom;
-import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.guardmesh.core.crypto.Keyring;
-import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.RefusedException;
-import org.guardmesh.core.platform.Role;
-import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.core.testing.MessageAssertions;
 import org.guardmesh.core.testing.TestNetwork;
 import org.guardmesh.core.wire.Message;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * A camera (1) reaches a recorder (4) over guards 2 and 3. A second recorder (5) is off by default.
- */
-class FootageServiceTest {
-  private final TestNetwork network = new TestNetwork(1);
-  private final List<FootageDevice> guards =
-      network.addGuards(3).stream().map(FootageDevice::new).toList();
-  private final FootageDevice camera = guards.get(0);
-  private final FootageDevice recorder =
-      new FootageDevice(network.addDevice(4, Role.SCREEN, Medium.RADIO, Medium.LAN));
-  private final FootageDevice secondRecorder =
-      new FootageDevice(network.addDevice(5, Role.SCREEN, Medium.LAN));
-
-  @BeforeEach
-  void bootChain() {
-    setCameraLink(TestNetwork.Link.CLEAN);
-    network.connect(guards.get(1).device, guards.get(2).device);
-    network.connect(guards.get(2).device, recorder.device);
-    guards.forEach(FootageDevice::boot);
-    recorder.boot();
-    network.runForMs(5000);
-  }
-
-  private void setCameraLink(TestNetwork.Link link) {
-    network.connect(Medium.RADIO, camera.device, guards.get(1).device, link);
-  }
-
-  /** Captures 20 frames a second, and returns their hashes. */
-  private List<Long> captureForS(int durationS) {
-    List<Long> hashes = new ArrayList<>();
-    while (hashes.size() < 20 * durationS) {
-      hashes.add(camera.captureFrame());
-      network.runForMs(50);
-    }
-    return hashes;
-  }
-
-  private void runUntil(BooleanSupplier condition) {
-    for (int count = 0; count < 30_000 && !condition.getAsBoolean(); count++) {
-      network.runForMs(10);
-    }
-    assertThat(condition.getAsBoolean()).isTrue();
-  }
-
-  private void uploadEverything() {
-    setCameraLink(TestNetwork.Link.CLEAN);
-    runUntil(() -> camera.measureClipBytes() == 0);
-  }
-
-  private void assertComplete(FootageDevice archive) {
-    assertThat(archive.archivedPayloads)
-        .hasSameSizeAs(camera.capturedPayloads)
-        .containsAllEntriesOf(camera.capturedPayloads);
-  }
-
+class FootageServiceTest extends FootageTestBase {
   @Test
   void uploadsOnlyTheFramesThatTheRecorderLacks() {
     List<Long> hashes = captureForS(4);
@@ -178,12 +117,9 @@ class FootageServiceTest {
     List<Long> oldRoutine = captureForS(40);
     network.runForMs(60_000);
     List<Long> emergency = captureForS(3);
-    String id = camera.node.getAlerts().submitAlert(AlertApi.Draft.ofText("help", true));
+    String id = raiseEmergency();
     emergency.addAll(captureForS(12));
-    camera
-        .node
-        .getAlerts()
-        .submitAlert(new AlertApi.Draft(AlertApi.Kind.RESOLVE, "", false, "", id, null, 0));
+    resolveAlert(id);
     network.runForMs(5000);
     camera.boot();
     List<Long> newRoutine = captureForS(60);
@@ -199,7 +135,8 @@ class FootageServiceTest {
   @Test
   void requestsOneKeyframeWhenTheDiskRecovers() {
     camera.diskBytes = 0;
-    captureForS(3);
+    captureForS(45);
+    assertThat(camera.getCount(FootageCounter.FOOTAGE_FRAMES_DROPPED)).isPositive();
     assertThat(camera.keyframeRequestCount).isZero();
 
     camera.diskBytes = Long.MAX_VALUE;
@@ -214,12 +151,9 @@ class FootageServiceTest {
     camera.capacityBytes = 1_020_000;
     setCameraLink(null);
     camera.boot();
-    String id = camera.node.getAlerts().submitAlert(AlertApi.Draft.ofText("help", true));
+    String id = raiseEmergency();
     List<Long> emergency = captureForS(10);
-    camera
-        .node
-        .getAlerts()
-        .submitAlert(new AlertApi.Draft(AlertApi.Kind.RESOLVE, "", false, "", id, null, 0));
+    resolveAlert(id);
     network.runForMs(5000);
     captureForS(5);
     network.runForMs(1000);
@@ -250,9 +184,7 @@ class FootageServiceTest {
 
   @Test
   void photoIsFetchedFromTheRecorderAndThenFromNeighbor() throws RefusedException {
-    byte[] photo = new byte[FootageService.MAX_PHOTO_BYTES];
-    new SplittableRandom(2).nextBytes(photo);
-    ByteBuffer.wrap(photo).putInt(0xffd8ffe0);
+    byte[] photo = createPhoto();
     camera.footage.addPhoto(photo, failure -> assertThat(failure).isNull());
     runUntil(() -> !recorder.uploads.isEmpty());
     camera.device.crash();
@@ -298,12 +230,15 @@ class FootageServiceTest {
                 5,
                 true,
                 List.of(new Backlog.Range(id, 2, 9, -1)),
-                new Backlog.Offer(id, 9, true, false)),
+                new Backlog.Offer(id, 9, true, false, true)),
+            new Backlog(5, false, List.of(), null),
+            new FootageRequest(9, 2),
             new BlockRequest(
-                1, new ObjectKey.Payloads(id, BitSet.valueOf(new long[] {5})), List.of(0, 9)),
+                1, new ObjectKey.Payloads(id, BitSet.valueOf(new long[] {5})), List.of(0, 9), true),
             new Block(1, 3, 0, new byte[3]),
             new PhotoNotice(PhotoId.compute(new byte[0]), true),
-            new RecorderStatus(RecorderStatus.State.DISK_FULL, 0))) {
+            new RecorderAnnouncement(
+                new RecorderStatus(RecorderStatus.State.DISK_FULL, 0), List.of(5)))) {
       MessageAssertions.assertRoundTrip(message);
       LongStream.range(0, 300)
           .forEach(seed -> MessageAssertions.assertCorruptionIsHandled(message, seed));

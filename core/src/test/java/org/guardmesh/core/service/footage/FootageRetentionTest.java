@@ -1,0 +1,144 @@
+package org.guardmesh.core.service.footage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.guardmesh.core.platform.RefusedException;
+import org.guardmesh.core.testing.TestNetwork;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a device keeps when its disk or store is full, and when it has several recorders. */
+class FootageRetentionTest extends FootageTestBase {
+  @ParameterizedTest
+  @ValueSource(ints = {2, 30})
+  void fullDiskThatEvictionCannotCureDeletesNothing(int durationS) throws RefusedException {
+    setCameraLink(null);
+    camera.footage.addPhoto(createPhoto(), failure -> assertThat(failure).isNull());
+    raiseEmergency();
+    List<Long> stored = captureForS(22);
+    network.runForMs(600);
+    camera.diskBytes = -(24 << 20);
+    List<Long> delayed = captureForS(durationS);
+    assertThat(camera.footage.getStatus().error()).contains("disk full");
+    camera.diskBytes = Long.MAX_VALUE;
+    network.runForMs(1000);
+    uploadEverything();
+
+    assertThat(camera.getCount(FootageCounter.FOOTAGE_CLIPS_EVICTED)).isZero();
+    assertThat(recorder.archivedPayloads.keySet()).containsAll(stored).containsAll(delayed);
+    assertThat(recorder.archivedPayloads.values()).contains(createPhoto());
+  }
+
+  @Test
+  void brieflyFullDiskDeletesNoRoutineFootage() {
+    setCameraLink(null);
+    captureForS(30);
+    camera.diskBytes = 1_000_000;
+    captureForS(2);
+    camera.diskBytes = Long.MAX_VALUE;
+    network.runForMs(1000);
+    uploadEverything();
+
+    assertComplete(recorder);
+  }
+
+  @Test
+  void photoIsRefusedWhileTheDiskStaysFull() throws RefusedException {
+    camera.diskBytes = 0;
+    captureForS(1);
+    List<IOException> failures = new ArrayList<>();
+    camera.footage.addPhoto(createPhoto(), failures::add);
+    network.runForMs(6000);
+
+    assertThat(failures).singleElement().isInstanceOf(FootageStorage.DiskFullException.class);
+  }
+
+  @Test
+  void emergencyAndItsPreRollStayDecodableInAFullStore() throws RefusedException {
+    filmAroundEmergency(110);
+
+    assertThat(camera.getCount(FootageCounter.FOOTAGE_CLIPS_EVICTED)).isPositive();
+    assertThat(camera.listDecodableFrames(recorder))
+        .containsAll(List.copyOf(camera.capturedPayloads.keySet()).subList(20 * 12, 20 * 57));
+  }
+
+  /**
+   * The keyframe that an emergency requests is its third frame, because the alert is synced first.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {25, 35, 60})
+  void emergencyIsDecodableInAStoreThatIsTooSmallForItsPreRoll(int capacityS)
+      throws RefusedException {
+    List<Long> emergency = filmAroundEmergency(capacityS);
+
+    assertThat(camera.listDecodableFrames(recorder))
+        .containsAll(emergency.subList(2, emergency.size()));
+  }
+
+  /** Films for 125 s out of contact, uploads, and returns the frames from 42 to 57 s. */
+  private List<Long> filmAroundEmergency(int capacityS) throws RefusedException {
+    bootIsolatedCamera(capacityS);
+    captureForS(42);
+    String id = raiseEmergency();
+    List<Long> emergency = captureForS(15);
+    resolveAlert(id);
+    captureForS(68);
+    uploadEverything();
+    return emergency;
+  }
+
+  private void bootIsolatedCamera(int capacityS) {
+    camera.capacityBytes = 20L * capacityS * FootageDevice.FRAME_BYTES;
+    camera.isKeyframeOnRequest = true;
+    setCameraLink(null);
+    camera.boot();
+  }
+
+  @Test
+  void evictionLeavesTheRemainingRoutineFootageDecodable() {
+    bootIsolatedCamera(110);
+    captureForS(125);
+    uploadEverything();
+
+    assertThat(camera.listDecodableFrames(recorder)).hasSizeGreaterThan(20 * 100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recorderThatIsHeardLaterGetsEveryClip(boolean isRestarted) {
+    secondRecorder.boot();
+    network.runForMs(3000);
+    setCameraLink(null);
+    captureForS(10);
+    network.runForMs(70_000);
+    if (isRestarted) {
+      camera.boot();
+    }
+    secondRecorder.device.crash();
+    setCameraLink(TestNetwork.Link.CLEAN);
+    runUntil(() -> camera.footage.getStatus().clipCount() == 0);
+    assertComplete(recorder);
+    network.runForMs(20_000);
+    secondRecorder.boot();
+    uploadEverything();
+
+    assertComplete(secondRecorder);
+  }
+
+  @Test
+  void clipsAreDeletedOnceARecorderHasBeenGoneForAnHour() {
+    secondRecorder.boot();
+    network.runForMs(3000);
+    secondRecorder.device.crash();
+    captureForS(2);
+    network.runForMs((int) (RecorderTable.ABSENCE_TIMEOUT_US / 1000) - 60_000);
+    assertThat(camera.measureClipBytes()).isPositive();
+
+    uploadEverything();
+    assertComplete(recorder);
+  }
+}
