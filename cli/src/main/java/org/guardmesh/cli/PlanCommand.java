@@ -1,16 +1,24 @@
 package org.guardmesh.cli;
 
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.guardmesh.core.crypto.Member;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.emulator.FieldParameters;
 import org.guardmesh.emulator.LinkBudget;
+import org.guardmesh.lab.capacity.CapacityPlan;
+import org.guardmesh.lab.capacity.CapacityPlanner;
+import org.guardmesh.lab.capacity.CapacityReport;
+import org.guardmesh.lab.capacity.Trial;
 import org.guardmesh.lab.plan.Plan;
 import org.guardmesh.lab.plan.PlanJson;
 import org.guardmesh.lab.plan.PlanMap;
@@ -19,24 +27,35 @@ import org.guardmesh.lab.plan.PlanReport;
 import org.guardmesh.lab.plan.Planner;
 import org.guardmesh.lab.plan.Site;
 import org.guardmesh.lab.scenario.Device;
+import org.guardmesh.lab.scenario.Scenario;
 import org.guardmesh.lab.scenario.ScenarioWriter;
 import org.guardmesh.lab.scenario.VenueFiles;
+import org.guardmesh.lab.sim.RunProgress;
 import org.guardmesh.node.input.InputException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 @Command(
     name = "plan",
     sortOptions = false,
     description =
-        "Find a roster's gaps in radio coverage, and the best sites for repeaters and wired radios.")
+        "Find a roster's gaps in radio coverage, and the best sites for repeaters and wired radios. With --feeds, also simulate its capacity for video.")
 final class PlanCommand implements Callable<Integer> {
   private static final int MAX_REPEATER_COUNT = 200;
   private static final int MAX_WIRED_RADIO_COUNT = 64;
   private static final String MAP_FILE_NAME = "map.svg";
+  private static final int MAX_FEED_COUNT = 64;
+  private static final int DEFAULT_WIRED_RADIO_COUNT_FOR_FEEDS = 16;
+  private static final String TRIAL_DIRECTORY_NAME = "trial";
+
+  @Spec
+  @SuppressWarnings("NullAway.Init") // picocli injects it.
+  private CommandSpec spec;
 
   @Parameters(
       paramLabel = "ROSTER",
@@ -68,8 +87,21 @@ final class PlanCommand implements Callable<Integer> {
       names = "--wired-radios",
       paramLabel = "N",
       description =
-          "The most wired radios to suggest (default: 0). They close the gaps that the repeaters leave, and then add capacity.")
-  private int maxWiredRadioCount;
+          "The most wired radios to suggest (default: 0, or 16 with --feeds). They close the gaps that the repeaters leave, and then add capacity.")
+  private @Nullable Integer maxWiredRadioCount;
+
+  @Option(
+      names = "--feeds",
+      paramLabel = "N",
+      description =
+          "Simulate N incidents with video at once, and suggest the fewest wired radios that serve them.")
+  private @Nullable Integer feedCount;
+
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "Selects the incidents' posts for --feeds (default: ${DEFAULT-VALUE}).")
+  private long seed = 1;
 
   @Option(
       names = "--for-capacity",
@@ -139,30 +171,65 @@ final class PlanCommand implements Callable<Integer> {
     }
     checkOutputFiles();
     PlanOptions options = createOptions(devices);
-    Plan plan = Planner.createPlan(devices, options);
+    CapacityPlan capacity =
+        feedCount == null
+            ? null
+            : new CapacityPlanner(devices, options, feedCount, seed, this::runTrial).createPlan();
+    Plan plan = capacity == null ? Planner.createPlan(devices, options) : capacity.plan();
     ScenarioWriter.writeVenueFiles(
         plan.planned().getDevices(), options.budget().walls(), outputDirectory);
     Path mapFile =
         Files.writeString(outputDirectory.resolve(MAP_FILE_NAME), PlanMap.renderSvg(plan));
     List<String> lines = new ArrayList<>(PlanReport.formatLines(plan));
+    Map<String, Object> result = new LinkedHashMap<>(PlanJson.formatPlan(plan));
+    if (capacity != null) {
+      result.put("capacity", CapacityReport.formatJson(capacity));
+      lines.addAll(CapacityReport.formatLines(capacity));
+      Path trialFile =
+          ScenarioWriter.writeScenario(
+              capacity.chosen().getWorstTrial().scenario(),
+              outputDirectory.resolve(TRIAL_DIRECTORY_NAME));
+      lines.add("The worst trial with those sites, for sim: " + trialFile);
+    }
     lines.addAll(
         List.of(
             "",
             "Map: " + mapFile,
             "Roster with the sites: " + outputDirectory.resolve(ScenarioWriter.DEVICES_FILE_NAME)));
-    output.print(PlanJson.formatPlan(plan), lines);
+    output.print(result, lines);
     return 0;
+  }
+
+  private Trial runTrial(Scenario scenario, String label) throws IOException {
+    PrintWriter err = spec.commandLine().getErr();
+    RunProgress progress = new RunProgress(scenario, label, err);
+    Trial trial =
+        HeapLimit.runWithinHeap(
+            scenario,
+            () ->
+                Trial.simulateScenario(scenario, SimCommand.chooseThreadCount(scenario), progress));
+    err.println(label + ": " + trial.servedCount() + " of " + feedCount + " feeds served");
+    err.flush();
+    return trial;
+  }
+
+  private int getMaxWiredRadioCount() {
+    return Objects.requireNonNullElse(
+        maxWiredRadioCount, feedCount == null ? 0 : DEFAULT_WIRED_RADIO_COUNT_FOR_FEEDS);
   }
 
   private void checkRanges() {
     OptionRanges.checkRange("--repeaters", maxRepeaterCount, 0, MAX_REPEATER_COUNT);
-    OptionRanges.checkRange("--wired-radios", maxWiredRadioCount, 0, MAX_WIRED_RADIO_COUNT);
+    OptionRanges.checkRange("--wired-radios", getMaxWiredRadioCount(), 0, MAX_WIRED_RADIO_COUNT);
     OptionRanges.checkRange("--margin-db", marginDb, 0.0, 20.0);
     OptionRanges.checkRange("--tx-power-dbm", txPowerDbm, -30.0, 40.0);
     OptionRanges.checkRange("--exponent", exponent, 1.5, 8.0);
     OptionRanges.checkRange("--wall-loss-db", wallLossDb, 0.0, 1000.0);
     OptionRanges.checkRange("--level-loss-db", levelLossDb, 0.0, 1000.0);
     OptionRanges.checkMinimum("--max-stations", maxStations, 1);
+    if (feedCount != null) {
+      OptionRanges.checkRange("--feeds", feedCount, 1, MAX_FEED_COUNT);
+    }
     if (firstId != null) {
       OptionRanges.checkRange("--first-id", firstId, 1, Member.MAX_ID);
     }
@@ -197,15 +264,26 @@ final class PlanCommand implements Callable<Integer> {
         new LinkBudget(radio, wallsFile == null ? List.of() : VenueFiles.readWalls(wallsFile)),
         sitesFile == null ? List.of() : Site.readSites(sitesFile),
         maxRepeaterCount,
-        maxWiredRadioCount,
+        getMaxWiredRadioCount(),
         isForCapacity,
         marginDb,
         firstId != null ? firstId : devices.stream().mapToInt(Device::id).max().orElse(0) + 1);
   }
 
+  private List<String> listOutputNames() {
+    List<String> venueNames =
+        List.of(ScenarioWriter.DEVICES_FILE_NAME, ScenarioWriter.WALLS_FILE_NAME);
+    List<String> names = new ArrayList<>(venueNames);
+    names.add(MAP_FILE_NAME);
+    if (feedCount != null) {
+      venueNames.forEach(name -> names.add(TRIAL_DIRECTORY_NAME + "/" + name));
+      names.add(TRIAL_DIRECTORY_NAME + "/" + ScenarioWriter.FILE_NAME);
+    }
+    return names;
+  }
+
   private void checkOutputFiles() throws IOException {
-    for (String name :
-        List.of(ScenarioWriter.DEVICES_FILE_NAME, ScenarioWriter.WALLS_FILE_NAME, MAP_FILE_NAME)) {
+    for (String name : listOutputNames()) {
       Path outputFile = outputDirectory.resolve(name);
       for (Path inputFile : Arrays.asList(rosterFile, wallsFile, sitesFile)) {
         if (inputFile != null

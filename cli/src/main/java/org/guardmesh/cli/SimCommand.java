@@ -107,7 +107,7 @@ public final class SimCommand implements Callable<Integer> {
   }
 
   /** A thread gains time only if it has an idle core and enough devices. */
-  private static int chooseThreadCount(Scenario scenario) {
+  static int chooseThreadCount(Scenario scenario) {
     OperatingSystemMXBean system = ManagementFactory.getOperatingSystemMXBean();
     int idleCoreCount =
         (int) (system.getAvailableProcessors() - Math.max(system.getSystemLoadAverage(), 0));

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import javax.xml.parsers.DocumentBuilderFactory;
+import org.guardmesh.lab.scenario.ScenarioReader;
 import org.guardmesh.lab.scenario.VenueFiles;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -85,6 +86,32 @@ final class PlanCommandTest {
     assertThat(runPlan(ROSTER, "--sites", userFile.toString())).isEqualTo(Main.EXIT_BAD_INPUT);
     assertThat(output.toString()).contains("would overwrite the input");
     assertThat(userFile).hasContent(ROSTER);
+  }
+
+  @Test
+  void simulatesFeedsAndSuggestsAWiredRadioForADistantArea() throws IOException {
+    String roster =
+        """
+        id,name,role,x_m,y_m,radio,talkgroups
+        1,Wall,screen,0,0,true,all
+        2,Ana,guard,500,0,true,all
+        3,Ben,guard,505,0,true,all
+        """;
+
+    assertThat(runPlan(roster, "--feeds", "3")).isEqualTo(Main.EXIT_BAD_INPUT);
+    assertThat(output.toString()).contains("--feeds is 3");
+    assertThat(runPlan(roster, "--feeds", "0")).isEqualTo(Main.EXIT_BAD_INPUT);
+    assertThat(directory.resolve("out")).doesNotExist();
+
+    assertThat(runPlan(roster, "--feeds", "1", "--repeaters", "0")).isZero();
+    assertThat(output.toString())
+        .contains(
+            "trial 3 of 3",
+            "disconnected x3",
+            "The roster serves 0.0 of 1 feeds, and 1.0 with the suggested sites (wired radios: 1).");
+    assertThat(ScenarioReader.readScenario(directory.resolve("out/trial/scenario.yaml")).devices())
+        .hasSize(4)
+        .isEqualTo(VenueFiles.readDevices(directory.resolve("out/devices.csv")));
   }
 
   private int runPlan(String roster, String... options) throws IOException {

@@ -23,6 +23,11 @@ public record PlanOptions(
   /** Keeps a link in the open while a guard walks 3 m from the post. */
   public static final double DEFAULT_MARGIN_DB = 3;
 
+  public PlanOptions withMaxWiredRadioCount(int count) {
+    return new PlanOptions(
+        budget, sites, maxRepeaterCount, count, isForCapacity, marginDb, firstId);
+  }
+
   double getSiteLinkDbm() {
     return FieldParameters.LINK_DBM + marginDb;
   }

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
-import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import org.guardmesh.core.api.Protocol;
@@ -12,7 +11,6 @@ import org.guardmesh.emulator.RadioModel;
 import org.guardmesh.lab.airtime.AirtimeProbe;
 import org.guardmesh.lab.check.CheckResult;
 import org.guardmesh.lab.check.Checker;
-import org.guardmesh.lab.client.HarnessClock;
 import org.guardmesh.lab.history.BackgroundSink;
 import org.guardmesh.lab.history.HistoryWriter;
 import org.guardmesh.lab.report.RunReport;
@@ -24,9 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A simulation that shows its progress and writes its results into an output directory. */
 public final class RecordedRun {
-  private static final long PROGRESS_CHECK_PERIOD_US = 100_000;
   private static final long SURVEY_PERIOD_US = 1_000_000;
-  private static final long PROGRESS_INTERVAL_NS = 5_000_000_000L;
 
   /** The settings that are not part of a scenario. */
   public record Options(
@@ -35,15 +31,7 @@ public final class RecordedRun {
       boolean hasDeviceCounters,
       RadioModel.@Nullable Factory<byte[]> radioFactory) {}
 
-  private final Scenario scenario;
-  private final PrintWriter progress;
-  private final long startNs = System.nanoTime();
-  private long lastProgressNs = startNs;
-
-  private RecordedRun(Scenario scenario, PrintWriter progress) {
-    this.scenario = scenario;
-    this.progress = progress;
-  }
+  private RecordedRun() {}
 
   /** Runs and checks {@code scenario}; writes its plain form, history, counters and report. */
   public static CheckResult execute(
@@ -54,7 +42,7 @@ public final class RecordedRun {
       PrintWriter progress,
       PrintWriter out)
       throws IOException {
-    RecordedRun run = new RecordedRun(scenario, progress);
+    RunProgress runProgress = new RunProgress(scenario, scenario.name(), progress);
     ScenarioWriter.writeScenario(scenario, outputDirectory.resolve("resolved"));
     Checker checker = new Checker(scenario);
     VenueSurvey survey = new VenueSurvey();
@@ -70,15 +58,13 @@ public final class RecordedRun {
               options.processingDelay(),
               options.threadCount(),
               options.radioFactory());
-      HarnessClock clock = simulation.getClock();
-      clock.schedulePeriodically(
-          scenario.getStartUs(), PROGRESS_CHECK_PERIOD_US, () -> run.printProgressIfDue(clock));
+      runProgress.start(simulation.getClock());
       scheduleSurvey(scenario, simulation, survey);
       AirtimeProbe probe = simulation.startAirtimeProbe();
       simulation.run();
       survey.setAirtimeSplit(probe.getSplit());
     }
-    run.printProgress(simulation.getClock());
+    runProgress.printLine(simulation.getClock());
     writeJson(outputDirectory.resolve("counters.json"), simulation.getTotalCounters());
     if (options.hasDeviceCounters()) {
       Map<Integer, Map<String, Long>> countersById = new TreeMap<>();
@@ -112,25 +98,5 @@ public final class RecordedRun {
 
   private static void writeJson(Path file, Object value) throws IOException {
     new ObjectMapper().writerWithDefaultPrettyPrinter().writeValue(file.toFile(), value);
-  }
-
-  private void printProgressIfDue(HarnessClock clock) {
-    if (System.nanoTime() - lastProgressNs >= PROGRESS_INTERVAL_NS) {
-      printProgress(clock);
-    }
-  }
-
-  private void printProgress(HarnessClock clock) {
-    lastProgressNs = System.nanoTime();
-    progress.printf(
-        Locale.ROOT,
-        "%s: %d devices, simulated time %.1f of %.1f s%s, wall time %.1f s%n",
-        scenario.name(),
-        scenario.devices().size(),
-        clock.getTimeUs() / 1e6,
-        scenario.durationS(),
-        clock.getTimeUs() < 0 ? " (warm-up)" : "",
-        (lastProgressNs - startNs) / 1e9);
-    progress.flush();
   }
 }
