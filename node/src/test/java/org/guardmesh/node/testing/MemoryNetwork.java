@@ -40,6 +40,16 @@ public final class MemoryNetwork {
     unpluggedIds.add(deviceId);
   }
 
+  /** Takes a device off both the radio and the LAN, or puts it back. */
+  public void setDisconnected(int deviceId, boolean isDisconnected) {
+    setRadioBlocked(deviceId, isDisconnected);
+    if (isDisconnected) {
+      unplugLan(deviceId);
+    } else {
+      unpluggedIds.remove(deviceId);
+    }
+  }
+
   public void setWallClockOffset(int deviceId, Duration offset) {
     wallClockOffsets.put(deviceId, offset);
   }

@@ -168,6 +168,12 @@ final class Browser implements AutoCloseable {
     repeatUntilAccepted(selector, () -> findElement(selector).click(), () -> {});
   }
 
+  /** Clicks an element once, whether or not the page accepts that. */
+  void tap(String selector) {
+    findElement(selector).click();
+    waitForHold();
+  }
+
   /**
    * Taps {@code count} times on the point where an element is at first, as an agitated user does.
    */
@@ -212,6 +218,26 @@ final class Browser implements AutoCloseable {
     Object second = createTouchPoint(1, selector);
     dispatchTouch("touchStart", List.of(createTouchPoint(0, heldSelector), second));
     dispatchTouch("touchEnd", List.of(second));
+  }
+
+  /** Drags a finger upwards from an element, and rests it there for as long as a hold takes. */
+  void swipeUpFrom(String selector) {
+    touch(selector);
+    Rectangle bounds = findElement(selector).getRect();
+    for (int offsetPx = 10; offsetPx <= 40; offsetPx += 10) {
+      dispatchTouch(
+          "touchMove",
+          List.of(
+              Map.of(
+                  "id",
+                  0,
+                  "x",
+                  bounds.x + bounds.width / 3,
+                  "y",
+                  bounds.y + bounds.height / 2 - offsetPx)));
+    }
+    waitForHold();
+    liftFingers();
   }
 
   void liftFingers() {

@@ -25,7 +25,7 @@ class HandheldPageTest extends PageTestBase {
     page.press("#emergency");
     assertThat(waitForRequest("submit_alert", 1)).containsEntry("emergency", true);
     page.release();
-    page.waitForText("#camera-failure", "No video");
+    page.waitForText("#live", "No video");
     page.waitForText("#alerts", "Sending");
 
     node.sendEvent("alert_status", "id", "1-0", "status", "saved");

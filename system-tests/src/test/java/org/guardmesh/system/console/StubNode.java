@@ -87,6 +87,7 @@ final class StubNode implements AutoCloseable {
             "alerts_current",
             true));
     status.put("version", "0.4.0");
+    status.put("alerts_sync_age_ms", 0);
     videoTask = timer.scheduleAtFixedRate(this::sendVideo, 0, 33_333, TimeUnit.MICROSECONDS);
   }
 

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** A new {@link ZoneVenue} for each test, and a new browser for each page that the test opens. */
 abstract class VenueTestBase {
   /** Chromium's own synthetic camera and microphone. */
-  private static final List<String> DEVICE_ARGUMENTS =
+  static final List<String> DEVICE_ARGUMENTS =
       List.of("--use-fake-device-for-media-stream=fps=10", "--use-fake-ui-for-media-stream");
 
   private final List<Executable> cleanups = new ArrayList<>();

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -20,6 +22,7 @@ import org.guardmesh.lab.clip.DemoClip;
 import org.guardmesh.node.api.MediaFrames;
 import org.guardmesh.node.testing.LocalNodes;
 import org.guardmesh.node.testing.SocketClient;
+import org.guardmesh.node.testing.Waits;
 
 /**
  * Whole nodes in this JVM: five guards in three zones, and two screens on one LAN. A radio reaches
@@ -100,6 +103,34 @@ final class ZoneVenue implements AutoCloseable {
 
   void resolve(int deviceId, String subject) throws Exception {
     submit(deviceId, "kind", "resolve", "subject", subject);
+  }
+
+  /** Resolves every alert and order that is open, and waits until each node knows. */
+  void resolveAll() throws Exception {
+    JsonNode entries = call(CONTROL, "read_alerts").get("alerts");
+    Set<String> openIds = new HashSet<>();
+    for (JsonNode entry : entries) {
+      if (entry.get("kind").asText().matches("alert|order")) {
+        openIds.add(entry.get("id").asText());
+      } else if (entry.get("kind").asText().equals("resolve")) {
+        openIds.remove(entry.get("subject").asText());
+      }
+    }
+    for (String id : openIds) {
+      resolve(CONTROL, id);
+    }
+    for (Member member : MEMBERS) {
+      Waits.waitUntil(
+          "device " + member.id() + " has each resolution",
+          () ->
+              call(member.id(), "read_alerts")
+                  .get("alerts")
+                  .valueStream()
+                  .filter(entry -> entry.get("kind").asText().equals("resolve"))
+                  .map(entry -> entry.get("subject").asText())
+                  .toList()
+                  .containsAll(openIds));
+    }
   }
 
   /** Returns the kind of each record that a node has, in order. */

@@ -43,6 +43,9 @@
     isUncovered,
     rotateCamera,
     dropRepliesAfter,
+    stopTimers,
+    /** @type {string[]} The kinds of device, `audio` or `video`, that cannot be opened. */
+    missingDevices: [],
   };
   Object.assign(window, { probe });
 
@@ -65,6 +68,9 @@
   MediaDevices.prototype.getUserMedia = async function (
     /** @type {MediaStreamConstraints=} */ constraints,
   ) {
+    if (probe.missingDevices.some((kind) => kind in Object(constraints))) {
+      throw new DOMException("Requested device not found", "NotFoundError");
+    }
     const stream = await getUserMedia.call(this, constraints);
     probe.tracks.push(...stream.getTracks());
     const [track] = stream.getAudioTracks();
@@ -126,6 +132,20 @@
         return get.call(this) + durationMs;
       },
     });
+  }
+
+  let areTimersStopped = false;
+  for (const name of /** @type {const} */ (["setTimeout", "setInterval"])) {
+    const schedule = window[name].bind(window);
+    Object.assign(window, {
+      [name]: (/** @type {() => void} */ callback, /** @type {number} */ delayMs) =>
+        schedule(() => areTimersStopped || callback(), delayMs),
+    });
+  }
+
+  /** Drops every timer of the page, which is the limit of what a browser does to a hidden tab. */
+  function stopTimers() {
+    areTimersStopped = true;
   }
 
   /** @param {string} selector */

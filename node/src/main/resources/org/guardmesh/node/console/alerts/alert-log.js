@@ -1,4 +1,5 @@
 import { Emitter } from "../api/emitter.js";
+import { getHolderKey } from "../api/roster.js";
 /** @import {Connection} from "../api/connection.js" */
 /** @import {Entry, GuardIdentity} from "../api/types.d.ts" */
 
@@ -31,6 +32,8 @@ function getEntryKey({ sender, request_id, id }) {
 export class AlertLog extends Emitter {
   /** @type {Entry[]} Alerts and orders, in order of arrival. */
   entries = [];
+  /** @type {Entry[]} The orders among them. */
+  orders = [];
   /** Whether the node has caught up, and this connection has delivered all that it has. */
   isCurrent = false;
 
@@ -44,6 +47,8 @@ export class AlertLog extends Emitter {
   #openEntries = new Set();
   /** @type {Entry[]} Emergencies and orders of the backlog, whose resolution may still follow. */
   #unverifiedEntries = [];
+  /** @type {Map<Entry, Map<string, GuardIdentity>>} Cleared whenever entries are added. */
+  #confirmationCache = new Map();
   #cursor = "";
 
   /** @param {Connection} connection */
@@ -103,13 +108,17 @@ export class AlertLog extends Emitter {
   }
 
   /**
-   * Returns the guards who have confirmed `order` by device ID, as they were known then.
+   * Returns the guards who have confirmed `order` by {@link getHolderKey}, as they were known then.
    * @param {Entry} order
-   * @returns {Map<number, GuardIdentity>}
+   * @returns {Map<string, GuardIdentity>}
    */
   getConfirmations(order) {
+    const cached = this.#confirmationCache.get(order);
+    if (cached) return cached;
     const guards = this.#getResponses(order).flatMap((response) => response.guards ?? []);
-    return new Map(guards.map((guard) => [guard.id, guard]));
+    const confirmations = new Map(guards.map((guard) => [getHolderKey(guard), guard]));
+    this.#confirmationCache.set(order, confirmations);
+    return confirmations;
   }
 
   /**
@@ -134,6 +143,7 @@ export class AlertLog extends Emitter {
   }
 
   #onEntriesAdded() {
+    this.#confirmationCache.clear();
     if (this.isCurrent) {
       this.#unverifiedEntries.splice(0).forEach((entry) => this.#openEntries.add(entry));
     }
@@ -154,6 +164,7 @@ export class AlertLog extends Emitter {
     this.#entriesByKey.clear();
     this.#responsesBySubject.clear();
     this.entries = [];
+    this.orders = [];
     this.#unverifiedEntries = [];
     records
       .filter(({ id, subject }) => retainedIds.has(id) || retainedIds.has(subject))
@@ -176,6 +187,7 @@ export class AlertLog extends Emitter {
     this.#entriesByKey.set(key, entry);
     if (entry.kind === "alert" || entry.kind === "order") this.entries.push(entry);
     else appendValue(this.#responsesBySubject, entry.subject, entry);
+    if (entry.kind === "order") this.orders.push(entry);
     if (entry.kind === "order" || isEmergency(entry)) this.#unverifiedEntries.push(entry);
     return entry;
   }

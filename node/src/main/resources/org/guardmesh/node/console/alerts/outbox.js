@@ -23,6 +23,7 @@ const WITHDRAWAL_RETENTION_MS = 24 * 3_600_000;
  * @property {number} createdAtMs
  * @property {boolean} [isTransmitted] whether the node may have accepted the draft
  * @property {boolean} [isWithdrawn]
+ * @property {string} [staffId] the only holder in whose name the draft may be sent
  *
  * @typedef {object} SubmissionState
  * @property {string} [id] set while the connected node has accepted the draft
@@ -87,10 +88,18 @@ export class Outbox extends Emitter {
     );
   }
 
-  /** @param {Draft} draft */
-  submit(draft) {
+  /**
+   * @param {Draft} draft
+   * @param {string} [staffId] if given, the draft waits while the device has another holder
+   */
+  submit(draft, staffId) {
     const [random] = crypto.getRandomValues(new BigUint64Array(1));
-    const submission = { requestId: Number(random >> 12n) + 1, draft, createdAtMs: Date.now() };
+    const submission = {
+      requestId: Number(random >> 12n) + 1,
+      draft,
+      staffId,
+      createdAtMs: Date.now(),
+    };
     this.#submissions.set(submission.requestId, submission);
     this.#update(submission, {});
     this.#send(submission);
@@ -150,11 +159,11 @@ export class Outbox extends Emitter {
    */
   #update(submission, changes) {
     if (!this.#submissions.has(submission.requestId)) return;
-    const { requestId, draft, createdAtMs, isTransmitted, isWithdrawn } = Object.assign(
+    const { requestId, draft, staffId, createdAtMs, isTransmitted, isWithdrawn } = Object.assign(
       submission,
       changes,
     );
-    const stored = { requestId, draft, createdAtMs, isTransmitted, isWithdrawn };
+    const stored = { requestId, draft, staffId, createdAtMs, isTransmitted, isWithdrawn };
     storeJson(this.#storage, this.#getKey(submission), stored);
     this.emit("change");
   }
@@ -199,7 +208,7 @@ export class Outbox extends Emitter {
 
   /** @param {Submission} submission */
   async #send(submission) {
-    const { id, isInFlight, isWithdrawn, isTransmitted, draft, requestId } = submission;
+    const { id, isInFlight, isWithdrawn, isTransmitted, draft, requestId, staffId } = submission;
     if (id || isInFlight || isWithdrawn) return;
     const ageMs = getAgeMs(submission);
     submission.isExpired ||= draft.kind === "order" && ageMs > MAX_ORDER_AGE_MS;
@@ -207,6 +216,10 @@ export class Outbox extends Emitter {
       this.#remove(submission);
     }
     if (submission.isExpired || !this.#connection.isOpen) return;
+    if (staffId !== undefined && staffId !== this.#connection.status?.staff_id) {
+      if (ageMs > WITHDRAWAL_RETENTION_MS) this.#remove(submission);
+      return;
+    }
     submission.isInFlight = true;
     this.#update(submission, { isTransmitted: true });
     try {

@@ -1,6 +1,7 @@
 import { DeviceClock, readLocalTime } from "./device-clock.js";
 import { Emitter } from "./emitter.js";
 import { decodeFrame } from "./frames.js";
+import { scheduleInterval, scheduleTimeout } from "./timers.js";
 /** @import {Entry, Events, Status} from "./types.d.ts" */
 
 const RECONNECT_DELAY_MS = 300;
@@ -57,9 +58,9 @@ export class Connection extends Emitter {
     super();
     this.#token = token;
     this.#connect();
-    setInterval(() => {
+    scheduleInterval(() => {
       if (++this.#silentHeartbeats > MAX_SILENT_HEARTBEATS) this.#disconnect();
-      else this.#sendHeartbeat();
+      else this.refreshStatus();
     }, HEARTBEAT_INTERVAL_MS);
   }
 
@@ -109,7 +110,7 @@ export class Connection extends Emitter {
   poll(op, intervalMs, onResult) {
     const request = () => this.call(op).then(onResult, ignoreDisconnection);
     this.on("open", request);
-    setInterval(request, intervalMs);
+    scheduleInterval(request, intervalMs);
   }
 
   /** Returns the time on the node's wall clock. */
@@ -140,7 +141,7 @@ export class Connection extends Emitter {
   #connect() {
     const socket = new WebSocket(`/api/v1/socket?token=${encodeURIComponent(this.#token)}`);
     socket.binaryType = "arraybuffer";
-    socket.onopen = () => this.#sendHeartbeat();
+    socket.onopen = () => this.refreshStatus();
     socket.onmessage = ({ data }) => this.#onMessage(data);
     socket.onclose = () => this.#disconnect();
     this.#socket = socket;
@@ -156,7 +157,7 @@ export class Connection extends Emitter {
     this.#pendingCalls.forEach(({ reject }) => reject(createDisconnection()));
     this.#pendingCalls.clear();
     this.emit("close");
-    setTimeout(() => this.#probeNode(), RECONNECT_DELAY_MS);
+    scheduleTimeout(() => this.#probeNode(), RECONNECT_DELAY_MS);
   }
 
   /**
@@ -168,16 +169,17 @@ export class Connection extends Emitter {
     const response = await this.fetchPath("/clock", timeout).catch(() => undefined);
     this.isUnauthorized = response?.status === 401;
     if (response?.ok) this.#connect();
-    else setTimeout(() => this.#probeNode(), RECONNECT_DELAY_MS);
+    else scheduleTimeout(() => this.#probeNode(), RECONNECT_DELAY_MS);
   }
 
-  #sendHeartbeat() {
+  /** Sends a heartbeat, and resolves once {@link status} has its answer or the connection is lost. */
+  refreshStatus() {
     const sent = readLocalTime();
     const sampleClock = this.call("get_clock").then(({ time_us, wall_time_ms }) => {
       this.clock.addSample(time_us, sent, readLocalTime());
       this.#wallClockOffsetMs = wall_time_ms - Date.now();
     });
-    Promise.all([this.call("get_status"), sampleClock]).then(([status]) => {
+    return Promise.all([this.call("get_status"), sampleClock]).then(([status]) => {
       const wasOpen = this.isOpen;
       this.status = status;
       if (!wasOpen) this.emit("open");

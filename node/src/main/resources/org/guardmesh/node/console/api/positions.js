@@ -8,7 +8,13 @@ export function isFresh(position) {
   return Boolean(position && position.age_ms <= MAX_FRESH_AGE_MS);
 }
 
+/** @param {Point} point */
+export function getLevel({ level = 0 }) {
+  return level;
+}
+
 /**
+ * Returns the horizontal distance.
  * @param {Point} first
  * @param {Point} second
  */

@@ -1,5 +1,6 @@
 import { Emitter } from "./emitter.js";
-/** @import {Device, Talkgroup} from "./types.d.ts" */
+import { getLevel } from "./positions.js";
+/** @import {Device, Entry, GuardIdentity, Talkgroup} from "./types.d.ts" */
 
 /** The talkgroup, and the order subject, that includes every device. */
 export const EVERYONE = "all";
@@ -58,6 +59,16 @@ export function parseDeviceList(subject) {
 }
 
 /**
+ * Returns a key that follows a person from device to device, or is the device's if nobody is signed in.
+ * @param {Pick<Device, "id" | "staff_id">} holder
+ */
+export function getHolderKey({ id, staff_id }) {
+  return staff_id ? `staff/${staff_id}` : String(id);
+}
+
+/** @typedef {Pick<Entry, "subject" | "guards">} Addressing */
+
+/**
  * The venue's enrolled devices and talkgroups.
  * @extends {Emitter<{change: undefined}>}
  */
@@ -72,6 +83,8 @@ export class Roster extends Emitter {
   talkgroups = [];
   /** Whether the venue has a staff list, so that guards sign in. */
   hasStaff = false;
+  /** @type {number[]} The levels that have a post, ascending. */
+  levels = [];
 
   /** @param {{devices: Device[], talkgroups: Talkgroup[], staff_count?: number}} result of `get_roster` */
   update({ devices, talkgroups, staff_count }) {
@@ -79,6 +92,7 @@ export class Roster extends Emitter {
     this.#devices = new Map(devices.map((device) => [device.id, device]));
     this.guards = devices.filter(({ role }) => role === "guard");
     this.fixedRadios = devices.filter(({ role }) => role in FIXED_RADIO_LABELS);
+    this.levels = [...new Set(devices.map(({ post }) => getLevel(post)))].sort((a, b) => a - b);
     this.talkgroups = talkgroups.toSorted((a, b) => compareNames(a.name, b.name));
     this.emit("change");
   }
@@ -122,22 +136,54 @@ export class Roster extends Emitter {
   }
 
   /**
-   * Returns the guards that an order to `subject` addresses.
-   * @param {string} subject
+   * Returns the device that a person holds now, if any. Without a staff ID, that is the device `id`.
+   * @param {{id: number, staff_id?: string}} holder
    */
-  getRecipients(subject) {
-    return this.guards.filter(({ id, suspended }) => !suspended && this.isAddressed(subject, id));
+  findHeldDevice({ id, staff_id }) {
+    const device = this.findDevice(id);
+    if (!staff_id || device?.staff_id === staff_id) return device;
+    return this.listDevices().find((candidate) => candidate.staff_id === staff_id);
   }
 
   /**
-   * Returns whether an order to `subject` addresses the device `id`.
-   * @param {string} subject
+   * Returns the ID of the device that the author of `entry` holds now, if any.
+   * @param {Entry} entry
+   */
+  findAuthorDeviceId({ sender, sender_staff_id }) {
+    return sender_staff_id
+      ? this.findHeldDevice({ id: sender, staff_id: sender_staff_id })?.id
+      : sender;
+  }
+
+  /**
+   * Returns the guards that `order` addresses. One to chosen guards includes those who hold no device now.
+   * @param {Addressing} order
+   * @returns {GuardIdentity[]}
+   */
+  getRecipients(order) {
+    const deviceIds = parseDeviceList(order.subject);
+    if (!deviceIds)
+      return this.guards.filter(({ id, suspended }) => !suspended && this.isAddressed(order, id));
+    return [...new Set(deviceIds)].flatMap((id) => {
+      const person = order.guards?.find((guard) => guard.id === id);
+      const fallback = person
+        ? { ...person, name: person.name || `Staff ID ${person.staff_id}` }
+        : [];
+      return this.findHeldDevice(person ?? { id }) ?? fallback;
+    });
+  }
+
+  /**
+   * Returns whether `order` addresses the present holder of the device `id`.
+   * @param {Addressing} order
    * @param {number} id
    */
-  isAddressed(subject, id) {
+  isAddressed({ subject, guards = [] }, id) {
+    const deviceIds = parseDeviceList(subject);
+    if (!deviceIds) return subject === EVERYONE || this.getTalkgroups(id).includes(subject);
     return (
-      parseDeviceList(subject)?.includes(id) ??
-      (subject === EVERYONE || this.getTalkgroups(id).includes(subject))
+      guards.some(({ staff_id }) => staff_id === this.findDevice(id)?.staff_id) ||
+      (deviceIds.includes(id) && guards.every((guard) => guard.id !== id))
     );
   }
 }

@@ -3,6 +3,8 @@
 export interface Point {
   x_m: number;
   y_m: number;
+  /** A reply omits level 0. */
+  level?: number;
 }
 
 export interface ReportedPosition extends Point {
@@ -34,11 +36,22 @@ export interface Status extends Device {
   command_reachable: boolean;
   mesh_path: boolean;
   alerts_current: boolean;
+  alerts_sync_age_ms: number | null;
+  private_call: CallStatus | null;
   disk_error: string | null;
   revoked: boolean;
   awaiting_key: boolean;
+  awaiting_assignments: boolean;
   version: string;
   position: ReportedPosition | null;
+}
+
+export interface CallStatus {
+  id: string;
+  state: "calling" | "ringing" | "connected" | "ended" | "busy" | "holder_changed" | "timed_out";
+  peer: GuardIdentity;
+  peer_silence_ms: number;
+  peer_page_open: boolean;
 }
 
 export interface Draft {
@@ -57,12 +70,13 @@ export interface Entry extends Required<Omit<Draft, "kind" | "position">> {
   sender: number;
   sender_name: string;
   sender_zone: string;
+  sender_staff_id?: string;
   created_at_ms: number;
   received_at_ms: number;
   post: Point;
   position: ReportedPosition | null;
   late: boolean;
-  /** Of a `confirmed` entry. */
+  /** Who has confirmed, or who held the devices that an order lists. */
   guards?: GuardIdentity[];
 }
 
@@ -70,6 +84,7 @@ export interface GuardIdentity {
   id: number;
   name: string;
   zone: string;
+  staff_id: string;
 }
 
 export type AlertStatus = "sending" | "saved" | "delivered";
@@ -91,6 +106,7 @@ export interface NearbyGuard {
   id: number;
   basis: "position" | "hops" | "post";
   distance_m: number;
+  level_difference: number;
   hop_count: number | null;
 }
 

@@ -14,10 +14,13 @@ const FAULT_LABELS = { disk_full: "disk full", disk_error: "disk failing", offli
  * @param {EvidenceState} evidence
  * @returns {() => void} the render function
  */
-export function createRecorderStatus({ roster }, evidence) {
+export function createRecorderStatus({ roster, device, sync }, evidence) {
   return () => {
     const recorders = evidence.value?.recorders;
-    if (!recorders) return setNotice("recorder-status", "");
+    if (!recorders || (sync.isOutOfSync && !recorders.some(({ id }) => id === device.id))) {
+      setState(getElement("recorder-status"), "warning");
+      return setNotice("recorder-status", "Recorders: unknown");
+    }
     const isRecording = recorders.some(({ state }) => state === "recording");
     const names = recorders.map(
       (recorder) => roster.getName(recorder.id) + describeFault(recorder),

@@ -1,7 +1,7 @@
 import { isEmergency } from "../alerts/alert-log.js";
 import { PhotoView, hasPhoto } from "../evidence/photo-view.js";
-import { Alarm } from "../media/alarm.js";
-import { fillSlots, getElement, getSlot, setState, setVisible } from "../ui/dom.js";
+
+import { fillSlots, getElement, getSlot, setNotice, setState, setVisible } from "../ui/dom.js";
 import { describeTime, formatTitle } from "../ui/labels.js";
 import { ListView } from "../ui/list-view.js";
 import { describeProgress } from "../ui/progress.js";
@@ -19,7 +19,11 @@ import { describeDistance, getNearbyEmergencies } from "./proximity.js";
  * @returns {() => void} the render function
  */
 export function createNearbyList(session, viewer) {
-  const alarm = new Alarm(session.cues, "emergency");
+  session.alarms.addAlarm({
+    cueName: "emergency",
+    title: "EMERGENCY",
+    getItems: () => getNearbyEmergencies(session),
+  });
   /** @type {Entry[]} */
   let alerts = [];
   /** @type {ListView<Entry>} */
@@ -42,7 +46,6 @@ export function createNearbyList(session, viewer) {
   return () => {
     alerts = getNearbyEmergencies(session);
     list.render(alerts);
-    alarm.update(alerts);
   };
 }
 
@@ -54,7 +57,7 @@ export function createNearbyList(session, viewer) {
  * @returns {() => void} the render function
  */
 export function createAlertList(session, viewer, orderStates) {
-  const { log, device, outbox } = session;
+  const { log, device, roster, outbox, sync } = session;
   const photo = new PhotoView(session.connection);
   getElement("close-photo").onclick = () => photo.showPhoto(undefined);
   const rowLimit = new RowLimit("more", session.requestRender);
@@ -77,7 +80,8 @@ export function createAlertList(session, viewer, orderStates) {
     );
     const entries = new Set([...orderStates.getOpenOrders(), ...history.reverse()]);
     list.render(rowLimit.apply([...entries]));
-    setVisible(getElement("no-alerts"), entries.size === 0 && log.isCurrent);
+    setVisible(getElement("no-alerts"), entries.size === 0 && !sync.staleReason);
+    setNotice("alerts-notice", sync.describeStaleness());
   };
 
   /**
@@ -100,7 +104,11 @@ export function createAlertList(session, viewer, orderStates) {
       progress: label,
       photo: hasPhoto(entry),
       watch: isOpenAlert && entry.sender !== device.id,
-      cancel: isOpenAlert && entry.sender === device.id && !isEmergency(entry),
+      cancel:
+        isOpenAlert &&
+        entry.sender === device.id &&
+        roster.findAuthorDeviceId(entry) === device.id &&
+        !isEmergency(entry),
     });
   }
 

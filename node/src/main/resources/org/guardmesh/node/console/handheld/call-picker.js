@@ -23,7 +23,7 @@ export function createCallPicker({ roster, device, requestRender }, call) {
     actions: {
       call: (callee) => {
         search.value = "";
-        call.setPeer(callee);
+        call.startCall(callee);
       },
     },
   });

@@ -7,42 +7,56 @@ import { findOwnPosition } from "./proximity.js";
 /** @import {Submission} from "../alerts/outbox.js" */
 /** @import {Entry} from "../api/types.d.ts" */
 /** @import {Session} from "../ui/session.js" */
+/** @import {PrivateCall} from "../ui/private-call.js" */
 /** @import {LivePanel} from "./live-panel.js" */
 
-/** @typedef {{key: unknown, state: string, label: string, cancel: () => void}} OwnEmergency */
+/**
+ * @typedef {object} OwnEmergency
+ * @property {unknown} key
+ * @property {string} state
+ * @property {string} label
+ * @property {() => void} cancel
+ * @property {string} [earlierHolder] who raised it, if they no longer hold this device
+ */
 
 /**
  * The emergency button, and the guard's own emergencies, from the hold until command has closed
  * them or knows of their cancellation.
  * @param {Session} session
  * @param {LivePanel} livePanel
+ * @param {PrivateCall} call
  * @returns {() => void} the render function
  */
-export function createEmergencyPanel(session, livePanel) {
-  const { log, outbox, device, cues } = session;
+export function createEmergencyPanel(session, livePanel, call) {
+  const { log, outbox, roster, device, cues } = session;
   /** @type {ListView<OwnEmergency>} */
   const list = new ListView("own-emergencies", {
     getKey: ({ key }) => key,
-    updateRow: (row, { state, label }) => {
+    updateRow: (row, { state, label, earlierHolder }) => {
       const isCancelling = state === "cancelling";
       setState(getSlot(row, "progress"), state);
+      const ownTitle =
+        livePanel.hasVideo || isCancelling ? "Your emergency" : "Your emergency · no video";
       fillSlots(row, {
-        title:
-          livePanel.isCameraOn || isCancelling ? "Your emergency" : "Your emergency · no video",
+        title: earlierHolder ? `Emergency of ${earlierHolder}, who held this device` : ownTitle,
         progress: label,
-        cancel: !isCancelling,
+        cancel: !isCancelling && !earlierHolder,
       });
     },
     actions: { cancel: cancelEmergency },
   });
   bindHold(getElement("emergency"), raiseEmergency);
-  return () => list.render(listEmergencies());
+  return () => {
+    list.render(listEmergencies());
+    if (listActiveEmergencies().length === 0) livePanel.cancelMicrophoneRetry();
+  };
 
   /** A repeated hold only reopens the media, unless command has answered and needs a new alarm. */
   function raiseEmergency() {
     // The node starts the feed towards command if it is publishing when the alert arrives. Neither
     // request waits for the camera to open.
     livePanel.startEmergencyMedia();
+    call.endCall();
     if (listActiveEmergencies().every(({ state }) => state === "acknowledged")) {
       const position = findOwnPosition(session);
       outbox.submit({ kind: "alert", type: "emergency", emergency: true, position });
@@ -57,7 +71,9 @@ export function createEmergencyPanel(session, livePanel) {
   }
 
   function listActiveEmergencies() {
-    return listEmergencies().filter(({ state }) => state !== "cancelling");
+    return listEmergencies().filter(
+      ({ state, earlierHolder }) => state !== "cancelling" && !earlierHolder,
+    );
   }
 
   /** Returns the newest first. */
@@ -80,7 +96,14 @@ export function createEmergencyPanel(session, livePanel) {
    */
   function describeEntry(entry) {
     const cancel = () => outbox.cancelEntry(entry);
-    return { key: entry.request_id || entry.id, cancel, ...describeProgress(session, entry) };
+    const earlierHolder =
+      roster.findAuthorDeviceId(entry) === device.id ? undefined : entry.sender_name;
+    return {
+      key: entry.request_id || entry.id,
+      cancel,
+      earlierHolder,
+      ...describeProgress(session, entry),
+    };
   }
 
   /**

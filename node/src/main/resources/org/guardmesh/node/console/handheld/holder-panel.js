@@ -1,5 +1,6 @@
 import { getElement, setNotice, setText, setVisible } from "../ui/dom.js";
 import { bindHold } from "../ui/hold-button.js";
+import { NOT_DURABLE_NOTICE } from "../ui/labels.js";
 
 /** @import {Session} from "../ui/session.js" */
 
@@ -22,15 +23,10 @@ export function createHolderPanel({ connection, roster, device }) {
 
   form.onsubmit = (event) => {
     event.preventDefault();
-    setNotice("sign-in-error", "");
-    connection
-      .call("sign_in", { code: code.value })
-      .catch(({ reason, message }) =>
-        setNotice("sign-in-error", REFUSAL_LABELS[reason] ?? message),
-      );
+    changeHolder("sign_in", { code: code.value });
     code.value = "";
   };
-  bindHold(getElement("sign-out"), () => connection.send("sign_out"));
+  bindHold(getElement("sign-out"), () => changeHolder("sign_out"));
 
   return () => {
     const own = roster.findDevice(device.id);
@@ -39,4 +35,16 @@ export function createHolderPanel({ connection, roster, device }) {
     setText(getElement("holder-name"), `${own?.name} · ${own?.zone} · ${own?.device_name}`);
     setVisible(getElement("suspended"), Boolean(own?.suspended));
   };
+
+  /**
+   * @param {string} op
+   * @param {object} [fields]
+   */
+  function changeHolder(op, fields) {
+    setNotice("sign-in-error", "");
+    connection.call(op, fields).then(
+      ({ durable }) => setNotice("sign-in-error", durable === false ? NOT_DURABLE_NOTICE : ""),
+      ({ reason, message }) => setNotice("sign-in-error", REFUSAL_LABELS[reason] ?? message),
+    );
+  }
 }

@@ -1,12 +1,14 @@
 import { getEmergencyChannel } from "../api/roster.js";
 import { StoredValue } from "../api/stored-value.js";
+import { waitForMs } from "../api/timers.js";
 import { Camera } from "../media/camera.js";
-import { fillSlots, getElement, setNotice, setState, setText, setVisible } from "../ui/dom.js";
+import { fillSlots, getElement, setState, setText, setVisible } from "../ui/dom.js";
 import { describeRefusal } from "../ui/talk-button.js";
 /** @import {TalkRequest} from "../media/transmitter.js" */
 /** @import {Session} from "../ui/session.js" */
 
 const OPEN_MICROPHONE_MS = 10_000;
+const COUNTDOWN_INTERVAL_MS = 100;
 
 /** @type {Record<string, string>} */
 const CAMERA_FAILURES = {
@@ -27,8 +29,8 @@ export class LivePanel {
   #wasSending = false;
   /** @type {TalkRequest | undefined} */
   #microphoneRequest;
-  #microphoneEndMs = 0;
-  #microphoneTimer = 0;
+  /** Time without a working microphone does not count. */
+  #microphoneRemainingMs = 0;
 
   /** @param {Session} session */
   constructor(session) {
@@ -36,27 +38,27 @@ export class LivePanel {
     const codecName = new URLSearchParams(location.search).get("codec") === "av1" ? "av1" : "vp9";
     const camera = (this.#camera = new Camera(session.connection, codecName));
     getElement("stop").onclick = () => this.stop();
-    getElement("camera-failure").onclick = () => camera.stop();
+
     getElement("toggle-camera").onclick = () => (camera.isOn ? camera.stop() : camera.start());
     camera.on("change", () => this.#onCameraChanged());
     session.transmitter.on("change", () => this.render());
+
     if (this.#storedCameraOn.value) camera.start();
   }
 
-  get isCameraOn() {
-    return this.#camera.isOn;
+  get hasVideo() {
+    return this.#camera.isOn && !this.#camera.failure;
   }
 
   /** Starts the camera, and opens the microphone on this device's emergency channel for 10 s. */
   startEmergencyMedia() {
     const { transmitter, device } = this.#session;
     this.#camera.start();
-    this.#microphoneEndMs = performance.now() + OPEN_MICROPHONE_MS;
-    clearTimeout(this.#microphoneTimer);
-    this.#microphoneTimer = window.setTimeout(() => this.#closeMicrophone(), OPEN_MICROPHONE_MS);
+    this.#microphoneRemainingMs = OPEN_MICROPHONE_MS;
     if (this.#microphoneRequest) return;
     this.#microphoneRequest = { talkgroup: getEmergencyChannel(device.id), emergency: true };
     transmitter.press(this.#microphoneRequest);
+    this.#countDown(this.#microphoneRequest);
   }
 
   /** Turns the camera and the open microphone off. */
@@ -65,8 +67,14 @@ export class LivePanel {
     this.#closeMicrophone();
   }
 
+  /** Keeps a failed microphone from opening by itself after the emergency has been closed. */
+  cancelMicrophoneRetry() {
+    if (this.#microphoneRequest && !this.#session.transmitter.isMicrophoneOpen)
+      this.#closeMicrophone();
+  }
+
   render() {
-    const { isOn, isSending, stream, failure } = this.#camera;
+    const { isOn, isSending, stream } = this.#camera;
     const [camera, microphone] = [this.#describeCamera(), this.#describeMicrophone()];
     const indicator = getElement("live");
     setVisible(indicator, camera !== "" || microphone !== "");
@@ -76,16 +84,26 @@ export class LivePanel {
     setVisible(preview, stream !== undefined);
     if (preview.srcObject !== (stream ?? null)) preview.srcObject = stream ?? null;
     setText(getElement("toggle-camera"), isOn ? "End video" : "Go live");
-    setNotice("camera-failure", failure && !isOn ? describeFailure(failure) : "");
   }
 
   #onCameraChanged() {
-    const { isOn, isSending, failure } = this.#camera;
+    const { isOn, isSending } = this.#camera;
     // The sound also reaches a guard whose page is in the background.
-    if (this.#wasSending && !isSending && (isOn || failure)) this.#session.cues.play("videoLost");
+    if (this.#wasSending && !isSending && isOn) this.#session.cues.play("videoLost");
     this.#wasSending = isSending;
     this.#storedCameraOn.value = isOn;
     this.#session.requestRender();
+  }
+
+  /** @param {TalkRequest} request */
+  async #countDown(request) {
+    while (request === this.#microphoneRequest) {
+      if (this.#microphoneRemainingMs <= 0) return this.#closeMicrophone();
+      const startMs = performance.now();
+      await waitForMs(COUNTDOWN_INTERVAL_MS);
+      if (this.#session.transmitter.isMicrophoneOpen)
+        this.#microphoneRemainingMs -= performance.now() - startMs;
+    }
   }
 
   #closeMicrophone() {
@@ -108,8 +126,8 @@ export class LivePanel {
     const { isTalking, refusal } = this.#session.transmitter;
     if (!this.#microphoneRequest) return "";
     if (!isTalking) return refusal ? describeRefusal(refusal) : "Opening microphone…";
-    const remainingS = Math.max(0, Math.ceil((this.#microphoneEndMs - performance.now()) / 1000));
-    return `${this.#describeReach() ? "Heard nearby only" : "Mic open"}: ${remainingS} s`;
+    const remainingS = Math.max(0, Math.ceil(this.#microphoneRemainingMs / 1000));
+    return `${this.#describeReach() ? "Mic on, command not reached" : "Mic open"}: ${remainingS} s`;
   }
 
   /** Says why command does not get this device's media, or nothing if it can. */

@@ -2,6 +2,8 @@
 import { FIXED_RADIO_LABELS } from "../api/roster.js";
 import { EvidenceState } from "../evidence/evidence-state.js";
 import { createFootageStatus } from "../evidence/footage-status.js";
+import { formatCount } from "../ui/labels.js";
+import { createOverflowCue } from "../ui/overflow-cue.js";
 import { PrivateCall } from "../ui/private-call.js";
 import { startPage } from "../ui/session.js";
 import { createUnsentList } from "../ui/unsent-list.js";
@@ -19,6 +21,16 @@ import { createUnattendedNotice } from "./unattended-notice.js";
 import { Viewer } from "./viewer.js";
 
 const RENDER_INTERVAL_MS = 100;
+/** @type {Parameters<typeof createOverflowCue>[1]} What must not be out of view without a cue. */
+const WATCHED_ITEMS = [
+  { selector: "#own-emergencies li", describe: () => "your emergency" },
+  { selector: "#live", describe: () => "your camera" },
+  { selector: "#orders li", describe: (count) => formatCount(count, "order") },
+  { selector: "#nearby li", describe: (count) => formatCount(count, "emergency", "emergencies") },
+  { selector: "#unsent li", describe: (count) => `${count} not sent` },
+  { selector: "#report", describe: () => "report form" },
+  { selector: "#feed", describe: () => "video" },
+];
 
 await startPage(RENDER_INTERVAL_MS, (session) => {
   if (session.device.role in FIXED_RADIO_LABELS) return [createUnattendedNotice(session)];
@@ -29,7 +41,7 @@ await startPage(RENDER_INTERVAL_MS, (session) => {
   bindReportForm(session);
   reportPositions(session);
   return [
-    createEmergencyPanel(session, livePanel),
+    createEmergencyPanel(session, livePanel, call),
     () => livePanel.render(),
     createOrderList(session, orderStates),
     createNearbyList(session, viewer),
@@ -43,5 +55,6 @@ await startPage(RENDER_INTERVAL_MS, (session) => {
     createHolderPanel(session),
     createCallPicker(session, call),
     () => call.render(),
+    createOverflowCue("overflow-cue", WATCHED_ITEMS),
   ];
 });

@@ -1,10 +1,11 @@
 import { parseDeviceList } from "../api/roster.js";
-import { Alarm } from "../media/alarm.js";
-import { fillSlots, setState } from "../ui/dom.js";
+
+import { fillSlots, getElement, setState } from "../ui/dom.js";
 import { describeAudience, describeTime } from "../ui/labels.js";
 import { ListView } from "../ui/list-view.js";
 import { describeProgress } from "../ui/progress.js";
 import { describeDistance } from "./proximity.js";
+import { installReadingGuard } from "./reading-guard.js";
 /** @import {Entry} from "../api/types.d.ts" */
 /** @import {Session} from "../ui/session.js" */
 /** @import {OrderStates} from "./order-states.js" */
@@ -18,9 +19,19 @@ const REMINDER_INTERVAL_MS = 15_000;
  * @returns {() => void} the render function
  */
 export function createOrderList(session, orderStates) {
-  const { log, roster, outbox, cues } = session;
-  const orderAlarm = new Alarm(cues, "order");
-  const endAlarm = new Alarm(cues, "orderEnded");
+  const { log, roster, alarms } = session;
+  alarms.addAlarm({
+    cueName: "order",
+    title: "ORDER",
+    getItems: () => orderStates.getUnconfirmedOrders(),
+    getRepeatIntervalMs: () => REMINDER_INTERVAL_MS,
+  });
+  alarms.addAlarm({
+    cueName: "orderEnded",
+    title: "Order ended",
+    getItems: () => orderStates.getEndedOrders(),
+  });
+  const renderButtons = installReadingGuard(getElement("orders"));
   /** @type {Entry[]} */
   let orders = [];
 
@@ -29,11 +40,7 @@ export function createOrderList(session, orderStates) {
     getKey: ({ id }) => id,
     updateRow,
     actions: {
-      confirm: (order) => {
-        if (orderStates.describeConfirmation(order).state !== "open") return;
-        outbox.submit({ kind: "acknowledge", subject: order.id });
-        orderStates.setState(order, "confirmed");
-      },
+      confirm: (order) => orderStates.confirmOrder(order),
       dismiss: (order) => {
         orderStates.setState(order, "dismissed");
         session.requestRender();
@@ -46,8 +53,7 @@ export function createOrderList(session, orderStates) {
     const [unconfirmed, ended] = [orderStates.getUnconfirmedOrders(), orderStates.getEndedOrders()];
     orders = [...unconfirmed, ...ended];
     list.render(orders);
-    orderAlarm.update(unconfirmed, REMINDER_INTERVAL_MS);
-    endAlarm.update(ended);
+    renderButtons();
   };
 
   /**
@@ -56,9 +62,7 @@ export function createOrderList(session, orderStates) {
    */
   function updateRow(row, order) {
     const isEnded = log.findResolution(order) !== undefined;
-    const audience = parseDeviceList(order.subject)
-      ? "you"
-      : describeAudience(roster, order.subject);
+    const audience = parseDeviceList(order.subject) ? "you" : describeAudience(roster, order);
     const count = orders.length > 1 ? ` (${orders.indexOf(order) + 1} of ${orders.length})` : "";
     const distance = order.position ? `${describeDistance(session, order)} · ` : "";
     setState(row, isEnded ? "ended" : "open");

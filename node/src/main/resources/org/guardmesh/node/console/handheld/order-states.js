@@ -1,3 +1,4 @@
+import { getHolderKey } from "../api/roster.js";
 import { StoredValue } from "../api/stored-value.js";
 /** @import {Entry} from "../api/types.d.ts" */
 /** @import {Session} from "../ui/session.js" */
@@ -6,25 +7,42 @@ const MAX_STORED_ORDERS = 200;
 
 /** @typedef {"shown" | "confirmed" | "dismissed"} OrderState `dismissed`: its end has been seen */
 
-/** What this guard has seen and done of each order, across reloads. */
+/** What the device's present holder has seen and done of each order, across reloads. */
 export class OrderStates {
   #session;
-  /** @type {StoredValue<Record<string, OrderState>>} By order ID. */
-  #states;
+  /** @type {Map<string, StoredValue<Record<string, OrderState>>>} By holder key, and then by order ID. */
+  #statesByHolder = new Map();
 
   /** @param {Session} session */
   constructor(session) {
     this.#session = session;
-    this.#states = new StoredValue(localStorage, `order-states/${session.device.id}`, {});
+  }
+
+  get #holder() {
+    const { roster, device } = this.#session;
+    return { id: device.id, staff_id: roster.findDevice(device.id)?.staff_id ?? "" };
+  }
+
+  /** @returns {StoredValue<Record<string, OrderState>>} */
+  get #states() {
+    const key = getHolderKey(this.#holder);
+    const states =
+      this.#statesByHolder.get(key) ?? new StoredValue(localStorage, `order-states/${key}`, {});
+    this.#statesByHolder.set(key, states);
+    return states;
   }
 
   /**
-   * An order that this guard was shown stays theirs after a move to another zone.
+   * An order that this guard was shown, or has confirmed, stays theirs after a move to another zone.
    * @param {Entry} order
    */
-  isRecipient({ id, subject }) {
+  isRecipient(order) {
     const { roster, device } = this.#session;
-    return id in this.#states.value || roster.isAddressed(subject, device.id);
+    return (
+      order.id in this.#states.value ||
+      roster.isAddressed(order, device.id) ||
+      this.#isConfirmed(order)
+    );
   }
 
   /** Returns the orders in force for this guard, newest first. */
@@ -32,7 +50,7 @@ export class OrderStates {
     const { log, roster, device } = this.#session;
     return log
       .getOpenOrders()
-      .filter(({ subject }) => roster.isAddressed(subject, device.id))
+      .filter((order) => roster.isAddressed(order, device.id))
       .reverse();
   }
 
@@ -45,24 +63,33 @@ export class OrderStates {
   /** Returns the orders that this guard was shown, and whose end they have not seen. */
   getEndedOrders() {
     const { log } = this.#session;
-    return log.entries
-      .filter(
-        ({ kind, id }) =>
-          kind === "order" && (this.#states.value[id] ?? "dismissed") !== "dismissed",
-      )
+    const states = this.#states.value;
+    return log.orders
+      .filter(({ id }) => (states[id] ?? "dismissed") !== "dismissed")
       .filter((order) => log.findResolution(order))
       .reverse();
   }
 
   /** @param {Entry} order */
   describeConfirmation(order) {
-    const { log, device } = this.#session;
-    if (log.getConfirmations(order).has(device.id)) {
+    if (this.#isConfirmed(order)) {
       return { state: "acknowledged", label: "Confirmed to command" };
     }
     return this.#states.value[order.id] === "confirmed"
       ? { state: "sending", label: "Confirming: command does not know yet" }
       : { state: "open", label: "Not confirmed" };
+  }
+
+  /** @param {Entry} order */
+  #isConfirmed(order) {
+    return this.#session.log.getConfirmations(order).has(getHolderKey(this.#holder));
+  }
+
+  /** @param {Entry} order */
+  confirmOrder(order) {
+    if (this.describeConfirmation(order).state !== "open") return;
+    this.#session.outbox.submit({ kind: "acknowledge", subject: order.id }, this.#holder.staff_id);
+    this.setState(order, "confirmed");
   }
 
   /** @param {Entry} order */

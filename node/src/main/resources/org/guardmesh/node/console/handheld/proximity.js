@@ -1,8 +1,11 @@
-import { findAlertPosition, getDistanceM, isFresh } from "../api/positions.js";
+import { findAlertPosition, getDistanceM, getLevel, isFresh } from "../api/positions.js";
+import { formatLevelDifference } from "../ui/labels.js";
 /** @import {Entry} from "../api/types.d.ts" */
 /** @import {Session} from "../ui/session.js" */
 
 const NEARBY_M = 75;
+/** The walk that takes as long as the stairs between two levels. The node's dispatch has the same. */
+const LEVEL_LENGTH_M = 25;
 
 /**
  * Returns this device's reported position, unless it is stale.
@@ -10,17 +13,30 @@ const NEARBY_M = 75;
  */
 export function findOwnPosition({ connection }) {
   const position = connection.status?.position;
-  return position && isFresh(position) ? position : undefined;
+  return position && isFresh(position) ? { ...position, level: getLevel(position) } : undefined;
 }
 
 /**
- * Returns the distance to `entry`. Each end is a reported position, or else the assigned post.
+ * Returns the way to `entry`. Each end is a reported position, or else the assigned post.
  * @param {Session} session
  * @param {Entry} entry
  */
-export function estimateDistanceM(session, entry) {
+function measureOffset(session, entry) {
   const origin = findOwnPosition(session) ?? session.roster.findDevice(session.device.id)?.post;
-  return origin ? getDistanceM(origin, findAlertPosition(entry, 0) ?? entry.post) : 0;
+  const target = findAlertPosition(entry, 0) ?? entry.post;
+  return {
+    distanceM: getDistanceM(origin ?? target, target),
+    levelCount: getLevel(target) - getLevel(origin ?? target),
+  };
+}
+
+/**
+ * @param {Session} session
+ * @param {Entry} entry
+ */
+function estimateWalkM(session, entry) {
+  const { distanceM, levelCount } = measureOffset(session, entry);
+  return distanceM + Math.abs(levelCount) * LEVEL_LENGTH_M;
 }
 
 /**
@@ -28,7 +44,8 @@ export function estimateDistanceM(session, entry) {
  * @param {Entry} entry
  */
 export function describeDistance(session, entry) {
-  return `about ${Math.round(estimateDistanceM(session, entry))}\u00a0m`;
+  const { distanceM, levelCount } = measureOffset(session, entry);
+  return `about ${Math.round(distanceM)}\u00a0m${formatLevelDifference(levelCount)}`;
 }
 
 /**
@@ -43,7 +60,7 @@ export function getNearbyEmergencies(session) {
     .filter(
       (alert) =>
         alert.sender_zone === roster.getZone(device.id) ||
-        estimateDistanceM(session, alert) <= NEARBY_M,
+        estimateWalkM(session, alert) <= NEARBY_M,
     )
     .reverse();
 }

@@ -17,37 +17,61 @@ const MAX_NEARBY_CHANNELS = 3;
 /**
  * The talkgroup selector and the talk button. The guard hears the enrolled talkgroups, the selected
  * one, and the channels of their own and the newest nearby emergencies. An own emergency selects
- * its channel until it is closed.
+ * its channel until it is closed. A private call takes the button, but in an emergency only if the guard
+ * has called or replied.
  * @param {Session} session
  * @param {PrivateCall} call
  * @returns {() => void} the render function
  */
 export function createTalkPanel(session, call) {
-  const { roster, device, log, transmitter, voicePlayer } = session;
+  const { connection, roster, device, log, sync, transmitter, voicePlayer } = session;
   const select = getElement("talkgroup", HTMLSelectElement);
   const button = getElement("talk");
   let defaultTalkgroup = "";
   bindTalkCues(session);
-  bindTalkButton(session, button, () => ({
-    talkgroup: select.value,
-    emergency: select.value === getEmergencyChannel(device.id),
-  }));
+  bindTalkButton(session, button, createRequest);
   select.onchange = () => {
-    if (select.value !== call.talkgroup) call.setPeer(undefined);
+    const talkgroup = select.value;
+    if (talkgroup !== call.talkgroup) call.endCall();
+    updateTalkgroups();
+    select.value = talkgroup;
     render();
   };
   transmitter.on("change", render);
   voicePlayer.on("change", render);
   return render;
 
+  function createRequest() {
+    updateTalkgroups();
+    const emergency = select.value === getEmergencyChannel(device.id);
+    const findWarning = () => {
+      if (emergency && !connection.status?.command_reachable) return "no_command";
+      return sync.isOutOfSync ? "out_of_sync" : undefined;
+    };
+    return (
+      (select.value === call.talkgroup && call.createTalkRequest()) || {
+        talkgroup: select.value,
+        emergency,
+        findWarning,
+      }
+    );
+  }
+
   function updateTalkgroups() {
-    const hasEmergency = log.getOpenEmergencies().some(({ sender }) => sender === device.id);
+    const hasEmergency = log
+      .getOpenEmergencies()
+      .some(
+        (alert) => alert.sender === device.id && roster.findAuthorDeviceId(alert) === device.id,
+      );
     const ownChannels = hasEmergency ? [getEmergencyChannel(device.id)] : [];
     const own = [...ownChannels, ...roster.getTalkgroups(device.id)];
     const names = new Set([...own, ...roster.listAudibleTalkgroups()]);
-    if (call.talkgroup) names.add(call.talkgroup);
+
     const previousDefault = defaultTalkgroup;
-    defaultTalkgroup = ownChannels.at(0) ?? call.talkgroup ?? roster.getZone(device.id);
+    defaultTalkgroup =
+      (call.isChosen ? undefined : ownChannels.at(0)) ??
+      call.talkgroup ??
+      roster.getZone(device.id);
     setOptions(select, [...names.add(defaultTalkgroup)], defaultTalkgroup, describeTalkgroup);
     if (defaultTalkgroup !== previousDefault) select.value = defaultTalkgroup;
     const nearbyChannels = getNearbyEmergencies(session)
@@ -62,7 +86,12 @@ export function createTalkPanel(session, call) {
       ({ name, may_talk }) => name === select.value && !may_talk,
     );
     const talkers = describeTalkers(session);
-    renderTalkButton(button, transmitter, isListenOnly ? "Listen only" : "Hold to talk");
+    renderTalkButton(
+      button,
+      transmitter,
+      isListenOnly ? "Listen only" : "Hold to talk",
+      call.describeTalking(),
+    );
     fillSlots(button, {
       talkers: talkers
         ? `Speaking: ${talkers}`

@@ -1,6 +1,7 @@
 import { isDisconnection } from "../api/connection.js";
 import { Emitter } from "../api/emitter.js";
 import { encodePreview, encodeVideoFrame } from "../api/frames.js";
+import { waitForRetry } from "./capture-retry.js";
 import { CODECS, LayeredEncoder } from "./layered-encoder.js";
 import { PreviewEncoder } from "./preview-encoder.js";
 import { readTrack } from "./track-reader.js";
@@ -10,11 +11,9 @@ import { applyOrientation } from "./upright-picture.js";
 const CONSTRAINTS = { width: 1280, height: 720, frameRate: 30, facingMode: "environment" };
 /** Exposure and driver delay, which precede a picture's delivery, count towards its age. */
 const SENSOR_DELAY_MS = 35;
-const RETRY_DELAY_MS = 1000;
+
 /** Viewers blank a picture of this age, so a camera that sends none for this long is not live. */
 const STALL_TIMEOUT_MS = 1500;
-/** Failures that another attempt cannot cure. */
-const PERMANENT_FAILURES = ["NotAllowedError", "NotFoundError", "NotSupportedError"];
 
 /**
  * Publishes the device's camera until it is stopped. It resumes after the node restarts, and after
@@ -42,7 +41,7 @@ export class Camera extends Emitter {
   #isPreviewDue = false;
   #isEncodingPreview = false;
   #previewCount = 0;
-  #retryTimer = 0;
+  #retry = new AbortController();
   #stallTimer = 0;
 
   /**
@@ -73,15 +72,18 @@ export class Camera extends Emitter {
   stop() {
     this.isOn = false;
     this.failure = undefined;
-    clearTimeout(this.#retryTimer);
+    this.#retry.abort();
     this.#endAttempt();
   }
 
   #startAttempt() {
     this.#attempt = new AbortController();
     const { signal } = this.#attempt;
-    this.#publish();
-    this.#runCapture(signal).catch((error) => signal.aborted || this.#onFailure(error));
+    // Each `publish` is announced to the mesh, so a retry waits until the camera is open.
+    if (!this.failure) this.#publish();
+    this.#runCapture(signal).catch((error) => {
+      if (!signal.aborted) this.#onFailure(error);
+    });
   }
 
   #endAttempt() {
@@ -94,11 +96,12 @@ export class Camera extends Emitter {
   }
 
   /** @param {Error} error */
-  #onFailure(error) {
+  async #onFailure(error) {
     this.failure = error;
-    this.isOn = !PERMANENT_FAILURES.includes(error.name);
-    if (this.isOn) this.#retryTimer = window.setTimeout(() => this.#startAttempt(), RETRY_DELAY_MS);
     this.#endAttempt();
+    const { signal } = (this.#retry = new AbortController());
+    await waitForRetry("camera", error, signal);
+    if (!signal.aborted) this.#startAttempt();
   }
 
   /** @param {boolean} isSending */
@@ -132,6 +135,7 @@ export class Camera extends Emitter {
     const [track] = stream.getVideoTracks();
     if (signal.aborted) return track.stop();
     this.stream = stream;
+    if (this.failure) this.#publish();
     const encoder = (this.#encoder = new LayeredEncoder(this.#codecName));
     this.emit("change");
 

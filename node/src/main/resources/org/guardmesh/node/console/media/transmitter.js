@@ -1,11 +1,23 @@
 import { isDisconnection } from "../api/connection.js";
 import { Emitter } from "../api/emitter.js";
 import { encodeVoiceFrame } from "../api/frames.js";
+import { waitForMs } from "../api/timers.js";
+import { waitForRetry } from "./capture-retry.js";
 import { captureSpeech } from "./microphone.js";
 /** @import {Connection} from "../api/connection.js" */
 /** @import {Contacts} from "../api/contacts.js" */
 
-/** @typedef {{talkgroup: string, emergency: boolean}} TalkRequest */
+const PING_INTERVAL_MS = 1000;
+const PING_TIMEOUT_MS = 1500;
+
+/**
+ * @typedef {object} TalkRequest
+ * @property {string} talkgroup
+ * @property {boolean} emergency
+ * @property {number} [listener] the device that the speech is meant for, which is pinged
+ * @property {() => string | undefined} [findRefusal] why no speech may be sent
+ * @property {() => string | undefined} [findWarning] why the speech that is sent may not be heard
+ */
 
 /**
  * The sending half of push-to-talk: one floor request and the microphone.
@@ -24,6 +36,9 @@ export class Transmitter extends Emitter {
   #press = new AbortController();
   #isGranted = false;
   #isMicrophoneOpen = false;
+  #hasMicrophoneFailed = false;
+  /** @type {boolean | undefined} Undefined until the first ping has an outcome. */
+  #isListenerReached;
   #nextNumber = 0;
 
   /**
@@ -45,15 +60,26 @@ export class Transmitter extends Emitter {
     connection.on("close", () => this.request && this.#setFloor("node_down"));
   }
 
-  /** Whether speech is being sent, with another device in reach. */
+  /** Whether speech is being sent, and nothing suggests that it is not heard. */
   get isTalking() {
-    return this.#isGranted && this.#isMicrophoneOpen && !this.refusal;
+    return (
+      this.#isGranted && this.#isMicrophoneOpen && this.#isListenerReached === true && !this.refusal
+    );
+  }
+
+  get isMicrophoneOpen() {
+    return this.#isMicrophoneOpen;
   }
 
   /** Why the holder cannot be heard. An isolated node grants the floor, since nobody contends. */
   get refusal() {
+    if (!this.request) return undefined;
+    if (this.#hasMicrophoneFailed) return "no_microphone";
     return (
-      this.#floorRefusal ?? (this.request && this.#contacts.isIsolated ? "isolated" : undefined)
+      this.request.findRefusal?.() ??
+      this.#floorRefusal ??
+      (this.#contacts.isIsolated ? "isolated" : undefined) ??
+      (this.#isListenerReached === false ? "no_answer" : this.request.findWarning?.())
     );
   }
 
@@ -87,13 +113,51 @@ export class Transmitter extends Emitter {
     this.request = request;
     this.#press = new AbortController();
     const { signal } = this.#press;
+    this.#floorRefusal = request.findRefusal?.();
+    if (this.#floorRefusal) return;
     this.#requestFloor();
-    captureSpeech(signal, (payload, ageMs) => this.#onPacket(payload, ageMs)).catch(() => {
+    this.#runMicrophone(request, signal);
+    this.#isListenerReached = request.listener === undefined ? true : undefined;
+    if (request.listener !== undefined) this.#pingListener(request.listener, signal);
+  }
+
+  /**
+   * Captures speech until `signal` aborts, and reopens a microphone that fails.
+   * @param {TalkRequest} request
+   * @param {AbortSignal} signal
+   */
+  async #runMicrophone({ talkgroup }, signal) {
+    while (!signal.aborted) {
+      try {
+        await captureSpeech(signal, (payload, ageMs) => this.#onPacket(payload, ageMs));
+      } catch (error) {
+        if (signal.aborted) return;
+        // A floor that carries no speech would block the talkgroup.
+        this.#connection.send("end_talk", { talkgroup });
+        this.#hasMicrophoneFailed = true;
+        this.#isGranted = this.#isMicrophoneOpen = false;
+        this.#floorRefusal = undefined;
+        this.emit("change");
+        await waitForRetry("microphone", /** @type {Error} */ (error), signal);
+      }
+    }
+  }
+
+  /**
+   * The floor is granted whether or not anybody listens, so reach needs its own check.
+   * @param {number} target
+   * @param {AbortSignal} signal
+   */
+  async #pingListener(target, signal) {
+    while (!signal.aborted) {
+      const { replied } = await this.#connection
+        .call("ping", { target, timeout_ms: PING_TIMEOUT_MS })
+        .catch(() => ({ replied: false }));
       if (signal.aborted) return;
-      // A floor that carries no speech would block the talkgroup.
-      this.#connection.send("end_talk", { talkgroup: request.talkgroup });
-      this.#setFloor("no_microphone");
-    });
+      this.#isListenerReached = replied;
+      this.emit("change");
+      await waitForMs(PING_INTERVAL_MS);
+    }
   }
 
   #stopTalking() {
@@ -101,13 +165,14 @@ export class Transmitter extends Emitter {
     this.#press.abort();
     this.#connection.send("end_talk", { talkgroup: this.request.talkgroup });
     this.request = this.#floorRefusal = undefined;
-    this.#isGranted = this.#isMicrophoneOpen = false;
+    this.#isGranted = this.#isMicrophoneOpen = this.#hasMicrophoneFailed = false;
   }
 
   #requestFloor() {
     const { request } = this;
-    if (!request) return;
-    this.#connection.call("talk", request).catch((error) => {
+    if (!request || this.#hasMicrophoneFailed || request.findRefusal?.()) return;
+    const { talkgroup, emergency } = request;
+    this.#connection.call("talk", { talkgroup, emergency }).catch((error) => {
       if (request !== this.request) return;
       this.#setFloor(isDisconnection(error) ? "node_down" : error.reason);
     });
@@ -115,7 +180,7 @@ export class Transmitter extends Emitter {
 
   /** @param {string | undefined} refusal undefined for a grant */
   #setFloor(refusal) {
-    if (this.#floorRefusal === "no_microphone") return;
+    if (this.#hasMicrophoneFailed) return;
     this.#floorRefusal = refusal;
     this.#isGranted = refusal === undefined;
     this.emit("change");
@@ -128,9 +193,13 @@ export class Transmitter extends Emitter {
   #onPacket(payload, ageMs) {
     if (!this.#isMicrophoneOpen) {
       this.#isMicrophoneOpen = true;
+      if (this.#hasMicrophoneFailed) {
+        this.#hasMicrophoneFailed = false;
+        this.#requestFloor();
+      }
       this.emit("change");
     }
-    if (!this.request || !this.#isGranted) return;
+    if (!this.request || !this.#isGranted || this.request.findRefusal?.()) return;
     const captureTimeUs = this.#connection.clock.getLowerBoundUs() - ageMs * 1000;
     const { talkgroup } = this.request;
     const number = this.#nextNumber++;

@@ -1,4 +1,5 @@
 // The pages write every string with textContent, so alert text is never parsed as markup.
+import { scheduleTimeout } from "../api/timers.js";
 
 /**
  * @template {HTMLElement} [Type=HTMLElement]
@@ -112,7 +113,7 @@ export function throttleRender(render, intervalMs) {
   return () => {
     if (isScheduled) return;
     isScheduled = true;
-    setTimeout(() => {
+    scheduleTimeout(() => {
       isScheduled = false;
       earliestMs = performance.now() + intervalMs;
       render();

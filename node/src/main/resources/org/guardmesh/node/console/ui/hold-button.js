@@ -1,6 +1,8 @@
 const KEYS = [" ", "Enter"];
 /** The duration of the `.hold` fill animation in common.css. */
 const HOLD_MS = 700;
+/** A pointer that moves further than this is scrolling or dragging, not holding. */
+const MAX_HOLD_MOVEMENT_PX = 10;
 
 /**
  * Reports when `button` is pressed and released, by pointer or keyboard. It stays pressed while any
@@ -8,8 +10,9 @@ const HOLD_MS = 700;
  * @param {HTMLElement} button
  * @param {() => void} onPress
  * @param {() => void} onRelease
+ * @param {number} [maxMovementPx] a pointer that moves further is released
  */
-export function bindPress(button, onPress, onRelease) {
+export function bindPress(button, onPress, onRelease, maxMovementPx = Infinity) {
   /** @type {Set<number | string>} Pointer IDs and key names. */
   const inputs = new Set();
   let press = new AbortController();
@@ -18,6 +21,12 @@ export function bindPress(button, onPress, onRelease) {
     if (event.button !== 0 || button.matches(":disabled")) return;
     button.setPointerCapture(event.pointerId);
     addInput(event.pointerId);
+    const { pointerId, x, y } = event;
+    const onMove = (/** @type {PointerEvent} */ move) => {
+      if (move.pointerId === pointerId && Math.hypot(move.x - x, move.y - y) > maxMovementPx)
+        removeInput(pointerId);
+    };
+    addEventListener("pointermove", onMove, { signal: press.signal });
   });
   button.addEventListener("keydown", (event) => {
     if (!KEYS.includes(event.key)) return;
@@ -53,7 +62,8 @@ export function bindPress(button, onPress, onRelease) {
 }
 
 /**
- * Calls `onHold` once `button` has been held for 0.7 s, which a bump or a misclick is not.
+ * Calls `onHold` once `button` has been held for 0.7 s, which a bump, a misclick or a scroll is
+ * not. A button with `data-immediate` tolerates any movement, because its user may be running.
  * @template Target
  * @param {HTMLElement} button
  * @param {(target: Target) => void} onHold
@@ -68,5 +78,6 @@ export function bindHold(button, onHold, getTarget) {
       timer = window.setTimeout(() => button.checkVisibility() && onHold(target), HOLD_MS);
     },
     () => clearTimeout(timer),
+    "immediate" in button.dataset ? Infinity : MAX_HOLD_MOVEMENT_PX,
   );
 }

@@ -1,7 +1,8 @@
 // The wording that both pages share.
+import { getLevel } from "../api/positions.js";
 import { EVERYONE, isCallChannel, isEmergencyChannel, parseDeviceList } from "../api/roster.js";
-/** @import {Roster} from "../api/roster.js" */
-/** @import {Entry, ReportedPosition} from "../api/types.d.ts" */
+/** @import {Addressing, Roster} from "../api/roster.js" */
+/** @import {Entry, Point, ReportedPosition} from "../api/types.d.ts" */
 
 /** @type {Intl.DateTimeFormatOptions} */
 const TIME_OPTIONS = {
@@ -16,6 +17,9 @@ const TIME_FORMAT = new Intl.DateTimeFormat(undefined, TIME_OPTIONS);
 const OTHER_YEAR_FORMAT = new Intl.DateTimeFormat(undefined, { ...TIME_OPTIONS, year: "numeric" });
 /** A sender's time that is further than this from the time of receipt is shown beside it. */
 const MAX_TIME_DIFFERENCE_MS = 60_000;
+
+export const NOT_DURABLE_NOTICE =
+  "Done, but this device's disk has not stored it. A restart can undo it.";
 
 /**
  * Formats a date and time, with the year if it is not the current one.
@@ -49,11 +53,36 @@ export function describePosition({ source, age_ms }) {
 /**
  * Names the recipients of an order.
  * @param {Roster} roster
- * @param {string} subject
+ * @param {Addressing} order
  */
-export function describeAudience(roster, subject) {
-  const names = parseDeviceList(subject)?.map((id) => roster.getName(id));
-  return names?.join(", ") ?? (subject === EVERYONE ? "everyone" : subject);
+export function describeAudience(roster, order) {
+  const { subject } = order;
+  if (!parseDeviceList(subject)) return subject === EVERYONE ? "everyone" : subject;
+  return roster
+    .getRecipients(order)
+    .map(({ name }) => name)
+    .join(", ");
+}
+
+/**
+ * Names the level of `point`, unless the venue has no other.
+ * @param {Roster} roster
+ * @param {Point} point
+ */
+export function formatLevelSuffix({ levels }, point) {
+  return levels.length > 1 || getLevel(point) !== (levels.at(0) ?? 0)
+    ? `, level ${getLevel(point)}`
+    : "";
+}
+
+/**
+ * Returns the suffix of a horizontal distance.
+ * @param {number} levelCount positive upwards
+ */
+export function formatLevelDifference(levelCount) {
+  return levelCount
+    ? `, ${formatCount(Math.abs(levelCount), "level")} ${levelCount > 0 ? "up" : "down"}`
+    : "";
 }
 
 /** @param {string} talkgroup */
@@ -72,9 +101,10 @@ export function formatDuration(durationMs) {
 /**
  * @param {number} count
  * @param {string} noun in the singular
+ * @param {string} [plural]
  */
-export function formatCount(count, noun) {
-  return `${count.toLocaleString("en")} ${noun}${count === 1 ? "" : "s"}`;
+export function formatCount(count, noun, plural = `${noun}s`) {
+  return `${count.toLocaleString("en")} ${count === 1 ? noun : plural}`;
 }
 
 /** @param {{type?: string, emergency?: boolean}} alert */

@@ -11,7 +11,7 @@ export function createLinkStatus(session) {
   return () => {
     const name = session.roster.getName(session.device.id);
     const [state, text] = describeLink(session);
-    document.title = `${name} · guardmesh`;
+
     setText(getElement("device-name"), name);
     setState(getElement("header"), state);
     setText(getElement("link-status"), text);
@@ -22,7 +22,7 @@ export function createLinkStatus(session) {
  * @param {Session} session
  * @returns {["ok" | "warning" | "down", string]}
  */
-function describeLink({ connection, contacts }) {
+function describeLink({ connection, contacts, sync }) {
   const { status } = connection;
   if (!status) return ["down", describeDisconnection(connection)];
   if (status.revoked) return ["down", "This device is revoked. Nothing is sent or received."];
@@ -38,7 +38,8 @@ function describeLink({ connection, contacts }) {
   }
   if (status.disk_error) return ["down", `Alerts cannot be saved: ${status.disk_error}`];
   if (!status.command_reachable) return ["warning", "Command not reachable. Nearby guards only."];
-  if (!status.alerts_current) return ["warning", "Catching up on alerts…"];
+  if (sync.staleReason) return ["warning", sync.describeStaleness()];
+  if (status.awaiting_assignments) return ["warning", "Restoring staff data. Private talk is off."];
   if (isScreen) return ["ok", "Connected"];
   return ["ok", status.mesh_path ? "Command connected" : "Command connected by uplink"];
 }

@@ -1,5 +1,11 @@
 /** Files that a page needs later, or that lead to it, and that its own load did not fetch. */
-const UNFETCHED_FILES = ["./", "index.js", "media/decoder-worker.js", "media/codec-string.js"];
+const UNFETCHED_FILES = [
+  "./",
+  "index.js",
+  "api/timer-worker.js",
+  "media/decoder-worker.js",
+  "media/codec-string.js",
+];
 
 /** Caches the page's files, so that a reload while the node is down still shows the page. */
 export async function cachePageFiles() {

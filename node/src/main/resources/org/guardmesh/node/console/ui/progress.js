@@ -16,9 +16,10 @@ const CANCELLING = { state: "cancelling", label: "Cancelling: command does not k
  * Returns the furthest state of an alert or order: empty for another device's unanswered alert.
  * @param {Session} session
  * @param {Entry} entry
- * @returns {{state: string, label: string}}
+ * @returns {{state: string, label: string, caveat?: string}} `caveat` is that of {@link describeNonDelivery}
  */
-export function describeProgress({ log, outbox, deliveries, device }, entry) {
+export function describeProgress(session, entry) {
+  const { log, outbox, deliveries, contacts, device } = session;
   const isOwnAlert = entry.sender === device.id && device.role === "guard";
   const resolution = log.findResolution(entry);
   if (resolution) {
@@ -28,16 +29,38 @@ export function describeProgress({ log, outbox, deliveries, device }, entry) {
       deliveries.getStatus(resolution) !== "delivered";
     return isUndelivered
       ? CANCELLING
-      : { state: "resolved", label: describeResolution(entry, resolution) };
+      : {
+          state: "resolved",
+          label: describeResolution(entry, resolution),
+          caveat: describeNonDelivery(session, resolution),
+        };
   }
   if (isOwnAlert && outbox.hasResponse("resolve", entry)) return CANCELLING;
   const acknowledgement = log.findAcknowledgement(entry);
   if (acknowledgement) {
-    return { state: "acknowledged", label: `Acknowledged by ${describeOperator(acknowledgement)}` };
+    return {
+      state: "acknowledged",
+      label: `Acknowledged by ${describeOperator(acknowledgement)}`,
+      caveat: describeNonDelivery(session, acknowledgement),
+    };
   }
   if (!isOwnAlert) return { state: "open", label: "" };
   const state = deliveries.getStatus(entry);
-  return { state, label: DELIVERY_LABELS[state] };
+  const isStranded = state === "sending" && contacts.isIsolated;
+  return {
+    state,
+    label: isStranded ? "Not delivered yet: nobody is reached" : DELIVERY_LABELS[state],
+  };
+}
+
+/**
+ * Returns a caveat for a record of this screen that no other device is known to have, or else an empty string.
+ * @param {Session} session
+ * @param {Entry} record
+ */
+export function describeNonDelivery({ device, sync }, record) {
+  if (device.role !== "screen" || record.sender !== device.id || sync.isShared(record)) return "";
+  return sync.staleReason ? "Not delivered, as far as this screen knows" : "Sending";
 }
 
 /**

@@ -1,7 +1,10 @@
 import { AlertLog } from "../alerts/alert-log.js";
 import { DeliveryTracker } from "../alerts/delivery-tracker.js";
 import { Outbox } from "../alerts/outbox.js";
+import { SyncState } from "../alerts/sync-state.js";
 import { Contacts } from "../api/contacts.js";
+import { scheduleInterval } from "../api/timers.js";
+import { Alarms } from "../media/alarms.js";
 import { Cues } from "../media/cues.js";
 import { OPUS } from "../media/opus.js";
 import { Transmitter } from "../media/transmitter.js";
@@ -15,6 +18,8 @@ import { connectToNode } from "./startup.js";
 
 /** Ages and countdowns change without an event. */
 const CLOCK_INTERVAL_MS = 1000;
+/** Bounds the delay of an escalation or a reminder. */
+const ALARM_INTERVAL_MS = 250;
 
 /** @typedef {Awaited<ReturnType<typeof createSession>>} Session */
 
@@ -38,7 +43,8 @@ export async function startPage(renderIntervalMs, buildPage) {
   }
   connection.on("status", requestRender);
   connection.on("close", requestRender);
-  setInterval(requestRender, CLOCK_INTERVAL_MS);
+  scheduleInterval(requestRender, CLOCK_INTERVAL_MS);
+  startAlarms(session);
   // The connection opened before its listeners existed.
   if (connection.isOpen) connection.emit("open");
   render();
@@ -61,6 +67,7 @@ async function createSession(requestRender) {
   const outbox = new Outbox(connection, log, localStorage, device.id);
   addEventListener("storage", (event) => outbox.onStorageChanged(event));
   const audio = createAudioContext();
+  const cues = new Cues(audio);
   return {
     connection,
     device,
@@ -70,10 +77,32 @@ async function createSession(requestRender) {
     outbox,
     requestRender,
     deliveries: new DeliveryTracker(connection, log),
-    cues: new Cues(audio),
+    sync: new SyncState(connection, contacts, log),
+    cues,
+    alarms: new Alarms(cues),
     voicePlayer: new VoicePlayer(connection, audio),
     transmitter: new Transmitter(connection, contacts),
   };
+}
+
+/**
+ * Updates the alarms and the tab's title as soon as a record arrives, independently of rendering.
+ * @param {Session} session
+ */
+function startAlarms({ alarms, log, roster, device, sync }) {
+  const update = () =>
+    runIsolated(() => {
+      const staleTitles = sync.staleReason ? ["Not up to date"] : [];
+      const title = [
+        ...alarms.updateAlarms(),
+        ...staleTitles,
+        roster.getName(device.id),
+        "guardmesh",
+      ].join(" · ");
+      if (document.title !== title) document.title = title;
+    });
+  log.on("change", update);
+  scheduleInterval(update, ALARM_INTERVAL_MS);
 }
 
 /**

@@ -11,10 +11,20 @@ const REFUSAL_LABELS = {
   time_limit: "Time limit: release and hold again",
   forbidden: "Not allowed on this talkgroup",
   unknown_talkgroup: "This talkgroup no longer exists",
-  no_microphone: "Microphone unavailable",
+  no_microphone: "Microphone unavailable. Retrying",
   no_airtime: "Not heard: the radio is overloaded",
   isolated: "Not heard: nobody is in range",
   node_down: "Node not running",
+  no_answer: "No answer: may not be heard",
+  no_page: "Not heard: no page open",
+  other_holder: "The guard has left this device",
+  no_guard: "No member is in contact",
+  no_command: "Command is not reached",
+  out_of_sync: "May not be heard: no contact",
+  awaiting_assignments: "Not sent: restoring staff data",
+  call_ringing: "Not sent: reply or decline",
+  call_starting: "Not sent: hold again",
+  call_ended: "Not sent: the call has ended",
 };
 
 /** @param {string} reason */
@@ -60,13 +70,19 @@ export function bindTalkButton({ transmitter }, button, getRequest) {
  * @param {HTMLElement} button has the slot `action`
  * @param {Session["transmitter"]} transmitter
  * @param {string} idleLabel
+ * @param {string} [talkingLabel]
  */
-export function renderTalkButton(button, { isTalking, refusal }, idleLabel) {
+export function renderTalkButton(
+  button,
+  { isTalking, refusal },
+  idleLabel,
+  talkingLabel = "Speak now",
+) {
   let [state, action] = ["waiting", "Wait…"];
   if (!button.matches(".pressed")) {
     [state, action] = ["idle", idleLabel];
   } else if (isTalking) {
-    [state, action] = ["talking", "Speak now"];
+    [state, action] = ["talking", talkingLabel];
   } else if (refusal) {
     [state, action] = ["refused", describeRefusal(refusal)];
   }

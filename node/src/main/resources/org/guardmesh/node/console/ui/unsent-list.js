@@ -1,5 +1,5 @@
 import { fillSlots } from "./dom.js";
-import { formatCount, formatTitle } from "./labels.js";
+import { describeAudience, formatCount, formatTitle } from "./labels.js";
 import { ListView } from "./list-view.js";
 import { describeQueuedState, getQueuedSubmissions } from "./progress.js";
 /** @import {Submission} from "../alerts/outbox.js" */
@@ -7,16 +7,16 @@ import { describeQueuedState, getQueuedSubmissions } from "./progress.js";
 
 /** A healthy node stores a draft sooner, so that its row would only flicker. */
 const SYNC_TIMEOUT_MS = 1000;
-const KIND_LABELS = { order: "Order", acknowledge: "Acknowledgement", resolve: "Resolution" };
+const KIND_LABELS = { acknowledge: "Acknowledgement", resolve: "Resolution" };
 
 /**
- * Lists the drafts that the node has not stored, with the reason. Equal ones share a row.
+ * Lists the drafts that the node has not stored, with the reason. Equal responses share a row.
  * @param {Session} session
  * @param {(submission: Submission) => boolean} isListed false for drafts that another view shows
  * @returns {() => void} the render function
  */
 export function createUnsentList(session, isListed = () => true) {
-  const { outbox, connection } = session;
+  const { outbox, connection, roster } = session;
   /** @type {ListView<Submission[]>} */
   const list = new ListView("unsent", {
     getKey: ([first]) => first.requestId,
@@ -25,7 +25,7 @@ export function createUnsentList(session, isListed = () => true) {
       const suffix =
         submissions.length > 1 ? ` (${formatCount(submissions.length, "record")})` : "";
       fillSlots(row, {
-        title: describeDraft(first) + suffix,
+        title: describeDraft(roster, first) + suffix,
         reason: describeQueuedState(session, first),
         renew: first.isExpired === true && !first.isWithdrawn,
         discard: submissions.every(isDiscardable),
@@ -43,9 +43,10 @@ export function createUnsentList(session, isListed = () => true) {
       .filter(
         ({ createdAtMs }) => !connection.isOpen || Date.now() - createdAtMs > SYNC_TIMEOUT_MS,
       );
-    const groups = Map.groupBy(
-      overdue,
-      (submission) => describeDraft(submission) + describeQueuedState(session, submission),
+    const groups = Map.groupBy(overdue, (submission) =>
+      isResponse(submission)
+        ? describeDraft(roster, submission) + describeQueuedState(session, submission)
+        : submission.requestId,
     );
     list.render([...groups.values()]);
   };
@@ -55,12 +56,22 @@ export function createUnsentList(session, isListed = () => true) {
  * An alert or order that the node has accepted can be cancelled, but a response cannot.
  * @param {Submission} submission
  */
-function isDiscardable({ draft, isTransmitted, isWithdrawn }) {
-  return !isWithdrawn && (!isTransmitted || draft.kind === "alert" || draft.kind === "order");
+function isDiscardable(submission) {
+  return !submission.isWithdrawn && !(submission.isTransmitted && isResponse(submission));
 }
 
 /** @param {Submission} submission */
-function describeDraft({ draft }) {
+function isResponse({ draft }) {
+  return draft.kind === "acknowledge" || draft.kind === "resolve";
+}
+
+/**
+ * @param {Session["roster"]} roster
+ * @param {Submission} submission
+ */
+function describeDraft(roster, { draft }) {
+  if (draft.kind === "order")
+    return `Order to ${describeAudience(roster, { subject: String(draft.subject) })}: ${draft.text}`;
   const title = draft.kind === "alert" ? formatTitle(draft) : KIND_LABELS[draft.kind];
   return draft.text ? `${title}: ${draft.text}` : title;
 }

@@ -6,6 +6,7 @@ import { bindTalkButton, renderTalkButton } from "../ui/talk-button.js";
 import { renderAlert } from "./alert-row.js";
 import { submitResponses } from "./operator.js";
 /** @import {Entry} from "../api/types.d.ts" */
+/** @import {PrivateCall} from "../ui/private-call.js" */
 /** @import {Session} from "../ui/session.js" */
 /** @import {TileSelection} from "./tile-selection.js" */
 /** @import {WallState} from "./wall-state.js" */
@@ -16,10 +17,11 @@ import { submitResponses } from "./operator.js";
  * @param {Session} session
  * @param {WallState} state
  * @param {TileSelection} tiles
+ * @param {PrivateCall} call
  * @returns {() => void} the render function
  */
-export function createAlertDetail(session, state, tiles) {
-  const { log, transmitter } = session;
+export function createAlertDetail(session, state, tiles, call) {
+  const { log, roster, contacts, transmitter } = session;
   const detail = getElement("detail");
   const [resolveButton, talkButton] = [getElement("resolve"), getElement("talk-back")];
   /** The alerts as last rendered: an action covers nothing that the operator has not been shown. */
@@ -35,10 +37,19 @@ export function createAlertDetail(session, state, tiles) {
   bindResponse("resolve", "resolve", () => shown.selection);
   bindResponse("acknowledge-zone", "acknowledge", () => shown.unacknowledged);
   bindResponse("resolve-zone", "resolve", () => shown.acknowledged);
-  bindTalkButton(session, talkButton, () => ({
-    talkgroup: getEmergencyChannel(shown.selection[0].sender),
-    emergency: true,
-  }));
+  bindTalkButton(session, talkButton, () => {
+    const [alert] = shown.selection;
+    const findWarning = () => {
+      if (roster.findAuthorDeviceId(alert) !== alert.sender) return "other_holder";
+      return contacts.byId?.get(alert.sender)?.page_open === false ? "no_page" : undefined;
+    };
+    return {
+      talkgroup: getEmergencyChannel(alert.sender),
+      emergency: true,
+      listener: alert.sender,
+      findWarning,
+    };
+  });
   transmitter.on("change", render);
   return render;
 
@@ -82,7 +93,7 @@ export function createAlertDetail(session, state, tiles) {
     setDisabled(resolveButton, progress === "resolved");
     setDisabled(getElement("acknowledge"), progress !== "open");
     setVisible(talkButton, alert.emergency && progress !== "resolved");
-    renderTalkButton(talkButton, transmitter, "Hold to talk");
+    renderTalkButton(talkButton, transmitter, "Hold to talk", call.describeTalking());
 
     const scope = `${alert.emergency ? "emergencies" : "reports"} in ${alert.sender_zone}`;
     const [waitingCount, acknowledgedCount] = [

@@ -1,5 +1,6 @@
+import { findAlertPosition } from "../api/positions.js";
 import { fillSlots, getSlot, setState } from "../ui/dom.js";
-import { describeTime, formatDuration, formatTitle } from "../ui/labels.js";
+import { describeTime, formatDuration, formatLevelSuffix, formatTitle } from "../ui/labels.js";
 import { describeProgress } from "../ui/progress.js";
 import { ESCALATION_DELAY_MS } from "./escalation.js";
 /** @import {Entry} from "../api/types.d.ts" */
@@ -12,20 +13,33 @@ import { ESCALATION_DELAY_MS } from "./escalation.js";
  * @param {Entry} alert
  */
 export function renderAlert(session, root, alert) {
-  const { state, label } = describeProgress(session, alert);
+  const { state, label, caveat } = describeProgress(session, alert);
+  const warning = caveat || describeAbsence(session, alert, state);
+  const level = formatLevelSuffix(session.roster, findAlertPosition(alert, 0) ?? alert.post);
   const isWaiting = alert.emergency && state === "open";
   const waitMs = session.connection.getAgeMs(alert);
   const isEscalated = isWaiting && waitMs >= ESCALATION_DELAY_MS;
   root.dataset.sender = String(alert.sender);
   setState(root, isWaiting ? "emergency" : state);
-  setState(getSlot(root, "progress"), isEscalated ? "escalated" : state);
+  setState(getSlot(root, "progress"), isEscalated ? "escalated" : warning ? "undelivered" : state);
   fillSlots(root, {
     title: `${formatTitle(alert)} · ${alert.sender_name}`,
     text: alert.text,
-    origin: `${alert.sender_zone} · ${describeTime(alert)}`,
+    origin: `${alert.sender_zone}${level} · ${describeTime(alert)}`,
     progress: isEscalated
       ? `Unanswered for ${formatDuration(waitMs)}`
-      : label || "Not acknowledged",
+      : [label || "Not acknowledged", warning].filter(Boolean).join(". "),
   });
   return state;
+}
+
+/**
+ * Warns that the guard may not have seen an acknowledgement.
+ * @param {Session} session
+ * @param {Entry} alert
+ * @param {string} state of its progress
+ */
+function describeAbsence({ contacts }, { sender }, state) {
+  const isAbsent = contacts.byId?.get(sender)?.in_contact === false;
+  return state === "acknowledged" && isAbsent ? "The guard is out of contact" : "";
 }

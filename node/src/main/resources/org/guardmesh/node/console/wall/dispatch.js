@@ -1,6 +1,12 @@
 import { ApiError } from "../api/connection.js";
+import { getLevel } from "../api/positions.js";
 import { fillSlots, getElement, setDisabled, setNotice, setVisible } from "../ui/dom.js";
-import { formatCount, formatTitle } from "../ui/labels.js";
+import {
+  formatCount,
+  formatLevelDifference,
+  formatLevelSuffix,
+  formatTitle,
+} from "../ui/labels.js";
 import { ListView } from "../ui/list-view.js";
 /** @import {Entry, NearbyGuard} from "../api/types.d.ts" */
 /** @import {Session} from "../ui/session.js" */
@@ -18,7 +24,7 @@ const MAX_GUARD_COUNT = 10;
  * @param {OrderForm} orderForm
  * @returns {() => void} the render function
  */
-export function createDispatch({ connection, roster, log, requestRender }, state, orderForm) {
+export function createDispatch({ connection, roster, log, sync, requestRender }, state, orderForm) {
   const count = getElement("dispatch-count", HTMLSelectElement);
   /** @type {{alert?: Entry, guards: NearbyGuard[], notice: string, refreshAtMs: number}} */
   let result = { guards: [], notice: "", refreshAtMs: 0 };
@@ -26,7 +32,10 @@ export function createDispatch({ connection, roster, log, requestRender }, state
   const list = new ListView("nearest", {
     getKey: ({ id }) => id,
     updateRow: (row, guard) =>
-      fillSlots(row, { name: roster.getName(guard.id), distance: describeDistance(guard) }),
+      fillSlots(row, {
+        name: roster.getName(guard.id),
+        distance: describeDistance(guard) + formatLevelDifference(guard.level_difference),
+      }),
     actions: { order: (guard) => prepareOrder([guard]) },
   });
   count.append(
@@ -46,26 +55,26 @@ export function createDispatch({ connection, roster, log, requestRender }, state
     const guards = getAvailableGuards();
     list.render(guards);
     setDisabled(getElement("dispatch-nearest"), guards.length === 0);
-    setNotice("no-nearest", guards.length === 0 ? result.notice : "");
+    setNotice("no-nearest", sync.describeStaleness() || (guards.length === 0 ? result.notice : ""));
   };
 
   /** A guard with an open emergency needs help, and cannot give it. */
   function getAvailableGuards() {
-    return result.guards
-      .filter(({ id }) => !state.emergencies.some(({ sender }) => sender === id))
-      .slice(0, MAX_GUARD_COUNT);
+    const busyIds = new Set(state.emergencies.map((alert) => roster.findAuthorDeviceId(alert)));
+    return result.guards.filter(({ id }) => !busyIds.has(id)).slice(0, MAX_GUARD_COUNT);
   }
 
   /** @param {Entry} alert */
   async function refreshGuards(alert) {
     const target = result;
     target.refreshAtMs = performance.now() + REFRESH_INTERVAL_MS;
-    const { x_m, y_m } = state.findPosition(alert) ?? {};
+    const position = state.findPosition(alert);
     try {
       const { guards } = await connection.call("get_nearest_guards", {
         device: alert.sender,
-        x_m,
-        y_m,
+        x_m: position?.x_m,
+        y_m: position?.y_m,
+        level: position && getLevel(position),
         limit: 100,
       });
       Object.assign(target, { guards, notice: "No guard with an open page is in contact" });
@@ -80,12 +89,13 @@ export function createDispatch({ connection, roster, log, requestRender }, state
   function prepareOrder(guards) {
     const { alert } = result;
     if (!alert) return;
-    const summary = `Go to ${alert.sender_name} in ${alert.sender_zone}. ${formatTitle(alert)}.`;
+    const position = state.findPosition(alert) ?? { ...alert.post, source: "post", age_ms: 0 };
+    const summary = `Go to ${alert.sender_name} in ${alert.sender_zone}${formatLevelSuffix(roster, position)}. ${formatTitle(alert)}.`;
     orderForm.addressDevices(
       guards.map(({ id }) => id),
       {
         text: `${summary} ${alert.text}`.trim(),
-        position: state.findPosition(alert) ?? { ...alert.post, source: "post", age_ms: 0 },
+        position: { ...position, level: getLevel(position) },
       },
     );
   }

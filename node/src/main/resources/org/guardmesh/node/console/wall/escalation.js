@@ -1,4 +1,3 @@
-import { Alarm } from "../media/alarm.js";
 import { getElement, setNotice, setState } from "../ui/dom.js";
 import { formatDuration } from "../ui/labels.js";
 import { shrinkEnlarged } from "./enlargement.js";
@@ -16,8 +15,18 @@ const ALARM_INTERVAL_MS = 5000;
  * @param {WallState} state
  * @returns {() => void} the render function
  */
-export function createEscalation({ connection, cues }, state) {
-  const alarm = new Alarm(cues, "emergency");
+export function createEscalation({ connection, log, sync, alarms }, state) {
+  const getUnacknowledged = () =>
+    log.getOpenEmergencies().filter((alert) => !log.findAcknowledgement(alert));
+  alarms.addAlarm({
+    cueName: "emergency",
+    title: "EMERGENCY",
+    getItems: getUnacknowledged,
+    getRepeatIntervalMs: () =>
+      getUnacknowledged().some((alert) => connection.getAgeMs(alert) >= ESCALATION_DELAY_MS)
+        ? ALARM_INTERVAL_MS
+        : Infinity,
+  });
   /** @type {Set<Entry>} Longest waiting first. */
   let announced = new Set();
   getElement("escalation").onclick = () => state.selectAlert([...announced].at(0));
@@ -36,9 +45,8 @@ export function createEscalation({ connection, cues }, state) {
       alerts.length > 1 ? `${alerts.length} emergencies` : `Emergency in ${oldest.sender_zone}`;
     setNotice(
       "escalation",
-      `${subject} not acknowledged for ${alerts.length > 1 ? "up to " : ""}${formatDuration(waitMs)}`,
+      `${subject} not acknowledged for ${alerts.length > 1 ? "up to " : ""}${formatDuration(waitMs)}${sync.staleReason ? ", as far as known" : ""}`,
     );
     setState(getElement("escalation"), isEscalated ? "escalated" : "new");
-    alarm.update(alerts, isEscalated ? ALARM_INTERVAL_MS : Infinity);
   };
 }

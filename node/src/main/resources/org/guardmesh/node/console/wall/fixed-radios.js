@@ -22,7 +22,7 @@ export function describeRadioFault(radio, contact) {
  * @param {Session} session
  * @returns {() => void} the render function
  */
-export function createFixedRadioList({ roster, contacts }) {
+export function createFixedRadioList({ roster, contacts, sync }) {
   const search = getElement("guard-search", HTMLInputElement);
   const getFault = (/** @type {Device} */ radio) =>
     describeRadioFault(radio, contacts.byId?.get(radio.id));
@@ -40,7 +40,7 @@ export function createFixedRadioList({ roster, contacts }) {
 
   return () => {
     const matcher = createMatcher(search.value);
-    const radios = contacts.byId ? roster.fixedRadios : [];
+    const radios = contacts.byId && !sync.isOutOfSync ? roster.fixedRadios : [];
     const faulty = radios.filter(getFault);
     list.render(
       matcher

@@ -1,5 +1,6 @@
 import { getElement, setDisabled, setNotice, setOptions, setText } from "../ui/dom.js";
 import { bindHold } from "../ui/hold-button.js";
+import { NOT_DURABLE_NOTICE } from "../ui/labels.js";
 
 /** @import {PrivateCall} from "../ui/private-call.js" */
 /** @import {Session} from "../ui/session.js" */
@@ -22,7 +23,8 @@ export class GuardDialog {
     this.#zone.onchange = () => this.render();
     getElement("close-guard").onclick = () => this.#dialog.close();
     getElement("call-guard").onclick = () => {
-      call.setPeer(this.#findGuard());
+      const guard = this.#findGuard();
+      if (guard) call.startCall(guard);
       this.#dialog.close();
     };
     bindHold(getElement("move-guard"), () =>
@@ -51,7 +53,7 @@ export class GuardDialog {
     const guard = this.#findGuard();
     if (!guard) this.#dialog.close();
     if (!guard || !this.#dialog.open) return;
-    const { roster, contacts } = this.#session;
+    const { roster, contacts, sync } = this.#session;
     const holder = guard.staff_id ? `staff ID ${guard.staff_id}` : "nobody signed in";
     setText(getElement("guard-title"), `${guard.name} · ${guard.zone}`);
     setText(
@@ -60,7 +62,7 @@ export class GuardDialog {
     );
     setNotice(
       "guard-absent",
-      contacts.byId?.get(guard.id)?.in_contact
+      contacts.byId?.get(guard.id)?.in_contact && !sync.staleReason
         ? ""
         : "Out of contact: the device learns of a change only when it returns.",
     );
@@ -85,8 +87,9 @@ export class GuardDialog {
    */
   #sendRequest(op, fields) {
     setNotice("guard-error", "");
-    this.#session.connection
-      .call(op, fields)
-      .catch(({ message }) => setNotice("guard-error", `Not done: ${message}`));
+    this.#session.connection.call(op, fields).then(
+      ({ durable }) => setNotice("guard-error", durable === false ? NOT_DURABLE_NOTICE : ""),
+      ({ message }) => setNotice("guard-error", `Not done: ${message}`),
+    );
   }
 }

@@ -3,6 +3,8 @@ import { describePosition, formatDuration } from "../ui/labels.js";
 /** @import {Contact} from "../api/types.d.ts" */
 
 const LOW_BATTERY_PERCENT = 20;
+/** Two reports in a row are missing. The node counts 30 s of silence as a loss of contact. */
+const MAX_SILENCE_MS = 15_000;
 
 /** The states of {@link getHealth}, worst first. */
 export const HEALTH_STATES = ["missing", "unheard", "no-page", "degraded", "present"];
@@ -33,10 +35,15 @@ export function getHealth(contact) {
   return hasLowBattery(contact) || hasDiskFault(contact) ? "degraded" : "present";
 }
 
-/** @param {Contact | undefined} contact */
-export function describeContact(contact) {
+/**
+ * @param {Contact | undefined} contact
+ * @param {boolean} [isStale] whether the screen itself may be cut off
+ */
+export function describeContact(contact, isStale = false) {
   if (!contact) return "not heard from";
   if (!contact.in_contact) return `out of contact for ${formatDuration(contact.silence_ms)}`;
+  if (isStale || contact.silence_ms > MAX_SILENCE_MS)
+    return `last heard ${formatDuration(contact.silence_ms)} ago`;
   return isReachable(contact) ? "in contact" : "no page open";
 }
 

@@ -1,5 +1,7 @@
 import { fillSlots, getElement, setNotice, setText } from "../ui/dom.js";
+import { formatCount } from "../ui/labels.js";
 import { ListView } from "../ui/list-view.js";
+import { createOverflowCue } from "../ui/overflow-cue.js";
 import { RowLimit } from "../ui/row-limit.js";
 import { renderAlert } from "./alert-row.js";
 import { submitResponses } from "./operator.js";
@@ -20,7 +22,23 @@ export function createIncidentPanel(session, state) {
   const [emergencyList, otherList] = ["emergencies", "incidents"].map(createList);
   /** @type {WeakMap<Entry, string>} */
   const searchTexts = new WeakMap();
-  search.oninput = render;
+  let matchingReportCount = 0;
+  const renderCue = createOverflowCue("incident-cue", [
+    { selector: "#unsent li", describe: (count) => `${count} not sent` },
+    {
+      selector: "#emergencies li",
+      describe: (count) => formatCount(count, "emergency", "emergencies"),
+    },
+    {
+      selector: "#incidents li:not([data-state=resolved])",
+      describe: (count) => formatCount(count, "open report"),
+      getTotalCount: () => matchingReportCount,
+    },
+  ]);
+  search.oninput = () => {
+    for (const id of ["emergencies", "other-alerts"]) getElement(id).scrollTop = 0;
+    render();
+  };
   return render;
 
   /** @param {string} name */
@@ -49,6 +67,7 @@ export function createIncidentPanel(session, state) {
     const matches = [...openReports, ...resolvedAlerts].filter(isMatch);
     otherList.render(rowLimit.apply(matches));
 
+    matchingReportCount = openReports.filter(isMatch).length;
     const openCount = emergencies.length + openReports.length;
     const waitingCount =
       unacknowledgedEmergencies.length +
@@ -56,10 +75,30 @@ export function createIncidentPanel(session, state) {
     const summary = `${openCount} open, ${waitingCount} not acknowledged`;
     setText(
       getElement("incident-summary"),
-      session.log.isCurrent ? summary : `${openCount} open, not up to date`,
+      session.sync.staleReason ? (openCount > 0 ? `${openCount} open known` : "unknown") : summary,
     );
-    const emptyLabel = matcher ? "No alert matches" : "No alerts";
-    setNotice("no-incidents", matches.length + matchingEmergencies.length > 0 ? "" : emptyLabel);
+    setNotice("incident-notice", session.sync.describeStaleness());
+    setNotice(
+      "no-incidents",
+      matches.length + matchingEmergencies.length > 0
+        ? ""
+        : describeEmptyList(matcher !== undefined),
+    );
+    renderCue();
+  }
+
+  /** @param {boolean} isSearching */
+  function describeEmptyList(isSearching) {
+    const { sync, roster, contacts } = session;
+    if (sync.staleReason) return "Unknown: alerts may be missing";
+    if (isSearching) return "No alert matches";
+    if (state.emergencies.length > 0) return "";
+    const absentCount = roster.guards.filter(
+      ({ id }) => !contacts.byId?.get(id)?.in_contact,
+    ).length;
+    return absentCount > 0
+      ? `No alerts received. ${formatCount(absentCount, "guard")} out of contact.`
+      : "No alerts";
   }
 
   /** @param {Entry} alert */

@@ -2,7 +2,7 @@ import { EVERYONE, formatDeviceList } from "../api/roster.js";
 import { getElement, setOptions, setText } from "../ui/dom.js";
 import { bindHold } from "../ui/hold-button.js";
 import { describeAudience, formatCount } from "../ui/labels.js";
-/** @import {ReportedPosition} from "../api/types.d.ts" */
+/** @import {Device, ReportedPosition} from "../api/types.d.ts" */
 /** @import {Session} from "../ui/session.js" */
 
 /** The recipients have no default, so that an evacuation cannot go to the wrong ones unnoticed. */
@@ -13,7 +13,7 @@ export class OrderForm {
   #session;
   #text = getElement("order-text", HTMLInputElement);
   #subject = getElement("order-target", HTMLSelectElement);
-  /** @type {{subject: string, position?: ReportedPosition} | undefined} */
+  /** @type {{guards: Device[], subject: string, position?: ReportedPosition} | undefined} */
   #deviceChoice;
 
   /** @param {Session} session */
@@ -29,7 +29,8 @@ export class OrderForm {
    * @param {{text: string, position: ReportedPosition}} [dispatch] the incident to go to
    */
   addressDevices(deviceIds, dispatch) {
-    this.#deviceChoice = { subject: formatDeviceList(deviceIds), position: dispatch?.position };
+    const guards = deviceIds.flatMap((id) => this.#session.roster.findDevice(id) ?? []);
+    this.#deviceChoice = { guards, subject: NO_SUBJECT, position: dispatch?.position };
     this.#updateOptions();
     this.#subject.value = this.#deviceChoice.subject;
     if (dispatch) this.#text.value = dispatch.text.slice(0, this.#text.maxLength).toWellFormed();
@@ -40,7 +41,10 @@ export class OrderForm {
   render() {
     this.#updateOptions();
     const { value } = this.#subject;
-    const audience = formatCount(this.#session.roster.getRecipients(value).length, "guard");
+    const audience = formatCount(
+      this.#session.roster.getRecipients({ subject: value }).length,
+      "guard",
+    );
     setText(
       getElement("send-order"),
       value === NO_SUBJECT ? "Hold to send" : `Hold to send to ${audience}`,
@@ -49,6 +53,13 @@ export class OrderForm {
 
   #updateOptions() {
     const { roster } = this.#session;
+    // The chosen guards can move to other devices, or sign out, before the order is sent.
+    const choice = this.#deviceChoice;
+    const isChoiceSelected = choice?.subject === this.#subject.value;
+    if (choice) {
+      const deviceIds = choice.guards.flatMap((guard) => roster.findHeldDevice(guard)?.id ?? []);
+      choice.subject = deviceIds.length > 0 ? formatDeviceList(deviceIds) : NO_SUBJECT;
+    }
     const subjects = new Set([
       NO_SUBJECT,
       this.#deviceChoice?.subject ?? NO_SUBJECT,
@@ -56,11 +67,13 @@ export class OrderForm {
       ...roster.talkgroups.map(({ name }) => name),
     ]);
     setOptions(this.#subject, [...subjects], NO_SUBJECT, (subject) =>
-      subject === NO_SUBJECT ? "Send to…" : describeAudience(roster, subject),
+      subject === NO_SUBJECT ? "Send to…" : describeAudience(roster, { subject }),
     );
+    if (choice && isChoiceSelected) this.#subject.value = choice.subject;
   }
 
   #sendOrder() {
+    this.#updateOptions();
     const [text, subject] = [this.#text.value.trim(), this.#subject.value];
     if (!text) return this.#text.focus();
     if (subject === NO_SUBJECT) return this.#subject.focus();

@@ -1,7 +1,9 @@
-import { compareNames } from "../api/roster.js";
+import { compareNames, getHolderKey } from "../api/roster.js";
 import { fillSlots, getElement, getSlot, setState, setText, setVisible } from "../ui/dom.js";
-import { describeAudience, describeTime } from "../ui/labels.js";
+import { describeAudience, describeTime, formatCount } from "../ui/labels.js";
 import { ListView } from "../ui/list-view.js";
+import { createOverflowCue } from "../ui/overflow-cue.js";
+import { describeNonDelivery } from "../ui/progress.js";
 import { bindEnlargement, enlargeElement } from "./enlargement.js";
 import { submitResponses } from "./operator.js";
 import { createMatcher, createSearchText } from "../ui/search.js";
@@ -11,7 +13,7 @@ import { createMatcher, createSearchText } from "../ui/search.js";
 /** With this few names in all, every zone is expanded. */
 const MAX_EXPANDED_NAMES = 60;
 
-/** @typedef {GuardIdentity & {isConfirmed: boolean}} Recipient */
+/** @typedef {Pick<GuardIdentity, "name" | "zone"> & {isConfirmed: boolean}} Recipient */
 
 /**
  * Lists the open orders, and the recipients of a chosen one by zone. Ending an order takes a hold.
@@ -19,7 +21,7 @@ const MAX_EXPANDED_NAMES = 60;
  * @returns {() => void} the render function
  */
 export function createOrderPanel(session) {
-  const { log, roster } = session;
+  const { log, roster, sync } = session;
   const [panel, sizeButton] = [getElement("order-panel"), getElement("enlarge-orders")];
   const search = getElement("recipient-search", HTMLInputElement);
   /** @type {Entry | undefined} */
@@ -52,14 +54,20 @@ export function createOrderPanel(session) {
       },
     },
   });
+  const renderCue = createOverflowCue("order-cue", [
+    { selector: "#orders li", describe: (count) => formatCount(count, "order") },
+  ]);
   bindEnlargement(panel, sizeButton);
   search.oninput = render;
   return render;
 
   function render() {
-    const orders = log.getOpenOrders().reverse();
+    const orders = [...log.orders.filter(describePendingEnd), ...log.getOpenOrders()].reverse();
+    const openCount = log.getOpenOrders().length;
+    setText(getElement("order-summary"), sync.staleReason ? "not up to date" : `${openCount} open`);
     selectedOrder = orders.find((order) => order === selectedOrder) ?? orders.at(0);
     orderList.render(orders);
+    renderCue();
     setVisible(getElement("recipients"), selectedOrder !== undefined && panel.matches(".enlarged"));
     if (!selectedOrder || !panel.matches(".enlarged")) return;
     const matcher = createMatcher(search.value);
@@ -74,6 +82,16 @@ export function createOrderPanel(session) {
   }
 
   /**
+   * An order stays listed until another device has this screen's end of it.
+   * @param {Entry} order
+   */
+  function describePendingEnd(order) {
+    const resolution = log.findResolution(order);
+    const caveat = resolution && describeNonDelivery(session, resolution);
+    return caveat ? `Ended here. ${caveat}` : "";
+  }
+
+  /**
    * Returns who has confirmed, as they were known then, and who else the order addresses now.
    * @param {Entry} order
    * @returns {Recipient[]}
@@ -81,9 +99,9 @@ export function createOrderPanel(session) {
   function getRecipients(order) {
     const confirmations = log.getConfirmations(order);
     const unconfirmed = roster
-      .getRecipients(order.subject)
-      .filter(({ id }) => !confirmations.has(id))
-      .map(({ id, name }) => ({ id, name, zone: roster.getZone(id), isConfirmed: false }));
+      .getRecipients(order)
+      .filter((guard) => !confirmations.has(getHolderKey(guard)))
+      .map(({ name, zone }) => ({ name, zone, isConfirmed: false }));
     return [
       ...unconfirmed,
       ...[...confirmations.values()].map((guard) => ({ ...guard, isConfirmed: true })),
@@ -98,7 +116,9 @@ export function createOrderPanel(session) {
     showSummary(row, "", getRecipients(order));
     fillSlots(row, {
       text: order.text,
-      origin: `To ${describeAudience(roster, order.subject)} · ${order.sender_name} · ${describeTime(order)}`,
+      delivery: describePendingEnd(order) || describeNonDelivery(session, order),
+      end: !log.findResolution(order),
+      origin: `To ${describeAudience(roster, order)} · ${order.sender_name} · ${describeTime(order)}`,
     });
   }
 

@@ -17,6 +17,7 @@ import {
   describeTalkers,
   renderTalkButton,
 } from "../ui/talk-button.js";
+import { isReachable } from "./guard-health.js";
 import { getSenders } from "./tile-selection.js";
 /** @import {PrivateCall} from "../ui/private-call.js" */
 /** @import {Session} from "../ui/session.js" */
@@ -34,7 +35,7 @@ const MAX_EMERGENCY_CHANNELS = 16;
  * @returns {() => void} the render function
  */
 export function createRadioPanel(session, state, call) {
-  const { roster, device, log, transmitter, voicePlayer } = session;
+  const { roster, device, log, contacts, sync, transmitter, voicePlayer } = session;
   const select = getElement("talkgroup", HTMLSelectElement);
   const [talkButton, callButton] = [getElement("talk"), getElement("emergency-call")];
   const chosen = new StoredValue(
@@ -57,10 +58,14 @@ export function createRadioPanel(session, state, call) {
     actions: { toggle: toggleTalkgroup },
   });
   bindTalkCues(session);
-  bindTalkButton(session, talkButton, () => ({ talkgroup: select.value, emergency: false }));
-  bindTalkButton(session, callButton, () => ({ talkgroup: EVERYONE, emergency: true }));
+  bindTalkButton(
+    session,
+    talkButton,
+    () => call.createTalkRequest() ?? createRequest(select.value, false),
+  );
+  bindTalkButton(session, callButton, () => createRequest(EVERYONE, true));
   select.onchange = () => {
-    if (select.value !== call.talkgroup) call.setPeer(undefined);
+    if (select.value !== call.talkgroup) call.endCall();
     render();
   };
   transmitter.on("change", render);
@@ -68,6 +73,21 @@ export function createRadioPanel(session, state, call) {
   // An open microphone starts with its alert, and does not wait for a render.
   log.on("change", updateListening);
   return render;
+
+  /**
+   * @param {string} talkgroup
+   * @param {boolean} emergency
+   */
+  function createRequest(talkgroup, emergency) {
+    const members = roster.getRecipients({ subject: talkgroup });
+    const findWarning = () => {
+      if (sync.isOutOfSync) return "out_of_sync";
+      return members.length === 0 || members.some(({ id }) => isReachable(contacts.byId?.get(id)))
+        ? undefined
+        : "no_guard";
+    };
+    return { talkgroup, emergency, findWarning };
+  }
 
   function getChosen() {
     return chosen.value ?? roster.getTalkgroups(device.id);
@@ -109,7 +129,7 @@ export function createRadioPanel(session, state, call) {
     list.render(getNames());
     const talkers = describeTalkers(session);
     setText(getElement("talkers"), talkers && `Speaking: ${talkers}`);
-    renderTalkButton(talkButton, transmitter, "Hold to talk");
-    renderTalkButton(callButton, transmitter, "Emergency call to all");
+    renderTalkButton(talkButton, transmitter, "Hold to talk", call.describeTalking());
+    renderTalkButton(callButton, transmitter, "Emergency call to all", call.describeTalking());
   }
 }

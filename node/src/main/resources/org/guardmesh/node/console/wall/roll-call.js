@@ -1,4 +1,5 @@
 import { fillSlots, getElement, getSlot, setNotice, setState, setText } from "../ui/dom.js";
+import { formatLevelSuffix } from "../ui/labels.js";
 import { ListView } from "../ui/list-view.js";
 import { RowLimit } from "../ui/row-limit.js";
 import { bindEnlargement } from "./enlargement.js";
@@ -27,7 +28,7 @@ import { createMatcher, createSearchText } from "../ui/search.js";
  * @returns {() => void} the render function
  */
 export function createRollCall(
-  { connection, roster, contacts, requestRender },
+  { connection, roster, contacts, sync, requestRender },
   state,
   orderForm,
   guardDialog,
@@ -58,7 +59,9 @@ export function createRollCall(
     ).length;
     setText(
       getElement("roll-summary"),
-      contacts.byId ? `${reachableCount} of ${roster.guards.length} in contact` : "unknown",
+      sync.staleReason
+        ? "not up to date"
+        : `${reachableCount} of ${roster.guards.length} in contact`,
     );
     list.render(rowLimit.apply(contacts.byId ? sortWorstFirst(guards) : []));
     setNotice("no-guards", guards.length > 0 ? "" : "No guard matches");
@@ -84,7 +87,7 @@ export function createRollCall(
    * @param {HTMLElement} row
    * @param {Device} guard
    */
-  function updateRow(row, { id, name, suspended }) {
+  function updateRow(row, { id, name, post, suspended }) {
     const contact = getContact(id);
     const batteryPercent = contact?.battery_percent ?? undefined;
     row.dataset.guard = String(id);
@@ -95,8 +98,8 @@ export function createRollCall(
       Boolean(contact?.version) && contact?.version !== connection.status?.version;
     getSlot(row, "version").classList.toggle("warning", isOtherVersion);
     fillSlots(row, {
-      name: `${name} · ${roster.getZone(id)}`,
-      contact: (suspended ? "suspended, " : "") + describeContact(contact),
+      name: `${name} · ${roster.getZone(id)}${formatLevelSuffix(roster, contact?.position ?? post)}`,
+      contact: (suspended ? "suspended, " : "") + describeContact(contact, sync.isOutOfSync),
       position: describeLocation(contact),
       battery: `battery ${batteryPercent === undefined ? "unknown" : `${batteryPercent}%`}`,
       disk: `disk ${contact?.disk ?? "unknown"}`,

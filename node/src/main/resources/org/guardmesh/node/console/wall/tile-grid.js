@@ -1,3 +1,4 @@
+import { StoredValue } from "../api/stored-value.js";
 import {
   cloneTemplate,
   fillSlots,
@@ -6,10 +7,11 @@ import {
   setDisabled,
   setNotice,
   setState,
-  setVisible,
 } from "../ui/dom.js";
 import { FeedView } from "../ui/feed-view.js";
+import { formatCount } from "../ui/labels.js";
 import { ListView } from "../ui/list-view.js";
+import { createOverflowCue } from "../ui/overflow-cue.js";
 import { bindEnlargement, shrinkEnlarged } from "./enlargement.js";
 import { getSenders } from "./tile-selection.js";
 /** @import {Session} from "../ui/session.js" */
@@ -27,13 +29,22 @@ const NOTICE_MS = 8000;
  * @returns {() => void} the render function
  */
 export function createTileGrid(session, state, selection) {
-  const { connection, roster } = session;
+  const { connection, roster, sync } = session;
   const container = getElement("tiles");
   /** @type {Map<number, {root: HTMLElement, view: FeedView}>} */
   const tiles = new Map();
   /** @type {Set<number>} */
   let emergencySources = new Set();
   let noticeTimer = 0;
+  /** Stored on the wall clock, so that a reload does not make the change look delivered. */
+  const pinChangeTime = new StoredValue(
+    sessionStorage,
+    "pin-changed-at",
+    /** @type {number?} */ (null),
+  );
+  const renderCue = createOverflowCue("camera-cue", [
+    { selector: "#cameras li", describe: (count) => formatCount(count, "camera") },
+  ]);
   /** @type {ListView<number>} */
   const cameraList = new ListView("cameras", {
     getKey: (source) => source,
@@ -65,13 +76,28 @@ export function createTileGrid(session, state, selection) {
       "--columns",
       String(Math.max(1, Math.round(Math.sqrt(tiles.size)))),
     );
-    setVisible(getElement("no-tiles"), tiles.size === 0);
+    const emptyLabel =
+      sync.describeStaleness() || "No feed is open. An alert's feed opens here by itself.";
+    setNotice("no-tiles", tiles.size === 0 ? emptyLabel : "");
 
     const unshown = [...emergencySources].filter((source) => !tiles.has(source));
     const subject = unshown.length > 1 ? `${unshown.length} emergencies have` : "1 emergency has";
     const hasLiveUnshown = unshown.some((source) => state.liveSources.has(source));
     setNotice("unshown-emergencies", hasLiveUnshown ? `${subject} no tile` : "");
     cameraList.render([...unshown, ...state.liveSources].filter((source) => !tiles.has(source)));
+    renderPinDelivery();
+    renderCue();
+  }
+
+  /** Screens repeat their pins every 3 s at most, so contact after a change delivers it. */
+  function renderPinDelivery() {
+    const changedAtMs = pinChangeTime.value;
+    if (changedAtMs !== null && sync.hasSyncedSince(performance.now() - (Date.now() - changedAtMs)))
+      pinChangeTime.value = null;
+    const label = sync.staleReason
+      ? "Pin change not delivered to other screens"
+      : "Sending the pin change";
+    setNotice("pin-notice", pinChangeTime.value === null ? "" : label);
   }
 
   /** @param {number[]} sources */
@@ -106,10 +132,13 @@ export function createTileGrid(session, state, selection) {
   function requestPin(source, pinned) {
     // The tile stays under the pointer after an unpin.
     if (!pinned) selection.open(source);
-    connection.call("set_pinned", { source, pinned }).catch((error) => {
-      setNotice("tile-notice", `Cannot ${pinned ? "pin" : "unpin"} the feed: ${error.message}`);
-      clearTimeout(noticeTimer);
-      noticeTimer = window.setTimeout(() => setNotice("tile-notice", ""), NOTICE_MS);
-    });
+    connection.call("set_pinned", { source, pinned }).then(
+      () => (pinChangeTime.value = Date.now()),
+      (error) => {
+        setNotice("tile-notice", `Cannot ${pinned ? "pin" : "unpin"} the feed: ${error.message}`);
+        clearTimeout(noticeTimer);
+        noticeTimer = window.setTimeout(() => setNotice("tile-notice", ""), NOTICE_MS);
+      },
+    );
   }
 }

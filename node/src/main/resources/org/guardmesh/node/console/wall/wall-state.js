@@ -80,9 +80,11 @@ export class WallState {
    * @param {Entry} alert
    */
   findPosition(alert) {
-    const { connection, contacts, log } = this.#session;
+    const { connection, contacts, roster, log } = this.#session;
     const followsGuard = alert.emergency && !log.findResolution(alert);
-    const contact = followsGuard ? contacts.byId?.get(alert.sender) : undefined;
+    const contact = followsGuard
+      ? contacts.byId?.get(roster.findAuthorDeviceId(alert) ?? 0)
+      : undefined;
     // A slow clock counts as a delay, so that an old position never looks fresh.
     const delayMs = Math.max(0, alert.received_at_ms - alert.created_at_ms);
     return findAlertPosition(alert, connection.getAgeMs(alert) + delayMs, contact);

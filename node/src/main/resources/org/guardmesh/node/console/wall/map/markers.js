@@ -1,6 +1,6 @@
 import { getDistanceM, isFresh } from "../../api/positions.js";
 import { fillSlots, getSlot, setState } from "../../ui/dom.js";
-import { formatDuration } from "../../ui/labels.js";
+import { formatDuration, formatLevelSuffix } from "../../ui/labels.js";
 import { ListView } from "../../ui/list-view.js";
 /** @import {Entry, Point, ReportedPosition} from "../../api/types.d.ts" */
 /** @import {Session} from "../../ui/session.js" */
@@ -29,7 +29,7 @@ const ARROW_INSET_PX = 12;
  * @param {Viewport} viewport
  * @returns {() => void} the render function
  */
-export function createMarkers({ contacts }, state, viewport) {
+export function createMarkers({ contacts, roster }, state, viewport) {
   /** @type {Marker[]} */
   let markers = [];
   /** @type {ListView<Marker>} */
@@ -87,6 +87,12 @@ export function createMarkers({ contacts }, state, viewport) {
     row.classList.toggle("labelled", markers.length <= MAX_LABELLED_MARKERS);
     const age = position && !isFresh(position) ? `, ${formatDuration(position.age_ms)} ago` : "";
     const distanceM = Math.round(getDistanceM(viewport.center, point) * (1 - ratio));
-    fillSlots(row, { label: name + age + (isOutside ? `, ${distanceM} m off the map` : "") });
+    fillSlots(row, {
+      label:
+        name +
+        formatLevelSuffix(roster, point) +
+        age +
+        (isOutside ? `, ${distanceM} m off the map` : ""),
+    });
   }
 }

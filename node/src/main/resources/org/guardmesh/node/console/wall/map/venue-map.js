@@ -1,5 +1,6 @@
-import { getElement, setText, setVisible } from "../../ui/dom.js";
-import { formatCount } from "../../ui/labels.js";
+import { getLevel } from "../../api/positions.js";
+import { getElement, setOptions, setText, setVisible } from "../../ui/dom.js";
+import { formatCount, formatLevelSuffix } from "../../ui/labels.js";
 import { bindEnlargement } from "../enlargement.js";
 import { describeRadioFault } from "../fixed-radios.js";
 import { describeContact, describeLocation } from "../guard-health.js";
@@ -14,17 +15,22 @@ import {
 } from "./layers.js";
 import { createMarkers } from "./markers.js";
 import { Viewport } from "./viewport.js";
+/** @import {Point} from "../../api/types.d.ts" */
 /** @import {Session} from "../../ui/session.js" */
 /** @import {WallState} from "../wall-state.js" */
 /** @import {GuardMark} from "./layers.js" */
 
+const ALL_LEVELS = "all";
 const HOVER_RADIUS_PX = 12;
 const MAX_SCALE_LENGTH_PX = 90;
 const BUTTON_ZOOM_FACTOR = 2;
 /** The wheel distance that doubles the zoom. */
 const WHEEL_DOUBLING_PX = 300;
 
-/** The map of guards, radio load and open alerts. The wheel zooms it, and a drag pans it. */
+/**
+ * The map of guards, radio load and open alerts. The wheel zooms it, and a drag pans it. A
+ * chosen level hides the guards and radios of the others, but no alert.
+ */
 export class VenueMap {
   #session;
   #state;
@@ -37,6 +43,7 @@ export class VenueMap {
   #drawn;
   /** @type {GuardMark[]} */
   #guardMarks = [];
+  #levelSelect = getElement("map-level", HTMLSelectElement);
   #renderMarkers;
 
   /**
@@ -72,8 +79,8 @@ export class VenueMap {
     if (this.#drawn?.contacts !== contacts || this.#drawn?.revision !== viewport.revision) {
       this.#drawn = { contacts, revision: viewport.revision };
       this.#drawBackground();
-      this.#renderSummary();
     }
+    this.#renderSummary();
     const context = /** @type {CanvasRenderingContext2D} */ (this.#canvas.getContext("2d"));
     context.reset();
     context.drawImage(this.#background, 0, 0);
@@ -86,13 +93,33 @@ export class VenueMap {
   }
 
   #updateContent() {
-    const { guards, fixedRadios } = this.#session.roster;
+    const { guards, fixedRadios, levels } = this.#session.roster;
+    setVisible(this.#levelSelect, levels.length > 1);
+    setOptions(this.#levelSelect, [ALL_LEVELS, ...levels.map(String)], ALL_LEVELS, (value) =>
+      value === ALL_LEVELS ? "All levels" : `Level ${value}`,
+    );
     setVisible(getElement("fixed-radio-legend"), fixedRadios.length > 0);
     const posts = [...guards, ...fixedRadios].map(({ post }) => post);
     this.#viewport.setContent([...posts, ...this.#floorPlan.corners]);
   }
 
+  /** @param {Point} point */
+  #isOnChosenLevel(point) {
+    return [ALL_LEVELS, String(getLevel(point))].includes(this.#levelSelect.value);
+  }
+
+  #listShownGuards() {
+    const { roster, contacts } = this.#session;
+    return roster.guards.filter(({ id, post }) =>
+      this.#isOnChosenLevel(contacts.byId?.get(id)?.position ?? post),
+    );
+  }
+
   #bindControls() {
+    this.#levelSelect.onchange = () => {
+      this.#drawn = undefined;
+      this.render();
+    };
     const viewport = this.#viewport;
     const canvas = this.#canvas;
     bindEnlargement(getElement("map-panel"), getElement("enlarge-map"));
@@ -125,13 +152,14 @@ export class VenueMap {
   #drawBackground() {
     const { roster, contacts } = this.#session;
     const viewport = this.#viewport;
-    this.#guardMarks = roster.guards
+    this.#guardMarks = this.#listShownGuards()
       .map((guard) => {
         const contact = contacts.byId?.get(guard.id);
         return { guard, contact, ...viewport.project(contact?.position ?? guard.post) };
       })
       .filter((mark) => viewport.contains(mark));
     const posts = roster.guards
+      .filter(({ post }) => this.#isOnChosenLevel(post))
       .map(({ id, post }) => ({ zone: roster.getZone(id), ...viewport.project(post) }))
       .filter((post) => viewport.contains(post));
     const context = /** @type {OffscreenCanvasRenderingContext2D} */ (
@@ -147,10 +175,12 @@ export class VenueMap {
     drawGuards(context, this.#guardMarks, Math.min(4, spacingPx / 6));
     drawFixedRadios(
       context,
-      roster.fixedRadios.map((radio) => ({
-        ...viewport.project(radio.post),
-        hasFault: describeRadioFault(radio, contacts.byId?.get(radio.id)) !== "",
-      })),
+      roster.fixedRadios
+        .filter(({ post }) => this.#isOnChosenLevel(post))
+        .map((radio) => ({
+          ...viewport.project(radio.post),
+          hasFault: describeRadioFault(radio, contacts.byId?.get(radio.id)) !== "",
+        })),
     );
     const fontSizePx = parseFloat(getComputedStyle(this.#canvas).fontSize);
     drawZoneNames(
@@ -161,11 +191,11 @@ export class VenueMap {
   }
 
   #renderSummary() {
-    const { roster, contacts } = this.#session;
+    const { contacts, sync } = this.#session;
     const lengthM = this.#viewport.getScaleLengthM(MAX_SCALE_LENGTH_PX);
     setText(getElement("map-scale"), `${lengthM} m`);
     getElement("map-scale").style.width = `${lengthM * this.#viewport.pixelsPerMeter}px`;
-    const outsideCount = roster.guards.length - this.#guardMarks.length;
+    const outsideCount = this.#listShownGuards().length - this.#guardMarks.length;
     setText(
       getElement("map-outside"),
       outsideCount > 0 ? `${formatCount(outsideCount, "guard")} off the map` : "",
@@ -175,7 +205,7 @@ export class VenueMap {
       .reduce((max, { utilization }) => Math.max(max, utilization), 0);
     setText(
       getElement("load-summary"),
-      contacts.byId ? `peak load ${Math.round(peak * 100)}%` : "",
+      sync.staleReason ? "not up to date" : `peak load ${Math.round(peak * 100)}%`,
     );
   }
 
@@ -185,7 +215,8 @@ export class VenueMap {
     const parts = mark
       ? [
           mark.guard.name,
-          this.#session.roster.getZone(mark.guard.id),
+          this.#session.roster.getZone(mark.guard.id) +
+            formatLevelSuffix(this.#session.roster, mark.contact?.position ?? mark.guard.post),
           describeContact(mark.contact),
           describeLocation(mark.contact),
         ]

@@ -1,0 +1,73 @@
+/** @import {Connection} from "../api/connection.js" */
+/** @import {Contacts} from "../api/contacts.js" */
+/** @import {Entry} from "../api/types.d.ts" */
+/** @import {AlertLog} from "./alert-log.js" */
+
+/** Neighbors compare their logs at least every 4 s, and mostly several times a second. */
+const MAX_SYNC_AGE_MS = 5000;
+/** A node compares a new record with its neighbors' logs at most this long after it shows it. */
+const MAX_PUBLICATION_DELAY_MS = 500;
+
+/** Whether the page's lists can be complete, and whether this device's changes have left it. */
+export class SyncState {
+  #connection;
+  #contacts;
+  #log;
+  /** When a neighbor last had the node's records, on the clock of `performance.now()`. */
+  #syncedAtMs = -Infinity;
+  /** @type {WeakMap<Entry, number>} On the same clock, so that a step of a wall clock changes nothing. */
+  #receiptTimesMs = new WeakMap();
+
+  /**
+   * @param {Connection} connection
+   * @param {Contacts} contacts
+   * @param {AlertLog} log
+   */
+  constructor(connection, contacts, log) {
+    this.#connection = connection;
+    this.#contacts = contacts;
+    this.#log = log;
+    connection.on("status", ({ alerts_sync_age_ms }) => {
+      if (alerts_sync_age_ms !== null) this.#syncedAtMs = performance.now() - alerts_sync_age_ms;
+    });
+  }
+
+  /** Whether no neighbor has recently had the same records as the node. */
+  get isOutOfSync() {
+    return (this.#connection.status?.alerts_sync_age_ms ?? Infinity) > MAX_SYNC_AGE_MS;
+  }
+
+  /** Why alerts and orders may be missing or out of date, or an empty string. */
+  get staleReason() {
+    const { status } = this.#connection;
+    if (!status) return "the node is not running";
+    if (this.#contacts.isIsolated) {
+      return status.role === "screen" ? "no guard is reached" : "nobody is in range";
+    }
+    if (!status.command_reachable) return "command is not reached";
+    if (this.isOutOfSync) return "cut off or catching up";
+    return status.alerts_current && this.#log.isCurrent ? "" : "catching up on alerts";
+  }
+
+  /** Returns the notice for a list, or an empty string if it is up to date. */
+  describeStaleness() {
+    return this.staleReason && `Not up to date: ${this.staleReason}`;
+  }
+
+  /** @param {number} timeMs on the clock of `performance.now()` */
+  hasSyncedSince(timeMs) {
+    return this.#syncedAtMs > timeMs + MAX_PUBLICATION_DELAY_MS;
+  }
+
+  /**
+   * Returns whether another device is known to have `entry`. A screen's own receipt makes its
+   * record `delivered`, so that status does not show this.
+   * @param {Entry} entry
+   */
+  isShared(entry) {
+    const receivedAtMs =
+      this.#receiptTimesMs.get(entry) ?? performance.now() - this.#connection.getAgeMs(entry);
+    this.#receiptTimesMs.set(entry, receivedAtMs);
+    return this.hasSyncedSince(receivedAtMs);
+  }
+}

@@ -1,0 +1,2 @@
+// Echoes each timeout's ID when it is due. See timers.js.
+onmessage = ({ data: { id, delayMs } }) => setTimeout(() => postMessage(id), delayMs);

@@ -1,0 +1,188 @@
+package org.guardmesh.system.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.guardmesh.system.console.ZoneVenue.ANA;
+import static org.guardmesh.system.console.ZoneVenue.BEN;
+import static org.guardmesh.system.console.ZoneVenue.CONTROL;
+import static org.guardmesh.system.console.ZoneVenue.JOSE;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.guardmesh.core.crypto.Person;
+import org.guardmesh.core.crypto.SignInKey;
+import org.guardmesh.core.crypto.VenueAuthority;
+import org.guardmesh.node.enrollment.RosterFile;
+import org.guardmesh.node.testing.SocketClient;
+import org.guardmesh.node.testing.Waits;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Dispatches and confirmations follow people and levels, and both ends of a call agree. */
+class PeopleAndCallsTest extends SharedVenueTestBase {
+  private static final String CONFIRM = "#orders [data-action=confirm]";
+
+  @BeforeAll
+  void publishStaffList() throws Exception {
+    venue.changeRoster(
+        authority ->
+            authority.setStaff(
+                Stream.of("Priya", "Quinn")
+                    .map(
+                        name ->
+                            new VenueAuthority.StaffMember(
+                                new Person(name, name, List.of("north")),
+                                new SignInKey(name + "-code", authority.getRoster().getVenueId()),
+                                false))
+                    .toList()));
+  }
+
+  @AfterEach
+  void signOutAndEndCalls() throws Exception {
+    for (int deviceId : List.of(ANA, BEN, JOSE, CONTROL)) {
+      SocketClient client = venue.nodes.connect(deviceId);
+      client.call("sign_out");
+      client.call("end_call");
+    }
+  }
+
+  @Test
+  void shouldMoveOrdersWithAPersonAndGiveTheNextHolderNone() throws Exception {
+    Browser wall = openConsole(CONTROL);
+    Browser first = openConsole(ANA);
+    Browser spare = openConsole(BEN);
+    signIn(first, "Priya");
+    wall.waitForText("#roll-call", "Priya");
+    venue.giveOrder("north", "Close the gates");
+    first.click(CONFIRM);
+    first.waitForText("#alerts", "Confirmed to command");
+    venue.giveOrder("@" + ANA, "Go to gate 4");
+    first.waitForTexts("#orders [data-slot=text]", "Go to gate 4");
+
+    signIn(spare, "Priya");
+    spare.waitForTexts("#orders [data-slot=text]", "Go to gate 4");
+    signIn(first, "Quinn");
+    first.waitForTexts("#orders [data-slot=text]", "Close the gates");
+    assertThat(first.getTexts("#alerts").get(0)).doesNotContain("gate 4", "Confirmed to command");
+    wall.waitForText("#orders li:first-child", "To Priya");
+
+    spare.click(CONFIRM);
+    first.click(CONFIRM);
+    wall.waitForText("#orders li:first-child", "All 1 confirmed");
+    wall.click("#orders li:last-child [data-action=select]");
+    wall.waitForTexts("#recipient-zones p", "Not confirmed: José", "Confirmed: Priya, Quinn");
+  }
+
+  @Test
+  void shouldNotSendAQueuedConfirmationInTheNextHoldersName() throws Exception {
+    Browser wall = openConsole(CONTROL);
+    Browser handheld = openConsole(ANA);
+    signIn(handheld, "Priya");
+    venue.giveOrder("north", "Hold your position");
+    handheld.waitForCount(CONFIRM, 1);
+    venue.nodes.getNetwork().setDisconnected(ANA, true);
+    handheld.click(CONFIRM);
+    handheld.hold("#sign-out");
+    signIn(handheld, "Quinn");
+    handheld.reloadPage();
+    venue.nodes.getNetwork().setDisconnected(ANA, false);
+
+    wall.click("#orders [data-action=select]");
+    wall.waitForTexts("#recipient-zones p", "Not confirmed: Quinn, Ben, José", "Confirmed: Priya");
+    handheld.waitForTexts("#orders [data-slot=text]", "Hold your position");
+  }
+
+  @Test
+  void shouldKeepACallAcrossAReloadAndEndItAtBothEnds() throws Exception {
+    Browser caller = openConsole(ANA);
+    Browser callee = openConsole(BEN);
+    Browser third = openConsole(JOSE);
+    startCall(caller, "Ben");
+    callee.waitForText("#call-status", "Private call from Ana");
+    assertTalkState(callee, "Not sent: reply or decline");
+    callee.click("#reply-call");
+    caller.reloadPage();
+    caller.waitForText("#call-status", "Private call with Ben");
+    caller.press("#talk");
+    callee.waitForText("#talk", "Speaking: Ana on private call");
+    caller.release();
+
+    startCall(third, "Ben");
+    third.waitForText("#call-status", "Ben is in another call");
+    assertTalkState(third, "Not sent");
+    callee.click("#end-call");
+    caller.waitForText("#call-status", "Call with Ben ended");
+    caller.reloadPage();
+    assertTalkState(caller, "Not sent: the call has ended");
+    caller.click("#end-call");
+    caller.waitForText("#talk", "on north");
+
+    third.click("#reply-call");
+    callee.click("#reply-call");
+    third.waitForText("#call-status", "Private call with Ben");
+    venue.nodes.restartNode(BEN, "");
+    third.waitForText("#call-status", "Call with Ben ended");
+    callee.waitForText("#call-status", "Call with José ended");
+    assertTalkState(callee, "Not sent: the call has ended");
+  }
+
+  @Test
+  void shouldRankAGuardOnTheIncidentsLevelAheadOfOneAboveIt() throws Exception {
+    Path roster =
+        Files.writeString(
+            directory.resolve("roster.csv"),
+            """
+        id,name,role,x_m,y_m,radio,talkgroups,level
+        1,Ana,guard,-30,0,true,north; all,1
+        2,Ben,guard,10,0,true,north; all,6
+        3,José,guard,47,0,true,north; all,1
+        """);
+    venue.changeRoster(
+        authority ->
+            authority.enroll(
+                RosterFile.read(roster).stream().map(RosterFile.Row::member).toList()));
+    Browser wall = openConsole(CONTROL);
+    Browser above = openConsole(BEN);
+    above.waitForCount("#sign-in", 1);
+    venue.nodes.connect(JOSE).call("subscribe_alerts");
+    for (int guard : List.of(ANA, BEN, JOSE)) {
+      Waits.waitUntil(
+          "device " + guard + " has the roster",
+          () ->
+              venue.call(guard, "get_status").get("roster_version").asInt()
+                  == venue.nodes.getAuthority().getRoster().getVersion());
+    }
+    venue.call(BEN, "set_position", "x_m", 1, "y_m", 0);
+    venue.call(JOSE, "set_position", "x_m", 12, "y_m", 0);
+    venue.submit(ANA, "emergency", true, "position", Map.of("x_m", 0, "y_m", 0));
+
+    wall.click("#emergencies [data-action=select]");
+    wall.waitForTexts("#nearest span", "José", "12 m", "Ben", "1 m, 5 levels up");
+    wall.waitForText("#markers span", "Ana, level 1");
+    wall.waitForText("#roll-call [data-guard='2']", "level 6");
+    wall.click("#nearest li:last-child button");
+    wall.hold("#send-order");
+    above.waitForText("#orders", "Go to Ana in north, level 1");
+    above.waitForText("#orders", "about 1\u00a0m, 5 levels down");
+  }
+
+  private static void signIn(Browser handheld, String name) {
+    handheld.type("#sign-in-code", name + "-code");
+    handheld.click("#sign-in button");
+    handheld.waitForText("#holder-name", name);
+  }
+
+  private static void startCall(Browser handheld, String name) {
+    handheld.type("#call-search", name);
+    handheld.click("#callees button");
+  }
+
+  private static void assertTalkState(Browser page, String expected) {
+    page.press("#talk");
+    page.waitForText("#talk", expected);
+    page.release();
+  }
+}

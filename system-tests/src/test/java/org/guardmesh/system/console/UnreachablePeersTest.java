@@ -1,0 +1,102 @@
+package org.guardmesh.system.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.guardmesh.system.console.VenueTestBase.selectEmergency;
+import static org.guardmesh.system.console.VenueTestBase.selectTile;
+import static org.guardmesh.system.console.VenueTestBase.sendOrder;
+import static org.guardmesh.system.console.ZoneVenue.ANA;
+import static org.guardmesh.system.console.ZoneVenue.BACKUP;
+import static org.guardmesh.system.console.ZoneVenue.BEN;
+import static org.guardmesh.system.console.ZoneVenue.CONTROL;
+import static org.guardmesh.system.console.ZoneVenue.EVE;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** With a guard or the other screen out of reach, a page says what it cannot know. */
+class UnreachablePeersTest extends SharedVenueTestBase {
+  @Test
+  void shouldGiveNoAllClearWhileCutOffOrDownOrOnAnEmptyDisk() throws Exception {
+    Browser wall = openConsole(BACKUP);
+    Browser handheld = openConsole(EVE);
+    venue.nodes.getNetwork().setDisconnected(BACKUP, true);
+    venue.nodes.getNetwork().setDisconnected(EVE, true);
+    venue.raiseEmergency(ANA, "unseen fight");
+    assertNoAllClear(wall);
+    handheld.waitForText("#content", "Not up to date");
+
+    venue.nodes.stopNode(BACKUP);
+    try {
+      wall.reloadPage();
+      wall.waitForText("#link-status", "Node not running");
+      assertNoAllClear(wall);
+      Path dataDirectory = venue.nodes.getConfigFile(BACKUP).resolveSibling("data");
+      Files.move(dataDirectory, dataDirectory.resolveSibling("lost"));
+    } finally {
+      venue.nodes.startNode(BACKUP);
+    }
+    wall.waitForText("#link-status", "Out of contact");
+    assertNoAllClear(wall);
+
+    venue.nodes.getNetwork().setDisconnected(BACKUP, false);
+    wall.waitForText("#incident-summary", "1 open, 1 not acknowledged");
+  }
+
+  @Test
+  void shouldMarkWhatACutOffScreenHasNotDelivered() throws Exception {
+    Browser wall = openConsole(BACKUP);
+    venue.raiseEmergency(ANA, "fight");
+    venue.raiseEmergency(BEN, "fire");
+    venue.giveOrder("north", "Close the gates");
+    wall.waitForCount("#emergencies li, #orders li", 3);
+    venue.nodes.getNetwork().setDisconnected(BACKUP, true);
+
+    wall.click(selectEmergency(ANA) + " [data-action=acknowledge]");
+    wall.waitForText(selectEmergency(ANA), "Acknowledged");
+    wall.click(selectTile(BEN) + " [data-slot=pin]");
+    wall.hold("#orders [data-action=end]");
+    sendOrder(wall, "south", "Evacuate");
+    wall.click(selectEmergency(BEN) + " [data-action=select]");
+    wall.hold("#resolve");
+    wall.waitForText("#detail", "Resolved by backup. Not delivered");
+    wall.reloadPage();
+    wall.waitForText(selectEmergency(ANA), "Acknowledged by backup. Not delivered");
+    wall.waitForText("#orders li:first-child", "Not delivered");
+    wall.waitForText("#orders li:last-child", "Ended here. Not delivered");
+    wall.waitForText("#pin-notice", "not delivered");
+
+    venue.nodes.getNetwork().setDisconnected(BACKUP, false);
+    wall.waitForTexts(selectEmergency(ANA) + " .progress", "Acknowledged by backup");
+    wall.waitForCount("#pin-notice, #orders [data-slot=delivery]", 0);
+    venue.call(BACKUP, "set_pinned", "source", BEN, "pinned", false);
+  }
+
+  @Test
+  void shouldWarnWhileTalkingToAGuardWhoCannotHear() throws Exception {
+    Browser wall = openConsole(CONTROL);
+    openConsole(ANA);
+    venue.raiseEmergency(ANA, "fight");
+    wall.click("#emergencies [data-action=select]");
+    wall.press("#talk-back");
+    wall.waitForText("#talk-back", "Speak now");
+    venue.nodes.getNetwork().setDisconnected(ANA, true);
+    wall.waitForText("#talk-back", "may not be heard");
+    wall.release();
+
+    wall.type("#talkgroup", "south");
+    wall.press("#talk");
+    wall.waitForText("#talk", "No member is in contact");
+  }
+
+  private static void assertNoAllClear(Browser wall) {
+    wall.waitForText("#incident-panel", "Not up to date");
+    for (String summary : List.of("#order-summary", "#roll-summary", "#load-summary")) {
+      wall.waitForTexts(summary, "not up to date");
+    }
+    wall.waitForText("#recorder-status", "unknown");
+    assertThat(wall.getTexts("body").get(0))
+        .doesNotContain("0 open", "No alerts", "No feed is open");
+  }
+}
