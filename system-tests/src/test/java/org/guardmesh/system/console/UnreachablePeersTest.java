@@ -66,6 +66,7 @@ class UnreachablePeersTest extends SharedVenueTestBase {
     wall.waitForText("#orders li:first-child", "Not delivered");
     wall.waitForText("#orders li:last-child", "Ended here. Not delivered");
     wall.waitForText("#pin-notice", "not delivered");
+    wall.waitForText("#incident-notice", "3 responses not delivered");
 
     venue.nodes.getNetwork().setDisconnected(BACKUP, false);
     wall.waitForTexts(selectEmergency(ANA) + " .progress", "Acknowledged by backup");

@@ -87,6 +87,16 @@ export class AlertLog extends Emitter {
   }
 
   /**
+   * Returns the acknowledgements and resolutions that the device `id` has sent.
+   * @param {number} id
+   */
+  listResponsesOf(id) {
+    return [...this.#responsesBySubject.values()]
+      .flat()
+      .filter(({ sender, kind }) => sender === id && kind !== "confirmed");
+  }
+
+  /**
    * Returns the ID of `entry`, and those of its resubmissions.
    * @param {Entry} entry
    */

@@ -1,3 +1,4 @@
+import { StoredValue } from "../api/stored-value.js";
 /** @import {Connection} from "../api/connection.js" */
 /** @import {Contacts} from "../api/contacts.js" */
 /** @import {Entry} from "../api/types.d.ts" */
@@ -22,13 +23,20 @@ export class SyncState {
    * @param {Connection} connection
    * @param {Contacts} contacts
    * @param {AlertLog} log
+   * @param {number} deviceId
    */
-  constructor(connection, contacts, log) {
+  constructor(connection, contacts, log, deviceId) {
     this.#connection = connection;
     this.#contacts = contacts;
     this.#log = log;
+    // A restarted node has forgotten its last comparison, and its old records would look undelivered.
+    const storedTime = new StoredValue(localStorage, `synced-at/${deviceId}`, 0);
+    if (storedTime.value <= Date.now())
+      this.#syncedAtMs = performance.now() - (Date.now() - storedTime.value);
     connection.on("status", ({ alerts_sync_age_ms }) => {
-      if (alerts_sync_age_ms !== null) this.#syncedAtMs = performance.now() - alerts_sync_age_ms;
+      if (alerts_sync_age_ms === null) return;
+      this.#syncedAtMs = performance.now() - alerts_sync_age_ms;
+      storedTime.value = Date.now() - alerts_sync_age_ms;
     });
   }
 

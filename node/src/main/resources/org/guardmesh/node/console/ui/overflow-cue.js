@@ -44,7 +44,7 @@ export function createOverflowCue(buttonId, groups) {
         findOutOfView(elements).length + (getTotalCount?.() ?? elements.length) - elements.length;
       return count > 0 ? [describe(count)] : [];
     });
-    setNotice(buttonId, parts.length > 0 ? `↕ Out of view: ${parts.join(", ")}` : "");
+    setNotice(buttonId, parts.length > 0 ? `↕ Hidden: ${parts.join(", ")}` : "");
   }
 
   function revealNext() {

@@ -77,7 +77,7 @@ async function createSession(requestRender) {
     outbox,
     requestRender,
     deliveries: new DeliveryTracker(connection, log),
-    sync: new SyncState(connection, contacts, log),
+    sync: new SyncState(connection, contacts, log, device.id),
     cues,
     alarms: new Alarms(cues),
     voicePlayer: new VoicePlayer(connection, audio),

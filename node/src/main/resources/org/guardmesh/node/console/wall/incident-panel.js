@@ -77,7 +77,7 @@ export function createIncidentPanel(session, state) {
       getElement("incident-summary"),
       session.sync.staleReason ? (openCount > 0 ? `${openCount} open known` : "unknown") : summary,
     );
-    setNotice("incident-notice", session.sync.describeStaleness());
+    setNotice("incident-notice", describeStaleness());
     setNotice(
       "no-incidents",
       matches.length + matchingEmergencies.length > 0
@@ -85,6 +85,19 @@ export function createIncidentPanel(session, state) {
         : describeEmptyList(matcher !== undefined),
     );
     renderCue();
+  }
+
+  /** A resolved alert leaves the top of the list, so its undelivered resolution is counted here too. */
+  function describeStaleness() {
+    const { sync, log, device } = session;
+    if (!sync.staleReason) return "";
+    const count = log
+      .listResponsesOf(device.id)
+      .filter((response) => !sync.isShared(response)).length;
+    return (
+      sync.describeStaleness() +
+      (count > 0 ? `. ${formatCount(count, "response")} not delivered` : "")
+    );
   }
 
   /** @param {boolean} isSearching */
