@@ -49,6 +49,7 @@ export class SyncState {
   get staleReason() {
     const { status } = this.#connection;
     if (!status) return "the node is not running";
+    if (status.role === "screen" && !this.#contacts.byId) return "connecting";
     if (this.#contacts.isIsolated) {
       return status.role === "screen" ? "no guard is reached" : "nobody is in range";
     }

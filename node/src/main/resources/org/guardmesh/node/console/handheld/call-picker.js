@@ -1,4 +1,4 @@
-import { getElement, fillSlots, setVisible } from "../ui/dom.js";
+import { getElement, fillSlots, setNotice } from "../ui/dom.js";
 import { ListView } from "../ui/list-view.js";
 import { createMatcher, createSearchText } from "../ui/search.js";
 
@@ -42,6 +42,8 @@ export function createCallPicker({ roster, device, requestRender }, call) {
           )
       : [];
     list.render(callees.slice(0, MAX_ROWS));
-    setVisible(getElement("no-callees"), Boolean(matcher) && callees.length === 0);
+    const moreLabel =
+      callees.length > MAX_ROWS ? `${callees.length - MAX_ROWS} more: type more of the name` : "";
+    setNotice("no-callees", matcher && callees.length === 0 ? "Nobody matches" : moreLabel);
   };
 }

@@ -75,7 +75,10 @@ export function createOrderPanel(session) {
       ({ name, zone }) => !matcher || matcher(createSearchText(name, zone)),
     );
     isAllExpanded = recipients.length <= MAX_EXPANDED_NAMES;
-    setText(getElement("recipient-title"), selectedOrder.text);
+    setText(
+      getElement("recipient-title"),
+      `To ${describeAudience(roster, selectedOrder)}: ${selectedOrder.text}`,
+    );
     zoneList.render(
       [...Map.groupBy(recipients, ({ zone }) => zone)].sort(([a], [b]) => compareNames(a, b)),
     );
