@@ -91,6 +91,14 @@ class FeedExplainerTest {
   }
 
   @Test
+  void blamesARestartBesideThePathButNotThatDevicesCrash() {
+    TestHistory history = createFreeze("events: [{at_s: 0, action: crash, devices: 4, down_s: 1}]");
+
+    assertThat(explainOnly(history).faults())
+        .containsExactly("1.0 s: restart of device 4 at (30, 0)");
+  }
+
+  @Test
   void reportsAMissingPathAlthoughTheMetricsExcuseIt() {
     TestHistory history =
         createFreeze()
