@@ -36,9 +36,14 @@ public final class CapacityReport {
             chosen.getMeanServedCount(),
             chosen.countRadios(Role.WIRED_RADIO)));
     if (!chosen.isSufficient()) {
+      Capacity largest = plan.candidates().get(plan.candidates().size() - 1);
+      boolean areMoreRadiosUseless =
+          largest.countRadios(Role.WIRED_RADIO) > chosen.countRadios(Role.WIRED_RADIO);
       lines.add(
-          "NOT ENOUGH: no plan that was tried serves every feed. Allow more --wired-radios or"
-              + " --repeaters, or plan for fewer --feeds.");
+          "NOT ENOUGH: no plan that was tried serves every feed. "
+              + (areMoreRadiosUseless
+                  ? "More wired radios served no more."
+                  : "Allow more --wired-radios or --repeaters."));
     }
     return lines;
   }

@@ -66,7 +66,8 @@ class CapacityPlannerTest {
     CapacityPlan plan = createPlan(6, radioCount -> Math.min(6, 4 + radioCount));
 
     assertThat(plan.plan().suggestions()).hasSize(2);
-    assertThat(CapacityReport.formatLines(plan)).anyMatch(line -> line.contains("NOT ENOUGH"));
+    assertThat(CapacityReport.formatLines(plan))
+        .anyMatch(line -> line.matches("NOT ENOUGH.*More wired radios served no more."));
     assertThat(CapacityReport.formatJson(plan).get("sufficient")).isEqualTo(false);
   }
 }
