@@ -40,6 +40,7 @@
       <includes>
         <include>*.md</include>
         <include>docs/**</include>
+        <include>examples/*.py</include>
         <include>scenarios/**</include>
       </includes>
     </fileSet>

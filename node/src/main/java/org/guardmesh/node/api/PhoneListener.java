@@ -21,6 +21,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.guardmesh.node.config.PhoneSettings;
+import org.guardmesh.node.input.InputException;
 import org.guardmesh.node.loop.EventLoop;
 import org.guardmesh.node.loop.Log;
 import org.guardmesh.node.loop.NodeCounter;
@@ -44,31 +45,22 @@ final class PhoneListener {
   private final EventLoop loop;
   private final ApiServer.Services services;
   private final PairingFile pairingFile;
-  private final SslContext tls;
   private final ChannelGroup channels;
 
   /** Handshakes and file reads would otherwise delay the protocol. */
   private final ScheduledExecutorService worker =
       Executors.newScheduledThreadPool(2, new DefaultThreadFactory("phone", true));
 
-  private String tokenHash;
+  private String tokenHash = "";
   private boolean isListening;
   private String loggedProblem = "";
 
   private PhoneListener(
-      PhoneSettings settings, int deviceId, ApiServer.Services shared, EventLoop loop)
-      throws IOException {
+      PhoneSettings settings, int deviceId, ApiServer.Services shared, EventLoop loop) {
     this.settings = settings;
     this.deviceId = deviceId;
     this.loop = loop;
-    CertifiedKey identity = CertifiedKey.readForDevice(settings.certificateFile(), deviceId);
-    tls =
-        SslContextBuilder.forServer(identity.key(), identity.certificate())
-            .sslProvider(SslProvider.JDK)
-            .sessionCacheSize(MAX_SESSION_COUNT)
-            .build();
     pairingFile = new PairingFile(settings.pairingFile());
-    tokenHash = pairingFile.readTokenHash();
     channels = new DefaultChannelGroup(loop.getNettyLoop());
     services =
         shared.withAccess(
@@ -76,9 +68,12 @@ final class PhoneListener {
                 PhoneLink.formatOrigin(deviceId, settings.port()), this::isPairedToken));
   }
 
-  /** Listens once the interface has its address, until {@code loop} closes. */
-  static void start(PhoneSettings settings, int deviceId, ApiServer.Services shared, EventLoop loop)
-      throws IOException {
+  /**
+   * Listens once the interface has its address and the certificate is readable, until {@code loop}
+   * closes. The mesh does not wait for either.
+   */
+  static void start(
+      PhoneSettings settings, int deviceId, ApiServer.Services shared, EventLoop loop) {
     PhoneListener listener = new PhoneListener(settings, deviceId, shared, loop);
     loop.getNettyLoop().terminationFuture().addListener(future -> listener.worker.shutdownNow());
     listener.worker.execute(listener::poll);
@@ -100,20 +95,35 @@ final class PhoneListener {
       }
       loggedProblem = "";
     } catch (IOException exception) {
-      String problem = IoErrors.describe(exception);
-      if (!problem.equals(loggedProblem)) {
-        loggedProblem = problem;
-        Log.warn("phone link: " + problem);
-      }
+      logProblem(IoErrors.describe(exception));
+    } catch (InputException exception) {
+      logProblem(String.valueOf(exception.getMessage()));
     }
     worker.schedule(this::poll, POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
+  }
+
+  private void logProblem(String problem) {
+    if (!problem.equals(loggedProblem)) {
+      loggedProblem = problem;
+      Log.warn("phone link: " + problem);
+    }
   }
 
   /** A listening socket outlasts its address, so it serves again when the interface returns. */
   private void listen() throws IOException {
     PhoneLink.checkInterface(settings.interfaceName(), deviceId);
+    CertifiedKey identity = CertifiedKey.readForDevice(settings.certificateFile(), deviceId);
+    SslContext tls =
+        SslContextBuilder.forServer(identity.key(), identity.certificate())
+            .sslProvider(SslProvider.JDK)
+            .sessionCacheSize(MAX_SESSION_COUNT)
+            .build();
     ChannelFuture binding =
-        ApiServer.bind(loop, PhoneLink.formatDeviceAddress(deviceId), settings.port(), this::accept)
+        ApiServer.bind(
+                loop,
+                PhoneLink.formatDeviceAddress(deviceId),
+                settings.port(),
+                channel -> accept(channel, tls))
             .awaitUninterruptibly();
     ApiServer.checkBinding(binding, "phone_port " + settings.port());
     isListening = true;
@@ -124,11 +134,11 @@ final class PhoneListener {
     if (!currentHash.equals(tokenHash)) {
       tokenHash = currentHash;
       channels.close();
-      Log.info("phone link: " + (currentHash.isEmpty() ? "unpaired" : "paired with a new token"));
+      Log.info("phone link: " + (currentHash.isEmpty() ? "unpaired" : "paired"));
     }
   }
 
-  private void accept(SocketChannel channel) {
+  private void accept(SocketChannel channel, SslContext tls) {
     // Linux accepts a packet for this address on any interface, the mesh's too. It routes replies
     // to the link's subnet through the phone's interface, so no other host completes a connection.
     if (!PhoneLink.containsAddress(channel.remoteAddress().getAddress())) {

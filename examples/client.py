@@ -1,0 +1,196 @@
+#!/usr/bin/python3
+"""A reference client of a node's API (docs/api.md). It needs Linux and websocket-client.
+
+  client.py LINK alert TEXT      sends an alert, and prints its ID once it is saved
+  client.py LINK watch DEVICE    prints each video frame: number, layer, reference, base64 payload
+  client.py LINK talk TALKGROUP  speaks standard input: one base64 20 ms Opus packet on each line
+
+LINK is the output of 'guardmesh status --link'. Every command reconnects if the node restarts.
+"""
+
+import argparse
+import base64
+import binascii
+import json
+import math
+import re
+import secrets
+import struct
+import sys
+import time
+from collections.abc import Callable
+from typing import Any
+
+import websocket
+
+VIDEO, VOICE, NO_REFERENCE = 1, 2, -1
+VIDEO_HEADER = struct.Struct(">BBHqqqq")
+VOICE_HEADER = struct.Struct(">BBHqqq")
+CLOCK_DRIFT = 200e-6
+CLOCK_INTERVAL_US, NODE_TIMEOUT_US, VOICE_INTERVAL_US = 1_000_000, 5_000_000, 20_000
+RETRY_INTERVAL_S = 0.3
+
+
+def read_clock_us() -> int:
+    """Unlike time.monotonic, this clock counts suspend, as the age check requires."""
+    return time.clock_gettime_ns(time.CLOCK_BOOTTIME) // 1000
+
+
+def print_line(text: str) -> None:
+    try:
+        print(text, flush=True)
+    except OSError as error:  # This is no reason to reconnect.
+        sys.exit(f"standard output: {error}")
+
+
+class Connection:
+    """One WebSocket, with bounds on the device clock. The node forgets a closed one's requests."""
+
+    def __init__(self, socket: websocket.WebSocket) -> None:
+        self.socket = socket
+        self.upper_offset_us, self.lower_offset_us = math.inf, -math.inf
+        self.clock_sent_us: int | None = None
+        self.clock_received_us = -CLOCK_INTERVAL_US
+        while self.upper_offset_us == math.inf:
+            self.receive_message()
+
+    def get_time_bounds_us(self) -> tuple[int, int]:
+        now_us = read_clock_us()
+        lower_us = now_us * (1 - CLOCK_DRIFT) + self.lower_offset_us
+        return math.floor(lower_us), math.ceil(now_us * (1 + CLOCK_DRIFT) + self.upper_offset_us)
+
+    def send_request(self, operation: str, **fields: object) -> None:
+        self.socket.send(json.dumps({"op": operation, **fields}))
+
+    def receive_message(self, timeout_s: float = 0.1) -> Any:
+        """Returns a media frame's bytes or a JSON object, which is empty after a timeout."""
+        now_us = read_clock_us()
+        if self.clock_sent_us is None and now_us - self.clock_received_us >= CLOCK_INTERVAL_US:
+            self.clock_sent_us = now_us
+            self.send_request("get_clock", call=0)
+        self.socket.settimeout(timeout_s)
+        try:
+            data = self.socket.recv()
+        except websocket.WebSocketTimeoutException:
+            if self.clock_sent_us is not None and now_us - self.clock_sent_us > NODE_TIMEOUT_US:
+                raise TimeoutError("the node does not answer get_clock") from None
+            return {}
+        if not data:
+            raise ConnectionError("the node closed the connection")
+        if isinstance(data, bytes):
+            return data
+        message = json.loads(data)
+        if "error" in message and message["error"]["reason"] != "not_talking":
+            sys.exit(f"{message['error']['reason']}: {message['error']['message']}")
+        if message.get("call") == 0 and self.clock_sent_us is not None:
+            self.add_clock_sample(message["result"]["time_us"], self.clock_sent_us)
+        if "reason" in message:
+            print(f"{message['event']}: {message['reason']}", file=sys.stderr)
+        return message
+
+    def add_clock_sample(self, time_us: int, sent_us: int) -> None:
+        self.clock_sent_us, self.clock_received_us = None, read_clock_us()
+        upper_offset_us = time_us - sent_us * (1 + CLOCK_DRIFT)
+        lower_offset_us = time_us - self.clock_received_us * (1 - CLOCK_DRIFT)
+        self.upper_offset_us = min(self.upper_offset_us, upper_offset_us)
+        self.lower_offset_us = max(self.lower_offset_us, lower_offset_us)
+
+
+def send_alert(connection: Connection, text: str, request_id: int, created_us: int) -> None:
+    """Repeating `request_id` makes no second alert, and returns the first one's status."""
+    while True:
+        age_ms = (read_clock_us() - created_us) // 1000
+        connection.send_request(
+            "submit_alert", call=1, text=text, request_id=request_id, age_ms=age_ms
+        )
+        while (reply := connection.receive_message()).get("call") != 1:
+            pass
+        if reply["result"]["status"] != "sending":
+            print_line(reply["result"]["id"])
+            return
+        time.sleep(RETRY_INTERVAL_S)
+
+
+def watch_feed(connection: Connection, source: int) -> None:
+    connection.send_request("watch", source=source)
+    shown_numbers: set[int] = set()
+    while True:
+        frame = connection.receive_message()
+        if not isinstance(frame, bytes):
+            continue
+        _, layer, _, number, _, deadline_us, reference = VIDEO_HEADER.unpack_from(frame)
+        is_decodable = reference == NO_REFERENCE or reference in shown_numbers
+        # The age check belongs at playout, because a frame can wait in any buffer before it.
+        if is_decodable and connection.get_time_bounds_us()[1] <= deadline_us:
+            shown_numbers = {number} if layer == 0 else shown_numbers | {number}
+            payload = base64.b64encode(frame[VIDEO_HEADER.size :]).decode()
+            print_line(f"{number} {layer} {reference} {payload}")
+        elif is_decodable and layer == 0:
+            connection.send_request("watch", source=source)  # Restarts at a keyframe.
+
+
+def send_speech(connection: Connection, talkgroup: str) -> None:
+    """Reads no input while it lacks the floor, and sends at most one packet in 20 ms."""
+    connection.send_request("talk", talkgroup=talkgroup)
+    name, has_floor, number, next_us = talkgroup.encode(), False, 0, 0
+    while True:
+        wait_s = max(0.001, (next_us - read_clock_us()) / 1e6) if has_floor else 0.1
+        event = connection.receive_message(wait_s).get("event")
+        if event in ("talk_granted", "talk_refused"):
+            has_floor = event == "talk_granted"
+        if has_floor and read_clock_us() >= next_us:
+            if not (line := sys.stdin.readline()):
+                return
+            packet = base64.b64decode(line.strip(), validate=True)
+            capture_us = connection.get_time_bounds_us()[0]
+            header = VOICE_HEADER.pack(VOICE, len(name), 0, number, capture_us, 0)
+            connection.socket.send_binary(header + name + packet)
+            number += 1
+            next_us = max(next_us + VOICE_INTERVAL_US, read_clock_us())
+
+
+def run_with_reconnection(url: str, command: Callable[[Connection], None]) -> None:
+    while True:
+        socket = websocket.WebSocket()
+        try:
+            socket.connect(url, timeout=NODE_TIMEOUT_US / 1e6, http_no_proxy=["*"])
+            command(Connection(socket))
+            socket.close()
+            return
+        except websocket.WebSocketBadStatusException as error:
+            sys.exit(f"the node refused LINK with HTTP status {error.status_code}")
+        except (OSError, websocket.WebSocketException) as error:
+            print(f"reconnecting: {error}", file=sys.stderr, flush=True)
+            time.sleep(RETRY_INTERVAL_S)
+        finally:
+            socket.shutdown()
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(usage=__doc__)
+    parser.add_argument("link")
+    parser.add_argument("command", choices=["alert", "watch", "talk"])
+    parser.add_argument("subject")
+    arguments = parser.parse_args()
+    link = re.fullmatch(r"http://(127\.0\.0\.1:\d{1,5})/#token=([\w.~-]+)", arguments.link.strip())
+    if link is None:
+        sys.exit("LINK: expected http://127.0.0.1:PORT/#token=TOKEN")
+    if arguments.command == "watch" and not arguments.subject.isdecimal():
+        sys.exit(f"DEVICE: expected a device ID, found {arguments.subject!r}")
+    request_id, created_us = 1 + secrets.randbelow(2**53 - 1), read_clock_us()
+    commands: dict[str, Callable[[Connection], None]] = {
+        "alert": lambda node: send_alert(node, arguments.subject, request_id, created_us),
+        "watch": lambda node: watch_feed(node, int(arguments.subject)),
+        "talk": lambda node: send_speech(node, arguments.subject),
+    }
+    try:
+        url = f"ws://{link[1]}/api/v1/socket?token={link[2]}"
+        run_with_reconnection(url, commands[arguments.command])
+    except KeyboardInterrupt:
+        sys.exit(130)
+    except binascii.Error as error:
+        sys.exit(f"standard input: expected one base64 packet on each line: {error}")
+
+
+if __name__ == "__main__":
+    main()
