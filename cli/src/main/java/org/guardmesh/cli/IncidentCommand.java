@@ -102,8 +102,12 @@ final class IncidentCommand {
         problems.add("the signer belongs to venue " + result.venueId() + ", not " + venueId);
       }
       PrintWriter output = spec.commandLine().getOut();
+      for (String name : result.ignoredFiles()) {
+        output.println(
+            "Ignored " + replaceControls(name) + ": a file manager's file, not evidence.");
+      }
       if (signer == null || !problems.isEmpty()) {
-        problems.forEach(problem -> output.println("FAILED: " + problem));
+        problems.forEach(problem -> output.println("FAILED: " + replaceControls(problem)));
         return 1;
       }
       output.printf(
@@ -114,6 +118,11 @@ final class IncidentCommand {
             "Anybody can create a venue: compare that ID with the real one, or pass --venue.");
       }
       return 0;
+    }
+
+    /** A file's name must not forge a line of the verdict. */
+    private static String replaceControls(String text) {
+      return text.replaceAll("\\p{Cc}", "?");
     }
   }
 
@@ -170,12 +179,12 @@ final class IncidentCommand {
       if (fromMs > toMs) {
         throw new InputException("--from " + from + " is after --to " + to);
       }
-      IncidentExport export = new IncidentExport(recording);
+      ExportSelection selection = new ExportSelection(fromMs, toMs, devices, alertId);
+      IncidentExport export = IncidentExport.openUpdated(recording, selection);
       if (credentialsFile != null) {
         export.loadCredentials(credentialsFile);
       }
-      IncidentExport.Summary summary =
-          export.writeExport(new ExportSelection(fromMs, toMs, devices, alertId), outputDirectory);
+      IncidentExport.Summary summary = export.writeExport(selection, outputDirectory);
       PrintWriter output = spec.commandLine().getOut();
       output.printf(
           "Exported to %s. Video files: %d. Voice files: %d. Alerts: %d. Gaps: %d. Photos: %d. Pending: %d.%n",
@@ -188,7 +197,7 @@ final class IncidentCommand {
           summary.pendingCount());
       if (summary.pendingCount() > 0) {
         output.println(
-            "Devices have not uploaded all of this footage yet; see timeline.csv, and export again later.");
+            "Devices may hold footage that they have not uploaded yet; see timeline.csv, and export again later.");
       }
       if (!summary.isSigned()) {
         output.println(

@@ -10,7 +10,9 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import org.guardmesh.node.evidence.Segments;
 import org.guardmesh.node.testing.LocalNodes;
 import org.guardmesh.node.testing.MediaSource;
 import org.guardmesh.node.testing.SocketClient;
@@ -114,6 +116,52 @@ class IncidentCommandTest {
     }
 
     assertThat(exportTimeline("--device", "1")).doesNotContainIgnoringCase("call-2", "pending");
+  }
+
+  @Test
+  void exportWarnsOnlyOfAGuardThatDoesNotAnswer() throws Exception {
+    nodes.restartNode(SCREEN, "record = true\nrecord_reserve_mib = 0");
+    nodes.waitForRoutes();
+    String id = nodes.connect(1).call("submit_alert", "text", "Spill").at("/result/id").asText();
+    waitForRow("--alert", id, "Spill");
+    assertThat(exportTimeline("--alert", id)).doesNotContain("pending");
+
+    nodes.stopNode(1);
+    assertThat(exportTimeline("--alert", id)).contains("pending", "may hold footage");
+  }
+
+  @Test
+  void exportGivesPriorityToTheFootageThatItLacks() throws Exception {
+    nodes.restartNode(SCREEN, "record = true\nrecord_reserve_mib = 0");
+    SocketClient guard = nodes.connect(1);
+    String id = guard.call("submit_alert", "text", "Spill").at("/result/id").asText();
+    try (MediaSource unusedCamera = MediaSource.startCamera(nodes.connect(1), 100)) {
+      Waits.waitUntil(
+          "the guard has marked a clip as awaited",
+          () ->
+              exportTimeline("--alert", id).contains("pending")
+                  && guard.call("get_counters").at("/result/counters/footage_clips_awaited").asInt()
+                      > 0);
+    }
+  }
+
+  @Test
+  void restartedRecorderStoresOnlyTheAlertsThatItLacks() throws Exception {
+    nodes.restartNode(SCREEN, "record = true\nrecord_reserve_mib = 0");
+    nodes.connect(1).call("submit_alert", "text", "Before");
+    waitForRow("--device", "1", "Before");
+    nodes.stopNode(SCREEN);
+    nodes.connect(1).call("submit_alert", "text", "During");
+    nodes.startNode(SCREEN);
+    waitForRow("--device", "1", "During");
+    nodes.restartNode(SCREEN, "");
+    nodes.connect(1).call("submit_alert", "text", "After");
+    waitForRow("--device", "1", "After");
+
+    List<String> texts = new ArrayList<>();
+    Segments.readRecording(
+        Path.of(getRecording(), "evidence"), (record, address) -> texts.addAll(record.texts()));
+    assertThat(texts).containsOnlyOnce("Before", "During", "After");
   }
 
   private void waitForRow(String option, String value, String text) throws Exception {

@@ -32,7 +32,8 @@ final class NodeEvidence implements AutoCloseable {
     recorder =
         recording == null
             ? null
-            : new Recorder(recording, mesh.getKeyring(), sessions, footage, loop);
+            : new Recorder(
+                recording, mesh.getKeyring(), mesh.getPresence(), sessions, footage, loop);
     exports =
         recording == null || recorder == null
             ? null

@@ -45,7 +45,9 @@ public record EvidenceRecord(
     FRAME(0),
     PHOTO(0),
     CLIP(0),
-    BACKLOG(0);
+    BACKLOG(0),
+    CONTACT(1),
+    PICTURE(0);
 
     private final int textCount;
 

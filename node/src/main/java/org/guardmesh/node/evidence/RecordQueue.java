@@ -36,6 +36,7 @@ final class RecordQueue {
   private boolean isWriting;
   private @Nullable Loss loss;
   private long freeBytes;
+  private String alertCursor = "";
 
   /** The flushes that have found the write in progress unfinished. */
   private int skippedFlushCount;
@@ -69,6 +70,16 @@ final class RecordQueue {
     return syncedFrames.contains(hash);
   }
 
+  /** Returns whether data that can wait, such as a backlog of alerts, may be queued now. */
+  boolean hasSpareCapacity() {
+    return loss == null && pendingBytes < MAX_PENDING_BYTES / 4;
+  }
+
+  /** Sets the cursor after the last synced alert, which the next batch stores. */
+  void setAlertCursor(String cursor) {
+    alertCursor = cursor;
+  }
+
   void addRecord(EvidenceRecord record) {
     addRecords(List.of(record), failure -> {});
   }
@@ -82,7 +93,10 @@ final class RecordQueue {
       return;
     }
     pending.addAll(records);
-    records.forEach(record -> pendingBytes += record.payload().length + RECORD_OVERHEAD_BYTES);
+    for (EvidenceRecord record : records) {
+      pendingBytes += record.payload().length + RECORD_OVERHEAD_BYTES;
+      record.texts().forEach(text -> pendingBytes += text.length());
+    }
     completions.add(completion);
     counters.add(EvidenceCounter.EVIDENCE_RECORDS_QUEUED, records.size());
   }
@@ -116,10 +130,12 @@ final class RecordQueue {
               IoErrors.describe(declared.cause)));
     }
     batch.add(marker);
+    String cursor = alertCursor;
     diskThread.execute(
         () -> {
           try {
             long newFreeBytes = writer.appendRecords(batch);
+            writer.storeAlertCursor(cursor);
             long[] hashes =
                 batch.stream()
                     .filter(EvidenceRecord::hasFrame)

@@ -35,7 +35,7 @@ public record RecordedAlert(
       AlertApi.Entry entry, Identity author, long wallTimeMs, long clockUs) {
     AlertApi.Draft content = entry.content();
     WireWriter payload = new WireWriter();
-    payload.writeString(formatPosition(entry));
+    payload.writeString(formatPosition(entry.content().position(), entry.post()));
     author.encode(payload);
     return new EvidenceRecord(
         EvidenceRecord.RecordType.ALERT,
@@ -83,9 +83,8 @@ public record RecordedAlert(
             .collect(Collectors.joining(", "));
   }
 
-  private static String formatPosition(AlertApi.Entry entry) {
-    AlertApi.ReportedPosition reported = entry.content().position();
-    Position point = reported == null ? entry.post() : reported.position();
+  static String formatPosition(AlertApi.@Nullable ReportedPosition reported, Position post) {
+    Position point = reported == null ? post : reported.position();
     String source =
         reported == null
             ? "assigned post"

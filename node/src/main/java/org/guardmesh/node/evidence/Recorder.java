@@ -17,6 +17,7 @@ import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.core.service.footage.FootageService;
 import org.guardmesh.core.service.footage.RecorderStatus;
+import org.guardmesh.core.service.presence.PresenceService;
 import org.guardmesh.core.service.video.VideoApi;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.VoiceFrame;
@@ -33,6 +34,9 @@ public final class Recorder implements SessionListener, AutoCloseable {
   /** The most that a crash loses, besides a write in progress. */
   private static final long FLUSH_INTERVAL_MS = 500;
 
+  private static final long CONTACT_POLL_INTERVAL_MS = 2000;
+  private static final long REQUEST_POLL_INTERVAL_MS = 250;
+
   /** Short, so that a recording starts with a new feed's first keyframe. */
   private static final long FEED_POLL_INTERVAL_MS = 100;
 
@@ -43,6 +47,9 @@ public final class Recorder implements SessionListener, AutoCloseable {
   private final Sessions sessions;
   private final Counters<EvidenceCounter> counters;
   private final Recording recording;
+  private final AlertCopier alerts;
+  private final ContactLog contacts;
+  private final RequestServer requests;
   private final ClientSession session;
 
   /** The live feeds in order of appearance. */
@@ -52,6 +59,7 @@ public final class Recorder implements SessionListener, AutoCloseable {
     private String codec = "";
     private boolean isWatched;
     private boolean isSkipped;
+    private boolean hasPicture;
     private long keyframeDueUs;
   }
 
@@ -59,6 +67,7 @@ public final class Recorder implements SessionListener, AutoCloseable {
   public Recorder(
       RecorderSettings settings,
       Keyring keyring,
+      PresenceService presence,
       Sessions sessions,
       FootageService footage,
       EventLoop loop) {
@@ -66,18 +75,25 @@ public final class Recorder implements SessionListener, AutoCloseable {
     this.sessions = sessions;
     NodeContext context = sessions.getProtocol().getContext();
     counters = context.getCounters(EvidenceCounter.class);
-    recording =
-        new Recording(
-            context,
-            keyring.getDirectory(),
-            new RecordQueue(new SegmentWriter(settings), loop, counters, this::repeatLostState));
+    RecordQueue queue =
+        new RecordQueue(new SegmentWriter(settings), loop, counters, this::repeatLostState);
+    recording = new Recording(context, keyring.getDirectory(), queue);
+    alerts =
+        new AlertCopier(
+            queue, recording::encodeAlert, AlertCursorFile.readCursor(settings.directory()));
+    contacts = new ContactLog(context, presence, keyring.getDirectory(), recording);
     recording.flush();
     session = sessions.open(this);
     session.setMonitoring(true);
-    session.subscribeAlerts("");
+    session.subscribeAlerts(alerts.restartSubscription());
     sessions.addCaptureListener(
         (talkgroup, frame) -> recording.addVoice(context.getDeviceId(), talkgroup, frame));
-    footage.startRecorder(recording);
+    requests =
+        new RequestServer(
+            settings.directory(), recording, footage.startRecorder(recording), contacts, loop);
+    requests.pollRequests();
+    loop.repeat(REQUEST_POLL_INTERVAL_MS, requests::pollRequests);
+    loop.repeat(CONTACT_POLL_INTERVAL_MS, contacts::recordChanges);
     loop.repeat(FEED_POLL_INTERVAL_MS, this::selectFeeds);
     loop.repeat(FLUSH_INTERVAL_MS, recording::flush);
     Log.info("recording to " + settings.directory());
@@ -160,12 +176,24 @@ public final class Recorder implements SessionListener, AutoCloseable {
 
   /** Dropped records may have held alerts and the keyframes that later frames need. */
   private void repeatLostState() {
-    session.subscribeAlerts("");
+    session.subscribeAlerts(alerts.restartSubscription());
+    contacts.reset();
     for (Map.Entry<Integer, Feed> entry : feeds.entrySet()) {
       session.unwatch(entry.getKey());
       entry.setValue(new Feed());
     }
     selectFeeds();
+  }
+
+  /** Live media cannot wait, so the queue takes it or declares its loss. */
+  @Override
+  public boolean canAcceptMedia() {
+    return true;
+  }
+
+  @Override
+  public boolean isWritable() {
+    return alerts.isWritable();
   }
 
   @Override
@@ -186,11 +214,19 @@ public final class Recorder implements SessionListener, AutoCloseable {
         sessions.getProtocol().getVideo().requestKeyframe(source);
       }
     }
+    if (!feed.hasPicture) {
+      feed.hasPicture = true;
+      recording.addNote(RecordType.PICTURE, source);
+    }
     recording.addVideo(source, frame, feed.codec);
   }
 
   @Override
   public void onVideoRefused(int source, String reason) {
+    Feed feed = feeds.get(source);
+    if (feed != null) {
+      feed.hasPicture = false;
+    }
     recording.addNote(RecordType.NO_VIDEO, source, reason);
   }
 
@@ -201,16 +237,18 @@ public final class Recorder implements SessionListener, AutoCloseable {
 
   @Override
   public void onAlerts(List<AlertApi.Entry> entries, String cursor, boolean isCurrent) {
-    entries.forEach(recording::addAlert);
+    alerts.addPage(entries, cursor);
   }
 
   @Override
   public void onUrgentAlerts(List<AlertApi.Entry> entries) {
-    entries.forEach(recording::addAlert);
+    alerts.addUrgentEntries(entries);
   }
 
   @Override
   public void close() throws IOException {
-    recording.close();
+    try (requests) {
+      recording.close();
+    }
   }
 }

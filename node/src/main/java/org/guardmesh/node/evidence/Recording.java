@@ -77,14 +77,30 @@ final class Recording implements Archive {
         frame.payload());
   }
 
-  void addAlert(AlertApi.Entry entry) {
+  EvidenceRecord encodeAlert(AlertApi.Entry entry) {
     Identity author = entry.author();
     if (author == null) {
       // The record is older than sign-ins, so the device's present holder did not make it.
       Member sender = directory.getRoster().findMember(entry.sender());
       author = new Identity(sender == null ? "" : sender.name(), "", "");
     }
-    queue.addRecord(RecordedAlert.encode(entry, author, getWallTimeMs(), context.getNowUs()));
+    return RecordedAlert.encode(entry, author, getWallTimeMs(), context.getNowUs());
+  }
+
+  /** {@code endMs} is 0 while the outage lasts. */
+  void addOutage(int device, long startMs, long endMs, Identity holder, String position) {
+    WireWriter payload = new WireWriter();
+    holder.encode(payload);
+    queue.addRecord(
+        new EvidenceRecord(
+            RecordType.CONTACT,
+            getWallTimeMs(),
+            context.getNowUs(),
+            device,
+            startMs,
+            endMs,
+            List.of(position),
+            payload.toByteArray()));
   }
 
   void addNote(RecordType type, int device, String... texts) {
@@ -164,7 +180,7 @@ final class Recording implements Archive {
     return EvidenceRecord.createNote(type, getWallTimeMs(), context.getNowUs(), device, 0, texts);
   }
 
-  private long getWallTimeMs() {
+  long getWallTimeMs() {
     return context.getHost().getWallTimeMs();
   }
 }

@@ -22,6 +22,12 @@ final class SegmentWriter implements AutoCloseable {
 
   private final RecorderSettings settings;
   private @Nullable FileChannel segment;
+  private int segmentIndex;
+
+  /** The contents of the cursor's file. */
+  private String storedCursor = "";
+
+  private int storedSegmentIndex;
 
   SegmentWriter(RecorderSettings settings) {
     this.settings = settings;
@@ -54,6 +60,16 @@ final class SegmentWriter implements AutoCloseable {
     }
   }
 
+  /** Stores the cursor after the last alert that {@link #appendRecords} has synced. */
+  void storeAlertCursor(String cursor) throws IOException {
+    if (!cursor.isEmpty() && (!cursor.equals(storedCursor) || segmentIndex != storedSegmentIndex)) {
+      AlertCursorFile.writeCursor(
+          Segments.resolveSegment(settings.directory(), segmentIndex), cursor);
+      storedCursor = cursor;
+      storedSegmentIndex = segmentIndex;
+    }
+  }
+
   private FileChannel openSegment() throws IOException {
     Files.writeString(
         settings.directory().resolve(Segments.CREDENTIALS_PATH_FILE_NAME),
@@ -64,6 +80,7 @@ final class SegmentWriter implements AutoCloseable {
     FileChannel channel =
         FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
     segment = channel;
+    segmentIndex = index;
     try {
       writeFully(channel, Segments.encodeHeader());
     } catch (IOException exception) {

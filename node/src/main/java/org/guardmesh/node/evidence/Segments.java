@@ -20,7 +20,7 @@ public final class Segments {
   public static final String CREDENTIALS_PATH_FILE_NAME = "credentials-path";
 
   private static final int MAGIC = 0x474d4556; // "GMEV"
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
   private static final int HEADER_BYTES = 8;
   private static final int INDEX_DIGITS = 8;
   private static final String SUFFIX = ".gmev";

@@ -3,20 +3,14 @@ package org.guardmesh.node.evidence;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import org.guardmesh.core.crypto.Member;
-import org.guardmesh.core.crypto.VenueAuthority;
-import org.guardmesh.core.platform.Position;
-import org.guardmesh.core.platform.Role;
 import org.guardmesh.node.evidence.EvidenceRecord.RecordType;
-import org.guardmesh.node.evidence.export.ExportManifest;
 import org.guardmesh.node.evidence.export.ExportSelection;
 import org.junit.jupiter.api.Test;
 
-/** Which alerts and media belong to a selection, and the signature on the result. */
+/** Which alerts and media belong to a selection. */
 class AlertExportTest extends RecordingTestBase {
   private static final int SCREEN = 9;
 
@@ -75,42 +69,67 @@ class AlertExportTest extends RecordingTestBase {
         .doesNotContain("1-a-2");
   }
 
-  @Test
-  void verificationFindsEveryKindOfChange() throws IOException {
-    VenueAuthority authority = VenueAuthority.create(new byte[32]);
-    authority.enroll(
-        List.of(new Member(SCREEN, "Control", Role.SCREEN, new Position(0, 0), List.of())));
-    writeRun(0, createVideo(0, 5));
-    exportTimeline(ExportSelection.ALL);
-    assertThat(listProblems()).singleElement().asString().contains("SHA256SUMS.sig", "missing");
-
-    Files.write(directory.resolve("credentials.bin"), authority.issueCredentials(SCREEN).encode());
-    exportTimeline(ExportSelection.ALL);
-    assertThat(ExportManifest.verifyExport(output))
-        .isEqualTo(
-            new ExportManifest.Verification(
-                authority.getRoster().findMember(SCREEN),
-                authority.getRoster().getVenueId(),
-                2,
-                List.of()));
-
-    Files.writeString(output.resolve("timeline.csv"), "edited");
-    Files.move(output.resolve("0001-20270101T000000Z-video-1.webm"), output.resolve("other.webm"));
-    assertThat(listProblems())
-        .containsExactly(
-            "other.webm is not in the manifest",
-            "timeline.csv was changed",
-            "0001-20270101T000000Z-video-1.webm is missing");
-
-    exportTimeline(ExportSelection.ALL);
-    Files.delete(output.resolve("timeline.csv"));
-    Files.write(
-        output.resolve("SHA256SUMS"),
-        Files.readAllLines(output.resolve("SHA256SUMS")).subList(0, 1));
-    assertThat(listProblems()).singleElement().asString().endsWith("SHA256SUMS was changed");
+  /** Device 2 raises an alert at 10 s, on a clock that is {@code clockErrorMs} fast. */
+  private static EvidenceRecord createDelayedAlert(long receivedMs, long clockErrorMs) {
+    return EvidenceRecord.createNote(
+        RecordType.ALERT,
+        ORIGIN_MS + receivedMs,
+        receivedMs * 1000,
+        2,
+        ORIGIN_MS + 10_000 + clockErrorMs,
+        "2-a-1",
+        "alert",
+        "",
+        "",
+        "",
+        "delayed");
   }
 
-  private List<String> listProblems() throws IOException {
-    return ExportManifest.verifyExport(output).problems();
+  private static ExportSelection selectAlertAndCamera(int camera) {
+    return new ExportSelection(Long.MIN_VALUE, Long.MAX_VALUE, Set.of(camera), "2-a-1");
+  }
+
+  @Test
+  void delayedAlertSelectsAnotherCameraFromWhenItWasRaised() throws IOException {
+    List<EvidenceRecord> records = createVideo(100, 200);
+    records.add(createDelayedAlert(60_000, 0));
+    writeRun(0, records);
+
+    assertThat(listRows(exportTimeline(selectAlertAndCamera(1)), "video"))
+        .containsExactly("10000-19900 100 frames, vp8");
+    assertThat(listRows(exportTimeline(selectAlertAndCamera(3)), "gap"))
+        .singleElement()
+        .asString()
+        .endsWith("the recording has no video or voice of this device in this period");
+  }
+
+  @Test
+  void rollCallDatesADelayedAlertWhoseSendersClockIsFast() throws IOException {
+    List<EvidenceRecord> records = createVideo(100, 200);
+    records.addAll(
+        List.of(
+            createOutage(38_000, 2, 8000, 0),
+            createDelayedAlert(60_000, 53_000),
+            createOutage(63_000, 2, 8000, 62_000)));
+    writeRun(0, records);
+
+    assertThat(listRows(exportTimeline(selectAlertAndCamera(1)), "video"))
+        .containsExactly("10000-19900 100 frames, vp8");
+  }
+
+  @Test
+  void senderMayHoldFootageUntilItHasHadTimeToReport() throws IOException {
+    ExportSelection selection = ExportSelection.ofAlert("2-a-1");
+    writeRun(0, List.of(createDelayedAlert(10_000, 0), createOutage(42_000, 2, 12_000, 0)));
+    assertThat(exportTimeline(selection)).contains("may hold footage", "contact since");
+
+    writeRun(
+        50_000,
+        List.of(createOutage(52_000, 2, 12_000, 0), createOutage(80_000, 2, 12_000, 79_000)));
+    assertThat(exportTimeline(selection)).contains("may hold footage", "contact until");
+
+    // It is switched off long after the incident.
+    writeRun(200_000, List.of(createOutage(2_000_000, 2, 1_970_000, 0)));
+    assertThat(exportTimeline(selection)).doesNotContain("may hold footage");
   }
 }

@@ -169,9 +169,9 @@ class IncidentExportTest extends RecordingTestBase {
     assertThatThrownBy(
             () -> new IncidentExport(directory).writeExport(ExportSelection.ALL, directory))
         .hasMessageContaining("new or empty");
-    Files.writeString(Segments.resolveSegment(getRecording(), 2), "GMEV\0\0\0\3");
+    Files.writeString(Segments.resolveSegment(getRecording(), 2), "GMEV\0\0\0\4");
     assertThatThrownBy(() -> exportTimeline(ExportSelection.ALL))
-        .hasMessageContaining("format version 3");
+        .hasMessageContaining("format version 4");
   }
 
   @Test

@@ -7,6 +7,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.guardmesh.core.crypto.Identity;
+import org.guardmesh.core.wire.WireWriter;
 import org.guardmesh.node.config.RecorderSettings;
 import org.guardmesh.node.evidence.EvidenceRecord.RecordType;
 import org.guardmesh.node.evidence.export.ExportSelection;
@@ -35,6 +37,21 @@ abstract class RecordingTestBase {
 
   static EvidenceRecord createAlert(long timeMs, String id, String text) {
     return createNote(RecordType.ALERT, timeMs, 1, id, "alert", "", "", "", text);
+  }
+
+  /** {@code endMs} is 0 while the outage lasts. */
+  static EvidenceRecord createOutage(long timeMs, int device, long startMs, long endMs) {
+    WireWriter holder = new WireWriter();
+    new Identity("Holder " + device, "north", "").encode(holder);
+    return new EvidenceRecord(
+        RecordType.CONTACT,
+        ORIGIN_MS + timeMs,
+        timeMs * 1000,
+        device,
+        ORIGIN_MS + startMs,
+        endMs == 0 ? 0 : ORIGIN_MS + endMs,
+        List.of("stair 2"),
+        holder.toByteArray());
   }
 
   /** Returns frames of device 1, 100 ms apart. Each tenth is a keyframe. */

@@ -10,6 +10,8 @@ public enum FootageCounter implements Counter {
   FOOTAGE_FRAMES_DROPPED,
   /** Clips deleted without a receipt, to make room for newer footage. */
   FOOTAGE_CLIPS_EVICTED,
+  /** Clips that got priority, because an export awaits them. */
+  FOOTAGE_CLIPS_AWAITED,
   /** Clips deleted after every recorder signed a receipt. */
   FOOTAGE_CLIPS_UPLOADED,
   /** Clips for which this recorder signed a receipt. */

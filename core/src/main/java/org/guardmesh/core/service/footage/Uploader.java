@@ -107,9 +107,12 @@ final class Uploader {
 
   private void onFootageRequest(int recorder, FootageRequest request) {
     if (keyring.isCommand(recorder) && keyring.mayWatch(recorder)) {
-      store
-          .selectWithDependencies(clip -> request.overlaps(getAgeUs(clip), getEndAgeUs(clip)))
-          .forEach(clip -> clip.isAwaited = true);
+      for (StoredClip clip :
+          store.selectWithDependencies(
+              each -> request.overlaps(getAgeUs(each), getEndAgeUs(each)))) {
+        counters.add(FootageCounter.FOOTAGE_CLIPS_AWAITED, clip.isAwaited ? 0 : 1);
+        clip.isAwaited = true;
+      }
       // A recorder that is no target would take the clip's airtime a third time.
       StoredClip next =
           recorders.listUploadTargets().contains(recorder) ? findNextClip(recorder) : null;

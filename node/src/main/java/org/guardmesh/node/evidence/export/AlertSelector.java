@@ -24,6 +24,15 @@ final class AlertSelector {
   /** A sender's time that is earlier than this is taken for a step of its clock. */
   private static final long MAX_DELIVERY_DELAY_MS = 86_400_000;
 
+  /** A clock's error is trusted for this long, because a restart or a time server can step it. */
+  private static final long CLOCK_ERROR_LIFETIME_MS = 600_000;
+
+  /** A corrected time that is this much later than the arrival shows that the clock stepped. */
+  private static final long CLOCK_TOLERANCE_MS = 5000;
+
+  /** A clock's error hardly ever equals an alert's delay to within this time. */
+  private static final long PROMPT_DELIVERY_MS = 1000;
+
   /** An alert with the bounds of its creation on the recorder's wall clock. */
   record DatedAlert(RecordedAlert alert, long earliestMs, long latestMs) {}
 
@@ -35,18 +44,45 @@ final class AlertSelector {
     alerts = index.alertsById.values().stream().map(this::dateAlert).toList();
   }
 
+  List<DatedAlert> getAlerts() {
+    return alerts;
+  }
+
+  /** Without a recent measurement of the sender's clock, the earliest plausible time counts. */
   private DatedAlert dateAlert(RecordedAlert alert) {
     long receivedMs = alert.receivedAtMs();
-    Long clockErrorMs = index.getUploads(alert.sender()).findClockErrorMs(receivedMs);
-    if (clockErrorMs != null
-        && Math.abs(receivedMs - alert.createdAtMs() - clockErrorMs) < MAX_DELIVERY_DELAY_MS) {
-      long createdMs = Math.min(receivedMs, alert.createdAtMs() + clockErrorMs);
+    Long correctedMs = findCorrectedTimeMs(alert, CLOCK_ERROR_LIFETIME_MS);
+    if (correctedMs != null) {
+      long createdMs = Math.min(receivedMs, correctedMs);
       return new DatedAlert(alert, createdMs, createdMs);
     }
-    return new DatedAlert(
-        alert,
-        Objects.requireNonNullElse(index.history.findOutageStartMs(receivedMs), receivedMs),
-        receivedMs);
+    Long distantMs = findCorrectedTimeMs(alert, Long.MAX_VALUE);
+    long estimateMs = distantMs != null ? distantMs : alert.createdAtMs();
+    if (Math.abs(receivedMs - estimateMs) <= PROMPT_DELIVERY_MS) {
+      return new DatedAlert(alert, Math.min(receivedMs, estimateMs), receivedMs);
+    }
+    long earliestMs =
+        Stream.of(
+                distantMs,
+                isPlausible(alert.createdAtMs(), alert) ? alert.createdAtMs() : null,
+                index.history.findOutageStartMs(receivedMs),
+                index.contacts.findOutageStartMs(alert.sender(), receivedMs))
+            .filter(Objects::nonNull)
+            .reduce(receivedMs, Math::min);
+    return new DatedAlert(alert, earliestMs, receivedMs);
+  }
+
+  private @Nullable Long findCorrectedTimeMs(RecordedAlert alert, long maxDistanceMs) {
+    Long errorMs =
+        index.getUploads(alert.sender()).findClockErrorMs(alert.receivedAtMs(), maxDistanceMs);
+    return errorMs != null && isPlausible(alert.createdAtMs() + errorMs, alert)
+        ? alert.createdAtMs() + errorMs
+        : null;
+  }
+
+  private static boolean isPlausible(long createdMs, RecordedAlert alert) {
+    return createdMs > alert.receivedAtMs() - MAX_DELIVERY_DELAY_MS
+        && createdMs < alert.receivedAtMs() + CLOCK_TOLERANCE_MS;
   }
 
   /** Returns {@code selection} with the period and the sender of its alert, if it names one. */

@@ -1,25 +1,17 @@
 package org.guardmesh.node.evidence.export;
 
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.ProviderNotFoundException;
-import java.security.DigestInputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import java.util.zip.ZipException;
 import org.guardmesh.core.crypto.Credentials;
 import org.guardmesh.core.crypto.DeviceCertificate;
 import org.guardmesh.core.crypto.Keyring;
@@ -41,17 +33,25 @@ public final class ExportManifest {
 
   private static final String SIGNATURE_HEADER = "guardmesh export signature 1\n";
   private static final String PURPOSE = "export manifest";
-  private static final int MAX_MANIFEST_BYTES = 64 << 20;
   private static final Pattern LINE = Pattern.compile("([0-9a-f]{64})  (.+)");
+
+  /** The files that macOS, Windows and KDE add to a directory that was opened or archived. */
+  private static final Pattern FILE_MANAGER_FILE =
+      Pattern.compile("(?i)(.*/)?(\\.DS_Store|\\._[^/]+|Thumbs\\.db|desktop\\.ini|\\.directory)");
 
   /**
    * The result of a verification.
    *
    * @param signer the screen that signed the manifest, or null if the signature is invalid
    * @param problems empty if the export is unchanged since it was signed
+   * @param ignoredFiles a file manager's files, which are no part of the evidence
    */
   public record Verification(
-      @Nullable Member signer, String venueId, int fileCount, List<String> problems) {}
+      @Nullable Member signer,
+      String venueId,
+      int fileCount,
+      List<String> problems,
+      List<String> ignoredFiles) {}
 
   private ExportManifest() {}
 
@@ -60,7 +60,7 @@ public final class ExportManifest {
     StringBuilder text = new StringBuilder();
     for (Path file : listFiles(directory)) {
       DataDirectory.sync(file);
-      text.append(computeSha256(file)).append("  ").append(file.getFileName()).append('\n');
+      text.append(ExportFiles.hashFile(file)).append("  ").append(file.getFileName()).append('\n');
     }
     byte[] manifest = text.toString().getBytes(StandardCharsets.UTF_8);
     if (credentials != null) {
@@ -81,20 +81,10 @@ public final class ExportManifest {
     DataDirectory.sync(directory);
   }
 
-  /** Verifies an export, which is a directory or a ZIP file from the wall. */
+  /** Verifies an export, which is a directory or a ZIP file of one. */
   public static Verification verifyExport(Path export) throws IOException {
-    if (!Files.isRegularFile(export)) {
-      return verifyDirectory(export, export);
-    }
-    try (FileSystem archive = FileSystems.newFileSystem(export)) {
-      return verifyDirectory(archive.getPath("/"), export);
-    } catch (ProviderNotFoundException | ZipException exception) {
-      throw new InputException(export + ": expected an export's directory or an intact ZIP file");
-    }
-  }
-
-  private static Verification verifyDirectory(Path directory, Path export) throws IOException {
-    byte[] manifest = readBoundedFile(directory.resolve(FILE_NAME));
+    ExportFiles files = ExportFiles.read(export);
+    byte[] manifest = files.manifest();
     if (manifest == null) {
       throw new InputException(export + ": not a complete export; it has no " + FILE_NAME);
     }
@@ -103,24 +93,31 @@ public final class ExportManifest {
         .results()
         .forEach(line -> expectedHashes.put(line.group(2), line.group(1)));
     int fileCount = expectedHashes.size();
-    List<String> problems = new ArrayList<>();
-    for (Path file : listFiles(directory)) {
-      String name = file.getFileName().toString();
-      String expectedHash = expectedHashes.remove(name);
-      if (expectedHash == null && !name.equals(FILE_NAME) && !name.equals(SIGNATURE_FILE_NAME)) {
-        problems.add(name + " is not in the manifest");
-      } else if (expectedHash != null
-          && !(Files.isRegularFile(file) && expectedHash.equals(computeSha256(file)))) {
-        problems.add(name + " was changed");
-      }
-    }
+    List<String> problems = new ArrayList<>(files.problems());
+    List<String> ignoredFiles = new ArrayList<>();
+    files
+        .hashes()
+        .forEach(
+            (name, hash) -> {
+              String expectedHash = expectedHashes.remove(name);
+              if (expectedHash != null) {
+                if (!expectedHash.equals(hash)) {
+                  problems.add(name + " was changed");
+                }
+              } else if (!hash.isEmpty() && FILE_MANAGER_FILE.matcher(name).matches()) {
+                ignoredFiles.add(name);
+              } else if (!name.equals(FILE_NAME) && !name.equals(SIGNATURE_FILE_NAME)) {
+                problems.add(name + " is not in the manifest");
+              }
+            });
     expectedHashes.keySet().forEach(name -> problems.add(name + " is missing"));
     return verifySignature(
-        readBoundedFile(directory.resolve(SIGNATURE_FILE_NAME)), manifest, fileCount, problems);
+        files.signature(), manifest, new Verification(null, "", fileCount, problems, ignoredFiles));
   }
 
+  /** Returns {@code unsigned} with its signer, or with one more problem. */
   private static Verification verifySignature(
-      byte @Nullable [] signatureFile, byte[] manifest, int fileCount, List<String> problems) {
+      byte @Nullable [] signatureFile, byte[] manifest, Verification unsigned) {
     try {
       if (signatureFile == null) {
         throw new MalformedException("the file is missing");
@@ -137,33 +134,22 @@ public final class ExportManifest {
       if (!Arrays.equals(signed.getPayload(), Hashes.createSha256().digest(manifest))) {
         throw new MalformedException(FILE_NAME + " was changed");
       }
-      return new Verification(signer, certificate.getVenueId(), fileCount, problems);
+      return new Verification(
+          signer,
+          certificate.getVenueId(),
+          unsigned.fileCount,
+          unsigned.problems,
+          unsigned.ignoredFiles);
     } catch (MalformedException | IllegalArgumentException exception) {
-      problems.add(SIGNATURE_FILE_NAME + " is not a valid signature: " + exception.getMessage());
-      return new Verification(null, "", fileCount, problems);
-    }
-  }
-
-  private static byte @Nullable [] readBoundedFile(Path file) throws IOException {
-    if (!Files.isRegularFile(file)) {
-      return null;
-    }
-    try (InputStream input = Files.newInputStream(file)) {
-      return input.readNBytes(MAX_MANIFEST_BYTES);
+      unsigned.problems.add(
+          SIGNATURE_FILE_NAME + " is not a valid signature: " + exception.getMessage());
+      return unsigned;
     }
   }
 
   static List<Path> listFiles(Path directory) throws IOException {
     try (Stream<Path> files = Files.list(directory)) {
       return files.sorted().toList();
-    }
-  }
-
-  private static String computeSha256(Path file) throws IOException {
-    try (DigestInputStream input =
-        new DigestInputStream(Files.newInputStream(file), Hashes.createSha256())) {
-      input.transferTo(OutputStream.nullOutputStream());
-      return HexFormat.of().formatHex(input.getMessageDigest().digest());
     }
   }
 }

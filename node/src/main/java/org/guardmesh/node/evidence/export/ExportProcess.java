@@ -92,10 +92,10 @@ public final class ExportProcess {
     DataDirectory.createDirectory(directory);
     deleteFiles(directory);
     try {
-      IncidentExport export = new IncidentExport(recording);
+      ExportSelection selection = ExportSelection.ofAlert(alertId);
+      IncidentExport export = IncidentExport.openUpdated(recording, selection);
       export.setReserveBytes(reserveBytes);
-      IncidentExport.Summary summary =
-          export.writeExport(ExportSelection.ofAlert(alertId), directory);
+      IncidentExport.Summary summary = export.writeExport(selection, directory);
       moveFilesIntoZip(directory, zipFile, reserveBytes);
       return summary;
     } catch (IOException exception) {

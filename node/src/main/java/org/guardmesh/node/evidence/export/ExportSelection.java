@@ -1,6 +1,7 @@
 package org.guardmesh.node.evidence.export;
 
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,15 @@ public record ExportSelection(
 
   public static ExportSelection ofAlert(String alertId) {
     return new ExportSelection(ALL.fromMs, ALL.toMs, Set.of(), alertId);
+  }
+
+  /** Returns {@code devices} and the alert's sender, with whose ID an alert's starts. */
+  Set<Integer> listNamedDevices() {
+    Set<Integer> named = new TreeSet<>(devices);
+    if (alertId != null && alertId.strip().matches("\\d{1,5}-.*")) {
+      named.add(Integer.valueOf(alertId.strip().substring(0, alertId.strip().indexOf('-'))));
+    }
+    return named;
   }
 
   /** Returns whether {@code device}, or the whole recording for 0, is selected. */

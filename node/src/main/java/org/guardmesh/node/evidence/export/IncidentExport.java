@@ -4,12 +4,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.guardmesh.core.crypto.Credentials;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.service.footage.PhotoId;
-import org.guardmesh.node.config.RecorderSettings;
 import org.guardmesh.node.evidence.RecordReader;
 import org.guardmesh.node.evidence.RecordedAlert;
+import org.guardmesh.node.evidence.RequestFiles;
 import org.guardmesh.node.evidence.Segments;
 import org.guardmesh.node.input.CredentialsFile;
 import org.guardmesh.node.input.InputException;
@@ -17,8 +19,8 @@ import org.guardmesh.node.storage.DataDirectory;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns a recording into media files, a timeline and a signed manifest. It only reads the
- * recording, so it can run beside the node.
+ * Turns a recording into media files, a timeline and a signed manifest. It changes no segment, so
+ * it can run beside the node.
  */
 public final class IncidentExport {
   public static final String TIMELINE_FILE_NAME = "timeline.csv";
@@ -48,13 +50,7 @@ public final class IncidentExport {
    * Exports are signed with the recorder's credentials if this process can read them.
    */
   public IncidentExport(Path source) throws IOException {
-    Path nested = source.resolve(RecorderSettings.DIRECTORY_NAME);
-    recording = Files.isDirectory(nested) ? nested : source;
-    if (!Files.isDirectory(recording) || Segments.listIndexes(recording).isEmpty()) {
-      throw new InputException(
-          source
-              + ": not a directory with a recording; give the data_directory or record_directory of a screen with 'record = true'");
-    }
+    recording = RecordingIndex.resolveRecording(source);
     index = RecordingIndex.read(recording);
     alerts = new AlertSelector(index);
     Path pathFile = recording.resolve(Segments.CREDENTIALS_PATH_FILE_NAME);
@@ -64,6 +60,17 @@ public final class IncidentExport {
         credentials = CredentialsFile.read(credentialsFile);
       }
     }
+  }
+
+  /**
+   * Opens {@code source} after a running recorder has asked the devices that {@code selection}
+   * names what footage they hold. That takes up to 6 s.
+   */
+  public static IncidentExport openUpdated(Path source, ExportSelection selection)
+      throws IOException {
+    RequestFiles.waitForReports(
+        RecordingIndex.resolveRecording(source), selection.listNamedDevices());
+    return new IncidentExport(source);
   }
 
   /** Signs exports with the screen's credentials in {@code file}. */
@@ -113,6 +120,8 @@ public final class IncidentExport {
         addAlert(alert, timeline, writer);
       }
     }
+    markAbsentMedia(requested, selection, selectedAlerts, timeline);
+    requestPendingFootage(selection, timeline);
     int videoCount = timeline.listRows(Timeline.VIDEO).size();
     int voiceCount = timeline.listRows(Timeline.VOICE).size();
     if (videoCount + voiceCount == 0 && selectedAlerts.isEmpty()) {
@@ -129,6 +138,47 @@ public final class IncidentExport {
         timeline.listRows(Timeline.GAP).size(),
         timeline.listRows(Timeline.PENDING).size(),
         credentials != null);
+  }
+
+  /** Says which named devices and senders may hold more, and which cameras have nothing. */
+  private void markAbsentMedia(
+      ExportSelection requested,
+      ExportSelection selection,
+      List<AlertSelector.DatedAlert> selectedAlerts,
+      Timeline timeline) {
+    Set<Integer> devices = new TreeSet<>(selection.devices());
+    selectedAlerts.stream()
+        .filter(dated -> dated.alert().kind().equals("alert"))
+        .forEach(dated -> devices.add(dated.alert().sender()));
+    for (int device : devices) {
+      Timeline.Row warning = UnreportedFootage.findWarning(index, device, selection);
+      if (warning != null) {
+        timeline.addRow(warning);
+      }
+      if (requested.alertId() != null
+          && requested.devices().contains(device)
+          && !timeline.hasMediaAfter(device, Long.MIN_VALUE)) {
+        timeline.addRow(
+            Timeline.Row.createNote(
+                selection.fromMs(),
+                Math.min(selection.toMs(), index.getEndMs()),
+                Timeline.GAP,
+                device,
+                null,
+                "the recording has no video or voice of this device in this period"));
+      }
+    }
+  }
+
+  /** Has a running recorder give priority to the uploads that this export lacks. */
+  private void requestPendingFootage(ExportSelection selection, Timeline timeline) {
+    RequestFiles.submitRequests(
+        recording,
+        timeline.listRows(Timeline.PENDING).stream()
+            .map(Timeline.Row::device)
+            .distinct()
+            .map(device -> new RequestFiles.Request(device, selection.fromMs(), selection.toMs()))
+            .toList());
   }
 
   private void addAlert(AlertSelector.DatedAlert dated, Timeline timeline, MediaWriter writer)

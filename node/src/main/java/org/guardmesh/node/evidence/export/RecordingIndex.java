@@ -1,6 +1,7 @@
 package org.guardmesh.node.evidence.export;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -8,16 +9,19 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.guardmesh.core.crypto.Identity;
 import org.guardmesh.core.service.footage.PhotoId;
+import org.guardmesh.node.config.RecorderSettings;
 import org.guardmesh.node.evidence.EvidenceRecord;
 import org.guardmesh.node.evidence.RecordedAlert;
 import org.guardmesh.node.evidence.Segments;
+import org.guardmesh.node.input.InputException;
 
 /** The first reading of a recording: everything but its frames. */
 final class RecordingIndex implements Segments.Visitor {
   final RecordingClock clock = new RecordingClock();
   final RecorderHistory history = new RecorderHistory();
+  final ContactHistory contacts = new ContactHistory();
 
-  /** The recorder stores every retained alert again when it starts; the first copy counts. */
+  /** An alert can be stored more than once; the first copy counts. */
   final Map<String, RecordedAlert> alertsById = new LinkedHashMap<>();
 
   final Map<PhotoId, Long> photoAddresses = new HashMap<>();
@@ -40,6 +44,22 @@ final class RecordingIndex implements Segments.Visitor {
     return index;
   }
 
+  /** Returns {@code source}, or the recording in it if it is a data directory. */
+  static Path resolveRecording(Path source) throws IOException {
+    Path nested = source.resolve(RecorderSettings.DIRECTORY_NAME);
+    Path recording = Files.isDirectory(nested) ? nested : source;
+    if (!Files.isDirectory(recording) || Segments.listIndexes(recording).isEmpty()) {
+      throw new InputException(
+          source
+              + ": not a directory with a recording; give the data_directory or record_directory of a screen with 'record = true'");
+    }
+    return recording;
+  }
+
+  long getEndMs() {
+    return endAddress == 0 ? 0 : clock.toWallTimeMs(endUs);
+  }
+
   SourceUploads getUploads(int source) {
     return uploadsBySource.computeIfAbsent(source, unused -> new SourceUploads());
   }
@@ -48,6 +68,10 @@ final class RecordingIndex implements Segments.Visitor {
   public void onRecord(EvidenceRecord record, long address) {
     endUs = clock.advance(record);
     endAddress = address;
+    if (record.type() == EvidenceRecord.RecordType.START
+        || record.type() == EvidenceRecord.RecordType.LOSS) {
+      contacts.endOutages(record.wallTimeMs());
+    }
     switch (record.type()) {
       case START, STOP, HEARTBEAT -> history.addMarker(record);
       case LOSS -> history.addLoss(record);
@@ -56,7 +80,8 @@ final class RecordingIndex implements Segments.Visitor {
       case PHOTO -> photoAddresses.put(PhotoId.compute(record.payload()), address);
       case CLIP -> getUploads(record.device()).addClip(record, endUs, address);
       case BACKLOG -> getUploads(record.device()).addBacklog(record, endUs);
-      case VIDEO, VOICE, FRAME, NO_VIDEO, FEED_END, HOLDER -> {}
+      case CONTACT -> contacts.addRecord(record);
+      case VIDEO, VOICE, FRAME, NO_VIDEO, FEED_END, HOLDER, PICTURE -> {}
     }
   }
 

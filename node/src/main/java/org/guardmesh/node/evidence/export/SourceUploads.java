@@ -72,11 +72,15 @@ final class SourceUploads {
     return backlogUs;
   }
 
-  /** Returns what to add to the source's wall clock around {@code wallTimeMs}, if that is known. */
-  @Nullable Long findClockErrorMs(long wallTimeMs) {
+  /**
+   * Returns what to add to the source's wall clock around {@code wallTimeMs}, if that was measured
+   * within {@code maxDistanceMs}.
+   */
+  @Nullable Long findClockErrorMs(long wallTimeMs, long maxDistanceMs) {
     long minute = wallTimeMs / MINUTE_MS;
     return Stream.of(clockErrorsMs.floorEntry(minute), clockErrorsMs.ceilingEntry(minute))
         .filter(Objects::nonNull)
+        .filter(entry -> Math.abs(entry.getKey() - minute) <= maxDistanceMs / MINUTE_MS)
         .min(Comparator.comparingLong(entry -> Math.abs(entry.getKey() - minute)))
         .map(Map.Entry::getValue)
         .orElse(null);

@@ -1,0 +1,77 @@
+package org.guardmesh.node.evidence;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.guardmesh.core.crypto.Directory;
+import org.guardmesh.core.crypto.Identity;
+import org.guardmesh.core.crypto.Member;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.service.presence.PresenceService;
+import org.jspecify.annotations.Nullable;
+
+/** Records when each device leaves this screen's roll call, and when it returns. */
+final class ContactLog {
+  /** It starts when the device was last heard, or at 0 if it never was. */
+  private record Outage(long startMs, long detectedUs, Identity holder, String position) {}
+
+  private final NodeContext context;
+  private final PresenceService presence;
+  private final Directory directory;
+  private final Recording recording;
+  private final Map<Integer, Outage> outages = new HashMap<>();
+
+  ContactLog(
+      NodeContext context, PresenceService presence, Directory directory, Recording recording) {
+    this.context = context;
+    this.presence = presence;
+    this.directory = directory;
+    this.recording = recording;
+  }
+
+  void recordChanges() {
+    long nowMs = recording.getWallTimeMs();
+    for (PresenceService.Contact contact : presence.getContacts()) {
+      int device = contact.deviceId();
+      Outage outage = outages.get(device);
+      if (!contact.isInContact()) {
+        openOutage(device, contact);
+      } else if (outage != null
+          && 1000 * contact.silenceMs() < context.getNowUs() - outage.detectedUs) {
+        outages.remove(device);
+        recording.addOutage(
+            device, outage.startMs, nowMs - contact.silenceMs(), outage.holder, outage.position);
+      }
+    }
+  }
+
+  /** A device that did not answer a request is out of contact until its next report. */
+  void onUnanswered(int device) {
+    outages.remove(device);
+    openOutage(
+        device,
+        presence.getContacts().stream()
+            .filter(contact -> contact.deviceId() == device)
+            .findAny()
+            .orElse(null));
+  }
+
+  /** Records every present outage again, after records were dropped. */
+  void reset() {
+    outages.clear();
+  }
+
+  private void openOutage(int device, PresenceService.@Nullable Contact contact) {
+    Member member = directory.getRoster().findMember(device);
+    if (member != null && !outages.containsKey(device)) {
+      Outage outage =
+          new Outage(
+              contact == null ? 0 : recording.getWallTimeMs() - contact.silenceMs(),
+              context.getNowUs(),
+              directory.getIdentity(device),
+              RecordedAlert.formatPosition(
+                  contact == null ? null : contact.position(), member.post()));
+      outages.put(device, outage);
+      recording.addOutage(device, outage.startMs, 0, outage.holder, outage.position);
+    }
+  }
+}
