@@ -5,6 +5,7 @@ import java.util.List;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.platform.TokenBucket;
 import org.guardmesh.core.wire.DatagramCodec;
@@ -14,6 +15,9 @@ import org.guardmesh.core.wire.Message;
  * Sends one medium's beacons. The interval stretches with the neighbor count and with foreign
  * traffic, and a token bucket bounds early beacons, so no amount of loss or movement raises a
  * neighborhood's beacon airtime past {@link #MAX_SHARE}.
+ *
+ * <p>A guard on which no neighbor depends surveys its links at every interval, but skips most of its
+ * radio beacons. See journal/background-airtime.md.
  */
 final class BeaconSender {
   private static final long RADIO_INTERVAL_US = 250_000;
@@ -28,6 +32,12 @@ final class BeaconSender {
   private static final double SETTLED_SHARE = 0.009;
 
   private static final long MAX_SETTLED_INTERVAL_US = 450_000;
+
+  /** A node that skips beacons still sends one in this mean time. */
+  private static final long MAX_SKIPPING_INTERVAL_US = Long.getLong("x.skip", 1_400_000);
+
+  /** A node that transmits for this share of the time forwards data, and skips no beacon. */
+  private static final double FORWARDER_SHARE = 0.01;
 
   /** The limit with early beacons included. */
   private static final double MAX_SHARE = 0.06;
@@ -63,6 +73,8 @@ final class BeaconSender {
   private int sequence;
   private long sentUs;
   private long intervalUs = RADIO_INTERVAL_US;
+  private long announcedIntervalUs = RADIO_INTERVAL_US;
+  private int remainingSkipCount;
   private boolean isEarlyBeaconPending;
   private boolean isPaused;
   private double meanAirtimeUs = 100;
@@ -85,7 +97,7 @@ final class BeaconSender {
     echoes = new EchoSender(context, medium, table, scheduler, this::createBeacon);
     long nowUs = context.getNowUs();
     budget = new TokenBucket(1e6 * MAX_SHARE, BURST_US);
-    timer = context.createTimer(this::sendBeacon);
+    timer = context.createTimer(this::onTimer);
     sentUs = nowUs - MIN_SPACING_US;
     sendSoon();
   }
@@ -97,6 +109,7 @@ final class BeaconSender {
   /** Stops the beacons, or resumes them with one that is sent at once. */
   void setPaused(boolean isPaused) {
     this.isPaused = isPaused;
+    remainingSkipCount = 0;
     timer.scheduleAt(context.getNowUs());
   }
 
@@ -124,24 +137,54 @@ final class BeaconSender {
     }
   }
 
-  private void sendBeacon() {
+  private void onTimer() {
     if (isPaused) {
       return;
     }
     long nowUs = context.getNowUs();
+    table.removeExpired(medium);
+    int changeWeight = table.updateLinks(medium, load);
+    reportAge += changeWeight / 2;
+    List<Neighbor> neighbors = table.getNeighbors(medium);
+    intervalUs = medium == Medium.RADIO ? adaptToRadio(neighbors.size()) : LAN_INTERVAL_US;
+    boolean maySkip = changeWeight == 0 && maySkipBeacons();
+    if (maySkip && remainingSkipCount > 0 && !isEarlyBeaconPending) {
+      remainingSkipCount--;
+      counters.increment(LinkCounter.BEACONS_SKIPPED);
+    } else {
+      remainingSkipCount =
+          maySkip ? (int) Math.max(0, MAX_SKIPPING_INTERVAL_US / intervalUs - 1) : 0;
+      announcedIntervalUs = intervalUs * (1 + remainingSkipCount);
+      sendBeacon(nowUs);
+    }
+    double jitter = 1 + JITTER * (2 * context.getRandom().nextDouble() - 1);
+    timer.scheduleNoLaterThan(
+        Math.max(budget.getDebtFreeUs(), nowUs + (long) (intervalUs * jitter)));
+  }
+
+  private boolean maySkipBeacons() {
+    RadioEnvironment environment = table.getEnvironment();
+    return medium == Medium.RADIO
+        && context.getConfig().role() == Role.GUARD
+        && !environment.isUnsettled()
+        && !environment.isSparse()
+        && !load.isSaturated()
+        && load.getOwnShare() < FORWARDER_SHARE
+        && sources.stream().noneMatch(LinkLayer.BeaconSource::needsEveryBeacon);
+  }
+
+  private void sendBeacon(long nowUs) {
     sentUs = nowUs;
     scheduler.setBeaconRoutine(
         medium, !isEarlyBeaconPending && !table.getEnvironment().isUnsettled());
     isEarlyBeaconPending = false;
-    table.removeExpired(medium);
-    int changeWeight = table.updateLinks(medium, load);
-    List<Neighbor> neighbors = table.getNeighbors(medium);
-    intervalUs = medium == Medium.RADIO ? adaptToRadio(neighbors.size()) : LAN_INTERVAL_US;
-
     messages.clear();
     messages.add(createBeacon());
-    echoes.appendTo(messages, intervalUs, nowUs);
-    addReport(changeWeight);
+    echoes.appendTo(messages, announcedIntervalUs, nowUs);
+    if (++reportAge >= REPORT_PERIOD) {
+      reportAge = 0;
+      messages.add(table.createReport(medium));
+    }
     for (LinkLayer.BeaconSource source : sources) {
       source.appendTo(medium, messages);
     }
@@ -156,9 +199,6 @@ final class BeaconSender {
       meanAirtimeUs += (airtimeUs - meanAirtimeUs) / 8;
       budget.borrow(airtimeUs, nowUs);
     }
-    double jitter = 1 + JITTER * (2 * context.getRandom().nextDouble() - 1);
-    timer.scheduleNoLaterThan(
-        Math.max(budget.getDebtFreeUs(), nowUs + (long) (intervalUs * jitter)));
   }
 
   Beacon createBeacon() {
@@ -167,7 +207,7 @@ final class BeaconSender {
     counters.add(LinkCounter.UNSETTLED_BEACONS_SENT, isUnsettled ? 1 : 0);
     return Beacon.create(
         ++sequence,
-        intervalUs,
+        announcedIntervalUs,
         load.getUtilization(),
         load.getTotalSentUs(),
         isUnsettled,
@@ -190,13 +230,5 @@ final class BeaconSender {
             ? 0
             : Math.min(MAX_SETTLED_INTERVAL_US, (long) (roundUs / SETTLED_SHARE));
     return Math.max(RADIO_INTERVAL_US, Math.max(budgetedUs, settledUs));
-  }
-
-  private void addReport(int changeWeight) {
-    reportAge += 1 + changeWeight / 2;
-    if (reportAge >= REPORT_PERIOD) {
-      reportAge = 0;
-      messages.add(table.createReport(medium));
-    }
   }
 }

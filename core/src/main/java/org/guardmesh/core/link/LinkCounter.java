@@ -28,6 +28,8 @@ public enum LinkCounter implements Counter {
   NEIGHBORS_REMOVED,
   /** Beacons sent, early ones included. */
   BEACONS_SENT,
+  /** Radio beacons that were not sent, because no neighbor depended on this node. */
+  BEACONS_SKIPPED,
   /** Radio beacons sent while this node had just booted, or it or its neighbors were moving. */
   UNSETTLED_BEACONS_SENT,
   /** Batches of echoes that did not wait for a beacon. */

@@ -27,6 +27,11 @@ public final class LinkLayer {
   /** Adds messages to each beacon. */
   public interface BeaconSource {
     void appendTo(Medium medium, List<Message> beacon);
+
+    /** Returns whether this source's messages cannot wait for a skipped radio beacon. */
+    default boolean needsEveryBeacon() {
+      return false;
+    }
   }
 
   /** Receives a message under the recovery key, which may be a replay or from a revoked device. */
@@ -196,7 +201,10 @@ public final class LinkLayer {
     return medium == Medium.RADIO && isCrowded() ? null : beaconSenders[medium.ordinal()];
   }
 
-  /** Returns the mean time between this node's radio beacons, or 0 without a radio. */
+  /**
+   * Returns the mean time between this node's radio beacons while it skips none, or 0 without a
+   * radio. The backbone's members skip none, so news crosses one hop in about this time.
+   */
   public long getBeaconIntervalUs() {
     BeaconSender beaconSender = beaconSenders[Medium.RADIO.ordinal()];
     return beaconSender == null ? 0 : beaconSender.getIntervalUs();

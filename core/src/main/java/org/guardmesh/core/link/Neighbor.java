@@ -172,6 +172,11 @@ public final class Neighbor {
     return isRemoved;
   }
 
+  /** Returns the mean time between the neighbor's beacons, as the last one announced it. */
+  public long getBeaconIntervalUs() {
+    return intervalUs;
+  }
+
   public long getLastHeardUs() {
     return lastHeardUs;
   }

@@ -9,6 +9,7 @@ import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.wire.Message;
 
 /**
  * Keeps this node's membership of the backbone current, and selects the member that advertises it.
@@ -16,7 +17,7 @@ import org.guardmesh.core.platform.Timer;
  * <p>Nodes apply {@link BackboneElection} at random times and announce a change at once, so two
  * neighbors rarely act on the same view; when they do, the next evaluation corrects it.
  */
-final class Backbone {
+final class Backbone implements LinkLayer.BeaconSource {
   private static final long MEAN_INTERVAL_US = 500_000;
   private static final long STATUS_LIFETIME_US = 100_000;
   private static final int MIN_GOOD_MEMBERS = 2;
@@ -61,6 +62,7 @@ final class Backbone {
   private final Timer timer;
   private final List<Neighbor> dependents = new ArrayList<>();
   private BackboneStatus status = BackboneStatus.INITIAL;
+  private BackboneStatus announcedStatus = BackboneStatus.INITIAL;
   private int contraryCount;
   private int bridgeCount;
   private int memberNeighborCount;
@@ -74,8 +76,22 @@ final class Backbone {
     this.statuses = statuses;
     this.counters = context.getCounters(RoutingCounter.class);
     this.timer = context.createTimer(this::evaluate);
-    link.addBeaconSource((medium, beacon) -> beacon.add(status));
+    link.addBeaconSource(this);
     scheduleEvaluation();
+  }
+
+  @Override
+  public void appendTo(Medium medium, List<Message> beacon) {
+    beacon.add(status);
+    if (medium == Medium.RADIO) {
+      announcedStatus = status;
+    }
+  }
+
+  /** The members' beacons carry whatever spreads from hop to hop, so the others may skip theirs. */
+  @Override
+  public boolean needsEveryBeacon() {
+    return isBackbone() || !status.equals(announcedStatus);
   }
 
   /** Sets the action that runs when this node joins or leaves the backbone. */

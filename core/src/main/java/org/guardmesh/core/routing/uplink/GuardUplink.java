@@ -13,7 +13,7 @@ import org.guardmesh.core.wire.Message;
 import org.jspecify.annotations.Nullable;
 
 /** A guard's side of the uplink: decides when to probe, chooses a relay, and offers the path. */
-final class GuardUplink {
+final class GuardUplink implements LinkLayer.BeaconSource {
   /** Why the guard probes, from the most to the least urgent reason. */
   private enum Mode {
     /** Its link carries the broadcasts of its radio component. */
@@ -99,7 +99,7 @@ final class GuardUplink {
         (sender, message) ->
             proberElection.onAnnouncement(sender, message.grade(), getGrade(), context.getNowUs()));
     link.register(BridgeAnnouncement.TYPE, this::onBridgeAnnouncement);
-    link.addBeaconSource(this::appendAnnouncements);
+    link.addBeaconSource(this);
   }
 
   void activate() {
@@ -114,7 +114,13 @@ final class GuardUplink {
     return bridgeElection.isBridge();
   }
 
-  private void appendAnnouncements(Medium medium, List<Message> beacon) {
+  @Override
+  public boolean needsEveryBeacon() {
+    return mode != Mode.OFF;
+  }
+
+  @Override
+  public void appendTo(Medium medium, List<Message> beacon) {
     if (medium != Medium.RADIO) {
       return;
     }

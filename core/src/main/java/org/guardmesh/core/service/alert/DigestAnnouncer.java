@@ -173,7 +173,8 @@ final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.BeaconSource
 
   private boolean isRadioDigestDue(long nowUs) {
     return link.isSparse()
-        || (nowUs - lastRadioDigestUs
+        || (linkLayer.getBeaconIntervalUs() > SLOW_BEACON_US
+            && nowUs - lastRadioDigestUs
                 > Math.max(SLOW_BEACON_US, DIGEST_SPACING_US * link.getRadioNeighborCount())
             && !link.isCrowded());
   }

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
@@ -26,7 +27,7 @@ import org.guardmesh.core.wire.WireWriter;
  * batch, and one that waits too long for a beacon, goes by unicast. Acknowledgements that wait too
  * long share one broadcast.
  */
-final class ReportForwarder {
+final class ReportForwarder implements LinkLayer.BeaconSource {
   /** Just over the beacon interval outside a crowd. */
   private static final long MAX_HOLD_US = 550_000;
 
@@ -36,6 +37,7 @@ final class ReportForwarder {
   private static final long LAN_HOLD_US = 320_000;
   private static final long RADIO_TIMEOUT_US = 700_000;
   private static final long UPLINK_TIMEOUT_US = 3_000_000;
+  private static final int MAX_PREFERRED_COST = 2 * Neighbor.UNIT_COST;
   private static final int MAX_BEACON_REPORTS = 40;
   private static final int MAX_BEACON_ACKNOWLEDGEMENTS = 32;
   private static final int MAX_UNACKNOWLEDGED = 64;
@@ -73,7 +75,7 @@ final class ReportForwarder {
     this.acknowledgementTimer = context.createTimer(this::broadcastAcknowledgements);
     link.register(ReportBatch.TYPE, this::onBatch);
     link.register(BatchAcknowledgement.TYPE, this::onAcknowledgement);
-    link.addBeaconSource(this::appendToBeacon);
+    link.addBeaconSource(this);
   }
 
   void submit(Report report) {
@@ -87,6 +89,19 @@ final class ReportForwarder {
       return LAN_HOLD_US;
     }
     return report.deviceId() == context.getDeviceId() ? MAX_OWN_HOLD_US : MAX_HOLD_US;
+  }
+
+  /** Prefers a neighbor that skips no beacons, so that reports merge there and cost it no frame. */
+  private @Nullable Neighbor selectNextHop() {
+    List<Neighbor> ranked = gradient.rankNeighbors(gradient.getBestPath(), 1);
+    for (Neighbor neighbor : ranked) {
+      if (neighbor.getMedium() != Medium.RADIO
+          || (neighbor.getBeaconIntervalUs() <= MAX_HOLD_US
+              && neighbor.getCost() <= MAX_PREFERRED_COST)) {
+        return neighbor;
+      }
+    }
+    return ranked.isEmpty() ? null : ranked.get(0);
   }
 
   private void onBatch(Neighbor sender, ReportBatch batch) {
@@ -133,14 +148,22 @@ final class ReportForwarder {
     }
   }
 
-  private void appendToBeacon(Medium medium, List<Message> beacon) {
+  /** This device's own report waits for a beacon that is not skipped. */
+  @Override
+  public boolean needsEveryBeacon() {
+    return !beaconAcknowledgements.isEmpty()
+        || queued.size() > (queued.containsKey(context.getDeviceId()) ? 1 : 0);
+  }
+
+  @Override
+  public void appendTo(Medium medium, List<Message> beacon) {
     if (medium != Medium.RADIO) {
       return;
     }
     if (!beaconAcknowledgements.isEmpty()) {
       drainAcknowledgements(beacon::add);
     }
-    Neighbor nextHop = queued.isEmpty() ? null : gradient.getNextHop();
+    Neighbor nextHop = queued.isEmpty() ? null : selectNextHop();
     if (nextHop != null && nextHop.getMedium() == medium && queued.size() <= MAX_BEACON_REPORTS) {
       sendBatch(nextHop, beacon::add);
       scheduleTimer();
@@ -150,7 +173,7 @@ final class ReportForwarder {
   private void onTimer() {
     long nowUs = context.getNowUs();
     requeueTimedOut(nowUs);
-    Neighbor nextHop = gradient.getNextHop();
+    Neighbor nextHop = selectNextHop();
     if (gradient.isCommand()) {
       shareOnLan(nowUs);
     } else if (nextHop == null) {
