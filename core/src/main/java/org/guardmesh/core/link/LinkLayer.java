@@ -34,6 +34,12 @@ public final class LinkLayer {
     }
   }
 
+  /** Adds messages to the radio broadcasts that this node sends anyway, beacons included. */
+  public interface PiggybackSource {
+    /** {@code datagram} adds a message and returns true if it fits. The source sends nothing. */
+    void appendTo(Predicate<Message> datagram);
+  }
+
   /** Receives a message under the recovery key, which may be a replay or from a revoked device. */
   public interface RecoveryHandler<M> {
     void onMessage(Medium medium, long address, M message);
@@ -166,6 +172,10 @@ public final class LinkLayer {
 
   public void addBeaconSource(BeaconSource source) {
     beaconSources.add(source);
+  }
+
+  public void addPiggybackSource(PiggybackSource source) {
+    scheduler.addPiggybackSource(source);
   }
 
   /**

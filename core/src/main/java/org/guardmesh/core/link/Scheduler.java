@@ -78,6 +78,12 @@ final class Scheduler {
     uploadGate = gate;
   }
 
+  void addPiggybackSource(LinkLayer.PiggybackSource source) {
+    if (radio != null) {
+      radio.addPiggybackSource(source);
+    }
+  }
+
   void suspendControlUntil(long untilUs) {
     if (radio != null) {
       radio.suspendControlUntil(untilUs);

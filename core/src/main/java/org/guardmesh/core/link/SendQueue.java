@@ -25,7 +25,7 @@ public final class SendQueue {
   /** Bounds the search for messages with the same destination. */
   private static final int MAX_SKIPPED_ENTRIES = 16;
 
-  private static final int CAPACITY_BYTES = Host.MAX_DATAGRAM_BYTES - DatagramCodec.OVERHEAD_BYTES;
+  static final int CAPACITY_BYTES = Host.MAX_DATAGRAM_BYTES - DatagramCodec.OVERHEAD_BYTES;
 
   private final Counters<SchedulerCounter> counters;
   private final MessageObserver observer;

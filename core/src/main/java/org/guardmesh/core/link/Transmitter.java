@@ -1,5 +1,7 @@
 package org.guardmesh.core.link;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.guardmesh.core.platform.AccessClass;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.Host;
@@ -8,6 +10,7 @@ import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.platform.TokenBucket;
 import org.guardmesh.core.wire.DatagramCodec;
+import org.guardmesh.core.wire.Message;
 import org.guardmesh.core.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class Transmitter {
   private static final TrafficClass[] CLASSES = TrafficClass.values();
 
+  /** Limits the airtime that piggybacked messages add to a datagram to about 130 us. */
+  private static final int MAX_PIGGYBACK_BYTES = 400;
+
   private final Medium medium;
   private final DatagramSender sender;
   private final Pacer pacer;
@@ -25,6 +31,7 @@ final class Transmitter {
   private final SendQueue queue;
   private final Counters<SchedulerCounter> counters;
   private final NodeContext context;
+  private final List<LinkLayer.PiggybackSource> piggybackSources = new ArrayList<>(0);
   private int sequence;
   private boolean isBeaconRoutine;
   private long controlSuspendedUntilUs;
@@ -47,6 +54,10 @@ final class Transmitter {
 
   void enqueue(TrafficClass trafficClass, SendQueue.Entry entry) {
     queue.add(trafficClass, entry);
+  }
+
+  void addPiggybackSource(LinkLayer.PiggybackSource source) {
+    piggybackSources.add(source);
   }
 
   void setBeaconRoutine(boolean isRoutine) {
@@ -117,6 +128,9 @@ final class Transmitter {
         }
       }
     }
+    if (destination == null && nowUs >= controlSuspendedUntilUs) {
+      appendPiggybacked(datagram);
+    }
     long address = destination == null ? Host.BROADCAST : destination.getAddress();
     int destinationId = destination == null ? DatagramCodec.ANY_DEVICE : destination.getId();
     byte[] sealed = sender.seal(medium, destinationId, ++sequence, isDeferrable);
@@ -124,6 +138,23 @@ final class Transmitter {
       sender.transmit(medium, address, accessClass, sealed);
       pacer.onSent(leader, sealed.length, nowUs);
     }
+  }
+
+  private void appendPiggybacked(WireWriter datagram) {
+    int sizeLimit = Math.min(SendQueue.CAPACITY_BYTES, datagram.getSize() + MAX_PIGGYBACK_BYTES);
+    for (LinkLayer.PiggybackSource source : piggybackSources) {
+      source.appendTo(message -> tryAppend(datagram, message, sizeLimit));
+    }
+  }
+
+  private static boolean tryAppend(WireWriter datagram, Message message, int sizeLimit) {
+    int startSize = datagram.getSize();
+    DatagramCodec.writeMessage(datagram, message);
+    boolean fits = datagram.getSize() <= sizeLimit;
+    if (!fits) {
+      datagram.truncate(startSize);
+    }
+    return fits;
   }
 
   /** The class that causes a datagram pays for its headers; the others pay for their bytes. */

@@ -23,6 +23,11 @@ record Flood(
     boolean isRelayed,
     Payload payload)
     implements Message {
+  static final int CODE = 17;
+
+  /** The code of a flood that only shares other datagrams; see {@link PiggybackFloods}. */
+  static final int PIGGYBACK_CODE = 26;
+
   static final int HEADER_BYTES = 11;
   static final int MAX_COST = 0x7fff;
 
@@ -31,10 +36,11 @@ record Flood(
 
   /** Decodes the floods that carry the types in one node's registry. */
   static final class Codec implements MessageType.Decoder<Flood> {
-    final MessageType<Flood> type = new MessageType<>(17, this);
+    final MessageType<Flood> type;
     private final PayloadRegistry<?> payloads;
 
-    Codec(PayloadRegistry<?> payloads) {
+    Codec(int code, PayloadRegistry<?> payloads) {
+      this.type = new MessageType<>(code, this);
       this.payloads = payloads;
     }
 
@@ -55,6 +61,10 @@ record Flood(
           (costField & RELAYED_FLAG) != 0,
           payloads.readPayload(reader, Flooder.MAX_PAYLOAD_BYTES));
     }
+  }
+
+  boolean isPiggybacked() {
+    return type.code() == PIGGYBACK_CODE;
   }
 
   long getKey() {

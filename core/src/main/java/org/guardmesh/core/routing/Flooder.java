@@ -19,6 +19,9 @@ public final class Flooder {
   /** The largest encoded body of a flooded message. */
   public static final int MAX_PAYLOAD_BYTES = Message.MAX_BODY_BYTES - Flood.HEADER_BYTES;
 
+  /** The same for {@link #floodPiggybacked}. */
+  public static final int MAX_PIGGYBACK_PAYLOAD_BYTES = 200;
+
   /** Caps the cost of a link that delivered a copy but is not known to work both ways. */
   private static final int MAX_LINK_COST = 64 * Neighbor.UNIT_COST;
 
@@ -37,9 +40,12 @@ public final class Flooder {
   private final LinkLayer link;
   private final Backbone backbone;
   private final FloodScheduler scheduler;
+  private final PiggybackFloods piggybackFloods;
   private final Counters<RoutingCounter> counters;
   private final PayloadRegistry<Handler<Message>> payloads = new PayloadRegistry<>();
-  private final MessageType<Flood> type = new Flood.Codec(payloads).type;
+  private final MessageType<Flood> type = new Flood.Codec(Flood.CODE, payloads).type;
+  private final MessageType<Flood> piggybackType =
+      new Flood.Codec(Flood.PIGGYBACK_CODE, payloads).type;
   private final DuplicateFilter duplicates = new DuplicateFilter();
   private final Map<Integer, LinkLayer.Handler<Message>> replaySafeHandlers = new HashMap<>();
   private final boolean hasRadio;
@@ -51,11 +57,13 @@ public final class Flooder {
     this.link = link;
     this.backbone = backbone;
     this.scheduler = new FloodScheduler(context, link, backbone);
+    this.piggybackFloods = new PiggybackFloods(context, link, backbone);
     this.counters = context.getCounters(RoutingCounter.class);
     this.hasRadio = context.getConfig().media().contains(Medium.RADIO);
     this.hasLan = context.getConfig().media().contains(Medium.LAN);
     this.nextSequence = context.getRandom().nextInt();
     link.registerWithFallback(type, this::onCopy, this::onUnverifiedCopy);
+    link.registerWithFallback(piggybackType, this::onCopy, this::onUnverifiedCopy);
   }
 
   @SuppressWarnings("unchecked") // The registry returns the handler only for payloads of its type.
@@ -75,11 +83,24 @@ public final class Flooder {
     if (hopLimit < 1 || hopLimit > UNLIMITED_HOPS) {
       throw new IllegalArgumentException("hopLimit " + hopLimit + " is not in 1..255");
     }
+    originate(type, trafficClass, Payload.create(message, MAX_PAYLOAD_BYTES), hopLimit);
+  }
+
+  /**
+   * Floods {@code message} through the venue in frames that are sent anyway. It takes about 100 ms
+   * for each hop, so it suits the periodic refresh of state that {@link #flood} has established.
+   */
+  public void floodPiggybacked(TrafficClass trafficClass, Message message) {
+    Payload payload = Payload.create(message, MAX_PIGGYBACK_PAYLOAD_BYTES);
+    originate(piggybackType, trafficClass, payload, UNLIMITED_HOPS);
+  }
+
+  private void originate(
+      MessageType<Flood> floodType, TrafficClass trafficClass, Payload payload, int hopLimit) {
     counters.increment(RoutingCounter.FLOOD_ORIGINATED);
     int origin = context.getDeviceId();
-    Payload payload = Payload.create(message, MAX_PAYLOAD_BYTES);
     Flood flood =
-        new Flood(type, origin, nextSequence++, trafficClass, hopLimit - 1, 0, false, payload);
+        new Flood(floodType, origin, nextSequence++, trafficClass, hopLimit - 1, 0, false, payload);
     if (duplicates.add(flood.getKey(), trafficClass, context.getNowUs())
         == DuplicateFilter.Result.FULL) {
       counters.increment(RoutingCounter.FLOOD_DROPPED_FILTER_FULL);
@@ -87,7 +108,9 @@ public final class Flooder {
     }
     broadcast(Medium.LAN, flood);
     broadcast(Medium.UPLINK, flood);
-    if (hasRadio) {
+    if (hasRadio && flood.isPiggybacked()) {
+      piggybackFloods.originate(flood);
+    } else if (hasRadio) {
       scheduler.originate(flood);
     }
   }
@@ -123,6 +146,8 @@ public final class Flooder {
       if (copy.remainingHops() > 0) {
         forward(sender, sender.getMedium() == Medium.UPLINK ? copy.toRelayed() : copy, linkCost);
       }
+    } else if (copy.isPiggybacked()) {
+      piggybackFloods.onDuplicate(sender, copy, linkCost);
     } else {
       scheduler.onDuplicate(sender, copy, linkCost);
     }
@@ -153,7 +178,9 @@ public final class Flooder {
     if (!hasRadio || !copy.isRelayed()) {
       broadcast(Medium.UPLINK, copy.advance(linkCost));
     }
-    if (hasRadio) {
+    if (hasRadio && copy.isPiggybacked()) {
+      piggybackFloods.onFirstCopy(sender, copy, linkCost);
+    } else if (hasRadio) {
       scheduler.onFirstCopy(sender, copy, linkCost);
     }
   }

@@ -12,6 +12,8 @@ public enum RoutingCounter implements Counter {
   FLOOD_RECEIVED,
   /** Floods that this node forwarded on the radio as a member. */
   FLOOD_FORWARDED,
+  /** Copies of piggybacked floods that this node added to its radio broadcasts. */
+  FLOOD_PIGGYBACKED,
   /** Delayed radio transmissions of a flood, for a neighbor that probably missed it. */
   FLOOD_BACKUP_SENT,
   /** Backups that were called for but exceeded their budget. */

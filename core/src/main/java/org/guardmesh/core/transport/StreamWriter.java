@@ -97,6 +97,12 @@ public final class StreamWriter {
     flooder.flood(TrafficClass.SIGNAL, createAnnouncement(phase, precedence, intervalUs), hopLimit);
   }
 
+  /** Repeats the announcement of a live stream in frames that are sent anyway, within seconds. */
+  public void refreshAnnouncement(int precedence, long intervalUs) {
+    flooder.floodPiggybacked(
+        TrafficClass.SIGNAL, createAnnouncement(Announcement.Phase.LIVE, precedence, intervalUs));
+  }
+
   /** Returns the stream's next announcement, and applies it at this node. */
   public Announcement createAnnouncement(
       Announcement.Phase phase, int precedence, long intervalUs) {

@@ -68,6 +68,7 @@ final class Publisher {
   private final KeyframeScheduler keyframes;
   private final Counters<MediaCounter> counters;
   private final Timer announcementTimer;
+  private final Timer refreshTimer;
   private final Timer contentionTimer;
   private final List<VideoFrame> firstFrames = new ArrayList<>();
   private final long startUs;
@@ -111,6 +112,7 @@ final class Publisher {
     frameUs = startUs;
     pausedUntilUs = startUs + START_PAUSE_US;
     announcementTimer = context.createTimer(this::announce);
+    refreshTimer = context.createTimer(this::refreshAnnouncement);
     contentionTimer = context.createTimer(this::endContention);
     announcementTimer.scheduleAt(startUs + context.getRandom().nextLong(CONTENTION_US * 3 / 4));
     contentionTimer.scheduleAt(startUs + CONTENTION_US);
@@ -122,6 +124,7 @@ final class Publisher {
 
   void stop() {
     announcementTimer.cancel();
+    refreshTimer.cancel();
     contentionTimer.cancel();
     keyframes.cancel();
     boolean isFlooded =
@@ -326,7 +329,20 @@ final class Publisher {
         0,
         intervalUs,
         contentionTimer.isPending() ? 1 : Flooder.UNLIMITED_HOPS);
-    announcementTimer.scheduleAt(
-        floodedUs + intervalUs - context.getRandom().nextLong(intervalUs / 4));
+    announcementTimer.cancel();
+    if (!contentionTimer.isPending()) {
+      scheduleRefresh(intervalUs);
+    }
+  }
+
+  private void refreshAnnouncement() {
+    long intervalUs = getAnnouncementIntervalUs();
+    writer.refreshAnnouncement(0, intervalUs);
+    scheduleRefresh(intervalUs);
+  }
+
+  private void scheduleRefresh(long intervalUs) {
+    refreshTimer.scheduleAt(
+        context.getNowUs() + intervalUs - context.getRandom().nextLong(intervalUs / 4));
   }
 }
