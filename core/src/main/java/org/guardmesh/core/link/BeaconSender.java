@@ -5,7 +5,6 @@ import java.util.List;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
-import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.platform.TokenBucket;
 import org.guardmesh.core.wire.DatagramCodec;
@@ -16,8 +15,8 @@ import org.guardmesh.core.wire.Message;
  * traffic, and a token bucket bounds early beacons, so no amount of loss or movement raises a
  * neighborhood's beacon airtime past {@link #MAX_SHARE}.
  *
- * <p>A guard on which no neighbor depends surveys its links at every interval, but skips most of its
- * radio beacons. See journal/background-airtime.md.
+ * <p>A guard on which no neighbor depends surveys its links at every interval, but skips most of
+ * its radio beacons. See journal/background-airtime.md.
  */
 final class BeaconSender {
   private static final long RADIO_INTERVAL_US = 250_000;
@@ -34,7 +33,7 @@ final class BeaconSender {
   private static final long MAX_SETTLED_INTERVAL_US = 450_000;
 
   /** A node that skips beacons still sends one in this mean time. */
-  private static final long MAX_SKIPPING_INTERVAL_US = Long.getLong("x.skip", 1_400_000);
+  private static final long MAX_SKIPPING_INTERVAL_US = 1_400_000;
 
   /** A node that transmits for this share of the time forwards data, and skips no beacon. */
   private static final double FORWARDER_SHARE = 0.01;
@@ -77,6 +76,7 @@ final class BeaconSender {
   private int remainingSkipCount;
   private boolean isEarlyBeaconPending;
   private boolean isPaused;
+  private boolean isSkippingEnabled;
   private double meanAirtimeUs = 100;
   private int reportAge = REPORT_PERIOD;
 
@@ -104,6 +104,10 @@ final class BeaconSender {
 
   long getIntervalUs() {
     return intervalUs;
+  }
+
+  void enableSkipping() {
+    isSkippingEnabled = true;
   }
 
   /** Stops the beacons, or resumes them with one that is sent at once. */
@@ -163,11 +167,9 @@ final class BeaconSender {
   }
 
   private boolean maySkipBeacons() {
-    RadioEnvironment environment = table.getEnvironment();
-    return medium == Medium.RADIO
-        && context.getConfig().role() == Role.GUARD
-        && !environment.isUnsettled()
-        && !environment.isSparse()
+    return isSkippingEnabled
+        && !table.isMovementSuspected()
+        && !table.getEnvironment().isSparse()
         && !load.isSaturated()
         && load.getOwnShare() < FORWARDER_SHARE
         && sources.stream().noneMatch(LinkLayer.BeaconSource::needsEveryBeacon);

@@ -12,6 +12,7 @@ import org.guardmesh.core.platform.Datagram;
 import org.guardmesh.core.platform.Host;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.wire.DatagramCodec;
 import org.guardmesh.core.wire.Message;
 import org.guardmesh.core.wire.MessageType;
@@ -172,6 +173,17 @@ public final class LinkLayer {
 
   public void addBeaconSource(BeaconSource source) {
     beaconSources.add(source);
+  }
+
+  /**
+   * Lets a settled guard skip radio beacons, unless {@link BeaconSource#needsEveryBeacon}. The
+   * caller ensures that a connected set of nodes skips none.
+   */
+  public void enableBeaconSkipping() {
+    BeaconSender beaconSender = beaconSenders[Medium.RADIO.ordinal()];
+    if (beaconSender != null && context.getConfig().role() == Role.GUARD) {
+      beaconSender.enableSkipping();
+    }
   }
 
   public void addPiggybackSource(PiggybackSource source) {

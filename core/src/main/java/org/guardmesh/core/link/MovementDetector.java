@@ -23,9 +23,15 @@ final class MovementDetector {
   /** Keeps the share of a node with one or two good links from dominating the mean. */
   private static final int MIN_GOOD_COUNT = 6;
 
+  /** Movement is suspected from this part of the thresholds on. */
+  private static final double SUSPICION_FACTOR = 0.7;
+
+  private static final long SUSPICION_US = 1_000_000;
+
   private double ownShare;
   private double usualShare;
   private long settledUs;
+  private long suspectedUntilUs;
 
   MovementDetector(long bootUs) {
     settledUs = bootUs + SETTLING_US;
@@ -36,6 +42,15 @@ final class MovementDetector {
     return ownShare;
   }
 
+  /** Returns whether there is a sign of movement, which more beacons can confirm or refute. */
+  boolean isSuspected(long nowUs) {
+    return nowUs < Math.max(suspectedUntilUs, settledUs);
+  }
+
+  void suspectMovement(long nowUs) {
+    suspectedUntilUs = nowUs + SUSPICION_US;
+  }
+
   /** Records a survey of the links, and returns whether they are unsettled. */
   boolean update(int goodCount, double changedCount, double neighborsMeanShare, long nowUs) {
     ownShare = Math.max(0, changedCount) / Math.max(MIN_GOOD_COUNT, goodCount);
@@ -43,6 +58,10 @@ final class MovementDetector {
     if (neighborsMeanShare > threshold
         || (ownShare >= SOLITARY_SHARE && changedCount >= MIN_SOLITARY_COUNT)) {
       settledUs = nowUs + SETTLING_US;
+    }
+    if (neighborsMeanShare > SUSPICION_FACTOR * threshold
+        || ownShare > SUSPICION_FACTOR * SOLITARY_SHARE) {
+      suspectMovement(nowUs);
     }
     usualShare += USUAL_SHARE_GAIN * (Math.min(threshold, neighborsMeanShare) - usualShare);
     return nowUs < settledUs;

@@ -80,6 +80,11 @@ public final class NeighborTable {
     return movement.getOwnShare();
   }
 
+  /** Returns whether the links are unsettled, or show a weaker sign of movement. */
+  boolean isMovementSuspected() {
+    return movement.isSuspected(host.getTimeUs());
+  }
+
   RadioEnvironment getEnvironment() {
     return environment;
   }
@@ -219,6 +224,9 @@ public final class NeighborTable {
         if (level <= LinkQuality.FAIR_LEVEL && !neighbor.isLost()) {
           fairCount++;
           reportedShareSum += neighbor.changedShare;
+          if (isGood && neighbor.isUnsettled()) {
+            movement.suspectMovement(host.getTimeUs());
+          }
         }
       }
     }

@@ -77,6 +77,7 @@ final class Backbone implements LinkLayer.BeaconSource {
     this.counters = context.getCounters(RoutingCounter.class);
     this.timer = context.createTimer(this::evaluate);
     link.addBeaconSource(this);
+    link.enableBeaconSkipping();
     scheduleEvaluation();
   }
 

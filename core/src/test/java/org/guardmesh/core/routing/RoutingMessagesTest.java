@@ -75,7 +75,15 @@ class RoutingMessagesTest {
                 new LinkStateUpdate.Entry(record, 3, true, false, 500),
                 new LinkStateUpdate.Entry(
                     LinkStateRecord.createWithdrawal(8, 0, 7), 0, false, true, 0))),
-        new Flood(new Flood.Codec(payloads).type, 1, -1, TrafficClass.ALERT, 254, 900, true, ping),
+        new Flood(
+            new Flood.Codec(Flood.CODE, payloads).type,
+            1,
+            -1,
+            TrafficClass.ALERT,
+            254,
+            900,
+            true,
+            ping),
         new Packet(
             new Packet.Codec(19, payloads).type, 1, -1, 2, TrafficClass.BULK, 4, 1, IDS, ping),
         new HopAcknowledgement(1, -1),

@@ -9,7 +9,7 @@ final class CommandTicks {
   static final long PATH_TIMEOUT_US = 2_000_000;
 
   /** Cheaper neighbors that are this silent and this far behind a costlier one lead to a break. */
-  private static final int BREAK_INTERVALS = 2;
+  private static final int BREAK_INTERVALS = 3;
 
   private static final long MIN_BREAK_TIMEOUT_US = 450_000;
 

@@ -7,7 +7,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
@@ -19,6 +18,7 @@ import org.guardmesh.core.platform.TokenBucket;
 import org.guardmesh.core.routing.gradient.CommandGradient;
 import org.guardmesh.core.wire.Message;
 import org.guardmesh.core.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves reports towards command, hop by hop with acknowledgements, and shares them on the LAN.
