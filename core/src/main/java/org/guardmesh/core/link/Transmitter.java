@@ -29,6 +29,7 @@ final class Transmitter {
   private final Pacer pacer;
   private final @Nullable TokenBucket controlBudget;
   private final SendQueue queue;
+  private final MessageObserver observer;
   private final Counters<SchedulerCounter> counters;
   private final NodeContext context;
   private final List<LinkLayer.PiggybackSource> piggybackSources = new ArrayList<>(0);
@@ -49,7 +50,8 @@ final class Transmitter {
     this.pacer = pacer;
     this.controlBudget = controlBudget;
     this.counters = context.getCounters(SchedulerCounter.class);
-    this.queue = new SendQueue(counters, MessageObserver.findObserver(context.getHost()));
+    this.observer = MessageObserver.findObserver(context.getHost());
+    this.queue = new SendQueue(counters, observer);
   }
 
   void enqueue(TrafficClass trafficClass, SendQueue.Entry entry) {
@@ -147,14 +149,17 @@ final class Transmitter {
     }
   }
 
-  private static boolean tryAppend(WireWriter datagram, Message message, int sizeLimit) {
-    int startSize = datagram.getSize();
-    DatagramCodec.writeMessage(datagram, message);
-    boolean fits = datagram.getSize() <= sizeLimit;
-    if (!fits) {
-      datagram.truncate(startSize);
+  private boolean tryAppend(WireWriter datagram, Message message, int sizeLimit) {
+    WireWriter writer = new WireWriter();
+    DatagramCodec.writeMessage(writer, message);
+    if (datagram.getSize() + writer.getSize() > sizeLimit) {
+      return false;
     }
-    return fits;
+    byte[] bytes = writer.toByteArray();
+    datagram.writeBytes(bytes);
+    observer.onMessageEncoded(message, bytes);
+    observer.onMessagePacked(TrafficClass.CONTROL, bytes);
+    return true;
   }
 
   /** The class that causes a datagram pays for its headers; the others pay for their bytes. */

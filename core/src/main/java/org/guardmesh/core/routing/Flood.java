@@ -26,7 +26,7 @@ record Flood(
   static final int CODE = 17;
 
   /** The code of a flood that only shares other datagrams; see {@link PiggybackFloods}. */
-  static final int PIGGYBACK_CODE = 26;
+  static final int PIGGYBACK_CODE = 5;
 
   static final int HEADER_BYTES = 11;
   static final int MAX_COST = 0x7fff;
