@@ -24,6 +24,10 @@ final class JsonOption {
   @Option(names = "--json", description = "Print JSON, one object on each line.")
   private boolean isJson;
 
+  boolean isJson() {
+    return isJson;
+  }
+
   /**
    * Prints {@code result}, or {@code lines} without the control characters that a terminal obeys.
    */
@@ -39,12 +43,18 @@ final class JsonOption {
 
   /** Prints the objects in the list {@code listName} of {@code result}, one on each row. */
   void printTable(Map<String, ?> result, String listName, String... columnNames) {
-    List<List<String>> rows = new ArrayList<>();
-    rows.add(List.of(columnNames));
-    for (Map<?, ?> item : getObjects(result, listName)) {
-      rows.add(Arrays.stream(columnNames).map(name -> formatValue(item.get(name))).toList());
-    }
+    List<List<String>> rows = formatRows(getObjects(result, listName), List.of(columnNames));
     print(result, rows.size() == 1 ? List.of("no " + listName) : alignColumns(rows));
+  }
+
+  /** Returns a header row, and a row for each of {@code items}. */
+  static List<List<String>> formatRows(List<? extends Map<?, ?>> items, List<String> columnNames) {
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(columnNames);
+    for (Map<?, ?> item : items) {
+      rows.add(columnNames.stream().map(name -> formatValue(item.get(name))).toList());
+    }
+    return rows;
   }
 
   static List<Map<?, ?>> getObjects(Map<String, ?> result, String listName) {

@@ -30,6 +30,7 @@ import picocli.CommandLine.Command;
       VenueCommand.class,
       AlertCommand.class,
       StatusCommand.class,
+      FleetCommand.class,
       NeighborsCommand.class,
       RoutesCommand.class,
       PingCommand.class,

@@ -83,6 +83,7 @@ public final class Node implements AutoCloseable {
     evidence = new NodeEvidence(settings, mesh, sessions, loop);
     api.addOperations(evidence.createOperations());
     reports.setRecorderState(evidence::findRecorderState);
+    rollCallStatus.setDetailsSource(() -> reports.getHealthDetails(evidence.getFootageStatus()));
     network.start(loop, mesh::onDatagram, counters);
   }
 

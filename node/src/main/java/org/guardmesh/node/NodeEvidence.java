@@ -44,6 +44,10 @@ final class NodeEvidence implements AutoCloseable {
     return new EvidenceOperations(footage, exports);
   }
 
+  FootageService.Status getFootageStatus() {
+    return footage.getStatus();
+  }
+
   RecorderStatus.@Nullable State findRecorderState() {
     return recorder == null ? null : recorder.getStatus().state();
   }

@@ -44,7 +44,8 @@ final class ShiftStartBenchmark {
 
         @Override
         public DeviceHealth getHealth() {
-          return new DeviceHealth(80, "0.4.0", DeviceHealth.Disk.OK);
+          return new DeviceHealth(
+              80, "0.4.0", DeviceHealth.Disk.OK, new DeviceHealth.Details(1, 0, false));
         }
       };
 

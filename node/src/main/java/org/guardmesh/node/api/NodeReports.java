@@ -15,7 +15,9 @@ import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.AccessClass;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.service.call.Call;
+import org.guardmesh.core.service.footage.FootageService;
 import org.guardmesh.core.service.footage.RecorderStatus;
+import org.guardmesh.core.service.presence.DeviceHealth;
 import org.guardmesh.node.net.Network;
 import org.jspecify.annotations.Nullable;
 
@@ -158,6 +160,14 @@ public final class NodeReports {
       problems.add("awaiting_assignments");
     }
     return problems;
+  }
+
+  /** Returns what roll call reports of this node, whose footage store has {@code footage}. */
+  public DeviceHealth.Details getHealthDetails(FootageService.Status footage) {
+    return new DeviceHealth.Details(
+        getRoster().getVersion(),
+        (int) Math.ceil(footage.byteCount() / (double) (1 << 20)),
+        !listProblems().isEmpty());
   }
 
   Map<String, Long> getCounters() {

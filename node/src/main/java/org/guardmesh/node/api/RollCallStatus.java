@@ -24,12 +24,17 @@ public final class RollCallStatus implements PresenceService.StatusSource {
   private final Supplier<@Nullable String> diskError;
   private @Nullable Integer batteryPercent;
   private long batteryTimeUs;
+  private Supplier<DeviceHealth.@Nullable Details> details = () -> null;
 
   public RollCallStatus(
       Sessions sessions, Path dataDirectory, Supplier<@Nullable String> diskError) {
     this.sessions = sessions;
     this.dataDirectory = dataDirectory;
     this.diskError = diskError;
+  }
+
+  public void setDetailsSource(Supplier<DeviceHealth.@Nullable Details> source) {
+    details = source;
   }
 
   void setBatteryPercent(int percent) {
@@ -49,7 +54,8 @@ public final class RollCallStatus implements PresenceService.StatusSource {
   @Override
   public DeviceHealth getHealth() {
     boolean isBatteryCurrent = sessions.getTimeUs() - batteryTimeUs < MAX_BATTERY_AGE_US;
-    return new DeviceHealth(isBatteryCurrent ? batteryPercent : null, VERSION, getDiskState());
+    return new DeviceHealth(
+        isBatteryCurrent ? batteryPercent : null, VERSION, getDiskState(), details.get());
   }
 
   private DeviceHealth.Disk getDiskState() {

@@ -60,17 +60,37 @@ final class RosterJson {
   static Map<String, ?> formatContact(
       PresenceService.Contact contact, boolean isOnLan, long wallTimeMs) {
     DeviceHealth health = contact.health();
+    DeviceHealth.Details details = health == null ? null : health.details();
     return Json.createObject(
-        "id", contact.deviceId(),
-        "in_contact", contact.isInContact(),
-        "silence_ms", contact.silenceMs(),
-        "last_heard_at_ms", wallTimeMs - contact.silenceMs(),
-        "position", AlertJson.formatPosition(contact.position()),
-        "utilization", contact.utilization(),
-        "page_open", contact.isPageOpen(),
-        "on_lan", isOnLan,
-        "battery_percent", health == null ? null : health.batteryPercent(),
-        "version", health == null ? null : health.version(),
-        "disk", health == null ? null : health.disk());
+        "id",
+        contact.deviceId(),
+        "in_contact",
+        contact.isInContact(),
+        "silence_ms",
+        contact.silenceMs(),
+        "last_heard_at_ms",
+        wallTimeMs - contact.silenceMs(),
+        "position",
+        AlertJson.formatPosition(contact.position()),
+        "utilization",
+        contact.utilization(),
+        "page_open",
+        contact.isPageOpen(),
+        "on_lan",
+        isOnLan,
+        "battery_percent",
+        health == null ? null : health.batteryPercent(),
+        "version",
+        health == null ? null : health.version(),
+        "disk",
+        health == null ? null : health.disk(),
+        "roster_version",
+        details == null ? null : details.rosterVersion(),
+        "pending_footage_mib",
+        details == null ? null : details.pendingFootageMib(),
+        "healthy",
+        details == null ? null : !details.hasFault(),
+        "health_age_ms",
+        contact.healthAgeMs());
   }
 }

@@ -9,6 +9,7 @@ import org.guardmesh.core.platform.SnapshotFile;
 import org.guardmesh.core.platform.Storage;
 import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A screen's latest report of each device. It is stored, because a missing guard never repeats
@@ -25,6 +26,7 @@ final class ContactTable {
   private final NodeContext context;
   private final SnapshotFile file;
   private final Map<Integer, Report> reportsByDevice = new TreeMap<>();
+  private final Map<Integer, Long> healthTimesUsByDevice = new TreeMap<>();
 
   ContactTable(NodeContext context, Storage storage) {
     this.context = context;
@@ -47,8 +49,17 @@ final class ContactTable {
     return reportsByDevice.values();
   }
 
+  /** Returns the age of a device's health, or null if none has arrived since this boot. */
+  @Nullable Long findHealthAgeMs(int deviceId) {
+    Long timeUs = healthTimesUsByDevice.get(deviceId);
+    return timeUs == null ? null : (context.getNowUs() - timeUs) / 1000;
+  }
+
   void addReport(Report report) {
-    reportsByDevice.merge(report.deviceId(), report, Report::merge);
+    Report merged = reportsByDevice.merge(report.deviceId(), report, Report::merge);
+    if (report.health() != null && report.health().equals(merged.health())) {
+      healthTimesUsByDevice.merge(report.deviceId(), report.createdUs(), Math::max);
+    }
     file.scheduleWrite(MIN_WRITE_DELAY_US + WRITE_DELAY_PER_DEVICE_US * reportsByDevice.size());
   }
 

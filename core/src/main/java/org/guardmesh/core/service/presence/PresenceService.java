@@ -21,7 +21,7 @@ public final class PresenceService {
   /** A position multiplies a report's size by five, so only one report in this many has it. */
   private static final int POSITION_PERIOD = 3;
 
-  /** Health goes once a minute, and in the next report after a change other than a discharge. */
+  /** Health goes once a minute, and in the next report after a change of state. */
   private static final int HEALTH_PERIOD = 10;
 
   /** The state of this device that only its driver knows. */
@@ -39,6 +39,7 @@ public final class PresenceService {
    * @param position the position that its client last reported, if any, with its current age
    * @param utilization the radio load around the device, 0 to 1
    * @param isPageOpen {@link StatusSource#isPageOpen} at the last contact
+   * @param healthAgeMs the age of {@code health}, or null if it predates this screen's boot
    */
   public record Contact(
       int deviceId,
@@ -47,7 +48,8 @@ public final class PresenceService {
       AlertApi.@Nullable ReportedPosition position,
       double utilization,
       boolean isPageOpen,
-      @Nullable DeviceHealth health) {}
+      @Nullable DeviceHealth health,
+      @Nullable Long healthAgeMs) {}
 
   private final NodeContext context;
   private final LinkLayer link;
@@ -117,7 +119,8 @@ public final class PresenceService {
               report.getPositionAt(nowUs),
               report.utilizationPercent() / 100.0,
               report.isPageOpen(),
-              report.health()));
+              report.health(),
+              contactTable.findHealthAgeMs(report.deviceId())));
     }
     contacts.sort(Comparator.comparingInt(Contact::deviceId));
     return contacts;
@@ -141,10 +144,7 @@ public final class PresenceService {
 
   /** Returns {@code health} if the next report is to carry it. */
   private @Nullable DeviceHealth selectHealth(DeviceHealth health) {
-    if (--reportsUntilHealth > 0
-        && reportedHealth != null
-        && reportedHealth.disk() == health.disk()
-        && (reportedHealth.batteryPercent() == null) == (health.batteryPercent() == null)) {
+    if (--reportsUntilHealth > 0 && reportedHealth != null && reportedHealth.hasSameState(health)) {
       return null;
     }
     reportedHealth = health;

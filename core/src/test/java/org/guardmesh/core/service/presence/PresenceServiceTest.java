@@ -115,7 +115,7 @@ class PresenceServiceTest {
       @Override
       public DeviceHealth getHealth() {
         return new DeviceHealth(
-            57, "0.4.0", isHealthy ? DeviceHealth.Disk.OK : DeviceHealth.Disk.ERROR);
+            57, "0.4.0", isHealthy ? DeviceHealth.Disk.OK : DeviceHealth.Disk.ERROR, null);
       }
     }
     bootChain(TestNetwork.Link.CLEAN);
@@ -130,6 +130,43 @@ class PresenceServiceTest {
       assertThat(contact.isPageOpen()).isEqualTo(isHealthy);
       assertThat(contact.health()).isEqualTo(status.getHealth());
     }
+  }
+
+  @Test
+  void shouldReportARosterChangeAtOnceAndDateHealthSeparately() {
+    class Status implements PresenceService.StatusSource {
+      DeviceHealth.Details details = new DeviceHealth.Details(1, 0, false);
+
+      @Override
+      public boolean isPageOpen() {
+        return true;
+      }
+
+      @Override
+      public DeviceHealth getHealth() {
+        return new DeviceHealth(57, "0.5.0", DeviceHealth.Disk.OK, details);
+      }
+    }
+    bootChain(TestNetwork.Link.CLEAN);
+    Status status = new Status();
+    farthestGuard.setStatusSource(status);
+    network.runForMs(15_000);
+    status.details = new DeviceHealth.Details(2, 40, false);
+    network.runForMs(30_000);
+    PresenceService.Contact before = wall.getContacts().get(GUARD_COUNT - 1);
+    assertThat(before.health()).isEqualTo(status.getHealth());
+    assertThat(before.healthAgeMs()).isBetween(23_000L, 30_500L);
+
+    wiredScreen.crash();
+    wall = wiredScreen.bootNode().getPresence();
+    network.runForMs(15_000);
+    PresenceService.Contact restored = wall.getContacts().get(GUARD_COUNT - 1);
+    assertThat(restored.isInContact()).isTrue();
+    assertThat(restored.health()).isEqualTo(status.getHealth());
+    assertThat(restored.healthAgeMs()).isNull();
+
+    network.runForMs(40_000);
+    assertThat(wall.getContacts().get(GUARD_COUNT - 1).healthAgeMs()).isLessThan(40_000L);
   }
 
   @Test
@@ -168,7 +205,18 @@ class PresenceServiceTest {
                 40,
                 POSITION,
                 true,
-                new DeviceHealth(57, "0.4.0", DeviceHealth.Disk.LOW)),
+                new DeviceHealth(57, "0.4.0", DeviceHealth.Disk.LOW, null)),
+            new Report(
+                4,
+                0,
+                0,
+                null,
+                false,
+                new DeviceHealth(
+                    null,
+                    "0.5.0",
+                    DeviceHealth.Disk.ERROR,
+                    new DeviceHealth.Details(300, 2048, true))),
             new Report(65_535, 0, 100, null, false, null));
     MessageAssertions.assertRoundTrip(new ReportBatch(7, 255, reports));
     MessageAssertions.assertCorruptionIsHandled(new ReportBatch(7, 255, reports), seed);
