@@ -282,6 +282,21 @@ final class PlanCommand implements Callable<Integer> {
     return names;
   }
 
+  /** The simulations can take hours, so an unusable {@code --output} must fail before them. */
+  private void checkWritable(Path outputFile) {
+    Path target = outputFile.toAbsolutePath();
+    Path existing = target;
+    while (!Files.exists(existing)) {
+      existing = Objects.requireNonNull(existing.getParent());
+    }
+    boolean needsDirectory = !existing.equals(target);
+    if (Files.isDirectory(existing) != needsDirectory || !Files.isWritable(existing)) {
+      throw new InputException(
+          "--output %s: %s is not a writable %s"
+              .formatted(outputDirectory, existing, needsDirectory ? "directory" : "file"));
+    }
+  }
+
   private void checkOutputFiles() throws IOException {
     for (String name : listOutputNames()) {
       Path outputFile = outputDirectory.resolve(name);
@@ -297,6 +312,7 @@ final class PlanCommand implements Callable<Integer> {
                   + "; choose another directory");
         }
       }
+      checkWritable(outputFile);
       // Only an earlier plan, which has a map, may be replaced.
       if (Files.exists(outputFile) && Files.notExists(outputDirectory.resolve(MAP_FILE_NAME))) {
         throw new InputException(

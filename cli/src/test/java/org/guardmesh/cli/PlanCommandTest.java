@@ -102,6 +102,10 @@ final class PlanCommandTest {
     assertThat(output.toString()).contains("--feeds is 3");
     assertThat(runPlan(roster, "--feeds", "0")).isEqualTo(Main.EXIT_BAD_INPUT);
     assertThat(directory.resolve("out")).doesNotExist();
+    Files.writeString(directory.resolve("out"), "a file");
+    assertThat(runPlan(roster, "--feeds", "1")).isEqualTo(Main.EXIT_BAD_INPUT);
+    assertThat(output.toString()).contains("not a writable directory").hasLineCount(1);
+    Files.delete(directory.resolve("out"));
 
     assertThat(runPlan(roster, "--feeds", "1", "--repeaters", "0")).isZero();
     assertThat(output.toString())

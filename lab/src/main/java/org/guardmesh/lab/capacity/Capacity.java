@@ -12,12 +12,10 @@ public record Capacity(List<Device> addedRadios, int feedCount, List<Trial> tria
     return trials.stream().mapToInt(Trial::servedCount).average().orElseThrow();
   }
 
-  long getRoundedServedCount() {
-    return Math.round(getMeanServedCount());
-  }
-
+  /** Returns whether at most one feed is missed for each three trials. */
   boolean isSufficient() {
-    return getRoundedServedCount() == feedCount;
+    int missedCount = trials.stream().mapToInt(trial -> feedCount - trial.servedCount()).sum();
+    return 3 * missedCount <= trials.size();
   }
 
   long countRadios(Role role) {

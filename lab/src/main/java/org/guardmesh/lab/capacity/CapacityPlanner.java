@@ -21,7 +21,13 @@ import org.guardmesh.lab.scenario.Scenario;
  * until that suffices, and then bisects. {@link Planner} chooses the sites for each number.
  */
 public final class CapacityPlanner {
-  private static final int TRIAL_COUNT = 3;
+  private static final int SEARCH_TRIAL_COUNT = 3;
+
+  /** The search favors a plan that suits its trials, so a suggested plan gets further ones. */
+  private static final int CONFIRMED_TRIAL_COUNT = 6;
+
+  /** A smaller gain in the mean is within the trials' noise, and does not justify more radios. */
+  private static final double MIN_GAIN_FEED_COUNT = 0.5;
 
   /** Simulates one scenario. {@code label} names it in progress messages. */
   public interface TrialRunner {
@@ -51,11 +57,10 @@ public final class CapacityPlanner {
   public CapacityPlan createPlan() throws IOException {
     measureCapacity(List.of());
     searchLimits();
-    Plan best = createCoveragePlan(0);
-    for (Plan plan : plansByLimit.values()) {
-      if (getRoundedServedCount(plan) > getRoundedServedCount(best)) {
-        best = plan;
-      }
+    Plan best = selectBestPlan();
+    while (measureCapacity(best.suggestions()).trials().size() < CONFIRMED_TRIAL_COUNT) {
+      measureCapacity(best.suggestions(), CONFIRMED_TRIAL_COUNT);
+      best = selectBestPlan();
     }
     return new CapacityPlan(
         best,
@@ -86,11 +91,24 @@ public final class CapacityPlanner {
   }
 
   private boolean isSufficient(int wiredRadioLimit) throws IOException {
-    return measureCapacity(createCoveragePlan(wiredRadioLimit).suggestions()).isSufficient();
+    List<Device> addedRadios = createCoveragePlan(wiredRadioLimit).suggestions();
+    return measureCapacity(addedRadios).isSufficient()
+        && measureCapacity(addedRadios, CONFIRMED_TRIAL_COUNT).isSufficient();
   }
 
-  private long getRoundedServedCount(Plan plan) throws IOException {
-    return measureCapacity(plan.suggestions()).getRoundedServedCount();
+  private Plan selectBestPlan() throws IOException {
+    Plan best = createCoveragePlan(0);
+    for (Plan plan : plansByLimit.values()) {
+      Capacity capacity = measureCapacity(plan.suggestions());
+      if (capacity.isSufficient()) {
+        return plan;
+      }
+      if (capacity.getMeanServedCount()
+          >= measureCapacity(best.suggestions()).getMeanServedCount() + MIN_GAIN_FEED_COUNT) {
+        best = plan;
+      }
+    }
+    return best;
   }
 
   private Plan createCoveragePlan(int wiredRadioLimit) {
@@ -100,24 +118,26 @@ public final class CapacityPlanner {
   }
 
   private Capacity measureCapacity(List<Device> addedRadios) throws IOException {
-    Capacity capacity = capacitiesByRadios.get(addedRadios);
-    if (capacity == null) {
-      List<Device> devices = Stream.concat(roster.stream(), addedRadios.stream()).toList();
-      List<Trial> trials = new ArrayList<>();
-      capacity = new Capacity(addedRadios, feedCount, trials);
-      for (int index = 0; index < TRIAL_COUNT; index++) {
-        String label =
-            String.format(
-                Locale.ROOT,
-                "repeaters +%d, wired radios +%d, trial %d of %d",
-                capacity.countRadios(Role.REPEATER),
-                capacity.countRadios(Role.WIRED_RADIO),
-                index + 1,
-                TRIAL_COUNT);
-        trials.add(
-            runner.runTrial(workload.createScenario(devices, TRIAL_COUNT * seed + index), label));
-      }
-      capacitiesByRadios.put(addedRadios, capacity);
+    return measureCapacity(addedRadios, SEARCH_TRIAL_COUNT);
+  }
+
+  /** Runs the trials that {@code addedRadios} lacks of {@code trialCount}. */
+  private Capacity measureCapacity(List<Device> addedRadios, int trialCount) throws IOException {
+    Capacity capacity =
+        capacitiesByRadios.computeIfAbsent(
+            addedRadios, radios -> new Capacity(radios, feedCount, new ArrayList<>()));
+    List<Device> devices = Stream.concat(roster.stream(), addedRadios.stream()).toList();
+    for (int index = capacity.trials().size(); index < trialCount; index++) {
+      String label =
+          String.format(
+              Locale.ROOT,
+              "repeaters +%d, wired radios +%d, trial %d of %d",
+              capacity.countRadios(Role.REPEATER),
+              capacity.countRadios(Role.WIRED_RADIO),
+              index + 1,
+              trialCount);
+      Scenario scenario = workload.createScenario(devices, CONFIRMED_TRIAL_COUNT * seed + index);
+      capacity.trials().add(runner.runTrial(scenario, label));
     }
     return capacity;
   }

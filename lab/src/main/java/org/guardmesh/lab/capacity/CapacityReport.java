@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A capacity plan as text for a terminal, and as JSON. docs/planning.md explains both. */
 public final class CapacityReport {
-  private static final String ROW_FORMAT = "%9s %12s  %-16s %-40s %s";
+  private static final String ROW_FORMAT = "%9s %12s  %-22s %-40s %s";
 
   private CapacityReport() {}
 
@@ -42,7 +42,7 @@ public final class CapacityReport {
       lines.add(
           "NOT ENOUGH: no plan that was tried serves every feed. "
               + (areMoreRadiosUseless
-                  ? "More wired radios served no more."
+                  ? "More wired radios gained under half a feed."
                   : "Allow more --wired-radios or --repeaters."));
     }
     return lines;

@@ -45,10 +45,8 @@ final class IncidentWorkload {
     this.feedCount = feedCount;
     if (feedCount > guards.size()) {
       throw new InputException(
-          "--feeds is "
-              + feedCount
-              + ", but the roster's guards with a radio number "
-              + guards.size());
+          "--feeds is %d, but the roster has only %d guards with a radio"
+              .formatted(feedCount, guards.size()));
     }
   }
 

@@ -50,15 +50,24 @@ class CapacityPlannerTest {
     assertThat(plan.candidates())
         .extracting(capacity -> capacity.countRadios(Role.WIRED_RADIO))
         .containsExactly(0L, 1L, 2L, 4L, 5L, 6L, 8L);
-    assertThat(scenarios).hasSize(3 * 7);
-    assertThat(scenarios.stream().map(Scenario::events).distinct()).hasSize(3);
+    assertThat(scenarios).hasSize(3 * 4 + 6 * 3);
+    assertThat(scenarios.stream().map(Scenario::events).distinct()).hasSize(6);
     assertThat(CapacityReport.formatLines(plan)).noneMatch(line -> line.contains("NOT ENOUGH"));
   }
 
   @Test
   void suggestsNoWiredRadioIfTheRosterSuffices() throws IOException {
     assertThat(createPlan(16, radioCount -> FEED_COUNT).plan().suggestions()).isEmpty();
-    assertThat(scenarios).hasSize(3);
+    assertThat(scenarios).hasSize(6);
+  }
+
+  @Test
+  void rejectsAPlanThatSuitsOnlyTheFirstTrials() throws IOException {
+    CapacityPlan plan =
+        createPlan(16, radioCount -> radioCount == 0 && scenarios.size() > 3 ? 8 : FEED_COUNT);
+
+    assertThat(plan.plan().suggestions()).hasSize(1);
+    assertThat(plan.chosen().trials()).hasSize(6);
   }
 
   @Test
@@ -66,8 +75,9 @@ class CapacityPlannerTest {
     CapacityPlan plan = createPlan(6, radioCount -> Math.min(6, 4 + radioCount));
 
     assertThat(plan.plan().suggestions()).hasSize(2);
+    assertThat(plan.chosen().trials()).hasSize(6);
     assertThat(CapacityReport.formatLines(plan))
-        .anyMatch(line -> line.matches("NOT ENOUGH.*More wired radios served no more."));
+        .anyMatch(line -> line.matches("NOT ENOUGH.*More wired radios gained under half a feed."));
     assertThat(CapacityReport.formatJson(plan).get("sufficient")).isEqualTo(false);
   }
 }
