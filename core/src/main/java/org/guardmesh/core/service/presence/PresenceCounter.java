@@ -4,6 +4,10 @@ import org.guardmesh.core.platform.Counter;
 
 /** The roll call's counters. */
 public enum PresenceCounter implements Counter {
+  /** Batches that were sent again in a beacon, because no acknowledgement had arrived. */
+  PRESENCE_BATCH_RETRANSMITTED,
+  /** Batches that had arrived before. */
+  PRESENCE_DROPPED_DUPLICATE,
   /** Bytes of reports sent towards command, retransmissions included. */
   PRESENCE_BYTES_SENT,
   /** Batches of reports that the next hop did not acknowledge in time. */

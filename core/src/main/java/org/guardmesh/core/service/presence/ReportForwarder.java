@@ -1,6 +1,7 @@
 package org.guardmesh.core.service.presence;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -23,29 +24,32 @@ import org.jspecify.annotations.Nullable;
 /**
  * Moves reports towards command, hop by hop with acknowledgements, and shares them on the LAN.
  *
- * <p>A small batch and its acknowledgement ride in radio beacons, which costs no frames. A large
- * batch, and one that waits too long for a beacon, goes by unicast. Acknowledgements that wait too
- * long share one broadcast.
+ * <p>A small batch and its retransmissions are part of radio beacons, which costs no frames. A
+ * large batch, and one that waits too long for a beacon or an acknowledgement, goes by unicast.
  */
 final class ReportForwarder implements LinkLayer.BeaconSource {
-  /** Just over the beacon interval outside a crowd. */
-  private static final long MAX_HOLD_US = 550_000;
+  private static final long MAX_HOLD_US = BatchAcknowledger.MAX_DELAY_US;
 
   /** In a crowd, beacons are seconds apart. A report waits this long only on its first hop. */
   private static final long MAX_OWN_HOLD_US = 4_000_000;
 
   private static final long LAN_HOLD_US = 320_000;
-  private static final long RADIO_TIMEOUT_US = 700_000;
+  private static final long QUEUE_LIFETIME_US = 700_000;
+
+  /** Allows for two retransmissions in beacons. */
+  private static final long RADIO_TIMEOUT_US = 3 * MAX_HOLD_US;
+
   private static final long UPLINK_TIMEOUT_US = 3_000_000;
   private static final int MAX_PREFERRED_COST = 2 * Neighbor.UNIT_COST;
   private static final int MAX_BEACON_REPORTS = 40;
-  private static final int MAX_BEACON_ACKNOWLEDGEMENTS = 32;
   private static final int MAX_UNACKNOWLEDGED = 64;
 
   /** 0.4% of a radio's airtime: a roll call of 10,000 devices through one node. */
   private static final int BYTES_PER_SECOND = 12_000;
 
-  private record Transmission(int sequence, List<Report> reports, long deadlineUs) {}
+  /** A batch that awaits its acknowledgement; {@code reports} are on this node's clock. */
+  private record Transmission(
+      int nextHopId, int sequence, List<Report> reports, long retryUs, long deadlineUs) {}
 
   private final NodeContext context;
   private final LinkLayer link;
@@ -54,13 +58,12 @@ final class ReportForwarder implements LinkLayer.BeaconSource {
   private final Counters<PresenceCounter> counters;
   private final TokenBucket budget = new TokenBucket(BYTES_PER_SECOND, BYTES_PER_SECOND / 2.0);
   private final Timer timer;
-  private final Timer acknowledgementTimer;
+  private final BatchAcknowledger acknowledger;
 
   /** At most one report for each device, oldest first. */
   private final Map<Integer, Report> queued = new LinkedHashMap<>();
 
   private final List<Transmission> unacknowledged = new ArrayList<>();
-  private final List<BatchAcknowledgement> beaconAcknowledgements = new ArrayList<>();
   private int nextSequence;
 
   /** Creates a forwarder that passes every report that reaches command to {@code collector}. */
@@ -72,7 +75,7 @@ final class ReportForwarder implements LinkLayer.BeaconSource {
     this.collector = collector;
     this.counters = context.getCounters(PresenceCounter.class);
     this.timer = context.createTimer(this::onTimer);
-    this.acknowledgementTimer = context.createTimer(this::broadcastAcknowledgements);
+    this.acknowledger = new BatchAcknowledger(context, link);
     link.register(ReportBatch.TYPE, this::onBatch);
     link.register(BatchAcknowledgement.TYPE, this::onAcknowledgement);
     link.addBeaconSource(this);
@@ -109,37 +112,13 @@ final class ReportForwarder implements LinkLayer.BeaconSource {
     if (!isShared && batch.receiverId() != context.getDeviceId()) {
       return;
     }
+    if (!isShared && !acknowledger.acceptBatch(sender, batch.sequence())) {
+      counters.increment(PresenceCounter.PRESENCE_DROPPED_DUPLICATE);
+      return;
+    }
     long nowUs = context.getNowUs();
     Consumer<Report> receiver = isShared ? collector : this::submit;
     batch.reports().forEach(report -> receiver.accept(report.shiftClock(nowUs)));
-    if (!isShared) {
-      acknowledge(sender, new BatchAcknowledgement(sender.getId(), batch.sequence()));
-    }
-  }
-
-  private void acknowledge(Neighbor sender, BatchAcknowledgement acknowledgement) {
-    if (sender.getMedium() == Medium.RADIO) {
-      beaconAcknowledgements.add(acknowledgement);
-      acknowledgementTimer.scheduleNoLaterThan(context.getNowUs() + MAX_HOLD_US);
-      if (beaconAcknowledgements.size() == MAX_BEACON_ACKNOWLEDGEMENTS) {
-        broadcastAcknowledgements();
-      }
-    } else {
-      long deadlineUs = context.getNowUs() + RADIO_TIMEOUT_US;
-      link.unicast(sender, TrafficClass.CONTROL, acknowledgement, deadlineUs);
-    }
-  }
-
-  private void broadcastAcknowledgements() {
-    long deadlineUs = context.getNowUs() + RADIO_TIMEOUT_US;
-    drainAcknowledgements(
-        message -> link.broadcast(Medium.RADIO, TrafficClass.CONTROL, message, deadlineUs));
-  }
-
-  private void drainAcknowledgements(Consumer<Message> sender) {
-    acknowledgementTimer.cancel();
-    beaconAcknowledgements.forEach(sender);
-    beaconAcknowledgements.clear();
   }
 
   private void onAcknowledgement(Neighbor sender, BatchAcknowledgement acknowledgement) {
@@ -151,8 +130,14 @@ final class ReportForwarder implements LinkLayer.BeaconSource {
   /** This device's own report waits for a beacon that is not skipped. */
   @Override
   public boolean needsEveryBeacon() {
-    return !beaconAcknowledgements.isEmpty()
-        || queued.size() > (queued.containsKey(context.getDeviceId()) ? 1 : 0);
+    long nowUs = context.getNowUs();
+    return !isOwnOnly(queued.values())
+        || unacknowledged.stream()
+            .anyMatch(sent -> sent.retryUs() <= nowUs && !isOwnOnly(sent.reports()));
+  }
+
+  private boolean isOwnOnly(Collection<Report> reports) {
+    return reports.stream().allMatch(report -> report.deviceId() == context.getDeviceId());
   }
 
   @Override
@@ -160,13 +145,26 @@ final class ReportForwarder implements LinkLayer.BeaconSource {
     if (medium != Medium.RADIO) {
       return;
     }
-    if (!beaconAcknowledgements.isEmpty()) {
-      drainAcknowledgements(beacon::add);
-    }
+    appendRetransmissions(beacon);
     Neighbor nextHop = queued.isEmpty() ? null : selectNextHop();
     if (nextHop != null && nextHop.getMedium() == medium && queued.size() <= MAX_BEACON_REPORTS) {
       sendBatch(nextHop, beacon::add);
       scheduleTimer();
+    }
+  }
+
+  private void appendRetransmissions(List<Message> beacon) {
+    long nowUs = context.getNowUs();
+    int reportCount = 0;
+    for (Transmission sent : unacknowledged) {
+      if (sent.retryUs() <= nowUs
+          && reportCount + sent.reports().size() <= MAX_BEACON_REPORTS
+          && hasBudget()
+          && sent.reports().stream().noneMatch(this::isExpired)) {
+        reportCount += sent.reports().size();
+        counters.increment(PresenceCounter.PRESENCE_BATCH_RETRANSMITTED);
+        transmit(sent, beacon::add);
+      }
     }
   }
 
@@ -177,9 +175,9 @@ final class ReportForwarder implements LinkLayer.BeaconSource {
     if (gradient.isCommand()) {
       shareOnLan(nowUs);
     } else if (nextHop == null) {
-      removeExpired(nowUs);
+      removeExpired();
     } else {
-      long deadlineUs = nowUs + RADIO_TIMEOUT_US;
+      long deadlineUs = nowUs + QUEUE_LIFETIME_US;
       boolean isSent = true;
       while (isSent) {
         isSent =
@@ -210,39 +208,60 @@ final class ReportForwarder implements LinkLayer.BeaconSource {
   }
 
   private void shareOnLan(long nowUs) {
-    removeExpired(nowUs);
+    removeExpired();
     while (!queued.isEmpty()) {
       List<Report> reports = takeReports();
       reports.forEach(collector);
-      ReportBatch batch = createBatch(ReportBatch.ALL_SCREENS, reports, nowUs);
-      link.broadcast(Medium.LAN, TrafficClass.CONTROL, batch, nowUs + RADIO_TIMEOUT_US);
+      ReportBatch batch = createBatch(ReportBatch.ALL_SCREENS, 0, reports);
+      link.broadcast(Medium.LAN, TrafficClass.CONTROL, batch, nowUs + QUEUE_LIFETIME_US);
     }
   }
 
   /** Passes one batch to {@code sender}, unless nothing is queued or a limit forbids it. */
   private boolean sendBatch(Neighbor nextHop, Consumer<Message> sender) {
-    long nowUs = context.getNowUs();
-    removeExpired(nowUs);
-    if (queued.isEmpty()
-        || unacknowledged.size() == MAX_UNACKNOWLEDGED
-        || budget.getTokens(nowUs) < ReportBatch.MAX_REPORT_BYTES) {
+    removeExpired();
+    if (queued.isEmpty() || unacknowledged.size() == MAX_UNACKNOWLEDGED || !hasBudget()) {
       return false;
     }
-    List<Report> reports = takeReports();
-    ReportBatch batch = createBatch(nextHop.getId(), reports, nowUs);
-    WireWriter writer = new WireWriter();
-    batch.encode(writer);
-    budget.take(writer.getSize(), nowUs);
-    counters.add(PresenceCounter.PRESENCE_BYTES_SENT, writer.getSize());
-    long timeoutUs = nextHop.getMedium() == Medium.UPLINK ? UPLINK_TIMEOUT_US : RADIO_TIMEOUT_US;
-    unacknowledged.add(new Transmission(batch.sequence(), reports, nowUs + timeoutUs));
-    sender.accept(batch);
+    nextSequence = (nextSequence + 1) & 0xff;
+    Transmission transmission = createTransmission(nextHop, nextSequence, takeReports());
+    unacknowledged.add(transmission);
+    transmit(transmission, sender);
     return true;
   }
 
-  private void removeExpired(long nowUs) {
+  private boolean hasBudget() {
+    return budget.getTokens(context.getNowUs()) >= ReportBatch.MAX_REPORT_BYTES;
+  }
+
+  private void transmit(Transmission transmission, Consumer<Message> sender) {
+    ReportBatch batch =
+        createBatch(transmission.nextHopId(), transmission.sequence(), transmission.reports());
+    WireWriter writer = new WireWriter();
+    batch.encode(writer);
+    budget.take(writer.getSize(), context.getNowUs());
+    counters.add(PresenceCounter.PRESENCE_BYTES_SENT, writer.getSize());
+    sender.accept(batch);
+  }
+
+  private Transmission createTransmission(Neighbor nextHop, int sequence, List<Report> reports) {
+    long nowUs = context.getNowUs();
+    if (nextHop.getMedium() != Medium.RADIO) {
+      long timeoutUs = nextHop.getMedium() == Medium.UPLINK ? UPLINK_TIMEOUT_US : QUEUE_LIFETIME_US;
+      return new Transmission(nextHop.getId(), sequence, reports, Timer.NEVER, nowUs + timeoutUs);
+    }
+    long retryUs = nowUs + Math.min(MAX_HOLD_US, nextHop.getBeaconIntervalUs()) * 3 / 4;
+    long timeoutUs = isOwnOnly(reports) ? MAX_OWN_HOLD_US : RADIO_TIMEOUT_US;
+    return new Transmission(nextHop.getId(), sequence, reports, retryUs, nowUs + timeoutUs);
+  }
+
+  private boolean isExpired(Report report) {
+    return context.getNowUs() - report.createdUs() >= Report.MAX_AGE_US;
+  }
+
+  private void removeExpired() {
     int countBefore = queued.size();
-    queued.values().removeIf(report -> nowUs - report.createdUs() >= Report.MAX_AGE_US);
+    queued.values().removeIf(this::isExpired);
     counters.add(PresenceCounter.PRESENCE_DROPPED_EXPIRED, countBefore - queued.size());
   }
 
@@ -263,10 +282,10 @@ final class ReportForwarder implements LinkLayer.BeaconSource {
     return reports;
   }
 
-  private ReportBatch createBatch(int receiverId, List<Report> reports, long nowUs) {
+  private ReportBatch createBatch(int receiverId, int sequence, List<Report> reports) {
+    long nowUs = context.getNowUs();
     List<Report> relativeReports = new ArrayList<>(reports);
     relativeReports.replaceAll(report -> report.shiftClock(-nowUs));
-    nextSequence = (nextSequence + 1) & 0xff;
-    return new ReportBatch(receiverId, nextSequence, relativeReports);
+    return new ReportBatch(receiverId, sequence, relativeReports);
   }
 }

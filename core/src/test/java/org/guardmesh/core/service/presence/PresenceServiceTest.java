@@ -3,6 +3,7 @@ package org.guardmesh.core.service.presence;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import java.util.ArrayList;
 import java.util.List;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -26,6 +27,7 @@ class PresenceServiceTest {
   private final TestDevice radioScreen =
       network.addDevice(101, Role.SCREEN, Medium.RADIO, Medium.LAN);
   private final TestDevice wiredScreen = network.addDevice(102, Role.SCREEN, Medium.LAN);
+  private final List<MeshNode> guardNodes = new ArrayList<>();
   private PresenceService farthestGuard;
   private PresenceService wall;
 
@@ -57,6 +59,17 @@ class PresenceServiceTest {
       assertThat(listOutOfContact()).isEmpty();
     }
     assertThat(wall.getContacts()).hasSize(GUARD_COUNT + 2);
+  }
+
+  @Test
+  void shouldRepairLossesWithoutUnicasts() {
+    bootChain(new TestNetwork.Link(0.2, 300, 0));
+    network.runForMs(200_000);
+
+    long retransmissionCount = sumCounter("presence_batch_retransmitted");
+    assertThat(retransmissionCount).isGreaterThan(100);
+    assertThat(sumCounter("presence_batch_timed_out")).isLessThan(retransmissionCount / 10);
+    assertThat(sumCounter("presence_dropped_duplicate")).isPositive();
   }
 
   @Test
@@ -228,10 +241,16 @@ class PresenceServiceTest {
     TestDevice previous = radioScreen;
     for (TestDevice guard : guards) {
       network.connect(Medium.RADIO, previous, guard, link);
-      farthestGuard = guard.bootNode().getPresence();
+      MeshNode node = guard.bootNode();
+      guardNodes.add(node);
+      farthestGuard = node.getPresence();
       previous = guard;
     }
     network.runForMs(15_000);
+  }
+
+  private long sumCounter(String name) {
+    return guardNodes.stream().mapToLong(node -> node.getCounters().getOrDefault(name, 0L)).sum();
   }
 
   private List<Integer> listOutOfContact() {
