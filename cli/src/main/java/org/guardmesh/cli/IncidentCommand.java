@@ -4,12 +4,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.time.LocalDateTime;
 import java.time.ZoneId;
-import java.time.ZonedDateTime;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeParseException;
-import java.time.temporal.TemporalAccessor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,12 +12,13 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.guardmesh.core.crypto.Member;
+import org.guardmesh.lab.report.EventReport;
 import org.guardmesh.node.api.Json;
 import org.guardmesh.node.evidence.RecordedAlert;
+import org.guardmesh.node.evidence.export.EventAnalysis;
 import org.guardmesh.node.evidence.export.ExportManifest;
 import org.guardmesh.node.evidence.export.ExportSelection;
 import org.guardmesh.node.evidence.export.IncidentExport;
-import org.guardmesh.node.input.InputException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -37,7 +33,8 @@ import picocli.CommandLine.Spec;
     subcommands = {
       IncidentCommand.ListAlerts.class,
       IncidentCommand.Export.class,
-      IncidentCommand.Verify.class
+      IncidentCommand.Verify.class,
+      IncidentCommand.Report.class
     })
 final class IncidentCommand {
   private static final String RECORDING_DESCRIPTION =
@@ -142,15 +139,7 @@ final class IncidentCommand {
         description = "A new or empty directory.")
     private Path outputDirectory;
 
-    @Option(
-        names = "--from",
-        paramLabel = "TIME",
-        description =
-            "The start, such as 2027-01-08T20:15:00Z. Without an offset it is local time.")
-    private @Nullable String from;
-
-    @Option(names = "--to", paramLabel = "TIME", description = "The end, in the same form.")
-    private @Nullable String to;
+    @Mixin private PeriodOptions period = new PeriodOptions();
 
     @Option(
         names = "--device",
@@ -174,12 +163,8 @@ final class IncidentCommand {
 
     @Override
     public Integer call() throws IOException {
-      long fromMs = from == null ? Long.MIN_VALUE : parseTimeMs("--from", from);
-      long toMs = to == null ? Long.MAX_VALUE : parseTimeMs("--to", to);
-      if (fromMs > toMs) {
-        throw new InputException("--from " + from + " is after --to " + to);
-      }
-      ExportSelection selection = new ExportSelection(fromMs, toMs, devices, alertId);
+      ExportSelection selection =
+          new ExportSelection(period.parseFromMs(), period.parseToMs(), devices, alertId);
       IncidentExport export = IncidentExport.openUpdated(recording, selection);
       if (credentialsFile != null) {
         export.loadCredentials(credentialsFile);
@@ -205,24 +190,34 @@ final class IncidentCommand {
       }
       return 0;
     }
+  }
 
-    private static long parseTimeMs(String option, String text) {
-      try {
-        TemporalAccessor time =
-            DateTimeFormatter.ISO_DATE_TIME.parseBest(
-                text.strip().replace(' ', 'T'), ZonedDateTime::from, LocalDateTime::from);
-        ZonedDateTime zoned =
-            time instanceof LocalDateTime local
-                ? local.atZone(ZoneId.systemDefault())
-                : (ZonedDateTime) time;
-        return zoned.toInstant().toEpochMilli();
-      } catch (DateTimeParseException | ArithmeticException exception) {
-        throw new InputException(
-            option
-                + ": expected a time such as 2027-01-08T20:15:00Z or '2027-01-08 20:15', found '"
-                + text
-                + "'");
-      }
+  @Command(
+      name = "report",
+      description = "Write a page of an event's incidents, freezes, outages and missing footage.")
+  static final class Report implements Callable<Integer> {
+    @Spec private CommandSpec spec;
+
+    @Parameters(paramLabel = "RECORDING", description = RECORDING_DESCRIPTION)
+    private Path recording;
+
+    @Option(
+        names = "--output",
+        paramLabel = "DIR",
+        required = true,
+        description = "The directory for event.html and event.json, which are replaced.")
+    private Path outputDirectory;
+
+    @Mixin private PeriodOptions period = new PeriodOptions();
+
+    @Override
+    public Integer call() throws IOException {
+      EventReport.publish(
+          EventAnalysis.summarizeRecording(recording, period.parseFromMs(), period.parseToMs()),
+          ZoneId.systemDefault(),
+          outputDirectory,
+          spec.commandLine().getOut());
+      return 0;
     }
   }
 }

@@ -164,6 +164,36 @@ class IncidentCommandTest {
     assertThat(texts).containsOnlyOnce("Before", "During", "After");
   }
 
+  @Test
+  void reportTimesAnEmergencyAndKeepsItsTextAsText() throws Exception {
+    Path output = directory.resolve("report");
+    String[] command = {"incident", "report", getRecording(), "--output", output.toString()};
+    assertThat(execute(command).output()).contains("record = true");
+    assertThat(output).doesNotExist();
+
+    nodes.restartNode(SCREEN, "record = true\nrecord_reserve_mib = 0");
+    String id =
+        nodes
+            .connect(1)
+            .call("submit_alert", "emergency", true, "text", "<script>100%s")
+            .at("/result/id")
+            .asText();
+    try (MediaSource unusedCamera = MediaSource.startCamera(nodes.connect(1), 100)) {
+      waitForRow("--alert", id, "video\",\"1");
+    }
+    assertThat(execute(command).output()).contains("live picture: 1 of 1", "acknowledged: 0 of 1");
+    nodes.connect(SCREEN).call("submit_alert", "kind", "acknowledge", "subject", id);
+    Waits.waitUntil(
+        "the report has the acknowledgement",
+        () -> execute(command).output().contains("acknowledged: 1 of 1"));
+
+    assertThat(output.resolve("event.html"))
+        .content()
+        .contains(id, "&lt;script>100%s", "Device 1", "Device 3")
+        .doesNotContain("<script");
+    assertThat(output.resolve("event.json")).content().contains("\"picture\" : \"shown\"");
+  }
+
   private void waitForRow(String option, String value, String text) throws Exception {
     Waits.waitUntil("the export has " + text, () -> exportTimeline(option, value).contains(text));
   }

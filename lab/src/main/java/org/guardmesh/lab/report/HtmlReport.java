@@ -42,7 +42,8 @@ final class HtmlReport {
     return report.markup.toString();
   }
 
-  private void renderHeading(Scenario scenario) throws IOException {
+  /** Starts a page, with the style sheet in it. */
+  static void renderHead(Markup markup, String title) throws IOException {
     try (InputStream stream = HtmlReport.class.getResourceAsStream("report.css")) {
       markup.append(
           """
@@ -53,8 +54,12 @@ final class HtmlReport {
           <title>%s: guardmesh report</title>
           <style>%s</style>
           """,
-          scenario.name(), new String(stream.readAllBytes(), StandardCharsets.UTF_8));
+          title, new String(stream.readAllBytes(), StandardCharsets.UTF_8));
     }
+  }
+
+  private void renderHeading(Scenario scenario) throws IOException {
+    renderHead(markup, scenario.name());
     markup.append(
         "<h1>%s <span class=\"%s\">%s</span></h1><p>%,d devices, %s s, seed %d</p>%n",
         scenario.name(),

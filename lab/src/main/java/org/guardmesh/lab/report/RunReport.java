@@ -23,7 +23,7 @@ public final class RunReport {
   public static final String AIRTIME_FILE_NAME = "airtime.json";
   public static final String FEEDS_FILE_NAME = "feeds.json";
 
-  private static final ObjectWriter JSON_WRITER =
+  static final ObjectWriter JSON_WRITER =
       new ObjectMapper()
           .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .writerWithDefaultPrettyPrinter();

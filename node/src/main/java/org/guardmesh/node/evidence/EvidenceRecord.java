@@ -9,7 +9,7 @@ import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
 
 /**
- * One entry of a recording. docs/evidence.md specifies what each type puts in the fields.
+ * One entry of a recording. docs/evidence-format.md specifies what each type puts in the fields.
  *
  * @param wallTimeMs the capture or event time on the recorder's wall clock
  * @param clockUs the same time on its monotonic clock, which times media across wall clock steps
@@ -47,7 +47,8 @@ public record EvidenceRecord(
     CLIP(0),
     BACKLOG(0),
     CONTACT(1),
-    PICTURE(0);
+    PICTURE(0),
+    WATCH(0);
 
     private final int textCount;
 

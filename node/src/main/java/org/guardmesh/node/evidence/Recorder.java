@@ -31,6 +31,12 @@ import org.guardmesh.node.loop.Log;
  * stores them.
  */
 public final class Recorder implements SessionListener, AutoCloseable {
+  /** The refusal that the recorder stores for a feed beyond {@code record_max_feeds}. */
+  public static final String FEED_LIMIT_REASON = "feed_limit";
+
+  /** A longer wait is a freeze. The base layer alone has a frame every 133 ms. */
+  public static final long MAX_FRAME_INTERVAL_US = 500_000;
+
   /** The most that a crash loses, besides a write in progress. */
   private static final long FLUSH_INTERVAL_MS = 500;
 
@@ -59,7 +65,7 @@ public final class Recorder implements SessionListener, AutoCloseable {
     private String codec = "";
     private boolean isWatched;
     private boolean isSkipped;
-    private boolean hasPicture;
+    private long frameDueUs = Long.MIN_VALUE;
     private long keyframeDueUs;
   }
 
@@ -136,7 +142,7 @@ public final class Recorder implements SessionListener, AutoCloseable {
           || watchCount++ < settings.maxFeedCount()) {
         watchFeed(source, feed);
       } else {
-        skipFeed(source, feed, "feed_limit");
+        skipFeed(source, feed, FEED_LIMIT_REASON);
       }
     }
   }
@@ -158,6 +164,7 @@ public final class Recorder implements SessionListener, AutoCloseable {
         session.watch(source);
         feed.isWatched = true;
         feed.isSkipped = false;
+        recording.addNote(RecordType.WATCH, source);
       }
     } catch (RefusedException exception) {
       skipFeed(source, feed, exception.getReason());
@@ -214,10 +221,10 @@ public final class Recorder implements SessionListener, AutoCloseable {
         sessions.getProtocol().getVideo().requestKeyframe(source);
       }
     }
-    if (!feed.hasPicture) {
-      feed.hasPicture = true;
-      recording.addNote(RecordType.PICTURE, source);
+    if (sessions.getTimeUs() > feed.frameDueUs) {
+      recording.addPicture(source, frame.number());
     }
+    feed.frameDueUs = sessions.getTimeUs() + MAX_FRAME_INTERVAL_US;
     recording.addVideo(source, frame, feed.codec);
   }
 
@@ -225,7 +232,7 @@ public final class Recorder implements SessionListener, AutoCloseable {
   public void onVideoRefused(int source, String reason) {
     Feed feed = feeds.get(source);
     if (feed != null) {
-      feed.hasPicture = false;
+      feed.frameDueUs = Long.MIN_VALUE;
     }
     recording.addNote(RecordType.NO_VIDEO, source, reason);
   }

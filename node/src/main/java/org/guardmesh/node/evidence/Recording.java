@@ -103,6 +103,11 @@ final class Recording implements Archive {
             payload.toByteArray()));
   }
 
+  /** Stores the arrival time of the first frame after a wait. Frames have their capture time. */
+  void addPicture(int source, long frameNumber) {
+    queue.addRecord(createRecord(RecordType.PICTURE, source, frameNumber, 0, new byte[0]));
+  }
+
   void addNote(RecordType type, int device, String... texts) {
     addHolder(device);
     queue.addRecord(createNote(type, device, texts));

@@ -16,6 +16,7 @@ import org.guardmesh.core.service.footage.ClipId;
 import org.guardmesh.core.service.footage.ClipManifest;
 import org.guardmesh.core.wire.WireWriter;
 import org.guardmesh.node.evidence.EvidenceRecord.RecordType;
+import org.guardmesh.node.evidence.export.EventAnalysis;
 import org.guardmesh.node.evidence.export.ExportSelection;
 import org.junit.jupiter.api.Test;
 
@@ -117,6 +118,7 @@ class UploadMergeTest extends RecordingTestBase {
     assertThat(listRows(partial, "gap")).containsExactly("3400-8000 no video: unreachable");
     assertThat(listRows(partial, "pending"))
         .containsExactly("3200-9000 2 clips are still on the device");
+    assertThat(listMissingFootage()).containsExactly("Ann true 2 clips are still on the device");
 
     addClip(22_000, 2);
     addClip(23_000, 1);
@@ -124,6 +126,22 @@ class UploadMergeTest extends RecordingTestBase {
     String complete = exportRecords(ExportSelection.ALL);
     assertThat(listRows(complete, "video")).containsExactly("0-8900 90 frames, vp8");
     assertThat(complete).doesNotContain("gap", "pending");
+    assertThat(listMissingFootage()).isEmpty();
+  }
+
+  /** Returns the event report's rows, which must agree with the export's. */
+  private List<String> listMissingFootage() throws IOException {
+    return EventAnalysis.summarizeRecording(directory, Long.MIN_VALUE, Long.MAX_VALUE)
+        .missingFootage()
+        .stream()
+        .map(
+            footage ->
+                footage.device().holder().name()
+                    + " "
+                    + footage.isPending()
+                    + " "
+                    + footage.detail())
+        .toList();
   }
 
   @Test

@@ -8,7 +8,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.guardmesh.core.crypto.Identity;
 import org.guardmesh.node.evidence.RecordedAlert;
 import org.guardmesh.node.input.InputException;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +18,7 @@ final class AlertSelector {
   private static final long MARGIN_MS = 30_000;
 
   /** The longest incident of a routine alert or an order, which often stay unresolved. */
-  private static final long MAX_ROUTINE_DURATION_MS = 600_000;
+  static final long MAX_ROUTINE_DURATION_MS = 600_000;
 
   /** A sender's time that is earlier than this is taken for a step of its clock. */
   private static final long MAX_DELIVERY_DELAY_MS = 86_400_000;
@@ -171,14 +170,12 @@ final class AlertSelector {
                 "sender's clock " + Timeline.formatTime(alert.createdAtMs()))
             .filter(text -> !text.isEmpty())
             .collect(Collectors.joining(" | "));
-    Identity author =
-        alert.author() != null ? alert.author() : index.deviceNames.get(alert.sender());
     return new Timeline.Row(
         dated.earliestMs,
         alert.receivedAtMs(),
         alert.kind(),
         alert.sender(),
-        author,
+        index.findAuthor(alert),
         alert.id(),
         detail,
         "",

@@ -21,10 +21,17 @@ final class ContactHistory {
    *
    * @param startMs when it was last heard, or 0 if it never was
    * @param detectedMs when the recorder last found it missing
+   * @param hasReturned false while it lasts, and if the recorder stopped observing at its end
    * @param position its last reported position, or else its post
    */
   record Outage(
-      int device, long startMs, long detectedMs, long endMs, Identity holder, String position) {}
+      int device,
+      long startMs,
+      long detectedMs,
+      long endMs,
+      boolean hasReturned,
+      Identity holder,
+      String position) {}
 
   private final Map<Integer, List<Outage>> outagesByDevice = new TreeMap<>();
 
@@ -38,6 +45,7 @@ final class ContactHistory {
             record.number(),
             record.wallTimeMs(),
             hasEnded ? record.reference() : NOT_ENDED,
+            hasEnded,
             Identity.decode(new WireReader(record.payload())),
             record.texts().get(0));
     Outage last = outages.isEmpty() ? null : outages.get(outages.size() - 1);
@@ -46,7 +54,7 @@ final class ContactHistory {
     } else {
       outages.set(
           outages.size() - 1,
-          withEnd(last, hasEnded ? last.detectedMs : added.detectedMs, added.endMs));
+          withEnd(last, hasEnded ? last.detectedMs : added.detectedMs, added.endMs, hasEnded));
     }
   }
 
@@ -55,14 +63,20 @@ final class ContactHistory {
     for (List<Outage> outages : outagesByDevice.values()) {
       Outage last = outages.get(outages.size() - 1);
       if (last.endMs == NOT_ENDED) {
-        outages.set(outages.size() - 1, withEnd(last, last.detectedMs, wallTimeMs));
+        outages.set(outages.size() - 1, withEnd(last, last.detectedMs, wallTimeMs, false));
       }
     }
   }
 
-  private static Outage withEnd(Outage outage, long detectedMs, long endMs) {
+  private static Outage withEnd(Outage outage, long detectedMs, long endMs, boolean hasReturned) {
     return new Outage(
-        outage.device, outage.startMs, detectedMs, endMs, outage.holder, outage.position);
+        outage.device,
+        outage.startMs,
+        detectedMs,
+        endMs,
+        hasReturned,
+        outage.holder,
+        outage.position);
   }
 
   List<Outage> listOutages() {

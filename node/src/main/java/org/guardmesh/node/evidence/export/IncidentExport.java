@@ -209,7 +209,7 @@ public final class IncidentExport {
               Timeline.PENDING,
               row.device(),
               row.holder(),
-              "the photo of alert " + row.subject() + " has not been uploaded"));
+              Timeline.describeMissingPhoto(row.subject())));
     }
   }
 

@@ -9,11 +9,13 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.guardmesh.core.crypto.Identity;
 import org.guardmesh.core.service.footage.PhotoId;
+import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.node.config.RecorderSettings;
 import org.guardmesh.node.evidence.EvidenceRecord;
 import org.guardmesh.node.evidence.RecordedAlert;
 import org.guardmesh.node.evidence.Segments;
 import org.guardmesh.node.input.InputException;
+import org.jspecify.annotations.Nullable;
 
 /** The first reading of a recording: everything but its frames. */
 final class RecordingIndex implements Segments.Visitor {
@@ -30,6 +32,14 @@ final class RecordingIndex implements Segments.Visitor {
   /** The names that format version 1 stores in place of holders. */
   final Map<Integer, Identity> deviceNames = new HashMap<>();
 
+  final Map<Integer, FeedHistory> feedsBySource = new TreeMap<>();
+
+  /** Each device's holders, by the wall time at which the recording first names them. */
+  private final Map<Integer, TreeMap<Long, Identity>> holdersByDevice = new HashMap<>();
+
+  /** The device that recorded, or 0 if the segments with its starts are gone. */
+  int recorder;
+
   /** The recording time and the address of the last record. */
   long endUs;
 
@@ -41,6 +51,7 @@ final class RecordingIndex implements Segments.Visitor {
     RecordingIndex index = new RecordingIndex();
     Segments.readRecording(recording, index);
     index.history.finish();
+    index.stopObservingFeeds();
     return index;
   }
 
@@ -64,8 +75,38 @@ final class RecordingIndex implements Segments.Visitor {
     return uploadsBySource.computeIfAbsent(source, unused -> new SourceUploads());
   }
 
+  @Nullable Identity findAuthor(RecordedAlert alert) {
+    return alert.author() != null ? alert.author() : deviceNames.get(alert.sender());
+  }
+
+  /** Returns who held {@code device} when the recording last named it before {@code wallTimeMs}. */
+  @Nullable Identity findHolder(int device, long wallTimeMs) {
+    TreeMap<Long, Identity> holders = holdersByDevice.get(device);
+    Map.Entry<Long, Identity> entry = holders == null ? null : holders.floorEntry(wallTimeMs);
+    return entry == null ? deviceNames.get(device) : entry.getValue();
+  }
+
+  private void addHolder(int device, long wallTimeMs, @Nullable Identity holder) {
+    if (holder != null && !holder.equals(findHolder(device, wallTimeMs))) {
+      holdersByDevice.computeIfAbsent(device, unused -> new TreeMap<>()).put(wallTimeMs, holder);
+    }
+  }
+
+  private void addAlert(RecordedAlert alert) {
+    alertsById.putIfAbsent(alert.id(), alert);
+    addHolder(alert.sender(), alert.receivedAtMs(), alert.author());
+  }
+
+  private void stopObservingFeeds() {
+    feedsBySource.values().forEach(feed -> feed.stopObserving(endUs));
+  }
+
   @Override
   public void onRecord(EvidenceRecord record, long address) {
+    if (record.type() == EvidenceRecord.RecordType.START) {
+      recorder = record.device();
+      stopObservingFeeds();
+    }
     endUs = clock.advance(record);
     endAddress = address;
     if (record.type() == EvidenceRecord.RecordType.START
@@ -76,12 +117,21 @@ final class RecordingIndex implements Segments.Visitor {
       case START, STOP, HEARTBEAT -> history.addMarker(record);
       case LOSS -> history.addLoss(record);
       case DEVICE -> deviceNames.put(record.device(), new Identity(record.texts().get(0), "", ""));
-      case ALERT -> alertsById.putIfAbsent(record.texts().get(0), RecordedAlert.decode(record));
+      case ALERT -> addAlert(RecordedAlert.decode(record));
       case PHOTO -> photoAddresses.put(PhotoId.compute(record.payload()), address);
       case CLIP -> getUploads(record.device()).addClip(record, endUs, address);
       case BACKLOG -> getUploads(record.device()).addBacklog(record, endUs);
       case CONTACT -> contacts.addRecord(record);
-      case VIDEO, VOICE, FRAME, NO_VIDEO, FEED_END, HOLDER, PICTURE -> {}
+      case HOLDER ->
+          addHolder(
+              record.device(),
+              record.wallTimeMs(),
+              Identity.decode(new WireReader(record.payload())));
+      case WATCH, PICTURE, VIDEO, NO_VIDEO, FEED_END ->
+          feedsBySource
+              .computeIfAbsent(record.device(), unused -> new FeedHistory())
+              .addRecord(record, endUs);
+      case VOICE, FRAME -> {}
     }
   }
 

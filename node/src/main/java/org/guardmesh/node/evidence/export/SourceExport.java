@@ -1,5 +1,7 @@
 package org.guardmesh.node.evidence.export;
 
+import static org.guardmesh.node.evidence.export.SourceUploads.TOLERANCE_US;
+
 import java.io.IOException;
 import java.util.List;
 import org.guardmesh.core.crypto.Identity;
@@ -7,9 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Exports one device's media, and says what the recording lacks of it. */
 final class SourceExport {
-  /** The error of a time that a source reports. */
-  private static final long TOLERANCE_US = 1_000_000;
-
   private final RecordingIndex index;
   private final ExportSelection selection;
   private final Timeline timeline;
@@ -84,10 +83,7 @@ final class SourceExport {
           footage.startUs(),
           footage.endUs(),
           null,
-          footage.clipCount()
-              + (footage.isPending()
-                  ? " clips are still on the device"
-                  : " clips were not uploaded: the device dropped them or gave them to another recorder"));
+          footage.formatDetail());
     }
     for (Track track : List.of(source.video, source.voice)) {
       for (List<Frame> block : track.listLiveBlocks()) {
@@ -110,14 +106,13 @@ final class SourceExport {
   private void markUnconfirmedFrames(List<Frame> frames) {
     if (!frames.isEmpty()) {
       long endUs = frames.get(frames.size() - 1).timeUs();
-      boolean isPending = endUs + TOLERANCE_US > uploads.getBacklogUs();
+      boolean isPending = uploads.mayStillUpload(endUs);
       addGap(
           isPending ? Timeline.PENDING : Timeline.GAP,
           frames.get(0).timeUs(),
           endUs,
           frames.get(0).holder(),
-          "only the live copy, which may lack frames: the device "
-              + (isPending ? "has not uploaded its own yet" : "does not hold its own"));
+          SourceUploads.describeLiveCopy(isPending));
     }
   }
 

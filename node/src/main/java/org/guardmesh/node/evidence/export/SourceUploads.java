@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.guardmesh.core.service.footage.Backlog;
+import org.guardmesh.core.service.footage.ClipFrame;
 import org.guardmesh.core.service.footage.ClipId;
 import org.guardmesh.core.service.footage.ClipManifest;
 import org.guardmesh.core.wire.WireReader;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The clips that one device has uploaded, and what it last reported about the others. */
 final class SourceUploads {
+  /** The error of a time that a source reports. */
+  static final long TOLERANCE_US = 1_000_000;
+
   private static final long MINUTE_MS = 60_000;
 
   /**
@@ -24,13 +28,21 @@ final class SourceUploads {
    *
    * @param startUs the recording time that the upload estimated
    */
-  record Clip(ClipId id, long startUs, long endUs, boolean isTimeExact, long address) {}
+  record Clip(
+      ClipId id, long startUs, long endUs, boolean isTimeExact, boolean hasVideo, long address) {}
 
   /**
    * A period of footage that the recording lacks, which the source still holds if it {@code
    * isPending}.
    */
-  record MissingFootage(long startUs, long endUs, int clipCount, boolean isPending) {}
+  record MissingFootage(long startUs, long endUs, int clipCount, boolean isPending) {
+    String formatDetail() {
+      return clipCount
+          + (isPending
+              ? " clips are still on the device"
+              : " clips were not uploaded: the device dropped them or gave them to another recorder");
+    }
+  }
 
   private final TreeMap<ClipId, Clip> clips =
       new TreeMap<>(Comparator.comparingLong(ClipId::bootId).thenComparingInt(ClipId::index));
@@ -52,6 +64,7 @@ final class SourceUploads {
             startUs,
             startUs + manifest.getDurationUs(),
             record.reference() != 0,
+            manifest.frames().stream().anyMatch(frame -> frame.kind() == ClipFrame.Kind.VIDEO),
             address));
   }
 
@@ -65,6 +78,16 @@ final class SourceUploads {
   /** Returns the clips by boot, and within a boot in order of capture. */
   Collection<Clip> getClips() {
     return clips.values();
+  }
+
+  /** Returns whether the source has not reported since it captured a frame at {@code timeUs}. */
+  boolean mayStillUpload(long timeUs) {
+    return timeUs + TOLERANCE_US > backlogUs;
+  }
+
+  static String describeLiveCopy(boolean isPending) {
+    return "only the live copy, which may lack frames: the device "
+        + (isPending ? "has not uploaded its own yet" : "does not hold its own");
   }
 
   /** Returns the recording time of the source's last report, or {@link Long#MIN_VALUE}. */

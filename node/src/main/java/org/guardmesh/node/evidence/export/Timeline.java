@@ -120,6 +120,10 @@ final class Timeline {
     }
   }
 
+  static String describeMissingPhoto(String alertId) {
+    return "the photo of alert " + alertId + " has not been uploaded";
+  }
+
   static String formatTime(long wallTimeMs) {
     return CELL_TIME.format(Instant.ofEpochMilli(wallTimeMs));
   }

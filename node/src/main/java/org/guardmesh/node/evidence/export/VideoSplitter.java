@@ -92,9 +92,13 @@ final class VideoSplitter {
     if (last == null || next == null || next.isFirst()) {
       return false;
     }
-    long elapsedS = (next.timeUs() - last.timeUs()) / 1_000_000;
     return !next.isKeyframe()
-        || next.number() - last.number() > Math.max(MIN_SKIPPED_FRAME_COUNT, elapsedS);
+        || isSameCapture(next.number() - last.number(), next.timeUs() - last.timeUs());
+  }
+
+  /** Returns whether frame numbers advanced so far in {@code elapsedUs} that the camera ran on. */
+  static boolean isSameCapture(long frameCount, long elapsedUs) {
+    return frameCount > Math.max(MIN_SKIPPED_FRAME_COUNT, elapsedUs / 1_000_000);
   }
 
   private void addFrame(Frame frame) {

@@ -1,0 +1,256 @@
+package org.guardmesh.node.evidence.export;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.guardmesh.core.service.footage.PhotoId;
+import org.guardmesh.node.evidence.export.AlertSelector.DatedAlert;
+import org.guardmesh.node.evidence.export.EventSummary.Device;
+import org.guardmesh.node.evidence.export.EventSummary.MissingFootage;
+import org.guardmesh.node.evidence.export.EventSummary.Outage;
+import org.guardmesh.node.evidence.export.EventSummary.RecorderGap;
+import org.guardmesh.node.evidence.export.EventSummary.VideoWait;
+import org.guardmesh.node.input.InputException;
+
+/** Summarizes an event in one reading of its recording. It asks nothing of any node. */
+public final class EventAnalysis {
+  /** Roll call loses a device after 30 s of silence, and the recorder looks every 2 s. */
+  private static final long MIN_OUTAGE_MS = 28_000;
+
+  /** A recorder's gap of up to the interval of reports makes no device seem silent. */
+  private static final long MAX_HARMLESS_GAP_MS = 6000;
+
+  private final RecordingIndex index;
+  private final ExportSelection period;
+  private final List<DatedAlert> alerts;
+  private final List<RecorderGap> gaps;
+
+  private EventAnalysis(RecordingIndex index, ExportSelection period) {
+    this.index = index;
+    this.period = period;
+    alerts = new AlertSelector(index).getAlerts();
+    gaps =
+        index.history.getRows().stream()
+            .filter(row -> row.event().equals(Timeline.GAP))
+            .map(row -> new RecorderGap(row.startMs(), row.endMs(), row.detail()))
+            .sorted(Comparator.comparingLong(RecorderGap::startMs))
+            .toList();
+  }
+
+  /**
+   * Summarizes {@code source}, a recording or its data directory, between two wall times. {@link
+   * Long#MIN_VALUE} and {@link Long#MAX_VALUE} stand for the recording's bounds.
+   *
+   * @throws InputException if the recording has nothing of that period
+   */
+  public static EventSummary summarizeRecording(Path source, long fromMs, long toMs)
+      throws IOException {
+    RecordingIndex index = RecordingIndex.read(RecordingIndex.resolveRecording(source));
+    List<Timeline.Row> rows = index.history.getRows();
+    if (rows.isEmpty()) {
+      throw new InputException(source + ": the recording has no readable record");
+    }
+    // A step of the wall clock can put the first record after the last.
+    long startMs = rows.stream().mapToLong(Timeline.Row::startMs).min().orElseThrow();
+    long endMs = rows.stream().mapToLong(Timeline.Row::endMs).reduce(index.getEndMs(), Math::max);
+    if (fromMs > endMs || toMs < startMs) {
+      throw new InputException(
+          "the period is outside the recording, which runs from "
+              + Timeline.formatTime(startMs)
+              + " to "
+              + Timeline.formatTime(endMs));
+    }
+    ExportSelection period =
+        new ExportSelection(
+            fromMs == Long.MIN_VALUE ? startMs : fromMs, Math.min(toMs, endMs), Set.of(), null);
+    return new EventAnalysis(index, period).createSummary(startMs, endMs);
+  }
+
+  private EventSummary createSummary(long recordingStartMs, long recordingEndMs) {
+    List<RecorderGap> allGaps = new ArrayList<>(gaps);
+    if (period.fromMs() < recordingStartMs) {
+      allGaps.add(0, new RecorderGap(period.fromMs(), recordingStartMs, "before the recording"));
+    }
+    return new EventSummary(
+        period.fromMs(),
+        period.toMs(),
+        index.recorder,
+        sumLiveVideoMs(),
+        new IncidentAnalysis(index, alerts, allGaps).listIncidents(period),
+        listVideoWaits(),
+        listOutages(recordingStartMs, recordingEndMs),
+        listMissingFootage(),
+        allGaps.stream().filter(gap -> period.overlaps(gap.startMs(), gap.endMs())).toList());
+  }
+
+  private long toWallTimeMs(long timeUs) {
+    return index.clock.toWallTimeMs(timeUs);
+  }
+
+  private long sumLiveVideoMs() {
+    return index.feedsBySource.values().stream()
+        .flatMap(feed -> feed.getPicturesUs().entrySet().stream())
+        .mapToLong(
+            picture ->
+                Math.min(period.toMs(), toWallTimeMs(picture.getValue()))
+                    - Math.max(period.fromMs(), toWallTimeMs(picture.getKey())))
+        .filter(durationMs -> durationMs > 0)
+        .sum();
+  }
+
+  private List<VideoWait> listVideoWaits() {
+    List<VideoWait> waits = new ArrayList<>();
+    index.feedsBySource.forEach(
+        (source, feed) -> feed.getWaits().forEach(wait -> waits.add(describeWait(source, wait))));
+    waits.removeIf(wait -> !period.overlaps(wait.startMs(), wait.endMs()));
+    waits.sort(Comparator.comparingLong(VideoWait::startMs));
+    return waits;
+  }
+
+  private VideoWait describeWait(int source, FeedHistory.Wait wait) {
+    long startMs = toWallTimeMs(wait.startUs());
+    long endMs = startMs + (wait.endUs() - wait.startUs()) / 1000;
+    // Roll call's bounds are reports, seconds apart, so only the wait's middle is surely within.
+    long middleMs = startMs + (endMs - startMs) / 2;
+    return new VideoWait(
+        new Device(source, index.findHolder(source, endMs)),
+        wait.kind(),
+        startMs,
+        endMs,
+        wait.isEndKnown(),
+        wait.reasons(),
+        wait.reasons().contains("unreachable")
+            && index.contacts.listOutages(source).stream()
+                .anyMatch(outage -> outage.startMs() <= middleMs && middleMs < outage.endMs()),
+        gaps.stream().anyMatch(gap -> gap.startMs() < endMs && gap.endMs() > startMs));
+  }
+
+  /** Every device is silent to a recorder that is down, so only its running times count. */
+  private List<Outage> listOutages(long recordingStartMs, long recordingEndMs) {
+    List<Outage> outages = new ArrayList<>();
+    for (ContactHistory.Outage outage : index.contacts.listOutages()) {
+      long startMs = Math.max(outage.startMs(), recordingStartMs);
+      long endMs = Math.min(outage.endMs(), recordingEndMs);
+      for (RecorderGap gap : gaps) {
+        if (gap.startMs() < endMs
+            && gap.endMs() > startMs
+            && gap.endMs() - gap.startMs() > MAX_HARMLESS_GAP_MS) {
+          addOutage(outage, startMs, gap.startMs(), outages);
+          startMs = gap.endMs();
+        }
+      }
+      addOutage(outage, startMs, endMs, outages);
+    }
+    outages.sort(Comparator.comparingLong(Outage::startMs));
+    return outages;
+  }
+
+  private void addOutage(
+      ContactHistory.Outage outage, long startMs, long endMs, List<Outage> outages) {
+    if (endMs - startMs >= MIN_OUTAGE_MS && period.overlaps(startMs, endMs)) {
+      long fromMs = Math.max(startMs, period.fromMs());
+      long toMs = Math.min(endMs, period.toMs());
+      outages.add(
+          new Outage(
+              new Device(outage.device(), outage.holder()),
+              fromMs,
+              toMs,
+              fromMs == outage.startMs(),
+              toMs == outage.endMs() && outage.hasReturned(),
+              outage.position()));
+    }
+  }
+
+  private List<MissingFootage> listMissingFootage() {
+    List<MissingFootage> missing = new ArrayList<>();
+    Set<Integer> cameras = new TreeSet<>(index.feedsBySource.keySet());
+    cameras.addAll(index.uploadsBySource.keySet());
+    cameras.forEach(source -> addMissingClips(source, missing));
+    for (DatedAlert dated : alerts) {
+      PhotoId photo = PhotoId.parseSubject(dated.alert().subject());
+      if (photo != null && !index.photoAddresses.containsKey(photo)) {
+        missing.add(
+            new MissingFootage(
+                IncidentAnalysis.getAuthor(index, dated),
+                dated.earliestMs(),
+                dated.latestMs(),
+                true,
+                Timeline.describeMissingPhoto(dated.alert().id())));
+      }
+    }
+    missing.removeIf(footage -> !period.overlaps(footage.startMs(), footage.endMs()));
+    addUnreportedFootage(missing);
+    missing.sort(Comparator.comparingLong(MissingFootage::startMs));
+    return missing;
+  }
+
+  /** Adds the clips that {@code source} reported or skipped, and live video after all of them. */
+  private void addMissingClips(int source, List<MissingFootage> missing) {
+    SourceUploads uploads = index.getUploads(source);
+    long accountedUs =
+        uploads.getClips().stream()
+            .mapToLong(SourceUploads.Clip::endUs)
+            .max()
+            .orElse(Long.MIN_VALUE);
+    for (SourceUploads.MissingFootage clips : uploads.listMissingFootage(index.endUs)) {
+      missing.add(
+          createMissing(
+              source, clips.startUs(), clips.endUs(), clips.isPending(), clips.formatDetail()));
+      accountedUs = Math.max(accountedUs, clips.endUs());
+    }
+    FeedHistory feed = index.feedsBySource.get(source);
+    Map.Entry<Long, Long> last = feed == null ? null : feed.getPicturesUs().lastEntry();
+    if (feed != null
+        && last != null
+        && last.getValue() - SourceUploads.TOLERANCE_US > accountedUs) {
+      boolean isPending = uploads.mayStillUpload(last.getValue());
+      missing.add(
+          createMissing(
+              source,
+              Math.max(accountedUs, feed.getPicturesUs().firstKey()),
+              last.getValue(),
+              isPending,
+              SourceUploads.describeLiveCopy(isPending)));
+    }
+  }
+
+  private MissingFootage createMissing(
+      int source, long startUs, long endUs, boolean isPending, String detail) {
+    long startMs = toWallTimeMs(startUs);
+    long endMs = Math.max(startMs, toWallTimeMs(endUs));
+    return new MissingFootage(
+        new Device(source, index.findHolder(source, endMs)), startMs, endMs, isPending, detail);
+  }
+
+  /** Warns of each device that fell silent during or soon after one of its incidents. */
+  private void addUnreportedFootage(List<MissingFootage> missing) {
+    Set<Integer> warnedDevices = new TreeSet<>();
+    for (DatedAlert dated : alerts) {
+      int sender = dated.alert().sender();
+      if (dated.alert().kind().equals("alert")
+          && period.overlaps(dated.earliestMs(), dated.latestMs())
+          && !warnedDevices.contains(sender)) {
+        Timeline.Row warning =
+            UnreportedFootage.findWarning(
+                index,
+                sender,
+                new ExportSelection(dated.earliestMs(), dated.latestMs() + 1, Set.of(), null));
+        if (warning != null) {
+          warnedDevices.add(sender);
+          missing.add(
+              new MissingFootage(
+                  new Device(sender, warning.holder()),
+                  warning.startMs(),
+                  period.toMs(),
+                  true,
+                  warning.detail()));
+        }
+      }
+    }
+  }
+}
