@@ -5,10 +5,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.guardmesh.lab.scenario.IdRange;
 import org.guardmesh.node.api.Json;
 import org.guardmesh.node.input.InputException;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +48,7 @@ final class Fleet {
       if (isReady()) {
         return "READY: all " + inUseCount + " devices in use";
       }
-      return "NOT READY: %d of %d devices in use (%s)"
+      return "NOT READY: problems on %d of %d devices in use (%s)"
           .formatted(
               listNotReadyDevices().size(),
               inUseCount,
@@ -75,15 +74,19 @@ final class Fleet {
     }
   }
 
-  Assessment assessDevices(int minBatteryPercent, Set<Integer> excludedIds) {
-    Set<Integer> unknownIds = new TreeSet<>(excludedIds);
+  Assessment assessDevices(int minBatteryPercent, List<IdRange> excludedIds) {
+    for (IdRange range : excludedIds) {
+      if (members.stream().noneMatch(member -> range.contains(getNumber(member, "id", 0)))) {
+        throw new InputException("--exclude: the roster has no device " + range);
+      }
+    }
     List<Map<String, ?>> devices = new ArrayList<>();
     Map<String, Integer> problemCounts = new TreeMap<>();
     int inUseCount = 0;
     for (Map<?, ?> member : members) {
       long id = getNumber(member, "id", 0);
       Map<?, ?> contact = contactsById.getOrDefault(id, Map.of());
-      if (unknownIds.remove((int) id)) {
+      if (excludedIds.stream().anyMatch(range -> range.contains(id))) {
         devices.add(describeDevice(member, contact, "excluded", List.of()));
       } else if (isSet(member, "suspended")) {
         devices.add(describeDevice(member, contact, "suspended", List.of()));
@@ -95,8 +98,8 @@ final class Fleet {
             describeDevice(member, contact, problems.isEmpty() ? "ready" : NOT_READY, problems));
       }
     }
-    if (!unknownIds.isEmpty()) {
-      throw new InputException("--exclude: the roster has no devices " + unknownIds);
+    if (inUseCount == 0) {
+      throw new InputException("--exclude: no device remains in use");
     }
     return new Assessment(devices, inUseCount, problemCounts);
   }

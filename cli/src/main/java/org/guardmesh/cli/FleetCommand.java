@@ -5,10 +5,9 @@ import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import org.guardmesh.lab.scenario.IdRange;
 import org.guardmesh.node.api.Json;
 import org.guardmesh.node.client.ApiClient;
 import org.guardmesh.node.input.CsvCells;
@@ -47,10 +46,10 @@ final class FleetCommand implements Callable<Integer> {
 
   @Option(
       names = "--exclude",
-      paramLabel = "ID",
+      paramLabel = "ID[-ID]",
       split = ",",
       description = "Devices that this shift does not use, such as spares.")
-  private Set<Integer> excludedIds = new TreeSet<>();
+  private List<String> exclusions = new ArrayList<>();
 
   @Override
   public Integer call() throws IOException {
@@ -58,6 +57,11 @@ final class FleetCommand implements Callable<Integer> {
     if (isCsv && node.getOutput().isJson()) {
       throw new InputException("--csv and --json exclude each other");
     }
+    List<IdRange> excludedIds =
+        exclusions.stream()
+            .map(
+                text -> IdRange.parse(text, message -> new InputException("--exclude: " + message)))
+            .toList();
     ApiClient client = node.connect();
     Map<String, Object> status = client.get("/status", Map.of());
     if (!"screen".equals(status.get("role"))) {

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.guardmesh.cli.NodeCommandsTest.Outcome;
 import org.guardmesh.core.crypto.Member;
 import org.guardmesh.core.platform.Position;
@@ -55,15 +55,42 @@ class FleetCommandTest {
       assertThat(device.get("pending_footage_mib").asInt()).isPositive();
       assertThat(device.get("roster_version"))
           .isEqualTo(guard.call("get_status").at("/result/roster_version"));
-      Outcome csv = runFleet(screen, "--csv", "--exclude=2", "--min-battery=40");
+      Outcome csv = runFleet(screen, "--csv", "--exclude=1-2");
       assertThat(csv.exitCode()).isZero();
+      assertThat(runFleet(screen, "--exclude=2", "--min-battery=40").exitCode()).isZero();
       assertThat(csv.output()).hasLineCount(4).contains("1,\"'=Gate, north\",\"guard\",");
-      for (String option : List.of("--exclude=9", "--min-battery=101", "--json")) {
+      for (String option :
+          List.of("--exclude=9", "--exclude=2-1", "--exclude=1-3", "--min-battery=101", "--json")) {
         Outcome refusal = runFleet(screen, "--csv", option);
         assertThat(refusal.exitCode()).isEqualTo(2);
         assertThat(refusal.output()).hasLineCount(1).contains(option.replaceAll("=.*", ""));
       }
       assertThat(runFleet(nodes.getConfigFile(1)).output()).contains("only a screen");
+    }
+  }
+
+  @Test
+  void batteryIsTheLowerOfTheDevicesAndItsClients(@TempDir Path directory) throws Exception {
+    Path file = Files.writeString(directory.resolve("capacity"), "35\n");
+    List<Member> members =
+        List.of(
+            new Member(1, "Command 1", Role.SCREEN, new Position(0, 0), List.of()),
+            new Member(2, "Command 2", Role.SCREEN, new Position(1, 0), List.of()));
+    try (LocalNodes nodes =
+        new LocalNodes(directory, members, id -> "lan_interface = lo\nbattery_file = " + file)) {
+      nodes.connect(1).call("set_battery", "percent", 90);
+      Path screen = nodes.getConfigFile(1);
+      Waits.waitUntil(
+          "both report 35%",
+          () ->
+              runFleet(screen, "--json")
+                  .parseJson()
+                  .findValuesAsText("battery_percent")
+                  .equals(List.of("35", "35")));
+
+      Files.writeString(file, "Full");
+      assertThat(NodeCommandsTest.execute("doctor", "--config=" + screen).output())
+          .containsPattern("fail +battery .*expected an integer from 0 to 100");
     }
   }
 
@@ -117,7 +144,7 @@ class FleetCommandTest {
             List.of(Map.of("id", 1, "role", role), Map.of("id", 2, "suspended", true)),
             List.of(contact));
 
-    assertThat(fleet.assessDevices(50, Set.of()).problemCounts())
+    assertThat(fleet.assessDevices(50, List.of()).problemCounts())
         .isEqualTo(expectedProblem == null ? Map.of() : Map.of(expectedProblem, 1));
   }
 

@@ -12,6 +12,7 @@ import org.guardmesh.core.api.session.Sessions;
 import org.guardmesh.core.crypto.Credentials;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.node.api.ApiServer;
+import org.guardmesh.node.api.BatteryFile;
 import org.guardmesh.node.api.NodeReports;
 import org.guardmesh.node.api.RollCallStatus;
 import org.guardmesh.node.config.NodeSettings;
@@ -72,6 +73,9 @@ public final class Node implements AutoCloseable {
     sessions = new Sessions(mesh, events);
     RollCallStatus rollCallStatus =
         new RollCallStatus(sessions, settings.dataDirectory(), storage::getError);
+    if (settings.batteryFile() != null) {
+      rollCallStatus.setBatteryFile(BatteryFile.startPolling(settings.batteryFile(), loop));
+    }
     mesh.getPresence().setStatusSource(rollCallStatus);
     mesh.getCalls().setPageOpenSource(sessions::isPageOpen);
     NodeReports reports = new NodeReports(mesh, network, rollCallStatus, sessions);

@@ -9,8 +9,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.guardmesh.core.platform.Role;
@@ -18,7 +16,6 @@ import org.guardmesh.node.input.YamlMapping;
 
 /** Resolves an event's devices, given as IDs and ranges or by talkgroup, role and distance. */
 final class DeviceSelector {
-  private static final Pattern ID_RANGE = Pattern.compile("(\\d{1,9})(?:\\s*-\\s*(\\d{1,9}))?");
 
   private final Map<Integer, Device> devicesById = new TreeMap<>();
 
@@ -57,17 +54,8 @@ final class DeviceSelector {
   private List<Device> parseIds(YamlMapping event, String key, Set<Role> roles) {
     List<Device> selected = new ArrayList<>();
     for (String part : String.join(",", event.getStrings(key)).split(",", -1)) {
-      Matcher range = ID_RANGE.matcher(part.strip());
-      if (!range.matches()) {
-        throw event.createError(
-            key, "expected IDs and ranges such as '3,7-9', found '" + part.strip() + "'");
-      }
-      int first = Integer.parseInt(range.group(1));
-      int last = range.group(2) == null ? first : Integer.parseInt(range.group(2));
-      if (last < first) {
-        throw event.createError(key, "the range " + part.strip() + " is descending");
-      }
-      for (int id = first; id <= last; id++) {
+      IdRange range = IdRange.parse(part, message -> event.createError(key, message));
+      for (int id = range.first(); id <= range.last(); id++) {
         selected.add(getDevice(event, key, id, roles));
       }
       if (selected.size() > DeviceIds.MAX_ID) {

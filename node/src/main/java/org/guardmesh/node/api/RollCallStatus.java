@@ -3,6 +3,7 @@ package org.guardmesh.node.api;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.guardmesh.core.api.session.Sessions;
 import org.guardmesh.core.service.presence.DeviceHealth;
 import org.guardmesh.core.service.presence.PresenceService;
@@ -24,6 +25,7 @@ public final class RollCallStatus implements PresenceService.StatusSource {
   private final Supplier<@Nullable String> diskError;
   private @Nullable Integer batteryPercent;
   private long batteryTimeUs;
+  private @Nullable BatteryFile batteryFile;
   private Supplier<DeviceHealth.@Nullable Details> details = () -> null;
 
   public RollCallStatus(
@@ -35,6 +37,10 @@ public final class RollCallStatus implements PresenceService.StatusSource {
 
   public void setDetailsSource(Supplier<DeviceHealth.@Nullable Details> source) {
     details = source;
+  }
+
+  public void setBatteryFile(BatteryFile file) {
+    batteryFile = file;
   }
 
   void setBatteryPercent(int percent) {
@@ -53,9 +59,18 @@ public final class RollCallStatus implements PresenceService.StatusSource {
 
   @Override
   public DeviceHealth getHealth() {
-    boolean isBatteryCurrent = sessions.getTimeUs() - batteryTimeUs < MAX_BATTERY_AGE_US;
-    return new DeviceHealth(
-        isBatteryCurrent ? batteryPercent : null, VERSION, getDiskState(), details.get());
+    return new DeviceHealth(findLowestBatteryPercent(), VERSION, getDiskState(), details.get());
+  }
+
+  /** A kit fails when either the device's or its phone's battery is empty. */
+  private @Nullable Integer findLowestBatteryPercent() {
+    boolean isClientCurrent = sessions.getTimeUs() - batteryTimeUs < MAX_BATTERY_AGE_US;
+    return Stream.of(
+            isClientCurrent ? batteryPercent : null,
+            batteryFile == null ? null : batteryFile.findPercent())
+        .filter(Objects::nonNull)
+        .min(Integer::compare)
+        .orElse(null);
   }
 
   private DeviceHealth.Disk getDiskState() {

@@ -14,6 +14,7 @@ public record NodeSettings(
     Path updatesDirectory,
     int retentionHours,
     long footageCapacityBytes,
+    @Nullable Path batteryFile,
     ApiSettings api,
     InterfaceSettings interfaces,
     RtpSettings rtp,
@@ -32,6 +33,7 @@ public record NodeSettings(
             file.getInt("retention_hours", 1, 30 * 24, 24),
             (long) file.getInt("footage_max_mib", 16, 8192, FootageService.DEFAULT_CAPACITY_MIB)
                 << 20,
+            file.has("battery_file") ? file.getPath("battery_file", "") : null,
             ApiSettings.read(file),
             InterfaceSettings.read(file),
             RtpSettings.read(file),

@@ -20,6 +20,7 @@ import org.guardmesh.core.crypto.Credentials;
 import org.guardmesh.core.crypto.Member;
 import org.guardmesh.core.platform.Host;
 import org.guardmesh.core.platform.Medium;
+import org.guardmesh.node.api.BatteryFile;
 import org.guardmesh.node.client.ApiClient;
 import org.guardmesh.node.config.NodeSettings;
 import org.guardmesh.node.config.PhoneSettings;
@@ -78,6 +79,7 @@ public final class Doctor {
     doctor.runCheck("disk", doctor::checkUpdatesDirectory);
     doctor.runCheck("api", doctor::checkApi);
     doctor.runCheck("phone", doctor::checkPhone);
+    doctor.runCheck("battery", doctor::checkBattery);
     return doctor.findings;
   }
 
@@ -93,6 +95,12 @@ public final class Doctor {
 
   private void addFinding(Verdict verdict, String name, String detail) {
     findings.add(new Finding(verdict, name, detail));
+  }
+
+  private void checkBattery(String name) {
+    if (settings.batteryFile() != null) {
+      addFinding(Verdict.OK, name, BatteryFile.readPercent(settings.batteryFile()) + "% charged");
+    }
   }
 
   private void checkCredentials(String name) throws IOException {
