@@ -81,7 +81,7 @@ final class EventTotals {
         createTotal(
             "Missing footage",
             lostCount > 0 ? "bad" : pendingCount > 0 ? "warning" : "good",
-            "devices that have more to upload: %,d; devices that lost some: %,d",
+            "devices that may have more to upload: %,d; devices that lost some: %,d",
             pendingCount,
             lostCount),
         createTotal(
