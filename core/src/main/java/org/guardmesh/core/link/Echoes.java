@@ -46,7 +46,7 @@ public final class Echoes implements Message {
     int size = 0;
     for (Neighbor target : targets) {
       long offsetUs =
-          target.inboundClock.getOffsetUs(nowUs + MAX_QUEUE_US)
+          target.clock.getInboundOffsetUs(nowUs + MAX_QUEUE_US)
               - 2 * ClockBound.MAX_TIMESTAMP_LEAD_US;
       boolean isRequest = target.getHandshake().onEchoSent(offsetUs, target.isListed, nowUs);
       entries[size++] = getTarget(target.getId(), target.bootIdHigh);

@@ -39,7 +39,7 @@ final class EvictionPolicy {
   }
 
   /** Returns the one of {@code entries} to evict for {@code deviceId}, or null to refuse it. */
-  @Nullable Neighbor findVictim(
+  @Nullable Neighbor selectVictim(
       List<Neighbor> entries, int deviceId, boolean isEssential, long nowUs) {
     int hash = getPairHash(deviceId);
     if (!isEssential && nowUs < refusalEndUs && hash >= refusedHash) {

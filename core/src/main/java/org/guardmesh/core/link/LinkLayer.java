@@ -88,6 +88,7 @@ public final class LinkLayer {
     }
     Counters<LinkCounter> counters = context.getCounters(LinkCounter.class);
     table.addRemovalListener(neighbor -> counters.increment(LinkCounter.NEIGHBORS_REMOVED));
+    table.setAdditionListener(scheduler::onNeighborAdded);
     table.addRemovalListener(scheduler::onNeighborRemoved);
   }
 

@@ -2,7 +2,6 @@ package org.guardmesh.core.link;
 
 import org.guardmesh.core.platform.Host;
 import org.guardmesh.core.platform.Medium;
-import org.guardmesh.core.wire.DatagramCodec;
 import org.guardmesh.core.wire.OpenedDatagram;
 import org.jspecify.annotations.Nullable;
 
@@ -29,38 +28,13 @@ public final class Neighbor {
   /** The same on an uplink, where the bound includes a cell's queue in both directions. */
   private static final long MAX_UPLINK_AGE_US = 8_000_000;
 
-  /** After this many beacon intervals without a datagram, the link is unusable. */
-  private static final int SILENT_INTERVALS = 6;
-
-  /** A clean link's long-term cost holds through this many. Each level of loss adds one. */
-  private static final float STABLE_INTERVALS = 3.6f;
-
-  /** Collisions on a full channel add this many. */
-  private static final float LOADED_STABLE_INTERVALS = 6;
-
-  /**
-   * The neighbor leaves the table when this many of its beacons should have arrived and none has.
-   * That time exceeds the age limit, against replays.
-   */
-  private static final int EXPIRED_INTERVALS = 16;
-
-  /** A rarely heard device keeps its entry, and so its handshake, up to 1 / this times as long. */
-  private static final float MIN_EXPIRY_DELIVERY = 0.2f;
-
   /** A sender's frames between its beacons update the estimate in batches of this size. */
   private static final int SIGNAL_BATCH_COUNT = 8;
 
-  private static final int MIN_INTERVAL_US = 250_000;
   private static final int UPLINK_INTERVAL_US = 1_500_000;
 
   /** How long after an echo the neighbor's reports may still omit this node. */
   private static final long REPORT_GRACE_US = 1_000_000;
-
-  /** The sender's airtime counter cannot wrap within this time. */
-  private static final long MAX_AIRTIME_PERIOD_US = 4_000_000;
-
-  /** The airtime that the fastest datagram, from which delays are measured, itself takes. */
-  private static final int MIN_FRAME_US = Airtime.getFrameUs(DatagramCodec.OVERHEAD_BYTES);
 
   private final int id;
   private final Medium medium;
@@ -71,40 +45,21 @@ public final class Neighbor {
   private final RadioEnvironment environment;
   final long createdUs;
   private final ReplayWindow replayWindow = new ReplayWindow();
-
-  /** The neighbor's clock minus this node's, from its timestamps. Echoes return it. */
-  final ClockBound inboundClock = new ClockBound();
-
-  /** This node's clock minus the neighbor's, from its echoes. */
-  private final ClockBound outboundClock = new ClockBound();
-
+  private final BeaconTracker beacons;
+  final NeighborClock clock = new NeighborClock();
+  final NeighborLoad load = new NeighborLoad();
   private final Handshake handshake = new Handshake();
   final LinkQuality quality = new LinkQuality();
 
   private long address;
-  private long lastHeardUs;
   private long confirmedUs;
   private boolean isVerified;
   private boolean hearsThisNode;
   private boolean isRemoved;
-  private int intervalUs;
-  private int beaconSequence = -1;
-
-  /** The beacons since the last one received that are already counted as lost. */
-  private int countedLostCount;
-
   private int signalSumDbm;
   private int signalCount;
   private boolean isSenderUnsettled;
-  private int sentAirtimeUnits;
-  private int heardAirtimeUs;
-  private int accessDelayUs;
-  private long beaconUs;
-  private float utilization;
   LinkReport report = LinkReport.EMPTY;
-
-  /** The airtime share that the neighbor reports beyond the frames that arrived here. */
-  float unheardShare;
 
   /** See {@link Beacon#changedShare}. */
   float changedShare;
@@ -137,8 +92,9 @@ public final class Neighbor {
     this.id = first.getSenderId();
     this.bootIdHigh = first.getBootIdHigh();
     this.bootIdLow = first.getBootIdLow();
-    this.lastHeardUs = nowUs;
-    this.intervalUs = medium == Medium.UPLINK ? UPLINK_INTERVAL_US : MIN_INTERVAL_US;
+    this.beacons =
+        new BeaconTracker(
+            medium == Medium.UPLINK ? UPLINK_INTERVAL_US : BeaconTracker.MIN_INTERVAL_US, nowUs);
     if (medium == Medium.RADIO && environment.hasRareSenders()) {
       quality.assumeInaudible();
     }
@@ -174,11 +130,11 @@ public final class Neighbor {
 
   /** Returns the mean time between the neighbor's beacons, as the last one announced it. */
   public long getBeaconIntervalUs() {
-    return intervalUs;
+    return beacons.getIntervalUs();
   }
 
   public long getLastHeardUs() {
-    return lastHeardUs;
+    return beacons.getLastHeardUs();
   }
 
   /** Returns the predicted share of the neighbor's full-size broadcasts that arrive under load. */
@@ -207,18 +163,9 @@ public final class Neighbor {
 
   /** Returns the two-way cost for the next second, which rises steeply with loss and silence. */
   public int getCost() {
-    long silenceUs = getSilenceUs();
-    if (!hearsThisNode || isRemoved || silenceUs > (long) SILENT_INTERVALS * intervalUs) {
-      return UNUSABLE_COST;
-    }
-    int cost = toCost(quality.getCurrentLevel());
-    if (silenceUs < intervalUs * 5L / 4) {
-      return cost;
-    }
-    // One lost beacon is common on a clean link, and each further one is about ten times rarer.
-    int lostCount = countOverdueBeacons(silenceUs);
-    return Math.min(
-        UNUSABLE_COST - 1, lostCount <= 1 ? cost * 3 / 2 : cost << (2 * (lostCount - 1)));
+    return hearsThisNode && !isRemoved
+        ? beacons.toCurrentCost(toCost(quality.getCurrentLevel()), host.getTimeUs())
+        : UNUSABLE_COST;
   }
 
   /** Returns the long-term cost, which shadowing and short silences leave alone, to advertise. */
@@ -240,7 +187,7 @@ public final class Neighbor {
 
   /** Returns the utilization that the neighbor reports; see {@link LoadMonitor#getUtilization}. */
   public double getUtilization() {
-    return utilization;
+    return load.getUtilization();
   }
 
   /** Returns the neighbor's long-term cost to {@code deviceId}, or {@link #UNUSABLE_COST}. */
@@ -265,18 +212,7 @@ public final class Neighbor {
    * NodeContext#getNowUs} values.
    */
   public long toLocalTimeUs(long neighborTimeUs) {
-    return isVerified ? neighborTimeUs + outboundClock.getOffsetUs(neighborTimeUs) : UNKNOWN_TIME;
-  }
-
-  /** Returns the best recent round trip, as the last echo showed it. */
-  public long getBestRoundTripUs(long timestampUs, long nowUs) {
-    return -(outboundClock.getOffsetUs(timestampUs) + inboundClock.getOffsetUs(nowUs))
-        - Echoes.MEAN_MARGIN_US;
-  }
-
-  /** Returns by how much the last datagram was slower than the fastest recent one. */
-  public long getAccessDelayUs() {
-    return accessDelayUs;
+    return isVerified ? clock.toLocalTimeUs(neighborTimeUs) : UNKNOWN_TIME;
   }
 
   /**
@@ -285,15 +221,14 @@ public final class Neighbor {
    * older.
    */
   boolean isEchoDue(long nowUs) {
-    return handshake.isEchoDue(lastHeardUs, isListed, nowUs)
-        || handshake.isBoundOutdated(inboundClock.getOffsetUs(nowUs));
+    return handshake.isEchoDue(getLastHeardUs(), isListed, nowUs)
+        || handshake.isBoundOutdated(clock.getInboundOffsetUs(nowUs));
   }
 
   Handshake getHandshake() {
     return handshake;
   }
 
-  /** Returns whether {@code datagram} is not a duplicate, and records it. */
   /** Returns the timestamp, on the neighbor's clock, of its newest datagram that has arrived. */
   public long getNewestTimestampUs() {
     return replayWindow.getNewestTimestampUs();
@@ -303,6 +238,7 @@ public final class Neighbor {
     return replayWindow.countSkipped(datagram.getTimestampUs(), datagram.getSequence());
   }
 
+  /** Returns whether {@code datagram} is not a duplicate, and records it. */
   boolean acceptSequence(OpenedDatagram datagram) {
     return replayWindow.accept(datagram.getTimestampUs(), datagram.getSequence());
   }
@@ -316,36 +252,31 @@ public final class Neighbor {
       int signalDbm,
       long nowUs) {
     long timestampUs = datagram.getTimestampUs();
-    // The frame's airtime is not subtracted, because a real radio may be faster than the model.
-    inboundClock.addSample(timestampUs - nowUs, nowUs);
-    heardAirtimeUs += airtimeUs;
+    clock.onDatagram(timestampUs, airtimeUs, nowUs);
+    load.onFrame(airtimeUs);
     boolean isFresh = isVerified && isFresh(nowUs - toLocalTimeUs(timestampUs));
     if (isFresh || !isVerified) {
       if (medium == Medium.RADIO) {
         sampleQuality(beacon, signalDbm, nowUs);
       }
-      lastHeardUs = nowUs;
+      beacons.onHeard(nowUs);
       this.address = address;
     } else {
       handshake.onStaleDatagram();
     }
-    long delayUs = inboundClock.getOffsetUs(nowUs) - (timestampUs - nowUs);
-    accessDelayUs = (int) Math.min(delayUs - airtimeUs + MIN_FRAME_US, MAX_AGE_US);
     return isFresh;
   }
 
-  /** Records the beacon in the last datagram, and reports its load to {@code load}. */
-  void onBeacon(Beacon beacon, LoadMonitor load, long nowUs) {
-    if (countSkippedBeacons(beacon) >= 0 && medium == Medium.RADIO) {
-      updateUnheardShare(beacon, load, nowUs - beaconUs);
-      load.onBeacon(beacon.utilization(), accessDelayUs, nowUs);
+  /** Records the beacon in the last datagram, and reports its load to {@code monitor}. */
+  void onBeacon(Beacon beacon, LoadMonitor monitor, long nowUs) {
+    boolean isSuccessor = medium == Medium.RADIO && beacons.isSuccessor(beacon);
+    float previousShare = load.getUnheardShare();
+    load.onBeacon(beacon, isSuccessor, nowUs);
+    beacons.onBeacon(beacon);
+    if (isSuccessor) {
+      monitor.addUnheardShare(load.getUnheardShare() - previousShare);
+      monitor.onBeacon(beacon.utilization(), clock.getAccessDelayUs(), nowUs);
     }
-    beaconSequence = beacon.sequence();
-    sentAirtimeUnits = beacon.sentAirtimeUnits();
-    heardAirtimeUs = 0;
-    beaconUs = nowUs;
-    intervalUs = Math.max(MIN_INTERVAL_US, beacon.intervalUs());
-    utilization = (float) beacon.utilization();
   }
 
   void onReport(LinkReport report, int ownDeviceId, long nowUs) {
@@ -364,7 +295,7 @@ public final class Neighbor {
     if (ageUs < 0) {
       return;
     }
-    outboundClock.addSample(nowUs - ageUs - timestampUs, timestampUs);
+    clock.onEcho(timestampUs, ageUs, nowUs);
     handshake.onEchoReceived(isRequest, isUrgent, nowUs);
     if (!isFresh(ageUs)) {
       handshake.onStaleDatagram();
@@ -382,7 +313,7 @@ public final class Neighbor {
 
   /** Updates and returns whether most frames are lost, both in the long term and at present. */
   boolean updateWeakness() {
-    return quality.updateWeakness(countOverdueBeacons(getSilenceUs()));
+    return quality.updateWeakness(countOverdueBeacons());
   }
 
   /** Returns whether either end has just booted or moved. */
@@ -393,34 +324,30 @@ public final class Neighbor {
   /** Returns whether the present silence is too long for this link's loss to explain it. */
   boolean isLost() {
     int level = medium == Medium.RADIO ? quality.getStableLevel() : 0;
-    float intervalCount =
-        STABLE_INTERVALS
-            + LOADED_STABLE_INTERVALS * environment.getUtilization()
-            + (isUnsettled() ? level / 4f : level);
-    return (float) getSilenceUs() > intervalCount * intervalUs;
+    return beacons.isLost(
+        isUnsettled() ? level / 4f : level, environment.getUtilization(), host.getTimeUs());
   }
 
   /**
    * Returns 1 if the link contradicts its long-term estimate, less the chance of that under load.
    */
   double getChangeScore() {
-    boolean isChanged = countOverdueBeacons(getSilenceUs()) >= 2 || quality.hasChanged();
+    boolean isChanged = countOverdueBeacons() >= 2 || quality.hasChanged();
     return (isChanged ? 1 : 0) - environment.getUtilization() * environment.getUtilization() / 2;
   }
 
   boolean isSilent() {
-    return getSilenceUs() > (long) SILENT_INTERVALS * intervalUs;
+    return beacons.isSilent(host.getTimeUs());
   }
 
   /** Returns whether the silence is long enough to remove a neighbor that is usually heard. */
   boolean isAbsent() {
-    return getSilenceUs() > (long) EXPIRED_INTERVALS * intervalUs;
+    return beacons.isExpired(1, host.getTimeUs());
   }
 
   boolean isExpired() {
     float delivery = medium == Medium.RADIO ? 1 - quality.getStableInboundLoss() : 1;
-    return (float) getSilenceUs() * Math.max(MIN_EXPIRY_DELIVERY, delivery * delivery)
-        > (float) EXPIRED_INTERVALS * intervalUs;
+    return beacons.isExpired(delivery, host.getTimeUs());
   }
 
   void markRemoved() {
@@ -428,17 +355,11 @@ public final class Neighbor {
   }
 
   long getSilenceUs() {
-    return host.getTimeUs() - lastHeardUs;
+    return host.getTimeUs() - getLastHeardUs();
   }
 
-  /** Returns how many beacons were certainly due within {@code silenceUs}, despite their jitter. */
-  private int countOverdueBeacons(long silenceUs) {
-    return (int) Math.min(Byte.MAX_VALUE, silenceUs * 5 / (intervalUs * 6L));
-  }
-
-  /** Returns the beacons lost before {@code beacon}; negative if it is the first or overtaken. */
-  private int countSkippedBeacons(Beacon beacon) {
-    return beaconSequence < 0 ? -1 : (byte) (beacon.sequence() - beaconSequence - 1);
+  private int countOverdueBeacons() {
+    return beacons.countOverdue(host.getTimeUs());
   }
 
   private void sampleQuality(@Nullable Beacon beacon, int signalDbm, long nowUs) {
@@ -446,17 +367,12 @@ public final class Neighbor {
       signalSumDbm += signalDbm;
       signalCount++;
     }
-    int lostCount = 0;
+    int lostCount =
+        beacon != null ? beacons.takeLostCount(beacon) : beacons.takeLostCountInSilence(nowUs);
     if (beacon != null) {
-      lostCount = Math.max(0, countSkippedBeacons(beacon) - countedLostCount);
-      countedLostCount = 0;
       isSenderUnsettled = beacon.isUnsettled();
       changedShare = (float) beacon.changedShare();
-    } else if (nowUs - lastHeardUs > 3L * intervalUs && beaconSequence >= 0) {
-      // Without this, one stray frame would restore the cost of a device that has moved away.
-      lostCount = countOverdueBeacons(nowUs - lastHeardUs);
-      countedLostCount += lostCount;
-    } else if (signalCount < SIGNAL_BATCH_COUNT) {
+    } else if (lostCount == 0 && signalCount < SIGNAL_BATCH_COUNT) {
       return;
     }
     float channelUtilization = environment.getUtilization();
@@ -474,19 +390,8 @@ public final class Neighbor {
 
   /** Halves the prediction for each overdue beacon after the first. */
   private double predictDelivery(double loss) {
-    int overdueCount = countOverdueBeacons(getSilenceUs());
+    int overdueCount = countOverdueBeacons();
     return Math.scalb(quality.toLoadedDelivery(loss), -Math.max(0, overdueCount - 1));
-  }
-
-  private void updateUnheardShare(Beacon beacon, LoadMonitor load, long periodUs) {
-    if (periodUs < MAX_AIRTIME_PERIOD_US) {
-      int sentUs =
-          ((beacon.sentAirtimeUnits() - sentAirtimeUnits) & 0xffff) * Beacon.AIRTIME_UNIT_US;
-      float share =
-          (float) (sentUs - heardAirtimeUs) / (float) Math.max(periodUs, MIN_INTERVAL_US / 2);
-      load.addUnheardShare(share - unheardShare);
-      unheardShare = share;
-    }
   }
 
   private boolean isFresh(long ageUs) {

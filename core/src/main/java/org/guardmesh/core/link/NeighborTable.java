@@ -42,6 +42,7 @@ public final class NeighborTable {
   private final List<Neighbor> listed = new ArrayList<>();
   private final Section[] sections = new Section[Medium.values().length];
   private final List<Consumer<Neighbor>> removalListeners = new ArrayList<>();
+  private Consumer<Neighbor> additionListener = neighbor -> {};
   private final BitSet usedSlots = new BitSet();
 
   /** Open addressing by device ID, with linear probing, at most a quarter full. */
@@ -57,6 +58,10 @@ public final class NeighborTable {
       sections[index] =
           new Section(new ArrayList<>(), new ArrayList<>(), new EvictionPolicy(ownId));
     }
+  }
+
+  void setAdditionListener(Consumer<Neighbor> listener) {
+    additionListener = listener;
   }
 
   public void addRemovalListener(Consumer<Neighbor> listener) {
@@ -204,9 +209,9 @@ public final class NeighborTable {
     for (Neighbor neighbor : getEntries(Medium.RADIO)) {
       boolean isSilent = neighbor.isSilent();
       if (isSilent) {
-        neighbor.unheardShare = 0;
+        neighbor.load.clearUnheardShare();
       }
-      unheardShare += neighbor.unheardShare;
+      unheardShare += neighbor.load.getUnheardShare();
       boolean isWeak = neighbor.updateWeakness();
       weakCount += isWeak ? 1 : 0;
       boolean isDispensable = isSilent || (neighbor.isBypassed && !environment.isSparse());
@@ -288,7 +293,7 @@ public final class NeighborTable {
     Neighbor victim = find(medium, deviceId);
     // A restarted device replaces its earlier boot. The tenure keeps two clones from alternating.
     if (victim == null || nowUs - victim.createdUs < EvictionPolicy.MIN_TENURE_US) {
-      victim = section.eviction().findVictim(section.entries(), deviceId, isEssential, nowUs);
+      victim = section.eviction().selectVictim(section.entries(), deviceId, isEssential, nowUs);
     }
     if (victim != null) {
       remove(victim);
@@ -311,6 +316,7 @@ public final class NeighborTable {
     } else {
       insert(neighbor);
     }
+    additionListener.accept(neighbor);
     return neighbor;
   }
 

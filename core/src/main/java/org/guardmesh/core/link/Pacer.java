@@ -9,9 +9,10 @@ public interface Pacer {
   long getWaitUs(TrafficClass trafficClass, long nowUs);
 
   /**
-   * Returns how many copies of a datagram to send. The receiver's replay window drops the extras.
+   * Returns how many copies of a datagram to send, and charges the extras to their budget. The
+   * receiver's replay window drops them.
    */
-  default int getCopyCount(TrafficClass trafficClass, int datagramBytes, long nowUs) {
+  default int reserveCopies(TrafficClass trafficClass, int datagramBytes, long nowUs) {
     return 1;
   }
 

@@ -141,7 +141,7 @@ final class Receiver {
     Beacon beacon = datagram.findMessage(Beacon.TYPE);
     boolean isFresh = sender.onDatagram(datagram, beacon, address, airtimeUs, signalDbm, nowUs);
     if (hasEcho && isFresh && medium == Medium.RADIO) {
-      latency.onRoundTrip(sender.getBestRoundTripUs(datagram.getTimestampUs(), nowUs));
+      latency.onRoundTrip(sender.clock.getBestRoundTripUs(datagram.getTimestampUs(), nowUs));
     }
     if (beacon == null && !sender.isVerified() && medium == Medium.RADIO) {
       sender.getHandshake().onUnverifiedDatagram(datagram.getSequence(), nowUs);
@@ -156,7 +156,7 @@ final class Receiver {
         if (isFresh) {
           table.onReport(sender, datagram.getMessage(index, LinkReport.TYPE), nowUs);
           if (medium == Medium.RADIO && load.isQuiet()) {
-            latency.onQuietDelay(sender.getAccessDelayUs());
+            latency.onQuietDelay(sender.clock.getAccessDelayUs());
           }
         } else if (!sender.isVerified() && medium == Medium.RADIO) {
           table.updateNeed(sender, datagram.getMessage(index, LinkReport.TYPE), nowUs);

@@ -94,8 +94,18 @@ final class Scheduler {
     return uplinkState;
   }
 
-  UplinkPacer getUplinkPacer(Neighbor peer) {
-    return getUplinkPeer(peer).pacer();
+  /** Returns the pacer of an uplink {@code peer}, or null once it has left the neighbor table. */
+  @Nullable UplinkPacer findUplinkPacer(Neighbor peer) {
+    UplinkPeer uplinkPeer = uplinkPeers.get(peer);
+    return uplinkPeer == null ? null : uplinkPeer.pacer();
+  }
+
+  void onNeighborAdded(Neighbor neighbor) {
+    if (neighbor.getMedium() == Medium.UPLINK) {
+      UplinkPacer pacer = new UplinkPacer(uplinkState, context.getNowUs());
+      Transmitter transmitter = new Transmitter(context, Medium.UPLINK, sender, pacer, null);
+      uplinkPeers.put(neighbor, new UplinkPeer(transmitter, pacer));
+    }
   }
 
   void onNeighborRemoved(Neighbor neighbor) {
@@ -168,20 +178,10 @@ final class Scheduler {
     return switch (medium) {
       case RADIO -> radio;
       case LAN -> lan;
-      case UPLINK ->
-          destination == null || destination.isRemoved()
-              ? null
-              : getUplinkPeer(destination).transmitter();
+      case UPLINK -> {
+        UplinkPeer peer = uplinkPeers.get(destination);
+        yield peer == null ? null : peer.transmitter();
+      }
     };
-  }
-
-  private UplinkPeer getUplinkPeer(Neighbor neighbor) {
-    UplinkPeer peer = uplinkPeers.get(neighbor);
-    if (peer == null) {
-      UplinkPacer pacer = new UplinkPacer(uplinkState, context.getNowUs());
-      peer = new UplinkPeer(new Transmitter(context, Medium.UPLINK, sender, pacer, null), pacer);
-      uplinkPeers.put(neighbor, peer);
-    }
-    return peer;
   }
 }

@@ -67,17 +67,23 @@ public final class SendQueue {
     nonEmptyMask |= 1 << index;
   }
 
-  /** Returns the oldest entry of a class that is still worth sending, and drops those before it. */
-  public @Nullable Entry peek(TrafficClass trafficClass, long nowUs) {
+  /** Returns the oldest entry of a class. */
+  public @Nullable Entry peek(TrafficClass trafficClass) {
     int index = trafficClass.ordinal();
-    while ((nonEmptyMask & 1 << index) != 0) {
-      Entry entry = queues.get(index).element();
-      if (!countIfObsolete(entry, nowUs)) {
-        return entry;
+    return (nonEmptyMask & 1 << index) == 0 ? null : queues.get(index).element();
+  }
+
+  /** Drops the oldest entries of a class, up to the first that is still worth sending. */
+  public void dropObsoleteHead(TrafficClass trafficClass, long nowUs) {
+    int index = trafficClass.ordinal();
+    for (Entry entry = peek(trafficClass); entry != null; entry = peek(trafficClass)) {
+      SchedulerCounter dropReason = findDropReason(entry, nowUs);
+      if (dropReason == null) {
+        return;
       }
+      counters.increment(dropReason);
       onRemoved(index, queues.get(index).remove());
     }
-    return null;
   }
 
   /**
@@ -109,7 +115,10 @@ public final class SendQueue {
         skippedCount++;
         continue;
       }
-      if (!countIfObsolete(entry, nowUs)) {
+      SchedulerCounter dropReason = findDropReason(entry, nowUs);
+      if (dropReason != null) {
+        counters.increment(dropReason);
+      } else {
         if (datagram.getSize() + entry.bytes().length > sizeLimit) {
           break;
         }
@@ -122,17 +131,14 @@ public final class SendQueue {
     return datagram.getSize() - startSize;
   }
 
-  private boolean countIfObsolete(Entry entry, long nowUs) {
+  private static @Nullable SchedulerCounter findDropReason(Entry entry, long nowUs) {
     if (entry.deadlineUs() < nowUs) {
-      counters.increment(SchedulerCounter.SEND_DEADLINE_DROPS);
-      return true;
+      return SchedulerCounter.SEND_DEADLINE_DROPS;
     }
     Neighbor destination = entry.destination();
-    if (destination != null && destination.isRemoved()) {
-      counters.increment(SchedulerCounter.SEND_NEIGHBOR_REMOVED_DROPS);
-      return true;
-    }
-    return false;
+    return destination != null && destination.isRemoved()
+        ? SchedulerCounter.SEND_NEIGHBOR_REMOVED_DROPS
+        : null;
   }
 
   private void onRemoved(int index, Entry entry) {

@@ -80,7 +80,8 @@ final class Transmitter {
     int index = 0;
     while (index < CLASSES.length && !queue.isEmpty()) {
       TrafficClass trafficClass = CLASSES[index];
-      SendQueue.Entry head = queue.peek(trafficClass, nowUs);
+      queue.dropObsoleteHead(trafficClass, nowUs);
+      SendQueue.Entry head = queue.peek(trafficClass);
       if (head == null) {
         index++;
         continue;
@@ -136,7 +137,7 @@ final class Transmitter {
     long address = destination == null ? Host.BROADCAST : destination.getAddress();
     int destinationId = destination == null ? DatagramCodec.ANY_DEVICE : destination.getId();
     byte[] sealed = sender.seal(medium, destinationId, ++sequence, isDeferrable);
-    for (int copies = pacer.getCopyCount(leader, sealed.length, nowUs); copies > 0; copies--) {
+    for (int copies = pacer.reserveCopies(leader, sealed.length, nowUs); copies > 0; copies--) {
       sender.transmit(medium, address, accessClass, sealed);
       pacer.onSent(leader, sealed.length, nowUs);
     }

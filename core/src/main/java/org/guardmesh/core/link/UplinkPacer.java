@@ -120,7 +120,7 @@ public final class UplinkPacer implements Pacer {
    * any other, a repair is too late for voice.
    */
   @Override
-  public int getCopyCount(TrafficClass trafficClass, int datagramBytes, long nowUs) {
+  public int reserveCopies(TrafficClass trafficClass, int datagramBytes, long nowUs) {
     boolean carriesAlerts =
         trafficClass == TrafficClass.ALERT || trafficClass == TrafficClass.BEACON;
     boolean isRepeated = isFast ? trafficClass == TrafficClass.VOICE : carriesAlerts;

@@ -3,6 +3,8 @@ package org.guardmesh.core.link;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Role;
@@ -88,12 +90,13 @@ public final class UplinkPort {
 
   /** Adapts the sending rate to {@code peer}; see {@link UplinkPacer#onFeedback}. */
   public void adaptRate(Neighbor peer, boolean isCongested, long roundTripUs) {
-    scheduler.getUplinkPacer(peer).onFeedback(isCongested, roundTripUs, context.getNowUs());
+    updatePacer(peer, pacer -> pacer.onFeedback(isCongested, roundTripUs, context.getNowUs()));
   }
 
   /** Returns the round trip that the probes measure to {@code peer}, or 0 before the first. */
   public long getRoundTripUs(Neighbor peer) {
-    return peer.isRemoved() ? 0 : scheduler.getUplinkPacer(peer).getRoundTripUs();
+    UplinkPacer pacer = scheduler.findUplinkPacer(peer);
+    return pacer == null ? 0 : pacer.getRoundTripUs();
   }
 
   /**
@@ -102,12 +105,12 @@ public final class UplinkPort {
    */
   public void yieldToAlertRepair() {
     bridges.forEach(
-        bridge -> scheduler.getUplinkPacer(bridge).yieldToAlertRepair(context.getNowUs()));
+        bridge -> updatePacer(bridge, pacer -> pacer.yieldToAlertRepair(context.getNowUs())));
   }
 
   /** Returns whether the last probe of {@code peer} showed a queue. */
   public boolean isCongested(Neighbor peer) {
-    return !peer.isRemoved() && scheduler.getUplinkPacer(peer).isCongested();
+    return testPacer(peer, UplinkPacer::isCongested);
   }
 
   public void setBottleneckUntil(long untilUs) {
@@ -126,12 +129,12 @@ public final class UplinkPort {
 
   /** Returns whether this node has sent video to {@code peer} in the last second. */
   public boolean isSendingVideo(Neighbor peer) {
-    return scheduler.getUplinkPacer(peer).isSendingVideo(context.getNowUs());
+    return testPacer(peer, pacer -> pacer.isSendingVideo(context.getNowUs()));
   }
 
   /** Holds video for {@code peer} until {@code untilUs}, however fast the path. */
   public void holdVideoUntil(Neighbor peer, long untilUs) {
-    scheduler.getUplinkPacer(peer).holdVideoUntil(untilUs);
+    updatePacer(peer, pacer -> pacer.holdVideoUntil(untilUs));
   }
 
   public void setAlertsOverdueUntil(long untilUs) {
@@ -155,14 +158,25 @@ public final class UplinkPort {
         || context.getConfig().role() == Role.RELAY
         || bridge.equals(bridges.get(0))
         || getRoundTripUs(bridge) < UplinkPacer.FAST_ROUND_TRIP_US
-        || scheduler
-            .getUplinkPacer(bridge)
-            .tryTakeRedundancy(scheduler.encode(message).length, context.getNowUs());
+        || testPacer(
+            bridge,
+            pacer -> pacer.tryTakeRedundancy(scheduler.encode(message).length, context.getNowUs()));
   }
 
   boolean isMediaHeld(Neighbor peer) {
-    return peer.getMedium() == Medium.UPLINK
-        && !peer.isRemoved()
-        && scheduler.getUplinkPacer(peer).isMediaHeld(context.getNowUs());
+    return testPacer(peer, pacer -> pacer.isMediaHeld(context.getNowUs()));
+  }
+
+  /** Returns false unless {@code peer} is a current uplink neighbor. */
+  private boolean testPacer(Neighbor peer, Predicate<UplinkPacer> predicate) {
+    UplinkPacer pacer = scheduler.findUplinkPacer(peer);
+    return pacer != null && predicate.test(pacer);
+  }
+
+  private void updatePacer(Neighbor peer, Consumer<UplinkPacer> update) {
+    UplinkPacer pacer = scheduler.findUplinkPacer(peer);
+    if (pacer != null) {
+      update.accept(pacer);
+    }
   }
 }

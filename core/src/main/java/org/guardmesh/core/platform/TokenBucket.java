@@ -14,9 +14,7 @@ public final class TokenBucket {
   }
 
   public double getTokens(long nowUs) {
-    tokens = Math.min(capacity, tokens + (nowUs - updatedUs) * tokensPerUs);
-    updatedUs = nowUs;
-    return tokens;
+    return Math.min(capacity, tokens + (nowUs - updatedUs) * tokensPerUs);
   }
 
   /** Takes {@code amount} tokens if that many are available. */
@@ -24,20 +22,20 @@ public final class TokenBucket {
     if (getTokens(nowUs) < amount) {
       return false;
     }
-    tokens -= amount;
+    borrow(amount, nowUs);
     return true;
   }
 
   /** Takes {@code amount} tokens, or all that remain. */
   public void take(double amount, long nowUs) {
-    tokens = Math.max(0, getTokens(nowUs) - amount);
+    setTokens(Math.max(0, getTokens(nowUs) - amount), nowUs);
   }
 
   /**
    * Takes {@code amount} tokens even if that leaves a debt, for a cost that is known afterwards.
    */
   public void borrow(double amount, long nowUs) {
-    tokens = getTokens(nowUs) - amount;
+    setTokens(getTokens(nowUs) - amount, nowUs);
   }
 
   /** Returns the time from which the bucket has no debt, which may be in the past. */
@@ -46,7 +44,12 @@ public final class TokenBucket {
   }
 
   public void setRate(double tokensPerSecond, long nowUs) {
-    tokens = getTokens(nowUs);
+    setTokens(getTokens(nowUs), nowUs);
     tokensPerUs = tokensPerSecond / 1e6;
+  }
+
+  private void setTokens(double newTokens, long nowUs) {
+    tokens = newTokens;
+    updatedUs = nowUs;
   }
 }

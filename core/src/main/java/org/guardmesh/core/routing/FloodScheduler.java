@@ -126,17 +126,10 @@ final class FloodScheduler {
       delayUs = drawBackupDelayUs();
     }
     long nowUs = context.getNowUs();
-
-    pending.deadlineUs = nowUs + getHoldUs(nowUs) + delayUs;
+    // Above the unbatched rate, frames would cost more airtime than their content.
+    long holdUs = unbatchedBudget.tryTake(1, nowUs) ? 0 : BATCH_HOLD_US;
+    pending.deadlineUs = nowUs + holdUs + delayUs;
     add(pending);
-  }
-
-  /**
-   * Returns how long floods wait for each other. It is zero until this node sees more than {@link
-   * #UNBATCHED_FLOODS_PER_SECOND}, above which frames would cost more airtime than their content.
-   */
-  private long getHoldUs(long nowUs) {
-    return unbatchedBudget.tryTake(1, nowUs) ? 0 : BATCH_HOLD_US;
   }
 
   void onDuplicate(Neighbor sender, Flood copy, int linkCost) {

@@ -69,6 +69,9 @@ final class PiggybackFloods implements LinkLayer.PiggybackSource {
       }
       if (nowUs > entry.expiryUs() || !isTransmissionNeeded(pending)) {
         iterator.remove();
+      } else if (link.isSuspended(pending.flood.trafficClass(), pending.flood.payload().code())) {
+        counters.increment(RoutingCounter.FLOOD_DROPPED_SUSPENDED);
+        iterator.remove();
       } else if (datagram.test(pending.flood)) {
         counters.increment(RoutingCounter.FLOOD_PIGGYBACKED);
         pending.transmissionCount++;
@@ -80,11 +83,6 @@ final class PiggybackFloods implements LinkLayer.PiggybackSource {
   }
 
   private boolean isTransmissionNeeded(PendingFlood pending) {
-    Flood flood = pending.flood;
-    if (link.isSuspended(flood.trafficClass(), flood.payload().code())) {
-      counters.increment(RoutingCounter.FLOOD_DROPPED_SUSPENDED);
-      return false;
-    }
     return pending.isForwardDue
         || pending.isBackupNeeded(backbone.getDependents(), backbone::isPassage);
   }

@@ -105,7 +105,7 @@ public final class Router {
             0,
             new int[0],
             Payload.create(message, MAX_PAYLOAD_BYTES));
-    if (isNew(packet)) {
+    if (admitPacket(packet)) {
       counters.increment(RoutingCounter.PACKET_ORIGINATED);
       dispatch(packet);
     }
@@ -127,13 +127,13 @@ public final class Router {
   }
 
   private void onPacket(Neighbor sender, Packet packet) {
-    if (isNew(packet)) {
+    if (admitPacket(packet)) {
       dispatch(packet.advance(sender.getId()));
     }
   }
 
   private void onFloodedPacket(Packet packet) {
-    if (isNew(packet)) {
+    if (admitPacket(packet)) {
       deliver(packet, packet.hopCount() + 1);
     }
   }
@@ -150,7 +150,8 @@ public final class Router {
     }
   }
 
-  private boolean isNew(Packet packet) {
+  /** Enters {@code packet} in the duplicate filter, and returns whether it is new. */
+  private boolean admitPacket(Packet packet) {
     if (packet.isUpload()) {
       return true;
     }

@@ -20,12 +20,12 @@ class UplinkPacerTest {
     UplinkPacer pacer = createPacer(CHOKED_ROUND_TRIP_US);
     int copyCount = 0;
     for (int index = 0; index < 100; index++) {
-      copyCount += pacer.getCopyCount(TrafficClass.ALERT, 500, 0);
+      copyCount += pacer.reserveCopies(TrafficClass.ALERT, 500, 0);
     }
 
     assertThat(copyCount).isEqualTo(130);
-    assertThat(createPacer(CHOKED_ROUND_TRIP_US).getCopyCount(TrafficClass.ALERT, 500, 0)).isOne();
-    assertThat(pacer.getCopyCount(TrafficClass.ALERT, 500, 1_000_000)).isEqualTo(2);
+    assertThat(createPacer(CHOKED_ROUND_TRIP_US).reserveCopies(TrafficClass.ALERT, 500, 0)).isOne();
+    assertThat(pacer.reserveCopies(TrafficClass.ALERT, 500, 1_000_000)).isEqualTo(2);
   }
 
   @Test

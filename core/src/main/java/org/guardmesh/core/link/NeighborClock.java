@@ -1,0 +1,52 @@
+package org.guardmesh.core.link;
+
+import org.guardmesh.core.wire.DatagramCodec;
+
+/** Bounds one neighbor's clock in both directions, and so the age and delay of its datagrams. */
+final class NeighborClock {
+  private static final long MAX_ACCESS_DELAY_US = 1_000_000;
+
+  /** The airtime that the fastest datagram, from which delays are measured, itself takes. */
+  private static final int MIN_FRAME_US = Airtime.getFrameUs(DatagramCodec.OVERHEAD_BYTES);
+
+  /** The neighbor's clock minus this node's, from its timestamps. Echoes return it. */
+  private final ClockBound inbound = new ClockBound();
+
+  /** This node's clock minus the neighbor's, from its echoes. */
+  private final ClockBound outbound = new ClockBound();
+
+  private int accessDelayUs;
+
+  void onDatagram(long timestampUs, int airtimeUs, long nowUs) {
+    // The frame's airtime is not subtracted, because a real radio may be faster than the model.
+    inbound.addSample(timestampUs - nowUs, nowUs);
+    long delayUs = inbound.getOffsetUs(nowUs) - (timestampUs - nowUs);
+    accessDelayUs = (int) Math.min(delayUs - airtimeUs + MIN_FRAME_US, MAX_ACCESS_DELAY_US);
+  }
+
+  /** Records an echo, by which the datagram stamped {@code timestampUs} is at most that old. */
+  void onEcho(long timestampUs, long ageUs, long nowUs) {
+    outbound.addSample(nowUs - ageUs - timestampUs, timestampUs);
+  }
+
+  /** Returns a lower bound on the neighbor's clock minus this node's at {@code localTimeUs}. */
+  long getInboundOffsetUs(long localTimeUs) {
+    return inbound.getOffsetUs(localTimeUs);
+  }
+
+  /** See {@link Neighbor#toLocalTimeUs}. The result is meaningless before the first echo. */
+  long toLocalTimeUs(long neighborTimeUs) {
+    return neighborTimeUs + outbound.getOffsetUs(neighborTimeUs);
+  }
+
+  /** Returns the best recent round trip, as the last echo showed it. */
+  long getBestRoundTripUs(long timestampUs, long nowUs) {
+    return -(outbound.getOffsetUs(timestampUs) + inbound.getOffsetUs(nowUs))
+        - Echoes.MEAN_MARGIN_US;
+  }
+
+  /** Returns by how much the last datagram was slower than the fastest recent one. */
+  long getAccessDelayUs() {
+    return accessDelayUs;
+  }
+}
