@@ -36,6 +36,10 @@ public final class PrivateVideo implements VideoApi, VideoApi.Listener {
   private final Set<Integer> pendingKeyframeRequests = new LinkedHashSet<>();
   private final Timer keyframeTimer;
   private boolean isWatchingPermitted;
+
+  /** When watching was last forbidden. The cache can hold older frames that were already shown. */
+  private long forbiddenUs = Timer.DISTANT_PAST_US;
+
   private final NodeContext context;
   private final Directory directory;
   private final Encryptor encryptor;
@@ -162,7 +166,7 @@ public final class PrivateVideo implements VideoApi, VideoApi.Listener {
         preview.payload(),
         preview.getDeadlineUs(),
         plaintext -> {
-          if (plaintext != null) {
+          if (plaintext != null && preview.captureTimeUs() > forbiddenUs) {
             listener.onPreview(source, replacePayload(preview, plaintext));
           }
         });
@@ -205,7 +209,9 @@ public final class PrivateVideo implements VideoApi, VideoApi.Listener {
   }
 
   private void deliverFrame(int source, VideoFrame frame) {
-    if (frame.isKeyframe()) {
+    if (frame.captureTimeUs() <= forbiddenUs) {
+      interruptedSources.add(source);
+    } else if (frame.isKeyframe()) {
       interruptedSources.remove(source);
     }
     if (interruptedSources.contains(source)) {
@@ -232,6 +238,9 @@ public final class PrivateVideo implements VideoApi, VideoApi.Listener {
   private void onDirectoryChanged() {
     if (isWatchingPermitted != directory.mayWatch(context.getDeviceId())) {
       isWatchingPermitted = !isWatchingPermitted;
+      if (!isWatchingPermitted) {
+        forbiddenUs = context.getNowUs();
+      }
       for (int source : new ArrayList<>(watchedSources)) {
         unwatch(source);
         watch(source);

@@ -2,7 +2,9 @@ package org.guardmesh.core.service.staff;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.guardmesh.core.crypto.Assignment;
 import org.guardmesh.core.crypto.AssignmentTable;
@@ -15,7 +17,6 @@ import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.platform.TokenBucket;
 import org.guardmesh.core.wire.Message;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Anti-entropy for assignments. A node whose neighbor's digest is ahead asks for its {@link
@@ -30,7 +31,9 @@ final class AssignmentRepair {
 
   private static final long MAX_ROUND_INTERVAL_US = 4_000_000;
 
-  /** Above this, rounds use the longest interval, so that a room of new devices leaves airtime. */
+  /**
+   * Above this, even rounds that succeed back off, so that a room of new devices leaves airtime.
+   */
   private static final double MAX_UTILIZATION = 0.4;
 
   /** The digest is in this many successive beacons after a change. */
@@ -45,8 +48,11 @@ final class AssignmentRepair {
   private final Counters<StaffCounter> counters;
   private final TokenBucket replyBudget = new TokenBucket(16, 32);
   private final Timer roundTimer;
-  private @Nullable Neighbor peer;
-  private AssignmentDigest peerDigest = new AssignmentDigest(0, 0, false);
+  private final PeerSelector selector = new PeerSelector();
+
+  /** The last digest of each neighbor that was ahead of this node's table. */
+  private final Map<Neighbor, AssignmentDigest> digestsAhead = new HashMap<>();
+
   private long roundIntervalUs = MIN_ROUND_INTERVAL_US;
   private int hashSumAtLastRound;
   private int beaconsSinceChange;
@@ -65,17 +71,12 @@ final class AssignmentRepair {
     link.registerReplaySafe(AssignmentDigest.TYPE, this::onDigest);
     link.registerReplaySafe(BucketSummary.TYPE, this::onSummary);
     link.registerReplaySafe(BucketFetch.TYPE, this::onFetch);
-    link.addRemovalListener(
-        neighbor -> {
-          if (neighbor.equals(peer)) {
-            peer = null;
-          }
-        });
+    link.addRemovalListener(digestsAhead::remove);
   }
 
   /** Returns whether a neighbor has advertised assignments that this node still lacks. */
   boolean isBehind() {
-    return peer != null && peerDigest.isAheadOf(table);
+    return digestsAhead.values().stream().anyMatch(digest -> digest.isAheadOf(table));
   }
 
   private void appendDigest(Medium medium, List<Message> beacon) {
@@ -96,30 +97,38 @@ final class AssignmentRepair {
       send(sender, BucketSummary.create(table));
     }
     if (digest.isAheadOf(table)) {
-      peer = sender;
-      peerDigest = digest;
+      digestsAhead.put(sender, digest);
+      selector.addPeer(sender);
       if (!roundTimer.isPending()) {
         // The flood of the missing assignment may still be on its way.
         scheduleRound(MIN_ROUND_INTERVAL_US);
       }
+    } else {
+      digestsAhead.remove(sender);
     }
   }
 
   private void startRound() {
-    if (peer == null || !isBehind()) {
+    digestsAhead.values().removeIf(digest -> !digest.isAheadOf(table));
+    selector.getPeers().retainAll(digestsAhead.keySet());
+    if (digestsAhead.isEmpty()) {
       roundIntervalUs = MIN_ROUND_INTERVAL_US;
       return;
     }
+    boolean hasProgress = table.getHashSum() != hashSumAtLastRound;
+    if (hasProgress) {
+      selector.resetRequestCounts();
+    }
+    Neighbor peer = selector.selectPeer();
     counters.increment(StaffCounter.ASSIGNMENT_REPAIR_ROUNDS);
     send(peer, AssignmentDigest.create(table, true));
-    if (link.getLoadMonitor().getUtilization() > MAX_UTILIZATION
-        || peer.getMedium() == Medium.UPLINK) {
-      roundIntervalUs = MAX_ROUND_INTERVAL_US;
-    } else if (table.getHashSum() == hashSumAtLastRound) {
-      roundIntervalUs = Math.min(MAX_ROUND_INTERVAL_US, 2 * roundIntervalUs);
-    } else {
-      roundIntervalUs = MIN_ROUND_INTERVAL_US;
-    }
+    boolean hasSpareCapacity =
+        link.getLoadMonitor().getUtilization() <= MAX_UTILIZATION
+            && peer.getMedium() != Medium.UPLINK;
+    roundIntervalUs =
+        hasProgress && hasSpareCapacity
+            ? MIN_ROUND_INTERVAL_US
+            : Math.min(MAX_ROUND_INTERVAL_US, 2 * roundIntervalUs);
     hashSumAtLastRound = table.getHashSum();
     scheduleRound(roundIntervalUs);
   }

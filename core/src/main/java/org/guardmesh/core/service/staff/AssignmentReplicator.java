@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.guardmesh.core.crypto.Assignment;
+import org.guardmesh.core.crypto.AssignmentBody;
 import org.guardmesh.core.crypto.AssignmentTable;
 import org.guardmesh.core.crypto.Directory;
 import org.guardmesh.core.link.LinkLayer;
@@ -50,7 +51,12 @@ final class AssignmentReplicator {
     assignments.forEach(this::applyAssignment);
     directory.notifyListeners();
     for (AssignmentBatch batch : AssignmentBatch.pack(assignments, Integer.MAX_VALUE)) {
-      flooder.flood(TrafficClass.CONTROL, batch, Flooder.UNLIMITED_HOPS);
+      // Later alerts wait for a suspension, so it must travel as fast as they do.
+      boolean hasSuspension =
+          batch.assignments().stream()
+              .anyMatch(assignment -> assignment.body() instanceof AssignmentBody.Suspension);
+      flooder.flood(
+          hasSuspension ? TrafficClass.ALERT : TrafficClass.CONTROL, batch, Flooder.UNLIMITED_HOPS);
     }
   }
 

@@ -83,11 +83,11 @@ public final class StaffService {
     AssignmentRepair repair = new AssignmentRepair(context, link, table);
     repair.start();
     security.extendBootCheck(new BootSuspensionCheck(context, link, keyring, replicator));
-    new SuspensionCatchUp(context, link, directory, alertAccessListener).start();
+    new SuspensionCatchUp(context, link, directory, storages.get(0), alertAccessListener).start();
     new SuspensionPusher(context, link, directory).start();
     new LossRecovery(context, link, routing.getRouter(), keyring, repair, store).start();
-    if (store.isHolderUnknown() && context.getConfig().role().isAttended()) {
-      publishSignOut();
+    if (store.isHolderUnknown()) {
+      signOut();
     }
     directory.addChangeListener(
         new RosterNotifier(context, directory, listener)::onDirectoryChanged);
@@ -129,9 +129,18 @@ public final class StaffService {
     replicator.publish(assignments);
   }
 
+  /**
+   * Ends the sign-in and any move. It is also published without a holder, since other nodes may
+   * have a sign-in that a crash or a disk fault has removed here.
+   */
   public void signOut() {
-    if (table.findSignIn(deviceId) != null) {
-      publishSignOut();
+    boolean isRepeated =
+        intendedHolder instanceof SignOut
+            && table.findSignIn(deviceId) == null
+            && table.getZoneChange(deviceId, null).equals(ZoneChange.NONE);
+    if (!isRepeated && context.getConfig().role().isAttended()) {
+      intendedHolder = new SignOut();
+      replicator.publish(List.of(signCurrent(deviceId, 0, intendedHolder)));
     }
   }
 
@@ -167,11 +176,6 @@ public final class StaffService {
   public void setSuspended(int guardId, boolean isSuspended) throws RefusedException {
     checkCommand(Set.of(guardId));
     replicator.publish(List.of(signCurrent(guardId, 0, new Suspension(isSuspended))));
-  }
-
-  private void publishSignOut() {
-    intendedHolder = new SignOut();
-    replicator.publish(List.of(signCurrent(deviceId, 0, intendedHolder)));
   }
 
   /** The staff list may have come from a spreadsheet, which drops a number's leading zeros. */

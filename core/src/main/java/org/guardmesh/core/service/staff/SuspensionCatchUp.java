@@ -1,8 +1,10 @@
 package org.guardmesh.core.service.staff;
 
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.guardmesh.core.crypto.Assignment;
@@ -15,6 +17,7 @@ import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Role;
+import org.guardmesh.core.platform.Storage;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.platform.TokenBucket;
 import org.guardmesh.core.wire.Message;
@@ -90,15 +93,27 @@ final class SuspensionCatchUp {
   private final Timer fetchTimer;
   private final Timer timeoutTimer;
 
-  /** The neighbor that announced {@link #awaitedSum} last, or null if nothing is awaited. */
-  private @Nullable Neighbor peer;
+  private final WatermarkFile watermarkFile;
 
+  /** The neighbors that have announced {@link #awaitedSum}. They may be waiting too. */
+  private final PeerSelector selector = new PeerSelector();
+
+  /** The fetches that arrived during the wait, which are answered again when it ends. */
+  private final Map<Neighbor, SuspensionFetch> deferredFetches = new LinkedHashMap<>();
+
+  /** The highest watermark above this node's own, or 0 if nothing is awaited. */
   private long awaitedSum;
+
   private long timedOutSum;
+  private int fetchCount;
   private boolean couldReadAlerts;
 
   SuspensionCatchUp(
-      NodeContext context, LinkLayer link, Directory directory, Runnable alertAccessListener) {
+      NodeContext context,
+      LinkLayer link,
+      Directory directory,
+      Storage storage,
+      Runnable alertAccessListener) {
     this.context = context;
     this.link = link;
     this.directory = directory;
@@ -107,6 +122,7 @@ final class SuspensionCatchUp {
     this.counters = context.getCounters(StaffCounter.class);
     this.fetchTimer = context.createTimer(this::sendFetch);
     this.timeoutTimer = context.createTimer(this::onTimeout);
+    this.watermarkFile = new WatermarkFile(storage);
     this.couldReadAlerts = directory.mayReadAlerts(context.getDeviceId());
   }
 
@@ -115,6 +131,9 @@ final class SuspensionCatchUp {
     link.registerReplaySafe(Watermark.TYPE, this::onWatermark);
     link.registerReplaySafe(SuspensionFetch.TYPE, this::onFetch);
     directory.addChangeListener(this::updateState);
+    if (watermarkFile.getVersionSum() > table.getSuspensionVersionSum()) {
+      startWait(watermarkFile.getVersionSum());
+    }
   }
 
   private @Nullable Message createWatermark() {
@@ -129,15 +148,26 @@ final class SuspensionCatchUp {
         || versionSum == timedOutSum) {
       return;
     }
-    if (peer == null) {
-      counters.increment(StaffCounter.SUSPENSION_CATCH_UPS);
-      timeoutTimer.scheduleAt(context.getNowUs() + TIMEOUT_US);
+    if (versionSum > awaitedSum) {
+      startWait(versionSum);
+    }
+    selector.addPeer(sender);
+    if (!fetchTimer.isPending()) {
       scheduleFetch(FIRST_FETCH_DELAY_US);
     }
-    if (peer == null || versionSum > awaitedSum || sender.getCost() <= peer.getCost()) {
-      peer = sender;
+  }
+
+  /** A higher {@code versionSum} during a wait does not extend it. */
+  private void startWait(long versionSum) {
+    if (awaitedSum == 0) {
+      counters.increment(StaffCounter.SUSPENSION_CATCH_UPS);
+      timeoutTimer.scheduleAt(context.getNowUs() + TIMEOUT_US);
     }
     awaitedSum = versionSum;
+    fetchCount = 0;
+    selector.getPeers().clear();
+    // The file outlasts a successful wait, because the suspensions are synced later.
+    watermarkFile.setVersionSum(versionSum);
     updateState();
   }
 
@@ -145,17 +175,20 @@ final class SuspensionCatchUp {
     counters.increment(StaffCounter.SUSPENSION_CATCH_UP_TIMEOUTS);
     timedOutSum = awaitedSum;
     awaitedSum = 0;
+    watermarkFile.setVersionSum(0);
     updateState();
   }
 
   private void updateState() {
     if (awaitedSum <= table.getSuspensionVersionSum()) {
-      peer = null;
+      selector.getPeers().clear();
       awaitedSum = 0;
       fetchTimer.cancel();
       timeoutTimer.cancel();
+      deferredFetches.forEach(this::answerFetch);
+      deferredFetches.clear();
     }
-    directory.setAwaitingSuspensions(peer != null && context.getConfig().role() == Role.GUARD);
+    directory.setAwaitingSuspensions(awaitedSum != 0 && context.getConfig().role() == Role.GUARD);
     boolean mayReadAlerts = directory.mayReadAlerts(context.getDeviceId());
     if (mayReadAlerts && !couldReadAlerts) {
       alertAccessListener.run();
@@ -170,9 +203,13 @@ final class SuspensionCatchUp {
   }
 
   private void sendFetch() {
-    if (peer == null) {
+    selector.getPeers().removeIf(Neighbor::isRemoved);
+    if (selector.getPeers().isEmpty()) {
       return;
     }
+    // The first announcer is nearer to an informed device, but may not hear this one.
+    Neighbor peer =
+        fetchCount++ % 2 == 0 ? selector.getPeers().iterator().next() : selector.selectPeer();
     Set<Integer> knownHashes =
         table.listSuspensions().stream()
             .limit(SuspensionFetch.MAX_HASH_COUNT)
@@ -183,10 +220,18 @@ final class SuspensionCatchUp {
   }
 
   private void onFetch(Neighbor sender, SuspensionFetch fetch) {
+    if (awaitedSum != 0) {
+      deferredFetches.put(sender, fetch);
+    }
+    answerFetch(sender, fetch);
+  }
+
+  private void answerFetch(Neighbor sender, SuspensionFetch fetch) {
     List<Assignment> missing = listSuspensionsFor(table, sender.getId());
     missing.removeIf(suspension -> fetch.knownHashes().contains(suspension.getHash()));
     // On an uplink, a replay could direct the reply at any address on the Internet.
     if (missing.isEmpty()
+        || sender.isRemoved()
         || (sender.getMedium() == Medium.UPLINK
             ? !sender.isVerified()
             : !replyBudget.tryTake(1, context.getNowUs()))) {

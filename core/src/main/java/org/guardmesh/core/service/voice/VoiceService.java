@@ -31,7 +31,7 @@ public final class VoiceService implements VoiceApi, Transport.Listener {
    * The stream and the source-clock time of the last frame played from a device. It outlives its
    * stream, which can expire while its announcements are lost, and then return with cached chunks.
    */
-  private record Played(long stream, long sourceTimeUs, boolean isStreamRemoved) {}
+  private record Played(long stream, long sourceTimeUs, boolean isPlayerClosed) {}
 
   private final NodeContext context;
   private final Transport transport;
@@ -163,11 +163,6 @@ public final class VoiceService implements VoiceApi, Transport.Listener {
   public void onStreamRemoved(Stream stream) {
     claims.remove(stream);
     closePlayer(stream);
-    Played played = playedBySource.get(stream.getSource());
-    if (played != null && played.stream() == stream.getId()) {
-      playedBySource.put(
-          stream.getSource(), new Played(played.stream(), played.sourceTimeUs(), true));
-    }
   }
 
   /** Delivers a chunk's frames, except those that are late or older than the source's last one. */
@@ -185,7 +180,7 @@ public final class VoiceService implements VoiceApi, Transport.Listener {
       Played played = playedBySource.get(stream.getSource());
       boolean isPassed =
           played != null
-              && (played.isStreamRemoved() || played.stream() != stream.getId())
+              && (played.isPlayerClosed() || played.stream() != stream.getId())
               && StreamId.isSameBoot(played.stream(), stream.getId())
               && sourceTimeUs <= played.sourceTimeUs();
       // A frame from before this boot may have been played before a crash.
@@ -219,6 +214,12 @@ public final class VoiceService implements VoiceApi, Transport.Listener {
     Player player = players.remove(stream);
     if (player != null) {
       player.close();
+    }
+    // The stream's next player starts from the cache, which holds frames that were played.
+    Played played = playedBySource.get(stream.getSource());
+    if (played != null && played.stream() == stream.getId()) {
+      playedBySource.put(
+          stream.getSource(), new Played(played.stream(), played.sourceTimeUs(), true));
     }
   }
 }

@@ -129,6 +129,21 @@ final class AssignmentDurabilityTest {
     assertThat(talker.getSpeech()).hasSize(50);
   }
 
+  @Test
+  void signsOutAHolderThatOnlyOtherDevicesStillKnow() throws Exception {
+    chain.setLinkAfter(1, false);
+    handheld.getDevice().getFiles().keySet().removeIf(name -> name.startsWith("assignments-"));
+    handheld.restart();
+    assertThat(handheld.getDirectory().findHolder(1)).isNull();
+
+    handheld.getStaff().signOut();
+    chain.setLinkAfter(1, true);
+    chain.runForMs(15_000);
+
+    assertThat(handheld.getDirectory().findHolder(1)).isNull();
+    assertThat(screen.getDirectory().findHolder(1)).isNull();
+  }
+
   private static void startFault(SessionClient client, DiskFault fault) {
     client.getDisk().setFull(fault == DiskFault.FULL);
     client.getDisk().setOutOfInodes(fault == DiskFault.OUT_OF_INODES);

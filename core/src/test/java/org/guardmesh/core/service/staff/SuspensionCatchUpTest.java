@@ -109,6 +109,47 @@ final class SuspensionCatchUpTest {
     assertThat(readAlerts(handheld)).hasSize(1);
   }
 
+  @Test
+  void keepsHoldingAlertsBackAfterARestart() throws Exception {
+    SessionClient neighbor = chain.getClient(2);
+    chain.setLinkAfter(1, false);
+    screen.getStaff().setSuspended(1, true);
+    chain.runForMs(10_000);
+    chain
+        .getNetwork()
+        .setLink(Medium.RADIO, neighbor.getDevice(), handheld.getDevice(), TestNetwork.Link.CLEAN);
+    neighbor.getNode().getAlerts().submitAlert(AlertApi.Draft.ofText("Fight", true));
+    chain.runForMs(200);
+
+    chain.setLinkAfter(1, false);
+    handheld.restart();
+
+    assertThat(readAlerts(handheld)).isEmpty();
+    chain.runForMs(2100);
+    assertThat(readAlerts(handheld)).hasSize(1);
+  }
+
+  @Test
+  void passesASuspensionDownAChainOfWaitingDevicesAtOnce() throws Exception {
+    SessionClient first = chain.getClient(4);
+    chain.setLinkAfter(4, false);
+    screen.getStaff().setSuspended(1, true);
+    chain.runForMs(10_000);
+    chain
+        .getNetwork()
+        .setLink(Medium.RADIO, screen.getDevice(), first.getDevice(), TestNetwork.Link.CLEAN);
+    sendAlerts();
+    chain.runForMs(500);
+
+    chain.setLinkAfter(4, true);
+    for (int elapsedMs = 0; elapsedMs < 1000 && !first.getDirectory().isSuspended(1); elapsedMs++) {
+      chain.getNetwork().runForMs(1);
+    }
+    chain.getNetwork().runForMs(20);
+
+    assertThat(handheld.getDirectory().isSuspended(1)).isTrue();
+  }
+
   private void sendAlerts() throws RefusedException {
     for (int index = 0; index < ALERT_COUNT; index++) {
       screen.getNode().getAlerts().submitAlert(AlertApi.Draft.ofText("Alert " + index, false));

@@ -1,0 +1,51 @@
+package org.guardmesh.core.service.staff;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.guardmesh.core.platform.Storage;
+
+/**
+ * Keeps the awaited watermark as the name of an empty file. Without it, a restart would show the
+ * alerts that were stored during the wait. A failed operation only loses that protection.
+ */
+final class WatermarkFile {
+  private static final String PREFIX = "staff-v1-awaited-";
+
+  private final Storage storage;
+  private final List<Long> versionSums = new ArrayList<>();
+
+  WatermarkFile(Storage storage) {
+    this.storage = storage;
+    try {
+      for (String name : storage.listFiles()) {
+        if (name.matches(PREFIX + "[0-9]{1,18}")) {
+          versionSums.add(Long.parseLong(name.substring(PREFIX.length())));
+        }
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException("cannot list the data directory", failure);
+    }
+  }
+
+  /** Returns the stored watermark, or 0. */
+  long getVersionSum() {
+    return versionSums.stream().max(Long::compare).orElse(0L);
+  }
+
+  /** Replaces the stored watermark with {@code versionSum}; 0 stores none. */
+  void setVersionSum(long versionSum) {
+    if (versionSum == getVersionSum()) {
+      return;
+    }
+    List<Long> obsoleteSums = new ArrayList<>(versionSums);
+    obsoleteSums.removeIf(stored -> stored == versionSum);
+    versionSums.clear();
+    if (versionSum != 0) {
+      versionSums.add(versionSum);
+      storage.append(PREFIX + versionSum, new byte[0], failure -> {});
+    }
+    obsoleteSums.forEach(stored -> storage.delete(PREFIX + stored, failure -> {}));
+  }
+}
