@@ -57,8 +57,9 @@ final class RunCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Scenario scenario = scenarioOptions.readScenario();
-    if (scenario.events().stream().anyMatch(Action.FillDisk.class::isInstance)) {
-      throw new InputException("the action fill_disk works only in guardmesh sim");
+    if (scenario.events().stream().anyMatch(Action.Simulated.class::isInstance)) {
+      throw new InputException(
+          "the staff actions, flip_bit and fill_disk work only in guardmesh sim");
     }
     RunOptions options = new RunOptions(parseHosts(), keepsDisks, Map.of(), false);
     boolean isPassed =

@@ -23,6 +23,7 @@ import org.guardmesh.lab.scenario.Limit;
 import org.guardmesh.lab.scenario.Profile;
 import org.guardmesh.lab.scenario.Scenario;
 import org.guardmesh.lab.scenario.ScenarioWriter;
+import org.guardmesh.lab.sim.FootageAudit;
 import org.guardmesh.lab.sim.Simulation;
 import org.jspecify.annotations.Nullable;
 
@@ -81,7 +82,9 @@ public record ChaosRun(long seed, List<String> failures, Map<String, Long> total
     try {
       DiskAudit audit = new DiskAudit();
       HistorySink history = writer.andThen(checker).andThen(audit).andThen(tally);
-      new Simulation(scenario, audit.observeDisks(MeshNode::new), history).run();
+      Simulation simulation = new Simulation(scenario, audit.observeDisks(MeshNode::new), history);
+      simulation.run();
+      simulation.auditFootage().forEach(this::addFootageAudit);
       List<String> unsynced = audit.getViolations();
       if (!unsynced.isEmpty()) {
         failures.add("alert_saved_unsynced x" + unsynced.size() + ": " + unsynced.get(0));
@@ -96,6 +99,13 @@ public record ChaosRun(long seed, List<String> failures, Map<String, Long> total
       e.printStackTrace(new PrintWriter(trace));
       failures.add(trace.toString().strip());
       return Map.of();
+    }
+  }
+
+  private void addFootageAudit(FootageAudit audit) {
+    totals.merge("media: frames of footage audited", (long) audit.frameCount(), Long::sum);
+    if (!audit.losses().isEmpty()) {
+      failures.add("footage_lost x" + audit.losses().size() + ": " + audit.losses().get(0));
     }
   }
 
@@ -132,6 +142,8 @@ public record ChaosRun(long seed, List<String> failures, Map<String, Long> total
       return Optional.of(partition.oneWay() ? "faults: one-way partitions" : "faults: partitions");
     } else if (action instanceof Action.FillDisk) {
       return Optional.of("faults: full disks");
+    } else if (action instanceof Action.FlipBit flip) {
+      return Optional.of("faults: flipped bits in " + flip.files().name().toLowerCase(Locale.ROOT));
     } else if (action instanceof Action.NetworkChange || action instanceof Action.Clock) {
       String name = action.getClass().getSimpleName().toLowerCase(Locale.ROOT);
       return Optional.of("faults: " + name + " actions");
@@ -150,6 +162,8 @@ public record ChaosRun(long seed, List<String> failures, Map<String, Long> total
       return Optional.of("alerts sent");
     } else if (event instanceof HistoryEvent.AlertSaved) {
       return Optional.of("alerts saved");
+    } else if (event instanceof HistoryEvent.StaffReply reply) {
+      return Optional.of("staff replies: " + reply.outcome());
     } else if (event instanceof HistoryEvent.Pause) {
       return Optional.of("faults: pauses");
     } else if (event instanceof HistoryEvent.Crash crash) {

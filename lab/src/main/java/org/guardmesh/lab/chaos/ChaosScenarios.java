@@ -32,7 +32,11 @@ public final class ChaosScenarios {
             .generateActions();
     List<Action> actions = Stream.concat(requests.stream(), faults.stream()).toList();
     double warmupS = sampler.drawBoolean(0.15) ? 0 : sampler.drawInt(3, 8);
-    return venue.createScenario("chaos-" + seed, seed, warmupS, DURATION_S, actions, Map.of());
+    Scenario scenario =
+        venue.createScenario("chaos-" + seed, seed, warmupS, DURATION_S, actions, Map.of());
+    return new ChaosRecords(
+            new Sampler(Seeds.createRandom(seed, Seeds.Stream.CHAOS_RECORDS)), venue, scenario)
+        .extendScenario();
   }
 
   /** Returns the profile of {@code seed} in a campaign that has both. */

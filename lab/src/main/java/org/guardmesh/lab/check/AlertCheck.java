@@ -23,6 +23,8 @@ final class AlertCheck {
   private final Roster roster;
   private final Connectivity connectivity;
   private final FullDisks fullDisks;
+  private final StaffLog staff;
+  private final double maxShowLagMs;
   private final Findings findings;
   private final List<Replica> replicas = new ArrayList<>();
   private final Samples saveTimesMs = new Samples();
@@ -36,11 +38,14 @@ final class AlertCheck {
       Roster roster,
       Connectivity connectivity,
       FullDisks fullDisks,
+      StaffLog staff,
       Findings findings) {
     this.log = log;
     this.roster = roster;
     this.connectivity = connectivity;
     this.fullDisks = fullDisks;
+    this.staff = staff;
+    this.maxShowLagMs = SHOW_LAG_MS + staff.getMaxAlertHoldMs();
     this.findings = findings;
     for (Disk disk : log.getDisks()) {
       if (roster.clients().contains(disk.device)) {
@@ -62,7 +67,9 @@ final class AlertCheck {
 
   private void checkSaveTime(Alert alert) {
     if (alert.savedMs > alert.sendMs + DELIVERY_MS) {
-      if (!hadQuorumWhileUnsaved(alert)) {
+      if (!hadQuorumWhileUnsaved(alert)
+          || staff.wasSuspended(
+              alert.senderDisk.device, alert.sendMs, alert.sendMs + SHOW_LAG_MS)) {
         return;
       }
       findings.addViolation(
@@ -98,14 +105,17 @@ final class AlertCheck {
   }
 
   private void checkReplicas(Alert alert) {
-    double cutoffMs = alert.savedMs + SHOW_LAG_MS;
+    double cutoffMs = alert.savedMs + maxShowLagMs;
     if (cutoffMs > connectivity.getEndMs()) {
       return;
     }
     int sender = alert.senderDisk.device;
     Set<Integer> holders = new TreeSet<>();
     for (Replica replica : replicas) {
-      if (replica.disk.device != sender && alert.getShowMs(replica.disk) <= cutoffMs) {
+      // A suspended device stores alerts without showing them.
+      if (replica.disk.device != sender
+          && (alert.getShowMs(replica.disk) <= cutoffMs
+              || staff.wasSuspended(replica.disk.device, alert.sendMs, cutoffMs))) {
         holders.add(replica.disk.device);
         if (roster.isQuorum(holders)) {
           return;
@@ -131,7 +141,7 @@ final class AlertCheck {
   /** A peer that stopped before it could show the alert must show it soon after it runs again. */
   private boolean mayHaveStored(Alert alert, AlertLog.Stop stop) {
     Disk disk = stop.disk();
-    if (stop.timeMs() < alert.sendMs || stop.timeMs() > alert.savedMs + SHOW_LAG_MS) {
+    if (stop.timeMs() < alert.sendMs || stop.timeMs() > alert.savedMs + maxShowLagMs) {
       return false;
     }
     Spans contact = connectivity.getConnected(alert.senderDisk.device, disk.device);
@@ -166,7 +176,7 @@ final class AlertCheck {
         contact = findContact(replica.timeline, holders);
         contactByTimeline.put(replica.timeline, contact);
       }
-      Spans overdue = contact.clip(startMs, endMs);
+      Spans overdue = staff.selectUnsuspended(contact.clip(startMs, endMs), disk.device);
       if (overdue.getLongestMs() > DELIVERY_MS) {
         findings.addViolation(
             Promise.ALERT_MISSED, "device %d lacks %s during %s", disk.device, alert.key, overdue);

@@ -31,6 +31,7 @@ public final class Checker implements HistorySink {
   private final VideoCheck video;
   private final VoiceCheck voice;
   private final WorkloadCheck workload;
+  private final StaffLog staff;
 
   public Checker(Scenario scenario) {
     this.scenario = scenario;
@@ -46,15 +47,17 @@ public final class Checker implements HistorySink {
         roster.talkgroups().computeIfAbsent(talkgroup, unused -> new HashSet<>()).add(device.id());
       }
     }
+    staff = new StaffLog(scenario, findings);
     alerts = new AlertLog(roster, findings);
     video = new VideoCheck(roster, connectivity, findings, shedOrder);
-    voice = new VoiceCheck(roster, connectivity, findings, shedOrder);
+    voice = new VoiceCheck(roster, staff, connectivity, findings, shedOrder);
     workload = new WorkloadCheck(roster, connectivity, findings, video, voice);
   }
 
   @Override
   public void accept(HistoryEvent event) {
     double timeMs = event.timeMs();
+    staff.recordEvent(event);
     if (event instanceof HistoryEvent.VideoShow show) {
       video.onShow(show.device(), show.source(), show.frame(), timeMs);
     } else if (event instanceof HistoryEvent.VoicePlay play) {
@@ -150,8 +153,9 @@ public final class Checker implements HistorySink {
   /** Returns the verdict. Call it once, after the end event. */
   public CheckResult finish() {
     workload.checkScenario(scenario);
-    new AlertCheck(alerts, roster, connectivity, new FullDisks(scenario.events()), findings)
+    new AlertCheck(alerts, roster, connectivity, new FullDisks(scenario.events()), staff, findings)
         .checkAlerts();
+    new AssignmentCheck(scenario, staff, connectivity, findings).checkAssignments();
     IsolationCheck.checkDevices(scenario.devices(), roster, connectivity, findings);
     video.finish();
     voice.finish();

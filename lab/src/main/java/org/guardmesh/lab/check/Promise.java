@@ -18,6 +18,10 @@ public enum Promise {
   SILENT_REFUSAL("A viewer or talker who gets nothing is told why"),
   MEDIA_LEAK("Media reaches only those who asked for it"),
   CORRUPT("Clients get the bytes that were sent"),
+  ASSIGNMENT_UNDONE("A restart undoes no sign-in, sign-out, move or suspension"),
+  ASSIGNMENT_DIVERGED(
+      "Devices that stay connected for 12 s agree on holders, zones and suspensions"),
+  SUSPENSION_LEAK("A suspended device shows no later alert, and no media once it knows"),
   UNEXPECTED_DOWNTIME("Devices stop only when the scenario stops them"),
   WORKLOAD("The harness issued the scenario's requests and faults");
 

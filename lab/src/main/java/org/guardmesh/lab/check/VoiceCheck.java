@@ -24,6 +24,7 @@ final class VoiceCheck {
   private final RequestLog<String, Hold> holds = new RequestLog<>();
   private final Map<Pair, CaptureLog.Decoder> decoders = new HashMap<>();
   private final Roster roster;
+  private final StaffLog staff;
   private final Connectivity connectivity;
   private final Findings findings;
   private final CaptureLog captures;
@@ -54,8 +55,14 @@ final class VoiceCheck {
     }
   }
 
-  VoiceCheck(Roster roster, Connectivity connectivity, Findings findings, ShedOrder shedOrder) {
+  VoiceCheck(
+      Roster roster,
+      StaffLog staff,
+      Connectivity connectivity,
+      Findings findings,
+      ShedOrder shedOrder) {
     this.roster = roster;
+    this.staff = staff;
     this.connectivity = connectivity;
     this.findings = findings;
     this.captures = new CaptureLog("voice", MAX_AGE_MS, Promise.VOICE_STALE, findings);
@@ -107,7 +114,9 @@ final class VoiceCheck {
   void onPlay(int device, int source, long frame, double timeMs) {
     Capture capture =
         captures.checkDelivery(getDecoder(source, device), device, source, frame, timeMs);
-    if (capture != null && !roster.getMembers(capture.talkgroup()).contains(device)) {
+    if (capture != null
+        && !roster.getMembers(capture.talkgroup()).contains(device)
+        && !staff.hasBeenInZone(device, capture.talkgroup())) {
       findings.addViolation(
           Promise.MEDIA_LEAK,
           "device %d plays %s and is not a member",

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.List;
+import java.util.Map;
 import org.guardmesh.lab.scenario.Disk;
 import org.jspecify.annotations.Nullable;
 
@@ -111,6 +112,28 @@ public sealed interface HistoryEvent {
   /** A client received bytes that differ from those sent. */
   @JsonTypeName("corrupt")
   record Corrupt(double timeMs, int device, String detail) implements HistoryEvent {}
+
+  /** The client makes the staff request at {@code index} of the scenario's events. */
+  @JsonTypeName("staff_request")
+  record StaffRequest(double timeMs, int device, int index) implements HistoryEvent {}
+
+  /** The reply to that request: {@link #DURABLE}, {@link #NOT_DURABLE}, or a refusal's reason. */
+  @JsonTypeName("staff_reply")
+  record StaffReply(double timeMs, int device, int index, String outcome) implements HistoryEvent {
+    public static final String DURABLE = "durable";
+    public static final String NOT_DURABLE = "not_durable";
+  }
+
+  /** What the node reports of the devices that staff requests name, at boot and after a change. */
+  @JsonTypeName("staff_view")
+  record StaffView(
+      double timeMs,
+      int device,
+      Map<Integer, String> holders,
+      Map<Integer, String> zones,
+      List<Integer> suspended,
+      boolean awaitingAssignments)
+      implements HistoryEvent {}
 
   /** The device loses power. */
   @JsonTypeName("crash")

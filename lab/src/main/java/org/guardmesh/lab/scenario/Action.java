@@ -26,6 +26,14 @@ public sealed interface Action {
   /** An action that changes the emulated network, not a device. */
   sealed interface NetworkChange extends Action {}
 
+  /** An action on devices that only the simulator can perform. */
+  sealed interface Simulated extends Action {
+    DeviceIds devices();
+  }
+
+  /** A request to each device's staff service. A device that is down or paused misses it. */
+  sealed interface Staff extends Simulated {}
+
   /** Each device sends {@code count} alerts. */
   @JsonTypeName("alert")
   record Alert(
@@ -71,9 +79,31 @@ public sealed interface Action {
   @JsonTypeName("pause")
   record Pause(double atS, DeviceIds devices, double durationS) implements Action {}
 
-  /** Each device's appends fail for a duration. Only the simulator can do this. */
+  /** Each device's appends fail for a duration. */
   @JsonTypeName("fill_disk")
-  record FillDisk(double atS, DeviceIds devices, double durationS) implements Action {}
+  record FillDisk(double atS, DeviceIds devices, double durationS) implements Simulated {}
+
+  /** One random bit flips in one of each device's {@code files}, if it has any. */
+  @JsonTypeName("flip_bit")
+  record FlipBit(double atS, DeviceIds devices, FileKind files) implements Simulated {}
+
+  /** The person {@code staffId}, who has no talkgroups of their own, signs in on each device. */
+  @JsonTypeName("sign_in")
+  record SignIn(double atS, DeviceIds devices, String staffId) implements Staff {}
+
+  /** Each device's holder signs out. */
+  @JsonTypeName("sign_out")
+  record SignOut(double atS, DeviceIds devices) implements Staff {}
+
+  /** Each device, a screen, moves {@code guards} to {@code zone}. */
+  @JsonTypeName("move_guards")
+  record MoveGuards(double atS, DeviceIds devices, DeviceIds guards, String zone)
+      implements Staff {}
+
+  /** Each device, a screen, suspends or reinstates {@code guard}. */
+  @JsonTypeName("set_suspended")
+  record SetSuspended(double atS, DeviceIds devices, int guard, boolean suspended)
+      implements Staff {}
 
   /** Each device's wall clock steps. */
   @JsonTypeName("clock")

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.guardmesh.core.crypto.Member;
+import org.guardmesh.core.crypto.Person;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.emulator.Cell;
 import org.guardmesh.node.input.YamlMapping;
@@ -33,6 +34,11 @@ final class ActionParser {
     CRASH,
     PAUSE,
     FILL_DISK,
+    FLIP_BIT,
+    SIGN_IN,
+    SIGN_OUT,
+    MOVE_GUARDS,
+    SET_SUSPENDED,
     PARTITION,
     JAM,
     CELL,
@@ -98,6 +104,27 @@ final class ActionParser {
               event.has("disk") ? event.getEnum("disk", Disk.class) : Disk.KEEP);
       case PAUSE -> new Action.Pause(atS, getDevices(event, ANY_ROLE), getDurationS(event));
       case FILL_DISK -> new Action.FillDisk(atS, getDevices(event, ANY_ROLE), getDurationS(event));
+      case FLIP_BIT ->
+          new Action.FlipBit(
+              atS, getDevices(event, ANY_ROLE), event.getEnum("files", FileKind.class));
+      case SIGN_IN ->
+          new Action.SignIn(
+              atS,
+              getDevices(event, CLIENTS),
+              getText(event, "staff_id", Person.MAX_STAFF_ID_BYTES));
+      case SIGN_OUT -> new Action.SignOut(atS, getDevices(event, CLIENTS));
+      case MOVE_GUARDS ->
+          new Action.MoveGuards(
+              atS,
+              getDevices(event, EnumSet.of(Role.SCREEN)),
+              selector.selectDevices(event, "guards", EnumSet.of(Role.GUARD)),
+              getText(event, "zone", Member.MAX_TALKGROUP_BYTES));
+      case SET_SUSPENDED ->
+          new Action.SetSuspended(
+              atS,
+              getDevices(event, EnumSet.of(Role.SCREEN)),
+              selector.selectDevice(event, "guard", EnumSet.of(Role.GUARD)).id(),
+              event.getBoolean("suspended", true));
       case PARTITION ->
           new Action.Partition(
               atS,

@@ -1,8 +1,12 @@
 package org.guardmesh.lab.scenario;
 
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import org.guardmesh.core.crypto.Person;
+import org.guardmesh.core.crypto.SignInKey;
 import org.guardmesh.core.crypto.VenueAuthority;
 import org.guardmesh.emulator.Cell;
 import org.guardmesh.emulator.DeadZone;
@@ -103,7 +107,10 @@ public record Scenario(
     return new Venue(stations, walls, radio, patrol, cells, deadZones);
   }
 
-  /** Returns an authority with every device enrolled. Its keys derive from the seed. */
+  /**
+   * Returns an authority with every device enrolled, and every person listed who signs in. Its keys
+   * derive from the seed.
+   */
   public VenueAuthority createAuthority() {
     VenueAuthority authority =
         VenueAuthority.create(Seeds.createBytes(32, seed, Seeds.Stream.CREDENTIALS));
@@ -112,8 +119,27 @@ public record Scenario(
       if (event instanceof Action.Talk talk) {
         // A scenario may talk on a group without listeners, which a node would refuse as unknown.
         authority.declareTalkgroup(talk.talkgroup(), false);
+      } else if (event instanceof Action.MoveGuards move) {
+        authority.declareTalkgroup(move.zone(), false);
       }
     }
+    authority.setStaff(
+        events.stream()
+            .filter(Action.SignIn.class::isInstance)
+            .map(event -> ((Action.SignIn) event).staffId())
+            .distinct()
+            .map(
+                staffId ->
+                    new VenueAuthority.StaffMember(
+                        new Person(staffId, staffId, List.of()),
+                        new SignInKey(toSignInCode(staffId), authority.getRoster().getVenueId()),
+                        false))
+            .toList());
     return authority;
+  }
+
+  /** Returns the code of a person who signs in. Each staff ID has its own. */
+  public static String toSignInCode(String staffId) {
+    return "code" + HexFormat.of().formatHex(staffId.getBytes(StandardCharsets.UTF_8));
   }
 }

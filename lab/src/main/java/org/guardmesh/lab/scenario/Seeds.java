@@ -17,7 +17,9 @@ public final class Seeds {
     DISK,
     CREDENTIALS,
     CHAOS,
-    PREVIEW_PAYLOAD
+    PREVIEW_PAYLOAD,
+    CHAOS_RECORDS,
+    BIT_FLIP
   }
 
   private Seeds() {}

@@ -70,6 +70,8 @@ final class InProcessSession implements NodeSession {
       FootageService footage =
           mesh.openFootage(storage, (long) FootageService.DEFAULT_CAPACITY_MIB << 20);
       sessions.addCaptureListener(footage);
+      sessions.addCaptureListener(
+          storage.ledger().createListener(() -> footage.getRecorders().keySet()));
       if (storage.isRecorder()) {
         archive = new SimulatedArchive(storage);
         footage.startRecorder(archive);

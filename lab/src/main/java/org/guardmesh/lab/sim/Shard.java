@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.guardmesh.core.api.Protocol;
 import org.guardmesh.core.crypto.VenueAuthority;
@@ -20,9 +21,11 @@ import org.guardmesh.lab.client.NetworkScript;
 import org.guardmesh.lab.client.ScenarioDriver;
 import org.guardmesh.lab.client.TraceMedia;
 import org.guardmesh.lab.history.HistorySink;
+import org.guardmesh.lab.scenario.Action;
 import org.guardmesh.lab.scenario.Device;
 import org.guardmesh.lab.scenario.Disk;
 import org.guardmesh.lab.scenario.Scenario;
+import org.guardmesh.lab.scenario.Seeds;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +42,7 @@ final class Shard implements DeviceControl {
   private final NetworkScript networkScript;
   private final Protocol.Factory factory;
   private final ScenarioDriver driver;
+  private final StaffScript staffScript;
   private final List<SimulatedDevice> devices = new ArrayList<>();
   private final Map<Integer, SimulatedDevice> devicesById = new HashMap<>();
   private final @Nullable SimulatedDevice[] devicesByStation;
@@ -59,6 +63,8 @@ final class Shard implements DeviceControl {
     wakeups = new WakeupQueue(stations.length);
     devicesByStation = new SimulatedDevice[scenario.devices().size()];
     createDevices(scenario, stations);
+    HistorySink deviceHistory = event -> addEffect(event.device(), () -> history.accept(event));
+    staffScript = new StaffScript(scenario, devicesById, clock, deviceHistory);
     driver =
         new ScenarioDriver(
             scenario,
@@ -66,11 +72,13 @@ final class Shard implements DeviceControl {
             new TraceMedia(scenario.seed()),
             clock,
             this,
-            event -> addEffect(event.device(), () -> history.accept(event)));
+            deviceHistory);
     clock.schedule(
         0,
         () -> devices.forEach(device -> device.listDisks().forEach(SimulatedDisk::takeSnapshot)));
     driver.start();
+    staffScript.start();
+    scheduleBitFlips(scenario);
   }
 
   long getNextEventUs() {
@@ -116,6 +124,7 @@ final class Shard implements DeviceControl {
       driver.reportUnattendedReady(deviceId);
     } else {
       session.setClient(driver.connectClient(deviceId, session));
+      staffScript.onBoot(device);
     }
   }
 
@@ -139,12 +148,28 @@ final class Shard implements DeviceControl {
 
   @Override
   public void fillDisk(int deviceId, long endUs) {
-    getDevice(deviceId).listDisks().forEach(disk -> disk.fillUntil(endUs));
+    getDevice(deviceId).fillDisks(endUs);
   }
 
   @Override
   public void stepWallClock(int deviceId, long stepMs) {
     getDevice(deviceId).stepWallClock(stepMs);
+  }
+
+  private void scheduleBitFlips(Scenario scenario) {
+    for (Action action : scenario.events()) {
+      if (!(action instanceof Action.FlipBit flip)) {
+        continue;
+      }
+      long atUs = Scenario.toMicroseconds(flip.atS());
+      for (int id : flip.devices()) {
+        if (devicesById.containsKey(id)) {
+          SplittableRandom random =
+              Seeds.createRandom(scenario.seed(), Seeds.Stream.BIT_FLIP, id, atUs);
+          clock.schedule(atUs, () -> getDevice(id).flipBit(flip.files(), random));
+        }
+      }
+    }
   }
 
   private void setPowerState(int deviceId, PowerState state) {

@@ -21,7 +21,12 @@ final class SimulatedArchive implements Archive {
   }
 
   void addLiveFrame(int source, long number, byte[] payload) {
-    frames.add(Hashes.hashFrame(source, number, payload));
+    addFrame(Hashes.hashFrame(source, number, payload));
+  }
+
+  private void addFrame(long hash) {
+    frames.add(hash);
+    footage.ledger().addArchived(hash);
   }
 
   @Override
@@ -41,7 +46,7 @@ final class SimulatedArchive implements Archive {
   public void storeClip(Archive.Upload upload, Storage.Completion completion) {
     footage.runAfterSync(
         () -> {
-          upload.payloadsByHash().keySet().forEach(frames::add);
+          upload.payloadsByHash().keySet().forEach(this::addFrame);
           completion.onComplete(null);
         });
   }

@@ -18,6 +18,7 @@ import org.guardmesh.core.platform.Datagram;
 import org.guardmesh.core.platform.Host;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeConfig;
+import org.guardmesh.core.service.footage.ClipManifest;
 import org.guardmesh.core.wire.Message;
 import org.guardmesh.emulator.AccessCategory;
 import org.guardmesh.emulator.LinkType;
@@ -25,6 +26,7 @@ import org.guardmesh.emulator.Network;
 import org.guardmesh.lab.airtime.DatagramLabels;
 import org.guardmesh.lab.scenario.ClockErrors;
 import org.guardmesh.lab.scenario.Disk;
+import org.guardmesh.lab.scenario.FileKind;
 import org.guardmesh.lab.scenario.Profile;
 import org.guardmesh.lab.scenario.Scenario;
 import org.guardmesh.lab.scenario.Seeds;
@@ -119,6 +121,7 @@ final class SimulatedDevice implements Host, MessageObserver {
                     clock,
                     Seeds.createRandom(seed, Seeds.Stream.DISK, -config.deviceId()),
                     this::onDiskCompletion),
+                new FootageLedger(config.deviceId(), clock),
                 recorders.contains(config.deviceId()));
   }
 
@@ -132,6 +135,36 @@ final class SimulatedDevice implements Host, MessageObserver {
 
   List<SimulatedDisk> listDisks() {
     return footage == null ? List.of(disk) : List.of(disk, footage.disk());
+  }
+
+  @Nullable SimulatedFootage getFootage() {
+    return footage;
+  }
+
+  void fillDisks(long endUs) {
+    listDisks().forEach(each -> each.fillUntil(endUs));
+    exemptFootage(FootageLedger.SYNC_US, endUs - clock.getTimeUs());
+  }
+
+  void flipBit(FileKind files, SplittableRandom flipRandom) {
+    if (files != FileKind.FOOTAGE) {
+      disk.flipBit(files.getPrefix(), flipRandom);
+    } else if (footage != null) {
+      footage.disk().flipBit(files.getPrefix(), flipRandom);
+      // A damaged length costs the rest of a clip, which can be any so far or still be growing.
+      footage.ledger().clearCaptures();
+      exemptFootage(0, ClipManifest.MAX_DURATION_US);
+    }
+  }
+
+  private void exemptFootage(long beforeUs, long afterUs) {
+    if (footage != null) {
+      footage.ledger().exempt(beforeUs, afterUs);
+    }
+  }
+
+  boolean isPaused() {
+    return isPaused;
   }
 
   /** Returns the node, or null while the device is down. */
@@ -180,11 +213,19 @@ final class SimulatedDevice implements Host, MessageObserver {
     diskCompletions.clear();
     arrivals.clear();
     listDisks().forEach(each -> each.crash(diskState));
+    if (footage != null) {
+      footage.ledger().onCrash();
+      if (diskState != Disk.KEEP) {
+        footage.ledger().clearCaptures();
+      }
+    }
     scheduleWakeup();
   }
 
   void pause() {
     isPaused = true;
+    // The device may crash before it runs again.
+    exemptFootage(FootageLedger.SYNC_US, 0);
     scheduleWakeup();
   }
 

@@ -97,6 +97,29 @@ public final class SimulatedDisk implements Storage {
     fullUntilUs = Math.max(fullUntilUs, endUs);
   }
 
+  /** Flips a random bit of a random non-empty file whose name starts with {@code prefix}. */
+  void flipBit(String prefix, SplittableRandom flipRandom) {
+    List<List<byte[]>> candidates =
+        files.entrySet().stream()
+            .filter(file -> file.getKey().startsWith(prefix))
+            .map(Map.Entry::getValue)
+            .filter(chunks -> chunks.stream().anyMatch(chunk -> chunk.length > 0))
+            .toList();
+    if (candidates.isEmpty()) {
+      return;
+    }
+    List<byte[]> chunks = candidates.get(flipRandom.nextInt(candidates.size()));
+    int offset = flipRandom.nextInt(chunks.stream().mapToInt(chunk -> chunk.length).sum());
+    int index = 0;
+    while (offset >= chunks.get(index).length) {
+      offset -= chunks.get(index++).length;
+    }
+    // Other files and devices share the array.
+    byte[] corrupted = chunks.get(index).clone();
+    corrupted[offset] ^= (byte) (1 << flipRandom.nextInt(Byte.SIZE));
+    chunks.set(index, corrupted);
+  }
+
   void crash(Disk disk) {
     crashCount++;
     Operation interrupted = unsyncedOperations.peek();

@@ -9,7 +9,8 @@ import org.guardmesh.core.service.footage.FootageStorage;
 import org.jspecify.annotations.Nullable;
 
 /** A simulated device's footage store, on a disk queue of its own. */
-record SimulatedFootage(SimulatedDisk disk, boolean isRecorder) implements FootageStorage {
+record SimulatedFootage(SimulatedDisk disk, FootageLedger ledger, boolean isRecorder)
+    implements FootageStorage {
   /** Runs {@code task} after one operation of the disk, unless the device crashes first. */
   void runAfterSync(Runnable task) {
     disk.delete("", failure -> task.run());

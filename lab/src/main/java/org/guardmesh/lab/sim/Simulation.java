@@ -182,6 +182,22 @@ public final class Simulation {
     return totals;
   }
 
+  /** Audits the footage of each device. A scenario without a recorder stores none. */
+  public List<FootageAudit> auditFootage() {
+    Map<Integer, FootageLedger> recordersById = new TreeMap<>();
+    List<SimulatedFootage> stores = new ArrayList<>();
+    for (Device device : scenario.devices()) {
+      SimulatedFootage store = getDevice(device.id()).getFootage();
+      if (store != null) {
+        stores.add(store);
+        if (store.isRecorder()) {
+          recordersById.put(device.id(), store.ledger());
+        }
+      }
+    }
+    return stores.stream().map(store -> store.ledger().audit(store.disk(), recordersById)).toList();
+  }
+
   /** Returns the time of the next event, or a time in the same window. */
   private long getNextEventUs() {
     long nextUs = Math.min(clock.getNextTaskUs(), network.getNextEventUs());

@@ -28,7 +28,10 @@ class ChaosTest {
 
     assertThat(isPassed).as(output.toString()).isTrue();
     assertThat(output.toString())
-        .contains("alerts saved", "crashes with disk empty", "video frames shown");
+        .contains("alerts saved", "crashes with disk empty", "video frames shown")
+        .contains(
+            "staff replies: durable", "staff replies: not_durable", "flipped bits in assignments")
+        .containsPattern("[1-9][0-9,]*  media: frames of footage audited");
   }
 
   @Test
