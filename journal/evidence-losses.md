@@ -36,6 +36,7 @@ None of the rejected options was built, so they have reasons and no numbers.
   until 43 s after it. Both recorders' exports of that alert and camera had all 300 frames.
 - A recorder was killed three times while and after three screens sent 10,600 alerts of 480 bytes. It stored 10,992 records of them and declared no loss. The 392 repeats
   follow the first kill, because the cursor is written with the batch after its alerts. The last two starts stored none.
+  That run broke `alert_missed` (reach p99 33 s): 5 MB in 19 s is probably more than its multi-hop path carries, but that was not traced.
 
 ## Left
 
