@@ -96,11 +96,12 @@ class PhoneKitTest {
 
       namespaces.runScript("1", "ip link delete usb0");
       Waits.waitUntil("the unplugged phone has released the camera", () -> !isPublishing(guard));
+      phone.waitForText("check its cable");
       connectCable();
       Waits.waitUntil("the replugged phone publishes", () -> isPublishing(guard));
 
       runCommand("phone", "unpair", "--config=" + getFile(1, "node.conf"));
-      phone.waitForText("Token refused");
+      phone.waitForText("Token refused. Pair this phone again");
       assertThat(isPublishing(guard)).isFalse();
     }
   }

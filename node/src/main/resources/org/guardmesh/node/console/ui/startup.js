@@ -29,6 +29,12 @@ function readToken() {
  * @param {Connection} connection
  */
 export function describeDisconnection(connection) {
+  // A node serves its paired phone in this subnet. That phone has a cable, and no api-token.
+  if (location.hostname.startsWith("10.46.")) {
+    return connection.isUnauthorized
+      ? "Token refused. Pair this phone again with a new QR code."
+      : "Radio not connected: check its cable and power. Nothing is sent or received.";
+  }
   return connection.isUnauthorized
     ? "Token refused. Open this page as /#token=TOKEN, with the node's api-token."
     : "Node not running. Nothing is sent or received.";
