@@ -85,6 +85,10 @@ final class Arbiter implements AutoCloseable {
   }
 
   void submit(Submission submission) {
+    // The nodes outlive the scenario while the reference model catches up.
+    if (submission.sendTimeUs() > plan.scenario().getEndUs()) {
+      return;
+    }
     inbox.add(
         () -> {
           replica.submitLocal(submission);

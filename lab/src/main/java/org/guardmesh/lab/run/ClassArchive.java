@@ -9,6 +9,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.guardmesh.core.platform.Role;
+import org.guardmesh.node.NodeMain;
+import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.lab.scenario.Device;
 import org.guardmesh.lab.scenario.ScenarioReader;
 
@@ -41,10 +43,7 @@ final class ClassArchive {
   /** Returns the JVM options with which {@code nodeCount} nodes share an archive, if that pays. */
   static List<String> prepare(int nodeCount, Path outputDirectory) throws IOException {
     // The JVM archives classes from jars only, and a build runs its tests from directories.
-    boolean hasOnlyJars =
-        Arrays.stream(NodeLauncher.getClassPath().split(File.pathSeparator))
-            .allMatch(entry -> entry.endsWith(".jar"));
-    if (nodeCount < MIN_NODE_COUNT || !hasOnlyJars) {
+    if (nodeCount < MIN_NODE_COUNT || !isInJar(NodeMain.class) || !isInJar(MeshNode.class)) {
       return List.of();
     }
     Path archive = outputDirectory.resolve("node-classes.jsa").toAbsolutePath();
@@ -67,6 +66,10 @@ final class ClassArchive {
     }
     DeviceFiles.deleteTree(trainingDirectory);
     return List.of("-XX:SharedArchiveFile=" + archive);
+  }
+
+  private static boolean isInJar(Class<?> type) {
+    return type.getProtectionDomain().getCodeSource().getLocation().getPath().endsWith(".jar");
   }
 
   private static Device createDevice(int id, Role role, double xM) {

@@ -1,7 +1,11 @@
 package org.guardmesh.lab.run;
 
 import com.sun.management.OperatingSystemMXBean;
+import java.io.File;
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.stream.Collectors;
 import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.lang.management.ManagementFactory;
@@ -81,8 +85,11 @@ final class NodeLauncher implements AutoCloseable {
     }
   }
 
-  static String getClassPath() {
-    return System.getProperty("java.class.path");
+  /** Puts the jars first, because the JVM archives no class that it finds after a directory. */
+  static String sortClassPath(String classPath) {
+    return Arrays.stream(classPath.split(File.pathSeparator))
+        .sorted(Comparator.comparing(entry -> !entry.endsWith(".jar")))
+        .collect(Collectors.joining(File.pathSeparator));
   }
 
   Process startNode(int deviceId, Path configFile, Path logFile) throws IOException {
@@ -90,7 +97,8 @@ final class NodeLauncher implements AutoCloseable {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(LEAN_OPTIONS);
     command.addAll(extraOptions.apply(deviceId));
-    command.addAll(List.of("-cp", getClassPath(), NodeMain.class.getName(), configFile.toString()));
+    String classPath = sortClassPath(System.getProperty("java.class.path"));
+    command.addAll(List.of("-cp", classPath, NodeMain.class.getName(), configFile.toString()));
     ProcessBuilder builder =
         new ProcessBuilder(command)
             .redirectError(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
