@@ -79,6 +79,37 @@ class ReleaseArchiveIT {
     }
     assertThat(node.waitFor()).isZero();
     assertStartsOnFullDisk(config);
+    assertLaterStartUsesClassArchive(config);
+  }
+
+  private static void assertLaterStartUsesClassArchive(String config) throws Exception {
+    // Java 17 archives no class whose jar has a space in its path, so the test runs a copy.
+    // This sleep command replaces the launcher's delay by a wait for the first node's exit.
+    String script =
+        """
+        set -e
+        cp -R 'with space'/guardmesh-* copy
+        mkdir cache bin
+        printf '#!/bin/sh\\ncat exited\\n' >bin/sleep
+        chmod +x bin/sleep
+        mkfifo exited
+        export CACHE_DIRECTORY=$PWD/cache
+        run_node() {
+          coproc PATH=$PWD/bin:$PATH exec copy/guardmesh node --config "$0"
+          grep -q ^ready <&"${COPROC[0]}"
+          kill "$COPROC_PID"
+          wait
+        }
+        run_node
+        : >exited
+        timeout 60 sh -c 'until ls cache/*.jsa; do sleep 0.2; done'
+        GUARDMESH_JAVA_OPTS=-Xlog:class+load:file=classes.log run_node
+        """;
+    runCommand("bash", "-c", script, config);
+
+    assertThat(directory.resolve("classes.log"))
+        .content()
+        .contains("org.guardmesh.core.api.MeshNode source: shared objects file");
   }
 
   /** A file size limit of 0 fails every write, in the temporary directory too. */

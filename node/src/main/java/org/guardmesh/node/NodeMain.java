@@ -1,5 +1,8 @@
 package org.guardmesh.node;
 
+import com.sun.jna.Platform;
+import io.netty.util.internal.logging.InternalLoggerFactory;
+import io.netty.util.internal.logging.JdkLoggerFactory;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.nio.file.Path;
@@ -33,6 +36,12 @@ public final class NodeMain {
    */
   private static final long WARM_UP_DELAY_MS = 2_000;
 
+  /**
+   * After a warm-up step, a serving node waits this many times the step's duration. Nodes that
+   * restart together on shared cores would otherwise starve each other and their live traffic.
+   */
+  private static final int WARM_UP_WAIT_FACTOR = 4;
+
   private NodeMain() {}
 
   public static void main(String[] arguments) {
@@ -40,11 +49,19 @@ public final class NodeMain {
       System.err.println("usage: NodeMain CONFIG_FILE");
       System.exit(EXIT_BAD_INPUT);
     }
+    String nativeDirectory = System.getProperty("guardmesh.native_directory");
+    if (nativeDirectory != null) {
+      // JNA would otherwise unpack its library into the temporary directory, which may be full.
+      System.setProperty(
+          "jna.boot.library.path", nativeDirectory + "/com/sun/jna/" + Platform.RESOURCE_PREFIX);
+    }
     System.exit(runNode(Path.of(arguments[0])));
   }
 
   /** Runs a node until the process gets SIGTERM or SIGINT, and returns the exit code. */
   public static int runNode(Path configFile) {
+    // Netty would otherwise search every jar for three logging libraries.
+    InternalLoggerFactory.setDefaultFactory(JdkLoggerFactory.INSTANCE);
     CompletableFuture<Integer> exitCode = new CompletableFuture<>();
     try {
       runUntilStopped(NodeSettings.read(configFile), exitCode);
@@ -116,8 +133,11 @@ public final class NodeMain {
   private static void scheduleWarmUpStep(Node node, WarmUp warmUp) {
     node.runWhenIdle(
         () -> {
+          long startNs = System.nanoTime();
           if (runWarmUpStep(warmUp)) {
-            scheduleWarmUpStep(node, warmUp);
+            long waitNs = WARM_UP_WAIT_FACTOR * (System.nanoTime() - startNs);
+            node.runAfter(
+                TimeUnit.NANOSECONDS.toMillis(waitNs), () -> scheduleWarmUpStep(node, warmUp));
           }
         });
   }

@@ -1,18 +1,16 @@
 package org.guardmesh.lab.run;
 
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
-import org.guardmesh.core.platform.Role;
-import org.guardmesh.node.NodeMain;
 import org.guardmesh.core.api.MeshNode;
+import org.guardmesh.core.platform.Role;
 import org.guardmesh.lab.scenario.Device;
 import org.guardmesh.lab.scenario.ScenarioReader;
+import org.guardmesh.node.NodeMain;
 
 /**
  * Makes a class-data sharing archive for the nodes, which saves each of them start-up time and
@@ -27,7 +25,7 @@ final class ClassArchive {
   private static final String TRAINING_SCENARIO =
       """
       name: training
-      warmup_s: 5
+      warmup_s: 3
       duration_s: 2
       events:
         - {at_s: 0, action: alert, devices: 1-3, text: Training}
@@ -42,8 +40,7 @@ final class ClassArchive {
 
   /** Returns the JVM options with which {@code nodeCount} nodes share an archive, if that pays. */
   static List<String> prepare(int nodeCount, Path outputDirectory) throws IOException {
-    // The JVM archives classes from jars only, and a build runs its tests from directories.
-    if (nodeCount < MIN_NODE_COUNT || !isInJar(NodeMain.class) || !isInJar(MeshNode.class)) {
+    if (nodeCount < MIN_NODE_COUNT || !isSupported()) {
       return List.of();
     }
     Path archive = outputDirectory.resolve("node-classes.jsa").toAbsolutePath();
@@ -66,6 +63,11 @@ final class ClassArchive {
     }
     DeviceFiles.deleteTree(trainingDirectory);
     return List.of("-XX:SharedArchiveFile=" + archive);
+  }
+
+  /** The JVM archives classes from jars only, and a build may run its tests from directories. */
+  static boolean isSupported() {
+    return isInJar(NodeMain.class) && isInJar(MeshNode.class);
   }
 
   private static boolean isInJar(Class<?> type) {

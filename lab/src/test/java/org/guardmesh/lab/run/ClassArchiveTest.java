@@ -1,0 +1,24 @@
+package org.guardmesh.lab.run;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ClassArchiveTest {
+  /** The class path of this test begins with directories. */
+  @Test
+  void directoryOnTheClassPathDoesNotPreventTheArchive(@TempDir Path directory) throws IOException {
+    assumeTrue(ClassArchive.isSupported(), "needs the jars of mvn package or verify");
+
+    List<String> options = ClassArchive.prepare(100, directory);
+
+    Path archive = directory.resolve("node-classes.jsa");
+    assertThat(options).containsExactly("-XX:SharedArchiveFile=" + archive);
+    assertThat(archive).isNotEmptyFile();
+  }
+}
