@@ -16,6 +16,9 @@ final class CollisionMeter {
   /** A fading channel that carries video loses about 40%. */
   private static final double MIN_LOSS = 0.6;
 
+  /** So few frames arrive at this loss that their gaps show only a small part of the lost ones. */
+  private static final double SEVERE_LOSS = 0.85;
+
   /** At the nominal rate. Fewer frames cannot be lost to each other. */
   private static final double MIN_LOST_FRAMES_PER_SECOND = 400;
 
@@ -42,7 +45,9 @@ final class CollisionMeter {
     double loss = lostCount / (lostCount + receivedCount);
     double lostPerSecond = lostCount * 1e6 / (double) elapsedUs;
 
-    boolean isLossy = loss > MIN_LOSS && lostPerSecond * slowdown > MIN_LOST_FRAMES_PER_SECOND;
+    boolean isLossy =
+        loss > SEVERE_LOSS
+            || (loss > MIN_LOSS && lostPerSecond * slowdown > MIN_LOST_FRAMES_PER_SECOND);
     lossyWindowCount = isLossy ? lossyWindowCount + 1 : 0;
     if (lossyWindowCount >= MIN_LOSSY_WINDOW_COUNT) {
       collapsedUntilUs = nowUs + HOLD_US;

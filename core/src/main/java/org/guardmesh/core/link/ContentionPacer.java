@@ -8,18 +8,24 @@ package org.guardmesh.core.link;
  * <p>Alerts have a spacing of their own. Beacons, voice and video have other budgets.
  */
 final class ContentionPacer implements Pacer {
-  /** The share of the channel that alerts take if every contender has some queued. */
+  /** The share of the channel that the full spacing gives if every contender has a queue. */
   private static final double CHANNEL_SHARE = 0.5;
 
   private static final long MAX_SPACING_US = 1_000_000;
 
   /**
-   * Signals are spaced less than alerts below this contention, where media can still work, and more
-   * above it.
+   * Signals get less than the full spacing below this contention, where media can still work, and
+   * more above it.
    */
   private static final double EQUAL_SPACING_CONTENTION = 150;
 
   private static final double MAX_SIGNAL_FACTOR = 3;
+
+  /**
+   * Alerts pace their own repair, so their spacing is only a bound for the rest. The full spacing
+   * would starve a neighbor that depends on this node alone.
+   */
+  private static final double ALERT_FACTOR = 0.3;
 
   private final Pacer pacer;
   private final LoadMonitor load;
@@ -47,7 +53,7 @@ final class ContentionPacer implements Pacer {
     int frameUs = Airtime.getFrameUs(datagramBytes) + Airtime.ACCESS_US;
     double spacingUs = Math.min(MAX_SPACING_US, contention * frameUs / CHANNEL_SHARE);
     if (isAlert(trafficClass)) {
-      nextAlertUs = nowUs + (long) spacingUs;
+      nextAlertUs = nowUs + (long) (ALERT_FACTOR * spacingUs);
     } else if (isSignal(trafficClass)) {
       nextSignalUs =
           nowUs

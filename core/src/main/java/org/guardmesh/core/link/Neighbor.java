@@ -317,7 +317,7 @@ public final class Neighbor {
   }
 
   /** Returns whether either end has just booted or moved. */
-  boolean isUnsettled() {
+  public boolean isUnsettled() {
     return isSenderUnsettled || environment.isUnsettled();
   }
 

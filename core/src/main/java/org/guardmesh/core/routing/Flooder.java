@@ -2,6 +2,7 @@ package org.guardmesh.core.routing;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
@@ -48,6 +49,7 @@ public final class Flooder {
       new Flood.Codec(Flood.PIGGYBACK_CODE, payloads).type;
   private final DuplicateFilter duplicates = new DuplicateFilter();
   private final Map<Integer, LinkLayer.Handler<Message>> replaySafeHandlers = new HashMap<>();
+  private final Map<Integer, BooleanSupplier> radioGates = new HashMap<>();
   private final boolean hasRadio;
   private final boolean hasLan;
   private int nextSequence;
@@ -76,6 +78,15 @@ public final class Flooder {
   public <M extends Message> void registerReplaySafe(
       MessageType<M> payloadType, LinkLayer.Handler<M> handler) {
     replaySafeHandlers.put(payloadType.code(), (LinkLayer.Handler<Message>) handler);
+  }
+
+  /**
+   * Forwards floods of {@code payloadType} from one radio neighbor to the others only while {@code
+   * gate} is true or this node {@link #servesPassage}. The type's handler must spread the content
+   * itself meanwhile.
+   */
+  public void setRadioGate(MessageType<?> payloadType, BooleanSupplier gate) {
+    radioGates.put(payloadType.code(), gate);
   }
 
   /** Floods {@code message} once, best effort, for at most {@code hopLimit} hops. */
@@ -113,6 +124,11 @@ public final class Flooder {
     } else if (hasRadio) {
       scheduler.originate(flood);
     }
+  }
+
+  /** Returns whether a neighbor with few links depends on this node for floods. */
+  public boolean servesPassage() {
+    return backbone.getDependents().stream().anyMatch(backbone::isPassage);
   }
 
   /** Returns whether this node is in the backbone. */
@@ -180,9 +196,17 @@ public final class Flooder {
     }
     if (hasRadio && copy.isPiggybacked()) {
       piggybackFloods.onFirstCopy(sender, copy, linkCost);
-    } else if (hasRadio) {
+    } else if (hasRadio && isGateOpen(sender, copy)) {
       scheduler.onFirstCopy(sender, copy, linkCost);
     }
+  }
+
+  private boolean isGateOpen(Neighbor sender, Flood copy) {
+    BooleanSupplier gate = radioGates.get(copy.payload().code());
+    return gate == null
+        || sender.getMedium() != Medium.RADIO
+        || gate.getAsBoolean()
+        || servesPassage();
   }
 
   private void broadcast(Medium medium, Flood flood) {

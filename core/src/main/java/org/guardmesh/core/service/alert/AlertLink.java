@@ -24,9 +24,6 @@ final class AlertLink {
    */
   private static final int DENSE_NEIGHBOR_COUNT = 100;
 
-  /** The highest access class has only four backoff slots, which is too few for more contenders. */
-  private static final int MAX_PROMOTED_NEIGHBOR_COUNT = 11;
-
   /** Collisions grow with the square of the senders: 16 ms for 40 neighbors, and 900 ms for 300. */
   private static final long SPREAD_PER_SQUARED_NEIGHBOR_US = 10;
 
@@ -34,13 +31,10 @@ final class AlertLink {
   private final LinkLayer link;
   private final RepairContention contention;
 
-  private final MediaPreemption preemption;
-
   AlertLink(NodeContext context, LinkLayer link) {
     this.context = context;
     this.link = link;
-    this.preemption = new MediaPreemption(context, link);
-    this.contention = new RepairContention(link);
+    this.contention = new RepairContention(context, link);
   }
 
   RepairContention getContention() {
@@ -98,6 +92,10 @@ final class AlertLink {
     return link.isColliding();
   }
 
+  boolean isCongested() {
+    return contention.isCongested();
+  }
+
   boolean isCollapsed() {
     return link.getLoadMonitor().isCollapsed();
   }
@@ -122,7 +120,9 @@ final class AlertLink {
     return neighbor.getMedium() == Medium.RADIO
         && (link.isCrowded()
             ? link.getLoadMonitor().isCrowded(neighbor.getNeighborIds().length)
-            : isCollapsed() && neighbor.getNeighborIds().length > MAX_PROMOTED_NEIGHBOR_COUNT);
+            : isCollapsed()
+                && neighbor.getNeighborIds().length
+                    > RepairContention.MAX_UNCONGESTED_NEIGHBOR_COUNT);
   }
 
   /** Returns the class to use for {@code trafficClass}, so that alerts are the last to starve. */
@@ -130,33 +130,9 @@ final class AlertLink {
 
     return trafficClass == TrafficClass.ALERT
             && isSaturated()
-            && getRadioNeighborCount() <= MAX_PROMOTED_NEIGHBOR_COUNT
+            && getRadioNeighborCount() <= RepairContention.MAX_UNCONGESTED_NEIGHBOR_COUNT
         ? TrafficClass.SIGNAL
         : trafficClass;
-  }
-
-  /** Notes that a verified radio neighbor lacks {@code lagCount} records, some of them overdue. */
-  void onNeighborOverdue(Neighbor neighbor, long lagCount) {
-    // A neighbor that cannot hear this node lags whatever the media does, unless the cause of both
-    // is a saturated channel.
-    if (isSaturated() || neighbor.getOutboundDelivery() > 0) {
-      preemption.onOverdue(neighbor.getId(), lagCount, isSaturated());
-    }
-  }
-
-  /** Notes that a verified radio neighbor has left this node's fetches unanswered. */
-  void onRepairStalled() {
-    preemption.onOverdue(context.getDeviceId(), 1, link.getLoadMonitor().isJammed());
-  }
-
-  /** Notes a burst of records on a crowded channel, of which some are certain to be overdue. */
-  void onCrowdBurst() {
-    preemption.onOverdue(context.getDeviceId(), 1, true);
-  }
-
-  /** Notes that a verified radio neighbor holds more records than this node. */
-  void onNeighborAhead(long ownCount, long neighborCount) {
-    preemption.onNeighborAhead(ownCount, neighborCount, isSaturated());
   }
 
   /** Returns the time that drivers and process scheduling add to {@code hopCount} hops. */

@@ -120,6 +120,13 @@ final class AlertLog implements LogWriter.Listener {
     return entries;
   }
 
+  /** Returns the IDs of up to {@code count} of the last entries, in log order. */
+  List<RecordId> listNewestIds(int count) {
+    return entries.subList(Math.max(0, entries.size() - count), entries.size()).stream()
+        .map(LogEntry::getId)
+        .collect(Collectors.toCollection(ArrayList::new));
+  }
+
   long getLastIndex() {
     return lastIndex;
   }

@@ -59,6 +59,7 @@ public final class AlertService implements AlertApi {
     retention = new Retention(context, log, replicator, outbox);
     StormReceipts stormReceipts = new StormReceipts(context, flooder, keyring, replicator);
     boolean isScreen = context.getConfig().role() == Role.SCREEN;
+    flooder.setRadioGate(Receipt.TYPE, () -> !link.isCongested());
     flooder.register(
         Receipt.TYPE,
         (origin, receipt, sender, cost, isFirstCopy) -> {

@@ -1,12 +1,8 @@
 package org.guardmesh.core.service.alert;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Collectors;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
@@ -15,27 +11,21 @@ import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
 
 /**
- * Answers the broadcast summaries and fetches that this node overhears, several with one datagram.
+ * Broadcasts the records that most radio neighbors lack, unless other holders do so first.
  *
- * <p>On a crowded channel a frame reaches a given neighbor about one time in three, so a request
- * and its reply seldom both arrive. Some holder does hear each request. It waits a random time, and
- * then broadcasts the requested records that it has not heard another holder send.
+ * <p>On a congested channel a frame reaches a given neighbor about one time in three, so a request
+ * and its reply seldom both arrive, and most copies of a flood are redundant. Some holder does hear
+ * each {@link RecordFilter}. Holders take turns at random, and each turn is one full datagram with
+ * the holder's own filter, so that requests need few frames of their own.
  */
-final class BroadcastResponder {
-  /** The longest wait for each possible holder, which bounds the responses of a neighborhood. */
-  private static final long SLOT_US = 10_000;
-
-  private static final long MAX_WAIT_US = 10_000_000;
-
+final class BroadcastResponder implements AlertLog.Observer {
   /** If the holders are as many as assumed, one answers in about a tenth of this time. */
-  private static final long ANSWER_TIMEOUT_US = 100_000;
+  private static final long ANSWER_TIMEOUT_US = 40_000;
 
   /** More records than one datagram holds. */
   private static final int MAX_READ_COUNT = 16;
 
-  private static final int MAX_GUESSED_COUNT = 64;
-
-  /** Outside a crowd's storm, a guess must fit in about one datagram. */
+  /** A guess must fit in about one datagram. */
   private static final int MAX_DENSE_LAG_COUNT = 5;
 
   /** The flood of a younger record may still reach the requester. */
@@ -44,25 +34,38 @@ final class BroadcastResponder {
   /** A requester that still lacks a record repeats its request in about this time. */
   private static final long REQUEST_LIFETIME_US = 1_500_000;
 
+  /** A longer wait in the send queue would make the choice of records obsolete. */
+  private static final long MAX_BACKLOG_US = 20_000;
+
+  /** Keeps a storm's new records from starving the one neighbor that lacks an old record. */
+  private static final long MAX_WEIGHTED_AGE_S = 3;
+
   private record Arrival(RecordId id, long timeUs) {}
 
   private final NodeContext context;
   private final AlertLink link;
   private final RepairServer server;
+  private final FilterBroadcaster broadcaster;
   private final AlertLog log;
   private final BundlePacker packer;
   private final Timer timer;
   private final ArrayDeque<Arrival> recentArrivals = new ArrayDeque<>(0);
-  private final Map<RecordId, Long> requestedUsById = new LinkedHashMap<>();
+  private final DemandTable demands = new DemandTable();
   private int holderCount;
   private long unansweredSinceUs;
 
-  BroadcastResponder(NodeContext context, AlertLink link, RepairServer server, AlertLog log) {
+  BroadcastResponder(
+      NodeContext context,
+      AlertLink link,
+      RepairServer server,
+      FilterBroadcaster broadcaster,
+      AlertLog log) {
     this.log = log;
     this.packer = new BundlePacker(log);
     this.context = context;
     this.link = link;
     this.server = server;
+    this.broadcaster = broadcaster;
     this.timer = context.createTimer(this::sendBundle);
   }
 
@@ -72,11 +75,20 @@ final class BroadcastResponder {
         server.listRecords(fetch).stream().map(AlertRecord::getId).collect(Collectors.toList()));
   }
 
-  void onSummary(Neighbor requester, Summary summary) {
-    Collection<RecordId> ids = SuffixDifference.listMissing(log, summary);
+  void onFilter(Neighbor requester, RecordFilter filter) {
+    long lagCount = log.getChains().getDigestCount() - filter.getDigest().count();
+    if (log.getChains().matches(filter.getDigest()) || lagCount > RecordFilter.MAX_ENTRY_COUNT) {
+      return;
+    }
+    // The filter of a long log omits older records, which may be among the newest here.
+    boolean isComplete = filter.getDigest().count() <= RecordFilter.MAX_ENTRY_COUNT;
+    List<RecordId> ids =
+        log.listNewestIds(isComplete ? RecordFilter.MAX_ENTRY_COUNT : RecordFilter.MAX_LAG_COUNT);
+    ids.removeIf(filter::mightContain);
     removeOldArrivals();
     recentArrivals.forEach(arrival -> ids.remove(arrival.id()));
-    addRequests(requester, ids);
+    long maxCount = isComplete ? ids.size() : MAX_READ_COUNT + 2 * Math.max(0, lagCount);
+    addRequests(requester, ids.subList((int) Math.max(0, ids.size() - maxCount), ids.size()));
   }
 
   /**
@@ -85,38 +97,51 @@ final class BroadcastResponder {
    * digests are rare.
    */
   void onNeighborLagging(Neighbor neighbor, long lagCount) {
-    if (!link.getContention().isCrowdStorm()
-        && !(link.isDense() && lagCount <= MAX_DENSE_LAG_COUNT && !hasRecentArrivals())) {
-      return;
+    if (link.isDense() && lagCount <= MAX_DENSE_LAG_COUNT && !hasRecentArrivals()) {
+      addRequests(neighbor, log.listNewestIds((int) (2 * lagCount)));
     }
-    List<LogEntry> entries = log.getEntries();
-    int count = (int) Math.min(Math.min(entries.size(), MAX_GUESSED_COUNT), 2 * lagCount);
-    addRequests(
-        neighbor,
-        entries.subList(entries.size() - count, entries.size()).stream()
-            .map(LogEntry::getId)
-            .collect(Collectors.toList()));
   }
 
+  /** Notes the records of a flood that the neighbors forward. */
   void onFlooded(List<AlertRecord> records) {
     removeOldArrivals();
     records.forEach(record -> recentArrivals.add(new Arrival(record.getId(), context.getNowUs())));
   }
 
+  /** Passes a new record on where no flood does. */
+  @Override
+  public void onAppended(AlertRecord record) {
+    if (!link.isCongested() || link.getContention().isLoneLaggard()) {
+      return;
+    }
+    demands.add(record.getId(), 1, context.getNowUs());
+    startTurn(link.getContenderCount());
+  }
+
   void onRecordsOverheard(List<AlertRecord> records) {
-    if (!requestedUsById.isEmpty()) {
-      for (AlertRecord record : records) {
-        if (requestedUsById.remove(record.getId()) != null) {
-          unansweredSinceUs = context.getNowUs();
-          holderCount = Math.min(2 * holderCount, link.getContenderCount());
-        }
-      }
+    if (demands.isEmpty()) {
+      return;
+    }
+    boolean isAnswer = false;
+    for (AlertRecord record : records) {
+      isAnswer |= demands.onOverheard(record.getId());
+    }
+    if (isAnswer) {
+      unansweredSinceUs = context.getNowUs();
+      holderCount = Math.min(2 * holderCount, link.getContenderCount());
+    }
+  }
+
+  /** Notes a neighbor's digest, which shows that frames still arrive. */
+  void onDigestHeard() {
+    if (timer.isPending() && !demands.isEmpty() && tryReduceHolderCount()) {
+      scheduleResponse();
     }
   }
 
   private boolean hasRecentArrivals() {
-    removeOldArrivals();
-    return !recentArrivals.isEmpty();
+    return !recentArrivals.isEmpty()
+        && context.getNowUs() - recentArrivals.getLast().timeUs() <= IN_FLIGHT_US;
   }
 
   private void removeOldArrivals() {
@@ -130,61 +155,73 @@ final class BroadcastResponder {
     if (ids.isEmpty()) {
       return;
     }
-    for (RecordId id : ids) {
-      if (requestedUsById.size() < SuffixDifference.MAX_RECORD_COUNT) {
-        requestedUsById.put(id, context.getNowUs());
-      }
+    boolean wasIdle = demands.isEmpty();
+    ids.forEach(id -> demands.add(id, getWeight(id), context.getNowUs()));
+    if (wasIdle) {
+      unansweredSinceUs = context.getNowUs();
     }
     // A requester at the edge of a crowd has far fewer holders than this node has neighbors.
     int reportedCount = requester.getNeighborIds().length;
-    int count =
-        reportedCount > 0 && !link.isColliding()
+    startTurn(
+        reportedCount > 0
             ? Math.min(reportedCount, link.getContenderCount())
-            : link.getContenderCount();
+            : link.getContenderCount());
+  }
+
+  private double getWeight(RecordId id) {
+    LogEntry entry = log.getChains().findEntry(id);
+    return entry == null
+        ? 1
+        : 1 + Math.min(MAX_WEIGHTED_AGE_S, log.getRunClockS() - entry.storedAtS);
+  }
+
+  private void startTurn(int count) {
     if (!timer.isPending() || 2 * count < holderCount) {
       holderCount = count;
       unansweredSinceUs = context.getNowUs();
       scheduleResponse();
-    } else if (tryReduceHolderCount()) {
-      scheduleResponse();
     }
   }
 
-  /**
-   * While no other holder answers, they are fewer than assumed, as at a door between two crowds.
-   * Collisions would hide the answers too.
-   */
+  /** While no other holder answers, they are fewer than assumed, as at a door between crowds. */
   private boolean tryReduceHolderCount() {
-    if (link.isColliding()
+    if (holderCount <= 1 + link.getContention().getMinHolderCount()
         || context.getNowUs() - unansweredSinceUs < ANSWER_TIMEOUT_US * link.getSlowdown()) {
       return false;
     }
-    holderCount = 1 + holderCount / 4;
+    unansweredSinceUs = context.getNowUs();
+    holderCount = 1 + holderCount / 3;
     return true;
   }
 
   private void scheduleResponse() {
-    long maxWaitUs = (long) Math.min(MAX_WAIT_US, SLOT_US * link.getSlowdown() * holderCount);
-    timer.scheduleNoLaterThan(
-        context.getNowUs() + link.getBacklogUs() + context.getRandom().nextLong(1 + maxWaitUs));
+    long maxWaitUs = link.getContention().getTurnIntervalUs(holderCount);
+    timer.scheduleNoLaterThan(context.getNowUs() + context.getRandom().nextLong(1 + maxWaitUs));
   }
 
-  /** Starts at a random record, so that holders who cannot hear each other send different ones. */
   private void sendBundle() {
-    requestedUsById.values().removeIf(timeUs -> context.getNowUs() - timeUs > REQUEST_LIFETIME_US);
-    List<RecordId> ids = new ArrayList<>(requestedUsById.keySet());
-    Collections.rotate(ids, context.getRandom().nextInt());
-    ArrayDeque<AlertRecord> records =
-        log.readPublishedRecords(ids.subList(0, Math.min(ids.size(), MAX_READ_COUNT)));
+    long nowUs = context.getNowUs();
+    demands.removeRequestedBefore(nowUs - REQUEST_LIFETIME_US);
+    if (demands.isEmpty()) {
+      return;
+    }
+    long backlogUs = link.getBacklogUs();
+    if (backlogUs > MAX_BACKLOG_US) {
+      timer.scheduleAt(nowUs + backlogUs - MAX_BACKLOG_US / 2);
+      return;
+    }
+    List<RecordId> ids = demands.selectRecords(MAX_READ_COUNT, context.getRandom());
+    ArrayDeque<AlertRecord> records = log.readPublishedRecords(ids);
     if (!records.isEmpty()) {
-      Bundle bundle = packer.takeForRepair(records);
-      bundle.records().forEach(record -> requestedUsById.remove(record.getId()));
+      RecordFilter filter = broadcaster.pollFilter();
+      Bundle bundle = packer.takeForBroadcast(records, filter == null ? 0 : filter.getSize());
+      bundle.records().forEach(record -> demands.remove(record.getId()));
       context.getCounters(AlertCounter.class).increment(AlertCounter.ALERT_PUSHES);
       link.broadcast(Medium.RADIO, TrafficClass.ALERT, bundle);
+      if (filter != null) {
+        link.broadcast(Medium.RADIO, TrafficClass.ALERT, filter);
+      }
     }
-    if (!records.isEmpty()) {
-      tryReduceHolderCount();
-      scheduleResponse();
-    }
+    scheduleResponse();
   }
 }

@@ -24,15 +24,20 @@ final class BundlePacker {
 
   /** Removes from the front of {@code queue} as many records as fit in one repair message. */
   Bundle takeForRepair(Queue<AlertRecord> queue) {
-    return takeBundle(queue, false);
+    return takeForBroadcast(queue, 0);
+  }
+
+  /** Does the same, and leaves {@code reservedBytes} for another message if it can. */
+  Bundle takeForBroadcast(Queue<AlertRecord> queue, int reservedBytes) {
+    return takeBundle(queue, false, reservedBytes);
   }
 
   /** Removes from the front of {@code queue} as many of this boot's records as fit in one flood. */
   Bundle takeForFlood(Queue<AlertRecord> queue) {
-    return takeBundle(queue, true);
+    return takeBundle(queue, true, 0);
   }
 
-  private Bundle takeBundle(Queue<AlertRecord> queue, boolean isFlood) {
+  private Bundle takeBundle(Queue<AlertRecord> queue, boolean isFlood, int reservedBytes) {
     List<AlertRecord> records = new ArrayList<>();
     int size = 0;
     while (!queue.isEmpty()) {
@@ -40,7 +45,7 @@ final class BundlePacker {
       List<AlertRecord> group = listWithCompanions(record, isFlood);
       group.removeIf(next -> records.stream().anyMatch(held -> held.getId().equals(next.getId())));
       int groupSize = new Bundle(group).getSize();
-      if (size + groupSize > Bundle.MAX_BYTES) {
+      if (size + groupSize > Bundle.MAX_BYTES - (records.isEmpty() ? 0 : reservedBytes)) {
         return new Bundle(records.isEmpty() ? List.of(queue.remove()) : records);
       }
       queue.remove();

@@ -9,7 +9,12 @@ import org.jspecify.annotations.Nullable;
 record ChainId(int sender, long bootId) {
   /** Returns the term that {@code count} records of this chain contribute to an additive digest. */
   int computeHash(int count) {
-    return count == 0 ? 0 : (int) mix(mix(bootId) + ((long) sender << Integer.SIZE | count));
+    return count == 0 ? 0 : (int) computeSaltedHash(count, 0);
+  }
+
+  /** Returns a hash of the record {@code sequence} that is independent for each {@code salt}. */
+  long computeSaltedHash(int sequence, int salt) {
+    return mix(mix(bootId + salt) + ((long) sender << Integer.SIZE | sequence));
   }
 
   /** The finalizer of SplitMix64. */

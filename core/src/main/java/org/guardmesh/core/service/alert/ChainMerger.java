@@ -112,8 +112,10 @@ final class ChainMerger implements AlertLog.Observer {
     if (replicator.isCurrent() || isPeerEqual || queryCount == MAX_QUERY_COUNT) {
       releaseRecords();
     } else if (peer != null) {
-      queryCount++;
-      link.unicast(peer, new HeadsQuery());
+      // On a congested radio, the first query is still queued when the others would be due.
+      if (queryCount++ == 0 || peer.getMedium() != Medium.RADIO || !link.isCongested()) {
+        link.unicast(peer, new HeadsQuery());
+      }
       boolean isUplink = peer.getMedium() == Medium.UPLINK;
       queryTimer.scheduleAt(
           context.getNowUs() + (isUplink ? UPLINK_QUERY_INTERVAL_US : QUERY_INTERVAL_US));

@@ -29,6 +29,11 @@ final class ChainTable {
     return digestHash;
   }
 
+  /** Returns the digest without recent heads. */
+  Digest getDigest() {
+    return new Digest(digestCount, digestHash, List.of());
+  }
+
   /** Returns whether the node that sent {@code digest} has published the same records. */
   boolean matches(Digest digest) {
     return digest.count() == digestCount && digest.hash() == digestHash;

@@ -5,10 +5,9 @@ import org.guardmesh.core.wire.MessageType;
 import org.guardmesh.core.wire.WireWriter;
 
 /**
- * A {@link Summary} that asks for records, not for an inventory.
+ * A {@link Summary} that asks a bridging peer for records, not for an inventory.
  *
- * @param heardUs on an uplink, the timestamp of the addressee's newest datagram that has arrived;
- *     else 0
+ * @param heardUs the timestamp of the addressee's newest datagram that has arrived
  */
 record DetailedSummary(Summary summary, long heardUs) implements Message {
   static final MessageType<DetailedSummary> TYPE =

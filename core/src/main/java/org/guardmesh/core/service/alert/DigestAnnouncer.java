@@ -41,6 +41,9 @@ final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.BeaconSource
   /** Limits a whole neighborhood to 100 separate digests a second. */
   private static final long DIGEST_SPACING_US = 10_000;
 
+  /** As in Trickle (RFC 6206), this many equal digests of neighbors replace a separate one. */
+  private static final int REDUNDANT_DIGEST_COUNT = 3;
+
   private static final int MAX_URGENT_IDS = 8;
 
   private static final int CROWD_BURST_RECORD_COUNT = 3;
@@ -51,6 +54,7 @@ final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.BeaconSource
   private final AlertLink link;
   private final AlertLog log;
   private final UrgentAlerts urgentAlerts;
+  private final MediaPreemption preemption;
   private final ChainTable chains;
   private final Timer timer;
 
@@ -62,6 +66,7 @@ final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.BeaconSource
   private long earliestRepeatUs;
   private long lastRadioDigestUs;
 
+  private int equalDigestCount;
   private boolean isLanDue;
 
   DigestAnnouncer(
@@ -69,11 +74,13 @@ final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.BeaconSource
       LinkLayer linkLayer,
       AlertLink link,
       AlertLog log,
-      UrgentAlerts urgentAlerts) {
+      UrgentAlerts urgentAlerts,
+      MediaPreemption preemption) {
     this.context = context;
     this.linkLayer = linkLayer;
     this.link = link;
     this.log = log;
+    this.preemption = preemption;
     this.urgentAlerts = urgentAlerts;
     this.chains = log.getChains();
     this.timer = context.createTimer(this::onTimer);
@@ -106,7 +113,7 @@ final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.BeaconSource
     }
     int count = (int) Math.min(lagCount, HISTORY_SIZE);
     if (neighbor.isVerified() && !hasAppended(count, MediaPreemption.OVERDUE_US)) {
-      link.onNeighborOverdue(neighbor, lagCount);
+      preemption.onNeighborOverdue(neighbor, lagCount);
     }
     if (!hasAppended(count, IN_FLIGHT_US)) {
       lagUntilUs = nowUs + RECENT_US;
@@ -114,6 +121,10 @@ final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.BeaconSource
         startRepeats();
       }
     }
+  }
+
+  void onRadioDigest(boolean isEqual) {
+    equalDigestCount = isEqual ? Math.min(equalDigestCount + 1, REDUNDANT_DIGEST_COUNT) : 0;
   }
 
   /** Notes that records arrived outside a flood, so that the LAN has not seen them. */
@@ -124,9 +135,10 @@ final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.BeaconSource
   @Override
   public void onAppended(AlertRecord record) {
     appendCount++;
+    equalDigestCount = 0;
     historyTimesUs[getSlot(1)] = context.getNowUs();
     if (isCrowdBurst()) {
-      link.onCrowdBurst();
+      preemption.onCrowdBurst();
     }
     startRepeats();
   }
@@ -176,6 +188,7 @@ final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.BeaconSource
         || (linkLayer.getBeaconIntervalUs() > SLOW_BEACON_US
             && nowUs - lastRadioDigestUs
                 > Math.max(SLOW_BEACON_US, DIGEST_SPACING_US * link.getRadioNeighborCount())
+            && equalDigestCount < REDUNDANT_DIGEST_COUNT
             && !link.isCrowded());
   }
 

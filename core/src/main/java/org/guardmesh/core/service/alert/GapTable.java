@@ -172,7 +172,7 @@ final class GapTable {
       if (prioritySenders.contains(gap.chain.sender()) != hasPriority) {
         continue;
       }
-      Fetch.Range range = findMissingRange(gap);
+      Fetch.Range range = findMissingRange(gap, maxRecordCount);
       if (range == null || gap.source.isRemoved()) {
         iterator.remove();
       } else {
@@ -201,14 +201,14 @@ final class GapTable {
         && !chains.isEarlier(id, id);
   }
 
-  private Fetch.@Nullable Range findMissingRange(Gap gap) {
+  private Fetch.@Nullable Range findMissingRange(Gap gap, int maxLength) {
     int first = log.getChains().getCount(gap.chain) + 1;
     while (first <= gap.lastSequence && inbox.isKnown(new RecordId(gap.chain, first))) {
       first++;
     }
     int length = 0;
     while (first + length <= gap.lastSequence
-        && length < Fetch.MAX_RANGE_LENGTH
+        && length < Math.min(maxLength, Fetch.MAX_RANGE_LENGTH)
         && !inbox.isKnown(new RecordId(gap.chain, first + length))) {
       length++;
     }

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.crypto.Member;
 import org.guardmesh.core.link.Neighbor;
@@ -55,6 +56,11 @@ final class Inbox {
   /** Returns whether the record is in the log, has expired, or waits for a predecessor. */
   boolean isKnown(RecordId id) {
     return chains.contains(id) || pending.containsKey(id);
+  }
+
+  /** Returns up to {@code count} of the records that wait for a predecessor. */
+  List<RecordId> listPendingIds(int count) {
+    return pending.keySet().stream().limit(count).collect(Collectors.toList());
   }
 
   /** Returns whether the next record of {@code chain} is here, and waits for another chain. */

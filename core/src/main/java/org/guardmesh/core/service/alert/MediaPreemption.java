@@ -1,14 +1,15 @@
 package org.guardmesh.core.service.alert;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.guardmesh.core.link.LinkLayer;
+import org.guardmesh.core.link.LoadMonitor;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.TokenBucket;
+import org.guardmesh.core.service.alert.LagTracker.LinkState;
+import org.guardmesh.core.service.alert.LagTracker.Remedy;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.VoiceFrame;
 import org.guardmesh.core.wire.Message;
@@ -18,8 +19,7 @@ import org.guardmesh.core.wire.Message;
  *
  * <p>Access classes do not protect alerts from hidden terminals, and without interface signals a
  * node can misjudge the load. A lag that persists is direct evidence, so video stops first, and
- * voice if that does not help. It must be one device's lag: devices that restart one after another
- * each lag briefly, whatever the media does.
+ * voice if that does not help. The {@link LagTracker} tells such a lag from one with another cause.
  *
  * <p>A notice extends the suspension to the neighbors, whose frames collide with the repair here
  * although they may not hear the device that lags.
@@ -28,25 +28,8 @@ final class MediaPreemption {
   /** A record that a neighbor has held for this long should have arrived. */
   static final long OVERDUE_US = 700_000;
 
-  private static final long VIDEO_LAG_US = 500_000;
-  private static final long VOICE_LAG_US = 1_200_000;
-
-  /** Reports that are further apart belong to different episodes. */
-  private static final long REPORT_GAP_US = 1_000_000;
-
-  /** A longer backlog is slow because it is paced, whatever the media does. */
-  private static final int MAX_LAG_COUNT = 400;
-
-  /** On a quieter channel, a lag has another cause. */
-  private static final double MIN_BUSY_SHARE = 0.25;
-
-  private static final double LIGHT_LOAD_SHARE = 0.4;
-
-  /**
-   * Under a light load, a shorter lag is a restarted device that catches up, or a neighbor that has
-   * stopped hearing this node and not yet said so.
-   */
-  private static final long LIGHT_LOAD_LAG_US = 2_000_000;
+  /** About a quarter of the frames are lost on such a link, even on an idle channel. */
+  private static final int POOR_LINK_COST = 3 * Neighbor.UNIT_COST;
 
   private static final long SUSPENSION_US = 700_000;
 
@@ -64,16 +47,13 @@ final class MediaPreemption {
   /** In a crowd each frame counts, and the neighbors' beacons carry most of the notices. */
   private static final long CROWD_NOTICE_INTERVAL_US = 1_200_000;
 
-  /** One device's lag, from its first report to its latest. */
-  private record Episode(long startUs, long reportedUs) {}
-
   private final NodeContext context;
   private final LinkLayer link;
 
   /** In microseconds: 10 s in 60, so that a neighbor that never catches up cannot silence media. */
   private final TokenBucket budget = new TokenBucket(10e6 / 60, 10e6);
 
-  private final Map<Integer, Episode> episodesByDeviceId = new HashMap<>();
+  private final LagTracker lags = new LagTracker();
   private long suspendedUntilUs;
   private long videoUntilUs;
   private long nextNoticeUs;
@@ -88,49 +68,70 @@ final class MediaPreemption {
     link.addBeaconSource(this::appendNotice);
   }
 
-  /** Notes that this node holds {@code ownCount} records, and a neighbor {@code neighborCount}. */
-  void onNeighborAhead(long ownCount, long neighborCount, boolean isSaturated) {
+  /** Notes that this node holds {@code ownCount} records, and a verified neighbor more. */
+  void onNeighborAhead(Neighbor neighbor, long ownCount, long neighborCount) {
     long nowUs = context.getNowUs();
     if (ownCount >= expectedCount) {
       expectedSinceUs = nowUs;
       expectedCount = neighborCount;
     } else if (nowUs - expectedSinceUs > OVERDUE_US) {
-      onOverdue(context.getDeviceId(), neighborCount - ownCount, isSaturated);
+      onOwnLag(neighbor, neighborCount - ownCount, link.getLoadMonitor().isSaturated());
     }
   }
 
+  /** Notes that a verified neighbor lacks {@code lagCount} records, some of them overdue. */
+  void onNeighborOverdue(Neighbor neighbor, long lagCount) {
+    boolean isSaturated = link.getLoadMonitor().isSaturated();
+    // A neighbor that cannot hear this node lags whatever the media does, unless the cause of both
+    // is a saturated channel.
+    if (isSaturated || neighbor.getOutboundDelivery() > 0) {
+      LinkState linkState = getLinkState(neighbor);
+      onOverdue(neighbor.getId(), lagCount, linkState, isSaturated);
+    }
+  }
+
+  /** Notes that the verified {@code peer} has left this node's fetches unanswered. */
+  void onRepairStalled(Neighbor peer, long missingCount) {
+    onOwnLag(peer, missingCount, link.getLoadMonitor().isJammed());
+  }
+
+  /** Notes a burst of records on a crowded channel, of which some are certain to be overdue. */
+  void onCrowdBurst() {
+    onOverdue(context.getDeviceId(), 1, LinkState.GOOD, true);
+  }
+
   /** Notes that {@code deviceId} lacks {@code lagCount} records, some of them overdue. */
-  void onOverdue(int deviceId, long lagCount, boolean isSaturated) {
+  void onOverdue(int deviceId, long lagCount, LinkState linkState, boolean isSaturated) {
     long nowUs = context.getNowUs();
-    episodesByDeviceId.values().removeIf(episode -> nowUs - episode.reportedUs() > REPORT_GAP_US);
-    Episode previous = episodesByDeviceId.get(deviceId);
-    long startUs = previous == null ? nowUs : previous.startUs();
-    if (lagCount <= MAX_LAG_COUNT) {
-      episodesByDeviceId.put(deviceId, new Episode(startUs, nowUs));
-    }
-    long lagUs = nowUs - startUs;
-    boolean isPersistent = isPersistent(lagUs, link.getLoadMonitor().getBusyShare());
+    LoadMonitor load = link.getLoadMonitor();
+    Remedy remedy = lags.addReport(deviceId, lagCount, linkState, load.getBusyShare(), nowUs);
     // The collisions of a collapsed channel stop repair as a jam does.
-    boolean isCollapsed = link.getLoadMonitor().isCollapsed();
-    boolean isJammed = isCollapsed || (isSaturated && link.getLoadMonitor().isJammed());
-    if (link.isCrowded() && lagCount <= MAX_LAG_COUNT) {
-      beaconNoticeUntilUs = nowUs + REPORT_GAP_US;
+    boolean isJammed = load.isCollapsed() || (isSaturated && load.isJammed());
+    boolean isShortLag = lagCount <= LagTracker.MAX_LAG_COUNT;
+    // A brief saturation can be the mesh's own burst, such as a catch-up or a keyframe.
+    boolean isFull = isJammed || (isSaturated && isShortLag && linkState == LinkState.GOOD);
+    if (link.isCrowded() && isShortLag) {
+      beaconNoticeUntilUs = nowUs + LagTracker.REPORT_GAP_US;
     }
-    boolean stopsVoice = isSaturated || isCollapsed || lagUs > VOICE_LAG_US;
-    if ((isSaturated || isCollapsed || isPersistent)
-        && trySuspend(stopsVoice)
-        && (isJammed || isPersistent)
-        && lagCount <= MAX_LAG_COUNT
+    if ((isFull || remedy != Remedy.NONE)
+        && trySuspend(isFull || remedy == Remedy.VIDEO_AND_VOICE)
+        && (isJammed || remedy != Remedy.NONE)
+        && isShortLag
         && nowUs >= nextNoticeUs) {
       postponeNotice();
       link.broadcast(Medium.RADIO, TrafficClass.ALERT, new OverdueNotice(isJammed), nextNoticeUs);
     }
   }
 
-  /** Returns whether media is a likely cause of a lag of {@code lagUs} at {@code busyShare}. */
-  private static boolean isPersistent(long lagUs, double busyShare) {
-    return busyShare > MIN_BUSY_SHARE
-        && lagUs > (busyShare > LIGHT_LOAD_SHARE ? VIDEO_LAG_US : LIGHT_LOAD_LAG_US);
+  private void onOwnLag(Neighbor holder, long lagCount, boolean isSaturated) {
+    onOverdue(context.getDeviceId(), lagCount, getLinkState(holder), isSaturated);
+  }
+
+  private static LinkState getLinkState(Neighbor neighbor) {
+    if (neighbor.getStableCost() > POOR_LINK_COST) {
+      return LinkState.POOR;
+    }
+    return neighbor.isUnsettled() ? LinkState.UNSETTLED : LinkState.GOOD;
   }
 
   /** A notice is not passed on, and replaces this node's own for a while. */

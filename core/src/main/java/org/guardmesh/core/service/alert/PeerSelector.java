@@ -103,6 +103,15 @@ final class PeerSelector {
     return witnesses;
   }
 
+  /** Returns the IDs of up to {@code count} screens that are radio neighbors. */
+  List<Integer> listRadioScreenIds(int count) {
+    return link.getNeighbors(Medium.RADIO).stream()
+        .map(Neighbor::getId)
+        .filter(keyring::isCommand)
+        .limit(count)
+        .collect(Collectors.toList());
+  }
+
   /** Returns the routes to the screens other than this node. */
   List<Route> listScreenRoutes() {
     // The gradient is free to read, whereas listing the routes computes them all.

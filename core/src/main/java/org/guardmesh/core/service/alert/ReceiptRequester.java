@@ -57,8 +57,7 @@ final class ReceiptRequester {
   void sendRequest(RecordId head, Backoff retry) {
     int attempt = retry.getAttemptCount();
     List<Neighbor> witnesses = peers.selectWitnesses(WITNESS_COUNT, attempt, ReturnPath.EMPTY);
-    AlertRecord record = log.readRecord(head);
-    Bundle records = new Bundle(record == null ? List.of() : List.of(record));
+    Bundle records = readBundle(head);
     if (isBroadcastDue(witnesses, attempt)) {
       // Most addressees may be unable to answer, so each attempt has three times as many.
       int count =
@@ -79,6 +78,35 @@ final class ReceiptRequester {
     }
     context.getCounters(AlertCounter.class).increment(AlertCounter.ALERT_WITNESS_ROUNDS);
     scheduleRetry(retry);
+  }
+
+  /**
+   * Asks the screens in radio range of a dense or congested channel, where a routed query would end
+   * as a flood, and schedules {@code retry}. Every third attempt is left to the other screens.
+   *
+   * @return whether it has asked any
+   */
+  boolean tryAskNeighborScreens(RecordId head, Backoff retry) {
+    boolean isDue =
+        (link.isCongested() || link.isDense())
+            && (retry.getAttemptCount() + 1) % UNICAST_INTERVAL != 0;
+    List<Integer> screenIds =
+        isDue ? peers.listRadioScreenIds(ReceiptRequest.MAX_ADDRESSEE_COUNT) : List.of();
+    if (screenIds.isEmpty()) {
+      return false;
+    }
+    link.broadcast(
+        Medium.RADIO,
+        TrafficClass.ALERT,
+        new ReceiptRequest(head, 1, ReturnPath.EMPTY, screenIds, readBundle(head)));
+    retry.onAttempt(context);
+    retry.advanceTo(context.getNowUs() + MAX_RETRY_US + context.getRandom().nextLong(MAX_RETRY_US));
+    return true;
+  }
+
+  private Bundle readBundle(RecordId id) {
+    AlertRecord record = log.readRecord(id);
+    return new Bundle(record == null ? List.of() : List.of(record));
   }
 
   /** A broadcast costs one frame instead of three, and repeats a flood that may have collided. */
@@ -112,6 +140,7 @@ final class ReceiptRequester {
   private boolean isContended() {
     return announcer.isStorm()
         || link.isSaturated()
+        || link.isCongested()
         || link.isDense()
         || link.getContention().isHigh();
   }

@@ -64,12 +64,19 @@ final class RepairClient {
   private final Medium medium;
   private final long timeoutUs;
   private final GapTable gaps;
+  private final MediaPreemption preemption;
+  private final FilterBroadcaster broadcaster;
   private final RequestSlot fetchSlot;
   private final RequestSlot summarySlot;
   private List<ChainId> requestedChains = List.of();
   private @Nullable Neighbor peer;
   private int round;
   private int window = Fetch.MAX_WINDOW / 2;
+
+  /** Below {@link #RECORDS_PER_REPLY}, it keeps a reply short enough to cross a fading link. */
+  private int recordLimit = RECORDS_PER_REPLY;
+
+  private int requestedCount;
   private int replyCount;
   private boolean hasProgress;
   private boolean isShared;
@@ -92,12 +99,16 @@ final class RepairClient {
       AlertLog log,
       Inbox inbox,
       UrgentAlerts urgentAlerts,
+      FilterBroadcaster broadcaster,
+      MediaPreemption preemption,
       Medium medium) {
     this.context = context;
     this.link = link;
     this.chains = log.getChains();
     this.gaps = new GapTable(log, inbox, urgentAlerts);
     this.medium = medium;
+    this.preemption = preemption;
+    this.broadcaster = broadcaster;
     this.fetchSlot = new RequestSlot(context);
     this.summarySlot = new RequestSlot(context);
     this.counters = context.getCounters(AlertCounter.class);
@@ -200,6 +211,7 @@ final class RepairClient {
     }
     peer = null;
     unansweredCount = 0;
+    recordLimit = Math.min(RECORDS_PER_REPLY, recordLimit + 1);
     round = (round + 1) & 0xff;
     nextFetchUs = nowUs + replyCount * PAUSE_PER_REPLY_US;
     timer.scheduleAt(nextFetchUs);
@@ -226,6 +238,9 @@ final class RepairClient {
     if (medium != Medium.RADIO) {
       return 0;
     }
+    if (isCongested()) {
+      return link.getContention().getBackoffUs();
+    }
     long spreadUs = link.getRequestSpreadUs();
     return link.getContention().getBackoffUs()
         + (unansweredCount == 0 ? spreadUs / FIRST_SPREAD_DIVISOR : spreadUs);
@@ -234,6 +249,10 @@ final class RepairClient {
   /** Few neighbors make a request that follows from a unicast, so it needs no long wait. */
   private long getFollowUpBackoffUs() {
     return Math.min(getBackoffUs(), MAX_FOLLOW_UP_BACKOFF_US);
+  }
+
+  private boolean isCongested() {
+    return medium == Medium.RADIO && link.isCongested();
   }
 
   private boolean isCrowdStorm() {
@@ -274,9 +293,12 @@ final class RepairClient {
     unansweredCount = hasProgress ? 0 : unansweredCount + 1;
     // While records keep arriving, the digests' counts hide one that stays missing.
     if (medium == Medium.RADIO && unansweredCount >= 2 && failedPeer.isVerified()) {
-      link.onRepairStalled();
+      preemption.onRepairStalled(failedPeer, requestedCount);
     }
     window = Math.max(2, window / 2);
+    if (medium == Medium.RADIO && unansweredCount > 0 && !link.isSaturated() && link.isSparse()) {
+      recordLimit = Math.max(1, recordLimit / 3);
+    }
     for (Iterator<Gap> iterator = gaps.getGaps().iterator(); iterator.hasNext(); ) {
       Gap gap = iterator.next();
       if (gap.source.equals(failedPeer)) {
@@ -296,7 +318,9 @@ final class RepairClient {
     if (isShared || isCrowdStorm()) {
       window = SHARED_WINDOW;
     }
-    GapTable.Selection selection = gaps.selectRecords(window * RECORDS_PER_REPLY, nowUs);
+    GapTable.Selection selection =
+        gaps.selectRecords(
+            recordLimit < RECORDS_PER_REPLY ? recordLimit : window * RECORDS_PER_REPLY, nowUs);
     requestedChains = selection.advertisedChains;
     Neighbor source = selection.source;
     if (source == null) {
@@ -307,6 +331,9 @@ final class RepairClient {
       }
       return;
     }
+    if (isCongested()) {
+      broadcaster.onRecordsMissing(source, chains.getDigestCount() + selection.recordCount);
+    }
     long delayUs = fetchSlot.pollDelayUs(hasNewInventory ? getFollowUpBackoffUs() : getBackoffUs());
     if (delayUs > 0) {
       nextFetchUs = nowUs + delayUs;
@@ -316,6 +343,7 @@ final class RepairClient {
     hasNewInventory = false;
     transmitFetch(source, selection.ranges);
     peer = source;
+    requestedCount = selection.recordCount;
     replyCount = 0;
     hasProgress = false;
     boolean isSmall = selection.recordCount <= RECORDS_PER_REPLY;

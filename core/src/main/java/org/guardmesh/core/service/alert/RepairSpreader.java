@@ -25,7 +25,6 @@ final class RepairSpreader {
   private static final long CROWD_HOLD_US = 400_000;
   private static final long DEMAND_LIFETIME_US = 300_000;
   private static final long DEMAND_POLL_US = 20_000;
-  private static final int CONGESTED_SPREADER_COUNT = 10;
 
   private final NodeContext context;
   private final AlertLink link;
@@ -52,12 +51,9 @@ final class RepairSpreader {
   }
 
   void spreadRecords(List<AlertRecord> records) {
-    if (records.isEmpty() || !flooder.isBackbone()) {
-      return;
-    }
-    // On a congested channel links fail, and most nodes become members.
-    if (link.isColliding()
-        && context.getRandom().nextInt(1 + link.getContenderCount()) > CONGESTED_SPREADER_COUNT) {
+    if (records.isEmpty()
+        || !flooder.isBackbone()
+        || (link.isCongested() && !flooder.servesPassage())) {
       return;
     }
     if (queue.size() >= MAX_QUEUE_SIZE) {

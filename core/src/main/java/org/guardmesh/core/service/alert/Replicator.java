@@ -40,12 +40,13 @@ final class Replicator {
   private final ChainTable chains;
   private final UrgentAlerts urgentAlerts;
   private final Inbox inbox;
+  private final MediaPreemption preemption;
   private final DigestAnnouncer announcer;
   private final RepairSpreader spreader;
   private final UplinkPusher uplinkPusher;
   private final RepairServer server;
   private final BroadcastResponder responder;
-  private final SummaryBroadcaster broadcaster;
+  private final FilterBroadcaster broadcaster;
   private final Map<Medium, RepairClient> clients = new EnumMap<>(Medium.class);
   private final Counters<AlertCounter> counters;
   private BiConsumer<Neighbor, Digest> digestListener = (sender, digest) -> {};
@@ -72,14 +73,19 @@ final class Replicator {
     this.chains = log.getChains();
     this.counters = context.getCounters(AlertCounter.class);
     this.urgentAlerts = urgentAlerts;
+    this.preemption = new MediaPreemption(context, linkLayer);
     this.inbox = new Inbox(context, keyring, log, urgentAlerts, this::request);
-    this.announcer = new DigestAnnouncer(context, linkLayer, link, log, urgentAlerts);
+    this.announcer = new DigestAnnouncer(context, linkLayer, link, log, urgentAlerts, preemption);
     this.spreader = new RepairSpreader(context, link, flooder, new BundlePacker(log));
     UplinkRepeater repeater = new UplinkRepeater(context, uplinkPort, link);
     this.uplinkPusher = new UplinkPusher(context, uplinkPort, link, log, repeater);
     this.server = new RepairServer(context, link, log, urgentAlerts, repeater);
-    this.responder = new BroadcastResponder(context, link, server, log);
-    this.broadcaster = new SummaryBroadcaster(context, link, chains);
+    this.broadcaster = new FilterBroadcaster(context, link, log, inbox);
+    this.responder = new BroadcastResponder(context, link, server, broadcaster, log);
+    log.addObserver(responder);
+    linkLayer.addBeaconSource(broadcaster);
+    flooder.setRadioGate(Bundle.TYPE, () -> !link.isCongested());
+    link.registerRequest(RecordFilter.TYPE, this::onFilter);
     log.addObserver(announcer);
     log.addObserver(uplinkPusher);
     linkLayer.addBeaconSource(announcer);
@@ -134,11 +140,15 @@ final class Replicator {
   private void onFlood(int origin, Bundle bundle, Neighbor sender, int cost, boolean isFirstCopy) {
     if (isFirstCopy) {
       uplinkPusher.onFlooded(bundle.records());
-      responder.onFlooded(bundle.records());
+      if (!link.isCongested()) {
+        responder.onFlooded(bundle.records());
+      }
       if (announcer.isStorm()) {
         uplinkPort.holdMediaUntil(context.getNowUs() + STORM_HOLD_US);
       }
       inbox.accept(bundle.records(), sender);
+    } else if (sender.getMedium() == Medium.RADIO) {
+      responder.onRecordsOverheard(bundle.records());
     }
   }
 
@@ -182,12 +192,10 @@ final class Replicator {
     if (sender.getMedium() == Medium.UPLINK) {
       uplinkPusher.onDigest(sender, isEqual);
     } else if (sender.getMedium() == Medium.RADIO) {
-      link.getContention().onRadioDigest(digest);
-      if (isEqual) {
-        broadcaster.onEqualDigest(sender);
-      } else if (digest.count() >= chains.getDigestCount()) {
-        broadcaster.onRecordsMissing(sender, digest.count());
-      }
+      link.getContention().onRadioDigest(digest, chains.getDigest());
+      responder.onDigestHeard();
+      announcer.onRadioDigest(isEqual);
+      broadcaster.onDigest(sender, digest);
     }
     if (isEqual) {
       if (sender.isVerified()) {
@@ -215,7 +223,7 @@ final class Replicator {
     } else if (digest.count() > expectedCount
         && sender.getMedium() == Medium.RADIO
         && sender.isVerified()) {
-      link.onNeighborAhead(expectedCount, digest.count());
+      preemption.onNeighborAhead(sender, expectedCount, digest.count());
     }
     long pushWaitUs = uplinkPusher.getTimeoutUs(sender);
     for (RecordId head : digest.recentHeads()) {
@@ -257,9 +265,13 @@ final class Replicator {
   private void onDetailedSummary(Neighbor sender, DetailedSummary message) {
     if (sender.getMedium() == Medium.UPLINK) {
       uplinkPusher.onSummary(sender, message);
-    } else {
-      responder.onSummary(sender, message.summary());
-      broadcaster.onSummary(sender, message.summary());
+    }
+  }
+
+  private void onFilter(Neighbor sender, RecordFilter filter) {
+    if (sender.getMedium() == Medium.RADIO) {
+      responder.onFilter(sender, filter);
+      broadcaster.onFilter(sender, filter);
     }
   }
 
@@ -278,6 +290,8 @@ final class Replicator {
   private RepairClient getClient(Neighbor neighbor) {
     return clients.computeIfAbsent(
         neighbor.getMedium(),
-        medium -> new RepairClient(context, link, log, inbox, urgentAlerts, medium));
+        medium ->
+            new RepairClient(
+                context, link, log, inbox, urgentAlerts, broadcaster, preemption, medium));
   }
 }

@@ -264,9 +264,7 @@ final class SaveTracker implements AlertLog.Observer {
 
     // On a crowded channel routes fail and each query floods, so the neighbors' receipts go first.
     boolean isContended =
-        link.getContention().isHigh()
-            || announcer.isCrowdBurst()
-            || (link.isCrowded() && progress.savedCount < progress.chain.publishedCount);
+        link.getContention().isHigh() || announcer.isCrowdBurst() || link.isCongested();
     // Without the sender's own copy, only a screen's receipt can save the record.
     boolean needsScreen = log.getWriter().isFailing();
     if (!needsScreen
@@ -275,6 +273,11 @@ final class SaveTracker implements AlertLog.Observer {
       progress.queryDeferralCount++;
       progress.queryRetry.setDueUs(
           nowUs + STORM_QUERY_DELAY_US + context.getRandom().nextLong(STORM_QUERY_DELAY_US));
+      return;
+    }
+    if (needsScreen
+        && requester.tryAskNeighborScreens(
+            progress.chain.getPublishedHead(), progress.queryRetry)) {
       return;
     }
     Integer screen = peers.selectScreen(progress.queryRetry.getAttemptCount());

@@ -62,8 +62,12 @@ final class SharedReceipts implements AlertLog.Observer {
     timer.scheduleNoLaterThan(context.getNowUs() + delayUs);
   }
 
-  /** Omits the heads that enough other devices have covered. */
+  /** Omits the heads that enough other devices have covered. No guard can replace a screen. */
   void onOtherReceipt(Receipt receipt) {
+    if (keyring.isCommand(context.getDeviceId())
+        && !keyring.isCommand(receipt.signed().getSigner())) {
+      return;
+    }
     for (RecordId id : receipt.heads()) {
       SyncedHead head = heads.get(id.chain());
       if (head != null

@@ -96,6 +96,15 @@ final class Witness implements AlertLog.Observer {
         enqueue(
             request.head(),
             () -> sharedReceipts.scheduleReceipt(request.head(), request.addresseeIds().size()));
+        Chain chain = chains.findChain(request.head().chain());
+        if (link.isCongested()
+            && chain != null
+            && chain.syncedCount > 0
+            && !chains.isSynced(request.head())) {
+          // The newest records can take seconds to arrive, and must not delay the earlier ones.
+          sharedReceipts.scheduleReceipt(
+              new RecordId(chain.id, chain.syncedCount), request.addresseeIds().size());
+        }
       }
       return;
     }

@@ -38,7 +38,7 @@ final class MediaPreemptionTest {
 
   @Test
   void suspendsMediaForOneHopAndNeverAlerts() {
-    preemptions.get(0).onOverdue(LAGGING_ID, 1, true);
+    preemptions.get(0).onOverdue(LAGGING_ID, 1, LagTracker.LinkState.GOOD, true);
     network.runForMs(100);
 
     assertThat(links).map(MediaPreemptionTest::isVoiceSuspended).containsExactly(true, true, false);
@@ -52,7 +52,7 @@ final class MediaPreemptionTest {
 
   @Test
   void sendsNoNoticeForALongBacklog() {
-    preemptions.get(0).onOverdue(LAGGING_ID, 10_000, true);
+    preemptions.get(0).onOverdue(LAGGING_ID, 10_000, LagTracker.LinkState.GOOD, true);
     network.runForMs(100);
 
     assertThat(isVoiceSuspended(links.get(1))).isFalse();
@@ -62,7 +62,7 @@ final class MediaPreemptionTest {
   void limitsTheSuspensionsThatALagWithoutEndCauses() {
     int suspendedMs = 0;
     for (int timeMs = 0; timeMs < 120_000; timeMs += 100) {
-      preemptions.get(0).onOverdue(LAGGING_ID, 1, true);
+      preemptions.get(0).onOverdue(LAGGING_ID, 1, LagTracker.LinkState.GOOD, true);
       network.runForMs(100);
       suspendedMs += isVoiceSuspended(links.get(1)) ? 100 : 0;
     }
@@ -80,7 +80,7 @@ final class MediaPreemptionTest {
     MediaPreemption preemption = new MediaPreemption(stack.context(), stack.link());
     ownNetwork.runForMs(3000);
     for (int timeMs = 0; timeMs < lagMs; timeMs += 100) {
-      preemption.onOverdue(LAGGING_ID, 60, false);
+      preemption.onOverdue(LAGGING_ID, 60, LagTracker.LinkState.GOOD, false);
       ownNetwork.runForMs(100);
     }
 
