@@ -3,7 +3,7 @@ package org.guardmesh.core.service.alert;
 import org.guardmesh.core.platform.Counter;
 
 /** What the alert service counts. */
-enum AlertCounter implements Counter {
+public enum AlertCounter implements Counter {
   /** Records that clients submitted and the node accepted. */
   ALERT_SUBMITTED,
   /** Submissions refused because the sender's allowance was empty. */

@@ -14,6 +14,25 @@ import org.guardmesh.core.routing.Flooder;
 import org.guardmesh.core.routing.Router;
 import org.guardmesh.core.routing.RoutingService;
 import org.guardmesh.core.routing.gradient.CommandGradient;
+import org.guardmesh.core.service.alert.channel.AlertLink;
+import org.guardmesh.core.service.alert.log.AlertLog;
+import org.guardmesh.core.service.alert.log.UrgentAlerts;
+import org.guardmesh.core.service.alert.order.ConfirmationCollector;
+import org.guardmesh.core.service.alert.order.ConfirmationSender;
+import org.guardmesh.core.service.alert.order.OrderSubject;
+import org.guardmesh.core.service.alert.receipt.PeerSelector;
+import org.guardmesh.core.service.alert.receipt.Receipt;
+import org.guardmesh.core.service.alert.receipt.SaveTracker;
+import org.guardmesh.core.service.alert.receipt.StormReceipts;
+import org.guardmesh.core.service.alert.receipt.Witness;
+import org.guardmesh.core.service.alert.record.RecordId;
+import org.guardmesh.core.service.alert.record.RecordPolicy;
+import org.guardmesh.core.service.alert.repair.Replicator;
+import org.guardmesh.core.service.alert.submit.Admission;
+import org.guardmesh.core.service.alert.submit.ChainMerger;
+import org.guardmesh.core.service.alert.submit.CloneDetector;
+import org.guardmesh.core.service.alert.submit.Outbox;
+import org.guardmesh.core.service.alert.submit.Retention;
 import org.jspecify.annotations.Nullable;
 
 /** The alert logs of one node. docs/alerts.md describes how the parts keep the promises. */

@@ -6,6 +6,11 @@ import java.util.List;
 import java.util.Map;
 import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.platform.Position;
+import org.guardmesh.core.service.alert.log.LogFrame;
+import org.guardmesh.core.service.alert.record.AlertRecord;
+import org.guardmesh.core.service.alert.record.ChainId;
+import org.guardmesh.core.service.alert.record.RecordBody;
+import org.guardmesh.core.service.alert.record.RecordId;
 import org.guardmesh.core.testing.TestNetwork;
 import org.guardmesh.core.wire.WireWriter;
 

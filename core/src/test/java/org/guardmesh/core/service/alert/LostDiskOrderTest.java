@@ -12,6 +12,8 @@ import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.service.alert.AlertApi.Draft;
 import org.guardmesh.core.service.alert.AlertApi.Entry;
 import org.guardmesh.core.service.alert.AlertApi.Status;
+import org.guardmesh.core.service.alert.record.RecordBody;
+import org.guardmesh.core.service.alert.record.RecordId;
 import org.guardmesh.core.testing.AlertClient;
 import org.guardmesh.core.testing.TestDevice;
 import org.guardmesh.core.testing.TestNetwork;

@@ -8,6 +8,7 @@ import java.util.Map;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.service.alert.AlertApi.Status;
+import org.guardmesh.core.service.alert.receipt.ReturnPath;
 import org.guardmesh.core.testing.AlertClient;
 import org.guardmesh.core.testing.TestDevice;
 import org.guardmesh.core.testing.TestNetwork;

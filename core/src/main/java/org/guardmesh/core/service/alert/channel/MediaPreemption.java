@@ -1,0 +1,170 @@
+package org.guardmesh.core.service.alert.channel;
+
+import java.util.List;
+import org.guardmesh.core.link.LinkLayer;
+import org.guardmesh.core.link.LoadMonitor;
+import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.link.TrafficClass;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.TokenBucket;
+import org.guardmesh.core.service.alert.AlertCounter;
+import org.guardmesh.core.service.alert.channel.LagTracker.LinkState;
+import org.guardmesh.core.service.alert.channel.LagTracker.Remedy;
+import org.guardmesh.core.service.video.VideoFrame;
+import org.guardmesh.core.service.voice.VoiceFrame;
+import org.guardmesh.core.wire.Message;
+
+/**
+ * Takes this node's share of the radio from media while alerts around it are overdue.
+ *
+ * <p>Access classes do not protect alerts from hidden terminals, and without interface signals a
+ * node can misjudge the load. A lag that persists is direct evidence, so video stops first, and
+ * voice if that does not help. The {@link LagTracker} tells such a lag from one with another cause.
+ *
+ * <p>A notice extends the suspension to the neighbors, whose frames collide with the repair here
+ * although they may not hear the device that lags.
+ */
+public final class MediaPreemption {
+  /** A record that a neighbor has held for this long should have arrived. */
+  public static final long OVERDUE_US = 700_000;
+
+  /** About a quarter of the frames are lost on such a link, even on an idle channel. */
+  private static final int POOR_LINK_COST = 3 * Neighbor.UNIT_COST;
+
+  private static final long SUSPENSION_US = 700_000;
+
+  /** Outlasts the gaps between the few digests that a crowded channel delivers. */
+  private static final long CROWD_SUSPENSION_US = 1_500_000;
+
+  /**
+   * Video stays off this much longer than voice. It would otherwise be repaired afterwards, within
+   * its longer age limit, and so survive an interval in which voice was lost.
+   */
+  private static final long VIDEO_EXTENSION_US = VideoFrame.MAX_AGE_US - VoiceFrame.MAX_AGE_US;
+
+  private static final long NOTICE_INTERVAL_US = 300_000;
+
+  /** In a crowd each frame counts, and the neighbors' beacons carry most of the notices. */
+  private static final long CROWD_NOTICE_INTERVAL_US = 1_200_000;
+
+  private final NodeContext context;
+  private final LinkLayer link;
+
+  /** In microseconds: 10 s in 60, so that a neighbor that never catches up cannot silence media. */
+  private final TokenBucket budget = new TokenBucket(10e6 / 60, 10e6);
+
+  private final LagTracker lags = new LagTracker();
+  private long suspendedUntilUs;
+  private long videoUntilUs;
+  private long nextNoticeUs;
+  private long beaconNoticeUntilUs;
+  private long expectedCount;
+  private long expectedSinceUs;
+
+  public MediaPreemption(NodeContext context, LinkLayer link) {
+    this.context = context;
+    this.link = link;
+    link.register(OverdueNotice.TYPE, this::onNotice);
+    link.addBeaconSource(this::appendNotice);
+  }
+
+  /** Notes that this node holds {@code ownCount} records, and a verified neighbor more. */
+  public void onNeighborAhead(Neighbor neighbor, long ownCount, long neighborCount) {
+    long nowUs = context.getNowUs();
+    if (ownCount >= expectedCount) {
+      expectedSinceUs = nowUs;
+      expectedCount = neighborCount;
+    } else if (nowUs - expectedSinceUs > OVERDUE_US) {
+      onOwnLag(neighbor, neighborCount - ownCount, link.getLoadMonitor().isSaturated());
+    }
+  }
+
+  /** Notes that a verified neighbor lacks {@code lagCount} records, some of them overdue. */
+  public void onNeighborOverdue(Neighbor neighbor, long lagCount) {
+    boolean isSaturated = link.getLoadMonitor().isSaturated();
+    // A neighbor that cannot hear this node lags whatever the media does, unless the cause of both
+    // is a saturated channel.
+    if (isSaturated || neighbor.getOutboundDelivery() > 0) {
+      LinkState linkState = getLinkState(neighbor);
+      onOverdue(neighbor.getId(), lagCount, linkState, isSaturated);
+    }
+  }
+
+  /** Notes that the verified {@code peer} has left this node's fetches unanswered. */
+  public void onRepairStalled(Neighbor peer, long missingCount) {
+    onOwnLag(peer, missingCount, link.getLoadMonitor().isJammed());
+  }
+
+  /** Notes a burst of records on a crowded channel, of which some are certain to be overdue. */
+  public void onCrowdBurst() {
+    onOverdue(context.getDeviceId(), 1, LinkState.GOOD, true);
+  }
+
+  /** Notes that {@code deviceId} lacks {@code lagCount} records, some of them overdue. */
+  void onOverdue(int deviceId, long lagCount, LinkState linkState, boolean isSaturated) {
+    long nowUs = context.getNowUs();
+    LoadMonitor load = link.getLoadMonitor();
+    Remedy remedy = lags.addReport(deviceId, lagCount, linkState, load.getBusyShare(), nowUs);
+    // The collisions of a collapsed channel stop repair as a jam does.
+    boolean isJammed = load.isCollapsed() || (isSaturated && load.isJammed());
+    boolean isShortLag = lagCount <= LagTracker.MAX_LAG_COUNT;
+    // A brief saturation can be the mesh's own burst, such as a catch-up or a keyframe.
+    boolean isFull = isJammed || (isSaturated && isShortLag && linkState == LinkState.GOOD);
+    if (link.isCrowded() && isShortLag) {
+      beaconNoticeUntilUs = nowUs + LagTracker.REPORT_GAP_US;
+    }
+    if ((isFull || remedy != Remedy.NONE)
+        && trySuspend(isFull || remedy == Remedy.VIDEO_AND_VOICE)
+        && (isJammed || remedy != Remedy.NONE)
+        && isShortLag
+        && nowUs >= nextNoticeUs) {
+      postponeNotice();
+      link.broadcast(Medium.RADIO, TrafficClass.ALERT, new OverdueNotice(isJammed), nextNoticeUs);
+    }
+  }
+
+  private void onOwnLag(Neighbor holder, long lagCount, boolean isSaturated) {
+    onOverdue(context.getDeviceId(), lagCount, getLinkState(holder), isSaturated);
+  }
+
+  private static LinkState getLinkState(Neighbor neighbor) {
+    if (neighbor.getStableCost() > POOR_LINK_COST) {
+      return LinkState.POOR;
+    }
+    return neighbor.isUnsettled() ? LinkState.UNSETTLED : LinkState.GOOD;
+  }
+
+  /** A notice is not passed on, and replaces this node's own for a while. */
+  private void onNotice(Neighbor sender, OverdueNotice notice) {
+    postponeNotice();
+    trySuspend(notice.stopsVoice());
+  }
+
+  private void postponeNotice() {
+    nextNoticeUs =
+        context.getNowUs() + (link.isCrowded() ? CROWD_NOTICE_INTERVAL_US : NOTICE_INTERVAL_US);
+  }
+
+  private void appendNotice(Medium medium, List<Message> beacon) {
+    if (medium == Medium.RADIO && context.getNowUs() < beaconNoticeUntilUs) {
+      beacon.add(new OverdueNotice(true));
+    }
+  }
+
+  private boolean trySuspend(boolean stopsVoice) {
+    long nowUs = context.getNowUs();
+    long untilUs = nowUs + (link.isColliding() ? CROWD_SUSPENSION_US : SUSPENSION_US);
+    if (!budget.tryTake((double) Math.max(0, untilUs - Math.max(nowUs, suspendedUntilUs)), nowUs)) {
+      return false;
+    }
+    context.getCounters(AlertCounter.class).increment(AlertCounter.ALERT_MEDIA_SUSPENSIONS);
+    suspendedUntilUs = Math.max(suspendedUntilUs, untilUs);
+    if (stopsVoice) {
+      link.suspendMediaUntil(untilUs);
+    }
+    videoUntilUs = Math.max(videoUntilUs, untilUs + (stopsVoice ? VIDEO_EXTENSION_US : 0));
+    link.suspendVideoUntil(videoUntilUs);
+    return true;
+  }
+}

@@ -1,0 +1,360 @@
+package org.guardmesh.core.service.alert.log;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.guardmesh.core.platform.Counters;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Storage;
+import org.guardmesh.core.service.alert.AlertApi;
+import org.guardmesh.core.service.alert.AlertCounter;
+import org.guardmesh.core.service.alert.log.LogFrame.Checkpoint;
+import org.guardmesh.core.service.alert.record.AlertRecord;
+import org.guardmesh.core.service.alert.record.RecordId;
+import org.guardmesh.core.wire.WireReader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This device's copy of every sender's log, in one durable order in which each record follows its
+ * predecessors. Entries reach the disk in that order, so a synced record has synced predecessors.
+ */
+public final class AlertLog implements LogWriter.Listener {
+  private static final long MICROSECONDS_PER_SECOND = 1_000_000;
+
+  /** Bounds the records that a failing disk leaves in memory to about 25 MB. */
+  private static final int MAX_UNSYNCED_COUNT = 20_000;
+
+  /** Observes the log. No method may append to it. */
+  public interface Observer {
+    /** Called once for each frame that was on disk at start-up and still applies. */
+    default void onRestored(LogFrame frame) {}
+
+    /** Called when {@code record} is in memory. */
+    default void onAppended(AlertRecord record) {}
+
+    default void onSynced(AlertRecord record) {}
+
+    /** Called when a write fails or stalls. */
+    default void onWriteFailed() {}
+
+    /** Adds the observer's own state to a compaction. */
+    default void saveState(List<LogFrame> frames) {}
+  }
+
+  private final NodeContext context;
+  private final Counters<AlertCounter> counters;
+  private final AlertApi.Listener listener;
+  private final SegmentDirectory directory;
+  private final LogWriter writer;
+  private final EntryReader reader;
+  private final ChainTable chains = new ChainTable();
+  private final Cursors cursors = new Cursors();
+  private final List<LogEntry> entries = new ArrayList<>();
+  private final List<Observer> observers = new ArrayList<>();
+  private final long writerId;
+  private final long bootUs;
+  private long runClockAtBootS;
+  private long lastIndex;
+  private long syncedIndex;
+
+  /** The last index that clients may read: it is in both files, or the disk is failing. */
+  private long readableIndex;
+
+  /** The entries on disk that a compaction would remove. */
+  private int obsoleteCount;
+
+  private boolean isCopying;
+
+  public AlertLog(NodeContext context, Storage storage, AlertApi.Listener listener) {
+    this.context = context;
+    this.counters = context.getCounters(AlertCounter.class);
+    this.listener = listener;
+    this.directory = new SegmentDirectory(storage, counters);
+    this.writer = new LogWriter(context, directory, this);
+    this.reader = new EntryReader(storage, counters);
+    this.writerId = new WireReader(context.getBootId()).readLong();
+    this.bootUs = context.getNowUs();
+  }
+
+  public void addObserver(Observer observer) {
+    observers.add(observer);
+  }
+
+  /** Restores the log from disk. Call it once, after adding the observers. */
+  public void load() {
+    LogScan scan = directory.scanFiles();
+    for (LogFrame frame : scan.otherFrames) {
+      if (frame instanceof Checkpoint checkpoint) {
+        restoreClocks(checkpoint.writerId(), checkpoint.lastIndex(), checkpoint.runClockS());
+      }
+    }
+    // Watermarks come first, because they replace predecessors that a compaction removed.
+    for (LogEntry entry : scan.entriesByIndex.values()) {
+      restoreClocks(entry.writerId, entry.index, entry.storedAtS);
+      AlertRecord record = entry.isExpiry ? readRecord(entry) : null;
+      if (record != null && record.isExpiry()) {
+        chains.expire(record);
+      }
+    }
+    scan.entriesByIndex.values().forEach(this::restoreEntry);
+    syncedIndex = lastIndex;
+    readableIndex = lastIndex;
+    scan.otherFrames.forEach(frame -> observers.forEach(observer -> observer.onRestored(frame)));
+    restoreSecondCopies();
+  }
+
+  public ChainTable getChains() {
+    return chains;
+  }
+
+  public LogWriter getWriter() {
+    return writer;
+  }
+
+  /** Returns the random ID of this boot. */
+  public long getWriterId() {
+    return writerId;
+  }
+
+  /** Returns the unexpired entries in order. Callers do not modify the list. */
+  public List<LogEntry> getEntries() {
+    return entries;
+  }
+
+  /** Returns the IDs of up to {@code count} of the last entries, in log order. */
+  public List<RecordId> listNewestIds(int count) {
+    return entries.subList(Math.max(0, entries.size() - count), entries.size()).stream()
+        .map(LogEntry::getId)
+        .collect(Collectors.toCollection(ArrayList::new));
+  }
+
+  public long getLastIndex() {
+    return lastIndex;
+  }
+
+  /**
+   * Returns whether clients can read every entry through {@code index}, and later ones will follow.
+   */
+  public boolean isReadableThrough(long index) {
+    return readableIndex >= index && !isFull() && !reader.hasFailed();
+  }
+
+  /** Returns whether the log takes no more of other devices' records until its disk works again. */
+  public boolean isFull() {
+    return writer.getUnsyncedCount() >= MAX_UNSYNCED_COUNT;
+  }
+
+  /** Returns the seconds that this device has run with this disk: a lower bound on elapsed time. */
+  public long getRunClockS() {
+    return runClockAtBootS + (context.getNowUs() - bootUs) / MICROSECONDS_PER_SECOND;
+  }
+
+  /** Returns null if the record is missing, expired or unreadable. */
+  public @Nullable AlertRecord readRecord(RecordId id) {
+    LogEntry entry = chains.findEntry(id);
+    return entry == null ? null : readRecord(entry);
+  }
+
+  private @Nullable AlertRecord readRecord(LogEntry entry) {
+    LogFrame.Entry frame = reader.readFrame(entry);
+    return frame == null ? null : frame.record();
+  }
+
+  /** Returns those of the records {@code ids} that are published and readable. */
+  public ArrayDeque<AlertRecord> readPublishedRecords(Collection<RecordId> ids) {
+    ArrayDeque<AlertRecord> records = new ArrayDeque<>();
+    for (RecordId id : ids) {
+      AlertRecord record = chains.isPublished(id) ? readRecord(id) : null;
+      if (record != null) {
+        records.add(record);
+      }
+    }
+    return records;
+  }
+
+  /**
+   * Appends a new, valid record whose predecessors are present.
+   *
+   * @param isPublished false for this node's own record, which peers must not see before its sync
+   */
+  public void append(AlertRecord record, boolean isPublished, long receivedAtMs) {
+    Chain chain = chains.addHeads(record);
+    LogFrame.Entry frame =
+        new LogFrame.Entry(
+            ++lastIndex, writerId, getRunClockS(), chains.isLate(record), record, receivedAtMs);
+    LogEntry entry = new LogEntry(frame, chain.id);
+    entry.cachedFrame = frame;
+    chains.add(record, entry);
+    entries.add(entry);
+    writer.appendEntry(frame, entry);
+    counters.increment(AlertCounter.ALERT_STORED);
+    if (isPublished) {
+      chains.publish(record.getId());
+    }
+    if (record.isExpiry()) {
+      chains.expire(record);
+      int previousSize = entries.size();
+      entries.removeIf(held -> chains.findEntry(held.getId()) == null);
+      obsoleteCount += previousSize - entries.size();
+      counters.add(AlertCounter.ALERT_EXPIRED, previousSize - entries.size());
+    }
+    for (Observer observer : observers) {
+      observer.onAppended(record);
+    }
+    if (writer.isFailing()) {
+      advanceReadableIndex(lastIndex);
+    }
+  }
+
+  /** Returns the index of the last entry that the client with {@code cursor} has read. */
+  long parseCursor(String cursor) {
+    return cursors.parseIndex(cursor);
+  }
+
+  /** Implements {@link AlertApi#readAlerts}. */
+  public List<AlertApi.Entry> readEntries(String cursor, int limit) {
+    List<AlertApi.Entry> result = new ArrayList<>();
+    int listIndex = findListIndexAfter(cursors.parseIndex(cursor));
+    for (; listIndex < entries.size() && result.size() < limit; listIndex++) {
+      LogEntry entry = entries.get(listIndex);
+      if (entry.index > readableIndex) {
+        break;
+      }
+      LogFrame.Entry frame = entry.kind == null ? null : reader.readFrame(entry);
+      if (frame != null) {
+        boolean isDurable = entry.index <= syncedIndex;
+        result.add(
+            frame
+                .record()
+                .toClientEntry(
+                    cursors.format(entry), frame.receivedAtMs(), frame.isLate(), isDurable));
+      }
+    }
+    return result;
+  }
+
+  /** Persists the run clock, which otherwise advances on disk only with entries. */
+  public void saveRunClock() {
+    if (writer.isIdle()) {
+      writer.append(new Checkpoint(writerId, 0, getRunClockS()));
+    }
+  }
+
+  /**
+   * Rewrites the files if a third of their entries are obsolete, or if they are fragmented. The old
+   * files are deleted only once both new copies are durable; until then the loader merges them.
+   */
+  public void compactIfNeeded() {
+    boolean isWasteful = 2 * obsoleteCount > entries.size();
+    if (isCopying || !writer.isIdle() || !(isWasteful || directory.isFragmented())) {
+      return;
+    }
+    writer.closeSegment();
+    List<SegmentFile> oldFiles = directory.listFiles();
+    int removedCount = obsoleteCount;
+    copyToNewSegment(
+        entries,
+        () -> {
+          obsoleteCount -= removedCount;
+          directory.onCompacted(oldFiles);
+        });
+  }
+
+  @Override
+  public void onSynced(List<LogEntry> syncedEntries) {
+    for (LogEntry entry : syncedEntries) {
+      AlertRecord record = Objects.requireNonNull(entry.cachedFrame).record();
+      syncedIndex = entry.index;
+      cursors.onDurable(writerId, syncedIndex);
+      chains.markSynced(record.getId());
+      reader.onSynced(entry);
+      for (Observer observer : observers) {
+        observer.onSynced(record);
+      }
+    }
+  }
+
+  @Override
+  public void onMirrored() {
+    advanceReadableIndex(syncedIndex);
+  }
+
+  @Override
+  public void onWriteFailed() {
+    observers.forEach(Observer::onWriteFailed);
+    advanceReadableIndex(lastIndex);
+  }
+
+  private void advanceReadableIndex(long index) {
+    if (index > readableIndex) {
+      readableIndex = index;
+      cursors.onReadable(writerId, index);
+      listener.onAlertsAvailable();
+    }
+  }
+
+  /**
+   * Writes again each entry that corruption, or a stop between its two writes, left in one file.
+   */
+  private void restoreSecondCopies() {
+    List<LogEntry> singleCopies =
+        entries.stream().filter(entry -> !entry.hasSecondCopy).collect(Collectors.toList());
+    if (!singleCopies.isEmpty()) {
+      copyToNewSegment(singleCopies, () -> {});
+    }
+  }
+
+  private void copyToNewSegment(List<LogEntry> selectedEntries, Runnable onSuccess) {
+    List<LogFrame> stateFrames = new ArrayList<>(cursors.createCheckpoints(getRunClockS()));
+    observers.forEach(observer -> observer.saveState(stateFrames));
+    isCopying = true;
+    SegmentDirectory.WriteCompletion completion =
+        isSuccess -> {
+          isCopying = false;
+          if (isSuccess) {
+            onSuccess.run();
+          }
+        };
+    new SegmentCopy(directory, reader, selectedEntries, completion).writeBatch(stateFrames);
+  }
+
+  private void restoreClocks(long frameWriterId, long index, long runClockS) {
+    if (index > 0) {
+      cursors.onDurable(frameWriterId, index);
+    }
+    lastIndex = Math.max(lastIndex, index);
+    runClockAtBootS = Math.max(runClockAtBootS, runClockS);
+  }
+
+  /** Skips an entry that has expired, or whose predecessor is corrupt in both copies. */
+  private void restoreEntry(LogEntry entry) {
+    LogFrame.Entry frame = chains.contains(entry.getId()) ? null : reader.readFrame(entry);
+    if (frame == null || chains.findMissingPredecessor(frame.record()) != null) {
+      obsoleteCount++;
+      return;
+    }
+    chains.addHeads(frame.record());
+    chains.add(frame.record(), entry);
+    chains.publish(entry.getId());
+    chains.markSynced(entry.getId());
+    entries.add(entry);
+    observers.forEach(observer -> observer.onRestored(frame));
+  }
+
+  private int findListIndexAfter(long index) {
+    int low = 0;
+    int high = entries.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (entries.get(middle).index <= index) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+}

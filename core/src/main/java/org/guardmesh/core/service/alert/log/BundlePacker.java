@@ -1,0 +1,91 @@
+package org.guardmesh.core.service.alert.log;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.guardmesh.core.service.alert.record.AlertRecord;
+import org.guardmesh.core.service.alert.record.Bundle;
+import org.guardmesh.core.service.alert.record.RecordBody;
+
+/**
+ * Packs records into datagrams. It puts before a record the later records that the receiver needs
+ * to show it correctly, its <em>companions</em>:
+ *
+ * <ul>
+ *   <li>the resolution of an emergency or order, so that a catch-up raises no false alarm
+ *   <li>the {@link RecordBody.Merge} of a chain's first record, so that earlier boots come first
+ * </ul>
+ */
+public final class BundlePacker {
+  private final AlertLog log;
+  private final ChainTable chains;
+
+  public BundlePacker(AlertLog log) {
+    this.log = log;
+    this.chains = log.getChains();
+  }
+
+  /** Removes from the front of {@code queue} as many records as fit in one repair message. */
+  public Bundle takeForRepair(Queue<AlertRecord> queue) {
+    return takeForBroadcast(queue, 0);
+  }
+
+  /** Does the same, and leaves {@code reservedBytes} for another message if it can. */
+  public Bundle takeForBroadcast(Queue<AlertRecord> queue, int reservedBytes) {
+    return takeBundle(queue, false, reservedBytes);
+  }
+
+  /** Removes from the front of {@code queue} as many of this boot's records as fit in one flood. */
+  public Bundle takeForFlood(Queue<AlertRecord> queue) {
+    return takeBundle(queue, true, 0);
+  }
+
+  private Bundle takeBundle(Queue<AlertRecord> queue, boolean isFlood, int reservedBytes) {
+    List<AlertRecord> records = new ArrayList<>();
+    int size = 0;
+    while (!queue.isEmpty()) {
+      AlertRecord record = queue.element();
+      List<AlertRecord> group = listWithCompanions(record, isFlood);
+      group.removeIf(next -> records.stream().anyMatch(held -> held.getId().equals(next.getId())));
+      int groupSize = new Bundle(group).getSize();
+      if (size + groupSize > Bundle.MAX_BYTES - (records.isEmpty() ? 0 : reservedBytes)) {
+        return new Bundle(records.isEmpty() ? List.of(queue.remove()) : records);
+      }
+      queue.remove();
+      records.addAll(group);
+      size += groupSize;
+    }
+    return new Bundle(records);
+  }
+
+  private List<AlertRecord> listWithCompanions(AlertRecord record, boolean isFlood) {
+    List<AlertRecord> group = new ArrayList<>(1);
+    LogEntry entry = record.isUrgent() ? chains.findEntry(record.getId()) : null;
+    AlertRecord resolution =
+        entry == null || entry.resolutionId == null ? null : log.readRecord(entry.resolutionId);
+    if (resolution != null && chains.isPublished(resolution.getId())) {
+      group.add(resolution);
+    }
+    group.add(record);
+    Chain chain = record.getId().sequence() == 1 ? chains.findChain(record.getId().chain()) : null;
+    if (chain != null && chain.lastMerge != null && chain.lastMerge.getId().sequence() > 1) {
+      boolean isPublished = chains.isPublished(chain.lastMerge.getId());
+      if (isPublished && (isFlood || canSupplyEarlierChains(chain))) {
+        group.add(group.size() - 1, chain.lastMerge);
+      } else if (isPublished || chain.id.bootId() != log.getWriterId()) {
+        // Behind the record, a merge delays nothing, and still keeps it from being marked late.
+        group.add(chain.lastMerge);
+      }
+    }
+    return group;
+  }
+
+  /**
+   * A merge ahead of the first record makes the receiver refuse the chain until it has the earlier
+   * ones. This condition ensures that repair from this node alone always completes.
+   */
+  private boolean canSupplyEarlierChains(Chain chain) {
+    return chain.earlierHeads.stream().allMatch(chains::isPublished)
+        && !chains.isEarlier(chain.id, chain.id);
+  }
+}

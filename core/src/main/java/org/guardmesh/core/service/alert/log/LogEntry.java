@@ -1,0 +1,63 @@
+package org.guardmesh.core.service.alert.log;
+
+import org.guardmesh.core.service.alert.AlertApi;
+import org.guardmesh.core.service.alert.record.ChainId;
+import org.guardmesh.core.service.alert.record.RecordId;
+import org.jspecify.annotations.Nullable;
+
+/** What a node keeps in memory for each unexpired record. The record itself may be only on disk. */
+public final class LogEntry {
+  final long index;
+  final long writerId;
+  final long storedAtS;
+  final AlertApi.@Nullable Kind kind;
+  final boolean isExpiry;
+  final boolean isUrgent;
+
+  /** The frame, while it is recent or not yet synced. */
+  LogFrame.@Nullable Entry cachedFrame;
+
+  /** A file that has the frame at {@link #fileOffset}, once it is synced. */
+  @Nullable SegmentFile file;
+
+  long fileOffset;
+
+  /** Whether start-up found a second intact copy of the frame. */
+  boolean hasSecondCopy;
+
+  /** The record that resolves this urgent one, if there is one. */
+  @Nullable RecordId resolutionId;
+
+  private final ChainId chain;
+  private final int sequence;
+
+  /**
+   * Creates the entry of {@code frame}. All entries of a chain share the instance {@code chain}.
+   */
+  LogEntry(LogFrame.Entry frame, ChainId chain) {
+    this.index = frame.index();
+    this.writerId = frame.writerId();
+    this.storedAtS = frame.storedAtS();
+    this.kind = frame.record().getKind();
+    this.isExpiry = frame.record().isExpiry();
+    this.isUrgent = frame.record().isUrgent();
+    this.chain = chain;
+    this.sequence = frame.record().getId().sequence();
+  }
+
+  public long getStoredAtS() {
+    return storedAtS;
+  }
+
+  public AlertApi.@Nullable Kind getKind() {
+    return kind;
+  }
+
+  public boolean isExpiry() {
+    return isExpiry;
+  }
+
+  public RecordId getId() {
+    return new RecordId(chain, sequence);
+  }
+}

@@ -1,0 +1,231 @@
+package org.guardmesh.core.service.alert.log;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.service.alert.AlertApi;
+import org.guardmesh.core.service.alert.record.AlertRecord;
+import org.guardmesh.core.service.alert.record.RecordId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The open emergencies and orders. Each is listed as soon as its signature is verified, so it waits
+ * neither for its predecessors nor for the disk. This device's own are listed when they could be
+ * flooded: a crash before that erases the record, and the client's retry gets another ID.
+ */
+public final class UrgentAlerts implements AlertLog.Observer {
+  /** Past this, the oldest order or else the oldest emergency is left to the log. */
+  private static final int MAX_OPEN_COUNT = 1024;
+
+  /** A node that lacks more records than this fetches the urgent ones out of order. */
+  public static final int BACKLOG_COUNT = 100;
+
+  /** Precedes every reader's position, so that no page has the record. */
+  private static final long UNLISTED_SERIAL = 0;
+
+  private record OpenRecord(long serial, AlertRecord record, long receivedAtMs) {}
+
+  private final NodeContext context;
+  private final AlertLog log;
+  private final ChainTable chains;
+  private final Map<RecordId, OpenRecord> openRecords = new LinkedHashMap<>();
+
+  /** When each urgent record arrived that is not in the log yet. */
+  private final Map<RecordId, Long> earlyArrivalMsById = new HashMap<>();
+
+  /** The resolutions of records that are not in the log yet. */
+  private final Map<RecordId, RecordId> earlyResolutionBySubject = new HashMap<>();
+
+  private final Set<RecordId> ownOpenEmergencyIds = new HashSet<>();
+  private long lastSerial;
+
+  public UrgentAlerts(NodeContext context, AlertLog log) {
+    this.context = context;
+    this.log = log;
+    this.chains = log.getChains();
+  }
+
+  /** Notes an authentic record that is not in the log yet. */
+  public void onVerified(AlertRecord record) {
+    if (record.getKind() == AlertApi.Kind.RESOLVE) {
+      resolveSubject(record);
+    } else if (record.isUrgent() && !earlyArrivalMsById.containsKey(record.getId())) {
+      long nowMs = context.getHost().getWallTimeMs();
+      earlyArrivalMsById.put(record.getId(), nowMs);
+      addIfOpen(record, nowMs);
+    }
+  }
+
+  /** Notes a record that this node has just made, and not yet written. */
+  public void onSigned(AlertRecord record) {
+    onVerified(record);
+    if (!log.getWriter().isFailing()) {
+      openRecords.computeIfPresent(
+          record.getId(),
+          (id, open) -> new OpenRecord(UNLISTED_SERIAL, record, open.receivedAtMs()));
+    }
+  }
+
+  public boolean hasOwnOpenEmergency() {
+    return !ownOpenEmergencyIds.isEmpty();
+  }
+
+  /** Returns whether the urgent record {@code id} has arrived, in order or not. */
+  public boolean hasArrived(RecordId id) {
+    return chains.contains(id) || earlyArrivalMsById.containsKey(id);
+  }
+
+  /** Returns the wall-clock time at which a record that is about to be appended first arrived. */
+  public long getArrivalMs(AlertRecord record) {
+    Long earlyArrivalMs = record.isUrgent() ? earlyArrivalMsById.get(record.getId()) : null;
+    return earlyArrivalMs != null ? earlyArrivalMs : context.getHost().getWallTimeMs();
+  }
+
+  /** Returns the IDs of up to {@code limit} open records that peers can fetch, newest first. */
+  public List<RecordId> listPublishedIds(int limit) {
+    List<RecordId> ids = new ArrayList<>(openRecords.keySet());
+    Collections.reverse(ids);
+    return ids.stream()
+        .filter(id -> chains.isPublished(id) || isAheadOfBacklog(id))
+        .limit(limit)
+        .collect(Collectors.toList());
+  }
+
+  /** Returns whether an open record has overtaken a backlog that this node is still fetching. */
+  public boolean hasRecordAheadOfBacklog() {
+    return earlyArrivalMsById.keySet().stream().anyMatch(id -> findAheadOfBacklog(id) != null);
+  }
+
+  /** Returns the open record {@code id} if it has overtaken a backlog, so that peers can too. */
+  public @Nullable AlertRecord findAheadOfBacklog(RecordId id) {
+    OpenRecord open = openRecords.get(id);
+    return open != null && isAheadOfBacklog(id) ? open.record() : null;
+  }
+
+  private boolean isAheadOfBacklog(RecordId id) {
+    return id.sequence() - chains.getCount(id.chain()) > BACKLOG_COUNT;
+  }
+
+  /** Implements {@link AlertApi#readUrgentAlerts}. */
+  public AlertApi.UrgentPage readPage(String cursor, long afterSerial, int limit) {
+    if (afterSerial >= lastSerial) {
+      return new AlertApi.UrgentPage(List.of(), lastSerial);
+    }
+    long readIndex = log.parseCursor(cursor);
+    List<AlertApi.Entry> entries = new ArrayList<>();
+    for (OpenRecord open : openRecords.values()) {
+      RecordId id = open.record().getId();
+      if (open.serial() > afterSerial && !isAtOrBefore(id, readIndex)) {
+        entries.add(
+            open.record().toClientEntry("", open.receivedAtMs(), false, chains.isSynced(id)));
+        if (entries.size() == limit) {
+          return new AlertApi.UrgentPage(entries, open.serial());
+        }
+      }
+    }
+    return new AlertApi.UrgentPage(entries, lastSerial);
+  }
+
+  @Override
+  public void onRestored(LogFrame frame) {
+    if (frame instanceof LogFrame.Entry entry) {
+      if (entry.record().getKind() == AlertApi.Kind.RESOLVE) {
+        resolveSubject(entry.record());
+      } else if (entry.record().isUrgent()) {
+        addIfOpen(entry.record(), entry.receivedAtMs());
+      }
+      onAppended(entry.record());
+    }
+  }
+
+  @Override
+  public void onAppended(AlertRecord record) {
+    RecordId id = record.getId();
+    if (record.isExpiry()) {
+      openRecords.keySet().removeIf(this::isExpired);
+      ownOpenEmergencyIds.removeIf(this::isExpired);
+      earlyArrivalMsById.keySet().removeIf(chains::contains);
+      earlyResolutionBySubject.keySet().removeIf(chains::contains);
+      return;
+    }
+    RecordId resolutionId = earlyResolutionBySubject.remove(id);
+    if (record.isUrgent()) {
+      earlyArrivalMsById.remove(id);
+      Objects.requireNonNull(chains.findEntry(id)).resolutionId = resolutionId;
+    }
+  }
+
+  @Override
+  public void onSynced(AlertRecord record) {
+    listIfUnlisted(record.getId());
+  }
+
+  @Override
+  public void onWriteFailed() {
+    new ArrayList<>(openRecords.keySet()).forEach(this::listIfUnlisted);
+  }
+
+  private boolean isExpired(RecordId id) {
+    return chains.contains(id) && chains.findEntry(id) == null;
+  }
+
+  private boolean isAtOrBefore(RecordId id, long index) {
+    LogEntry entry = chains.findEntry(id);
+    return entry != null && entry.index <= index;
+  }
+
+  private void addIfOpen(AlertRecord record, long receivedAtMs) {
+    if (earlyResolutionBySubject.containsKey(record.getId())) {
+      return;
+    }
+    if (record.getKind() == AlertApi.Kind.ALERT
+        && record.getId().getSender() == context.getDeviceId()) {
+      ownOpenEmergencyIds.add(record.getId());
+    }
+    if (openRecords.size() == MAX_OPEN_COUNT) {
+      openRecords.remove(selectEvictedId());
+    }
+    openRecords.put(record.getId(), new OpenRecord(++lastSerial, record, receivedAtMs));
+  }
+
+  private void listIfUnlisted(RecordId id) {
+    OpenRecord open = openRecords.get(id);
+    if (open != null && open.serial() == UNLISTED_SERIAL) {
+      // Pages need the listed records in the order of their serials.
+      openRecords.remove(id);
+      openRecords.put(id, new OpenRecord(++lastSerial, open.record(), open.receivedAtMs()));
+    }
+  }
+
+  private RecordId selectEvictedId() {
+    for (OpenRecord open : openRecords.values()) {
+      if (open.record().getKind() == AlertApi.Kind.ORDER) {
+        return open.record().getId();
+      }
+    }
+    return openRecords.keySet().iterator().next();
+  }
+
+  private void resolveSubject(AlertRecord resolution) {
+    RecordId subject = RecordId.parse(resolution.decodeContent().draft().subject());
+    if (subject == null) {
+      return;
+    }
+    openRecords.remove(subject);
+    ownOpenEmergencyIds.remove(subject);
+    LogEntry entry = chains.findEntry(subject);
+    if (entry != null && entry.isUrgent) {
+      entry.resolutionId = resolution.getId();
+    } else if (!chains.contains(subject)) {
+      earlyResolutionBySubject.put(subject, resolution.getId());
+    }
+  }
+}

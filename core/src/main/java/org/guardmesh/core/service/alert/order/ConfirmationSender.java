@@ -1,0 +1,167 @@
+package org.guardmesh.core.service.alert.order;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.guardmesh.core.crypto.Identity;
+import org.guardmesh.core.crypto.Keyring;
+import org.guardmesh.core.link.TrafficClass;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.RefusedException;
+import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.routing.Router;
+import org.guardmesh.core.service.alert.AlertApi;
+import org.guardmesh.core.service.alert.AlertApi.Status;
+import org.guardmesh.core.service.alert.log.AlertLog;
+import org.guardmesh.core.service.alert.log.LogFrame;
+import org.guardmesh.core.service.alert.receipt.Backoff;
+import org.guardmesh.core.service.alert.receipt.PeerSelector;
+import org.guardmesh.core.service.alert.record.AlertRecord;
+import org.guardmesh.core.service.alert.record.RecordId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Repeats the confirmations of this device's holders, across restarts, until a screen's record
+ * lists them.
+ */
+public final class ConfirmationSender implements AlertLog.Observer {
+  private static final String ID_PREFIX = "confirm-";
+  private static final long FIRST_RETRY_US = 4_000_000;
+  private static final long MAX_RETRY_US = 16_000_000;
+
+  private record Key(RecordId order, Recipient recipient) {}
+
+  private record Pending(Identity author, Backoff retry) {}
+
+  private final NodeContext context;
+  private final Router router;
+  private final PeerSelector peers;
+  private final Keyring keyring;
+  private final AlertLog log;
+  private final AlertApi.Listener listener;
+  private final ConfirmationCollector collector;
+  private final Timer timer;
+  private final Map<Key, Pending> pendingOrders = new LinkedHashMap<>();
+
+  public ConfirmationSender(
+      NodeContext context,
+      Router router,
+      PeerSelector peers,
+      Keyring keyring,
+      AlertLog log,
+      AlertApi.Listener listener,
+      ConfirmationCollector collector) {
+    this.context = context;
+    this.router = router;
+    this.peers = peers;
+    this.keyring = keyring;
+    this.log = log;
+    this.listener = listener;
+    this.collector = collector;
+    this.timer = context.createTimer(this::onTimer);
+  }
+
+  /**
+   * Confirms the order {@code subject}, and returns an ID for {@link #findStatus}, which answers
+   * for the present holder.
+   */
+  public String confirm(String subject) throws RefusedException {
+    RecordId order = RecordId.parse(subject);
+    if (order == null || !collector.isOrder(order)) {
+      throw new RefusedException(
+          "forbidden", "a guard can acknowledge only an order, and has no order " + subject);
+    }
+    Identity author = getHolder();
+    if (addPending(order, author, context.getNowUs())) {
+      log.getWriter().append(new LogFrame.Confirmation(order, author));
+    }
+    return ID_PREFIX + order;
+  }
+
+  public @Nullable Status findStatus(String id) {
+    RecordId order =
+        id.startsWith(ID_PREFIX) ? RecordId.parse(id.substring(ID_PREFIX.length())) : null;
+    if (order == null) {
+      return null;
+    }
+    Key key = createKey(order, getHolder());
+    if (isPublished(key)) {
+      return Status.DELIVERED;
+    }
+    return pendingOrders.containsKey(key) ? Status.SENDING : null;
+  }
+
+  @Override
+  public void onRestored(LogFrame frame) {
+    if (frame instanceof LogFrame.Confirmation confirmation) {
+      Identity author = confirmation.author() != null ? confirmation.author() : getHolder();
+      addPending(confirmation.order(), author, context.getNowUs() + FIRST_RETRY_US);
+    }
+  }
+
+  @Override
+  public void onAppended(AlertRecord record) {
+    if (record.getKind() == AlertApi.Kind.CONFIRMED) {
+      for (Key key : new ArrayList<>(pendingOrders.keySet())) {
+        if (isPublished(key)) {
+          pendingOrders.remove(key);
+          if (key.equals(createKey(key.order(), getHolder()))) {
+            listener.onAlertStatus(ID_PREFIX + key.order(), Status.DELIVERED);
+          }
+        }
+      }
+    }
+  }
+
+  @Override
+  public void saveState(List<LogFrame> frames) {
+    pendingOrders.forEach(
+        (key, pending) -> frames.add(new LogFrame.Confirmation(key.order(), pending.author())));
+  }
+
+  private Key createKey(RecordId order, Identity holder) {
+    return new Key(order, Recipient.of(context.getDeviceId(), holder));
+  }
+
+  private boolean isPublished(Key key) {
+    return collector.isPublished(key.order(), key.recipient());
+  }
+
+  private Identity getHolder() {
+    return keyring.getDirectory().getIdentity(context.getDeviceId());
+  }
+
+  private boolean addPending(RecordId order, Identity author, long dueUs) {
+    Key key = createKey(order, author);
+    if (isPublished(key) || pendingOrders.containsKey(key)) {
+      return false;
+    }
+    Backoff retry = new Backoff(FIRST_RETRY_US, MAX_RETRY_US);
+    retry.setDueUs(dueUs);
+    pendingOrders.put(key, new Pending(author, retry));
+    timer.scheduleNoLaterThan(dueUs);
+    return true;
+  }
+
+  private void onTimer() {
+    pendingOrders.keySet().removeIf(key -> !collector.isOrder(key.order()));
+    pendingOrders.forEach(
+        (key, pending) -> {
+          Backoff retry = pending.retry();
+          if (retry.getDueUs() <= context.getNowUs()) {
+            Integer screen = peers.selectScreen(retry.getAttemptCount());
+            if (screen == null) {
+              retry.resetAttempts();
+            } else {
+              router.send(
+                  screen,
+                  TrafficClass.BULK,
+                  OrderConfirmation.sign(keyring, key.order(), pending.author()));
+            }
+            retry.onAttempt(context);
+          }
+          timer.scheduleNoLaterThan(retry.getDueUs());
+        });
+  }
+}

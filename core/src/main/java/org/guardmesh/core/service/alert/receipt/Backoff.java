@@ -1,0 +1,43 @@
+package org.guardmesh.core.service.alert.receipt;
+
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Timer;
+
+/** The schedule of a retried request: a doubling, jittered interval up to a limit. */
+public final class Backoff {
+  private final long initialUs;
+  private final long maxUs;
+  private int attemptCount;
+  private long dueUs = Timer.NEVER;
+
+  public Backoff(long initialUs, long maxUs) {
+    this.initialUs = initialUs;
+    this.maxUs = maxUs;
+  }
+
+  public int getAttemptCount() {
+    return attemptCount;
+  }
+
+  public long getDueUs() {
+    return dueUs;
+  }
+
+  public void setDueUs(long newDueUs) {
+    dueUs = newDueUs;
+  }
+
+  void advanceTo(long latestUs) {
+    dueUs = Math.min(dueUs, latestUs);
+  }
+
+  public void resetAttempts() {
+    attemptCount = 0;
+  }
+
+  /** Counts an attempt and schedules the next. */
+  public void onAttempt(NodeContext context) {
+    long intervalUs = Math.min(maxUs, initialUs << Math.min(attemptCount++, Short.SIZE));
+    dueUs = context.getNowUs() + intervalUs + context.getRandom().nextLong(intervalUs / 2);
+  }
+}

@@ -1,0 +1,95 @@
+package org.guardmesh.core.service.alert.channel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.guardmesh.core.link.LinkLayer;
+import org.guardmesh.core.link.TrafficClass;
+import org.guardmesh.core.service.alert.record.Bundle;
+import org.guardmesh.core.testing.TestDevice;
+import org.guardmesh.core.testing.TestNetwork;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The reach and the limit of a suspension, on a jammed chain of three devices. */
+final class MediaPreemptionTest {
+  private static final int MEDIA_CODE = 48;
+  private static final int LAGGING_ID = 99;
+
+  private final TestNetwork network = new TestNetwork(1);
+  private final List<LinkLayer> links = new ArrayList<>();
+  private final List<MediaPreemption> preemptions = new ArrayList<>();
+
+  @BeforeEach
+  void bootChain() {
+    List<TestDevice> devices = network.addGuards(3);
+    network.connect(devices.get(0), devices.get(1));
+    network.connect(devices.get(1), devices.get(2));
+    for (TestDevice device : devices) {
+      device.reportJamming();
+      TestDevice.LinkStack stack = device.bootLinkStack();
+      links.add(stack.link());
+      preemptions.add(new MediaPreemption(stack.context(), stack.link()));
+    }
+    network.runForMs(3000);
+  }
+
+  @Test
+  void suspendsMediaForOneHopAndNeverAlerts() {
+    preemptions.get(0).onOverdue(LAGGING_ID, 1, LagTracker.LinkState.GOOD, true);
+    network.runForMs(100);
+
+    assertThat(links).map(MediaPreemptionTest::isVoiceSuspended).containsExactly(true, true, false);
+    assertThat(links.get(1).isSuspended(TrafficClass.BULK, Bundle.TYPE.code())).isFalse();
+    network.runForMs(700);
+    assertThat(links).noneMatch(MediaPreemptionTest::isVoiceSuspended);
+    assertThat(links.get(1).isSuspended(TrafficClass.BASE_VIDEO, MEDIA_CODE)).isTrue();
+    network.runForMs(1100);
+    assertThat(links).noneMatch(link -> link.isSuspended(TrafficClass.BASE_VIDEO, MEDIA_CODE));
+  }
+
+  @Test
+  void sendsNoNoticeForALongBacklog() {
+    preemptions.get(0).onOverdue(LAGGING_ID, 10_000, LagTracker.LinkState.GOOD, true);
+    network.runForMs(100);
+
+    assertThat(isVoiceSuspended(links.get(1))).isFalse();
+  }
+
+  @Test
+  void limitsTheSuspensionsThatALagWithoutEndCauses() {
+    int suspendedMs = 0;
+    for (int timeMs = 0; timeMs < 120_000; timeMs += 100) {
+      preemptions.get(0).onOverdue(LAGGING_ID, 1, LagTracker.LinkState.GOOD, true);
+      network.runForMs(100);
+      suspendedMs += isVoiceSuspended(links.get(1)) ? 100 : 0;
+    }
+
+    assertThat(suspendedMs).isBetween(10_000, 30_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30, 1900, false", "30, 2300, true", "50, 800, true"})
+  void lagMustLastLongerUnderALightLoad(int busyPercent, int lagMs, boolean isSuspensionExpected) {
+    TestNetwork ownNetwork = new TestNetwork(1);
+    TestDevice device = ownNetwork.addGuards(1).get(0);
+    device.reportBusyPercent(busyPercent);
+    TestDevice.LinkStack stack = device.bootLinkStack();
+    MediaPreemption preemption = new MediaPreemption(stack.context(), stack.link());
+    ownNetwork.runForMs(3000);
+    for (int timeMs = 0; timeMs < lagMs; timeMs += 100) {
+      preemption.onOverdue(LAGGING_ID, 60, LagTracker.LinkState.GOOD, false);
+      ownNetwork.runForMs(100);
+    }
+
+    assertThat(stack.link().isSuspended(TrafficClass.BASE_VIDEO, MEDIA_CODE))
+        .isEqualTo(isSuspensionExpected);
+  }
+
+  private static boolean isVoiceSuspended(LinkLayer link) {
+    return link.isSuspended(TrafficClass.VOICE, MEDIA_CODE);
+  }
+}
