@@ -51,6 +51,16 @@ test("shows an urgent alert ahead of the backlog, once, and never reopens it", (
   assert.deepEqual(log.getOpenOrders(), []);
 });
 
+test("lists orders as they were given, whichever arrives first", () => {
+  const { log, connection } = createLog();
+  const alerts = [
+    createEntry("stand-down", { kind: "order", sender: SCREEN, created_at_ms: 2 }),
+    createEntry("evacuate", { kind: "order", sender: SCREEN, created_at_ms: 1 }),
+  ];
+  connection.emit("urgent_alerts", { alerts });
+  assert.deepEqual(getIds(log.getOpenOrders()), ["evacuate", "stand-down"]);
+});
+
 test("bounds its memory, and keeps the newest records and whatever is open", () => {
   const { log, deliver } = createLog();
   const emergency = createEntry("emergency", { emergency: true });

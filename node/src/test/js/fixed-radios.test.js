@@ -6,7 +6,12 @@ import { describeRadioFault } from "#console/wall/fixed-radios.js";
 
 test("a repeater needs contact, but no page and no LAN", () => {
   const repeater = /** @type {Device} */ ({ role: "repeater" });
-  const contact = /** @type {Contact} */ ({ in_contact: true, page_open: false, on_lan: false });
+  const contact = /** @type {Contact} */ ({
+    in_contact: true,
+    silence_ms: 0,
+    page_open: false,
+    on_lan: false,
+  });
 
   assert.equal(describeRadioFault(repeater, contact), "");
   assert.equal(describeRadioFault(repeater, undefined), "not heard from");

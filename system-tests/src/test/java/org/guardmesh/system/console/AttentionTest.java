@@ -118,6 +118,11 @@ class AttentionTest extends SharedVenueTestBase {
     handheld.evaluate("probe.tracks.splice(0).forEach(track => track.stop())");
     handheld.waitForCondition("probe.tracks.some(({kind}) => kind === 'audio')");
     handheld.waitForText("#talk", "Speak now");
+
+    handheld.evaluate("probe.isMicrophoneMuted = true");
+    handheld.waitForText("#talk", "Microphone unavailable");
+    handheld.evaluate("probe.isMicrophoneMuted = false");
+    handheld.waitForText("#talk", "Speak now");
   }
 
   @Test
@@ -153,6 +158,36 @@ class AttentionTest extends SharedVenueTestBase {
     wall.waitForCount("#map-panel.enlarged", 1);
     wall.waitUntilUncovered("#unshown-emergencies");
     camera.close();
+  }
+
+  @Test
+  void shouldKeepTheBannerReadableInAFullHeader() throws Exception {
+    Browser wall = openConsole(CONTROL);
+    venue.raiseEmergency(ANA, "fight");
+    venue.call(BEN, "start_call", "peer", CONTROL);
+    wall.waitForCount("#escalation, #call", 2);
+    venue.nodes.getNetwork().setDisconnected(CONTROL, true);
+    wall.waitForText("#escalation", "as far as known");
+
+    wall.waitForCondition(
+        "[...document.querySelectorAll('#header > *, #call-status')].every(part => part.scrollWidth <= part.clientWidth + 1)");
+    assertThat(wall.evaluateLong("document.querySelector('#header').offsetHeight")).isLessThan(130);
+    venue.call(BEN, "end_call");
+    venue.call(CONTROL, "end_call");
+  }
+
+  @Test
+  void shouldShowAFeedWithItsCaptionBesideAnOrderOnASmallPhone() throws Exception {
+    Browser handheld = openConsole(ANA);
+    handheld.setViewport(SMALL_PHONE);
+    venue.raiseEmergency(BEN, "fight");
+    venue.giveOrder("north", "Close the gates");
+    handheld.waitForCount("#orders li", 1);
+
+    handheld.click("#nearby button");
+
+    handheld.waitUntilUncovered("#feed figcaption");
+    handheld.waitUntilUncovered("#close-feed");
   }
 
   /** Counts the rows whose upper three quarters are in view. */

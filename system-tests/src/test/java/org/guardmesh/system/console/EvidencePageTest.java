@@ -143,6 +143,11 @@ class EvidencePageTest {
     ExportManifest.Verification verification = ExportManifest.verifyExport(zip);
     assertThat(verification.problems()).isEmpty();
     assertThat(verification.fileCount()).isEqualTo(2);
+    assertThat(wall.getTexts("#export-outcome").get(0)).doesNotContain("may hold");
+
+    nodes.stopNode(1);
+    wall.click("#export");
+    wall.waitForText("#export-outcome", "A guard may hold footage");
   }
 
   @Test

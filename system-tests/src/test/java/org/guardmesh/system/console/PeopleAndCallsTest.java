@@ -85,6 +85,7 @@ class PeopleAndCallsTest extends SharedVenueTestBase {
     handheld.waitForCount(CONFIRM, 1);
     venue.nodes.getNetwork().setDisconnected(ANA, true);
     handheld.click(CONFIRM);
+    handheld.waitForCount(CONFIRM, 0);
     handheld.hold("#sign-out");
     signIn(handheld, "Quinn");
     handheld.reloadPage();

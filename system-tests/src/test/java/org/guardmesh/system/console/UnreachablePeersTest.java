@@ -41,6 +41,7 @@ class UnreachablePeersTest extends SharedVenueTestBase {
     assertNoAllClear(wall);
 
     venue.nodes.getNetwork().setDisconnected(BACKUP, false);
+    venue.nodes.getNetwork().setDisconnected(EVE, false);
     wall.waitForText("#incident-summary", "1 open, 1 not acknowledged");
   }
 
@@ -89,6 +90,33 @@ class UnreachablePeersTest extends SharedVenueTestBase {
     wall.type("#talkgroup", "south");
     wall.press("#talk");
     wall.waitForText("#talk", "No member is in contact");
+  }
+
+  @Test
+  void shouldNameWhoIsNotHeardWhileTheScreenItselfIsInSync() throws Exception {
+    Browser wall = openConsole(CONTROL);
+    venue.nodes.connect(EVE).call("subscribe_alerts");
+    venue.submit(CONTROL, "kind", "acknowledge", "subject", venue.raiseEmergency(EVE, "fall"));
+    wall.click(selectEmergency(EVE) + " [data-action=select]");
+    wall.click("#watch");
+    wall.waitForText("#roll-summary", "1 of 5 in contact");
+    wall.waitForTexts("#incident-summary", "1 open, 0 not acknowledged");
+    venue.nodes.getNetwork().setDisconnected(BACKUP, true);
+    venue.nodes.getNetwork().setDisconnected(EVE, true);
+    wall.click(selectTile(EVE) + " [data-slot=pin]");
+
+    wall.waitForText("#roll-call [data-guard='5']", "last heard");
+    assertThat(wall.getTexts("#roll-summary")).containsExactly("0 of 5 in contact");
+    wall.waitForText(selectEmergency(EVE), "The guard is out of contact");
+    wall.waitForTexts("#incident-notice", "May be incomplete: backup, 1 guard not heard");
+    wall.waitForText("#incident-summary", "1 open known");
+    wall.waitForTexts("#order-summary", "0 open known");
+    wall.waitForText("#pin-notice", "not yet known to have reached backup");
+
+    venue.nodes.getNetwork().setDisconnected(BACKUP, false);
+    venue.nodes.getNetwork().setDisconnected(EVE, false);
+    wall.waitForCount("#pin-notice, #incident-notice", 0);
+    venue.call(CONTROL, "set_pinned", "source", EVE, "pinned", false);
   }
 
   private static void assertNoAllClear(Browser wall) {

@@ -46,6 +46,7 @@
     stopTimers,
     /** @type {string[]} The kinds of device, `audio` or `video`, that cannot be opened. */
     missingDevices: [],
+    isMicrophoneMuted: false,
   };
   Object.assign(window, { probe });
 
@@ -74,6 +75,7 @@
     const stream = await getUserMedia.call(this, constraints);
     probe.tracks.push(...stream.getTracks());
     const [track] = stream.getAudioTracks();
+    if (track) Object.defineProperty(track, "muted", { get: () => probe.isMicrophoneMuted });
     if (track && probe.isRecordingMicrophone) recordAudio(track, probe.microphone, () => 0);
     return stream;
   };

@@ -73,9 +73,9 @@ export class AlertLog extends Emitter {
     return [...this.#openEntries].filter(isEmergency);
   }
 
-  /** Returns the orders that have not ended, in order of arrival. */
+  /** Returns the orders that have not ended, oldest first. A later one can arrive earlier. */
   getOpenOrders() {
-    return [...this.#openEntries].filter(({ kind }) => kind === "order");
+    return [...this.#openEntries].filter(({ kind }) => kind === "order").sort(compareByCreation);
   }
 
   /**

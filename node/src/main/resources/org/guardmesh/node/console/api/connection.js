@@ -113,6 +113,19 @@ export class Connection extends Emitter {
     scheduleInterval(request, intervalMs);
   }
 
+  /**
+   * Returns whether the device `target` replies within `timeoutMs`.
+   * @param {number} target
+   * @param {number} timeoutMs
+   * @returns {Promise<boolean>}
+   */
+  pingDevice(target, timeoutMs) {
+    return this.call("ping", { target, timeout_ms: timeoutMs }).then(
+      ({ replied }) => replied,
+      () => false,
+    );
+  }
+
   /** Returns the time on the node's wall clock. */
   getWallTimeMs() {
     return Date.now() + this.#wallClockOffsetMs;

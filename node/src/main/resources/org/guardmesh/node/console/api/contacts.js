@@ -4,8 +4,13 @@ import { Emitter } from "./emitter.js";
 /** @import {Contact} from "./types.d.ts" */
 
 const POLL_INTERVAL_MS = 2000;
-/** Each guard reports every 6 s, so this much silence from all of them is a lost mesh. */
-const MAX_MESH_SILENCE_MS = 15_000;
+/** Two reports in a row are missing. The node counts 30 s of silence as a loss of contact. */
+const MAX_SILENCE_MS = 15_000;
+
+/** @param {Contact | undefined} contact */
+export function isHeard(contact) {
+  return contact !== undefined && contact.in_contact && contact.silence_ms < MAX_SILENCE_MS;
+}
 
 /**
  * Whom this device reaches. A screen has the roll call; a handheld knows only its links.
@@ -16,6 +21,9 @@ export class Contacts extends Emitter {
   byId;
 
   #connection;
+  #roster;
+  /** When {@link byId} arrived, on the browser's wall clock. */
+  #polledAtMs = 0;
   #isAnyGuardHeard = false;
 
   /**
@@ -26,6 +34,7 @@ export class Contacts extends Emitter {
   constructor(connection, roster, isScreen) {
     super();
     this.#connection = connection;
+    this.#roster = roster;
     if (!isScreen) return;
     connection.on("close", () => (this.byId = undefined));
     connection.poll(
@@ -33,10 +42,8 @@ export class Contacts extends Emitter {
       POLL_INTERVAL_MS,
       (/** @type {{contacts: Contact[]}} */ result) => {
         const byId = (this.byId = new Map(result.contacts.map((contact) => [contact.id, contact])));
-        this.#isAnyGuardHeard = roster.guards.some(
-          ({ id }) =>
-            byId.get(id)?.in_contact && Number(byId.get(id)?.silence_ms) < MAX_MESH_SILENCE_MS,
-        );
+        this.#isAnyGuardHeard = roster.guards.some(({ id }) => isHeard(byId.get(id)));
+        this.#polledAtMs = Date.now();
         this.emit("change");
       },
     );
@@ -48,5 +55,28 @@ export class Contacts extends Emitter {
     if (!status) return true;
     if (status.role === "screen") return status.neighbor_count === 0 || !this.#isAnyGuardHeard;
     return status.neighbor_count === 0 && !status.command_reachable;
+  }
+
+  /** Returns how many guards have no recent report, so that their alerts may be missing. */
+  countSilentGuards() {
+    return this.#roster.guards.filter(
+      ({ id, suspended }) => !suspended && !isHeard(this.byId?.get(id)),
+    ).length;
+  }
+
+  /**
+   * Returns the names of the other screens that are silent. One that was never heard is not in use.
+   * @param {number} [sinceMs] on the browser's wall clock; without it, {@link isHeard} decides
+   */
+  listSilentScreens(sinceMs) {
+    return this.#roster.screens
+      .filter(({ id }) => {
+        const contact = this.byId?.get(id);
+        if (!contact || id === this.#connection.status?.id) return false;
+        return sinceMs === undefined
+          ? !isHeard(contact)
+          : this.#polledAtMs - contact.silence_ms < sinceMs;
+      })
+      .map(({ name }) => name);
   }
 }

@@ -78,6 +78,8 @@ export class Roster extends Emitter {
   /** @type {Device[]} */
   guards = [];
   /** @type {Device[]} */
+  screens = [];
+  /** @type {Device[]} */
   fixedRadios = [];
   /** @type {Talkgroup[]} */
   talkgroups = [];
@@ -91,6 +93,7 @@ export class Roster extends Emitter {
     this.hasStaff = Boolean(staff_count);
     this.#devices = new Map(devices.map((device) => [device.id, device]));
     this.guards = devices.filter(({ role }) => role === "guard");
+    this.screens = devices.filter(({ role }) => role === "screen");
     this.fixedRadios = devices.filter(({ role }) => role in FIXED_RADIO_LABELS);
     this.levels = [...new Set(devices.map(({ post }) => getLevel(post)))].sort((a, b) => a - b);
     this.talkgroups = talkgroups.toSorted((a, b) => compareNames(a.name, b.name));

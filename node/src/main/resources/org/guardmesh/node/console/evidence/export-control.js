@@ -1,12 +1,14 @@
 import { getElement, setDisabled, setNotice, setText } from "../ui/dom.js";
 import { decodeBase64 } from "./base64.js";
 /** @import {Connection} from "../api/connection.js" */
+/** @import {Entry} from "../api/types.d.ts" */
 /** @import {Session} from "../ui/session.js" */
 /** @import {WallState} from "../wall/wall-state.js" */
 /** @import {EvidenceState} from "./evidence-state.js" */
 /** @import {ExportJob, ExportSummary} from "./types.d.ts" */
 
 const POLL_INTERVAL_MS = 300;
+const PING_TIMEOUT_MS = 3000;
 
 /**
  * Downloads the selected alert's evidence. Only a recorder's own wall can, because a recording may
@@ -21,21 +23,27 @@ export function createExportControl(session, state, evidence) {
   const link = document.createElement("a");
   /** @type {Map<string, string>} By alert ID. */
   const outcomes = new Map();
-  let shownId = "";
+  /** @type {Entry | undefined} */
+  let shownAlert;
   let isRunning = false;
 
   button.onclick = async () => {
-    const alertId = shownId;
+    if (!shownAlert) return;
+    const { id: alertId, sender } = shownAlert;
     isRunning = true;
     outcomes.delete(alertId);
     render();
     try {
-      const { file, summary } = await runExport(session.connection, alertId);
+      // The recording shows an outage only after 30 s of silence.
+      const [{ file, summary }, isSenderReached] = await Promise.all([
+        runExport(session.connection, alertId),
+        session.connection.pingDevice(sender, PING_TIMEOUT_MS),
+      ]);
       URL.revokeObjectURL(link.href);
       link.href = URL.createObjectURL(file);
       link.download = `incident-${alertId}.zip`;
       link.click();
-      outcomes.set(alertId, describeSummary(summary));
+      outcomes.set(alertId, describeSummary(summary, isSenderReached));
     } catch (error) {
       outcomes.set(alertId, `Export failed: ${/** @type {Error} */ (error).message}`);
     }
@@ -46,14 +54,14 @@ export function createExportControl(session, state, evidence) {
   return render;
 
   function render() {
-    shownId = state.selectedAlert?.id ?? "";
+    shownAlert = state.selectedAlert;
     const recorders = evidence.value?.recorders ?? [];
     const isRecorder = recorders.some(({ id }) => id === session.device.id);
     const names = recorders.map(({ id }) => session.roster.getName(id)).join(" or ");
     const action = isRunning ? "Exporting…" : "Export evidence";
     setText(button, isRecorder ? action : `Export on ${names || "a recorder"}`);
     setDisabled(button, !isRecorder || isRunning);
-    setNotice("export-outcome", outcomes.get(shownId) ?? "");
+    setNotice("export-outcome", outcomes.get(shownAlert?.id ?? "") ?? "");
   }
 }
 
@@ -81,18 +89,18 @@ async function runExport(connection, alertId) {
   return { file: new Blob(parts, { type: "application/zip" }), summary: job.summary };
 }
 
-/** @param {ExportSummary} summary */
-function describeSummary({
-  video_count,
-  voice_count,
-  photo_count,
-  gap_count,
-  pending_count,
-  signed,
-}) {
+/**
+ * @param {ExportSummary} summary
+ * @param {boolean} isSenderReached
+ */
+function describeSummary(
+  { video_count, voice_count, photo_count, gap_count, pending_count, signed },
+  isSenderReached,
+) {
   return [
     `Exported. Video files: ${video_count}. Voice files: ${voice_count}. Photos: ${photo_count}. Gaps: ${gap_count}.`,
-    pending_count > 0 && "Some footage is not uploaded yet: export again later.",
+    (pending_count > 0 || !isSenderReached) &&
+      "A guard may hold footage that is not uploaded yet: export again later.",
     !signed && "NOT signed: the recorder's credentials file is unreadable.",
   ]
     .filter(Boolean)

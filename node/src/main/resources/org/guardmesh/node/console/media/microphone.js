@@ -36,6 +36,11 @@ export async function captureSpeech(signal, onPacket) {
     /** @type {AsyncGenerator<[AudioData, number]>} */
     const input = readTrack(track, MAX_BUFFERED_BLOCKS);
     for await (const [block, captureTimeMs] of input) {
+      // A microphone that the system has muted, as for a phone call, delivers silence.
+      if (track.muted) {
+        block.close();
+        break;
+      }
       if (encoder.state === "unconfigured") configureEncoder(encoder, block.sampleRate);
       const mono = takeFirstChannel(block, inputMs * 1000);
       inputMs += (1000 * mono.numberOfFrames) / mono.sampleRate;

@@ -150,9 +150,7 @@ export class Transmitter extends Emitter {
    */
   async #pingListener(target, signal) {
     while (!signal.aborted) {
-      const { replied } = await this.#connection
-        .call("ping", { target, timeout_ms: PING_TIMEOUT_MS })
-        .catch(() => ({ replied: false }));
+      const replied = await this.#connection.pingDevice(target, PING_TIMEOUT_MS);
       if (signal.aborted) return;
       this.#isListenerReached = replied;
       this.emit("change");

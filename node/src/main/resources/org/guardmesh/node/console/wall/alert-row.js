@@ -1,3 +1,4 @@
+import { isHeard } from "../api/contacts.js";
 import { findAlertPosition } from "../api/positions.js";
 import { fillSlots, getSlot, setState } from "../ui/dom.js";
 import { describeTime, formatDuration, formatLevelSuffix, formatTitle } from "../ui/labels.js";
@@ -40,6 +41,6 @@ export function renderAlert(session, root, alert) {
  * @param {string} state of its progress
  */
 function describeAbsence({ contacts }, { sender }, state) {
-  const isAbsent = contacts.byId?.get(sender)?.in_contact === false;
+  const isAbsent = contacts.byId?.has(sender) && !isHeard(contacts.byId.get(sender));
   return state === "acknowledged" && isAbsent ? "The guard is out of contact" : "";
 }

@@ -1,4 +1,5 @@
 import { ApiError } from "../api/connection.js";
+import { isHeard } from "../api/contacts.js";
 import { getLevel } from "../api/positions.js";
 import { fillSlots, getElement, setDisabled, setNotice, setVisible } from "../ui/dom.js";
 import {
@@ -24,7 +25,8 @@ const MAX_GUARD_COUNT = 10;
  * @param {OrderForm} orderForm
  * @returns {() => void} the render function
  */
-export function createDispatch({ connection, roster, log, sync, requestRender }, state, orderForm) {
+export function createDispatch(session, state, orderForm) {
+  const { connection, roster, contacts, log, sync, requestRender } = session;
   const count = getElement("dispatch-count", HTMLSelectElement);
   /** @type {{alert?: Entry, guards: NearbyGuard[], notice: string, refreshAtMs: number}} */
   let result = { guards: [], notice: "", refreshAtMs: 0 };
@@ -58,10 +60,12 @@ export function createDispatch({ connection, roster, log, sync, requestRender },
     setNotice("no-nearest", sync.describeStaleness() || (guards.length === 0 ? result.notice : ""));
   };
 
-  /** A guard with an open emergency needs help, and cannot give it. */
+  /** A guard with an open emergency needs help, and a silent one may not get the order. */
   function getAvailableGuards() {
     const busyIds = new Set(state.emergencies.map((alert) => roster.findAuthorDeviceId(alert)));
-    return result.guards.filter(({ id }) => !busyIds.has(id)).slice(0, MAX_GUARD_COUNT);
+    return result.guards
+      .filter(({ id }) => !busyIds.has(id) && isHeard(contacts.byId?.get(id)))
+      .slice(0, MAX_GUARD_COUNT);
   }
 
   /** @param {Entry} alert */

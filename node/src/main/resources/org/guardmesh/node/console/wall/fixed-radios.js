@@ -1,3 +1,4 @@
+import { isHeard } from "../api/contacts.js";
 import { fillSlots, getElement, setNotice, setState } from "../ui/dom.js";
 import { ListView } from "../ui/list-view.js";
 import { createMatcher, createSearchText } from "../ui/search.js";
@@ -13,7 +14,7 @@ import { describeContact } from "./guard-health.js";
  * @param {Contact | undefined} contact
  */
 export function describeRadioFault(radio, contact) {
-  if (!contact?.in_contact) return describeContact(contact);
+  if (!contact || !isHeard(contact)) return describeContact(contact);
   return radio.role === "wired_radio" && !contact.on_lan ? "not on this LAN" : "";
 }
 

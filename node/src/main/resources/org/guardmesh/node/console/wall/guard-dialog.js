@@ -1,3 +1,4 @@
+import { isHeard } from "../api/contacts.js";
 import { getElement, setDisabled, setNotice, setOptions, setText } from "../ui/dom.js";
 import { bindHold } from "../ui/hold-button.js";
 import { NOT_DURABLE_NOTICE } from "../ui/labels.js";
@@ -62,7 +63,7 @@ export class GuardDialog {
     );
     setNotice(
       "guard-absent",
-      contacts.byId?.get(guard.id)?.in_contact && !sync.staleReason
+      isHeard(contacts.byId?.get(guard.id)) && !sync.staleReason
         ? ""
         : "Out of contact: the device learns of a change only when it returns.",
     );

@@ -1,10 +1,9 @@
 // What the roll call and the map say of a guard's device.
+import { isHeard } from "../api/contacts.js";
 import { describePosition, formatDuration } from "../ui/labels.js";
 /** @import {Contact} from "../api/types.d.ts" */
 
 const LOW_BATTERY_PERCENT = 20;
-/** Two reports in a row are missing. The node counts 30 s of silence as a loss of contact. */
-const MAX_SILENCE_MS = 15_000;
 
 /** The states of {@link getHealth}, worst first. */
 export const HEALTH_STATES = ["missing", "unheard", "no-page", "degraded", "present"];
@@ -14,7 +13,7 @@ export const HEALTH_STATES = ["missing", "unheard", "no-page", "degraded", "pres
  * @param {Contact | undefined} contact
  */
 export function isReachable(contact) {
-  return Boolean(contact?.in_contact && contact.page_open !== false);
+  return isHeard(contact) && contact?.page_open !== false;
 }
 
 /** @param {Contact | undefined} contact */
@@ -30,7 +29,7 @@ export function hasDiskFault(contact) {
 /** @param {Contact | undefined} contact */
 export function getHealth(contact) {
   if (!contact) return "unheard";
-  if (!contact.in_contact) return "missing";
+  if (!isHeard(contact)) return "missing";
   if (!isReachable(contact)) return "no-page";
   return hasLowBattery(contact) || hasDiskFault(contact) ? "degraded" : "present";
 }
@@ -42,8 +41,7 @@ export function getHealth(contact) {
 export function describeContact(contact, isStale = false) {
   if (!contact) return "not heard from";
   if (!contact.in_contact) return `out of contact for ${formatDuration(contact.silence_ms)}`;
-  if (isStale || contact.silence_ms > MAX_SILENCE_MS)
-    return `last heard ${formatDuration(contact.silence_ms)} ago`;
+  if (isStale || !isHeard(contact)) return `last heard ${formatDuration(contact.silence_ms)} ago`;
   return isReachable(contact) ? "in contact" : "no page open";
 }
 

@@ -72,12 +72,13 @@ export function createIncidentPanel(session, state) {
     const waitingCount =
       unacknowledgedEmergencies.length +
       openReports.filter((alert) => !session.log.findAcknowledgement(alert)).length;
-    const summary = `${openCount} open, ${waitingCount} not acknowledged`;
+    const qualifier = describeSilentDevices() ? " known" : "";
+    const summary = `${openCount} open${qualifier}, ${waitingCount} not acknowledged`;
     setText(
       getElement("incident-summary"),
       session.sync.staleReason ? (openCount > 0 ? `${openCount} open known` : "unknown") : summary,
     );
-    setNotice("incident-notice", describeStaleness());
+    setNotice("incident-notice", describeStaleness() || describeSilentDevices());
     setNotice(
       "no-incidents",
       matches.length + matchingEmergencies.length > 0
@@ -100,18 +101,20 @@ export function createIncidentPanel(session, state) {
     );
   }
 
+  /** A screen can be in sync with its neighbors while another part of the venue is cut off. */
+  function describeSilentDevices() {
+    const guardCount = session.contacts.countSilentGuards();
+    const names = session.contacts.listSilentScreens();
+    if (guardCount > 0) names.push(formatCount(guardCount, "guard"));
+    return names.length > 0 ? `May be incomplete: ${names.join(", ")} not heard` : "";
+  }
+
   /** @param {boolean} isSearching */
   function describeEmptyList(isSearching) {
-    const { sync, roster, contacts } = session;
-    if (sync.staleReason) return "Unknown: alerts may be missing";
+    if (session.sync.staleReason) return "Unknown: alerts may be missing";
     if (isSearching) return "No alert matches";
     if (state.emergencies.length > 0) return "";
-    const absentCount = roster.guards.filter(
-      ({ id }) => !contacts.byId?.get(id)?.in_contact,
-    ).length;
-    return absentCount > 0
-      ? `No alerts received. ${formatCount(absentCount, "guard")} out of contact.`
-      : "No alerts";
+    return describeSilentDevices() ? "No alerts received" : "No alerts";
   }
 
   /** @param {Entry} alert */

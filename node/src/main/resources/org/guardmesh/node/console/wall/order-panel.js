@@ -21,7 +21,7 @@ const MAX_EXPANDED_NAMES = 60;
  * @returns {() => void} the render function
  */
 export function createOrderPanel(session) {
-  const { log, roster, sync } = session;
+  const { log, roster, contacts, sync } = session;
   const [panel, sizeButton] = [getElement("order-panel"), getElement("enlarge-orders")];
   const search = getElement("recipient-search", HTMLInputElement);
   /** @type {Entry | undefined} */
@@ -64,7 +64,8 @@ export function createOrderPanel(session) {
   function render() {
     const orders = [...log.orders.filter(describePendingEnd), ...log.getOpenOrders()].reverse();
     const openCount = log.getOpenOrders().length;
-    setText(getElement("order-summary"), sync.staleReason ? "not up to date" : `${openCount} open`);
+    const summary = `${openCount} open${contacts.listSilentScreens().length > 0 ? " known" : ""}`;
+    setText(getElement("order-summary"), sync.staleReason ? "not up to date" : summary);
     selectedOrder = orders.find((order) => order === selectedOrder) ?? orders.at(0);
     orderList.render(orders);
     renderCue();

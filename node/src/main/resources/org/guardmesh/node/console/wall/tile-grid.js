@@ -29,7 +29,7 @@ const NOTICE_MS = 8000;
  * @returns {() => void} the render function
  */
 export function createTileGrid(session, state, selection) {
-  const { connection, roster, sync } = session;
+  const { connection, roster, contacts, sync } = session;
   const container = getElement("tiles");
   /** @type {Map<number, {root: HTMLElement, view: FeedView}>} */
   const tiles = new Map();
@@ -85,19 +85,24 @@ export function createTileGrid(session, state, selection) {
     const hasLiveUnshown = unshown.some((source) => state.liveSources.has(source));
     setNotice("unshown-emergencies", hasLiveUnshown ? `${subject} no tile` : "");
     cameraList.render([...unshown, ...state.liveSources].filter((source) => !tiles.has(source)));
-    renderPinDelivery();
+    setNotice("pin-notice", describePinDelivery());
     renderCue();
   }
 
-  /** Screens repeat their pins every 3 s at most, so contact after a change delivers it. */
-  function renderPinDelivery() {
+  /** Screens repeat their pins every 3 s at most, so contact with each after a change delivers it. */
+  function describePinDelivery() {
     const changedAtMs = pinChangeTime.value;
-    if (changedAtMs !== null && sync.hasSyncedSince(performance.now() - (Date.now() - changedAtMs)))
+    if (changedAtMs === null) return "";
+    const pendingNames = contacts.listSilentScreens(changedAtMs);
+    const hasSynced = sync.hasSyncedSince(performance.now() - (Date.now() - changedAtMs));
+    if (contacts.byId && hasSynced && pendingNames.length === 0) {
       pinChangeTime.value = null;
-    const label = sync.staleReason
-      ? "Pin change not delivered to other screens"
+      return "";
+    }
+    if (sync.staleReason) return "Pin change not delivered to other screens";
+    return pendingNames.length > 0
+      ? `Pin change not yet known to have reached ${pendingNames.join(", ")}`
       : "Sending the pin change";
-    setNotice("pin-notice", pinChangeTime.value === null ? "" : label);
   }
 
   /** @param {number[]} sources */
