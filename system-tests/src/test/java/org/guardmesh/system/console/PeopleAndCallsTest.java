@@ -24,13 +24,14 @@ import org.junit.jupiter.api.Test;
 /** Dispatches and confirmations follow people and levels, and both ends of a call agree. */
 class PeopleAndCallsTest extends SharedVenueTestBase {
   private static final String CONFIRM = "#orders [data-action=confirm]";
+  private static final String OPEN_ORDER_TEXT = "#orders [data-state=open] [data-slot=text]";
 
   @BeforeAll
   void publishStaffList() throws Exception {
     venue.changeRoster(
         authority ->
             authority.setStaff(
-                Stream.of("Priya", "Quinn")
+                Stream.of("Priya", "Quinn", "Rosa")
                     .map(
                         name ->
                             new VenueAuthority.StaffMember(
@@ -60,12 +61,12 @@ class PeopleAndCallsTest extends SharedVenueTestBase {
     first.click(CONFIRM);
     first.waitForText("#alerts", "Confirmed to command");
     venue.giveOrder("@" + ANA, "Go to gate 4");
-    first.waitForTexts("#orders [data-slot=text]", "Go to gate 4");
+    first.waitForTexts(OPEN_ORDER_TEXT, "Go to gate 4");
 
     signIn(spare, "Priya");
-    spare.waitForTexts("#orders [data-slot=text]", "Go to gate 4");
+    spare.waitForTexts(OPEN_ORDER_TEXT, "Go to gate 4");
     signIn(first, "Quinn");
-    first.waitForTexts("#orders [data-slot=text]", "Close the gates");
+    first.waitForTexts(OPEN_ORDER_TEXT, "Close the gates");
     assertThat(first.getTexts("#alerts").get(0)).doesNotContain("gate 4", "Confirmed to command");
     wall.waitForText("#orders li:first-child", "To Priya");
 
@@ -93,7 +94,48 @@ class PeopleAndCallsTest extends SharedVenueTestBase {
 
     wall.click("#orders [data-action=select]");
     wall.waitForTexts("#recipient-zones p", "Not confirmed: Quinn, Ben, José", "Confirmed: Priya");
-    handheld.waitForTexts("#orders [data-slot=text]", "Hold your position");
+    handheld.waitForTexts(OPEN_ORDER_TEXT, "Hold your position");
+  }
+
+  @Test
+  void shouldShowAPersonTheirEmergencyAndAnOrdersEndOnASpare() throws Exception {
+    Browser wall = openConsole(CONTROL);
+    Browser first = openConsole(ANA);
+    signIn(first, "Rosa");
+    String order = venue.giveOrder("north", "Evacuate");
+    first.click(CONFIRM);
+    first.waitForText("#alerts", "Confirmed to command");
+    venue.submit(CONTROL, "kind", "acknowledge", "subject", venue.raiseEmergency(ANA, "fight"));
+    first.waitForText("#own-emergencies", "Acknowledged");
+    venue.nodes.getNetwork().setDisconnected(ANA, true);
+    venue.resolve(CONTROL, order);
+    wall.waitForText("#emergencies", "The guard is out of contact");
+
+    Browser spare = openConsole(BEN);
+    signIn(spare, "Rosa");
+
+    spare.waitForText("#orders [data-state=ended]", "Evacuate");
+    spare.waitForText("#own-emergencies", "raised on another device");
+    spare.waitForText("#own-emergencies", "Acknowledged by control");
+    assertThat(spare.getTexts("#nearby li, #own-emergencies button")).isEmpty();
+    wall.waitForTexts("#emergencies .progress", "Acknowledged by control");
+  }
+
+  @Test
+  void shouldNotShowAMissedCallToTheNextHolder() throws Exception {
+    Browser handheld = openConsole(ANA);
+    Browser caller = openConsole(JOSE);
+    signIn(handheld, "Priya");
+    startCall(caller, "Priya");
+    handheld.waitForText("#call-status", "Private call from José");
+    caller.click("#end-call");
+    handheld.waitForText("#call-status", "Missed call from José");
+
+    handheld.hold("#sign-out");
+    signIn(handheld, "Quinn");
+
+    handheld.waitForCount("#call", 0);
+    handheld.waitForText("#talk", "on north");
   }
 
   @Test
@@ -164,6 +206,9 @@ class PeopleAndCallsTest extends SharedVenueTestBase {
     wall.waitForTexts("#nearest span", "José", "12 m", "Ben", "1 m, 5 levels up");
     wall.waitForText("#markers span", "Ana, level 1");
     wall.waitForText("#roll-call [data-guard='2']", "level 6");
+    wall.waitUntilUncovered("#map-level");
+    wall.waitForCondition(
+        "[...document.querySelectorAll('aside h2')].every(title => title.scrollWidth <= title.clientWidth)");
     wall.click("#nearest li:last-child button");
     wall.hold("#send-order");
     above.waitForText("#orders", "Go to Ana in north, level 1");

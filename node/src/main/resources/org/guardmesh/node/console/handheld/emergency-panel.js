@@ -16,7 +16,7 @@ import { findOwnPosition } from "./proximity.js";
  * @property {string} state
  * @property {string} label
  * @property {() => void} cancel
- * @property {string} [earlierHolder] who raised it, if they no longer hold this device
+ * @property {string} [detachedTitle] set if its guard and its device have parted; it is then only shown
  */
 
 /**
@@ -32,15 +32,15 @@ export function createEmergencyPanel(session, livePanel, call) {
   /** @type {ListView<OwnEmergency>} */
   const list = new ListView("own-emergencies", {
     getKey: ({ key }) => key,
-    updateRow: (row, { state, label, earlierHolder }) => {
+    updateRow: (row, { state, label, detachedTitle }) => {
       const isCancelling = state === "cancelling";
       setState(getSlot(row, "progress"), state);
       const ownTitle =
         livePanel.hasVideo || isCancelling ? "Your emergency" : "Your emergency · no video";
       fillSlots(row, {
-        title: earlierHolder ? `Emergency of ${earlierHolder}, who held this device` : ownTitle,
-        progress: label,
-        cancel: !isCancelling && !earlierHolder,
+        title: detachedTitle ?? ownTitle,
+        progress: label || "Not acknowledged",
+        cancel: !isCancelling && !detachedTitle,
       });
     },
     actions: { cancel: cancelEmergency },
@@ -72,7 +72,7 @@ export function createEmergencyPanel(session, livePanel, call) {
 
   function listActiveEmergencies() {
     return listEmergencies().filter(
-      ({ state, earlierHolder }) => state !== "cancelling" && !earlierHolder,
+      ({ state, detachedTitle }) => state !== "cancelling" && !detachedTitle,
     );
   }
 
@@ -80,8 +80,12 @@ export function createEmergencyPanel(session, livePanel, call) {
   function listEmergencies() {
     const open = new Set(log.getOpenEmergencies());
     const logged = log.entries
-      .filter((entry) => entry.sender === device.id && isEmergency(entry))
-      .filter((entry) => open.has(entry) || log.findResolution(entry))
+      .filter(isEmergency)
+      .filter((entry) =>
+        entry.sender === device.id
+          ? open.has(entry) || log.findResolution(entry)
+          : open.has(entry) && roster.findAuthorDeviceId(entry) === device.id,
+      )
       .map(describeEntry)
       .filter(({ state }) => state !== "resolved");
     const queued = getQueuedSubmissions(session).filter(
@@ -96,14 +100,20 @@ export function createEmergencyPanel(session, livePanel, call) {
    */
   function describeEntry(entry) {
     const cancel = () => outbox.cancelEntry(entry);
-    const earlierHolder =
-      roster.findAuthorDeviceId(entry) === device.id ? undefined : entry.sender_name;
     return {
       key: entry.request_id || entry.id,
       cancel,
-      earlierHolder,
+      detachedTitle: describeDetachment(entry),
       ...describeProgress(session, entry),
     };
+  }
+
+  /** @param {Entry} entry */
+  function describeDetachment(entry) {
+    if (entry.sender !== device.id) return "Your emergency, raised on another device";
+    return roster.findAuthorDeviceId(entry) === device.id
+      ? undefined
+      : `Emergency of ${entry.sender_name}, who held this device`;
   }
 
   /**

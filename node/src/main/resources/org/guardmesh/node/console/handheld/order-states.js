@@ -4,6 +4,8 @@ import { StoredValue } from "../api/stored-value.js";
 /** @import {Session} from "../ui/session.js" */
 
 const MAX_STORED_ORDERS = 200;
+/** A spare cannot know which ends its holder has seen, so it announces those that are this recent. */
+const RECENT_END_MS = 15 * 60_000;
 
 /** @typedef {"shown" | "confirmed" | "dismissed"} OrderState `dismissed`: its end has been seen */
 
@@ -60,14 +62,26 @@ export class OrderStates {
     );
   }
 
-  /** Returns the orders that this guard was shown, and whose end they have not seen. */
+  /** Returns the orders that this guard knows, and whose end they have not seen. */
   getEndedOrders() {
     const { log } = this.#session;
     const states = this.#states.value;
     return log.orders
-      .filter(({ id }) => (states[id] ?? "dismissed") !== "dismissed")
-      .filter((order) => log.findResolution(order))
+      .filter((order) => states[order.id] !== "dismissed" && log.findResolution(order))
+      .filter((order) => order.id in states || this.#hasEndedAfterMove(order))
       .reverse();
+  }
+
+  /**
+   * Returns whether the holder confirmed `order` on another device, and it has ended recently.
+   * @param {Entry} order
+   */
+  #hasEndedAfterMove(order) {
+    const { log, connection, device } = this.#session;
+    const resolution = log.findResolution(order);
+    if (!resolution || connection.getAgeMs(resolution) > RECENT_END_MS) return false;
+    const confirmation = log.getConfirmations(order).get(getHolderKey(this.#holder));
+    return confirmation !== undefined && confirmation.id !== device.id;
   }
 
   /** @param {Entry} order */

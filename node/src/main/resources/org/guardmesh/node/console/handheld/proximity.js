@@ -49,14 +49,14 @@ export function describeDistance(session, entry) {
 }
 
 /**
- * Returns other devices' open emergencies in this zone or within 75 m, newest first.
+ * Returns other guards' open emergencies in this zone or within 75 m, newest first.
  * @param {Session} session
  */
 export function getNearbyEmergencies(session) {
   const { log, roster, device } = session;
   return log
     .getOpenEmergencies()
-    .filter(({ sender }) => sender !== device.id)
+    .filter((alert) => alert.sender !== device.id && roster.findAuthorDeviceId(alert) !== device.id)
     .filter(
       (alert) =>
         alert.sender_zone === roster.getZone(device.id) ||

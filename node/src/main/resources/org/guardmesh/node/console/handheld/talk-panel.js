@@ -58,11 +58,10 @@ export function createTalkPanel(session, call) {
   }
 
   function updateTalkgroups() {
-    const hasEmergency = log
+    const ownEmergencies = log
       .getOpenEmergencies()
-      .some(
-        (alert) => alert.sender === device.id && roster.findAuthorDeviceId(alert) === device.id,
-      );
+      .filter((alert) => roster.findAuthorDeviceId(alert) === device.id);
+    const hasEmergency = ownEmergencies.some(({ sender }) => sender === device.id);
     const ownChannels = hasEmergency ? [getEmergencyChannel(device.id)] : [];
     const own = [...ownChannels, ...roster.getTalkgroups(device.id)];
     const names = new Set([...own, ...roster.listAudibleTalkgroups()]);
@@ -74,10 +73,11 @@ export function createTalkPanel(session, call) {
       roster.getZone(device.id);
     setOptions(select, [...names.add(defaultTalkgroup)], defaultTalkgroup, describeTalkgroup);
     if (defaultTalkgroup !== previousDefault) select.value = defaultTalkgroup;
-    const nearbyChannels = getNearbyEmergencies(session)
-      .slice(0, MAX_NEARBY_CHANNELS)
-      .map(({ sender }) => getEmergencyChannel(sender));
-    voicePlayer.setTalkgroups([...own, ...nearbyChannels, select.value]);
+    const nearbyEmergencies = getNearbyEmergencies(session).slice(0, MAX_NEARBY_CHANNELS);
+    const emergencyChannels = [...ownEmergencies, ...nearbyEmergencies].map(({ sender }) =>
+      getEmergencyChannel(sender),
+    );
+    voicePlayer.setTalkgroups([...own, ...emergencyChannels, select.value]);
   }
 
   function render() {

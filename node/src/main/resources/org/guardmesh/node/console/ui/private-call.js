@@ -24,6 +24,8 @@ const OPEN_STATES = ["calling", "ringing", "connected"];
  */
 export class PrivateCall {
   #shown = new StoredValue(sessionStorage, "private-call", /** @type {ShownCall?} */ (null));
+  /** The staff ID of the last person who was signed in. */
+  #lastHolder = new StoredValue(sessionStorage, "private-call-holder", "");
   /** @type {string | undefined} */
   #dismissedId;
   /** While a request is pending, the node's status is older than the user's choice. */
@@ -35,7 +37,10 @@ export class PrivateCall {
   /** @param {Session} session */
   constructor(session) {
     this.#session = session;
-    session.connection.on("status", () => this.#followNode());
+    session.connection.on("status", ({ staff_id }) => {
+      this.#followHolder(staff_id);
+      this.#followNode();
+    });
     session.voicePlayer.on("change", () => this.#onTalkersChanged());
     getElement("reply-call").onclick = () => {
       const peer = this.#findPeerDevice();
@@ -188,6 +193,18 @@ export class PrivateCall {
     this.#pendingCount--;
     requestRender();
     return failure;
+  }
+
+  /**
+   * The next person does not inherit the notice of a missed call. That of an answered call stays,
+   * because whoever was in it may still hold the device and believe that their speech is private.
+   * @param {string} [staffId]
+   */
+  #followHolder(staffId) {
+    const previousId = this.#lastHolder.value;
+    if (!staffId || staffId === previousId) return;
+    this.#lastHolder.value = staffId;
+    if (previousId && this.#hasEnded && !this.isChosen) this.endCall();
   }
 
   #followNode() {

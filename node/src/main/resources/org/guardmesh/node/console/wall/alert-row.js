@@ -40,7 +40,10 @@ export function renderAlert(session, root, alert) {
  * @param {Entry} alert
  * @param {string} state of its progress
  */
-function describeAbsence({ contacts }, { sender }, state) {
-  const isAbsent = contacts.byId?.has(sender) && !isHeard(contacts.byId.get(sender));
-  return state === "acknowledged" && isAbsent ? "The guard is out of contact" : "";
+function describeAbsence({ contacts, roster }, alert, state) {
+  if (state !== "acknowledged") return "";
+  const deviceId = roster.findAuthorDeviceId(alert);
+  if (deviceId === undefined) return "The guard has signed out";
+  const contact = contacts.byId?.get(deviceId);
+  return contact && !isHeard(contact) ? "The guard is out of contact" : "";
 }

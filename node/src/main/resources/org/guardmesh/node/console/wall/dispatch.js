@@ -81,7 +81,7 @@ export function createDispatch(session, state, orderForm) {
         level: position && getLevel(position),
         limit: 100,
       });
-      Object.assign(target, { guards, notice: "No guard with an open page is in contact" });
+      Object.assign(target, { guards, notice: "No available guard is in contact" });
     } catch (error) {
       if (!(error instanceof ApiError)) throw error;
       Object.assign(target, { guards: [], notice: `Unknown: ${error.message}` });
