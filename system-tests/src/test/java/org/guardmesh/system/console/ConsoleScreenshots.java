@@ -6,7 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Writes screenshots to {@code cli/target/screenshots}. It runs only when it is named. */
+/** Writes screenshots to {@code system-tests/target/screenshots}. It runs only when it is named. */
 class ConsoleScreenshots {
   private static final Path OUTPUT_DIRECTORY = Path.of("target/screenshots");
 
