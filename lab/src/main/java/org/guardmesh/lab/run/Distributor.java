@@ -17,10 +17,12 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.HdrHistogram.Histogram;
 import org.guardmesh.core.platform.AccessClass;
 import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.wire.DatagramCodec;
 import org.guardmesh.emulator.AccessCategory;
 import org.guardmesh.emulator.LinkType;
 import org.guardmesh.lab.scenario.DeviceIds;
@@ -31,8 +33,14 @@ import org.jspecify.annotations.Nullable;
  * Carries datagrams between the host's arbiter and one shard's nodes, on the shard's network event
  * loop. A node gets all that is pending for it as one UDP datagram, because wake-ups are what costs
  * it CPU.
+ *
+ * <p>On Wi-Fi, a routine beacon waits in a socket until the node wakes for another reason. Here it
+ * waits in its port, for the next other datagram or for {@link #MAX_DEFERRAL_MS}.
  */
 final class Distributor {
+  /** Gives about the mean delay of a real idle node, which wakes 15 times a second. */
+  static final long MAX_DEFERRAL_MS = 60;
+
   private static final int SOCKET_BUFFER_BYTES = 1 << 20;
   private static final Medium[] MEDIA = Medium.values();
   private static final LinkType[] LINK_TYPES = LinkType.values();
@@ -95,9 +103,17 @@ final class Distributor {
 
   private void writeDeliveries() {
     for (Delivery delivery = deliveries.poll(); delivery != null; delivery = deliveries.poll()) {
-      pendingDeliveries.add(delivery);
+      boolean isDeferrable = isDeferrable(delivery.datagram());
+      if (!isDeferrable) {
+        pendingDeliveries.add(delivery);
+      }
       for (int i = 0; i < delivery.receiverIds().length; i++) {
-        portsById[delivery.receiverIds()[i]].append(delivery.datagram(), delivery.signalsDbm()[i]);
+        Port port = portsById[delivery.receiverIds()[i]];
+        if (isDeferrable) {
+          port.defer(delivery.datagram(), delivery.signalsDbm()[i]);
+        } else {
+          port.append(delivery.datagram(), delivery.signalsDbm()[i]);
+        }
       }
     }
     pendingPorts.forEach(Port::sendBatch);
@@ -111,10 +127,20 @@ final class Distributor {
     pendingDeliveries.clear();
   }
 
+  private static boolean isDeferrable(Submission datagram) {
+    return datagram.linkType() == LinkType.RADIO
+        && datagram.sizeBytes() > 0
+        && (datagram.payload()[0] & DatagramCodec.DEFERRABLE_FLAG) != 0;
+  }
+
+  private record Deferred(Submission datagram, int signalDbm, long arrivalNs) {}
+
   /** The emulator's end of one device's interfaces. It outlives the device's crashes. */
   private final class Port extends SimpleChannelInboundHandler<DatagramPacket> {
     private final int deviceId;
     private final ByteBuffer batch = ByteBuffer.allocateDirect(EmulatorRecords.MAX_BATCH_BYTES);
+    private final List<Deferred> deferred = new ArrayList<>();
+    private boolean hasDeferralTimer;
     private @Nullable Channel channel;
     private @Nullable InetSocketAddress nodeAddress;
 
@@ -133,13 +159,40 @@ final class Distributor {
       if (batch.position() == 0) {
         pendingPorts.add(this);
       }
+      appendDeferred();
+      appendRecord(datagram, signalDbm, 0);
+    }
+
+    void defer(Submission datagram, int signalDbm) {
+      deferred.add(new Deferred(datagram, signalDbm, System.nanoTime()));
+      if (!hasDeferralTimer) {
+        hasDeferralTimer = true;
+        var unused = loop.schedule(this::sendDeferred, MAX_DEFERRAL_MS, TimeUnit.MILLISECONDS);
+      }
+    }
+
+    private void sendDeferred() {
+      hasDeferralTimer = false;
+      appendDeferred();
+      sendBatch();
+    }
+
+    private void appendDeferred() {
+      for (Deferred each : deferred) {
+        long ageUs = (System.nanoTime() - each.arrivalNs()) / 1_000;
+        appendRecord(each.datagram(), each.signalDbm(), (int) Math.min(ageUs, Integer.MAX_VALUE));
+      }
+      deferred.clear();
+    }
+
+    private void appendRecord(Submission datagram, int signalDbm, int ageUs) {
       Medium medium = MEDIA[datagram.linkType().ordinal()];
       while (!EmulatorRecords.append(
           batch,
           medium,
           AccessClass.VO,
           signalDbm,
-          deviceId,
+          ageUs,
           datagram.senderId(),
           datagram.payload())) {
         sendBatch();
@@ -159,7 +212,7 @@ final class Distributor {
         Medium medium,
         AccessClass accessClass,
         int unusedSignalDbm,
-        int unusedOwnId,
+        int unusedAgeUs,
         int peerId,
         byte[] payload) {
       arbiter.accept(

@@ -25,6 +25,7 @@ public final class EmulatedNetwork implements Network {
   private final ByteBuffer batch = ByteBuffer.allocateDirect(EmulatorRecords.MAX_BATCH_BYTES);
   private final int[] enqueuedCounts = new int[AccessClass.values().length];
   private int lastSignalDbm = SIGNAL_UNAVAILABLE;
+  private int datagramAgeUs;
   private @Nullable UdpSocket socket;
   private @Nullable Counters<NodeCounter> counters;
 
@@ -48,10 +49,11 @@ public final class EmulatedNetwork implements Network {
       throws IOException {
     this.counters = counters;
     EmulatorRecords.Handler handler =
-        (medium, accessClass, signalDbm, ownId, senderId, payload) -> {
+        (medium, accessClass, signalDbm, ageUs, senderId, payload) -> {
           if (medium == Medium.RADIO) {
             lastSignalDbm = signalDbm;
           }
+          datagramAgeUs = ageUs;
           receiver.onDatagram(medium, senderId, new Datagram(payload), signalDbm);
         };
     socket =
@@ -70,7 +72,7 @@ public final class EmulatedNetwork implements Network {
   public void send(Medium medium, long address, AccessClass accessClass, byte[] bytes) {
     int peerId = address == BROADCAST ? EmulatorRecords.BROADCAST_PEER : (int) address;
     while (!EmulatorRecords.append(
-        batch, medium, accessClass, SIGNAL_UNAVAILABLE, deviceId, peerId, bytes)) {
+        batch, medium, accessClass, SIGNAL_UNAVAILABLE, 0, peerId, bytes)) {
       flush();
     }
     if (medium == Medium.RADIO) {
@@ -120,6 +122,11 @@ public final class EmulatedNetwork implements Network {
   @Override
   public long getTimeUs() {
     return toDeviceTimeUs(System.nanoTime(), settings.clockOriginUs(), settings.clockDriftPpm());
+  }
+
+  @Override
+  public long getArrivalTimeUs() {
+    return getTimeUs() - datagramAgeUs;
   }
 
   @Override

@@ -6,11 +6,11 @@ import org.guardmesh.core.platform.Medium;
 
 /**
  * The encapsulation between a node and the emulator. In both directions, a UDP datagram holds one
- * or more records: u8 medium, u8 access class, i8 signal strength in dBm, u16 device ID, u16 peer
- * ID, u16 length, payload.
+ * or more records: u8 medium, u8 access class, i8 signal strength in dBm, i32 microseconds since
+ * the arrival, u16 peer ID, u16 length, payload.
  */
 public final class EmulatorRecords {
-  public static final int HEADER_BYTES = 9;
+  public static final int HEADER_BYTES = 11;
   public static final int MAX_BATCH_BYTES = 60_000;
 
   /** The peer ID of a broadcast. */
@@ -27,7 +27,7 @@ public final class EmulatorRecords {
         Medium medium,
         AccessClass accessClass,
         int signalDbm,
-        int deviceId,
+        int ageUs,
         int peerId,
         byte[] payload);
   }
@@ -40,7 +40,7 @@ public final class EmulatorRecords {
       Medium medium,
       AccessClass accessClass,
       int signalDbm,
-      int deviceId,
+      int ageUs,
       int peerId,
       byte[] payload) {
     if (batch.remaining() < HEADER_BYTES + payload.length) {
@@ -50,7 +50,7 @@ public final class EmulatorRecords {
         .put((byte) medium.ordinal())
         .put((byte) accessClass.ordinal())
         .put((byte) signalDbm)
-        .putShort((short) deviceId)
+        .putInt(ageUs)
         .putShort((short) peerId)
         .putShort((short) payload.length)
         .put(payload);
@@ -65,7 +65,7 @@ public final class EmulatorRecords {
       int mediumIndex = Byte.toUnsignedInt(batch.get());
       int classIndex = Byte.toUnsignedInt(batch.get());
       int signalDbm = batch.get();
-      int deviceId = Short.toUnsignedInt(batch.getShort());
+      int ageUs = batch.getInt();
       int peerId = Short.toUnsignedInt(batch.getShort());
       int length = Short.toUnsignedInt(batch.getShort());
       if (mediumIndex >= MEDIA.length
@@ -76,7 +76,7 @@ public final class EmulatorRecords {
       byte[] payload = new byte[length];
       batch.get(payload);
       handler.onRecord(
-          MEDIA[mediumIndex], ACCESS_CLASSES[classIndex], signalDbm, deviceId, peerId, payload);
+          MEDIA[mediumIndex], ACCESS_CLASSES[classIndex], signalDbm, ageUs, peerId, payload);
     }
     return !batch.hasRemaining();
   }

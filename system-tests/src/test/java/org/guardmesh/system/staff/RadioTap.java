@@ -41,8 +41,7 @@ final class RadioTap implements AutoCloseable {
         if (packet.getPort() == emulatorAddress.getPort()) {
           EmulatorRecords.readAll(
               ByteBuffer.wrap(buffer, 0, packet.getLength()),
-              (medium, accessClass, deviceId, senderId, signalDbm, payload) ->
-                  datagrams.add(payload));
+              (medium, accessClass, signalDbm, ageUs, senderId, payload) -> datagrams.add(payload));
           packet.setPort(nodePort);
         } else {
           nodePort = packet.getPort();
