@@ -29,6 +29,12 @@ public final class MediaPreemption {
   /** A record that a neighbor has held for this long should have arrived. */
   public static final long OVERDUE_US = 700_000;
 
+  /**
+   * Fewer records fit in a datagram or two, which gets through a crowd's own media in time. They
+   * suspend it only once they have stayed missing, or on a jammed channel.
+   */
+  public static final int BURST_RECORD_COUNT = 12;
+
   /** About a quarter of the frames are lost on such a link, even on an idle channel. */
   private static final int POOR_LINK_COST = 3 * Neighbor.UNIT_COST;
 
@@ -98,19 +104,22 @@ public final class MediaPreemption {
 
   /** Notes a burst of records on a crowded channel, of which some are certain to be overdue. */
   public void onCrowdBurst() {
-    onOverdue(context.getDeviceId(), 1, LinkState.GOOD, true);
+    onOverdue(context.getDeviceId(), BURST_RECORD_COUNT, LinkState.GOOD, true);
   }
 
   /** Notes that {@code deviceId} lacks {@code lagCount} records, some of them overdue. */
   void onOverdue(int deviceId, long lagCount, LinkState linkState, boolean isSaturated) {
     long nowUs = context.getNowUs();
     LoadMonitor load = link.getLoadMonitor();
-    Remedy remedy = lags.addReport(deviceId, lagCount, linkState, load.getBusyShare(), nowUs);
-    // The collisions of a collapsed channel stop repair as a jam does.
-    boolean isJammed = load.isCollapsed() || (isSaturated && load.isJammed());
+    double busyShare = isSaturated || load.isCollapsed() ? 1 : load.getBusyShare();
+    Remedy remedy = lags.addReport(deviceId, lagCount, linkState, busyShare, nowUs);
+    boolean isBurst = lagCount >= BURST_RECORD_COUNT;
+    // The collisions of a collapsed channel stop the repair of a burst as a jam does.
+    boolean isJammed = (isBurst && load.isCollapsed()) || (isSaturated && load.isJammed());
     boolean isShortLag = lagCount <= LagTracker.MAX_LAG_COUNT;
-    // A brief saturation can be the mesh's own burst, such as a catch-up or a keyframe.
-    boolean isFull = isJammed || (isSaturated && isShortLag && linkState == LinkState.GOOD);
+    // A brief saturation can be the mesh's own traffic, such as a catch-up or a keyframe.
+    boolean isFull =
+        isJammed || (isSaturated && isBurst && isShortLag && linkState == LinkState.GOOD);
     if (link.isCrowded() && isShortLag) {
       beaconNoticeUntilUs = nowUs + LagTracker.REPORT_GAP_US;
     }

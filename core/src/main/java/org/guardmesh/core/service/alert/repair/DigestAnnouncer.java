@@ -56,7 +56,6 @@ public final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.Beaco
 
   private static final int MAX_URGENT_IDS = 8;
 
-  private static final int CROWD_BURST_RECORD_COUNT = 3;
   private static final long CROWD_BURST_PERIOD_US = 2_000_000;
 
   private final NodeContext context;
@@ -108,7 +107,7 @@ public final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.Beaco
 
   /** Returns whether more records arrive than floods can carry on a crowded channel. */
   public boolean isCrowdBurst() {
-    return hasAppended(CROWD_BURST_RECORD_COUNT, CROWD_BURST_PERIOD_US)
+    return hasAppended(MediaPreemption.BURST_RECORD_COUNT, CROWD_BURST_PERIOD_US)
         && (link.isCrowded() || (link.isDense() && link.isCollapsed()));
   }
 

@@ -74,6 +74,19 @@ final class MediaPreemptionTest {
   @ParameterizedTest
   @CsvSource({"30, 1900, false", "30, 2300, true", "50, 800, true"})
   void lagMustLastLongerUnderALightLoad(int busyPercent, int lagMs, boolean isSuspensionExpected) {
+    assertThat(isVideoSuspendedAfterLag(busyPercent, 60, lagMs, false))
+        .isEqualTo(isSuspensionExpected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"11, 500, false", "11, 800, true", "12, 100, true"})
+  void briefSaturationSuspendsVideoAtOnceOnlyForABurst(
+      int lagCount, int lagMs, boolean isSuspensionExpected) {
+    assertThat(isVideoSuspendedAfterLag(10, lagCount, lagMs, true)).isEqualTo(isSuspensionExpected);
+  }
+
+  private static boolean isVideoSuspendedAfterLag(
+      int busyPercent, int lagCount, int lagMs, boolean isSaturated) {
     TestNetwork ownNetwork = new TestNetwork(1);
     TestDevice device = ownNetwork.addGuards(1).get(0);
     device.reportBusyPercent(busyPercent);
@@ -81,12 +94,11 @@ final class MediaPreemptionTest {
     MediaPreemption preemption = new MediaPreemption(stack.context(), stack.link());
     ownNetwork.runForMs(3000);
     for (int timeMs = 0; timeMs < lagMs; timeMs += 100) {
-      preemption.onOverdue(LAGGING_ID, 60, LagTracker.LinkState.GOOD, false);
+      preemption.onOverdue(LAGGING_ID, lagCount, LagTracker.LinkState.GOOD, isSaturated);
       ownNetwork.runForMs(100);
     }
 
-    assertThat(stack.link().isSuspended(TrafficClass.BASE_VIDEO, MEDIA_CODE))
-        .isEqualTo(isSuspensionExpected);
+    return stack.link().isSuspended(TrafficClass.BASE_VIDEO, MEDIA_CODE);
   }
 
   private static boolean isVoiceSuspended(LinkLayer link) {
