@@ -322,7 +322,8 @@ final class Browser implements AutoCloseable {
   private void enableSound() {
     waitForText("#link-status", "");
     waitForCount("#startup", 0);
-    click("#link-status");
+    // The header's parts move while the page connects, but its corner has no control.
+    new Actions(driver, Duration.ZERO).moveToLocation(2, 2).click().perform();
     waitForCount("#muted", 0);
   }
 
