@@ -8,10 +8,10 @@ import org.guardmesh.lab.testing.TestRun;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Two scenarios, found by chaos, in which islands depend on a choked cell or a capped relay. */
-class ChokedCellTest {
+/** Scenarios, found by chaos, in which alerts were late: a choked cell, a capped relay and a jam. */
+class ChaosRegressionsTest {
   @ParameterizedTest
-  @ValueSource(strings = {"chaos-7499", "chaos-903101"})
+  @ValueSource(strings = {"chaos-7499", "chaos-903101", "chaos-920579"})
   void keepsEveryPromise(String name) {
     Scenario scenario =
         ScenarioReader.readScenario(Path.of("../scenarios/regressions", name + ".yaml"));
