@@ -8,7 +8,9 @@ import org.guardmesh.lab.testing.TestRun;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Scenarios, found by chaos, in which alerts were late: a choked cell, a capped relay and a jam. */
+/**
+ * Scenarios, found by chaos, in which alerts were late: a choked cell, a capped relay and a jam.
+ */
 class ChaosRegressionsTest {
   @ParameterizedTest
   @ValueSource(strings = {"chaos-7499", "chaos-903101", "chaos-920579"})

@@ -149,7 +149,7 @@ public final class RepairContention {
 
   /** Returns the longest wait for a turn to broadcast among about {@code assumedCount} holders. */
   public long getTurnIntervalUs(int assumedCount) {
-    double holderCount = Math.max(assumedCount, getMinHolderCount());
+    double holderCount = Math.max(Math.max(1, assumedCount), getMinHolderCount());
     double slotUs =
         TURN_SLOT_US
             * (1 + LARGE_ROOM_SLOT_GROWTH * Math.min(1, holderCount / LARGE_ROOM_HOLDER_COUNT))

@@ -204,7 +204,7 @@ final class BroadcastResponder implements AlertLog.Observer {
 
   private void scheduleResponse() {
     long maxWaitUs = link.getContention().getTurnIntervalUs(holderCount);
-    timer.scheduleNoLaterThan(context.getNowUs() + context.getRandom().nextLong(1 + maxWaitUs));
+    timer.scheduleNoLaterThan(context.getNowUs() + 1 + context.getRandom().nextLong(maxWaitUs));
   }
 
   private void sendBundle() {

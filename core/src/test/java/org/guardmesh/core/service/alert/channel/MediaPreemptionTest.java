@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.guardmesh.core.link.LinkLayer;
+import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.service.alert.record.Bundle;
 import org.guardmesh.core.testing.TestDevice;
@@ -49,6 +50,30 @@ final class MediaPreemptionTest {
     assertThat(links.get(1).isSuspended(TrafficClass.BASE_VIDEO, MEDIA_CODE)).isTrue();
     network.runForMs(1100);
     assertThat(links).noneMatch(link -> link.isSuspended(TrafficClass.BASE_VIDEO, MEDIA_CODE));
+  }
+
+  @Test
+  void suspendsMediaOnceANeighborHasBeenAheadForTheOverdueTime() {
+    Neighbor holder = links.get(0).getNeighbors().get(0);
+    MediaPreemption preemption = preemptions.get(0);
+    preemption.onNeighborAhead(holder, 10, 11);
+    network.runForMs(600);
+    preemption.onNeighborAhead(holder, 11, 12);
+    network.runForMs(600);
+    preemption.onNeighborAhead(holder, 11, 12);
+    assertThat(isVoiceSuspended(links.get(0))).as("two short lags").isFalse();
+
+    network.runForMs(200);
+    preemption.onNeighborAhead(holder, 11, 12);
+    assertThat(isVoiceSuspended(links.get(0))).isTrue();
+  }
+
+  @Test
+  void suspendsMediaForAnOverdueNeighborAndForAStalledRepair() {
+    preemptions.get(0).onNeighborOverdue(links.get(0).getNeighbors().get(0), 1);
+    preemptions.get(2).onRepairStalled(links.get(2).getNeighbors().get(0), 1);
+
+    assertThat(links).map(MediaPreemptionTest::isVoiceSuspended).containsExactly(true, false, true);
   }
 
   @Test

@@ -63,6 +63,11 @@ final class RepairContentionTest {
         .isLessThan(bootStorm(200).getTurnIntervalUs(12));
   }
 
+  @Test
+  void spacesTheTurnsOfANodeWithoutNeighbors() {
+    assertThat(bootContention(0, true).getTurnIntervalUs(0)).isGreaterThan(500);
+  }
+
   private static RepairContention bootStorm(int neighborRecordCount) {
     RepairContention contention = bootContention(12, true);
     for (int hash = 2; hash < 50; hash++) {

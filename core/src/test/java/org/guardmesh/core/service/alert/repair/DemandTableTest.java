@@ -21,6 +21,7 @@ final class DemandTableTest {
       table.add(createId(1), 1, 0);
     }
     for (int count = 0; count < broadcastCount; count++) {
+      assertThat(table.isEmpty()).isFalse();
       assertThat(table.onOverheard(createId(1))).isTrue();
     }
 
