@@ -31,7 +31,7 @@ These runs include chaos's staff requests. An earlier comparison without them al
 reach down from 11.0 to 8.8 s) and 2004024 (links at the edge of the range: 3 before, 2 after). For none of the remaining misses is it shown that the channel could not carry the bytes.
 In 921099 the late devices are a single file that hangs on a room of 140 under 90% jamming.
 
-286 fresh fault seeds from 5100001 broke no promise, before the fix of the loop below. That is too few to show a change from one in 400.
+Of 287 fresh fault seeds from 5100001, run before the fix of the loop below, 286 broke no promise. Seed 5100163 hung in that loop, and passes with the fix. That is too few to show a change from one in 400.
 
 The cost is small where the channel works: in `muster-roll-call` (seeds 1 to 3) the slowest save went from 336, 377 and 516 ms to 322, 435 and 544 ms.
 `backlog` and `alert-storm` (ideal profile, one run each) keep every promise, with a slowest reach of 627 and 872 ms.
