@@ -37,6 +37,7 @@ public final class AssignmentTable {
   private long versionSum;
   private long suspensionVersionSum;
   private int hashSum;
+  private @Nullable Assignment latestSuspension;
 
   /** Stores a verified {@code assignment} if it is the latest, and returns whether it is. */
   public boolean merge(Assignment assignment) {
@@ -59,6 +60,9 @@ public final class AssignmentTable {
     long increase = assignment.version() - (previous == null ? 0 : previous.version());
     versionSum += increase;
     suspensionVersionSum += slot == Slot.SUSPENSION ? increase : 0;
+    if (slot == Slot.SUSPENSION && assignment.supersedes(latestSuspension)) {
+      latestSuspension = assignment;
+    }
     hashSum += assignment.getHash() - (previous == null ? 0 : previous.getHash());
     return true;
   }
@@ -91,6 +95,11 @@ public final class AssignmentTable {
         .filter(assignment -> assignment.body() instanceof Suspension)
         .sorted(Comparator.comparingLong(Assignment::version).reversed())
         .collect(Collectors.toList());
+  }
+
+  /** Returns the suspension or reinstatement with the highest version. */
+  public @Nullable Assignment findLatestSuspension() {
+    return latestSuspension;
   }
 
   /** Returns the part of {@link #getVersionSum} that suspensions and reinstatements contribute. */

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -92,35 +93,48 @@ public final class SnapshotFile {
     storage.append(
         prefix + generation,
         appendChecksum(encoder.get()),
-        failure -> {
-          onWritten(generation, failure);
-          completions.forEach(completion -> completion.onComplete(failure));
-        });
+        failure ->
+            onWritten(
+                generation,
+                failure,
+                () -> completions.forEach(completion -> completion.onComplete(failure))));
   }
 
-  private void onWritten(long generation, @Nullable IOException failure) {
+  private void onWritten(long generation, @Nullable IOException failure, Runnable onFinished) {
     isWriting = false;
     if (failure != null) {
       failureListener.run();
-      deleteFile(generation);
+      deleteFile(generation, () -> {});
       scheduleWrite(pendingCompletions.isEmpty() ? RETRY_US : 0);
+      onFinished.run();
       return;
     }
-    generations.forEach(this::deleteFile);
+    List<Long> obsolete = new ArrayList<>(generations);
     generations.clear();
     generations.add(generation);
     if (isWriteDue) {
       scheduleWrite(0);
     }
+    deleteFiles(obsolete.iterator(), onFinished);
   }
 
-  private void deleteFile(long generation) {
+  /** Until an older file is gone, a corruption of the new one would silently restore it. */
+  private void deleteFiles(Iterator<Long> obsolete, Runnable onFinished) {
+    if (obsolete.hasNext()) {
+      deleteFile(obsolete.next(), () -> deleteFiles(obsolete, onFinished));
+    } else {
+      onFinished.run();
+    }
+  }
+
+  private void deleteFile(long generation, Runnable onFinished) {
     storage.delete(
         prefix + generation,
         failure -> {
           if (failure != null) {
             failureListener.run();
           }
+          onFinished.run();
         });
   }
 

@@ -31,13 +31,16 @@ final class AssignmentRepair {
 
   private static final long MAX_ROUND_INTERVAL_US = 4_000_000;
 
+  /** A round that gets no summary has used little airtime, and need not wait a full interval. */
+  private static final long SUMMARY_TIMEOUT_US = 1_000_000;
+
   /**
    * Above this, even rounds that succeed back off, so that a room of new devices leaves airtime.
    */
   private static final double MAX_UTILIZATION = 0.4;
 
-  /** The digest is in this many successive beacons after a change. */
-  private static final int BEACONS_AFTER_CHANGE = 2;
+  /** The digest is in this many successive beacons after a change; a weak link loses half. */
+  private static final int BEACONS_AFTER_CHANGE = 6;
 
   private static final long CONTENTION_PER_NEIGHBOR_US = 10_000;
   private static final long QUEUE_LIFETIME_US = 1_000_000;
@@ -47,6 +50,10 @@ final class AssignmentRepair {
   private final AssignmentTable table;
   private final Counters<StaffCounter> counters;
   private final TokenBucket replyBudget = new TokenBucket(16, 32);
+
+  /** Bounds the early retries, which would add to the congestion that loses their replies. */
+  private final TokenBucket retryBudget = new TokenBucket(0.1, 8);
+
   private final Timer roundTimer;
   private final PeerSelector selector = new PeerSelector();
 
@@ -130,7 +137,11 @@ final class AssignmentRepair {
             ? MIN_ROUND_INTERVAL_US
             : Math.min(MAX_ROUND_INTERVAL_US, 2 * roundIntervalUs);
     hashSumAtLastRound = table.getHashSum();
-    scheduleRound(roundIntervalUs);
+    boolean retriesEarly =
+        roundIntervalUs > SUMMARY_TIMEOUT_US
+            && peer.getMedium() != Medium.UPLINK
+            && retryBudget.tryTake(1, context.getNowUs());
+    scheduleRound(retriesEarly ? SUMMARY_TIMEOUT_US : roundIntervalUs);
   }
 
   /** Replies are broadcast, so of the neighbors that lack one assignment only the first asks. */
@@ -143,6 +154,7 @@ final class AssignmentRepair {
   private void onSummary(Neighbor sender, BucketSummary summary) {
     int firstBucket = context.getRandom().nextInt(BucketSummary.BUCKET_COUNT);
     send(sender, BucketFetch.create(table, summary, firstBucket));
+    scheduleRound(roundIntervalUs);
   }
 
   private void onFetch(Neighbor sender, BucketFetch fetch) {
@@ -155,14 +167,12 @@ final class AssignmentRepair {
             .collect(Collectors.toCollection(ArrayList::new));
     // The requester rejects those that it has replaced, and must not get the same ones each time.
     Collections.rotate(missing, context.getRandom().nextInt(missing.size() + 1));
-    for (AssignmentBatch batch : AssignmentBatch.pack(missing, BATCHES_PER_ROUND)) {
-      if (sender.getMedium() == Medium.RADIO) {
-        link.broadcast(
-            Medium.RADIO, TrafficClass.BULK, batch, context.getNowUs() + QUEUE_LIFETIME_US);
-      } else {
-        send(sender, batch);
-      }
-    }
+    BatchReplies.sendBatches(
+        link,
+        sender,
+        TrafficClass.BULK,
+        AssignmentBatch.pack(missing, BATCHES_PER_ROUND),
+        context.getNowUs() + QUEUE_LIFETIME_US);
   }
 
   private boolean takeReplyToken() {

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.guardmesh.core.crypto.Assignment;
-import org.guardmesh.core.crypto.AssignmentBody;
 import org.guardmesh.core.crypto.AssignmentTable;
 import org.guardmesh.core.crypto.Directory;
 import org.guardmesh.core.link.LinkLayer;
@@ -15,6 +14,8 @@ import org.guardmesh.core.routing.Flooder;
 
 /** Floods and verifies assignments. {@link AssignmentRepair} fetches what a flood missed. */
 final class AssignmentReplicator {
+  private static final int REPEATED_SUSPENSION_COUNT = 3;
+
   private final Flooder flooder;
   private final Directory directory;
   private final AssignmentTable table;
@@ -50,13 +51,28 @@ final class AssignmentReplicator {
   void publish(List<Assignment> assignments) {
     assignments.forEach(this::applyAssignment);
     directory.notifyListeners();
+    flood(assignments, TrafficClass.CONTROL);
+  }
+
+  /**
+   * Applies a suspension that this node has signed, and floods it as fast as the alerts that wait
+   * for it. The latest ones go along: a node that got only the last of several would pass a
+   * watermark that includes the others.
+   */
+  void publishSuspension(Assignment suspension) {
+    List<Assignment> batch = new ArrayList<>(List.of(suspension));
+    table.listSuspensions().stream()
+        .filter(earlier -> earlier.deviceId() != suspension.deviceId())
+        .limit(REPEATED_SUSPENSION_COUNT)
+        .forEach(batch::add);
+    applyAssignment(suspension);
+    directory.notifyListeners();
+    flood(batch, TrafficClass.ALERT);
+  }
+
+  private void flood(List<Assignment> assignments, TrafficClass trafficClass) {
     for (AssignmentBatch batch : AssignmentBatch.pack(assignments, Integer.MAX_VALUE)) {
-      // Later alerts wait for a suspension, so it must travel as fast as they do.
-      boolean hasSuspension =
-          batch.assignments().stream()
-              .anyMatch(assignment -> assignment.body() instanceof AssignmentBody.Suspension);
-      flooder.flood(
-          hasSuspension ? TrafficClass.ALERT : TrafficClass.CONTROL, batch, Flooder.UNLIMITED_HOPS);
+      flooder.flood(trafficClass, batch, Flooder.UNLIMITED_HOPS);
     }
   }
 

@@ -175,7 +175,7 @@ public final class StaffService {
   /** Suspends or reinstates a guard's device. Screens only. */
   public void setSuspended(int guardId, boolean isSuspended) throws RefusedException {
     checkCommand(Set.of(guardId));
-    replicator.publish(List.of(signCurrent(guardId, 0, new Suspension(isSuspended))));
+    replicator.publishSuspension(signCurrent(guardId, 0, new Suspension(isSuspended)));
   }
 
   /** The staff list may have come from a spreadsheet, which drops a number's leading zeros. */

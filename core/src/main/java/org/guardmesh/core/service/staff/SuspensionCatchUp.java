@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.guardmesh.core.crypto.Assignment;
+import org.guardmesh.core.crypto.AssignmentBody.Slot;
 import org.guardmesh.core.crypto.AssignmentTable;
 import org.guardmesh.core.crypto.Directory;
 import org.guardmesh.core.link.LinkLayer;
@@ -43,10 +44,19 @@ final class SuspensionCatchUp {
   private static final long QUEUE_LIFETIME_US = 500_000;
   private static final int BATCHES_PER_REPLY = 2;
 
-  /** The sum of the versions of the suspensions that the sender has, or is fetching. */
-  record Watermark(long versionSum) implements Message {
+  /**
+   * Summarizes the sender's suspensions. The sum alone would miss one if the receiver has others
+   * that the sender lacks, as after a partition with a screen on each side.
+   *
+   * @param versionSum the sum of the versions of those that the sender has, or is fetching
+   * @param latestDeviceId the device of the latest that it has, or 0
+   * @param latestVersion the version of that suspension, or 0
+   */
+  record Watermark(long versionSum, int latestDeviceId, long latestVersion) implements Message {
     static final MessageType<Watermark> TYPE =
-        new MessageType<>(93, reader -> new Watermark(reader.readVarint()));
+        new MessageType<>(
+            93,
+            reader -> new Watermark(reader.readVarint(), reader.readU16(), reader.readVarint()));
 
     @Override
     public MessageType<?> getType() {
@@ -56,6 +66,16 @@ final class SuspensionCatchUp {
     @Override
     public void encode(WireWriter writer) {
       writer.writeVarint(versionSum);
+      writer.writeU16(latestDeviceId);
+      writer.writeVarint(latestVersion);
+    }
+
+    /** Returns a sum that {@code table} reaches once it has the sender's suspensions too. */
+    long getRequiredSum(AssignmentTable table) {
+      long increase = latestVersion - table.getVersion(latestDeviceId, Slot.SUSPENSION);
+      return increase > 0
+          ? Math.max(versionSum, table.getSuspensionVersionSum() + increase)
+          : versionSum;
     }
   }
 
@@ -138,11 +158,15 @@ final class SuspensionCatchUp {
 
   private @Nullable Message createWatermark() {
     long versionSum = Math.max(awaitedSum, table.getSuspensionVersionSum());
-    return versionSum == 0 ? null : new Watermark(versionSum);
+    Assignment latest = table.findLatestSuspension();
+    if (latest != null) {
+      return new Watermark(versionSum, latest.deviceId(), latest.version());
+    }
+    return versionSum == 0 ? null : new Watermark(versionSum, 0, 0);
   }
 
   private void onWatermark(Neighbor sender, Watermark watermark) {
-    long versionSum = watermark.versionSum();
+    long versionSum = watermark.getRequiredSum(table);
     if (versionSum <= table.getSuspensionVersionSum()
         || versionSum < awaitedSum
         || versionSum == timedOutSum) {
@@ -237,13 +261,12 @@ final class SuspensionCatchUp {
             : !replyBudget.tryTake(1, context.getNowUs()))) {
       return;
     }
-    for (AssignmentBatch batch : AssignmentBatch.pack(missing, BATCHES_PER_REPLY)) {
-      if (sender.getMedium() == Medium.UPLINK) {
-        link.unicast(sender, TrafficClass.ALERT, batch, getDeadlineUs());
-      } else {
-        link.broadcast(sender.getMedium(), TrafficClass.ALERT, batch, getDeadlineUs());
-      }
-    }
+    BatchReplies.sendBatches(
+        link,
+        sender,
+        TrafficClass.ALERT,
+        AssignmentBatch.pack(missing, BATCHES_PER_REPLY),
+        getDeadlineUs());
   }
 
   /** Returns the suspensions of {@code table}: that of {@code deviceId}, then the newest first. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.guardmesh.core.testing.StaffedChain.SCREEN_ID;
 import static org.guardmesh.core.testing.StaffedChain.assertRefused;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.guardmesh.core.crypto.Person;
 import org.guardmesh.core.testing.SessionClient;
@@ -142,6 +143,24 @@ final class AssignmentDurabilityTest {
 
     assertThat(handheld.getDirectory().findHolder(1)).isNull();
     assertThat(screen.getDirectory().findHolder(1)).isNull();
+  }
+
+  @Test
+  void confirmsASignOutOnlyOnceNoOlderSnapshotCanReplaceACorruptOne() {
+    List<Long> snapshotCounts = new ArrayList<>();
+
+    handheld.getStaff().signOut();
+    handheld
+        .getStaff()
+        .syncAssignments(
+            failure ->
+                snapshotCounts.add(
+                    handheld.getDevice().getFiles().keySet().stream()
+                        .filter(name -> name.startsWith("assignments-v1-"))
+                        .count()));
+    chain.runForMs(200);
+
+    assertThat(snapshotCounts).containsExactly(1L);
   }
 
   private static void startFault(SessionClient client, DiskFault fault) {

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.guardmesh.core.testing.StaffedChain.SCREEN_ID;
 
 import java.util.List;
+import org.guardmesh.core.crypto.AssignmentTable;
 import org.guardmesh.core.crypto.Person;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.service.alert.AlertApi;
+import org.guardmesh.core.service.staff.SuspensionCatchUp.Watermark;
 import org.guardmesh.core.testing.SessionClient;
 import org.guardmesh.core.testing.StaffedChain;
 import org.guardmesh.core.testing.TestNetwork;
@@ -148,6 +150,36 @@ final class SuspensionCatchUpTest {
     chain.getNetwork().runForMs(20);
 
     assertThat(handheld.getDirectory().isSuspended(1)).isTrue();
+  }
+
+  @Test
+  void getsAMissedSuspensionWithTheNextOne() throws Exception {
+    chain.setLinkAfter(4, false);
+    screen.getStaff().setSuspended(1, true);
+    chain.runForMs(1000);
+
+    chain.setLinkAfter(4, true);
+    screen.getStaff().setSuspended(3, true);
+    for (int elapsedMs = 0;
+        elapsedMs < 5000 && !handheld.getDirectory().isSuspended(3);
+        elapsedMs++) {
+      chain.getNetwork().runForMs(1);
+    }
+
+    assertThat(handheld.getDirectory().isSuspended(1)).isTrue();
+  }
+
+  @Test
+  void requiresAnEarlierSuspensionThatALaterOneHidesInTheSum() throws Exception {
+    screen.getStaff().setSuspended(3, true);
+    chain.runForMs(200);
+    AssignmentTable table = handheld.getDirectory().getAssignments();
+    long version = table.getSuspensionVersionSum();
+
+    assertThat(new Watermark(version - 5, 1, version - 5).getRequiredSum(table))
+        .isEqualTo(2 * version - 5);
+    assertThat(new Watermark(version - 5, 3, version - 5).getRequiredSum(table))
+        .isLessThan(version);
   }
 
   private void sendAlerts() throws RefusedException {
