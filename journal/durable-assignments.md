@@ -35,7 +35,8 @@ A corrupt table does not lock the device, since that would block an isolated gua
 | A watermark of suspensions before each alert message (chosen) | About 9 bytes for each, and none in a venue that has never suspended a device. An uninformed forwarder passes on the watermark that it is waiting for. |
 | The suspension in the next three beacons of each neighbor that hears the device (chosen) | No new frame. It bounds the public voice that the device plays, which has no watermark. |
 
-The watermark is a sum, so it misses a suspension if the receiver's side of a partition has made more of its own. The beacons and anti-entropy then apply. The
+The watermark is a sum, so it misses a suspension if the receiver's side of a partition has made more of its own. [Chaos](chaos-records.md) hit that, so it
+now also names the sender's latest suspension. The
 wait ends after 2 s, because a modified device could otherwise hide all alerts by announcing a sum that does not exist.
 
 Boot answers use the recovery key, because a booting node accepts nothing else. A revoked screen has that key and its old signatures stay valid, so I apply the

@@ -54,7 +54,8 @@ final class ChaosRecords {
     }
     for (Action action : scenario.events()) {
       if (action instanceof Action.Publish publish && !recorders.ids().isEmpty()) {
-        double atS = publish.atS() + sampler.drawUniform(0, 2);
+        double endS = Math.min(publish.atS() + publish.durationS(), ChaosScenarios.LAST_ACTION_S);
+        double atS = sampler.drawUniform(Math.min(publish.atS(), endS), endS);
         maybeAddFault(atS, publish.devices().ids().get(0), FileKind.FOOTAGE);
       }
     }

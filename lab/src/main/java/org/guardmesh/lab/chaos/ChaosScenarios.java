@@ -14,7 +14,7 @@ public final class ChaosScenarios {
   /** Every device has booted by then, even without a warm-up. */
   static final double FIRST_ACTION_S = 1.1;
 
-  private static final double LAST_ACTION_S = 16;
+  static final double LAST_ACTION_S = 16;
 
   /** Leaves the last faults time to end, and the alerts their 5 s to arrive afterwards. */
   private static final double DURATION_S = 32;

@@ -25,6 +25,7 @@ final class AlertLog {
   private final Map<Integer, Disk> currentDisks = new HashMap<>();
   private final Set<Integer> erasedDevices = new HashSet<>();
   private final List<Disk> disks = new ArrayList<>();
+  private final FullDisks fullDisks;
   private final List<Stop> stops = new ArrayList<>();
 
   /** One device's storage, from its boot on an empty or old disk to the next such boot. */
@@ -81,7 +82,8 @@ final class AlertLog {
     private int[] latestIndexByDisk = new int[0];
   }
 
-  AlertLog(Roster roster, Findings findings) {
+  AlertLog(Roster roster, FullDisks fullDisks, Findings findings) {
+    this.fullDisks = fullDisks;
     this.findings = findings;
     roster.clients().forEach(this::getDisk);
   }
@@ -170,6 +172,20 @@ final class AlertLog {
     }
   }
 
+  /**
+   * Returns whether a full disk refused the alert, and a stop by {@code timeMs} found it unsaved.
+   */
+  private boolean isLostOnFullDisk(Alert alert, double timeMs) {
+    Disk disk = alert.senderDisk;
+    return fullDisks.selectWritable(Spans.of(alert.sendMs, alert.sendMs + 1), disk.device).isEmpty()
+        && stops.stream()
+            .anyMatch(
+                stop ->
+                    stop.disk() == disk
+                        && stop.timeMs() > alert.sendMs
+                        && stop.timeMs() <= Math.min(timeMs, alert.savedMs));
+  }
+
   private void checkOrder(Alert alert, Disk disk, boolean isLate) {
     Sender sender = alert.sender;
     if (disk.index >= sender.latestIndexByDisk.length) {
@@ -180,7 +196,9 @@ final class AlertLog {
     for (int index = alert.sendIndex + 1; index <= latestIndex; index++) {
       Alert later = sender.alerts.get(index);
       boolean wasUnknownToSender =
-          later.senderDisk != alert.senderDisk && alert.getShowMs(later.senderDisk) >= later.sendMs;
+          later.senderDisk == alert.senderDisk
+              ? isLostOnFullDisk(alert, later.sendMs)
+              : alert.getShowMs(later.senderDisk) >= later.sendMs;
       if (Double.isFinite(later.getShowMs(disk)) && !(isLate && wasUnknownToSender)) {
         findings.addViolation(
             Promise.ALERT_ORDER, "device %d shows %s after %s", disk.device, alert.key, later.key);

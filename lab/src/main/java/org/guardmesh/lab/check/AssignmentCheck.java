@@ -53,21 +53,31 @@ final class AssignmentCheck {
     checkConvergence();
   }
 
-  /** A device that only overhears the informed ones cannot fetch its suspension, and times out. */
+  /**
+   * A device's wait for its suspension times out if it only overhears the informed devices, or
+   * loses contact with them during the wait.
+   */
   private void checkLeak(HistoryEvent.AlertShow show) {
+    double timeMs = show.timeMs();
+    double waitStartMs = timeMs - StaffLog.MAX_ALERT_HOLD_MS;
+    Spans contact = Spans.EMPTY;
     for (int peer : log.getViewerIds()) {
-      StaffView view = log.findView(peer, show.timeMs());
-      if (view != null
-          && view.suspended().contains(show.device())
-          && connectivity.getConnected(show.device(), peer).covers(show.timeMs(), show.timeMs())) {
-        findings.addViolation(
-            Promise.SUSPENSION_LEAK,
-            "device %d shows %s at %.0f ms, whose sender knew of its suspension",
-            show.device(),
-            show.key(),
-            show.timeMs());
-        return;
+      StaffView view = log.findView(peer, timeMs);
+      if (view != null && view.suspended().contains(show.device())) {
+        contact = contact.union(connectivity.getConnected(show.device(), peer));
       }
+    }
+    boolean wasInterrupted =
+        contact.covers(waitStartMs, waitStartMs)
+            && !contact.covers(waitStartMs, timeMs)
+            && connectivity.getRunning(show.device()).covers(waitStartMs, timeMs);
+    if (contact.covers(timeMs, timeMs) && !wasInterrupted) {
+      findings.addViolation(
+          Promise.SUSPENSION_LEAK,
+          "device %d shows %s at %.0f ms, whose sender knew of its suspension",
+          show.device(),
+          show.key(),
+          timeMs);
     }
   }
 

@@ -32,6 +32,7 @@ public final class Checker implements HistorySink {
   private final VoiceCheck voice;
   private final WorkloadCheck workload;
   private final StaffLog staff;
+  private final FullDisks fullDisks;
 
   public Checker(Scenario scenario) {
     this.scenario = scenario;
@@ -48,7 +49,8 @@ public final class Checker implements HistorySink {
       }
     }
     staff = new StaffLog(scenario, findings);
-    alerts = new AlertLog(roster, findings);
+    fullDisks = new FullDisks(scenario.events());
+    alerts = new AlertLog(roster, fullDisks, findings);
     video = new VideoCheck(roster, connectivity, findings, shedOrder);
     voice = new VoiceCheck(roster, staff, connectivity, findings, shedOrder);
     workload = new WorkloadCheck(roster, connectivity, findings, video, voice);
@@ -153,8 +155,7 @@ public final class Checker implements HistorySink {
   /** Returns the verdict. Call it once, after the end event. */
   public CheckResult finish() {
     workload.checkScenario(scenario);
-    new AlertCheck(alerts, roster, connectivity, new FullDisks(scenario.events()), staff, findings)
-        .checkAlerts();
+    new AlertCheck(alerts, roster, connectivity, fullDisks, staff, findings).checkAlerts();
     new AssignmentCheck(scenario, staff, connectivity, findings).checkAssignments();
     IsolationCheck.checkDevices(scenario.devices(), roster, connectivity, findings);
     video.finish();

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** The staff requests and each device's views. It checks what a suspended device shows. */
 final class StaffLog {
   /** The longest time that a guard holds alerts back while it fetches a suspension. */
-  private static final double MAX_ALERT_HOLD_MS = 2000;
+  static final double MAX_ALERT_HOLD_MS = 2000;
 
   /** How long events that were already queued for the client can follow a suspension. */
   private static final double TRAILING_MS = 100;

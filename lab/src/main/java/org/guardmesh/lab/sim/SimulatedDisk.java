@@ -97,6 +97,10 @@ public final class SimulatedDisk implements Storage {
     fullUntilUs = Math.max(fullUntilUs, endUs);
   }
 
+  boolean isFull() {
+    return clock.getTimeUs() < fullUntilUs;
+  }
+
   /** Flips a random bit of a random non-empty file whose name starts with {@code prefix}. */
   void flipBit(String prefix, SplittableRandom flipRandom) {
     List<List<byte[]>> candidates =
@@ -177,7 +181,7 @@ public final class SimulatedDisk implements Storage {
 
   private @Nullable IOException commit(Operation operation) {
     byte[] bytes = operation.bytes();
-    if (bytes == null || clock.getTimeUs() >= fullUntilUs) {
+    if (bytes == null || !isFull()) {
       apply(operation.name(), bytes);
       return null;
     }

@@ -39,7 +39,14 @@ record SimulatedFootage(SimulatedDisk disk, FootageLedger ledger, boolean isReco
 
   @Override
   public void append(String name, byte[] bytes, Storage.Completion completion) {
-    disk.append(name, bytes, completion);
+    if (disk.isFull()) {
+      // Other files have filled the disk, so no deletion of footage restores the reserve.
+      runAfterSync(
+          () ->
+              completion.onComplete(new DiskFullException("the disk is full", Integer.MAX_VALUE)));
+    } else {
+      disk.append(name, bytes, completion);
+    }
   }
 
   @Override

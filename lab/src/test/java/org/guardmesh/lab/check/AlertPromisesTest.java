@@ -130,6 +130,28 @@ class AlertPromisesTest {
     assertThat(showForgottenAlert(false).listBrokenPromises()).containsExactly(Promise.ALERT_ORDER);
   }
 
+  @Test
+  void lateMarkExcusesACrashOnlyIfAFullDiskLostTheAlert() {
+    for (int fullDevice : List.of(1, 2)) {
+      TestHistory history =
+          new TestHistory(
+                  "events: [{at_s: 0.5, action: fill_disk, devices: "
+                      + fullDevice
+                      + ", duration_s: 1},",
+                  "  {at_s: 1, action: crash, devices: 1, down_s: 1}]")
+              .add(
+                  new AlertSend(900, 1, "a", false),
+                  new Crash(1000, 1, Disk.KEEP),
+                  new Restart(2000, 1))
+              .saveAlert(2100, "b")
+              .showAlert(2150, "b", 2, 3, 4, 5)
+              .add(new AlertShow(2500, 4, "a", "id-a", true));
+
+      assertThat(history.listBrokenPromises())
+          .isEqualTo(fullDevice == 1 ? List.of() : List.of(Promise.ALERT_ORDER));
+    }
+  }
+
   private static TestHistory showForgottenAlert(boolean isLate) {
     return createDeliveredAlert(
             "events: [{at_s: 1, action: crash, devices: 1, down_s: 1, disk: old}]")

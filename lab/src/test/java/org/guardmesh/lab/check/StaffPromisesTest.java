@@ -98,6 +98,23 @@ class StaffPromisesTest {
         .containsExactly(Promise.SUSPENSION_LEAK);
   }
 
+  @Test
+  void partitionExcusesALeakOnlyIfItInterruptedTheWait() {
+    for (int partitionMs : List.of(500, 2500)) {
+      TestHistory history =
+          createSuspension()
+              .add(createSuspensionView(1010, 1))
+              .saveAlert(2000, "a")
+              .showAlert(2050, "a", 2, 4, 5)
+              .add(
+                  new Components(partitionMs, List.of(List.of(3))), new Components(3900, List.of()))
+              .showAlert(4010, "a", 3);
+
+      assertThat(history.listBrokenPromises())
+          .isEqualTo(partitionMs == 500 ? List.of(Promise.SUSPENSION_LEAK) : List.of());
+    }
+  }
+
   private static TestHistory createLostSignIn(String outcome) {
     return createRequest(
             "events: [{at_s: 1, action: sign_in, devices: 1, staff_id: A}]", 1, outcome)

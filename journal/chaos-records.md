@@ -1,0 +1,75 @@
+# Chaos for sign-ins, suspensions and footage
+
+## Problem
+
+The faults in [durable-assignments.md](durable-assignments.md) were found by outside clients, because chaos drew no staff request, recorder or corrupted file. Times
+here are simulated. A seed costs 4.2 to 4.8 s of CPU time.
+
+## Design
+
+| Option | Verdict |
+|---|---|
+| Draw the new events from the existing stream | Every recorded seed would become another scenario. They have a stream of their own, and follow the old events, whose indexes seed further randomness. Histories still shift. |
+| Compare every node with a reference model | Wall clocks decide between concurrent requests, so the model would repeat the product. The checks cover requests without a rival, and agreement for the rest. |
+| Read clips with the store's reader | It would share the store's faults. The audit searches the disk's raw bytes for each payload. |
+
+## Can it fail?
+
+Each defect was patched into the core by itself, and fault seeds 1 to 24 were run.
+
+| Defect | Check | Seeds of 24 |
+|---|---|---|
+| The reply precedes the write | `assignment_undone` | 3 |
+| The same, and every write is delayed by 1 s | `assignment_undone` | 15 |
+| A corrupt table is trusted | `assignment_undone` | 8 |
+| A failed write leaves no marker | `assignment_undone` | 1 |
+| No anti-entropy | `assignment_diverged` | 17 |
+| Alerts have no watermark | `suspension_leak` | 2 |
+| A suspended device shows alerts | `suspension_leak` | 13 |
+| A suspended device may watch | `suspension_leak` | 6 |
+| The first receipt deletes a clip | `footage_lost` | 1 |
+| A full disk deletes the clips | `footage_lost` | 0, then 2 |
+
+The last was missed at first. The simulated disk never reported the exception that starts the store's full-disk path, and faults came in a feed's first 2 s,
+before any clip was closed.
+
+## What it found in the product
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 38, 61, 66, 77 | A reinstated device played its cached frames again. | A closed voice player keeps its position, and video resumes with a frame captured after the suspension. |
+| 69 | A sign-in was flooded but lost in a crash. The sign-out then did nothing, and the holder came back. | Sign-out is published without a holder too. |
+| 69, next build | Alerts that were held for a suspension were shown after a restart. | The awaited watermark is a file name. |
+| 10382 | The reply preceded the old snapshot's deletion, so a flipped bit in the new one restored the holder. | Reply after the deletion, which costs a second sync. |
+| 14, 36 | Repair asked the last neighbor heard, which may be one-way, and waited 4 s between rounds under load. | Select by link cost, doubled for each attempt, and back off from 250 ms. |
+| 92 | In a tunnel the suspension took 5 s, at two hops for each retry, and the alerts that wait for it took 1 s. | Flood it in the alert class. A waiting node answers a fetch as soon as it can. |
+| 1111 | A bridge asked its many waiting neighbors before its relay, which cost more. | Every other fetch goes to the first announcer: 0.7 s instead of 2.7 s. |
+| 10120, 10486 | A later suspension raised the sum above a watermark that included an earlier one. | A flood repeats the three before it, and a watermark names the sender's latest: 8 more bytes. |
+| 10217 | Seven requests in a row were lost on a saturated channel. | Retry after 1 s without a summary, from a budget of 8. |
+| 10551, 10605 | In a tunnel, broadcast replies arrived 10% to 70% of the time, and a lost digest cost 3 s at that hop. | Unicast below 70% delivery. A change is in 6 beacons instead of 2. |
+
+For 1111 I first blamed the uplink's queue and raised the fetch's class. The history did not change by a millisecond, and I reverted that. For 10217 I considered
+fetching without a summary while the table is small. That would have helped chaos, whose tables are small, and no real shift. The fixes were made in groups, and
+any change shifts a history, so their separate gains are not measured, and a seed that now passes proves little.
+
+## What it found in the checks
+
+| Seeds | Case | Now |
+|---|---|---|
+| 78, 10649 | The 2 s wait timed out on a device that only overheard the informed ones, or was cut off during the wait. | Exempt. Exempting every timeout would have hidden 92 and 1111. |
+| 140 | A recorder died, and the device and the other recorder both restarted. Clips were deleted after one receipt. | Exempt, and a stated limit: an absent recorder is remembered only in memory. |
+| 10139, 10682 | A sender flooded an alert that its full disk refused, restarted, and sent another. The first came second, marked `late`. | Treated as a lost disk. Holding the alert back would lose an emergency. |
+
+## Campaigns
+
+| Build | Fault seeds | Failed |
+|---|---|---|
+| First | 1 to 80 | 8 |
+| No replays; peer selection; sign-out | 1 to 300 | 8 |
+| Faster suspensions | 1,000 to 1,299 | 1 |
+| First announcer | 10,000 to 10,699 | 10 |
+
+## What is left
+
+In seed 10294 a crowd overhears one alert across a gap, while its only two-way path is a choked cell, and the suspension arrives 1.9 s after the timeout. Putting a
+recent suspension into every alert message would cure that. I did not try it: it adds about 85 bytes to each, on the links where alerts already miss their deadline.
