@@ -68,8 +68,12 @@ any change shifts a history, so their separate gains are not measured, and a see
 | No replays; peer selection; sign-out | 1 to 300 | 8 |
 | Faster suspensions | 1,000 to 1,299 | 1 |
 | First announcer | 10,000 to 10,699 | 10 |
+| All of the above | 20,000 to 20,299 | 3 |
 
 ## What is left
 
 In seed 10294 a crowd overhears one alert across a gap, while its only two-way path is a choked cell, and the suspension arrives 1.9 s after the timeout. Putting a
 recent suspension into every alert message would cure that. I did not try it: it adds about 85 bytes to each, on the links where alerts already miss their deadline.
+
+In seed 20137 a screen with a rolled-back and full disk showed a new alert from memory, restarted, and then showed its own earlier alert without `late`. It could not
+know of the new one; `alert_order` still reports it. Seed 20250 leaves 14 devices without a sign-in 12.6 s after a restart, and is not traced.
