@@ -73,6 +73,30 @@ final class DiskFaultTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void marksItsOldAlertLateIfARestartLostANewerOneThatItShowed(boolean isSyncedBeforeRestart)
+      throws Exception {
+    guard.send("old");
+    network.runForMs(1000);
+    screen.getDevice().crash();
+    guard.restartWithDisk(Map.of());
+    guard.getDisk().setFull(true);
+    guard.send("new");
+    network.runForMs(100);
+    assertThat(guard.readTexts()).containsExactly("new");
+    guard.getDisk().setFull(!isSyncedBeforeRestart);
+    network.runForMs(2000);
+    assertThat(guard.getDevice().getFiles().containsKey("unsynced-alerts-v1"))
+        .isEqualTo(!isSyncedBeforeRestart);
+
+    guard.restart();
+    screen.restart();
+    network.runForMs(3000);
+    assertThat(guard.readTexts()).containsExactly("new", "old");
+    assertThat(guard.readEntries()).map(Entry::isLate).containsExactly(false, true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void showsNoDuplicateAfterAnEarlyStopAndAFlippedBit(boolean restartsBeforeCorruption)
       throws Exception {
     for (int stopAfterMs = 0; stopAfterMs < 30; stopAfterMs++) {

@@ -50,6 +50,7 @@ public final class AlertLog implements LogWriter.Listener {
   private final SegmentDirectory directory;
   private final LogWriter writer;
   private final EntryReader reader;
+  private final UnsyncedAlertMarker unsyncedMarker;
   private final ChainTable chains = new ChainTable();
   private final Cursors cursors = new Cursors();
   private final List<LogEntry> entries = new ArrayList<>();
@@ -59,6 +60,9 @@ public final class AlertLog implements LogWriter.Listener {
   private long runClockAtBootS;
   private long lastIndex;
   private long syncedIndex;
+
+  /** The index of the last record that this boot has signed. */
+  private long lastSignedIndex;
 
   /** The last index that clients may read: it is in both files, or the disk is failing. */
   private long readableIndex;
@@ -75,6 +79,7 @@ public final class AlertLog implements LogWriter.Listener {
     this.directory = new SegmentDirectory(storage, counters);
     this.writer = new LogWriter(context, directory, this);
     this.reader = new EntryReader(storage, counters);
+    this.unsyncedMarker = new UnsyncedAlertMarker(storage);
     this.writerId = new WireReader(context.getBootId()).readLong();
     this.bootUs = context.getNowUs();
   }
@@ -86,6 +91,7 @@ public final class AlertLog implements LogWriter.Listener {
   /** Restores the log from disk. Call it once, after adding the observers. */
   public void load() {
     LogScan scan = directory.scanFiles();
+    unsyncedMarker.restore(scan.hasUnsyncedAlertMarker);
     for (LogFrame frame : scan.otherFrames) {
       if (frame instanceof Checkpoint checkpoint) {
         restoreClocks(checkpoint.writerId(), checkpoint.lastIndex(), checkpoint.runClockS());
@@ -182,9 +188,9 @@ public final class AlertLog implements LogWriter.Listener {
    */
   public void append(AlertRecord record, boolean isPublished, long receivedAtMs) {
     Chain chain = chains.addHeads(record);
+    boolean isLate = chains.isLate(record) || (isPublished && mayPrecedeUnsyncedAlert(record));
     LogFrame.Entry frame =
-        new LogFrame.Entry(
-            ++lastIndex, writerId, getRunClockS(), chains.isLate(record), record, receivedAtMs);
+        new LogFrame.Entry(++lastIndex, writerId, getRunClockS(), isLate, record, receivedAtMs);
     LogEntry entry = new LogEntry(frame, chain.id);
     entry.cachedFrame = frame;
     chains.add(record, entry);
@@ -193,6 +199,8 @@ public final class AlertLog implements LogWriter.Listener {
     counters.increment(AlertCounter.ALERT_STORED);
     if (isPublished) {
       chains.publish(record.getId());
+    } else {
+      lastSignedIndex = lastIndex;
     }
     if (record.isExpiry()) {
       chains.expire(record);
@@ -288,7 +296,14 @@ public final class AlertLog implements LogWriter.Listener {
     advanceReadableIndex(lastIndex);
   }
 
+  private boolean mayPrecedeUnsyncedAlert(AlertRecord fetched) {
+    return unsyncedMarker.wasSetAtBoot()
+        && fetched.getId().getSender() == context.getDeviceId()
+        && !fetched.isExpiry();
+  }
+
   private void advanceReadableIndex(long index) {
+    unsyncedMarker.update(Math.min(lastSignedIndex, Math.max(index, readableIndex)) > syncedIndex);
     if (index > readableIndex) {
       readableIndex = index;
       cursors.onReadable(writerId, index);

@@ -25,6 +25,7 @@ final class LogScan {
   int lastSegment;
   int damagedFileCount;
   int unsupportedFileCount;
+  boolean hasUnsyncedAlertMarker;
 
   private final Map<ChainId, ChainId> sharedChainIds = new HashMap<>();
 
@@ -40,6 +41,8 @@ final class LogScan {
         scanBeyondDamage(storage, file);
       } else if (SegmentFile.isLogName(name)) {
         unsupportedFileCount++;
+      } else if (name.equals(UnsyncedAlertMarker.FILE_NAME)) {
+        hasUnsyncedAlertMarker = true;
       }
     }
   }
