@@ -90,6 +90,23 @@ final class SavingTest {
   }
 
   @Test
+  void asksCommandWithoutARouteIfItsOwnDiskIsFullButOnlyTenTimes() throws Exception {
+    List<TestDevice> devices = new ArrayList<>(network.addGuards(2));
+    devices.add(network.addDevice(3, Role.SCREEN, Medium.RADIO));
+    network.connect(devices.get(0), devices.get(1));
+    AlertClient sender = AlertClient.bootAll(devices).get(0);
+    network.runForMs(3000);
+    sender.getDisk().setFull(true);
+    sender.send("fight");
+    network.runForMs(20_000);
+    assertThat(sender.getCounter("alert_delivery_queries")).isEqualTo(10);
+
+    sender.send("still fighting");
+    network.runForMs(20_000);
+    assertThat(sender.getCounter("alert_delivery_queries")).isEqualTo(20);
+  }
+
+  @Test
   void findsTheOnlyScreenWithAWorkingDiskIfItsOwnIsFull() throws Exception {
     List<TestDevice> devices = new ArrayList<>(network.addGuards(1));
     devices.add(network.addDevice(2, Role.SCREEN, Medium.RADIO, Medium.LAN));

@@ -65,6 +65,16 @@ public final class PeerSelector {
         : routes.get(context.getRandom().nextInt(routes.size())).destination();
   }
 
+  /** Returns each screen other than this node in turn, reachable or not, or null if none exists. */
+  @Nullable Integer selectEnrolledScreen(int attempt) {
+    List<Integer> screenIds =
+        keyring.getRoster().listMembers().stream()
+            .map(Member::id)
+            .filter(id -> id != context.getDeviceId() && keyring.isCommand(id))
+            .collect(Collectors.toList());
+    return screenIds.isEmpty() ? null : screenIds.get(attempt % screenIds.size());
+  }
+
   /**
    * Returns up to {@code count} neighbors outside {@code path}. The choice is nearly by link cost
    * on {@code attempt} 0 and ever more random after that, so that a neighbor with a failing disk or

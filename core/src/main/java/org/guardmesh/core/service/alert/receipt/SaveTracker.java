@@ -43,6 +43,9 @@ public final class SaveTracker implements AlertLog.Observer {
 
   private static final int MAX_QUERY_DEFERRALS = 3;
 
+  /** A query without a route ends as a flood, so a long partition gets no more than these. */
+  private static final int MAX_UNROUTED_QUERY_COUNT = 10;
+
   /** The wait before records of an earlier boot are followed up, and the poll for a route. */
   private static final long IDLE_POLL_US = 1_000_000;
 
@@ -57,6 +60,7 @@ public final class SaveTracker implements AlertLog.Observer {
     int savedCount;
     int deliveredCount;
     int queryDeferralCount;
+    int unroutedQueryCount;
 
     Progress(Chain chain) {
       this.chain = chain;
@@ -131,6 +135,7 @@ public final class SaveTracker implements AlertLog.Observer {
     Progress progress = progressByChain.get(chain);
     if (progress != null) {
       long nowUs = context.getNowUs();
+      progress.unroutedQueryCount = 0;
       progress.witnessRetry.advanceTo(nowUs + requester.drawFirstDelayUs());
       if (progress.queryRetry.getAttemptCount() == 0 && progress.queryDeferralCount == 0) {
         progress.queryRetry.advanceTo(nowUs + QUERY_DELAY_US);
@@ -293,6 +298,14 @@ public final class SaveTracker implements AlertLog.Observer {
       return;
     }
     Integer screen = peers.selectScreen(progress.queryRetry.getAttemptCount());
+    if (screen != null) {
+      progress.unroutedQueryCount = 0;
+    } else if (needsScreen
+        && !isContended
+        && progress.unroutedQueryCount < MAX_UNROUTED_QUERY_COUNT) {
+      // Routes can take seconds to cross a weak link that floods cross at once.
+      screen = peers.selectEnrolledScreen(progress.unroutedQueryCount++);
+    }
     if (screen == null) {
       progress.queryRetry.resetAttempts();
       progress.queryRetry.setDueUs(
