@@ -9,19 +9,31 @@ import org.guardmesh.core.crypto.Directory;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Counters;
+import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.TokenBucket;
 import org.guardmesh.core.routing.Flooder;
 
 /** Floods and verifies assignments. {@link AssignmentRepair} fetches what a flood missed. */
 final class AssignmentReplicator {
   private static final int REPEATED_SUSPENSION_COUNT = 3;
 
+  /** Where nodes have more neighbors, few hops span the venue and one reply serves many nodes. */
+  private static final int MAX_FORWARDING_NEIGHBOR_COUNT = 12;
+
+  private static final long QUEUE_LIFETIME_US = 1_000_000;
+
+  private final NodeContext context;
+  private final LinkLayer link;
   private final Flooder flooder;
   private final Directory directory;
   private final AssignmentTable table;
   private final Consumer<List<Assignment>> receiptListener;
   private final Counters<StaffCounter> counters;
   private final AssignmentStore store;
+
+  /** Keeps a node with an empty disk from repeating its whole catch-up. */
+  private final TokenBucket forwardingBudget = new TokenBucket(0.5, 4);
 
   /** {@code receiptListener} gets the new ones from other nodes. */
   AssignmentReplicator(
@@ -31,13 +43,15 @@ final class AssignmentReplicator {
       Directory directory,
       AssignmentStore store,
       Consumer<List<Assignment>> receiptListener) {
+    this.context = context;
+    this.link = link;
     this.flooder = flooder;
     this.directory = directory;
     this.table = directory.getAssignments();
     this.receiptListener = receiptListener;
     this.counters = context.getCounters(StaffCounter.class);
     this.store = store;
-    link.registerReplaySafe(AssignmentBatch.TYPE, (sender, batch) -> onBatch(batch));
+    link.registerReplaySafe(AssignmentBatch.TYPE, (sender, batch) -> forward(onBatch(batch)));
     flooder.register(
         AssignmentBatch.TYPE,
         (origin, batch, sender, cost, isFirstCopy) -> {
@@ -76,7 +90,27 @@ final class AssignmentReplicator {
     }
   }
 
-  void onBatch(AssignmentBatch batch) {
+  /**
+   * Broadcasts what a repair has {@code applied}, as does each neighbor to which it is new. A round
+   * of repair for each hop would take half a minute along a tunnel.
+   */
+  private void forward(List<Assignment> applied) {
+    long nowUs = context.getNowUs();
+    int neighborCount = link.getNeighbors(Medium.RADIO).size();
+    if (!applied.isEmpty()
+        && neighborCount > 0
+        && neighborCount <= MAX_FORWARDING_NEIGHBOR_COUNT
+        && forwardingBudget.tryTake(1, nowUs)) {
+      link.broadcast(
+          Medium.RADIO,
+          TrafficClass.CONTROL,
+          new AssignmentBatch(applied),
+          nowUs + QUEUE_LIFETIME_US);
+    }
+  }
+
+  /** Applies the new and valid assignments of {@code batch}, and returns them. */
+  List<Assignment> onBatch(AssignmentBatch batch) {
     List<Assignment> applied = new ArrayList<>();
     for (Assignment assignment : batch.assignments()) {
       if (!table.isNew(assignment)) {
@@ -93,6 +127,7 @@ final class AssignmentReplicator {
       receiptListener.accept(applied);
       directory.notifyListeners();
     }
+    return applied;
   }
 
   private void applyAssignment(Assignment assignment) {
