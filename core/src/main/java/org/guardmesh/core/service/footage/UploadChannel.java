@@ -77,6 +77,10 @@ final class UploadChannel {
         type.code(), (peer, reader) -> handler.onMessage(peer, type.decoder().decode(reader)));
   }
 
+  boolean isReachable(int peer) {
+    return peer == context.getDeviceId() || router.findRoute(peer) != null;
+  }
+
   /** With {@code hasPriority}, the message precedes enhancement layers. */
   void send(int peer, Message message, boolean hasPriority) {
     WireWriter writer = new WireWriter();

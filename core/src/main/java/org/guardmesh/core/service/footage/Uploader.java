@@ -165,7 +165,11 @@ final class Uploader {
     if (nowUs >= schedule.dueUs) {
       sendBacklog(recorder, next, schedule.hasPriority);
       schedule.dueUs = nowUs + schedule.retryIntervalUs;
-      schedule.retryIntervalUs = Math.min(2 * schedule.retryIntervalUs, MAX_RETRY_INTERVAL_US);
+      // An offer without a route is no sign of congestion, and is dropped within a few hops.
+      schedule.retryIntervalUs =
+          channel.isReachable(recorder)
+              ? Math.min(2 * schedule.retryIntervalUs, MAX_RETRY_INTERVAL_US)
+              : MIN_RETRY_INTERVAL_US;
     }
   }
 

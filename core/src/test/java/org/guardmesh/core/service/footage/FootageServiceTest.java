@@ -51,6 +51,17 @@ class FootageServiceTest extends FootageTestBase {
   }
 
   @Test
+  void uploadStartsSoonAfterALongPartition() {
+    setCameraLink(null);
+    captureForS(2);
+    network.runForMs(34_000);
+    setCameraLink(TestNetwork.Link.CLEAN);
+    network.runForMs(6000);
+
+    assertThat(camera.getCount(FootageCounter.FOOTAGE_BLOCKS_SENT)).isPositive();
+  }
+
+  @Test
   void interruptedUploadResumesAtTheMissingBlocks() {
     captureForS(5);
     int blockCount = 100 * FootageDevice.FRAME_BYTES / Block.BYTES;
