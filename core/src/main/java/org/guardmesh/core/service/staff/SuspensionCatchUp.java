@@ -1,5 +1,6 @@
 package org.guardmesh.core.service.staff;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -7,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.guardmesh.core.crypto.Assignment;
 import org.guardmesh.core.crypto.AssignmentBody.Slot;
 import org.guardmesh.core.crypto.AssignmentTable;
@@ -36,6 +38,12 @@ final class SuspensionCatchUp {
   /** Limits the delay of alerts if the announced suspensions cannot be fetched. */
   private static final long TIMEOUT_US = 2_000_000;
 
+  /**
+   * The timeout of a device that a watermark lists as suspended. It is finite because a watermark
+   * is not signed, and covers several round trips through a choked cell.
+   */
+  private static final long LISTED_TIMEOUT_US = 10_000_000;
+
   /** Most often the suspension's flood is still on its way. */
   private static final long FIRST_FETCH_DELAY_US = 20_000;
 
@@ -51,12 +59,13 @@ final class SuspensionCatchUp {
    * @param versionSum the sum of the versions of those that the sender has, or is fetching
    * @param latestDeviceId the device of the latest that it has, or 0
    * @param latestVersion the version of that suspension, or 0
+   * @param suspendedIds the devices that were suspended last, as far as the sender has heard
    */
-  record Watermark(long versionSum, int latestDeviceId, long latestVersion) implements Message {
-    static final MessageType<Watermark> TYPE =
-        new MessageType<>(
-            93,
-            reader -> new Watermark(reader.readVarint(), reader.readU16(), reader.readVarint()));
+  record Watermark(
+      long versionSum, int latestDeviceId, long latestVersion, List<Integer> suspendedIds)
+      implements Message {
+    static final MessageType<Watermark> TYPE = new MessageType<>(93, Watermark::decode);
+    static final int MAX_ID_COUNT = 4;
 
     @Override
     public MessageType<?> getType() {
@@ -68,6 +77,18 @@ final class SuspensionCatchUp {
       writer.writeVarint(versionSum);
       writer.writeU16(latestDeviceId);
       writer.writeVarint(latestVersion);
+      suspendedIds.forEach(writer::writeU16);
+    }
+
+    private static Watermark decode(WireReader reader) {
+      long versionSum = reader.readVarint();
+      int latestDeviceId = reader.readU16();
+      long latestVersion = reader.readVarint();
+      List<Integer> suspendedIds = new ArrayList<>(0);
+      while (reader.getRemaining() > 0 && suspendedIds.size() < MAX_ID_COUNT) {
+        suspendedIds.add(reader.readU16());
+      }
+      return new Watermark(versionSum, latestDeviceId, latestVersion, suspendedIds);
     }
 
     /** Returns a sum that {@code table} reaches once it has the sender's suspensions too. */
@@ -124,6 +145,15 @@ final class SuspensionCatchUp {
   /** The highest watermark above this node's own, or 0 if nothing is awaited. */
   private long awaitedSum;
 
+  /** The IDs in the watermarks of this wait, which this node's own watermark passes on. */
+  private final Set<Integer> announcedIds = new LinkedHashSet<>();
+
+  /** The first IDs of {@link #announcedIds}, and then of the table's suspended devices. */
+  private List<Integer> listedIds = List.of();
+
+  /** The table's sum when {@link #listedIds} was computed. */
+  private long listedSum;
+
   private long timedOutSum;
   private int fetchCount;
   private boolean couldReadAlerts;
@@ -151,6 +181,7 @@ final class SuspensionCatchUp {
     link.registerReplaySafe(Watermark.TYPE, this::onWatermark);
     link.registerReplaySafe(SuspensionFetch.TYPE, this::onFetch);
     directory.addChangeListener(this::updateState);
+    updateListedIds();
     if (watermarkFile.getVersionSum() > table.getSuspensionVersionSum()) {
       startWait(watermarkFile.getVersionSum());
     }
@@ -160,25 +191,50 @@ final class SuspensionCatchUp {
     long versionSum = Math.max(awaitedSum, table.getSuspensionVersionSum());
     Assignment latest = table.findLatestSuspension();
     if (latest != null) {
-      return new Watermark(versionSum, latest.deviceId(), latest.version());
+      return new Watermark(versionSum, latest.deviceId(), latest.version(), listedIds);
     }
-    return versionSum == 0 ? null : new Watermark(versionSum, 0, 0);
+    return versionSum == 0 ? null : new Watermark(versionSum, 0, 0, listedIds);
   }
 
   private void onWatermark(Neighbor sender, Watermark watermark) {
     long versionSum = watermark.getRequiredSum(table);
-    if (versionSum <= table.getSuspensionVersionSum()
-        || versionSum < awaitedSum
-        || versionSum == timedOutSum) {
+    if (versionSum <= table.getSuspensionVersionSum() || versionSum == timedOutSum) {
       return;
     }
     if (versionSum > awaitedSum) {
       startWait(versionSum);
     }
+    watermark.suspendedIds().forEach(this::onAnnouncedId);
+    if (versionSum < awaitedSum) {
+      return;
+    }
     selector.addPeer(sender);
     if (!fetchTimer.isPending()) {
       scheduleFetch(FIRST_FETCH_DELAY_US);
     }
+  }
+
+  private void onAnnouncedId(int deviceId) {
+    boolean isOwnId = deviceId == context.getDeviceId();
+    if (!directory.isSuspended(deviceId)
+        && (isOwnId || announcedIds.size() < Watermark.MAX_ID_COUNT)
+        && announcedIds.add(deviceId)) {
+      updateListedIds();
+      if (isOwnId) {
+        timeoutTimer.scheduleAt(context.getNowUs() + LISTED_TIMEOUT_US);
+      }
+    }
+  }
+
+  private void updateListedIds() {
+    listedSum = table.getSuspensionVersionSum();
+    Stream<Integer> storedIds =
+        table.listSuspensions().stream().map(Assignment::deviceId).filter(directory::isSuspended);
+    listedIds =
+        Stream.concat(announcedIds.stream(), storedIds)
+            .distinct()
+            .limit(Watermark.MAX_ID_COUNT)
+            .collect(Collectors.toList());
   }
 
   /** A higher {@code versionSum} during a wait does not extend it. */
@@ -211,6 +267,12 @@ final class SuspensionCatchUp {
       timeoutTimer.cancel();
       deferredFetches.forEach(this::answerFetch);
       deferredFetches.clear();
+    }
+    if (awaitedSum == 0 && !announcedIds.isEmpty()) {
+      announcedIds.clear();
+      updateListedIds();
+    } else if (listedSum != table.getSuspensionVersionSum()) {
+      updateListedIds();
     }
     directory.setAwaitingSuspensions(awaitedSum != 0 && context.getConfig().role() == Role.GUARD);
     boolean mayReadAlerts = directory.mayReadAlerts(context.getDeviceId());

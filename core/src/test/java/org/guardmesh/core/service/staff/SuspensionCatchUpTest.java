@@ -112,6 +112,27 @@ final class SuspensionCatchUpTest {
   }
 
   @Test
+  void waitsLongerThanItsNeighborsIfTheirWatermarksListIt() throws Exception {
+    SessionClient first = chain.getClient(4);
+    chain.setLinkAfter(4, false);
+    screen.getStaff().setSuspended(1, true);
+    screen.getStaff().setSuspended(3, true);
+    chain.runForMs(10_000);
+    chain
+        .getNetwork()
+        .setLink(Medium.RADIO, screen.getDevice(), first.getDevice(), TestNetwork.Link.CLEAN);
+
+    screen.getNode().getAlerts().submitAlert(AlertApi.Draft.ofText("Fight", true));
+    chain.runForMs(9000);
+
+    assertThat(readAlerts(chain.getClient(2))).hasSize(1);
+    assertThat(readAlerts(chain.getClient(3))).isEmpty();
+    assertThat(readAlerts(handheld)).isEmpty();
+    chain.runForMs(3000);
+    assertThat(readAlerts(handheld)).hasSize(1);
+  }
+
+  @Test
   void keepsHoldingAlertsBackAfterARestart() throws Exception {
     SessionClient neighbor = chain.getClient(2);
     chain.setLinkAfter(1, false);
@@ -176,9 +197,9 @@ final class SuspensionCatchUpTest {
     AssignmentTable table = handheld.getDirectory().getAssignments();
     long version = table.getSuspensionVersionSum();
 
-    assertThat(new Watermark(version - 5, 1, version - 5).getRequiredSum(table))
+    assertThat(new Watermark(version - 5, 1, version - 5, List.of()).getRequiredSum(table))
         .isEqualTo(2 * version - 5);
-    assertThat(new Watermark(version - 5, 3, version - 5).getRequiredSum(table))
+    assertThat(new Watermark(version - 5, 3, version - 5, List.of()).getRequiredSum(table))
         .isLessThan(version);
   }
 
