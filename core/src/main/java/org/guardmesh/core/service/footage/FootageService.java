@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.guardmesh.core.crypto.Identity;
 import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.platform.NodeContext;
@@ -64,6 +65,7 @@ public final class FootageService implements CaptureListener {
   private boolean isFirstFrame;
   private boolean hasDroppedVideo;
   private long keyframeDueUs;
+  private @Nullable Identity lastVideoHolder;
 
   /**
    * Opens the store, which holds at most {@code capacityBytes} of clips, and resumes its uploads.
@@ -190,7 +192,12 @@ public final class FootageService implements CaptureListener {
     boolean needsOwnKeyframe =
         writer.pollNewEmergency()
             && keyframeDueUs - nowUs < MAX_KEYFRAME_INTERVAL_US - ClipManifest.MAX_DURATION_US;
+    // An export can start the next holder's file only at a keyframe.
+    Identity holder = keyring.getDirectory().getIdentity(context.getDeviceId());
+    boolean hasNewHolder = lastVideoHolder != null && !holder.equals(lastVideoHolder);
+    lastVideoHolder = holder;
     if (clips.pollKeyframeNeeded()
+        || hasNewHolder
         || needsOwnKeyframe
         || frame.isKeyframe()
         || nowUs >= keyframeDueUs) {

@@ -9,6 +9,9 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.guardmesh.core.crypto.Keyring;
+import org.guardmesh.core.crypto.Member;
+import org.guardmesh.core.crypto.VenueAuthority;
+import org.guardmesh.core.crypto.VenueUpdate;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.testing.MessageAssertions;
 import org.guardmesh.core.testing.TestNetwork;
@@ -141,6 +144,24 @@ class FootageServiceTest extends FootageTestBase {
         .containsAll(emergency)
         .containsAll(newRoutine.subList(1100, 1200))
         .doesNotContainAnyElementsOf(oldRoutine);
+  }
+
+  @Test
+  void requestsOneKeyframeWhenTheHolderChanges() throws RefusedException {
+    captureForS(1);
+    assertThat(camera.keyframeRequestCount).isZero();
+
+    Member member = camera.device.getMember();
+    VenueAuthority authority = network.getAuthority();
+    authority.enroll(
+        List.of(
+            new Member(member.id(), "renamed", member.role(), member.post(), member.talkgroups())));
+    for (VenueUpdate update : authority.getRoster().getUpdates()) {
+      camera.node.getSecurity().submitUpdate(update.toByteArray());
+    }
+    captureForS(2);
+
+    assertThat(camera.keyframeRequestCount).isEqualTo(1);
   }
 
   @Test
