@@ -103,5 +103,57 @@
         </plugins>
       </build>
     </profile>
+    <!-- Mutation tests of the media policies; see docs/design.md. -->
+    <profile>
+      <id>mutation</id>
+      <build>
+        <plugins>
+          <plugin>
+            <groupId>org.pitest</groupId>
+            <artifactId>pitest-maven</artifactId>
+            <version>1.30.2</version>
+            <configuration>
+              <targetClasses>
+                <class>org.guardmesh.core.airtime.*</class>
+                <class>org.guardmesh.core.routing.gradient.Anypath*</class>
+                <class>org.guardmesh.core.routing.gradient.PathHeadroom</class>
+                <class>org.guardmesh.core.service.video.Preview*</class>
+                <class>org.guardmesh.core.transport.Reservations</class>
+                <class>org.guardmesh.core.transport.StreamWriter</class>
+                <class>org.guardmesh.core.transport.anypath.*</class>
+                <class>org.guardmesh.core.transport.tree.credit.*</class>
+              </targetClasses>
+              <targetTests>
+                <test>org.guardmesh.core.airtime.*Test</test>
+                <test>org.guardmesh.core.routing.gradient.Anypath*Test</test>
+                <test>org.guardmesh.core.service.video.Preview*Test</test>
+                <test>org.guardmesh.core.transport.*Test</test>
+              </targetTests>
+              <threads>4</threads>
+              <jvmArgs>
+                <jvmArg>-XX:+UseSerialGC</jvmArg>
+                <jvmArg>-XX:TieredStopAtLevel=1</jvmArg>
+              </jvmArgs>
+              <outputFormats>HTML,CSV</outputFormats>
+            </configuration>
+            <dependencies>
+              <dependency>
+                <groupId>org.pitest</groupId>
+                <artifactId>pitest-junit5-plugin</artifactId>
+                <version>1.2.3</version>
+              </dependency>
+            </dependencies>
+            <executions>
+              <execution>
+                <phase>process-test-classes</phase>
+                <goals>
+                  <goal>mutationCoverage</goal>
+                </goals>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
   </profiles>
 </project>

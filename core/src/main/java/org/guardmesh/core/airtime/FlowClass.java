@@ -9,6 +9,8 @@ public enum FlowClass {
   BASE,
   /** The base layer that a new camera sends towards command before anyone asks. */
   UNREQUESTED_BASE,
+  /** The stills that stand in for a refused feed. */
+  PREVIEW,
   LAYER_1,
   LAYER_2,
   /** Uploads of footage and photos. */

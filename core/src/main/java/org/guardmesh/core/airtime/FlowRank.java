@@ -27,10 +27,7 @@ public final class FlowRank {
   private static final int CLASS_SHIFT = 50;
   private static final List<FlowClass> CLASSES = List.of(FlowClass.values());
 
-  static final long FIRST_VIDEO = getFirst(FlowClass.PINNED_BASE);
-
-  /** No user is told of a refusal from this rank on. */
-  static final long FIRST_OPTIONAL = getFirst(FlowClass.UNREQUESTED_BASE);
+  public static final long FIRST_VIDEO = getFirst(FlowClass.PINNED_BASE);
 
   private FlowRank() {}
 
@@ -73,12 +70,11 @@ public final class FlowRank {
     return layer == 0 ? BASE_LEVEL : BASE_LEVEL + 1 + (layer - 1) * SLICE_COUNT + slice;
   }
 
-  /** Returns the highest level of a stream whose ranks all precede {@code cutoff}. */
-  public static int getGrantedLevel(long baseRank, long cutoff) {
-    int level = MAX_LEVEL;
-    while (level > REFUSED_LEVEL && getLevelRank(baseRank, level) >= cutoff) {
-      level--;
-    }
-    return level;
+  public static boolean isVoice(long rank) {
+    return rank < FIRST_VIDEO;
+  }
+
+  public static int getSource(long rank) {
+    return (int) (rank >>> SOURCE_SHIFT) & 0xffff;
   }
 }

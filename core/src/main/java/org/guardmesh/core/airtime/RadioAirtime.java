@@ -1,303 +1,185 @@
 package org.guardmesh.core.airtime;
 
-import java.util.ArrayList;
-import java.util.List;
 import org.guardmesh.core.link.LinkLayer;
-import org.guardmesh.core.link.LoadMonitor;
-import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
-import org.guardmesh.core.wire.Message;
 
 /**
- * The one owner of this node's radio airtime. It meters the flows in range, admits them in rank
- * order up to the estimated capacity, and terminates them in reverse order when a better one is
- * late.
+ * Allocates this node's radio airtime. Admitted voice and base layers have all that they need until
+ * the {@link Terminator} stops them, and enhancement and uploads share what is left.
  */
 public final class RadioAirtime {
   private static final long UPDATE_INTERVAL_US = 100_000;
-  private static final double LOAD_TIME_CONSTANT_US = 400_000;
+  private static final long NOTICE_LIFETIME_US = 200_000;
 
-  /** The share of the capacity up to which new flows are admitted. */
-  private static final double ADMISSIBLE_SHARE = 0.88;
+  /** Enhancement falls from all slices to none between these two utilizations. */
+  static final double FULL_ENHANCEMENT_UTILIZATION = 0.65;
 
-  /** The share of the capacity that other traffic cannot take from the media. */
-  private static final double MIN_MEDIA_SHARE = 0.35;
+  static final double NO_ENHANCEMENT_UTILIZATION = 0.9;
+
+  /** The same for enhancement on its way to command, which loads every hop of a long path. */
+  private static final double FULL_TRANSIT_UTILIZATION = 0.2;
+
+  private static final double NO_TRANSIT_UTILIZATION = 0.42;
+
+  /** Enhancement also falls to none as the headroom for one more feed falls to this. */
+  private static final double NO_ENHANCEMENT_HEADROOM = -0.07;
+
+  private static final double ENHANCEMENT_HEADROOM_RANGE = 0.08;
+
+  /** It falls to none as the delay of one hop rises from half of this, as at a slow receiver. */
+  private static final double NO_ENHANCEMENT_DELAY_US = 60_000;
+
+  private static final long NORMAL_DELAY_US = 25_000;
+  private static final double DELAY_GAIN = 0.05;
+
+  /** Enhancement pauses for this long after a keyframe's symbol, which a viewer is waiting for. */
+  static final long KEYFRAME_PAUSE_US = 120_000;
 
   /** Uploads are not metered at the neighbors, so they stay far below the capacity. */
   private static final double MAX_UPLOAD_UTILIZATION = 0.25;
 
-  /** A sender hardly disturbs a neighbor that it hears less well than this. */
-  private static final double MIN_VOTER_DELIVERY = 0.2;
+  /** The message code of media data, by which the link layer tells what a suspension covers. */
+  private static final int SYMBOL_CODE = 49;
 
-  /**
-   * A node at the edge of a busy area must not charge all of its load to the few frames that it
-   * hears.
-   */
-  private static final double MAX_LOSS_FACTOR = 2.2;
-
-  /** What was learned under this much foreign traffic does not apply once it has ended. */
-  private static final double HEAVY_FOREIGN_SHARE = 0.7;
-
-  /** For this long after that, all feeds resume at once, which says nothing about the capacity. */
-  private static final long JAM_RECOVERY_US = 2_500_000;
-
-  /** Enhancement that takes this much leaves room for a further base layer when it yields. */
-  private static final double AMPLE_ENHANCEMENT_UTILIZATION = 0.12;
-
-  private static final double FULL_DELAY_US = 10_000;
-  private static final double FULL_ENHANCEMENT_UTILIZATION = 0.08;
-  private static final int FULL_FEED_COUNT = 4;
-  private static final int NEIGHBORS_PER_VOTE = 8;
-  private static final int MAX_QUORUM = 3;
+  private static final long LAST_FEED_RANK = FlowRank.getFirst(FlowClass.PREVIEW) - 1;
 
   private final NodeContext context;
   private final LinkLayer link;
-  private final LoadMonitor load;
-  private final CapacityEstimator estimator = new CapacityEstimator();
-  private final Termination termination = new Termination();
-  private final Preemption preemption = new Preemption();
-  private final NoticeSender noticeSender;
-  private final DelayAverage hopDelay = new DelayAverage();
-  private final DelayAverage voiceDelay = new DelayAverage();
-  private final NeighborCutoffs neighborCutoffs = new NeighborCutoffs();
-  private final List<FlowMeter> flows = new ArrayList<>(0);
-
+  private final CongestionMeter meter;
+  private final Terminator terminator;
   private long updatedUs;
-  private long sampledAirtimeUs;
-  private long jamEndUs = Timer.DISTANT_PAST_US;
-  private long meteredUs;
-  private long transitUs;
-  private double observedShare;
-  private double unmeteredShare;
-  private double transitShare;
-  private boolean wasHeavilyJammed;
-  private ChannelState channel = new ChannelState(0, 0, 0);
-  private long ownAdmission = FlowRank.NO_CUTOFF;
-  private Cutoffs cutoffs = Cutoffs.NONE;
+  private long keyframeEndUs = Timer.DISTANT_PAST_US;
+  private int level = FlowRank.MAX_LEVEL;
+  private int transitLevel = FlowRank.MAX_LEVEL;
+  private double feedHeadroom = CongestionMeter.VIDEO_LIMIT;
+  private double baseLoad;
+  private double queueingDelayUs;
 
   public RadioAirtime(NodeContext context, LinkLayer link) {
     this.context = context;
     this.link = link;
-    load = link.getLoadMonitor();
+    meter = new CongestionMeter(link.getLoadMonitor());
+    terminator = new Terminator(meter);
     updatedUs = context.getNowUs();
-    noticeSender = new NoticeSender(context, link);
-    link.register(OverloadNotice.TYPE, (sender, notice) -> onNotice(notice));
-    link.register(AdmissionAdvert.TYPE, this::onAdvert);
-    link.addBeaconSource(this::appendAdvert);
+    link.register(
+        OverloadNotice.TYPE,
+        (sender, notice) -> terminator.onNotice(notice.rank(), context.getNowUs()));
     link.setUploadGate(this::isUploadAdmitted);
+    link.addBeaconSource((medium, beacon) -> updateIfDue());
+  }
+
+  public CongestionMeter getMeter() {
+    return meter;
+  }
+
+  /** Returns how long symbols queue on one hop, beyond what access to a busy channel explains. */
+  public long getQueueingDelayUs() {
+    return (long) Math.max(0, queueingDelayUs - NORMAL_DELAY_US);
+  }
+
+  /** Returns {@link CongestionMeter#getBaseLoad} as of the last update. */
+  public double getBaseLoad() {
+    return baseLoad;
+  }
+
+  /** Returns the headroom for a feed that ranks after all others. */
+  public double getFeedHeadroom() {
+    return feedHeadroom;
+  }
+
+  /** Returns the highest level at which feeds should pass this node on their way to command. */
+  public int getSustainedLevel() {
+    return transitLevel;
+  }
+
+  /** Returns the highest level of {@code flow} that may use the radio now. */
+  public int getLevel(FlowMeter flow) {
+    if (flow.isTerminated() || isPausedForAlerts(flow)) {
+      return FlowRank.REFUSED_LEVEL;
+    }
+    return context.getNowUs() < keyframeEndUs ? FlowRank.BASE_LEVEL : level;
+  }
+
+  /** Returns whether {@code flow} yields to overdue alerts, which precede every flow. */
+  public boolean isPausedForAlerts(FlowMeter flow) {
+    return FlowRank.getFlowClass(flow.getRank()) != FlowClass.EMERGENCY_VOICE
+        && link.isSuspended(
+            FlowRank.isVoice(flow.getRank()) ? TrafficClass.VOICE : TrafficClass.BASE_VIDEO,
+            SYMBOL_CODE);
+  }
+
+  /**
+   * Records how long a base symbol took from its sender's process to this one, beyond the usual.
+   */
+  public void onSymbolDelay(long delayUs) {
+    queueingDelayUs +=
+        DELAY_GAIN
+            * (Math.min((double) (delayUs - link.getExtraLatencyUs()), 4 * NO_ENHANCEMENT_DELAY_US)
+                - queueingDelayUs);
+  }
+
+  /** Pauses enhancement, because a keyframe is passing or about to. */
+  public void onKeyframe() {
+    keyframeEndUs = context.getNowUs() + KEYFRAME_PAUSE_US;
+  }
+
+  /** Charges {@code flow} for a frame that this node has sent or overheard. */
+  public void charge(FlowMeter flow, FlowMeter.Usage usage, long airtimeUs) {
+    meter.charge(flow, usage, airtimeUs, context.getNowUs());
+    updateIfDue();
+  }
+
+  /**
+   * Brings the measurements up to date. Frames and beacons call it, so an idle node has no timer.
+   */
+  public void updateIfDue() {
+    long nowUs = context.getNowUs();
+    if (nowUs - updatedUs < UPDATE_INTERVAL_US) {
+      return;
+    }
+    meter.update((double) (nowUs - updatedUs), nowUs);
+    updatedUs = nowUs;
+    for (FlowMeter victim : terminator.update(nowUs)) {
+      link.broadcast(
+          Medium.RADIO,
+          TrafficClass.SIGNAL,
+          new OverloadNotice(victim.getRank()),
+          nowUs + NOTICE_LIFETIME_US);
+    }
+    baseLoad = meter.getBaseLoad();
+    queueingDelayUs *= 1 - DELAY_GAIN;
+    feedHeadroom = meter.getHeadroom(LAST_FEED_RANK);
+    level = computeLevel(FULL_ENHANCEMENT_UTILIZATION, NO_ENHANCEMENT_UTILIZATION, nowUs);
+    transitLevel =
+        Math.min(level, computeLevel(FULL_TRANSIT_UTILIZATION, NO_TRANSIT_UTILIZATION, nowUs));
+  }
+
+  /** Returns a level that falls between two utilizations, and as the room for feeds runs out. */
+  private int computeLevel(double fullUtilization, double noUtilization, long nowUs) {
+    double share =
+        Math.min(
+            (noUtilization - meter.getUtilization()) / (noUtilization - fullUtilization),
+            (feedHeadroom - NO_ENHANCEMENT_HEADROOM) / ENHANCEMENT_HEADROOM_RANGE);
+    share = Math.min(share, 2 * (1 - queueingDelayUs / NO_ENHANCEMENT_DELAY_US));
+    int sliceCount = FlowRank.MAX_LEVEL - FlowRank.BASE_LEVEL;
+    return FlowRank.BASE_LEVEL
+        + (terminator.isSettling(nowUs) || meter.hasRefusedFeed()
+            ? 0
+            : (int) Math.round(sliceCount * Math.max(0, Math.min(1, share))));
   }
 
   /** A priority upload displaces enhancement layers, and any other upload uses spare airtime. */
   private boolean isUploadAdmitted(TrafficClass trafficClass) {
-    long admission = getCutoffs().admission();
+    updateIfDue();
+    if (meter.getFlows().isEmpty()) {
+      return meter.getUtilization() < MAX_UPLOAD_UTILIZATION
+          || trafficClass == TrafficClass.PRIORITY_UPLOAD;
+    }
     return trafficClass == TrafficClass.PRIORITY_UPLOAD
-        ? admission >= FlowRank.getFirst(FlowClass.LAYER_1)
-        : admission > FlowRank.getFirst(FlowClass.BULK)
-            && channel.utilization() < MAX_UPLOAD_UTILIZATION;
-  }
-
-  /** Returns the cutoffs that apply to what this node sends on the radio. */
-  public Cutoffs getCutoffs() {
-    long nowUs = context.getNowUs();
-    if (nowUs - updatedUs >= UPDATE_INTERVAL_US) {
-      update(nowUs);
-    }
-    return cutoffs;
-  }
-
-  /** Returns how much longer than usual the load makes a chunk wait at each hop. */
-  public long getCongestionDelayUs() {
-    return channel.getCongestionDelayUs();
-  }
-
-  /** Returns whether foreign traffic takes most of the channel. */
-  public boolean isJammed() {
-    return channel.isJammed();
-  }
-
-  /** Returns whether enhancement uses airtime here that would carry another base layer. */
-  public boolean hasAmpleEnhancement() {
-    return getEnhancementUtilization() > AMPLE_ENHANCEMENT_UTILIZATION;
-  }
-
-  /**
-   * Returns whether the base layers before {@code rank} already queue here, so that the start of
-   * another feed's tree would break them.
-   */
-  public boolean isFullBefore(long rank) {
-    long cutoff = Math.min(Math.min(rank, FlowRank.FIRST_OPTIONAL), getCutoffs().termination());
-    return channel.hopDelayUs() > FULL_DELAY_US
-        && !channel.isJammed()
-        && getEnhancementUtilization() < FULL_ENHANCEMENT_UTILIZATION
-        && flows.stream()
-                .filter(flow -> !flow.isVoice() && flow.isEstablished() && flow.getRank() < cutoff)
-                .count()
-            >= FULL_FEED_COUNT;
-  }
-
-  /** Charges {@code flow} for a frame that this node has sent or overheard. */
-  public void charge(FlowMeter flow, int layer, boolean isKeyframe, long airtimeUs) {
-    long nowUs = context.getNowUs();
-    meteredUs += airtimeUs;
-    if (layer == 0) {
-      preemption.onBaseFrame(flow.getRank(), isKeyframe, flows.size(), hopDelay.getUs(), nowUs);
-    }
-    if (flow.charge(layer, isKeyframe, (double) airtimeUs, nowUs)) {
-      flows.add(flow);
-    }
-  }
-
-  /** Records that a charged frame takes voice or base video to command. */
-  public void addTransit(long airtimeUs) {
-    transitUs += airtimeUs;
-  }
-
-  /** Records how long a chunk of voice or base video has waited at this node or at a neighbor. */
-  public void addHopDelay(FlowMeter flow, long delayUs) {
-    if (flow.isVoice()) {
-      voiceDelay.add((double) delayUs);
-    }
-    // A slow channel explains part of a delay, but the deadlines do not grow with it.
-    hopDelay.add(delayUs / Math.sqrt(load.getSlowdown()));
-  }
-
-  /**
-   * Records a chunk of voice or base video that has waited here too long, since {@code startUs}.
-   */
-  public void onLateChunk(FlowMeter flow, long startUs) {
-    if (!termination.isDraining(startUs)) {
-      flow.onLateChunk();
-    }
-  }
-
-  private double getEnhancementUtilization() {
-    return load.getSlowdown() * flows.stream().mapToDouble(FlowMeter::getEnhancementUsage).sum();
-  }
-
-  private void onAdvert(Neighbor sender, AdmissionAdvert advert) {
-    if (sender.getInboundDelivery() >= MIN_VOTER_DELIVERY) {
-      neighborCutoffs.add(sender.getId(), advert.cutoff(), context.getNowUs());
-    }
-  }
-
-  private void appendAdvert(Medium medium, List<Message> beacon) {
-    if (medium == Medium.RADIO) {
-      getCutoffs();
-      if (ownAdmission != FlowRank.NO_CUTOFF) {
-        beacon.add(new AdmissionAdvert(ownAdmission));
-      }
-    }
-  }
-
-  private void onNotice(OverloadNotice notice) {
-    noticeSender.onCopy(notice);
-    if (termination.onOverload(notice.cutoff(), context.getNowUs())) {
-      estimator.onOverload(channel.utilization());
-      cutoffs = cutoffs.terminateFrom(notice.cutoff());
-      if (notice.remainingHopCount() > 0) {
-        noticeSender.send(new OverloadNotice(notice.cutoff(), notice.remainingHopCount() - 1));
-      }
-    }
-  }
-
-  private void update(long nowUs) {
-    double elapsedUs = (double) (nowUs - updatedUs);
-    updatedUs = nowUs;
-    sampleChannel(elapsedUs);
-    double capacityShare = channel.utilization() / estimator.getCapacity();
-    flows.removeIf(flow -> !flow.update(cutoffs.getSendCutoff(), capacityShare, elapsedUs, nowUs));
-    if (!flows.isEmpty() || ownAdmission != FlowRank.NO_CUTOFF) {
-      ownAdmission = AdmissionPlanner.findCutoff(flows, createBudget(), cutoffs.termination());
-    }
-    updateTermination(nowUs);
-    int quorum =
-        Math.min(MAX_QUORUM, 1 + link.getNeighbors(Medium.RADIO).size() / NEIGHBORS_PER_VOTE);
-    // A node may shed enhancement on its own estimate, which is too noisy to refuse a feed on.
-    long admission =
-        Math.min(
-            Math.max(ownAdmission, FlowRank.FIRST_OPTIONAL),
-            neighborCutoffs.combine(ownAdmission, quorum, load.getSlowdown(), nowUs));
-    cutoffs =
-        new Cutoffs(
-            admission,
-            Math.min(
-                termination.getCutoff(), Math.min(preemption.getCutoff(nowUs), getAlertCutoff())));
-  }
-
-  private void updateTermination(long nowUs) {
-    wasHeavilyJammed |= channel.foreignShare() > HEAVY_FOREIGN_SHARE;
-    if (wasHeavilyJammed && !channel.isJammed()) {
-      wasHeavilyJammed = false;
-      termination.reset(nowUs);
-      jamEndUs = nowUs;
-    }
-    if (nowUs - jamEndUs < JAM_RECOVERY_US) {
-      estimator.reset();
-    }
-    long previousCutoff = termination.getCutoff();
-    if (termination.update(flows, channel, ownAdmission, nowUs)) {
-      noticeSender.send(
-          new OverloadNotice(termination.getCutoff(), OverloadNotice.MAX_REMAINING_HOP_COUNT));
-    }
-    if (termination.getCutoff() < previousCutoff) {
-      estimator.onOverload(channel.utilization());
-    }
-  }
-
-  /** Returns the first rank that yields to overdue alerts, which precede every flow. */
-  public long getAlertCutoff() {
-    if (link.isSuspended(TrafficClass.VOICE, AdmissionAdvert.TYPE.code())) {
-      return 0;
-    }
-    return link.isSuspended(TrafficClass.BASE_VIDEO, AdmissionAdvert.TYPE.code())
-        ? FlowRank.FIRST_VIDEO
-        : FlowRank.NO_CUTOFF;
-  }
-
-  private void sampleChannel(double elapsedUs) {
-    double weight = elapsedUs / (elapsedUs + LOAD_TIME_CONSTANT_US);
-    long observedUs = load.getTotalObservedUs() - sampledAirtimeUs;
-    sampledAirtimeUs += observedUs;
-    observedShare += weight * (observedUs / elapsedUs - observedShare);
-    unmeteredShare += weight * ((observedUs - meteredUs) / elapsedUs - unmeteredShare);
-    transitShare += weight * (transitUs / elapsedUs - transitShare);
-    meteredUs = 0;
-    transitUs = 0;
-    double utilization =
-        channel.utilization() + weight * (load.getSharedUtilization() - channel.utilization());
-    // A low radio rate also slows frames, but leaves the channel idle whenever the mesh is.
-    double availableShare = (1.001 - load.getBusyShare()) / (1.001 - load.getUtilization());
-    double foreignShare =
-        channel.foreignShare() + weight * (1 - availableShare - channel.foreignShare());
-    estimator.update(utilization, foreignShare, hopDelay.getUs(), elapsedUs);
-    hopDelay.decay(elapsedUs);
-    voiceDelay.decay(elapsedUs);
-    channel = new ChannelState(utilization, foreignShare, hopDelay.getUs());
-  }
-
-  /** Meters count nominal airtime, so the capacity is converted at the measured exchange rate. */
-  private AdmissionPlanner.Budget createBudget() {
-    double total =
-        estimator.getCapacity()
-            / Math.max(
-                1,
-                Math.min(
-                    MAX_LOSS_FACTOR * load.getSlowdown(),
-                    channel.utilization() / Math.max(1e-3, observedShare)));
-    double capacity = Math.max(MIN_MEDIA_SHARE * total, total - Math.max(0, unmeteredShare));
-    // Capacity that enhancement has proved says little about as many converging base layers.
-    double admissibleShare =
-        ADMISSIBLE_SHARE
-            * Math.min(1, CapacityEstimator.INITIAL_UTILIZATION / estimator.getCapacity());
-    return new AdmissionPlanner.Budget(
-        capacity,
-        admissibleShare * capacity,
-        transitShare,
-        hopDelay.getUs(),
-        channel.limitToLoad(voiceDelay.getUs()),
-        channel.isJammed());
+        ? baseLoad < CongestionMeter.VIDEO_LIMIT
+        : level == FlowRank.MAX_LEVEL && meter.getUtilization() < MAX_UPLOAD_UTILIZATION;
   }
 }

@@ -14,8 +14,8 @@ import org.guardmesh.core.service.video.VideoService;
 import org.guardmesh.core.service.voice.VoiceApi;
 import org.guardmesh.core.service.voice.VoiceService;
 import org.guardmesh.core.transport.CommandSites;
-import org.guardmesh.core.transport.MediaProfile;
 import org.guardmesh.core.transport.Transport;
+import org.guardmesh.core.transport.message.MediaProfile;
 
 /** Video and voice of one node, over one stream transport. */
 public final class MediaService {
@@ -25,6 +25,7 @@ public final class MediaService {
   public MediaService(
       NodeContext context,
       LinkLayer link,
+      RadioAirtime airtime,
       RoutingService routing,
       CommandGradient gradient,
       UplinkService uplink,
@@ -34,9 +35,7 @@ public final class MediaService {
       VideoApi.Listener videoListener,
       VoiceApi.Listener voiceListener) {
     CommandSites sites = new CommandSites(context, link, routing.getFlooder(), gradient, keyring);
-    Transport transport =
-        new Transport(
-            context, link, new RadioAirtime(context, link), routing, gradient, uplink, sites);
+    Transport transport = new Transport(context, link, airtime, routing, gradient, uplink, sites);
     video =
         new VideoService(
             context,

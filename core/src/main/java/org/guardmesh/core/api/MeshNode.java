@@ -3,6 +3,7 @@ package org.guardmesh.core.api;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import org.guardmesh.core.airtime.RadioAirtime;
 import org.guardmesh.core.crypto.Credentials;
 import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.link.LinkLayer;
@@ -71,7 +72,8 @@ public final class MeshNode implements Protocol {
     keyring.setSignatureListener(host::onSignatureOperation);
     link = new LinkLayer(context, keyring);
     routing = new RoutingService(context, link, listener);
-    commandGradient = new CommandGradient(context, link);
+    RadioAirtime airtime = new RadioAirtime(context, link);
+    commandGradient = new CommandGradient(context, link, airtime);
     UplinkService uplink = new UplinkService(context, link, commandGradient);
     security = new SecurityService(context, link, keyring, updateStorages);
     staff =
@@ -89,6 +91,7 @@ public final class MeshNode implements Protocol {
         new MediaService(
             context,
             link,
+            airtime,
             routing,
             commandGradient,
             uplink,

@@ -53,6 +53,7 @@ public final class Neighbor {
 
   private long address;
   private long confirmedUs;
+  private long datagramAgeUs;
   private boolean isVerified;
   private boolean hearsThisNode;
   private boolean isRemoved;
@@ -234,6 +235,11 @@ public final class Neighbor {
     return replayWindow.getNewestTimestampUs();
   }
 
+  /** Returns an upper bound on the age of the datagram that arrived last, or 0 if unverified. */
+  public long getDatagramAgeUs() {
+    return datagramAgeUs;
+  }
+
   int countSkipped(OpenedDatagram datagram) {
     return replayWindow.countSkipped(datagram.getTimestampUs(), datagram.getSequence());
   }
@@ -254,7 +260,8 @@ public final class Neighbor {
     long timestampUs = datagram.getTimestampUs();
     clock.onDatagram(timestampUs, airtimeUs, nowUs);
     load.onFrame(airtimeUs);
-    boolean isFresh = isVerified && isFresh(nowUs - toLocalTimeUs(timestampUs));
+    datagramAgeUs = isVerified ? nowUs - toLocalTimeUs(timestampUs) : 0;
+    boolean isFresh = isVerified && isFresh(datagramAgeUs);
     if (isFresh || !isVerified) {
       if (medium == Medium.RADIO) {
         sampleQuality(beacon, signalDbm, nowUs);

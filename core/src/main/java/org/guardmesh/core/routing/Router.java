@@ -53,6 +53,18 @@ public final class Router {
   public interface Handler<M> {
     /** {@code hopCount} counts a flood that completed the delivery as one hop. */
     void onRouted(int origin, M message, int hopCount);
+
+    /**
+     * Sees a message that this node has received for another, and returns whether to forward it.
+     */
+    default boolean onTransit(int origin, M message) {
+      return true;
+    }
+
+    /** Returns whether {@code message} is worth a flood when its route fails. */
+    default boolean isFloodable(int origin, M message) {
+      return true;
+    }
   }
 
   private final NodeContext context;
@@ -143,7 +155,7 @@ public final class Router {
     if ((packet.trafficClass() == TrafficClass.ALERT && !link.isColliding())
         || retryBudget.tryTake(1, context.getNowUs())) {
       forward(packet, nextHop);
-    } else if (routes.isLastSeenNearby(packet.destination())) {
+    } else if (routes.isLastSeenNearby(packet.destination()) && isFloodable(packet)) {
       packetFlooder.floodNearby(packet);
     } else {
       counters.increment(RoutingCounter.PACKET_DROPPED_RETRY_BUDGET);
@@ -173,7 +185,14 @@ public final class Router {
       counters.increment(RoutingCounter.PACKET_DROPPED_HOP_LIMIT);
     } else {
       retryBudget.borrow(-RETRIES_PER_PACKET, context.getNowUs());
-      forward(packet, null);
+      Handler<Message> handler = payloads.findHandler(packet.payload());
+      Message message = packet.payload().message();
+      if (handler == null
+          || message == null
+          || packet.hopCount() == 0
+          || handler.onTransit(packet.origin(), message)) {
+        forward(packet, null);
+      }
     }
   }
 
@@ -215,12 +234,19 @@ public final class Router {
       counters.increment(RoutingCounter.PACKET_DROPPED_SUSPENDED);
     } else if (nextHop != null && packet.detourWeight() < MAX_DETOUR_WEIGHT) {
       hopSender.send(packet, nextHop);
-    } else if (packet.isUpload()) {
+    } else if (!isFloodable(packet)) {
       counters.increment(RoutingCounter.PACKET_DROPPED_NO_ROUTE);
     } else if (isNearby) {
       packetFlooder.floodNearby(packet);
     } else {
       packetFlooder.floodGlobally(packet);
     }
+  }
+
+  private boolean isFloodable(Packet packet) {
+    Handler<Message> handler = payloads.findHandler(packet.payload());
+    Message message = packet.payload().message();
+    return !packet.isUpload()
+        && (handler == null || message == null || handler.isFloodable(packet.origin(), message));
   }
 }

@@ -8,6 +8,21 @@ public enum MediaCounter implements Counter {
   MEDIA_SYMBOLS_FORWARDED,
   /** Coded symbols sent in answer to a repair request. */
   MEDIA_SYMBOLS_REPAIRED,
+  /** Parts of chunks sent towards command for the first time at this device. */
+  MEDIA_PARTS_FORWARDED,
+  /** Parts sent again, because no device closer to command was heard to have them. */
+  MEDIA_PARTS_RETRIED,
+  /** Frames that only acknowledge parts. */
+  MEDIA_ACKNOWLEDGEMENTS_SENT,
+  /** Flows that this device has stopped, because its radio was overloaded. */
+  MEDIA_FLOWS_TERMINATED,
+  /** Requests for symbols of a feed. */
+  MEDIA_SYMBOL_REQUESTS_SENT,
+  /** Such requests that follow link state towards the source. */
+  MEDIA_BRANCHES_REQUESTED,
+  /** Notices that this device has left the tree of a feed. */
+  MEDIA_PRUNES_SENT,
+
   /** Subscription requests sent. */
   MEDIA_JOINS_SENT,
   /** Repair requests sent. */

@@ -1,53 +1,52 @@
 package org.guardmesh.core.transport;
 
 import java.util.List;
+import org.guardmesh.core.airtime.AdmissionController;
+import org.guardmesh.core.airtime.CongestionMeter;
 import org.guardmesh.core.airtime.FlowClass;
 import org.guardmesh.core.airtime.FlowRank;
 import org.guardmesh.core.airtime.PathLimit;
 import org.guardmesh.core.airtime.RadioAirtime;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.NodeContext;
-import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.routing.Flooder;
+import org.guardmesh.core.routing.gradient.CommandGradient;
+import org.guardmesh.core.routing.gradient.CommandPath;
+import org.guardmesh.core.transport.cache.ChunkStore;
+import org.guardmesh.core.transport.message.Announcement;
+import org.guardmesh.core.transport.message.ChunkHeader;
+import org.guardmesh.core.transport.message.LimitReport;
 
-/** The source's side of a stream: its announcements, its rank and its chunks. */
+/** The source's side of a stream: its announcements, its rank, its admission and its chunks. */
 public final class StreamWriter {
-  /** A stream's own load still shows in the measurements for this long after it stops. */
-  private static final long SELF_INTERFERENCE_US = 1_500_000;
+  /** Below this load, the jam during which a stream was refused has ended. */
+  private static final double IDLE_LOAD = 0.3;
 
-  private static final int PATH_HOLD_FACTOR = 3;
-  private static final long MAX_PATH_HOLD_US = 10_000_000;
-
-  /**
-   * Each return of a suspended feed costs a keyframe, whose burst can break the feeds that do fit.
-   */
-  private static final int TREE_HOLD_FACTOR = 7;
-
-  private static final long MAX_TREE_HOLD_US = 24_000_000;
-
-  /** The longest hold is this much times the square of the number of better feeds. */
-  private static final long HOLD_UNIT_US = 700_000;
+  private static final double CROWDED_LOAD = 0.48;
 
   private final NodeContext context;
   private final Flooder flooder;
   private final RadioAirtime airtime;
+  private final CommandGradient gradient;
+  private final Reservations reservations;
   private final StreamTable streams;
   private final Stream stream;
-  private final PathLimit limit = new PathLimit(PATH_HOLD_FACTOR);
-  private final PathLimit treeLimit = new PathLimit(TREE_HOLD_FACTOR);
+  private final AdmissionController treeAdmission = new AdmissionController();
+  private final AdmissionController pathAdmission = new AdmissionController();
+  private final PathLimit uplinkLimit = new PathLimit();
   private final int[] nextSequences = new int[FlowRank.MAX_LAYER + 1];
   private final int[] frameCounts = new int[FlowRank.MAX_LAYER + 1];
   private FlowClass flowClass;
   private long start;
   private int version;
-  private boolean wasSuspended;
-  private boolean isSuspendedByJam;
-  private long sentUs = Timer.DISTANT_PAST_US;
+  private boolean wasJammed;
 
   StreamWriter(
       NodeContext context,
       Flooder flooder,
       RadioAirtime airtime,
+      CommandGradient gradient,
+      Reservations reservations,
       StreamTable streams,
       Stream stream,
       FlowClass flowClass,
@@ -55,6 +54,8 @@ public final class StreamWriter {
     this.context = context;
     this.flooder = flooder;
     this.airtime = airtime;
+    this.gradient = gradient;
+    this.reservations = reservations;
     this.streams = streams;
     this.stream = stream;
     this.flowClass = flowClass;
@@ -65,31 +66,76 @@ public final class StreamWriter {
     return stream;
   }
 
-  public void setFlowClass(FlowClass flowClass) {
-    if (flowClass.compareTo(this.flowClass) < 0) {
-      // A refusal says nothing about a better class.
-      limit.reset(context.getNowUs());
-      if (isSuspended() && flowClass != FlowClass.BASE) {
-        treeLimit.reset(context.getNowUs());
-      }
+  public void setFlowClass(FlowClass newClass) {
+    // A refusal says nothing about a pin or an emergency.
+    if (newClass.compareTo(flowClass) < 0 && newClass != FlowClass.BASE && isRefused()) {
+      releaseAdmissions();
     }
-    this.flowClass = flowClass;
+    flowClass = newClass;
   }
 
-  /** Sets the stream's position within its class; see {@link Transport#takeStart}. */
+  /**
+   * Sets the stream's position within its class, and has it admitted anew. See {@link
+   * Transport#takeStart}.
+   */
   public void setStart(long start) {
     this.start = start;
-    treeLimit.restartProbing(context.getNowUs());
+    releaseAdmissions();
   }
 
-  /** Returns whether a forwarder has recently reported that it has no airtime for the stream. */
+  /** Returns whether the stream has no airtime around its source, or on its path to command. */
   public boolean isRefused() {
-    return limit.getLevel(context.getNowUs()) == FlowRank.REFUSED_LEVEL || isSuspended();
+    return pathAdmission.isRefused() || isSuspended();
   }
 
   /** Returns whether the stream has no airtime around its source, so that frames are discarded. */
   public boolean isSuspended() {
-    return treeLimit.getLevel(context.getNowUs()) == FlowRank.REFUSED_LEVEL;
+    return treeAdmission.isRefused();
+  }
+
+  /** Returns the value of {@link Announcement#refusal}. */
+  public Announcement.Refusal getRefusal() {
+    return isSuspended()
+        ? Announcement.Refusal.ALL
+        : pathAdmission.isRefused() ? Announcement.Refusal.COMMAND : Announcement.Refusal.NONE;
+  }
+
+  /** Admits or refuses the stream around its source and, if {@code isCommandBound}, on its path. */
+  public void reserve(boolean isCommandBound) {
+    long nowUs = context.getNowUs();
+    if (!isCommandBound && pathAdmission.isAdmitted()) {
+      pathAdmission.release();
+    }
+    if (treeAdmission.isAdmitted() && (pathAdmission.isAdmitted() || !isCommandBound)) {
+      return;
+    }
+    airtime.updateIfDue();
+    // A pin or an emergency takes its airtime from routine feeds, which the terminator stops.
+    boolean isRoutine = flowClass.compareTo(FlowClass.BASE) >= 0;
+    CongestionMeter meter = airtime.getMeter();
+    double reserved =
+        (isRoutine ? reservations.getCount(nowUs) * meter.getStartLoad() : 0)
+            - meter.getAllowance(getRank());
+    double treeHeadroom = airtime.getMeter().getHeadroom(getRank()) - reserved;
+    double pathHeadroom =
+        isRoutine && gradient.getBestPath() == CommandPath.MESH
+            ? gradient.getPathHeadroom().getHeadroom() - reserved
+            : 1;
+    if (airtime.getBaseLoad() < IDLE_LOAD && !meter.isJammed() && wasJammed) {
+      treeAdmission.endHold();
+      pathAdmission.endHold();
+    }
+    wasJammed = isRefused() && (wasJammed || meter.isJammed());
+    int waitingCount = isRefused() ? streams.countRefusedBefore(getRank()) : 0;
+
+    // Nothing is gained by resuming a feed that nobody wants.
+    treeAdmission.update(
+        isSuspended() && flowClass == FlowClass.UNREQUESTED_BASE ? -1 : treeHeadroom,
+        waitingCount,
+        nowUs);
+    if (isCommandBound && !isSuspended()) {
+      pathAdmission.update(pathHeadroom, waitingCount, nowUs);
+    }
   }
 
   /** Floods the stream's state for {@code hopLimit} hops. */
@@ -119,7 +165,7 @@ public final class StreamWriter {
             isStarting,
             getRank(),
             intervalUs,
-            treeLimit.getHoldUs(context.getNowUs()));
+            getRefusal());
     stream.onAnnouncement(announcement);
     return announcement;
   }
@@ -128,6 +174,7 @@ public final class StreamWriter {
    * Adds the chunks of one frame.
    *
    * @param isCommandBound whether command asks for the stream; the path's limit also applies
+   * @param isUrgent see {@link ChunkHeader#isUrgent}
    * @param delayUs how long the frame stays off the radio
    */
   public void append(
@@ -136,27 +183,10 @@ public final class StreamWriter {
       List<byte[]> chunks,
       boolean isKeyframe,
       boolean isCommandBound,
+      boolean isUrgent,
       long delayUs) {
-    shortenSuspension(context.getNowUs());
-    checkRoomToStart(context.getNowUs());
-    if (wasSuspended != isSuspended()) {
-      wasSuspended = isSuspended();
-      repeatAnnouncement();
-    }
-    if (isSuspended()) {
-
-      limit.restartProbing(context.getNowUs());
-      return;
-    }
-    sentUs = context.getNowUs();
     int level = FlowRank.getFrameLevel(layer, frameCounts[layer]++);
-    if (layer == 0 && (!isCommandBound || nextSequences[0] == 0)) {
-      limit.restartProbing(context.getNowUs());
-    }
-    if (nextSequences[0] == 0) {
-      treeLimit.restartProbing(context.getNowUs());
-    }
-    boolean isPushed = isCommandBound && level <= limit.getLevel(context.getNowUs());
+    boolean isPushed = isCommandBound && level <= getPathLevel();
     for (int index = 0; index < chunks.size(); index++) {
       byte[] data = chunks.get(index);
       ChunkHeader header =
@@ -166,94 +196,52 @@ public final class StreamWriter {
               data.length,
               isKeyframe,
               index + 1 < chunks.size(),
-              limit.isProbing(context.getNowUs()),
-              treeLimit.isProbing(context.getNowUs()),
+              isUrgent,
               captureUs,
               getRank());
       stream.append(header, data, isKeyframe && index == 0, isPushed, delayUs);
     }
   }
 
-  /** Pushes a base chunk to command again, and the next, which has probably met the same break. */
+  /** Pushes a base chunk to command again. */
   public void resend(int sequence) {
     if (!isRefused()) {
       stream.resend(sequence);
-      stream.resend(sequence + 1);
-    }
-  }
-
-  /** Retries a refused stream at once if the feed of {@code endedRank} may have had its airtime. */
-  void onFeedEnded(long endedRank) {
-    if (endedRank < getRank()) {
-      limit.shortenHold(context.getNowUs());
-      treeLimit.shortenHold(context.getNowUs());
     }
   }
 
   void onLimit(LimitReport report) {
-    (report.isTree() ? treeLimit : limit)
-        .onReport(report.level(), getMaxHoldUs(report.isTree()), context.getNowUs());
-  }
-
-  /**
-   * Spare airtime at the source alone proves nothing, because the bottleneck may be elsewhere. But
-   * a jam ends for everyone, and a base layer must not wait while its neighbors send enhancement.
-   */
-  private void shortenSuspension(long nowUs) {
-    isSuspendedByJam =
-        isSuspended()
-            && (isSuspendedByJam || (nowUs - sentUs > SELF_INTERFERENCE_US && airtime.isJammed()));
-    if (isSuspendedByJam && !airtime.isJammed() && stream.hasRoomToResume()) {
-      treeLimit.reset(nowUs);
-    } else if (isSuspended()
-        && stream.hasSpareAirtime()
-        && (isSuspendedByJam || airtime.hasAmpleEnhancement())) {
-      treeLimit.shortenHold(nowUs);
+    long nowUs = context.getNowUs();
+    if (report.level() != FlowRank.REFUSED_LEVEL) {
+      uplinkLimit.onReport(report.level(), nowUs);
+    } else if (report.isTree()) {
+      treeAdmission.terminate(nowUs);
+      pathAdmission.release();
+    } else {
+      pathAdmission.terminate(nowUs);
     }
   }
 
-  /**
-   * Keeps a stream that is about to start or resume off the air, if its source can see that it will
-   * not fit.
-   */
-  private void checkRoomToStart(long nowUs) {
-    if (isSuspended() || !(wasSuspended || nextSequences[0] == 0)) {
-      return;
-    }
-    boolean isFull = flowClass.compareTo(FlowClass.BASE) >= 0 && airtime.isFullBefore(getRank());
-    if (isFull || (wasSuspended && !stream.hasRoomToResume())) {
-      if (nowUs - sentUs < SELF_INTERFERENCE_US) {
-        treeLimit.extendHold(nowUs);
-      } else {
-        treeLimit.onReport(FlowRank.REFUSED_LEVEL, getMaxHoldUs(true), nowUs);
-      }
-      wasSuspended = false;
-    }
+  private int getPathLevel() {
+    int level = uplinkLimit.getLevel(context.getNowUs());
+    return gradient.getBestPath() == CommandPath.UPLINK || gradient.isCommand()
+        ? level
+        : Math.min(
+            level,
+            (int) Math.max(FlowRank.BASE_LEVEL, Math.round(gradient.getPathHeadroom().getLevel())));
   }
 
-  /**
-   * A long hold protects the better feeds from a retry, so it is short if there are few. Under a
-   * jam it protects voice. The others make way for a pinned feed.
-   */
-  private long getMaxHoldUs(boolean isTree) {
-    if (flowClass == FlowClass.PINNED_BASE) {
-      return 0;
-    }
-    long limitUs = isTree ? MAX_TREE_HOLD_US : MAX_PATH_HOLD_US;
-    long betterCount = streams.countFeedsBefore(getRank());
-    return airtime.isJammed()
-        ? limitUs
-        : Math.min(limitUs, betterCount * betterCount * HOLD_UNIT_US);
-  }
-
-  private void repeatAnnouncement() {
-    Announcement last = stream.getState().getAnnouncement();
-    if (last != null) {
-      announce(last.phase(), last.precedence(), last.intervalUs(), Flooder.UNLIMITED_HOPS);
-    }
+  private void releaseAdmissions() {
+    treeAdmission.release();
+    pathAdmission.release();
   }
 
   private long getRank() {
     return FlowRank.create(flowClass, start, context.getDeviceId());
+  }
+
+  /** Returns whether the channel around the source has no room for frequent keyframes. */
+  public boolean isCrowded() {
+    return airtime.getBaseLoad() > CROWDED_LOAD;
   }
 }

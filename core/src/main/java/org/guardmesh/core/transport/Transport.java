@@ -2,7 +2,6 @@ package org.guardmesh.core.transport;
 
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.guardmesh.core.airtime.FlowClass;
 import org.guardmesh.core.airtime.FlowRank;
@@ -17,7 +16,29 @@ import org.guardmesh.core.routing.Router;
 import org.guardmesh.core.routing.RoutingService;
 import org.guardmesh.core.routing.gradient.CommandGradient;
 import org.guardmesh.core.routing.uplink.UplinkService;
+import org.guardmesh.core.transport.anypath.AnypathForwarder;
+import org.guardmesh.core.transport.custody.CandidateSelector;
+import org.guardmesh.core.transport.message.Advert;
+import org.guardmesh.core.transport.message.Announcement;
+import org.guardmesh.core.transport.message.AnypathFrame;
+import org.guardmesh.core.transport.message.ChunkHeader;
+import org.guardmesh.core.transport.message.Custody;
+import org.guardmesh.core.transport.message.Handoff;
+import org.guardmesh.core.transport.message.Join;
+import org.guardmesh.core.transport.message.LimitReport;
+import org.guardmesh.core.transport.message.MediaProfile;
+import org.guardmesh.core.transport.message.Prune;
+import org.guardmesh.core.transport.message.RepairRequest;
+import org.guardmesh.core.transport.message.Solicit;
+import org.guardmesh.core.transport.message.Status;
+import org.guardmesh.core.transport.message.StreamId;
+import org.guardmesh.core.transport.message.Symbol;
+import org.guardmesh.core.transport.message.SymbolRequest;
+import org.guardmesh.core.transport.send.ChannelTiming;
+import org.guardmesh.core.transport.send.ForwardingEngine;
+import org.guardmesh.core.transport.send.UplinkGrants;
 import org.guardmesh.core.wire.WireReader;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries this node's video and voice: opens its streams, and passes messages to those of others.
@@ -26,29 +47,27 @@ public final class Transport {
   /** The usual time from the end of a custodian's burst to the start of its successor's. */
   private static final long HANDOVER_US = 1_500;
 
-  /** The other chunks of a keyframe follow one that was overheard within this time. */
-  private static final long KEYFRAME_SPREAD_US = 150_000;
-
-  /** A new camera's keyframe follows its announcement within this time. */
-  private static final long FIRST_KEYFRAME_DELAY_US = 400_000;
-
   /** Observes the streams of one profile. */
   public interface Listener {
     /** Reports a stream that is new, or that has a new announcement. */
-    void onStreamUpdated(Stream stream);
+    default void onStreamUpdated(Stream stream) {}
 
-    void onStreamRemoved(Stream stream);
+    default void onStreamRemoved(Stream stream) {}
   }
+
+  private static final Listener NO_LISTENER = new Listener() {};
 
   private final NodeContext context;
   private final Flooder flooder;
   private final CommandGradient gradient;
   private final RadioAirtime airtime;
   private final ChannelTiming timing;
-  private final ForwardingEngine engine;
+
+  private final AnypathForwarder anypath;
   private final StreamTable streams;
   private final Map<MediaProfile, Listener> listeners = new HashMap<>();
   private final Map<Long, StreamWriter> writers = new HashMap<>();
+  private final Reservations reservations = new Reservations();
   private int openedCount;
   private long latestStart;
 
@@ -67,38 +86,36 @@ public final class Transport {
     timing = new ChannelTiming(context, link);
     Router router = routing.getRouter();
     UplinkGrants uplinkGrants = new UplinkGrants(link, gradient);
-    engine = new ForwardingEngine(context, link, timing, uplinkGrants);
+    anypath = new AnypathForwarder(context, link, gradient, timing);
+    ForwardingEngine engine = new ForwardingEngine(context, link, timing, uplinkGrants);
     CandidateSelector candidates =
         new CandidateSelector(
             gradient, uplink, uplinkGrants, timing, context.getCounters(MediaCounter.class));
+    StreamServices services =
+        new StreamServices(
+            context, link, router, airtime, timing, engine, gradient, candidates, sites, anypath);
     streams =
         new StreamTable(
-            context,
-            (id, isSource) ->
-                new Stream(
-                    id,
-                    isSource,
-                    context,
-                    link,
-                    router,
-                    airtime,
-                    timing,
-                    engine,
-                    gradient,
-                    candidates,
-                    sites),
-            this::onRemoved);
+            context, (id, isSource) -> new Stream(id, isSource, services), this::onRemoved);
+    airtime.getMeter().setFeeds(streams);
     // A replayed symbol is harmless: it is either a duplicate or past its deadline.
-    link.registerReplaySafe(Symbol.TYPE, this::onSymbol);
+    link.registerReplaySafe(Symbol.TYPE, (sender, symbol) -> onSymbol(sender, symbol, null));
+    link.registerReplaySafe(AnypathFrame.TYPE, this::onAnypathFrame);
+    link.bufferWhilePassive(AnypathFrame.TYPE);
     link.bufferWhilePassive(Symbol.TYPE);
     link.register(Status.TYPE, this::onStatus);
     link.register(
         Solicit.TYPE,
         (sender, solicit) ->
-            dispatch(solicit.stream(), stream -> stream.onSolicit(sender, solicit)));
+            dispatch(solicit.stream(), dispatcher -> dispatcher.onSolicit(sender, solicit)));
     link.register(Join.TYPE, this::onJoin);
     link.register(RepairRequest.TYPE, this::onRepairRequest);
     link.register(Handoff.TYPE, this::onHandoff);
+    link.register(SymbolRequest.TYPE, this::onSymbolRequest);
+    link.register(
+        Prune.TYPE,
+        (sender, prune) ->
+            dispatch(prune.stream(), dispatcher -> dispatcher.onPrune(sender, prune)));
     flooder.register(
         Announcement.TYPE,
         (origin, copy, sender, senderCost, isFirstCopy) ->
@@ -116,8 +133,31 @@ public final class Transport {
     Stream stream =
         streams.add(StreamId.create(context.getDeviceId(), bootTag, openedCount++, profile), true);
     stream.getState().setLabel(label);
+    return createWriter(stream, flowClass);
+  }
+
+  /** Creates the stream of the previews of this node's {@code video}. */
+  public StreamWriter openPreviews(Stream video) {
+    return createWriter(streams.add(StreamId.toPreviews(video.getId()), true), FlowClass.PREVIEW);
+  }
+
+  /** Returns the stream of the previews of {@code video}. */
+  public Stream findPreviews(Stream video) {
+    return streams.findOrAdd(StreamId.toPreviews(video.getId()));
+  }
+
+  private StreamWriter createWriter(Stream stream, FlowClass flowClass) {
     StreamWriter writer =
-        new StreamWriter(context, flooder, airtime, streams, stream, flowClass, takeStart());
+        new StreamWriter(
+            context,
+            flooder,
+            airtime,
+            gradient,
+            reservations,
+            streams,
+            stream,
+            flowClass,
+            takeStart());
     writers.put(stream.getId(), writer);
     return writer;
   }
@@ -133,8 +173,12 @@ public final class Transport {
 
   /** Returns whether a new flow of {@code flowClass} has airtime at this node. */
   public boolean admits(FlowClass flowClass) {
-    return FlowRank.create(flowClass, peekStart(), context.getDeviceId())
-        < airtime.getCutoffs().admission();
+    airtime.updateIfDue();
+    return flowClass == FlowClass.EMERGENCY_VOICE
+        || airtime
+                .getMeter()
+                .getHeadroom(FlowRank.create(flowClass, peekStart(), context.getDeviceId()))
+            >= 0;
   }
 
   /** Returns whether hosts are so slow that a hop costs far more time than airtime. */
@@ -145,16 +189,19 @@ public final class Transport {
   /** Adds a stream from an announcement, whether that was flooded or sent to this node. */
   public void addAnnouncement(Announcement announcement) {
     Stream stream = streams.findOrAdd(announcement.stream());
+    Announcement previous = stream.getState().getAnnouncement();
     if (!stream.getState().isSource() && stream.onAnnouncement(announcement)) {
-      if (announcement.isStarting()
+      boolean isStarting =
+          previous == null
+              ? announcement.isStarting() && announcement.refusal() != Announcement.Refusal.ALL
+              : announcement.refusal().compareTo(previous.refusal()) < 0;
+      if (isStarting
           && !stream.getState().isEnded()
-          && stream.getState().getProfile().isBursty()) {
-        engine.reserveForKeyframe(context.getNowUs() + FIRST_KEYFRAME_DELAY_US);
+          && !FlowRank.isVoice(announcement.baseRank())) {
+        reservations.add(context.getNowUs());
+        airtime.onKeyframe();
       }
       latestStart = Math.max(latestStart, FlowRank.getStart(announcement.baseRank()));
-      if (stream.getState().isEnded() && stream.getState().getProfile().isBursty()) {
-        writers.values().forEach(writer -> writer.onFeedEnded(announcement.baseRank()));
-      }
       getListener(stream).onStreamUpdated(stream);
     }
   }
@@ -178,31 +225,47 @@ public final class Transport {
         FlowRank.MAX_START, Math.max(latestStart + 1, context.getHost().getWallTimeMs() / 1000));
   }
 
-  private void dispatch(long id, Consumer<Stream> handler) {
+  private void dispatch(long id, Consumer<StreamDispatcher> handler) {
     Stream stream = streams.find(id);
     if (stream != null) {
-      handler.accept(stream);
+      handler.accept(stream.getDispatcher());
     }
   }
 
   private void onFloodCopy(int origin, Announcement copy, Neighbor sender, int senderCost) {
     if (origin == StreamId.getSource(copy.stream())) {
-      streams.findOrAdd(copy.stream()).onFloodCopy(sender, copy.version(), senderCost);
+      streams
+          .findOrAdd(copy.stream())
+          .getDispatcher()
+          .onFloodCopy(sender, copy.version(), senderCost);
       addAnnouncement(copy);
     }
   }
 
-  private void onSymbol(Neighbor sender, Symbol symbol) {
+  private void onAnypathFrame(Neighbor sender, AnypathFrame frame) {
+    Symbol part = frame.part();
+    if (part != null) {
+      onSymbol(sender, part, frame);
+    }
+    if (sender.isVerified()) {
+      anypath.onAcknowledgements(sender, frame);
+    }
+  }
+
+  private void onSymbol(Neighbor sender, Symbol symbol, @Nullable AnypathFrame frame) {
     long id = symbol.getBurst().advert().stream();
     Stream stream = sender.isVerified() ? streams.findOrAdd(id) : streams.find(id);
     if (stream == null) {
       return;
     }
-    if (sender.getMedium() == Medium.RADIO && StreamId.getProfile(id).isBursty()) {
+    if (sender.getMedium() == Medium.RADIO && StreamId.getProfile(id).hasMultiSymbolChunks()) {
       deferToBurst(symbol);
+      if (symbol.getBurst().chunk().getLayer() == 0) {
+        airtime.onSymbolDelay(sender.getDatagramAgeUs());
+      }
     }
     boolean wasEmpty = stream.getChunks().getKnownSequence() < 0;
-    stream.onSymbol(sender, symbol);
+    stream.getDispatcher().onSymbol(sender, symbol, frame);
     reportFirstChunk(stream, wasEmpty);
   }
 
@@ -214,7 +277,7 @@ public final class Transport {
             : streams.findOrAdd(advert.stream());
     if (stream != null) {
       boolean wasEmpty = stream.getChunks().getKnownSequence() < 0;
-      stream.onStatus(sender, status);
+      stream.getDispatcher().onStatus(sender, status);
       reportFirstChunk(stream, wasEmpty);
     }
   }
@@ -232,9 +295,7 @@ public final class Transport {
       timing.onBurst(endUs);
     }
     Custody custody = symbol.getBurst().custody();
-    if (custody != null && header.isKeyframe()) {
-      engine.reserveForKeyframe(endUs + KEYFRAME_SPREAD_US);
-    }
+
     if (custody != null && custody.cost() < gradient.getCost(custody.path())) {
       // The next custodian is hidden from this node, but not from this node's candidates.
       timing.onBurstAhead(endUs + HANDOVER_US + timing.getBurstUs(header, header.getSymbolCount()));
@@ -242,27 +303,34 @@ public final class Transport {
   }
 
   private void onJoin(Neighbor sender, Join join) {
-    if (join.parent() == context.getDeviceId() && join.layer() != Join.LEAVE) {
+    if (join.parent() == context.getDeviceId() && !join.isLeaving()) {
       streams.findOrAdd(join.stream());
     }
-    dispatch(join.stream(), stream -> stream.onJoin(sender, join));
+    dispatch(join.stream(), dispatcher -> dispatcher.onJoin(sender, join));
   }
 
   private void onRepairRequest(Neighbor sender, RepairRequest request) {
     if (request.holder() != context.getDeviceId()
         && sender.getMedium() == Medium.RADIO
-        && StreamId.getProfile(request.stream()).isBursty()) {
+        && StreamId.getProfile(request.stream()).hasMultiSymbolChunks()) {
       // The request doubles as a clear-to-send: the holder may be hidden from this node.
       timing.onBurst(context.getNowUs() + 300 + timing.getFullBurstUs(request.count()));
     }
-    dispatch(request.stream(), stream -> stream.onRepairRequest(sender, request));
+    dispatch(request.stream(), dispatcher -> dispatcher.onRepairRequest(sender, request));
+  }
+
+  private void onSymbolRequest(Neighbor sender, SymbolRequest request) {
+    if (request.supplier() == context.getDeviceId()) {
+      streams.findOrAdd(request.stream());
+    }
+    dispatch(request.stream(), dispatcher -> dispatcher.onSymbolRequest(sender, request));
   }
 
   private void onHandoff(Neighbor sender, Handoff handoff) {
     if (handoff.custody().indexOf(context.getDeviceId()) >= 0) {
       streams.findOrAdd(handoff.stream());
     }
-    dispatch(handoff.stream(), stream -> stream.onHandoff(sender, handoff));
+    dispatch(handoff.stream(), dispatcher -> dispatcher.onHandoff(sender, handoff));
   }
 
   private void onLimitReport(LimitReport report) {
@@ -279,6 +347,6 @@ public final class Transport {
   }
 
   private Listener getListener(Stream stream) {
-    return Objects.requireNonNull(listeners.get(stream.getState().getProfile()));
+    return listeners.getOrDefault(stream.getState().getProfile(), NO_LISTENER);
   }
 }

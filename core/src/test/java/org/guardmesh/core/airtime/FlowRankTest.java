@@ -40,14 +40,14 @@ class FlowRankTest {
   }
 
   @Test
-  void cutoffAtALevelGrantsTheLevelsBelowIt() {
+  void eachLevelRanksAfterTheOneBelowIt() {
     long rank = FlowRank.create(FlowClass.BASE, 7, 9);
 
-    for (int level = FlowRank.BASE_LEVEL; level <= FlowRank.MAX_LEVEL; level++) {
-      assertThat(FlowRank.getGrantedLevel(rank, FlowRank.getLevelRank(rank, level)))
-          .isEqualTo(level - 1);
-    }
-    assertThat(FlowRank.getGrantedLevel(rank, FlowRank.NO_CUTOFF)).isEqualTo(FlowRank.MAX_LEVEL);
+    assertThat(
+            IntStream.rangeClosed(FlowRank.BASE_LEVEL, FlowRank.MAX_LEVEL)
+                .mapToLong(level -> FlowRank.getLevelRank(rank, level)))
+        .isSorted()
+        .doesNotHaveDuplicates();
   }
 
   @Test

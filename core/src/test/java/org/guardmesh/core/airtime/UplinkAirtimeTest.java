@@ -106,4 +106,17 @@ class UplinkAirtimeTest {
     assertThat(airtime.tryGrant(FlowRank.getFirst(FlowClass.VOICE), 300, 800_000, 133_000))
         .isTrue();
   }
+
+  @Test
+  void enhancementRisesToFillAnUplinkWithoutAQueue() {
+    UplinkAirtime airtime = new UplinkAirtime(50_000);
+    List<Boolean> grants = new ArrayList<>();
+
+    for (long nowUs = 0; nowUs < 10_000_000; nowUs += STEP_US) {
+      grants.add(airtime.tryGrant(LAYER_2_RANK, 1_000, 50_000, nowUs));
+    }
+
+    assertThat(grants.subList(0, 20)).contains(true, false);
+    assertThat(grants.subList(900, 1_000)).containsOnly(true);
+  }
 }

@@ -52,6 +52,7 @@ public final class TestDevice implements Host, Storage {
   private long wallClockStepMs;
   private boolean isUplinkDetached;
   private int busyPercent;
+  private long busyOffsetUs;
   private double driftPpm;
   private long wakeUpUs = Timer.NEVER;
 
@@ -154,6 +155,10 @@ public final class TestDevice implements Host, Storage {
 
   /** Makes the radio report a channel that is {@code percent} busy. Links are not affected. */
   public void reportBusyPercent(int percent) {
+    busyOffsetUs =
+        busyPercent == 0
+            ? 0
+            : busyOffsetUs + getTimeUs() * busyPercent / 100 - getTimeUs() * percent / 100;
     busyPercent = percent;
   }
 
@@ -195,7 +200,7 @@ public final class TestDevice implements Host, Storage {
 
   @Override
   public long getRadioBusyUs() {
-    return busyPercent > 0 ? getTimeUs() * busyPercent / 100 : UNAVAILABLE;
+    return busyPercent > 0 ? busyOffsetUs + getTimeUs() * busyPercent / 100 : UNAVAILABLE;
   }
 
   @Override

@@ -2,6 +2,12 @@ package org.guardmesh.core.transport;
 
 import org.guardmesh.core.airtime.FlowRank;
 import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.transport.cache.Chunk;
+import org.guardmesh.core.transport.cache.ChunkStore;
+import org.guardmesh.core.transport.cache.StreamState;
+import org.guardmesh.core.transport.message.Advert;
+import org.guardmesh.core.transport.message.ChunkHeader;
+import org.guardmesh.core.transport.message.MediaProfile;
 
 /** A video stream's store, to which a test adds complete chunks in any order. */
 public final class TestStream {
@@ -15,7 +21,7 @@ public final class TestStream {
     state = new StreamState(TreeFixture.STREAM, false, store, context.getNowUs());
   }
 
-  static Chunk addChunk(
+  public static Chunk addChunk(
       ChunkStore store,
       int layer,
       int sequence,
@@ -29,7 +35,6 @@ public final class TestStream {
             sequence,
             data.length,
             isKeyframe,
-            false,
             false,
             false,
             captureUs,
@@ -46,7 +51,7 @@ public final class TestStream {
   /** Learns, as from a neighbor's advert, that a keyframe starts at {@code sequence}. */
   public void advertiseKeyframe(int sequence) {
     store.mergeAdvert(
-        new Advert(TreeFixture.STREAM, 0, 0, -1, false, true, sequence, 0, sequence, 1_000_000),
+        new Advert(TreeFixture.STREAM, 0, 0, false, false, true, sequence, 0, sequence, 1_000_000),
         context.getNowUs());
   }
 

@@ -2,33 +2,58 @@ package org.guardmesh.core.transport;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import org.guardmesh.core.airtime.FlowRank;
+import org.guardmesh.core.airtime.RadioAirtime;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Role;
+import org.guardmesh.core.routing.Router;
+import org.guardmesh.core.routing.RoutingService;
 import org.guardmesh.core.routing.gradient.CommandGradient;
 import org.guardmesh.core.routing.uplink.UplinkService;
 import org.guardmesh.core.testing.TestDevice;
 import org.guardmesh.core.testing.TestNetwork;
+import org.guardmesh.core.transport.cache.ChunkStore;
+import org.guardmesh.core.transport.cache.SourceClock;
+import org.guardmesh.core.transport.cache.StreamState;
+import org.guardmesh.core.transport.coding.AdvertSource;
+import org.guardmesh.core.transport.coding.BurstEncoder;
+import org.guardmesh.core.transport.message.Advert;
+import org.guardmesh.core.transport.message.MediaProfile;
+import org.guardmesh.core.transport.message.StreamId;
+import org.guardmesh.core.transport.repair.Upstream;
+import org.guardmesh.core.transport.repair.UpstreamTable;
+import org.guardmesh.core.transport.send.ChannelTiming;
+import org.guardmesh.core.transport.send.ForwardingEngine;
+import org.guardmesh.core.transport.send.Grant;
+import org.guardmesh.core.transport.send.Signaler;
+import org.guardmesh.core.transport.send.UplinkGrants;
+import org.guardmesh.core.transport.tree.StreamParts;
 
 /** One stream's tables at device 1, whose real radio neighbors a test makes advertise. */
-final class TreeFixture {
-  static final int OWN_ID = 1;
-  static final int RELAY_ID = 100;
-  static final long STREAM = StreamId.create(99, 0, 0, MediaProfile.VIDEO);
+public final class TreeFixture {
+  public static final int OWN_ID = 1;
+  public static final int RELAY_ID = 100;
+  public static final long STREAM = StreamId.create(99, 0, 0, MediaProfile.VIDEO);
 
-  final TestNetwork network;
-  final List<TestDevice.LinkStack> stacks;
-  final NodeContext context;
-  final LinkLayer link;
-  final ChunkStore store;
+  public final TestNetwork network;
+  public final List<TestDevice.LinkStack> stacks;
+  public final NodeContext context;
+  public final LinkLayer link;
+  public final ChunkStore store;
   private final TestDevice relay;
-  final UpstreamTable upstreams = new UpstreamTable();
+  private CommandGradient gradient;
+  private final MediaProfile profile;
+  public final UpstreamTable upstreams = new UpstreamTable();
+
+  public TreeFixture(long seed, int deviceCount) {
+    this(seed, deviceCount, MediaProfile.VIDEO);
+  }
 
   /** Creates devices 1 to {@code deviceCount}, all in range of each other. */
-  TreeFixture(long seed, int deviceCount) {
+  public TreeFixture(long seed, int deviceCount, MediaProfile profile) {
+    this.profile = profile;
     network = new TestNetwork(seed);
     List<TestDevice> devices =
         IntStream.rangeClosed(1, deviceCount)
@@ -40,45 +65,75 @@ final class TreeFixture {
     stacks = devices.stream().map(TestDevice::bootLinkStack).toList();
     context = stacks.get(0).context();
     link = stacks.get(0).link();
-    store = new ChunkStore(context, MediaProfile.VIDEO);
+    store = new ChunkStore(context, profile);
     network.runForMs(5_000);
   }
 
   /** Returns the advert of a forwarder that holds all chunks up to {@code newestSequence}. */
-  static Advert createForwarderAdvert(int cost, int parent, int newestSequence) {
-    return new Advert(
-        STREAM, cost, parent, FlowRank.MAX_LAYER, true, true, newestSequence, -1, -1, 0);
+  public static Advert createForwarderAdvert(int cost, int parent, int newestSequence) {
+    return new Advert(STREAM, cost, parent, true, true, true, newestSequence, -1, -1, 0);
   }
 
-  static Advert createOverhearerAdvert(int cost, int newestSequence) {
-    return new Advert(STREAM, cost, 0, -1, false, true, newestSequence, -1, -1, 0);
+  public static Advert createOverhearerAdvert(int cost, int newestSequence) {
+    return new Advert(STREAM, cost, 0, false, false, true, newestSequence, -1, -1, 0);
   }
 
-  /** Boots a relay, makes it an uplink neighbor of device 1, and returns its link layer. */
-  LinkLayer bootRelay(CommandGradient gradient) {
+  /**
+   * After {@link #createParts}, boots a relay, makes it an uplink neighbor of device 1, and returns
+   * its link layer.
+   */
+  public LinkLayer bootRelay() {
     TestDevice.LinkStack stack = relay.bootLinkStack();
     new UplinkService(
-        stack.context(), stack.link(), new CommandGradient(stack.context(), stack.link()));
+        stack.context(),
+        stack.link(),
+        new CommandGradient(
+            stack.context(), stack.link(), new RadioAirtime(stack.context(), stack.link())));
     new UplinkService(context, link, gradient).activate();
     network.runForMs(500);
     return stack.link();
   }
 
-  long getNowUs() {
+  /**
+   * Returns the parts of the stream of device 99 at device 1, whose bursts carry {@code adverts}.
+   */
+  public StreamParts createParts(AdvertSource adverts) {
+    long id = StreamId.create(99, 0, 0, profile);
+    ChannelTiming timing = new ChannelTiming(context, link);
+    StreamState state = new StreamState(id, false, store, getNowUs());
+    Router router =
+        new RoutingService(context, link, TestNetwork.createSilentListener()).getRouter();
+    RadioAirtime airtime = new RadioAirtime(context, link);
+    Grant grant = new Grant(context, id, airtime, router);
+    gradient = new CommandGradient(context, link, airtime);
+    ForwardingEngine engine =
+        new ForwardingEngine(context, link, timing, new UplinkGrants(link, gradient));
+    BurstEncoder encoder = new BurstEncoder(state, new SourceClock(), adverts, 0);
+    return new StreamParts(
+        context,
+        state,
+        store,
+        grant,
+        new Signaler(context, link, timing, profile),
+        timing,
+        engine.createQueue(profile, store, grant, encoder, (chunk, egress, endUs) -> null));
+  }
+
+  public long getNowUs() {
     return context.getNowUs();
   }
 
-  Neighbor getNeighbor(int deviceId) {
+  public Neighbor getNeighbor(int deviceId) {
     return link.findNeighbor(Medium.RADIO, deviceId);
   }
 
-  Upstream addAdvert(int deviceId, Advert advert) {
+  public Upstream addAdvert(int deviceId, Advert advert) {
     store.mergeAdvert(advert, getNowUs());
     return upstreams.onAdvert(getNeighbor(deviceId), advert, OWN_ID, getNowUs());
   }
 
   /** Makes only one in {@code period} of the neighbor's symbols arrive. */
-  static Upstream degradeLink(Upstream entry, int period) {
+  public static Upstream degradeLink(Upstream entry, int period) {
     for (int index = 0; index < 100; index++) {
       entry.onSymbol(index * period % 256);
     }

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
+import org.guardmesh.core.airtime.CongestionMeter;
+import org.guardmesh.core.airtime.RadioAirtime;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
@@ -77,11 +79,14 @@ public final class CommandGradient {
   private final CommandTicks ticks = new CommandTicks();
   private final AdvertTrigger trigger;
   private final FloodGradient flood;
+  private final PathHeadroom pathHeadroom;
+  private final AnypathGradient anypath;
   private long screenExpiryUs = Long.MIN_VALUE / 2;
   private long uplinkConfirmedUs = Long.MIN_VALUE / 2;
   private long pathSearchEndUs = Long.MAX_VALUE;
   private double load;
   private int meshCost = NO_PATH;
+
   private int meshNextHopId;
   private int loadedCost = NO_PATH;
   private int uplinkCost = NO_PATH;
@@ -90,7 +95,9 @@ public final class CommandGradient {
   private long uplinkFastUs = Timer.DISTANT_PAST_US;
   private boolean isUplinkLive;
 
-  public CommandGradient(NodeContext context, LinkLayer link) {
+  public CommandGradient(NodeContext context, LinkLayer link, RadioAirtime airtime) {
+    pathHeadroom = new PathHeadroom(airtime);
+    anypath = new AnypathGradient(context, link, this::isCommand, this::getMeshPathAgeUs);
     this.context = context;
     this.link = link;
     trigger = new AdvertTrigger(context, link, this::advertiseIfChanged);
@@ -129,9 +136,13 @@ public final class CommandGradient {
     return flood.getStartUs();
   }
 
-  /** Returns whether so many frames collide here that a flood's costs are far too high. */
+  /**
+   * Returns whether so many frames collide here, or on the path, that a flood's costs are far too
+   * high.
+   */
   public boolean isCongested() {
-    return link.getLoadMonitor().getSharedUtilization() > CONGESTED_UTILIZATION;
+    return link.getLoadMonitor().getSharedUtilization() > CONGESTED_UTILIZATION
+        || pathHeadroom.getHeadroom() < -CongestionMeter.FEED_LOAD;
   }
 
   /** Returns the path that costs less now. */
@@ -365,6 +376,9 @@ public final class CommandGradient {
       adverts.raiseOverdue(advert.meshCost() - previousCost, advert.meshCost(), context.getNowUs());
     }
     adverts.store(sender, advert, context.getNowUs());
+    if (sender.getMedium() == Medium.RADIO) {
+      pathHeadroom.onAdvert(advert, anypath.getCost());
+    }
     if (advert.uplinkCost() != NO_PATH) {
       uplinkConfirmedUs = Math.max(uplinkConfirmedUs, context.getNowUs() - advert.uplinkAgeUs());
     }
@@ -428,11 +442,13 @@ public final class CommandGradient {
       load += LOAD_GAIN * (link.getLoadMonitor().getBusyShare() - load);
     }
     updateCosts();
+    anypath.update(adverts, ticks, hasMeshPath());
     beacon.add(createAdvert(medium));
   }
 
   private void advertiseIfChanged() {
     updateCosts();
+    anypath.update(adverts, ticks, hasMeshPath());
     if (trigger.tryTrigger(meshCost)) {
       context
           .getCounters(GradientCounter.class)
@@ -456,6 +472,17 @@ public final class CommandGradient {
         meshNextHopId,
         Math.max(minCost, loadedCost),
         uplinkCost,
-        context.getNowUs() - uplinkConfirmedUs);
+        context.getNowUs() - uplinkConfirmedUs,
+        anypath.getCost(),
+        pathHeadroom.getHeadroom(),
+        pathHeadroom.getLevel());
+  }
+
+  public AnypathGradient getAnypath() {
+    return anypath;
+  }
+
+  public PathHeadroom getPathHeadroom() {
+    return pathHeadroom;
   }
 }

@@ -15,9 +15,19 @@ import org.guardmesh.core.wire.WireWriter;
  *     knows
  */
 record GradientAdvert(
-    int sequence, int meshCost, int nextHopId, int loadedCost, int uplinkCost, long uplinkAgeUs)
+    int sequence,
+    int meshCost,
+    int nextHopId,
+    int loadedCost,
+    int uplinkCost,
+    long uplinkAgeUs,
+    int anypathCost,
+    double headroom,
+    double level)
     implements Message {
   private static final long AGE_UNIT_US = 20_000;
+  private static final double HEADROOM_SCALE = 200;
+  private static final double LEVEL_SCALE = 16;
   static final MessageType<GradientAdvert> TYPE =
       new MessageType<>(
           48,
@@ -28,7 +38,10 @@ record GradientAdvert(
                   reader.readU16(),
                   reader.readU16(),
                   reader.readU16(),
-                  reader.readU8() * AGE_UNIT_US));
+                  reader.readU8() * AGE_UNIT_US,
+                  reader.readU16(),
+                  (byte) reader.readU8() / HEADROOM_SCALE,
+                  reader.readU8() / LEVEL_SCALE));
 
   /** Returns a copy whose mesh and loaded costs are higher by {@code increase}. */
   GradientAdvert raise(int increase) {
@@ -39,7 +52,10 @@ record GradientAdvert(
         nextHopId,
         Math.min(limit, loadedCost + increase),
         uplinkCost,
-        uplinkAgeUs);
+        uplinkAgeUs,
+        anypathCost,
+        headroom,
+        level);
   }
 
   @Override
@@ -55,5 +71,8 @@ record GradientAdvert(
     writer.writeU16(loadedCost);
     writer.writeU16(uplinkCost);
     writer.writeU8((int) Math.min(255, uplinkAgeUs / AGE_UNIT_US + 1));
+    writer.writeU16(anypathCost);
+    writer.writeU8((int) Math.round(Math.max(-0.6, headroom) * HEADROOM_SCALE));
+    writer.writeU8((int) Math.round(level * LEVEL_SCALE));
   }
 }

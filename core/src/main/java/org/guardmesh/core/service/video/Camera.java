@@ -6,9 +6,9 @@ import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.routing.Router;
-import org.guardmesh.core.transport.Announcement;
 import org.guardmesh.core.transport.Stream;
 import org.guardmesh.core.transport.Transport;
+import org.guardmesh.core.transport.message.Announcement;
 import org.jspecify.annotations.Nullable;
 
 /** This device as a source: checks its client's frames, and answers viewers and command. */
@@ -37,7 +37,17 @@ final class Camera {
     this.keyring = keyring;
     this.hasEmergency = hasEmergency;
     this.listener = listener;
-    router.register(FeedRequest.TYPE, (origin, request, hopCount) -> onRequest(origin, request));
+    router.register(
+        FeedRequest.TYPE, new FeedRequestHandler(context, directory, keyring, this::onRequest));
+    router.register(
+        ResendRequest.TYPE,
+        (origin, request, hopCount) -> {
+          if (keyring.isCommand(origin)) {
+            for (int mask = request.mask(); mask != 0; mask &= mask - 1) {
+              resend(request.firstSequence() + Integer.numberOfTrailingZeros(mask));
+            }
+          }
+        });
     router.register(Demand.TYPE, (origin, demand, hopCount) -> onDemand(origin, demand));
   }
 
@@ -45,9 +55,7 @@ final class Camera {
   Stream start(String codec) throws RefusedException {
     Announcement.checkLabel("codec", codec);
     stop();
-    publisher =
-        new Publisher(
-            context, transport, directory, codec, hasEmergency, listener::onKeyframeRequest);
+    publisher = new Publisher(context, transport, directory, codec, hasEmergency, listener);
     return publisher.getStream();
   }
 
@@ -90,6 +98,24 @@ final class Camera {
     publisher.publish(frame);
   }
 
+  void publishPreview(Preview preview) throws RefusedException {
+    if (preview.payload().length > PreviewPublisher.MAX_PAYLOAD_BYTES) {
+      throw new RefusedException(
+          "too_large",
+          "preview has "
+              + preview.payload().length
+              + " bytes; the limit is "
+              + Preview.MAX_PAYLOAD_BYTES);
+    }
+    if (preview.number() < 0) {
+      throw new RefusedException("invalid", "preview number " + preview.number() + " is negative");
+    }
+    transport.checkCaptureTime(preview.captureTimeUs());
+    if (publisher != null) {
+      publisher.publishPreview(preview);
+    }
+  }
+
   void onOversizedFrame() {
     if (publisher != null) {
       publisher.onOversizedFrame(VideoFrame.MAX_PAYLOAD_BYTES);
@@ -107,12 +133,14 @@ final class Camera {
       return;
     }
     Refusal refusal = getRefusal(origin);
-    if (publisher != null && refusal != Refusal.NO_AIRTIME) {
-      publisher.onRequest(request);
+    if (publisher != null && !(refusal == Refusal.NO_AIRTIME && keyring.isCommand(origin))) {
+      publisher.onRequest(request, keyring.isCommand(origin));
     }
     Announcement announcement =
         publisher != null && request.needsAnnouncement() ? publisher.createAnnouncement() : null;
-    if (refusal != Refusal.NONE || announcement != null || request.isProbe()) {
+    // A viewer that has had the feed learns of a lack of airtime from the announcements.
+    boolean isAnnounced = refusal == Refusal.NO_AIRTIME && request.hasLostPicture();
+    if ((refusal != Refusal.NONE && !isAnnounced) || announcement != null || request.isProbe()) {
       sendReply(origin, refusal, announcement);
     }
   }
@@ -125,7 +153,8 @@ final class Camera {
       publisher.onDemand(demand);
     }
     Refusal refusal = demand.isPushed() ? getRefusal(origin) : Refusal.NONE;
-    if (refusal != Refusal.NONE) {
+    // The announcements tell command of a lack of airtime.
+    if (refusal != Refusal.NONE && refusal != Refusal.NO_AIRTIME) {
       sendReply(origin, refusal, null);
     }
   }

@@ -11,12 +11,13 @@ import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Storage;
 import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.routing.Router;
 import org.guardmesh.core.routing.RoutingService;
 import org.guardmesh.core.routing.gradient.CommandGradient;
-import org.guardmesh.core.transport.Chunk;
-import org.guardmesh.core.transport.ChunkStore;
 import org.guardmesh.core.transport.CommandSites;
 import org.guardmesh.core.transport.Stream;
+import org.guardmesh.core.transport.cache.Chunk;
+import org.guardmesh.core.transport.cache.ChunkStore;
 
 /**
  * A screen's part in asking for feeds. Screens share their interests on the LAN, and the interested
@@ -28,18 +29,10 @@ final class CommandPost {
   private static final long CHECK_INTERVAL_US = 25_000;
 
   /** A feed that is this much overdue may have lost its path. */
-  private static final long STALL_US = 60_000;
-
-  /** The first keyframe spreads out on a long path, whose jitter is not known yet. */
-  private static final long START_STALL_US = 300_000;
+  private static final long STALL_US = 400_000;
 
   /** A longer stall is a refusal or a partition, or the beacons have repaired the gradient. */
   private static final long MAX_STALL_US = 2_500_000;
-
-  /** A chunk that more than this many later ones have overtaken is taken to be lost. */
-  private static final int MAX_REORDERING = 1;
-
-  private static final long RECOVERY_INTERVAL_US = 400_000;
 
   /**
    * A flood and its answer cross a long detour in this time. Another flood would discard the costs
@@ -51,6 +44,9 @@ final class CommandPost {
   private final LinkLayer link;
   private final CommandGradient gradient;
   private final Keyring keyring;
+  private final Router router;
+  private final Map<Integer, Long> resendUsBySource = new TreeMap<>();
+  static final long GAP_US = 220_000;
   private final CommandSites sites;
   private final FeedDirectory directory;
   private final Pins pins;
@@ -61,8 +57,6 @@ final class CommandPost {
   private final Timer checkTimer;
   private long lowerScreenUs = Timer.DISTANT_PAST_US;
   private long recoveryUs = Timer.DISTANT_PAST_US;
-  private int recoverySource;
-  private int recoverySequence;
 
   CommandPost(
       NodeContext context,
@@ -81,6 +75,7 @@ final class CommandPost {
     this.directory = directory;
     this.watchedSources = watchedSources;
     this.gradient = gradient;
+    router = routing.getRouter();
     demandSender = new DemandSender(routing.getRouter(), directory);
     interestTimer = context.createTimer(this::sendInterest);
     checkTimer = context.createTimer(this::check);
@@ -145,9 +140,8 @@ final class CommandPost {
     }
     demands.values().removeIf(Demand.NONE::equals);
     demandSender.update(demands, nowUs);
-    if (sites.isServedByPush()
-        && nowUs - recoveryUs > RECOVERY_INTERVAL_US
-        && !link.getLoadMonitor().isJammed()) {
+    resendUsBySource.values().removeIf(resendUs -> nowUs - resendUs > GAP_US);
+    if (sites.isServedByPush() && !link.getLoadMonitor().isJammed()) {
       recoverStalledFeed(nowUs);
     }
     if (!interestUsBySource.isEmpty()) {
@@ -170,12 +164,6 @@ final class CommandPost {
     return missingSequence;
   }
 
-  /** Returns whether playback has not got past the stream's first keyframe. */
-  private static boolean isStarting(ChunkStore chunks, int missingSequence) {
-    Chunk previous = chunks.findComplete(0, Math.max(0, missingSequence - 1));
-    return chunks.getKeySequence() == 0 && (previous == null || previous.getHeader().isKeyframe());
-  }
-
   /**
    * Floods a request for a stalled feed's next chunk, which may have died with its custodian.
    * Chunks that wait in a dead end follow the flood's links out.
@@ -183,25 +171,44 @@ final class CommandPost {
   private void recoverStalledFeed(long nowUs) {
     for (Stream stream : directory.getStreams()) {
       ChunkStore chunks = stream.getChunks();
-      long overdueUs = chunks.getArrivals().getOverdueUs(nowUs);
-      int sequence = findMissingSequence(chunks);
-      boolean hasGap = sequence + MAX_REORDERING < chunks.getNewestSequence();
-      boolean isAnswerPending =
-          stream.getSource() == recoverySource
-              && nowUs - recoveryUs < RECOVERY_TIMEOUT_US
-              && (hasGap || sequence == recoverySequence);
-      if ((overdueUs > STALL_US || hasGap)
-          && !isAnswerPending
-          && (overdueUs > START_STALL_US || !isStarting(chunks, sequence))
-          && overdueUs < MAX_STALL_US
-          && !stream.getState().isEnded()
-          && interestUsBySource.containsKey(stream.getSource())) {
-        gradient.startFlood(stream.getSource(), sequence);
-        recoveryUs = nowUs;
-        recoverySource = stream.getSource();
-        recoverySequence = sequence;
-        return;
+      int source = stream.getSource();
+      if (stream.getState().isEnded()
+          || stream.isRefused()
+          || !interestUsBySource.containsKey(source)
+          || chunks.getKnownSequence() < 0) {
+        continue;
       }
+      long silenceUs = nowUs - chunks.getLastSymbolUs();
+      int sequence = findMissingSequence(chunks);
+
+      if (silenceUs > STALL_US + 2 * chunks.getArrivals().getJitterUs()
+          && silenceUs < MAX_STALL_US
+          && nowUs - recoveryUs > RECOVERY_TIMEOUT_US) {
+        gradient.startFlood(source, sequence);
+        recoveryUs = nowUs;
+      } else if (!resendUsBySource.containsKey(source)) {
+        requestResend(source, chunks, sequence, nowUs);
+      }
+    }
+  }
+
+  /** Asks for the chunks from {@code firstSequence} on that a later chunk has long overtaken. */
+  private void requestResend(int source, ChunkStore chunks, int firstSequence, long nowUs) {
+    int mask = 0;
+    boolean isOvertaken = false;
+    for (int offset = Math.min(ResendRequest.MAX_COUNT, chunks.getNewestSequence() - firstSequence);
+        offset >= 0;
+        offset--) {
+      Chunk chunk = chunks.findComplete(0, firstSequence + offset);
+      if (chunk != null) {
+        isOvertaken |= nowUs - chunk.getDiscoveredUs() > GAP_US;
+      } else if (isOvertaken) {
+        mask |= 1 << offset;
+      }
+    }
+    if (mask != 0) {
+      resendUsBySource.put(source, nowUs);
+      router.send(source, TrafficClass.VIDEO_SIGNAL, new ResendRequest(firstSequence, mask));
     }
   }
 }

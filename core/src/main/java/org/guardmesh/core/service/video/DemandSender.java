@@ -56,7 +56,7 @@ final class DemandSender {
     Stream stream = directory.find(source);
     boolean isAcknowledged =
         stream != null
-            && stream.getChunks().getArrivals().isReceiving(nowUs)
+            && (stream.getChunks().getArrivals().isReceiving(nowUs) || stream.isRefused())
             && demand.isPinned() == (stream.getFlowClass() == FlowClass.PINNED_BASE);
     boolean isChanged = !demand.equals(entry.sent);
     if (isChanged

@@ -3,8 +3,8 @@ package org.guardmesh.core.service.video;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.Set;
-import org.guardmesh.core.transport.Announcement;
 import org.guardmesh.core.transport.Stream;
+import org.guardmesh.core.transport.message.Announcement;
 import org.jspecify.annotations.Nullable;
 
 /** The video streams that this node knows. */

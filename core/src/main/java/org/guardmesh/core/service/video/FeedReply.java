@@ -1,6 +1,6 @@
 package org.guardmesh.core.service.video;
 
-import org.guardmesh.core.transport.Announcement;
+import org.guardmesh.core.transport.message.Announcement;
 import org.guardmesh.core.wire.Message;
 import org.guardmesh.core.wire.MessageType;
 import org.guardmesh.core.wire.WireWriter;

@@ -11,7 +11,6 @@ import org.guardmesh.core.wire.WireWriter;
  *
  * @param needsKeyframe whether the viewer cannot continue from the keyframes that it knows
  * @param needsAnnouncement whether the viewer knows no stream of the source
- * @param needsGradient whether the viewer's joins find no path, so that only a flood can help
  * @param hasLostPicture whether the viewer has already shown the feed, unlike one that joins
  * @param keySequence the newest keyframe that the viewer knows, or -1
  */
@@ -19,7 +18,6 @@ record FeedRequest(
     int source,
     boolean needsKeyframe,
     boolean needsAnnouncement,
-    boolean needsGradient,
     boolean hasLostPicture,
     int keySequence)
     implements Message {
@@ -27,11 +25,11 @@ record FeedRequest(
 
   /** Returns a request for nothing but a reply. */
   static FeedRequest createProbe(int source) {
-    return new FeedRequest(source, false, false, false, false, -1);
+    return new FeedRequest(source, false, false, false, -1);
   }
 
   boolean isProbe() {
-    return !needsKeyframe && !needsAnnouncement && !needsGradient;
+    return !needsKeyframe && !needsAnnouncement;
   }
 
   private static FeedRequest decode(WireReader reader) {
@@ -42,7 +40,6 @@ record FeedRequest(
         (flags & 1) != 0,
         (flags & 2) != 0,
         (flags & 4) != 0,
-        (flags & 8) != 0,
         reader.readVarint(Integer.MAX_VALUE) - 1);
   }
 
@@ -55,10 +52,7 @@ record FeedRequest(
   public void encode(WireWriter writer) {
     writer.writeU16(source);
     writer.writeU8(
-        (needsKeyframe ? 1 : 0)
-            | (needsAnnouncement ? 2 : 0)
-            | (needsGradient ? 4 : 0)
-            | (hasLostPicture ? 8 : 0));
+        (needsKeyframe ? 1 : 0) | (needsAnnouncement ? 2 : 0) | (hasLostPicture ? 4 : 0));
     writer.writeVarint(keySequence + 1L);
   }
 }

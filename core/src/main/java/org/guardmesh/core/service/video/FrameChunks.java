@@ -2,10 +2,10 @@ package org.guardmesh.core.service.video;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.guardmesh.core.transport.Announcement;
-import org.guardmesh.core.transport.Chunk;
-import org.guardmesh.core.transport.ChunkHeader;
-import org.guardmesh.core.transport.ChunkStore;
+import org.guardmesh.core.transport.cache.Chunk;
+import org.guardmesh.core.transport.cache.ChunkStore;
+import org.guardmesh.core.transport.message.Announcement;
+import org.guardmesh.core.transport.message.ChunkHeader;
 import org.guardmesh.core.wire.MalformedException;
 import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;

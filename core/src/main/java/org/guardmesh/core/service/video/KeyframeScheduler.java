@@ -22,7 +22,7 @@ final class KeyframeScheduler {
   /** A viewer that does not know a keyframe of this age can still fetch it from a cache. */
   private static final long REUSE_US = 500_000;
 
-  private static final long RECOVERY_INTERVAL_US = 2_000_000;
+  private static final long RECOVERY_INTERVAL_US = 1_100_000;
 
   private final TokenBucket budget = new TokenBucket(SUSTAINED_PER_SECOND, BURST_COUNT);
   private final Timer timer;
@@ -39,13 +39,13 @@ final class KeyframeScheduler {
             });
   }
 
-  void request(long nowUs) {
-    timer.scheduleNoLaterThan(Math.max(nowUs, allowedUs));
-  }
-
-  /** Returns whether a viewer that loses its picture now has done so soon after a keyframe. */
-  boolean isRecovering(long nowUs) {
-    return nowUs - keyframeUs < RECOVERY_INTERVAL_US;
+  /**
+   * Asks for a keyframe; {@code isRecovery} tells whether it can wait until the cached one is too
+   * old.
+   */
+  void request(long nowUs, boolean isRecovery) {
+    timer.scheduleNoLaterThan(
+        Math.max(Math.max(nowUs, allowedUs), isRecovery ? keyframeUs + RECOVERY_INTERVAL_US : 0));
   }
 
   boolean hasRecentKeyframe(long nowUs) {

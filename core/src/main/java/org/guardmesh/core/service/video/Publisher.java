@@ -10,12 +10,12 @@ import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.routing.Flooder;
-import org.guardmesh.core.transport.Announcement;
 import org.guardmesh.core.transport.MediaCounter;
-import org.guardmesh.core.transport.MediaProfile;
 import org.guardmesh.core.transport.Stream;
 import org.guardmesh.core.transport.StreamWriter;
 import org.guardmesh.core.transport.Transport;
+import org.guardmesh.core.transport.message.Announcement;
+import org.guardmesh.core.transport.message.MediaProfile;
 
 /** This device's camera: announces it, ranks it, and decides which frames go to command. */
 final class Publisher {
@@ -42,21 +42,22 @@ final class Publisher {
   /** A path of many hops carries about 250 kB/s. */
   private static final long KEYFRAME_PAUSE_US_PER_BYTE = 4;
 
-  /** It waits longer if viewers lose base frames again soon after a keyframe. */
-  private static final long RECOVERY_PAUSE_US = 1_000_000;
-
   private static final long START_PAUSE_US = 250_000;
 
   /** Under one frame interval, so that frames stay in order. */
   private static final long MAX_FRAME_DELAY_US = 28_000;
 
-  private static final long MIN_ANNOUNCEMENT_SPACING_US = 400_000;
+  private static final long MIN_ANNOUNCEMENT_SPACING_US = 200_000;
   private static final long MIN_ANNOUNCEMENT_INTERVAL_US = 5_000_000;
 
   /** All cameras together announce themselves four times a second at most. */
   private static final long ANNOUNCEMENT_INTERVAL_PER_STREAM_US = 250_000;
 
   private static final long STALL_TIMEOUT_US = 900_000;
+
+  /** A feed that nobody has needed for this long gives up its rank, but not yet its start. */
+  private static final long IDLE_US = 700_000;
+
   private static final long WATCHED_TIMEOUT_US = 10_000_000;
 
   private final NodeContext context;
@@ -66,6 +67,9 @@ final class Publisher {
   private final StreamWriter writer;
   private final Stream stream;
   private final KeyframeScheduler keyframes;
+  private final PreviewPublisher previews;
+  private Announcement.Refusal announcedRefusal = Announcement.Refusal.NONE;
+  private boolean isCommandWaiting = true;
   private final Counters<MediaCounter> counters;
   private final Timer announcementTimer;
   private final Timer refreshTimer;
@@ -83,6 +87,7 @@ final class Publisher {
   private boolean needsKeyframe = true;
   private boolean hasOversizedFrame;
   private boolean wasRefused;
+  private boolean isAnnouncedIdle;
   private boolean isCommandDecodable;
 
   Publisher(
@@ -91,13 +96,14 @@ final class Publisher {
       FeedDirectory directory,
       String codec,
       BooleanSupplier hasEmergency,
-      Runnable cameraRequest) {
+      VideoApi.Listener camera) {
     this.context = context;
     this.transport = transport;
     this.directory = directory;
     this.hasEmergency = hasEmergency;
     writer = transport.open(MediaProfile.VIDEO, FlowClass.BASE, codec);
     stream = writer.getStream();
+    previews = new PreviewPublisher(transport.openPreviews(stream), camera::onPreviewRequest);
     keyframes =
         new KeyframeScheduler(
             context,
@@ -105,7 +111,7 @@ final class Publisher {
               // Frames that are captured while the encoder responds would collide with the
               // keyframe.
               pausedUntilUs = Math.max(pausedUntilUs, context.getNowUs() + KEYFRAME_PAUSE_US);
-              cameraRequest.run();
+              camera.onKeyframeRequest();
             });
     counters = context.getCounters(MediaCounter.class);
     startUs = context.getNowUs();
@@ -127,6 +133,7 @@ final class Publisher {
     refreshTimer.cancel();
     contentionTimer.cancel();
     keyframes.cancel();
+    previews.stop();
     boolean isFlooded =
         isWatched(context.getNowUs()) || directory.getStreams().size() < SILENT_STOP_STREAM_COUNT;
     writer.announce(Announcement.Phase.ENDED, 0, 0, isFlooded ? Flooder.UNLIMITED_HOPS : 1);
@@ -173,24 +180,26 @@ final class Publisher {
     return writer.createAnnouncement(Announcement.Phase.LIVE, 0, getAnnouncementIntervalUs());
   }
 
+  void publishPreview(Preview preview) {
+    previews.publish(preview, context.getNowUs());
+  }
+
   void resend(int sequence) {
     writer.resend(sequence);
   }
 
-  void onRequest(FeedRequest request) {
+  void onRequest(FeedRequest request, boolean isFromCommand) {
+    isCommandWaiting |= isFromCommand && request.needsKeyframe();
     long nowUs = context.getNowUs();
     markWatched(nowUs);
-    if (request.needsGradient()) {
-      announceSoon(nowUs);
+    if (writer.isSuspended()) {
+      return;
     }
     boolean isAnswered =
         request.keySequence() < stream.getChunks().getKeySequence()
             && keyframes.hasRecentKeyframe(nowUs);
     if (request.needsKeyframe() && !isAnswered) {
-      if (request.hasLostPicture() && keyframes.isRecovering(nowUs)) {
-        pausedUntilUs = Math.max(pausedUntilUs, nowUs + RECOVERY_PAUSE_US);
-      }
-      keyframes.request(nowUs);
+      keyframes.request(nowUs, request.hasLostPicture() || (!isFromCommand && writer.isCrowded()));
     }
   }
 
@@ -198,13 +207,14 @@ final class Publisher {
     demand = newDemand;
     demandUs = context.getNowUs();
     markWatched(demandUs);
-    if (demand.isPushed() && !isCommandDecodable && !needsKeyframe) {
-      keyframes.request(demandUs);
+    if (!contentionTimer.isPending()) {
+      updateAdmission(demandUs);
     }
   }
 
   private void endContention() {
     int startingCount = directory.countStarting(stream, startUs - CROWD_WINDOW_US);
+    updateAdmission(context.getNowUs());
     if (startingCount < CROWD_COUNT) {
       announce();
     } else {
@@ -219,11 +229,12 @@ final class Publisher {
 
   private void send(VideoFrame frame) {
     long nowUs = context.getNowUs();
+    updateAdmission(nowUs);
     if (nowUs >= frame.getDeadlineUs()) {
       counters.increment(MediaCounter.MEDIA_DROPPED_EXPIRED);
       needsKeyframe |= frame.layer() == 0;
     } else if (writer.isSuspended()) {
-      append(frame, nowUs);
+      needsKeyframe = true;
     } else if (frame.isKeyframe()) {
       counters.increment(MediaCounter.MEDIA_KEYFRAMES_PUBLISHED);
 
@@ -242,47 +253,68 @@ final class Publisher {
     } else {
       append(frame, nowUs);
     }
-    needsKeyframe |= writer.isSuspended();
     // Every viewer needs a keyframe after a refusal, and would take a second to ask.
-    if (wasRefused && !stream.isRefusedLocally() && !frame.isKeyframe()) {
-      keyframes.request(nowUs);
-    }
+    boolean hasResumed = wasRefused && !stream.isRefusedLocally() && !frame.isKeyframe();
     wasRefused = stream.isRefusedLocally();
-    if (needsKeyframe && !writer.isSuspended()) {
-      keyframes.request(nowUs);
+    if ((hasResumed || needsKeyframe) && !writer.isSuspended()) {
+      keyframes.request(nowUs, false);
     }
   }
 
-  private void append(VideoFrame frame, long nowUs) {
-    // The viewers of a refused feed are silent.
-    if (stream.hasChildren() || (isWatched(nowUs) && stream.isRefused())) {
+  /** Ranks the feed by who watches it, reserves its airtime, and tells the venue of a change. */
+  private void updateAdmission(long nowUs) {
+    if (stream.hasChildren() || previews.hasSubscribers()) {
       markWatched(nowUs);
     }
     demand = nowUs - demandUs < Demand.LIFETIME_US ? demand : Demand.NONE;
+    FlowClass flowClass = getFlowClass(nowUs);
+    writer.setFlowClass(flowClass);
+    writer.reserve(isWanted(nowUs));
+    previews.update(demand.isPushed() && writer.isRefused(), nowUs);
+    if ((writer.getRefusal() != announcedRefusal
+            || ((flowClass == FlowClass.UNREQUESTED_BASE) != isAnnouncedIdle
+                && directory.getStreams().size() > 1))
+        && isWatched(nowUs)
+        && floodedUs != Timer.DISTANT_PAST_US) {
+      announceSoon(nowUs);
+    }
+    if (demand.isPushed() && !writer.isRefused() && !isCommandDecodable && !needsKeyframe) {
+      isCommandWaiting = true;
+      keyframes.request(nowUs, false);
+    }
+  }
+
+  /** Returns whether command asks for the feed, or is expected to. */
+  private boolean isWanted(long nowUs) {
+    return demand.isPushed() || context.getConfig().role() == Role.SCREEN || isSpeculating(nowUs);
+  }
+
+  private void append(VideoFrame frame, long nowUs) {
     boolean isPushed =
-        demand.isPushed()
-            || context.getConfig().role() == Role.SCREEN
-            || (frame.layer() == 0 && isSpeculating(nowUs));
+        isWanted(nowUs)
+            && !writer.isRefused()
+            && (frame.layer() == 0
+                || demand.isPushed()
+                || context.getConfig().role() == Role.SCREEN);
     isCommandDecodable &= isPushed || frame.layer() > 0;
     // Cameras that start together stay in phase.
     long delayUs =
         directory.overhearsOther(stream, nowUs)
             ? context.getRandom().nextLong(MAX_FRAME_DELAY_US)
             : 0;
-    writer.setFlowClass(getFlowClass(nowUs));
     writer.append(
         frame.layer(),
         frame.captureTimeUs(),
         FrameChunks.split(frame, stream.getState().getLabel()),
         frame.isKeyframe(),
         isPushed && isCommandDecodable,
+        frame.isKeyframe() && isCommandWaiting,
         frame.isKeyframe() ? 0 : delayUs);
+    isCommandWaiting &= !frame.isKeyframe();
   }
 
   private boolean isSpeculating(long nowUs) {
-    // A second refusal would triple the hold, which then delays the first screen that asks.
     return nowUs - startUs < SPECULATION_US
-        && !writer.isRefused()
         && directory.countStarting(stream, startUs - CROWD_WINDOW_US)
             < CROWD_COUNT + (nowUs - startUs) / CROWD_WINDOW_US;
   }
@@ -291,7 +323,9 @@ final class Publisher {
     if (demand.isPinned()) {
       return FlowClass.PINNED_BASE;
     }
-    if (!isWatched(nowUs)) {
+    if (nowUs - watchedUs > IDLE_US
+        && !(isWatched(nowUs) && nowUs - startUs < SPECULATION_US)
+        && !demand.isPushed()) {
       return FlowClass.UNREQUESTED_BASE;
     }
     return hasEmergency.getAsBoolean() ? FlowClass.EMERGENCY_BASE : FlowClass.BASE;
@@ -323,6 +357,8 @@ final class Publisher {
 
   private void announce() {
     floodedUs = context.getNowUs();
+    announcedRefusal = writer.getRefusal();
+    isAnnouncedIdle = getFlowClass(floodedUs) == FlowClass.UNREQUESTED_BASE;
     long intervalUs = getAnnouncementIntervalUs();
     writer.announce(
         Announcement.Phase.LIVE,

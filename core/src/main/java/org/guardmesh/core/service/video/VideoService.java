@@ -21,12 +21,12 @@ import org.guardmesh.core.platform.Storage;
 import org.guardmesh.core.routing.Router;
 import org.guardmesh.core.routing.RoutingService;
 import org.guardmesh.core.routing.gradient.CommandGradient;
-import org.guardmesh.core.transport.Announcement;
 import org.guardmesh.core.transport.CommandSites;
 import org.guardmesh.core.transport.MediaCounter;
 import org.guardmesh.core.transport.Stream;
-import org.guardmesh.core.transport.StreamId;
 import org.guardmesh.core.transport.Transport;
+import org.guardmesh.core.transport.message.Announcement;
+import org.guardmesh.core.transport.message.StreamId;
 import org.guardmesh.core.wire.Message;
 import org.jspecify.annotations.Nullable;
 
@@ -112,7 +112,9 @@ public final class VideoService implements VideoApi, Transport.Listener {
   }
 
   @Override
-  public void publishPreview(Preview preview) throws RefusedException {}
+  public void publishPreview(Preview preview) throws RefusedException {
+    camera.publishPreview(preview);
+  }
 
   @Override
   public void reportOversizedFrame() {
@@ -133,7 +135,8 @@ public final class VideoService implements VideoApi, Transport.Listener {
       listener.onVideoRefused(source, Refusal.TOO_MANY_WATCHES.getReason());
     } else {
       Viewer viewer =
-          new Viewer(context, directory, listener, this::sendRequest, link::isPassive, source);
+          new Viewer(
+              context, transport, directory, listener, this::sendRequest, link::isPassive, source);
       prefetcher.onWatch();
       viewers.put(source, viewer);
       Stream stream = directory.find(source);

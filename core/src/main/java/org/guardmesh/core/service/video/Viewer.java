@@ -5,9 +5,10 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
-import org.guardmesh.core.transport.Chunk;
-import org.guardmesh.core.transport.ChunkStore;
 import org.guardmesh.core.transport.Stream;
+import org.guardmesh.core.transport.Transport;
+import org.guardmesh.core.transport.cache.Chunk;
+import org.guardmesh.core.transport.cache.ChunkStore;
 import org.jspecify.annotations.Nullable;
 
 /** One watch request: follows the source's current stream, asks for help, and reports refusals. */
@@ -18,10 +19,10 @@ final class Viewer implements Stream.Consumer {
   private static final long REFUSAL_DELAY_US = 1_300_000;
 
   /** Repair gets this long to fill a gap before a keyframe is requested in its place. */
-  private static final long GAP_TIMEOUT_US = 800_000;
+  private static final long GAP_TIMEOUT_US = 700_000;
 
   /** By this time the missing chunk is about to expire, however slow the path is. */
-  private static final long MAX_GAP_TIMEOUT_US = 1_050_000;
+  private static final long MAX_GAP_TIMEOUT_US = 900_000;
 
   /** The same for a start from the cache, whose missing chunks are no longer in transit. */
   private static final long CACHE_GAP_TIMEOUT_US = 120_000;
@@ -45,9 +46,6 @@ final class Viewer implements Stream.Consumer {
 
   private static final long MIN_REQUEST_INTERVAL_US = 200_000;
 
-  /** This many feeds do not fill a path between them. */
-  private static final int FEW_FEED_COUNT = 4;
-
   private static final int MAX_BACKOFF = 3;
   private static final long OUTAGE_US = 1_000_000;
   private static final long PROBE_TIMEOUT_US = 250_000;
@@ -60,6 +58,8 @@ final class Viewer implements Stream.Consumer {
   private static final long RENEWAL_TIMEOUT_US = 3_000_000;
 
   private final NodeContext context;
+  private final Transport transport;
+  private final PreviewViewer previews;
   private final FeedDirectory directory;
   private final VideoApi.Listener listener;
   private final Consumer<FeedRequest> requestSender;
@@ -71,9 +71,10 @@ final class Viewer implements Stream.Consumer {
   private @Nullable Stream stream;
   private @Nullable Playout playout;
   private long frameUs;
-  private long enhancementUs = Timer.DISTANT_PAST_US;
+
   private long checkUs;
-  private long noAirtimeUs;
+  private long attachedUs;
+  private long noAirtimeUs = Timer.DISTANT_PAST_US;
   private long resumeUs = Timer.DISTANT_PAST_US;
   private long chunkUs = Timer.DISTANT_PAST_US;
   private long keyframeChunkUs = Timer.DISTANT_PAST_US;
@@ -88,12 +89,13 @@ final class Viewer implements Stream.Consumer {
   private long probeUs = Timer.DISTANT_PAST_US;
 
   private int requestCount;
-  private boolean isStarved;
+
   private boolean hasCaughtUp;
   private boolean isKeyframeRequested;
 
   Viewer(
       NodeContext context,
+      Transport transport,
       FeedDirectory directory,
       VideoApi.Listener listener,
       Consumer<FeedRequest> requestSender,
@@ -105,6 +107,8 @@ final class Viewer implements Stream.Consumer {
     this.listener = listener;
     this.requestSender = requestSender;
     this.source = source;
+    this.transport = transport;
+    previews = new PreviewViewer(context, preview -> listener.onPreview(source, preview));
     timer = context.createTimer(this::check);
     prefetchTimer = context.createTimer(this::sendPrefetchRequest);
     startUs = context.getNowUs();
@@ -146,9 +150,10 @@ final class Viewer implements Stream.Consumer {
         FeedDirectory.isStarting(candidate, nowUs - OUTAGE_US)
             ? candidate.getState().getAnnouncedUs() + START_GRACE_US
             : nowUs;
-    isStarved = false;
+
     requestCount = 0;
     stream = candidate;
+    attachedUs = nowUs;
     replied = candidate.getState().getAliveUs() > repliedUs ? Refusal.NONE : replied;
     // Frame numbers order one stream. Another's frames must be provably newer than the last shown.
     boolean isResumed = candidate.getId() == shownStream;
@@ -184,10 +189,7 @@ final class Viewer implements Stream.Consumer {
     if (request.needsKeyframe()) {
       prefetchTimer.cancel();
     }
-    boolean isEquivalent =
-        playout == null
-            ? request.needsAnnouncement()
-            : request.needsKeyframe() || (request.needsGradient() && !playout.isBlocked());
+    boolean isEquivalent = playout == null ? request.needsAnnouncement() : request.needsKeyframe();
     if (isEquivalent) {
       requestAllowedUs = Math.max(requestAllowedUs, context.getNowUs() + drawRequestIntervalUs());
     }
@@ -204,7 +206,7 @@ final class Viewer implements Stream.Consumer {
               requestAllowedUs, nowUs + context.getRandom().nextLong(MIN_REQUEST_INTERVAL_US / 2));
       timer.scheduleNoLaterThan(requestAllowedUs);
     }
-    isStarved = false;
+
     replied = Refusal.NONE;
     chunkUs = nowUs;
     keyframeChunkUs = chunk.getHeader().isKeyframe() ? nowUs : keyframeChunkUs;
@@ -214,21 +216,12 @@ final class Viewer implements Stream.Consumer {
   }
 
   @Override
-  public void onStarved() {
-    isStarved = true;
-  }
-
-  @Override
   public boolean isStarting() {
-    return !hasCaughtUp;
-  }
-
-  @Override
-  public boolean canUseChunks() {
-    return playout != null && !playout.needsKeyframe();
+    return !hasCaughtUp && context.getNowUs() - Math.max(startUs, attachedUs) < OUTAGE_US;
   }
 
   private void detach() {
+    previews.follow(null);
     if (stream != null && playout != null) {
       stream.unsubscribe();
       playout.close();
@@ -241,7 +234,7 @@ final class Viewer implements Stream.Consumer {
     frameUs = context.getNowUs();
     shownStream = Objects.requireNonNull(stream).getId();
     shownNumber = frame.number();
-    enhancementUs = frame.layer() > 0 ? frameUs : enhancementUs;
+
     hasCaughtUp |= frameUs - frame.captureTimeUs() < LIVE_AGE_US;
     reported = Refusal.NONE;
     requestCount = 0;
@@ -254,7 +247,7 @@ final class Viewer implements Stream.Consumer {
         && nowUs - chunkUs < GAP_TIMEOUT_US
         && stream.getChunks().getStartSequence(nowUs + PREFETCH_LEAD_US) < 0) {
       requestSender.accept(
-          new FeedRequest(source, true, false, false, false, stream.getChunks().getKeySequence()));
+          new FeedRequest(source, true, false, false, stream.getChunks().getKeySequence()));
     }
   }
 
@@ -281,6 +274,14 @@ final class Viewer implements Stream.Consumer {
       sendRequestIfStuck(nowUs);
     }
     noAirtimeUs = refusal == Refusal.NO_AIRTIME ? nowUs : noAirtimeUs;
+    if (stream != null) {
+      stream.refreshSubscription();
+      boolean needsPreviews =
+          noAirtimeUs > frameUs
+              && nowUs - noAirtimeUs < RENEWAL_TIMEOUT_US
+              && (shownStream < 0 || nowUs - frameUs > PROBE_TIMEOUT_US);
+      previews.follow(needsPreviews ? transport.findPreviews(stream) : null);
+    }
     if (refusal == Refusal.UNREACHABLE && isReplyPending(nowUs)) {
       return;
     }
@@ -302,9 +303,11 @@ final class Viewer implements Stream.Consumer {
             && nowUs - frameUs < REFUSAL_DELAY_US + PROBE_TIMEOUT_US);
   }
 
-  /** Returns when a chunk or a reply of the source last arrived. */
+  /** Returns when data or a reply of the source last arrived. */
   private long getContactUs() {
-    return Math.max(chunkUs, repliedUs);
+    return Math.max(
+        Math.max(chunkUs, repliedUs),
+        stream == null ? chunkUs : stream.getChunks().getLastSymbolUs());
   }
 
   /**
@@ -324,18 +327,15 @@ final class Viewer implements Stream.Consumer {
   }
 
   private void sendRequestIfStuck(long nowUs) {
-    if (chunkUs != Timer.DISTANT_PAST_US
-        && probeUs < getContactUs() + OUTAGE_US + PROBE_TIMEOUT_US
-        && nowUs - probeUs > PROBE_TIMEOUT_US
-        && findRefusal(nowUs) == Refusal.UNREACHABLE) {
-      // Only the source can tell a stalled camera from a broken path. It is asked twice.
+    if (needsProbe(nowUs)) {
+
       probeUs = nowUs;
       requestSender.accept(FeedRequest.createProbe(source));
     } else if (nowUs < requestAllowedUs) {
       timer.scheduleNoLaterThan(
           requestAllowedUs + context.getRandom().nextLong(CHECK_INTERVAL_US / 2));
     } else if (stream == null || playout == null) {
-      sendRequest(new FeedRequest(source, true, true, false, false, -1), nowUs);
+      sendRequest(new FeedRequest(source, true, true, false, -1), nowUs);
     } else if (!stream.getState().isEnded()) {
       ChunkStore chunks = stream.getChunks();
       long stuckUs = nowUs - Math.max(Math.max(frameUs, keyframeChunkUs), chunks.getKeyKnownUs());
@@ -343,10 +343,10 @@ final class Viewer implements Stream.Consumer {
           isKeyframeRequested
               || playout.needsKeyframe()
               || (playout.isBlocked() && stuckUs >= getGapTimeoutUs(chunks, nowUs));
-      if (needsKeyframe || isStarved) {
+      if (needsKeyframe) {
         sendRequest(
             new FeedRequest(
-                source, needsKeyframe, false, isStarved, shownStream >= 0, chunks.getKeySequence()),
+                source, true, false, hasCaughtUp && !isKeyframeRequested, chunks.getKeySequence()),
             nowUs);
       }
     }
@@ -360,18 +360,13 @@ final class Viewer implements Stream.Consumer {
     if (!hasCaughtUp && chunks.getKeyKnownUs() < startUs && chunks.getStartSequence(nowUs) < 0) {
       return CACHE_GAP_TIMEOUT_US;
     }
-    // With spare airtime a keyframe harms nobody, and a gap is more probably a lost chunk than a
-    // late one.
-    boolean hasSpareAirtime =
-        (frameUs - enhancementUs < OUTAGE_US / 2 || directory.getStreams().size() <= FEW_FEED_COUNT)
-            && !Objects.requireNonNull(stream).isCongested();
-    long timeoutUs = hasCaughtUp && !hasSpareAirtime ? GAP_TIMEOUT_US : SHORT_GAP_TIMEOUT_US;
+    long timeoutUs = hasCaughtUp ? GAP_TIMEOUT_US : SHORT_GAP_TIMEOUT_US;
     return Math.min(MAX_GAP_TIMEOUT_US, timeoutUs + 2 * chunks.getArrivals().getJitterUs());
   }
 
   private void sendRequest(FeedRequest request, long nowUs) {
     isKeyframeRequested = false;
-    isStarved = false;
+
     requestCount++;
     requestAllowedUs = nowUs + drawRequestIntervalUs();
     requestSender.accept(request);
@@ -380,7 +375,25 @@ final class Viewer implements Stream.Consumer {
   private long drawRequestIntervalUs() {
     long backoff =
         Math.max(requestCount - 1, (context.getNowUs() - Math.max(frameUs, chunkUs)) / OUTAGE_US);
-    long intervalUs = MIN_REQUEST_INTERVAL_US << Math.min(backoff, MAX_BACKOFF);
+    long intervalUs =
+        MIN_REQUEST_INTERVAL_US << Math.min(backoff + (hasCaughtUp ? 1 : 0), MAX_BACKOFF);
     return intervalUs + context.getRandom().nextLong(intervalUs / 2);
+  }
+
+  /**
+   * Only the source can tell a stalled camera from a broken path. It is asked twice, and again
+   * before its reply lapses.
+   */
+  private boolean needsProbe(long nowUs) {
+    long replyAgeUs = nowUs - repliedUs;
+    return replied != Refusal.NONE && replyAgeUs < REPLY_LIFETIME_US
+        ? replyAgeUs > REPLY_LIFETIME_US - 2 * OUTAGE_US
+            && nowUs - probeUs > 2 * PROBE_TIMEOUT_US
+            && stream != null
+            && !stream.getState().isEnded()
+        : chunkUs != Timer.DISTANT_PAST_US
+            && probeUs < getContactUs() + OUTAGE_US + PROBE_TIMEOUT_US
+            && nowUs - probeUs > PROBE_TIMEOUT_US
+            && findRefusal(nowUs) == Refusal.UNREACHABLE;
   }
 }

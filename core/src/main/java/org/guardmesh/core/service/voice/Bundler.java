@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
-import org.guardmesh.core.transport.MediaProfile;
 import org.guardmesh.core.transport.StreamWriter;
+import org.guardmesh.core.transport.message.MediaProfile;
 import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
 
@@ -99,7 +99,7 @@ final class Bundler {
       remainingTrailerCount--;
     }
     bundle.writeVarint(0);
-    writer.append(0, firstCaptureUs, List.of(bundle.toByteArray()), false, true, 0);
+    writer.append(0, firstCaptureUs, List.of(bundle.toByteArray()), false, true, false, 0);
     bundle.truncate(0);
     if (remainingTrailerCount > 0) {
       timer.scheduleAt(nowUs + flushDelayUs);

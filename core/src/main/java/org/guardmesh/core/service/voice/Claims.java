@@ -6,9 +6,9 @@ import java.util.function.Consumer;
 import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
-import org.guardmesh.core.transport.Announcement;
 import org.guardmesh.core.transport.Stream;
-import org.guardmesh.core.transport.StreamState;
+import org.guardmesh.core.transport.cache.StreamState;
+import org.guardmesh.core.transport.message.Announcement;
 
 /**
  * The floor claims of other devices, this device's released ones, and their order. Every device

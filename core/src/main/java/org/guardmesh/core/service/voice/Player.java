@@ -3,8 +3,8 @@ package org.guardmesh.core.service.voice;
 import java.util.function.Consumer;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
-import org.guardmesh.core.transport.Chunk;
 import org.guardmesh.core.transport.Stream;
+import org.guardmesh.core.transport.cache.Chunk;
 
 /**
  * Plays one talk spurt in order. It waits for a missing chunk only while later ones can afford to.
@@ -37,14 +37,6 @@ final class Player implements Stream.Consumer {
   @Override
   public void onChunk(Chunk chunk) {
     play();
-  }
-
-  @Override
-  public void onStarved() {}
-
-  @Override
-  public boolean canUseChunks() {
-    return true;
   }
 
   private void play() {

@@ -1,7 +1,7 @@
 package org.guardmesh.core.service.voice;
 
 import java.util.Comparator;
-import org.guardmesh.core.transport.Announcement;
+import org.guardmesh.core.transport.message.Announcement;
 
 /**
  * The strength of a floor claim. The greater precedence wins, and then the lower device ID.

@@ -4,11 +4,11 @@ import org.guardmesh.core.airtime.FlowClass;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.routing.Flooder;
-import org.guardmesh.core.transport.Announcement;
-import org.guardmesh.core.transport.MediaProfile;
 import org.guardmesh.core.transport.Stream;
 import org.guardmesh.core.transport.StreamWriter;
 import org.guardmesh.core.transport.Transport;
+import org.guardmesh.core.transport.message.Announcement;
+import org.guardmesh.core.transport.message.MediaProfile;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.guardmesh.core.airtime.RadioAirtime;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.Role;
@@ -29,7 +30,9 @@ class CommandGradientTest {
             Medium.RADIO, devices.get(index), other, new TestNetwork.Link(0.05, 300, 0));
       }
       TestDevice.LinkStack stack = devices.get(index).bootLinkStack();
-      gradients.add(new CommandGradient(stack.context(), stack.link()));
+      gradients.add(
+          new CommandGradient(
+              stack.context(), stack.link(), new RadioAirtime(stack.context(), stack.link())));
     }
     network.runForMs(10_000);
     assertThat(countHops(13)).isBetween(4, 6);

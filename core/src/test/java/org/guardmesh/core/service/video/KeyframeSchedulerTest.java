@@ -28,7 +28,7 @@ class KeyframeSchedulerTest {
     }
 
     void requestAndRun(long durationMs) {
-      scheduler.request(context.getNowUs());
+      scheduler.request(context.getNowUs(), false);
       for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 10) {
         network.runForMs(10);
         if (!dueTimesMs.isEmpty() && dueTimesMs.peek() <= getNowMs()) {

@@ -1,0 +1,186 @@
+package org.guardmesh.core.airtime;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.guardmesh.core.link.LoadMonitor;
+
+/**
+ * Measures how full the radio is around this node, and with which flows.
+ *
+ * <p>A <i>load</i> is a part of the utilization: of the mesh's share of the airtime that foreign
+ * traffic leaves. It therefore assumes no radio rate, and a slow host or a poor link does not raise
+ * it. See journal/reservation.md.
+ */
+public final class CongestionMeter {
+  /** The load up to which video is admitted. Hidden senders make a mesh collapse not far above. */
+  static final double VIDEO_LIMIT = 0.35;
+
+  /** Short frames are less exposed to hidden senders. */
+  static final double VOICE_LIMIT = 0.47;
+
+  /** The load that one feed's path or tree adds at the nominal radio rate. */
+  public static final double FEED_LOAD = 0.06;
+
+  /** A first keyframe and the joins add this much to it. */
+  private static final double START_FACTOR = 1.5;
+
+  /** Among fewer contenders, a feed has fewer forwarders in range, down to the minimum share. */
+  private static final double FULL_CONTENDER_COUNT = 20;
+
+  private static final double MIN_FEED_SHARE = 0.4;
+  private static final double MAX_SLOWDOWN = 10;
+
+  private static final double TIME_CONSTANT_US = 500_000;
+  private static final double BUSY_MESH_SHARE = 0.15;
+
+  /** The oldest feeds may use up to this much of the reserve above the limit. */
+  private static final double MAX_ALLOWANCE = 0.45;
+
+  /** The allowance halves at this many better feeds, and then falls with the fourth power. */
+  private static final double HALF_ALLOWANCE_COUNT = 2.5;
+
+  /** Any closer neighbor can forward to command, so that traffic tolerates this much more load. */
+  private static final double TRANSIT_DISCOUNT = 0.2;
+
+  private final LoadMonitor monitor;
+  private final List<FlowMeter> flows = new ArrayList<>(0);
+  private long sampledAirtimeUs;
+  private double observedShare;
+  private double utilization;
+  private VenueFeeds feeds = VenueFeeds.NONE;
+
+  CongestionMeter(LoadMonitor monitor) {
+    this.monitor = monitor;
+  }
+
+  public void setFeeds(VenueFeeds feeds) {
+    this.feeds = feeds;
+  }
+
+  /** Returns the number of watched feeds in the venue. */
+  public int countFeeds() {
+    return feeds.countFeedsBefore(FlowRank.getFirst(FlowClass.UNREQUESTED_BASE));
+  }
+
+  /**
+   * Returns how much of the reserve above the limit a feed of {@code rank} may use. Later feeds
+   * leave it free, so that a fault or a keyframe does not break the first ones.
+   */
+  public double getAllowance(long rank) { // The whole reserve belongs to a pinned feed.
+    if (FlowRank.getFlowClass(rank) != FlowClass.PINNED_BASE
+        && feeds.countFeedsBefore(FlowRank.getFirst(FlowClass.EMERGENCY_BASE)) > 0) {
+      return 0;
+    }
+    double position = feeds.countFeedsBefore(rank) / HALF_ALLOWANCE_COUNT;
+    return MAX_ALLOWANCE / (1 + position * position * position * position);
+  }
+
+  /**
+   * Returns the load to reserve for a feed that has just started, with its first keyframe and
+   * joins.
+   */
+  public double getStartLoad() {
+    return START_FACTOR * getFeedLoad();
+  }
+
+  /** Returns the load of all traffic. */
+  public double getUtilization() {
+    return utilization;
+  }
+
+  /** See {@link LoadMonitor#isJammed}. */
+  public boolean isJammed() {
+    return monitor.isJammed();
+  }
+
+  /** Returns the load without enhancement, which yields to every other flow. */
+  public double getBaseLoad() {
+    return getLoadBefore(FlowRank.NO_CUTOFF);
+  }
+
+  /** Returns the load that would be left below the limit if a flow of {@code rank} started. */
+  public double getHeadroom(long rank) {
+    boolean isVoice = FlowRank.isVoice(rank);
+    double peerShare = 0;
+    int peerCount = 0;
+    for (FlowMeter flow : flows) {
+      if (flow.getRank() < rank && FlowRank.isVoice(flow.getRank()) == isVoice) {
+        peerShare += flow.getBaseShare();
+        peerCount++;
+      }
+    }
+    if (peerCount == 0 && !(isJammed() && flows.stream().anyMatch(flow -> flow.getRank() < rank))) {
+      // Refusing the only feed or the only talker would help nobody.
+      return VIDEO_LIMIT;
+    }
+    return isVoice
+        ? VOICE_LIMIT - getLoadBefore(rank) - toLoad(peerShare) / Math.max(1, peerCount)
+        : VIDEO_LIMIT - getLoadBefore(rank) - getFeedLoad() / (peerCount == 0 ? 3 : 1);
+  }
+
+  List<FlowMeter> getFlows() {
+    return flows;
+  }
+
+  double toLoad(double share) {
+    return utilization * Math.min(1, share / Math.max(1e-4, observedShare));
+  }
+
+  void charge(FlowMeter flow, FlowMeter.Usage usage, long airtimeUs, long nowUs) {
+    if (flow.charge(usage, airtimeUs, nowUs)) {
+      flows.add(flow);
+    }
+  }
+
+  void update(double elapsedUs, long nowUs) {
+    double weight = elapsedUs / (elapsedUs + TIME_CONSTANT_US);
+    long observedUs = monitor.getTotalObservedUs() - sampledAirtimeUs;
+    sampledAirtimeUs += observedUs;
+    observedShare += weight * ((double) observedUs / elapsedUs - observedShare);
+    utilization += weight * (monitor.getSharedUtilization() - utilization);
+
+    flows.removeIf(flow -> !flow.update(elapsedUs, weight, nowUs));
+  }
+
+  /**
+   * Returns the load without enhancement, and without the feeds and talkers from {@code rank} on.
+   */
+  private double getLoadBefore(long rank) {
+    double yieldingShare = 0;
+    for (FlowMeter flow : flows) {
+      yieldingShare += flow.getShare(FlowMeter.Usage.ENHANCEMENT);
+      boolean isPreview = FlowRank.getFlowClass(flow.getRank()) == FlowClass.PREVIEW;
+      // Admission leaves room for the previews of the feeds that it refuses.
+      if (flow.getRank() >= rank && (!isPreview || FlowRank.isVoice(rank))) {
+        yieldingShare += flow.getBaseShare();
+      } else if (!FlowRank.isVoice(rank)) {
+        yieldingShare += TRANSIT_DISCOUNT * flow.getShare(FlowMeter.Usage.TRANSIT);
+      }
+    }
+    return utilization - toLoad(yieldingShare);
+  }
+
+  /**
+   * Returns whether the mesh takes much airtime itself, so that what looks like a jam is probably
+   * its own distant traffic.
+   */
+  public boolean isMeshBusy() {
+    return observedShare > BUSY_MESH_SHARE;
+  }
+
+  /** Returns whether a feed is stopped here, or is refused and has previews that pass here. */
+  boolean hasRefusedFeed() {
+    return flows.stream()
+        .anyMatch(
+            flow ->
+                flow.isTerminated()
+                    || (FlowRank.getFlowClass(flow.getRank()) == FlowClass.PREVIEW
+                        && feeds.isRefused(FlowRank.getSource(flow.getRank()))));
+  }
+
+  private double getFeedLoad() {
+    double share =
+        Math.max(MIN_FEED_SHARE, Math.min(1, monitor.getContenderCount() / FULL_CONTENDER_COUNT));
+    return FEED_LOAD * share * Math.min(MAX_SLOWDOWN, monitor.getSlowdown());
+  }
+}

@@ -1,0 +1,291 @@
+package org.guardmesh.core.transport;
+
+import org.guardmesh.core.airtime.FlowRank;
+import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.routing.Router;
+import org.guardmesh.core.transport.anypath.AnypathForwarder;
+import org.guardmesh.core.transport.cache.Chunk;
+import org.guardmesh.core.transport.cache.ChunkStore;
+import org.guardmesh.core.transport.cache.SourceClock;
+import org.guardmesh.core.transport.cache.StreamState;
+import org.guardmesh.core.transport.coding.BurstEncoder;
+import org.guardmesh.core.transport.custody.CommandPolicy;
+import org.guardmesh.core.transport.message.Advert;
+import org.guardmesh.core.transport.message.AnypathFrame;
+import org.guardmesh.core.transport.message.BurstHeader;
+import org.guardmesh.core.transport.message.Custody;
+import org.guardmesh.core.transport.message.Handoff;
+import org.guardmesh.core.transport.message.Join;
+import org.guardmesh.core.transport.message.MediaProfile;
+import org.guardmesh.core.transport.message.Prune;
+import org.guardmesh.core.transport.message.RepairRequest;
+import org.guardmesh.core.transport.message.Solicit;
+import org.guardmesh.core.transport.message.Status;
+import org.guardmesh.core.transport.message.StreamId;
+import org.guardmesh.core.transport.message.Symbol;
+import org.guardmesh.core.transport.message.SymbolRequest;
+import org.guardmesh.core.transport.repair.Repairer;
+import org.guardmesh.core.transport.repair.Responder;
+import org.guardmesh.core.transport.repair.TreeDemand;
+import org.guardmesh.core.transport.repair.UpstreamTable;
+import org.guardmesh.core.transport.send.ChannelTiming;
+import org.guardmesh.core.transport.send.Egress;
+import org.guardmesh.core.transport.send.ForwardingEngine;
+import org.guardmesh.core.transport.send.Grant;
+import org.guardmesh.core.transport.send.Signaler;
+import org.guardmesh.core.transport.tree.StreamParts;
+import org.guardmesh.core.transport.tree.Tree;
+import org.guardmesh.core.transport.tree.credit.CreditTree;
+import org.guardmesh.core.transport.tree.lease.JoinRoute;
+import org.guardmesh.core.transport.tree.lease.LeaseTree;
+import org.guardmesh.core.transport.tree.lease.Subscribers;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes one stream's messages and new chunks to its parts, which do not know each other's events.
+ */
+final class StreamDispatcher {
+  /** An uplink reorders the symbols of a burst by about this much. */
+  private static final long UPLINK_BURST_US = 25_000;
+
+  private final NodeContext context;
+  private final ChannelTiming timing;
+  private final CommandSites sites;
+  private final StreamState state;
+  private final ChunkStore store;
+  private final Grant grant;
+  private final UpstreamTable upstreams = new UpstreamTable();
+  private final SourceClock clock = new SourceClock();
+  private final ForwardingEngine.StreamQueue queue;
+  private final AnypathForwarder.Flow anypath;
+  private final CommandPolicy command;
+  private final Repairer repairer;
+  private final Responder responder;
+  private final Tree tree;
+
+  StreamDispatcher(StreamServices services, StreamState state, ChunkStore store, Grant grant) {
+    context = services.context();
+    timing = services.timing();
+    sites = services.sites();
+    this.state = state;
+    this.store = store;
+    this.grant = grant;
+    MediaProfile profile = state.getProfile();
+    BurstEncoder encoder =
+        new BurstEncoder(
+            state, clock, this::createAdvert, state.isSource() ? 0 : context.getRandom().nextInt());
+    queue = services.engine().createQueue(profile, store, grant, encoder, this::createCustody);
+    anypath = services.forwarder().createFlow(state.getId(), store, grant, encoder);
+    Signaler signaler = new Signaler(context, services.link(), timing, profile);
+    StreamParts parts = new StreamParts(context, state, store, grant, signaler, timing, queue);
+    command = new CommandPolicy(parts, services.gradient(), services.candidates(), anypath);
+    Subscribers subscribers = profile.equals(MediaProfile.VOICE) ? new Subscribers(sites) : null;
+    TreeDemand demand = subscribers == null ? TreeDemand.NONE : subscribers;
+    repairer = new Repairer(parts, upstreams, demand);
+    responder = new Responder(parts, demand, this::createAdvert);
+    Router router = services.router();
+    int source = StreamId.getSource(state.getId());
+    JoinRoute.Finder finder =
+        excludedIds ->
+            excludedIds.length == 0
+                ? router.findRoute(source)
+                : router.findDetour(source, excludedIds);
+    tree =
+        subscribers == null
+            ? new CreditTree(parts, sites, finder)
+            : new LeaseTree(parts, upstreams, subscribers, repairer, responder, finder);
+  }
+
+  Tree getTree() {
+    return tree;
+  }
+
+  /** Returns when this node last transmitted data of the stream. */
+  long getSentUs() {
+    return Math.max(queue.getSentUs(), anypath.getSentUs());
+  }
+
+  /** Sends a new chunk at its source, but not on the radio for {@code delayUs}. */
+  void onAppended(Chunk chunk, boolean isCommandBound, long delayUs) {
+    long nowUs = context.getNowUs();
+    queue.holdUntil(nowUs + delayUs);
+    if (isCommandBound) {
+      command.start(chunk, nowUs);
+    }
+    onComplete(chunk, nowUs);
+  }
+
+  /** Pushes base chunks from the source to command again, starting at {@code sequence}. */
+  void resend(int sequence) {
+    command.resend(sequence, context.getNowUs());
+  }
+
+  void advertiseKeyframe(Neighbor neighbor) {
+    long nowUs = context.getNowUs();
+    responder.onSolicit(
+        neighbor, new Solicit(state.getId(), store.getStartSequence(nowUs), false, false), nowUs);
+  }
+
+  void onSymbol(Neighbor sender, Symbol symbol, @Nullable AnypathFrame frame) {
+    long nowUs = context.getNowUs();
+    BurstHeader burst = symbol.getBurst();
+    long maxAgeUs = state.getProfile().maxAgeUs();
+    if (sender.getMedium() == Medium.RADIO) {
+      grant.chargeSymbol(symbol, frame != null || burst.custody() != null);
+    }
+    long captureUs = clock.boundCaptureUs(sender, burst, nowUs);
+    if (captureUs < nowUs - maxAgeUs || captureUs > nowUs) {
+      context.getCounters(MediaCounter.class).increment(MediaCounter.MEDIA_DROPPED_STALE);
+      return;
+    }
+    Chunk chunk = findOrAddChunk(burst.chunk().getLayer(), burst.chunk().sequence(), nowUs);
+    if (chunk == null) {
+      return;
+    }
+    if (!state.isSource()) {
+      grant.mergeRank(burst.chunk());
+      store.mergeHeader(burst.chunk(), nowUs);
+      store.mergeAdvert(burst.advert(), nowUs);
+    }
+    if (state.getLabel().isEmpty()) {
+      state.setLabel(burst.label());
+    }
+    if (sender.getMedium() == Medium.LAN || frame != null) {
+      chunk.markOnLan();
+    }
+
+    long burstEndUs =
+        nowUs
+            + (sender.getMedium() == Medium.UPLINK
+                ? UPLINK_BURST_US
+                : timing.getBurstUs(burst.chunk(), symbol.getRemaining()));
+    chunk.onBurst(burstEndUs);
+    boolean wasMissing = !chunk.isComplete();
+    if (sender.getMedium() == Medium.RADIO) {
+      chunk.countHeardSymbol();
+    }
+    if (sender.isVerified() && (burst.custody() != null || chunk.findCustody() != null)) {
+      upstreams.onAdvert(sender, burst.advert(), context.getDeviceId(), nowUs);
+      if (burst.custody() != null) {
+        command.onCustody(sender, chunk, burst.custody(), burstEndUs, nowUs);
+      }
+    }
+    if (wasMissing) {
+      chunk.addSymbol(
+          frame == null || sender.getId() == StreamId.getSource(state.getId()) ? sender : null,
+          symbol,
+          captureUs,
+          maxAgeUs);
+      if (chunk.isComplete()) {
+        onComplete(chunk, nowUs);
+      } else {
+        repairer.onSymbol(chunk, burstEndUs, nowUs);
+      }
+    }
+    tree.onSymbol(sender, symbol, chunk, wasMissing, nowUs);
+    if (frame != null && sender.isVerified() && !chunk.isEmpty()) {
+      anypath.onPart(sender, frame, chunk, symbol, burstEndUs);
+    }
+  }
+
+  void onStatus(Neighbor sender, Status status) {
+    long nowUs = context.getNowUs();
+    grant.chargeSignal(sender, 0);
+    if (!state.isSource()) {
+      store.mergeAdvert(status.advert(), nowUs);
+    }
+    tree.onStatus(sender, status, nowUs);
+    responder.onStatusOverheard(status.advert());
+    repairer.onStatus(status.advert(), nowUs);
+  }
+
+  void onJoin(Neighbor sender, Join join) {
+    long nowUs = context.getNowUs();
+    grant.chargeSignal(sender, 0);
+
+    tree.onJoin(sender, join, nowUs);
+  }
+
+  void onRepairRequest(Neighbor sender, RepairRequest request) {
+    long nowUs = context.getNowUs();
+    grant.chargeSignal(sender, request.layer());
+
+    if (request.holder() != context.getDeviceId()) {
+      repairer.onRequestOverheard(sender, request, nowUs);
+      return;
+    }
+    Chunk chunk = store.findComplete(request.layer(), request.sequence());
+    if (sender.getMedium() == Medium.RADIO && grant.getLevel() == FlowRank.REFUSED_LEVEL) {
+      responder.onJoin(sender, nowUs);
+    } else if (chunk != null
+        && request.count() > 0
+        && !command.answerStaleRequest(sender, chunk, nowUs)) {
+      tree.onRepairRequest(chunk, nowUs);
+      queue.repair(chunk, Egress.toward(sender), request.count(), nowUs);
+    }
+  }
+
+  void onSolicit(Neighbor sender, Solicit solicit) {
+    long nowUs = context.getNowUs();
+    grant.chargeSignal(sender, 0);
+
+    responder.onSolicit(sender, solicit, nowUs);
+    repairer.onSolicitOverheard(nowUs);
+    tree.onSolicit(solicit, nowUs);
+  }
+
+  void onHandoff(Neighbor sender, Handoff handoff) {
+    long nowUs = context.getNowUs();
+    grant.chargeSignal(sender, handoff.layer());
+    boolean isOffer = handoff.custody().indexOf(context.getDeviceId()) >= 0;
+    Chunk chunk =
+        isOffer
+            ? findOrAddChunk(handoff.layer(), handoff.sequence(), nowUs)
+            : store.find(handoff.layer(), handoff.sequence());
+    if (chunk != null) {
+      command.onCustody(sender, chunk, handoff.custody(), nowUs, nowUs);
+      if (isOffer && !chunk.isComplete()) {
+        upstreams.findOrAdd(sender, nowUs).onHeard();
+        repairer.onSymbol(chunk, nowUs, nowUs);
+      }
+    }
+  }
+
+  void onSymbolRequest(Neighbor sender, SymbolRequest request) {
+    grant.chargeSignal(
+        sender, request.deficits().isEmpty() ? 0 : request.deficits().get(0).layer());
+    tree.onSymbolRequest(sender, request, context.getNowUs());
+  }
+
+  void onPrune(Neighbor sender, Prune prune) {
+    tree.onPrune(sender, prune, context.getNowUs());
+  }
+
+  void onFloodCopy(Neighbor sender, int version, int senderCost) {
+    tree.onFloodCopy(sender, version, senderCost);
+  }
+
+  private @Nullable Chunk findOrAddChunk(int layer, int sequence, long nowUs) {
+    return state.isSource() ? store.find(layer, sequence) : store.findOrAdd(layer, sequence, nowUs);
+  }
+
+  private void onComplete(Chunk chunk, long nowUs) {
+    boolean isNewest = store.onComplete(chunk, nowUs);
+    if (isNewest) {
+      grant.onProgress(chunk, sites.isServedByPush());
+    }
+    repairer.onComplete(chunk);
+    command.onComplete(chunk, nowUs);
+    tree.onComplete(chunk, isNewest, nowUs);
+  }
+
+  private Advert createAdvert(Egress egress, long nowUs) {
+    return tree.createAdvert(egress, nowUs);
+  }
+
+  private @Nullable Custody createCustody(Chunk chunk, Egress egress, long endUs) {
+    return command.onBurst(chunk, egress, endUs);
+  }
+}

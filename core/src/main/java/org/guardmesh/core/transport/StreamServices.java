@@ -1,0 +1,24 @@
+package org.guardmesh.core.transport;
+
+import org.guardmesh.core.airtime.RadioAirtime;
+import org.guardmesh.core.link.LinkLayer;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.routing.Router;
+import org.guardmesh.core.routing.gradient.CommandGradient;
+import org.guardmesh.core.transport.anypath.AnypathForwarder;
+import org.guardmesh.core.transport.custody.CandidateSelector;
+import org.guardmesh.core.transport.send.ChannelTiming;
+import org.guardmesh.core.transport.send.ForwardingEngine;
+
+/** The parts of this node that all of its streams share. */
+record StreamServices(
+    NodeContext context,
+    LinkLayer link,
+    Router router,
+    RadioAirtime airtime,
+    ChannelTiming timing,
+    ForwardingEngine engine,
+    CommandGradient gradient,
+    CandidateSelector candidates,
+    CommandSites sites,
+    AnypathForwarder forwarder) {}

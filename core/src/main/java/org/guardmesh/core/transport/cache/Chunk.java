@@ -1,0 +1,230 @@
+package org.guardmesh.core.transport.cache;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.guardmesh.core.airtime.FlowRank;
+import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.transport.coding.ErasureCode;
+import org.guardmesh.core.transport.custody.CustodyRecord;
+import org.guardmesh.core.transport.message.ChunkHeader;
+import org.guardmesh.core.transport.message.Symbol;
+import org.jspecify.annotations.Nullable;
+
+/** A chunk that this node holds in whole, in part, or only knows to exist. */
+public final class Chunk {
+  private final int layer;
+  private final int sequence;
+  private final long discoveredUs;
+  private long expiryUs;
+  private @Nullable ChunkHeader header;
+  private final List<Neighbor> senders = new ArrayList<>(2);
+  private @Nullable CustodyRecord custody;
+  private long captureUs;
+  private Symbol[] symbols = new Symbol[0];
+  private int symbolCount;
+  private byte @Nullable [] data;
+  private boolean isComplete;
+  private boolean isOnLan;
+  private boolean isAnypathOrigin;
+  private long sentUntilUs = Timer.DISTANT_PAST_US;
+  private int sentCount;
+  private int heardCount;
+  private long lastBurstEndUs;
+
+  Chunk(int layer, int sequence, long discoveredUs, long expiryUs) {
+    this.layer = layer;
+    this.sequence = sequence;
+    this.discoveredUs = discoveredUs;
+    lastBurstEndUs = discoveredUs;
+    this.expiryUs = expiryUs;
+  }
+
+  public int getLayer() {
+    return layer;
+  }
+
+  public int getSequence() {
+    return sequence;
+  }
+
+  /** Returns the header of a chunk of which at least one symbol has arrived. */
+  public ChunkHeader getHeader() {
+    return Objects.requireNonNull(header);
+  }
+
+  /** Returns a lower bound on the capture time, on this node's clock. */
+  public long getCaptureUs() {
+    return captureUs;
+  }
+
+  /**
+   * Returns the content of a complete chunk. Decoding is deferred, as overhearers rarely need it.
+   */
+  public byte[] getData() {
+    if (data == null) {
+      data = symbols.length == 1 && symbols[0].getIndex() == 0 ? symbols[0].getPayload() : decode();
+      symbols = new Symbol[0];
+    }
+    return data;
+  }
+
+  /** Returns when the latest burst of the chunk that this node heard ends, or its discovery. */
+  public long getLastBurstEndUs() {
+    return lastBurstEndUs;
+  }
+
+  public void onBurst(long endUs) {
+    lastBurstEndUs = Math.max(lastBurstEndUs, endUs);
+  }
+
+  public int getHeardCount() {
+    return heardCount;
+  }
+
+  public long getDiscoveredUs() {
+    return discoveredUs;
+  }
+
+  public long getExpiryUs() {
+    return expiryUs;
+  }
+
+  public boolean isComplete() {
+    return isComplete;
+  }
+
+  public boolean isEmpty() {
+    return header == null;
+  }
+
+  /** Returns the chunk's level, or the lowest of its layer while no symbol has arrived. */
+  public int getLevel() {
+    return header == null ? FlowRank.getFrameLevel(layer, 0) : header.level();
+  }
+
+  public int getMissingCount() {
+    return header == null ? ChunkHeader.MAX_SYMBOL_COUNT : header.getSymbolCount() - symbolCount;
+  }
+
+  /** Returns the neighbors whose symbols arrived while the chunk was incomplete. */
+  public List<Neighbor> getSenders() {
+    return senders;
+  }
+
+  /** Returns this node's part in taking the chunk to command, if it is known to go there. */
+  public @Nullable CustodyRecord findCustody() {
+    return custody;
+  }
+
+  public CustodyRecord findOrAddCustody() {
+    if (custody == null) {
+      custody = new CustodyRecord();
+    }
+    return custody;
+  }
+
+  /** Returns whether this node is a candidate to take the chunk on towards command. */
+  public boolean isOffered() {
+    return custody != null && custody.isOffered();
+  }
+
+  /** Returns whether this node has yet to hand the chunk over towards command. */
+  public boolean isHeld() {
+    return custody != null && custody.isHolding();
+  }
+
+  public void countHeardSymbol() {
+    heardCount++;
+  }
+
+  /** Returns how many times over this node has received the chunk on the radio. */
+  public double getHeardCopyCount() {
+    return (double) heardCount / getHeader().getSymbolCount();
+  }
+
+  public boolean isOnLan() {
+    return isOnLan;
+  }
+
+  public void markOnLan() {
+    isOnLan = true;
+  }
+
+  /** Returns whether this node has put the chunk on the anypath, which sends all of its parts. */
+  public boolean isAnypathOrigin() {
+    return isAnypathOrigin;
+  }
+
+  public void markAnypathOrigin() {
+    isAnypathOrigin = true;
+  }
+
+  public boolean wasSentOnRadio() {
+    return sentUntilUs != Timer.DISTANT_PAST_US;
+  }
+
+  /** Returns when this node's latest radio burst of the chunk ends. */
+  public long getSentUntilUs() {
+    return sentUntilUs;
+  }
+
+  public void markSentOnRadio(long untilUs) {
+    sentUntilUs = untilUs;
+  }
+
+  /** Counts a symbol that this node sends, and returns how many preceded it. */
+  public int countSentSymbol() {
+    return sentCount++;
+  }
+
+  /** Completes the chunk at its source. */
+  void setData(ChunkHeader header, byte[] data) {
+    this.header = header;
+    this.data = data;
+    captureUs = header.sourceTimeUs();
+    isComplete = true;
+  }
+
+  /** Stores a symbol of an incomplete chunk, unless it is a duplicate or of another length. */
+  public void addSymbol(@Nullable Neighbor sender, Symbol symbol, long captureUs, long maxAgeUs) {
+    if (sender != null && !senders.contains(sender)) {
+      senders.add(sender);
+    }
+    if (header == null) {
+      header = symbol.getBurst().chunk();
+      this.captureUs = captureUs;
+      symbols = new Symbol[header.getSymbolCount()];
+    } else if (symbol.getBurst().chunk().length() != header.length()) {
+      return;
+    }
+    this.captureUs = Math.max(this.captureUs, captureUs);
+    expiryUs = this.captureUs + maxAgeUs;
+    for (int index = 0; index < symbolCount; index++) {
+      if (symbols[index].getIndex() == symbol.getIndex()) {
+        return;
+      }
+    }
+    symbols[symbolCount++] = symbol;
+    isComplete = symbolCount == symbols.length;
+  }
+
+  private byte[] decode() {
+    byte[] decoded = null;
+    byte[][] payloads = new byte[symbolCount][];
+    int[] indexes = new int[symbolCount];
+    for (int index = 0; index < symbolCount; index++) {
+      payloads[index] = symbols[index].getPayload();
+      indexes[index] = symbols[index].getIndex();
+      decoded = decoded == null ? symbols[index].getDecodedChunk() : decoded;
+    }
+    if (decoded == null) {
+      decoded = ErasureCode.decode(payloads, indexes, getHeader().length());
+    }
+    for (Symbol symbol : symbols) {
+      symbol.setDecodedChunk(decoded);
+    }
+    return decoded;
+  }
+}

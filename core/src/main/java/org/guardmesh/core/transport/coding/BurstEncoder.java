@@ -1,0 +1,76 @@
+package org.guardmesh.core.transport.coding;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.transport.cache.Chunk;
+import org.guardmesh.core.transport.cache.SourceClock;
+import org.guardmesh.core.transport.cache.StreamState;
+import org.guardmesh.core.transport.message.BurstHeader;
+import org.guardmesh.core.transport.message.Custody;
+import org.guardmesh.core.transport.message.Symbol;
+import org.guardmesh.core.transport.send.Egress;
+import org.jspecify.annotations.Nullable;
+
+/** Turns one stream's chunks into bursts of coded symbols. */
+public final class BurstEncoder {
+  private final StreamState state;
+  private final SourceClock clock;
+  private final AdvertSource adverts;
+  private final int firstIndex;
+  private int radioSerial;
+
+  /** Creates an encoder. Forwarders start at different indexes, so that their symbols add up. */
+  public BurstEncoder(StreamState state, SourceClock clock, AdvertSource adverts, int firstIndex) {
+    this.state = state;
+    this.clock = clock;
+    this.adverts = adverts;
+    this.firstIndex = firstIndex;
+  }
+
+  public List<Symbol> encode(
+      Chunk chunk, Egress egress, int count, @Nullable Custody custody, long nowUs) {
+
+    BurstHeader burst =
+        new BurstHeader(
+            adverts.createAdvert(egress, nowUs),
+            chunk.getHeader(),
+            chunk.getCaptureUs(),
+            state.isSource() ? 0 : clock.getDepth(),
+            custody,
+            state.getLabel());
+    int symbolCount = chunk.getHeader().getSymbolCount();
+    // A chunk of one symbol needs no coding: every symbol is a copy.
+    ErasureCode code = symbolCount == 1 ? null : new ErasureCode(chunk.getData(), symbolCount);
+    // Two forwarders whose indexes overlap for one chunk do not overlap for the next.
+    int offset = (firstIndex * (2 * chunk.getSequence() + 1)) >>> 24;
+    List<Symbol> symbols = new ArrayList<>(count);
+    for (int remaining = count - 1; remaining >= 0; remaining--) {
+      int index = code == null ? 0 : (offset + chunk.countSentSymbol()) % ErasureCode.INDEX_COUNT;
+      radioSerial += egress.medium() == Medium.RADIO ? 1 : 0;
+      symbols.add(
+          new Symbol(
+              burst,
+              index,
+              remaining,
+              radioSerial & 0xff,
+              code == null ? chunk.getData() : code.encode(index)));
+    }
+    return symbols;
+  }
+
+  /** Returns the uncoded part {@code index} of {@code chunk}, which this node may hold in part. */
+  public Symbol encodePart(
+      Chunk chunk, Egress egress, int index, int remaining, byte[] payload, long nowUs) {
+    radioSerial += egress.medium() == Medium.RADIO ? 1 : 0;
+    BurstHeader burst =
+        new BurstHeader(
+            adverts.createAdvert(egress, nowUs),
+            chunk.getHeader(),
+            chunk.getCaptureUs(),
+            state.isSource() ? 0 : clock.getDepth(),
+            null,
+            state.getLabel());
+    return new Symbol(burst, index, remaining, radioSerial & 0xff, payload);
+  }
+}

@@ -1,0 +1,111 @@
+package org.guardmesh.core.transport.send;
+
+import org.guardmesh.core.link.Airtime;
+import org.guardmesh.core.link.LinkLayer;
+import org.guardmesh.core.link.LoadMonitor;
+import org.guardmesh.core.platform.Host;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.transport.message.ChunkHeader;
+
+/**
+ * Turns the channel's measured speed and load into the transport's delays and timeouts.
+ *
+ * <p>A broadcast has no acknowledgement, so the radio never widens its contention window, and a few
+ * simultaneous senders already lose most of their frames. The backoff that the radio lacks is here.
+ */
+public final class ChannelTiming {
+  private static final int FULL_FRAME_US = Airtime.getFrameUs(Host.MAX_DATAGRAM_BYTES);
+  private static final long LATENCY_BOUND_US = 3_000;
+
+  /** Longer timeouts would add more delay than the retries that they save. */
+  private static final double MAX_UTILIZATION_FOR_TIMEOUTS = 0.6;
+
+  private static final long IDLE_BACKOFF_US = 600;
+  private static final long SATURATED_BACKOFF_US = 8_000;
+
+  private final NodeContext context;
+  private final LinkLayer link;
+  private final LoadMonitor load;
+
+  private long quietUs;
+  private long clearAheadUs;
+
+  public ChannelTiming(NodeContext context, LinkLayer link) {
+    this.context = context;
+    this.link = link;
+    load = link.getLoadMonitor();
+  }
+
+  public long drawUs(long boundUs) {
+    return boundUs <= 0 ? 0 : context.getRandom().nextLong(boundUs);
+  }
+
+  /** Stretches a timeout by the queueing delay that the channel's speed and load imply. */
+  public long scaleByLoad(long timeoutUs) {
+    return (long)
+        (timeoutUs
+            * load.getSlowdown()
+            / (1 - Math.min(MAX_UTILIZATION_FOR_TIMEOUTS, load.getUtilization())));
+  }
+
+  /** Returns how much longer than on an ideal host a frame takes from one process to the next. */
+  public long getLatencyUs() {
+    return link.getExtraLatencyUs();
+  }
+
+  /** Returns whether a round trip costs more time than sending a whole chunk again. */
+  public boolean isLatencyBound() {
+    return getLatencyUs() > LATENCY_BOUND_US;
+  }
+
+  /**
+   * Returns the timeout for an answer that takes {@code idealUs} on an idle channel and ideal
+   * hosts.
+   */
+  public long getAnswerTimeoutUs(long idealUs) {
+    return scaleByLoad(idealUs) + 5 * getLatencyUs() / 2;
+  }
+
+  /** Returns how long {@code count} symbols of {@code header} take. */
+  public long getBurstUs(ChunkHeader header, int count) {
+    return getFramesUs(header.getSymbolAirtimeUs(), count);
+  }
+
+  /** Returns how long {@code count} symbols of the largest size take. */
+  public long getFullBurstUs(int count) {
+    return getFramesUs(FULL_FRAME_US, count);
+  }
+
+  /** Returns when the last burst that this node has overheard ends. */
+  public long getQuietUs() {
+    return quietUs;
+  }
+
+  /**
+   * Returns when the last chunk that was overheard going to command is out of the candidates'
+   * range.
+   */
+  long getClearAheadUs() {
+    return clearAheadUs;
+  }
+
+  public void onBurst(long endUs) {
+    quietUs = Math.max(quietUs, endUs);
+  }
+
+  public void onBurstAhead(long clearUs) {
+    clearAheadUs = Math.max(clearAheadUs, clearUs);
+  }
+
+  /** Returns a delay for a burst that has deferred to another, as its neighbors' have. */
+  public long drawBackoffUs() {
+    return drawUs(
+        (long)
+            ((IDLE_BACKOFF_US + SATURATED_BACKOFF_US * load.getUtilization())
+                * load.getSlowdown()));
+  }
+
+  private long getFramesUs(int airtimeUs, int count) {
+    return count == 0 ? 0 : (long) (load.getSlowdown() * count * (airtimeUs + Airtime.ACCESS_US));
+  }
+}

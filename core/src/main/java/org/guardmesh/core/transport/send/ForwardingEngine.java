@@ -1,0 +1,326 @@
+package org.guardmesh.core.transport.send;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.guardmesh.core.link.LinkLayer;
+import org.guardmesh.core.link.TrafficClass;
+import org.guardmesh.core.platform.Counters;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.transport.MediaCounter;
+import org.guardmesh.core.transport.cache.Chunk;
+import org.guardmesh.core.transport.cache.ChunkStore;
+import org.guardmesh.core.transport.coding.BurstEncoder;
+import org.guardmesh.core.transport.message.ChunkHeader;
+import org.guardmesh.core.transport.message.Custody;
+import org.guardmesh.core.transport.message.MediaProfile;
+import org.guardmesh.core.transport.message.Symbol;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Spends this node's grants: sends the chunks of all its streams in rank order, and drops those
+ * that have no grant or have become useless.
+ *
+ * <p>After a radio burst, a stream leaves room for the next two hops to forward it: they are hidden
+ * from this node, and would collide with its next burst at the node in between.
+ */
+public final class ForwardingEngine {
+  /** An enhancement chunk that waits longer at one hop is overtaken by the next base frame. */
+  public static final long ENHANCEMENT_DELAY_LIMIT_US = 100_000;
+
+  /** On a slow channel, a longer wait would cost a stream more than the collisions. */
+  private static final long MAX_PACING_US = 15_000;
+
+  private static final double HIDDEN_HOP_COUNT = 2;
+
+  /** A large keyframe fills every hop for a long time, so repairs and siblings need room too. */
+  private static final double LARGE_KEYFRAME_HOP_COUNT = 4;
+
+  /** The chunks of a small keyframe are shorter than this. */
+  private static final int LARGE_KEYFRAME_SYMBOL_COUNT = 4;
+
+  /** A burst is built only when the radio is about to send it, so that its advert is current. */
+  private static final long MAX_BACKLOG_US = 3_000;
+
+  /**
+   * Copies of a one-symbol chunk that were queued together would share a datagram, and its fate.
+   */
+  private static final long COPY_SPACING_US = 300;
+
+  /** Supplies the custody statement of a burst that ends at {@code endUs}, if it has one. */
+  public interface CustodySource {
+    @Nullable Custody onBurst(Chunk chunk, Egress egress, long endUs);
+  }
+
+  /** One stream's entrance to the engine. */
+  public final class StreamQueue {
+    private final MediaProfile profile;
+    private final ChunkStore store;
+    private final Grant grant;
+    private final BurstEncoder encoder;
+    private final CustodySource custodySource;
+    private long pacedUntilUs;
+    private long sentUs = Timer.DISTANT_PAST_US;
+
+    private StreamQueue(
+        MediaProfile profile,
+        ChunkStore store,
+        Grant grant,
+        BurstEncoder encoder,
+        CustodySource custodySource) {
+      this.profile = profile;
+      this.store = store;
+      this.grant = grant;
+      this.encoder = encoder;
+      this.custodySource = custodySource;
+    }
+
+    public long getPacedUntilUs() {
+      return pacedUntilUs;
+    }
+
+    public long getSentUs() {
+      return sentUs;
+    }
+
+    /** Returns whether base chunk {@code sequence} waits for its first radio burst. */
+    public boolean isQueued(int sequence) {
+      for (Burst burst : bursts) {
+        if (burst.queue.equals(this)
+            && burst.chunk.getLayer() == 0
+            && burst.chunk.getSequence() == sequence
+            && !burst.policies.isEmpty()
+            && burst.egress.medium() == Medium.RADIO) {
+          return !burst.chunk.wasSentOnRadio();
+        }
+      }
+      return false;
+    }
+
+    /** Keeps whole chunks off the radio until {@code timeUs}. */
+    public void holdUntil(long timeUs) {
+      pacedUntilUs = Math.max(pacedUntilUs, timeUs);
+    }
+
+    /** Queues {@code count} symbols for {@code policy}, and returns when they can start. */
+    public long submit(NextHopPolicy policy, Chunk chunk, Egress egress, int count, long readyUs) {
+      Burst burst = enqueue(this, chunk, egress, count, readyUs);
+      burst.policies.add(policy);
+      return getStartUs(burst, context.getNowUs());
+    }
+
+    /**
+     * Queues {@code count} more symbols, unless the request crossed a burst that may satisfy it.
+     */
+    public void repair(Chunk chunk, Egress egress, int count, long nowUs) {
+      if (egress.medium() != Medium.RADIO
+          || nowUs >= chunk.getSentUntilUs() + timing.getLatencyUs()) {
+        ChunkHeader header = chunk.getHeader();
+        int maxCount =
+            header.getSymbolCount()
+                + (header.isKeyframe() && egress.medium() == Medium.RADIO ? 1 : 0);
+        enqueue(this, chunk, egress, Math.min(count, maxCount), nowUs).isRepair = true;
+      }
+    }
+  }
+
+  /** A queued transmission, which serves every policy and repair that asks for the same chunk. */
+  private static final class Burst {
+    private final StreamQueue queue;
+    private final Chunk chunk;
+    private final Egress egress;
+    private final List<NextHopPolicy> policies = new ArrayList<>(2);
+    private int count;
+    private long readyUs = Timer.NEVER;
+    private boolean isRepair;
+
+    Burst(StreamQueue queue, Chunk chunk, Egress egress) {
+      this.queue = queue;
+      this.chunk = chunk;
+      this.egress = egress;
+    }
+
+    boolean precedes(Burst other) {
+      long rank = queue.grant.getRank(chunk);
+      long otherRank = other.queue.grant.getRank(other.chunk);
+      return rank < otherRank
+          || (rank == otherRank && chunk.getSequence() < other.chunk.getSequence());
+    }
+  }
+
+  private final NodeContext context;
+  private final LinkLayer link;
+  private final ChannelTiming timing;
+  private final UplinkGrants uplinkGrants;
+  private final Counters<MediaCounter> counters;
+  private final Timer timer;
+  private final List<Burst> bursts = new ArrayList<>(0);
+
+  public ForwardingEngine(
+      NodeContext context, LinkLayer link, ChannelTiming timing, UplinkGrants uplinkGrants) {
+    this.uplinkGrants = uplinkGrants;
+    this.context = context;
+    this.link = link;
+    this.timing = timing;
+    counters = context.getCounters(MediaCounter.class);
+    timer = context.createTimer(this::sendReadyBursts);
+  }
+
+  public StreamQueue createQueue(
+      MediaProfile profile,
+      ChunkStore store,
+      Grant grant,
+      BurstEncoder encoder,
+      CustodySource custodySource) {
+    return new StreamQueue(profile, store, grant, encoder, custodySource);
+  }
+
+  private Burst enqueue(StreamQueue queue, Chunk chunk, Egress egress, int count, long readyUs) {
+    timer.scheduleNoLaterThan(readyUs);
+    Burst burst = null;
+    for (Burst queued : bursts) {
+      burst = queued.chunk.equals(chunk) && queued.egress.equals(egress) ? queued : burst;
+    }
+    if (burst == null) {
+      burst = new Burst(queue, chunk, egress);
+      bursts.add(burst);
+    }
+    burst.count = Math.max(burst.count, count);
+    burst.readyUs = Math.min(burst.readyUs, readyUs);
+    return burst;
+  }
+
+  private void sendReadyBursts() {
+    long nowUs = context.getNowUs();
+    bursts.removeIf(burst -> dropIfObsolete(burst, nowUs));
+    while (!bursts.isEmpty()) {
+      Burst next = null;
+      long wakeUs = Timer.NEVER;
+      boolean hasBaseBurst = false;
+      for (Burst burst : bursts) {
+        long startUs = getStartUs(burst, nowUs);
+        hasBaseBurst |= burst.chunk.getLayer() == 0;
+        if (startUs > nowUs) {
+          wakeUs = Math.min(wakeUs, startUs);
+        } else if (next == null || burst.precedes(next)) {
+          next = burst;
+        }
+      }
+      if (next == null) {
+        // Every neighbor that defers to one burst would otherwise start in the same slot.
+        boolean isShared = wakeUs == timing.getQuietUs() || wakeUs == timing.getClearAheadUs();
+        timer.scheduleAt(
+            wakeUs + (isShared ? timing.drawBackoffUs() * (hasBaseBurst ? 2 : 5) / 5 : 0));
+        return;
+      }
+      int count = next.chunk.getHeader().getSymbolCount() == 1 ? 1 : next.count;
+      if (tryChargeUplink(next, count, nowUs)) {
+        send(next, count, nowUs);
+      } else {
+        counters.increment(MediaCounter.MEDIA_DROPPED_SHED);
+      }
+      next.count -= count;
+      next.readyUs = nowUs + COPY_SPACING_US + timing.getLatencyUs();
+      if (next.count == 0) {
+        bursts.remove(next);
+      }
+    }
+  }
+
+  /** A chunk in custody was charged when its path was selected. */
+  private boolean tryChargeUplink(Burst burst, int count, long nowUs) {
+    Chunk chunk = burst.chunk;
+    return burst.egress.medium() != Medium.UPLINK
+        || chunk.isHeld()
+        || uplinkGrants.tryGrant(
+            Objects.requireNonNull(burst.egress.peer()),
+            chunk.getHeader(),
+            count,
+            burst.queue.grant.getRank(chunk),
+            nowUs);
+  }
+
+  private boolean dropIfObsolete(Burst burst, long nowUs) {
+    Chunk chunk = burst.chunk;
+    if (burst.queue.store.isObsolete(chunk, nowUs)
+        || (chunk.getLayer() > 0 && nowUs - burst.readyUs > ENHANCEMENT_DELAY_LIMIT_US)) {
+      counters.increment(MediaCounter.MEDIA_DROPPED_EXPIRED);
+      return true;
+    }
+
+    burst.policies.removeIf(policy -> !policy.isPending(chunk, burst.egress));
+    if (burst.egress.medium() == Medium.RADIO && !burst.queue.grant.admits(chunk)) {
+      counters.increment(
+          chunk.getLayer() == 0
+              ? MediaCounter.MEDIA_DROPPED_REFUSED
+              : MediaCounter.MEDIA_DROPPED_SHED);
+      burst.policies.forEach(policy -> policy.onShed(chunk, nowUs));
+      return true;
+    }
+    if (burst.egress.medium() == Medium.RADIO) {
+      burst.queue.grant.checkDelay(chunk, burst.readyUs, nowUs);
+    }
+    return burst.policies.isEmpty() && !burst.isRepair;
+  }
+
+  private long getStartUs(Burst burst, long nowUs) {
+    StreamQueue queue = burst.queue;
+    if (burst.egress.medium() != Medium.RADIO || !queue.profile.hasMultiSymbolChunks()) {
+      return burst.readyUs;
+    }
+    long startUs = Math.max(burst.readyUs, timing.getQuietUs());
+    boolean isHeld = burst.chunk.isHeld();
+    if (!burst.policies.isEmpty()
+        || (!isHeld && burst.count >= burst.chunk.getHeader().getSymbolCount())) {
+      startUs =
+          Math.max(startUs, Math.max(queue.pacedUntilUs, isHeld ? timing.getClearAheadUs() : 0));
+    }
+    if (startUs > nowUs) {
+      return startUs;
+    }
+    long backlogUs = link.getBacklogUs(queue.profile.getTrafficClass(burst.chunk.getLayer()));
+    return backlogUs > MAX_BACKLOG_US ? nowUs + backlogUs - MAX_BACKLOG_US / 2 : startUs;
+  }
+
+  private void send(Burst burst, int count, long nowUs) {
+    StreamQueue queue = burst.queue;
+    Chunk chunk = burst.chunk;
+    boolean isRadio = burst.egress.medium() == Medium.RADIO;
+    TrafficClass trafficClass = queue.profile.getTrafficClass(chunk.getLayer());
+    long startUs = nowUs + (isRadio ? link.getBacklogUs(trafficClass) : 0);
+    long durationUs = isRadio ? timing.getBurstUs(chunk.getHeader(), count) : 0;
+    long endUs = startUs + durationUs;
+    queue.sentUs = nowUs;
+    if (isRadio) {
+      chunk.markSentOnRadio(endUs);
+      queue.holdUntil(
+          endUs
+              + Math.min(MAX_PACING_US, (long) (getPacingFactor(chunk.getHeader()) * durationUs)));
+    } else if (burst.egress.medium() == Medium.LAN) {
+      chunk.markOnLan();
+    }
+    Custody custody = queue.custodySource.onBurst(chunk, burst.egress, endUs);
+    long deadlineUs =
+        chunk.getLayer() == 0 ? chunk.getExpiryUs() : nowUs + ENHANCEMENT_DELAY_LIMIT_US;
+    for (Symbol symbol : queue.encoder.encode(chunk, burst.egress, count, custody, nowUs)) {
+      burst.egress.send(link, trafficClass, symbol, deadlineUs);
+      if (isRadio) {
+        queue.grant.chargeSymbol(symbol, custody != null);
+      }
+    }
+
+    counters.add(
+        burst.policies.isEmpty()
+            ? MediaCounter.MEDIA_SYMBOLS_REPAIRED
+            : MediaCounter.MEDIA_SYMBOLS_FORWARDED,
+        count);
+  }
+
+  private static double getPacingFactor(ChunkHeader header) {
+    return header.isKeyframe() && header.getSymbolCount() >= LARGE_KEYFRAME_SYMBOL_COUNT
+        ? LARGE_KEYFRAME_HOP_COUNT
+        : HIDDEN_HOP_COUNT;
+  }
+}

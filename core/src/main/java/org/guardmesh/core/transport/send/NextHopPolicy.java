@@ -1,0 +1,13 @@
+package org.guardmesh.core.transport.send;
+
+import org.guardmesh.core.transport.cache.Chunk;
+
+/** Decides where a stream's chunks go from this node. The {@link ForwardingEngine} sends them. */
+public interface NextHopPolicy {
+
+  /** Returns whether a burst that this policy has submitted is still of use. */
+  boolean isPending(Chunk chunk, Egress egress);
+
+  /** Reports that such a burst was dropped, because the stream's grant does not cover it. */
+  void onShed(Chunk chunk, long nowUs);
+}

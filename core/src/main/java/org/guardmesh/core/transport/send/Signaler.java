@@ -1,0 +1,46 @@
+package org.guardmesh.core.transport.send;
+
+import org.guardmesh.core.link.LinkLayer;
+import org.guardmesh.core.link.TrafficClass;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.transport.MediaCounter;
+import org.guardmesh.core.transport.message.MediaProfile;
+import org.guardmesh.core.wire.Message;
+
+/** Sends one stream's short control messages, and spaces its requests on a loaded channel. */
+public final class Signaler {
+  private static final long LIFETIME_US = 100_000;
+  private static final long REQUEST_GAP_US = 4_000;
+
+  private final NodeContext context;
+  private final LinkLayer link;
+  private final ChannelTiming timing;
+  private final TrafficClass trafficClass;
+
+  private long requestUs = Timer.DISTANT_PAST_US;
+
+  public Signaler(NodeContext context, LinkLayer link, ChannelTiming timing, MediaProfile profile) {
+    this.context = context;
+    this.link = link;
+    this.timing = timing;
+
+    trafficClass = profile.signalClass();
+  }
+
+  /** Returns when this node may send its next join, solicit or repair request. */
+  public long getNextRequestUs() {
+    return requestUs + timing.scaleByLoad(REQUEST_GAP_US) - 3 * REQUEST_GAP_US / 2;
+  }
+
+  public void sendRequest(Egress egress, MediaCounter counter, Message message) {
+    requestUs = context.getNowUs();
+
+    send(egress, counter, message);
+  }
+
+  public void send(Egress egress, MediaCounter counter, Message message) {
+    context.getCounters(MediaCounter.class).increment(counter);
+    egress.send(link, trafficClass, message, context.getNowUs() + LIFETIME_US);
+  }
+}

@@ -1,0 +1,42 @@
+package org.guardmesh.core.transport.send;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.guardmesh.core.airtime.UplinkAirtime;
+import org.guardmesh.core.link.LinkLayer;
+import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.link.UplinkPort;
+import org.guardmesh.core.routing.gradient.CommandGradient;
+import org.guardmesh.core.transport.message.ChunkHeader;
+
+/**
+ * Grants chunks the capacity of this node's uplinks: a guard's to a relay, or a relay's to each
+ * guard.
+ */
+public final class UplinkGrants {
+  private final UplinkPort port;
+  private final CommandGradient gradient;
+  private final Map<Neighbor, UplinkAirtime> airtimeByPeer = new HashMap<>();
+
+  public UplinkGrants(LinkLayer link, CommandGradient gradient) {
+    this.gradient = gradient;
+    port = link.getUplinkPort();
+    link.addRemovalListener(airtimeByPeer::remove);
+  }
+
+  /**
+   * Returns whether {@code symbolCount} symbols fit on the uplink to {@code peer}, and if so
+   * charges them.
+   */
+  public boolean tryGrant(
+      Neighbor peer, ChunkHeader header, int symbolCount, long rank, long nowUs) {
+    // A keyframe is charged as one chunk, so that it is not cut in the middle.
+    int byteCount =
+        header.isKeyframe() && header.hasMore() ? 0 : symbolCount * header.getSymbolBytes();
+    // A guard's own estimate also counts the probes that are still overdue.
+    long roundTripUs = Math.max(port.getRoundTripUs(peer), gradient.getUplinkRoundTripUs());
+    return airtimeByPeer
+        .computeIfAbsent(peer, unused -> new UplinkAirtime(roundTripUs))
+        .tryGrant(rank, byteCount, roundTripUs, nowUs);
+  }
+}

@@ -1,0 +1,224 @@
+package org.guardmesh.core.transport.tree.credit;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.platform.TokenBucket;
+import org.guardmesh.core.transport.cache.Chunk;
+import org.guardmesh.core.transport.cache.ChunkStore;
+import org.guardmesh.core.transport.message.ChunkHeader;
+import org.guardmesh.core.transport.message.SymbolRequest;
+import org.guardmesh.core.transport.send.ChannelTiming;
+import org.guardmesh.core.transport.send.Egress;
+import org.guardmesh.core.transport.send.ForwardingEngine;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers the requests for a feed's symbols. The named supplier answers at once. Every other holder
+ * waits, longer for a poor link and for being no forwarder, and yields to the first that it hears.
+ */
+final class RequestResponder {
+  static final long ELECTION_US = 30_000;
+  static final long URGENT_ELECTION_US = 12_000;
+  static final double MIN_DELIVERY = 0.55;
+
+  // How much later a holder answers, as shares of the election.
+  private static final double GOOD_DELIVERY = 0.9;
+  private static final double LATER_CHUNK_HANDICAP = 0.4;
+  private static final double UNNAMED_HANDICAP = 0.35;
+  private static final double UNMET_HANDICAP = 0.3;
+  private static final double RANDOM_SHARE = 0.3;
+
+  private static final int MAX_PENDING_COUNT = 4;
+  private static final long UNMET_LIFETIME_US = 500_000;
+
+  /** Repairs may add at most about as much as the base layer itself, so loss cannot feed itself. */
+  private static final double SYMBOLS_PER_SECOND = 40;
+
+  private static final double BURST_SYMBOL_COUNT = 120;
+
+  /** Learns of the requests that this node has answered. */
+  interface Listener {
+    /** {@code deficit} is the greatest share of a chunk that the requester lacked. */
+    void onAnswered(Neighbor requester, SymbolRequest request, double deficit);
+  }
+
+  /** A starved neighbor's request for a chunk that this node lacked too. */
+  private record UnmetRequest(
+      Neighbor requester, SymbolRequest request, double handicap, long timeUs) {}
+
+  private record Part(Chunk chunk, int count, int heardCount) {}
+
+  private record Answer(
+      Neighbor requester, SymbolRequest request, List<Part> parts, long dueUs, boolean isNamed) {}
+
+  private final NodeContext context;
+  private final ChunkStore store;
+  private final ChannelTiming timing;
+  private final ForwardingEngine.StreamQueue queue;
+  private final Listener listener;
+  private final Timer timer;
+  private final Timer unmetTimer;
+  private @Nullable UnmetRequest unmet;
+  private final TokenBucket budget = new TokenBucket(SYMBOLS_PER_SECOND, BURST_SYMBOL_COUNT);
+  private final List<Answer> answers = new ArrayList<>(0);
+
+  RequestResponder(
+      NodeContext context,
+      ChunkStore store,
+      ChannelTiming timing,
+      ForwardingEngine.StreamQueue queue,
+      Listener listener) {
+    this.context = context;
+    this.store = store;
+    this.timing = timing;
+    this.queue = queue;
+    this.listener = listener;
+    timer = context.createTimer(this::sendDueAnswers);
+    unmetTimer = context.createTimer(this::retryUnmetRequest);
+  }
+
+  /** Returns the time in which a good holder answers an open request. */
+  static long getElectionUs(boolean isUrgent) {
+    return isUrgent ? URGENT_ELECTION_US : ELECTION_US;
+  }
+
+  /**
+   * Schedules an answer, and returns whether there will be one.
+   *
+   * @param handicap how unfit this node is, apart from its link, as a share of the election
+   */
+  boolean onRequest(Neighbor requester, SymbolRequest request, double handicap, long nowUs) {
+    boolean isNamed = request.supplier() == context.getDeviceId();
+    if (!isNamed && !request.isOpen()) {
+      return false;
+    }
+    double delivery = requester.getDeliveryRatio();
+    delivery = delivery == 0 ? requester.getInboundDelivery() : delivery;
+    if (!isNamed
+        && (delivery < MIN_DELIVERY / (1 + request.attemptCount() / 2)
+            || answers.size() >= MAX_PENDING_COUNT)) {
+      return false;
+    }
+    List<Part> parts = findParts(request);
+    if (parts.isEmpty()) {
+      if (!isNamed && request.nextSequence() > 0 && SourceDepth.isDistant(request.depth())) {
+        unmet = new UnmetRequest(requester, request, handicap, nowUs);
+      }
+      return false;
+    }
+    // A holder of the oldest chunk goes first, because playback waits for that one.
+    boolean hasOldest =
+        request.deficits().isEmpty()
+            || parts.get(0).chunk().getSequence() == request.deficits().get(0).sequence();
+    double share =
+        handicap
+            + Math.max(0, GOOD_DELIVERY - delivery)
+            + (hasOldest ? 0 : LATER_CHUNK_HANDICAP)
+            + (request.supplier() == 0 ? 0 : UNNAMED_HANDICAP)
+            + RANDOM_SHARE * context.getRandom().nextDouble();
+    long dueUs = nowUs + (isNamed ? 0 : (long) (share * getElectionUs(request.isUrgent())));
+    answers.add(new Answer(requester, request, parts, dueUs, isNamed));
+    timer.scheduleNoLaterThan(dueUs);
+    return true;
+  }
+
+  private List<Part> findParts(SymbolRequest request) {
+    List<Part> parts = new ArrayList<>();
+    for (SymbolRequest.Deficit deficit : request.deficits()) {
+      addPart(parts, store.findComplete(deficit.layer(), deficit.sequence()), deficit.count());
+    }
+    if (request.nextSequence() >= 0 && parts.size() < 2) {
+      // The first chunk shows the requester what else there is.
+      int keySequence = store.getStartSequence(context.getNowUs());
+      int sequence =
+          request.nextSequence() <= keySequence
+              ? keySequence
+              : request.nextSequence() > 0 && store.findComplete(0, request.nextSequence()) != null
+                  ? request.nextSequence()
+                  : Math.max(request.nextSequence(), store.getNewestSequence());
+      addPart(parts, store.findComplete(0, sequence), ChunkHeader.MAX_SYMBOL_COUNT);
+    }
+    return parts;
+  }
+
+  private static void addPart(List<Part> parts, @Nullable Chunk chunk, int count) {
+    if (chunk != null && count > 0) {
+      parts.add(
+          new Part(
+              chunk, Math.min(count, chunk.getHeader().getSymbolCount()), chunk.getHeardCount()));
+    }
+  }
+
+  private void sendDueAnswers() {
+    long nowUs = context.getNowUs();
+    for (int index = 0; index < answers.size(); index++) {
+      Answer answer = answers.get(index);
+      boolean isAnswered =
+          !answer.isNamed()
+              && answer.parts().stream()
+                  .anyMatch(part -> part.chunk().getHeardCount() > part.heardCount());
+      if (isAnswered) {
+        answers.remove(index--);
+      } else if (answer.dueUs() > nowUs) {
+        timer.scheduleNoLaterThan(answer.dueUs());
+      } else if (!answer.isNamed() && timing.getQuietUs() > nowUs) {
+        timer.scheduleNoLaterThan(
+            timing.getQuietUs() + timing.drawUs(getElectionUs(answer.request().isUrgent()) / 3));
+      } else {
+        answers.remove(index--);
+        send(answer, nowUs);
+      }
+    }
+  }
+
+  private void send(Answer answer, long nowUs) {
+    SymbolRequest request = answer.request();
+    Egress egress = Egress.toward(answer.requester());
+    boolean isRadio = egress.medium() == Medium.RADIO;
+    double deficit = 0;
+    for (Part part : answer.parts()) {
+      Chunk chunk = part.chunk();
+      int count =
+          part.count() + (isRadio && (request.isUrgent() || request.attemptCount() > 1) ? 1 : 0);
+      boolean isImminent =
+          isRadio
+              && (nowUs < chunk.getSentUntilUs() + timing.getLatencyUs()
+                  || (chunk.getLayer() == 0 && queue.isQueued(chunk.getSequence())));
+      if (isRadio && !budget.tryTake(count, nowUs)) {
+        break;
+      }
+      queue.repair(chunk, egress, count, nowUs);
+      if (!isImminent && chunk.getLayer() == 0) {
+        deficit = Math.max(deficit, (double) part.count() / chunk.getHeader().getSymbolCount());
+      }
+    }
+    if (deficit > 0) {
+      listener.onAnswered(answer.requester(), request, deficit);
+    }
+  }
+
+  /**
+   * Answers a starved neighbor late, unless it is heard to forward {@code chunk}. A delay upstream
+   * starves a whole branch, whose later breaks would otherwise each wait for a retry.
+   */
+  void onComplete(Chunk chunk, long nowUs) {
+    if (unmet != null
+        && chunk.getLayer() == 0
+        && chunk.getSequence() >= unmet.request().nextSequence()) {
+      unmetTimer.scheduleNoLaterThan(Math.max(nowUs, chunk.getLastBurstEndUs()) + 1_000);
+    }
+  }
+
+  private void retryUnmetRequest() {
+    UnmetRequest retried = unmet;
+    long nowUs = context.getNowUs();
+    if (retried != null && nowUs - retried.timeUs() < UNMET_LIFETIME_US) {
+      onRequest(retried.requester(), retried.request(), retried.handicap() + UNMET_HANDICAP, nowUs);
+    }
+    unmet = null;
+  }
+}

@@ -1,0 +1,440 @@
+package org.guardmesh.core.transport.tree.credit;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.transport.MediaCounter;
+import org.guardmesh.core.transport.cache.ArrivalClock;
+import org.guardmesh.core.transport.cache.Chunk;
+import org.guardmesh.core.transport.cache.ChunkStore;
+import org.guardmesh.core.transport.cache.ChunkWindow;
+import org.guardmesh.core.transport.cache.StreamState;
+import org.guardmesh.core.transport.message.SymbolRequest;
+import org.guardmesh.core.transport.send.ChannelTiming;
+import org.guardmesh.core.transport.send.Egress;
+import org.guardmesh.core.transport.send.Grant;
+import org.guardmesh.core.transport.send.Signaler;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks the neighbors for what a member of a feed's tree lacks. One request covers all of its
+ * missing chunks, and stands for the neighbors that overhear it.
+ */
+final class Requester {
+  private static final long URGENT_US = RequestDelays.URGENT_US;
+  private static final long OVERDUE_US = RequestDelays.OVERDUE_US;
+  private static final long CHECK_DELAY_US = 10_000;
+  private static final long ENHANCEMENT_LIFETIME_US = 100_000;
+  private static final int MAX_SYMBOL_COUNT = 14;
+
+  /** After this many attempts, a node that hears nothing of the feed follows link state. */
+  private static final int OPEN_ATTEMPT_COUNT = 3;
+
+  private static final long SILENCE_US = 200_000;
+
+  /**
+   * After this many, any node does for every third attempt. A branch costs far more than a repair.
+   */
+  private static final int MAX_OPEN_ATTEMPT_COUNT = 7;
+
+  private static final double MIN_SUPPLIER_DELIVERY = 0.6;
+
+  /** The answer to a request that was heard over a worse link is unlikely to be overheard. */
+  private static final double MIN_DEFERRAL_DELIVERY = 0.3;
+
+  private static final long MAX_RETRY_US = 900_000;
+  private static final long DISTANT_RETRY_US = 110_000;
+  private static final long LIVE_US = 1_000_000;
+
+  /** A longer time between two checks shows that the process was paused. */
+  private static final long PAUSE_US = 1_400_000;
+
+  private static final long UPLINK_ANSWER_US = 200_000;
+  private static final long RENEWAL_US = 1_000_000;
+  private static final int NOT_STARTED = Integer.MAX_VALUE;
+
+  /** What the requester needs to know of this node's part in the tree. */
+  interface Member {
+    boolean isMember(long nowUs);
+
+    boolean isForwarder();
+
+    /** Returns whether a viewer here, or behind this node, waits for its first picture. */
+    boolean isUrgent(long nowUs);
+
+    /** See {@link TreeLoad#getPressure}. */
+    double getPressure();
+
+    /** Stops the requester if this node is no longer a member. */
+    void leaveIfUnneeded(long nowUs);
+  }
+
+  private final NodeContext context;
+  private final StreamState state;
+  private final ChunkStore store;
+  private final Grant grant;
+  private final Signaler signaler;
+  private final ChannelTiming timing;
+  private final SourceDepth depth;
+  private final BranchRoute route;
+  private final Member member;
+  private final RequestDelays delays;
+  private final Timer timer;
+  private final List<Chunk> enhancements = new ArrayList<>(0);
+  private int firstSequence = NOT_STARTED;
+  private boolean needsStart;
+  private @Nullable Neighbor supplier;
+  private @Nullable Chunk requested;
+  private int attemptCount;
+
+  private long allowedUs;
+  private long deferralLimitUs = Timer.NEVER;
+  private long requestUs = Timer.DISTANT_PAST_US;
+  private long routedUs = Timer.DISTANT_PAST_US;
+  private boolean isBranchDue;
+  private long checkedUs = Timer.DISTANT_PAST_US;
+  private long symbolUs = Timer.DISTANT_PAST_US;
+
+  Requester(
+      NodeContext context,
+      StreamState state,
+      ChunkStore store,
+      Grant grant,
+      Signaler signaler,
+      ChannelTiming timing,
+      SourceDepth depth,
+      BranchRoute route,
+      Member member) {
+    this.context = context;
+    this.state = state;
+    this.store = store;
+    this.grant = grant;
+    this.signaler = signaler;
+    this.timing = timing;
+    this.depth = depth;
+    this.route = route;
+    this.member = member;
+    delays = new RequestDelays(member, context.getRandom());
+    timer = context.createTimer(this::requestIfDue);
+  }
+
+  boolean isStarted() {
+    return needsStart || firstSequence != NOT_STARTED;
+  }
+
+  @Nullable Neighbor getSupplier() {
+    return supplier;
+  }
+
+  /** Requires the base chunks from a point that can start playback, after a random delay. */
+  void requireStart(long maxDelayUs) {
+    needsStart = true;
+    attemptCount = 0;
+    delays.redraw();
+    allowedUs = context.getNowUs() + timing.drawUs(maxDelayUs);
+    timer.scheduleNoLaterThan(allowedUs);
+  }
+
+  /** Requires every base chunk from {@code sequence} on. */
+  void require(int sequence) {
+    firstSequence = Math.min(firstSequence, sequence);
+    timer.scheduleNoLaterThan(context.getNowUs() + URGENT_US / 2);
+  }
+
+  /** Continues a routed request towards the source, and returns false if that is not needed. */
+  boolean extendBranch(List<Integer> recentIds, long nowUs) {
+    if (hasCurrentData(nowUs) || nowUs - routedUs < 2 * OVERDUE_US) {
+      return false;
+    }
+    route.setDownstream(recentIds);
+    isBranchDue = true;
+    allowedUs = nowUs;
+    timer.scheduleAt(nowUs);
+    return true;
+  }
+
+  void stop() {
+    needsStart = false;
+    firstSequence = NOT_STARTED;
+    attemptCount = 0;
+    route.reset();
+    checkedUs = Timer.DISTANT_PAST_US;
+    symbolUs = Timer.DISTANT_PAST_US;
+    timer.cancel();
+  }
+
+  /** Records a symbol of a chunk that this node lacked. */
+  void onSymbol(Neighbor sender, Chunk chunk, long nowUs) {
+    if (!isStarted()) {
+      return;
+    }
+    if (nowUs - symbolUs > state.getProfile().maxAgeUs() && symbolUs != Timer.DISTANT_PAST_US) {
+      // The next chunk has expired, so the ones after it are of no use before a keyframe.
+      firstSequence = NOT_STARTED;
+      needsStart = true;
+      attemptCount = 0;
+    }
+    symbolUs = nowUs;
+    if (chunk.getLayer() > 0) {
+      if (!chunk.isComplete()
+          && member.getPressure() < 1
+          && !enhancements.contains(chunk)
+          && chunk.getDiscoveredUs() == nowUs) {
+        enhancements.add(chunk);
+      }
+    } else if (chunk.isComplete()) {
+      if (sender.getMedium() != Medium.RADIO
+          || (chunk.equals(requested) && sender.getInboundDelivery() > MIN_SUPPLIER_DELIVERY)) {
+        supplier = sender;
+      }
+      if (attemptCount > 0
+          && (requested == null
+              || chunk.getSequence() <= requested.getSequence()
+              || requested.isEmpty())) {
+        attemptCount = 0;
+        allowedUs = Math.min(allowedUs, nowUs + URGENT_US);
+        route.reset();
+      }
+      deferralLimitUs = Timer.NEVER;
+      Chunk previous = store.findComplete(0, chunk.getSequence() - 2);
+      if (previous != null) {
+        delays.onSettledChunk(previous);
+      }
+    }
+    timer.scheduleNoLaterThan(
+        Math.max(allowedUs, nowUs + (member.isUrgent(nowUs) ? URGENT_US / 2 : CHECK_DELAY_US)));
+  }
+
+  /** Records that the stream, or what is known of it, has changed. */
+  void onUpdate(long nowUs) {
+    if (isStarted()) {
+      timer.scheduleNoLaterThan(Math.max(allowedUs, nowUs + URGENT_US));
+    }
+  }
+
+  /** Waits for the answer to a neighbor's request, which this node will probably overhear. */
+  void onRequestOverheard(Neighbor sender, SymbolRequest request, long nowUs) {
+    if (!isStarted()
+        || isBranchDue
+        || route.isUnanswered()
+        || sender.getInboundDelivery() < MIN_DEFERRAL_DELIVERY) {
+      return;
+    }
+    long answerUs = getAnswerTimeoutUs(countSymbols(request.deficits()), request.isUrgent());
+    boolean isStarved = request.nextSequence() >= 0 && !hasCurrentData(nowUs);
+    if (isStarved) {
+      // All of a starved neighborhood backs off together.
+      attemptCount =
+          Math.max(attemptCount, Math.min(request.attemptCount(), SymbolRequest.MAX_ATTEMPT_COUNT));
+      answerUs =
+          Math.min(Math.max(answerUs, getMaxRetryUs(nowUs)), answerUs << Math.min(attemptCount, 5));
+    }
+    deferralLimitUs = Math.min(deferralLimitUs, nowUs + (isStarved ? 4 : 3) * answerUs);
+    allowedUs =
+        Math.max(
+            allowedUs, Math.min(deferralLimitUs, nowUs + answerUs + timing.drawUs(answerUs / 2)));
+  }
+
+  private boolean hasCurrentData(long nowUs) {
+    return nowUs < getOverdueUs();
+  }
+
+  private long getOverdueUs() {
+    ArrivalClock arrivals = store.getArrivals();
+    return arrivals.getProgressUs() + state.getProfile().chunkIntervalUs() + delays.getOverdueUs();
+  }
+
+  private long getAnswerTimeoutUs(int symbolCount, boolean isUrgent) {
+    return timing.getAnswerTimeoutUs(RequestResponder.getElectionUs(isUrgent) * 2 / 3)
+        + timing.getFullBurstUs(2 * symbolCount)
+        + 2 * grant.getQueueingDelayUs();
+  }
+
+  private static int countSymbols(List<SymbolRequest.Deficit> deficits) {
+    return deficits.stream().mapToInt(SymbolRequest.Deficit::count).sum();
+  }
+
+  private void requestIfDue() {
+    long nowUs = context.getNowUs();
+    if (!member.isMember(nowUs) || state.isEnded()) {
+      member.leaveIfUnneeded(nowUs);
+      return;
+    }
+    if (grant.getRefusalUs(nowUs) > 0) {
+      attemptCount = 0;
+      checkedUs = nowUs;
+      timer.scheduleAt(nowUs + OVERDUE_US + timing.drawUs(2 * OVERDUE_US));
+      return;
+    }
+    if (nowUs - checkedUs > PAUSE_US && checkedUs != Timer.DISTANT_PAST_US) {
+      // The process was paused, so its silence says nothing about the tree.
+      firstSequence = NOT_STARTED;
+      needsStart = true;
+      allowedUs = nowUs + 2 * OVERDUE_US;
+    }
+    checkedUs = nowUs;
+    if (nowUs < allowedUs) {
+      timer.scheduleAt(allowedUs);
+      return;
+    }
+    if (attemptCount > 0
+        && !route.isUnanswered()
+        && requestUs == routedUs
+        && getMaxRetryUs(nowUs) == MAX_RETRY_US
+        && nowUs < routedUs + getBranchTimeoutUs()
+        && store.getKnownSequence() <= store.getNewestSequence()
+        && !isBranchDue) {
+      // The next hop has joined, and sends what it gets.
+      timer.scheduleAt(routedUs + getBranchTimeoutUs());
+      return;
+    }
+    boolean isUrgent = member.isUrgent(nowUs);
+    List<Chunk> missing = findMissingChunks(nowUs);
+    long dueUs = isBranchDue ? nowUs : getOverdueUs();
+    for (Chunk chunk : missing) {
+      dueUs = Math.min(dueUs, delays.getDueUs(chunk, isUrgent));
+    }
+    if (!missing.isEmpty() && !isBranchDue && !missing.get(0).isEmpty()) {
+      dueUs =
+          Math.max(dueUs, Math.min(delays.getDueUs(missing.get(0), isUrgent), nowUs + URGENT_US));
+    }
+    if (supplier != null && supplier.getMedium() != Medium.RADIO) {
+      dueUs = Math.min(dueUs, requestUs + RENEWAL_US);
+    }
+    dueUs += isBranchDue ? 0 : grant.getQueueingDelayUs();
+    if (dueUs > nowUs) {
+      timer.scheduleAt(dueUs);
+    } else if (nowUs < timing.getQuietUs() && !isBranchDue) {
+      timer.scheduleAt(timing.getQuietUs() + 200 + timing.drawBackoffUs());
+    } else {
+      sendRequest(missing, isUrgent, nowUs);
+      timer.scheduleAt(allowedUs);
+    }
+  }
+
+  private long getBranchTimeoutUs() {
+    return Math.min(
+        MAX_RETRY_US,
+        Math.max(
+            state.getProfile().chunkIntervalUs(), OVERDUE_US << Math.min(3, attemptCount / 2)));
+  }
+
+  private List<Chunk> findMissingChunks(long nowUs) {
+    int knownSequence = store.getKnownSequence();
+    if (needsStart && knownSequence >= 0) {
+      int startSequence = store.getStartSequence(nowUs);
+      needsStart = startSequence < 0;
+      firstSequence = Math.min(firstSequence, needsStart ? knownSequence + 1 : startSequence);
+    }
+    List<Chunk> missing = new ArrayList<>();
+    if (firstSequence <= knownSequence) {
+      firstSequence = Math.max(firstSequence, knownSequence - ChunkWindow.CAPACITY / 2);
+      for (int sequence = firstSequence; sequence <= knownSequence; sequence++) {
+        Chunk chunk = store.findOrAdd(0, sequence, nowUs);
+        boolean isSuperseded =
+            store.isSuperseded(sequence)
+                || (state.getProfile().startBacklog() == 0 && sequence < store.getNewestSequence());
+        if (chunk != null && !chunk.isComplete() && chunk.getExpiryUs() > nowUs && !isSuperseded) {
+          missing.add(chunk);
+        } else if (missing.isEmpty()) {
+          firstSequence = sequence + 1;
+        }
+      }
+    }
+    enhancements.removeIf(
+        chunk ->
+            chunk.isComplete()
+                || nowUs - chunk.getDiscoveredUs() > ENHANCEMENT_LIFETIME_US
+                || !grant.admits(chunk)
+                || (!member.isForwarder() && store.isBehindPlayout(chunk)));
+    missing.addAll(enhancements);
+    return missing;
+  }
+
+  private boolean needsRoute(boolean isStarved, long nowUs) {
+    long silenceUs = nowUs - store.getLastSymbolUs();
+    return isBranchDue
+        || route.isUnanswered()
+        || (isStarved && silenceUs > state.getProfile().chunkIntervalUs() + 3 * OVERDUE_US)
+        || (attemptCount >= OPEN_ATTEMPT_COUNT && silenceUs > SILENCE_US)
+        || (attemptCount >= MAX_OPEN_ATTEMPT_COUNT && attemptCount % 3 == 1);
+  }
+
+  /** Returns the deficits of the chunks that are due, or nearly so. */
+  private List<SymbolRequest.Deficit> takeDeficits(
+      List<Chunk> missing, boolean isUrgent, long nowUs) {
+    List<SymbolRequest.Deficit> deficits = new ArrayList<>();
+    requested = null;
+    for (Chunk chunk : missing) {
+      boolean isDue =
+          isBranchDue
+              || delays.getDueUs(chunk, isUrgent) <= nowUs + delays.getSilenceUs(isUrgent) / 2
+              || (isUrgent && chunk.getSequence() < store.getKnownSequence());
+      if (isDue
+          && deficits.size() < SymbolRequest.MAX_DEFICIT_COUNT
+          && countSymbols(deficits) < MAX_SYMBOL_COUNT) {
+        deficits.add(
+            new SymbolRequest.Deficit(
+                chunk.getLayer(), chunk.getSequence(), chunk.getMissingCount()));
+        requested = requested == null && chunk.getLayer() == 0 ? chunk : requested;
+        enhancements.remove(chunk);
+      }
+    }
+    return deficits;
+  }
+
+  private void sendRequest(List<Chunk> missing, boolean isUrgent, long nowUs) {
+    List<SymbolRequest.Deficit> deficits = takeDeficits(missing, isUrgent, nowUs);
+    boolean isStarved = !hasCurrentData(nowUs);
+    boolean isRouted = needsRoute(isStarved, nowUs);
+    boolean hasSupplier =
+        supplier != null
+            && !supplier.isRemoved()
+            && (attemptCount == 0 || supplier.getMedium() != Medium.RADIO);
+    supplier = hasSupplier && attemptCount < OPEN_ATTEMPT_COUNT ? supplier : null;
+    Neighbor target = isRouted ? route.takeNextHop() : supplier;
+    isRouted &= target != null;
+    signaler.send(
+        target == null ? Egress.RADIO : Egress.toward(target),
+        isRouted ? MediaCounter.MEDIA_BRANCHES_REQUESTED : MediaCounter.MEDIA_SYMBOL_REQUESTS_SENT,
+        new SymbolRequest(
+            state.getId(),
+            target == null ? 0 : target.getId(),
+            target == null || ((isRouted || isStarved) && !isBranchDue),
+            isUrgent,
+            Math.min(attemptCount, SymbolRequest.MAX_ATTEMPT_COUNT),
+            depth.get(nowUs),
+            deficits,
+            isStarved ? store.getKnownSequence() + 1 : -1,
+            isRouted ? route.extendPath(context.getDeviceId()) : List.of()));
+    long timeoutUs =
+        target != null && target.getMedium() == Medium.UPLINK
+            ? UPLINK_ANSWER_US
+            : getAnswerTimeoutUs(countSymbols(deficits), isUrgent || isRouted);
+    int backoff =
+        isRouted && isStarved && deficits.isEmpty()
+            ? route.getUnansweredCount() / 3
+            : attemptCount / 2;
+    timeoutUs =
+        Math.min(Math.max(timeoutUs, getMaxRetryUs(nowUs)), timeoutUs << Math.min(backoff, 6));
+    allowedUs = nowUs + timeoutUs + timing.drawUs(timeoutUs / 2);
+    attemptCount += requested != null || isStarved ? 1 : 0;
+    delays.redraw();
+    deferralLimitUs = Timer.NEVER;
+    requestUs = nowUs;
+    routedUs = isRouted ? nowUs : routedUs;
+    isBranchDue = false;
+  }
+
+  /**
+   * On a long branch, where delays add up, requests back off only once the next chunk is about to
+   * expire.
+   */
+  private long getMaxRetryUs(long nowUs) {
+    boolean isLive = nowUs - store.getArrivals().getProgressUs() < LIVE_US;
+    return isLive && SourceDepth.isDistant(depth.get(nowUs)) ? DISTANT_RETRY_US : MAX_RETRY_US;
+  }
+}

@@ -1,0 +1,47 @@
+package org.guardmesh.core.transport.tree.lease;
+
+import org.guardmesh.core.transport.CommandSites;
+import org.guardmesh.core.transport.Stream;
+import org.guardmesh.core.transport.cache.Chunk;
+import org.guardmesh.core.transport.repair.TreeDemand;
+import org.jspecify.annotations.Nullable;
+
+/** Who needs a talker from its tree at this node: a local consumer, and neighbors with a lease. */
+public final class Subscribers implements TreeDemand {
+  private final Leases leases = new Leases();
+  private final CommandSites sites;
+  private Stream.@Nullable Consumer consumer;
+
+  public Subscribers(CommandSites sites) {
+    this.sites = sites;
+  }
+
+  Leases getLeases() {
+    return leases;
+  }
+
+  void setConsumer(Stream.@Nullable Consumer consumer) {
+    this.consumer = consumer;
+  }
+
+  @Override
+  public boolean hasChildren(long nowUs) {
+    return leases.isAnyLeased(nowUs);
+  }
+
+  @Override
+  public boolean isPresent(long nowUs) {
+    return consumer != null || hasChildren(nowUs);
+  }
+
+  @Override
+  public boolean needsParent(long nowUs) {
+    return (consumer != null && !sites.isServedByPush()) || hasChildren(nowUs);
+  }
+
+  void onChunk(Chunk chunk) {
+    if (consumer != null) {
+      consumer.onChunk(chunk);
+    }
+  }
+}

@@ -1,0 +1,226 @@
+package org.guardmesh.core.airtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TerminatorTest {
+  /** Five such feeds stay under the overload, and seven exceed it by more than one. */
+  private static final int FEED_PERCENT = (int) Math.round(100 * Terminator.OVERLOAD / 5.8);
+
+  private final AirtimeFixture node = new AirtimeFixture();
+
+  @Test
+  void admittedFlowsSurviveALoadAboveTheAdmissionLimit() {
+    node.addFlows(FlowClass.BASE, 5, FEED_PERCENT);
+    node.settle();
+
+    assertThat(node.meter.getBaseLoad()).isGreaterThan(CongestionMeter.VIDEO_LIMIT);
+    assertThat(node.victims).isEmpty();
+  }
+
+  @Test
+  void overloadStopsTheNewestFeedsAndNoMoreThanNeeded() {
+    List<FlowMeter> feeds = node.addFlows(FlowClass.BASE, 7, FEED_PERCENT);
+    node.runForMs(10_000);
+
+    assertThat(node.victims).containsExactly(feeds.get(6), feeds.get(5));
+    assertThat(node.noticedRanks).containsExactly(feeds.get(6).getRank(), feeds.get(5).getRank());
+    assertThat(node.airtime.getLevel(feeds.get(6))).isEqualTo(FlowRank.REFUSED_LEVEL);
+    assertThat(feeds.get(6).isTerminatedByNeighbor()).isFalse();
+  }
+
+  @Test
+  void pinnedFeedOutlastsOlderRoutineOnes() {
+    List<FlowMeter> feeds = node.addFlows(FlowClass.BASE, 5, FEED_PERCENT);
+    node.addFlow(FlowClass.PINNED_BASE, FEED_PERCENT);
+    node.runForMs(10_000);
+
+    assertThat(node.victims).containsExactly(feeds.get(4));
+  }
+
+  @Test
+  void keyframeStopsNothing() {
+    node.addFlows(FlowClass.BASE, 4, FEED_PERCENT);
+    node.settle();
+
+    FlowMeter burst = node.addFlow(FlowClass.BASE, 55);
+    node.runForMs(200);
+    node.stopFlow(burst);
+    node.settle();
+
+    assertThat(node.victims).isEmpty();
+  }
+
+  @Test
+  void enhancementStopsNothing() {
+    node.addTraffic(
+        node.addFlows(FlowClass.BASE, 3, FEED_PERCENT).get(2), FlowMeter.Usage.ENHANCEMENT, 55);
+    node.settle();
+
+    assertThat(node.victims).isEmpty();
+  }
+
+  @Test
+  void previewsAndDistantFeedsAreSparedBecauseStoppingThemWouldNotHelp() {
+    List<FlowMeter> feeds = node.addFlows(FlowClass.BASE, 5, FEED_PERCENT);
+    node.addFlow(FlowClass.BASE, 1);
+    node.addFlow(FlowClass.PREVIEW, FEED_PERCENT - 1);
+    node.runForMs(10_000);
+
+    assertThat(node.victims).containsExactly(feeds.get(4));
+  }
+
+  @Test
+  void oldestFeedsOfAVenueMayExceedTheOverload() {
+    node.feedCounter = rank -> FlowRank.getSource(rank) - 1;
+    node.addFlows(FlowClass.BASE, 2, 4 * FEED_PERCENT - 3);
+    node.settle();
+
+    assertThat(node.meter.getBaseLoad()).isGreaterThan(Terminator.OVERLOAD);
+    assertThat(node.victims).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 5})
+  void lateChunksStopTheNewestFeedOnlyOnABusyChannel(int feedCount) {
+    List<FlowMeter> feeds = node.addFlows(FlowClass.BASE, feedCount, FEED_PERCENT);
+    node.settle();
+
+    node.runWithLateChunks(feeds.get(0), 1_000);
+
+    assertThat(node.victims).isEqualTo(feedCount == 2 ? List.of() : List.of(feeds.get(4)));
+  }
+
+  @Test
+  void occasionalLateChunkStopsNothing() {
+    List<FlowMeter> feeds = node.addFlows(FlowClass.BASE, 5, FEED_PERCENT);
+
+    for (int count = 0; count < 20; count++) {
+      feeds.get(0).onLateChunk(1);
+      node.runForMs(1_000);
+    }
+
+    assertThat(node.victims).isEmpty();
+  }
+
+  @Test
+  void onlyFeedYieldsToLateVoiceAtOnceButNotToLoadAlone() {
+    FlowMeter talker = node.addFlow(FlowClass.VOICE, 20);
+    FlowMeter feed = node.addFlow(FlowClass.BASE, 70);
+    node.settle();
+    node.runWithLateChunks(feed, 2_000);
+    assertThat(node.victims).isEmpty();
+
+    node.runWithLateChunks(talker, 300);
+
+    assertThat(node.victims).containsExactly(feed);
+  }
+
+  @Test
+  void jamStopsPreviewsAndAllFeedsBeforeAnyTalker() {
+    node.addFlow(FlowClass.VOICE, 4);
+    node.addFlow(FlowClass.VOICE, 4);
+    FlowMeter feed = node.addFlow(FlowClass.BASE, 12);
+    FlowMeter previews = node.addFlow(FlowClass.PREVIEW, 2);
+    node.settle();
+
+    node.foreignPercent = 75;
+    node.settle();
+
+    assertThat(node.victims).containsExactly(previews, feed);
+  }
+
+  @Test
+  void talkersTolerateMoreLoadThanFeedsAndTheNewestStopsFirst() {
+    node.addFlows(FlowClass.VOICE, 6, FEED_PERCENT);
+    node.settle();
+    assertThat(node.victims).isEmpty();
+
+    FlowMeter newest = node.addFlow(FlowClass.VOICE, 30);
+    node.settle();
+
+    assertThat(node.victims).containsExactly(newest);
+  }
+
+  @Test
+  void emergencyVoiceIsNeverStopped() {
+    List<FlowMeter> talkers = node.addFlows(FlowClass.EMERGENCY_VOICE, 3, 32);
+    node.settle();
+
+    node.runWithLateChunks(talkers.get(0), 2_000);
+
+    assertThat(node.victims).isEmpty();
+  }
+
+  @Test
+  void neighborsNoticeStopsItsFlowAndDefersAnOwnStep() {
+    List<FlowMeter> feeds = node.addFlows(FlowClass.BASE, 5, FEED_PERCENT);
+    FlowMeter distant = node.addFlow(FlowClass.BASE, 1);
+    node.settle();
+
+    node.sendNotice(distant);
+    node.runWithLateChunks(feeds.get(0), 700);
+
+    assertThat(distant.isTerminatedByNeighbor()).isTrue();
+    assertThat(feeds).noneMatch(FlowMeter::isTerminated);
+    assertThat(node.noticedRanks).isEmpty();
+  }
+
+  @Test
+  void flowStaysStoppedUntilItsSourceCanHaveHeardTheReport() {
+    FlowMeter feed = node.addFlow(FlowClass.BASE, 5);
+    node.settle();
+
+    node.sendNotice(feed);
+    node.runForMs(600);
+    assertThat(feed.isTerminated()).isTrue();
+    node.runForMs(1_000);
+
+    assertThat(feed.isTerminated()).isFalse();
+  }
+
+  @Test
+  void stoppedFlowResumesOnlyOnceItFits() {
+    List<FlowMeter> feeds = node.addFlows(FlowClass.BASE, 6, FEED_PERCENT);
+    node.runForMs(15_000);
+    assertThat(feeds.get(5).isTerminated()).isTrue();
+
+    feeds.subList(0, 4).forEach(node::stopFlow);
+    node.runForMs(1_000);
+
+    assertThat(feeds.get(5).isTerminated()).isFalse();
+    assertThat(node.victims).hasSize(1);
+  }
+
+  @Test
+  void jamIsActedOnWithoutWaitingForItToPersist() {
+    node.addFlow(FlowClass.VOICE, 2);
+    FlowMeter feed = node.addFlows(FlowClass.BASE, 2, 5).get(1);
+    node.foreignPercent = 70;
+    node.settle();
+    assertThat(node.victims).isEmpty();
+
+    node.foreignPercent = 85;
+    for (int count = 0; count < 500 && node.meter.getBaseLoad() <= Terminator.OVERLOAD; count++) {
+      node.runForMs(10);
+    }
+
+    assertThat(node.victims).startsWith(feed);
+  }
+
+  @Test
+  void talkerIsNotStoppedInTheSameStepAsAFeed() {
+    node.addFlows(FlowClass.VOICE, 4, 22);
+    FlowMeter feed = node.addFlow(FlowClass.BASE, 9);
+    FlowMeter talker = node.addFlow(FlowClass.VOICE, 1);
+    node.settle();
+
+    node.runWithLateChunks(talker, 300);
+
+    assertThat(node.victims).containsExactly(feed);
+  }
+}

@@ -1,0 +1,64 @@
+package org.guardmesh.core.transport.anypath;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.guardmesh.core.routing.gradient.AnypathCost;
+import org.junit.jupiter.api.Test;
+
+class HoldOffTest {
+  private static final int UNIT = AnypathCost.UNIT;
+  private static final int CROWD_COUNT = 20;
+
+  @Test
+  void shareFallsFromAllToNothingAsTheProgressGrows() {
+    assertThat(HoldOff.getShare(0)).isOne();
+    assertThat(IntStream.of(UNIT * 3 / 2, UNIT, UNIT / 2, 0).mapToDouble(HoldOff::getShare))
+        .isSorted()
+        .doesNotHaveDuplicates();
+    assertThat(HoldOff.getShare(5 * UNIT)).isZero();
+  }
+
+  @Test
+  void limitGrowsWithTheLoadUpToAMaximum() {
+    assertThat(getLimitUs(0.15, UNIT, 0))
+        .isStrictlyBetween(getLimitUs(0, UNIT, 0), getLimitUs(0.7, UNIT, 0));
+    assertThat(getLimitUs(1, UNIT, 0)).isEqualTo(getLimitUs(0.7, UNIT, 0));
+  }
+
+  @Test
+  void limitFitsItsFieldOnTheWire() {
+    assertThat(getLimitUs(1, 0, 0)).isLessThan(256_000);
+  }
+
+  @Test
+  void oldPartOrLongPathHasAShorterLimitButStillOne() {
+    assertThat(getLimitUs(1, 5 * UNIT, 400_000)).isLessThan(getLimitUs(1, 5 * UNIT, 0));
+    assertThat(getLimitUs(1, 20 * UNIT, 0)).isLessThan(getLimitUs(1, 5 * UNIT, 0));
+    assertThat(getLimitUs(1, 20 * UNIT, 1_400_000)).isGreaterThan(10_000);
+  }
+
+  @Test
+  void voiceAndFirstKeyframesWaitLessThanAnyOtherPart() {
+    long routineUs = getLimitUs(0, 20 * UNIT, 1_400_000);
+
+    assertThat(HoldOff.getLimitUs(true, false, 1, UNIT, CROWD_COUNT, 0))
+        .isStrictlyBetween(0L, routineUs);
+    assertThat(HoldOff.getLimitUs(false, true, 1, UNIT, CROWD_COUNT, 0))
+        .isStrictlyBetween(0L, routineUs);
+  }
+
+  @Test
+  void fewCandidatesNeedLittleTimeToHearEachOther() {
+    assertThat(
+            IntStream.of(0, 1, 2, CROWD_COUNT)
+                .mapToLong(count -> HoldOff.getLimitUs(false, false, 1, UNIT, count, 0)))
+        .isSorted()
+        .doesNotHaveDuplicates()
+        .allMatch(limitUs -> limitUs >= 1_000);
+  }
+
+  private static long getLimitUs(double load, int cost, long ageUs) {
+    return HoldOff.getLimitUs(false, false, load, cost, CROWD_COUNT, ageUs);
+  }
+}
