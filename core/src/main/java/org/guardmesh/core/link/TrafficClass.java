@@ -11,7 +11,7 @@ public enum TrafficClass {
   ALERT(AccessClass.VI),
   VOICE(AccessClass.VO),
 
-  /** Joins, repair requests and custody claims of video. */
+  /** Requests, prunes and custody claims of video, and anypath acknowledgements. */
   VIDEO_SIGNAL(AccessClass.VI),
 
   /** Link state and other background traffic, inside the control airtime budget. */

@@ -23,15 +23,15 @@ public enum MediaCounter implements Counter {
   /** Notices that this device has left the tree of a feed. */
   MEDIA_PRUNES_SENT,
 
-  /** Subscription requests sent. */
+  /** Joins of a talker's tree. */
   MEDIA_JOINS_SENT,
   /** Repair requests sent. */
   MEDIA_REPAIR_REQUESTS_SENT,
   /** Calls for any neighbor that holds a missing chunk. */
   MEDIA_SOLICITS_SENT,
-  /** Answers to joins and solicits. */
+  /** Answers without data to joins, solicits and symbol requests. */
   MEDIA_STATUSES_SENT,
-  /** Routed requests that ask a source for a fresh gradient or a keyframe. */
+  /** Routed requests that ask a source for a keyframe, an announcement or a reply. */
   MEDIA_QUERIES_SENT,
   /** Custody offers that were sent without the chunk. */
   MEDIA_HANDOFFS_SENT,

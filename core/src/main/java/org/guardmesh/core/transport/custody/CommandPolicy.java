@@ -29,9 +29,10 @@ import org.guardmesh.core.transport.tree.StreamParts;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts one stream's chunks towards command. On the mesh, the first attempt belongs to the {@link
- * AnypathForwarder}. Chunks on the uplink path or the flood path, and those that command asks for
- * again, travel by anycast custody transfer down the command gradient.
+ * Takes one stream's chunks towards command, by anycast custody transfer down the command gradient.
+ * A chunk that enters the radio mesh goes to the {@link AnypathForwarder} instead if the venue has
+ * {@link #MIN_ANYPATH_FEED_COUNT} or more watched feeds, or if it is routine voice on a congested
+ * path. A chunk that has already taken the anypath is resent by custody transfer.
  *
  * <p>No path is set up. A custodian's burst names a few candidates, closest to command first. Each
  * has a time slot, and the first that has the whole chunk claims it, which silences the others and

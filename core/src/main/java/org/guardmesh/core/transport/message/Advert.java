@@ -8,7 +8,7 @@ import org.guardmesh.core.wire.WireWriter;
  * What a node tells its neighbors about its position in one stream. Every symbol carries one, so
  * all overhearers have a fresh gradient and know who can repair what.
  *
- * @param cost the sender's path cost from the source
+ * @param cost the sender's path cost from a talker, or its depth in a feed's tree
  * @param parent the device that the sender subscribes to, or 0
  * @param isServing whether the sender has a lease that needs no renewal
  * @param isForwarding whether the sender has a lease, even one that needs renewal

@@ -5,7 +5,7 @@ import org.guardmesh.core.wire.MessageType;
 import org.guardmesh.core.wire.WireWriter;
 
 /**
- * An advert without data: the answer to a join or a solicit.
+ * An advert without data: the answer to a join, a solicit or a symbol request.
  *
  * @param refusalUs for how much longer the stream has no airtime at the sender or upstream of it.
  *     Each node passes on only the remainder, so a refusal cannot circle after it has ended.
