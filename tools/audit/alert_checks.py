@@ -46,7 +46,12 @@ class AlertChecks:
                 yield f"reported without enough copies: {event}"
 
     def check_alert_not_saved(self) -> Iterator[str]:
-        last_submits = {event["key"]: event for event in self.record.select_events("alert_submit")}
+        """The deadline runs from the last submission before the first report."""
+        last_submits = {
+            event["key"]: event
+            for event in self.record.select_events("alert_submit")
+            if event["t"] <= self.saves.get(event["key"], event)["t"]
+        }
         for key, submit in last_submits.items():
             sender, start = submit["device"], submit["t"]
             saved_time = self.saves[key]["t"] if key in self.saves else math.inf

@@ -6,11 +6,20 @@ import random
 from collections.abc import Iterator
 from typing import Any
 
-from connection import API_TOKEN, Connection, Message, send_http_get
+from connection import API_TOKEN, RETRY_INTERVAL_S, Connection, Message, send_http_get
 from roster import get_staff_name
 from venue import LOG_PATTERN, Node
 
-ENTRY_FIELDS = ("id", "sender", "sender_name", "text", "emergency", "late", "durable")
+ENTRY_FIELDS = (
+    "id",
+    "sender",
+    "sender_name",
+    "sender_staff_id",
+    "text",
+    "emergency",
+    "late",
+    "durable",
+)
 
 
 def get_marker(key: int) -> str:
@@ -21,6 +30,10 @@ def summarize_entry(entry: Message) -> Message:
     """The key of an alert is its request ID."""
     fields = {name: entry[name] for name in ENTRY_FIELDS}
     return {"key": entry["request_id"], **fields}
+
+
+def is_subscription(reply: Message) -> bool:
+    return bool(reply["request"]["op"] == "subscribe_alerts")
 
 
 class AlertClient:
@@ -42,11 +55,13 @@ class AlertClient:
         # None while the client cannot know who is signed in.
         self.holder_name: str | None = None
 
-    def submit_alerts(self, count: int) -> None:
-        for key in itertools.islice(self.keys, count if self.connection else 0):
+    def submit_alerts(self, count: int, **fields: Any) -> None:
+        if not self.connection or self.node.may_be_suspended:
+            return
+        for key in itertools.islice(self.keys, count):
             text = get_marker(key) + ' "Tor" é 門' * self.generator.choice([0, 1, 1, 3, 45])
             emergency = self.generator.random() < 0.2
-            self.unsaved[key] = {"text": text, "emergency": emergency, "request_id": key}
+            self.unsaved[key] = {"text": text, "emergency": emergency, "request_id": key, **fields}
             self.send_alert(self.unsaved[key])
 
     def send_alert(self, alert: Message) -> None:
@@ -88,15 +103,22 @@ class AlertClient:
         if not is_cursor_lost:
             self.cursor = ""
 
+    def subscribe(self, connection: Connection) -> None:
+        self.record.add_event("subscribe", device=self.node.id)
+        connection.send_request("subscribe_alerts", cursor=self.cursor)
+
+    def repeat_alerts(self) -> None:
+        """Repeating a saved alert must return its first ID."""
+        for alert in filter(None, [self.last_saved, *self.unsaved.values()]):
+            self.send_alert(alert)
+        self.reuse_request_id()
+
     async def run_session(self, connection: Connection) -> None:
         self.connection = connection
         try:
-            self.record.add_event("subscribe", device=self.node.id)
-            connection.send_request("subscribe_alerts", cursor=self.cursor)
-            # Repeating a saved alert must return its first ID.
-            for alert in filter(None, [self.last_saved, *self.unsaved.values()]):
-                self.send_alert(alert)
-            self.reuse_request_id()
+            self.subscribe(connection)
+            if not self.node.may_be_suspended:
+                self.repeat_alerts()
             while True:
                 message = await connection.receive_message()
                 assert isinstance(message, dict), "media arrived on the alert connection"
@@ -112,6 +134,9 @@ class AlertClient:
         device_id = self.node.id
         if expected_reason := message.get("request", {}).get("context"):
             self.add_refusal(expected_reason, message.get("error", {}))
+        elif "error" in message and self.node.may_be_suspended and is_subscription(message):
+            assert self.connection
+            asyncio.get_running_loop().call_later(RETRY_INTERVAL_S, self.subscribe, self.connection)
         elif "error" in message:
             self.record.add_event("error", device=device_id, detail=str(message))
         elif message.get("event") == "urgent_alerts":

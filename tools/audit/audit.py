@@ -14,19 +14,25 @@ import shutil
 import sys
 from collections import Counter
 from collections.abc import Iterator
+from dataclasses import dataclass
 from pathlib import Path
 
 from alert_checks import AlertChecks
 from corruptions import CORRUPTIONS
 from evidence_checks import EvidenceChecks
+from footage_checks import FootageChecks
 from media_checks import LONG_OUTAGE_S, MediaChecks
 from media_client import VIDEO, VOICE
 from pin_checks import PinChecks
+from preview_checks import PreviewChecks
 from record import Record
 from refusal_checks import RefusalChecks
 from roster_checks import RosterChecks
 from schedule import Schedule
-from timeline import Timeline
+from shift_model import ShiftTimeline
+from shift_schedule import ShiftSchedule
+from staff_checks import StaffChecks
+from timeline import RosterTimeline, Timeline
 from urgent_checks import UrgentChecks
 from venue import Venue
 
@@ -54,7 +60,17 @@ class NodeChecks:
         return (str(event) for event in events if event["status"] != event["expected_status"])
 
 
-CHECK_GROUPS = (
+def list_checks(*groups: type) -> dict[str, type]:
+    """Maps each check's name to its group."""
+    return {
+        name.removeprefix("check_"): group
+        for group in groups
+        for name in vars(group)
+        if name.startswith("check_")
+    }
+
+
+FAULT_CHECKS = list_checks(
     AlertChecks,
     UrgentChecks,
     MediaChecks,
@@ -64,11 +80,28 @@ CHECK_GROUPS = (
     EvidenceChecks,
     NodeChecks,
 )
-GROUPS_BY_CHECK = {
-    name.removeprefix("check_"): group
-    for group in CHECK_GROUPS
-    for name in vars(group)
-    if name.startswith("check_")
+SHIFT_CHECKS = list_checks(StaffChecks, FootageChecks, PreviewChecks)
+GROUPS_BY_CHECK = FAULT_CHECKS | SHIFT_CHECKS
+# The checks of the fault run whose events the shift run has too.
+SHARED_CHECKS = """
+    alert_saved_early alert_not_saved alert_missed alert_lost alert_durable alert_holder
+    alert_duplicate alert_id alert_content alert_order video_stale voice_stale media_corrupt
+    video_undecodable media_order media_leak video_silent_refusal talk_silent_refusal
+    viewer_progress request_refusal private_stored footage_lost footage_corrupt export_incomplete
+    node_error clock_step
+""".split()
+
+
+@dataclass
+class Run:
+    schedule: type[Schedule | ShiftSchedule]
+    timeline: type[RosterTimeline | ShiftTimeline]
+    checks: list[str]
+
+
+RUNS = {
+    "faults": Run(Schedule, RosterTimeline, [*FAULT_CHECKS]),
+    "shift": Run(ShiftSchedule, ShiftTimeline, [*SHARED_CHECKS, *SHIFT_CHECKS]),
 }
 
 
@@ -123,16 +156,32 @@ def print_summary(record: Record, timeline: Timeline) -> None:
     print(f"longest stall of the clients' process: at most {lag_s * 1000:.0f} ms")
 
 
+def print_shift_summary(record: Record, timeline: Timeline) -> None:
+    requests = Counter(event["operation"] for event in record.select_events("staff_request"))
+    wait_s = max(event["wait_s"] for event in record.select_events("staff_settled"))
+    print(f"staff: {dict(requests)}; all devices agreed within {wait_s:.1f} s")
+    print(f"speech: {len(FootageChecks(record, timeline).list_due_speech())} frames due")
+    checks = PreviewChecks(record, timeline)
+    periods = checks.list_refused_periods()
+    print(
+        f"previews: {len(checks.captures)} captured, {len(checks.previews)} received;"
+        f" {sum(has_preview for _, has_preview in periods)} of {len(periods)} long refusals had one"
+    )
+
+
 def check_record(record: Record) -> int:
     """Runs each check on the record, and on a corrupted copy, in which it must find more."""
-    timeline = Timeline(record)
+    run = RUNS[next(record.select_events("run"))["name"]]
+    timeline = run.timeline(record)
     print_summary(record, timeline)
+    if run is RUNS["shift"]:
+        print_shift_summary(record, timeline)
     exit_code = 0
     # Forked workers share the record, which is too large to send to them.
     context = multiprocessing.get_context("fork")
     with context.Pool(WORKER_COUNT, worker_inputs.append, [(record, timeline)]) as pool:
-        results = pool.map(evaluate_check, GROUPS_BY_CHECK, chunksize=1)
-    for name, (violations, is_detected) in zip(GROUPS_BY_CHECK, results, strict=True):
+        results = pool.map(evaluate_check, run.checks, chunksize=1)
+    for name, (violations, is_detected) in zip(run.checks, results, strict=True):
         result = f"FAIL ({len(violations)})" if violations else "pass"
         print(f"{name:22}{result:12}corruption {'detected' if is_detected else 'NOT DETECTED'}")
         for violation in violations[:MAX_PRINTED_VIOLATIONS]:
@@ -141,12 +190,15 @@ def check_record(record: Record) -> int:
     return exit_code
 
 
-def record_run(launcher: Path, output_directory: Path, seed: int) -> Record:
+def record_run(name: str, launcher: Path, output_directory: Path, seed: int) -> Record:
+    output_directory.mkdir(parents=True)
     record = Record([])
+    record.add_event("run", name=name)
     # The record only grows, and a full collection of it would stall the clients.
     gc.disable()
     try:
-        asyncio.run(Schedule(Venue(launcher, output_directory, record, seed), seed).run())
+        venue = Venue(launcher, output_directory, record, seed)
+        asyncio.run(RUNS[name].schedule(venue, seed).run())
     finally:
         record.save(output_directory / "record.jsonl")
     return record
@@ -158,6 +210,7 @@ def main() -> int:
     mode.add_argument("--output", type=Path, help="a new directory for the record, disks and logs")
     mode.add_argument("--check", type=Path, help="check this record.jsonl, and start nothing")
     parser.add_argument("--seed", type=int, default=1, help="selects links, workload and faults")
+    parser.add_argument("--run", choices=RUNS, help="only this run, instead of both")
     parser.add_argument("--launcher", type=Path, default=DEFAULT_LAUNCHER, help="guardmesh's path")
     arguments = parser.parse_args()
     if arguments.check:
@@ -168,8 +221,11 @@ def main() -> int:
         parser.error("a run needs Linux, root and 'apt install iproute2 nftables util-linux'")
     if arguments.output.exists():
         parser.error(f"--output {arguments.output} already exists")
-    arguments.output.mkdir(parents=True)
-    return check_record(record_run(arguments.launcher.resolve(), arguments.output, arguments.seed))
+    launcher = arguments.launcher.resolve()
+    return max(
+        check_record(record_run(name, launcher, arguments.output / name, arguments.seed))
+        for name in ([arguments.run] if arguments.run else RUNS)
+    )
 
 
 if __name__ == "__main__":

@@ -15,8 +15,15 @@ API_ADDRESS = ("127.0.0.1", 8700)
 API_TOKEN = "independent-check-token"
 CONTINUATION, TEXT, BINARY, CLOSE, PING, PONG = 0, 1, 2, 8, 9, 10
 MAX_DRIFT = 200e-6
+RETRY_INTERVAL_S = 0.2
 
 Message = dict[str, Any]
+
+
+class RefusedError(RuntimeError):
+    def __init__(self, reply: Message) -> None:
+        super().__init__(f"the node refused a valid request: {reply}")
+        self.reason: str = reply["error"]["reason"]
 
 
 async def open_stream(tcp: socket.socket) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
@@ -70,7 +77,7 @@ class Connection:
             message = await self.receive_message()
             if isinstance(message, dict) and message.get("call") == self.call_count:
                 if "error" in message:
-                    raise RuntimeError(f"the node refused a valid request: {message}")
+                    raise RefusedError(message)
                 return dict(message["result"])
 
     def send_message(self, opcode: int, payload: bytes) -> None:

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from typing import Any
 
-from media_client import VIDEO, VOICE
+from media_client import PREVIEW, VIDEO, VOICE
 from record import Event
 from roster import ADDED_MEMBER_ID, PRIVATE_TALKGROUP, RECORDER_ID, SCREEN_IDS
 
@@ -80,8 +80,9 @@ def lose_voice_in_shortage(events: list[Event]) -> list[Event]:
 
 
 def add_unexported_frame(events: list[Event]) -> list[Event]:
-    """Attributes a frame from about 3 s before the end to a device without a camera."""
-    index = find_indexes(events, "capture", {"type": VIDEO})[-270]
+    """Attributes a frame from about 3 s before the final logs to a device without a camera."""
+    end_index = find_indexes(events, "final_log", {})[0]
+    index = find_indexes(events[:end_index], "capture", {"type": VIDEO})[-270]
     return [*events[:index], events[index] | {"device": SCREEN_IDS[0]}, *events[index:]]
 
 
@@ -94,6 +95,38 @@ def report_no_airtime(events: list[Event]) -> list[Event]:
 
 def remove_first_entry(log: Event) -> Event:
     return {"entries": log["entries"][1:]}
+
+
+def restore_earlier_table(operation: str) -> Corruption:
+    """Gives a restarted device the table from before its request."""
+
+    def corrupt(events: list[Event]) -> list[Event]:
+        restart_indexes = find_indexes(events, "staff_restored", {"damage": "keep"})
+        for index in restart_indexes:
+            request = events[find_indexes(events[:index], "staff_request", {})[-1]]
+            if request["operation"] == operation:
+                table = events[find_indexes(events[:index], "staff_read", {})[-1]]["table"]
+                return [*events[:index], events[index] | {"table": table}, *events[index + 1 :]]
+        return events
+
+    return corrupt
+
+
+def deliver_in_suspension(kind: str, role: str, **fields: Any) -> Corruption:
+    """Moves an event into the last suspension, with the suspended device in that role."""
+
+    def corrupt(events: list[Event]) -> list[Event]:
+        index = find_indexes(events, "staff_request", {"suspended": False})[-1]
+        change = {"t": events[index]["t"] - 0.01, role: events[index]["target"]}
+        event = events[find_indexes(events, kind, fields)[-1]] | change
+        capture = event | {"event": "capture", "device": event.get("source")}
+        return [*events[:index], capture, event, *events[index:], capture]
+
+    return corrupt
+
+
+def deliver_restricted_preview(events: list[Event]) -> list[Event]:
+    return [*events, events[-1] | {"event": "preview", "device": 1, "source": 2, "type": PREVIEW}]
 
 
 CORRUPTIONS: dict[str, Corruption] = {
@@ -153,4 +186,27 @@ CORRUPTIONS: dict[str, Corruption] = {
     "node_error": change_event("fault", lambda e: {"event": "error"}),
     "clock_step": change_event("clock", lambda e: {"step_s": 0.01, "session": ""}),
     "api_access": change_event("access", lambda e: {"status": 200}),
+    "assignment_durable": change_event("staff_request", lambda e: {"durable": True}, durable=False),
+    "assignment_undone": restore_earlier_table("sign_out"),
+    "assignment_awaited": change_event(
+        "staff_restored", lambda e: {"awaiting": False}, damage="both_corrupt"
+    ),
+    "assignment_diverged": change_event(
+        "staff_read", lambda e: {"table": [[row[0], "", *row[2:]] for row in e["table"]]}
+    ),
+    "holder_attribution": change_event("export_video", lambda e: {"staff_id": "another"}),
+    "suspension_leak": deliver_in_suspension("alert_show", "device"),
+    "suspension_speech": deliver_in_suspension("frame", "source", type=VOICE),
+    "suspension_resumed": remove_events("frame", type=VIDEO),
+    "speech_lost": remove_events("export_voice"),
+    "speech_corrupt": repeat_event("export_voice"),
+    "photo_lost": change_event("export_photo", lambda e: {"hash": "0"}),
+    "export_pending": change_event("early_export", lambda e: {"kinds": ["video"]}),
+    "export_signature": change_event("changed_export", lambda e: {"is_verified": True}),
+    "preview_stale": change_event("preview", lambda e: {"deadline": e["t"] + 1.5}),
+    "preview_corrupt": change_event("preview", lambda e: {"checksum": e["checksum"] ^ 1}),
+    "preview_order": repeat_event("preview"),
+    "preview_leak": change_event("preview", lambda e: {"source": 99}),
+    "preview_progress": remove_events("preview"),
+    "restricted_leak": deliver_restricted_preview,
 }

@@ -16,17 +16,19 @@ class EvidenceChecks:
     def __init__(self, record: Record, timeline: Timeline) -> None:
         self.record = record
         self.timeline = timeline
-        self.captures = [e for e in record.select_events("capture") if e["type"] == VIDEO]
+        export_time = next(record.select_events("export_row"))["t"]
+        self.earlier_captures = [e for e in record.select_events("capture") if e["t"] < export_time]
+        self.captures = [e for e in self.earlier_captures if e["type"] == VIDEO]
         self.export_counts = Counter(
             (video["device"], payload_hash)
             for video in record.select_events("export_video")
             for payload_hash in video["hashes"]
         )
 
-    def list_due_captures(self) -> list[Event]:
-        """Lists the frames that a running camera's node could sync, to a disk that was kept."""
+    def list_due_captures(self, media_type: int = VIDEO) -> list[Event]:
+        """Lists the frames that a running source's node could sync, to a disk that was kept."""
         timeline, captures = self.timeline, []
-        for capture in self.captures:
+        for capture in (e for e in self.earlier_captures if e["type"] == media_type):
             source, start, end = capture["device"], capture["t"], capture["t"] + SYNC_MARGIN_S
             if (
                 timeline.is_connected(source, source, start, end)

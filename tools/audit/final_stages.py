@@ -25,6 +25,7 @@ REWRITE_TIMEOUT_S = 10
 UPLOAD_TIMEOUT_S = 180
 BACKLOG_COUNT_PER_SCREEN = 4000
 BACKLOG_TIMEOUT_S = 20
+RECORDING_PATH = f"venue/bundles/{RECORDER_ID}/recording"
 IVF_HEADER_BYTES = 32
 IVF_FRAME_HEADER = struct.Struct("<Iq")
 
@@ -158,6 +159,11 @@ def hash_ivf_frames(path: Path) -> Iterator[str]:
             yield hash_payload(file.read(IVF_FRAME_HEADER.unpack(header)[0]))
 
 
+def read_export_rows(directory: Path) -> list[dict[str, str]]:
+    with (directory / "timeline.csv").open(encoding="utf-8-sig", newline="") as file:
+        return list(csv.DictReader(file))
+
+
 async def export_recording(venue: Venue, source_ids: list[int]) -> None:
     """Records the export's rows and frames, and the talkgroups whose speech each disk has."""
 
@@ -170,18 +176,16 @@ async def export_recording(venue: Venue, source_ids: list[int]) -> None:
             for source_id in source_ids
         )
     )
-    recording = f"venue/bundles/{RECORDER_ID}/recording"
-    await venue.run_command("incident", "export", recording, "--output", "export")
+    await venue.run_command("incident", "export", RECORDING_PATH, "--output", "export")
     await venue.run_command("incident", "verify", "export")
     directory = venue.directory / "export"
-    with (directory / "timeline.csv").open(encoding="utf-8-sig", newline="") as file:
-        for row in csv.DictReader(file):
-            device_id = int(row["device"] or 0)
-            fields = {name: row[name] for name in ("name", "subject", "detail")}
-            venue.record.add_event("export_row", kind=row["event"], device=device_id, **fields)
-            if row["event"] == "video":
-                hashes = list(hash_ivf_frames(directory / row["file"]))
-                venue.record.add_event("export_video", device=device_id, hashes=hashes)
+    for row in read_export_rows(directory):
+        device_id = int(row["device"] or 0)
+        fields = {name: row[name] for name in ("name", "staff_id", "subject", "detail")}
+        venue.record.add_event("export_row", kind=row["event"], device=device_id, **fields)
+        if row["event"] == "video":
+            hashes = list(hash_ivf_frames(directory / row["file"]))
+            venue.record.add_event("export_video", device=device_id, hashes=hashes, **fields)
     for node in venue.nodes.values():
         content = node.read_files("data/*/*") + node.read_files("recording/*")
         names = set(re.findall(rb"<speech ([\w-]+)>", content))

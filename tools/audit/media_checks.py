@@ -231,7 +231,7 @@ class MediaChecks:
     def check_listener_progress(self) -> Iterator[str]:
         """Each listener hears each kind of talkgroup, which its total for a talker could hide."""
         shortage = next(self.record.select_events("shortage_end"))
-        change_time = self.timeline.roster_change["t"]
+        change_time = next(self.record.select_events("roster_published"))["t"]
         periods = [("emergency-", shortage["start_time"], shortage["t"])]
         periods += [(prefix, 0, math.inf) for prefix in ("emergency-", "call-", PRIVATE_TALKGROUP)]
         periods += [(name, change_time, math.inf) for name in (*ZONES, PRIVATE_TALKGROUP)]

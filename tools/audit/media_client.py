@@ -11,17 +11,19 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import Any
 
-from connection import BINARY, ClockMapping, Connection, Message
+from connection import BINARY, RETRY_INTERVAL_S, ClockMapping, Connection, Message
 from record import Event
 from roster import EMERGENCY_CHANNELS, SCREEN_IDS, choose_talkgroup, get_talkgroups
 from venue import Node
 
 HEADER = struct.Struct(">BBHqqq")
-VIDEO, VOICE = 1, 2
+VIDEO, VOICE, PREVIEW = 1, 2, 3
 LAYER_PATTERN = (0, 2, 1, 2)
 # About 300 kbps of base and 1.2 Mbps in all, at 30 frames a second.
 LAYER_BYTES = (5000, 5500, 4700)
 KEYFRAME_BYTES = 25_000
+PREVIEW_BYTES_RANGE = (1200, 3600)
+SPEECH_BYTES = 80
 
 
 @dataclass
@@ -31,6 +33,8 @@ class MediaRole:
     is_talker: bool = False
     is_slow: bool = False
     frame_numbers: Iterator[int] = field(default_factory=lambda: itertools.count(1))
+    has_previews: bool = False
+    preview_numbers: Iterator[int] = field(default_factory=lambda: itertools.count(1))
 
 
 def hash_payload(payload: bytes) -> str:
@@ -62,6 +66,7 @@ class MediaSession:
         self.watched_sources: set[int] = set()
         self.shown_frames: set[tuple[int, int]] = set()
         self.restarting_sources: set[int] = set()
+        self.preview_fields = {"previews": True} if role.has_previews else {}
 
     def add_event(self, kind: str, **fields: Any) -> Event:
         return self.record.add_event(kind, device=self.node.id, session=self.id, **fields)
@@ -88,8 +93,8 @@ class MediaSession:
             await asyncio.sleep(interval_s)
 
     def send_watch(self, source: int) -> None:
-        self.add_event("watch", source=source, slow=self.role.is_slow)
-        self.connection.send_request("watch", source=source)
+        self.add_event("watch", source=source, slow=self.role.is_slow, **self.preview_fields)
+        self.connection.send_request("watch", source=source, **self.preview_fields)
 
     async def run_viewer(self, source: int) -> None:
         while True:
@@ -105,7 +110,12 @@ class MediaSession:
         """The recorded checksum covers the layer, the reference or talkgroup, and the payload."""
         checksum = zlib.crc32(body, layer)
         event = self.add_event(
-            "capture", type=kind, layer=layer, frame=number, checksum=checksum, **fields
+            "preview_capture" if kind == PREVIEW else "capture",
+            type=kind,
+            layer=layer,
+            frame=number,
+            checksum=checksum,
+            **fields,
         )
         capture_us = math.floor((event["t"] + self.clock.get_bounds()[0]) * 1e6)
         header = HEADER.pack(kind, layer, 0, number, capture_us, 0)
@@ -115,7 +125,8 @@ class MediaSession:
         await asyncio.sleep(period_s - self.record.get_time() % period_s)
 
     async def run_camera(self) -> None:
-        self.connection.send_request("publish", codec="audit")
+        self.add_event("publish", **self.preview_fields)
+        self.connection.send_request("publish", codec="audit", **self.preview_fields)
         index = previous_base = previous_frame = 0
         while True:
             number = next(self.role.frame_numbers)
@@ -146,9 +157,10 @@ class MediaSession:
             while self.record.get_time() < release_time:
                 if self.has_floor:
                     marker = get_speech_marker(talkgroup)
-                    body = talkgroup.encode() + marker + random.randbytes(80 - len(marker))
-                    number = next(self.role.frame_numbers)
-                    self.send_frame(VOICE, len(talkgroup), number, body, talkgroup=talkgroup)
+                    payload = marker + random.randbytes(SPEECH_BYTES - len(marker))
+                    body, number = talkgroup.encode() + payload, next(self.role.frame_numbers)
+                    fields = {"talkgroup": talkgroup, "payload_hash": hash_payload(payload)}
+                    self.send_frame(VOICE, len(talkgroup), number, body, **fields)
                 await self.wait_for_tick(0.02)
             self.add_event("end_talk")
             self.connection.send_request("end_talk", talkgroup=talkgroup)
@@ -167,7 +179,9 @@ class MediaSession:
 
     def handle_message(self, message: Message) -> None:
         kind = message.get("event") or message.get("request", {}).get("op")
-        if "error" in message:
+        if "error" in message and self.node.may_be_suspended:
+            self.handle_suspended_error(message)
+        elif "error" in message:
             self.add_event("error", detail=str(message))
         elif kind == "get_clock":
             sent_time, time_us = message["request"]["context"], message["result"]["time_us"]
@@ -177,18 +191,39 @@ class MediaSession:
             self.add_event(f"{kind}_reply", source=message["request"]["source"])
         elif kind == "keyframe_request":
             self.is_keyframe_due = True
+        elif kind == "preview_request":
+            self.add_event(kind, has_previews=self.role.has_previews)
+            image = random.randbytes(random.randint(*PREVIEW_BYTES_RANGE))
+            self.send_frame(PREVIEW, 0, next(self.role.preview_numbers), image)
         elif kind == "video_refused":
             self.add_event(kind, source=message["source"], reason=message["reason"])
         elif kind in ("talk_granted", "talk_refused"):
             self.has_floor = kind == "talk_granted"
             self.add_event(kind, talkgroup=message["talkgroup"], reason=message.get("reason"))
 
+    def handle_suspended_error(self, message: Message) -> None:
+        """Repeats a refused subscription, as a client that waits for its reinstatement does."""
+        request, loop = message.get("request", {}), asyncio.get_running_loop()
+        if message["error"]["reason"] not in ("suspended", "not_talking"):
+            self.add_event("error", detail=str(message))
+        elif request.get("op") == "listen":
+            loop.call_later(RETRY_INTERVAL_S, self.connection.send_request, "listen")
+        elif request.get("op") == "watch":
+            self.add_event("watch_reply", source=request["source"])
+            loop.call_later(RETRY_INTERVAL_S, self.repeat_watch, request["source"])
+        elif request.get("op") == "talk":
+            self.add_event("talk_refused", talkgroup=request["talkgroup"], reason="suspended")
+
+    def repeat_watch(self, source: int) -> None:
+        if source in self.watched_sources and not self.connection.writer.is_closing():
+            self.send_watch(source)
+
     def handle_frame(self, data: bytes) -> None:
         """Records the deadline as the last instant at which a documented client plays the frame."""
         kind, layer, source, number, _, deadline_us = HEADER.unpack_from(data)
         body = data[HEADER.size :]
         event = self.add_event(
-            "frame",
+            "preview" if kind == PREVIEW else "frame",
             type=kind,
             source=source,
             frame=number,
@@ -199,6 +234,7 @@ class MediaSession:
         event["shown"] = event["t"] <= event["deadline"]
         if kind == VOICE:
             event["talkgroup"] = body[:layer].decode()
+        if kind != VIDEO:
             return
         reference = event["reference"] = int.from_bytes(body[:8], signed=True)
         if reference == -1:

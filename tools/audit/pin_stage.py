@@ -34,8 +34,7 @@ async def run_pin_stage(
         first, second = (venue.nodes[screen_id] for screen_id in generator.sample(SCREEN_IDS, 2))
         shared_source, *sources = generator.sample(DEVICE_IDS[:10], 7)
         old_pins = await get_pins(first)
-        venue.report_fault("single", [first.id])
-        venue.set_links({link for link in venue.links if first.id not in link})
+        venue.isolate_device(first.id)
         for screen, own_sources in ((first, sources[:3]), (second, sources[3:])):
             await set_pinned(screen, shared_source, screen.id == SCREEN_IDS[0])
             for source in own_sources:

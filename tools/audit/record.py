@@ -1,5 +1,6 @@
 """The record of a run: what each client sent and got, and each fault, on one monotonic clock."""
 
+import asyncio
 import json
 import time
 from collections.abc import Iterator
@@ -38,3 +39,11 @@ class Record:
         if kinds not in self.selections:
             self.selections[kinds] = [event for event in self.events if event["event"] in kinds]
         return iter(self.selections[kinds])
+
+    async def measure_lag(self) -> None:
+        """Records stalls of this process, which delay every timestamp in the record."""
+        while True:
+            due_time = self.get_time() + 0.02
+            await asyncio.sleep(0.02)
+            if (lag_s := self.get_time() - due_time) > 0.05:
+                self.add_event("lag", lag_s=lag_s)

@@ -52,6 +52,10 @@ def choose_talkgroup(device_id: int, generator: random.Random) -> str:
     return generator.choices(list(weights), list(weights.values()))[0]
 
 
+def is_private(talkgroup: str) -> bool:
+    return talkgroup == PRIVATE_TALKGROUP or talkgroup.startswith("call-")
+
+
 def get_staff_name(code: str) -> str:
     return f"Steward {code}"
 

@@ -3,12 +3,12 @@
 from collections.abc import Iterator
 
 from record import Record
-from roster import PRIVATE_TALKGROUP, RECORDER_ID
-from timeline import Timeline
+from roster import RECORDER_ID, is_private
+from timeline import RosterTimeline
 
 
 class RosterChecks:
-    def __init__(self, record: Record, timeline: Timeline) -> None:
+    def __init__(self, record: Record, timeline: RosterTimeline) -> None:
         self.record = record
         self.timeline = timeline
 
@@ -29,8 +29,7 @@ class RosterChecks:
         own_calls.add(f"call-{RECORDER_ID}")
         for event in self.record.select_events("stored_speech"):
             for name in event["talkgroups"]:
-                is_private = name == PRIVATE_TALKGROUP or name.startswith("call-")
-                if is_private and not (event["device"] == RECORDER_ID and name in own_calls):
+                if is_private(name) and not (event["device"] == RECORDER_ID and name in own_calls):
                     yield f"the disk of device {event['device']} has plaintext speech of {name}"
 
     def check_revocation_leak(self) -> Iterator[str]:

@@ -4,13 +4,12 @@ import asyncio
 import contextlib
 import itertools
 import random
-from collections.abc import Coroutine
-from typing import Any
 
 from alert_client import AlertClient
-from connection import API_TOKEN, Connection, send_http_get
+from connection import API_TOKEN, send_http_get
+from device import Device
 from final_stages import run_final_stages
-from media_client import MediaRole, MediaSession
+from media_client import MediaRole
 from pin_stage import run_pin_stage
 from roster import (
     DEVICE_IDS,
@@ -19,10 +18,11 @@ from roster import (
     PRIVATE_TALKGROUP,
     SCREEN_IDS,
     STAFF_CODES,
+    format_staff,
     get_column,
     list_audible_talkgroups,
 )
-from venue import LOG_PATTERN, Node, Venue
+from venue import LOG_PATTERN, Venue
 
 PROCESS_FAULTS = ["keep", "empty", "old", "pause", "pause", "keep", "empty", "old", "pause"]
 PROCESS_FAULTS += ["corrupt", "corrupt", "full", "full_restart"]
@@ -32,47 +32,6 @@ SETTLE_S = 8
 FULL_DISK_S = 6
 SHORTAGE_S = 12
 SHORTAGE_RATES_KBPS = (1500, 2500, 4000, 6000)
-
-
-class Device:
-    """A node and its clients, which reconnect after each restart and outlive a pause."""
-
-    def __init__(self, node: Node, alerts: AlertClient, roles: list[MediaRole], seed: int) -> None:
-        self.node = node
-        self.alerts = alerts
-        self.roles = roles
-        self.generator = random.Random(seed * 1000 + node.id)
-        self.tasks: list[asyncio.Task[None]] = []
-
-    async def start(self) -> None:
-        await self.node.start()
-        connection = await Connection.open(self.node.create_socket())
-        self.node.record.add_event("up", device=self.node.id)
-        self.start_session(connection, self.alerts.run_session(connection))
-        for role in self.roles:
-            connection = await Connection.open(self.node.create_socket())
-            session = MediaSession(self.node, role, connection, self.generator.getrandbits(32))
-            self.start_session(connection, session.run())
-
-    def start_session(self, connection: Connection, session: Coroutine[Any, Any, None]) -> None:
-        def handle_end(task: asyncio.Task[None]) -> None:
-            connection.writer.transport.abort()
-            if not task.cancelled():
-                detail = f"a connection ended: {task.exception()!r}"
-                self.node.record.add_event("error", device=self.node.id, detail=detail)
-
-        self.tasks.append(asyncio.create_task(session))
-        self.tasks[-1].add_done_callback(handle_end)
-
-    def stop_clients(self) -> None:
-        """Ends the interval in which the timeline counts the device as running."""
-        self.node.record.add_event("kill", device=self.node.id)
-        while self.tasks:
-            self.tasks.pop().cancel()
-
-    async def kill(self) -> None:
-        self.stop_clients()
-        await self.node.kill()
 
 
 class Schedule:
@@ -113,11 +72,11 @@ class Schedule:
 
     async def run(self) -> None:
         devices = self.devices.values()
-        await self.venue.enroll_devices()
+        await self.venue.enroll_devices(format_staff())
         try:
             await asyncio.gather(*(device.start() for device in devices))
             async with asyncio.TaskGroup() as tasks:
-                lag_task = tasks.create_task(self.measure_lag())
+                lag_task = tasks.create_task(self.record.measure_lag())
                 alert_task = tasks.create_task(self.submit_alerts())
                 staff_task = tasks.create_task(self.send_staff_requests())
                 await asyncio.sleep(SETTLE_S)
@@ -143,14 +102,6 @@ class Schedule:
             await run_final_stages(self.venue, self.sources, self.create_generator("final stages"))
         finally:
             await asyncio.gather(*(device.kill() for device in devices))
-
-    async def measure_lag(self) -> None:
-        """Records stalls of this process, which delay every timestamp in the record."""
-        while True:
-            due_time = self.record.get_time() + 0.02
-            await asyncio.sleep(0.02)
-            if (lag_s := self.record.get_time() - due_time) > 0.05:
-                self.record.add_event("lag", lag_s=lag_s)
 
     async def submit_alerts(self) -> None:
         generator = self.create_generator("bursts")

@@ -1,5 +1,6 @@
 """Who was running and connected, and when, derived from the faults in a record."""
 
+import abc
 import math
 from collections import defaultdict
 
@@ -22,7 +23,7 @@ def find_components(running: set[int], links: set[tuple[int, int]]) -> list[set[
     return components
 
 
-class Timeline:
+class Timeline(abc.ABC):
     def __init__(self, record: Record) -> None:
         venue = next(record.select_events("venue"))
         self.talkgroups: dict[int, list[str]] = dict(venue["talkgroups"])
@@ -44,37 +45,29 @@ class Timeline:
         running: set[int] = set()
         links: set[tuple[int, int]] = set()
         start_times: dict[tuple[int, int], float] = {}
-        for event in record.select_events("links", "up", "resume", "kill", "pause"):
+        # A suspended device forwards, but nothing is due at it or from it.
+        suspended: set[int] = set()
+        kinds = ("links", "up", "resume", "kill", "pause", "suspension_start", "suspension_end")
+        for event in record.select_events(*kinds):
             if event["event"] == "links":
                 links = {(sender, receiver) for sender, receiver in event["links"]}
                 for sender, receiver in links:
                     self.neighbors[receiver].add(sender)
+            elif event["event"].startswith("suspension_"):
+                suspended ^= {event["device"]}
             elif event["event"] in ("up", "resume"):
                 running.add(event["device"])
             else:
                 running.discard(event["device"])
-            groups = find_components(running, links)
+            groups = [group - suspended for group in find_components(running, links)]
             pairs = {(first, second) for group in groups for first in group for second in group}
             for pair in start_times.keys() - pairs:
                 self.intervals[pair].append((start_times.pop(pair), event["t"]))
             start_times |= {pair: event["t"] for pair in pairs - start_times.keys()}
 
-        self.roster_change = next(record.select_events("roster_published"))
-        self.changed_talkgroups: dict[int, list[str]] = dict(self.roster_change["talkgroups"])
-        origin, time = self.roster_change["device"], self.roster_change["t"]
-        self.roster_due_times = {
-            device: min([math.inf, *self.find_window_ends(device, origin, time, ROSTER_DEADLINE_S)])
-            for device in self.devices
-        }
-
+    @abc.abstractmethod
     def get_memberships(self, device: int, talkgroup: str, time: float) -> list[bool]:
-        """For each roster that the device may have within 1 s of time, whether it is a member."""
-        rosters = []
-        if time < self.roster_due_times[device]:
-            rosters.append(self.talkgroups)
-        if time > self.roster_change["start_time"] - 1:
-            rosters.append(self.changed_talkgroups)
-        return [talkgroup in roster[device] for roster in rosters]
+        """For each state that the device may have within 1 s of time, whether it is a member."""
 
     def is_disk_full(self, device: int, start_time: float, end_time: float) -> bool:
         """Returns whether the disk was full at any time in the range."""
@@ -123,3 +116,25 @@ class Timeline:
     def get_final_disk(self, device: int) -> tuple[int, int]:
         """Ignores the final stages, which replace disks after the final logs have been read."""
         return self.get_disk(device, self.final_log_time)
+
+
+class RosterTimeline(Timeline):
+    """Talkgroups change once, by a published roster."""
+
+    def __init__(self, record: Record) -> None:
+        super().__init__(record)
+        self.roster_change = next(record.select_events("roster_published"))
+        self.changed_talkgroups: dict[int, list[str]] = dict(self.roster_change["talkgroups"])
+        origin, time = self.roster_change["device"], self.roster_change["t"]
+        self.roster_due_times = {
+            device: min([math.inf, *self.find_window_ends(device, origin, time, ROSTER_DEADLINE_S)])
+            for device in self.devices
+        }
+
+    def get_memberships(self, device: int, talkgroup: str, time: float) -> list[bool]:
+        rosters = []
+        if time < self.roster_due_times[device]:
+            rosters.append(self.talkgroups)
+        if time > self.roster_change["start_time"] - 1:
+            rosters.append(self.changed_talkgroups)
+        return [talkgroup in roster[device] for roster in rosters]

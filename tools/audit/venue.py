@@ -21,7 +21,6 @@ from roster import (
     RECORDER_ID,
     SCREEN_IDS,
     format_roster,
-    format_staff,
     get_column,
     list_audible_talkgroups,
 )
@@ -50,6 +49,8 @@ class Node:
         self.process: subprocess.Popen[bytes] | None = None
         self.lost_log_bytes = b""
         self.is_disk_full = False
+        # True from before a suspension until every device has the reinstatement.
+        self.may_be_suspended = False
 
     def create_socket(self) -> socket.socket:
         with self.venue.network.enter_namespace(self.id):
@@ -139,7 +140,7 @@ class Node:
 
     def read_files(self, pattern: str) -> bytes:
         contents = []
-        for path in self.directory.glob(pattern):
+        for path in filter(Path.is_file, self.directory.glob(pattern)):
             # A running node deletes failed segments and uploaded clips.
             with contextlib.suppress(FileNotFoundError):
                 contents.append(path.read_bytes())
@@ -180,8 +181,8 @@ class Venue:
         (self.directory / "roster.csv").write_text(format_roster(is_changed))
         await self.run_command("venue", "enroll", "roster.csv", "--radio-interface", "wlan0")
 
-    async def enroll_devices(self) -> None:
-        (self.directory / "staff.csv").write_text(format_staff())
+    async def enroll_devices(self, staff_csv: str) -> None:
+        (self.directory / "staff.csv").write_text(staff_csv)
         await self.run_command("venue", "init")
         await self.write_roster(is_changed=False)
         await self.run_command("venue", "private", PRIVATE_TALKGROUP)
@@ -194,6 +195,10 @@ class Venue:
                 if node.id == RECORDER_ID:
                     # The recording is outside the data directory, which faults replace.
                     config.write("record = true\nrecord_directory = recording\n")
+
+    def isolate_device(self, device_id: int) -> None:
+        self.report_fault("single", [device_id])
+        self.set_links({link for link in self.links if device_id not in link})
 
     def set_links(self, links: set[Link], loss_percent: int = BASE_LOSS_PERCENT) -> None:
         """A link is recorded as absent before it is cut, and as present after it is restored."""
