@@ -60,6 +60,16 @@ any change shifts a history, so their separate gains are not measured, and a see
 | 140 | A recorder died, and the device and the other recorder both restarted. Clips were deleted after one receipt. | Exempt, and a stated limit: an absent recorder is remembered only in memory. |
 | 10139, 10682 | A sender flooded an alert that its full disk refused, restarted, and sent another. The first came second, marked `late`. | Treated as a lost disk. Holding the alert back would lose an emergency. |
 
+A review then found five exemptions wider than their promises, and narrowed them:
+
+| Check | It accepted | Now |
+|---|---|---|
+| `alert_order` | A pause in place of the restart, and a crash long after the disk was freed | A crash within 1.5 s of writable disk |
+| `suspension_leak` | An overhearing device that did not wait at all; every leak after a device's first; previews | The wait must fit after the first suspension. Any leak after 2 s of contact counts, and so do previews. |
+| `alert_saved_early` | A suspended device as a holder although it had no path to the sender | It needs contact before the report. |
+| `alert_saved_early` | 2 s more for every alert of a scenario that has a suspension | Only from the first suspension on |
+| `media_leak` | Every zone that a guard had ever been in | Its zones from 100 ms before the capture until the playout |
+
 ## Campaigns
 
 | Build | Fault seeds | Failed |

@@ -24,7 +24,6 @@ final class AlertCheck {
   private final Connectivity connectivity;
   private final FullDisks fullDisks;
   private final StaffLog staff;
-  private final double maxShowLagMs;
   private final Findings findings;
   private final List<Replica> replicas = new ArrayList<>();
   private final Samples saveTimesMs = new Samples();
@@ -45,7 +44,6 @@ final class AlertCheck {
     this.connectivity = connectivity;
     this.fullDisks = fullDisks;
     this.staff = staff;
-    this.maxShowLagMs = SHOW_LAG_MS + staff.getMaxAlertHoldMs();
     this.findings = findings;
     for (Disk disk : log.getDisks()) {
       if (roster.clients().contains(disk.device)) {
@@ -105,17 +103,16 @@ final class AlertCheck {
   }
 
   private void checkReplicas(Alert alert) {
-    double cutoffMs = alert.savedMs + maxShowLagMs;
+    double cutoffMs = getShowCutoffMs(alert);
     if (cutoffMs > connectivity.getEndMs()) {
       return;
     }
     int sender = alert.senderDisk.device;
     Set<Integer> holders = new TreeSet<>();
     for (Replica replica : replicas) {
-      // A suspended device stores alerts without showing them.
       if (replica.disk.device != sender
           && (alert.getShowMs(replica.disk) <= cutoffMs
-              || staff.wasSuspended(replica.disk.device, alert.sendMs, cutoffMs))) {
+              || mayHaveStoredWhileSuspended(alert, replica.disk.device))) {
         holders.add(replica.disk.device);
         if (roster.isQuorum(holders)) {
           return;
@@ -138,15 +135,33 @@ final class AlertCheck {
     }
   }
 
+  /** Returns the time by which a device that helped to save {@code alert} has shown it. */
+  private double getShowCutoffMs(Alert alert) {
+    double cutoffMs = alert.savedMs + SHOW_LAG_MS;
+    return staff.getFirstSuspensionMs() <= cutoffMs
+        ? cutoffMs + StaffLog.MAX_ALERT_HOLD_MS
+        : cutoffMs;
+  }
+
+  /** A suspended device stores alerts without showing them. */
+  private boolean mayHaveStoredWhileSuspended(Alert alert, int peer) {
+    return staff.wasSuspended(peer, alert.sendMs, getShowCutoffMs(alert))
+        && hadContactWhileUnsaved(alert, peer);
+  }
+
+  private boolean hadContactWhileUnsaved(Alert alert, int peer) {
+    Spans contact = connectivity.getConnected(alert.senderDisk.device, peer);
+    return contact.getTotalMs(alert.sendMs, alert.savedMs) > 0;
+  }
+
   /** A peer that stopped before it could show the alert must show it soon after it runs again. */
   private boolean mayHaveStored(Alert alert, AlertLog.Stop stop) {
     Disk disk = stop.disk();
-    if (stop.timeMs() < alert.sendMs || stop.timeMs() > alert.savedMs + maxShowLagMs) {
+    if (stop.timeMs() < alert.sendMs || stop.timeMs() > getShowCutoffMs(alert)) {
       return false;
     }
-    Spans contact = connectivity.getConnected(alert.senderDisk.device, disk.device);
     Spans unshown = Spans.of(stop.timeMs(), Math.min(disk.endMs, alert.getShowMs(disk)));
-    return contact.getTotalMs(alert.sendMs, alert.savedMs) > 0
+    return hadContactWhileUnsaved(alert, disk.device)
         && connectivity.getRunning(disk.device).intersect(unshown).getLongestMs() <= DELIVERY_MS;
   }
 

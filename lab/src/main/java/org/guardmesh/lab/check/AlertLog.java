@@ -17,6 +17,9 @@ import java.util.Set;
  * Disk}. Disks have dense indexes, which makes a show cost 8 bytes.
  */
 final class AlertLog {
+  /** A node retries a failed write each second, and then syncs it. */
+  private static final double REWRITE_MS = 1500;
+
   private final Findings findings;
   private final Map<String, Alert> alertsByKey = new LinkedHashMap<>();
   private final Map<String, String> idsByKey = new HashMap<>();
@@ -172,18 +175,13 @@ final class AlertLog {
     }
   }
 
-  /**
-   * Returns whether a full disk refused the alert, and a stop by {@code timeMs} found it unsaved.
-   */
+  /** Returns whether a full disk refused the alert until a crash by {@code timeMs}. */
   private boolean isLostOnFullDisk(Alert alert, double timeMs) {
-    Disk disk = alert.senderDisk;
-    return fullDisks.selectWritable(Spans.of(alert.sendMs, alert.sendMs + 1), disk.device).isEmpty()
-        && stops.stream()
-            .anyMatch(
-                stop ->
-                    stop.disk() == disk
-                        && stop.timeMs() > alert.sendMs
-                        && stop.timeMs() <= Math.min(timeMs, alert.savedMs));
+    int device = alert.senderDisk.device;
+    Spans writable = fullDisks.selectWritable(Spans.of(alert.sendMs, alert.senderCrashMs), device);
+    return alert.senderCrashMs <= Math.min(timeMs, alert.savedMs)
+        && fullDisks.selectWritable(Spans.of(alert.sendMs, alert.sendMs + 1), device).isEmpty()
+        && writable.getLongestMs() <= REWRITE_MS;
   }
 
   private void checkOrder(Alert alert, Disk disk, boolean isLate) {

@@ -49,36 +49,52 @@ final class AssignmentCheck {
       }
     }
     log.getViewerIds().forEach(this::checkKnownSuspensions);
-    log.getFirstLeaks().forEach(this::checkLeak);
+    log.getLeaks().forEach(this::checkLeaks);
     checkConvergence();
+  }
+
+  /** After the first timeout, an alert is a violation once the device could have fetched again. */
+  private void checkLeaks(List<HistoryEvent.AlertShow> shows) {
+    for (HistoryEvent.AlertShow show : shows) {
+      double timeMs = show.timeMs();
+      Spans contact = findInformedContact(show.device(), timeMs);
+      if (contact.covers(timeMs - StaffLog.MAX_ALERT_HOLD_MS, timeMs)
+          || (show.equals(shows.get(0)) && !mayHaveTimedOut(show, contact))) {
+        findings.addViolation(
+            Promise.SUSPENSION_LEAK,
+            "device %d shows %s at %.0f ms, whose sender knew of its suspension",
+            show.device(),
+            show.key(),
+            timeMs);
+        return;
+      }
+    }
   }
 
   /**
    * A device's wait for its suspension times out if it only overhears the informed devices, or
-   * loses contact with them during the wait.
+   * loses contact with them during the wait. No wait begins before the first suspension.
    */
-  private void checkLeak(HistoryEvent.AlertShow show) {
+  private boolean mayHaveTimedOut(HistoryEvent.AlertShow show, Spans contact) {
     double timeMs = show.timeMs();
     double waitStartMs = timeMs - StaffLog.MAX_ALERT_HOLD_MS;
+    boolean wasInterrupted =
+        contact.covers(waitStartMs, waitStartMs)
+            && connectivity.getRunning(show.device()).covers(waitStartMs, timeMs);
+    return waitStartMs >= log.getFirstSuspensionMs()
+        && (wasInterrupted || !contact.covers(timeMs, timeMs));
+  }
+
+  /** Returns when {@code device} was connected to one that knows its suspension at a time. */
+  private Spans findInformedContact(int device, double timeMs) {
     Spans contact = Spans.EMPTY;
     for (int peer : log.getViewerIds()) {
       StaffView view = log.findView(peer, timeMs);
-      if (view != null && view.suspended().contains(show.device())) {
-        contact = contact.union(connectivity.getConnected(show.device(), peer));
+      if (view != null && view.suspended().contains(device)) {
+        contact = contact.union(connectivity.getConnected(device, peer));
       }
     }
-    boolean wasInterrupted =
-        contact.covers(waitStartMs, waitStartMs)
-            && !contact.covers(waitStartMs, timeMs)
-            && connectivity.getRunning(show.device()).covers(waitStartMs, timeMs);
-    if (contact.covers(timeMs, timeMs) && !wasInterrupted) {
-      findings.addViolation(
-          Promise.SUSPENSION_LEAK,
-          "device %d shows %s at %.0f ms, whose sender knew of its suspension",
-          show.device(),
-          show.key(),
-          timeMs);
-    }
+    return contact;
   }
 
   /** Even after a failed write or a flipped bit, the previous holder must not return. */

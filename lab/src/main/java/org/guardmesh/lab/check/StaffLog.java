@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.guardmesh.lab.history.HistoryEvent;
 import org.guardmesh.lab.history.HistoryEvent.StaffReply;
 import org.guardmesh.lab.history.HistoryEvent.StaffView;
@@ -58,7 +59,8 @@ final class StaffLog {
   /** The devices that each alert's sender knew to be suspended when it sent the alert. */
   private final Map<String, List<Integer>> excludedIdsByAlert = new HashMap<>();
 
-  private final Map<Integer, HistoryEvent.AlertShow> firstLeaksByDevice = new TreeMap<>();
+  private final Map<Integer, List<HistoryEvent.AlertShow>> leaksByDevice = new TreeMap<>();
+  private double firstSuspensionMs = Double.POSITIVE_INFINITY;
 
   StaffLog(Scenario scenario, Findings findings) {
     this.actions = scenario.events();
@@ -96,8 +98,11 @@ final class StaffLog {
     Request request = new Request(action, event.device(), event.timeMs());
     requests.add(request);
     requestsByKey.put(new Pair(event.device(), index), request);
-    if (action instanceof Action.SetSuspended suspension && !suspension.suspended()) {
-      reinstatedIds.add(suspension.guard());
+    if (action instanceof Action.SetSuspended suspension) {
+      firstSuspensionMs = Math.min(firstSuspensionMs, event.timeMs());
+      if (!suspension.suspended()) {
+        reinstatedIds.add(suspension.guard());
+      }
     }
   }
 
@@ -110,10 +115,11 @@ final class StaffLog {
         && excludedIdsByAlert.getOrDefault(show.key(), List.of()).contains(device)
         && !reinstatedIds.contains(device)
         && !isSuspendedAt(device, show.timeMs())) {
-      firstLeaksByDevice.putIfAbsent(device, show);
+      leaksByDevice.computeIfAbsent(device, unused -> new ArrayList<>()).add(show);
     } else if ((event instanceof HistoryEvent.AlertShow
             || event instanceof HistoryEvent.VoicePlay
-            || event instanceof HistoryEvent.VideoShow)
+            || event instanceof HistoryEvent.VideoShow
+            || event instanceof HistoryEvent.PreviewShow)
         && isSuspendedAt(device, event.timeMs())
         && isSuspendedAt(device, event.timeMs() - TRAILING_MS)) {
       findings.addViolation(
@@ -126,9 +132,9 @@ final class StaffLog {
     return requests;
   }
 
-  /** Returns, for each device, the first alert shown whose sender knew of its suspension. */
-  Collection<HistoryEvent.AlertShow> getFirstLeaks() {
-    return firstLeaksByDevice.values();
+  /** Returns, for each device, the alerts shown whose senders knew of its suspension. */
+  Collection<List<HistoryEvent.AlertShow>> getLeaks() {
+    return leaksByDevice.values();
   }
 
   List<HistoryEvent.Crash> getCrashes() {
@@ -154,12 +160,27 @@ final class StaffLog {
     return null;
   }
 
-  double getMaxAlertHoldMs() {
-    return hasSuspensions ? MAX_ALERT_HOLD_MS : 0;
+  /** Returns the time of the first suspension request, or infinity. */
+  double getFirstSuspensionMs() {
+    return firstSuspensionMs;
   }
 
-  boolean hasBeenInZone(int device, String zone) {
-    return getViews(device).stream().anyMatch(view -> zone.equals(view.zones().get(device)));
+  /**
+   * Returns whether {@code device} was in {@code talkgroup} at some time in a period. Its current
+   * zone replaces the one that it had at first.
+   */
+  boolean wasMember(Roster roster, int device, String talkgroup, double startMs, double endMs) {
+    List<StaffView> views = getViews(device);
+    StaffView viewAtStart = findView(device, startMs - TRAILING_MS);
+    Predicate<StaffView> hasZone = view -> talkgroup.equals(view.zones().get(device));
+    boolean isFirstZone = !views.isEmpty() && hasZone.test(views.get(0));
+    if (!isFirstZone && roster.getMembers(talkgroup).contains(device)) {
+      return true;
+    }
+    double firstMs = viewAtStart == null ? Double.NEGATIVE_INFINITY : viewAtStart.timeMs();
+    return views.stream()
+        .filter(view -> view.timeMs() >= firstMs && view.timeMs() <= endMs)
+        .anyMatch(hasZone);
   }
 
   /** Returns whether {@code device} knew itself to be suspended at some time in a period. */

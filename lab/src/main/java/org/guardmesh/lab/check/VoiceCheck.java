@@ -115,8 +115,7 @@ final class VoiceCheck {
     Capture capture =
         captures.checkDelivery(getDecoder(source, device), device, source, frame, timeMs);
     if (capture != null
-        && !roster.getMembers(capture.talkgroup()).contains(device)
-        && !staff.hasBeenInZone(device, capture.talkgroup())) {
+        && !staff.wasMember(roster, device, capture.talkgroup(), capture.timeMs(), timeMs)) {
       findings.addViolation(
           Promise.MEDIA_LEAK,
           "device %d plays %s and is not a member",

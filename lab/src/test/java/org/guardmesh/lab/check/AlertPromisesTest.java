@@ -3,6 +3,7 @@ package org.guardmesh.lab.check;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.guardmesh.lab.history.HistoryEvent;
 import org.guardmesh.lab.history.HistoryEvent.AlertSend;
 import org.guardmesh.lab.history.HistoryEvent.AlertShow;
 import org.guardmesh.lab.history.HistoryEvent.Components;
@@ -149,6 +150,22 @@ class AlertPromisesTest {
 
       assertThat(history.listBrokenPromises())
           .isEqualTo(fullDevice == 1 ? List.of() : List.of(Promise.ALERT_ORDER));
+    }
+  }
+
+  @Test
+  void lateMarkExcusesNeitherAPauseNorACrashLongAfterTheDiskWasFreed() {
+    for (HistoryEvent stop :
+        List.of(new HistoryEvent.Pause(1000, 1), new Crash(3500, 1, Disk.KEEP))) {
+      TestHistory history =
+          new TestHistory("events: [{at_s: 0.5, action: fill_disk, devices: 1, duration_s: 1}]")
+              .add(new AlertSend(900, 1, "a", false), stop)
+              .add(stop instanceof Crash ? new Restart(4000, 1) : new HistoryEvent.Resume(4000, 1))
+              .saveAlert(4100, "b")
+              .showAlert(4150, "b", 2, 3, 4, 5)
+              .add(new AlertShow(4500, 4, "a", "id-a", true));
+
+      assertThat(history.listBrokenPromises()).contains(Promise.ALERT_ORDER);
     }
   }
 

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import org.guardmesh.lab.history.HistoryEvent.Components;
+import org.guardmesh.lab.history.HistoryEvent.PreviewShow;
 import org.guardmesh.lab.history.HistoryEvent.StaffReply;
 import org.guardmesh.lab.history.HistoryEvent.StaffRequest;
 import org.guardmesh.lab.history.HistoryEvent.StaffView;
+import org.guardmesh.lab.history.HistoryEvent.VoicePlay;
 import org.junit.jupiter.api.Test;
 
 class StaffPromisesTest {
@@ -74,15 +76,67 @@ class StaffPromisesTest {
 
   @Test
   void suspendedDeviceMustNotShowALaterAlertUnlessItCannotReachAnInformedDevice() {
-    TestHistory history =
-        createSuspension()
-            .add(createSuspensionView(1010, 1))
-            .saveAlert(2000, "a")
-            .showAlert(2050, "a", 2, 3, 4, 5);
+    TestHistory history = createLaterAlert().showAlert(4050, "a", 3);
 
     assertThat(history.listBrokenPromises()).containsExactly(Promise.SUSPENSION_LEAK);
     assertThat(history.add(new Components(500, List.of(List.of(3)))).listBrokenPromises())
         .isEmpty();
+  }
+
+  @Test
+  void deviceThatOnlyOverhearsMustStillWait() {
+    TestHistory history =
+        createLaterAlert().add(new Components(500, List.of(List.of(3)))).showAlert(2050, "a", 3);
+
+    assertThat(history.listBrokenPromises()).containsExactly(Promise.SUSPENSION_LEAK);
+  }
+
+  @Test
+  void timeoutDoesNotExcuseAlertsAfterContactHasReturned() {
+    TestHistory history =
+        createLaterAlert()
+            .add(new Components(500, List.of(List.of(3))), new Components(5000, List.of()))
+            .showAlert(4050, "a", 3);
+
+    assertThat(history.listBrokenPromises()).isEmpty();
+    assertThat(history.saveAlert(8000, "b").showAlert(8050, "b", 2, 3, 4, 5).listBrokenPromises())
+        .containsExactly(Promise.SUSPENSION_LEAK);
+  }
+
+  @Test
+  void deviceThatKnowsItsSuspensionMustShowNoPreview() {
+    TestHistory history =
+        createSuspension().add(createSuspensionView(1010, 3), new PreviewShow(2000, 3, 1, 0));
+
+    assertThat(history.listBrokenPromises()).contains(Promise.SUSPENSION_LEAK);
+  }
+
+  @Test
+  void suspendedDeviceHelpsToSaveAnAlertOnlyIfItIsConnected() {
+    TestHistory history =
+        createSuspension()
+            .add(createSuspensionView(1010, 3))
+            .saveAlert(2000, "a")
+            .showAlert(2050, "a", 2)
+            .showAlert(6000, "a", 4, 5);
+
+    assertThat(history.listBrokenPromises()).isEmpty();
+    assertThat(history.add(new Components(1500, List.of(List.of(3)))).listBrokenPromises())
+        .containsExactly(Promise.ALERT_SAVED_EARLY);
+  }
+
+  @Test
+  void laterSuspensionDoesNotExcuseAnEarlySave() {
+    TestHistory history = createSuspension().saveAlert(100, "a").showAlert(900, "a", 2, 3, 4, 5);
+
+    assertThat(history.listBrokenPromises()).containsExactly(Promise.ALERT_SAVED_EARLY);
+  }
+
+  @Test
+  void guardHearsAZoneOnlyWhileItIsInIt() {
+    assertThat(playAfterZones(3, "", "ops", "ops")).doesNotContain(Promise.MEDIA_LEAK);
+    assertThat(playAfterZones(3, "", "ops", "")).contains(Promise.MEDIA_LEAK);
+    assertThat(playAfterZones(2, "ops", "west", "west")).contains(Promise.MEDIA_LEAK);
   }
 
   @Test
@@ -102,10 +156,7 @@ class StaffPromisesTest {
   void partitionExcusesALeakOnlyIfItInterruptedTheWait() {
     for (int partitionMs : List.of(500, 2500)) {
       TestHistory history =
-          createSuspension()
-              .add(createSuspensionView(1010, 1))
-              .saveAlert(2000, "a")
-              .showAlert(2050, "a", 2, 4, 5)
+          createLaterAlert()
               .add(
                   new Components(partitionMs, List.of(List.of(3))), new Components(3900, List.of()))
               .showAlert(4010, "a", 3);
@@ -113,6 +164,24 @@ class StaffPromisesTest {
       assertThat(history.listBrokenPromises())
           .isEqualTo(partitionMs == 500 ? List.of(Promise.SUSPENSION_LEAK) : List.of());
     }
+  }
+
+  /** Gives {@code device} the next of {@code zones} each second, and then plays "ops" on it. */
+  private static List<Promise> playAfterZones(int device, String... zones) {
+    TestHistory history = new TestHistory().speak(1, 5000).add(new VoicePlay(5050, device, 1, 0));
+    for (int index = 0; index < zones.length; index++) {
+      Map<Integer, String> zonesById = Map.of(device, zones[index]);
+      history.add(new StaffView(1000 * index, device, Map.of(), zonesById, List.of(), false));
+    }
+    return history.listBrokenPromises();
+  }
+
+  /** Sends an alert from a device that knows of the suspension, and shows it on the others. */
+  private static TestHistory createLaterAlert() {
+    return createSuspension()
+        .add(createSuspensionView(1010, 1))
+        .saveAlert(2000, "a")
+        .showAlert(2050, "a", 2, 4, 5);
   }
 
   private static TestHistory createLostSignIn(String outcome) {

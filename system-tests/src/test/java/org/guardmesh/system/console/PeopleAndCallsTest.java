@@ -67,6 +67,7 @@ class PeopleAndCallsTest extends SharedVenueTestBase {
     spare.waitForTexts(OPEN_ORDER_TEXT, "Go to gate 4");
     signIn(first, "Quinn");
     first.waitForTexts(OPEN_ORDER_TEXT, "Close the gates");
+    assertThat(first.getTexts("#orders li")).noneMatch(text -> text.contains("gate 4"));
     assertThat(first.getTexts("#alerts").get(0)).doesNotContain("gate 4", "Confirmed to command");
     wall.waitForText("#orders li:first-child", "To Priya");
 
