@@ -44,6 +44,9 @@ final class SuspensionCatchUp {
    */
   private static final long LISTED_TIMEOUT_US = 10_000_000;
 
+  /** After a timeout, the alerts that this node forwards still announce the sum for this long. */
+  private static final long TIMED_OUT_ANNOUNCEMENT_US = 60_000_000;
+
   /** Most often the suspension's flood is still on its way. */
   private static final long FIRST_FETCH_DELAY_US = 20_000;
 
@@ -145,7 +148,7 @@ final class SuspensionCatchUp {
   /** The highest watermark above this node's own, or 0 if nothing is awaited. */
   private long awaitedSum;
 
-  /** The IDs in the watermarks of this wait, which this node's own watermark passes on. */
+  /** The IDs in the watermarks above the table's sum, which this node's own watermark passes on. */
   private final Set<Integer> announcedIds = new LinkedHashSet<>();
 
   /** The first IDs of {@link #announcedIds}, and then of the table's suspended devices. */
@@ -155,6 +158,11 @@ final class SuspensionCatchUp {
   private long listedSum;
 
   private long timedOutSum;
+  private long timedOutUs = Timer.DISTANT_PAST_US;
+
+  /** Whether a watermark of this wait has listed this device. */
+  private boolean isListed;
+
   private int fetchCount;
   private boolean couldReadAlerts;
 
@@ -189,6 +197,9 @@ final class SuspensionCatchUp {
 
   private @Nullable Message createWatermark() {
     long versionSum = Math.max(awaitedSum, table.getSuspensionVersionSum());
+    if (context.getNowUs() - timedOutUs < TIMED_OUT_ANNOUNCEMENT_US) {
+      versionSum = Math.max(versionSum, timedOutSum);
+    }
     Assignment latest = table.findLatestSuspension();
     if (latest != null) {
       return new Watermark(versionSum, latest.deviceId(), latest.version(), listedIds);
@@ -198,13 +209,23 @@ final class SuspensionCatchUp {
 
   private void onWatermark(Neighbor sender, Watermark watermark) {
     long versionSum = watermark.getRequiredSum(table);
-    if (versionSum <= table.getSuspensionVersionSum() || versionSum == timedOutSum) {
+    if (versionSum <= table.getSuspensionVersionSum()) {
+      return;
+    }
+    watermark.suspendedIds().forEach(this::onAnnouncedId);
+    boolean listsThisDevice =
+        watermark.suspendedIds().contains(context.getDeviceId())
+            && !directory.isSuspended(context.getDeviceId());
+    if (versionSum == timedOutSum && !listsThisDevice) {
       return;
     }
     if (versionSum > awaitedSum) {
       startWait(versionSum);
     }
-    watermark.suspendedIds().forEach(this::onAnnouncedId);
+    if (listsThisDevice && !isListed) {
+      isListed = true;
+      timeoutTimer.scheduleAt(context.getNowUs() + LISTED_TIMEOUT_US);
+    }
     if (versionSum < awaitedSum) {
       return;
     }
@@ -215,14 +236,10 @@ final class SuspensionCatchUp {
   }
 
   private void onAnnouncedId(int deviceId) {
-    boolean isOwnId = deviceId == context.getDeviceId();
     if (!directory.isSuspended(deviceId)
-        && (isOwnId || announcedIds.size() < Watermark.MAX_ID_COUNT)
+        && announcedIds.size() < Watermark.MAX_ID_COUNT
         && announcedIds.add(deviceId)) {
       updateListedIds();
-      if (isOwnId) {
-        timeoutTimer.scheduleAt(context.getNowUs() + LISTED_TIMEOUT_US);
-      }
     }
   }
 
@@ -253,6 +270,7 @@ final class SuspensionCatchUp {
 
   private void onTimeout() {
     counters.increment(StaffCounter.SUSPENSION_CATCH_UP_TIMEOUTS);
+    timedOutUs = timedOutSum == awaitedSum ? timedOutUs : context.getNowUs();
     timedOutSum = awaitedSum;
     awaitedSum = 0;
     watermarkFile.setVersionSum(0);
@@ -263,12 +281,14 @@ final class SuspensionCatchUp {
     if (awaitedSum <= table.getSuspensionVersionSum()) {
       selector.getPeers().clear();
       awaitedSum = 0;
+      isListed = false;
       fetchTimer.cancel();
       timeoutTimer.cancel();
       deferredFetches.forEach(this::answerFetch);
       deferredFetches.clear();
     }
-    if (awaitedSum == 0 && !announcedIds.isEmpty()) {
+    if (Math.max(awaitedSum, timedOutSum) <= table.getSuspensionVersionSum()
+        && !announcedIds.isEmpty()) {
       announcedIds.clear();
       updateListedIds();
     } else if (listedSum != table.getSuspensionVersionSum()) {

@@ -133,6 +133,62 @@ final class SuspensionCatchUpTest {
   }
 
   @Test
+  void waitsAgainAfterATimeoutEvenIfItsNeighborsHaveTimedOut() throws Exception {
+    chain.setLinkAfter(4, false);
+    screen.getStaff().setSuspended(1, true);
+    chain.runForMs(10_000);
+    chain
+        .getNetwork()
+        .setLink(
+            Medium.RADIO,
+            screen.getDevice(),
+            chain.getClient(4).getDevice(),
+            TestNetwork.Link.CLEAN);
+    screen.getNode().getAlerts().submitAlert(AlertApi.Draft.ofText("First", false));
+    chain.runForMs(30_000);
+    assertThat(readAlerts(handheld)).hasSize(1);
+
+    screen.getNode().getAlerts().submitAlert(AlertApi.Draft.ofText("Second", false));
+    chain.runForMs(100);
+
+    assertThat(readAlerts(chain.getClient(2))).hasSize(2);
+    assertThat(readAlerts(handheld)).isEmpty();
+  }
+
+  @Test
+  void getsTheWatermarkInTheDatagramOfAFullBundle() throws Exception {
+    for (int textLength = 1; textLength <= 20; textLength++) {
+      StaffedChain lossyChain = new StaffedChain();
+      SessionClient sender = lossyChain.getClient(2);
+      SessionClient suspended = lossyChain.getClient(1);
+      lossyChain.setLinkAfter(1, false);
+      for (int guardId : List.of(1, 3, 4)) {
+        lossyChain.getClient(SCREEN_ID).getStaff().setSuspended(guardId, true);
+      }
+      lossyChain.runForMs(200);
+      TestNetwork network = lossyChain.getNetwork();
+      // The link loses every small datagram.
+      network.setObserver(
+          sent ->
+              network.setLink(
+                  Medium.RADIO,
+                  sender.getDevice(),
+                  suspended.getDevice(),
+                  sent.bytes().length > 1000 ? TestNetwork.Link.CLEAN : null));
+      for (int index = 0; index < ALERT_COUNT; index++) {
+        sender
+            .getNode()
+            .getAlerts()
+            .submitAlert(AlertApi.Draft.ofText("a".repeat(textLength), false));
+      }
+      for (int elapsedMs = 0; elapsedMs < 200; elapsedMs++) {
+        network.runForMs(1);
+        assertThat(readAlerts(suspended)).as("text length %d", textLength).isEmpty();
+      }
+    }
+  }
+
+  @Test
   void keepsHoldingAlertsBackAfterARestart() throws Exception {
     SessionClient neighbor = chain.getClient(2);
     chain.setLinkAfter(1, false);

@@ -17,6 +17,11 @@ import org.guardmesh.core.service.alert.record.RecordBody;
  * </ul>
  */
 public final class BundlePacker {
+  /**
+   * The suspension watermark must share the records' datagram, or it could be lost without them.
+   */
+  private static final int PREAMBLE_BYTES = 32;
+
   private final AlertLog log;
   private final ChainTable chains;
 
@@ -48,7 +53,8 @@ public final class BundlePacker {
       List<AlertRecord> group = listWithCompanions(record, isFlood);
       group.removeIf(next -> records.stream().anyMatch(held -> held.getId().equals(next.getId())));
       int groupSize = new Bundle(group).getSize();
-      if (size + groupSize > Bundle.MAX_BYTES - (records.isEmpty() ? 0 : reservedBytes)) {
+      if (size + groupSize
+          > Bundle.MAX_BYTES - (records.isEmpty() ? 0 : PREAMBLE_BYTES + reservedBytes)) {
         return new Bundle(records.isEmpty() ? List.of(queue.remove()) : records);
       }
       queue.remove();
