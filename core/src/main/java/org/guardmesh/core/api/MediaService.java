@@ -13,9 +13,9 @@ import org.guardmesh.core.service.video.VideoApi;
 import org.guardmesh.core.service.video.VideoService;
 import org.guardmesh.core.service.voice.VoiceApi;
 import org.guardmesh.core.service.voice.VoiceService;
-import org.guardmesh.core.transport.CommandSites;
 import org.guardmesh.core.transport.Transport;
 import org.guardmesh.core.transport.message.MediaProfile;
+import org.guardmesh.core.transport.site.CommandSites;
 
 /** Video and voice of one node, over one stream transport. */
 public final class MediaService {

@@ -17,7 +17,7 @@ import org.guardmesh.core.routing.PingApi;
 import org.guardmesh.core.routing.RoutingService;
 import org.guardmesh.core.routing.gradient.CommandGradient;
 import org.guardmesh.core.routing.uplink.UplinkService;
-import org.guardmesh.core.service.alert.AlertService;
+import org.guardmesh.core.service.alert.facade.AlertService;
 import org.guardmesh.core.service.call.CallService;
 import org.guardmesh.core.service.footage.FootageService;
 import org.guardmesh.core.service.footage.FootageStorage;

@@ -11,6 +11,8 @@ import org.guardmesh.core.transport.message.Announcement;
 import org.guardmesh.core.transport.message.ChunkHeader;
 import org.guardmesh.core.transport.message.StreamId;
 import org.guardmesh.core.transport.send.Grant;
+import org.guardmesh.core.transport.site.CommandSites;
+import org.guardmesh.core.transport.tree.ChunkConsumer;
 import org.guardmesh.core.transport.tree.Tree;
 
 /**
@@ -18,16 +20,6 @@ import org.guardmesh.core.transport.tree.Tree;
  * the services see of the transport.
  */
 public final class Stream {
-
-  /** Receives a stream's complete chunks, in any order. */
-  public interface Consumer {
-    void onChunk(Chunk chunk);
-
-    /** Returns whether the consumer waits for its first live picture. */
-    default boolean isStarting() {
-      return false;
-    }
-  }
 
   private final NodeContext context;
   private final CommandSites sites;
@@ -94,7 +86,7 @@ public final class Stream {
   }
 
   /** Subscribes the local consumer, replacing any other. */
-  public void subscribe(Consumer consumer) {
+  public void subscribe(ChunkConsumer consumer) {
     tree.setConsumer(consumer);
   }
 

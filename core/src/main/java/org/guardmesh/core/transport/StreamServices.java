@@ -9,6 +9,7 @@ import org.guardmesh.core.transport.anypath.AnypathForwarder;
 import org.guardmesh.core.transport.custody.CandidateSelector;
 import org.guardmesh.core.transport.send.ChannelTiming;
 import org.guardmesh.core.transport.send.ForwardingEngine;
+import org.guardmesh.core.transport.site.CommandSites;
 
 /** The parts of this node that all of its streams share. */
 record StreamServices(

@@ -14,6 +14,7 @@ import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.transport.message.Announcement;
 import org.guardmesh.core.transport.message.StreamId;
+import org.guardmesh.core.transport.metrics.MediaCounter;
 import org.jspecify.annotations.Nullable;
 
 /** The streams that this node knows. */

@@ -34,9 +34,11 @@ import org.guardmesh.core.transport.message.Status;
 import org.guardmesh.core.transport.message.StreamId;
 import org.guardmesh.core.transport.message.Symbol;
 import org.guardmesh.core.transport.message.SymbolRequest;
+import org.guardmesh.core.transport.metrics.MediaCounter;
 import org.guardmesh.core.transport.send.ChannelTiming;
 import org.guardmesh.core.transport.send.ForwardingEngine;
 import org.guardmesh.core.transport.send.UplinkGrants;
+import org.guardmesh.core.transport.site.CommandSites;
 import org.guardmesh.core.wire.WireReader;
 import org.jspecify.annotations.Nullable;
 

@@ -33,6 +33,7 @@ import org.guardmesh.core.transport.message.Status;
 import org.guardmesh.core.transport.message.StreamId;
 import org.guardmesh.core.transport.message.Symbol;
 import org.guardmesh.core.transport.message.SymbolRequest;
+import org.guardmesh.core.transport.site.CommandSites;
 import org.guardmesh.core.wire.Message;
 import org.guardmesh.core.wire.MessageType;
 

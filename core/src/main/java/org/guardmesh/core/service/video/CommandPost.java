@@ -14,10 +14,10 @@ import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.routing.Router;
 import org.guardmesh.core.routing.RoutingService;
 import org.guardmesh.core.routing.gradient.CommandGradient;
-import org.guardmesh.core.transport.CommandSites;
 import org.guardmesh.core.transport.Stream;
 import org.guardmesh.core.transport.cache.Chunk;
 import org.guardmesh.core.transport.cache.ChunkStore;
+import org.guardmesh.core.transport.site.CommandSites;
 
 /**
  * A screen's part in asking for feeds. Screens share their interests on the LAN, and the interested

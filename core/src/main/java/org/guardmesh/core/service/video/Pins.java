@@ -10,8 +10,8 @@ import org.guardmesh.core.platform.SnapshotFile;
 import org.guardmesh.core.platform.Storage;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.routing.Flooder;
-import org.guardmesh.core.transport.CommandSites;
-import org.guardmesh.core.transport.MediaCounter;
+import org.guardmesh.core.transport.metrics.MediaCounter;
+import org.guardmesh.core.transport.site.CommandSites;
 
 /**
  * A screen's copy of command's {@link PinTable}. Screens repeat it on the LAN, flood it between the

@@ -6,10 +6,10 @@ import java.util.function.Consumer;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
-import org.guardmesh.core.transport.MediaCounter;
 import org.guardmesh.core.transport.cache.Chunk;
 import org.guardmesh.core.transport.cache.ChunkStore;
 import org.guardmesh.core.transport.cache.StreamState;
+import org.guardmesh.core.transport.metrics.MediaCounter;
 import org.guardmesh.core.wire.MalformedException;
 import org.jspecify.annotations.Nullable;
 

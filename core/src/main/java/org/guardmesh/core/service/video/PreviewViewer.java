@@ -4,15 +4,16 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
-import org.guardmesh.core.transport.MediaCounter;
 import org.guardmesh.core.transport.Stream;
 import org.guardmesh.core.transport.cache.Chunk;
+import org.guardmesh.core.transport.metrics.MediaCounter;
+import org.guardmesh.core.transport.tree.ChunkConsumer;
 import org.guardmesh.core.wire.MalformedException;
 import org.guardmesh.core.wire.WireReader;
 import org.jspecify.annotations.Nullable;
 
 /** Delivers the previews of one watched source while its video is refused. */
-final class PreviewViewer implements Stream.Consumer {
+final class PreviewViewer implements ChunkConsumer {
   /** Time left for the client to receive and show a preview. */
   private static final long DELIVERY_MARGIN_US = 20_000;
 

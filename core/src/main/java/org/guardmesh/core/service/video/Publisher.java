@@ -10,12 +10,12 @@ import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.routing.Flooder;
-import org.guardmesh.core.transport.MediaCounter;
 import org.guardmesh.core.transport.Stream;
 import org.guardmesh.core.transport.StreamWriter;
 import org.guardmesh.core.transport.Transport;
 import org.guardmesh.core.transport.message.Announcement;
 import org.guardmesh.core.transport.message.MediaProfile;
+import org.guardmesh.core.transport.metrics.MediaCounter;
 
 /** This device's camera: announces it, ranks it, and decides which frames go to command. */
 final class Publisher {

@@ -21,12 +21,12 @@ import org.guardmesh.core.platform.Storage;
 import org.guardmesh.core.routing.Router;
 import org.guardmesh.core.routing.RoutingService;
 import org.guardmesh.core.routing.gradient.CommandGradient;
-import org.guardmesh.core.transport.CommandSites;
-import org.guardmesh.core.transport.MediaCounter;
 import org.guardmesh.core.transport.Stream;
 import org.guardmesh.core.transport.Transport;
 import org.guardmesh.core.transport.message.Announcement;
 import org.guardmesh.core.transport.message.StreamId;
+import org.guardmesh.core.transport.metrics.MediaCounter;
+import org.guardmesh.core.transport.site.CommandSites;
 import org.guardmesh.core.wire.Message;
 import org.jspecify.annotations.Nullable;
 

@@ -9,10 +9,11 @@ import org.guardmesh.core.transport.Stream;
 import org.guardmesh.core.transport.Transport;
 import org.guardmesh.core.transport.cache.Chunk;
 import org.guardmesh.core.transport.cache.ChunkStore;
+import org.guardmesh.core.transport.tree.ChunkConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One watch request: follows the source's current stream, asks for help, and reports refusals. */
-final class Viewer implements Stream.Consumer {
+final class Viewer implements ChunkConsumer {
   private static final long CHECK_INTERVAL_US = 100_000;
 
   /** The promise is a frame or a refusal every 2 s. */
@@ -386,7 +387,7 @@ final class Viewer implements Stream.Consumer {
    */
   private boolean needsProbe(long nowUs) {
     long replyAgeUs = nowUs - repliedUs;
-    return replied != Refusal.NONE && replyAgeUs < REPLY_LIFETIME_US
+    return (replied != Refusal.NONE && replyAgeUs < REPLY_LIFETIME_US)
         ? replyAgeUs > REPLY_LIFETIME_US - 2 * OUTAGE_US
             && nowUs - probeUs > 2 * PROBE_TIMEOUT_US
             && stream != null

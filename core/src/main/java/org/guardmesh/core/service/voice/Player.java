@@ -5,11 +5,12 @@ import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.transport.Stream;
 import org.guardmesh.core.transport.cache.Chunk;
+import org.guardmesh.core.transport.tree.ChunkConsumer;
 
 /**
  * Plays one talk spurt in order. It waits for a missing chunk only while later ones can afford to.
  */
-final class Player implements Stream.Consumer {
+final class Player implements ChunkConsumer {
   /** Held frames are released this long before their deadline. */
   private static final long RELEASE_MARGIN_US = 50_000;
 

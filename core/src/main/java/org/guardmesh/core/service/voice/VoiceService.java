@@ -12,12 +12,12 @@ import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.RefusedException;
-import org.guardmesh.core.transport.MediaCounter;
 import org.guardmesh.core.transport.Stream;
 import org.guardmesh.core.transport.Transport;
 import org.guardmesh.core.transport.cache.Chunk;
 import org.guardmesh.core.transport.message.Announcement;
 import org.guardmesh.core.transport.message.StreamId;
+import org.guardmesh.core.transport.metrics.MediaCounter;
 import org.guardmesh.core.wire.MalformedException;
 
 /** The voice API of one node: its talk buttons, its talkgroups and the claims that it has heard. */

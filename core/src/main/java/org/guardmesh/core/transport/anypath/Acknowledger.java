@@ -9,11 +9,11 @@ import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.routing.gradient.AnypathGradient;
-import org.guardmesh.core.transport.MediaCounter;
 import org.guardmesh.core.transport.message.AnypathFrame;
 import org.guardmesh.core.transport.message.MediaProfile;
 import org.guardmesh.core.transport.message.PartAcknowledgement;
 import org.guardmesh.core.transport.message.Symbol;
+import org.guardmesh.core.transport.metrics.MediaCounter;
 import org.guardmesh.core.transport.send.ChannelTiming;
 
 /**

@@ -7,7 +7,6 @@ import org.guardmesh.core.airtime.FlowRank;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.transport.coding.ErasureCode;
-import org.guardmesh.core.transport.custody.CustodyRecord;
 import org.guardmesh.core.transport.message.ChunkHeader;
 import org.guardmesh.core.transport.message.Symbol;
 import org.jspecify.annotations.Nullable;

@@ -9,14 +9,14 @@ import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
-import org.guardmesh.core.transport.MediaCounter;
 import org.guardmesh.core.transport.cache.Chunk;
 import org.guardmesh.core.transport.cache.ChunkStore;
-import org.guardmesh.core.transport.coding.BurstEncoder;
+import org.guardmesh.core.transport.egress.Egress;
 import org.guardmesh.core.transport.message.ChunkHeader;
 import org.guardmesh.core.transport.message.Custody;
 import org.guardmesh.core.transport.message.MediaProfile;
 import org.guardmesh.core.transport.message.Symbol;
+import org.guardmesh.core.transport.metrics.MediaCounter;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -12,7 +12,6 @@ import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.routing.Router;
-import org.guardmesh.core.transport.MediaCounter;
 import org.guardmesh.core.transport.cache.Chunk;
 import org.guardmesh.core.transport.message.Announcement;
 import org.guardmesh.core.transport.message.ChunkHeader;
@@ -20,6 +19,7 @@ import org.guardmesh.core.transport.message.LimitReport;
 import org.guardmesh.core.transport.message.MediaProfile;
 import org.guardmesh.core.transport.message.StreamId;
 import org.guardmesh.core.transport.message.Symbol;
+import org.guardmesh.core.transport.metrics.MediaCounter;
 
 /** One stream's share of this node's radio airtime. Its data and its repairs both spend it. */
 public final class Grant {

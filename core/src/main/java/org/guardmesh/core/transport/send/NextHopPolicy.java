@@ -1,6 +1,7 @@
 package org.guardmesh.core.transport.send;
 
 import org.guardmesh.core.transport.cache.Chunk;
+import org.guardmesh.core.transport.egress.Egress;
 
 /** Decides where a stream's chunks go from this node. The {@link ForwardingEngine} sends them. */
 public interface NextHopPolicy {

@@ -4,8 +4,9 @@ import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
-import org.guardmesh.core.transport.MediaCounter;
+import org.guardmesh.core.transport.egress.Egress;
 import org.guardmesh.core.transport.message.MediaProfile;
+import org.guardmesh.core.transport.metrics.MediaCounter;
 import org.guardmesh.core.wire.Message;
 
 /** Sends one stream's short control messages, and spaces its requests on a loaded channel. */

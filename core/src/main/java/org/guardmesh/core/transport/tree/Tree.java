@@ -1,8 +1,8 @@
 package org.guardmesh.core.transport.tree;
 
 import org.guardmesh.core.link.Neighbor;
-import org.guardmesh.core.transport.Stream;
 import org.guardmesh.core.transport.cache.Chunk;
+import org.guardmesh.core.transport.egress.Egress;
 import org.guardmesh.core.transport.message.Advert;
 import org.guardmesh.core.transport.message.Join;
 import org.guardmesh.core.transport.message.Prune;
@@ -10,7 +10,6 @@ import org.guardmesh.core.transport.message.Solicit;
 import org.guardmesh.core.transport.message.Status;
 import org.guardmesh.core.transport.message.Symbol;
 import org.guardmesh.core.transport.message.SymbolRequest;
-import org.guardmesh.core.transport.send.Egress;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Tree {
   /** Replaces the local consumer, or removes it with null. */
-  void setConsumer(Stream.@Nullable Consumer consumer);
+  void setConsumer(@Nullable ChunkConsumer consumer);
 
   /** Returns whether any neighbor depends on this node for the stream. */
   boolean hasChildren(long nowUs);

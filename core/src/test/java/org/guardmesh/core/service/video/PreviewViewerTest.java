@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.guardmesh.core.airtime.FlowClass;
 import org.guardmesh.core.airtime.FlowRank;
-import org.guardmesh.core.transport.MediaCounter;
 import org.guardmesh.core.transport.Stream;
 import org.guardmesh.core.transport.TestChunk;
 import org.guardmesh.core.transport.TransportFixture;
@@ -20,6 +19,7 @@ import org.guardmesh.core.transport.message.MediaProfile;
 import org.guardmesh.core.transport.message.Prune;
 import org.guardmesh.core.transport.message.StreamId;
 import org.guardmesh.core.transport.message.SymbolRequest;
+import org.guardmesh.core.transport.metrics.MediaCounter;
 import org.guardmesh.core.wire.WireWriter;
 import org.junit.jupiter.api.Test;
 

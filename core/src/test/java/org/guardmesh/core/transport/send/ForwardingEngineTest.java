@@ -23,7 +23,7 @@ import org.guardmesh.core.transport.cache.Chunk;
 import org.guardmesh.core.transport.cache.ChunkStore;
 import org.guardmesh.core.transport.cache.SourceClock;
 import org.guardmesh.core.transport.cache.StreamState;
-import org.guardmesh.core.transport.coding.BurstEncoder;
+import org.guardmesh.core.transport.egress.Egress;
 import org.guardmesh.core.transport.message.ChunkHeader;
 import org.guardmesh.core.transport.message.MediaProfile;
 import org.guardmesh.core.transport.message.StreamId;

@@ -9,7 +9,6 @@ import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.core.service.alert.AlertApi.Draft;
 import org.guardmesh.core.service.alert.AlertApi.Kind;
 import org.guardmesh.core.service.alert.AlertApi.ReportedPosition;
-import org.guardmesh.core.service.alert.submit.ChainMerger;
 import org.guardmesh.core.wire.MalformedException;
 import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
@@ -30,7 +29,7 @@ public sealed interface RecordBody {
 
   /**
    * States that the whole of its chain was written after {@code earlierHeads}. Unlike a record's
-   * own heads they are not predecessors, so a lost one blocks nothing. See {@link ChainMerger}.
+   * own heads they are not predecessors, so a lost one blocks nothing. See {@code ChainMerger}.
    */
   record Merge(List<RecordId> earlierHeads) implements RecordBody {
     private static final int CODE = 16;

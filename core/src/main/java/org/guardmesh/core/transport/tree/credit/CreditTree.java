@@ -6,12 +6,10 @@ import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
-import org.guardmesh.core.transport.CommandSites;
-import org.guardmesh.core.transport.MediaCounter;
-import org.guardmesh.core.transport.Stream;
 import org.guardmesh.core.transport.cache.Chunk;
 import org.guardmesh.core.transport.cache.ChunkStore;
 import org.guardmesh.core.transport.cache.StreamState;
+import org.guardmesh.core.transport.egress.Egress;
 import org.guardmesh.core.transport.message.Advert;
 import org.guardmesh.core.transport.message.ChunkHeader;
 import org.guardmesh.core.transport.message.MediaProfile;
@@ -19,11 +17,13 @@ import org.guardmesh.core.transport.message.Prune;
 import org.guardmesh.core.transport.message.Status;
 import org.guardmesh.core.transport.message.Symbol;
 import org.guardmesh.core.transport.message.SymbolRequest;
+import org.guardmesh.core.transport.metrics.MediaCounter;
 import org.guardmesh.core.transport.send.ChannelTiming;
-import org.guardmesh.core.transport.send.Egress;
 import org.guardmesh.core.transport.send.ForwardingEngine;
 import org.guardmesh.core.transport.send.Grant;
 import org.guardmesh.core.transport.send.Signaler;
+import org.guardmesh.core.transport.site.CommandSites;
+import org.guardmesh.core.transport.tree.ChunkConsumer;
 import org.guardmesh.core.transport.tree.StreamParts;
 import org.guardmesh.core.transport.tree.Tree;
 import org.guardmesh.core.transport.tree.lease.JoinRoute;
@@ -88,7 +88,7 @@ public final class CreditTree implements Tree, Requester.Member {
    */
   private final Map<Egress, Long> leaseEndsUs = new LinkedHashMap<>(0);
 
-  private Stream.@Nullable Consumer consumer;
+  private @Nullable ChunkConsumer consumer;
   private long askedUs = Timer.DISTANT_PAST_US;
 
   /** When a viewer here, or behind this node, last left. */
@@ -116,7 +116,7 @@ public final class CreditTree implements Tree, Requester.Member {
   }
 
   @Override
-  public void setConsumer(Stream.@Nullable Consumer newConsumer) {
+  public void setConsumer(@Nullable ChunkConsumer newConsumer) {
     consumer = newConsumer;
     if (isViewer() && !state.isSource()) {
       // The neighbors react to the same announcement.

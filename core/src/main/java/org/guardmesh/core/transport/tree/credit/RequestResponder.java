@@ -9,10 +9,10 @@ import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.platform.TokenBucket;
 import org.guardmesh.core.transport.cache.Chunk;
 import org.guardmesh.core.transport.cache.ChunkStore;
+import org.guardmesh.core.transport.egress.Egress;
 import org.guardmesh.core.transport.message.ChunkHeader;
 import org.guardmesh.core.transport.message.SymbolRequest;
 import org.guardmesh.core.transport.send.ChannelTiming;
-import org.guardmesh.core.transport.send.Egress;
 import org.guardmesh.core.transport.send.ForwardingEngine;
 import org.jspecify.annotations.Nullable;
 

@@ -3,10 +3,10 @@ package org.guardmesh.core.transport.tree.lease;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
-import org.guardmesh.core.transport.Stream;
 import org.guardmesh.core.transport.cache.Chunk;
 import org.guardmesh.core.transport.cache.ChunkStore;
 import org.guardmesh.core.transport.cache.StreamState;
+import org.guardmesh.core.transport.egress.Egress;
 import org.guardmesh.core.transport.message.Advert;
 import org.guardmesh.core.transport.message.Join;
 import org.guardmesh.core.transport.message.Solicit;
@@ -17,8 +17,8 @@ import org.guardmesh.core.transport.repair.Responder;
 import org.guardmesh.core.transport.repair.Upstream;
 import org.guardmesh.core.transport.repair.UpstreamTable;
 import org.guardmesh.core.transport.send.ChannelTiming;
-import org.guardmesh.core.transport.send.Egress;
 import org.guardmesh.core.transport.send.ForwardingEngine;
+import org.guardmesh.core.transport.tree.ChunkConsumer;
 import org.guardmesh.core.transport.tree.StreamParts;
 import org.guardmesh.core.transport.tree.Tree;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +65,7 @@ public final class LeaseTree implements Tree {
   }
 
   @Override
-  public void setConsumer(Stream.@Nullable Consumer consumer) {
+  public void setConsumer(@Nullable ChunkConsumer consumer) {
     long nowUs = context.getNowUs();
     boolean hadSubscribers = subscribers.isPresent(nowUs);
     subscribers.setConsumer(consumer);

@@ -3,7 +3,7 @@ package org.guardmesh.core.transport.tree.lease;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import org.guardmesh.core.transport.send.Egress;
+import org.guardmesh.core.transport.egress.Egress;
 import org.jspecify.annotations.Nullable;
 
 /**

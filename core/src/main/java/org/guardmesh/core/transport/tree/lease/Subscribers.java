@@ -1,16 +1,16 @@
 package org.guardmesh.core.transport.tree.lease;
 
-import org.guardmesh.core.transport.CommandSites;
-import org.guardmesh.core.transport.Stream;
 import org.guardmesh.core.transport.cache.Chunk;
 import org.guardmesh.core.transport.repair.TreeDemand;
+import org.guardmesh.core.transport.site.CommandSites;
+import org.guardmesh.core.transport.tree.ChunkConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Who needs a talker from its tree at this node: a local consumer, and neighbors with a lease. */
 public final class Subscribers implements TreeDemand {
   private final Leases leases = new Leases();
   private final CommandSites sites;
-  private Stream.@Nullable Consumer consumer;
+  private @Nullable ChunkConsumer consumer;
 
   public Subscribers(CommandSites sites) {
     this.sites = sites;
@@ -20,7 +20,7 @@ public final class Subscribers implements TreeDemand {
     return leases;
   }
 
-  void setConsumer(Stream.@Nullable Consumer consumer) {
+  void setConsumer(@Nullable ChunkConsumer consumer) {
     this.consumer = consumer;
   }
 

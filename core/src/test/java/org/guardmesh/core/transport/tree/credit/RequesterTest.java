@@ -23,6 +23,7 @@ import org.guardmesh.core.transport.message.Status;
 import org.guardmesh.core.transport.message.StreamId;
 import org.guardmesh.core.transport.message.SymbolRequest;
 import org.guardmesh.core.transport.message.SymbolRequest.Deficit;
+import org.guardmesh.core.transport.tree.ChunkConsumer;
 import org.junit.jupiter.api.Test;
 
 /** The requests of a viewer. */
@@ -388,7 +389,7 @@ class RequesterTest {
 
   private void subscribe() {
     stream.subscribe(
-        new Stream.Consumer() {
+        new ChunkConsumer() {
           @Override
           public void onChunk(Chunk chunk) {}
 

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
-import org.guardmesh.core.transport.send.Egress;
+import org.guardmesh.core.transport.egress.Egress;
 import org.junit.jupiter.api.Test;
 
 class LeasesTest {

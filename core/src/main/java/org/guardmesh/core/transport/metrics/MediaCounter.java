@@ -1,4 +1,4 @@
-package org.guardmesh.core.transport;
+package org.guardmesh.core.transport.metrics;
 
 import org.guardmesh.core.platform.Counter;
 

@@ -1,7 +1,7 @@
-package org.guardmesh.core.transport.coding;
+package org.guardmesh.core.transport.send;
 
+import org.guardmesh.core.transport.egress.Egress;
 import org.guardmesh.core.transport.message.Advert;
-import org.guardmesh.core.transport.send.Egress;
 
 /** Describes this node's current position in one stream. */
 public interface AdvertSource {

@@ -1,11 +1,11 @@
-package org.guardmesh.core.transport.custody;
+package org.guardmesh.core.transport.cache;
 
 import java.util.List;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.routing.gradient.CommandPath;
+import org.guardmesh.core.transport.egress.Egress;
 import org.guardmesh.core.transport.message.Custody;
-import org.guardmesh.core.transport.send.Egress;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,12 +43,12 @@ public final class CustodyRecord {
   private int unansweredCount;
   private long timeoutUs;
 
-  CommandPath getPath() {
+  public CommandPath getPath() {
     return path;
   }
 
   /** Returns the lowest cost on its path at which the chunk is known to have had a custodian. */
-  int getCost() {
+  public int getCost() {
     return cost;
   }
 
@@ -57,7 +57,7 @@ public final class CustodyRecord {
   }
 
   /** Returns whether the latest custodian that this node knows of is another node. */
-  boolean isClaimed() {
+  public boolean isClaimed() {
     return phase == Phase.OBSERVING;
   }
 
@@ -66,7 +66,7 @@ public final class CustodyRecord {
   }
 
   /** Returns whether this node neither awaits a claim nor owes one. */
-  boolean isSettled() {
+  public boolean isSettled() {
     return phase != Phase.HOLDING && offerer == null;
   }
 
@@ -79,7 +79,7 @@ public final class CustodyRecord {
     return slotIndex;
   }
 
-  long getSlotUs() {
+  public long getSlotUs() {
     return slotUs;
   }
 
@@ -88,57 +88,57 @@ public final class CustodyRecord {
     return slotsEndUs;
   }
 
-  List<Neighbor> getCandidates() {
+  public List<Neighbor> getCandidates() {
     return candidates;
   }
 
-  boolean isOfferedOn(Egress egress) {
+  public boolean isOfferedOn(Egress egress) {
     return !candidates.isEmpty() && Egress.toward(candidates.get(0)).equals(egress);
   }
 
   /** Returns how often this node has taken custody of the chunk. */
-  int getVisitCount() {
+  public int getVisitCount() {
     return visitCount;
   }
 
-  int getAttemptCount() {
+  public int getAttemptCount() {
     return attemptCount;
   }
 
   /**
    * Returns how often this node has kept the chunk without an offer, since it last took custody.
    */
-  int getWaitCount() {
+  public int getWaitCount() {
     return waitCount;
   }
 
   /**
    * Counts an offer that has timed out, and returns how many have since a candidate was last heard.
    */
-  int countTimeout() {
+  public int countTimeout() {
     return ++unansweredCount;
   }
 
-  void onCandidateHeard() {
+  public void onCandidateHeard() {
     unansweredCount = 0;
   }
 
-  long getTimeoutUs() {
+  public long getTimeoutUs() {
     return timeoutUs;
   }
 
-  void setTimeoutUs(long timeoutUs) {
+  public void setTimeoutUs(long timeoutUs) {
     this.timeoutUs = timeoutUs;
   }
 
   /** Offers a chunk to its own source. */
-  void offerLocally(CommandPath firstPath) {
+  public void offerLocally(CommandPath firstPath) {
     path = firstPath;
     phase = Phase.OFFERED;
   }
 
   /** Returns whether {@code statement} is about a path that the chunk has left. */
-  boolean supersedes(Custody statement) {
+  public boolean supersedes(Custody statement) {
     return statement.path() != path
         && cost != UNKNOWN_COST
         && !statement.path().isFallbackFor(path);
@@ -150,7 +150,8 @@ public final class CustodyRecord {
    * @param index this node's position among the candidates, or -1
    * @param startUs when the first candidate's slot starts
    */
-  void merge(Neighbor sender, Custody statement, int index, long startUs, long slotLengthUs) {
+  public void merge(
+      Neighbor sender, Custody statement, int index, long startUs, long slotLengthUs) {
     // A chunk whose path has failed starts again on the next, even through earlier custodians.
     if (statement.path() != path || statement.cost() < cost) {
       path = statement.path();
@@ -173,7 +174,7 @@ public final class CustodyRecord {
   }
 
   /** Answers an offer that does not name this node at {@code timeUs}, unless another node does. */
-  void addUnlistedOffer(Neighbor sender, Custody offer, long timeUs) {
+  public void addUnlistedOffer(Neighbor sender, Custody offer, long timeUs) {
     offerer = sender;
     slotIndex = offer.candidates().length;
     laterSlotCount = 0;
@@ -183,7 +184,7 @@ public final class CustodyRecord {
   }
 
   /** Returns whether the chunk is known to have a custodian beyond the sender of {@code offer}. */
-  boolean isPast(Custody offer) {
+  public boolean isPast(Custody offer) {
     return supersedes(offer) || (offer.path() == path && cost < offer.cost());
   }
 
@@ -191,7 +192,7 @@ public final class CustodyRecord {
    * Ends the pending offer, and returns whether this node has taken custody. An earlier slot yields
    * a lower cost, so of two claims that cross, the earlier candidate's wins.
    */
-  boolean answerOffer(boolean isCommand) {
+  public boolean answerOffer(boolean isCommand) {
     offerer = null;
     if (phase != Phase.OFFERED) {
       return false;
@@ -206,18 +207,18 @@ public final class CustodyRecord {
   }
 
   /** Lowers the chunk's cost to this custodian's own, once no competing claim is expected. */
-  void commit(int ownCost) {
+  public void commit(int ownCost) {
     cost = Math.max(1, Math.min(cost, ownCost));
   }
 
   /** Keeps the chunk without offering it until {@code timeUs}. */
-  void holdUntil(long timeUs) {
+  public void holdUntil(long timeUs) {
     phase = Phase.HOLDING;
     candidates = List.of();
     timeoutUs = timeUs;
   }
 
-  void switchPath(CommandPath fallback, int ownCost) {
+  public void switchPath(CommandPath fallback, int ownCost) {
     path = fallback;
     cost = ownCost;
     visitCount = Math.min(visitCount, 1);
@@ -225,7 +226,7 @@ public final class CustodyRecord {
     unansweredCount = 0;
   }
 
-  void hold(List<Neighbor> newCandidates) {
+  public void hold(List<Neighbor> newCandidates) {
     phase = Phase.HOLDING;
     candidates = newCandidates;
     if (newCandidates.isEmpty()) {
@@ -236,7 +237,7 @@ public final class CustodyRecord {
     timeoutUs = Timer.NEVER;
   }
 
-  void abandon() {
+  public void abandon() {
     phase = Phase.DONE;
   }
 }

@@ -1,4 +1,4 @@
-package org.guardmesh.core.transport;
+package org.guardmesh.core.transport.site;
 
 import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.link.LinkLayer;

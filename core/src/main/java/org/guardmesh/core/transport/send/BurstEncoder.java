@@ -1,4 +1,4 @@
-package org.guardmesh.core.transport.coding;
+package org.guardmesh.core.transport.send;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -6,10 +6,11 @@ import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.transport.cache.Chunk;
 import org.guardmesh.core.transport.cache.SourceClock;
 import org.guardmesh.core.transport.cache.StreamState;
+import org.guardmesh.core.transport.coding.ErasureCode;
+import org.guardmesh.core.transport.egress.Egress;
 import org.guardmesh.core.transport.message.BurstHeader;
 import org.guardmesh.core.transport.message.Custody;
 import org.guardmesh.core.transport.message.Symbol;
-import org.guardmesh.core.transport.send.Egress;
 import org.jspecify.annotations.Nullable;
 
 /** Turns one stream's chunks into bursts of coded symbols. */

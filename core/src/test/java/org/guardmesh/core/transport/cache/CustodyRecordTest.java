@@ -1,4 +1,4 @@
-package org.guardmesh.core.transport.custody;
+package org.guardmesh.core.transport.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

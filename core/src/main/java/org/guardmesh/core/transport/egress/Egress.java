@@ -1,4 +1,4 @@
-package org.guardmesh.core.transport.send;
+package org.guardmesh.core.transport.egress;
 
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
@@ -23,7 +23,7 @@ public record Egress(Medium medium, @Nullable Neighbor peer) {
     };
   }
 
-  void send(LinkLayer link, TrafficClass trafficClass, Message message, long deadlineUs) {
+  public void send(LinkLayer link, TrafficClass trafficClass, Message message, long deadlineUs) {
     if (peer == null) {
       link.broadcast(medium, trafficClass, message, deadlineUs);
     } else {

@@ -1,4 +1,4 @@
-package org.guardmesh.core.transport;
+package org.guardmesh.core.transport.site;
 
 import org.guardmesh.core.wire.Message;
 import org.guardmesh.core.wire.MessageType;

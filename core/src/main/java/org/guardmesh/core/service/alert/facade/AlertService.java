@@ -1,4 +1,4 @@
-package org.guardmesh.core.service.alert;
+package org.guardmesh.core.service.alert.facade;
 
 import java.util.List;
 import java.util.Map;
@@ -14,6 +14,8 @@ import org.guardmesh.core.routing.Flooder;
 import org.guardmesh.core.routing.Router;
 import org.guardmesh.core.routing.RoutingService;
 import org.guardmesh.core.routing.gradient.CommandGradient;
+import org.guardmesh.core.service.alert.AlertApi;
+import org.guardmesh.core.service.alert.AlertCounter;
 import org.guardmesh.core.service.alert.channel.AlertLink;
 import org.guardmesh.core.service.alert.log.AlertLog;
 import org.guardmesh.core.service.alert.log.UrgentAlerts;
