@@ -243,11 +243,11 @@ final class AlertCheck {
     for (Replica replica : replicas) {
       Disk disk = replica.disk;
       double showMs = alert.getShowMs(disk);
+      double endMs = Math.min(showMs, alert.sendMs + DELIVERY_MS);
       if (disk.startMs <= alert.sendMs
           && alert.sendMs < disk.endMs
-          && sender
-              .getConnected(replica.timeline)
-              .covers(alert.sendMs, Math.min(showMs, alert.sendMs + DELIVERY_MS))) {
+          && sender.getConnected(replica.timeline).covers(alert.sendMs, endMs)
+          && !staff.wasSuspended(disk.device, alert.sendMs, endMs)) {
         reachTimesMs.add(showMs - alert.sendMs);
       }
     }

@@ -148,6 +148,7 @@ class StaffPromisesTest {
             .showAlert(2050, "a", 2, 4, 5);
 
     assertThat(history.listBrokenPromises()).isEmpty();
+    assertThat(history.check().metrics()).containsEntry("alert_reach_max_ms", 50.0);
     assertThat(history.showAlert(2050, "a", 3).listBrokenPromises())
         .containsExactly(Promise.SUSPENSION_LEAK);
   }
