@@ -55,6 +55,7 @@ final class AssignmentRepair {
   private final TokenBucket retryBudget = new TokenBucket(0.1, 8);
 
   private final Timer roundTimer;
+  private final UplinkAssignmentPusher uplinkPusher;
   private final PeerSelector selector = new PeerSelector();
 
   /** The last digest of each neighbor that was ahead of this node's table. */
@@ -71,6 +72,7 @@ final class AssignmentRepair {
     this.table = table;
     this.counters = context.getCounters(StaffCounter.class);
     this.roundTimer = context.createTimer(this::startRound);
+    this.uplinkPusher = new UplinkAssignmentPusher(context, link, table);
   }
 
   void start() {
@@ -103,6 +105,7 @@ final class AssignmentRepair {
     if (digest.isRequest() && takeReplyToken()) {
       send(sender, BucketSummary.create(table));
     }
+    uplinkPusher.onDigest(sender, digest);
     if (digest.isAheadOf(table)) {
       digestsAhead.put(sender, digest);
       selector.addPeer(sender);

@@ -3,6 +3,7 @@ package org.guardmesh.core.service.staff;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.testing.SessionClient;
@@ -13,6 +14,35 @@ import org.junit.jupiter.api.Test;
 /** The spread of an assignment whose flood was lost. */
 final class AssignmentForwardingTest {
   private static final int GUARD_COUNT = 30;
+
+  @Test
+  void crossesAnUplinkThatLosesEverySummary() throws Exception {
+    TestNetwork network = new TestNetwork(1);
+    TestDevice guard = network.addDevice(1, Role.GUARD, Medium.RADIO, Medium.UPLINK);
+    TestDevice relay = network.addDevice(2, Role.RELAY, Medium.LAN, Medium.UPLINK);
+    TestDevice screen = network.addDevice(3, Role.SCREEN, Medium.LAN);
+    network.connect(Medium.UPLINK, guard, relay, TestNetwork.Link.CLEAN);
+    List<SessionClient> clients = Stream.of(guard, relay, screen).map(SessionClient::new).toList();
+    StaffService command = clients.get(2).getStaff();
+    network.runForMs(5000);
+    command.setSuspended(1, false);
+    network.runForMs(1000);
+    network.setLink(Medium.UPLINK, relay, guard, null);
+    command.setSuspended(1, true);
+    network.runForMs(200);
+    assertThat(clients.get(0).getDirectory().isSuspended(1)).isFalse();
+
+    network.setObserver(
+        sent ->
+            network.setLink(
+                Medium.UPLINK,
+                relay,
+                guard,
+                sent.bytes().length < 1000 ? TestNetwork.Link.CLEAN : null));
+    network.runForMs(5000);
+
+    assertThat(clients.get(0).getDirectory().isSuspended(1)).isTrue();
+  }
 
   @Test
   void crossesATunnelAfterOneRoundOfRepair() throws Exception {
