@@ -32,6 +32,30 @@ to its earlier relay was never announced again.
 With the surge's video on top, two runs of seed 2 still ended with a sampled node that had no route behind the tunnel,
 and none after the loop fixes below. Packets without a route are flooded.
 
+## Weak links in a cold start
+
+On a grid of 80 x 3 guards, 8 m apart, 17 of 200 seeds flooded packets 12 s after boot, because one end had no location for
+the other. In each of five traced runs, the record that named the device had stalled for 3 to 7 s between two members 22.6 m apart, a lossy link
+that no other member spanned. Its broadcasts were lost there. The catch-up waits until no new device has arrived for 1 s, and compares only
+device counts, which hide a gap when each side lacks other devices.
+
+| Change (seeds 1 to 100) | Seeds with floods | Cost of the cold start |
+|---|---|---|
+| None | 4 | 328 kB of link state |
+| The catch-up compares with the count of 0.5 to 1 s ago, and does not wait | 4 | 328 kB |
+| A third broadcast after 750 ms | 6 | 382 kB |
+| Both | 5 | 382 kB |
+| A unicast of records that name a new device, to each member that no other member spans | 0 | 1,590 unicasts |
+| **The same, only over links that cost more than 24** | 0 | 355 unicasts |
+| The same, more than 48 | 2 | 191 unicasts |
+
+On seeds 101 to 200, which we did not tune on, the chosen rule took 13 seeds with floods to 1 (seed 157, not traced). **Wrong guess:** that
+one short shadow covered both broadcasts, so that a later copy or an earlier catch-up would do.
+
+A node learns each device once, so the steady state sends nothing more. On `cold-start` (seeds 1 to 6), mean airtime over the first 20 s rose
+from 1.3-1.5% to 1.7-1.8%, and floods did not fall: 0, 0, 0, 0, 28 and 0 before, and 1, 2, 31, 1, 1 and 0 after. The 31 were of one pair, whose
+origin had no location for the destination. We did not trace that further.
+
 ## The surge
 
 `surge-routes.yaml`, 3,000 probes, longest outage of any pair:

@@ -1,7 +1,9 @@
 package org.guardmesh.core.routing;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
@@ -49,11 +51,15 @@ final class LinkStateService {
   /** A record that fading carries over a weaker link has covered the distance of two hops. */
   private static final int MAX_SINGLE_HOP_COST = 8 * Neighbor.UNIT_COST;
 
+  /** A link that costs more often loses both broadcasts of a record. */
+  private static final int MAX_RELIABLE_LINK_COST = 3 * Neighbor.UNIT_COST / 2;
+
   private static final long UPDATE_LIFETIME_US = 1_000_000;
   private static final long EXPIRY_INTERVAL_US = 10_000_000;
 
   private final NodeContext context;
   private final LinkLayer link;
+  private final NeighborStatuses statuses;
   private final Backbone backbone;
   private final LinkStateDatabase database;
   private final LinkStateOriginator originator;
@@ -64,6 +70,10 @@ final class LinkStateService {
       new TokenBucket(UPLINK_BYTES_PER_SECOND, 2 * BURST_BYTES);
   private final Timer updateTimer;
   private final Timer expiryTimer;
+
+  /** The origins of the unsent records that name a new device. */
+  private final Set<Integer> newDeviceOrigins = new HashSet<>();
+
   private boolean isNeighborBehind;
   private long newDeviceUs;
   private long earliestUpdateUs;
@@ -76,6 +86,7 @@ final class LinkStateService {
       LinkStateDatabase database) {
     this.context = context;
     this.link = link;
+    this.statuses = statuses;
     this.backbone = backbone;
     this.database = database;
     this.originator = new LinkStateOriginator(context, link, statuses, backbone, database);
@@ -131,6 +142,9 @@ final class LinkStateService {
         }
         if (backbone.isBackbone()) {
           outbox.markChanged(record.origin(), hasNewDevice || isNewMember);
+          if (hasNewDevice) {
+            newDeviceOrigins.add(record.origin());
+          }
         }
       } else if (entry.distance() == 0) {
         correctRestartedOrigin(sender, record);
@@ -175,7 +189,9 @@ final class LinkStateService {
     LinkStateUpdate.Entry ownEntry = originator.pollEntry();
     if (ownEntry != null) {
       counters.increment(RoutingCounter.LINK_STATE_ORIGINATED);
-      database.store(ownEntry, context.getDeviceId());
+      if (database.store(ownEntry, context.getDeviceId())) {
+        newDeviceOrigins.add(context.getDeviceId());
+      }
       outbox.markChanged(ownEntry.record().origin(), true);
     } else if (!backbone.isBackbone()) {
       return;
@@ -194,6 +210,7 @@ final class LinkStateService {
         outbox.takeEntries(maxBytes, repairBytes, isRecentOnly, context.getRandom());
     if (!backbone.isBackbone()) {
       outbox.clear();
+      newDeviceOrigins.clear();
     }
     if (!entries.isEmpty()) {
       budget.take(outbox.getEncodedBytes() * getCrowdingFactor(), nowUs);
@@ -201,10 +218,45 @@ final class LinkStateService {
       LinkStateUpdate update = createUpdate(entries);
       link.broadcast(Medium.RADIO, TrafficClass.CONTROL, update, nowUs + UPDATE_LIFETIME_US);
       link.broadcast(Medium.LAN, TrafficClass.CONTROL, update, nowUs + UPDATE_LIFETIME_US);
+      sendOverWeakLinks(entries, nowUs);
       if (backbone.getBridgeCount() > 0) {
         sendOverBridges(update, nowUs);
       }
     }
+  }
+
+  /**
+   * Unicasts the records that name a new device to each member that depends on a weak link, because
+   * the radio retries a unicast. Every node behind that link would otherwise wait for the repair.
+   */
+  private void sendOverWeakLinks(List<LinkStateUpdate.Entry> sentEntries, long nowUs) {
+    List<LinkStateUpdate.Entry> entries = new ArrayList<>();
+    for (LinkStateUpdate.Entry entry : sentEntries) {
+      if (newDeviceOrigins.remove(entry.record().origin())) {
+        entries.add(entry);
+      }
+    }
+    if (entries.isEmpty()) {
+      return;
+    }
+    List<Neighbor> members = new ArrayList<>(link.getNeighbors(Medium.RADIO));
+    members.removeIf(neighbor -> !statuses.isBackbone(neighbor));
+    for (Neighbor member : members) {
+      if (dependsOnWeakLink(member, members)) {
+        link.unicast(
+            member, TrafficClass.CONTROL, createUpdate(entries), nowUs + UPDATE_LIFETIME_US);
+      }
+    }
+  }
+
+  /** Returns whether the link to {@code member} is weak, and none of {@code members} spans it. */
+  private static boolean dependsOnWeakLink(Neighbor member, List<Neighbor> members) {
+    int cost = member.getStableCost();
+    return cost > MAX_RELIABLE_LINK_COST
+        && cost < Neighbor.UNUSABLE_COST
+        && members.stream()
+            .noneMatch(
+                other -> other.getStableCost() < cost && other.getCostTo(member.getId()) < cost);
   }
 
   private void sendOverBridges(LinkStateUpdate update, long nowUs) {

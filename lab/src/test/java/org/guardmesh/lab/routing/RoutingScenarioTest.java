@@ -111,20 +111,23 @@ class RoutingScenarioTest {
         .isLessThan(run.getCounter("packet_originated") / 50);
   }
 
-  @Test
-  void shouldRouteAlongFortyHopsSoonAfterAColdStartWithoutFloods() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 17, 18, 45})
+  void shouldRouteAlongFortyHopsSoonAfterAColdStartWithoutFloods(int seed) {
     TestRun run =
         new TestVenue()
             .addGuardGrid(80, 3, 8)
             .simulate(
                 """
+    seed: %d
     warmup_s: 12
     duration_s: 4
     events:
       - {at_s: 0, action: ping, devices: "1,80,161,240", targets: "240,161,80,1",
          interval_s: 0.2, duration_s: 3.5}
     require: {route_outage_max_ms: {max: 500}}
-    """);
+    """
+                    .formatted(seed));
     run.assertPassed();
     assertThat(run.getCounter("packet_flooded_globally")).isZero();
   }
