@@ -89,7 +89,7 @@ Each was traced on the build where it failed, except 10294, which no longer fail
 | 20137 | A screen with a rolled-back and full disk showed a new alert of its own from memory, restarted, and then showed an older one without `late`. | An empty file records such a show, and own records that are fetched later are marked. Marking them always needs no file, but labels every own alert after each lost disk. |
 | 20250 | A lost flood was repaired hop by hop, at 0.45 s for each round, along a tunnel of 50 guards. | Nodes with few neighbors broadcast what they repair. The last device agreed 1.9 s after the restart, instead of over 12.6 s. |
 | 20295 | A sender with a full disk needed the receipt of a screen 23 hops away. The alert arrived in 0.9 s, but the sender had no route for over 4 s. | Query without a route. This gains less than I expected: 6 of 7 such queries were lost in the jam, and the save went from 6.1 to 4.5 s. |
-| 10294 | A crowd overheard an alert, and the suspension crossed a choked cell 1.9 s after the timeout. | The watermark lists up to four suspended IDs, 2 bytes each, and only a listed device waits 10 s. A signed suspension in every alert message would cost 85 bytes, and an endless wait would let one forged list silence a device. |
+| 10294 | A crowd overheard an alert, and the suspension crossed a choked cell 1.9 s after the timeout. | The watermark lists up to four suspended IDs, 2 bytes each, and only a listed device waits 4.5 s. My first value, 10 s, missed the deadline in seed 33119, where a rollback destroyed the only copy of the suspension. A signed suspension in every alert message would cost 85 bytes, and an endless wait would let one forged list silence a device. |
 | 31005, 32116 | After one timeout, nodes ignored that watermark and no longer passed it on. | They announce it for 60 s more, and a listed device waits again. I first blamed a full bundle, whose watermark took a datagram of its own. That hole was real and is closed, but no seed has shown it. |
 | 5000057 | A relay's five rounds of repair through a choked cell, 3 to 5 s apart, each lost one of their four datagrams or asked a peer that lacked the sign-in. | Push the newest assignments to an uplink peer that stays behind. |
 

@@ -39,10 +39,10 @@ final class SuspensionCatchUp {
   private static final long TIMEOUT_US = 2_000_000;
 
   /**
-   * The timeout of a device that a watermark lists as suspended. It is finite because a watermark
-   * is not signed, and covers several round trips through a choked cell.
+   * The timeout of a device that a watermark lists as suspended. It covers several round trips
+   * through a choked cell, and stays within the alerts' deadline in case the suspension is lost.
    */
-  private static final long LISTED_TIMEOUT_US = 10_000_000;
+  private static final long LISTED_TIMEOUT_US = 4_500_000;
 
   /** After a timeout, the alerts that this node forwards still announce the sum for this long. */
   private static final long TIMED_OUT_ANNOUNCEMENT_US = 60_000_000;

@@ -123,12 +123,12 @@ final class SuspensionCatchUpTest {
         .setLink(Medium.RADIO, screen.getDevice(), first.getDevice(), TestNetwork.Link.CLEAN);
 
     screen.getNode().getAlerts().submitAlert(AlertApi.Draft.ofText("Fight", true));
-    chain.runForMs(9000);
+    chain.runForMs(4000);
 
     assertThat(readAlerts(chain.getClient(2))).hasSize(1);
     assertThat(readAlerts(chain.getClient(3))).isEmpty();
     assertThat(readAlerts(handheld)).isEmpty();
-    chain.runForMs(3000);
+    chain.runForMs(600);
     assertThat(readAlerts(handheld)).hasSize(1);
   }
 
