@@ -91,6 +91,7 @@ Each was traced on the build where it failed, except 10294, which no longer fail
 | 20295 | A sender with a full disk needed the receipt of a screen 23 hops away. The alert arrived in 0.9 s, but the sender had no route for over 4 s. | Query without a route. This gains less than I expected: 6 of 7 such queries were lost in the jam, and the save went from 6.1 to 4.5 s. |
 | 10294 | A crowd overheard an alert, and the suspension crossed a choked cell 1.9 s after the timeout. | The watermark lists up to four suspended IDs, 2 bytes each, and only a listed device waits 4.5 s. My first value, 10 s, missed the deadline in seed 33119, where a rollback destroyed the only copy of the suspension. A signed suspension in every alert message would cost 85 bytes, and an endless wait would let one forged list silence a device. |
 | 31005, 32116 | After one timeout, nodes ignored that watermark and no longer passed it on. | They announce it for 60 s more, and a listed device waits again. I first blamed a full bundle, whose watermark took a datagram of its own. That hole was real and is closed, but no seed has shown it. |
+| 33188 | A full disk lost a sender's alert. After the restart it published the next at once, without naming that one, probably because the first digest came from a restarted neighbor that lacked it too. | With the marker of 20137, it listens for 600 ms instead of 100 before it asks. |
 | 5000057 | A relay's five rounds of repair through a choked cell, 3 to 5 s apart, each lost one of their four datagrams or asked a peer that lacked the sign-in. | Push the newest assignments to an uplink peer that stays behind. |
 
 ## What is left

@@ -91,6 +91,31 @@ final class LostDiskOrderTest {
   }
 
   @Test
+  void keepsTheOrderIfAFullDiskLostAnAlertAndTheFirstNeighborLacksItToo() throws Exception {
+    network = new TestNetwork(1);
+    List<TestDevice> guards = network.addGuards(3);
+    network.connect(guards.get(0), guards.get(1));
+    clients = AlertClient.bootAll(guards);
+    sender = clients.get(0);
+    network.runForMs(3000);
+    sender.getDisk().setFull(true);
+    sendEmergencies(1);
+    network.runForMs(500);
+
+    network.connect(Medium.RADIO, guards.get(0), guards.get(1), null);
+    network.connect(guards.get(0), guards.get(2));
+    sender.getDisk().setFull(false);
+    sender.restart();
+    clients.get(2).restart();
+    sendEmergencies(1);
+    network.runForMs(500);
+    network.connect(guards.get(0), guards.get(1));
+    network.runForMs(3000);
+
+    assertTrueOrder(clients.get(2));
+  }
+
+  @Test
   void givesALaterCatchUpTheTrueOrderFromADeviceThatHasTheWrongOne() throws Exception {
     bootAndSend(1);
     clients.get(2).getDevice().crash();

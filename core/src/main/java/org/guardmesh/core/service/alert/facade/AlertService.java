@@ -97,7 +97,7 @@ public final class AlertService implements AlertApi {
     Witness witness =
         new Witness(context, link, router, peers, keyring, log, replicator, tracker::onReceipt);
     CloneDetector cloneDetector = new CloneDetector(context, outbox);
-    ChainMerger merger = new ChainMerger(context, link, log.getChains(), replicator, outbox);
+    ChainMerger merger = new ChainMerger(context, link, log, replicator, outbox);
     List.of(
             urgentAlerts,
             merger,

@@ -137,6 +137,11 @@ public final class AlertLog implements LogWriter.Listener {
         .collect(Collectors.toCollection(ArrayList::new));
   }
 
+  /** Returns whether an earlier boot ended with a record of its own that a failing disk lacked. */
+  public boolean mayLackOwnRecords() {
+    return unsyncedMarker.wasSetAtBoot();
+  }
+
   public long getLastIndex() {
     return lastIndex;
   }
@@ -297,7 +302,7 @@ public final class AlertLog implements LogWriter.Listener {
   }
 
   private boolean mayPrecedeUnsyncedAlert(AlertRecord fetched) {
-    return unsyncedMarker.wasSetAtBoot()
+    return mayLackOwnRecords()
         && fetched.getId().getSender() == context.getDeviceId()
         && !fetched.isExpiry();
   }

@@ -28,6 +28,9 @@ public final class ChainMerger implements AlertLog.Observer {
   /** After the first digest, the time to hear others and find the neighbor with the longest log. */
   private static final long SELECTION_US = 100_000;
 
+  /** The same if the log is known to be incomplete, so that a longer one probably exists. */
+  private static final long INCOMPLETE_SELECTION_US = 600_000;
+
   private static final long QUERY_INTERVAL_US = 50_000;
   private static final long UPLINK_QUERY_INTERVAL_US = 200_000;
   private static final int MAX_QUERY_COUNT = 6;
@@ -37,6 +40,7 @@ public final class ChainMerger implements AlertLog.Observer {
 
   private final NodeContext context;
   private final AlertLink link;
+  private final AlertLog log;
   private final ChainTable chains;
   private final Replicator replicator;
   private final Outbox outbox;
@@ -51,14 +55,11 @@ public final class ChainMerger implements AlertLog.Observer {
   private boolean isCloned;
 
   public ChainMerger(
-      NodeContext context,
-      AlertLink link,
-      ChainTable chains,
-      Replicator replicator,
-      Outbox outbox) {
+      NodeContext context, AlertLink link, AlertLog log, Replicator replicator, Outbox outbox) {
     this.context = context;
     this.link = link;
-    this.chains = chains;
+    this.log = log;
+    this.chains = log.getChains();
     this.replicator = replicator;
     this.outbox = outbox;
     this.queryTimer = context.createTimer(this::sendQuery);
@@ -94,7 +95,8 @@ public final class ChainMerger implements AlertLog.Observer {
       return;
     }
     if (peer == null) {
-      firstQueryUs = context.getNowUs() + SELECTION_US;
+      firstQueryUs =
+          context.getNowUs() + (log.mayLackOwnRecords() ? INCOMPLETE_SELECTION_US : SELECTION_US);
     }
     if (peer == null
         || peer.isRemoved()
