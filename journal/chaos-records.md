@@ -96,5 +96,8 @@ Each was traced on the build where it failed, except 10294, which no longer fail
 
 ## What is left
 
+In seed 33306 a full disk tore a device's first snapshot. The next boot could not tell that from corruption, and its precautionary sign-out ended a durable move.
+`assignment_undone` still reports it. A marker for "no snapshot was ever stored" would tell the two apart; I have not tried it.
+
 A screen's receipt is routed, and no repair carries it, so a sender with a full disk still depends on routes through a jam. Three guards' receipts would be as durable
 as the present rule, but change what *saved* promises. Another device that restarts with a full disk can still show an unmarked inversion, if the sender lost its disk too. No seed has shown that.
