@@ -39,4 +39,16 @@
       <version>2.2.2</version>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- Most simulations use one core, so one class runs on each 8 cores, and at least one. -->
+          <forkCount>0.125C</forkCount>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>
