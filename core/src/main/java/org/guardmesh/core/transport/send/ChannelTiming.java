@@ -20,6 +20,12 @@ public final class ChannelTiming {
   /** Longer timeouts would add more delay than the retries that they save. */
   private static final double MAX_UTILIZATION_FOR_TIMEOUTS = 0.6;
 
+  /**
+   * A slowdown that the channel's busy time does not explain is a slow receiver's. It spaces a
+   * burst's frames, but does not delay the access to the channel. See journal/credit-tree.md.
+   */
+  private static final double MAX_RECEIVER_SLOWDOWN = 2;
+
   private static final long IDLE_BACKOFF_US = 600;
   private static final long SATURATED_BACKOFF_US = 8_000;
 
@@ -42,9 +48,11 @@ public final class ChannelTiming {
 
   /** Stretches a timeout by the queueing delay that the channel's speed and load imply. */
   public long scaleByLoad(long timeoutUs) {
+    double slowdown =
+        Math.min(load.getSlowdown(), MAX_RECEIVER_SLOWDOWN / load.getAvailableShare());
     return (long)
         (timeoutUs
-            * load.getSlowdown()
+            * slowdown
             / (1 - Math.min(MAX_UTILIZATION_FOR_TIMEOUTS, load.getUtilization())));
   }
 

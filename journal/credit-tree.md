@@ -1,0 +1,67 @@
+# The credit tree
+
+## Problem
+
+With anypath to command, the first build still served only 3.7 of 14 feeds, and 48% of the viewers failed. The lease tree sent about 24 frames for each base datagram under load,
+where an oracle that knows every link needs 8.7. Each viewer had a parent, and each parent sent whole chunks, although on a fading radio a viewer overhears
+parts of a chunk from several forwarders. An interruption also started a storm of solicits and flooded feed requests.
+
+All figures are simulated, on the field profile. *Tree cost* is the tree's frames for each base datagram that a camera produced.
+
+## Design
+
+No device has a parent. One that lacks symbols asks its neighborhood, and whoever answers gains *credit*: the share of later chunks that it sends unasked.
+Credit decays without requests. The forwarder set and each forwarder's redundancy thus follow the real losses. Voice keeps the lease tree, since it has no time to ask.
+
+## What each part gains
+
+Rows differ from their baseline in one setting. With 15 to 25 loaded nights, differences under 0.5 feeds or 4 points of failed viewers are noise.
+
+| Change | Without | With |
+|---|---|---|
+| The credit tree as a whole, with its first retuning | Tree cost 23.5, 3.7 of 14, 48% of viewers fail | 11.8, 5.2, 18% |
+| Credit decays faster in overload | 4.3 of 14, 21% fail | 5.2 and 18%; at five times the normal decay, 6.0 and 12% |
+| Keyframes are sent whole along the requester's path, with a little extra redundancy | Join p99 557 ms, 18% fail | 380 ms, 10% |
+| The same, for late joiners alone | 17% of them take over 400 ms | 8.5% |
+| A forwarder that nobody asks skips chunks that it has overheard 1.6 times (30 overload nights) | At 2.5 times, and with less enhancement: 1.75% fail. At 1.2 times: 4.2% | 1.5% |
+| Only a device nearer the source gains credit, and a prune starts a probe | Relays keep each other forwarding after the last viewer has left | The branch ends |
+| Timeouts stretch by at most twice the channel's slowdown | See below | |
+
+With three feeds the tree cost is 9.1 to 10.9 for all of 23 settings tried (gain, decay, staggering, waits and weights), against the oracle's 8.7. **The tree is within about 10 to 25% of its roofline, and tuning does not move it.**
+The settings trade requests for freezes instead: a leaf that waits 300 ms has a freeze p99 of 1,045 ms, and one that waits 120 ms has 613.
+
+## What failed
+
+| Idea | Result |
+|---|---|
+| A longer election among the holders (50 ms), so that fewer answer | 6.7 keyframes for each feed instead of 3.7, and 17% fail instead of 10%: repairs came too late |
+| A shorter one (18 ms) | 5.2 of 14 instead of 6.2: hidden holders answer together |
+| Late answers and fast retries at every depth, which long branches need | Tree cost 26 instead of 11.5, and 5.0 of 14. They now apply from nine hops on. |
+| Full credit for each routed branch in overload | It doubled the tree's cost just when airtime was short |
+| Express keyframes along the whole path of a request | They harmed long branches. They now need data nearby. |
+| Enhancement in proportion to the credit | No gain: a part of a frame is useless, and enhancement is rarely repaired |
+
+## A slow receiver
+
+`BottleneckTest` limits what each device receives to 1.8 Mbit/s. The first credit tree showed 0.71 of the base frames there (12 seeds), and the test needs 0.8.
+
+The wrong guess was that overheard copies fill the receiver's queue. Less credit, fewer copies, longer elections and a longer memory of the queueing delay gave 0.63 to 0.76 in 19 combinations.
+Two of them passed the test's own seed, which is why each was run on 12. The queues then showed that base video never overflowed.
+The link layer read the limit as a fourfold slowdown, and together with the utilization it stretched every timeout tenfold, to 250 ms. Repairs then missed the next keyframe.
+
+| Limit on the slowdown | Base frames shown |
+|---|---|
+| None | 0.71 |
+| 2, in backoffs | 0.67 |
+| 2, in burst durations | 0.80 |
+| **2, in timeouts** | **0.99** |
+
+## Joins
+
+The goal is a p99 of 250 ms; about 2% of the joins take longer. They are late joiners (median about 180 ms), who need a request to the source, a new keyframe and its way back,
+and restarted viewers (median about 280 ms), who first spend 150 ms on the key check. The [roofline](remaining-goals.md#the-joins-roofline-on-the-field-profile) for a late join over a long path is about 170 ms without any loss.
+Shortening the key check would weaken revocation, so it stays.
+
+## Deleted
+
+Sibling and chain rules for parents, prepended forwarders, and the venue-wide flood of a feed request. The lease tree's joins and solicits no longer run for video.
