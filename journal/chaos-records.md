@@ -93,8 +93,20 @@ Each was traced on the build where it failed, except 10294, which no longer fail
 | 31005, 32116 | After one timeout, nodes ignored that watermark and no longer passed it on. | They announce it for 60 s more, and a listed device waits again. I first blamed a full bundle, whose watermark took a datagram of its own. That hole was real and is closed, but no seed has shown it. |
 | 33188 | A full disk lost a sender's alert. After the restart it published the next at once, without naming that one, probably because the first digest came from a restarted neighbor that lacked it too. | With the marker of 20137, it listens for 600 ms instead of 100 before it asks. |
 | 5000057 | A relay's five rounds of repair through a choked cell, 3 to 5 s apart, each lost one of their four datagrams or asked a peer that lacked the sign-in. | Push the newest assignments to an uplink peer that stays behind. |
+| 7002090, `alert_order` | A receiver waits for a sender's earlier boots only if the merge directly precedes the chain's first record. A broadcast repair had packed the merge already, so another record came between them. The alert was marked `late`. | The packer moves the merge next to the first record. |
 
 ## What is left
+
+In seed 7004825, `alert_missed` reports 8 alerts on 15 devices for up to 21 s, but no device of that partition had them. Device 30 showed them from memory while its
+disk was full, crashed at 9.7 s, and joined the partition at 10.7 s. The check counts a device as a holder from its show until its disk is replaced. Without the full
+disk, the scenario passes and device 19 shows the first of them at 10.83 s. The check is unchanged, so the seed still fails. It should end a holder's span at a crash
+that precedes the write, but would then not see the device fetch the alert again, since a client is not shown it twice.
+
+Seed 7002090 still misses one deadline by 21 ms. Device 64 had the alert at 9.7 s, after a jam, but waited from 8.8 s until the 2 s timeout for a suspension that
+its 12 fetches did not obtain. I did not trace why they failed.
+
+From reading `BundlePacker`, a first record still travels without its merge if the two exceed one datagram, or if it is a resolution that is packed as a companion.
+I have not reproduced either case.
 
 In seed 33306 a full disk tore a device's first snapshot. The next boot could not tell that from corruption, and its precautionary sign-out ended a durable move.
 `assignment_undone` still reports it. A marker for "no snapshot was ever stored" would tell the two apart; I have not tried it.

@@ -40,6 +40,12 @@ final class LogBuilder {
     bootCount++;
   }
 
+  /** Makes each sender's next record start a chain that names no earlier one. */
+  void restartSendersWithEmptyDisks() {
+    restartSenders();
+    lastRecordBySender.clear();
+  }
+
   /** Appends a record of {@code sender}, and returns its ID. */
   String addRecord(int sender, AlertApi.Draft draft) {
     return addRecord(sender, new RecordBody.Content(0, new Position(0, 0), draft, null, Map.of()));

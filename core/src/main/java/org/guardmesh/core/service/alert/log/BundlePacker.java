@@ -51,17 +51,31 @@ public final class BundlePacker {
     while (!queue.isEmpty()) {
       AlertRecord record = queue.element();
       List<AlertRecord> group = listWithCompanions(record, isFlood);
-      group.removeIf(next -> records.stream().anyMatch(held -> held.getId().equals(next.getId())));
-      int groupSize = new Bundle(group).getSize();
+      int groupSize = new Bundle(listAbsent(group, records)).getSize();
       if (size + groupSize
           > Bundle.MAX_BYTES - (records.isEmpty() ? 0 : PREAMBLE_BYTES + reservedBytes)) {
         return new Bundle(records.isEmpty() ? List.of(queue.remove()) : records);
       }
       queue.remove();
-      records.addAll(group);
+      if (!containsRecord(records, record)) {
+        // A receiver waits for earlier chains only if the merge directly precedes the first record.
+        records.removeIf(packed -> packed.isMerge() && containsRecord(group, packed));
+      }
+      records.addAll(listAbsent(group, records));
       size += groupSize;
     }
     return new Bundle(records);
+  }
+
+  /** Returns the members of {@code group} that {@code records} lacks. */
+  private static List<AlertRecord> listAbsent(List<AlertRecord> group, List<AlertRecord> records) {
+    List<AlertRecord> absent = new ArrayList<>(group);
+    absent.removeIf(member -> containsRecord(records, member));
+    return absent;
+  }
+
+  private static boolean containsRecord(List<AlertRecord> records, AlertRecord record) {
+    return records.stream().anyMatch(held -> held.getId().equals(record.getId()));
   }
 
   private List<AlertRecord> listWithCompanions(AlertRecord record, boolean isFlood) {

@@ -1,0 +1,73 @@
+package org.guardmesh.core.service.alert;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import org.guardmesh.core.service.alert.AlertApi.Draft;
+import org.guardmesh.core.service.alert.log.AlertLog;
+import org.guardmesh.core.service.alert.log.BundlePacker;
+import org.guardmesh.core.service.alert.record.AlertRecord;
+import org.guardmesh.core.service.alert.record.RecordBody;
+import org.guardmesh.core.service.alert.record.RecordId;
+import org.guardmesh.core.testing.AlertClient;
+import org.guardmesh.core.testing.TestDevice;
+import org.guardmesh.core.testing.TestNetwork;
+import org.junit.jupiter.api.Test;
+
+/** The position of a chain's merge, for queues that are not in log order. */
+final class BundlePackerTest implements AlertApi.Listener {
+  private final TestNetwork network = new TestNetwork(1);
+  private final List<TestDevice> devices = network.addGuards(2);
+  private String firstId;
+  private String mergeId;
+  private String otherId;
+
+  @Test
+  void putsTheMergeDirectlyBeforeTheFirstRecordInEveryQueueOrder() {
+    AlertLog log = loadLog(true);
+
+    assertThat(packIds(log, mergeId, otherId, firstId)).containsExactly(otherId, mergeId, firstId);
+    assertThat(packIds(log, mergeId, firstId, otherId)).containsExactly(mergeId, firstId, otherId);
+    assertThat(packIds(log, firstId, otherId, mergeId)).containsExactly(mergeId, firstId, otherId);
+    assertThat(packIds(log, firstId, otherId, firstId)).containsExactly(mergeId, firstId, otherId);
+  }
+
+  @Test
+  void putsTheMergeAfterTheFirstRecordIfTheLogLacksTheEarlierChain() {
+    assertThat(packIds(loadLog(false), mergeId, firstId)).containsExactly(firstId, mergeId);
+  }
+
+  @Override
+  public void onAlertsAvailable() {}
+
+  @Override
+  public void onAlertStatus(String id, AlertApi.Status status) {}
+
+  /** Loads a log in which only a merge orders the chains of device 1. */
+  private AlertLog loadLog(boolean hasEarlierChain) {
+    AlertClient.bootAll(devices).forEach(client -> client.getDevice().crash());
+    LogBuilder builder = new LogBuilder(network);
+    LogBuilder earlierBuilder = hasEarlierChain ? builder : new LogBuilder(network);
+    String earlierId = earlierBuilder.addRecord(1, Draft.ofText("earlier", false));
+    builder.restartSendersWithEmptyDisks();
+    firstId = builder.addRecord(1, Draft.ofText("first", false));
+    mergeId = builder.addRecord(1, new RecordBody.Merge(List.of(RecordId.parse(earlierId))));
+    otherId = builder.addRecord(2, Draft.ofText("other", false));
+
+    TestDevice device = devices.get(1);
+    device.getFiles().putAll(builder.createFiles());
+    AlertLog log = new AlertLog(device.bootLinkStack().context(), device, this);
+    log.load();
+    return log;
+  }
+
+  private static List<String> packIds(AlertLog log, String... queuedIds) {
+    ArrayDeque<AlertRecord> queue = new ArrayDeque<>();
+    for (String id : queuedIds) {
+      queue.add(log.readRecord(RecordId.parse(id)));
+    }
+    return new BundlePacker(log)
+        .takeForRepair(queue).records().stream().map(record -> record.getId().toString()).toList();
+  }
+}
