@@ -25,7 +25,6 @@ Rows differ from their baseline in one setting. With 15 to 25 loaded nights, dif
 | The same, for late joiners alone | 17% of them take over 400 ms | 8.5% |
 | A forwarder that nobody asks skips chunks that it has overheard 1.6 times (30 overload nights) | At 2.5 times, and with less enhancement: 1.75% fail. At 1.2 times: 4.2% | 1.5% |
 | Only a device nearer the source gains credit, and a prune starts a probe | Relays keep each other forwarding after the last viewer has left | The branch ends |
-| Timeouts stretch by at most twice the channel's slowdown | See below | |
 
 With three feeds the tree cost is 9.1 to 10.9 for all of 23 settings tried (gain, decay, staggering, waits and weights), against the oracle's 8.7. **The tree is within about 10 to 25% of its roofline, and tuning does not move it.**
 The settings trade requests for freezes instead: a leaf that waits 300 ms has a freeze p99 of 1,045 ms, and one that waits 120 ms has 613.
@@ -49,12 +48,37 @@ The wrong guess was that overheard copies fill the receiver's queue. Less credit
 Two of them passed the test's own seed, which is why each was run on 12. The queues then showed that base video never overflowed.
 The link layer read the limit as a fourfold slowdown, and together with the utilization it stretched every timeout tenfold, to 250 ms. Repairs then missed the next keyframe.
 
+A plain limit of 2 in timeouts then failed under real jams: `pinned` missed on 8 of 8 seeds, and lower limits broke an alert's deadline. So the limit applies only to the part of the slowdown that the channel's busy time does not explain.
+
 | Limit on the slowdown | Base frames shown |
 |---|---|
 | None | 0.71 |
 | 2, in backoffs | 0.67 |
 | 2, in burst durations | 0.80 |
 | **2, in timeouts** | **0.99** |
+
+## Thin chains
+
+`FixedRadioTest` joins an island through two repeaters. It missed its live share on 24 of 60 seeds, where the lease tree missed on 4 of 30. A chain has no siblings to make up for a loss, like a long branch,
+but the rules for branches began at nine hops.
+
+| Applied at every depth | Seeds missed of 60 |
+|---|---:|
+| Nothing | 24 |
+| A relay's credit decays slowly | 20 |
+| Requests are urgent | 17 |
+| Late answers | 26 |
+| Retries do not back off | 23 |
+| All four | 11 |
+| No enhancement at all | 18 |
+| One more symbol in each answer | 25 |
+
+All four now also apply from two hops on, where at most six devices contend: 12 of 60. Limits of 5 to 8 devices gave the same. Some of those equal variants fail another test's fixed seed, and the one that fails none was taken.
+
+## Jams
+
+`overload`, `overload-no-signals` and `pinned` are close to their limits, and missed them on 8, 10 and 11 of 20 seeds; 0.4.0 rarely did. The suite's seed passes, so **the suite does not show this regression.**
+In `pinned`, the feed freezes for 1 to 5 s while a jam leaves 8% of the airtime. Longer timeouts, longer backoffs, slower bursts, custody instead of anypath, and no previews did not help.
 
 ## Joins
 

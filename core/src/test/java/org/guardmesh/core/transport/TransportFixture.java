@@ -56,6 +56,9 @@ public final class TransportFixture {
   private static final int GATEWAY_ID = 7;
   private static final int SCREEN_ID = 8;
 
+  /** With this many more neighbors, device 1 is in a crowd and not on a thin chain. */
+  private static final int CROWD_BYSTANDER_COUNT = 3;
+
   /** A message of device 1, and when it arrived at a neighbor. */
   public record Sent<M>(long timeUs, Medium medium, M message) {}
 
@@ -84,6 +87,11 @@ public final class TransportFixture {
   }
 
   public TransportFixture(long seed, Role role) {
+    this(seed, role, CROWD_BYSTANDER_COUNT);
+  }
+
+  /** Adds {@code bystanderCount} neighbors that take no part in any stream. */
+  public TransportFixture(long seed, Role role, int bystanderCount) {
     network = new TestNetwork(seed);
 
     devices.put(OWN_ID, network.addDevice(OWN_ID, role, Medium.RADIO, Medium.LAN));
@@ -100,6 +108,10 @@ public final class TransportFixture {
     network.connect(devices.get(SOURCE_ID), devices.get(UPSTREAM_ID));
     network.connect(devices.get(SOURCE_ID), devices.get(SIBLING_ID));
     network.connect(devices.get(GATEWAY_ID), devices.get(SCREEN_ID));
+    for (int id = SCREEN_ID + 1; id <= SCREEN_ID + bystanderCount; id++) {
+      devices.put(id, network.addDevice(id, Role.GUARD, Medium.RADIO));
+      network.connect(devices.get(OWN_ID), devices.get(id));
+    }
     Map<Integer, RoutingService> routings = new HashMap<>();
     devices.forEach(
         (id, device) -> {
@@ -109,7 +121,7 @@ public final class TransportFixture {
               id,
               new RoutingService(
                   stack.context(), stack.link(), TestNetwork.createSilentListener()));
-          if (id >= GATEWAY_ID) {
+          if (id == GATEWAY_ID || id == SCREEN_ID) {
             new CommandGradient(
                 stack.context(), stack.link(), new RadioAirtime(stack.context(), stack.link()));
           }

@@ -26,6 +26,7 @@ public final class ChannelTiming {
    */
   private static final double MAX_RECEIVER_SLOWDOWN = 2;
 
+  private static final int MAX_SPARSE_CONTENDER_COUNT = 6;
   private static final long IDLE_BACKOFF_US = 600;
   private static final long SATURATED_BACKOFF_US = 8_000;
 
@@ -54,6 +55,11 @@ public final class ChannelTiming {
         (timeoutUs
             * slowdown
             / (1 - Math.min(MAX_UTILIZATION_FOR_TIMEOUTS, load.getUtilization())));
+  }
+
+  /** Returns whether so few devices contend here that early requests and retries cost little. */
+  public boolean isSparse() {
+    return load.getContenderCount() <= MAX_SPARSE_CONTENDER_COUNT;
   }
 
   /** Returns how much longer than on an ideal host a frame takes from one process to the next. */

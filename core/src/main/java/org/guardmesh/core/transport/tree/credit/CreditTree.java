@@ -153,7 +153,7 @@ public final class CreditTree implements Tree, Requester.Member {
   public boolean isUrgent(long nowUs) {
     return nowUs < urgentUntilUs
         || (consumer != null && consumer.isStarting())
-        || (SourceDepth.isDistant(depth.get(nowUs)) && getOverload() == 0);
+        || (SourceDepth.isOnBranch(depth.get(nowUs), timing) && getOverload() == 0);
   }
 
   @Override
@@ -266,7 +266,9 @@ public final class CreditTree implements Tree, Requester.Member {
           getOverload(),
           isPreview()
               ? PREVIEW_DECAY_SCALE
-              : isRelay() && SourceDepth.isDistant(depth.get(nowUs)) ? RELAY_DECAY_SCALE : 1);
+              : isRelay() && SourceDepth.isOnBranch(depth.get(nowUs), timing)
+                  ? RELAY_DECAY_SCALE
+                  : 1);
       leaveIfUnneeded(nowUs);
     }
     if (consumer != null) {

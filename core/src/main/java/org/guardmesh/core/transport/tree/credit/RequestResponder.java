@@ -105,7 +105,9 @@ final class RequestResponder {
     }
     List<Part> parts = findParts(request);
     if (parts.isEmpty()) {
-      if (!isNamed && request.nextSequence() > 0 && SourceDepth.isDistant(request.depth())) {
+      if (!isNamed
+          && request.nextSequence() > 0
+          && SourceDepth.isOnBranch(request.depth(), timing)) {
         unmet = new UnmetRequest(requester, request, handicap, nowUs);
       }
       return false;

@@ -435,6 +435,8 @@ final class Requester {
    */
   private long getMaxRetryUs(long nowUs) {
     boolean isLive = nowUs - store.getArrivals().getProgressUs() < LIVE_US;
-    return isLive && SourceDepth.isDistant(depth.get(nowUs)) ? DISTANT_RETRY_US : MAX_RETRY_US;
+    return isLive && SourceDepth.isOnBranch(depth.get(nowUs), timing)
+        ? DISTANT_RETRY_US
+        : MAX_RETRY_US;
   }
 }

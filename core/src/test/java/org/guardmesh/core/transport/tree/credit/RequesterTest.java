@@ -11,6 +11,7 @@ import static org.guardmesh.core.transport.TransportFixture.UPSTREAM_ID;
 
 import java.util.List;
 import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.transport.Stream;
 import org.guardmesh.core.transport.TestChunk;
 import org.guardmesh.core.transport.TransportFixture;
@@ -379,6 +380,19 @@ class RequesterTest {
     member.node.sendSymbols(UPSTREAM_ID, member.node.createChunk(3, 4), indexes);
     member.node.runForMs(300);
     return member.node.takeSent(SymbolRequest.class).get(0).timeUs() - startUs;
+  }
+
+  @Test
+  void viewerOnAThinChainAsksAsSoonAsANewViewerInACrowd() {
+    TransportFixture chain = new TransportFixture(1, Role.GUARD, 0);
+    chain.announce(FEED).subscribe(chunk -> {});
+    chain.sendChunks(0, 3);
+    chain.takeSent(SymbolRequest.class);
+
+    chain.sendSymbols(UPSTREAM_ID, chain.createChunk(3, 4), 0, 1);
+    chain.runForMs(20);
+
+    assertThat(chain.takeMessages(SymbolRequest.class)).first().matches(SymbolRequest::isUrgent);
   }
 
   @Test
