@@ -94,8 +94,19 @@ Each was traced on the build where it failed, except 10294, which no longer fail
 | 33188 | A full disk lost a sender's alert. After the restart it published the next at once, without naming that one, probably because the first digest came from a restarted neighbor that lacked it too. | With the marker of 20137, it listens for 600 ms instead of 100 before it asks. |
 | 5000057 | A relay's five rounds of repair through a choked cell, 3 to 5 s apart, each lost one of their four datagrams or asked a peer that lacked the sign-in. | Push the newest assignments to an uplink peer that stays behind. |
 | 7002090, `alert_order` | A receiver waits for a sender's earlier boots only if the merge directly precedes the chain's first record. A broadcast repair had packed the merge already, so another record came between them. The alert was marked `late`. | The packer moves the merge next to the first record. |
+| 7002744, `alert_order` | The cause of 7002090: device 158 got a bundle with five records between the merge and the first record. | The same change. |
+| 7004116, `assignment_undone` | A device's clock stepped back 7.6 s and its snapshot was corrupted, so its sign-out had a lower version than a lost sign-in. The intent to repeat the sign-out was only in memory, and a second restart preceded the repair. | A device that boots with incomplete assignments signs out if a peer has a higher version of its holder. This also ends a stored sign-in, because repeating that could undo a later sign-out after a rollback. |
 
 ## What is left
+
+In seed 7001076 (`assignment_diverged`) the tables agree, but device 12 presumes itself suspended after a corruption until a screen confirms its table. The only
+screen had a loss too, was paused until 18.5 s, and finished settling at 29.0 s. Queries are up to 4 s apart, so a longer run recovers at 32.27 s, and the seed ends at 32 s.
+
+In seed 7004008 (`alert_not_saved`) device 103 saved after 5.04 s, in a 4.6 s jam with full disks on about a third of the devices. Its third request obtained one
+receipt, and only its tenth the second. The query to a screen was deferred twice for contention. I did not trace the individual losses.
+
+In seed 7004937 (`silent_refusal`) device 15 was paused 1.65 s after its last frame, while other viewers were reporting `unreachable`. After the pause, `Viewer`
+restarts its 300 ms grace period, and reported after 0.42 s. The check adds both spans: 2.07 s.
 
 In seed 7004825, `alert_missed` reports 8 alerts on 15 devices for up to 21 s, but no device of that partition had them. Device 30 showed them from memory while its
 disk was full, crashed at 9.7 s, and joined the partition at 10.7 s. The check counts a device as a holder from its show until its disk is replaced. Without the full

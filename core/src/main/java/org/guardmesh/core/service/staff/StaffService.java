@@ -54,7 +54,7 @@ public final class StaffService {
 
   private final TokenBucket commandBudget = new TokenBucket(20, 2 * MAX_MOVE_COUNT);
 
-  /** This boot's last sign-in or sign-out, until it has been repeated once. */
+  /** The sign-in or sign-out to publish once if a peer has a higher version of this device's. */
   private @Nullable AssignmentBody intendedHolder;
 
   /**
@@ -88,6 +88,10 @@ public final class StaffService {
     new LossRecovery(context, link, routing.getRouter(), keyring, repair, store).start();
     if (store.isHolderUnknown()) {
       signOut();
+    } else if (directory.isIncomplete() && table.find(deviceId, Slot.HOLDER) != null) {
+      // A lost sign-in can have a higher version than the stored assignment. Repeating a stored
+      // sign-in could undo a later sign-out after a rollback, so a conflict always signs out.
+      intendedHolder = new SignOut();
     }
     directory.addChangeListener(
         new RosterNotifier(context, directory, listener)::onDirectoryChanged);

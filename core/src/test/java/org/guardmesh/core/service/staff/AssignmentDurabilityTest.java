@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sign-outs and suspensions across a disk fault and a restart. */
 final class AssignmentDurabilityTest {
@@ -138,6 +139,31 @@ final class AssignmentDurabilityTest {
     assertThat(handheld.getDirectory().findHolder(1)).isNull();
 
     handheld.getStaff().signOut();
+    chain.setLinkAfter(1, true);
+    chain.runForMs(15_000);
+
+    assertThat(handheld.getDirectory().findHolder(1)).isNull();
+    assertThat(screen.getDirectory().findHolder(1)).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoresNoLostSignInAfterABackwardClockStepAndASecondRestart(boolean hasNewHolder)
+      throws Exception {
+    Person newHolder = new Person("S2", "Guard", List.of("all"));
+    chain.setStaff(List.of(handheld.getDirectory().findHolder(1), newHolder));
+    chain.publishRoster();
+    chain.setLinkAfter(1, false);
+    handheld.getDevice().stepWallClock(-60_000);
+    restartAfterFault(handheld, DiskFault.FLIPPED_BIT);
+    if (hasNewHolder) {
+      chain.signIn(1, "S2");
+    }
+    chain.runForMs(1000);
+    handheld.restart();
+    assertThat(handheld.getDirectory().findHolder(1)).isEqualTo(hasNewHolder ? newHolder : null);
+    assertThat(screen.getDirectory().findHolder(1).staffId()).isEqualTo("S1");
+
     chain.setLinkAfter(1, true);
     chain.runForMs(15_000);
 
