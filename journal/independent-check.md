@@ -324,3 +324,33 @@ with 9.0% on one node, and the 30 minutes with 5.3%, 6.4% and 7.9%. A workload i
 | `RepairerTest`, `TreeFixture`, `TestDevice`, `WarmUpTest` | As strict. Only their setup changed. |
 | `PathLimitTest`, `UplinkPacerTest`, `RoutingMessagesTest`, `MutationHarness`, `CommandPathTest` | As strict. They follow new signatures. |
 | The others, and the checker's `VideoCheck` | Only additions. |
+
+## The shift run
+
+Staff requests, suspensions, footage and previews were added from the manual alone, as a second run on a new venue.
+
+| Option | Verdict |
+|---|---|
+| Add them to the fault run | Each seed would become another workload, and a suspension would need an exemption in most of its checks. |
+| Concurrent requests | Wall clocks decide between them, so a model would have to accept either outcome. The requests are sequential, and the model has one answer. |
+| Cut the device off before each request | Chosen. Otherwise its neighbors restore what its disk has lost, and a missing write goes unnoticed. |
+
+Five runs preceded the recorded ones, at load averages of 17 to 56.
+
+| Finding | Evidence | Outcome |
+|---|---|---|
+| Exported video named the previous holder | Up to 4.9 s after a sign-in, 243 frames on seed 2. An export splits only at a keyframe. | Fixed: a change of holder requests one. The lag on seed 31 was at most 80 ms. |
+| Refused viewers get no previews behind a slow link | 20 of 69, 25 of 66, 17 of 48 and 20 of 46 long refusals had one. Cameras were asked for about 4 s, and then not for 14 to 23 s. | Not traced. The manual now calls previews best effort, and the check still fails. |
+| The API answers before a boot has fetched its suspension | 2 of 12 boots. One gave a client its stored alerts, all older than the suspension, and one reported itself unsuspended. Both knew within 330 ms. | The checks count a boot among informed peers as informed, which is stricter than `guarantees.md`. They were left so. |
+| `alert_not_saved` missed its corruption | It timed an alert from its last submission, so a retry after the report hid a late one. | It now ignores submissions after the first report. |
+| The tool aborted at the export | It read the recording's new `requests` directory as a file. | Fixed. |
+
+### Tests changed for 0.5.0
+
+| Test | Review |
+|---|---|
+| The checker's exemptions | Five were narrowed: [chaos-records.md](chaos-records.md#what-it-found-in-the-checks). Those of `footage_lost`, `alert_missed` and `alert_not_saved` equal the manual's. |
+| `PeopleAndCallsTest` | It had come to compare only open orders, so another holder's order could have appeared as ended. An assertion now excludes that. |
+| `UnreachablePeersTest` | As strict. It reconnects the guard too, because the wall now says when a guard is not heard. |
+| `Browser.enableSound` | As strict: one click, after which the sound must be on. |
+| `CapacityPlannerTest`, `RoutingScenarioTest` | Stricter: exact counts that include the confirming trials, and more seeds. |

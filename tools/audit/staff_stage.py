@@ -208,7 +208,7 @@ class StaffStage:
             self.record.add_event("suspension_known", devices=peer_ids, target=node.id)
             await asyncio.sleep(1)
         if is_off:
-            # The boot's key check fetches the suspension before any client connects.
+            # The boot's key check fetches the suspension, so the device counts as informed.
             self.record.add_event("suspension_known", devices=[node.id], target=node.id)
             await self.restart_device(target, absence)
         self.venue.set_links(self.venue.links)
