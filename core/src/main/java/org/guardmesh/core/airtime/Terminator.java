@@ -84,7 +84,7 @@ final class Terminator {
     for (FlowMeter flow : meter.getFlows()) {
       if (flow.isTerminated()
           && nowUs - flow.getTerminatedUs() > MIN_TERMINATION_US
-          && meter.getHeadroom(flow.getRank()) + getAllowance(flow.getRank()) > 0) {
+          && canResume(flow.getRank())) {
         flow.resume();
       }
     }
@@ -145,17 +145,36 @@ final class Terminator {
 
   private boolean isWorthStopping(FlowMeter flow, double load) {
     if (FlowRank.getFlowClass(flow.getRank()) == FlowClass.PREVIEW) {
-      return meter.isJammed() && (isVoiceAtRisk() || !meter.isMeshBusy());
+      return meter.isJammed() && (isVoiceAtRisk() || (!meter.isMeshBusy() && isBetterFlowAtRisk()));
     }
     return meter.toLoad(flow.getBaseShare())
         > load * (FlowRank.isVoice(flow.getRank()) ? MIN_TALKER_SHARE : MIN_FEED_SHARE);
   }
 
+  private boolean canResume(long rank) {
+    // Without interface signals, a jam is detected only intermittently, so it is not tested here.
+    return meter.getHeadroom(rank) + getAllowance(rank) > 0
+        || (FlowRank.getFlowClass(rank) == FlowClass.PREVIEW && !isBetterFlowAtRisk());
+  }
+
+  /**
+   * Returns whether previews could harm a flow that precedes them. The best feed alone can keep a
+   * slow channel above every limit, so a routine feed is at risk only while it is late.
+   */
+  private boolean isBetterFlowAtRisk() {
+    return lateRank < FlowRank.getFirst(FlowClass.PREVIEW)
+        || isVoiceOverloaded()
+        || meter.getFlows().stream()
+            .anyMatch(flow -> FlowRank.getFlowClass(flow.getRank()) == FlowClass.PINNED_BASE);
+  }
+
   private boolean isVoiceAtRisk() {
-    return FlowRank.isVoice(lateRank)
-        || (meter.isJammed()
-            && meter.getUtilization() > VOICE_OVERLOAD
-            && meter.getFlows().stream().anyMatch(flow -> FlowRank.isVoice(flow.getRank())));
+    return FlowRank.isVoice(lateRank) || (meter.isJammed() && isVoiceOverloaded());
+  }
+
+  private boolean isVoiceOverloaded() {
+    return meter.getUtilization() > VOICE_OVERLOAD
+        && meter.getFlows().stream().anyMatch(flow -> FlowRank.isVoice(flow.getRank()));
   }
 
   private double getAllowance(long rank) {

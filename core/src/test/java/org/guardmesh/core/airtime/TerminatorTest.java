@@ -135,6 +135,33 @@ class TerminatorTest {
   }
 
   @Test
+  void previewsUnderAJamYieldToARoutineFeedOnlyWhileItIsLate() {
+    FlowMeter feed = node.addFlow(FlowClass.BASE, 10);
+    FlowMeter previews = node.addFlow(FlowClass.PREVIEW, 2);
+    node.foreignPercent = 82;
+    node.settle();
+    assertThat(node.meter.getBaseLoad()).isGreaterThan(Terminator.OVERLOAD);
+    assertThat(node.victims).isEmpty();
+
+    node.runWithLateChunks(feed, 500);
+    assertThat(node.victims).containsExactly(previews);
+    node.settle();
+
+    assertThat(previews.isTerminated()).isFalse();
+  }
+
+  @Test
+  void previewsUnderAJamYieldToAPinnedFeedBeforeItIsLate() {
+    node.addFlow(FlowClass.PINNED_BASE, 10);
+    FlowMeter previews = node.addFlow(FlowClass.PREVIEW, 2);
+    node.foreignPercent = 82;
+    node.runForMs(10_000);
+
+    assertThat(node.victims).containsExactly(previews);
+    assertThat(previews.isTerminated()).isTrue();
+  }
+
+  @Test
   void talkersTolerateMoreLoadThanFeedsAndTheNewestStopsFirst() {
     node.addFlows(FlowClass.VOICE, 6, FEED_PERCENT);
     node.settle();
