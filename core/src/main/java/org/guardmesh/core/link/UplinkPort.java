@@ -22,6 +22,8 @@ public final class UplinkPort {
   private final List<LinkLayer.BeaconSource> beaconSources;
   private final List<Neighbor> bridges = new ArrayList<>();
   private BiConsumer<Neighbor, List<Message>> bridgeContentSource = (bridge, content) -> {};
+  private Consumer<Neighbor> bridgeEndListener = peer -> {};
+  private boolean isRoutable = true;
   private long alertsOverdueUntilUs;
   private long bottleneckUntilUs;
 
@@ -77,10 +79,26 @@ public final class UplinkPort {
   public void setBridge(Neighbor peer, boolean isBridge) {
     peer.isBridge = isBridge;
     if (!isBridge) {
-      bridges.remove(peer);
+      if (bridges.remove(peer)) {
+        bridgeEndListener.accept(peer);
+      }
     } else if (!peer.isRemoved() && !bridges.contains(peer)) {
       bridges.add(peer);
     }
+  }
+
+  /** Sets the action that runs when a peer stops being a bridge, but stays a neighbor. */
+  public void setBridgeEndListener(Consumer<Neighbor> listener) {
+    bridgeEndListener = listener;
+  }
+
+  /** Returns whether this node's bridges may become links of routes, besides carrying floods. */
+  public boolean isRoutable() {
+    return isRoutable;
+  }
+
+  public void setRoutable(boolean isRoutable) {
+    this.isRoutable = isRoutable;
   }
 
   /** Returns the live list of bridging peers. Callers do not modify it. */

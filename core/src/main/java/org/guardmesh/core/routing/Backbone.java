@@ -83,7 +83,9 @@ final class Backbone implements LinkLayer.BeaconSource {
 
   @Override
   public void appendTo(Medium medium, List<Message> beacon) {
-    beacon.add(status);
+    if (medium != Medium.UPLINK || link.getUplinkPort().isRoutable()) {
+      beacon.add(status);
+    }
     if (medium == Medium.RADIO) {
       announcedStatus = status;
     }

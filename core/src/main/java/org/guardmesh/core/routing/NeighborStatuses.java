@@ -3,6 +3,8 @@ package org.guardmesh.core.routing;
 import java.util.Arrays;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.link.UplinkPort;
+import org.guardmesh.core.platform.Medium;
 
 /**
  * The last {@link BackboneStatus} of each neighbor, packed by slot so that a beacon costs one
@@ -14,9 +16,13 @@ final class NeighborStatuses {
   private static final int MEMBER = 1 << 17;
   private static final int SPARSE = 1 << 18;
 
+  private final UplinkPort uplinkPort;
   private int[] statuses = new int[64];
 
   NeighborStatuses(LinkLayer link) {
+    uplinkPort = link.getUplinkPort();
+    // A former bridge stays a neighbor for as long as it probes.
+    uplinkPort.setBridgeEndListener(peer -> store(peer, 0));
     link.register(BackboneStatus.TYPE, this::onStatus);
     link.addRemovalListener(neighbor -> store(neighbor, 0));
   }
@@ -39,6 +45,10 @@ final class NeighborStatuses {
   }
 
   private void onStatus(Neighbor sender, BackboneStatus status) {
+    if (sender.getMedium() == Medium.UPLINK
+        && !(uplinkPort.isRoutable() && uplinkPort.getBridges().contains(sender))) {
+      return;
+    }
     store(
         sender,
         KNOWN

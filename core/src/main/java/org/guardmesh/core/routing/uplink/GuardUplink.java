@@ -53,6 +53,12 @@ final class GuardUplink implements LinkLayer.BeaconSource {
   /** Shorter than the gradient's own timeout, because a needless bridge costs little. */
   private static final long ISOLATION_TIMEOUT_US = 900_000;
 
+  /**
+   * A bridge joins the routes only after an isolation of this length. A needless one would attract
+   * packets that the mesh delivers in a tenth of a cell's delay.
+   */
+  private static final long ROUTING_DELAY_US = 1_000_000;
+
   private static final double WELL_HEARD_DELIVERY = 0.45;
   private static final int MIN_LOST_LINK_COUNT = 2;
 
@@ -80,6 +86,7 @@ final class GuardUplink implements LinkLayer.BeaconSource {
 
   private boolean isOffered;
   private long activeEndUs;
+  private long isolationStartUs = Timer.NEVER;
   private long searchStartUs = Timer.NEVER;
 
   GuardUplink(NodeContext context, LinkLayer link, UplinkService.Gradient gradient) {
@@ -174,6 +181,8 @@ final class GuardUplink implements LinkLayer.BeaconSource {
         context.getHost().isUplinkAttached() && !context.getConfig().relayAddresses().isEmpty();
     long pathAgeUs = gradient.getMeshPathAgeUs();
     boolean isIsolated = pathAgeUs > ISOLATION_TIMEOUT_US || hasLostOutboundLinks();
+    isolationStartUs = isIsolated ? Math.min(isolationStartUs, nowUs) : Timer.NEVER;
+    port.setRoutable(isolationStartUs <= nowUs - ROUTING_DELAY_US);
     port.removeSilentPeers();
     proberElection.update(isAttached, nowUs);
     for (RelayPath path : paths) {
