@@ -101,7 +101,7 @@ final class Publisher {
     this.transport = transport;
     this.directory = directory;
     this.hasEmergency = hasEmergency;
-    writer = transport.open(MediaProfile.VIDEO, FlowClass.BASE, codec);
+    writer = transport.open(MediaProfile.VIDEO, FlowClass.UNREQUESTED_BASE, codec);
     stream = writer.getStream();
     previews = new PreviewPublisher(transport.openPreviews(stream), camera::onPreviewRequest);
     keyframes =
