@@ -382,7 +382,7 @@ public final class CreditTree implements Tree, Requester.Member {
       sequence = deficit.layer() == 0 ? Math.min(sequence, deficit.sequence()) : sequence;
     }
     if (request.nextSequence() == 0 || (isStarting && request.nextSequence() > 0)) {
-      requester.requireStart(0);
+      requester.requireStartForNeighbor();
     } else {
       requester.require(sequence);
     }

@@ -138,6 +138,18 @@ final class Requester {
     timer.scheduleNoLaterThan(allowedUs);
   }
 
+  /**
+   * Requires the same for a neighbor. Retries that are under way keep their backoff, or two starved
+   * nodes that route through each other would exchange requests without a pause.
+   */
+  void requireStartForNeighbor() {
+    if (attemptCount == 0) {
+      requireStart(0);
+    } else {
+      needsStart = true;
+    }
+  }
+
   /** Requires every base chunk from {@code sequence} on. */
   void require(int sequence) {
     firstSequence = Math.min(firstSequence, sequence);
@@ -324,19 +336,24 @@ final class Requester {
 
   private List<Chunk> findMissingChunks(long nowUs) {
     int knownSequence = store.getKnownSequence();
-    if (needsStart && knownSequence >= 0) {
-      int startSequence = store.getStartSequence(nowUs);
-      needsStart = startSequence < 0;
-      firstSequence = Math.min(firstSequence, needsStart ? knownSequence + 1 : startSequence);
+    int startSequence = store.getStartSequence(nowUs);
+    if (needsStart && knownSequence >= 0 && startSequence >= 0) {
+      needsStart = false;
+      firstSequence = Math.min(firstSequence, startSequence);
+    } else if (needsStart && nowUs - store.getLastSymbolUs() < SILENCE_US) {
+      // After a longer silence, the chunks that follow knownSequence may have expired.
+      firstSequence = Math.min(firstSequence, knownSequence + 1);
     }
     List<Chunk> missing = new ArrayList<>();
     if (firstSequence <= knownSequence) {
       firstSequence = Math.max(firstSequence, knownSequence - ChunkWindow.CAPACITY / 2);
       for (int sequence = firstSequence; sequence <= knownSequence; sequence++) {
         Chunk chunk = store.findOrAdd(0, sequence, nowUs);
+        // Older chunks that no neighbor holds would fill every request, and leave out the keyframe.
         boolean isSuperseded =
-            store.isSuperseded(sequence)
-                || (state.getProfile().startBacklog() == 0 && sequence < store.getNewestSequence());
+            state.getProfile().startBacklog() == 0
+                ? sequence < store.getNewestSequence()
+                : sequence < startSequence || store.isSuperseded(sequence);
         if (chunk != null && !chunk.isComplete() && chunk.getExpiryUs() > nowUs && !isSuperseded) {
           missing.add(chunk);
         } else if (missing.isEmpty()) {

@@ -92,6 +92,59 @@ class RequesterTest {
   }
 
   @Test
+  void viewerAbandonsOlderChunksOnceItKnowsOfANewerKeyframe() {
+    node.send(UPSTREAM_ID, createHolderStatus(26, 20));
+    node.runForMs(5);
+    isStarting = true;
+    subscribe();
+    node.runForMs(30);
+
+    node.send(UPSTREAM_ID, createHolderStatus(28, 27));
+    node.runForMs(5);
+    takeRequests();
+    node.runForMs(200);
+
+    assertThat(takeRequests())
+        .flatMap(SymbolRequest::deficits)
+        .map(Deficit::sequence)
+        .containsOnly(27, 28);
+  }
+
+  @Test
+  void newViewerDoesNotAskForTheChunksAfterOneThatItOverheardLongAgo() {
+    node.sendChunks(0, 3);
+    node.runForMs(3_000);
+    isStarting = true;
+    subscribe();
+    node.runForMs(5);
+
+    node.sendSymbols(UPSTREAM_ID, node.createChunk(26, 4), 0, 1, 2, 3);
+    node.runForMs(20);
+    node.sendSymbols(UPSTREAM_ID, node.createChunk(27, 4), 0);
+    node.runForMs(100);
+
+    assertThat(takeRequests())
+        .flatMap(SymbolRequest::deficits)
+        .map(Deficit::sequence)
+        .containsOnly(27);
+  }
+
+  @Test
+  void starvedViewerDoesNotRepeatItsRequestForEachOfAStarvedNeighbor() {
+    subscribe();
+    SymbolRequest urgentRequest =
+        new SymbolRequest(
+            FEED, OWN_ID, true, true, 0, SourceDepth.UNKNOWN, List.of(), 0, List.of(SIBLING_ID));
+
+    for (int count = 0; count < 200; count++) {
+      node.send(SIBLING_ID, urgentRequest);
+      node.runForMs(2);
+    }
+
+    assertThat(takeRequests()).hasSizeBetween(2, 40);
+  }
+
+  @Test
   void viewerThatGetsEveryChunkAsksForNothing() {
     startViewing();
 
@@ -422,6 +475,11 @@ class RequesterTest {
 
   private List<SymbolRequest> takeRequests() {
     return node.takeMessages(SymbolRequest.class);
+  }
+
+  private static Status createHolderStatus(int newestSequence, int keySequence) {
+    return new Status(
+        new Advert(FEED, 16, 0, false, false, true, newestSequence, -1, keySequence, 1_000_000), 0);
   }
 
   private static Status createStatus(long refusalUs) {
