@@ -235,6 +235,9 @@ public final class CreditTree implements Tree, Requester.Member {
     } else if (sender.getMedium() != Medium.RADIO
         || (request.isRouted() && (!isAnswering || request.nextSequence() >= 0))) {
       addBranch(sender, request, isAnswering, nowUs);
+    } else if (!isAnswering && shouldRejoin(request, nowUs)) {
+      credit.onAnswer(sender, 1, 0);
+      join(request, nowUs);
     }
   }
 
@@ -331,6 +334,18 @@ public final class CreditTree implements Tree, Requester.Member {
             + (depth.get(nowUs) < request.depth() ? 0 : DEEPER_HANDICAP);
   }
 
+  /**
+   * Returns whether this node is outside the tree, although a deeper neighbor names it for a base
+   * chunk. That neighbor would otherwise wait until its retries become a routed request.
+   */
+  private boolean shouldRejoin(SymbolRequest request, long nowUs) {
+    return !state.isSource()
+        && !isMember(nowUs)
+        && depth.get(nowUs) < request.depth()
+        && getOverload() == 0
+        && request.deficits().stream().anyMatch(deficit -> deficit.layer() == 0);
+  }
+
   /** Makes this node the supplier of a neighbor that has named it as its next hop to the source. */
   private void addBranch(Neighbor sender, SymbolRequest request, boolean isAnswering, long nowUs) {
     boolean isRadio = sender.getMedium() == Medium.RADIO;
@@ -381,9 +396,12 @@ public final class CreditTree implements Tree, Requester.Member {
     for (SymbolRequest.Deficit deficit : request.deficits()) {
       sequence = deficit.layer() == 0 ? Math.min(sequence, deficit.sequence()) : sequence;
     }
-    if (request.nextSequence() == 0 || (isStarting && request.nextSequence() > 0)) {
+    boolean needsStart = request.nextSequence() == 0 || (isStarting && request.nextSequence() > 0);
+    if (needsStart) {
       requester.requireStartForNeighbor();
-    } else {
+    }
+    // The hops of a thin chain are urgent too, but they have a depth, and need their gaps filled.
+    if (!needsStart || request.depth() != SourceDepth.UNKNOWN) {
       requester.require(sequence);
     }
   }

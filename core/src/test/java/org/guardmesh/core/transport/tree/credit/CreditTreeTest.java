@@ -113,6 +113,50 @@ class CreditTreeTest {
     assertThat(stream.hasChildren()).isEqualTo(isViewer);
   }
 
+  @ParameterizedTest
+  @CsvSource({"10, true", "1, false"})
+  void overhearerFetchesAChunkThatItIsNamedForOnlyByADeeperNode(int hopCount, boolean isFetched) {
+    node.sendSymbols(UPSTREAM_ID, node.createChunk(3, 4), 0);
+    node.runForMs(30);
+
+    request(
+        new SymbolRequest(
+            FEED,
+            OWN_ID,
+            false,
+            false,
+            0,
+            hopCount * SourceDepth.UNIT,
+            List.of(new Deficit(0, 3, 4)),
+            -1,
+            List.of()));
+    node.runForMs(50);
+
+    assertThat(takeDeficits().contains(new Deficit(0, 3, 3))).isEqualTo(isFetched);
+  }
+
+  @Test
+  void urgentRequestOfAnEstablishedHopFetchesItsGap() {
+    node.sendChunks(3, 10);
+    node.sendSymbols(UPSTREAM_ID, node.createChunk(13, 4), 0);
+    node.sendChunks(14, 1);
+
+    request(
+        new SymbolRequest(
+            FEED,
+            OWN_ID,
+            false,
+            true,
+            0,
+            3 * SourceDepth.UNIT,
+            List.of(new Deficit(0, 13, 4)),
+            14,
+            List.of(DOWNSTREAM_ID)));
+    node.runForMs(50);
+
+    assertThat(takeDeficits()).contains(new Deficit(0, 13, 3));
+  }
+
   @Test
   void branchGetsWholeChunksAndThenEverLessUntilTheNodeLeaves() {
     request(Requests.createRouted(3, DOWNSTREAM_ID));
@@ -384,6 +428,12 @@ class CreditTreeTest {
     assertThat(node.takeMessages(SymbolRequest.class))
         .first()
         .matches(request -> request.isUrgent() && request.deficits().get(0).sequence() == 3);
+  }
+
+  private List<Deficit> takeDeficits() {
+    return node.takeMessages(SymbolRequest.class).stream()
+        .flatMap(request -> request.deficits().stream())
+        .toList();
   }
 
   private long measureLongestDelayUs() {
