@@ -156,6 +156,9 @@ final class StreamDispatcher {
     }
     if (sender.getMedium() == Medium.LAN || frame != null) {
       chunk.markOnLan();
+    } else if (!chunk.isComplete()) {
+      // Anypath shares each part by itself, so the LAN lacks the parts that this node lacks.
+      chunk.clearOnLan();
     }
 
     long burstEndUs =

@@ -151,6 +151,10 @@ public final class Chunk {
     isOnLan = true;
   }
 
+  public void clearOnLan() {
+    isOnLan = false;
+  }
+
   /** Returns whether this node has put the chunk on the anypath, which sends all of its parts. */
   public boolean isAnypathOrigin() {
     return isAnypathOrigin;

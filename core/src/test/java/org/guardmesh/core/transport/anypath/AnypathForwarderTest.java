@@ -20,11 +20,14 @@ import org.guardmesh.core.airtime.TestFlows;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.routing.gradient.AnypathCost;
+import org.guardmesh.core.routing.gradient.CommandPath;
 import org.guardmesh.core.transport.StreamWriter;
 import org.guardmesh.core.transport.TestChunk;
 import org.guardmesh.core.transport.TransportFixture;
 import org.guardmesh.core.transport.TransportFixture.Sent;
 import org.guardmesh.core.transport.message.AnypathFrame;
+import org.guardmesh.core.transport.message.Custody;
+import org.guardmesh.core.transport.message.Handoff;
 import org.guardmesh.core.transport.message.LimitReport;
 import org.guardmesh.core.transport.message.MediaProfile;
 import org.guardmesh.core.transport.message.PartAcknowledgement;
@@ -257,6 +260,24 @@ class AnypathForwarderTest {
         .hasSize(2)
         .allMatch(frame -> frame.cost() == 0 && frame.part() == null)
         .allMatch(frame -> isAcknowledged(frame, chunk, 1) && !isAcknowledged(frame, chunk, 0));
+  }
+
+  @Test
+  void commandSharesAResentChunkOfWhichTheLanHasOnlyAPart() {
+    boot(Role.SCREEN);
+    TestChunk chunk = node.createChunk(0, 2);
+    sendPart(chunk, 1, UNIT, 0);
+    node.runForMs(300);
+
+    Custody offer =
+        new Custody(CommandPath.MESH, new int[] {TransportFixture.OWN_ID}, 16, 16, false);
+    node.send(UPSTREAM_ID, new Handoff(FEED, 0, 0, offer));
+    node.sendChunk(chunk);
+    node.runForMs(50);
+
+    assertThat(node.takeSent(Symbol.class))
+        .extracting(Sent::medium)
+        .containsExactly(Medium.LAN, Medium.LAN);
   }
 
   @Test
