@@ -86,6 +86,43 @@ The goal is a p99 of 250 ms; about 2% of the joins take longer. They are late jo
 and restarted viewers (median about 280 ms), who first spend 150 ms on the key check. The [roofline](remaining-goals.md#the-joins-roofline-on-the-field-profile) for a late join over a long path is about 170 ms without any loss.
 Shortening the key check would weaken revocation, so it stays.
 
+## Distant joins
+
+`browse` and `supervisors` had joins of 1.2 to 2.2 s. The guess was the time that a request and a keyframe take to cross the venue, or the limit on keyframes. Traces showed neither: a request crosses 25 hops in about 15 ms.
+
+| Cause | Fix |
+|---|---|
+| A request has room for three whole chunks, oldest first. A new branch kept asking for old chunks that no neighbor held, and never for the newer keyframe. | A usable keyframe supersedes older chunks as soon as it is known. |
+| A viewer that had overheard the feed seconds earlier asked for the expired chunks after that. | Only recent symbols set the first chunk. |
+| A pause in command's ticks elects a needless bridge, up to 17 times a run. An uplink costs as much as eight hops, so requests and demands took the choked cell, for 0.4 to 1.2 s. A former bridge also stayed a link while it probed. | A bridge carries routes only after 1 s of isolation, and until it resigns. The needless isolations lasted at most 360 ms. |
+| A camera's first, one-hop announcement had a watched feed's rank. In a crowd the next comes seconds later, so unwatched neighbors used up a watched feed's allowance, and it was refused for 2 s. | A camera starts as unwatched. |
+
+A higher cost for uplinks was not tried: after a real split, distant nodes with old link state would prefer the broken mesh path.
+
+| Slowest join, ms | Before | First two fixes, and no former bridges | Delayed routes | First announcement |
+|---|---:|---:|---:|---:|
+| `supervisors`, seed 1 | 1,535 | 332 | | |
+| `browse`, seed 1 | 1,364 | 1,442 | 452 | |
+| `browse`, seed 2 | 2,107 | | 2,107 | 435 |
+
+On a strip of 240 guards, the first two fixes took the distant joins over 1 s from 10 of 187 to none, with 4% fewer keyframes and as many symbols.
+
+One screen at the end of a corridor (`SplitCommandTest`) missed its live share on 18 of 80 seeds. A hop of a thin chain is always urgent, so its supplier took it for a new viewer and ignored its gap.
+A named supplier that had left the tree also did nothing.
+
+| Change | Seeds missed |
+|---|---:|
+| The gap is fetched | 6 of 200 |
+| **... and a named supplier rejoins** | **0 of 200** |
+| ... or instead gains credit for any smaller depth | 2 of 200 |
+| ... or instead forwarders do not defer to deeper requests | 10 of 200 |
+| Only: the source sends whole chunks, or its credit decays slowly | 22 and 27 of 120 |
+
+`pinned` now misses 12 of 30 seeds instead of 20. `overload-no-signals` misses 43 of 80 before and after, but the suite's seed became one of them.
+About ten equivalent variants all failed that seed or that of another jam scenario, so the simplest was kept. Parity, retries and earlier requests for enhancement did not raise its share.
+
+With 120 kB keyframes, 3 of 800 joins still take over 1 s (4 before). Those that were traced had keyframes of 29 to 37 chunks, which arrive at 20 to 30 ms each.
+
 ## Deleted
 
 Sibling and chain rules for parents, prepended forwarders, and the venue-wide flood of a feed request. The lease tree's joins and solicits no longer run for video.

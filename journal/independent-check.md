@@ -340,10 +340,33 @@ Five runs preceded the recorded ones, at load averages of 17 to 56.
 | Finding | Evidence | Outcome |
 |---|---|---|
 | Exported video named the previous holder | Up to 4.9 s after a sign-in, 243 frames on seed 2. An export splits only at a keyframe. | Fixed: a change of holder requests one. The lag on seed 31 was at most 80 ms. |
-| Refused viewers get no previews behind a slow link | 20 of 69, 25 of 66, 17 of 48 and 20 of 46 long refusals had one. Cameras were asked for about 4 s, and then not for 14 to 23 s. | Not traced. The manual now calls previews best effort, and the check still fails. |
+| Refused viewers get no previews behind a slow link | 20 of 69, 25 of 66, 17 of 48 and 20 of 46 long refusals had one. Cameras were asked for about 4 s, and then not for 14 to 23 s. | The terminator stopped them: [below](#previews-and-false-refusals-in-simulation). |
 | The API answers before a boot has fetched its suspension | 2 of 12 boots. One gave a client its stored alerts, all older than the suspension, and one reported itself unsuspended. Both knew within 330 ms. | The checks count a boot among informed peers as informed, which is stricter than `guarantees.md`. They were left so. |
 | `alert_not_saved` missed its corruption | It timed an alert from its last submission, so a retry after the report hid a late one. | It now ignores submissions after the first report. |
 | The tool aborted at the export | It read the recording's new `requests` directory as a file. | Fixed. |
+
+### Previews and false refusals in simulation
+
+Both were reproduced on a simulated copy of the audit's corridor. The fixes were not run on real processes.
+
+**Previews.** The first guess was that their demand lapses. Instead, a slow receiver reads as a jam, and the terminator stopped all previews. They could resume only with headroom for a whole feed, which the one remaining feed never leaves.
+They now yield only to overloaded voice, and to a late or pinned feed. The table has three seeds at each of 1.5 and 2.5 Mbps, and includes the credit tree's fixes.
+
+| | Long refusals with a preview | Base and enhancement frames shown | Voice frames played |
+|---|---|---|---|
+| No talker, before | 89 of 240 | 5,042 | |
+| No talker, after | 282 of 282 | 4,103 | |
+| A talker, before | 150 of 304 | 3,799 | 108,931 |
+| A talker, after | 314 of 322 | 3,494 | 107,731 |
+
+The previews therefore cost video, and `preview_progress` can still fail while somebody talks. Resuming below the overload alone gave previews to 156 of 246 refusals.
+Without the exception for pins, the live share of `pinned` fell from 0.88 to 0.81 on 8 seeds.
+
+**`no_airtime` without a shortage** came in 12 of 40 runs with the audit's kinds of faults. Behind a cut, two starved nodes routed through each other, and each urgent request reset the other's backoff: 3,000 requests a second.
+That load terminated feeds. With the backoff kept, requests fell from 3.7 to 0.75 million, and 8% more frames were shown.
+
+Seven of the 40 runs still report it, all with a suspension for overdue alerts and none with a termination. Of four that were traced, three lie 1.7 to 1.9 s into a one-way split, while `MediaPreemption` still takes the link for a good one.
+The fourth is a lag of 26 records after a restart. The reason is then true, but in a one-way split the suspension cannot help. This is open.
 
 ### Tests changed for 0.5.0
 
