@@ -52,3 +52,9 @@ On overload nights a feed costs 7.5 path frames and 7.9 tree frames for each dat
 airtime and the path 33%; beside command, 29% and 46%. Guards are live for 0.88 of the time and screens for 0.60, so the path is what runs out. The prototype's 8.7 of 10 had an
 oracle for admission, planned trees, no joins and no requested keyframes. Here a load above about 0.6 collapses, and admission must stop at 0.35 to leave room for keyframes
 and faults ([reservation.md](reservation.md)). Reaching 11 needs about half the frames again, which no timer gave. Untried: a higher radio rate on short hops, and paths that avoid the incidents' trees.
+
+## A resent chunk that stayed at the radio screens
+
+One anypath part marked its whole chunk as shared on the LAN. When another part was lost, the resent chunk therefore reached only the screens with a radio. The screen that asks for all was one of them,
+so the others waited for a keyframe. With the mark cleared by any other symbol of an incomplete chunk, and the [tree's fixes](credit-tree.md#distant-joins), `match-night` has a freeze p99 of 386, 773 and 340 ms on seeds 1 to 3.
+The traced run of seed 1 had 1,045 ms. Seed 1 of `match-night-field` still misses, with 1,044 ms.

@@ -105,6 +105,9 @@ A higher cost for uplinks was not tried: after a real split, distant nodes with 
 | `browse`, seed 1 | 1,364 | 1,442 | 452 | |
 | `browse`, seed 2 | 2,107 | | 2,107 | 435 |
 
+With all fixes, the slowest join is 285 to 499 ms in five runs of `browse`, and 322 to 631 ms in six of seven runs of `supervisors`, over both profiles. The seventh (field, seed 2) has 1,481 ms.
+That viewer has a picture after 708 ms, but frames take 450 to 700 ms over its 35 hops, and count as live only up to 500 ms.
+
 On a strip of 240 guards, the first two fixes took the distant joins over 1 s from 10 of 187 to none, with 4% fewer keyframes and as many symbols.
 
 One screen at the end of a corridor (`SplitCommandTest`) missed its live share on 18 of 80 seeds. A hop of a thin chain is always urgent, so its supplier took it for a new viewer and ignored its gap.
