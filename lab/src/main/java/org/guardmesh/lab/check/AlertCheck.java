@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -223,11 +224,25 @@ final class AlertCheck {
   /** Returns, for each timeline, when some device that follows it holds {@code alert}. */
   private Map<Timeline, Spans> findHolders(Alert alert) {
     Map<Timeline, Spans> holders = new HashMap<>();
+    Map<Replica, Spans> lostCopies = new LinkedHashMap<>();
     for (Replica replica : replicas) {
-      holders.merge(
-          replica.timeline,
-          Spans.of(alert.getShowMs(replica.disk), replica.disk.endMs),
-          Spans::union);
+      Disk disk = replica.disk;
+      double endMs = Math.min(disk.endMs, log.findMemoryLossMs(alert, disk));
+      holders.merge(replica.timeline, Spans.of(alert.getShowMs(disk), endMs), Spans::union);
+      if (endMs < disk.endMs) {
+        lostCopies.put(replica, Spans.of(endMs, disk.endMs));
+      }
+    }
+    // A client is not shown an alert twice, so a lost copy counts again from the first contact.
+    for (int round = 0; round < lostCopies.size(); round++) {
+      lostCopies.forEach(
+          (replica, lost) -> {
+            Spans contact = findContact(replica.timeline, holders).intersect(lost);
+            if (!contact.isEmpty()) {
+              Spans held = Spans.of(contact.getStartMs(0), replica.disk.endMs);
+              holders.merge(replica.timeline, held, Spans::union);
+            }
+          });
     }
     return holders;
   }

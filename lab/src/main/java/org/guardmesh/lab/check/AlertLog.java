@@ -34,6 +34,7 @@ final class AlertLog {
   /** One device's storage, from its boot on an empty or old disk to the next such boot. */
   static final class Disk extends Request {
     private final int index;
+    private final List<Double> crashTimesMs = new ArrayList<>(0);
 
     private Disk(int index, int device, double startMs) {
       super(device, startMs);
@@ -140,6 +141,7 @@ final class AlertLog {
 
   void onCrash(int device, boolean isDiskLost, double timeMs) {
     onPause(device, timeMs);
+    getDisk(device).crashTimesMs.add(timeMs);
     if (isDiskLost) {
       erasedDevices.add(device);
     }
@@ -173,6 +175,21 @@ final class AlertLog {
         || !keysById.computeIfAbsent(id, unused -> key).equals(key)) {
       findings.addViolation(Promise.ALERT_ID, "device %d gives %s the ID %s", device, key, id);
     }
+  }
+
+  /**
+   * Returns the time of the crash that erased the copy of {@code alert} in memory, because {@code
+   * disk} was full from the show until that crash, or else infinity.
+   */
+  double findMemoryLossMs(Alert alert, Disk disk) {
+    double showMs = alert.getShowMs(disk);
+    for (double crashMs : disk.crashTimesMs) {
+      if (crashMs > showMs
+          && fullDisks.selectWritable(Spans.of(showMs, crashMs), disk.device).isEmpty()) {
+        return crashMs;
+      }
+    }
+    return Double.POSITIVE_INFINITY;
   }
 
   /** Returns whether a full disk refused the alert until a crash by {@code timeMs}. */

@@ -73,6 +73,37 @@ class AlertPromisesTest {
   }
 
   @Test
+  void deviceHoldsNoAlertThatItsFullDiskRefusedBeforeACrash() {
+    assertThat(restartHolderAndJoinDevice4(0, 2, 1000).listBrokenPromises()).isEmpty();
+  }
+
+  @Test
+  void crashedDeviceHoldsAnAlertThatItCouldHaveStoredOrFetchedAgain() {
+    assertThat(
+            List.of(
+                restartHolderAndJoinDevice4(0.16, 2, 1000),
+                restartHolderAndJoinDevice4(0, 0.9, 1000),
+                restartHolderAndJoinDevice4(0, 2, 2100)))
+        .allSatisfy(
+            history ->
+                assertThat(history.listBrokenPromises()).containsExactly(Promise.ALERT_MISSED));
+  }
+
+  /** Device 3 shows an alert, restarts at 2 s, and is the only peer of 4 from {@code joinMs}. */
+  private static TestHistory restartHolderAndJoinDevice4(
+      double fullAtS, double fullDurationS, double joinMs) {
+    return new TestHistory(
+            "events: [{action: fill_disk, devices: 3,",
+            "  at_s: " + fullAtS + ", duration_s: " + fullDurationS + "},",
+            "  {at_s: 1, action: crash, devices: 3, down_s: 1}]")
+        .add(new Components(0, List.of(List.of(4))))
+        .saveAlert(100, "a")
+        .showAlert(150, "a", 2, 3, 5)
+        .add(new Crash(1000, 3, Disk.KEEP), new Restart(2000, 3))
+        .add(new Components(joinMs, List.of(List.of(3, 4))));
+  }
+
+  @Test
   void unreportedAlertOnQuorumMustStillBeDelivered() {
     TestHistory history =
         new TestHistory("events: [{at_s: 1, action: crash, devices: 1}]")
