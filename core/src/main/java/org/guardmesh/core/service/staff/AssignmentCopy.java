@@ -12,6 +12,7 @@ import java.util.regex.Pattern;
 import org.bouncycastle.util.encoders.Hex;
 import org.guardmesh.core.crypto.Assignment;
 import org.guardmesh.core.crypto.AssignmentBody;
+import org.guardmesh.core.crypto.AssignmentBody.Slot;
 import org.guardmesh.core.crypto.Directory;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.NodeContext;
@@ -103,7 +104,8 @@ final class AssignmentCopy {
   }
 
   boolean hadUnknownHolder() {
-    return isCorrupt || flags.wasSetAtBoot(Flag.HOLDER_CHANGED);
+    return (isCorrupt && !flags.wasClearAtBoot(Flag.HOLDER_ASSIGNED))
+        || flags.wasSetAtBoot(Flag.HOLDER_CHANGED);
   }
 
   boolean wasSuspended() {
@@ -153,6 +155,9 @@ final class AssignmentCopy {
     Set<Flag> result = EnumSet.noneOf(Flag.class);
     if (directory.isIncomplete()) {
       result.add(Flag.INCOMPLETE);
+    }
+    if (hadUnknownHolder() || directory.getAssignments().find(deviceId, Slot.HOLDER) != null) {
+      result.add(Flag.HOLDER_ASSIGNED);
     }
     if (directory.isSuspended(deviceId)) {
       result.add(Flag.SUSPENDED);

@@ -66,6 +66,9 @@ final class AssignmentRepair {
   private int beaconsSinceChange;
   private int advertisedHashSum;
 
+  /** Whether a different digest has arrived since the last radio beacon. */
+  private boolean hasDifferentNeighbor;
+
   AssignmentRepair(NodeContext context, LinkLayer link, AssignmentTable table) {
     this.context = context;
     this.link = link;
@@ -97,7 +100,10 @@ final class AssignmentRepair {
   private boolean isRadioDigestDue() {
     beaconsSinceChange = table.getHashSum() == advertisedHashSum ? beaconsSinceChange + 1 : 0;
     advertisedHashSum = table.getHashSum();
-    return beaconsSinceChange < BEACONS_AFTER_CHANGE
+    boolean hadDifferentNeighbor = hasDifferentNeighbor;
+    hasDifferentNeighbor = false;
+    return hadDifferentNeighbor
+        || beaconsSinceChange < BEACONS_AFTER_CHANGE
         || beaconsSinceChange % RADIO_BEACON_PERIOD == 0;
   }
 
@@ -106,6 +112,7 @@ final class AssignmentRepair {
       send(sender, BucketSummary.create(table));
     }
     uplinkPusher.onDigest(sender, digest);
+    hasDifferentNeighbor |= sender.getMedium() == Medium.RADIO && !digest.matches(table);
     if (digest.isAheadOf(table)) {
       digestsAhead.put(sender, digest);
       selector.addPeer(sender);

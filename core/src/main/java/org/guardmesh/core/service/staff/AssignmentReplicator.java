@@ -52,6 +52,8 @@ final class AssignmentReplicator {
     this.counters = context.getCounters(StaffCounter.class);
     this.store = store;
     link.registerReplaySafe(AssignmentBatch.TYPE, (sender, batch) -> forward(onBatch(batch)));
+    // Alerts from an unverified neighbor are accepted, and wait for these suspensions.
+    flooder.registerReplaySafe(AssignmentBatch.TYPE, (sender, batch) -> forward(onBatch(batch)));
     flooder.register(
         AssignmentBatch.TYPE,
         (origin, batch, sender, cost, isFirstCopy) -> {

@@ -1,6 +1,8 @@
 package org.guardmesh.core.service.staff;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.guardmesh.core.crypto.AssignmentTable;
 import org.guardmesh.core.crypto.Directory;
@@ -60,6 +62,10 @@ final class LossRecovery {
   private final AssignmentRepair repair;
   private final AssignmentStore store;
   private final Timer timer;
+
+  /** The last query of each device that asked while this node's own table was incomplete. */
+  private final Map<Integer, TableComparison> deferredQueries = new LinkedHashMap<>();
+
   private long queryIntervalUs = MIN_QUERY_INTERVAL_US;
   private long settledSinceUs;
 
@@ -101,7 +107,7 @@ final class LossRecovery {
     if (repair.isBehind() || link.getNeighbors().stream().noneMatch(Neighbor::isVerified)) {
       settledSinceUs = nowUs;
     } else if (maySettle && nowUs - settledSinceUs >= SETTLING_US) {
-      store.markComplete();
+      finishRecovery();
       return;
     }
     screenIds.removeIf(id -> id == context.getDeviceId() || router.findRoute(id) == null);
@@ -115,17 +121,30 @@ final class LossRecovery {
       queryIntervalUs = Math.min(MAX_QUERY_INTERVAL_US, queryIntervalUs * 3 / 2);
     }
     timer.scheduleAt(nowUs + queryIntervalUs);
+    if (maySettle) {
+      timer.scheduleNoLaterThan(settledSinceUs + SETTLING_US);
+    }
+  }
+
+  private void finishRecovery() {
+    timer.cancel();
+    store.markComplete();
+    deferredQueries.forEach(this::onComparison);
+    deferredQueries.clear();
   }
 
   private void onComparison(int origin, TableComparison comparison) {
+    if (!comparison.isReply() && directory.isIncomplete()) {
+      deferredQueries.put(origin, comparison);
+      return;
+    }
     if (!comparison.digest().matches(table)) {
       return;
     }
-    if (!comparison.isReply() && !directory.isIncomplete()) {
+    if (!comparison.isReply()) {
       router.send(origin, TrafficClass.CONTROL, new TableComparison(comparison.digest(), true));
-    } else if (comparison.isReply() && directory.isIncomplete() && keyring.isCommand(origin)) {
-      timer.cancel();
-      store.markComplete();
+    } else if (directory.isIncomplete() && keyring.isCommand(origin)) {
+      finishRecovery();
     }
   }
 }

@@ -20,6 +20,8 @@ final class MarkerFlags {
     INCOMPLETE,
     /** The snapshot lacks a change of this device's holder. */
     HOLDER_CHANGED,
+    /** This device has had a sign-in or a sign-out, which a corrupt snapshot loses. */
+    HOLDER_ASSIGNED,
     /** This device is suspended. */
     SUSPENDED
   }
@@ -31,6 +33,7 @@ final class MarkerFlags {
 
   private final Storage storage;
   private final Set<Flag> setAtBoot = EnumSet.noneOf(Flag.class);
+  private final Set<Flag> clearAtBoot = EnumSet.noneOf(Flag.class);
 
   /** The state after the queued operations. A flag whose last operation failed has no entry. */
   private final Map<Flag, Boolean> queuedStates = new EnumMap<>(Flag.class);
@@ -45,10 +48,17 @@ final class MarkerFlags {
     for (Flag flag : Flag.values()) {
       boolean isAbsent = !namesAtBoot.contains(getFileName(flag));
       queuedStates.put(flag, isAbsent);
-      if (isInitialized && isAbsent) {
+      if (!isAbsent) {
+        clearAtBoot.add(flag);
+      } else if (isInitialized) {
         setAtBoot.add(flag);
       }
     }
+  }
+
+  /** In a storage without markers, a flag was neither clear nor set. */
+  boolean wasClearAtBoot(Flag flag) {
+    return clearAtBoot.contains(flag);
   }
 
   boolean wasSetAtBoot(Flag flag) {

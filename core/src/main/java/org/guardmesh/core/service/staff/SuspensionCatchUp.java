@@ -186,6 +186,7 @@ final class SuspensionCatchUp {
 
   void start() {
     link.setAlertPreamble(this::createWatermark);
+    link.addBeaconSource(new SuspensionRepeater(table));
     link.registerReplaySafe(Watermark.TYPE, this::onWatermark);
     link.registerReplaySafe(SuspensionFetch.TYPE, this::onFetch);
     directory.addChangeListener(this::updateState);

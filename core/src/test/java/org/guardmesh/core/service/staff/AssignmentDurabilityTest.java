@@ -6,6 +6,7 @@ import static org.guardmesh.core.testing.StaffedChain.assertRefused;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.guardmesh.core.crypto.Person;
 import org.guardmesh.core.testing.SessionClient;
 import org.guardmesh.core.testing.StaffedChain;
@@ -187,6 +188,35 @@ final class AssignmentDurabilityTest {
     chain.runForMs(200);
 
     assertThat(snapshotCounts).containsExactly(1L);
+  }
+
+  @Test
+  void recoversAsSoonAsTheScreenThatHadALossTooHasSettled() throws Exception {
+    screen.getStaff().setSuspended(3, true);
+    restartAfterFault(handheld, DiskFault.FLIPPED_BIT);
+    restartAfterFault(screen, DiskFault.FLIPPED_BIT);
+    chain.runForMs(9000);
+    assertThat(handheld.getDirectory().isIncomplete()).isTrue();
+
+    for (int step = 0; step < 30 && screen.getDirectory().isIncomplete(); step++) {
+      chain.runForMs(100);
+    }
+    chain.runForMs(100);
+
+    assertThat(handheld.getDirectory().isIncomplete()).isFalse();
+  }
+
+  @Test
+  void keepsTheMoveOfADeviceThatNeverHadAHolderAfterACorruption() throws Exception {
+    chain.enrollDevice(4, "device-4", "south", "all");
+    chain.publishRoster();
+    screen.getStaff().moveGuards(Set.of(3), "south");
+    chain.runForMs(200);
+    restartAfterFault(chain.getClient(3), DiskFault.FLIPPED_BIT);
+    chain.runForMs(10_000);
+
+    assertThat(screen.getDirectory().getTalkgroups(3)).contains("south");
+    assertThat(chain.getClient(3).getDirectory().getTalkgroups(3)).contains("south");
   }
 
   private static void startFault(SessionClient client, DiskFault fault) {

@@ -60,6 +60,38 @@ final class SuspensionCatchUpTest {
   }
 
   @Test
+  void takesAFloodedSuspensionFromAnUnverifiedNeighbor() throws Exception {
+    chain.setLinkAfter(1, false);
+    chain
+        .getNetwork()
+        .setLink(Medium.RADIO, screen.getDevice(), handheld.getDevice(), TestNetwork.Link.CLEAN);
+    chain.runForMs(5000);
+
+    screen.getStaff().setSuspended(4, true);
+    chain.getNetwork().runForMs(20);
+
+    assertThat(handheld.getDirectory().isSuspended(4)).isTrue();
+  }
+
+  @Test
+  void learnsOfASuspensionFromBeaconsIfItMissedTheFloodAndCannotFetch() throws Exception {
+    chain.setLinkAfter(1, false);
+    screen.getStaff().setSuspended(4, true);
+    chain.runForMs(400);
+
+    chain
+        .getNetwork()
+        .setLink(
+            Medium.RADIO,
+            chain.getClient(2).getDevice(),
+            handheld.getDevice(),
+            TestNetwork.Link.CLEAN);
+    chain.runForMs(400);
+
+    assertThat(handheld.getDirectory().isSuspended(4)).isTrue();
+  }
+
+  @Test
   void knowsItsSuspensionAndItsHoldersReleaseWhenTheKeyCheckEnds() throws Exception {
     chain.setStaff(List.of(new Person("A1", "First guard", List.of("north"))));
     chain.publishRoster();
