@@ -141,10 +141,7 @@ public final class UplinkPacer implements Pacer {
       videoTimeoutUs =
           Math.min(
               videoTimeoutUs,
-              nowUs
-                  + (sharedState.isRelay || isFast
-                      ? IDLE_FEEDBACK_TIMEOUT_US
-                      : FEEDBACK_TIMEOUT_US));
+              nowUs + (sharedState.isRelay ? IDLE_FEEDBACK_TIMEOUT_US : FEEDBACK_TIMEOUT_US));
     }
     if (trafficClass == TrafficClass.ALERT && !isFast) {
       holdMedia(nowUs);

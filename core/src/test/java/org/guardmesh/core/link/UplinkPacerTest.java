@@ -52,6 +52,16 @@ class UplinkPacerTest {
   }
 
   @Test
+  void guardStopsVideoOnAFastPathWithoutFeedback() {
+    UplinkPacer pacer = new UplinkPacer(new UplinkPacer.SharedState(false), 0);
+    pacer.onFeedback(false, 50_000, 0);
+    pacer.onSent(TrafficClass.BASE_VIDEO, 1200, 0);
+
+    assertThat(pacer.getWaitUs(TrafficClass.BASE_VIDEO, 1_000_000)).isNotPositive();
+    assertThat(pacer.getWaitUs(TrafficClass.BASE_VIDEO, 2_000_000)).isPositive();
+  }
+
+  @Test
   void formerlyFastPathYieldsToAlertsOnceItsFeedbackIsOld() {
     UplinkPacer pacer = createPacer(50_000);
     createPacer(CHOKED_ROUND_TRIP_US).onSent(TrafficClass.ALERT, 300, 2_000_000);

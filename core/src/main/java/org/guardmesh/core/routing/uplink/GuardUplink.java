@@ -187,6 +187,11 @@ final class GuardUplink implements LinkLayer.BeaconSource {
     proberElection.update(isAttached, nowUs);
     for (RelayPath path : paths) {
       path.evaluate(nowUs);
+      Neighbor relay = path.getRelay();
+      if (relay != null && path.getGrade() == PathGrade.DOWN && port.isSendingVideo(relay)) {
+        // The cell may have lost its capacity, and video would keep its queue full for alerts.
+        port.holdVideoUntil(relay, nowUs + ProbeReply.VIDEO_HOLD_US);
+      }
     }
     select(isAttached, nowUs);
     bridgeElection.update(isIsolated, selected, nowUs);
@@ -327,7 +332,7 @@ final class GuardUplink implements LinkLayer.BeaconSource {
     long intervalUs;
     if (isFast && context.getNowUs() < activeEndUs) {
       intervalUs = FAST_PROBE_INTERVAL_US;
-    } else if (!isFast && relay != null && port.isSendingVideo(relay)) {
+    } else if (relay != null && port.isSendingVideo(relay)) {
       return BRIDGE_PROBE_INTERVAL_US;
     } else {
       intervalUs =

@@ -219,6 +219,23 @@ class UplinkServiceTest {
   }
 
   /** Boots a line of guards, where each hears the {@code reach} nearest on either side. */
+  @Test
+  void shouldStopVideoOnceAFastPathIsDown() {
+    bootVenue(1, 0, FAST_CELL);
+    runActiveForMs(3000);
+    Station guard = guards.get(0);
+    Neighbor relay = guard.offeredRelay;
+    relays.forEach(each -> network.setLink(Medium.UPLINK, each.device, guard.device, null));
+
+    for (int index = 0; index < 14; index++) {
+      long deadlineUs = guard.device.getTimeUs() + 50_000;
+      guard.link.unicast(relay, TrafficClass.BASE_VIDEO, new Note(index), deadlineUs);
+      runActiveForMs(100);
+    }
+
+    assertThat(relays.get(relay.getId() - 101).notes).hasSizeBetween(1, 5);
+  }
+
   private void bootVenue(int guardCount, int reach, Link cell) {
     for (int relayId = 101; relayId <= 102; relayId++) {
       relays.add(new Station(network.addDevice(relayId, Role.RELAY, Medium.LAN, Medium.UPLINK)));
