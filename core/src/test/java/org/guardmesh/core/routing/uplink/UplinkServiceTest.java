@@ -11,6 +11,10 @@ import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.service.alert.record.AlertRecord;
+import org.guardmesh.core.service.alert.record.Bundle;
+import org.guardmesh.core.service.alert.record.Digest;
+import org.guardmesh.core.testing.AlertClient;
 import org.guardmesh.core.testing.TestDevice;
 import org.guardmesh.core.testing.TestNetwork;
 import org.guardmesh.core.testing.TestNetwork.Link;
@@ -234,6 +238,25 @@ class UplinkServiceTest {
     }
 
     assertThat(relays.get(relay.getId() - 101).notes).hasSizeBetween(1, 5);
+  }
+
+  @Test
+  void shouldPushAlertsToANewBridgeThatHasSentADigestButNoSummary() throws Exception {
+    Station guard = new Station(network.addDevice(1, Role.GUARD, Medium.RADIO, Medium.UPLINK));
+    TestDevice relay = network.addDevice(2, Role.RELAY, Medium.LAN, Medium.UPLINK);
+    TestDevice screen = network.addDevice(3, Role.SCREEN, Medium.LAN);
+    String id = AlertClient.bootAll(List.of(screen, relay)).get(0).send("alert");
+    network.runForMs(3000);
+    guard.hasMeshPath = false;
+    guard.boot();
+    guard.link.addBeaconSource((medium, beacon) -> beacon.add(new Digest(0, 0, List.of())));
+    List<AlertRecord> records = new ArrayList<>();
+    guard.link.register(Bundle.TYPE, (sender, bundle) -> records.addAll(bundle.records()));
+
+    network.connect(Medium.UPLINK, guard.device, relay, FAST_CELL);
+    network.runForMs(3000);
+
+    assertThat(records).map(record -> record.getId().toString()).containsExactly(id);
   }
 
   private void bootVenue(int guardCount, int reach, Link cell) {

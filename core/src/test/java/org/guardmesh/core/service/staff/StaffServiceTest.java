@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.guardmesh.core.testing.StaffedChain.SCREEN_ID;
 import static org.guardmesh.core.testing.StaffedChain.assertRefused;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -15,6 +16,7 @@ import org.guardmesh.core.crypto.Identity;
 import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.crypto.Member;
 import org.guardmesh.core.crypto.Person;
+import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Position;
 import org.guardmesh.core.platform.Role;
@@ -37,6 +39,21 @@ final class StaffServiceTest {
     chain.enrollDevice(4, "device-4", "east", "all");
     chain.setStaff(List.of(FIRST, SECOND));
     chain.publishRoster();
+  }
+
+  @Test
+  void announcesItsDigestInEveryBeaconWhileANeighborDiffers() throws Exception {
+    chain.signIn(3, "A1");
+    chain.runForMs(5000);
+    handheld.getDevice().crash();
+    LinkLayer link = handheld.getDevice().bootLinkStack().link();
+    List<AssignmentDigest> digests = new ArrayList<>();
+    link.registerReplaySafe(AssignmentDigest.TYPE, (sender, digest) -> digests.add(digest));
+    link.addBeaconSource((medium, beacon) -> beacon.add(new AssignmentDigest(1, 1, false)));
+
+    chain.getNetwork().runForMs(3000);
+
+    assertThat(digests).hasSizeGreaterThan(7);
   }
 
   @Test

@@ -27,6 +27,8 @@ public final class AlertLink {
   /** Collisions grow with the square of the senders: 16 ms for 40 neighbors, and 900 ms for 300. */
   private static final long SPREAD_PER_SQUARED_NEIGHBOR_US = 10;
 
+  private static final int POOR_LINK_COST = 3 * Neighbor.UNIT_COST;
+
   private final NodeContext context;
   private final LinkLayer link;
   private final RepairContention contention;
@@ -75,7 +77,7 @@ public final class AlertLink {
   }
 
   public int getRadioNeighborCount() {
-    return link.getNeighbors(Medium.RADIO).size();
+    return link.estimateRadioDeviceCount();
   }
 
   /** Returns the interval over which to spread a request that every radio neighbor may send too. */
@@ -111,6 +113,19 @@ public final class AlertLink {
 
   public boolean isSparse() {
     return getRadioNeighborCount() <= SPARSE_NEIGHBOR_COUNT;
+  }
+
+  /** Returns whether {@code neighbor} has reported its own neighbors, and they are few. */
+  public boolean isSparse(Neighbor neighbor) {
+    int neighborCount = neighbor.getNeighborIds().length;
+    return neighborCount > 0 && neighborCount <= SPARSE_NEIGHBOR_COUNT;
+  }
+
+  /**
+   * Returns whether {@code neighbor} is on a radio link that loses over a quarter of its frames.
+   */
+  public static boolean isPoor(Neighbor neighbor) {
+    return neighbor.getMedium() == Medium.RADIO && neighbor.getCost() > POOR_LINK_COST;
   }
 
   /**

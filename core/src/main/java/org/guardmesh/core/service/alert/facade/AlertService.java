@@ -22,6 +22,8 @@ import org.guardmesh.core.service.alert.log.UrgentAlerts;
 import org.guardmesh.core.service.alert.order.ConfirmationCollector;
 import org.guardmesh.core.service.alert.order.ConfirmationSender;
 import org.guardmesh.core.service.alert.order.OrderSubject;
+import org.guardmesh.core.service.alert.receipt.DeliveryQuery;
+import org.guardmesh.core.service.alert.receipt.FloodedQueryResponder;
 import org.guardmesh.core.service.alert.receipt.PeerSelector;
 import org.guardmesh.core.service.alert.receipt.Receipt;
 import org.guardmesh.core.service.alert.receipt.SaveTracker;
@@ -70,7 +72,7 @@ public final class AlertService implements AlertApi {
     replicator = new Replicator(context, linkLayer, link, flooder, keyring, log, urgentAlerts);
     tracker =
         new SaveTracker(
-            context, link, router, peers, keyring, log, listener, replicator.getAnnouncer());
+            context, link, routing, peers, keyring, log, listener, replicator.getAnnouncer());
     outbox = new Outbox(context, link, flooder, keyring, log, urgentAlerts, tracker);
     admission = new Admission(context);
     ConfirmationCollector collector =
@@ -80,6 +82,16 @@ public final class AlertService implements AlertApi {
     retention = new Retention(context, log, replicator, outbox);
     StormReceipts stormReceipts = new StormReceipts(context, flooder, keyring, replicator);
     boolean isScreen = context.getConfig().role() == Role.SCREEN;
+    Witness witness =
+        new Witness(context, link, router, peers, keyring, log, replicator, tracker::onReceipt);
+    FloodedQueryResponder responder = new FloodedQueryResponder(context, flooder, keyring, witness);
+    flooder.register(
+        DeliveryQuery.TYPE,
+        (origin, query, sender, cost, isFirstCopy) -> {
+          if (isFirstCopy && isScreen) {
+            responder.onQuery(query);
+          }
+        });
     flooder.setRadioGate(Receipt.TYPE, () -> !link.isCongested());
     flooder.register(
         Receipt.TYPE,
@@ -88,14 +100,13 @@ public final class AlertService implements AlertApi {
             tracker.onReceipt(receipt);
             if (isScreen) {
               stormReceipts.onOtherReceipt(receipt);
+              responder.onOtherReceipt(receipt);
             }
           }
         });
     if (isScreen) {
       log.addObserver(stormReceipts);
     }
-    Witness witness =
-        new Witness(context, link, router, peers, keyring, log, replicator, tracker::onReceipt);
     CloneDetector cloneDetector = new CloneDetector(context, outbox);
     ChainMerger merger = new ChainMerger(context, link, log, replicator, outbox);
     List.of(

@@ -6,8 +6,8 @@ import org.guardmesh.core.wire.MessageType;
 import org.guardmesh.core.wire.WireWriter;
 
 /** Asks a screen for a {@link Receipt} of {@code head}. Both are routed end to end. */
-record DeliveryQuery(RecordId head) implements Message {
-  static final MessageType<DeliveryQuery> TYPE =
+public record DeliveryQuery(RecordId head) implements Message {
+  public static final MessageType<DeliveryQuery> TYPE =
       new MessageType<>(41, reader -> new DeliveryQuery(RecordId.decode(reader)));
 
   @Override

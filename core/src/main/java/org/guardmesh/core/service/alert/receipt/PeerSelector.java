@@ -65,16 +65,6 @@ public final class PeerSelector {
         : routes.get(context.getRandom().nextInt(routes.size())).destination();
   }
 
-  /** Returns each screen other than this node in turn, reachable or not, or null if none exists. */
-  @Nullable Integer selectEnrolledScreen(int attempt) {
-    List<Integer> screenIds =
-        keyring.getRoster().listMembers().stream()
-            .map(Member::id)
-            .filter(id -> id != context.getDeviceId() && keyring.isCommand(id))
-            .collect(Collectors.toList());
-    return screenIds.isEmpty() ? null : screenIds.get(attempt % screenIds.size());
-  }
-
   /**
    * Returns up to {@code count} neighbors outside {@code path}. The choice is nearly by link cost
    * on {@code attempt} 0 and ever more random after that, so that a neighbor with a failing disk or
@@ -88,7 +78,7 @@ public final class PeerSelector {
       if ((attempt > 0 || neighbor.isVerified())
           && id != context.getDeviceId()
           && !path.contains(id)
-          && (neighbor.getMedium() != Medium.UPLINK || context.getNowUs() >= nextUplinkUs)) {
+          && (neighbor.getMedium() != Medium.UPLINK || mayAskOverUplink(neighbor))) {
         candidates.add(
             new Candidate(
                 neighbor,
@@ -104,7 +94,7 @@ public final class PeerSelector {
             .map(Candidate::neighbor)
             .collect(Collectors.toList());
     for (Neighbor witness : witnesses) {
-      if (witness.getMedium() == Medium.UPLINK && context.getConfig().role() != Role.RELAY) {
+      if (witness.getMedium() == Medium.UPLINK) {
         nextUplinkUs =
             context.getNowUs()
                 + link.getUplinkPort().getRoundTripUs(witness) / UPLINK_REQUESTS_PER_ROUND_TRIP;
@@ -140,6 +130,13 @@ public final class PeerSelector {
   boolean isWitness(int deviceId) {
     Member member = keyring.getRoster().findMember(deviceId);
     return member != null && member.role().isAttended() && !keyring.getRoster().isRevoked(deviceId);
+  }
+
+  /** Of a relay's guards, only the bridges are sent its records. */
+  private boolean mayAskOverUplink(Neighbor peer) {
+    return context.getConfig().role() == Role.RELAY
+        ? link.getUplinkPort().getBridges().contains(peer)
+        : context.getNowUs() >= nextUplinkUs;
   }
 
   private int score(Neighbor neighbor) {

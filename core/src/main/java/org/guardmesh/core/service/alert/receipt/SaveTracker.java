@@ -10,7 +10,9 @@ import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.routing.Flooder;
 import org.guardmesh.core.routing.Router;
+import org.guardmesh.core.routing.RoutingService;
 import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.core.service.alert.AlertApi.Status;
 import org.guardmesh.core.service.alert.AlertCounter;
@@ -43,8 +45,10 @@ public final class SaveTracker implements AlertLog.Observer {
 
   private static final int MAX_QUERY_DEFERRALS = 3;
 
-  /** A query without a route ends as a flood, so a long partition gets no more than these. */
-  private static final int MAX_UNROUTED_QUERY_COUNT = 10;
+  private static final int FIRST_FLOODED_ATTEMPT = 2;
+
+  /** Bounds the floods of a long partition, or of a venue whose screens cannot write. */
+  private static final int MAX_FLOODED_QUERY_COUNT = 10;
 
   /** The wait before records of an earlier boot are followed up, and the poll for a route. */
   private static final long IDLE_POLL_US = 1_000_000;
@@ -60,7 +64,7 @@ public final class SaveTracker implements AlertLog.Observer {
     int savedCount;
     int deliveredCount;
     int queryDeferralCount;
-    int unroutedQueryCount;
+    int floodedQueryCount;
 
     Progress(Chain chain) {
       this.chain = chain;
@@ -84,6 +88,7 @@ public final class SaveTracker implements AlertLog.Observer {
   private final NodeContext context;
   private final AlertLink link;
   private final Router router;
+  private final Flooder flooder;
   private final PeerSelector peers;
   private final Keyring keyring;
   private final AlertLog log;
@@ -98,7 +103,7 @@ public final class SaveTracker implements AlertLog.Observer {
   public SaveTracker(
       NodeContext context,
       AlertLink link,
-      Router router,
+      RoutingService routing,
       PeerSelector peers,
       Keyring keyring,
       AlertLog log,
@@ -106,7 +111,8 @@ public final class SaveTracker implements AlertLog.Observer {
       DigestAnnouncer announcer) {
     this.context = context;
     this.link = link;
-    this.router = router;
+    this.router = routing.getRouter();
+    this.flooder = routing.getFlooder();
     this.peers = peers;
     this.keyring = keyring;
     this.log = log;
@@ -135,7 +141,7 @@ public final class SaveTracker implements AlertLog.Observer {
     Progress progress = progressByChain.get(chain);
     if (progress != null) {
       long nowUs = context.getNowUs();
-      progress.unroutedQueryCount = 0;
+      progress.floodedQueryCount = 0;
       progress.witnessRetry.advanceTo(nowUs + requester.drawFirstDelayUs());
       if (progress.queryRetry.getAttemptCount() == 0 && progress.queryDeferralCount == 0) {
         progress.queryRetry.advanceTo(nowUs + QUERY_DELAY_US);
@@ -297,23 +303,32 @@ public final class SaveTracker implements AlertLog.Observer {
             progress.chain.getPublishedHead(), progress.queryRetry)) {
       return;
     }
-    Integer screen = peers.selectScreen(progress.queryRetry.getAttemptCount());
-    if (screen != null) {
-      progress.unroutedQueryCount = 0;
-    } else if (needsScreen
-        && !isContended
-        && progress.unroutedQueryCount < MAX_UNROUTED_QUERY_COUNT) {
-      // Routes can take seconds to cross a weak link that floods cross at once.
-      screen = peers.selectEnrolledScreen(progress.unroutedQueryCount++);
+    int attempt = progress.queryRetry.getAttemptCount();
+    Integer screen = peers.selectScreen(attempt);
+    if (screen != null && attempt == 0) {
+      progress.floodedQueryCount = 0;
     }
-    if (screen == null) {
+    // Routes can take seconds to recover, or to cross a weak link that floods cross at once.
+    boolean isFlooded =
+        needsScreen
+            && !isContended
+            && (screen == null || attempt >= FIRST_FLOODED_ATTEMPT)
+            && progress.floodedQueryCount < MAX_FLOODED_QUERY_COUNT;
+    if (screen == null && !isFlooded) {
       progress.queryRetry.resetAttempts();
       progress.queryRetry.setDueUs(
           nowUs + IDLE_POLL_US + context.getRandom().nextLong(IDLE_POLL_US));
       return;
     }
     counters.increment(AlertCounter.ALERT_DELIVERY_QUERIES);
-    router.send(screen, TrafficClass.ALERT, new DeliveryQuery(progress.chain.getPublishedHead()));
+    DeliveryQuery query = new DeliveryQuery(progress.chain.getPublishedHead());
+    if (screen != null) {
+      router.send(screen, TrafficClass.ALERT, query);
+    }
+    if (isFlooded) {
+      progress.floodedQueryCount++;
+      flooder.flood(TrafficClass.ALERT, query, Flooder.UNLIMITED_HOPS);
+    }
     progress.queryRetry.onAttempt(context);
     if (needsScreen) {
       progress.queryRetry.advanceTo(

@@ -136,11 +136,15 @@ public final class Witness implements AlertLog.Observer {
     }
     if (remainingCount > 0) {
       Bundle noRecords = new Bundle(List.of());
-      // The receipts of branches behind a relay would each cross two cells.
+      // Each branch behind a relay crosses two cells. Two suffice if every bridge is alone.
       if (role == Role.RELAY) {
-        remainingCount = Math.min(remainingCount, BRANCH_LENGTH + 1);
+        remainingCount = Math.min(remainingCount, 2 * BRANCH_LENGTH);
       }
-      int branchCount = Math.max(1, remainingCount / BRANCH_LENGTH);
+      boolean needsTwoBridges = role == Role.RELAY && peers.listScreenRoutes().isEmpty();
+      int branchCount =
+          needsTwoBridges
+              ? Math.min(2, remainingCount)
+              : Math.max(1, remainingCount / BRANCH_LENGTH);
       for (Neighbor next : peers.selectWitnesses(branchCount, WALK_ATTEMPT, path)) {
         link.unicast(
             next,
@@ -162,7 +166,8 @@ public final class Witness implements AlertLog.Observer {
     }
   }
 
-  private void enqueue(RecordId head, Runnable reply) {
+  /** Runs {@code reply} once {@code head} is synced, unless that takes too long. */
+  void enqueue(RecordId head, Runnable reply) {
     long nowUs = context.getNowUs();
     Waiting request = new Waiting(head, reply, nowUs + MAX_WAIT_US);
     if (answerIfSynced(request)) {

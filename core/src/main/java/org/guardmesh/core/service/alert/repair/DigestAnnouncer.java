@@ -54,6 +54,8 @@ public final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.Beaco
   /** As in Trickle (RFC 6206), this many equal digests of neighbors replace a separate one. */
   private static final int REDUNDANT_DIGEST_COUNT = 3;
 
+  private static final long UNICAST_INTERVAL_US = 400_000;
+
   private static final int MAX_URGENT_IDS = 8;
 
   private static final long CROWD_BURST_PERIOD_US = 2_000_000;
@@ -72,6 +74,7 @@ public final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.Beaco
   private long lagUntilUs;
   private long backlogUntilUs;
   private long repeatUs;
+  private long nextUnicastUs;
   private long earliestRepeatUs;
   private long lastRadioDigestUs;
 
@@ -123,6 +126,13 @@ public final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.Beaco
     int count = (int) Math.min(lagCount, HISTORY_SIZE);
     if (neighbor.isVerified() && !hasAppended(count, MediaPreemption.OVERDUE_US)) {
       preemption.onNeighborOverdue(neighbor, lagCount);
+      if (nowUs >= nextUnicastUs
+          && lagCount <= RecordFilter.MAX_LAG_COUNT
+          && missesBeacons(neighbor)) {
+        nextUnicastUs = nowUs + UNICAST_INTERVAL_US;
+        lagUntilUs = nowUs + RECENT_US;
+        link.unicast(neighbor, createDigest(Medium.RADIO));
+      }
     }
     if (!hasAppended(count, IN_FLIGHT_US)) {
       lagUntilUs = nowUs + RECENT_US;
@@ -199,6 +209,16 @@ public final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.Beaco
                 > Math.max(SLOW_BEACON_US, DIGEST_SPACING_US * link.getRadioNeighborCount())
             && equalDigestCount < REDUNDANT_DIGEST_COUNT
             && !link.isCrowded());
+  }
+
+  /**
+   * Returns whether {@code neighbor} may depend on this node, but seldom hears its beacons. It then
+   * does not know that it lags, and needs a unicast, which the radio retries.
+   */
+  private boolean missesBeacons(Neighbor neighbor) {
+    boolean isDependent = link.isSparse(neighbor) || !(neighbor.isBypassed() || link.isCongested());
+    return isDependent
+        && (linkLayer.getBeaconIntervalUs() > SLOW_BEACON_US || AlertLink.isPoor(neighbor));
   }
 
   private void broadcastDigest(Medium medium) {

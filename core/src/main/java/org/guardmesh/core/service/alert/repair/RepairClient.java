@@ -45,8 +45,6 @@ final class RepairClient {
   /** The further wait if the source may not hear this node at all. */
   private static final long UNVERIFIED_WAIT_US = 400_000;
 
-  private static final int POOR_LINK_COST = 3 * Neighbor.UNIT_COST;
-
   /** The pause after each reply datagram: about its airtime, which leaves half the channel free. */
   private static final long PAUSE_PER_REPLY_US = 600;
 
@@ -59,6 +57,9 @@ final class RepairClient {
   private static final long MAX_FOLLOW_UP_BACKOFF_US = 100_000;
 
   private static final long SATURATED_TIMEOUT_US = 300_000;
+
+  /** How long {@link #SATURATED_TIMEOUT_US} applies after a spurious timeout. */
+  private static final long SLOW_PERIOD_US = 2_000_000;
 
   private static final long MIN_SUMMARY_INTERVAL_US = 100_000;
   private static final long MAX_SUMMARY_INTERVAL_US = 300_000;
@@ -96,6 +97,7 @@ final class RepairClient {
   private boolean hasNewInventory;
   private long inventoryExpiryUs;
   private long nextFetchUs;
+  private long slowUntilUs;
   private @Nullable Neighbor summaryPeer;
   private @Nullable Digest summaryPeerDigest;
   private boolean wasSummarySkipped;
@@ -201,9 +203,13 @@ final class RepairClient {
     if (newCount > 0) {
       summaryIntervalUs = MIN_SUMMARY_INTERVAL_US;
     }
-    if (reply.requester() != context.getDeviceId()
-        || !sender.equals(peer)
-        || reply.round() != round) {
+    if (reply.requester() != context.getDeviceId()) {
+      return;
+    }
+    if (medium == Medium.RADIO && reply.round() != round) {
+      onSpuriousTimeout();
+    }
+    if (!sender.equals(peer) || reply.round() != round) {
       return;
     }
     replyCount++;
@@ -220,10 +226,17 @@ final class RepairClient {
     }
     peer = null;
     unansweredCount = 0;
-    recordLimit = Math.min(RECORDS_PER_REPLY, recordLimit + 1);
+    recordLimit = Math.min(RECORDS_PER_REPLY, 2 * recordLimit);
     round = (round + 1) & 0xff;
     nextFetchUs = nowUs + replyCount * PAUSE_PER_REPLY_US;
     timer.scheduleAt(nextFetchUs);
+  }
+
+  /** A second reply to a finished round shows that its first request was delayed and not lost. */
+  private void onSpuriousTimeout() {
+    slowUntilUs = context.getNowUs() + SLOW_PERIOD_US;
+    recordLimit = RECORDS_PER_REPLY;
+    window = Math.max(window, SHARED_WINDOW);
   }
 
   private static boolean isBetterSource(Neighbor source, Gap gap) {
@@ -232,13 +245,12 @@ final class RepairClient {
   }
 
   private long drawWaitUs(Neighbor source) {
-    boolean isPoor = source.getMedium() == Medium.RADIO && source.getCost() > POOR_LINK_COST;
     long waitUs = isContended() ? SATURATED_FLOOD_WAIT_US : FLOOD_WAIT_US;
 
     return waitUs
         + link.getExtraLatencyUs(FLOOD_WAIT_HOPS)
         + context.getRandom().nextLong(waitUs)
-        + (isPoor ? POOR_LINK_WAIT_US : 0)
+        + (AlertLink.isPoor(source) ? POOR_LINK_WAIT_US : 0)
         + (source.isVerified() ? 0 : UNVERIFIED_WAIT_US);
   }
 
@@ -278,7 +290,8 @@ final class RepairClient {
   }
 
   private long getTimeoutUs() {
-    return Math.max(timeoutUs, isContended() ? SATURATED_TIMEOUT_US : 0);
+    boolean isSlow = isContended() || context.getNowUs() < slowUntilUs;
+    return Math.max(timeoutUs, isSlow ? SATURATED_TIMEOUT_US : 0);
   }
 
   private void schedule(long deadlineUs) {

@@ -201,11 +201,15 @@ public final class Replicator {
     boolean isEqual = chains.matches(digest);
     digestListener.accept(sender, digest);
     if (sender.getMedium() == Medium.UPLINK) {
-      uplinkPusher.onDigest(sender, isEqual);
+      uplinkPusher.onDigest(sender, digest);
     } else if (sender.getMedium() == Medium.RADIO) {
       link.getContention().onRadioDigest(digest, chains.getDigest());
       responder.onDigestHeard();
       announcer.onRadioDigest(isEqual);
+      if (isEqual && link.isSparse()) {
+        // This neighbor also lacks whatever a repair brings next.
+        spreader.onDemand();
+      }
       broadcaster.onDigest(sender, digest);
     }
     if (isEqual) {

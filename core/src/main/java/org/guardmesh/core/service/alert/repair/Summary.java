@@ -5,6 +5,7 @@ import java.util.SplittableRandom;
 import org.guardmesh.core.service.alert.log.Chain;
 import org.guardmesh.core.service.alert.log.ChainTable;
 import org.guardmesh.core.service.alert.record.ChainId;
+import org.guardmesh.core.service.alert.record.Digest;
 import org.guardmesh.core.wire.Message;
 import org.guardmesh.core.wire.MessageType;
 import org.guardmesh.core.wire.WireReader;
@@ -44,6 +45,14 @@ final class Summary implements Message {
         2 * BUCKET_COUNT_RANGE + chains.getChains().size() * DETAILED_BUCKETS_PER_CHAIN;
     return compute(
         chains, Math.min(bucketCount, MAX_BUCKET_COUNT) - random.nextInt(BUCKET_COUNT_RANGE));
+  }
+
+  /** Returns the summary with one bucket, which is equivalent to {@code digest}. */
+  static Summary fromDigest(Digest digest) {
+    Summary summary = new Summary(1);
+    summary.counts[0] = digest.count();
+    summary.hashes[0] = digest.hash();
+    return summary;
   }
 
   /** Returns the summary of {@code chains} with the same buckets as this one. */

@@ -23,6 +23,7 @@ import org.guardmesh.core.service.alert.log.BundlePacker;
 import org.guardmesh.core.service.alert.log.ChainTable;
 import org.guardmesh.core.service.alert.record.AlertRecord;
 import org.guardmesh.core.service.alert.record.Bundle;
+import org.guardmesh.core.service.alert.record.Digest;
 import org.guardmesh.core.service.alert.record.RecordId;
 import org.guardmesh.core.wire.Message;
 import org.jspecify.annotations.Nullable;
@@ -169,8 +170,8 @@ final class UplinkPusher implements AlertLog.Observer {
     }
   }
 
-  void onDigest(Neighbor sender, boolean isEqual) {
-    if (isEqual) {
+  void onDigest(Neighbor sender, Digest digest) {
+    if (chains.matches(digest)) {
       equalUntilUs = context.getNowUs() + EVIDENCE_US;
       if (setSummary(sender, getLocalSummary())) {
         getOrCreatePeer(sender).sentUsById.clear();
@@ -180,6 +181,12 @@ final class UplinkPusher implements AlertLog.Observer {
         link.unicast(sender, TrafficClass.BEACON, createSummary(sender));
       }
       onDifference();
+      // A new bridge's first summary often arrives before the probe that makes it a bridge.
+      if (port.getBridges().contains(sender)
+          && getOrCreatePeer(sender).summary == null
+          && digest.count() < chains.getDigestCount()) {
+        pushMissing(sender, Summary.fromDigest(digest));
+      }
     }
   }
 
@@ -253,12 +260,18 @@ final class UplinkPusher implements AlertLog.Observer {
   }
 
   private void pushMissing(Neighbor bridge) {
+    Summary summary = getOrCreatePeer(bridge).summary;
+    if (summary != null) {
+      pushMissing(bridge, summary);
+    }
+  }
+
+  private void pushMissing(Neighbor bridge, Summary summary) {
     Peer peer = getOrCreatePeer(bridge);
-    if (peer.summary == null
-        || (port.isBottleneck() && pushBudget.getDebtFreeUs() > context.getNowUs())) {
+    if (port.isBottleneck() && pushBudget.getDebtFreeUs() > context.getNowUs()) {
       return;
     }
-    Collection<RecordId> ids = SuffixDifference.listMissing(log, peer.summary);
+    Collection<RecordId> ids = SuffixDifference.listMissing(log, summary);
     long lostBeforeUs =
         peer.heardUs
             - Math.min(MAX_REORDERING_US, TIMEOUT_MARGIN_US + port.getRoundTripUs(bridge) / 4);
