@@ -233,18 +233,28 @@ final class AlertCheck {
         lostCopies.put(replica, Spans.of(endMs, disk.endMs));
       }
     }
-    // A client is not shown an alert twice, so a lost copy counts again from the first contact.
+    // A client is not shown an alert twice, so a lost copy counts again once it is due.
     for (int round = 0; round < lostCopies.size(); round++) {
       lostCopies.forEach(
           (replica, lost) -> {
             Spans contact = findContact(replica.timeline, holders).intersect(lost);
-            if (!contact.isEmpty()) {
-              Spans held = Spans.of(contact.getStartMs(0), replica.disk.endMs);
-              holders.merge(replica.timeline, held, Spans::union);
-            }
+            holders.merge(
+                replica.timeline, Spans.of(findDueMs(contact), replica.disk.endMs), Spans::union);
           });
     }
     return holders;
+  }
+
+  /**
+   * Returns when {@code contact} first reaches {@link #DELIVERY_MS} without a break, or infinity.
+   */
+  private static double findDueMs(Spans contact) {
+    for (int index = 0; index < contact.getCount(); index++) {
+      if (contact.getEndMs(index) - contact.getStartMs(index) >= DELIVERY_MS) {
+        return contact.getStartMs(index) + DELIVERY_MS;
+      }
+    }
+    return Double.POSITIVE_INFINITY;
   }
 
   private static Spans findContact(Timeline timeline, Map<Timeline, Spans> holders) {

@@ -75,6 +75,7 @@ class AlertPromisesTest {
   @Test
   void deviceHoldsNoAlertThatItsFullDiskRefusedBeforeACrash() {
     assertThat(restartHolderAndJoinDevice4(0, 2, 1000).listBrokenPromises()).isEmpty();
+    assertThat(restartHolderAndJoinDevice4(0, 2, 2100).listBrokenPromises()).isEmpty();
   }
 
   @Test
@@ -83,7 +84,7 @@ class AlertPromisesTest {
             List.of(
                 restartHolderAndJoinDevice4(0.16, 2, 1000),
                 restartHolderAndJoinDevice4(0, 0.9, 1000),
-                restartHolderAndJoinDevice4(0, 2, 2100)))
+                restartHolderAndJoinDevice4(0, 2, 7100)))
         .allSatisfy(
             history ->
                 assertThat(history.listBrokenPromises()).containsExactly(Promise.ALERT_MISSED));
