@@ -150,10 +150,7 @@ final class BeaconSender {
     int changeWeight = table.updateLinks(medium, load);
     reportAge += changeWeight / 2;
     List<Neighbor> neighbors = table.getNeighbors(medium);
-    intervalUs =
-        medium == Medium.RADIO
-            ? adaptToRadio(load.estimateDeviceCount(neighbors.size()))
-            : LAN_INTERVAL_US;
+    intervalUs = medium == Medium.RADIO ? adaptToRadio(neighbors.size()) : LAN_INTERVAL_US;
     boolean maySkip = changeWeight == 0 && maySkipBeacons();
     if (maySkip && remainingSkipCount > 0 && !isEarlyBeaconPending) {
       remainingSkipCount--;

@@ -310,12 +310,7 @@ public final class LinkLayer {
 
   /** Returns {@link LoadMonitor#isCrowded} for this node's radio neighbors. */
   public boolean isCrowded() {
-    return load.isCrowded(estimateRadioDeviceCount());
-  }
-
-  /** Returns {@link LoadMonitor#estimateDeviceCount} for this node's radio neighbors. */
-  public int estimateRadioDeviceCount() {
-    return load.estimateDeviceCount(table.getNeighbors(Medium.RADIO).size());
+    return load.isCrowded(table.getNeighbors(Medium.RADIO).size());
   }
 
   /** Returns whether most frames collide, on a crowded or a collapsed radio channel. */

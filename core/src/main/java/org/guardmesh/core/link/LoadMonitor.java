@@ -45,8 +45,6 @@ public final class LoadMonitor {
   private final Host host;
   private final CollisionMeter collisions = new CollisionMeter();
   private final DispersionMeter dispersion = new DispersionMeter();
-  private final DecayingMaximum recentListedCount = new DecayingMaximum();
-  private final DecayingMaximum recentContenderCount = new DecayingMaximum();
 
   /** Null while the radio reports its busy time. */
   private @Nullable ForeignLoadEstimator estimator;
@@ -126,7 +124,7 @@ public final class LoadMonitor {
    * the mesh's own traffic also read as saturation, but end sooner.
    */
   public boolean isJammed() {
-    return isSaturated() && wasJammed();
+    return isSaturated() && slowAvailableShare < JAMMED_SLOW_SHARE;
   }
 
   /**
@@ -161,24 +159,6 @@ public final class LoadMonitor {
    */
   void setNeighborCounts(int usableCount, int listedCount) {
     contenderCount = (int) Math.sqrt((1.0 + usableCount) * listedCount);
-    recentListedCount.addSample(listedCount, host.getTimeUs());
-    recentContenderCount.addSample(contenderCount, host.getTimeUs());
-    if (wasJammed()) {
-      contenderCount = recentContenderCount.getValue();
-    }
-  }
-
-  /**
-   * Estimates the devices in range from the {@code listedCount} neighbors. On a jammed channel,
-   * neighbors expire because their frames collide. Sending more for that reason would sustain the
-   * collisions.
-   */
-  public int estimateDeviceCount(int listedCount) {
-    return wasJammed() ? Math.max(listedCount, recentListedCount.getValue()) : listedCount;
-  }
-
-  private boolean wasJammed() {
-    return slowAvailableShare < JAMMED_SLOW_SHARE;
   }
 
   /**

@@ -20,25 +20,6 @@ class CrowdTest {
   private final TestNetwork network = new TestNetwork(1);
 
   @Test
-  void shouldStayCrowdedWhileAJamMakesItsNeighborsExpire() {
-    TestNetwork room = new TestNetwork(1);
-    List<TestDevice> devices = room.addGuards(40);
-    room.connectAll(devices, TestNetwork.Link.CLEAN);
-    devices.get(0).reportJamming();
-    LinkLayer link = devices.get(0).bootLinkStack().link();
-    devices.subList(1, 40).forEach(TestDevice::bootLinkStack);
-    room.runForMs(3000);
-
-    devices.subList(1, 40).forEach(TestDevice::crash);
-    room.runForMs(8000);
-    assertThat(link.getNeighbors()).isEmpty();
-    assertThat(link.isCrowded()).isTrue();
-
-    room.runForMs(30_000);
-    assertThat(link.isCrowded()).isFalse();
-  }
-
-  @Test
   void shouldAdmitEveryOnlyLinkToAFullTableAndThenKeepItStable() {
     int crowdSize = NeighborTable.MAX_NEIGHBORS + 60;
     List<TestDevice> devices = createStar(crowdSize + 30);

@@ -77,7 +77,7 @@ public final class AlertLink {
   }
 
   public int getRadioNeighborCount() {
-    return link.estimateRadioDeviceCount();
+    return link.getNeighbors(Medium.RADIO).size();
   }
 
   /** Returns the interval over which to spread a request that every radio neighbor may send too. */

@@ -2,6 +2,7 @@ package org.guardmesh.core.service.alert.channel;
 
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.LoadMonitor;
+import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.service.alert.record.Digest;
 
@@ -163,6 +164,6 @@ public final class RepairContention {
   }
 
   private int getNeighborCount() {
-    return link.estimateRadioDeviceCount();
+    return link.getNeighbors(Medium.RADIO).size();
   }
 }
