@@ -99,6 +99,8 @@ Each was traced on the build where it failed, except 10294, which no longer fail
 
 ## What is left
 
+[alert-near-misses.md](alert-near-misses.md) has the later fixes of 7001076, 7004825 and 33306.
+
 In seed 7001076 (`assignment_diverged`) the tables agree, but device 12 presumes itself suspended after a corruption until a screen confirms its table. The only
 screen had a loss too, was paused until 18.5 s, and finished settling at 29.0 s. Queries are up to 4 s apart, so a longer run recovers at 32.27 s, and the seed ends at 32 s.
 
