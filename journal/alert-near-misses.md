@@ -23,6 +23,7 @@ or two dominant causes, but almost every traced scenario had its own.
 | 7000842 | A relay without a screen asked one guard, which need not be a bridge and had no neighbor to ask. | Ask two bridges. |
 | 7001076 | A device asked a recovering screen only every 4 s. | The screen answers the pending queries when it has settled. |
 | 33306 | A corrupt snapshot signed out a device that never had a holder, which ended its move. | A marker records that it never had one. |
+| 7300107 | A room's summary requests took every reply token of the only holder, which answered none of 240 fetches. The next row's change probably made this likelier. | Separate budgets, with the same total rate. |
 | | A difference of assignments showed only in every eighth beacon. | Every beacon has the digest while a neighbor differs. |
 
 ## Results
@@ -68,6 +69,13 @@ and it crashed at 9.675 s. Such a device now stops being a holder at the crash, 
 My first rule, any contact, still gave a false report there, after a contact of 0.3 s.
 
 ## What is left
+
+Of 628 fresh seeds from 7300000, run before the fix of 7300107, 4 failed and 12 waited over 3 s. **That shows no gain over the start.** The other three failures:
+
+- 7300505, `alert_order`: a sender crashed 0.7 s after its full disk was freed, and lost an alert from memory. Much later a device catching up got the next boot's first record
+  ahead of its merge, and showed the lost alert second, marked `late`.
+- 7300227, `alert_not_saved`: a one-way partition leaves a sender five of its 225 neighbors, and its requests name random addressees. It needs a request that any receiver answers.
+- 7300360, `alert_missed` by 1 s: not traced.
 
 **No remaining miss is explained by the bytes.**
 

@@ -49,7 +49,12 @@ final class AssignmentRepair {
   private final LinkLayer link;
   private final AssignmentTable table;
   private final Counters<StaffCounter> counters;
-  private final TokenBucket replyBudget = new TokenBucket(16, 32);
+  private final TokenBucket summaryBudget = new TokenBucket(8, 16);
+
+  /**
+   * Separate, since a crowd's summary requests would leave no token for the fetches that follow.
+   */
+  private final TokenBucket fetchBudget = new TokenBucket(8, 20);
 
   /** Bounds the early retries, which would add to the congestion that loses their replies. */
   private final TokenBucket retryBudget = new TokenBucket(0.1, 8);
@@ -108,7 +113,7 @@ final class AssignmentRepair {
   }
 
   private void onDigest(Neighbor sender, AssignmentDigest digest) {
-    if (digest.isRequest() && takeReplyToken()) {
+    if (digest.isRequest() && takeReplyToken(summaryBudget)) {
       send(sender, BucketSummary.create(table));
     }
     uplinkPusher.onDigest(sender, digest);
@@ -168,7 +173,7 @@ final class AssignmentRepair {
   }
 
   private void onFetch(Neighbor sender, BucketFetch fetch) {
-    if (!takeReplyToken()) {
+    if (!takeReplyToken(fetchBudget)) {
       return;
     }
     List<Assignment> missing =
@@ -185,8 +190,8 @@ final class AssignmentRepair {
         context.getNowUs() + QUEUE_LIFETIME_US);
   }
 
-  private boolean takeReplyToken() {
-    boolean hasToken = replyBudget.tryTake(1, context.getNowUs());
+  private boolean takeReplyToken(TokenBucket budget) {
+    boolean hasToken = budget.tryTake(1, context.getNowUs());
     if (!hasToken) {
       counters.increment(StaffCounter.ASSIGNMENT_REPAIR_DROPPED_RATE_LIMIT);
     }

@@ -12,12 +12,14 @@ import java.util.stream.IntStream;
 import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.core.crypto.Assignment;
 import org.guardmesh.core.crypto.AssignmentBody;
+import org.guardmesh.core.crypto.AssignmentTable;
 import org.guardmesh.core.crypto.Identity;
 import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.crypto.Member;
 import org.guardmesh.core.crypto.Person;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.TrafficClass;
+import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.Position;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.testing.SessionClient;
@@ -39,6 +41,36 @@ final class StaffServiceTest {
     chain.enrollDevice(4, "device-4", "east", "all");
     chain.setStaff(List.of(FIRST, SECOND));
     chain.publishRoster();
+  }
+
+  @Test
+  void answersFetchesWhileSummaryRequestsExceedItsBudget() throws Exception {
+    chain.signIn(3, "A1");
+    chain.runForMs(5000);
+    handheld.getDevice().crash();
+    LinkLayer link = handheld.getDevice().bootLinkStack().link();
+    AssignmentTable emptyTable = new StaffedChain().getClient(1).getDirectory().getAssignments();
+    List<AssignmentBatch> batches = new ArrayList<>();
+    link.registerReplaySafe(AssignmentBatch.TYPE, (sender, batch) -> batches.add(batch));
+    link.registerReplaySafe(
+        BucketSummary.TYPE,
+        (sender, summary) ->
+            link.unicast(
+                sender,
+                TrafficClass.BULK,
+                BucketFetch.create(emptyTable, summary, 0),
+                Long.MAX_VALUE));
+
+    for (int second = 0; second < 3; second++) {
+      batches.clear();
+      for (int request = 0; request < 100; request++) {
+        link.broadcast(
+            Medium.RADIO, TrafficClass.BULK, new AssignmentDigest(0, 0, true), Long.MAX_VALUE);
+        chain.getNetwork().runForMs(10);
+      }
+    }
+
+    assertThat(batches).hasSizeGreaterThan(5);
   }
 
   @Test
