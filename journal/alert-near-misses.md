@@ -73,7 +73,7 @@ My first rule, any contact, still gave a false report there, after a contact of 
 Of 628 fresh seeds from 7300000, run before the fix of 7300107, 4 failed and 12 waited over 3 s. **That shows no gain over the start.** The other three failures:
 
 - 7300505, `alert_order`: a sender crashed 0.7 s after its full disk was freed, and lost an alert from memory. Much later a device catching up got the next boot's first record
-  ahead of its merge, and showed the lost alert second, marked `late`.
+  ahead of its merge, and showed the lost alert second, marked `late`. Its peer was catching up too, and put the merge last because that still lacked a predecessor. Fixed: such a merge goes first.
 - 7300227, `alert_not_saved`: a one-way partition leaves a sender five of its 225 neighbors, and its requests name random addressees. It needs a request that any receiver answers.
 - 7300360, `alert_missed` by 1 s: not traced.
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import org.guardmesh.core.service.alert.AlertApi.Draft;
 import org.guardmesh.core.service.alert.log.AlertLog;
 import org.guardmesh.core.service.alert.log.BundlePacker;
@@ -22,6 +23,7 @@ final class BundlePackerTest implements AlertApi.Listener {
   private String firstId;
   private String mergeId;
   private String otherId;
+  private Map<String, byte[]> filesBeforeMerge;
 
   @Test
   void putsTheMergeDirectlyBeforeTheFirstRecordInEveryQueueOrder() {
@@ -38,6 +40,18 @@ final class BundlePackerTest implements AlertApi.Listener {
     assertThat(packIds(loadLog(false), mergeId, firstId)).containsExactly(firstId, mergeId);
   }
 
+  @Test
+  void putsAMergeThatIsNotInTheLogYetBeforeTheFirstRecord() {
+    AlertRecord merge = loadLog(true).readRecord(RecordId.parse(mergeId));
+    TestDevice device = devices.get(0);
+    device.getFiles().putAll(filesBeforeMerge);
+    AlertLog log = new AlertLog(device.bootLinkStack().context(), device, this);
+    log.load();
+    log.getChains().addHeads(merge);
+
+    assertThat(packIds(log, firstId)).containsExactly(mergeId, firstId);
+  }
+
   @Override
   public void onAlertsAvailable() {}
 
@@ -52,6 +66,7 @@ final class BundlePackerTest implements AlertApi.Listener {
     String earlierId = earlierBuilder.addRecord(1, Draft.ofText("earlier", false));
     builder.restartSendersWithEmptyDisks();
     firstId = builder.addRecord(1, Draft.ofText("first", false));
+    filesBeforeMerge = builder.createFiles();
     mergeId = builder.addRecord(1, new RecordBody.Merge(List.of(RecordId.parse(earlierId))));
     otherId = builder.addRecord(2, Draft.ofText("other", false));
 

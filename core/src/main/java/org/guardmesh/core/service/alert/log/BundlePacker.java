@@ -89,10 +89,12 @@ public final class BundlePacker {
     group.add(record);
     Chain chain = record.getId().sequence() == 1 ? chains.findChain(record.getId().chain()) : null;
     if (chain != null && chain.lastMerge != null && chain.lastMerge.getId().sequence() > 1) {
-      boolean isPublished = chains.isPublished(chain.lastMerge.getId());
-      if (isPublished && (isFlood || canSupplyEarlierChains(chain))) {
+      // Another boot's merge is valid even while it waits for its predecessors.
+      boolean isSendable =
+          chains.isPublished(chain.lastMerge.getId()) || chain.id.bootId() != log.getWriterId();
+      if (isSendable && (isFlood || canSupplyEarlierChains(chain))) {
         group.add(group.size() - 1, chain.lastMerge);
-      } else if (isPublished || chain.id.bootId() != log.getWriterId()) {
+      } else if (isSendable) {
         // Behind the record, a merge delays nothing, and still keeps it from being marked late.
         group.add(chain.lastMerge);
       }
