@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.guardmesh.lab.check.AlertLog.Alert;
 import org.guardmesh.lab.check.AlertLog.Disk;
 import org.guardmesh.lab.check.Connectivity.Timeline;
@@ -104,28 +105,10 @@ final class AlertCheck {
   }
 
   private void checkReplicas(Alert alert) {
-    double cutoffMs = getShowCutoffMs(alert);
-    if (cutoffMs > connectivity.getEndMs()) {
+    if (getShowCutoffMs(alert) > connectivity.getEndMs()) {
       return;
     }
-    int sender = alert.senderDisk.device;
-    Set<Integer> holders = new TreeSet<>();
-    for (Replica replica : replicas) {
-      if (replica.disk.device != sender
-          && (alert.getShowMs(replica.disk) <= cutoffMs
-              || mayHaveStoredWhileSuspended(alert, replica.disk.device))) {
-        holders.add(replica.disk.device);
-        if (roster.isQuorum(holders)) {
-          return;
-        }
-      }
-    }
-    for (AlertLog.Stop stop : log.getStops()) {
-      int peer = stop.disk().device;
-      if (peer != sender && roster.clients().contains(peer) && mayHaveStored(alert, stop)) {
-        holders.add(peer);
-      }
-    }
+    Set<Integer> holders = findStoringPeers(alert, disk -> true);
     if (!roster.isQuorum(holders)) {
       findings.addViolation(
           Promise.ALERT_SAVED_EARLY,
@@ -134,6 +117,39 @@ final class AlertCheck {
           alert.savedMs,
           holders);
     }
+  }
+
+  /**
+   * Returns peers that may have stored {@code alert} on an eligible disk before its saved report.
+   * The search ends at a quorum.
+   */
+  private Set<Integer> findStoringPeers(Alert alert, Predicate<Disk> isEligible) {
+    double cutoffMs = getShowCutoffMs(alert);
+    Predicate<Disk> isCandidate = isEligible.and(disk -> isWritablePeer(alert, disk.device));
+    Set<Integer> peers = new TreeSet<>();
+    for (Replica replica : replicas) {
+      Disk disk = replica.disk;
+      if ((alert.getShowMs(disk) <= cutoffMs || mayHaveStoredWhileSuspended(alert, disk.device))
+          && isCandidate.test(disk)) {
+        peers.add(disk.device);
+        if (roster.isQuorum(peers)) {
+          return peers;
+        }
+      }
+    }
+    for (AlertLog.Stop stop : log.getStops()) {
+      if (isCandidate.test(stop.disk()) && mayHaveStored(alert, stop)) {
+        peers.add(stop.disk().device);
+      }
+    }
+    return peers;
+  }
+
+  /** Returns whether {@code device} is another client that could write before the saved report. */
+  private boolean isWritablePeer(Alert alert, int device) {
+    return device != alert.senderDisk.device
+        && roster.clients().contains(device)
+        && !fullDisks.selectWritable(Spans.of(alert.sendMs, alert.savedMs), device).isEmpty();
   }
 
   /** Returns the time by which a device that helped to save {@code alert} has shown it. */
@@ -225,9 +241,11 @@ final class AlertCheck {
   private Map<Timeline, Spans> findHolders(Alert alert) {
     Map<Timeline, Spans> holders = new HashMap<>();
     Map<Replica, Spans> lostCopies = new LinkedHashMap<>();
+    boolean mayLoseCopies = isMemoryLossPermitted(alert);
     for (Replica replica : replicas) {
       Disk disk = replica.disk;
-      double endMs = Math.min(disk.endMs, log.findMemoryLossMs(alert, disk));
+      double endMs =
+          mayLoseCopies ? Math.min(disk.endMs, log.findMemoryLossMs(alert, disk)) : disk.endMs;
       holders.merge(replica.timeline, Spans.of(alert.getShowMs(disk), endMs), Spans::union);
       if (endMs < disk.endMs) {
         lostCopies.put(replica, Spans.of(endMs, disk.endMs));
@@ -243,6 +261,13 @@ final class AlertCheck {
           });
     }
     return holders;
+  }
+
+  /** A saved report promises a quorum of copies that no crash erases. */
+  private boolean isMemoryLossPermitted(Alert alert) {
+    return Double.isInfinite(alert.savedMs)
+        || roster.isQuorum(
+            findStoringPeers(alert, disk -> Double.isInfinite(log.findMemoryLossMs(alert, disk))));
   }
 
   /**

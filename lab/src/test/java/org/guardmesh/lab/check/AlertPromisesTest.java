@@ -105,6 +105,27 @@ class AlertPromisesTest {
   }
 
   @Test
+  void copyOnAFullDiskDoesNotSaveAnAlert() {
+    assertThat(restartOnlyReplica(0).listBrokenPromises()).contains(Promise.ALERT_SAVED_EARLY);
+  }
+
+  @Test
+  void copyThatSavedAnAlertSurvivesACrashEvenIfTheDiskFillsBeforeTheShow() {
+    assertThat(restartOnlyReplica(0.13).listBrokenPromises()).containsExactly(Promise.ALERT_MISSED);
+  }
+
+  /** Only screen 5 shows a saved alert. It restarts at 2 s, and the sender stays down. */
+  private static TestHistory restartOnlyReplica(double fullAtS) {
+    return new TestHistory(
+            "events: [{action: fill_disk, devices: 5, at_s: " + fullAtS + ", duration_s: 2},",
+            "  {at_s: 1, action: crash, devices: 1},",
+            "  {at_s: 1, action: crash, devices: 5, down_s: 1}]")
+        .saveAlert(100, "a")
+        .showAlert(150, "a", 5)
+        .add(new Crash(1000, 1, Disk.KEEP), new Crash(1000, 5, Disk.KEEP), new Restart(2000, 5));
+  }
+
+  @Test
   void unreportedAlertOnQuorumMustStillBeDelivered() {
     TestHistory history =
         new TestHistory("events: [{at_s: 1, action: crash, devices: 1}]")
