@@ -10,6 +10,12 @@ public final class AdmissionController {
   /** A refused flow needs this much more, so that it does not return in a brief dip of the load. */
   static final double RESUME_MARGIN = 0.08;
 
+  /**
+   * A flow that was stopped once may return this far above the limit, which is well below the
+   * overload. Most overloads are a fault's keyframes, and pass within a second.
+   */
+  static final double RETRY_TOLERANCE = 0.12;
+
   /** The headroom must last this long, and a step longer for each better flow that waits too. */
   private static final long RESUME_DELAY_US = 200_000;
 
@@ -28,6 +34,7 @@ public final class AdmissionController {
 
   private State state = State.UNDECIDED;
   private long roomStartUs = Timer.NEVER;
+  private double resumeHeadroom;
   private long holdUs;
   private long holdEndUs = Timer.DISTANT_PAST_US;
   private long resumedUs = Timer.DISTANT_PAST_US;
@@ -44,8 +51,9 @@ public final class AdmissionController {
   public void update(double headroom, int waitingCount, long nowUs) {
     if (state == State.UNDECIDED) {
       state = headroom >= 0 ? State.ADMITTED : State.REFUSED;
+      resumeHeadroom = RESUME_MARGIN;
     } else if (state == State.REFUSED) {
-      roomStartUs = headroom >= RESUME_MARGIN ? Math.min(roomStartUs, nowUs) : Timer.NEVER;
+      roomStartUs = headroom >= resumeHeadroom ? Math.min(roomStartUs, nowUs) : Timer.NEVER;
       long delayUs = RESUME_DELAY_US * (1 + Math.min(MAX_WAITING_COUNT, waitingCount));
       if (nowUs >= holdEndUs && roomStartUs <= nowUs - delayUs) {
         state = State.ADMITTED;
@@ -62,6 +70,7 @@ public final class AdmissionController {
               ? Math.min(MAX_HOLD_US, Math.max(MIN_HOLD_US, 2 * holdUs))
               : MIN_HOLD_US;
       holdEndUs = nowUs + holdUs;
+      resumeHeadroom = holdUs == MIN_HOLD_US ? -RETRY_TOLERANCE : RESUME_MARGIN;
       roomStartUs = Timer.NEVER;
       state = State.REFUSED;
     }

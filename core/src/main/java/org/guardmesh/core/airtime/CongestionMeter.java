@@ -13,7 +13,7 @@ import org.guardmesh.core.link.LoadMonitor;
  */
 public final class CongestionMeter {
   /** The load up to which video is admitted. Hidden senders make a mesh collapse not far above. */
-  static final double VIDEO_LIMIT = 0.35;
+  static final double VIDEO_LIMIT = 0.37;
 
   /** Short frames are less exposed to hidden senders. */
   static final double VOICE_LIMIT = 0.47;

@@ -24,7 +24,7 @@ final class Terminator {
   /**
    * On a quieter channel, a chunk is late because of a poor link, and stopping flows is no help.
    */
-  private static final double MIN_LATE_LOAD = 0.42;
+  private static final double MIN_LATE_LOAD = 0.48;
 
   private static final double LATE_VOICE_COUNT = 2.5;
   private static final double LATE_COUNT = 5;
@@ -152,8 +152,9 @@ final class Terminator {
   }
 
   private boolean canResume(long rank) {
-    // Without interface signals, a jam is detected only intermittently, so it is not tested here.
-    return meter.getHeadroom(rank) + getAllowance(rank) > 0
+    double tolerance = meter.isJammed() ? 0 : AdmissionController.RETRY_TOLERANCE;
+    // Without interface signals, a jam is detected only intermittently, so previews ignore it.
+    return meter.getHeadroom(rank) + getAllowance(rank) + tolerance > 0
         || (FlowRank.getFlowClass(rank) == FlowClass.PREVIEW && !isBetterFlowAtRisk());
   }
 

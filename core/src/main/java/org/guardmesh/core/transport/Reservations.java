@@ -1,7 +1,7 @@
 package org.guardmesh.core.transport;
 
-import java.util.Arrays;
-import org.guardmesh.core.platform.Timer;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 /**
  * The feeds that have just started or resumed anywhere in the venue. Their load is in no meter yet,
@@ -13,22 +13,25 @@ final class Reservations {
 
   private static final int CAPACITY = 32;
 
-  private final long[] startsUs = new long[CAPACITY];
-  private int nextIndex;
+  private final Map<Long, Long> startUsByStream = new LinkedHashMap<>(0);
 
-  Reservations() {
-    Arrays.fill(startsUs, Timer.DISTANT_PAST_US);
+  void add(long stream, long nowUs) {
+    cancel(stream);
+    startUsByStream.put(stream, nowUs);
+    if (startUsByStream.size() > CAPACITY) {
+      cancel(startUsByStream.keySet().iterator().next());
+    }
   }
 
-  void add(long nowUs) {
-    startsUs[nextIndex] = nowUs;
-    nextIndex = (nextIndex + 1) % CAPACITY;
+  /** Ends the reservation of a feed that has stopped sending. */
+  void cancel(long stream) {
+    startUsByStream.remove(stream);
   }
 
   /** Returns how many feeds' worth of load is reserved and not yet measured. */
   double getCount(long nowUs) {
     double count = 0;
-    for (long startUs : startsUs) {
+    for (long startUs : startUsByStream.values()) {
       count += Math.max(0, 1 - (double) (nowUs - startUs) / DURATION_US);
     }
     return count;

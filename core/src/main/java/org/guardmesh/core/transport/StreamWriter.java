@@ -22,7 +22,10 @@ public final class StreamWriter {
   /** Below this load, the jam during which a stream was refused has ended. */
   private static final double IDLE_LOAD = 0.3;
 
-  private static final double CROWDED_LOAD = 0.48;
+  private static final double CROWDED_LOAD = 0.3;
+
+  /** Feeds with at least this allowance, which are the best three, defer no keyframe. */
+  private static final double PROMPT_ALLOWANCE = 0.3;
 
   private final NodeContext context;
   private final Flooder flooder;
@@ -243,5 +246,10 @@ public final class StreamWriter {
   /** Returns whether the channel around the source has no room for frequent keyframes. */
   public boolean isCrowded() {
     return airtime.getBaseLoad() > CROWDED_LOAD;
+  }
+
+  /** Returns how far this feed's keyframes give way to better feeds', from 0 to 1. */
+  public double getDeferral() {
+    return Math.max(0, 1 - airtime.getMeter().getAllowance(getRank()) / PROMPT_ALLOWANCE);
   }
 }

@@ -193,18 +193,28 @@ public final class Transport {
     Stream stream = streams.findOrAdd(announcement.stream());
     Announcement previous = stream.getState().getAnnouncement();
     if (!stream.getState().isSource() && stream.onAnnouncement(announcement)) {
-      boolean isStarting =
-          previous == null
-              ? announcement.isStarting() && announcement.refusal() != Announcement.Refusal.ALL
-              : announcement.refusal().compareTo(previous.refusal()) < 0;
-      if (isStarting
-          && !stream.getState().isEnded()
-          && !FlowRank.isVoice(announcement.baseRank())) {
-        reservations.add(context.getNowUs());
-        airtime.onKeyframe();
-      }
+      updateReservation(stream, announcement, previous);
       latestStart = Math.max(latestStart, FlowRank.getStart(announcement.baseRank()));
       getListener(stream).onStreamUpdated(stream);
+    }
+  }
+
+  private void updateReservation(
+      Stream stream, Announcement announcement, @Nullable Announcement previous) {
+    boolean isStarting =
+        previous == null
+            ? announcement.isStarting()
+            : announcement.refusal().compareTo(previous.refusal()) < 0;
+    // A camera that has just started has no viewers yet, but is about to.
+    boolean isIdle =
+        stream.getFlowClass() == FlowClass.UNREQUESTED_BASE && !announcement.isStarting();
+    if (isIdle
+        || stream.getState().isEnded()
+        || announcement.refusal() == Announcement.Refusal.ALL) {
+      reservations.cancel(stream.getId());
+    } else if (isStarting && !FlowRank.isVoice(announcement.baseRank())) {
+      reservations.add(stream.getId(), context.getNowUs());
+      airtime.onKeyframe();
     }
   }
 

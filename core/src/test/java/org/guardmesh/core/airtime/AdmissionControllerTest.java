@@ -61,6 +61,22 @@ class AdmissionControllerTest {
   }
 
   @Test
+  void terminatedFlowReturnsOnceAtALoadThatWouldRefuseANewOne() {
+    controller.update(0, 0, nowUs);
+    List<Boolean> admissions = new ArrayList<>();
+
+    for (int count = 0; count < 2; count++) {
+      controller.terminate(nowUs);
+      controller.update(-0.05, 0, nowUs);
+      nowUs += 3_000_000;
+      controller.update(-0.05, 0, nowUs);
+      admissions.add(controller.isAdmitted());
+    }
+
+    assertThat(admissions).containsExactly(true, false);
+  }
+
+  @Test
   void briefDipsOfTheLoadResumeNothing() {
     controller.update(-1, 0, nowUs);
 

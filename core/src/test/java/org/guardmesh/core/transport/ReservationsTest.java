@@ -18,24 +18,35 @@ class ReservationsTest {
 
   @Test
   void feedsThatStartTogetherAddUp() {
-    IntStream.range(0, 14).forEach(count -> reservations.add(START_US));
+    IntStream.range(0, 14).forEach(stream -> reservations.add(stream, START_US));
 
     assertThat(reservations.getCount(START_US)).isCloseTo(14, within(1e-9));
   }
 
   @Test
   void reservationFadesAsTheMetersTakeOver() {
-    reservations.add(START_US);
+    reservations.add(1, START_US);
 
     assertThat(reservations.getCount(START_US + 300_000)).isStrictlyBetween(0.0, 1.0);
     assertThat(reservations.getCount(START_US + 3_000_000)).isZero();
   }
 
   @Test
-  void fullTableKeepsTheNewestStarts() {
-    IntStream.range(0, 1_000).forEach(count -> reservations.add(0));
+  void feedHasOneReservationUntilItIsCancelled() {
+    reservations.add(1, START_US);
+    reservations.add(1, START_US);
+    reservations.add(2, START_US);
 
-    reservations.add(START_US);
+    reservations.cancel(2);
+
+    assertThat(reservations.getCount(START_US)).isEqualTo(1.0);
+  }
+
+  @Test
+  void fullTableKeepsTheNewestStarts() {
+    IntStream.range(0, 1_000).forEach(stream -> reservations.add(stream, 0));
+
+    reservations.add(1_000, START_US);
 
     assertThat(reservations.getCount(START_US)).isEqualTo(1.0);
   }

@@ -58,6 +58,15 @@ class StreamWriterTest {
   }
 
   @Test
+  void onlyAFeedThatRanksAfterSeveralOthersDefersItsKeyframes() {
+    assertThat(writer.getDeferral()).isZero();
+
+    node.announceOtherFeeds(false);
+
+    assertThat(writer.getDeferral()).isBetween(0.8, 1.0);
+  }
+
+  @Test
   void commandsLaterRequestNeedsItsOwnReservation() {
     writer.reserve(true);
     writer.reserve(false);

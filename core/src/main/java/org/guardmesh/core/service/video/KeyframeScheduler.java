@@ -1,5 +1,6 @@
 package org.guardmesh.core.service.video;
 
+import java.util.SplittableRandom;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.platform.TokenBucket;
@@ -24,12 +25,17 @@ final class KeyframeScheduler {
 
   private static final long RECOVERY_INTERVAL_US = 1_100_000;
 
+  private static final long MEAN_DEFERRAL_US = 900_000;
+  private static final long DEFERRED_SPACING_US = 1_500_000;
+
+  private final SplittableRandom random;
   private final TokenBucket budget = new TokenBucket(SUSTAINED_PER_SECOND, BURST_COUNT);
   private final Timer timer;
   private long keyframeUs = Timer.DISTANT_PAST_US;
   private long allowedUs;
 
   KeyframeScheduler(NodeContext context, Runnable cameraRequest) {
+    random = context.getRandom();
     timer =
         context.createTimer(
             () -> {
@@ -46,6 +52,16 @@ final class KeyframeScheduler {
   void request(long nowUs, boolean isRecovery) {
     timer.scheduleNoLaterThan(
         Math.max(Math.max(nowUs, allowedUs), isRecovery ? keyframeUs + RECOVERY_INTERVAL_US : 0));
+  }
+
+  /**
+   * Asks for a keyframe that can wait, for longer with a greater {@code deferral} from 0 to 1. One
+   * fault hits the viewers of many feeds, whose keyframes must not all be sent at once.
+   */
+  void requestDeferred(long nowUs, double deferral) {
+    long delayedUs = nowUs + (long) (deferral * MEAN_DEFERRAL_US * (0.5 + random.nextDouble()));
+    long spacedUs = keyframeUs + RECOVERY_INTERVAL_US + (long) (deferral * DEFERRED_SPACING_US);
+    request(Math.max(delayedUs, spacedUs), true);
   }
 
   boolean hasRecentKeyframe(long nowUs) {

@@ -198,8 +198,13 @@ final class Publisher {
     boolean isAnswered =
         request.keySequence() < stream.getChunks().getKeySequence()
             && keyframes.hasRecentKeyframe(nowUs);
-    if (request.needsKeyframe() && !isAnswered) {
-      keyframes.request(nowUs, request.hasLostPicture() || (!isFromCommand && writer.isCrowded()));
+    if (!request.needsKeyframe() || isAnswered) {
+      return;
+    }
+    if (!isFromCommand && (request.hasLostPicture() || writer.isCrowded())) {
+      keyframes.requestDeferred(nowUs, writer.getDeferral());
+    } else {
+      keyframes.request(nowUs, request.hasLostPicture());
     }
   }
 

@@ -247,8 +247,9 @@ final class Viewer implements ChunkConsumer {
     if (stream != null
         && nowUs - chunkUs < GAP_TIMEOUT_US
         && stream.getChunks().getStartSequence(nowUs + PREFETCH_LEAD_US) < 0) {
+      // The tree already reaches this node, so the keyframe needs no path of its own.
       requestSender.accept(
-          new FeedRequest(source, true, false, false, stream.getChunks().getKeySequence()));
+          new FeedRequest(source, true, false, true, stream.getChunks().getKeySequence()));
     }
   }
 
@@ -261,7 +262,9 @@ final class Viewer implements ChunkConsumer {
     timer.scheduleAt(
         nowUs + CHECK_INTERVAL_US / 2 + context.getRandom().nextLong(CHECK_INTERVAL_US));
     // A process that was paused has heard nothing, which says nothing about the source.
-    resumeUs = nowUs - checkUs > OUTAGE_US ? nowUs : resumeUs;
+    // A refusal that was due before the pause cannot wait any longer, however.
+    boolean wasRefusalDue = reported == Refusal.NONE && checkUs - frameUs >= REFUSAL_DELAY_US;
+    resumeUs = nowUs - checkUs > OUTAGE_US && !wasRefusalDue ? nowUs : resumeUs;
     checkUs = nowUs;
     Stream latest = nowUs - frameUs > STREAM_SWITCH_SILENCE_US ? directory.find(source) : null;
     if (latest != null) {

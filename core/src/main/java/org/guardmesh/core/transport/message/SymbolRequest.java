@@ -65,6 +65,12 @@ public record SymbolRequest(
         Join.decodeRecentIds(reader));
   }
 
+  /** Returns whether base chunk {@code sequence} is among the deficits. */
+  public boolean contains(int sequence) {
+    return deficits.stream()
+        .anyMatch(deficit -> deficit.layer() == 0 && deficit.sequence() == sequence);
+  }
+
   public boolean isRouted() {
     return !recentIds.isEmpty();
   }

@@ -29,6 +29,10 @@ class KeyframeSchedulerTest {
 
     void requestAndRun(long durationMs) {
       scheduler.request(context.getNowUs(), false);
+      runForMs(durationMs);
+    }
+
+    void runForMs(long durationMs) {
       for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 10) {
         network.runForMs(10);
         if (!dueTimesMs.isEmpty() && dueTimesMs.peek() <= getNowMs()) {
@@ -44,6 +48,33 @@ class KeyframeSchedulerTest {
     Encoder encoder = new Encoder();
     encoder.requestAndRun(20);
     encoder.requestAndRun(20);
+    encoder.requestAndRun(3_000);
+
+    assertThat(encoder.keyframeTimesMs).containsExactly(60L);
+  }
+
+  @Test
+  void deferredKeyframesOfALaterFeedFollowThoseOfTheBestFeed() {
+    Encoder best = new Encoder();
+    Encoder later = new Encoder();
+
+    for (int count = 0; count < 50; count++) {
+      best.scheduler.requestDeferred(best.context.getNowUs(), 0);
+      later.scheduler.requestDeferred(later.context.getNowUs(), 1);
+      best.runForMs(100);
+      later.runForMs(100);
+    }
+
+    assertThat(best.keyframeTimesMs).startsWith(60L).hasSize(5);
+    assertThat(later.keyframeTimesMs).hasSize(2);
+    assertThat(later.keyframeTimesMs.get(0)).isBetween(400L, 1_500L);
+  }
+
+  @Test
+  void promptRequestOvertakesADeferredOne() {
+    Encoder encoder = new Encoder();
+
+    encoder.scheduler.requestDeferred(encoder.context.getNowUs(), 1);
     encoder.requestAndRun(3_000);
 
     assertThat(encoder.keyframeTimesMs).containsExactly(60L);

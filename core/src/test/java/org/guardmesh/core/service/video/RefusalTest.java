@@ -144,6 +144,21 @@ class RefusalTest {
     assertThat(viewer.getEvents()).containsExactly("waiting_for_keyframe video");
   }
 
+  @Test
+  void pauseDoesNotDelayARefusalThatWasAlreadyDue() throws RefusedException {
+    startWatching();
+    network.connect(Medium.RADIO, devices.get(2), devices.get(3), null);
+    publishDeltaFrames(1_400);
+    devices.get(3).pause();
+    publishDeltaFrames(2_000);
+    assertThat(viewer.getEvents()).isEmpty();
+
+    devices.get(3).resume();
+    publishDeltaFrames(200);
+
+    assertThat(viewer.getEvents()).containsExactly("unreachable video");
+  }
+
   private void startWatching() throws RefusedException {
     viewer.getSession().watch(1);
     publishDeltaFrames(4_000);

@@ -4,6 +4,7 @@ import org.guardmesh.core.airtime.FlowRank;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.transport.cache.Chunk;
+import org.guardmesh.core.transport.cache.ChunkStore;
 import org.guardmesh.core.transport.cache.StreamState;
 import org.guardmesh.core.transport.egress.Egress;
 import org.guardmesh.core.transport.message.ChunkHeader;
@@ -33,11 +34,11 @@ final class CreditSender implements NextHopPolicy {
 
   private static final long LOADED_STAGGER_US = 45_000;
   private static final long RELAY_STAGGER_US = 1_000;
-  private static final double KEYFRAME_STAGGER_SHARE = 0.5;
+  private static final double FIRST_KEYFRAME_STAGGER_SHARE = 0.5;
   private static final double URGENT_STAGGER_SHARE = 0.6;
 
-  /** Every viewer needs all chunks of a keyframe. */
-  private static final double KEYFRAME_EXTRA_SHARE = 0.15;
+  /** Every viewer waits for the first keyframe, and no credit has settled yet. */
+  private static final double FIRST_KEYFRAME_EXTRA_SHARE = 0.15;
 
   /** The share of a keyframe that each hop towards a new viewer sends. */
   private static final double EXPEDITED_SHARE = 1.3;
@@ -48,6 +49,7 @@ final class CreditSender implements NextHopPolicy {
   private static final long PUSH_TIMEOUT_US = 400_000;
 
   private final StreamState state;
+  private final ChunkStore store;
   private final SourceDepth depth;
   private final Grant grant;
   private final ChannelTiming timing;
@@ -61,6 +63,7 @@ final class CreditSender implements NextHopPolicy {
   CreditSender(StreamParts parts, SourceDepth depth) {
     this.depth = depth;
     state = parts.state();
+    store = parts.store();
     grant = parts.grant();
     timing = parts.timing();
     queue = parts.queue();
@@ -100,7 +103,8 @@ final class CreditSender implements NextHopPolicy {
     }
 
     symbolRemainder +=
-        header.getSymbolCount() * (share + (header.isKeyframe() ? KEYFRAME_EXTRA_SHARE : 0));
+        header.getSymbolCount()
+            * (share + (isFirstKeyframe(chunk) ? FIRST_KEYFRAME_EXTRA_SHARE : 0));
     int count = (int) symbolRemainder;
     symbolRemainder -= count;
     count -= chunk.isAnypathOrigin() ? header.getSymbolCount() : 0;
@@ -124,7 +128,7 @@ final class CreditSender implements NextHopPolicy {
     }
     double overload = TreeLoad.getOverload(grant.getBaseLoad());
     double maxCopyCount =
-        chunk.getDiscoveredUs() < neededUntilUs || chunk.getHeader().isKeyframe()
+        chunk.getDiscoveredUs() < neededUntilUs || isFirstKeyframe(chunk)
             ? TreeLoad.interpolate(REDUNDANT_COPY_COUNT, OVERLOAD_COPY_COUNT, overload)
             : QUIET_COPY_COUNT;
     return chunk.getHeardCopyCount() < maxCopyCount
@@ -138,6 +142,11 @@ final class CreditSender implements NextHopPolicy {
     }
   }
 
+  /** A later keyframe is the largest burst of a running tree, so redundancy would overload it. */
+  private boolean isFirstKeyframe(Chunk chunk) {
+    return chunk.getHeader().isKeyframe() && store.getKeySequence() <= 0;
+  }
+
   private long drawStaggerUs(Chunk chunk, boolean isAlone, boolean isUrgent) {
     if (state.isSource()) {
       // The parity follows the parts that go to command.
@@ -146,7 +155,7 @@ final class CreditSender implements NextHopPolicy {
     double windowUs =
         TreeLoad.interpolate(
                 IDLE_STAGGER_US, LOADED_STAGGER_US, TreeLoad.getPressure(grant.getBaseLoad()))
-            * (chunk.getHeader().isKeyframe() ? KEYFRAME_STAGGER_SHARE : 1)
+            * (isFirstKeyframe(chunk) ? FIRST_KEYFRAME_STAGGER_SHARE : 1)
             * (isUrgent ? URGENT_STAGGER_SHARE : 1);
     return timing.drawUs(isAlone ? RELAY_STAGGER_US : (long) windowUs);
   }

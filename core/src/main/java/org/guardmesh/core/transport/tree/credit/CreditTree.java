@@ -47,6 +47,9 @@ public final class CreditTree implements Tree, Requester.Member {
   /** Each dip of a relay's credit delays its whole branch by a repair. */
   private static final double RELAY_DECAY_SCALE = 0.1;
 
+  /** A viewer that joins asks for chunks that are still on their way, which are no loss. */
+  private static final double LATE_JOIN_DEFICIT_WEIGHT = 0.2;
+
   /** Previews are several times further apart than base frames. */
   private static final double PREVIEW_DECAY_SCALE = 4;
 
@@ -377,7 +380,11 @@ public final class CreditTree implements Tree, Requester.Member {
     if (isRelay() && request.supplier() == context.getDeviceId() && getOverload() == 0) {
       credit.onBranch(sender);
     } else {
-      credit.onAnswer(sender, deficit, getOverload());
+      boolean isLateJoin =
+          request.isUrgent()
+              && store.getKeySequence() > 0
+              && !SourceDepth.isOnBranch(request.depth(), timing);
+      credit.onAnswer(sender, deficit * (isLateJoin ? LATE_JOIN_DEFICIT_WEIGHT : 1), getOverload());
     }
     join(request, nowUs);
   }

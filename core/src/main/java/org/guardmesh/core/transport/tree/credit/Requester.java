@@ -2,6 +2,7 @@ package org.guardmesh.core.transport.tree.credit;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
@@ -38,7 +39,7 @@ final class Requester {
   /**
    * After this many, any node does for every third attempt. A branch costs far more than a repair.
    */
-  private static final int MAX_OPEN_ATTEMPT_COUNT = 7;
+  private static final int MAX_OPEN_ATTEMPT_COUNT = 10;
 
   private static final double MIN_SUPPLIER_DELIVERY = 0.6;
 
@@ -47,6 +48,7 @@ final class Requester {
 
   private static final long MAX_RETRY_US = 900_000;
   private static final long DISTANT_RETRY_US = 110_000;
+  private static final long REPAIR_RETRY_US = 50_000;
   private static final long LIVE_US = 1_000_000;
 
   /** A longer time between two checks shows that the process was paused. */
@@ -85,6 +87,7 @@ final class Requester {
   private final Timer timer;
   private final List<Chunk> enhancements = new ArrayList<>(0);
   private int firstSequence = NOT_STARTED;
+  private int lostSequence = -1;
   private boolean needsStart;
   private @Nullable Neighbor supplier;
   private @Nullable Chunk requested;
@@ -232,7 +235,9 @@ final class Requester {
     if (!isStarted()
         || isBranchDue
         || route.isUnanswered()
-        || sender.getInboundDelivery() < MIN_DEFERRAL_DELIVERY) {
+        || sender.getInboundDelivery() < MIN_DEFERRAL_DELIVERY
+        || (isRepairing(nowUs)
+            && !request.contains(Objects.requireNonNull(requested).getSequence()))) {
       return;
     }
     long answerUs = getAnswerTimeoutUs(countSymbols(request.deficits()), request.isUrgent());
@@ -248,6 +253,18 @@ final class Requester {
     allowedUs =
         Math.max(
             allowedUs, Math.min(deferralLimitUs, nowUs + answerUs + timing.drawUs(answerUs / 2)));
+  }
+
+  /**
+   * Returns whether a requested chunk is still missing while the feed passes by. Its loss would
+   * cost a keyframe, which takes far more airtime than retries, unless the channel is overloaded.
+   */
+  private boolean isRepairing(long nowUs) {
+    return requested != null
+        && !requested.isComplete()
+        && requested.getExpiryUs() > nowUs
+        && nowUs - store.getLastSymbolUs() < SILENCE_US
+        && TreeLoad.getOverload(grant.getBaseLoad()) < 1;
   }
 
   private boolean hasCurrentData(long nowUs) {
@@ -357,9 +374,15 @@ final class Requester {
         if (chunk != null && !chunk.isComplete() && chunk.getExpiryUs() > nowUs && !isSuperseded) {
           missing.add(chunk);
         } else if (missing.isEmpty()) {
+          boolean isLost = chunk != null && !chunk.isComplete() && !isSuperseded;
+          lostSequence = isLost && state.getProfile().startBacklog() != 0 ? sequence : lostSequence;
           firstSequence = sequence + 1;
         }
       }
+    }
+    if (lostSequence >= Math.max(0, store.getKeySequence()) && !member.isForwarder()) {
+      // Nothing can be decoded before the next keyframe.
+      missing.clear();
     }
     enhancements.removeIf(
         chunk ->
@@ -451,6 +474,9 @@ final class Requester {
    * expire.
    */
   private long getMaxRetryUs(long nowUs) {
+    if (isRepairing(nowUs)) {
+      return REPAIR_RETRY_US;
+    }
     boolean isLive = nowUs - store.getArrivals().getProgressUs() < LIVE_US;
     return isLive && SourceDepth.isOnBranch(depth.get(nowUs), timing)
         ? DISTANT_RETRY_US

@@ -75,6 +75,17 @@ class CreditTreeTest {
   }
 
   @Test
+  void laterKeyframeGetsNoMoreThanTheCredit() {
+    request(Requests.createNamed(OWN_ID, new Deficit(0, 2, 1)));
+
+    node.sendChunk(node.createChunk(FEED, 0, 3, 4, true));
+    node.runForMs(100);
+
+    assertThat(stream.hasChildren()).isTrue();
+    assertThat(node.takeMessages(Symbol.class)).isEmpty();
+  }
+
+  @Test
   void smallerDeficitEarnsLess() {
     request(Requests.createNamed(OWN_ID, new Deficit(0, 2, 1)));
 

@@ -250,6 +250,33 @@ class RequesterTest {
   }
 
   @Test
+  void retriesDoNotBackOffWhileTheFeedPassesBy() {
+    startViewing();
+    node.sendSymbols(UPSTREAM_ID, node.createChunk(3, 4), 0);
+    node.sendChunks(4, 6);
+    takeRequests();
+
+    node.sendChunks(10, 3);
+
+    assertThat(takeRequests()).hasSizeGreaterThan(4).allMatch(request -> request.contains(3));
+  }
+
+  @Test
+  void viewerThatHasLostAChunkRepairsNothingUntilTheNextKeyframe() {
+    startViewing();
+    node.sendChunks(4, 14);
+    takeRequests();
+
+    node.sendSymbols(UPSTREAM_ID, node.createChunk(18, 4), 0);
+    node.sendChunks(19, 2);
+    assertThat(takeRequests()).isEmpty();
+    node.sendSymbols(UPSTREAM_ID, node.createChunk(FEED, 0, 21, 4, true), 0);
+    node.runForMs(100);
+
+    assertThat(takeRequests()).flatMap(SymbolRequest::deficits).containsOnly(new Deficit(0, 21, 3));
+  }
+
+  @Test
   void lostChunkIsGivenUpWhenItExpires() {
     startViewing();
     node.sendSymbols(UPSTREAM_ID, node.createChunk(3, 4), 0);
