@@ -257,10 +257,10 @@ public final class CommandPolicy implements NextHopPolicy {
     }
     if (record.isHolding() && record.isOfferedOn(egress)) {
       awaitClaim(chunk, record, endUs);
-      return createCustody(record, record.getCandidates());
+      return createCustody(chunk, record.getCandidates());
     }
     return gradient.isCommand() && egress.medium() == Medium.LAN
-        ? createCustody(record, List.of())
+        ? createCustody(chunk, List.of())
         : null;
   }
 
@@ -396,16 +396,17 @@ public final class CommandPolicy implements NextHopPolicy {
             state.getId(),
             chunk.getLayer(),
             chunk.getSequence(),
-            createCustody(chunk.findOrAddCustody(), candidates)));
+            createCustody(chunk, candidates)));
   }
 
-  private Custody createCustody(CustodyRecord record, List<Neighbor> candidates) {
+  private Custody createCustody(Chunk chunk, List<Neighbor> candidates) {
+    CustodyRecord record = chunk.findOrAddCustody();
     int[] ids = new int[candidates.size()];
     Arrays.setAll(ids, index -> candidates.get(index).getId());
     return new Custody(
         record.getPath(),
         ids,
-        gradient.isCommand() ? 0 : record.getCost(),
+        gradient.isCommand() && chunk.isComplete() ? 0 : record.getCost(),
         gradient.getCost(
             record.getPath() == CommandPath.FLOOD ? CommandPath.FLOOD : CommandPath.MESH),
         !candidates.isEmpty() && record.getAttemptCount() > 1);
