@@ -24,7 +24,7 @@ final class Terminator {
   /**
    * On a quieter channel, a chunk is late because of a poor link, and stopping flows is no help.
    */
-  private static final double MIN_LATE_LOAD = 0.48;
+  private static final double MIN_LATE_LOAD = 0.42;
 
   private static final double LATE_VOICE_COUNT = 2.5;
   private static final double LATE_COUNT = 5;
