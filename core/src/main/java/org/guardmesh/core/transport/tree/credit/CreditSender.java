@@ -108,6 +108,8 @@ final class CreditSender implements NextHopPolicy {
     int count = (int) symbolRemainder;
     symbolRemainder -= count;
     count -= chunk.isAnypathOrigin() ? header.getSymbolCount() : 0;
+    // Every viewer depends on the source's burst, and enhancement has little time for a repair.
+    count += state.isSource() && chunk.getLayer() > 0 ? 1 : 0;
     if (count > 0) {
       neededUntilUs =
           credit >= SOLE_SUPPLIER_CREDIT ? Math.max(neededUntilUs, nowUs + 1) : neededUntilUs;
