@@ -145,7 +145,7 @@ public final class Stream {
     return grant.getAnnouncedRefusal();
   }
 
-  /** Records that a new viewer's request for a keyframe passes through this node. */
+  /** Records that viewers wait for a keyframe from this source, or through this node. */
   public void onKeyframeRequest() {
     tree.onKeyframeRequest(context.getNowUs());
   }

@@ -9,6 +9,7 @@ import org.guardmesh.core.airtime.PathLimit;
 import org.guardmesh.core.airtime.RadioAirtime;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.routing.Flooder;
 import org.guardmesh.core.routing.gradient.CommandGradient;
 import org.guardmesh.core.routing.gradient.CommandPath;
@@ -21,6 +22,9 @@ import org.guardmesh.core.transport.message.LimitReport;
 public final class StreamWriter {
   /** Below this load, the jam during which a stream was refused has ended. */
   private static final double IDLE_LOAD = 0.3;
+
+  /** For this long after a jam, a forwarder whose meter lags may still stop the stream. */
+  private static final long JAM_RECOVERY_US = 3_000_000;
 
   private static final double CROWDED_LOAD = 0.3;
 
@@ -42,7 +46,7 @@ public final class StreamWriter {
   private FlowClass flowClass;
   private long start;
   private int version;
-  private boolean wasJammed;
+  private long jammedUs = Timer.DISTANT_PAST_US;
 
   StreamWriter(
       NodeContext context,
@@ -96,6 +100,17 @@ public final class StreamWriter {
     return treeAdmission.isRefused();
   }
 
+  /** Returns whether a jam during which the stream was refused has just ended. */
+  public boolean hasJamEnded() {
+    return context.getNowUs() - jammedUs < JAM_RECOVERY_US
+        && airtime.getBaseLoad() < IDLE_LOAD
+        && !isJammed();
+ }
+
+ public boolean isJammed() {
+ return airtime.getMeter().isJammed();
+ }
+
   /** Returns the value of {@link Announcement#refusal}. */
   public Announcement.Refusal getRefusal() {
     return isSuspended()
@@ -124,12 +139,12 @@ public final class StreamWriter {
         isRoutine && gradient.getBestPath() == CommandPath.MESH
             ? gradient.getPathHeadroom().getHeadroom() - reserved
             : 1;
-    if (airtime.getBaseLoad() < IDLE_LOAD && !meter.isJammed() && wasJammed) {
+    if (hasJamEnded()) {
       treeAdmission.endHold();
       pathAdmission.endHold();
     }
-    wasJammed = isRefused() && (wasJammed || meter.isJammed());
-    int waitingCount = isRefused() ? streams.countRefusedBefore(getRank()) : 0;
+    jammedUs = isRefused() && meter.isJammed() ? nowUs : jammedUs;
+    int waitingCount = isRefused() && !hasJamEnded() ? streams.countRefusedBefore(getRank()) : 0;
 
     // Nothing is gained by resuming a feed that nobody wants.
     treeAdmission.update(

@@ -262,13 +262,19 @@ final class Publisher {
     boolean hasResumed = wasRefused && !stream.isRefusedLocally() && !frame.isKeyframe();
     wasRefused = stream.isRefusedLocally();
     if ((hasResumed || needsKeyframe) && !writer.isSuspended()) {
+      if (!writer.isJammed()) {
+// Sent unasked, it also ends the refusal at viewers that have missed the announcement.
+      stream.onKeyframeRequest(); }
       keyframes.request(nowUs, false);
     }
   }
 
   /** Ranks the feed by who watches it, reserves its airtime, and tells the venue of a change. */
   private void updateAdmission(long nowUs) {
-    if (stream.hasChildren() || previews.hasSubscribers()) {
+    if (writer.isSuspended() && writer.hasJamEnded() && watchedUs != Timer.DISTANT_PAST_US) {
+      // The jam has stopped the previews too, so the viewers that wait for the feed are silent.
+      watchedUs = nowUs;
+    } else if (stream.hasChildren() || previews.hasSubscribers()) {
       markWatched(nowUs);
     }
     demand = nowUs - demandUs < Demand.LIFETIME_US ? demand : Demand.NONE;

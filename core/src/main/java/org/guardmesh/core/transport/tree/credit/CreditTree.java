@@ -285,9 +285,9 @@ public final class CreditTree implements Tree, Requester.Member {
   /** Makes this node a hop of the fastest path for the keyframe that a new viewer has requested. */
   @Override
   public void onKeyframeRequest(long nowUs) {
-    if (!state.isSource()
-        && grant.getRefusalUs(nowUs) == 0
-        && nowUs - store.getLastSymbolUs() < URGENCY_US) {
+    if (state.isSource()) {
+      creditSender.expediteKeyframes(nowUs + URGENCY_US);
+    } else if (grant.getRefusalUs(nowUs) == 0 && nowUs - store.getLastSymbolUs() < URGENCY_US) {
       urgentUntilUs = nowUs + URGENCY_US;
       creditSender.expediteKeyframes(urgentUntilUs);
       requester.require(store.getKnownSequence() + 1);
