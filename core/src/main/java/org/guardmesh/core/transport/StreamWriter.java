@@ -146,9 +146,9 @@ public final class StreamWriter {
     jammedUs = isRefused() && meter.isJammed() ? nowUs : jammedUs;
     int waitingCount = isRefused() && !hasJamEnded() ? streams.countRefusedBefore(getRank()) : 0;
 
-    // Nothing is gained by resuming a feed that nobody wants.
-    treeAdmission.update(
-        isSuspended() && flowClass == FlowClass.UNREQUESTED_BASE ? -1 : treeHeadroom,
+    // Nothing is gained by resuming a feed that nobody wants, or one that a jam would stop again.
+    boolean staysSuspended = isSuspended() && (flowClass == FlowClass.UNREQUESTED_BASE || (isJammed() && streams.countFeedsBefore(getRank()) > 0));
+    treeAdmission.update(staysSuspended ? -1 : treeHeadroom,
         waitingCount,
         nowUs);
     if (isCommandBound && !isSuspended()) {

@@ -342,7 +342,7 @@ public final class CommandPolicy implements NextHopPolicy {
     }
     if (record.getPath() == CommandPath.MESH
         && isOrigin
-        && prefersAnypath()
+        && prefersAnypath(candidates)
         && gradient.getAnypath().getCost() != CommandGradient.NO_PATH
         && (candidates.isEmpty() || candidates.get(0).getMedium() == Medium.RADIO)) {
       record.abandon();
@@ -487,7 +487,11 @@ public final class CommandPolicy implements NextHopPolicy {
   }
 
   /** Custody transfer is faster, and anypath takes less airtime. See journal/anypath.md. */
-  private boolean prefersAnypath() {
+  private boolean prefersAnypath(List<Neighbor> candidates) {
+    if (!candidates.isEmpty() && gradient.getAdvertisedCost(CommandPath.MESH, candidates.get(0)) == 0) {
+      // Command is in range, so other forwarders would only add copies.
+      return false;
+    }
     return grant.countFeeds() >= MIN_ANYPATH_FEED_COUNT
         || (FlowRank.getFlowClass(grant.getBaseRank()) == FlowClass.VOICE
             && gradient.isCongested());
