@@ -27,6 +27,10 @@ public final class RadioAirtime {
   /** Enhancement also falls to none as the headroom for one more feed falls to this. */
   private static final double NO_ENHANCEMENT_HEADROOM = -0.07;
 
+  /** The same among few contenders, of which fewer are hidden from each other. */
+  private static final double SMALL_GROUP_HEADROOM = -0.12;
+
+  private static final int SMALL_GROUP_COUNT = 12;
   private static final double ENHANCEMENT_HEADROOM_RANGE = 0.08;
 
   /** It falls to none as the delay of one hop rises from half of this, as at a slow receiver. */
@@ -159,10 +163,14 @@ public final class RadioAirtime {
 
   /** Returns a level that falls between two utilizations, and as the room for feeds runs out. */
   private int computeLevel(double fullUtilization, double noUtilization, long nowUs) {
+    double minHeadroom =
+        link.getLoadMonitor().getContenderCount() <= SMALL_GROUP_COUNT
+            ? SMALL_GROUP_HEADROOM
+            : NO_ENHANCEMENT_HEADROOM;
     double share =
         Math.min(
             (noUtilization - meter.getUtilization()) / (noUtilization - fullUtilization),
-            (feedHeadroom - NO_ENHANCEMENT_HEADROOM) / ENHANCEMENT_HEADROOM_RANGE);
+            (feedHeadroom - minHeadroom) / ENHANCEMENT_HEADROOM_RANGE);
     share = Math.min(share, 2 * (1 - queueingDelayUs / NO_ENHANCEMENT_DELAY_US));
     int sliceCount = FlowRank.MAX_LEVEL - FlowRank.BASE_LEVEL;
     return FlowRank.BASE_LEVEL

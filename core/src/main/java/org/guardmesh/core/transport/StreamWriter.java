@@ -105,11 +105,11 @@ public final class StreamWriter {
     return context.getNowUs() - jammedUs < JAM_RECOVERY_US
         && airtime.getBaseLoad() < IDLE_LOAD
         && !isJammed();
- }
+  }
 
- public boolean isJammed() {
- return airtime.getMeter().isJammed();
- }
+  public boolean isJammed() {
+    return airtime.getMeter().isJammed();
+  }
 
   /** Returns the value of {@link Announcement#refusal}. */
   public Announcement.Refusal getRefusal() {
@@ -147,10 +147,11 @@ public final class StreamWriter {
     int waitingCount = isRefused() && !hasJamEnded() ? streams.countRefusedBefore(getRank()) : 0;
 
     // Nothing is gained by resuming a feed that nobody wants, or one that a jam would stop again.
-    boolean staysSuspended = isSuspended() && (flowClass == FlowClass.UNREQUESTED_BASE || (isJammed() && streams.countFeedsBefore(getRank()) > 0));
-    treeAdmission.update(staysSuspended ? -1 : treeHeadroom,
-        waitingCount,
-        nowUs);
+    boolean staysSuspended =
+        isSuspended()
+            && (flowClass == FlowClass.UNREQUESTED_BASE
+                || (isJammed() && streams.countFeedsBefore(getRank()) > 0));
+    treeAdmission.update(staysSuspended ? -1 : treeHeadroom, waitingCount, nowUs);
     if (isCommandBound && !isSuspended()) {
       pathAdmission.update(pathHeadroom, waitingCount, nowUs);
     }

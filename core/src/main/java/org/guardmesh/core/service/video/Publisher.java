@@ -263,8 +263,9 @@ final class Publisher {
     wasRefused = stream.isRefusedLocally();
     if ((hasResumed || needsKeyframe) && !writer.isSuspended()) {
       if (!writer.isJammed()) {
-// Sent unasked, it also ends the refusal at viewers that have missed the announcement.
-      stream.onKeyframeRequest(); }
+        // Sent unasked, it also ends the refusal at viewers that have missed the announcement.
+        stream.onKeyframeRequest();
+      }
       keyframes.request(nowUs, false);
     }
   }

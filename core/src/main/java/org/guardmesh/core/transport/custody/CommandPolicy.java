@@ -488,7 +488,8 @@ public final class CommandPolicy implements NextHopPolicy {
 
   /** Custody transfer is faster, and anypath takes less airtime. See journal/anypath.md. */
   private boolean prefersAnypath(List<Neighbor> candidates) {
-    if (!candidates.isEmpty() && gradient.getAdvertisedCost(CommandPath.MESH, candidates.get(0)) == 0) {
+    if (!candidates.isEmpty()
+        && gradient.getAdvertisedCost(CommandPath.MESH, candidates.get(0)) == 0) {
       // Command is in range, so other forwarders would only add copies.
       return false;
     }
