@@ -76,6 +76,11 @@ public final class AdmissionController {
     }
   }
 
+  /** Makes the flow wait like a refused one, because the overload is not a passing one. */
+  public void requireFullHeadroom() {
+    resumeHeadroom = RESUME_MARGIN;
+  }
+
   /** Ends the hold after a termination, because its cause has evidently gone. */
   public void endHold() {
     holdEndUs = Timer.DISTANT_PAST_US;

@@ -26,6 +26,9 @@ public final class StreamWriter {
   /** For this long after a jam, a forwarder whose meter lags may still stop the stream. */
   private static final long JAM_RECOVERY_US = 3_000_000;
 
+  /** With more refused feeds in the venue, early returns would overload the channel again. */
+  private static final int MAX_TRANSIENT_REFUSAL_COUNT = 2;
+
   private static final double CROWDED_LOAD = 0.3;
 
   /** Feeds with at least this allowance, which are the best three, defer no keyframe. */
@@ -144,6 +147,10 @@ public final class StreamWriter {
       pathAdmission.endHold();
     }
     jammedUs = isRefused() && meter.isJammed() ? nowUs : jammedUs;
+    if (streams.countRefusedBefore(FlowRank.NO_CUTOFF) > MAX_TRANSIENT_REFUSAL_COUNT) {
+      // The path's headroom arrives late, so all of these feeds would take the same.
+      pathAdmission.requireFullHeadroom();
+    }
     int waitingCount = isRefused() && !hasJamEnded() ? streams.countRefusedBefore(getRank()) : 0;
 
     // Nothing is gained by resuming a feed that nobody wants, or one that a jam would stop again.

@@ -77,6 +77,17 @@ class AdmissionControllerTest {
   }
 
   @Test
+  void terminatedFlowWaitsForFullHeadroomInALastingOverload() {
+    controller.terminate(nowUs);
+
+    controller.requireFullHeadroom();
+    controller.update(0, 0, nowUs);
+    controller.update(0, 0, nowUs + 3_000_000);
+
+    assertThat(controller.isRefused()).isTrue();
+  }
+
+  @Test
   void briefDipsOfTheLoadResumeNothing() {
     controller.update(-1, 0, nowUs);
 

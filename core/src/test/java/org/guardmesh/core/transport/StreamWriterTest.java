@@ -213,6 +213,24 @@ class StreamWriterTest {
     assertThat(writer.isSuspended()).isTrue();
   }
 
+  @Test
+  void laterFeedStaysSuspendedDuringAJamAndHasNoHoldJustAfterIt() {
+    node.announceOtherFeeds(false);
+    node.setJamPercent(90);
+    reserveForMs(3_000);
+    report(FlowRank.REFUSED_LEVEL, true);
+    reserveForMs(3_000);
+    assertThat(writer.isSuspended()).isTrue();
+
+    node.setJamPercent(0);
+    reserveForMs(1_000);
+    assertThat(writer.isSuspended()).isFalse();
+    report(FlowRank.REFUSED_LEVEL, true);
+    reserveForMs(400);
+
+    assertThat(writer.isSuspended()).isFalse();
+  }
+
   private void reserveForMs(int durationMs) {
     for (int timeMs = 0; timeMs < durationMs; timeMs += 50) {
       node.runForMs(50);

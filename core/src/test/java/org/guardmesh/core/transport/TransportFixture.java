@@ -189,6 +189,11 @@ public final class TransportFixture {
     runForMs(3_000);
   }
 
+  /** Makes foreign traffic take {@code percent} of the airtime from now on. */
+  public void setJamPercent(int percent) {
+    devices.get(OWN_ID).reportBusyPercent(percent);
+  }
+
   /** Sets the loss in both directions of the link to {@code neighborId}. */
   public void setLoss(int neighborId, double loss) {
     network.connect(
