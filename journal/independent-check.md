@@ -273,7 +273,7 @@ with eight reports of `no_airtime` that lasted 0.9 to 5.1 s, around a kill and t
 
 ### Promises that changed since 9b0b4ce
 
-The promises on saved alerts, alert order, media age, the order of losses and refusals are unchanged, and [the audit checks them](../docs/audit.md#checks).
+The promises on saved alerts, alert order, media age, the order of losses and refusals are unchanged, and [the audit checks them](../docs/audit.md#the-fault-run).
 
 | Promise | Checked by |
 |---|---|
@@ -377,3 +377,32 @@ The fourth is a lag of 26 records after a restart. The reason is then true, but 
 | `UnreachablePeersTest` | As strict. It reconnects the guard too, because the wall now says when a guard is not heard. |
 | `Browser.enableSound` | As strict: one click, after which the sound must be on. |
 | `CapacityPlannerTest`, `RoutingScenarioTest` | Stricter: exact counts that include the confirming trials, and more seeds. |
+| `TransportFixture` | No assertion is weaker. Without its three new bystanders, 4 of its 138 tests fail, all on rules for a crowd that a thin chain now replaces. Only one of them uses a chain, and none bounds a starved chain's requests, which back off to 110 ms instead of 900. |
+| The checker's holders | Too lax, and now narrowed: see below. |
+
+`alert_missed` had stopped counting a device as a holder if its disk was full from the show until a crash. That is right, because no copy remains, and a new one is due only after 5 s of contact.
+But `alert_saved_early` still took the same show as proof of a stored copy. In two constructed histories, a saved alert whose only replica crashed reached no guard: the earlier checker
+reported `alert_missed`, and the changed one nothing. Now a disk that was full from the submission until the report does not count towards the quorum, and lost copies are excused only if the others
+form a quorum. Chaos seeds 7004825 and 7300000 to 7300119 passed with that, on 3c2eabe. One gap remains: the history cannot show that a device fetched the alert again in under 5 s.
+
+## The check before the release of 0.5.0
+
+Two new seeds ran once each on 577b671, concurrently, at load averages of 21 to 77. The tool was unchanged, and every check detected its corruption.
+
+| Seed | Run | Checks passed | Failed | Alerts saved | Worst viewer's base and voice share | Base share in the shortage | Longest stall |
+|---|---|---|---|---|---|---|---|
+| 41 | Faults | 42 of 44 | `alert_true_order`, `refusal_reason` | 987 | 0.93, 0.97 | 0.38 at 4 Mbps | 889 ms |
+| 42 | Faults | 44 of 44 | | 1,120 | 0.96, 0.98 | 0.40 at 2.5 Mbps | 630 ms |
+| 41 | Shift | 44 of 45 | `preview_progress` | 568 | 0.98, 0.90 | 0.028 at 1.5 Mbps | 339 ms |
+| 42 | Shift | 44 of 45 | `preview_progress` | 563 | 0.98, 0.98 | 0.035 at 1.5 Mbps | 368 ms |
+
+All three failures are open.
+
+| Failure | Evidence |
+|---|---|
+| `alert_true_order` | Device 9 returned with an empty disk, and submitted two alerts at 29.00 s. It showed its old ones at 30.03 s, and its neighbors got the new ones at 30.04 s. Three neighbors' logs have the merge 200 to 208 ms after them, which matches `ChainMerger.MERGE_DELAY_US`. So the sender released its records without a merge. Its six heads queries probably timed out, but the record does not show that. |
+| `refusal_reason` | Devices 3 and 7 were refused the feed of device 14 from 140.6 to 141.6 s, starting 0.9 s after a screen's kill. The clients stalled for 188 and 331 ms in that second. The cause was not isolated. |
+| `preview_progress` | Other previews arrived in every 2 s of the shortage, so they did not all stop, as they had before. 13 of the 18 refusals were at the screens, which watch all ten feeds. The cause was not isolated. |
+
+A comparison with the README and the pages on guarantees, staff, evidence and media found promises that the tool neither checked nor listed as limits, such as rank within a class,
+floor control and export selections. [Its limits](../docs/audit.md#limits) now name them.
