@@ -57,4 +57,4 @@ The issue allows 2% of failures. 0.4.0 failed 14 of 72, and this design 16 of th
 | The terminator is too slow there | Thresholds that fall with the slowdown (two variants) | 40 of 130, 37 of 128 |
 
 All were wrong, and none was kept. A sweep's feeds last about 11 s, so one freeze of 2 s while the simultaneous starts settle leaves a feed unserved, although it runs well afterwards.
-Under a jam that covers the viewers or the path and not the source, the source also sees headroom that is not there. Those are the traced causes; neither has a fix yet.
+Under a jam that covers the viewers or the path and not the source, the source also sees headroom that is not there. Those are the traced causes; neither has a fix yet. [keyframe-storms.md](keyframe-storms.md#load-sweeps) has a third, and later changes to the limits.

@@ -1,4 +1,22 @@
-# Real processes in version 0.3.0
+# The whole venue as real processes
+
+## Version 0.5.0 on the field profile
+
+[running.md](../docs/running.md#results) has the figures. With [each host's own model](field-hosts.md), `match-night-field` runs to its end, which it could not in 0.4.0. Its timings are still not valid.
+The replay had predicted a backlog under 1 ms. That left out the nodes, which take whole machines when an incident wakes them, and CPU time lost to other tenants.
+
+The two runs with a valid lag still join 2.5 to 3 times slower than the simulation, so the aim of a prediction within 25% is missed. Night 3001's 12 s join was not traced.
+
+`run` of `sector`, alternately on one idle 32-core machine:
+
+| Commit | Join p99, ms | Node CPU, % of a core | Wall time, s | CPU time of the run, s |
+|---|---|---:|---:|---:|
+| 0.3.0 (d3fc5fa) | 227-331 | 7.4 | 80 | 1,477 |
+| f3445ac | 181-293 | 5.8 | 98 | 1,728 |
+
+The run's time includes the nodes' warm-up before the scenario.
+
+## Version 0.3.0
 
 Wall-clock time on AMD EPYC virtual machines, whose speeds differ by up to 2x. Each row is three runs, which all held the promises and met
 the `require` limits.
