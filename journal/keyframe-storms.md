@@ -32,12 +32,15 @@ The second table has 45 busy and overload nights: seeds 100 to 159, and the five
 | Before | 3.94 | 8.1 | 2,486 | 389 | 5.09 | 6.70 |
 | The first five rows, and an early return after a first termination | 2.33 | 3.1 | 2,685 | 529 | 5.18 | 6.74 |
 | All rows, a limit of 0.37 instead of 0.35, and late chunks counted from a load of 0.48 | 1.98 | 3.7 | 1,831 | 479 | 5.32 | 6.74 |
-| With the fixes for [distant viewers](distant-viewers.md) | 1.30 | 2.0 | 1,544 | 412 | 5.36 | 7.00 |
+| With the fixes for [distant viewers](credit-tree.md) | 1.30 | 2.0 | 1,544 | 412 | 5.36 | 7.00 |
 
 The load of 0.48 was undone: on `capacity-12-wide-sense`, where lateness is the only signal, the worst talker fell to 0.65.
 
 The early return broke a corridor with 20 cameras: 1 to 5 feeds stayed live instead of 4 to 6, because many feeds returned on the same stale headroom. On the path it now needs
 at most two refused feeds in the venue. That case still leaves fewer than 4 feeds on 4 of 16 seeds, against 1 of 12 before.
+
+On [fresh nights](../docs/nights.md#results) the final build meets the limits for failed viewers and freezes. It now misses those for 14 feeds and broken feeds, which f3445ac met on other seeds (7.63 and 7.9%).
+Those two samples are not paired, and the last changes in this entry were not scored on nights by themselves.
 
 ## What failed
 

@@ -16,6 +16,8 @@ The two runs with a valid lag still join 2.5 to 3 times slower than the simulati
 
 The run's time includes the nodes' warm-up before the scenario.
 
+`sim` of night 6001, three runs each, takes 43.1 to 48.0 s with 0.4.0 and 53.9 to 55.1 s with 577b671, for the same CPU time (167 and 164 s).
+
 ## Version 0.3.0
 
 Wall-clock time on AMD EPYC virtual machines, whose speeds differ by up to 2x. Each row is three runs, which all held the promises and met

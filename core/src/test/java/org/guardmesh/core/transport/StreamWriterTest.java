@@ -16,6 +16,7 @@ import org.guardmesh.core.transport.message.AnypathFrame;
 import org.guardmesh.core.transport.message.ChunkHeader;
 import org.guardmesh.core.transport.message.LimitReport;
 import org.guardmesh.core.transport.message.MediaProfile;
+import org.guardmesh.core.transport.message.Symbol;
 import org.guardmesh.core.transport.message.SymbolRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -229,6 +230,19 @@ class StreamWriterTest {
     reserveForMs(400);
 
     assertThat(writer.isSuspended()).isFalse();
+  }
+
+  @Test
+  void sourceWithoutSubscribersSendsOnlyAKeyframeThatViewersWaitFor() {
+    writer.append(0, node.context.getNowUs(), List.of(new byte[100]), true, false, false, 0);
+    node.runForMs(50);
+    assertThat(node.takeMessages(Symbol.class)).isEmpty();
+
+    writer.getStream().onKeyframeRequest();
+    writer.append(0, node.context.getNowUs(), List.of(new byte[100]), true, false, false, 0);
+    node.runForMs(50);
+
+    assertThat(node.takeMessages(Symbol.class)).isNotEmpty();
   }
 
   private void reserveForMs(int durationMs) {

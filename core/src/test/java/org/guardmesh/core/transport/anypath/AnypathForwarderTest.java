@@ -281,6 +281,25 @@ class AnypathForwarderTest {
   }
 
   @Test
+  void commandWithoutAChunkRepeatsAGuardsClaimInsteadOfItsOwn() {
+    boot(Role.SCREEN);
+    int[] candidates = {SIBLING_ID, TransportFixture.OWN_ID};
+    Custody offer = new Custody(CommandPath.MESH, candidates, 64, 64, true);
+    Custody claim = new Custody(CommandPath.MESH, new int[0], 32, 32, false);
+    node.send(UPSTREAM_ID, new Handoff(FEED, 0, 0, offer));
+    node.runForMs(5);
+    node.send(SIBLING_ID, new Handoff(FEED, 0, 0, claim));
+    node.runForMs(5);
+
+    node.send(UPSTREAM_ID, new Handoff(FEED, 0, 0, offer));
+    node.runForMs(20);
+
+    assertThat(node.takeMessages(Handoff.class))
+        .map(handoff -> handoff.custody().cost())
+        .containsOnly(32);
+  }
+
+  @Test
   void partFromTheLanIsNotPutOnTheRadio() {
     TestChunk chunk = node.createChunk(0, 1);
 
