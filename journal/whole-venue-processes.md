@@ -17,6 +17,7 @@ The two runs with a valid lag still join 2.5 to 3 times slower than the simulati
 The run's time includes the nodes' warm-up before the scenario.
 
 `sim` of night 6001, three runs each, takes 43.1 to 48.0 s with 0.4.0 and 53.9 to 55.1 s with 577b671, for the same CPU time (167 and 164 s).
+Night 6000 on the ideal profile takes 27.5 to 38.9 s with 0.1.0, and 29.6 to 30.3 s with 577b671.
 
 ## Version 0.3.0
 

@@ -232,7 +232,12 @@ class RtpAndEvidenceTest {
       }
 
       byte[] pictureLoss = HexFormat.of().parseHex("81ce00020000000100000002");
-      socket.send(new DatagramPacket(pictureLoss, pictureLoss.length, loopback, requestPort));
+      DatagramPacket request =
+          new DatagramPacket(pictureLoss, pictureLoss.length, loopback, requestPort);
+      socket.send(request);
+      // One of the clip's own keyframes, which are 2 s apart, can answer one request but not both.
+      Thread.sleep(1_100);
+      socket.send(request);
 
       Polling.waitUntil(() -> assertThat(tryReceive(socket, received)).isTrue());
       assertThat(HexFormat.of().formatHex(received.getData())).contains("81ce0002");

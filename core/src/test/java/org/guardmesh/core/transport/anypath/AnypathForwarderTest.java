@@ -283,6 +283,7 @@ class AnypathForwarderTest {
   @Test
   void commandWithoutAChunkRepeatsAGuardsClaimInsteadOfItsOwn() {
     boot(Role.SCREEN);
+    node.announce(FEED);
     int[] candidates = {SIBLING_ID, TransportFixture.OWN_ID};
     Custody offer = new Custody(CommandPath.MESH, candidates, 64, 64, true);
     Custody claim = new Custody(CommandPath.MESH, new int[0], 32, 32, false);
