@@ -26,6 +26,7 @@ import org.guardmesh.core.transport.message.Announcement;
 import org.guardmesh.core.transport.message.AnypathFrame;
 import org.guardmesh.core.transport.message.BurstHeader;
 import org.guardmesh.core.transport.message.ChunkHeader;
+import org.guardmesh.core.transport.message.Handoff;
 import org.guardmesh.core.transport.message.LimitReport;
 import org.guardmesh.core.transport.message.MediaProfile;
 import org.guardmesh.core.transport.message.Prune;
@@ -156,7 +157,13 @@ public final class TransportFixture {
         .getRouter()
         .register(LimitReport.TYPE, (origin, report, hopCount) -> limitReports.add(report));
     for (MessageType<? extends Message> type :
-        List.of(Symbol.TYPE, AnypathFrame.TYPE, SymbolRequest.TYPE, Status.TYPE, Prune.TYPE)) {
+        List.of(
+            Symbol.TYPE,
+            AnypathFrame.TYPE,
+            SymbolRequest.TYPE,
+            Status.TYPE,
+            Prune.TYPE,
+            Handoff.TYPE)) {
       for (int id : List.of(DOWNSTREAM_ID, LAN_ID)) {
         stacks
             .get(id)
