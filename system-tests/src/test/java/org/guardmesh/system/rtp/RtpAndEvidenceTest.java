@@ -223,7 +223,8 @@ class RtpAndEvidenceTest {
       cameraSettings.putAll(
           Map.of("rtp_video_layers", "0 2 1 2", "rtp_video_feedback", "" + socket.getLocalPort()));
       screenSettings.put("rtp_video_outputs", "1@" + outputPort + "/" + requestPort);
-      startVideo("vp8", LAYERED_VP8, "clip.ivf", "96 VP8/90000");
+      // The clip's next keyframe must not follow the frame run, or it would answer the request.
+      startVideo("vp8", LAYERED_VP8 + "-g 120 -keyint_min 120 ", "clip.ivf", "96 VP8/90000");
       waitForFrameRun(1, UNSHED_RUN_LENGTH);
       DatagramPacket received = new DatagramPacket(new byte[100], 100);
       socket.setSoTimeout(100);
@@ -232,12 +233,7 @@ class RtpAndEvidenceTest {
       }
 
       byte[] pictureLoss = HexFormat.of().parseHex("81ce00020000000100000002");
-      DatagramPacket request =
-          new DatagramPacket(pictureLoss, pictureLoss.length, loopback, requestPort);
-      socket.send(request);
-      // One of the clip's own keyframes, which are 2 s apart, can answer one request but not both.
-      Thread.sleep(1_100);
-      socket.send(request);
+      socket.send(new DatagramPacket(pictureLoss, pictureLoss.length, loopback, requestPort));
 
       Polling.waitUntil(() -> assertThat(tryReceive(socket, received)).isTrue());
       assertThat(HexFormat.of().formatHex(received.getData())).contains("81ce0002");
