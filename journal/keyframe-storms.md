@@ -84,3 +84,5 @@ The unstable costs in chains are a traced cause without a fix. The study's gradi
 
 None of these differences in runs passed is significant. **The suite's seeds of these two scenarios and of `pinned` pass, but that is no evidence:** `pinned` passes on about 40% of seeds,
 and among variants that scored alike, the one that passes the suite was taken. Keeping later feeds suspended during a jam, and custody for a screen in range, are two such choices.
+
+The extra enhancement of a small group kept two system tests from ever seeing the base layer alone under an 85% jam, in one of their runs. After 577b671 it no longer applies on a saturated channel.

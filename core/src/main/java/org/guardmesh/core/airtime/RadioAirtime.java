@@ -27,7 +27,7 @@ public final class RadioAirtime {
   /** Enhancement also falls to none as the headroom for one more feed falls to this. */
   private static final double NO_ENHANCEMENT_HEADROOM = -0.07;
 
-  /** The same among few contenders, of which fewer are hidden from each other. */
+  /** The same among few contenders, which are rarely hidden, on a channel that is not saturated. */
   private static final double SMALL_GROUP_HEADROOM = -0.12;
 
   private static final int SMALL_GROUP_COUNT = 12;
@@ -165,6 +165,7 @@ public final class RadioAirtime {
   private int computeLevel(double fullUtilization, double noUtilization, long nowUs) {
     double minHeadroom =
         link.getLoadMonitor().getContenderCount() <= SMALL_GROUP_COUNT
+                && !link.getLoadMonitor().isSaturated()
             ? SMALL_GROUP_HEADROOM
             : NO_ENHANCEMENT_HEADROOM;
     double share =

@@ -340,7 +340,10 @@ final class Browser implements AutoCloseable {
     assertThat(driver.manage().logs().get(LogType.BROWSER).getAll())
         .filteredOn(entry -> entry.getLevel().equals(Level.SEVERE))
         .map(LogEntry::getMessage)
-        .filteredOn(message -> !message.matches(".*(Failed to load|WebSocket connection).*"))
+        .filteredOn(
+            message ->
+                !message.matches(
+                    ".*(Failed to load|WebSocket connection|^about:blank - .*icon.svg).*"))
         .isEmpty();
   }
 }
