@@ -90,3 +90,50 @@ Of 628 fresh seeds from 7300000, run before the fix of 7300107, 4 failed and 12 
 - In 7100318 a device in a jammed room lacks old records during a roll call, and its filters are 4 to 8 s apart.
 - In 2004024 two crowds share one unverified link, over which about one digest in 9 s arrives. The longest wait was 13 s.
 - A device that a watermark lists waits 4.5 s for its suspension, which leaves 0.5 s for the alert's own path (7001238).
+
+## Silent neighbors and open receipt requests
+
+At 1c61f5c, 2 of 872 seeds from 8100000 failed. Traces of every message gave two causes with a structural fix:
+
+- **A jam that the node cannot measure.** In 7002735 a device received 11 digests in 5.5 s, estimated an idle channel, and sent 68 unicast requests, as did its room.
+  `SilenceDetector` treats the silence of most recent neighbors as a crowd. It affects only alerts. The table below is of a first version that also suspended media, which froze video for 5.7 s after 20 of 30 devices crashed. On two simulation seeds, the kept version gives 4,118 ms and 10 of 38 failed, from 5,204 ms and 20.
+- **Addressees that cannot hear the sender** (7300227, 8001924). From the second attempt, any receiver answers.
+
+The two were measured together, against 701b2de, on four simulation seeds of 19 hard scenarios. These guided the changes, so they overstate the gain.
+
+| Scenario | Mean wait in ms; failed runs, before | After |
+|---|---|---|
+| All | 4,987; 34 of 76 | 3,968; 21 of 76 |
+| 7002735 | 7,600; 4 | 3,725; 0 |
+| 7300227 | 6,700; 4 | 1,016; 0 |
+| 8001924 | 7,150; 3 | 2,975; 1 |
+| 8000133 | 5,485; 3 | 3,701; 1 |
+| 7100318 | 6,527; 4 | 4,590; 2 |
+| 920057 | 3,818; 1 | 3,315; 0 |
+| 7300360 | 4,364; 2 | 5,158; 3 |
+| 8001312 | 4,549; 2 | 4,895; 3 |
+| 7002090 | 2,999; 0 | 3,469; 1 |
+| 920579 | 4,497; 0 | 4,727; 1 |
+
+What the traces of the remaining misses show. No fix has confirmed these as causes, and none is a proof from the bytes.
+
+| Scenario | Observation |
+|---|---|
+| 8100242 | In an 88% jam of 297 devices, 24,320 flood copies go to uplinks and 16,623 to the radio, although gossip should replace the flood. |
+| 8100562 | In an 80% jam, 7,850 flooded feed requests and 6,337 link state unicasts are queued. The sender hears one reply to 20 requests. |
+| 7002090 | After 286 devices restart in a jam: 8,621 link state unicasts, 5,284 joins and 4,457 suspension fetches, which have no backoff. |
+| 8001312, 7300360 | Video continues in the venue, and the jammed device receives 8 and 17 bundles in 4 s. |
+| 920579, 2001031, 2003830 | Gossip offers 1 to 4.7 MB in 4 to 6 s of a heavy jam. 2003830 waited 14 s for saves before the changes, and was not run after them. |
+| 8100107 | A sender with a full disk needs a screen's receipt across jams, and its 8 routed queries get none. |
+| 8001953 | Full disks and restarts erased a suspension but for its marker. The guard stays locked until a screen confirms its table; six routed queries got no confirmation. |
+
+## False late marks
+
+`ChainMerger` released a boot's first records without a merge after six unanswered queries, so a longer timeout would still be a race. It now waits for a reply while a
+neighbor has a longer log, and changes to other verified neighbors. Urgent records, uplinks and congested channels keep the timeout, and so can still get a needless mark.
+
+## Two campaigns of 5,000 seeds
+
+At 90edb31, 8 seeds from 9000000 failed, all on deadlines: 9000239, 9002030, 9002140, 9002315, 9003199, 9004107, 9004450 and 9004720. That is no significant gain over 4 of 2,000.
+The [next campaign](../docs/guarantees.md#chaos), with the same alert code, also found two reorderings and two leaks to a suspended device. Their events were read, but their causes in the code are not traced,
+and they were not replayed on the code before this entry's last changes.

@@ -55,7 +55,7 @@ also observes each simulated disk, and compares every saved report with the byte
 | Release 0.2.0: cameras suspend more gradually | 1 to 2,000, and 2,001 to 4,000 | 0, and 5 |
 | [Jammed crowds](jammed-crowds.md); [pushes from summaries](alert-repair.md#second-round) (90fcd29) | 4,001 to 6,000, not seen before | 2 |
 | The same build | 1 to 300 (stopped there) | 1 |
-| Media and summaries yield on a choked cell, after seed 4269 (3cec855) | 6,001 to 8,000, not seen before | 2 |
+| Media and summaries yield on a choked cell, after seed 4269 | 6,001 to 8,000, not seen before | 2 |
 
 **The rate on fresh seeds is about 1 in 1,000, and not zero.** Two against five is weak evidence by itself; the reseeded sets in the linked entries are stronger.
 Seeds 1 to 2,000 were clean in 0.2.0 because they had guided it, and were not rerun on the last build. The five seeds that failed in 0.2.0 pass on it, with longest

@@ -214,3 +214,11 @@ That limit was weaker, and the [independent check](independent-check.md#the-soak
 
 Class histograms of the recorder and the busiest camera, 17 minutes apart, showed growth only in retained alerts and in bounded structures: the caches of records and signatures
 (2,048 each), clips that await upload (8,192), and the recorder's frame hashes (0.4 MB, of 8). That camera uploaded nothing in those minutes, on a radio that was 23% busy.
+
+### What grew
+
+A later hour failed on 4 of 16 nodes, by up to 9.2%. Their resident memory rose in steps of 1 to 3 MB, most of them within about a minute of a feed that they published. The old generation of 12 MB was 89% full soon after the
+warm-up, frames overflowed the 384 kB survivor space into it, and full collections then enlarged it. A 15-minute run had 77 of those.
+
+Under `run`, a node now starts with 30 MB, all touched, and survivor spaces of 2 MB. That costs 15 MB at the start, and about 7 MB against a node whose heap had grown.
+The same hour then passed, with no full collection but the forced ones. The largest growth was 2.0%, and 1.2 MB of live heap on the recorder.

@@ -78,3 +78,15 @@ The lag no longer counts them, so its p99 weighs bursts more.
 
 Most of these runs were over the lag limit, so they show only the 40% fewer idle wake-ups. They do not rule out slower joins. The change stays because `run` should
 include a delay that real nodes have. A first comparison showed half the idle CPU, but its builds also differed in the beacon rate.
+
+## A cached archive
+
+`run` of `sector.yaml` at ab32ff4 against 0.3.0. The first run makes the class-data archive, and the others reuse it.
+
+| Build | Wall time, s | Join p99, ms | Freeze p99, ms | Lag p99, ms | Node CPU |
+|---|---|---|---|---|---|
+| 0.3.0 | 87, 82, 81 | 327, 329, 236 | 647, 280, 292 | 4.6, 2.2, 2.1 | 7.1-7.4% |
+| With the cache and [real-time priority](field-hosts.md#lag-beside-the-nodes) | 108, 91, 91 | 220, 230, 180 | 721, 404, 391 | 1.2, 0.9, 0.8 | 5.6-5.9% |
+
+The command is still slower: the nodes' warm-up takes 29 s against 9 s. In single noisy trials, starting one JVM for each core at a time saved 6% of it, and `C1MaxInlineSize=15` 16%, at an unmeasured cost to the compiled code.
+Neither is kept. Continuing the warm-up during the scenario's own would close the gap, but saturate the cores until time 0.

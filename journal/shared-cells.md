@@ -28,3 +28,21 @@ The feeds that are not served are among the last to start, and are refused on th
 Between two islands, enhancement stayed at 0.72 on a weak cell, and fell from 0.92 to 0.88 on a good one (2 seeds).
 
 A first version let enhancement use its minimum rate on a choked cell, and `ChokedCellTest` missed an alert's deadline. A path that is too slow for voice now carries none.
+
+## A hold for alerts that were not late
+
+At 577b671 the scenario served 2, 9 and 22 feeds on seeds 1 to 3, with a worst talker of 0.64 to 0.71. 0.4.0 had served 20 to 23.
+
+**Wrong guess:** that path admission, which skips a feed whose best path is an uplink, admitted too many. A log showed chunks unanswered at an idle round trip instead.
+On the test venue, a few guards became bridges, and an alert every 0.5 s made each bridge's digest differ from the relay's by the one record in transit. The relay took
+consecutive differences for one lag, and held the video of every guard. The grants did not know of the hold, so each guard queued its chunks and their repairs,
+up to three times the cell's rate. After the hold they left together, and the round trip rose to 1.2 s.
+
+| Variant, on the whole venue | Served, seeds 1 to 3 | Worst talker |
+|---|---|---|
+| A bridge's lag ends once both logs have reached the count at its start | 19, 18, 21 | 0.91-0.97 |
+| **... and held video takes the mesh, and is not repaired on the uplink** | 21, 23, 21 | 0.90-0.93 |
+| ... and a guard with a slow uplink avoids its neighbors' too, and voice leaves the uplink at its first timeout | 16, 18, 20 | 0.87-0.90 |
+
+Three seeds do not rank these rows: a near copy of the second, with a client's keyframe retries and one more byte in each announcement, served 17, 17 and 18.
+At 701b2de9, which also has the later changes to anypath and termination, seeds 1 to 4 pass with 21, 24, 21 and 24 feeds, and a worst talker of at least 0.89.

@@ -7,6 +7,7 @@ import { createEntry, createLog, GUARD } from "./fixtures.js";
 
 /** @type {Storage} */
 let storage;
+const HOLDER = { staff_id: "1", name: "Priya" };
 
 beforeEach(() => {
   mock.timers.reset();
@@ -19,7 +20,7 @@ beforeEach(() => {
 
 function loadPage() {
   const { connection, calls, log, deliver } = createLog();
-  const outbox = new Outbox(connection, log, storage, GUARD);
+  const outbox = new Outbox(connection, log, storage, GUARD, () => HOLDER);
   connection.send = () => {};
   connection.emit("open");
   return { outbox, connection, calls, deliver };
@@ -39,6 +40,26 @@ test("resubmits an accepted alert under the same request ID until it is saved", 
   connection.emit("alert_status", { id: "second", status: "saved" });
   assert.deepEqual(outbox.getSubmissions(), []);
   assert.deepEqual(loadPage().calls, []);
+});
+
+test("names the author of an alert that was queued before a sign-out, once", () => {
+  const previous = loadPage();
+
+  Object.assign(previous.connection, { isOpen: false });
+  previous.outbox.submit({ kind: "alert", emergency: true, text: "help" });
+
+  const expected = "Written by Priya, before this device changed holder. help";
+  assert.equal(loadPage().calls[0].fields.text, expected);
+  assert.equal(loadPage().calls[0].fields.text, expected);
+});
+
+test("leaves the present holder's alert unchanged", () => {
+  const { outbox, connection, calls } = loadPage();
+
+  Object.assign(connection, { isOpen: false });
+  outbox.submit({ kind: "alert", text: "help" });
+  Object.assign(connection, { isOpen: true, status: HOLDER }).emit("open");
+  assert.equal(calls[0].fields.text, "help");
 });
 
 test("resubmits after a reload", () => {

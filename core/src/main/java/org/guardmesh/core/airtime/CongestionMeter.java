@@ -37,10 +37,16 @@ public final class CongestionMeter {
   private static final double MAX_ALLOWANCE = 0.45;
 
   /** The allowance halves at this many better feeds, and then falls with the fourth power. */
-  private static final double HALF_ALLOWANCE_COUNT = 2.5;
+  private static final double HALF_ALLOWANCE_COUNT = 3.3;
 
   /** Any closer neighbor can forward to command, so that traffic tolerates this much more load. */
   private static final double TRANSIT_DISCOUNT = 0.2;
+
+  /**
+   * Where that traffic outweighs the trees, whose viewers suffer first, its excess counts this much
+   * less again.
+   */
+  private static final double EXCESS_TRANSIT_DISCOUNT = 0.3;
 
   private final LoadMonitor monitor;
   private final List<FlowMeter> flows = new ArrayList<>(0);
@@ -116,6 +122,21 @@ public final class CongestionMeter {
     return isVoice
         ? VOICE_LIMIT - getLoadBefore(rank) - toLoad(peerShare) / Math.max(1, peerCount)
         : VIDEO_LIMIT - getLoadBefore(rank) - getFeedLoad() / (peerCount == 0 ? 3 : 1);
+  }
+
+  /** Returns the load by which admitted flows are stopped. */
+  double getTerminationLoad() {
+    double excessShare = 0;
+    double lateCount = 0;
+    for (FlowMeter flow : flows) {
+      lateCount += flow.getLateCount();
+      if (!FlowRank.isVoice(flow.getRank())) {
+        excessShare += flow.getShare(FlowMeter.Usage.TRANSIT) - flow.getShare(FlowMeter.Usage.TREE);
+      }
+    }
+    boolean isImpaired = isJammed() || lateCount > 1;
+    return getBaseLoad()
+        - (isImpaired ? 0 : EXCESS_TRANSIT_DISCOUNT * toLoad(Math.max(0, excessShare)));
   }
 
   List<FlowMeter> getFlows() {

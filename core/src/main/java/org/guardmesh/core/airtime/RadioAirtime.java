@@ -22,15 +22,11 @@ public final class RadioAirtime {
   /** The same for enhancement on its way to command, which loads every hop of a long path. */
   private static final double FULL_TRANSIT_UTILIZATION = 0.2;
 
-  private static final double NO_TRANSIT_UTILIZATION = 0.42;
+  private static final double NO_TRANSIT_UTILIZATION = 0.46;
 
   /** Enhancement also falls to none as the headroom for one more feed falls to this. */
-  private static final double NO_ENHANCEMENT_HEADROOM = -0.07;
+  private static final double NO_ENHANCEMENT_HEADROOM = -0.12;
 
-  /** The same among few contenders, which are rarely hidden, on a channel that is not saturated. */
-  private static final double SMALL_GROUP_HEADROOM = -0.12;
-
-  private static final int SMALL_GROUP_COUNT = 12;
   private static final double ENHANCEMENT_HEADROOM_RANGE = 0.08;
 
   /** It falls to none as the delay of one hop rises from half of this, as at a slow receiver. */
@@ -163,19 +159,14 @@ public final class RadioAirtime {
 
   /** Returns a level that falls between two utilizations, and as the room for feeds runs out. */
   private int computeLevel(double fullUtilization, double noUtilization, long nowUs) {
-    double minHeadroom =
-        link.getLoadMonitor().getContenderCount() <= SMALL_GROUP_COUNT
-                && !link.getLoadMonitor().isSaturated()
-            ? SMALL_GROUP_HEADROOM
-            : NO_ENHANCEMENT_HEADROOM;
     double share =
         Math.min(
             (noUtilization - meter.getUtilization()) / (noUtilization - fullUtilization),
-            (feedHeadroom - minHeadroom) / ENHANCEMENT_HEADROOM_RANGE);
+            (feedHeadroom - NO_ENHANCEMENT_HEADROOM) / ENHANCEMENT_HEADROOM_RANGE);
     share = Math.min(share, 2 * (1 - queueingDelayUs / NO_ENHANCEMENT_DELAY_US));
     int sliceCount = FlowRank.MAX_LEVEL - FlowRank.BASE_LEVEL;
     return FlowRank.BASE_LEVEL
-        + (terminator.isSettling(nowUs) || meter.hasRefusedFeed()
+        + (terminator.isSettling(nowUs) || meter.hasRefusedFeed() || meter.isJammed()
             ? 0
             : (int) Math.round(sliceCount * Math.max(0, Math.min(1, share))));
   }

@@ -27,7 +27,8 @@ final class Terminator {
   private static final double MIN_LATE_LOAD = 0.42;
 
   private static final double LATE_VOICE_COUNT = 2.5;
-  private static final double LATE_COUNT = 5;
+  private static final double LATE_COUNT = 3;
+  private static final double PERSISTENT_LATE_VOICE_COUNT = 5;
 
   /** A keyframe overloads for less than this. */
   private static final long PERSISTENCE_US = 400_000;
@@ -70,7 +71,7 @@ final class Terminator {
 
   /** Resumes the flows that fit again, and returns those that it has just stopped. */
   List<FlowMeter> update(long nowUs) {
-    double load = meter.getBaseLoad();
+    double load = meter.getTerminationLoad();
     lateRank = FlowRank.NO_CUTOFF;
     for (FlowMeter flow : meter.getFlows()) {
       if (isSettling(nowUs + SETTLING_US / 2)) {
@@ -132,7 +133,7 @@ final class Terminator {
                   || !(victims.isEmpty() || FlowRank.isVoice(victims.get(0).getRank()))
               : isBestFeed
                   && !(FlowRank.getFlowClass(rank) == FlowClass.PINNED_BASE
-                      ? FlowRank.isVoice(lateRank)
+                      ? isVoicePersistentlyLate()
                       : isVoiceAtRisk());
       if (isProtected || !(isExcess || isDelaying)) {
         break;
@@ -167,6 +168,16 @@ final class Terminator {
         || isVoiceOverloaded()
         || meter.getFlows().stream()
             .anyMatch(flow -> FlowRank.getFlowClass(flow.getRank()) == FlowClass.PINNED_BASE);
+  }
+
+  /** A keyframe on a jammed channel delays a few chunks of voice, which still arrive in time. */
+  private boolean isVoicePersistentlyLate() {
+    return FlowRank.isVoice(lateRank)
+        && meter.getFlows().stream()
+            .anyMatch(
+                flow ->
+                    FlowRank.isVoice(flow.getRank())
+                        && flow.getLateCount() >= PERSISTENT_LATE_VOICE_COUNT);
   }
 
   private boolean isVoiceAtRisk() {

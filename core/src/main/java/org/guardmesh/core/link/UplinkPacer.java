@@ -109,8 +109,7 @@ public final class UplinkPacer implements Pacer {
     if (!isKnownFast(nowUs) && nowUs < resumeUs) {
       return resumeUs - nowUs;
     }
-    return (isCongested || nowUs < videoResumeUs || nowUs >= videoTimeoutUs)
-            && isVideo(trafficClass)
+    return isVideoHeld(nowUs) && isVideo(trafficClass)
         ? ADJUSTMENT_INTERVAL_US
         : total.getWaitUs(trafficClass, nowUs);
   }
@@ -206,6 +205,10 @@ public final class UplinkPacer implements Pacer {
 
   boolean isSendingVideo(long nowUs) {
     return nowUs < videoActiveUntilUs;
+  }
+
+  boolean isVideoHeld(long nowUs) {
+    return isCongested || nowUs < videoResumeUs || nowUs >= videoTimeoutUs;
   }
 
   boolean isMediaHeld(long nowUs) {

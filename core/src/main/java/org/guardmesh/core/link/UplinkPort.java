@@ -155,6 +155,11 @@ public final class UplinkPort {
     updatePacer(peer, pacer -> pacer.holdVideoUntil(untilUs));
   }
 
+  /** Returns whether video for {@code peer} would wait in this node's queue. */
+  public boolean isVideoHeld(Neighbor peer) {
+    return testPacer(peer, pacer -> pacer.isVideoHeld(context.getNowUs()));
+  }
+
   public void setAlertsOverdueUntil(long untilUs) {
     alertsOverdueUntilUs = untilUs;
   }

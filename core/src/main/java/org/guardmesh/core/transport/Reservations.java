@@ -13,26 +13,39 @@ final class Reservations {
 
   private static final int CAPACITY = 32;
 
-  private final Map<Long, Long> startUsByStream = new LinkedHashMap<>(0);
+  private record Reservation(long startUs, boolean isCommandBound) {}
 
-  void add(long stream, long nowUs) {
+  private final Map<Long, Reservation> reservationsByStream = new LinkedHashMap<>(0);
+
+  void add(long stream, boolean isCommandBound, long nowUs) {
     cancel(stream);
-    startUsByStream.put(stream, nowUs);
-    if (startUsByStream.size() > CAPACITY) {
-      cancel(startUsByStream.keySet().iterator().next());
+    reservationsByStream.put(stream, new Reservation(nowUs, isCommandBound));
+    if (reservationsByStream.size() > CAPACITY) {
+      cancel(reservationsByStream.keySet().iterator().next());
     }
   }
 
   /** Ends the reservation of a feed that has stopped sending. */
   void cancel(long stream) {
-    startUsByStream.remove(stream);
+    reservationsByStream.remove(stream);
   }
 
   /** Returns how many feeds' worth of load is reserved and not yet measured. */
   double getCount(long nowUs) {
+    return sumReservations(false, nowUs);
+  }
+
+  /** Returns the part of {@link #getCount} that loads the paths to command. */
+  double getCommandBoundCount(long nowUs) {
+    return sumReservations(true, nowUs);
+  }
+
+  private double sumReservations(boolean requiresCommandBound, long nowUs) {
     double count = 0;
-    for (long startUs : startUsByStream.values()) {
-      count += Math.max(0, 1 - (double) (nowUs - startUs) / DURATION_US);
+    for (Reservation reservation : reservationsByStream.values()) {
+      if (reservation.isCommandBound() || !requiresCommandBound) {
+        count += Math.max(0, 1 - (double) (nowUs - reservation.startUs()) / DURATION_US);
+      }
     }
     return count;
   }

@@ -1,15 +1,12 @@
 package org.guardmesh.core.transport;
 
 import java.util.List;
-import org.guardmesh.core.airtime.AdmissionController;
-import org.guardmesh.core.airtime.CongestionMeter;
 import org.guardmesh.core.airtime.FlowClass;
 import org.guardmesh.core.airtime.FlowRank;
 import org.guardmesh.core.airtime.PathLimit;
 import org.guardmesh.core.airtime.RadioAirtime;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.NodeContext;
-import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.routing.Flooder;
 import org.guardmesh.core.routing.gradient.CommandGradient;
 import org.guardmesh.core.routing.gradient.CommandPath;
@@ -20,44 +17,30 @@ import org.guardmesh.core.transport.message.LimitReport;
 
 /** The source's side of a stream: its announcements, its rank, its admission and its chunks. */
 public final class StreamWriter {
-  /** Below this load, the jam during which a stream was refused has ended. */
-  private static final double IDLE_LOAD = 0.3;
-
-  /** For this long after a jam, a forwarder whose meter lags may still stop the stream. */
-  private static final long JAM_RECOVERY_US = 3_000_000;
-
-  /** With more refused feeds in the venue, early returns would overload the channel again. */
-  private static final int MAX_TRANSIENT_REFUSAL_COUNT = 2;
-
   private static final double CROWDED_LOAD = 0.3;
 
   /** Feeds with at least this allowance, which are the best three, defer no keyframe. */
-  private static final double PROMPT_ALLOWANCE = 0.3;
+  private static final double PROMPT_ALLOWANCE = 0.38;
 
   private final NodeContext context;
   private final Flooder flooder;
   private final RadioAirtime airtime;
   private final CommandGradient gradient;
-  private final Reservations reservations;
-  private final StreamTable streams;
+  private final SourceAdmission admission;
   private final Stream stream;
-  private final AdmissionController treeAdmission = new AdmissionController();
-  private final AdmissionController pathAdmission = new AdmissionController();
   private final PathLimit uplinkLimit = new PathLimit();
   private final int[] nextSequences = new int[FlowRank.MAX_LAYER + 1];
   private final int[] frameCounts = new int[FlowRank.MAX_LAYER + 1];
   private FlowClass flowClass;
   private long start;
   private int version;
-  private long jammedUs = Timer.DISTANT_PAST_US;
 
   StreamWriter(
       NodeContext context,
       Flooder flooder,
       RadioAirtime airtime,
       CommandGradient gradient,
-      Reservations reservations,
-      StreamTable streams,
+      SourceAdmission admission,
       Stream stream,
       FlowClass flowClass,
       long start) {
@@ -65,8 +48,7 @@ public final class StreamWriter {
     this.flooder = flooder;
     this.airtime = airtime;
     this.gradient = gradient;
-    this.reservations = reservations;
-    this.streams = streams;
+    this.admission = admission;
     this.stream = stream;
     this.flowClass = flowClass;
     this.start = start;
@@ -79,7 +61,7 @@ public final class StreamWriter {
   public void setFlowClass(FlowClass newClass) {
     // A refusal says nothing about a pin or an emergency.
     if (newClass.compareTo(flowClass) < 0 && newClass != FlowClass.BASE && isRefused()) {
-      releaseAdmissions();
+      admission.release();
     }
     flowClass = newClass;
   }
@@ -90,24 +72,22 @@ public final class StreamWriter {
    */
   public void setStart(long start) {
     this.start = start;
-    releaseAdmissions();
+    admission.release();
   }
 
   /** Returns whether the stream has no airtime around its source, or on its path to command. */
   public boolean isRefused() {
-    return pathAdmission.isRefused() || isSuspended();
+    return getRefusal() != Announcement.Refusal.NONE;
   }
 
   /** Returns whether the stream has no airtime around its source, so that frames are discarded. */
   public boolean isSuspended() {
-    return treeAdmission.isRefused();
+    return getRefusal() == Announcement.Refusal.ALL;
   }
 
   /** Returns whether a jam during which the stream was refused has just ended. */
   public boolean hasJamEnded() {
-    return context.getNowUs() - jammedUs < JAM_RECOVERY_US
-        && airtime.getBaseLoad() < IDLE_LOAD
-        && !isJammed();
+    return admission.hasJamEnded(context.getNowUs());
   }
 
   public boolean isJammed() {
@@ -116,52 +96,12 @@ public final class StreamWriter {
 
   /** Returns the value of {@link Announcement#refusal}. */
   public Announcement.Refusal getRefusal() {
-    return isSuspended()
-        ? Announcement.Refusal.ALL
-        : pathAdmission.isRefused() ? Announcement.Refusal.COMMAND : Announcement.Refusal.NONE;
+    return admission.getRefusal();
   }
 
   /** Admits or refuses the stream around its source and, if {@code isCommandBound}, on its path. */
   public void reserve(boolean isCommandBound) {
-    long nowUs = context.getNowUs();
-    if (!isCommandBound && pathAdmission.isAdmitted()) {
-      pathAdmission.release();
-    }
-    if (treeAdmission.isAdmitted() && (pathAdmission.isAdmitted() || !isCommandBound)) {
-      return;
-    }
-    airtime.updateIfDue();
-    // A pin or an emergency takes its airtime from routine feeds, which the terminator stops.
-    boolean isRoutine = flowClass.compareTo(FlowClass.BASE) >= 0;
-    CongestionMeter meter = airtime.getMeter();
-    double reserved =
-        (isRoutine ? reservations.getCount(nowUs) * meter.getStartLoad() : 0)
-            - meter.getAllowance(getRank());
-    double treeHeadroom = airtime.getMeter().getHeadroom(getRank()) - reserved;
-    double pathHeadroom =
-        isRoutine && gradient.getBestPath() == CommandPath.MESH
-            ? gradient.getPathHeadroom().getHeadroom() - reserved
-            : 1;
-    if (hasJamEnded()) {
-      treeAdmission.endHold();
-      pathAdmission.endHold();
-    }
-    jammedUs = isRefused() && meter.isJammed() ? nowUs : jammedUs;
-    if (streams.countRefusedBefore(FlowRank.NO_CUTOFF) > MAX_TRANSIENT_REFUSAL_COUNT) {
-      // The path's headroom arrives late, so all of these feeds would take the same.
-      pathAdmission.requireFullHeadroom();
-    }
-    int waitingCount = isRefused() && !hasJamEnded() ? streams.countRefusedBefore(getRank()) : 0;
-
-    // Nothing is gained by resuming a feed that nobody wants, or one that a jam would stop again.
-    boolean staysSuspended =
-        isSuspended()
-            && (flowClass == FlowClass.UNREQUESTED_BASE
-                || (isJammed() && streams.countFeedsBefore(getRank()) > 0));
-    treeAdmission.update(staysSuspended ? -1 : treeHeadroom, waitingCount, nowUs);
-    if (isCommandBound && !isSuspended()) {
-      pathAdmission.update(pathHeadroom, waitingCount, nowUs);
-    }
+    admission.reserve(getRank(), isCommandBound, context.getNowUs());
   }
 
   /** Floods the stream's state for {@code hopLimit} hops. */
@@ -191,7 +131,8 @@ public final class StreamWriter {
             isStarting,
             getRank(),
             intervalUs,
-            getRefusal());
+            getRefusal(),
+            isStarting || admission.hasPathReservation());
     stream.onAnnouncement(announcement);
     return announcement;
   }
@@ -240,11 +181,8 @@ public final class StreamWriter {
     long nowUs = context.getNowUs();
     if (report.level() != FlowRank.REFUSED_LEVEL) {
       uplinkLimit.onReport(report.level(), nowUs);
-    } else if (report.isTree()) {
-      treeAdmission.terminate(nowUs);
-      pathAdmission.release();
     } else {
-      pathAdmission.terminate(nowUs);
+      admission.terminate(report.isTree(), nowUs);
     }
   }
 
@@ -255,11 +193,6 @@ public final class StreamWriter {
         : Math.min(
             level,
             (int) Math.max(FlowRank.BASE_LEVEL, Math.round(gradient.getPathHeadroom().getLevel())));
-  }
-
-  private void releaseAdmissions() {
-    treeAdmission.release();
-    pathAdmission.release();
   }
 
   private long getRank() {

@@ -155,8 +155,7 @@ public final class Transport {
             flooder,
             airtime,
             gradient,
-            reservations,
-            streams,
+            new SourceAdmission(airtime, gradient, reservations, streams),
             stream,
             flowClass,
             takeStart());
@@ -213,7 +212,7 @@ public final class Transport {
         || announcement.refusal() == Announcement.Refusal.ALL) {
       reservations.cancel(stream.getId());
     } else if (isStarting && !FlowRank.isVoice(announcement.baseRank())) {
-      reservations.add(stream.getId(), context.getNowUs());
+      reservations.add(stream.getId(), announcement.isCommandBound(), context.getNowUs());
       airtime.onKeyframe();
     }
   }

@@ -29,6 +29,15 @@ class RadioAirtimeTest {
   }
 
   @Test
+  void jamEndsEnhancementEvenForALoneSmallFeed() {
+    node.foreignPercent = 75;
+    node.settle();
+
+    assertThat(node.meter.getUtilization()).isLessThan(RadioAirtime.FULL_ENHANCEMENT_UTILIZATION);
+    assertThat(node.airtime.getLevel(feed)).isEqualTo(FlowRank.BASE_LEVEL);
+  }
+
+  @Test
   void enhancementLimitsItself() {
     node.addTraffic(feed, FlowMeter.Usage.ENHANCEMENT, 90);
     node.settle();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TerminatorTest {
@@ -53,6 +54,45 @@ class TerminatorTest {
     node.settle();
 
     assertThat(node.victims).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"TREE", "TRANSIT"})
+  void pathToCommandToleratesMoreLoadThanTrees(FlowMeter.Usage usage) {
+    node.addFlows(FlowClass.BASE, 8, 0).forEach(feed -> node.addTraffic(feed, usage, FEED_PERCENT));
+    node.settle();
+
+    assertThat(node.victims.isEmpty()).isEqualTo(usage == FlowMeter.Usage.TRANSIT);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"BASE", "PINNED_BASE"})
+  void pinnedFeedYieldsOnlyToVoiceThatStaysLate(FlowClass flowClass) {
+    FlowMeter talker = node.addFlow(FlowClass.VOICE, 20);
+    FlowMeter feed = node.addFlow(flowClass, 70);
+    node.settle();
+
+    talker.onLateChunk(4);
+    node.runForMs(300);
+    assertThat(node.victims.isEmpty()).isEqualTo(flowClass == FlowClass.PINNED_BASE);
+
+    node.runWithLateChunks(talker, 300);
+    assertThat(node.victims).containsExactly(feed);
+  }
+
+  @Test
+  void pathToCommandLosesItsToleranceOnceChunksAreLate() {
+    List<FlowMeter> feeds = node.addFlows(FlowClass.BASE, 8, 0);
+    feeds.forEach(feed -> node.addTraffic(feed, FlowMeter.Usage.TRANSIT, FEED_PERCENT));
+    node.settle();
+
+    // Too few for any one feed to count as late.
+    for (int count = 0; count < 10; count++) {
+      feeds.forEach(feed -> feed.onLateChunk(0.2));
+      node.runForMs(100);
+    }
+
+    assertThat(node.victims).startsWith(feeds.get(7));
   }
 
   @Test

@@ -18,14 +18,14 @@ class ReservationsTest {
 
   @Test
   void feedsThatStartTogetherAddUp() {
-    IntStream.range(0, 14).forEach(stream -> reservations.add(stream, START_US));
+    IntStream.range(0, 14).forEach(stream -> reservations.add(stream, true, START_US));
 
     assertThat(reservations.getCount(START_US)).isCloseTo(14, within(1e-9));
   }
 
   @Test
   void reservationFadesAsTheMetersTakeOver() {
-    reservations.add(1, START_US);
+    reservations.add(1, true, START_US);
 
     assertThat(reservations.getCount(START_US + 300_000)).isStrictlyBetween(0.0, 1.0);
     assertThat(reservations.getCount(START_US + 3_000_000)).isZero();
@@ -33,9 +33,9 @@ class ReservationsTest {
 
   @Test
   void feedHasOneReservationUntilItIsCancelled() {
-    reservations.add(1, START_US);
-    reservations.add(1, START_US);
-    reservations.add(2, START_US);
+    reservations.add(1, true, START_US);
+    reservations.add(1, true, START_US);
+    reservations.add(2, true, START_US);
 
     reservations.cancel(2);
 
@@ -44,9 +44,9 @@ class ReservationsTest {
 
   @Test
   void fullTableKeepsTheNewestStarts() {
-    IntStream.range(0, 1_000).forEach(stream -> reservations.add(stream, 0));
+    IntStream.range(0, 1_000).forEach(stream -> reservations.add(stream, true, 0));
 
-    reservations.add(1_000, START_US);
+    reservations.add(1_000, true, START_US);
 
     assertThat(reservations.getCount(START_US)).isEqualTo(1.0);
   }

@@ -68,6 +68,16 @@ class StreamWriterTest {
   }
 
   @Test
+  void feedsThatOnlyGuardsWatchReserveNothingOnThePathToCommand() {
+    writer.reserve(false);
+    node.announceOtherFeeds(true, false);
+
+    writer.reserve(true);
+
+    assertThat(writer.isRefused()).isFalse();
+  }
+
+  @Test
   void commandsLaterRequestNeedsItsOwnReservation() {
     writer.reserve(true);
     writer.reserve(false);
@@ -192,19 +202,7 @@ class StreamWriterTest {
   @Test
   void terminationAtTheSourceSuspendsTheFeed() {
     writer.reserve(false);
-    node.send(
-        DOWNSTREAM_ID,
-        new SymbolRequest(
-            writer.getStream().getId(),
-            OWN_ID,
-            false,
-            false,
-            0,
-            0xffff,
-            List.of(),
-            0,
-            List.of(DOWNSTREAM_ID)));
-    node.runForMs(5);
+    subscribeNeighbor();
     writer.append(0, node.context.getNowUs(), List.of(new byte[100]), true, false, false, 0);
     node.runForMs(10);
 
@@ -233,6 +231,23 @@ class StreamWriterTest {
   }
 
   @Test
+  void sourceAddsAParitySymbolToEnhancement() {
+    subscribeNeighbor();
+
+    writer.append(
+        1,
+        node.context.getNowUs(),
+        List.of(new byte[2 * TestChunk.SYMBOL_BYTES]),
+        false,
+        false,
+        false,
+        0);
+    node.runForMs(50);
+
+    assertThat(node.takeMessages(Symbol.class)).hasSize(3);
+  }
+
+  @Test
   void sourceWithoutSubscribersSendsOnlyAKeyframeThatViewersWaitFor() {
     writer.append(0, node.context.getNowUs(), List.of(new byte[100]), true, false, false, 0);
     node.runForMs(50);
@@ -243,6 +258,38 @@ class StreamWriterTest {
     node.runForMs(50);
 
     assertThat(node.takeMessages(Symbol.class)).isNotEmpty();
+  }
+
+  @Test
+  void feedBesideCommandNeedsNoPathReservationAndGoesByCustody() {
+    node.setLoss(TransportFixture.SCREEN_ID, 0);
+    node.runForMs(10_000);
+    writer.reserve(false);
+    node.announceOtherFeeds(true);
+
+    writer.reserve(true);
+    publish(0);
+
+    assertThat(writer.isRefused()).isFalse();
+    assertThat(takePushedLayers()).isEmpty();
+    assertThat(node.takeMessages(Symbol.class))
+        .anyMatch(symbol -> symbol.getBurst().custody() != null);
+  }
+
+  private void subscribeNeighbor() {
+    node.send(
+        DOWNSTREAM_ID,
+        new SymbolRequest(
+            writer.getStream().getId(),
+            OWN_ID,
+            false,
+            false,
+            0,
+            0xffff,
+            List.of(),
+            0,
+            List.of(DOWNSTREAM_ID)));
+    node.runForMs(5);
   }
 
   private void reserveForMs(int durationMs) {
@@ -275,6 +322,7 @@ class StreamWriterTest {
 
   private List<Integer> takePushedLayers() {
     return node.takeMessages(AnypathFrame.class).stream()
+        .filter(frame -> frame.part() != null)
         .map(frame -> frame.part().getBurst().chunk().getLayer())
         .toList();
   }

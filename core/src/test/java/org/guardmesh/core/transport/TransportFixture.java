@@ -55,7 +55,7 @@ public final class TransportFixture {
   public static final int FRAME_INTERVAL_MS = 133;
 
   private static final int GATEWAY_ID = 7;
-  private static final int SCREEN_ID = 8;
+  static final int SCREEN_ID = 8;
 
   /** With this many more neighbors, device 1 is in a crowd and not on a thin chain. */
   private static final int CROWD_BYSTANDER_COUNT = 3;
@@ -212,6 +212,10 @@ public final class TransportFixture {
 
   /** Announces many watched feeds that are older than any of device 1. */
   public void announceOtherFeeds(boolean isStarting) {
+    announceOtherFeeds(isStarting, true);
+  }
+
+  public void announceOtherFeeds(boolean isStarting, boolean isCommandBound) {
     for (int source = 100; source < 120; source++) {
       long stream = StreamId.create(source, 0, 0, MediaProfile.VIDEO);
       transport.addAnnouncement(
@@ -224,7 +228,8 @@ public final class TransportFixture {
               isStarting,
               getRank(stream),
               60_000_000,
-              Announcement.Refusal.NONE));
+              Announcement.Refusal.NONE,
+              isCommandBound));
     }
   }
 
@@ -244,7 +249,8 @@ public final class TransportFixture {
             false,
             getRank(stream),
             60_000_000,
-            refusal));
+            refusal,
+            true));
     return streams.get(stream);
   }
 

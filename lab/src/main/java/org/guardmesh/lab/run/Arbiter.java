@@ -52,6 +52,7 @@ final class Arbiter implements AutoCloseable {
   private final List<String> lostPeers = new ArrayList<>();
   private long modelTimeUs = Long.MIN_VALUE;
   private long watermarkUs = Long.MIN_VALUE / 2;
+  private boolean hasRealTimePriority;
   private volatile boolean isClosed;
 
   /** Starts the thread, which runs the model once {@code clock} has its epoch. */
@@ -132,7 +133,8 @@ final class Arbiter implements AutoCloseable {
                 Histograms.encode(modelLagUs),
                 Histograms.encode(replica.getTransitUs()),
                 replica.getLocalReceptionCount(),
-                List.copyOf(lostPeers)));
+                List.copyOf(lostPeers),
+                hasRealTimePriority));
   }
 
   /**
@@ -165,6 +167,7 @@ final class Arbiter implements AutoCloseable {
   }
 
   private void runTicks() {
+    hasRealTimePriority = RealTimePriority.requestForCurrentThread();
     long tickEndNs = System.nanoTime();
     while (!isClosed) {
       for (Runnable task = inbox.poll(); task != null; task = inbox.poll()) {

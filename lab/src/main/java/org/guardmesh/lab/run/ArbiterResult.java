@@ -12,4 +12,8 @@ import java.util.List;
  * @param lostPeers the hosts whose connection to this one ended early
  */
 record ArbiterResult(
-    byte[] modelLag, byte[] transit, long localReceptionCount, List<String> lostPeers) {}
+    byte[] modelLag,
+    byte[] transit,
+    long localReceptionCount,
+    List<String> lostPeers,
+    boolean hasRealTimePriority) {}

@@ -1,10 +1,14 @@
 package org.guardmesh.lab.run;
 
+import java.io.File;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.IntFunction;
 import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.core.platform.Role;
@@ -19,6 +23,9 @@ import org.guardmesh.node.NodeMain;
 final class ClassArchive {
   /** For fewer nodes, the training run takes longer than the archive saves. */
   private static final int MIN_NODE_COUNT = 32;
+
+  /** The launcher names a directory that each build replaces. */
+  private static final String CACHE_DIRECTORY_PROPERTY = "guardmesh.cache_directory";
 
   private static final int ARCHIVING_DEVICE_ID = 1;
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
@@ -40,12 +47,48 @@ final class ClassArchive {
 
   /** Returns the JVM options with which {@code nodeCount} nodes share an archive, if that pays. */
   static List<String> prepare(int nodeCount, Path outputDirectory) throws IOException {
-    if (nodeCount < MIN_NODE_COUNT || !isSupported()) {
+    String cacheDirectory = System.getProperty(CACHE_DIRECTORY_PROPERTY);
+    return prepare(
+        nodeCount,
+        outputDirectory,
+        cacheDirectory != null && Files.isWritable(Path.of(cacheDirectory))
+            ? Path.of(cacheDirectory)
+            : outputDirectory);
+  }
+
+  /** Does the same, and reuses an archive in {@code cacheDirectory} for any number of nodes. */
+  static List<String> prepare(int nodeCount, Path outputDirectory, Path cacheDirectory)
+      throws IOException {
+    if (!isSupported()) {
       return List.of();
     }
-    Path archive = outputDirectory.resolve("node-classes.jsa").toAbsolutePath();
-    Path trainingDirectory = outputDirectory.resolve("class-archive-training");
-    Files.deleteIfExists(archive);
+    Path archive = cacheDirectory.resolve(computeFileName()).toAbsolutePath();
+    if (!Files.exists(archive)) {
+      if (nodeCount < MIN_NODE_COUNT) {
+        return List.of();
+      }
+      // Concurrent runs, and those after a power loss, must never map a partial archive.
+      Path partial = Path.of(archive + "." + UUID.randomUUID());
+      runTraining(partial, outputDirectory.resolve("class-archive-training"));
+      try (FileChannel file = FileChannel.open(partial)) {
+        file.force(true);
+      }
+      Files.move(partial, archive, StandardCopyOption.ATOMIC_MOVE);
+    }
+    return List.of("-XX:SharedArchiveFile=" + archive);
+  }
+
+  /** An archive fits only one JVM build and one set of jars. */
+  private static String computeFileName() {
+    StringBuilder key = new StringBuilder(System.getProperty("java.home") + Runtime.version());
+    for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
+      File file = new File(entry);
+      key.append(entry).append(file.isFile() ? file.length() + "@" + file.lastModified() : "");
+    }
+    return "node-classes-" + Integer.toHexString(key.toString().hashCode()) + ".jsa";
+  }
+
+  private static void runTraining(Path archive, Path trainingDirectory) throws IOException {
     List<Device> devices =
         List.of(
             createDevice(2, Role.GUARD, 0),
@@ -62,7 +105,6 @@ final class ClassArchive {
       cluster.waitForEnd(TIMEOUT);
     }
     DeviceFiles.deleteTree(trainingDirectory);
-    return List.of("-XX:SharedArchiveFile=" + archive);
   }
 
   /** The JVM archives classes from jars only, and a build may run its tests from directories. */

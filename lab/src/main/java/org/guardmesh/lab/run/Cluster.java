@@ -91,8 +91,14 @@ public final class Cluster implements AutoCloseable {
     RunPlan plan = RunPlan.create(scenario, options.hosts());
 
     NodeLauncher.checkMemory(plan.countLocalDevices());
-    List<String> jvmOptions = ClassArchive.prepare(plan.countLocalDevices(), directory);
-    return launch(plan, directory, options, history, deviceId -> jvmOptions);
+    // All hosts wait for the slowest, and a restart on any of them is faster with the archive.
+    List<String> jvmOptions = ClassArchive.prepare(scenario.devices().size(), directory);
+    Cluster cluster = launch(plan, directory, options, history, deviceId -> jvmOptions);
+    Threads.startThread(
+        "client-warm-up",
+        Threads.wrapTask(
+            cluster.outcome, () -> ClientWarmUp.simulateIncident(scenario, event -> {})));
+    return cluster;
   }
 
   static Cluster launch(

@@ -2,13 +2,13 @@ package org.guardmesh.lab.run;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.timeout.ReadTimeoutHandler;
-import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
@@ -37,7 +37,10 @@ final class Connection extends ByteToMessageDecoder {
 
   private final Channel channel;
   private final Listener listener;
-  private @Nullable ByteBuf pending;
+
+  /** Reused, because the pooled allocator makes new chunks for a thread that is no event loop. */
+  private final ByteBuf pending = Unpooled.buffer(1 << 12);
+
   private @Nullable Throwable failure;
 
   Connection(Channel channel, Listener listener) {
@@ -55,9 +58,6 @@ final class Connection extends ByteToMessageDecoder {
   synchronized void write(MessageKind kind, Consumer<ByteBuf> bodyWriter) {
     if (!channel.isOpen()) {
       return;
-    }
-    if (pending == null) {
-      pending = channel.alloc().ioBuffer(1 << 12);
     }
     int start = pending.writerIndex();
     pending.writeInt(0).writeByte(kind.ordinal());
@@ -107,7 +107,6 @@ final class Connection extends ByteToMessageDecoder {
   @Override
   public void channelInactive(ChannelHandlerContext context) throws Exception {
     super.channelInactive(context);
-    ReferenceCountUtil.release(takePending());
     listener.onClose(failure);
   }
 
@@ -118,12 +117,15 @@ final class Connection extends ByteToMessageDecoder {
   }
 
   private synchronized boolean hasPending() {
-    return pending != null;
+    return pending.isReadable();
   }
 
   private synchronized @Nullable ByteBuf takePending() {
-    ByteBuf messages = pending;
-    pending = null;
+    if (!pending.isReadable()) {
+      return null;
+    }
+    ByteBuf messages = channel.alloc().ioBuffer(pending.readableBytes()).writeBytes(pending);
+    pending.clear();
     return messages;
   }
 }

@@ -21,11 +21,15 @@ import org.guardmesh.node.net.EmulatorSignals;
 final class HostResources implements AutoCloseable {
   private static final long EXIT_TIMEOUT_S = 20;
 
+  /** A store to a file that is mapped from a disk can block for as long as a writeback takes. */
+  private static final Path MEMORY_DIRECTORY = Path.of("/dev/shm");
+
   private final Scenario scenario;
   private final Path directory;
   private final RunOptions options;
   private final CompletableFuture<?> outcome;
   private final VenueAuthority authority;
+  private final Path signalsFile;
   private final EmulatorSignals signals;
   private final NodeLauncher launcher;
   private final String relayIds;
@@ -55,9 +59,13 @@ final class HostResources implements AutoCloseable {
             .filter(device -> device.role() == Role.RELAY)
             .map(device -> String.valueOf(device.id()))
             .collect(Collectors.joining(" "));
-    Files.deleteIfExists(getSignalsFile());
-    signals = new EmulatorSignals(getSignalsFile());
-    launcher = new NodeLauncher(plan.countLocalDevices(), jvmOptions);
+    signalsFile =
+        Files.createTempFile(
+            Files.isWritable(MEMORY_DIRECTORY) ? MEMORY_DIRECTORY : this.directory,
+            "guardmesh-signals-",
+            ".bin");
+    signals = new EmulatorSignals(signalsFile);
+    launcher = new NodeLauncher(plan.countLocalDevices(), jvmOptions, signalsFile);
   }
 
   Scenario getScenario() {
@@ -81,7 +89,7 @@ final class HostResources implements AutoCloseable {
   }
 
   Path getSignalsFile() {
-    return directory.resolve("signals.bin");
+    return signalsFile;
   }
 
   NodeLauncher getLauncher() {
@@ -135,12 +143,13 @@ final class HostResources implements AutoCloseable {
         .join();
     processes.forEach(NodeProcess::kill);
     processes.forEach(NodeProcess::waitForExit);
-    for (SocketChannel reservation : portReservations) {
-      try {
+    try {
+      for (SocketChannel reservation : portReservations) {
         reservation.close();
-      } catch (IOException failure) {
-        throw new UncheckedIOException(failure);
       }
+      Files.deleteIfExists(signalsFile);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
     }
   }
 }

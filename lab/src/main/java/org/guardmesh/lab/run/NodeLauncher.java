@@ -17,17 +17,25 @@ import org.guardmesh.node.NodeMain;
 
 /** Starts and signals this host's node processes. */
 final class NodeLauncher implements AutoCloseable {
-  private static final long NODE_MEMORY_MB = 65;
+  private static final long NODE_MEMORY_MB = 80;
 
-  /** Flags that bring a node to about 55 MB and 15 threads. */
+  /** Flags that bring a node to about 70 MB and 15 threads. */
   private static final List<String> LEAN_OPTIONS =
       List.of(
           "-XX:+UseSerialGC",
           "-XX:TieredStopAtLevel=1",
           "-XX:CICompilerCount=1",
-          "-Xms16m",
+          // The heap starts with room for a camera, because each growth takes a full collection.
+          "-Xms30m",
           "-Xmx96m",
-          "-Xmn4m",
+          "-XX:MinHeapFreeRatio=15",
+          "-XX:+AlwaysPreTouch",
+          // A survivor space holds the recent frames, whose promotion would fill the old
+          // generation.
+          "-Xmn10m",
+          "-XX:SurvivorRatio=3",
+          "-XX:TargetSurvivorRatio=90",
+          "-XX:MaxTenuringThreshold=3",
           "-Xss256k",
           "-XX:ReservedCodeCacheSize=24m",
           "-XX:-UsePerfData",
@@ -40,7 +48,8 @@ final class NodeLauncher implements AutoCloseable {
 
   /**
    * Java cannot send SIGSTOP, so a shell does. When the launcher dies, the shell continues every
-   * process that it stopped, which then reads the end of its own input and exits.
+   * process that it stopped, which then reads the end of its own input and exits. It also deletes
+   * the signals file.
    */
   private static final String SIGNAL_SCRIPT =
       """
@@ -51,6 +60,7 @@ final class NodeLauncher implements AutoCloseable {
         stopped="$stopped $pid"
       done
       for pid in $stopped; do kill -s CONT "$pid"; done
+      rm -f "$1"
       """;
 
   private final IntFunction<List<String>> extraOptions;
@@ -58,12 +68,13 @@ final class NodeLauncher implements AutoCloseable {
   private final Writer signalShell;
 
   /** Creates a launcher that adds {@code extraOptions}, by device ID, to each JVM's options. */
-  NodeLauncher(int nodeCount, IntFunction<List<String>> extraOptions) throws IOException {
+  NodeLauncher(int nodeCount, IntFunction<List<String>> extraOptions, Path signalsFile)
+      throws IOException {
     commandPrefix =
         nodeCount > Runtime.getRuntime().availableProcessors() ? NICE_COMMAND : List.of();
     this.extraOptions = extraOptions;
     signalShell =
-        new ProcessBuilder("sh", "-c", SIGNAL_SCRIPT)
+        new ProcessBuilder("sh", "-c", SIGNAL_SCRIPT, "sh", signalsFile.toString())
             .redirectOutput(ProcessBuilder.Redirect.DISCARD)
             .redirectError(ProcessBuilder.Redirect.DISCARD)
             .start()

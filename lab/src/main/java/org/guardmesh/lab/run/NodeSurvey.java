@@ -14,12 +14,14 @@ import org.guardmesh.lab.client.HarnessClock;
 /** Collects what one shard's nodes forward, count and use, on the shard's client event loop. */
 final class NodeSurvey {
   private static final long FEED_PERIOD_US = 2_000_000;
+  private static final long LOAD_PERIOD_US = 1_000_000;
 
   /** The wait for the nodes' counters. It also keeps the nodes up until every shard has ended. */
   private static final long REPLY_WAIT_US = 1_000_000;
 
   private final Map<Integer, RealDevice> devices;
   private final Executor worker;
+  private final HostLoadMeter loadMeter = new HostLoadMeter(HostLoadMeter.STATISTICS_FILE);
   private final Map<ShardResult.Forwarding, Integer> feedSampleCounts = new LinkedHashMap<>();
   private final Map<String, Long> counters = new TreeMap<>();
   private final List<CompletableFuture<ProcessUsage>> usages = new ArrayList<>();
@@ -30,6 +32,7 @@ final class NodeSurvey {
   }
 
   void start(HarnessClock clock) {
+    clock.schedulePeriodically(0, LOAD_PERIOD_US, loadMeter::takeSample);
     int index = 0;
     for (Map.Entry<Integer, RealDevice> entry : devices.entrySet()) {
       clock.schedule(0, () -> restartUsage(entry.getValue()));
@@ -58,7 +61,9 @@ final class NodeSurvey {
     List<ProcessUsage> measured = usages.stream().map(CompletableFuture::join).toList();
     List<ShardResult.Forwarding> feeds = new ArrayList<>();
     feedSampleCounts.forEach((feed, count) -> feeds.addAll(Collections.nCopies(count, feed)));
-    return new ShardResult(lag, arbiter, clockErrorUs, lastStartUs, measured, counters, feeds);
+    RunResult.HostLoad load = loadMeter.createResult(arbiter.hasRealTimePriority());
+    return new ShardResult(
+        lag, arbiter, load, clockErrorUs, lastStartUs, measured, counters, feeds);
   }
 
   private void restartUsage(RealDevice device) {

@@ -33,7 +33,7 @@ final class PeerLinks implements AutoCloseable {
 
   private final RunPlan plan;
   private final Listener listener;
-  private final EventLoop loop = Threads.createEventLoop("peers");
+  private final EventLoop loop = Threads.createRealTimeEventLoop("peers");
   private final Map<Integer, Link> linksByHost = new ConcurrentHashMap<>();
   private final List<Link> links = new CopyOnWriteArrayList<>();
   private final AtomicBoolean isConnecting = new AtomicBoolean();

@@ -122,6 +122,17 @@ public final class ProcessRun {
               "The emulator stalled for %.0f ms, which can break a promise that has a time limit.",
               result.modelLag().maxMs()));
     }
+    List<String> saturatedHosts =
+        result.loadsByHost().entrySet().stream()
+            .filter(entry -> entry.getValue().isSaturated())
+            .map(Map.Entry::getKey)
+            .toList();
+    if (!saturatedHosts.isEmpty()) {
+      out.println(
+          "The cores of "
+              + String.join(", ", saturatedHosts)
+              + " were saturated for at least a second, which delays the nodes: use more hosts.");
+    }
     if (!result.brokenLinks().isEmpty()) {
       out.println(
           "Frames were lost with the connection from "
@@ -170,6 +181,7 @@ public final class ProcessRun {
     harness.put("lag", result.lag());
     harness.put("model_lag", result.modelLag());
     harness.put("lag_by_host", result.lagsByHost());
+    harness.put("load_by_host", result.loadsByHost());
     harness.put("transit", result.transit());
     harness.put("receptions", result.receptionCount());
     harness.put("replayed_receptions", result.replayedReceptionCount());

@@ -153,8 +153,7 @@ final class RealDevice {
         "emulator_media",
         device.getMedia().stream().map(Medium::name).collect(Collectors.joining(" ")));
     settings.put("emulator_relays", environment.host().getRelayIds());
-    settings.put(
-        "emulator_signals", files.directory().relativize(environment.host().getSignalsFile()));
+    settings.put("emulator_signals", environment.host().getSignalsFile());
     settings.put("clock_origin_us", clockOriginUs);
     settings.put("clock_drift_ppm", driftPpm);
     settings.put("wall_clock_offset_ms", wallClockOffsetMs);

@@ -33,6 +33,7 @@ public record RunResult(
     Lag lag,
     Lag modelLag,
     Map<String, Lag> lagsByHost,
+    Map<String, HostLoad> loadsByHost,
     Lag transit,
     long receptionCount,
     long replayedReceptionCount,
@@ -57,6 +58,21 @@ public record RunResult(
     }
   }
 
+  /**
+   * What can explain a host's lag. The shares are of all its cores' time, in the worst second.
+   *
+   * @param maxBusyShare the time that was not idle, which includes the stolen time
+   * @param maxStealShare the time that a hypervisor withheld
+   */
+  public record HostLoad(double maxBusyShare, double maxStealShare, boolean hasRealTimePriority) {
+    private static final double SATURATED_SHARE = 0.95;
+
+    /** With real-time priority, the lag stays low although the nodes wait for cores. */
+    boolean isSaturated() {
+      return maxBusyShare >= SATURATED_SHARE;
+    }
+  }
+
   /** Devices that went down at {@code timeS} because their host stopped answering. */
   public record HostLoss(String host, double timeS, DeviceIds devices) {}
 
@@ -70,12 +86,14 @@ public record RunResult(
     Collection<ShardResult> shards = resultsByShard.values();
     Map<String, List<byte[]>> lagHistogramsByHost = new LinkedHashMap<>();
     Map<String, ArbiterResult> arbitersByHost = new LinkedHashMap<>();
+    Map<String, HostLoad> loadsByHost = new LinkedHashMap<>();
     arbitersByHost.put(plan.hosts().names().get(0), firstArbiter);
     resultsByShard.forEach(
         (index, shard) -> {
           String host = plan.getHostName(plan.shards().get(index));
           lagHistogramsByHost.computeIfAbsent(host, unused -> new ArrayList<>()).add(shard.lag());
           arbitersByHost.putIfAbsent(host, shard.arbiter());
+          loadsByHost.putIfAbsent(host, shard.load());
         });
     Collection<ArbiterResult> arbiters = arbitersByHost.values();
     Map<String, Lag> lagsByHost = new LinkedHashMap<>();
@@ -98,6 +116,7 @@ public record RunResult(
         Lag.of(shards.stream().map(ShardResult::lag)),
         Lag.of(arbiters.stream().map(ArbiterResult::modelLag)),
         lagsByHost,
+        loadsByHost,
         Lag.of(arbiters.stream().map(ArbiterResult::transit)),
         arbiters.stream().mapToLong(ArbiterResult::localReceptionCount).sum(),
         reference.receptionCount(),

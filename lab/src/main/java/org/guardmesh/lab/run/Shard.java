@@ -29,7 +29,7 @@ final class Shard implements Connection.Listener, AutoCloseable {
 
   private final HostResources host;
   private final SharedClock clock;
-  private final EventLoop networkLoop = Threads.createEventLoop("distributor");
+  private final EventLoop networkLoop = Threads.createRealTimeEventLoop("distributor");
   private final EventLoop clientLoop = Threads.createEventLoop("clients");
   private final ExecutorService worker = Threads.createWorker("processes");
   private final Connection coordinator;

@@ -15,6 +15,7 @@ import java.util.Map;
 record ShardResult(
     byte[] lag,
     ArbiterResult arbiter,
+    RunResult.HostLoad load,
     double clockErrorUs,
     long lastStartUs,
     List<ProcessUsage> usages,

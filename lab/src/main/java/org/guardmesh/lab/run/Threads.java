@@ -20,6 +20,13 @@ final class Threads {
         .next();
   }
 
+  /** Creates an event loop with {@link RealTimePriority}, where the system grants it. */
+  static EventLoop createRealTimeEventLoop(String name) {
+    EventLoop loop = createEventLoop(name);
+    loop.execute(RealTimePriority::requestForCurrentThread);
+    return loop;
+  }
+
   static ExecutorService createWorker(String name) {
     return Executors.newSingleThreadExecutor(new DefaultThreadFactory(name, true));
   }

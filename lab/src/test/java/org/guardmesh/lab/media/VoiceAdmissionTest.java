@@ -8,27 +8,40 @@ import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.lab.history.HistoryEvent;
 import org.guardmesh.lab.scenario.ScenarioReader;
 import org.guardmesh.lab.testing.TestRun;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Devices 1 to 32 start to talk in that order and overload the mesh; then 33 has an emergency. */
 class VoiceAdmissionTest {
-  @Test
-  void newestTalkersAreRefusedAndAnEmergencyIsNot() {
+  /** Talkers stand in columns, and each column is 10 m closer to command than the one before. */
+  private static final int COLUMN_SIZE = 8;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void newestTalkersAreRefusedAndAnEmergencyIsNot(long seed) {
     TestRun run =
         new TestRun(
-                ScenarioReader.readScenario(
-                    Path.of("../scenarios/regressions/emergency-call.yaml")),
+                ScenarioReader.readScenario(Path.of("../scenarios/regressions/emergency-call.yaml"))
+                    .withSeed(seed),
                 MeshNode::new)
             .finish();
 
     run.assertPassed();
     List<HistoryEvent.TalkRefused> refusals = run.getEvents(HistoryEvent.TalkRefused.class);
     assertThat(refusals).extracting(HistoryEvent.TalkRefused::reason).containsOnly("no_airtime");
-    assertThat(refusals)
-        .extracting(HistoryEvent.TalkRefused::device)
-        .contains(25, 26, 27, 28, 29, 30, 31, 32)
-        .doesNotContain(1, 2, 3, 4, 5, 6, 7, 8)
-        .doesNotContain(33);
+    List<Integer> refusedIds =
+        refusals.stream().map(HistoryEvent.TalkRefused::device).distinct().toList();
+    assertThat(refusedIds)
+        .hasSizeGreaterThanOrEqualTo(COLUMN_SIZE)
+        .allMatch(id -> id > COLUMN_SIZE && id <= 32);
+    assertThat(refusedIds).contains(26, 27, 28, 29, 30, 31, 32);
+    // Rank applies at each bottleneck, so a mild overload can spare talker 25 at the corner.
+    if (refusedIds.stream().anyMatch(id -> id <= 22)) {
+      assertThat(refusedIds).contains(25);
+    }
+    assertThat(refusedIds)
+        .as("the newer talker on a refused talker's way to command is refused too")
+        .allMatch(id -> id + COLUMN_SIZE > 32 || refusedIds.contains(id + COLUMN_SIZE));
     assertThat(run.getEvents(HistoryEvent.TalkGrant.class))
         .extracting(HistoryEvent.TalkGrant::device)
         .containsOnlyOnce(33);

@@ -17,8 +17,12 @@ class ClassArchiveTest {
 
     List<String> options = ClassArchive.prepare(100, directory);
 
-    Path archive = directory.resolve("node-classes.jsa");
-    assertThat(options).containsExactly("-XX:SharedArchiveFile=" + archive);
-    assertThat(archive).isNotEmptyFile();
+    assertThat(options).hasSize(1);
+    Path archive = Path.of(options.get(0).replace("-XX:SharedArchiveFile=", ""));
+    assertThat(archive).hasParent(directory).isNotEmptyFile();
+
+    Path laterOutputDirectory = directory.resolve("later");
+    assertThat(ClassArchive.prepare(3, laterOutputDirectory, directory)).isEqualTo(options);
+    assertThat(laterOutputDirectory).as("a second training run's directory").doesNotExist();
   }
 }

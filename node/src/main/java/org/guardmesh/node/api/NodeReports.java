@@ -6,18 +6,23 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.core.api.session.Sessions;
+import org.guardmesh.core.crypto.Member;
 import org.guardmesh.core.crypto.Roster;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.AccessClass;
 import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.service.call.Call;
 import org.guardmesh.core.service.footage.FootageService;
 import org.guardmesh.core.service.footage.RecorderStatus;
 import org.guardmesh.core.service.presence.DeviceHealth;
+import org.guardmesh.core.service.presence.PresenceService;
 import org.guardmesh.node.net.Network;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +104,8 @@ public final class NodeReports {
             mesh.getAlerts().isCurrent(),
             "alerts_sync_age_ms",
             syncAgeUs == null ? null : syncAgeUs / 1_000,
+            "guard_silence_ms",
+            findGuardSilenceMs(),
             "private_call",
             formatCall(mesh.getCalls().getLastCall()),
             "position",
@@ -114,6 +121,30 @@ public final class NodeReports {
             "interfaces",
             network.getInterfaceStates().stream().map(NodeReports::formatInterface).toList()));
     return status;
+  }
+
+  /** Returns, on a screen, the age of the newest datagram or roll call report of any guard. */
+  private @Nullable Long findGuardSilenceMs() {
+    if (!hasRole(deviceId, Role.SCREEN)) {
+      return null;
+    }
+    long nowUs = network.getTimeUs();
+    OptionalLong silenceMs =
+        LongStream.concat(
+                mesh.getLink().getNeighbors().stream()
+                    .filter(neighbor -> neighbor.getCost() != Neighbor.UNUSABLE_COST)
+                    .filter(neighbor -> hasRole(neighbor.getId(), Role.GUARD))
+                    .mapToLong(neighbor -> (nowUs - neighbor.getLastHeardUs()) / 1_000),
+                mesh.getPresence().getContacts().stream()
+                    .filter(contact -> hasRole(contact.deviceId(), Role.GUARD))
+                    .mapToLong(PresenceService.Contact::silenceMs))
+            .min();
+    return silenceMs.isPresent() ? silenceMs.getAsLong() : null;
+  }
+
+  private boolean hasRole(int memberId, Role role) {
+    Member member = getRoster().findMember(memberId);
+    return member != null && member.role() == role;
   }
 
   private @Nullable Map<String, ?> formatCall(@Nullable Call call) {

@@ -16,6 +16,7 @@ import org.guardmesh.core.crypto.Credentials;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.Storage;
 import org.guardmesh.core.service.footage.FootageStorage;
+import org.guardmesh.core.transport.metrics.MediaCounter;
 import org.guardmesh.node.api.ApiServer;
 import org.guardmesh.node.api.NodeReports;
 import org.guardmesh.node.api.RollCallStatus;
@@ -32,6 +33,7 @@ final class VirtualDevice {
   private final Network network;
   private final MeshNode mesh;
   private final Sessions sessions;
+  private long deadlineUs;
 
   VirtualDevice(Credentials credentials, Network network, EventLoop loop) throws IOException {
     this.network = network;
@@ -50,7 +52,13 @@ final class VirtualDevice {
     Counters<NodeCounter> counters = mesh.getContext().getCounters(NodeCounter.class);
     sessions = new Sessions(mesh, events);
     sessions.addCaptureListener(mesh.openFootage(new DiscardingStorage(), Integer.MAX_VALUE));
-    network.start(loop, mesh::onDatagram, counters);
+    network.start(
+        loop,
+        (medium, address, datagram, signalDbm) -> {
+          mesh.onDatagram(medium, address, datagram, signalDbm);
+          requestPoll();
+        },
+        counters);
   }
 
   /** Serves the API on a free loopback port, and returns that port. */
@@ -72,12 +80,25 @@ final class VirtualDevice {
     return network.getTimeUs();
   }
 
-  void poll() {
+  long getCounter(MediaCounter counter) {
+    return mesh.getContext().getCounters(MediaCounter.class).get(counter);
+  }
+
+  void requestPoll() {
+    deadlineUs = 0;
+  }
+
+  void pollIfDue() {
+    if (getTimeUs() < deadlineUs && completions.isEmpty()) {
+      return;
+    }
     for (int remaining = completions.size(); remaining > 0; remaining--) {
       completions.removeFirst().onComplete(null);
     }
-    mesh.poll();
-    sessions.dispatchEvents();
+    deadlineUs = mesh.poll();
+    if (sessions.dispatchEvents()) {
+      requestPoll();
+    }
   }
 
   private final class DiscardingStorage implements Storage, FootageStorage {

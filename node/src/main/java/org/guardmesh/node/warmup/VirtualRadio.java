@@ -16,9 +16,16 @@ import org.guardmesh.node.net.Network;
 
 /**
  * A lossy chain of in-memory radio interfaces on one virtual clock. Addresses are chain indexes.
+ * Like Wi-Fi interfaces, they report signal strength, queue length and busy time.
  */
 final class VirtualRadio {
   private static final double LOSS_SHARE = 0.08;
+
+  private static final int MIN_SIGNAL_DBM = -72;
+  private static final int MAX_SIGNAL_DBM = -62;
+
+  /** The channel is busy for one part in this many. */
+  private static final int BUSY_TIME_DIVISOR = 10;
 
   private record Delivery(int senderIndex, int receiverIndex, byte[] bytes) {}
 
@@ -44,7 +51,7 @@ final class VirtualRadio {
               Medium.RADIO,
               delivery.senderIndex(),
               new Datagram(delivery.bytes()),
-              Network.SIGNAL_UNAVAILABLE);
+              random.nextInt(MIN_SIGNAL_DBM, MAX_SIGNAL_DBM));
     }
   }
 
@@ -69,6 +76,16 @@ final class VirtualRadio {
           deliveries.add(new Delivery(index, peerIndex, bytes));
         }
       }
+    }
+
+    @Override
+    public int getRadioQueueLength(AccessClass accessClass) {
+      return 0;
+    }
+
+    @Override
+    public long getRadioBusyUs() {
+      return timeUs / BUSY_TIME_DIVISOR;
     }
 
     @Override

@@ -8,6 +8,7 @@ import org.guardmesh.core.crypto.Member;
 import org.guardmesh.core.crypto.VenueAuthority;
 import org.guardmesh.core.platform.Position;
 import org.guardmesh.core.platform.Role;
+import org.guardmesh.core.transport.metrics.MediaCounter;
 import org.guardmesh.node.loop.EventLoop;
 
 /**
@@ -20,11 +21,18 @@ import org.guardmesh.node.loop.EventLoop;
  * classes in different orders can deadlock.
  */
 public final class WarmUp implements AutoCloseable {
-  private static final int DEVICE_COUNT = 4;
+  static final int DEVICE_COUNT = 4;
   private static final String TALKGROUP = "all";
   private static final int STEP_MS = 2;
   private static final int DISCOVERY_MS = 3_000;
   private static final int TICK_MS = 20;
+
+  /** The screen's comes last. The third feed moves all three from custody transfer to anypath. */
+  private static final List<WarmUpClient.Script> SCRIPTS =
+      List.of(
+          new WarmUpClient.Script(1, List.of(DEVICE_COUNT), 0, true),
+          new WarmUpClient.Script(2, List.of(1), WarmUpClient.MEDIA_TICK_COUNT / 2, false),
+          new WarmUpClient.Script(DEVICE_COUNT, List.of(1, 2), 0, false));
 
   /** What the clients received, which shows that the incident exercised each path. */
   record Result(int videoFrameCount, int voiceFrameCount, Set<String> eventNames) {}
@@ -36,7 +44,11 @@ public final class WarmUp implements AutoCloseable {
   private int tick = -DISCOVERY_MS / TICK_MS;
 
   Result getResult() {
-    return clients.get(1).getResult();
+    return clients.get(SCRIPTS.size() - 1).getResult();
+  }
+
+  long sumCounter(MediaCounter counter) {
+    return devices.stream().mapToLong(device -> device.getCounter(counter)).sum();
   }
 
   public boolean isFinished() {
@@ -47,20 +59,18 @@ public final class WarmUp implements AutoCloseable {
   public void runStep() throws IOException {
     if (devices.isEmpty()) {
       bootDevices();
-    } else if (tick == 0 && clients.size() < 2) {
-      int deviceId = clients.isEmpty() ? 1 : DEVICE_COUNT;
-      clients.add(
-          new WarmUpClient(
-              devices.get(deviceId - 1), loop, DEVICE_COUNT + 1 - deviceId, TALKGROUP));
+    } else if (tick == 0 && clients.size() < SCRIPTS.size()) {
+      WarmUpClient.Script script = SCRIPTS.get(clients.size());
+      clients.add(new WarmUpClient(devices.get(script.deviceId() - 1), loop, script, TALKGROUP));
     } else {
       if (tick >= 0) {
-        clients.get(0).sendTick(tick, true);
-        clients.get(1).sendTick(tick, false);
+        clients.forEach(client -> client.sendTick(tick));
         loop.runOnce(0);
+        devices.forEach(VirtualDevice::requestPoll);
       }
       for (int elapsedMs = 0; elapsedMs < TICK_MS; elapsedMs += STEP_MS) {
         radio.advance(1_000L * STEP_MS);
-        devices.forEach(VirtualDevice::poll);
+        devices.forEach(VirtualDevice::pollIfDue);
       }
       tick++;
     }

@@ -19,6 +19,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -40,17 +41,20 @@ final class WarmUpClient extends SimpleChannelInboundHandler<WebSocketFrame> {
   private static final int DELTA_FRAME_BYTES = 3_000;
   private static final int VOICE_FRAME_BYTES = 80;
   private static final int TICKS_PER_VIDEO_FRAME = 2;
-  private static final int TICKS_PER_ALERT = 20;
+  private static final int TICKS_PER_ALERT = 28;
   private static final int TICKS_PER_JOIN = 30;
 
-  // The JVM compiles a method after about 256 calls, so the two clients together get more alerts
-  // and
+  // The JVM compiles a method after about 256 calls, so the clients together get more alerts and
   // frames than that. Alerts come singly, because a storm of them takes other paths.
-  private static final int ALERT_TICK_COUNT = 70 * TICKS_PER_ALERT;
-  static final int TICK_COUNT = ALERT_TICK_COUNT + 150 * TICKS_PER_VIDEO_FRAME;
+  private static final int ALERT_TICK_COUNT = 30 * TICKS_PER_ALERT;
+  static final int MEDIA_TICK_COUNT = 150 * TICKS_PER_VIDEO_FRAME;
+  static final int TICK_COUNT = ALERT_TICK_COUNT + MEDIA_TICK_COUNT;
+
+  /** A client watches {@code sourceIds}, and publishes from media tick {@code publishTick} on. */
+  record Script(int deviceId, List<Integer> sourceIds, int publishTick, boolean isTalker) {}
 
   private final VirtualDevice device;
-  private final int peerId;
+  private final Script script;
   private final String talkgroup;
   private final Channel channel;
   private final Set<String> eventNames = new TreeSet<>();
@@ -60,11 +64,11 @@ final class WarmUpClient extends SimpleChannelInboundHandler<WebSocketFrame> {
   private int videoFrameCount;
   private int voiceFrameCount;
 
-  WarmUpClient(VirtualDevice device, EventLoop loop, int peerId, String talkgroup)
+  WarmUpClient(VirtualDevice device, EventLoop loop, Script script, String talkgroup)
       throws IOException {
     super(WebSocketFrame.class);
     this.device = device;
-    this.peerId = peerId;
+    this.script = script;
     this.talkgroup = talkgroup;
     String token = UUID.randomUUID().toString();
     int port = device.startApi(loop, token);
@@ -99,21 +103,21 @@ final class WarmUpClient extends SimpleChannelInboundHandler<WebSocketFrame> {
   }
 
   /** Sends the requests and frames of one 20 ms tick. */
-  void sendTick(int tick, boolean isTalker) {
+  void sendTick(int tick) {
     if (tick < ALERT_TICK_COUNT) {
-      sendAlertTick(tick, isTalker);
+      sendAlertTick(tick);
     } else {
-      sendMediaTick(tick - ALERT_TICK_COUNT, isTalker);
+      sendMediaTick(tick - ALERT_TICK_COUNT);
     }
     channel.flush();
   }
 
-  private void sendAlertTick(int tick, boolean isFirst) {
+  private void sendAlertTick(int tick) {
     if (tick == 0) {
       sendRequest("op", "get_status", "call", 1);
       sendRequest("op", "subscribe_alerts");
     }
-    if (tick % TICKS_PER_ALERT == (isFirst ? 0 : TICKS_PER_ALERT / 2)) {
+    if (tick % TICKS_PER_ALERT == (script.deviceId() - 1) * TICKS_PER_ALERT / WarmUp.DEVICE_COUNT) {
       sendRequest(
           "op",
           "submit_alert",
@@ -122,28 +126,33 @@ final class WarmUpClient extends SimpleChannelInboundHandler<WebSocketFrame> {
           "text",
           "warm-up",
           "emergency",
-          isFirst,
+          script.isTalker(),
           "request_id",
           tick + 1);
-      sendRequest("op", "ping", "call", 3, "target", peerId);
+      sendRequest("op", "ping", "call", 3, "target", script.sourceIds().get(0));
     }
   }
 
-  private void sendMediaTick(int tick, boolean isTalker) {
+  private void sendMediaTick(int tick) {
     if (tick == 0) {
       sendRequest("op", "listen");
+      sendRequest("op", script.isTalker() ? "talk" : "end_talk", "talkgroup", talkgroup);
+    }
+    if (tick == script.publishTick()) {
       sendRequest("op", "publish", "codec", "vp8");
-      sendRequest("op", isTalker ? "talk" : "end_talk", "talkgroup", talkgroup);
     }
     if (tick % TICKS_PER_JOIN == 0) {
       sendRequest("op", "get_feeds", "call", 4);
-      sendRequest("op", "unwatch", "source", peerId);
-      sendRequest("op", "watch", "source", peerId);
+      for (int sourceId : script.sourceIds()) {
+        sendRequest("op", "unwatch", "source", sourceId);
+        sendRequest("op", "watch", "source", sourceId);
+      }
     }
-    if (tick % TICKS_PER_VIDEO_FRAME == 0) {
-      sendBinary(MediaFrames.encodeVideo(0, createVideoFrame(tick / TICKS_PER_VIDEO_FRAME)));
+    int feedTick = tick - script.publishTick();
+    if (feedTick >= 0 && feedTick % TICKS_PER_VIDEO_FRAME == 0) {
+      sendBinary(MediaFrames.encodeVideo(0, createVideoFrame(feedTick / TICKS_PER_VIDEO_FRAME)));
     }
-    if (isTalker) {
+    if (script.isTalker()) {
       sendBinary(
           MediaFrames.encodeVoice(
               0, talkgroup, new VoiceFrame(tick, device.getTimeUs(), new byte[VOICE_FRAME_BYTES])));

@@ -3,6 +3,7 @@ package org.guardmesh.node.warmup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import org.guardmesh.core.transport.metrics.MediaCounter;
 import org.junit.jupiter.api.Test;
 
 class WarmUpTest {
@@ -14,6 +15,8 @@ class WarmUpTest {
         warmUp.runStep();
       }
       result = warmUp.getResult();
+      assertThat(warmUp.sumCounter(MediaCounter.MEDIA_PARTS_FORWARDED)).isGreaterThan(256);
+      assertThat(warmUp.sumCounter(MediaCounter.MEDIA_CLAIMS_SENT)).isGreaterThan(256);
     }
 
     assertThat(result.videoFrameCount()).isGreaterThan(75);

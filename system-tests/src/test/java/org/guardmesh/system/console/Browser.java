@@ -124,6 +124,10 @@ final class Browser implements AutoCloseable {
     return driver.executeScript("return " + expression, arguments);
   }
 
+  void openUrl(String url) {
+    driver.get(url);
+  }
+
   long evaluateLong(String expression) {
     return ((Number) evaluate(expression)).longValue();
   }

@@ -93,7 +93,7 @@ class EvidencePageTest {
   void wallWarnsUnlessSomebodyRecords() throws Exception {
     startNodes("");
     Browser wall = openConsole(OTHER_SCREEN);
-    wall.waitForText("#recorder-status", "NOT RECORDING: no recorder in reach");
+    wall.waitForText("#recorder-status", "NO KNOWN RECORDING: no recorder heard");
 
     nodes.restartNode(RECORDER, "record = true");
     wall.waitForText("#recorder-status", "Recording: Device 4");
@@ -101,7 +101,7 @@ class EvidencePageTest {
     nodes.restartNode(RECORDER, "record_reserve_mib = 2000000000");
     wall.waitForText("#recorder-status", "NOT RECORDING: Device 4 (disk full)");
     nodes.stopNode(RECORDER);
-    wall.waitForText("#recorder-status", "NOT RECORDING: Device 4 (offline)");
+    wall.waitForText("#recorder-status", "NO KNOWN RECORDING: Device 4 (not heard)");
   }
 
   @Test

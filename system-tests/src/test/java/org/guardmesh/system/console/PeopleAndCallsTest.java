@@ -79,6 +79,58 @@ class PeopleAndCallsTest extends SharedVenueTestBase {
   }
 
   @Test
+  void shouldNameEveryoneWhomAnOrderToDevicesCounts() throws Exception {
+    Browser wall = openConsole(CONTROL);
+    Browser handheld = openConsole(BEN);
+    venue.giveOrder("@" + ANA + "," + BEN, "Go to gate 5");
+    handheld.click(CONFIRM);
+    wall.waitForText("#orders", "1 of 2 not confirmed");
+
+    signIn(handheld, "Quinn");
+
+    wall.waitForText("#orders", "2 of 3 not confirmed");
+    wall.waitForText("#orders", "To Ana, Quinn (earlier: Ben)");
+  }
+
+  @Test
+  void shouldQualifyTheHolderOnATileWhileTheScreenIsCutOff() throws Exception {
+    Browser wall = openConsole(CONTROL);
+    signIn(openConsole(ANA), "Priya");
+    venue.raiseEmergency(ANA, "fight");
+    wall.waitForTexts("#tiles [data-slot=name]", "Priya · north");
+
+    venue.nodes.getNetwork().setDisconnected(CONTROL, true);
+    venue.call(ANA, "sign_in", "code", "Quinn-code");
+    wall.waitForTexts("#tiles [data-slot=name]", "Last known: Priya · north");
+
+    venue.nodes.getNetwork().setDisconnected(CONTROL, false);
+    wall.waitForTexts("#tiles [data-slot=name]", "Quinn · north");
+  }
+
+  @Test
+  void shouldLeaveAQueuedEmergencyToTheNextHoldersDecision() throws Exception {
+    Browser handheld = openConsole(ANA);
+    signIn(handheld, "Priya");
+    String url = (String) handheld.evaluate("location.href");
+    venue.nodes.stopNode(ANA);
+    try {
+      handheld.waitForText("#link-status", "Node not running");
+      handheld.hold("#emergency");
+      handheld.waitForText("#own-emergencies", "Not saved yet");
+      handheld.openUrl("about:blank");
+    } finally {
+      venue.nodes.startNode(ANA);
+    }
+    venue.call(ANA, "sign_in", "code", "Quinn-code");
+
+    handheld.openUrl(url);
+
+    handheld.waitForText("#unsent", "ago by Priya");
+    assertThat(handheld.evaluateLong("probe.tracks.length")).isZero();
+    assertThat(handheld.getTexts("#own-emergencies li")).isEmpty();
+  }
+
+  @Test
   void shouldNotSendAQueuedConfirmationInTheNextHoldersName() throws Exception {
     Browser wall = openConsole(CONTROL);
     Browser handheld = openConsole(ANA);
@@ -120,6 +172,79 @@ class PeopleAndCallsTest extends SharedVenueTestBase {
     spare.waitForText("#own-emergencies", "Acknowledged by control");
     assertThat(spare.getTexts("#nearby li, #own-emergencies button")).isEmpty();
     wall.waitForTexts("#emergencies .progress", "Acknowledged by control");
+
+    wall.click("#emergencies [data-action=select]");
+    wall.press("#talk-back");
+    spare.waitForText("#talk", "Speaking: control on emergency");
+    wall.waitForText("#talk-back", "Speak now");
+  }
+
+  @Test
+  void shouldQualifyAMissingAcknowledgementOnADisconnectedSpare() throws Exception {
+    Browser first = openConsole(ANA);
+    Browser spare = openConsole(BEN);
+    signIn(first, "Priya");
+    String alert = venue.raiseEmergency(ANA, "fight");
+    spare.waitForText("#nearby", "Priya");
+    signIn(spare, "Priya");
+    spare.waitForText("#own-emergencies", "Not acknowledged");
+
+    venue.nodes.getNetwork().setDisconnected(BEN, true);
+    venue.submit(CONTROL, "kind", "acknowledge", "subject", alert);
+
+    spare.waitForText("#own-emergencies", "Not acknowledged, as far as known");
+  }
+
+  @Test
+  void shouldNotDispatchAPersonToTheirOwnReportAndShouldLabelDistancesByPost() throws Exception {
+    Browser wall = openConsole(CONTROL);
+    Browser spare = openConsole(BEN);
+    Browser first = openConsole(ANA);
+    signIn(first, "Priya");
+    venue.submit(ANA, "text", "spill");
+    venue.nodes.connect(JOSE).call("subscribe_alerts");
+    spare.waitForText("#alerts li:first-child", "m by post");
+
+    signIn(spare, "Priya");
+    wall.waitForText("#roll-call [data-guard='2']", "Priya");
+    wall.waitForText("#roll-summary", "3 of 5 in contact");
+    wall.click("#incidents [data-action=select]");
+
+    wall.waitForTexts("#nearest [data-slot=name]", "José");
+  }
+
+  @Test
+  void shouldNotLabelACallPrivateWhileTheEmergencyMicrophoneIsOpen() throws Exception {
+    Browser handheld = openConsole(ANA);
+    openConsole(BEN);
+    handheld.hold("#emergency");
+    handheld.waitForText("#live", "Mic open");
+    venue.call(BEN, "start_call", "peer", ANA);
+
+    handheld.click("#reply-call");
+
+    handheld.waitForTexts("#call-status", "NOT PRIVATE: microphone on emergency");
+    handheld.click("#stop");
+    handheld.waitForTexts("#call-status", "Private call with Ben");
+  }
+
+  @Test
+  void shouldNotRingForSpeechThatOutlastsItsCall() throws Exception {
+    Browser caller = openConsole(ANA);
+    Browser callee = openConsole(BEN);
+    startCall(caller, "Ben");
+    callee.click("#reply-call");
+    caller.waitForText("#call-status", "Private call with Ben");
+    // The caller's page does not learn of the end, as if the signal were lost.
+    caller.evaluate("probe.dropRequests('get_status')");
+    callee.click("#end-call");
+    callee.waitForCount("#call", 0);
+
+    caller.press("#talk");
+
+    callee.waitForText("#talk", "Speaking: Ana on private call");
+    callee.waitForHold();
+    assertThat(callee.getTexts("#call")).isEmpty();
   }
 
   @Test

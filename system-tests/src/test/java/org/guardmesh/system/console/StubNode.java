@@ -88,6 +88,7 @@ final class StubNode implements AutoCloseable {
             true));
     status.put("version", "0.4.0");
     status.put("alerts_sync_age_ms", 0);
+    status.put("guard_silence_ms", 0);
     videoTask = timer.scheduleAtFixedRate(this::sendVideo, 0, 33_333, TimeUnit.MICROSECONDS);
   }
 

@@ -43,6 +43,8 @@
     isUncovered,
     rotateCamera,
     dropRepliesAfter,
+    dropRequests,
+    collectTexts,
     stopTimers,
     /** @type {string[]} The kinds of device, `audio` or `video`, that cannot be opened. */
     missingDevices: [],
@@ -191,6 +193,30 @@
       if (isDropping) this.onmessage = null;
       sendMessage.call(this, message);
     };
+  }
+
+  /** @param {string} op the operation that no longer reaches the node */
+  function dropRequests(op) {
+    const { send: sendMessage } = WebSocket.prototype;
+    WebSocket.prototype.send = function (/** @type {string | Uint8Array<ArrayBuffer>} */ message) {
+      if (typeof message !== "string" || JSON.parse(message).op !== op)
+        sendMessage.call(this, message);
+    };
+  }
+
+  /**
+   * Returns each distinct text that an element has during `durationMs`.
+   * @param {string} selector
+   * @param {number} durationMs
+   */
+  async function collectTexts(selector, durationMs) {
+    const element = /** @type {Element} */ (document.querySelector(selector));
+    const texts = new Set([element.textContent]);
+    const observer = new MutationObserver(() => texts.add(element.textContent));
+    observer.observe(element, { subtree: true, childList: true, characterData: true });
+    await new Promise((resolve) => setTimeout(resolve, durationMs));
+    observer.disconnect();
+    return [...texts];
   }
 
   /** Records everything that the page sends to its audio output from now on. */

@@ -47,6 +47,9 @@ final class Viewer implements ChunkConsumer {
 
   private static final long MIN_REQUEST_INTERVAL_US = 200_000;
 
+  /** A camera may ignore requests, so a client's is not repeated without end. */
+  private static final int MAX_CLIENT_ATTEMPTS = 4;
+
   private static final int MAX_BACKOFF = 3;
   private static final long OUTAGE_US = 1_000_000;
   private static final long PROBE_TIMEOUT_US = 250_000;
@@ -92,7 +95,9 @@ final class Viewer implements ChunkConsumer {
   private int requestCount;
 
   private boolean hasCaughtUp;
-  private boolean isKeyframeRequested;
+
+  /** How often a client's request for a keyframe may still be sent, until one arrives. */
+  private int clientAttemptCount;
 
   Viewer(
       NodeContext context,
@@ -126,7 +131,7 @@ final class Viewer implements ChunkConsumer {
   }
 
   void requestKeyframe() {
-    isKeyframeRequested = true;
+    clientAttemptCount = MAX_CLIENT_ATTEMPTS;
     timer.scheduleAt(context.getNowUs());
   }
 
@@ -239,6 +244,7 @@ final class Viewer implements ChunkConsumer {
     hasCaughtUp |= frameUs - frame.captureTimeUs() < LIVE_AGE_US;
     reported = Refusal.NONE;
     requestCount = 0;
+    clientAttemptCount = frame.isKeyframe() ? 0 : clientAttemptCount;
     listener.onVideoFrame(source, frame);
   }
 
@@ -344,16 +350,27 @@ final class Viewer implements ChunkConsumer {
       ChunkStore chunks = stream.getChunks();
       long stuckUs = nowUs - Math.max(Math.max(frameUs, keyframeChunkUs), chunks.getKeyKnownUs());
       boolean needsKeyframe =
-          isKeyframeRequested
+          isClientRequestDue(chunks, nowUs)
               || playout.needsKeyframe()
               || (playout.isBlocked() && stuckUs >= getGapTimeoutUs(chunks, nowUs));
       if (needsKeyframe) {
         sendRequest(
             new FeedRequest(
-                source, true, false, hasCaughtUp && !isKeyframeRequested, chunks.getKeySequence()),
+                source,
+                true,
+                false,
+                hasCaughtUp && clientAttemptCount == 0,
+                chunks.getKeySequence()),
             nowUs);
       }
     }
+  }
+
+  /** A retry waits while a keyframe is on its way, because it would cause a second one. */
+  private boolean isClientRequestDue(ChunkStore chunks, long nowUs) {
+    return clientAttemptCount == MAX_CLIENT_ATTEMPTS
+        || (clientAttemptCount > 0
+            && nowUs - Math.max(keyframeChunkUs, chunks.getKeyKnownUs()) > GAP_TIMEOUT_US);
   }
 
   private long getGapTimeoutUs(ChunkStore chunks, long nowUs) {
@@ -369,7 +386,7 @@ final class Viewer implements ChunkConsumer {
   }
 
   private void sendRequest(FeedRequest request, long nowUs) {
-    isKeyframeRequested = false;
+    clientAttemptCount = Math.max(0, clientAttemptCount - 1);
 
     requestCount++;
     requestAllowedUs = nowUs + drawRequestIntervalUs();

@@ -3,6 +3,7 @@ package org.guardmesh.core.transport.anypath;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Medium;
@@ -15,13 +16,17 @@ import org.guardmesh.core.transport.message.PartAcknowledgement;
 import org.guardmesh.core.transport.message.Symbol;
 import org.guardmesh.core.transport.metrics.MediaCounter;
 import org.guardmesh.core.transport.send.ChannelTiming;
+import org.guardmesh.core.wire.Message;
 
 /**
- * Keeps the {@link PartTable}s of all recent layers, and exchanges acknowledgements of them. A
- * frame without data is sent only if no other frame has told a sender in time.
+ * Keeps the {@link PartTable}s of all recent layers, and exchanges acknowledgements of them. They
+ * ride on any broadcast, and get their own frame only if no other has told a sender in time.
  */
 final class Acknowledger {
   private static final long QUIET_BACKOFF_US = 1_000;
+
+  /** The datagrams of one burst would all carry the same acknowledgements. */
+  private static final long PIGGYBACK_SPACING_US = 10_000;
 
   /** A part whose sender has yet to learn that it has passed. */
   private record Debt(PartTable table, int sequence, int part, int senderCost) {}
@@ -33,6 +38,7 @@ final class Acknowledger {
   private final Timer timer;
   private final List<PartTable> tables = new ArrayList<>(0);
   private final List<Debt> debts = new ArrayList<>(0);
+  private long sentUs = Timer.DISTANT_PAST_US;
 
   Acknowledger(
       NodeContext context, LinkLayer link, AnypathGradient gradient, ChannelTiming timing) {
@@ -41,13 +47,12 @@ final class Acknowledger {
     this.gradient = gradient;
     this.timing = timing;
     timer = context.createTimer(this::sendFrame);
+    link.addPiggybackSource(this::piggyback);
   }
 
   /** Includes {@code table} in the acknowledgements for as long as its parts are heard. */
   void add(PartTable table) {
     if (!tables.contains(table)) {
-      long nowUs = context.getNowUs();
-      tables.removeIf(other -> nowUs - other.getLastHeardUs() > MediaProfile.VIDEO.maxAgeUs());
       tables.add(table);
     }
   }
@@ -83,6 +88,26 @@ final class Acknowledger {
   /** Returns the acknowledgements for a frame of {@code cost}, the most recently heard first. */
   List<PartAcknowledgement> takeAcknowledgements(int cost, long nowUs) {
     debts.clear();
+    return createAcknowledgements(cost, nowUs);
+  }
+
+  /** A candidate that has missed the forwarder's copy would otherwise send a duplicate. */
+  private void piggyback(Predicate<Message> datagram) {
+    long nowUs = context.getNowUs();
+    if (tables.isEmpty() || nowUs - sentUs <= PIGGYBACK_SPACING_US) {
+      return;
+    }
+    int cost = gradient.getCost();
+    List<PartAcknowledgement> acknowledgements = createAcknowledgements(cost, nowUs);
+    if (!acknowledgements.isEmpty()
+        && !datagram.test(new AnypathFrame(cost, 0, 0, null, acknowledgements))) {
+      sentUs = Timer.DISTANT_PAST_US;
+    }
+  }
+
+  private List<PartAcknowledgement> createAcknowledgements(int cost, long nowUs) {
+    sentUs = nowUs;
+    tables.removeIf(table -> nowUs - table.getLastHeardUs() > MediaProfile.VIDEO.maxAgeUs());
     tables.sort(Comparator.comparingLong(table -> -table.getLastHeardUs()));
     List<PartAcknowledgement> acknowledgements = new ArrayList<>();
     for (PartTable table : tables) {

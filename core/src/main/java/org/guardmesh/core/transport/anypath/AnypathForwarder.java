@@ -64,7 +64,9 @@ public final class AnypathForwarder {
   /** From this retry on, neighbors that are no closer repeat the part, and it counts as late. */
   private static final int RESCUE_RETRY_COUNT = 3;
 
+  // The share of a late chunk that such a retry counts as. Voice expires after fewer of them.
   private static final double RETRY_WEIGHT = 0.3;
+  private static final double VOICE_RETRY_WEIGHT = 0.5;
 
   /** Command acknowledges early in the hold-off, before the other candidates forward. */
   private static final double COMMAND_WAIT_SHARE = 0.1;
@@ -120,7 +122,7 @@ public final class AnypathForwarder {
       }
       boolean isStuck = frame.retryCount() >= RESCUE_RETRY_COUNT;
       if (isStuck && header.getLayer() == 0) {
-        grant.onRetry(RETRY_WEIGHT);
+        countRetry();
       }
 
       int ownCost = gradient.getCost();
@@ -179,6 +181,10 @@ public final class AnypathForwarder {
     private boolean drawRescue(int progress) {
       return progress > -AnypathCost.UNIT
           && context.getRandom().nextInt(progress > -AnypathCost.UNIT / 2 ? 2 : 6) == 0;
+    }
+
+    private void countRetry() {
+      grant.onRetry(profile.equals(MediaProfile.VOICE) ? VOICE_RETRY_WEIGHT : RETRY_WEIGHT);
     }
 
     private PartTable activate(int layer) {
@@ -404,7 +410,7 @@ public final class AnypathForwarder {
             ? MediaCounter.MEDIA_PARTS_FORWARDED
             : MediaCounter.MEDIA_PARTS_RETRIED);
     if (part.sendCount >= RESCUE_RETRY_COUNT) {
-      flow.grant.onRetry(RETRY_WEIGHT);
+      flow.countRetry();
     }
 
     long backoffUs =

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class PartTable {
   private static final int CAPACITY = 64;
   private static final int PART_COUNT = ChunkHeader.MAX_SYMBOL_COUNT;
-  static final long ACKNOWLEDGED_US = 500_000;
+  static final long ACKNOWLEDGED_US = 250_000;
 
   private final int streamTag;
   private final int layer;

@@ -3,6 +3,7 @@ package org.guardmesh.core.transport.custody;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.guardmesh.core.airtime.FlowClass;
 import org.guardmesh.core.airtime.FlowRank;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.Counters;
@@ -112,9 +113,7 @@ public final class CandidateSelector {
               || record.getAttemptCount() >= 2 * MAX_UPLINK_ATTEMPTS
               || isInDeadEnd(record)
               || isBackingOff(record)
-              || (FlowRank.isVoice(rank)
-                  && candidates.get(0).getMedium() == Medium.UPLINK
-                  && !gradient.isUplinkFast());
+              || isUplinkTooSlow(candidates.get(0), rank);
       if (!(hasFailed && gradient.hasMeshPath()) && fitsUplink(chunk, rank, candidates, nowUs)) {
         return candidates;
       }
@@ -124,8 +123,10 @@ public final class CandidateSelector {
       record.switchPath(CommandPath.MESH, gradient.getCost(CommandPath.MESH));
     }
 
-    if (gradient.isSilentSince(returnedUs)) {
-      // Command is cut off, and the costs are counting to infinity. Every offer would circle.
+    if (gradient.isSilentSince(returnedUs)
+        && FlowRank.getFlowClass(rank) != FlowClass.EMERGENCY_VOICE) {
+      // Command is probably cut off, so every offer would circle. An overload can look the same,
+      // and an emergency call must cross that.
       return List.of();
     }
     boolean isFollowingFlood = record.getPath() == CommandPath.FLOOD;
@@ -186,6 +187,14 @@ public final class CandidateSelector {
         gradient.onUnanswered(candidate, unansweredCount - 1);
       }
     }
+  }
+
+  /**
+   * Returns whether {@code nextHop} is an uplink on which a chunk of {@code rank} would be late.
+   */
+  private boolean isUplinkTooSlow(Neighbor nextHop, long rank) {
+    return nextHop.getMedium() == Medium.UPLINK
+        && (FlowRank.isVoice(rank) ? !gradient.isUplinkFast() : uplinkGrants.isHeld(nextHop, rank));
   }
 
   private boolean fitsUplink(Chunk chunk, long rank, List<Neighbor> candidates, long nowUs) {

@@ -9,6 +9,7 @@ import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.routing.gradient.AnypathCost;
 import org.guardmesh.core.routing.gradient.CommandGradient;
 import org.guardmesh.core.routing.gradient.CommandPath;
 import org.guardmesh.core.transport.anypath.AnypathForwarder;
@@ -60,6 +61,9 @@ public final class CommandPolicy implements NextHopPolicy {
 
   /** From this many watched feeds in the venue on, airtime counts for more than delay. */
   private static final int MIN_ANYPATH_FEED_COUNT = 3;
+
+  /** Within about two hops of command, further candidates would only add copies. */
+  private static final int MIN_ANYPATH_COST = 13 * AnypathCost.UNIT / 5;
 
   private static final int MAX_RESEND_COUNT = 32;
   private static final double CONGESTION_TIMEOUT_FACTOR = 0.7;
@@ -342,8 +346,7 @@ public final class CommandPolicy implements NextHopPolicy {
     }
     if (record.getPath() == CommandPath.MESH
         && isOrigin
-        && prefersAnypath(candidates)
-        && gradient.getAnypath().getCost() != CommandGradient.NO_PATH
+        && prefersAnypath()
         && (candidates.isEmpty() || candidates.get(0).getMedium() == Medium.RADIO)) {
       record.abandon();
       chunk.markAnypathOrigin();
@@ -487,10 +490,9 @@ public final class CommandPolicy implements NextHopPolicy {
   }
 
   /** Custody transfer is faster, and anypath takes less airtime. See journal/anypath.md. */
-  private boolean prefersAnypath(List<Neighbor> candidates) {
-    if (!candidates.isEmpty()
-        && gradient.getAdvertisedCost(CommandPath.MESH, candidates.get(0)) == 0) {
-      // Command is in range, so other forwarders would only add copies.
+  private boolean prefersAnypath() {
+    int cost = gradient.getAnypath().getCost();
+    if (cost < MIN_ANYPATH_COST || cost == CommandGradient.NO_PATH) {
       return false;
     }
     return grant.countFeeds() >= MIN_ANYPATH_FEED_COUNT

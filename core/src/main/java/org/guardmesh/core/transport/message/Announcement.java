@@ -17,6 +17,7 @@ import org.guardmesh.core.wire.WireWriter;
  * @param isStarting whether the stream is so new that its first chunks are still of use
  * @param baseRank see {@link FlowRank}
  * @param refusal where the source withholds the stream for lack of airtime
+ * @param isCommandBound whether the source sends the stream to command, or is about to
  * @param intervalUs the longest time until the source's next announcement
  */
 public record Announcement(
@@ -28,7 +29,8 @@ public record Announcement(
     boolean isStarting,
     long baseRank,
     long intervalUs,
-    Refusal refusal)
+    Refusal refusal,
+    boolean isCommandBound)
     implements Message {
   public static final int MAX_LABEL_BYTES = 32;
   public static final int MAX_PRECEDENCE = (1 << 21) - 1;
@@ -72,7 +74,8 @@ public record Announcement(
         reader.readVarint(1) == 1,
         reader.readUnsigned(FlowRank.BYTES),
         readDurationUs(reader),
-        Refusal.values()[reader.readVarint(Refusal.ALL.ordinal())]);
+        Refusal.values()[reader.readVarint(Refusal.ALL.ordinal())],
+        reader.readVarint(1) == 1);
   }
 
   private static long readDurationUs(WireReader reader) {
@@ -95,5 +98,6 @@ public record Announcement(
     writer.writeUnsigned(baseRank, FlowRank.BYTES);
     writer.writeVarint(intervalUs / INTERVAL_UNIT_US);
     writer.writeVarint(refusal.ordinal());
+    writer.writeVarint(isCommandBound ? 1 : 0);
   }
 }

@@ -32,14 +32,7 @@ public final class BurstEncoder {
   public List<Symbol> encode(
       Chunk chunk, Egress egress, int count, @Nullable Custody custody, long nowUs) {
 
-    BurstHeader burst =
-        new BurstHeader(
-            adverts.createAdvert(egress, nowUs),
-            chunk.getHeader(),
-            chunk.getCaptureUs(),
-            state.isSource() ? 0 : clock.getDepth(),
-            custody,
-            state.getLabel());
+    BurstHeader burst = createHeader(chunk, egress, custody, nowUs);
     int symbolCount = chunk.getHeader().getSymbolCount();
     // A chunk of one symbol needs no coding: every symbol is a copy.
     ErasureCode code = symbolCount == 1 ? null : new ErasureCode(chunk.getData(), symbolCount);
@@ -64,14 +57,18 @@ public final class BurstEncoder {
   public Symbol encodePart(
       Chunk chunk, Egress egress, int index, int remaining, byte[] payload, long nowUs) {
     radioSerial += egress.medium() == Medium.RADIO ? 1 : 0;
-    BurstHeader burst =
-        new BurstHeader(
-            adverts.createAdvert(egress, nowUs),
-            chunk.getHeader(),
-            chunk.getCaptureUs(),
-            state.isSource() ? 0 : clock.getDepth(),
-            null,
-            state.getLabel());
-    return new Symbol(burst, index, remaining, radioSerial & 0xff, payload);
+    return new Symbol(
+        createHeader(chunk, egress, null, nowUs), index, remaining, radioSerial & 0xff, payload);
+  }
+
+  private BurstHeader createHeader(
+      Chunk chunk, Egress egress, @Nullable Custody custody, long nowUs) {
+    return new BurstHeader(
+        adverts.createAdvert(egress, nowUs),
+        chunk.getHeader(),
+        chunk.getCaptureUs(),
+        state.isSource() ? 0 : clock.getDepth(),
+        custody,
+        state.getLabel());
   }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.guardmesh.core.link.LinkLayer;
+import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.Medium;
@@ -229,17 +230,21 @@ public final class ForwardingEngine {
     }
   }
 
-  /** A chunk in custody was charged when its path was selected. */
+  /**
+   * A chunk in custody was charged when its path was selected. During a hold, a repair would only
+   * duplicate symbols that are still queued.
+   */
   private boolean tryChargeUplink(Burst burst, int count, long nowUs) {
     Chunk chunk = burst.chunk;
-    return burst.egress.medium() != Medium.UPLINK
-        || chunk.isHeld()
-        || uplinkGrants.tryGrant(
-            Objects.requireNonNull(burst.egress.peer()),
-            chunk.getHeader(),
-            count,
-            burst.queue.grant.getRank(chunk),
-            nowUs);
+    if (burst.egress.medium() != Medium.UPLINK) {
+      return true;
+    }
+    Neighbor peer = Objects.requireNonNull(burst.egress.peer());
+    long rank = burst.queue.grant.getRank(chunk);
+    if (burst.policies.isEmpty() && uplinkGrants.isHeld(peer, rank)) {
+      return false;
+    }
+    return chunk.isHeld() || uplinkGrants.tryGrant(peer, chunk.getHeader(), count, rank, nowUs);
   }
 
   private boolean dropIfObsolete(Burst burst, long nowUs) {

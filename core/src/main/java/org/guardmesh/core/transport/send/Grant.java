@@ -101,6 +101,11 @@ public final class Grant {
     return airtime.getBaseLoad();
   }
 
+  /** Returns the part of the reserve above the admission limit that this stream may use. */
+  public double getAllowance() {
+    return airtime.getMeter().getAllowance(meter.getRank());
+  }
+
   public long getCongestionDelayUs() {
     return StreamId.getProfile(stream).hasMultiSymbolChunks()
         ? (long) (Math.max(0, getBaseLoad() - 0.25) * 100_000)

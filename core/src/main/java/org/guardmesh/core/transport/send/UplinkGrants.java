@@ -2,6 +2,7 @@ package org.guardmesh.core.transport.send;
 
 import java.util.HashMap;
 import java.util.Map;
+import org.guardmesh.core.airtime.FlowRank;
 import org.guardmesh.core.airtime.UplinkAirtime;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
@@ -22,6 +23,14 @@ public final class UplinkGrants {
     this.gradient = gradient;
     port = link.getUplinkPort();
     link.addRemovalListener(airtimeByPeer::remove);
+  }
+
+  /**
+   * Returns whether the uplink to {@code peer} holds the flow of {@code rank}. Whatever is queued
+   * during a hold leaves at its end as one burst, from every guard in the cell.
+   */
+  public boolean isHeld(Neighbor peer, long rank) {
+    return !FlowRank.isVoice(rank) && port.isVideoHeld(peer);
   }
 
   /**

@@ -22,6 +22,8 @@ import org.guardmesh.core.wire.Message;
 import org.guardmesh.core.wire.MessageType;
 import org.guardmesh.core.wire.WireWriter;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Probing, failover and bridge election, with the command gradient replaced by a recorder. */
 class UplinkServiceTest {
@@ -222,7 +224,6 @@ class UplinkServiceTest {
     assertThat(getBridges()).containsExactly(guards.get(27));
   }
 
-  /** Boots a line of guards, where each hears the {@code reach} nearest on either side. */
   @Test
   void shouldStopVideoOnceAFastPathIsDown() {
     bootVenue(1, 0, FAST_CELL);
@@ -259,6 +260,32 @@ class UplinkServiceTest {
     assertThat(records).map(record -> record.getId().toString()).containsExactly(id);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, false", "6, true"})
+  void shouldTakeAlertsAsOverdueOnlyIfABridgeLacksOneForASecond(int lagCount, boolean isOverdue)
+      throws Exception {
+    Station guard = new Station(network.addDevice(1, Role.GUARD, Medium.RADIO, Medium.UPLINK));
+    TestDevice relay = network.addDevice(2, Role.RELAY, Medium.LAN, Medium.UPLINK);
+    TestDevice screen = network.addDevice(3, Role.SCREEN, Medium.LAN);
+    AlertClient sender = AlertClient.bootAll(List.of(screen, relay)).get(0);
+    List<String> alertIds = new ArrayList<>();
+    guard.hasMeshPath = false;
+    guard.boot();
+    network.connect(Medium.UPLINK, guard.device, relay, new Link(0, 150_000, 0));
+    network.runForMs(5000);
+    guard.link.addBeaconSource(
+        (medium, beacon) ->
+            beacon.add(new Digest(Math.max(0, alertIds.size() - lagCount), 0, List.of())));
+
+    for (int index = 0; index < 12; index++) {
+      alertIds.add(sender.send("alert " + index));
+      network.runForMs(400);
+    }
+
+    assertThat(guard.link.getUplinkPort().isVideoHeld(guard.offeredRelay)).isEqualTo(isOverdue);
+  }
+
+  /** Boots a line of guards, where each hears the {@code reach} nearest on either side. */
   private void bootVenue(int guardCount, int reach, Link cell) {
     for (int relayId = 101; relayId <= 102; relayId++) {
       relays.add(new Station(network.addDevice(relayId, Role.RELAY, Medium.LAN, Medium.UPLINK)));

@@ -161,6 +161,22 @@ final class LostDiskOrderTest {
   }
 
   @Test
+  void marksNothingLateWhenTheHeadsReplyTakesSeconds() throws Exception {
+    bootAndSend(1);
+    TestDevice neighbor = clients.get(1).getDevice();
+    network.setLink(Medium.RADIO, sender.getDevice(), neighbor, new TestNetwork.Link(1, 0, 0));
+    sender.restartWithDisk(Map.of());
+    expectedIds.add(sender.send("back on post"));
+    network.runForMs(4000);
+    assertThat(sender.getCounter("alert_witness_rounds")).isZero();
+
+    network.connect(sender.getDevice(), neighbor);
+    network.runForMs(4000);
+
+    clients.subList(1, 4).forEach(this::assertTrueOrder);
+  }
+
+  @Test
   void reportsItsOldAlertsDeliveredOnceItHasThemBack() throws Exception {
     bootAndSend(1);
     sender.restartWithDisk(Map.of());

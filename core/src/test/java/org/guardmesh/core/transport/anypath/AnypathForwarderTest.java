@@ -17,20 +17,20 @@ import java.util.stream.IntStream;
 import org.guardmesh.core.airtime.FlowClass;
 import org.guardmesh.core.airtime.FlowRank;
 import org.guardmesh.core.airtime.TestFlows;
+import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.Role;
+import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.routing.gradient.AnypathCost;
-import org.guardmesh.core.routing.gradient.CommandPath;
 import org.guardmesh.core.transport.StreamWriter;
 import org.guardmesh.core.transport.TestChunk;
 import org.guardmesh.core.transport.TransportFixture;
 import org.guardmesh.core.transport.TransportFixture.Sent;
 import org.guardmesh.core.transport.message.AnypathFrame;
-import org.guardmesh.core.transport.message.Custody;
-import org.guardmesh.core.transport.message.Handoff;
 import org.guardmesh.core.transport.message.LimitReport;
 import org.guardmesh.core.transport.message.MediaProfile;
 import org.guardmesh.core.transport.message.PartAcknowledgement;
+import org.guardmesh.core.transport.message.Prune;
 import org.guardmesh.core.transport.message.StreamId;
 import org.guardmesh.core.transport.message.Symbol;
 import org.guardmesh.core.transport.metrics.MediaCounter;
@@ -84,7 +84,8 @@ class AnypathForwarderTest {
     sendPart(node.createChunk(0, 1), 0, -UNIT / 4, 0);
     node.runForMs(500);
 
-    assertThat(node.takeMessages(AnypathFrame.class)).isEmpty();
+    assertThat(takeParts()).isEmpty();
+    assertThat(countAcknowledgementFrames()).isZero();
   }
 
   @Test
@@ -184,14 +185,16 @@ class AnypathForwarderTest {
     node.runForMs(5);
     sendPart(chunk, 0, UNIT, 0);
     node.runForMs(100);
-    assertThat(node.takeMessages(AnypathFrame.class)).isEmpty();
+    assertThat(takeParts()).isEmpty();
+    assertThat(countAcknowledgementFrames()).isZero();
 
     sendPart(chunk, 0, UNIT, 1);
     node.runForMs(HOLD_OFF_MS);
 
     assertThat(node.takeMessages(AnypathFrame.class))
-        .singleElement()
-        .matches(frame -> frame.part() == null && isAcknowledged(frame, chunk, 0));
+        .isNotEmpty()
+        .allMatch(frame -> frame.part() == null && isAcknowledged(frame, chunk, 0));
+    assertThat(countAcknowledgementFrames()).isOne();
   }
 
   @Test
@@ -205,7 +208,8 @@ class AnypathForwarderTest {
     acknowledge(chunk, 0);
     node.runForMs(200);
 
-    assertThat(node.takeMessages(AnypathFrame.class)).isEmpty();
+    assertThat(takeParts()).isEmpty();
+    assertThat(countAcknowledgementFrames()).isZero();
   }
 
   @Test
@@ -257,47 +261,10 @@ class AnypathForwarderTest {
     assertThat(frames)
         .filteredOn(sent -> sent.medium() == Medium.RADIO)
         .extracting(Sent::message)
-        .hasSize(2)
+        .isNotEmpty()
         .allMatch(frame -> frame.cost() == 0 && frame.part() == null)
         .allMatch(frame -> isAcknowledged(frame, chunk, 1) && !isAcknowledged(frame, chunk, 0));
-  }
-
-  @Test
-  void commandSharesAResentChunkOfWhichTheLanHasOnlyAPart() {
-    boot(Role.SCREEN);
-    TestChunk chunk = node.createChunk(0, 2);
-    sendPart(chunk, 1, UNIT, 0);
-    node.runForMs(300);
-
-    Custody offer =
-        new Custody(CommandPath.MESH, new int[] {TransportFixture.OWN_ID}, 16, 16, false);
-    node.send(UPSTREAM_ID, new Handoff(FEED, 0, 0, offer));
-    node.sendChunk(chunk);
-    node.runForMs(50);
-
-    assertThat(node.takeSent(Symbol.class))
-        .extracting(Sent::medium)
-        .containsExactly(Medium.LAN, Medium.LAN);
-  }
-
-  @Test
-  void commandWithoutAChunkRepeatsAGuardsClaimInsteadOfItsOwn() {
-    boot(Role.SCREEN);
-    node.announce(FEED);
-    int[] candidates = {SIBLING_ID, TransportFixture.OWN_ID};
-    Custody offer = new Custody(CommandPath.MESH, candidates, 64, 64, true);
-    Custody claim = new Custody(CommandPath.MESH, new int[0], 32, 32, false);
-    node.send(UPSTREAM_ID, new Handoff(FEED, 0, 0, offer));
-    node.runForMs(5);
-    node.send(SIBLING_ID, new Handoff(FEED, 0, 0, claim));
-    node.runForMs(5);
-
-    node.send(UPSTREAM_ID, new Handoff(FEED, 0, 0, offer));
-    node.runForMs(20);
-
-    assertThat(node.takeMessages(Handoff.class))
-        .map(handoff -> handoff.custody().cost())
-        .containsOnly(32);
+    assertThat(countAcknowledgementFrames()).isEqualTo(2);
   }
 
   @Test
@@ -314,7 +281,8 @@ class AnypathForwarderTest {
             List.of()));
     node.runForMs(200);
 
-    assertThat(node.takeMessages(AnypathFrame.class)).isEmpty();
+    assertThat(takeParts()).isEmpty();
+    assertThat(countAcknowledgementFrames()).isZero();
   }
 
   @Test
@@ -441,9 +409,10 @@ class AnypathForwarderTest {
     acknowledge(next, -UNIT);
     node.runForMs(200);
 
-    assertThat(node.takeMessages(AnypathFrame.class))
+    assertThat(takeParts())
         .singleElement()
-        .matches(frame -> frame.part() != null && isAcknowledged(frame, passed, 0));
+        .matches(sent -> isAcknowledged(sent.message(), passed, 0));
+    assertThat(countAcknowledgementFrames()).isZero();
   }
 
   @Test
@@ -508,6 +477,37 @@ class AnypathForwarderTest {
     assertThat(takeParts().get(0).message().acknowledgements())
         .extracting(PartAcknowledgement::streamTag)
         .isEqualTo(expectedTags);
+  }
+
+  @Test
+  void unrelatedBroadcastAcknowledgesAnOverheardPartWhileItIsRecent() {
+    TestChunk chunk = node.createChunk(0, 1);
+    sendPart(chunk, 0, -UNIT, 0);
+    node.runForMs(15);
+
+    assertThat(takePiggybackedFrames())
+        .singleElement()
+        .matches(frame -> isAcknowledged(frame, chunk, 0));
+    assertThat(takePiggybackedFrames()).isEmpty();
+
+    node.runForMs(400);
+
+    assertThat(takePiggybackedFrames()).isEmpty();
+    assertThat(countAcknowledgementFrames()).isZero();
+  }
+
+  /** Broadcasts another message from device 1, and returns the frames that come with it. */
+  private List<AnypathFrame> takePiggybackedFrames() {
+    node.takeMessages(AnypathFrame.class);
+    node.link.broadcast(Medium.RADIO, TrafficClass.SIGNAL, new Prune(FEED, false), Timer.NEVER);
+    node.runForMs(3);
+    return node.takeMessages(AnypathFrame.class);
+  }
+
+  private long countAcknowledgementFrames() {
+    return node.context
+        .getCounters(MediaCounter.class)
+        .get(MediaCounter.MEDIA_ACKNOWLEDGEMENTS_SENT);
   }
 
   private void boot(Role role) {

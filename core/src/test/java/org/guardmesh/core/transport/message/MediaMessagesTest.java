@@ -68,7 +68,8 @@ class MediaMessagesTest {
             true,
             RANK,
             2_000_000,
-            Announcement.Refusal.ALL),
+            Announcement.Refusal.ALL,
+            true),
         new OverloadNotice(RANK));
   }
 

@@ -7,6 +7,8 @@ import { FALSE_ALARM, WITHDRAWN } from "./alert-log.js";
 /** @import {AlertLog} from "./alert-log.js" */
 
 const RETRY_INTERVAL_MS = 2000;
+/** The limit of `submit_alert`'s `text`. */
+const MAX_TEXT_BYTES = 700;
 /** An order that the node has not taken after this long waits for the operator. */
 const MAX_ORDER_AGE_MS = 60_000;
 /** An alert that a closed page left this long ago waits for the user. */
@@ -17,6 +19,8 @@ const MAX_REPORTED_AGE_MS = 2 ** 31 - 1;
 const WITHDRAWAL_RETENTION_MS = 24 * 3_600_000;
 
 /**
+ * @typedef {{staff_id: string, name: string}} Holder
+ *
  * @typedef {object} StoredSubmission
  * @property {number} requestId
  * @property {Draft} draft
@@ -24,11 +28,12 @@ const WITHDRAWAL_RETENTION_MS = 24 * 3_600_000;
  * @property {boolean} [isTransmitted] whether the node may have accepted the draft
  * @property {boolean} [isWithdrawn]
  * @property {string} [staffId] the only holder in whose name the draft may be sent
+ * @property {Holder} [author] who wrote an alert while the node was down
  *
  * @typedef {object} SubmissionState
  * @property {string} [id] set while the connected node has accepted the draft
  * @property {string} [refusal] why the node refuses the draft
- * @property {boolean} [isExpired] whether it is too old to be sent unattended
+ * @property {boolean} [isExpired] whether its age or a handover makes it wait for the user
  * @property {boolean} [isInFlight]
  *
  * @typedef {StoredSubmission & SubmissionState} Submission
@@ -46,6 +51,7 @@ export class Outbox extends Emitter {
   #log;
   #storage;
   #deviceId;
+  #getHolder;
   #keyPrefix;
 
   /**
@@ -53,9 +59,11 @@ export class Outbox extends Emitter {
    * @param {AlertLog} log
    * @param {Storage} storage
    * @param {number} deviceId
+   * @param {() => Holder | undefined} getHolder
    */
-  constructor(connection, log, storage, deviceId) {
+  constructor(connection, log, storage, deviceId, getHolder) {
     super();
+    this.#getHolder = getHolder;
     this.#connection = connection;
     this.#log = log;
     this.#storage = storage;
@@ -98,6 +106,7 @@ export class Outbox extends Emitter {
       requestId: Number(random >> 12n) + 1,
       draft,
       staffId,
+      author: draft.kind === "alert" && !this.#connection.isOpen ? this.#getHolder() : undefined,
       createdAtMs: Date.now(),
     };
     this.#submissions.set(submission.requestId, submission);
@@ -132,6 +141,7 @@ export class Outbox extends Emitter {
    */
   renew(submission) {
     submission.isExpired = false;
+    this.#addPreviousAuthor(submission);
     this.#update(submission, { createdAtMs: Date.now() });
     this.#send(submission);
   }
@@ -159,11 +169,9 @@ export class Outbox extends Emitter {
    */
   #update(submission, changes) {
     if (!this.#submissions.has(submission.requestId)) return;
-    const { requestId, draft, staffId, createdAtMs, isTransmitted, isWithdrawn } = Object.assign(
-      submission,
-      changes,
-    );
-    const stored = { requestId, draft, staffId, createdAtMs, isTransmitted, isWithdrawn };
+    const { requestId, draft, staffId, author, createdAtMs, isTransmitted, isWithdrawn } =
+      Object.assign(submission, changes);
+    const stored = { requestId, draft, staffId, author, createdAtMs, isTransmitted, isWithdrawn };
     storeJson(this.#storage, this.#getKey(submission), stored);
     this.emit("change");
   }
@@ -202,6 +210,30 @@ export class Outbox extends Emitter {
     }
   }
 
+  /**
+   * Returns whether one person wrote the alert, and it would now summon help to another.
+   * @param {Submission} submission
+   */
+  #isInherited({ author }) {
+    const holderId = this.#connection.status?.staff_id;
+    return Boolean(author?.staff_id && holderId && author.staff_id !== holderId);
+  }
+
+  /**
+   * Names the author in the text, because the node signs for its present holder.
+   * @param {Submission} submission
+   */
+  #addPreviousAuthor(submission) {
+    const { author, draft } = submission;
+    if (!author || author.staff_id === this.#connection.status?.staff_id) return;
+    const text = `Written by ${author.name}, before this device changed holder. ${draft.text ?? ""}`;
+    const fits = new Blob([text]).size <= MAX_TEXT_BYTES;
+    this.#update(submission, {
+      author: undefined,
+      draft: fits ? { ...draft, text: text.trim() } : draft,
+    });
+  }
+
   #sendAll() {
     this.#submissions.forEach((submission) => this.#send(submission));
   }
@@ -212,6 +244,7 @@ export class Outbox extends Emitter {
     if (id || isInFlight || isWithdrawn) return;
     const ageMs = getAgeMs(submission);
     submission.isExpired ||= draft.kind === "order" && ageMs > MAX_ORDER_AGE_MS;
+    submission.isExpired ||= !isTransmitted && this.#isInherited(submission);
     if (submission.isExpired && this.#log.findRequest(this.#deviceId, requestId)) {
       this.#remove(submission);
     }
@@ -220,11 +253,12 @@ export class Outbox extends Emitter {
       if (ageMs > WITHDRAWAL_RETENTION_MS) this.#remove(submission);
       return;
     }
+    if (!isTransmitted) this.#addPreviousAuthor(submission);
     submission.isInFlight = true;
     this.#update(submission, { isTransmitted: true });
     try {
       const fields = {
-        ...draft,
+        ...submission.draft,
         request_id: requestId,
         age_ms: Math.min(ageMs, MAX_REPORTED_AGE_MS),
         // A paused node reads the request from its socket whenever it resumes.

@@ -1,6 +1,7 @@
 import { StoredValue } from "../api/stored-value.js";
 /** @import {Connection} from "../api/connection.js" */
 /** @import {Contacts} from "../api/contacts.js" */
+/** @import {GuardLink} from "../api/guard-link.js" */
 /** @import {Entry} from "../api/types.d.ts" */
 /** @import {AlertLog} from "./alert-log.js" */
 
@@ -14,8 +15,11 @@ export class SyncState {
   #connection;
   #contacts;
   #log;
+  #guardLink;
   /** When a neighbor last had the node's records, on the clock of `performance.now()`. */
   #syncedAtMs = -Infinity;
+  /** The earlier of that time and the last sign of a guard: the LAN alone delivers nothing. */
+  #sharedAtMs = -Infinity;
   /** @type {WeakMap<Entry, number>} On the same clock, so that a step of a wall clock changes nothing. */
   #receiptTimesMs = new WeakMap();
 
@@ -24,25 +28,40 @@ export class SyncState {
    * @param {Contacts} contacts
    * @param {AlertLog} log
    * @param {number} deviceId
+   * @param {GuardLink} [guardLink] on a screen
    */
-  constructor(connection, contacts, log, deviceId) {
+  constructor(connection, contacts, log, deviceId, guardLink) {
     this.#connection = connection;
     this.#contacts = contacts;
     this.#log = log;
+    this.#guardLink = guardLink;
     // A restarted node has forgotten its last comparison, and its old records would look undelivered.
     const storedTime = new StoredValue(localStorage, `synced-at/${deviceId}`, 0);
     if (storedTime.value <= Date.now())
-      this.#syncedAtMs = performance.now() - (Date.now() - storedTime.value);
+      this.#sharedAtMs = performance.now() - (Date.now() - storedTime.value);
     connection.on("status", ({ alerts_sync_age_ms }) => {
       if (alerts_sync_age_ms === null) return;
       this.#syncedAtMs = performance.now() - alerts_sync_age_ms;
-      storedTime.value = Date.now() - alerts_sync_age_ms;
+      const sharedAtMs = Math.min(this.#syncedAtMs, guardLink?.heardAtMs ?? Infinity);
+      if (sharedAtMs <= this.#sharedAtMs) return;
+      this.#sharedAtMs = sharedAtMs;
+      storedTime.value = Date.now() - (performance.now() - sharedAtMs);
     });
   }
 
   /** Whether no neighbor has recently had the same records as the node. */
   get isOutOfSync() {
     return (this.#connection.status?.alerts_sync_age_ms ?? Infinity) > MAX_SYNC_AGE_MS;
+  }
+
+  /** Whether the node is out of sync, or is a screen that has just stopped hearing guards. */
+  get mayBeCutOff() {
+    return this.isOutOfSync || this.#guardLink?.isSilent === true;
+  }
+
+  /** Whether another screen may have answered an alert without this one knowing. */
+  get mayLackResponses() {
+    return this.staleReason !== "" || this.#contacts.listSilentScreens().length > 0;
   }
 
   /** Why alerts and orders may be missing or out of date, or an empty string. */
@@ -54,6 +73,7 @@ export class SyncState {
       return status.role === "screen" ? "no guard is reached" : "nobody is in range";
     }
     if (!status.command_reachable) return "command is not reached";
+    if (this.#guardLink?.isSilent) return "no guard answers";
     if (this.isOutOfSync) return "cut off or catching up";
     return status.alerts_current && this.#log.isCurrent ? "" : "catching up on alerts";
   }
@@ -69,14 +89,14 @@ export class SyncState {
   }
 
   /**
-   * Returns whether another device is known to have `entry`. A screen's own receipt makes its
-   * record `delivered`, so that status does not show this.
+   * Returns whether another device is known to have `entry`, and a guard has been heard since. A
+   * screen's own receipt makes its record `delivered`, so that status does not show this.
    * @param {Entry} entry
    */
   isShared(entry) {
     const receivedAtMs =
       this.#receiptTimesMs.get(entry) ?? performance.now() - this.#connection.getAgeMs(entry);
     this.#receiptTimesMs.set(entry, receivedAtMs);
-    return this.hasSyncedSince(receivedAtMs);
+    return this.#sharedAtMs > receivedAtMs + MAX_PUBLICATION_DELAY_MS;
   }
 }

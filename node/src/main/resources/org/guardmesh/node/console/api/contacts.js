@@ -1,4 +1,5 @@
 import { Emitter } from "./emitter.js";
+import { StoredValue } from "./stored-value.js";
 /** @import {Connection} from "./connection.js" */
 /** @import {Roster} from "./roster.js" */
 /** @import {Contact} from "./types.d.ts" */
@@ -25,6 +26,14 @@ export class Contacts extends Emitter {
   /** When {@link byId} arrived, on the browser's wall clock. */
   #polledAtMs = 0;
   #isAnyGuardHeard = false;
+  /** @type {Map<number, number>} When each screen that has left the LAN did so, on the same clock. */
+  #lanLossTimesMs = new Map();
+  /** When this page last changed each device that has not reported since, on the same clock. */
+  #changeTimesMs = new StoredValue(
+    localStorage,
+    "staff-changed-at",
+    /** @type {Record<string, number>} */ ({}),
+  );
 
   /**
    * @param {Connection} connection
@@ -41,12 +50,46 @@ export class Contacts extends Emitter {
       "get_contacts",
       POLL_INTERVAL_MS,
       (/** @type {{contacts: Contact[]}} */ result) => {
+        const previousById = this.byId;
         const byId = (this.byId = new Map(result.contacts.map((contact) => [contact.id, contact])));
         this.#isAnyGuardHeard = roster.guards.some(({ id }) => isHeard(byId.get(id)));
         this.#polledAtMs = Date.now();
+        for (const { id } of roster.screens) {
+          if (byId.get(id)?.on_lan) this.#lanLossTimesMs.delete(id);
+          else if (previousById?.get(id)?.on_lan) this.#lanLossTimesMs.set(id, this.#polledAtMs);
+        }
+        this.#clearReportedChanges();
         this.emit("change");
       },
     );
+  }
+
+  /**
+   * Returns the contact of the device `id`, with its position's age now instead of at the last poll.
+   * @param {number} id
+   */
+  findAgedContact(id) {
+    const contact = this.byId?.get(id);
+    if (!contact?.position) return contact;
+    const age_ms = contact.position.age_ms + Math.max(0, Date.now() - this.#polledAtMs);
+    return { ...contact, position: { ...contact.position, age_ms } };
+  }
+
+  /**
+   * Records that this page has moved, suspended or reinstated the device `id`.
+   * @param {number} id
+   */
+  markChanged(id) {
+    this.#changeTimesMs.value = { ...this.#changeTimesMs.value, [id]: Date.now() };
+    this.emit("change");
+  }
+
+  /**
+   * Returns whether the device `id` has made no report since {@link markChanged}.
+   * @param {number} id
+   */
+  hasPendingChange(id) {
+    return id in this.#changeTimesMs.value;
   }
 
   /** Whether a handheld reaches no other device, or a screen reaches no guard. */
@@ -66,6 +109,7 @@ export class Contacts extends Emitter {
 
   /**
    * Returns the names of the other screens that are silent. One that was never heard is not in use.
+   * One that has left the LAN is silent until it reports over the mesh.
    * @param {number} [sinceMs] on the browser's wall clock; without it, {@link isHeard} decides
    */
   listSilentScreens(sinceMs) {
@@ -73,10 +117,21 @@ export class Contacts extends Emitter {
       .filter(({ id }) => {
         const contact = this.byId?.get(id);
         if (!contact || id === this.#connection.status?.id) return false;
+        const heardAtMs = this.#polledAtMs - contact.silence_ms;
         return sinceMs === undefined
-          ? !isHeard(contact)
-          : this.#polledAtMs - contact.silence_ms < sinceMs;
+          ? !isHeard(contact) || heardAtMs < (this.#lanLossTimesMs.get(id) ?? -Infinity)
+          : heardAtMs < sinceMs;
       })
       .map(({ name }) => name);
+  }
+
+  #clearReportedChanges() {
+    const changes = Object.entries(this.#changeTimesMs.value);
+    const pendingChanges = changes.filter(
+      ([id, changedAtMs]) =>
+        this.#polledAtMs - (this.byId?.get(Number(id))?.silence_ms ?? Infinity) <= changedAtMs,
+    );
+    if (pendingChanges.length < changes.length)
+      this.#changeTimesMs.value = Object.fromEntries(pendingChanges);
   }
 }

@@ -37,6 +37,7 @@ export interface Status extends Device {
   mesh_path: boolean;
   alerts_current: boolean;
   alerts_sync_age_ms: number | null;
+  guard_silence_ms: number | null;
   private_call: CallStatus | null;
   disk_error: string | null;
   revoked: boolean;

@@ -6,7 +6,7 @@ import { getElement, setNotice, setState } from "../ui/dom.js";
 /** About an hour of six feeds. */
 const LOW_SPACE_MIB = 4096;
 
-const FAULT_LABELS = { disk_full: "disk full", disk_error: "disk failing", offline: "offline" };
+const FAULT_LABELS = { disk_full: "disk full", disk_error: "disk failing", offline: "not heard" };
 
 /**
  * Shows on the wall who records, and warns when a recorder has a fault or nobody records.
@@ -22,12 +22,15 @@ export function createRecorderStatus({ roster, device, sync }, evidence) {
       return setNotice("recorder-status", "Recorders: unknown");
     }
     const isRecording = recorders.some(({ state }) => state === "recording");
+    // A recorder that this screen does not hear may still be recording.
+    const isKnown = recorders.length > 0 && recorders.every(({ state }) => state !== "offline");
+    const warning = isKnown ? "NOT RECORDING" : "NO KNOWN RECORDING";
     const names = recorders.map(
       (recorder) => roster.getName(recorder.id) + describeFault(recorder),
     );
     setNotice(
       "recorder-status",
-      `${isRecording ? "Recording" : "NOT RECORDING"}: ${names.join(", ") || "no recorder in reach"}`,
+      `${isRecording ? "Recording" : warning}: ${names.join(", ") || "no recorder heard"}`,
     );
     const hasFault = recorders.some(describeFault);
     setState(getElement("recorder-status"), !isRecording ? "error" : hasFault ? "warning" : "ok");

@@ -1,7 +1,7 @@
 import { isEmergency } from "../alerts/alert-log.js";
 import { PhotoView, hasPhoto } from "../evidence/photo-view.js";
 
-import { fillSlots, getElement, getSlot, setNotice, setState, setVisible } from "../ui/dom.js";
+import { fillSlots, getElement, getSlot, setNotice, setState } from "../ui/dom.js";
 import { describeTime, formatTitle } from "../ui/labels.js";
 import { ListView } from "../ui/list-view.js";
 import { describeProgress } from "../ui/progress.js";
@@ -80,7 +80,7 @@ export function createAlertList(session, viewer, orderStates) {
     );
     const entries = new Set([...orderStates.getOpenOrders(), ...history.reverse()]);
     list.render(rowLimit.apply([...entries]));
-    setVisible(getElement("no-alerts"), entries.size === 0 && !sync.staleReason);
+    setNotice("no-alerts", entries.size === 0 && !sync.staleReason ? "No alerts received" : "");
     setNotice("alerts-notice", sync.describeStaleness());
   };
 

@@ -28,7 +28,7 @@ import { findOwnPosition } from "./proximity.js";
  * @returns {() => void} the render function
  */
 export function createEmergencyPanel(session, livePanel, call) {
-  const { log, outbox, roster, device, cues } = session;
+  const { log, outbox, roster, device, cues, sync } = session;
   /** @type {ListView<OwnEmergency>} */
   const list = new ListView("own-emergencies", {
     getKey: ({ key }) => key,
@@ -39,7 +39,7 @@ export function createEmergencyPanel(session, livePanel, call) {
         livePanel.hasVideo || isCancelling ? "Your emergency" : "Your emergency · no video";
       fillSlots(row, {
         title: detachedTitle ?? ownTitle,
-        progress: label || "Not acknowledged",
+        progress: label || `Not acknowledged${sync.staleReason ? ", as far as known" : ""}`,
         cancel: !isCancelling && !detachedTitle,
       });
     },

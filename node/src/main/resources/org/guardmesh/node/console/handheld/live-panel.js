@@ -19,13 +19,16 @@ const CAMERA_FAILURES = {
 
 /**
  * The camera, an emergency's open microphone, and the indicator of who can see and hear them.
- * Nothing that arrives from the network starts either.
+ * Nothing that arrives from the network starts either. A suspension stops both, because its lock
+ * screen hides the indicator.
  */
 export class LivePanel {
   #session;
   #camera;
   /** Per tab, so that a reload resumes the video and a second page does not contend for it. */
   #storedCameraOn = new StoredValue(sessionStorage, "camera-on", false);
+  /** A reload resumes the video only for the holder who was filming. */
+  #storedHolderId = new StoredValue(sessionStorage, "camera-holder", "");
   #wasSending = false;
   /** @type {TalkRequest | undefined} */
   #microphoneRequest;
@@ -39,11 +42,25 @@ export class LivePanel {
     const camera = (this.#camera = new Camera(session.connection, codecName));
     getElement("stop").onclick = () => this.stop();
 
-    getElement("toggle-camera").onclick = () => (camera.isOn ? camera.stop() : camera.start());
+    getElement("toggle-camera").onclick = () => (camera.isOn ? camera.stop() : this.#startCamera());
     camera.on("change", () => this.#onCameraChanged());
     session.transmitter.on("change", () => this.render());
+    session.roster.on("change", () => this.#isSuspended && this.stop());
 
-    if (this.#storedCameraOn.value) camera.start();
+    if (this.#isSuspended) this.stop();
+    else if (this.#storedCameraOn.value && this.#storedHolderId.value === this.#holderId) {
+      camera.start();
+    }
+  }
+
+  get #holderId() {
+    const { roster, device } = this.#session;
+    return roster.findDevice(device.id)?.staff_id ?? "";
+  }
+
+  get #isSuspended() {
+    const { roster, device } = this.#session;
+    return roster.findDevice(device.id)?.suspended === true;
   }
 
   get hasVideo() {
@@ -52,6 +69,7 @@ export class LivePanel {
 
   /** Starts the camera, and opens the microphone on this device's emergency channel for 10 s. */
   startEmergencyMedia() {
+    if (this.#isSuspended) return;
     const { transmitter, device } = this.#session;
     this.#camera.start();
     this.#microphoneRemainingMs = OPEN_MICROPHONE_MS;
@@ -86,12 +104,18 @@ export class LivePanel {
     setText(getElement("toggle-camera"), isOn ? "End video" : "Go live");
   }
 
+  /** The controls accept input until the next render shows the lock screen. */
+  #startCamera() {
+    if (!this.#isSuspended) this.#camera.start();
+  }
+
   #onCameraChanged() {
     const { isOn, isSending } = this.#camera;
     // The sound also reaches a guard whose page is in the background.
     if (this.#wasSending && !isSending && isOn) this.#session.cues.play("videoLost");
     this.#wasSending = isSending;
     this.#storedCameraOn.value = isOn;
+    this.#storedHolderId.value = this.#holderId;
     this.#session.requestRender();
   }
 

@@ -22,9 +22,12 @@ export function findOwnPosition({ connection }) {
  * @param {Entry} entry
  */
 function measureOffset(session, entry) {
-  const origin = findOwnPosition(session) ?? session.roster.findDevice(session.device.id)?.post;
-  const target = findAlertPosition(entry, 0) ?? entry.post;
+  const ownPosition = findOwnPosition(session);
+  const entryPosition = findAlertPosition(entry, 0);
+  const origin = ownPosition ?? session.roster.findDevice(session.device.id)?.post;
+  const target = entryPosition ?? entry.post;
   return {
+    isByPost: !ownPosition || !entryPosition || entryPosition.source === "post",
     distanceM: getDistanceM(origin ?? target, target),
     levelCount: getLevel(target) - getLevel(origin ?? target),
   };
@@ -44,8 +47,9 @@ function estimateWalkM(session, entry) {
  * @param {Entry} entry
  */
 export function describeDistance(session, entry) {
-  const { distanceM, levelCount } = measureOffset(session, entry);
-  return `about ${Math.round(distanceM)}\u00a0m${formatLevelDifference(levelCount)}`;
+  const { distanceM, levelCount, isByPost } = measureOffset(session, entry);
+  const basis = isByPost ? " by post" : "";
+  return `about ${Math.round(distanceM)}\u00a0m${basis}${formatLevelDifference(levelCount)}`;
 }
 
 /**

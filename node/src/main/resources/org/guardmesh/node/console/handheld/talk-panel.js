@@ -45,7 +45,7 @@ export function createTalkPanel(session, call) {
     updateTalkgroups();
     const emergency = select.value === getEmergencyChannel(device.id);
     const findWarning = () => {
-      if (emergency && !connection.status?.command_reachable) return "no_command";
+      if (!connection.status?.command_reachable) return emergency ? "no_command" : "nearby_only";
       return sync.isOutOfSync ? "out_of_sync" : undefined;
     };
     return (

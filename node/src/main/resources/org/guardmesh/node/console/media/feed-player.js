@@ -67,7 +67,7 @@ export class FeedPlayer extends Emitter {
     });
     this.#resizeObserver.observe(canvas);
     this.#removeListeners = [
-      connection.on("open", () => this.#watch()),
+      connection.on("open", () => this.#onConnected()),
       connection.on("close", () => this.#onDisconnected()),
       connection.on("video", (frame) => frame.source === source && this.#onFrame(frame)),
       connection.on("video_codec", (event) => {
@@ -108,6 +108,11 @@ export class FeedPlayer extends Emitter {
     this.#connection.call("watch", { source: this.#source, previews: true }).catch((error) => {
       if (!isDisconnection(error)) this.#setRefusal(error.reason);
     });
+  }
+
+  #onConnected() {
+    this.#setBlankReason("connecting");
+    this.#watch();
   }
 
   #onDisconnected() {

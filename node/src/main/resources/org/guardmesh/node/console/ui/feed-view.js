@@ -8,7 +8,7 @@ const LAYER_LABELS = ["Base layer", "2 of 3 layers", "All layers"];
 /** @type {Record<string, string>} */
 const REASON_LABELS = {
   stale: "video is delayed or lost",
-  not_publishing: "the camera is off",
+  not_publishing: "the camera is off or has failed",
   unreachable: "the camera is out of contact",
   no_airtime: "the radio is overloaded. Retrying",
   no_key: "waiting for the camera's key",
@@ -26,7 +26,7 @@ export class FeedView {
   player;
   #previewPlayer;
   #stillCanvas = document.createElement("canvas");
-  #roster;
+  #session;
   #source;
   #root;
   #timer;
@@ -36,8 +36,8 @@ export class FeedView {
    * @param {number} source
    * @param {HTMLElement} root has the slots `picture`, `name`, `quality` and `reason`
    */
-  constructor({ connection, roster }, source, root) {
-    this.#roster = roster;
+  constructor(session, source, root) {
+    const { connection } = (this.#session = session);
     this.#source = source;
     this.#root = root;
     const canvas = document.createElement("canvas");
@@ -68,11 +68,22 @@ export class FeedView {
       ? `${LAYER_LABELS[quality.layer]} · ${formatAge(quality.ageMs)}`
       : "";
     fillSlots(this.#root, {
-      name: `${this.#roster.getName(this.#source)} · ${this.#roster.getZone(this.#source)}`,
+      name: describeSource(this.#session, this.#source),
       reason: blankReason ? describeReason(blankReason, hasStill) : "",
       quality: hasStill ? `Still · ${formatAge(stillAgeMs)}` : videoLabel,
     });
   }
+}
+
+/**
+ * Names the holder of the camera `source`. A node that is not up to date may have missed a handover.
+ * @param {Session} session
+ * @param {number} source
+ */
+export function describeSource({ connection, roster, sync }, source) {
+  const label = `${roster.getName(source)} · ${roster.getZone(source)}`;
+  const mayBeStale = sync.staleReason !== "" || connection.status?.awaiting_assignments;
+  return roster.hasStaff && mayBeStale ? `Last known: ${label}` : label;
 }
 
 /** @param {number} ageMs */

@@ -6,7 +6,8 @@ const MAX_HOLD_MOVEMENT_PX = 10;
 
 /**
  * Reports when `button` is pressed and released, by pointer or keyboard. It stays pressed while any
- * finger that touched it is down, wherever that or another finger goes. Leaving the page releases it.
+ * finger that touched it is down, wherever that or another finger goes. Leaving the page releases it,
+ * and so does hiding the button, so that no microphone stays open without its indicator.
  * @param {HTMLElement} button
  * @param {() => void} onPress
  * @param {() => void} onRelease
@@ -16,6 +17,9 @@ export function bindPress(button, onPress, onRelease, maxMovementPx = Infinity) 
   /** @type {Set<number | string>} Pointer IDs and key names. */
   const inputs = new Set();
   let press = new AbortController();
+  const sizeObserver = new ResizeObserver(() => {
+    if (!button.checkVisibility()) inputs.forEach(removeInput);
+  });
 
   button.addEventListener("pointerdown", (event) => {
     if (event.button !== 0 || button.matches(":disabled")) return;
@@ -48,6 +52,7 @@ export function bindPress(button, onPress, onRelease, maxMovementPx = Infinity) 
     addEventListener("keyup", ({ key }) => removeInput(key), options);
     addEventListener("blur", () => inputs.forEach(removeInput), options);
     document.addEventListener("visibilitychange", () => inputs.forEach(removeInput), options);
+    sizeObserver.observe(button);
     button.classList.add("pressed");
     onPress();
   }
@@ -56,6 +61,7 @@ export function bindPress(button, onPress, onRelease, maxMovementPx = Infinity) 
   function removeInput(input) {
     if (!inputs.delete(input) || inputs.size > 0) return;
     press.abort();
+    sizeObserver.disconnect();
     button.classList.remove("pressed");
     onRelease();
   }

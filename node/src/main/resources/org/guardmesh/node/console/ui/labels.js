@@ -17,6 +17,10 @@ const TIME_FORMAT = new Intl.DateTimeFormat(undefined, TIME_OPTIONS);
 const OTHER_YEAR_FORMAT = new Intl.DateTimeFormat(undefined, { ...TIME_OPTIONS, year: "numeric" });
 /** A sender's time that is further than this from the time of receipt is shown beside it. */
 const MAX_TIME_DIFFERENCE_MS = 60_000;
+/** A longer delivery delay makes the time since receipt understate an emergency's wait. */
+const MAX_UNSTATED_DELAY_MS = 5000;
+
+export const PENDING_CHANGE_NOTICE = "Change may not have arrived";
 
 export const NOT_DURABLE_NOTICE =
   "Done, but this device's disk has not stored it. A restart can undo it.";
@@ -43,6 +47,16 @@ export function describeTime({ received_at_ms, created_at_ms, late }) {
   return Math.abs(received_at_ms - created_at_ms) > MAX_TIME_DIFFERENCE_MS
     ? `received ${time}, dated ${formatTime(created_at_ms)} by its sender`
     : time;
+}
+
+/**
+ * Formats `waitMs`, the time since the receipt of `entry`, and says so if it is dated much earlier.
+ * @param {Entry} entry
+ * @param {number} waitMs
+ */
+export function describeWait({ received_at_ms, created_at_ms }, waitMs) {
+  const isDelayed = received_at_ms - created_at_ms > MAX_UNSTATED_DELAY_MS;
+  return formatDuration(waitMs) + (isDelayed ? " since receipt" : "");
 }
 
 /** @param {ReportedPosition} position */

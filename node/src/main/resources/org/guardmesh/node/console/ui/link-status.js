@@ -41,5 +41,7 @@ function describeLink({ connection, contacts, sync }) {
   if (sync.staleReason) return ["warning", sync.describeStaleness()];
   if (status.awaiting_assignments) return ["warning", "Restoring staff data. Private talk is off."];
   if (isScreen) return ["ok", "Connected"];
-  return ["ok", status.mesh_path ? "Command connected" : "Command connected by uplink"];
+  // An idle uplink is probed too rarely to prove that it still works.
+  if (!status.mesh_path) return ["warning", "No radio path to command. Trying the uplink."];
+  return ["ok", "Command connected"];
 }

@@ -1,6 +1,7 @@
 import { getCallChannel } from "../api/roster.js";
 import { StoredValue } from "../api/stored-value.js";
 import { getElement, setNotice, setState, setText, setVisible } from "./dom.js";
+import { describeTalkgroup } from "./labels.js";
 
 /** @import {CallStatus, GuardIdentity} from "../api/types.d.ts" */
 /** @import {TalkRequest} from "../media/transmitter.js" */
@@ -8,6 +9,8 @@ import { getElement, setNotice, setState, setText, setVisible } from "./dom.js";
 
 /** The two nodes exchange their state every second. */
 const MAX_PEER_SILENCE_MS = 3500;
+/** A peer that has missed the end of a call keeps it open for this long. */
+const CALL_TIMEOUT_MS = 60_000;
 const OPEN_STATES = ["calling", "ringing", "connected"];
 
 /**
@@ -42,6 +45,7 @@ export class PrivateCall {
       this.#followNode();
     });
     session.voicePlayer.on("change", () => this.#onTalkersChanged());
+    session.transmitter.on("change", () => this.render());
     getElement("reply-call").onclick = () => {
       const peer = this.#findPeerDevice();
       if (peer) this.startCall(peer);
@@ -136,10 +140,18 @@ export class PrivateCall {
     if (!shown) return;
     const isRinging = this.#state === "ringing";
     const canRedial = this.#hasEnded && this.#findPeerDevice() !== undefined;
-    setState(getElement("call"), this.#hasEnded ? "ended" : "open");
-    setText(getElement("call-status"), this.#describeCall(shown));
+    const warning = this.#describeExposure();
+    setState(getElement("call"), this.#hasEnded ? "ended" : warning ? "exposed" : "open");
+    setText(getElement("call-status"), warning || this.#describeCall(shown));
     setNotice("reply-call", isRinging ? "Reply" : canRedial ? "Call again" : "");
     setText(getElement("end-call"), isRinging ? "Decline" : this.#hasEnded ? "OK" : "End call");
+  }
+
+  /** An emergency's open microphone, or another talk button, can send speech elsewhere during a call. */
+  #describeExposure() {
+    const talkgroup = this.#session.transmitter.request?.talkgroup;
+    if (!this.isChosen || this.#hasEnded || !talkgroup || talkgroup === this.talkgroup) return "";
+    return `NOT PRIVATE: microphone on ${describeTalkgroup(talkgroup)}`;
   }
 
   /** @param {ShownCall} call */
@@ -158,7 +170,7 @@ export class PrivateCall {
       unknown: `Call with ${name} interrupted`,
       ended: isChosen ? `Call with ${name} ended` : `Missed call from ${name}`,
       busy: `${name} is in another call`,
-      holder_changed: "Call ended: a device's holder changed",
+      holder_changed: "Call ended: handover or suspension",
       timed_out: `Call with ${name} ended: no contact`,
     }[this.#state ?? "ended"];
   }
@@ -217,7 +229,7 @@ export class PrivateCall {
 
   /** A client can speak on a call channel without `start_call`, and is then shown as a caller too. */
   #onTalkersChanged() {
-    const { voicePlayer, roster, device, requestRender } = this.#session;
+    const { connection, voicePlayer, roster, device, requestRender } = this.#session;
     const previousIds = this.#speakerIds;
     this.#speakerIds = voicePlayer
       .getTalkers()
@@ -225,6 +237,9 @@ export class PrivateCall {
       .map(({ source }) => source);
     const peer = roster.findDevice(this.#speakerIds.find((id) => !previousIds.includes(id)) ?? 0);
     if (!peer || (this.#shown.value && !this.#hasEnded)) return;
+    // Speech can outlast the call that it belongs to, and is then no new call.
+    const lastCall = connection.status?.private_call;
+    if (lastCall?.peer.id === peer.id && lastCall.peer_silence_ms < CALL_TIMEOUT_MS) return;
     this.#shown.value = { peer, isChosen: false };
     requestRender();
   }

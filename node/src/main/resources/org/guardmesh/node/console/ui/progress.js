@@ -6,11 +6,13 @@ import { formatDuration } from "./labels.js";
 /** @import {Session} from "./session.js" */
 
 const DELIVERY_LABELS = {
+  unknown: "Checking delivery",
   sending: "Sending",
   saved: "Saved nearby, command not reached",
   delivered: "Delivered to command",
 };
 const CANCELLING = { state: "cancelling", label: "Cancelling: command does not know yet" };
+const CHECKING_CANCELLATION = { state: "cancelling", label: "Cancelled here: checking delivery" };
 
 /**
  * Returns the furthest state of an alert or order: empty for another device's unanswered alert.
@@ -23,17 +25,16 @@ export function describeProgress(session, entry) {
   const isOwnAlert = entry.sender === device.id && device.role === "guard";
   const resolution = log.findResolution(entry);
   if (resolution) {
-    const isUndelivered =
-      isOwnAlert &&
-      resolution.sender === device.id &&
-      deliveries.getStatus(resolution) !== "delivered";
-    return isUndelivered
-      ? CANCELLING
-      : {
-          state: "resolved",
-          label: describeResolution(entry, resolution),
-          caveat: describeNonDelivery(session, resolution),
-        };
+    if (isOwnAlert && resolution.sender === device.id) {
+      const status = deliveries.getStatus(resolution);
+      if (status === "unknown") return CHECKING_CANCELLATION;
+      if (status !== "delivered") return CANCELLING;
+    }
+    return {
+      state: "resolved",
+      label: describeResolution(entry, resolution),
+      caveat: describeNonDelivery(session, resolution),
+    };
   }
   if (isOwnAlert && outbox.hasResponse("resolve", entry)) return CANCELLING;
   const acknowledgement = log.findAcknowledgement(entry);
@@ -82,12 +83,12 @@ export function getQueuedSubmissions({ outbox, log, device }) {
  */
 export function describeQueuedState(
   { connection },
-  { isWithdrawn, isExpired, isTransmitted, refusal, createdAtMs },
+  { isWithdrawn, isExpired, isTransmitted, refusal, createdAtMs, author },
 ) {
   if (isWithdrawn) return "Cancelling: the node may already have sent it";
   if (isExpired) {
     const outcome = isTransmitted && !connection.isOpen ? "May not have been sent" : "Not sent";
-    return `${outcome}: written ${formatDuration(Date.now() - createdAtMs)} ago`;
+    return `${outcome}: written ${formatDuration(Date.now() - createdAtMs)} ago${author ? ` by ${author.name}` : ""}`;
   }
   const reason = connection.isOpen
     ? (refusal ?? "the node has not stored it")

@@ -3,6 +3,7 @@ import { DeliveryTracker } from "../alerts/delivery-tracker.js";
 import { Outbox } from "../alerts/outbox.js";
 import { SyncState } from "../alerts/sync-state.js";
 import { Contacts } from "../api/contacts.js";
+import { GuardLink } from "../api/guard-link.js";
 import { scheduleInterval } from "../api/timers.js";
 import { Alarms } from "../media/alarms.js";
 import { Cues } from "../media/cues.js";
@@ -63,8 +64,12 @@ export async function startPage(renderIntervalMs, buildPage) {
 async function createSession(requestRender) {
   const { connection, device, roster } = await connectToNode();
   const contacts = new Contacts(connection, roster, device.role === "screen");
+  const guardLink =
+    device.role === "screen" ? new GuardLink(connection, contacts, roster) : undefined;
   const log = new AlertLog(connection);
-  const outbox = new Outbox(connection, log, localStorage, device.id);
+  const outbox = new Outbox(connection, log, localStorage, device.id, () =>
+    roster.findDevice(device.id),
+  );
   addEventListener("storage", (event) => outbox.onStorageChanged(event));
   const audio = createAudioContext();
   const cues = new Cues(audio);
@@ -77,7 +82,7 @@ async function createSession(requestRender) {
     outbox,
     requestRender,
     deliveries: new DeliveryTracker(connection, log),
-    sync: new SyncState(connection, contacts, log, device.id),
+    sync: new SyncState(connection, contacts, log, device.id, guardLink),
     cues,
     alarms: new Alarms(cues),
     voicePlayer: new VoicePlayer(connection, audio),

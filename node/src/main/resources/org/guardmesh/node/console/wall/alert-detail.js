@@ -39,14 +39,17 @@ export function createAlertDetail(session, state, tiles, call) {
   bindResponse("resolve-zone", "resolve", () => shown.acknowledged);
   bindTalkButton(session, talkButton, () => {
     const [alert] = shown.selection;
+    // A spare plays the channel of its holder's emergency.
+    const listener = roster.findAuthorDeviceId(alert) ?? alert.sender;
     const findWarning = () => {
-      if (roster.findAuthorDeviceId(alert) !== alert.sender) return "other_holder";
-      return contacts.byId?.get(alert.sender)?.page_open === false ? "no_page" : undefined;
+      if (roster.findAuthorDeviceId(alert) !== listener) return "other_holder";
+      if (roster.findDevice(listener)?.suspended) return "listener_suspended";
+      return contacts.byId?.get(listener)?.page_open === false ? "no_page" : undefined;
     };
     return {
       talkgroup: getEmergencyChannel(alert.sender),
       emergency: true,
-      listener: alert.sender,
+      listener,
       findWarning,
     };
   });

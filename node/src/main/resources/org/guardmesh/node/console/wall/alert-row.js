@@ -1,7 +1,13 @@
 import { isHeard } from "../api/contacts.js";
 import { findAlertPosition } from "../api/positions.js";
 import { fillSlots, getSlot, setState } from "../ui/dom.js";
-import { describeTime, formatDuration, formatLevelSuffix, formatTitle } from "../ui/labels.js";
+import {
+  PENDING_CHANGE_NOTICE,
+  describeTime,
+  describeWait,
+  formatLevelSuffix,
+  formatTitle,
+} from "../ui/labels.js";
 import { describeProgress } from "../ui/progress.js";
 import { ESCALATION_DELAY_MS } from "./escalation.js";
 /** @import {Entry} from "../api/types.d.ts" */
@@ -20,6 +26,7 @@ export function renderAlert(session, root, alert) {
   const isWaiting = alert.emergency && state === "open";
   const waitMs = session.connection.getAgeMs(alert);
   const isEscalated = isWaiting && waitMs >= ESCALATION_DELAY_MS;
+  const qualifier = state === "open" && session.sync.mayLackResponses ? ", as far as known" : "";
   root.dataset.sender = String(alert.sender);
   setState(root, isWaiting ? "emergency" : state);
   setState(getSlot(root, "progress"), isEscalated ? "escalated" : warning ? "undelivered" : state);
@@ -28,8 +35,8 @@ export function renderAlert(session, root, alert) {
     text: alert.text,
     origin: `${alert.sender_zone}${level} · ${describeTime(alert)}`,
     progress: isEscalated
-      ? `Unanswered for ${formatDuration(waitMs)}`
-      : [label || "Not acknowledged", warning].filter(Boolean).join(". "),
+      ? `Unanswered for ${describeWait(alert, waitMs)}${qualifier}`
+      : [label || `Not acknowledged${qualifier}`, warning].filter(Boolean).join(". "),
   });
   return state;
 }
@@ -44,6 +51,10 @@ function describeAbsence({ contacts, roster }, alert, state) {
   if (state !== "acknowledged") return "";
   const deviceId = roster.findAuthorDeviceId(alert);
   if (deviceId === undefined) return "The guard has signed out";
+  if (roster.findDevice(deviceId)?.suspended) {
+    const caveat = contacts.hasPendingChange(deviceId) ? `. ${PENDING_CHANGE_NOTICE}` : "";
+    return `The guard's device is suspended${caveat}`;
+  }
   const contact = contacts.byId?.get(deviceId);
   return contact && !isHeard(contact) ? "The guard is out of contact" : "";
 }

@@ -46,6 +46,7 @@ export function createDispatch(session, state, orderForm) {
   count.value = "3";
   getElement("dispatch-nearest").onclick = () =>
     prepareOrder(getAvailableGuards().slice(0, Number(count.value)));
+  connection.on("open", () => (result = { guards: [], notice: "", refreshAtMs: 0 }));
 
   return () => {
     const alert = state.selectedAlert;
@@ -60,9 +61,10 @@ export function createDispatch(session, state, orderForm) {
     setNotice("no-nearest", sync.describeStaleness() || (guards.length === 0 ? result.notice : ""));
   };
 
-  /** A guard with an open emergency needs help, and a silent one may not get the order. */
+  /** Leaves out the alert's author, guards with an open emergency, and silent ones. */
   function getAvailableGuards() {
-    const busyIds = new Set(state.emergencies.map((alert) => roster.findAuthorDeviceId(alert)));
+    const alerts = state.emergencies.concat(result.alert ?? []);
+    const busyIds = new Set(alerts.map((alert) => roster.findAuthorDeviceId(alert)));
     return result.guards
       .filter(({ id }) => !busyIds.has(id) && isHeard(contacts.byId?.get(id)))
       .slice(0, MAX_GUARD_COUNT);

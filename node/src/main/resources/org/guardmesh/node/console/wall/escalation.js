@@ -1,5 +1,5 @@
 import { getElement, setNotice, setState } from "../ui/dom.js";
-import { formatDuration } from "../ui/labels.js";
+import { describeWait } from "../ui/labels.js";
 import { shrinkEnlarged } from "./enlargement.js";
 /** @import {Entry} from "../api/types.d.ts" */
 /** @import {Session} from "../ui/session.js" */
@@ -45,7 +45,7 @@ export function createEscalation({ connection, log, sync, alarms }, state) {
       alerts.length > 1 ? `${alerts.length} emergencies` : `Emergency in ${oldest.sender_zone}`;
     setNotice(
       "escalation",
-      `${subject} not acknowledged for ${alerts.length > 1 ? "up to " : ""}${formatDuration(waitMs)}${sync.staleReason ? ", as far as known" : ""}`,
+      `${subject} not acknowledged for ${alerts.length > 1 ? "up to " : ""}${describeWait(oldest, waitMs)}${sync.mayLackResponses ? ", as far as known" : ""}`,
     );
     setState(getElement("escalation"), isEscalated ? "escalated" : "new");
   };

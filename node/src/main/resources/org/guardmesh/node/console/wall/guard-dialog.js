@@ -88,8 +88,13 @@ export class GuardDialog {
    */
   #sendRequest(op, fields) {
     setNotice("guard-error", "");
-    this.#session.connection.call(op, fields).then(
-      ({ durable }) => setNotice("guard-error", durable === false ? NOT_DURABLE_NOTICE : ""),
+    const { connection, contacts } = this.#session;
+    const deviceId = this.#deviceId;
+    connection.call(op, fields).then(
+      ({ durable }) => {
+        contacts.markChanged(deviceId);
+        setNotice("guard-error", durable === false ? NOT_DURABLE_NOTICE : "");
+      },
       ({ message }) => setNotice("guard-error", `Not done: ${message}`),
     );
   }

@@ -41,8 +41,9 @@ export function getHealth(contact) {
 export function describeContact(contact, isStale = false) {
   if (!contact) return "not heard from";
   if (!contact.in_contact) return `out of contact for ${formatDuration(contact.silence_ms)}`;
-  if (isStale || !isHeard(contact)) return `last heard ${formatDuration(contact.silence_ms)} ago`;
-  return isReachable(contact) ? "in contact" : "no page open";
+  const age = `${formatDuration(contact.silence_ms)} ago`;
+  if (isStale || !isHeard(contact)) return `last heard ${age}`;
+  return `${isReachable(contact) ? "in contact" : "no page open"} ${age}`;
 }
 
 /** @param {Contact | undefined} contact */

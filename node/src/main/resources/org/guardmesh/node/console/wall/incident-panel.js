@@ -114,7 +114,7 @@ export function createIncidentPanel(session, state) {
     if (session.sync.staleReason) return "Unknown: alerts may be missing";
     if (isSearching) return "No alert matches";
     if (state.emergencies.length > 0) return "";
-    return describeSilentDevices() ? "No alerts received" : "No alerts";
+    return "No alerts received";
   }
 
   /** @param {Entry} alert */

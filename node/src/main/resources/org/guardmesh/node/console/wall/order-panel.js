@@ -1,4 +1,4 @@
-import { compareNames, getHolderKey } from "../api/roster.js";
+import { compareNames, getHolderKey, parseDeviceList } from "../api/roster.js";
 import { fillSlots, getElement, getSlot, setState, setText, setVisible } from "../ui/dom.js";
 import { describeAudience, describeTime, formatCount } from "../ui/labels.js";
 import { ListView } from "../ui/list-view.js";
@@ -78,7 +78,7 @@ export function createOrderPanel(session) {
     isAllExpanded = recipients.length <= MAX_EXPANDED_NAMES;
     setText(
       getElement("recipient-title"),
-      `To ${describeAudience(roster, selectedOrder)}: ${selectedOrder.text}`,
+      `To ${describeRecipients(selectedOrder)}: ${selectedOrder.text}`,
     );
     zoneList.render(
       [...Map.groupBy(recipients, ({ zone }) => zone)].sort(([a], [b]) => compareNames(a, b)),
@@ -93,6 +93,20 @@ export function createOrderPanel(session) {
     const resolution = log.findResolution(order);
     const caveat = resolution && describeNonDelivery(session, resolution);
     return caveat ? `Ended here. ${caveat}` : "";
+  }
+
+  /**
+   * An order to devices also names their earlier holders who confirmed, because it counts them.
+   * @param {Entry} order
+   */
+  function describeRecipients(order) {
+    const audience = describeAudience(roster, order);
+    if (!parseDeviceList(order.subject)) return audience;
+    const addressedKeys = roster.getRecipients(order).map(getHolderKey);
+    const earlierNames = [...log.getConfirmations(order)]
+      .filter(([key]) => !addressedKeys.includes(key))
+      .map(([, { name }]) => name);
+    return earlierNames.length > 0 ? `${audience} (earlier: ${earlierNames.join(", ")})` : audience;
   }
 
   /**
@@ -122,7 +136,7 @@ export function createOrderPanel(session) {
       text: order.text,
       delivery: describePendingEnd(order) || describeNonDelivery(session, order),
       end: !log.findResolution(order),
-      origin: `To ${describeAudience(roster, order)} · ${order.sender_name} · ${describeTime(order)}`,
+      origin: `To ${describeRecipients(order)} · ${order.sender_name} · ${describeTime(order)}`,
     });
   }
 

@@ -79,10 +79,18 @@ export function createRadioPanel(session, state, call) {
    * @param {boolean} emergency
    */
   function createRequest(talkgroup, emergency) {
-    const members = roster.getRecipients({ subject: talkgroup });
+    const guards = roster.guards.filter(({ id }) => roster.isAddressed({ subject: talkgroup }, id));
+    const members =
+      guards.length > 0
+        ? guards
+        : roster.screens.filter(
+            ({ id, talkgroups }) => id !== device.id && talkgroups.includes(talkgroup),
+          );
     const findWarning = () => {
-      if (sync.isOutOfSync) return "out_of_sync";
-      return members.length === 0 || members.some(({ id }) => isReachable(contacts.byId?.get(id)))
+      if (sync.mayBeCutOff) return "out_of_sync";
+      return members.some(
+        ({ id }) => !roster.findDevice(id)?.suspended && isReachable(contacts.byId?.get(id)),
+      )
         ? undefined
         : "no_guard";
     };

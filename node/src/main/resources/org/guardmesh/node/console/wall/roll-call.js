@@ -1,5 +1,5 @@
 import { fillSlots, getElement, getSlot, setNotice, setState, setText } from "../ui/dom.js";
-import { formatLevelSuffix } from "../ui/labels.js";
+import { formatLevelSuffix, PENDING_CHANGE_NOTICE } from "../ui/labels.js";
 import { ListView } from "../ui/list-view.js";
 import { RowLimit } from "../ui/row-limit.js";
 import { bindEnlargement } from "./enlargement.js";
@@ -99,7 +99,8 @@ export function createRollCall(
     getSlot(row, "version").classList.toggle("warning", isOtherVersion);
     fillSlots(row, {
       name: `${name} · ${roster.getZone(id)}${formatLevelSuffix(roster, contact?.position ?? post)}`,
-      contact: (suspended ? "suspended, " : "") + describeContact(contact, sync.isOutOfSync),
+      contact: (suspended ? "suspended, " : "") + describeContact(contact, sync.mayBeCutOff),
+      change: contacts.hasPendingChange(id) ? PENDING_CHANGE_NOTICE : "",
       position: describeLocation(contact),
       battery: `battery ${batteryPercent === undefined ? "unknown" : `${batteryPercent}%`}`,
       disk: `disk ${contact?.disk ?? "unknown"}`,

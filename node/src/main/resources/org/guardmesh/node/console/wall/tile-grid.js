@@ -8,7 +8,7 @@ import {
   setNotice,
   setState,
 } from "../ui/dom.js";
-import { FeedView } from "../ui/feed-view.js";
+import { FeedView, describeSource } from "../ui/feed-view.js";
 import { formatCount } from "../ui/labels.js";
 import { ListView } from "../ui/list-view.js";
 import { createOverflowCue } from "../ui/overflow-cue.js";
@@ -29,7 +29,7 @@ const NOTICE_MS = 8000;
  * @returns {() => void} the render function
  */
 export function createTileGrid(session, state, selection) {
-  const { connection, roster, contacts, sync } = session;
+  const { connection, contacts, sync } = session;
   const container = getElement("tiles");
   /** @type {Map<number, {root: HTMLElement, view: FeedView}>} */
   const tiles = new Map();
@@ -50,7 +50,7 @@ export function createTileGrid(session, state, selection) {
     getKey: (source) => source,
     updateRow: (row, source) => {
       setState(row, emergencySources.has(source) ? "emergency" : "routine");
-      fillSlots(row, { name: `Watch ${roster.getName(source)} · ${roster.getZone(source)}` });
+      fillSlots(row, { name: `Watch ${describeSource(session, source)}` });
     },
     actions: { watch: (source) => selection.open(source) },
   });

@@ -83,7 +83,7 @@ export class WallState {
     const { connection, contacts, roster, log } = this.#session;
     const followsGuard = alert.emergency && !log.findResolution(alert);
     const contact = followsGuard
-      ? contacts.byId?.get(roster.findAuthorDeviceId(alert) ?? 0)
+      ? contacts.findAgedContact(roster.findAuthorDeviceId(alert) ?? 0)
       : undefined;
     // A slow clock counts as a delay, so that an old position never looks fresh.
     const delayMs = Math.max(0, alert.received_at_ms - alert.created_at_ms);

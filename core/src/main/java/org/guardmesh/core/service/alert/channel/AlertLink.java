@@ -61,7 +61,7 @@ public final class AlertLink {
 
   /** Returns whether each hop takes so long that early retries would only add collisions. */
   public boolean isSaturated() {
-    return link.getLoadMonitor().isSaturated();
+    return link.getLoadMonitor().isSaturated() || contention.isSilent();
   }
 
   public boolean isDense() {
@@ -69,7 +69,7 @@ public final class AlertLink {
   }
 
   public boolean isCrowded() {
-    return link.isCrowded();
+    return contention.isCrowded();
   }
 
   public @Nullable Neighbor findNeighbor(Medium medium, int deviceId) {
@@ -77,7 +77,7 @@ public final class AlertLink {
   }
 
   public int getRadioNeighborCount() {
-    return link.getNeighbors(Medium.RADIO).size();
+    return contention.getNeighborCount();
   }
 
   /** Returns the interval over which to spread a request that every radio neighbor may send too. */
@@ -88,11 +88,11 @@ public final class AlertLink {
 
   /** Returns how many times longer frames take than on an idle channel at the nominal rate. */
   public double getSlowdown() {
-    return link.getLoadMonitor().getSlowdown();
+    return contention.getSlowdown();
   }
 
   boolean isColliding() {
-    return link.isColliding();
+    return contention.isColliding();
   }
 
   public boolean isCongested() {
@@ -108,7 +108,7 @@ public final class AlertLink {
   }
 
   public int getContenderCount() {
-    return link.getLoadMonitor().getContenderCount();
+    return contention.getContenderCount();
   }
 
   public boolean isSparse() {
@@ -133,6 +133,10 @@ public final class AlertLink {
    * radio. A unicast then mostly collides, and the radio repeats that collision up to seven times.
    */
   public boolean sharesCrowd(Neighbor neighbor) {
+    if (contention.isSilent()) {
+      // The neighbor's report is missing, or omits the neighbors that expired there.
+      return neighbor.getMedium() == Medium.RADIO;
+    }
     return neighbor.getMedium() == Medium.RADIO
         && (link.isCrowded()
             ? link.getLoadMonitor().isCrowded(neighbor.getNeighborIds().length)

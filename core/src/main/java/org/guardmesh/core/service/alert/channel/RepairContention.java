@@ -1,7 +1,9 @@
 package org.guardmesh.core.service.alert.channel;
 
+import java.util.BitSet;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.LoadMonitor;
+import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.service.alert.record.Digest;
@@ -63,6 +65,13 @@ public final class RepairContention {
 
   private static final long MAX_TURN_INTERVAL_US = 10_000_000;
 
+  /** The least slowdown that can make most neighbors silent. */
+  private static final double SILENT_SLOWDOWN = 4;
+
+  /** Two beacon intervals with their jitter. */
+  private static final double MAX_SILENT_INTERVALS = 2.2;
+
+  private final SilenceDetector silence = new SilenceDetector();
   private final NodeContext context;
   private final LinkLayer link;
   private int previousHash;
@@ -80,16 +89,17 @@ public final class RepairContention {
   RepairContention(NodeContext context, LinkLayer link) {
     this.context = context;
     this.link = link;
+    link.addBeaconSource((medium, beacon) -> sampleSilence(medium));
   }
 
   public void onRadioDigest(Digest digest, Digest own) {
     boolean isEqual = digest.count() == own.count() && digest.hash() == own.hash();
-    double gain = link.isCrowded() ? CROWD_GAIN : GAIN;
+    double gain = isCrowded() ? CROWD_GAIN : GAIN;
     disagreement += gain * ((digest.hash() == previousHash ? 0 : 1) - disagreement);
     agreement += gain * ((isEqual ? 1 : 0) - agreement);
     aheadShare += gain * ((digest.count() >= own.count() ? 1 : 0) - aheadShare);
     previousHash = digest.hash();
-    if (link.isColliding()) {
+    if (isColliding()) {
       congestedUntilUs = context.getNowUs() + CONGESTION_HOLD_US;
     }
   }
@@ -97,7 +107,7 @@ public final class RepairContention {
   /** Returns whether floods and unicasts would mostly collide, so that gossip replaces them. */
   boolean isCongested() {
     return context.getNowUs() < congestedUntilUs
-        || link.isColliding()
+        || isColliding()
         || (link.getLoadMonitor().isSaturated()
             && getNeighborCount() > MAX_UNCONGESTED_NEIGHBOR_COUNT);
   }
@@ -106,7 +116,7 @@ public final class RepairContention {
   public long getBackoffUs() {
     LoadMonitor load = link.getLoadMonitor();
     if (isCongested()) {
-      return (long) (CONGESTED_SLOT_US * getLaggardShare() * load.getContention());
+      return (long) (CONGESTED_SLOT_US * getLaggardShare() * getContenderCount() * getSlowdown());
     }
     double contenders = disagreement * disagreement * getNeighborCount();
     double loadFactor = load.getUtilization() / NOMINAL_UTILIZATION;
@@ -124,7 +134,7 @@ public final class RepairContention {
    * channel.
    */
   public boolean isCrowdStorm() {
-    return disagreement > STORM_DISAGREEMENT && link.isColliding();
+    return disagreement > STORM_DISAGREEMENT && isColliding();
   }
 
   /** Returns whether the neighbors all have the same records, and more than this node. */
@@ -134,17 +144,17 @@ public final class RepairContention {
 
   /** Returns the mean time between the separate filters of a node that lags. */
   public long getFilterIntervalUs() {
-    LoadMonitor load = link.getLoadMonitor();
-    double share = link.isColliding() ? getLaggardShare() : disagreement;
-    double maxUs = MAX_FILTER_INTERVAL_US * load.getSlowdown();
+    double share = isColliding() ? getLaggardShare() : disagreement;
+    double maxUs = MAX_FILTER_INTERVAL_US * getSlowdown();
     return (long)
         Math.max(
-            MIN_FILTER_INTERVAL_US, Math.min(FILTER_SLOT_US * share * load.getContention(), maxUs));
+            MIN_FILTER_INTERVAL_US,
+            Math.min(FILTER_SLOT_US * share * getContenderCount() * getSlowdown(), maxUs));
   }
 
   /** Returns how many neighbors at least have records to broadcast: all, if all logs differ. */
   public double getMinHolderCount() {
-    return disagreement * link.getLoadMonitor().getContenderCount();
+    return disagreement * getContenderCount();
   }
 
   /** Returns the longest wait for a turn to broadcast among about {@code assumedCount} holders. */
@@ -154,8 +164,7 @@ public final class RepairContention {
         TURN_SLOT_US
             * (1 + LARGE_ROOM_SLOT_GROWTH * Math.min(1, holderCount / LARGE_ROOM_HOLDER_COUNT))
             * (LEADER_TURN_FACTOR + 2 * (1 - LEADER_TURN_FACTOR) * aheadShare);
-    return (long)
-        Math.min(MAX_TURN_INTERVAL_US, slotUs * holderCount * link.getLoadMonitor().getSlowdown());
+    return (long) Math.min(MAX_TURN_INTERVAL_US, slotUs * holderCount * getSlowdown());
   }
 
   /** Returns the share of neighbors that lag too, if this node does. */
@@ -163,7 +172,48 @@ public final class RepairContention {
     return Math.max(agreement, disagreement);
   }
 
-  private int getNeighborCount() {
-    return link.getNeighbors(Medium.RADIO).size();
+  /** Returns {@link SilenceDetector#isSilent}. */
+  boolean isSilent() {
+    return silence.isSilent(context.getNowUs());
+  }
+
+  boolean isCrowded() {
+    return link.isCrowded() || isSilent();
+  }
+
+  boolean isColliding() {
+    return link.isColliding() || isSilent();
+  }
+
+  double getSlowdown() {
+    return Math.max(link.getLoadMonitor().getSlowdown(), isSilent() ? SILENT_SLOWDOWN : 1);
+  }
+
+  int getContenderCount() {
+    return Math.max(
+        link.getLoadMonitor().getContenderCount(), silence.getMinNeighborCount(context.getNowUs()));
+  }
+
+  int getNeighborCount() {
+    return Math.max(
+        link.getNeighbors(Medium.RADIO).size(), silence.getMinNeighborCount(context.getNowUs()));
+  }
+
+  private void sampleSilence(Medium medium) {
+    if (medium != Medium.RADIO) {
+      return;
+    }
+    long nowUs = context.getNowUs();
+    // A restarted device has an entry for each recent boot.
+    BitSet listedIds = new BitSet();
+    BitSet heardIds = new BitSet();
+    for (Neighbor neighbor : link.getNeighbors(medium)) {
+      long silenceUs = nowUs - neighbor.getLastHeardUs();
+      listedIds.set(neighbor.getId());
+      if (silenceUs < MAX_SILENT_INTERVALS * neighbor.getBeaconIntervalUs()) {
+        heardIds.set(neighbor.getId());
+      }
+    }
+    silence.addSample(listedIds.cardinality(), heardIds.cardinality(), nowUs);
   }
 }

@@ -12,7 +12,8 @@ import org.guardmesh.core.wire.WireWriter;
 /**
  * Asks nearby devices for a {@link Receipt} of {@code head}.
  *
- * @param witnessCount how many devices along a random walk are to answer; a long walk branches
+ * @param witnessCount how many devices along a random walk are to answer; a long walk branches. In
+ *     a broadcast, more than 1 makes the request {@link #isOpen open}.
  * @param addresseeIds the neighbors that are to answer a broadcast request; empty in a unicast
  * @param records the record {@code head} if this is the first hop, in case the flood missed it
  */
@@ -25,6 +26,11 @@ record ReceiptRequest(
 
   /** As many as fit in a datagram beside the largest record. */
   static final int MAX_ADDRESSEE_COUNT = 18;
+
+  /** Returns whether every witness that receives this broadcast is to answer, addressee or not. */
+  boolean isOpen() {
+    return !addresseeIds.isEmpty() && witnessCount > 1;
+  }
 
   @Override
   public MessageType<?> getType() {

@@ -28,6 +28,9 @@ final class ReceiptRequester {
   /** By this attempt, most links around the sender must be one-way, or most disks full. */
   private static final int BRANCHING_ATTEMPT = 4;
 
+  /** By this attempt, the few neighbors that hear the sender are probably not its addressees. */
+  private static final int FIRST_OPEN_ATTEMPT = 1;
+
   private static final long FIRST_RETRY_US = 40_000;
   private static final long MAX_RETRY_US = 500_000;
   private static final long MAX_RETRY_SPREAD_US = 1_000_000;
@@ -72,10 +75,12 @@ final class ReceiptRequester {
       List<Integer> ids =
           (attempt == 0 ? witnesses : peers.selectWitnesses(count, attempt, ReturnPath.EMPTY))
               .stream().map(Neighbor::getId).collect(Collectors.toList());
+      int witnessCount =
+          attempt >= FIRST_OPEN_ATTEMPT && !announcer.isCrowdBurst() ? WITNESS_COUNT : 1;
       link.broadcast(
           Medium.RADIO,
           TrafficClass.ALERT,
-          new ReceiptRequest(head, 1, ReturnPath.EMPTY, ids, records));
+          new ReceiptRequest(head, witnessCount, ReturnPath.EMPTY, ids, records));
     } else {
 
       ReceiptRequest request =

@@ -67,6 +67,17 @@ final class SharedReceipts implements AlertLog.Observer {
     timer.scheduleNoLaterThan(context.getNowUs() + delayUs);
   }
 
+  /** Does the same for an open request to other devices, after the time that those need. */
+  void scheduleBackupReceipt(RecordId head) {
+    addHead(head, true);
+    long delayUs =
+        ReceiptRequest.MAX_ADDRESSEE_COUNT * DELAY_PER_ADDRESSEE_US
+            + context
+                .getRandom()
+                .nextLong(1 + link.getRadioNeighborCount() * DELAY_PER_ADDRESSEE_US);
+    timer.scheduleNoLaterThan(context.getNowUs() + (long) (delayUs * link.getSlowdown()));
+  }
+
   /** Omits the heads that enough other devices have covered. No guard can replace a screen. */
   void onOtherReceipt(Receipt receipt) {
     if (keyring.isCommand(context.getDeviceId())

@@ -115,6 +115,8 @@ public final class Witness implements AlertLog.Observer {
           sharedReceipts.scheduleReceipt(
               new RecordId(chain.getId(), chain.getSyncedCount()), request.addresseeIds().size());
         }
+      } else if (request.isOpen() && context.getConfig().role().isAttended()) {
+        enqueue(request.head(), () -> sharedReceipts.scheduleBackupReceipt(request.head()));
       }
       return;
     }

@@ -40,7 +40,7 @@ final class UplinkPusher implements AlertLog.Observer {
   /** Bounds each peer's table of sent records. */
   private static final int MAX_SENT_COUNT = 4096;
 
-  /** A relay stops video once its bridges have differed from it for this long, up to the limit. */
+  /** A relay stops video once it or a bridge has lacked a record this long, up to the limit. */
   private static final long MIN_LAG_US = 1_000_000;
 
   private static final long MAX_LAG_US = 8_000_000;
@@ -77,6 +77,12 @@ final class UplinkPusher implements AlertLog.Observer {
 
     long nextReplyUs;
 
+    /** The record count that both logs must reach to end the lag since {@link #lagStartUs}. */
+    long expectedCount;
+
+    long lagStartUs;
+    long digestUs;
+
     void markSent(Collection<AlertRecord> records, long nowUs) {
       for (AlertRecord record : records) {
         sentUsById.remove(record.getId());
@@ -108,7 +114,7 @@ final class UplinkPusher implements AlertLog.Observer {
   private @Nullable Summary cachedSummary;
   private long summaryTurnUs;
   private long equalUntilUs;
-  private long differentSinceUs;
+
   private long differentUntilUs;
 
   UplinkPusher(
@@ -180,7 +186,7 @@ final class UplinkPusher implements AlertLog.Observer {
       if (isRelay() ? tryTakeReplyTurn(sender) : !isSummaryDue()) {
         link.unicast(sender, TrafficClass.BEACON, createSummary(sender));
       }
-      onDifference();
+      onDifference(getOrCreatePeer(sender), digest.count());
       // A new bridge's first summary often arrives before the probe that makes it a bridge.
       if (port.getBridges().contains(sender)
           && getOrCreatePeer(sender).summary == null
@@ -197,13 +203,18 @@ final class UplinkPusher implements AlertLog.Observer {
     }
   }
 
-  private void onDifference() {
+  /** While alerts follow each other within a round trip, digests differ although none is late. */
+  private void onDifference(Peer peer, long peerCount) {
     long nowUs = context.getNowUs();
-    if (nowUs >= differentUntilUs + EVIDENCE_US) {
-      differentSinceUs = nowUs;
+    long ownCount = chains.getDigestCount();
+    if (Math.min(ownCount, peerCount) >= peer.expectedCount
+        || nowUs - peer.digestUs >= 2 * EVIDENCE_US) {
+      peer.expectedCount = ownCount == peerCount ? ownCount + 1 : Math.max(ownCount, peerCount);
+      peer.lagStartUs = nowUs;
     }
+    peer.digestUs = nowUs;
     differentUntilUs = nowUs + EVIDENCE_US;
-    long lagUs = nowUs - differentSinceUs;
+    long lagUs = nowUs - peer.lagStartUs;
     if (lagUs > MIN_LAG_US && lagUs < MAX_LAG_US) {
       port.setAlertsOverdueUntil(differentUntilUs + EVIDENCE_US);
     }

@@ -100,6 +100,9 @@ public final class ChainMerger implements AlertLog.Observer {
     }
     if (peer == null
         || peer.isRemoved()
+        || (queryCount >= MAX_QUERY_COUNT
+            && sender.isVerified()
+            && digest.count() > chains.getDigestCount())
         || digest.count() > peerRecordCount
         || (digest.count() == peerRecordCount && sender.getCost() <= peer.getCost())) {
       peer = sender;
@@ -120,7 +123,7 @@ public final class ChainMerger implements AlertLog.Observer {
     if (!outbox.isHeld()) {
       return;
     }
-    if (replicator.isCurrent() || isPeerEqual || queryCount == MAX_QUERY_COUNT) {
+    if (replicator.isCurrent() || isPeerEqual || (queryCount >= MAX_QUERY_COUNT && !needsReply())) {
       releaseRecords();
     } else if (peer != null) {
       // On a congested radio, the first query is still queued when the others would be due.
@@ -131,6 +134,21 @@ public final class ChainMerger implements AlertLog.Observer {
       queryTimer.scheduleAt(
           context.getNowUs() + (isUplink ? UPLINK_QUERY_INTERVAL_US : QUERY_INTERVAL_US));
     }
+  }
+
+  /**
+   * Returns whether the queries have no timeout. A radio or LAN peer with a longer log may hold
+   * earlier records, and would mark the new ones late without a merge. An urgent record does not
+   * wait for that, nor does any on a channel where a round trip can take seconds.
+   */
+  private boolean needsReply() {
+    return peer != null
+        && !peer.isRemoved()
+        && peer.getMedium() != Medium.UPLINK
+        && peerRecordCount > chains.getDigestCount()
+        && !outbox.hasUnpublishedUrgent()
+        && !link.isCongested()
+        && !link.isSaturated();
   }
 
   private void onReply(Neighbor sender, HeadsReply reply) {

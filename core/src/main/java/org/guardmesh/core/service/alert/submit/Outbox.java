@@ -140,6 +140,10 @@ public final class Outbox implements AlertLog.Observer {
     return isHeld;
   }
 
+  boolean hasUnpublishedUrgent() {
+    return unpublished.stream().anyMatch(AlertRecord::isUrgent);
+  }
+
   boolean hasHeldRecords() {
     return isHeld && !unpublished.isEmpty();
   }
@@ -183,7 +187,7 @@ public final class Outbox implements AlertLog.Observer {
   private boolean isPublishable(RecordId id) {
     return log.getChains().isSynced(id)
         || log.getWriter().hasFailed()
-        || (log.getWriter().isFailing() && unpublished.stream().anyMatch(AlertRecord::isUrgent));
+        || (log.getWriter().isFailing() && hasUnpublishedUrgent());
   }
 
   private void signNext() {

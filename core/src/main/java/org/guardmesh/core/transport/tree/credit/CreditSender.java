@@ -128,7 +128,7 @@ final class CreditSender implements NextHopPolicy {
     if (egress.medium() != Medium.RADIO) {
       return egress.medium() != Medium.LAN || !chunk.isOnLan();
     }
-    double overload = TreeLoad.getOverload(grant.getBaseLoad());
+    double overload = TreeLoad.getOverload(grant);
     double maxCopyCount =
         chunk.getDiscoveredUs() < neededUntilUs || isFirstKeyframe(chunk)
             ? TreeLoad.interpolate(REDUNDANT_COPY_COUNT, OVERLOAD_COPY_COUNT, overload)

@@ -320,7 +320,7 @@ public final class CreditTree implements Tree, Requester.Member {
   }
 
   private double getOverload() {
-    return TreeLoad.getOverload(grant.getBaseLoad());
+    return TreeLoad.getOverload(grant);
   }
 
   private double getCredit(long nowUs) {

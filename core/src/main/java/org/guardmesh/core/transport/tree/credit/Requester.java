@@ -264,7 +264,7 @@ final class Requester {
         && !requested.isComplete()
         && requested.getExpiryUs() > nowUs
         && nowUs - store.getLastSymbolUs() < SILENCE_US
-        && TreeLoad.getOverload(grant.getBaseLoad()) < 1;
+        && TreeLoad.getOverload(grant) < 1;
   }
 
   private boolean hasCurrentData(long nowUs) {

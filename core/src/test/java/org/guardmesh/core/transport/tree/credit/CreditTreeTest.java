@@ -93,6 +93,31 @@ class CreditTreeTest {
   }
 
   @Test
+  void lateJoinerEarnsItsSupplierLessThanAViewerWithLosses() {
+    List<Integer> symbolCounts = new ArrayList<>();
+    for (boolean isJoining : List.of(false, true)) {
+      CreditTreeTest tree = new CreditTreeTest();
+      tree.overhearChunks();
+      tree.node.sendChunk(tree.node.createChunk(FEED, 0, tree.nextSequence++, 4, true));
+      tree.node.runForMs(50);
+      tree.request(
+          new SymbolRequest(
+              FEED,
+              OWN_ID,
+              false,
+              isJoining,
+              0,
+              4 * SourceDepth.UNIT,
+              List.of(new Deficit(0, 3, 4)),
+              -1,
+              List.of()));
+      symbolCounts.add(tree.countForwardedSymbols(6).stream().mapToInt(count -> count).sum());
+    }
+
+    assertThat(symbolCounts.get(1)).isLessThan(symbolCounts.get(0));
+  }
+
+  @Test
   void repairOfEnhancementEarnsNothing() {
     node.sendChunk(node.createChunk(FEED, 1, 0, 2, false));
     node.runForMs(10);

@@ -1,0 +1,86 @@
+package org.guardmesh.core.service.video;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.reflect.Proxy;
+import java.util.List;
+import org.guardmesh.core.api.ClientListener;
+import org.guardmesh.core.platform.RefusedException;
+import org.guardmesh.core.testing.TestDevice;
+import org.guardmesh.core.testing.TestNetwork;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A client's request for a keyframe of a feed that its node is playing. */
+class KeyframeRequestTest {
+  private static final int BASE_INTERVAL_MS = 133;
+
+  private final TestNetwork network = new TestNetwork(1);
+  private final List<TestDevice> devices = network.addGuards(2);
+  private VideoApi camera;
+  private VideoApi viewer;
+  private int cameraRequestCount;
+  private int answeredCount;
+  private boolean isCameraAnswering = true;
+  private long nextNumber;
+
+  @BeforeEach
+  void startWatching() throws RefusedException {
+    network.connect(devices.get(0), devices.get(1));
+    Object listener =
+        Proxy.newProxyInstance(
+            ClientListener.class.getClassLoader(),
+            new Class<?>[] {ClientListener.class},
+            (proxy, method, arguments) -> {
+              cameraRequestCount += method.getName().equals("onKeyframeRequest") ? 1 : 0;
+              return null;
+            });
+    camera = devices.get(0).bootNode((ClientListener) listener).getVideo();
+    viewer = devices.get(1).bootNode().getVideo();
+    network.runForMs(6_000);
+    camera.startPublishing("vp8");
+    viewer.watch(1);
+    publishForMs(4_000);
+    cameraRequestCount = 0;
+    answeredCount = 0;
+  }
+
+  @Test
+  void answeredRequestIsNotRepeated() throws RefusedException {
+    viewer.requestKeyframe(1);
+    publishForMs(4_000);
+
+    assertThat(cameraRequestCount).isEqualTo(1);
+  }
+
+  @Test
+  void lostRequestIsRepeated() throws RefusedException {
+    // The camera's client loses the first request, which the mesh cannot tell from its own loss.
+    answeredCount = 1;
+    viewer.requestKeyframe(1);
+    publishForMs(4_000);
+
+    assertThat(cameraRequestCount).isEqualTo(2);
+  }
+
+  @Test
+  void retriesEndIfTheCameraIgnoresThem() throws RefusedException {
+    isCameraAnswering = false;
+    viewer.requestKeyframe(1);
+    publishForMs(10_000);
+
+    assertThat(cameraRequestCount).isEqualTo(4);
+  }
+
+  private void publishForMs(int durationMs) throws RefusedException {
+    for (int timeMs = 0; timeMs < durationMs; timeMs += BASE_INTERVAL_MS) {
+      boolean isKeyframe =
+          nextNumber == 0 || (isCameraAnswering && cameraRequestCount > answeredCount);
+      answeredCount = Math.max(answeredCount, cameraRequestCount);
+      long reference = isKeyframe ? VideoFrame.NO_REFERENCE : nextNumber - 1;
+      camera.publishFrame(
+          new VideoFrame(nextNumber++, 0, reference, devices.get(0).getTimeUs(), new byte[2_000]));
+      network.runForMs(BASE_INTERVAL_MS);
+    }
+  }
+}
