@@ -53,6 +53,12 @@
       </dependency>
       <dependency>
         <groupId>org.guardmesh</groupId>
+        <artifactId>guardmesh-core</artifactId>
+        <version>${project.version}</version>
+        <type>test-jar</type>
+      </dependency>
+      <dependency>
+        <groupId>org.guardmesh</groupId>
         <artifactId>guardmesh-emulator</artifactId>
         <version>${project.version}</version>
       </dependency>

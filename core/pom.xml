@@ -33,6 +33,7 @@
               <skip>false</skip>
               <includes>
                 <include>**/CapturedTraffic*</include>
+                <include>org/guardmesh/testing/KnownIssues.class</include>
               </includes>
             </configuration>
           </execution>

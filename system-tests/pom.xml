@@ -19,7 +19,6 @@
     <dependency>
       <groupId>org.guardmesh</groupId>
       <artifactId>guardmesh-core</artifactId>
-      <version>${project.version}</version>
       <type>test-jar</type>
       <scope>test</scope>
     </dependency>

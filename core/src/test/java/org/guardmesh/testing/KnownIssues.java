@@ -1,0 +1,23 @@
+package org.guardmesh.testing;
+
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import org.junit.jupiter.api.function.Executable;
+
+/** Marks the assertions that the open bugs in the README's known issues break. */
+public final class KnownIssues {
+  private KnownIssues() {}
+
+  /**
+   * Runs {@code assertion}, which states the correct behavior. Fails the test if it passes, or if
+   * it throws anything but an {@link AssertionError}.
+   */
+  public static void expectFailure(String bugId, Executable assertion) {
+    AssertionError failure =
+        assertThrows(
+            AssertionError.class,
+            assertion,
+            "known issue " + bugId + " did not fail; if it is fixed, remove it from the README");
+    System.out.println("expected failure " + bugId + ": " + failure.getMessage());
+  }
+}
