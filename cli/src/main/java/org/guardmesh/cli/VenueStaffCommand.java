@@ -25,7 +25,8 @@ final class VenueStaffCommand extends VenueChangeCommand {
   String apply(VenueAuthority authority) throws IOException {
     Roster previous = authority.getRoster();
     List<StaffFile.Row> rows = StaffFile.read(staffFile, authority);
-    authority.setStaff(StaffFile.deriveKeys(rows, previous.getVenueId()));
+    authority.setStaff(
+        StaffFile.deriveKeys(rows, previous.getVenueId()), System.currentTimeMillis());
     List<StaffFile.Row> generated = rows.stream().filter(StaffFile.Row::isGenerated).toList();
     Path codesFile = directory.resolve(CODES_FILE);
     StaffFile.writeCodes(codesFile, generated);

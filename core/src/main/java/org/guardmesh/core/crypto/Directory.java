@@ -52,7 +52,7 @@ public final class Directory {
   }
 
   public Identity getIdentity(int deviceId) {
-    String zone = selectZone(getTalkgroups(deviceId));
+    String zone = roster.selectZone(getTalkgroups(deviceId));
     Person holder = findHolder(deviceId);
     if (holder != null) {
       return new Identity(holder.name(), zone, holder.staffId());
@@ -66,7 +66,7 @@ public final class Directory {
     Person holder = findHolder(deviceId);
     List<String> talkgroups = getRosterTalkgroups(deviceId, holder);
     ZoneChange change = assignments.getZoneChange(deviceId, holder);
-    if (!change.rosterZone().equals(selectZone(talkgroups))) {
+    if (!change.rosterZone().equals(roster.selectZone(talkgroups))) {
       return talkgroups;
     }
     String zone = roster.findTalkgroup(change.zone());
@@ -82,12 +82,12 @@ public final class Directory {
 
   /** Returns the zone that {@code deviceId} has unless command moves it. */
   public String getRosterZone(int deviceId) {
-    return selectZone(getRosterTalkgroups(deviceId, findHolder(deviceId)));
+    return roster.selectZone(getRosterTalkgroups(deviceId, findHolder(deviceId)));
   }
 
   /** Returns whether {@code talkgroup} can be a guard's zone. */
   public boolean isZone(String talkgroup) {
-    return !talkgroup.equals(Talkgroups.ALL) && !roster.isPrivate(talkgroup);
+    return roster.isZone(talkgroup);
   }
 
   public boolean isSuspended(int deviceId) {
@@ -221,14 +221,5 @@ public final class Directory {
       }
     }
     return new ArrayList<>(talkgroups);
-  }
-
-  private String selectZone(List<String> talkgroups) {
-    for (String talkgroup : talkgroups) {
-      if (isZone(talkgroup)) {
-        return talkgroup;
-      }
-    }
-    return Talkgroups.ALL;
   }
 }

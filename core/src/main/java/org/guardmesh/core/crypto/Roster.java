@@ -138,6 +138,33 @@ public final class Roster {
     return entry == null ? -1 : entry.listingVersion();
   }
 
+  /** Returns the authority's wall clock at {@link #getListingVersion}, or 0 if it is unknown. */
+  public long getListingTimeMs(SignInKey.Proof proof) {
+    StaffEntry entry = staff.findByKey(proof.publicKey());
+    return entry == null ? 0 : entry.listingTimeMs();
+  }
+
+  /** Returns the version that last changed the zone of {@code deviceId}, or 0. */
+  int getZoneVersion(int deviceId) {
+    Enrollment enrollment = findEnrollment(deviceId);
+    return enrollment == null ? 0 : enrollment.zoneVersion();
+  }
+
+  /** Returns whether {@code talkgroup} can be a guard's zone. */
+  boolean isZone(String talkgroup) {
+    return !talkgroup.equals(Talkgroups.ALL) && !isPrivate(talkgroup);
+  }
+
+  /** Returns the first zone among {@code names}, or {@link Talkgroups#ALL}. */
+  String selectZone(List<String> names) {
+    for (String name : names) {
+      if (isZone(name)) {
+        return name;
+      }
+    }
+    return Talkgroups.ALL;
+  }
+
   /** Returns the talkgroups that have a member or were declared, in alphabetical order. */
   public List<String> listTalkgroups() {
     return getTalkgroups().listNames();
@@ -327,7 +354,8 @@ public final class Roster {
     if (change instanceof Enrollment enrollment) {
       Member member = enrollment.member();
       member = member.withNameAndTalkgroups(member.name(), unifySpellings(member.talkgroups()));
-      enrollmentsById.put(member.id(), new Enrollment(member, enrollment.publicKey()));
+      enrollmentsById.put(
+          member.id(), new Enrollment(member, enrollment.publicKey(), enrollment.zoneVersion()));
     } else if (change instanceof Revocation revocation) {
       revokedIds.add(revocation.deviceId());
     } else if (change instanceof WrappedKey key) {
@@ -340,7 +368,13 @@ public final class Roster {
       Person person = entry.person();
       person = new Person(person.staffId(), person.name(), unifySpellings(person.talkgroups()));
       staff.put(
-          new StaffEntry(person, entry.publicKey(), entry.hasLongCode(), entry.listingVersion()));
+          new StaffEntry(
+              person,
+              entry.publicKey(),
+              entry.hasLongCode(),
+              entry.listingVersion(),
+              entry.listingTimeMs(),
+              entry.zoneVersion()));
     } else if (change instanceof StaffRemoval removal) {
       staff.remove(removal.staffId());
     } else if (change instanceof TalkgroupDeclaration declaration) {

@@ -34,6 +34,16 @@ final class StaffList {
     return entriesByKey.get(new BigInteger(publicKey));
   }
 
+  @Nullable StaffEntry findById(String staffId) {
+    return entriesById.get(staffId);
+  }
+
+  /** Returns the roster version that last changed the zone of {@code staffId}, or 0. */
+  int getZoneVersion(String staffId) {
+    StaffEntry entry = findById(staffId);
+    return entry == null ? 0 : entry.zoneVersion();
+  }
+
   void put(StaffEntry entry) {
     remove(entry.person().staffId());
     entriesById.put(entry.person().staffId(), entry);

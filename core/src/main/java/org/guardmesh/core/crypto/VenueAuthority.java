@@ -75,7 +75,13 @@ public final class VenueAuthority {
       checkEnrollment(member);
       if (!isEnrolledAs(member)) {
         SigningKey key = new SigningKey(deriveSigningSecret(member.id()));
-        changes.add(new Enrollment(member, key.getPublicKey()));
+        Member previous = roster.findMember(member.id());
+        int zoneVersion =
+            previous == null
+                ? 0
+                : computeZoneVersion(
+                    previous.talkgroups(), member.talkgroups(), roster.getZoneVersion(member.id()));
+        changes.add(new Enrollment(member, key.getPublicKey(), zoneVersion));
       }
     }
     publishWithCheckpoint(changes);
@@ -88,12 +94,19 @@ public final class VenueAuthority {
         .equals(roster.findMember(member.id()));
   }
 
+  /** Replaces the staff list without a publication time. */
+  public void setStaff(List<StaffMember> staff) {
+    setStaff(staff, 0);
+  }
+
   /**
    * Replaces the staff list. The staff IDs and the keys of {@code staff} are unique.
    *
+   * @param wallTimeMs the publication time, which tells a device with an older list whether a
+   *     sign-in preceded this one
    * @throws IllegalArgumentException if a member of a private talkgroup has a short code
    */
-  public void setStaff(List<StaffMember> staff) {
+  public void setStaff(List<StaffMember> staff, long wallTimeMs) {
     Set<String> staffIds = new HashSet<>();
     List<VenueChange> additions = new ArrayList<>();
     for (StaffMember member : staff) {
@@ -101,11 +114,21 @@ public final class VenueAuthority {
       person = new Person(person.staffId(), person.name(), applySpellings(person.talkgroups()));
       byte[] publicKey = member.key().getPublicKey();
       StaffEntry previous = roster.getStaff().findByKey(publicKey);
-      int listingVersion =
-          previous != null && previous.person().staffId().equals(person.staffId())
-              ? previous.listingVersion()
-              : roster.getVersion();
-      StaffEntry entry = new StaffEntry(person, publicKey, member.hasLongCode(), listingVersion);
+      StaffEntry listed = roster.getStaff().findById(person.staffId());
+      int zoneVersion =
+          listed == null
+              ? 0
+              : computeZoneVersion(
+                  listed.person().talkgroups(), person.talkgroups(), listed.zoneVersion());
+      int listingVersion = roster.getVersion();
+      long listingTimeMs = wallTimeMs;
+      if (previous != null && previous.person().staffId().equals(person.staffId())) {
+        listingVersion = previous.listingVersion();
+        listingTimeMs = previous.listingTimeMs();
+      }
+      StaffEntry entry =
+          new StaffEntry(
+              person, publicKey, member.hasLongCode(), listingVersion, listingTimeMs, zoneVersion);
       checkCodeLength(entry, roster::isPrivate);
       staffIds.add(person.staffId());
       if (previous == null || !previous.person().equals(person)) {
@@ -224,6 +247,14 @@ public final class VenueAuthority {
         new VenueAuthority(reader.readBytes(reader.readVarint(reader.getRemaining())));
     authority.roster = Roster.decode(reader);
     return authority;
+  }
+
+  /** A move ends for good once the zone's version exceeds the roster version of the move. */
+  private int computeZoneVersion(
+      List<String> previousNames, List<String> names, int previousVersion) {
+    return roster.selectZone(previousNames).equals(roster.selectZone(applySpellings(names)))
+        ? previousVersion
+        : roster.getVersion() + 1;
   }
 
   private void checkEnrolled(int deviceId) {

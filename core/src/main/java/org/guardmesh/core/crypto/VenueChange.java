@@ -9,15 +9,25 @@ import org.guardmesh.core.wire.WireWriter;
 sealed interface VenueChange {
   void encode(WireWriter writer);
 
-  /** Adds a device, or replaces its name, post and talkgroups. */
-  record Enrollment(Member member, byte[] publicKey) implements VenueChange {
+  /**
+   * Adds a device, or replaces its name, post and talkgroups.
+   *
+   * @param zoneVersion the roster version that last changed the device's zone, or 0
+   */
+  record Enrollment(Member member, byte[] publicKey, int zoneVersion) implements VenueChange {
     private static final int CODE = 1;
+
+    /** The format with a {@code zoneVersion} other than 0. */
+    private static final int ZONE_VERSION_CODE = 20;
 
     @Override
     public void encode(WireWriter writer) {
-      writer.writeU8(CODE);
+      writer.writeU8(zoneVersion == 0 ? CODE : ZONE_VERSION_CODE);
       member.encode(writer);
       writer.writeBytes(publicKey);
+      if (zoneVersion != 0) {
+        writer.writeVarint(zoneVersion);
+      }
     }
   }
 
@@ -73,21 +83,37 @@ sealed interface VenueChange {
    *
    * @param listingVersion the roster version since which the staff ID has had this key without
    *     interruption. A sign-in is valid only for the listing under which it was made.
+   * @param listingTimeMs the authority's wall clock at {@code listingVersion}, or 0 if unknown
+   * @param zoneVersion the roster version that last changed the person's zone, or 0
    */
-  record StaffEntry(Person person, byte[] publicKey, boolean hasLongCode, int listingVersion)
+  record StaffEntry(
+      Person person,
+      byte[] publicKey,
+      boolean hasLongCode,
+      int listingVersion,
+      long listingTimeMs,
+      int zoneVersion)
       implements VenueChange {
-    private static final int CODE = 11;
+    private static final int CODE = 21;
+
+    /** The format whose {@code listingTimeMs} and {@code zoneVersion} are 0. */
+    private static final int UNDATED_CODE = 11;
 
     /** The format that release 0.4.0 stored, whose {@code listingVersion} is 0. */
     private static final int UNVERSIONED_CODE = 6;
 
     @Override
     public void encode(WireWriter writer) {
-      writer.writeU8(CODE);
+      boolean isUndated = listingTimeMs == 0 && zoneVersion == 0;
+      writer.writeU8(isUndated ? UNDATED_CODE : CODE);
       person.encode(writer);
       writer.writeBytes(publicKey);
       writer.writeU8(hasLongCode ? 1 : 0);
       writer.writeVarint(listingVersion);
+      if (!isUndated) {
+        writer.writeVarint(listingTimeMs);
+        writer.writeVarint(zoneVersion);
+      }
     }
   }
 
@@ -140,8 +166,11 @@ sealed interface VenueChange {
   static VenueChange decode(WireReader reader) {
     int code = reader.readU8();
     return switch (code) {
-      case Enrollment.CODE ->
-          new Enrollment(Member.decode(reader), reader.readBytes(SigningKey.KEY_BYTES));
+      case Enrollment.CODE, Enrollment.ZONE_VERSION_CODE ->
+          new Enrollment(
+              Member.decode(reader),
+              reader.readBytes(SigningKey.KEY_BYTES),
+              code == Enrollment.CODE ? 0 : reader.readVarint(Integer.MAX_VALUE));
       case Revocation.CODE -> new Revocation(reader.readU16());
       case WrappedKey.CODE ->
           new WrappedKey(
@@ -151,11 +180,13 @@ sealed interface VenueChange {
       case EpochStart.CODE -> new EpochStart(reader.readVarint(Integer.MAX_VALUE));
       case Permission.CODE ->
           new Permission(reader.readString(Member.MAX_TALKGROUP_BYTES), reader.readU8());
-      case StaffEntry.CODE, StaffEntry.UNVERSIONED_CODE ->
+      case StaffEntry.CODE, StaffEntry.UNDATED_CODE, StaffEntry.UNVERSIONED_CODE ->
           new StaffEntry(
               Person.decode(reader),
               reader.readBytes(SigningKey.KEY_BYTES),
               reader.readU8() != 0,
+              code == StaffEntry.UNVERSIONED_CODE ? 0 : reader.readVarint(Integer.MAX_VALUE),
+              code == StaffEntry.CODE ? reader.readVarint() : 0,
               code == StaffEntry.CODE ? reader.readVarint(Integer.MAX_VALUE) : 0);
       case StaffRemoval.CODE -> new StaffRemoval(reader.readString(Person.MAX_STAFF_ID_BYTES));
       case TalkgroupDeclaration.CODE ->
