@@ -1,9 +1,12 @@
 package org.guardmesh.node.api;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import java.net.InetSocketAddress;
 import java.util.Base64;
 import java.util.BitSet;
 import java.util.List;
@@ -29,6 +32,8 @@ final class SocketEvents implements SessionListener {
   /** The sources whose previews the client requested. Other clients may not know the message. */
   private final BitSet previewSources = new BitSet();
 
+  private final LinkDelay linkDelay = new LinkDelay();
+  private final boolean isRemote;
   private boolean isMakingPreviews;
   private long writabilityChangeUs;
   private boolean hasUnflushedWrites;
@@ -36,6 +41,9 @@ final class SocketEvents implements SessionListener {
   SocketEvents(ConnectionHandler<?> handler, Directory directory) {
     this.directory = directory;
     this.handler = handler;
+    isRemote =
+        handler.channel.remoteAddress() instanceof InetSocketAddress address
+            && !address.getAddress().isLoopbackAddress();
   }
 
   void send(WebSocketFrame frame) {
@@ -69,6 +77,17 @@ final class SocketEvents implements SessionListener {
     return isWritable()
         || (getTimeUs() - writabilityChangeUs < MAX_MEDIA_BACKLOG_US
             && handler.connection.getUnsentBytes() < MAX_MEDIA_BACKLOG_BYTES);
+  }
+
+  @Override
+  public boolean canAcceptVideo(int layer) {
+    return canAcceptMedia() && linkDelay.canSendVideo(layer, getTimeUs());
+  }
+
+  void onPong(ByteBuf payload) {
+    if (payload.readableBytes() == Long.BYTES) {
+      linkDelay.onPong(payload.readLong(), getTimeUs());
+    }
   }
 
   void onWritabilityChanged() {
@@ -108,6 +127,10 @@ final class SocketEvents implements SessionListener {
     send(
         new BinaryWebSocketFrame(
             Unpooled.wrappedBuffer(MediaFrames.encodeVideoHeader(source, frame), frame.payload())));
+    long nowUs = getTimeUs();
+    if (isRemote && linkDelay.startPingIfDue(nowUs)) {
+      send(new PingWebSocketFrame(Unpooled.copyLong(nowUs)));
+    }
   }
 
   @Override
@@ -156,6 +179,7 @@ final class SocketEvents implements SessionListener {
 
   @Override
   public void onVoiceFrame(int source, String talkgroup, VoiceFrame frame) {
+    linkDelay.onVoiceSent(getTimeUs());
     send(
         new BinaryWebSocketFrame(
             Unpooled.wrappedBuffer(MediaFrames.encodeVoice(source, talkgroup, frame))));

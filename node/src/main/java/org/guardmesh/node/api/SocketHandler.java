@@ -82,6 +82,8 @@ final class SocketHandler extends ConnectionHandler<WebSocketFrame> {
       }
     } else if (frame instanceof PingWebSocketFrame) {
       events.send(new PongWebSocketFrame(frame.content().retain()));
+    } else if (frame instanceof PongWebSocketFrame) {
+      events.onPong(frame.content());
     } else if (frame instanceof CloseWebSocketFrame) {
       channel.writeAndFlush(frame.retain());
       channel.close();

@@ -33,6 +33,7 @@ final class VoiceInput implements SessionListener {
   private final ArrayDeque<VoiceFrame> pendingFrames = new ArrayDeque<>();
   private boolean isPressed;
   private boolean isGranted;
+  private String refusalReason = "";
   private long nextNumber;
   private long nextPressUs;
 
@@ -94,15 +95,22 @@ final class VoiceInput implements SessionListener {
   @Override
   public void onTalkGranted(String grantedTalkgroup) {
     isGranted = true;
+    refusalReason = "";
     sendPendingFrames();
   }
 
   @Override
   public void onTalkRefused(String refusedTalkgroup, String reason) {
     isGranted = false;
+    String previousReason = refusalReason;
+    refusalReason = reason;
     if (reason.equals("time_limit")) {
       nextPressUs = gateway.sessions.getTimeUs() + YIELD_US;
       return;
+    }
+    if (reason.equals("forbidden") && !reason.equals(previousReason)) {
+      // A press on a private talkgroup ends when that becomes public. A new press stays held.
+      nextPressUs = 0;
     }
     Log.info("the RTP voice input does not have the floor of " + talkgroup + ": " + reason);
   }

@@ -7,7 +7,10 @@ import org.guardmesh.core.service.voice.VoiceFrame;
 import org.guardmesh.node.codec.OpusPackets;
 import org.guardmesh.node.config.RtpSettings;
 
-/** Sends one talkgroup's speech as a single Opus RTP stream, whoever talks (RFC 7587). */
+/**
+ * Sends one talkgroup's speech and command's all-call as a single Opus RTP stream, whoever talks
+ * (RFC 7587).
+ */
 final class VoiceOutput implements SessionListener {
   private static final int PAYLOAD_TYPE = 111;
 
@@ -29,9 +32,17 @@ final class VoiceOutput implements SessionListener {
 
   @Override
   public void onVoiceFrame(int source, String frameTalkgroup, VoiceFrame frame) {
-    if (!Talkgroups.normalizeName(frameTalkgroup).equals(talkgroup)) {
-      return;
+    if (Talkgroups.normalizeName(frameTalkgroup).equals(talkgroup)) {
+      sendFrame(source, frame);
     }
+  }
+
+  @Override
+  public void onAllCallFrame(int source, VoiceFrame frame) {
+    sendFrame(source, frame);
+  }
+
+  private void sendFrame(int source, VoiceFrame frame) {
     if (previousEndUs - frame.captureTimeUs() > VoiceFrame.MAX_AGE_US) {
       // Overlapping talkers would otherwise push the stream ever further behind real time.
       gateway.counters.increment(RtpCounter.RTP_DROPPED_LATE);

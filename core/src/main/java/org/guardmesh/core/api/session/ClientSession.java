@@ -113,8 +113,20 @@ public final class ClientSession {
     return listener;
   }
 
-  boolean isAudible(String talkgroup) {
-    return isMonitoring || sessions.getTalkgroups().isAudible(listener, talkgroup);
+  /**
+   * Speech of this device passes only between its RTP gateway and its other clients, unless it is
+   * an all-call: a gateway or a second page would echo its own talker. The recorder stores it at
+   * its capture.
+   */
+  boolean isAudible(Speech speech, @Nullable SessionListener localTalker) {
+    boolean isSelected = sessions.getTalkgroups().isAudible(listener, speech);
+    if (localTalker == null) {
+      return isMonitoring || isSelected;
+    }
+    return isSelected
+        && !isMonitoring
+        && !localTalker.equals(listener)
+        && (speech.isAllCall() || localTalker.isInteractive() != listener.isInteractive());
   }
 
   void onAlertsAvailable() {

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
 import org.guardmesh.core.api.ClientListener;
+import org.guardmesh.core.crypto.Talkgroups;
 import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.core.service.video.Preview;
 import org.guardmesh.core.service.video.VideoFrame;
@@ -90,7 +91,12 @@ public final class ProtocolEvents implements ClientListener {
 
   @Override
   public void onVoiceFrame(int source, String talkgroup, VoiceFrame frame) {
-    add(sessions -> sessions.onVoiceFrame(source, talkgroup, frame));
+    add(sessions -> sessions.onVoiceFrame(new Speech(source, talkgroup, false, frame), null));
+  }
+
+  @Override
+  public void onAllCallFrame(int source, VoiceFrame frame) {
+    add(sessions -> sessions.onVoiceFrame(new Speech(source, Talkgroups.ALL, true, frame), null));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package org.guardmesh.core.api.session;
 
 import java.util.List;
+import org.guardmesh.core.crypto.Talkgroups;
 import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.core.service.video.Preview;
 import org.guardmesh.core.service.video.VideoFrame;
@@ -17,6 +18,11 @@ public interface SessionListener {
    */
   default boolean canAcceptMedia() {
     return isWritable();
+  }
+
+  /** Returns whether a video frame of {@code layer} would not delay what ranks before it. */
+  default boolean canAcceptVideo(int layer) {
+    return canAcceptMedia();
   }
 
   /** Returns whether the client has little or nothing unread. Otherwise its alerts wait. */
@@ -55,6 +61,11 @@ public interface SessionListener {
   default void onTalkRefused(String talkgroup, String reason) {}
 
   default void onVoiceFrame(int source, String talkgroup, VoiceFrame frame) {}
+
+  /** Delivers a frame of command's all-call, whichever talkgroups the client has selected. */
+  default void onAllCallFrame(int source, VoiceFrame frame) {
+    onVoiceFrame(source, Talkgroups.ALL, frame);
+  }
 
   /** Follows a change of the roster, a sign-in, a move or a suspension. */
   default void onRosterChanged(int rosterVersion) {}

@@ -6,7 +6,7 @@ import java.util.function.LongSupplier;
 import org.guardmesh.core.api.Protocol;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.service.footage.CaptureListener;
-import org.guardmesh.core.service.voice.VoiceFrame;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shares one protocol instance among the device's clients: WebSocket connections, the RTP gateway
@@ -36,7 +36,7 @@ public final class Sessions {
     talkgroups = new TalkgroupSelection(protocol.getVoice(), protocol.getContext().getConfig());
     feeds = new WatchedFeeds(protocol.getVideo(), events, clockUs, counters);
     camera = new Camera(protocol.getVideo());
-    talkButtons = new TalkButtons(protocol.getVoice(), events);
+    talkButtons = new TalkButtons(protocol.getVoice(), events, protocol.getContext().getConfig());
     pings = new Pings(protocol.getPing(), clockUs);
   }
 
@@ -124,19 +124,23 @@ public final class Sessions {
     return talkButtons;
   }
 
-  void onVoiceFrame(int source, String talkgroup, VoiceFrame frame) {
-    if (getTimeUs() > frame.getDeadlineUs()) {
+  /** Delivers {@code speech}. {@code localTalker} is null if it comes from another device. */
+  void onVoiceFrame(Speech speech, @Nullable SessionListener localTalker) {
+    if (getTimeUs() > speech.frame().getDeadlineUs()) {
       counters.increment(SessionCounter.CLIENT_MEDIA_DROPPED_LATE);
       return;
     }
     for (ClientSession session : openSessions) {
-      if (!session.isAudible(talkgroup)) {
+      if (!session.isAudible(speech, localTalker)) {
         continue;
       }
-      if (session.getListener().canAcceptMedia()) {
-        session.getListener().onVoiceFrame(source, talkgroup, frame);
-      } else {
+      SessionListener client = session.getListener();
+      if (!client.canAcceptMedia()) {
         counters.increment(SessionCounter.CLIENT_VOICE_DROPPED_SLOW_READER);
+      } else if (speech.isAllCall()) {
+        client.onAllCallFrame(speech.source(), speech.frame());
+      } else {
+        client.onVoiceFrame(speech.source(), speech.talkgroup(), speech.frame());
       }
     }
   }

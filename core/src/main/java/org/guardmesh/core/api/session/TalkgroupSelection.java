@@ -21,8 +21,8 @@ public final class TalkgroupSelection {
 
   private final VoiceApi voice;
 
-  /** Command's all-call and calls to this device, which the protocol delivers unrequested. */
-  private final Set<String> mandatory;
+  /** The channel of calls to this device, which the protocol delivers unrequested. */
+  private final String callName;
 
   private final Map<SessionListener, Set<String>> selections = new LinkedHashMap<>();
   private final Set<SessionListener> listeners = new LinkedHashSet<>();
@@ -31,7 +31,7 @@ public final class TalkgroupSelection {
 
   TalkgroupSelection(VoiceApi voice, NodeConfig config) {
     this.voice = voice;
-    mandatory = Set.of(Talkgroups.ALL, Talkgroups.getCallName(config.deviceId()));
+    callName = Talkgroups.getCallName(config.deviceId());
     membership = List.copyOf(voice.getTalkgroups());
     defaults = new LinkedHashSet<>(membership);
   }
@@ -47,14 +47,12 @@ public final class TalkgroupSelection {
   }
 
   /**
-   * Follows a roster change: every client gains the talkgroups that the device has joined, and
-   * loses those that it has left.
+   * Follows a roster change: the defaults gain the talkgroups that the device has joined, and lose
+   * those that it has left. A client's own selection stays.
    */
   public void setMembership(List<String> talkgroups) {
-    for (Set<String> selection : listSelections()) {
-      selection.removeIf(name -> membership.contains(name) && !talkgroups.contains(name));
-      talkgroups.stream().filter(name -> !membership.contains(name)).forEach(selection::add);
-    }
+    defaults.removeIf(name -> membership.contains(name) && !talkgroups.contains(name));
+    talkgroups.stream().filter(name -> !membership.contains(name)).forEach(defaults::add);
     membership = List.copyOf(talkgroups);
     applyUnion();
   }
@@ -80,10 +78,11 @@ public final class TalkgroupSelection {
     return listeners.contains(client);
   }
 
-  boolean isAudible(SessionListener client, String talkgroup) {
+  boolean isAudible(SessionListener client, Speech speech) {
     return listeners.contains(client)
-        && (selections.getOrDefault(client, defaults).contains(talkgroup)
-            || mandatory.contains(talkgroup));
+        && (selections.getOrDefault(client, defaults).contains(speech.talkgroup())
+            || speech.isAllCall()
+            || speech.talkgroup().equals(callName));
   }
 
   private List<Set<String>> listSelections() {

@@ -82,7 +82,11 @@ final class WatchedFeeds {
     Viewer viewer = new Viewer(client, clockUs.getAsLong());
     feed.viewers.add(viewer);
     events.add(sessions -> startViewer(source, feed, viewer));
-    if (feed.viewers.size() == 1) {
+    // After these refusals the protocol has no watch, so it must get the request again.
+    if (feed.viewers.size() == 1
+        || "too_many_watches".equals(feed.refusalReason)
+        || "forbidden".equals(feed.refusalReason)) {
+      feed.refusalReason = null;
       video.watch(source);
     } else {
       requestKeyframe(source, feed);
@@ -168,9 +172,11 @@ final class WatchedFeeds {
     if (nowUs > frame.getDeadlineUs()) {
       counters.increment(SessionCounter.CLIENT_MEDIA_DROPPED_LATE);
       refuseIfDue(source, viewer, "slow_client");
-    } else if (!viewer.client.canAcceptMedia()) {
+    } else if (!viewer.client.canAcceptVideo(frame.layer())) {
       counters.increment(SessionCounter.CLIENT_VIDEO_DROPPED_SLOW_READER);
-      refuseIfDue(source, viewer, "slow_client");
+      if (!viewer.client.canAcceptVideo(0)) {
+        refuseIfDue(source, viewer, "slow_client");
+      }
     } else if (!viewer.references.canDecode(frame)) {
       counters.increment(SessionCounter.CLIENT_VIDEO_DROPPED_UNDECODABLE);
       if (frame.layer() == 0 && nowUs >= feed.nextKeyframeRequestUs) {

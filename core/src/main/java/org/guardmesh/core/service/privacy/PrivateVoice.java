@@ -14,15 +14,20 @@ import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.service.voice.VoiceApi;
 import org.guardmesh.core.service.voice.VoiceFrame;
+import org.jspecify.annotations.Nullable;
 
 /** Resolves talkgroup names, enforces membership, and encrypts private talkgroups and calls. */
 public final class PrivateVoice implements VoiceApi, VoiceApi.Listener {
   private static final int MAX_TALKGROUP_COUNT = 256;
 
   /** A held talk button. Its label is fixed, so speech never loses its encryption midway. */
-  private record Press(String talkgroup, String label, boolean isPrivate) {}
+  private record Press(String talkgroup, String label, boolean isPrivate, boolean isEmergency) {}
 
   private final Map<String, Press> pressesByNormalizedName = new LinkedHashMap<>();
+
+  /** Held buttons that the directory refuses at present. */
+  private final Map<String, Press> blockedPresses = new LinkedHashMap<>();
+
   private Set<String> selectedTalkgroups = Set.of();
   private Set<String> subscribedLabels = Set.of();
   private final NodeContext context;
@@ -73,15 +78,15 @@ public final class PrivateVoice implements VoiceApi, VoiceApi.Listener {
   public void pressTalk(String name, boolean isEmergency) throws RefusedException {
     String talkgroup = directory.resolveTalkgroup(name);
     releaseTalk(talkgroup);
-    if (!directory.mayTalk(context.getDeviceId(), talkgroup)) {
-      listener.onTalkRefused(talkgroup, "forbidden");
-      return;
-    }
     Press press =
         new Press(
-            talkgroup, directory.toLabel(talkgroup), directory.getRoster().isPrivate(talkgroup));
-    if (press.isPrivate() && directory.isIncomplete()) {
-      listener.onTalkRefused(talkgroup, "awaiting_assignments");
+            talkgroup,
+            directory.toLabel(talkgroup),
+            directory.getRoster().isPrivate(talkgroup),
+            isEmergency);
+    String reason = findRefusal(press);
+    if (reason != null) {
+      blockPress(press, reason);
       return;
     }
     mesh.pressTalk(press.label(), isEmergency);
@@ -108,6 +113,7 @@ public final class PrivateVoice implements VoiceApi, VoiceApi.Listener {
 
   @Override
   public void releaseTalk(String name) {
+    blockedPresses.remove(Talkgroups.normalizeName(name));
     Press press = pressesByNormalizedName.remove(Talkgroups.normalizeName(name));
     if (press != null) {
       mesh.releaseTalk(press.label());
@@ -177,15 +183,52 @@ public final class PrivateVoice implements VoiceApi, VoiceApi.Listener {
         });
   }
 
+  @Override
+  public void onAllCallFrame(int source, VoiceFrame frame) {
+    if (directory.mayListen(context.getDeviceId(), Talkgroups.ALL)
+        && directory.mayTalk(source, Talkgroups.ALL)) {
+      listener.onAllCallFrame(source, frame);
+    }
+  }
+
   private void onDirectoryChanged() {
     updateSubscriptions();
     for (Press press : new ArrayList<>(pressesByNormalizedName.values())) {
-      String talkgroup = press.talkgroup();
-      if (!directory.mayTalk(context.getDeviceId(), talkgroup)
-          || !directory.toLabel(talkgroup).equals(press.label())) {
-        releaseTalk(talkgroup);
-        listener.onTalkRefused(talkgroup, "forbidden");
+      String reason = findRefusal(press);
+      if (reason != null) {
+        blockPress(press, reason);
+      } else if (!directory.toLabel(press.talkgroup()).equals(press.label())) {
+        repeatPress(press);
       }
+    }
+    for (Press press : new ArrayList<>(blockedPresses.values())) {
+      if (findRefusal(press) == null) {
+        repeatPress(press);
+      }
+    }
+  }
+
+  private @Nullable String findRefusal(Press press) {
+    boolean isPrivate = directory.getRoster().isPrivate(press.talkgroup());
+    if (!directory.mayTalk(context.getDeviceId(), press.talkgroup())
+        || (press.isPrivate() && !isPrivate)) {
+      return "forbidden";
+    }
+    return isPrivate && directory.isIncomplete() ? "awaiting_assignments" : null;
+  }
+
+  private void blockPress(Press press, String reason) {
+    releaseTalk(press.talkgroup());
+    blockedPresses.put(Talkgroups.normalizeName(press.talkgroup()), press);
+    listener.onTalkRefused(press.talkgroup(), reason);
+  }
+
+  private void repeatPress(Press press) {
+    try {
+      pressTalk(press.talkgroup(), press.isEmergency());
+    } catch (RefusedException unavailable) {
+      releaseTalk(press.talkgroup());
+      listener.onTalkRefused(press.talkgroup(), "forbidden");
     }
   }
 

@@ -33,14 +33,14 @@ final class KeyframeScheduler {
   private final Timer timer;
   private long keyframeUs = Timer.DISTANT_PAST_US;
   private long allowedUs;
+  private boolean isRequestUnanswered;
 
   KeyframeScheduler(NodeContext context, Runnable cameraRequest) {
     random = context.getRandom();
     timer =
         context.createTimer(
             () -> {
-              // An encoder takes a few frames to answer, and would answer each further request too.
-              allowedUs = context.getNowUs() + MIN_INTERVAL_US;
+              onCameraRequest(context.getNowUs());
               cameraRequest.run();
             });
   }
@@ -64,16 +64,31 @@ final class KeyframeScheduler {
     request(Math.max(delayedUs, spacedUs), true);
   }
 
+  private void onCameraRequest(long nowUs) {
+    // An encoder takes a few frames to answer, and would answer each further request too.
+    allowedUs = nowUs + MIN_INTERVAL_US;
+    if (isRequestUnanswered) {
+      allowedUs = Math.max(allowedUs, chargeBudget(nowUs));
+    }
+    isRequestUnanswered = true;
+  }
+
+  /** Charges a keyframe or an unanswered request, and returns when the budget allows the next. */
+  private long chargeBudget(long nowUs) {
+    budget.borrow(1, nowUs);
+    // A camera that makes keyframes unasked must not run up a debt without end.
+    return Math.min(budget.getDebtFreeUs(), nowUs + (long) (1e6 / SUSTAINED_PER_SECOND));
+  }
+
   boolean hasRecentKeyframe(long nowUs) {
     return nowUs - keyframeUs < REUSE_US;
   }
 
   void onKeyframe(int byteCount, long nowUs) {
     timer.cancel();
-    budget.borrow(1, nowUs);
+    isRequestUnanswered = false;
     keyframeUs = nowUs;
-    // A camera that makes keyframes unasked must not run up a debt without end.
-    long debtFreeUs = Math.min(budget.getDebtFreeUs(), nowUs + (long) (1e6 / SUSTAINED_PER_SECOND));
+    long debtFreeUs = chargeBudget(nowUs);
     allowedUs =
         Math.max(
             debtFreeUs,

@@ -11,12 +11,12 @@ import org.guardmesh.core.transport.cache.StreamState;
 import org.guardmesh.core.transport.message.Announcement;
 
 /**
- * The floor claims of other devices, this device's released ones, and their order. Every device
- * evaluates it alike, so no arbiter is needed.
+ * The floor claims of other devices, this device's released ones and its all-call, and their order.
+ * Every device evaluates it alike, so no arbiter is needed.
  *
- * <p>Command's emergency precedes a guard's, which precedes a normal claim. Within a level, a claim
- * that has been granted precedes one that has not, then the one that has waited longer, and then
- * the lower device ID.
+ * <p>The levels are command's all-call, its other emergencies, a guard's emergency and a normal
+ * claim. Within a level, a claim that has been granted precedes one that has not, then the one that
+ * has waited longer, and then the lower device ID.
  */
 final class Claims {
   private static final long MIN_REFRESH_US = 700_000;
@@ -73,8 +73,15 @@ final class Claims {
    * Returns whether a claim is command's emergency call, which every device hears and yields to.
    */
   boolean isAllCall(Stream claim) {
-    return claim.getState().getLabel().equals(ALL_TALKGROUP)
-        && getPrecedence(claim).level() == Precedence.COMMAND_EMERGENCY;
+    return getPrecedence(claim).level() == Precedence.ALL_CALL;
+  }
+
+  /** Returns the level of an emergency claim by {@code deviceId} on {@code talkgroup}. */
+  int getEmergencyLevel(int deviceId, String talkgroup) {
+    if (!keyring.isCommand(deviceId)) {
+      return Precedence.EMERGENCY;
+    }
+    return talkgroup.equals(ALL_TALKGROUP) ? Precedence.ALL_CALL : Precedence.COMMAND_EMERGENCY;
   }
 
   boolean contendsFor(Stream claim, String talkgroup) {
@@ -118,8 +125,7 @@ final class Claims {
   /** Data proves a grant whose announcement was lost. */
   private Precedence getPrecedence(Stream claim) {
     Announcement announcement = claim.getState().getAnnouncement();
-    int maxLevel =
-        keyring.isCommand(claim.getSource()) ? Precedence.COMMAND_EMERGENCY : Precedence.EMERGENCY;
+    int maxLevel = getEmergencyLevel(claim.getSource(), claim.getState().getLabel());
     Precedence announced =
         Precedence.decode(announcement == null ? 0 : announcement.precedence(), maxLevel);
     return claim.getState().getPhase() == Announcement.Phase.LIVE

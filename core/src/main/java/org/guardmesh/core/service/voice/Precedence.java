@@ -6,7 +6,7 @@ import org.guardmesh.core.transport.message.Announcement;
 /**
  * The strength of a floor claim. The greater precedence wins, and then the lower device ID.
  *
- * @param level {@link #NORMAL}, {@link #EMERGENCY} or {@link #COMMAND_EMERGENCY}
+ * @param level {@link #NORMAL}, {@link #EMERGENCY}, {@link #COMMAND_EMERGENCY} or {@link #ALL_CALL}
  * @param waitUnitCount for how many {@link #WAIT_UNIT_US} the button had been held when the floor
  *     became free; 0 once granted. It is constant while claims contend, so they cannot overtake
  *     each other in turn.
@@ -16,6 +16,7 @@ record Precedence(int level, boolean isGranted, int waitUnitCount)
   static final int NORMAL = 0;
   static final int EMERGENCY = 1;
   static final int COMMAND_EMERGENCY = 2;
+  static final int ALL_CALL = 3;
   static final long WAIT_UNIT_US = 100_000;
 
   private static final int WAIT_SHIFT = 3;

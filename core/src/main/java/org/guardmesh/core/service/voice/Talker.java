@@ -1,5 +1,6 @@
 package org.guardmesh.core.service.voice;
 
+import java.util.function.Consumer;
 import org.guardmesh.core.airtime.FlowClass;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
@@ -18,7 +19,7 @@ final class Talker {
   /** Long enough for a competing claim to cross the venue. */
   private static final long CONTENTION_US = 120_000;
 
-  /** Frees the floor from a button that sticks. */
+  /** Frees the floor from a button that sticks. Only time with the floor counts. */
   static final long TIME_LIMIT_US = 60_000_000;
 
   private static final long RETRY_INTERVAL_US = 200_000;
@@ -39,6 +40,7 @@ final class Talker {
   private final Transport transport;
   private final Claims claims;
   private final VoiceApi.Listener listener;
+  private final Consumer<Stream> claimListener;
   private final String talkgroup;
   private final int level;
   private final long pressUs;
@@ -48,6 +50,7 @@ final class Talker {
   private @Nullable StreamWriter writer;
   private @Nullable Bundler bundler;
   private long limitUs = Timer.NEVER;
+  private long remainingUs = TIME_LIMIT_US;
   private long airtimeWaitUs = MIN_AIRTIME_WAIT_US;
   private long claimAllowedUs;
   private String reportedReason = "";
@@ -57,12 +60,14 @@ final class Talker {
       Transport transport,
       Claims claims,
       VoiceApi.Listener listener,
+      Consumer<Stream> claimListener,
       String talkgroup,
       int level) {
     this.context = context;
     this.transport = transport;
     this.claims = claims;
     this.listener = listener;
+    this.claimListener = claimListener;
     this.talkgroup = talkgroup;
     this.level = level;
     pressUs = context.getNowUs();
@@ -93,7 +98,7 @@ final class Talker {
     bundler = null;
   }
 
-  /** Reacts to a change in another device's claim on the talkgroup. */
+  /** Reacts to a change in another button's claim on the talkgroup. */
   void onCompetingClaim(Stream claim) {
     long nowUs = context.getNowUs();
     if (nowUs >= limitUs) {
@@ -116,14 +121,15 @@ final class Talker {
       lastHeldUs = Math.max(lastHeldUs, claims.getLastHeldUs(talkgroup, level));
       precedence = Precedence.createPending(level, Math.max(0, lastHeldUs - pressUs));
     }
-    if (nowUs >= limitUs) {
-      release();
-      listener.onTalkRefused(talkgroup, "time_limit");
-    } else if (writer != null && Claims.hasLapsed(writer.getStream(), nowUs)) {
+    if (writer != null && Claims.hasLapsed(writer.getStream(), nowUs)) {
       // The process was paused, and the others have freed the floor. It is busy only if one of them
       // has taken it, which the next claim finds out.
+      pauseTimeLimit(writer.getStream().getState().getAnnouncedUs());
       release();
       timer.scheduleAt(nowUs + RETRY_INTERVAL_US);
+    } else if (nowUs >= limitUs) {
+      release();
+      listener.onTalkRefused(talkgroup, "time_limit");
     } else if (writer != null && writer.isRefused()) {
       claimAllowedUs = nowUs + airtimeWaitUs + context.getRandom().nextLong(airtimeWaitUs);
       airtimeWaitUs = Math.min(MAX_AIRTIME_WAIT_US, 2 * airtimeWaitUs);
@@ -146,6 +152,7 @@ final class Talker {
     writer = transport.open(MediaProfile.VOICE, flowClass, talkgroup);
     writer.announce(Announcement.Phase.PENDING, precedence.encode(), 0, Flooder.UNLIMITED_HOPS);
     timer.scheduleAt(Math.max(nowUs + CONTENTION_US, lastHeldUs + HANDOVER_US));
+    claimListener.accept(writer.getStream());
   }
 
   private void hold(StreamWriter claimed, long nowUs) {
@@ -156,7 +163,7 @@ final class Talker {
     timer.scheduleAt(nowUs + intervalUs);
     if (bundler == null) {
       bundler = new Bundler(context, claimed);
-      limitUs = Math.min(limitUs, nowUs + TIME_LIMIT_US);
+      limitUs = nowUs + remainingUs;
       reportedReason = "";
       listener.onTalkGranted(talkgroup);
     }
@@ -171,8 +178,16 @@ final class Talker {
     return isOutranked;
   }
 
+  private void pauseTimeLimit(long floorLostUs) {
+    if (limitUs != Timer.NEVER) {
+      remainingUs = Math.max(0, limitUs - floorLostUs);
+      limitUs = Timer.NEVER;
+    }
+  }
+
   /** Refuses the floor. A preemption already implies that the floor is busy afterwards. */
   private void refuse(String reason) {
+    pauseTimeLimit(context.getNowUs());
     release();
     timer.scheduleAt(context.getNowUs() + RETRY_INTERVAL_US);
     if (reportedReason.isEmpty()

@@ -2,6 +2,7 @@ package org.guardmesh.core.service.voice;
 
 import java.util.Collection;
 import java.util.List;
+import org.guardmesh.core.crypto.Talkgroups;
 import org.guardmesh.core.platform.RefusedException;
 
 /** Push-to-talk. A device holds at most one talk button for each talkgroup. */
@@ -22,6 +23,11 @@ public interface VoiceApi {
      * Delivers a frame of a talkgroup that the device listens to: in order, before its deadline.
      */
     void onVoiceFrame(int source, String talkgroup, VoiceFrame frame);
+
+    /** Delivers a frame of command's all-call, which needs no selection. */
+    default void onAllCallFrame(int source, VoiceFrame frame) {
+      onVoiceFrame(source, Talkgroups.ALL, frame);
+    }
   }
 
   /** Returns the venue's spelling of a talkgroup, or refuses one that does not exist. */

@@ -28,10 +28,17 @@ public final class VoiceService implements VoiceApi, Transport.Listener {
   private static final long DELIVERY_MARGIN_US = 10_000;
 
   /**
-   * The stream and the source-clock time of the last frame played from a device. It outlives its
-   * stream, which can expire while its announcements are lost, and then return with cached chunks.
+   * The stream and the source-clock time of the last frame played from a device on one talkgroup.
+   * It outlives its stream, which can expire while its announcements are lost, and then return with
+   * cached chunks.
    */
   private record Played(long stream, long sourceTimeUs, boolean isPlayerClosed) {}
+
+  private record PlaybackKey(int source, String talkgroup) {
+    PlaybackKey(Stream stream) {
+      this(stream.getSource(), stream.getState().getLabel());
+    }
+  }
 
   private final NodeContext context;
   private final Transport transport;
@@ -43,7 +50,7 @@ public final class VoiceService implements VoiceApi, Transport.Listener {
   private final Map<String, Talker> talkers = new LinkedHashMap<>();
   private final Claims claims;
   private final Map<Stream, Player> players = new HashMap<>();
-  private final Map<Integer, Played> playedBySource = new HashMap<>();
+  private final Map<PlaybackKey, Played> playedBySource = new HashMap<>();
   private boolean isMonitoring;
 
   public VoiceService(
@@ -67,10 +74,7 @@ public final class VoiceService implements VoiceApi, Transport.Listener {
           "too_large", "at most " + MAX_TALKGROUP_COUNT + " talk buttons can be held");
     }
     if (keyring.mayTalk(context.getDeviceId(), talkgroup)) {
-      int emergencyLevel =
-          keyring.isCommand(context.getDeviceId())
-              ? Precedence.COMMAND_EMERGENCY
-              : Precedence.EMERGENCY;
+      int emergencyLevel = claims.getEmergencyLevel(context.getDeviceId(), talkgroup);
       talkers.put(
           talkgroup,
           new Talker(
@@ -78,6 +82,7 @@ public final class VoiceService implements VoiceApi, Transport.Listener {
               transport,
               claims,
               listener,
+              this::onStreamUpdated,
               talkgroup,
               isEmergency ? emergencyLevel : Precedence.NORMAL));
     } else {
@@ -143,7 +148,7 @@ public final class VoiceService implements VoiceApi, Transport.Listener {
   public void onStreamUpdated(Stream stream) {
     String talkgroup = stream.getState().getLabel();
     if (talkgroup.isEmpty()
-        || stream.getSource() == context.getDeviceId()
+        || (stream.getSource() == context.getDeviceId() && !claims.isAllCall(stream))
         || !keyring.mayTalk(stream.getSource(), talkgroup)) {
       return;
     }
@@ -153,7 +158,9 @@ public final class VoiceService implements VoiceApi, Transport.Listener {
     }
     talkers.forEach(
         (group, talker) -> {
-          if (claims.contendsFor(stream, group)) {
+          boolean isOwnClaim =
+              stream.getSource() == context.getDeviceId() && group.equals(talkgroup);
+          if (!isOwnClaim && claims.contendsFor(stream, group)) {
             talker.onCompetingClaim(stream);
           }
         });
@@ -174,10 +181,11 @@ public final class VoiceService implements VoiceApi, Transport.Listener {
       counters.increment(MediaCounter.MEDIA_DROPPED_MALFORMED);
       return;
     }
+    PlaybackKey key = new PlaybackKey(stream);
     for (VoiceFrame frame : frames) {
       long sourceTimeUs =
           chunk.getHeader().sourceTimeUs() + frame.captureTimeUs() - chunk.getCaptureUs();
-      Played played = playedBySource.get(stream.getSource());
+      Played played = playedBySource.get(key);
       boolean isPassed =
           played != null
               && (played.isPlayerClosed() || played.stream() != stream.getId())
@@ -189,16 +197,21 @@ public final class VoiceService implements VoiceApi, Transport.Listener {
           || context.getNowUs() + DELIVERY_MARGIN_US > frame.getDeadlineUs()) {
         counters.increment(MediaCounter.MEDIA_DROPPED_LATE_FRAME);
       } else {
-        playedBySource.put(stream.getSource(), new Played(stream.getId(), sourceTimeUs, false));
-        listener.onVoiceFrame(stream.getSource(), stream.getState().getLabel(), frame);
+        playedBySource.put(key, new Played(stream.getId(), sourceTimeUs, false));
+        if (claims.isAllCall(stream)) {
+          listener.onAllCallFrame(key.source(), frame);
+        } else {
+          listener.onVoiceFrame(key.source(), key.talkgroup(), frame);
+        }
       }
     }
   }
 
   private boolean isAudible(Stream claim) {
-    return isMonitoring
-        || talkgroups.contains(claim.getState().getLabel())
-        || claims.isAllCall(claim);
+    return claim.getSource() != context.getDeviceId()
+        && (isMonitoring
+            || talkgroups.contains(claim.getState().getLabel())
+            || claims.isAllCall(claim));
   }
 
   /** Listeners join while a claim is pending, so that its tree is ready by the grant. */
@@ -215,11 +228,11 @@ public final class VoiceService implements VoiceApi, Transport.Listener {
     if (player != null) {
       player.close();
     }
+    PlaybackKey key = new PlaybackKey(stream);
     // The stream's next player starts from the cache, which holds frames that were played.
-    Played played = playedBySource.get(stream.getSource());
+    Played played = playedBySource.get(key);
     if (played != null && played.stream() == stream.getId()) {
-      playedBySource.put(
-          stream.getSource(), new Played(played.stream(), played.sourceTimeUs(), true));
+      playedBySource.put(key, new Played(played.stream(), played.sourceTimeUs(), true));
     }
   }
 }

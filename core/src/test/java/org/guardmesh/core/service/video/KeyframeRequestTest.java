@@ -72,6 +72,17 @@ class KeyframeRequestTest {
     assertThat(cameraRequestCount).isEqualTo(4);
   }
 
+  @Test
+  void cameraThatIgnoresRequestsGetsAboutOneASecond() throws RefusedException {
+    isCameraAnswering = false;
+    for (int timeMs = 0; timeMs < 10_000; timeMs += BASE_INTERVAL_MS) {
+      viewer.watch(1);
+      publishForMs(BASE_INTERVAL_MS);
+    }
+
+    assertThat(cameraRequestCount).isBetween(5, 14);
+  }
+
   private void publishForMs(int durationMs) throws RefusedException {
     for (int timeMs = 0; timeMs < durationMs; timeMs += BASE_INTERVAL_MS) {
       boolean isKeyframe =

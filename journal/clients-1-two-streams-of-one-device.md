@@ -1,0 +1,13 @@
+# clients-1: two voice streams of one device drop each other's frames
+
+**Found by:** independent test of the clients and connectors (model-run).
+
+**Symptom.** With two talkers on one device, a listener of both played as few as 50 of 150 emergency frames.
+
+**Cause.** `VoiceService` remembered the last played frame for each device. Frames travel in bundles, so those of one stream were often older than the last of the other, and were dropped as repeats.
+
+**Fix.** It remembers the last frame for each device and talkgroup.
+
+**Cost.** One small entry for each device and talkgroup that a node has played.
+
+**Test.** `SeveralTalkersTest.playsEveryFrameOfTwoStreamsFromOneDevice`.
