@@ -37,8 +37,6 @@ final class FootageLedger {
   private final List<Period> exemptions = new ArrayList<>();
   private final Set<Long> archivedHashes = new HashSet<>();
 
-  private long lastCrashUs = Long.MIN_VALUE;
-
   FootageLedger(int deviceId, HarnessClock clock) {
     this.deviceId = deviceId;
     this.clock = clock;
@@ -69,7 +67,7 @@ final class FootageLedger {
   }
 
   void onCrash() {
-    lastCrashUs = clock.getTimeUs();
+
     exempt(SYNC_US, 0);
   }
 
@@ -83,12 +81,9 @@ final class FootageLedger {
     List<Capture> due = new ArrayList<>(captures);
     due.removeIf(capture -> capture.timeUs > clock.getTimeUs() - SYNC_US || isExempt(capture));
     Map<Long, Capture> missingByPrefix = new HashMap<>();
-    boolean hasRecorderCrashed =
-        recordersById.values().stream()
-            .anyMatch(recorder -> recorder.lastCrashUs != Long.MIN_VALUE);
+
     for (Capture capture : due) {
-      // Devices and recorders remember an absent recorder only until they restart.
-      boolean mayHaveForgotten = hasRecorderCrashed && lastCrashUs > capture.timeUs;
+
       Set<Integer> holderIds = new HashSet<>();
       recordersById.forEach(
           (id, recorder) -> {
@@ -96,8 +91,7 @@ final class FootageLedger {
               holderIds.add(id);
             }
           });
-      if (holderIds.isEmpty()
-          || !(mayHaveForgotten || holderIds.containsAll(capture.recorderIds))) {
+      if (holderIds.isEmpty() || !holderIds.containsAll(capture.recorderIds)) {
         missingByPrefix.put(capture.prefix, capture);
       }
     }

@@ -31,6 +31,12 @@ final class AlertCopier {
     return syncedCursor;
   }
 
+  /** Makes the next subscription copy the whole log. */
+  void resetCursor() {
+    syncedCursor = "";
+    queue.setAlertCursor("");
+  }
+
   boolean isWritable() {
     return queue.hasSpareCapacity();
   }

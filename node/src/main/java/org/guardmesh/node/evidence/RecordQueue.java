@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.Storage;
+import org.guardmesh.core.service.footage.ClipManifest;
 import org.guardmesh.core.service.footage.FootageStorage;
 import org.guardmesh.core.service.footage.FrameIndex;
 import org.guardmesh.core.service.footage.RecorderStatus;
@@ -37,6 +38,7 @@ final class RecordQueue {
   private @Nullable Loss loss;
   private long freeBytes;
   private String alertCursor = "";
+  private Runnable removalListener = () -> {};
 
   /** The flushes that have found the write in progress unfinished. */
   private int skippedFlushCount;
@@ -64,6 +66,27 @@ final class RecordQueue {
       state = RecorderStatus.State.DISK_ERROR;
     }
     return new RecorderStatus(state, (int) Math.min(Integer.MAX_VALUE, freeBytes >> 20));
+  }
+
+  /** {@code listener} runs after the open segment has left the directory. */
+  void setRemovalListener(Runnable listener) {
+    removalListener = listener;
+  }
+
+  /**
+   * Queues a clip's {@code records}. It succeeds only if every frame of {@code manifest} is in the
+   * directory after their sync.
+   */
+  void addClip(ClipManifest manifest, List<EvidenceRecord> records, Storage.Completion completion) {
+    addRecords(
+        records,
+        failure ->
+            completion.onComplete(
+                failure != null
+                        || manifest.frames().stream()
+                            .allMatch(frame -> hasSyncedFrame(frame.hash()))
+                    ? failure
+                    : new IOException("a segment with frames of the clip has left the recording")));
   }
 
   boolean hasSyncedFrame(long hash) {
@@ -135,7 +158,10 @@ final class RecordQueue {
         () -> {
           try {
             long newFreeBytes = writer.appendRecords(batch);
-            writer.storeAlertCursor(cursor);
+            SegmentWriter.Removal removal = writer.pollRemoval();
+            if (removal == SegmentWriter.Removal.NONE) {
+              writer.storeAlertCursor(cursor);
+            }
             long[] hashes =
                 batch.stream()
                     .filter(EvidenceRecord::hasFrame)
@@ -144,9 +170,15 @@ final class RecordQueue {
             loop.execute(
                 () -> {
                   freeBytes = newFreeBytes;
+                  if (removal != SegmentWriter.Removal.NONE) {
+                    syncedFrames.clear();
+                  }
                   Arrays.stream(hashes).forEach(syncedFrames::add);
                   onWritten(declared);
                   batchCompletions.forEach(completion -> completion.onComplete(null));
+                  if (removal == SegmentWriter.Removal.OPEN_SEGMENT) {
+                    removalListener.run();
+                  }
                 });
           } catch (IOException exception) {
             loop.execute(

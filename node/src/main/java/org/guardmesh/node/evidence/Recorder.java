@@ -88,6 +88,11 @@ public final class Recorder implements SessionListener, AutoCloseable {
         new AlertCopier(
             queue, recording::encodeAlert, AlertCursorFile.readCursor(settings.directory()));
     contacts = new ContactLog(context, presence, keyring.getDirectory(), recording);
+    queue.setRemovalListener(
+        () -> {
+          alerts.resetCursor();
+          repeatLostState();
+        });
     recording.flush();
     session = sessions.open(this);
     session.setMonitoring(true);

@@ -148,7 +148,7 @@ final class Recording implements Archive {
             context.getNowUs() - upload.startUs(),
             upload.isTimeExact() ? 1 : 0,
             upload.manifest().encode()));
-    queue.addRecords(records, completion);
+    queue.addClip(upload.manifest(), records, completion);
   }
 
   private void addMedia(

@@ -9,6 +9,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.guardmesh.core.service.footage.FootageStorage;
 import org.guardmesh.node.config.RecorderSettings;
+import org.guardmesh.node.loop.Log;
 import org.guardmesh.node.storage.DataDirectory;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,19 @@ final class SegmentWriter implements AutoCloseable {
   /** Bounds what one damaged length field makes unreadable. */
   private static final long MAX_SEGMENT_BYTES = 32 << 20;
 
+  /** Holds the highest index used, so that no new segment has the name of an archived one. */
+  private static final String LAST_INDEX_FILE_NAME = "last-segment";
+
+  /** What may have left the directory, of the segments that this writer wrote. */
+  enum Removal {
+    NONE,
+    CLOSED_SEGMENT,
+    OPEN_SEGMENT
+  }
+
   private final RecorderSettings settings;
+  private final WrittenSegments written = new WrittenSegments();
+  private boolean wasOpenSegmentRemoved;
   private @Nullable FileChannel segment;
   private int segmentIndex;
 
@@ -45,6 +58,12 @@ final class SegmentWriter implements AutoCloseable {
         throw new FootageStorage.DiskFullException(
             "the disk has no free space beyond record_reserve_mib", 1 - freeBytes);
       }
+      if (segment != null && !written.isIntact(getSegmentFile())) {
+        Log.warn(
+            getSegmentFile() + " was moved, deleted or changed while open; starting a new segment");
+        wasOpenSegmentRemoved = true;
+        close();
+      }
       if (segment != null && segment.position() > MAX_SEGMENT_BYTES) {
         close();
       }
@@ -53,6 +72,11 @@ final class SegmentWriter implements AutoCloseable {
         writeFully(channel, Segments.encodeRecord(record));
       }
       channel.force(false);
+      written.setSize(getSegmentFile(), channel.position());
+      if (!written.isIntact(getSegmentFile())) {
+        wasOpenSegmentRemoved = true;
+        throw new IOException(getSegmentFile() + " was moved, deleted or changed during a write");
+      }
       return freeBytes;
     } catch (IOException exception) {
       close();
@@ -60,11 +84,34 @@ final class SegmentWriter implements AutoCloseable {
     }
   }
 
+  /** Returns what was removed since the last call. */
+  Removal pollRemoval() {
+    boolean isAnyRemoved = written.pollRemoval(segment == null ? null : getSegmentFile());
+    if (wasOpenSegmentRemoved) {
+      wasOpenSegmentRemoved = false;
+      return Removal.OPEN_SEGMENT;
+    }
+    return isAnyRemoved ? Removal.CLOSED_SEGMENT : Removal.NONE;
+  }
+
+  private Path getSegmentFile() {
+    return Segments.resolveSegment(settings.directory(), segmentIndex);
+  }
+
+  /** Returns 0 if the file is missing or damaged. */
+  private int readLastIndex() {
+    try {
+      return Integer.parseInt(
+          Files.readString(settings.directory().resolve(LAST_INDEX_FILE_NAME)).strip());
+    } catch (IOException | NumberFormatException unreadable) {
+      return 0;
+    }
+  }
+
   /** Stores the cursor after the last alert that {@link #appendRecords} has synced. */
   void storeAlertCursor(String cursor) throws IOException {
     if (!cursor.isEmpty() && (!cursor.equals(storedCursor) || segmentIndex != storedSegmentIndex)) {
-      AlertCursorFile.writeCursor(
-          Segments.resolveSegment(settings.directory(), segmentIndex), cursor);
+      AlertCursorFile.writeCursor(getSegmentFile(), cursor);
       storedCursor = cursor;
       storedSegmentIndex = segmentIndex;
     }
@@ -74,19 +121,25 @@ final class SegmentWriter implements AutoCloseable {
     Files.writeString(
         settings.directory().resolve(Segments.CREDENTIALS_PATH_FILE_NAME),
         settings.credentialsFile().toAbsolutePath() + "\n");
-    List<Integer> indexes = Segments.listIndexes(settings.directory());
-    int index = indexes.isEmpty() ? 1 : indexes.get(indexes.size() - 1) + 1;
+    int index =
+        1
+            + Segments.listIndexes(settings.directory()).stream()
+                .reduce(Math.max(segmentIndex, readLastIndex()), Math::max);
     Path file = Segments.resolveSegment(settings.directory(), index);
     FileChannel channel =
         FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
     segment = channel;
-    segmentIndex = index;
+
     try {
       writeFully(channel, Segments.encodeHeader());
     } catch (IOException exception) {
       Files.delete(file); // Each retry would otherwise leave an empty file behind.
       throw exception;
     }
+    segmentIndex = index;
+    written.setSize(file, channel.position());
+    DataDirectory.sync(
+        Files.writeString(settings.directory().resolve(LAST_INDEX_FILE_NAME), index + "\n"));
     DataDirectory.sync(settings.directory());
     return channel;
   }

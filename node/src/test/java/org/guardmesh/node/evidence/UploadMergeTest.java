@@ -31,6 +31,7 @@ class UploadMergeTest extends RecordingTestBase {
 
   private final List<EvidenceRecord> records = new ArrayList<>();
   private final Set<Long> liveNumbers = new HashSet<>();
+  private int runCount;
 
   private void addRecord(
       RecordType type, long timeMs, long number, long reference, byte[] payload) {
@@ -97,7 +98,11 @@ class UploadMergeTest extends RecordingTestBase {
   }
 
   private String exportRecords(ExportSelection selection) throws IOException {
-    Files.deleteIfExists(Segments.resolveSegment(getRecording(), 1));
+    if (runCount > 0) {
+      Files.delete(Segments.resolveSegment(getRecording(), 1));
+      Files.delete(getRecording().resolve("last-segment"));
+    }
+    runCount++;
     writeRun(0, records);
     return exportTimeline(selection);
   }

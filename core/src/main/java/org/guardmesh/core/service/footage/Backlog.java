@@ -14,17 +14,37 @@ import org.jspecify.annotations.Nullable;
  * @param wallTimeMs the source's wall clock, from which a recorder learns its error
  * @param isCapturing whether the newest clip is still growing
  * @param offer null in an answer to a {@link FootageRequest} while no clip is ready
+ * @param bootId the source's present boot, whose clips have exact ages, or {@link #UNKNOWN_BOOT_ID}
+ * @param droppedRanges for each boot, the span from the first to the last clip that was dropped
+ * @param mayHaveEmergencySpeech false if no clip in {@code ranges} has speech on an emergency
+ *     channel
  */
 public record Backlog(
-    long wallTimeMs, boolean isCapturing, List<Range> ranges, @Nullable Offer offer)
+    long wallTimeMs,
+    boolean isCapturing,
+    List<Range> ranges,
+    @Nullable Offer offer,
+    long bootId,
+    List<Range> droppedRanges,
+    boolean mayHaveEmergencySpeech)
     implements Message {
   static final MessageType<Backlog> TYPE = new MessageType<>(1, Backlog::decode);
   static final int MAX_RANGE_COUNT = 24;
 
   private static final int NO_OFFER_FLAG = 16;
+  private static final int BOOT_FLAG = 32;
+  private static final int NO_EMERGENCY_SPEECH_FLAG = 64;
+
+  /** The {@code bootId} of a backlog that release 0.5.0 or earlier recorded. */
+  public static final long UNKNOWN_BOOT_ID = -2;
 
   /** The first clip of a last range that stands for all the ranges that do not fit. */
   public static final ClipId UNLISTED = new ClipId(-1, 0);
+
+  /** Creates a backlog with only the fields of release 0.5.0. */
+  public Backlog(long wallTimeMs, boolean isCapturing, List<Range> ranges, @Nullable Offer offer) {
+    this(wallTimeMs, isCapturing, ranges, offer, UNKNOWN_BOOT_ID, List.of(), true);
+  }
 
   /** {@code clipCount} consecutive clips without a pause, and how long ago they began and ended. */
   public record Range(ClipId first, int clipCount, long startAgeUs, long endAgeUs) {
@@ -56,7 +76,22 @@ public record Backlog(
 
   @Override
   public void encode(WireWriter writer) {
-    writer.writeU8((isCapturing ? 1 : 0) | (offer == null ? NO_OFFER_FLAG : offer.getFlags()));
+    writer.writeU8(
+        (isCapturing ? 1 : 0)
+            | (offer == null ? NO_OFFER_FLAG : offer.getFlags())
+            | BOOT_FLAG
+            | (mayHaveEmergencySpeech ? 0 : NO_EMERGENCY_SPEECH_FLAG));
+    encodeRanges(ranges, writer);
+    if (offer != null) {
+      offer.id.encode(writer);
+      writer.writeLong(offer.ageUs);
+    }
+    writer.writeLong(wallTimeMs);
+    writer.writeLong(bootId);
+    encodeRanges(droppedRanges, writer);
+  }
+
+  private static void encodeRanges(List<Range> ranges, WireWriter writer) {
     writer.writeVarint(ranges.size());
     for (Range range : ranges) {
       range.first.encode(writer);
@@ -64,20 +99,20 @@ public record Backlog(
       writer.writeLong(range.startAgeUs);
       writer.writeLong(range.endAgeUs);
     }
-    if (offer != null) {
-      offer.id.encode(writer);
-      writer.writeLong(offer.ageUs);
+  }
+
+  private static List<Range> decodeRanges(WireReader reader, int maxCount) {
+    List<Range> ranges = new ArrayList<>();
+    for (int remaining = reader.readVarint(maxCount); remaining > 0; remaining--) {
+      ranges.add(
+          new Range(ClipId.decode(reader), reader.readU16(), reader.readLong(), reader.readLong()));
     }
-    writer.writeLong(wallTimeMs);
+    return ranges;
   }
 
   public static Backlog decode(WireReader reader) {
     int flags = reader.readU8();
-    List<Range> ranges = new ArrayList<>();
-    for (int remaining = reader.readVarint(MAX_RANGE_COUNT); remaining > 0; remaining--) {
-      ranges.add(
-          new Range(ClipId.decode(reader), reader.readU16(), reader.readLong(), reader.readLong()));
-    }
+    List<Range> ranges = decodeRanges(reader, MAX_RANGE_COUNT);
     Offer offer =
         (flags & NO_OFFER_FLAG) != 0
             ? null
@@ -87,6 +122,14 @@ public record Backlog(
                 (flags & 2) != 0,
                 (flags & 4) != 0,
                 (flags & 8) != 0);
-    return new Backlog(reader.readLong(), (flags & 1) != 0, ranges, offer);
+    boolean hasBoot = (flags & BOOT_FLAG) != 0;
+    return new Backlog(
+        reader.readLong(),
+        (flags & 1) != 0,
+        ranges,
+        offer,
+        hasBoot ? reader.readLong() : UNKNOWN_BOOT_ID,
+        hasBoot ? decodeRanges(reader, DroppedClips.MAX_BOOT_COUNT) : List.of(),
+        (flags & NO_EMERGENCY_SPEECH_FLAG) == 0);
   }
 }

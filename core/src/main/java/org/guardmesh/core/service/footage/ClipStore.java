@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.wire.WireReader;
 import org.jspecify.annotations.Nullable;
 
 /** The clips on this device's disk, and the bound on their size. */
@@ -19,6 +20,9 @@ final class ClipStore {
   /** Bounds the memory and the start time. It is over 11 hours of continuous footage. */
   private static final int MAX_CLIP_COUNT = 8192;
 
+  private final NodeContext context;
+  private final long bootId;
+  private final DroppedClips droppedClips = new DroppedClips();
   private final FootageStorage storage;
   private final long capacityBytes;
   private final Counters<FootageCounter> counters;
@@ -35,6 +39,8 @@ final class ClipStore {
   private boolean isKeyframeNeeded;
 
   ClipStore(NodeContext context, FootageStorage storage, long capacityBytes) throws IOException {
+    this.context = context;
+    bootId = new WireReader(context.getBootId()).readUnsigned(7);
     this.storage = storage;
     this.capacityBytes = capacityBytes;
     counters = context.getCounters(FootageCounter.class);
@@ -64,6 +70,21 @@ final class ClipStore {
 
   @Nullable StoredClip findClip(ClipId id) {
     return clips.get(id);
+  }
+
+  long getBootId() {
+    return bootId;
+  }
+
+  DroppedClips getDroppedClips() {
+    return droppedClips;
+  }
+
+  /** Only the wall clock tells the age of an earlier boot's clip, so that is an estimate. */
+  long getAgeUs(StoredClip clip) {
+    return clip.id.bootId() == bootId
+        ? context.getNowUs() - clip.startUs
+        : 1000 * (context.getHost().getWallTimeMs() - clip.startWallMs);
   }
 
   long getCapacityBytes() {
@@ -149,6 +170,8 @@ final class ClipStore {
       if (victim.receiptSigners.isEmpty()) {
         counters.increment(FootageCounter.FOOTAGE_CLIPS_EVICTED);
         removeDependencies(victim);
+        long startUs = context.getNowUs() - getAgeUs(victim);
+        droppedClips.addClip(victim.id, startUs, startUs + victim.endUs - victim.startUs);
       }
       deleteClip(victim);
     }

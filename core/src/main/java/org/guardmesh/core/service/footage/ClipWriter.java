@@ -7,12 +7,12 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.guardmesh.core.crypto.Identity;
+import org.guardmesh.core.crypto.Talkgroups;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Storage;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.service.video.VideoFrame;
-import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +43,11 @@ final class ClipWriter {
 
     boolean isVideo() {
       return !isPhoto() && frame.kind() != ClipFrame.Kind.VOICE;
+    }
+
+    boolean isEmergencySpeech() {
+      // Calls, the other reserved talkgroups, are never stored.
+      return frame.kind() == ClipFrame.Kind.VOICE && Talkgroups.isReserved(frame.label());
     }
 
     boolean isKeyframe() {
@@ -111,12 +116,38 @@ final class ClipWriter {
     this.store = store;
     counters = context.getCounters(FootageCounter.class);
     timer = context.createTimer(this::onTimer);
-    bootId = new WireReader(context.getBootId()).readUnsigned(7);
+    bootId = store.getBootId();
     marker = new EmergencyMarker(context, store, hasOpenEmergency, bootId);
+    if (!store.getClips().isEmpty()) {
+      // An emergency's pre-roll can be in the previous boot, even if this one captures nothing.
+      lastFrameUs = context.getNowUs();
+      timer.scheduleAt(lastFrameUs + FLUSH_INTERVAL_US);
+    }
   }
 
   long getBootId() {
     return bootId;
+  }
+
+  boolean hasPendingEmergencySpeech() {
+    return pending.stream().anyMatch(PendingFrame::isEmergencySpeech);
+  }
+
+  boolean hasPendingFrames() {
+    return !pending.isEmpty();
+  }
+
+  /** Returns the frames that are in memory and in no clip yet, as the range of the next clip. */
+  Backlog.@Nullable Range findUnwrittenRange() {
+    if (open != null || pending.stream().allMatch(PendingFrame::isPhoto)) {
+      return null;
+    }
+    long nowUs = context.getNowUs();
+    return new Backlog.Range(
+        new ClipId(bootId, nextIndex + (hasDropped ? 1 : 0)),
+        1,
+        nowUs - pending.getFirst().frame.captureUs(),
+        nowUs - pending.getLast().frame.captureUs());
   }
 
   /** Returns whether {@code clip} may still grow. */
@@ -200,6 +231,7 @@ final class ClipWriter {
       batch.add(next);
       ClipFile.writeFrame(bytes, clip.startUs, next.frame, next.payload);
       current.frameCount++;
+      clip.hasEmergencySpeech |= next.isEmergencySpeech();
       current.payloadBytes += next.payload.length;
       clip.endUs = Math.max(clip.endUs, next.frame.captureUs());
       if (next.isVideo() && clip.keyframeIndex == StoredClip.NO_INDEX) {
@@ -327,6 +359,10 @@ final class ClipWriter {
 
   private void dropFrames(List<PendingFrame> frames, IOException cause) {
     hasDropped = true;
+    for (PendingFrame dropped : frames) {
+      long captureUs = dropped.frame.captureUs();
+      store.getDroppedClips().addClip(new ClipId(bootId, nextIndex), captureUs, captureUs);
+    }
     error = String.valueOf(cause.getMessage());
     counters.add(FootageCounter.FOOTAGE_FRAMES_DROPPED, frames.size());
     frames.forEach(dropped -> dropped.completion.onComplete(cause));

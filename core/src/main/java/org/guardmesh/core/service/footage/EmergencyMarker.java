@@ -1,5 +1,8 @@
 package org.guardmesh.core.service.footage;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.guardmesh.core.platform.NodeContext;
 
@@ -12,6 +15,13 @@ final class EmergencyMarker {
   private final ClipStore store;
   private final BooleanSupplier hasOpenEmergency;
   private final long bootId;
+  private final long bootUs;
+
+  /**
+   * The clips of earlier boots, from newest to oldest, until the first emergency has marked them.
+   */
+  private final List<StoredClip> earlierClips;
+
   private boolean wasOpen;
   private boolean isNew;
 
@@ -26,6 +36,9 @@ final class EmergencyMarker {
     this.store = store;
     this.hasOpenEmergency = hasOpenEmergency;
     this.bootId = bootId;
+    bootUs = context.getNowUs();
+    earlierClips = new ArrayList<>(store.getClips());
+    Collections.reverse(earlierClips);
   }
 
   /**
@@ -56,9 +69,40 @@ final class EmergencyMarker {
   }
 
   void markClips() {
+    if (startUs < bootUs) {
+      markEarlierBoots();
+    }
     store
         .selectWithDependencies(
-            clip -> clip.id.bootId() == bootId && hasEmergencySince(clip) && clip.endUs > startUs)
+            clip ->
+                clip.id.bootId() == bootId
+                    ? hasEmergencySince(clip) && clip.endUs > startUs
+                    : clip.isEmergency)
         .forEach(store::markEmergency);
+  }
+
+  /**
+   * Marks what may be pre-roll. No clock measures a restart, so it counts as instantaneous. The
+   * keyframes of these clips are unknown, so one keyframe interval of adjacent clips is marked too.
+   */
+  private void markEarlierBoots() {
+    long remainingUs = bootUs - startUs;
+    StoredClip later = null;
+    for (StoredClip clip : earlierClips) {
+      boolean isSameBoot = later != null && later.id.bootId() == clip.id.bootId();
+      long distanceUs = later != null && isSameBoot ? later.startUs - clip.startUs : 0;
+      boolean isPreRoll = remainingUs > Math.max(0, distanceUs - ClipManifest.MAX_DURATION_US);
+      boolean mayHaveKeyframe =
+          isSameBoot
+              && distanceUs < 2 * ClipManifest.MAX_DURATION_US
+              && remainingUs > -FootageService.MAX_KEYFRAME_INTERVAL_US;
+      if (!isPreRoll && !mayHaveKeyframe) {
+        break;
+      }
+      clip.isEmergency = true;
+      remainingUs -= distanceUs;
+      later = clip;
+    }
+    earlierClips.clear();
   }
 }

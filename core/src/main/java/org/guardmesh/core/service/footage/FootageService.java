@@ -31,7 +31,7 @@ public final class FootageService implements CaptureListener {
   public static final int MAX_PHOTO_BYTES = 48_000;
 
   /** Bounds the video that one evicted or damaged clip makes undecodable. */
-  private static final long MAX_KEYFRAME_INTERVAL_US = 60_000_000;
+  static final long MAX_KEYFRAME_INTERVAL_US = 60_000_000;
 
   /**
    * The state of this device's store.
@@ -87,7 +87,7 @@ public final class FootageService implements CaptureListener {
     this.keyframeRequester = keyframeRequester;
     flooder = routing.getFlooder();
     channel = new UploadChannel(context, routing.getRouter(), keyring);
-    recorders = new RecorderTable(context, link, flooder, keyring);
+    recorders = new RecorderTable(context, link, flooder, keyring, new RecorderMarkers(storage));
     clips = new ClipStore(context, storage, capacityBytes);
     writer = new ClipWriter(context, storage, clips, hasOpenEmergency);
     uploader = new Uploader(context, channel, keyring, recorders, clips, writer);
@@ -250,6 +250,7 @@ public final class FootageService implements CaptureListener {
       Storage.Completion completion) {
     int source = context.getDeviceId();
     long hash = Hashes.hashFrame(source, number, payload);
+    recorders.onFrameCaptured();
     writer.addFrame(
         new ClipFrame(kind, number, reference, captureUs, label, payload.length, hash),
         payload,

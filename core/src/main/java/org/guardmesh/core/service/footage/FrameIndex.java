@@ -26,6 +26,11 @@ public final class FrameIndex {
     }
   }
 
+  public void clear() {
+    newestHashes.clear();
+    runs.clear();
+  }
+
   public boolean contains(long hash) {
     return newestHashes.contains(hash)
         || runs.stream().anyMatch(run -> Arrays.binarySearch(run, hash) >= 0);

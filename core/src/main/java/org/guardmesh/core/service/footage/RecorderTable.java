@@ -2,7 +2,9 @@ package org.guardmesh.core.service.footage;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.guardmesh.core.crypto.Keyring;
@@ -11,7 +13,7 @@ import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.routing.Flooder;
 
-/** The recorders that this device has heard of since it booted. */
+/** The recorders that this device has heard of since it booted, or awaited before. */
 final class RecorderTable {
   /** Each further recorder costs the airtime of every upload again. */
   static final int MAX_UPLOAD_TARGET_COUNT = 2;
@@ -28,7 +30,23 @@ final class RecorderTable {
   private final Keyring keyring;
   private final Map<Integer, Entry> entries = new TreeMap<>();
 
-  RecorderTable(NodeContext context, LinkLayer link, Flooder flooder, Keyring keyring) {
+  private final RecorderMarkers markers;
+
+  /** The recorders of the previous boot. Their absence counts from this boot's start. */
+  private final List<Integer> restoredIds;
+
+  private final long bootUs;
+  private boolean hasClips;
+
+  RecorderTable(
+      NodeContext context,
+      LinkLayer link,
+      Flooder flooder,
+      Keyring keyring,
+      RecorderMarkers markers) {
+    this.markers = markers;
+    restoredIds = markers.listIds();
+    bootUs = context.getNowUs();
     this.context = context;
     this.keyring = keyring;
     link.register(
@@ -51,7 +69,31 @@ final class RecorderTable {
           isOnLan ? RecorderAnnouncer.LAN_INTERVAL_US : RecorderAnnouncer.MAX_FLOOD_INTERVAL_US;
       entries.put(
           recorder, new Entry(announcement, nowUs, nowUs + TIMEOUT_INTERVAL_COUNT * intervalUs));
+      storeMarkers();
     }
+  }
+
+  /** Stores the awaited recorders before the first frame of an empty store is written. */
+  void onFrameCaptured() {
+    if (!hasClips) {
+      updateMarkers(true);
+    }
+  }
+
+  void updateMarkers(boolean newHasClips) {
+    hasClips = newHasClips;
+    storeMarkers();
+  }
+
+  /** Only a device with clips, and a screen, which may announce its peers, need the markers. */
+  private void storeMarkers() {
+    Set<Integer> ids = new TreeSet<>();
+    if (hasClips || keyring.isCommand(context.getDeviceId())) {
+      ids.addAll(listExpectedSigners());
+      ids.addAll(listPeers());
+      ids.remove(context.getDeviceId());
+    }
+    markers.storeIds(ids);
   }
 
   /** Returns each recorder's status by device ID, in ascending order. */
@@ -86,9 +128,11 @@ final class RecorderTable {
   }
 
   private Stream<Integer> streamRecentIds() {
-    return entries.entrySet().stream()
-        .filter(entry -> context.getNowUs() - entry.getValue().heardUs < ABSENCE_TIMEOUT_US)
-        .map(Map.Entry::getKey);
+    return Stream.concat(
+        restoredIds.stream().filter(unused -> context.getNowUs() - bootUs < ABSENCE_TIMEOUT_US),
+        entries.entrySet().stream()
+            .filter(entry -> context.getNowUs() - entry.getValue().heardUs < ABSENCE_TIMEOUT_US)
+            .map(Map.Entry::getKey));
   }
 
   private List<Integer> listLowestIds(Stream<Integer> recorders) {

@@ -58,8 +58,14 @@ final class StoredClip {
 
   boolean hasKeyframe;
 
-  /** Moves an unreadable clip behind the others, so that it does not block their upload. */
+  /** Whether it has speech on any emergency channel. Unknown for a clip of an earlier boot. */
+  boolean hasEmergencySpeech;
+
+  /** Moves an unreadable or rejected clip behind the others, so that it does not block them. */
   int readFailureCount;
+
+  /** The time until which a rejected clip is not offered. */
+  long nextOfferUs = Long.MIN_VALUE;
 
   /** The SHA-256 of the manifest that was last served, which a receipt must name. */
   byte @Nullable [] manifestHash;

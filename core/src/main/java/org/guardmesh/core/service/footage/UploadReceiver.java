@@ -53,10 +53,10 @@ final class UploadReceiver {
   }
 
   void onBacklog(int source, Backlog backlog) {
+    archive.storeBacklog(source, backlog);
     if (archive.getStatus().state() != RecorderStatus.State.RECORDING) {
       return;
     }
-    archive.storeBacklog(source, backlog);
     Backlog.Offer offer = backlog.offer();
     if (offer != null && !active.containsKey(source)) {
       queued.put(source, new Job(source, offer, context.getNowUs() - offer.ageUs()));
@@ -98,6 +98,7 @@ final class UploadReceiver {
             handler.accept(bytes);
           } catch (MalformedException exception) {
             counters.increment(FootageCounter.FOOTAGE_DROPPED_INVALID);
+            channel.send(job.source, new ClipRejection(job.offer.id()), job.offer.hasPriority());
             finishJob(job);
           }
         });

@@ -25,6 +25,7 @@ final class Uploader {
   private static final long POLL_INTERVAL_US = 1_000_000;
   private static final long MIN_RETRY_INTERVAL_US = 2_000_000;
   private static final long MAX_RETRY_INTERVAL_US = 16_000_000;
+  private static final long REJECTION_BACKOFF_US = 600_000_000;
 
   /** Clips that are further apart are reported as separate ranges. */
   private static final long MAX_PAUSE_US = 2_000_000;
@@ -71,7 +72,9 @@ final class Uploader {
     counters = context.getCounters(FootageCounter.class);
     timer = context.createTimer(this::onTimer);
     channel.register(ClipReceipt.TYPE, this::onReceipt);
+    channel.register(ClipRejection.TYPE, this::onRejection);
     channel.register(FootageRequest.TYPE, this::onFootageRequest);
+    recorders.updateMarkers(!store.getClips().isEmpty());
     startPolling();
   }
 
@@ -109,7 +112,7 @@ final class Uploader {
     if (keyring.isCommand(recorder) && keyring.mayWatch(recorder)) {
       for (StoredClip clip :
           store.selectWithDependencies(
-              each -> request.overlaps(getAgeUs(each), getEndAgeUs(each)))) {
+              each -> request.overlaps(store.getAgeUs(each), getEndAgeUs(each)))) {
         counters.add(FootageCounter.FOOTAGE_CLIPS_AWAITED, clip.isAwaited ? 0 : 1);
         clip.isAwaited = true;
       }
@@ -133,6 +136,14 @@ final class Uploader {
     }
   }
 
+  private void onRejection(int recorder, ClipRejection rejection) {
+    StoredClip clip = store.findClip(rejection.id());
+    if (clip != null && keyring.isCommand(recorder)) {
+      clip.readFailureCount++;
+      clip.nextOfferUs = context.getNowUs() + REJECTION_BACKOFF_US;
+    }
+  }
+
   private void onTimer() {
     long nowUs = context.getNowUs();
     List<Integer> targets = recorders.listUploadTargets();
@@ -145,6 +156,7 @@ final class Uploader {
         }
       }
     }
+    recorders.updateMarkers(!store.getClips().isEmpty() || writer.hasPendingFrames());
     targets.forEach(recorder -> offerNextClip(recorder, nowUs));
     if (!store.getClips().isEmpty()) {
       startPolling();
@@ -181,7 +193,7 @@ final class Uploader {
 
   private @Nullable StoredClip findNextClip(int recorder) {
     return listUnsignedClips(recorder).stream()
-        .filter(clip -> !writer.isOpen(clip))
+        .filter(clip -> !writer.isOpen(clip) && context.getNowUs() >= clip.nextOfferUs)
         .filter(clip -> clip.isPhoto || !isOfThisBoot(clip) || getEndAgeUs(clip) >= OFFER_DELAY_US)
         .min(UPLOAD_ORDER)
         .orElse(null);
@@ -189,26 +201,40 @@ final class Uploader {
 
   private void sendBacklog(int recorder, @Nullable StoredClip next, boolean hasPriority) {
     List<StoredClip> unsigned = listUnsignedClips(recorder);
+    List<Backlog.Range> ranges = listRanges(unsigned);
+    Backlog.Range unwritten = writer.findUnwrittenRange();
+    if (unwritten != null && ranges.size() < Backlog.MAX_RANGE_COUNT) {
+      ranges.add(unwritten);
+    }
     channel.send(
         recorder,
         new Backlog(
             context.getHost().getWallTimeMs(),
             !unsigned.isEmpty() && writer.isOpen(unsigned.get(unsigned.size() - 1)),
-            listRanges(unsigned),
-            next == null ? null : createOffer(next)),
+            ranges,
+            next == null ? null : createOffer(next),
+            writer.getBootId(),
+            store.getDroppedClips().listRanges(context.getNowUs()),
+            writer.hasPendingEmergencySpeech()
+                || unsigned.stream()
+                    .anyMatch(clip -> clip.hasEmergencySpeech || !isOfThisBoot(clip))),
         hasPriority);
   }
 
   private Backlog.Offer createOffer(StoredClip clip) {
     boolean hasPriority = clip.hasUploadPriority();
     return new Backlog.Offer(
-        clip.id, getAgeUs(clip), isOfThisBoot(clip), clip.isPhoto || hasPriority, hasPriority);
+        clip.id,
+        store.getAgeUs(clip),
+        isOfThisBoot(clip),
+        clip.isPhoto || hasPriority,
+        hasPriority);
   }
 
   private List<Backlog.Range> listRanges(List<StoredClip> clips) {
     List<Backlog.Range> ranges = new ArrayList<>();
     for (StoredClip clip : clips) {
-      long startAgeUs = getAgeUs(clip);
+      long startAgeUs = store.getAgeUs(clip);
       long endAgeUs = getEndAgeUs(clip);
       Backlog.Range last = ranges.isEmpty() ? null : ranges.get(ranges.size() - 1);
       boolean isAdjacent =
@@ -235,12 +261,6 @@ final class Uploader {
   }
 
   private long getEndAgeUs(StoredClip clip) {
-    return getAgeUs(clip) - (clip.endUs - clip.startUs);
-  }
-
-  private long getAgeUs(StoredClip clip) {
-    return isOfThisBoot(clip)
-        ? context.getNowUs() - clip.startUs
-        : 1000 * (context.getHost().getWallTimeMs() - clip.startWallMs);
+    return store.getAgeUs(clip) - (clip.endUs - clip.startUs);
   }
 }

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.guardmesh.core.crypto.Identity;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.testing.TestNetwork;
+import org.guardmesh.core.wire.WireWriter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -140,5 +142,90 @@ class FootageRetentionTest extends FootageTestBase {
 
     uploadEverything();
     assertComplete(recorder);
+  }
+
+  @Test
+  void absentRecorderIsAwaitedAfterTheDeviceAndTheOtherRecorderRestart() {
+    secondRecorder.boot();
+    network.runForMs(3000);
+    secondRecorder.device.crash();
+    setCameraLink(null);
+    captureForS(6);
+    network.runForMs(2000);
+    recorder.device.getFiles().keySet().removeIf(name -> name.startsWith("recorder"));
+    camera.boot();
+    recorder.boot();
+    assertSecondRecorderIsAwaited();
+  }
+
+  @Test
+  void restartedRecorderStillAnnouncesItsAbsentPeer() {
+    setCameraLink(null);
+    secondRecorder.boot();
+    network.runForMs(3000);
+    secondRecorder.device.crash();
+    captureForS(6);
+    recorder.boot();
+    assertSecondRecorderIsAwaited();
+  }
+
+  private void assertSecondRecorderIsAwaited() {
+    setCameraLink(TestNetwork.Link.CLEAN);
+    network.runForMs(60_000);
+    assertComplete(recorder);
+    secondRecorder.boot();
+    uploadEverything();
+    assertComplete(secondRecorder);
+  }
+
+  @Test
+  void rejectedClipIsKeptAndBlocksNoOther() {
+    StoredClip foreign = new StoredClip(0, new ClipId(7, 0), 0, 0, false);
+    WireWriter file = new WireWriter();
+    ClipFile.writeHolder(file, new Identity("Ann", "", ""));
+    byte[] payload = {1};
+    ClipFile.writeFrame(
+        file,
+        0,
+        new ClipFrame(ClipFrame.Kind.VOICE, 0, -1, 0, "north", 1, Hashes.hashFrame(99, 0, payload)),
+        payload);
+    camera.device.getFiles().put(foreign.getFileName(), file.toByteArray());
+    camera.boot();
+    captureForS(6);
+    network.runForMs(60_000);
+    assertComplete(recorder);
+    assertThat(camera.device.getFiles()).containsKey(foreign.getFileName());
+    assertThat(recorder.getCount(FootageCounter.FOOTAGE_DROPPED_INVALID)).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void preRollFromBeforeARestartOutlastsRoutineFootage(int filmedS) throws RefusedException {
+    bootIsolatedCamera(40);
+    List<Long> preRoll = captureForS(10);
+    network.runForMs(2000);
+    camera.boot();
+    String id = raiseEmergency();
+    captureForS(filmedS);
+    network.runForMs(2000);
+    resolveAlert(id);
+    captureForS(60);
+    uploadEverything();
+    assertThat(recorder.archivedPayloads.keySet()).containsAll(preRoll);
+  }
+
+  @Test
+  void backlogReportsAnEarlierBootThatWasEvictedWhole() {
+    bootIsolatedCamera(20);
+    captureForS(8);
+    network.runForMs(2000);
+    camera.boot();
+    captureForS(40);
+    uploadEverything();
+    Backlog backlog = recorder.backlogs.get(0);
+    assertThat(backlog.droppedRanges())
+        .filteredOn(range -> range.first().bootId() != backlog.bootId())
+        .extracting(Backlog.Range::clipCount)
+        .containsExactly(2);
   }
 }
