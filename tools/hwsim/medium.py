@@ -140,7 +140,10 @@ class BusyMedium:
         ]
 
     def drop_held_frames(self) -> None:
-        """Completes the held frames without delivering them, and frees the medium."""
+        """Completes the held frames without delivering them, and frees the medium.
+
+        No radio may send during this call: its frame would stay in the driver's queue.
+        """
         self.list_held_frames()
         for message in self.messages:
             kinds = (ATTR_TRANSMITTER, ATTR_FLAGS, ATTR_TX_INFO, ATTR_COOKIE)

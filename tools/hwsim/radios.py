@@ -2,6 +2,8 @@
 
 import contextlib
 import ctypes
+import os
+import signal
 import subprocess
 import time
 from collections.abc import Callable, Iterator
@@ -34,6 +36,19 @@ def enter_device(device_id: int) -> Iterator[None]:
         yield
     finally:
         set_network_namespace("/proc/1/ns/net")
+
+
+@contextlib.contextmanager
+def pause_processes(child_pids: list[int]) -> Iterator[None]:
+    """No thread of the child processes runs in this context."""
+    try:
+        for pid in child_pids:
+            os.kill(pid, signal.SIGSTOP)
+            os.waitid(os.P_PID, pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        yield
+    finally:
+        for pid in child_pids:
+            os.kill(pid, signal.SIGCONT)
 
 
 def wait_until(description: str, condition: Callable[[], object]) -> None:

@@ -13,7 +13,7 @@ import websocket
 
 from media import Client, create_payload, stream_media
 from medium import BROADCAST_ID, BSSID, BusyMedium, Capture, build_header
-from radios import create_radios, enter_device, run_command, wait_until
+from radios import create_radios, enter_device, pause_processes, run_command, wait_until
 
 DEVICE_IDS = (1, 2, 3)
 STREAM_DURATION_S = 10
@@ -174,7 +174,8 @@ class DeploymentTest(unittest.TestCase):
                 {("broadcast", 1), ("unicast", 7)},
             )
         finally:
-            medium.drop_held_frames()
+            with pause_processes([node.pid for node in self.nodes.values()]):
+                medium.drop_held_frames()
         wait_until("the queue is empty", lambda: self.get_signals(1)["queue_length"] == 0)
 
     def test_5_doctor_fails_a_channel_on_which_linux_drops_injected_frames(self) -> None:
