@@ -28,8 +28,8 @@ final class Fleet {
           "state",
           "problems");
 
-  /** A device reports its health once a minute, so this allows for two lost reports. */
-  private static final long MAX_HEALTH_AGE_MS = 200_000;
+  /** A device reports its health twice in a row each minute, with a jitter of 10%. */
+  private static final long MAX_HEALTH_AGE_MS = 66_000;
 
   private static final String NOT_READY = "not_ready";
 

@@ -2,6 +2,7 @@ package org.guardmesh.cli;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Locale;
 import java.util.Objects;
 import org.guardmesh.node.input.InputException;
 import org.guardmesh.node.storage.IoErrors;
@@ -46,6 +47,8 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    // Generated files and command lines need ASCII digits.
+    Locale.setDefault(Locale.ROOT);
     System.exit(createCommandLine().execute(arguments));
   }
 
@@ -58,8 +61,24 @@ public final class Main {
     return new CommandLine(rootCommand)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
+        .setExecutionStrategy(Main::runCommand)
         .setExecutionExceptionHandler(
             (failure, command, unused) -> reportFailure(failure, command));
+  }
+
+  private static int runCommand(CommandLine.ParseResult parsed) {
+    for (String argument : parsed.originalArgs()) {
+      // The JVM replaces each byte that it cannot decode by U+FFFD.
+      if (argument.contains("\uFFFD")) {
+        parsed
+            .commandSpec()
+            .commandLine()
+            .getErr()
+            .println("guardmesh: an argument is not valid UTF-8");
+        return EXIT_BAD_INPUT;
+      }
+    }
+    return new CommandLine.RunLast().execute(parsed);
   }
 
   /** Prints an input or I/O error as one line. Any other exception is a bug and keeps its trace. */

@@ -191,6 +191,7 @@ final class PlanCommand implements Callable<Integer> {
               outputDirectory.resolve(TRIAL_DIRECTORY_NAME));
       lines.add("The worst trial with those sites, for sim: " + trialFile);
     }
+    PlanManifest.addFiles(outputDirectory, listOutputNames());
     lines.addAll(
         List.of(
             "",
@@ -313,14 +314,13 @@ final class PlanCommand implements Callable<Integer> {
         }
       }
       checkWritable(outputFile);
-      // Only an earlier plan, which has a map, may be replaced.
-      if (Files.exists(outputFile) && Files.notExists(outputDirectory.resolve(MAP_FILE_NAME))) {
+      if (Files.exists(outputFile) && !PlanManifest.isListed(outputDirectory, name)) {
         throw new InputException(
             "--output "
                 + outputDirectory
                 + " has a "
                 + name
-                + " that plan did not write; choose another directory");
+                + " that plan did not write, or that has changed; delete it or choose another directory");
       }
     }
   }

@@ -102,7 +102,7 @@ class FleetCommandTest {
     "wired_radio, on_lan, false, off_lan",
     "guard, on_lan, false,",
     "guard, health_age_ms, null, awaiting_health",
-    "guard, health_age_ms, 200001, awaiting_health",
+    "guard, health_age_ms, 66001, awaiting_health",
     "guard, version, '\"0.4.0\"', other_version",
     "guard, roster_version, 6, old_roster",
     "guard, battery_percent, 49, low_battery",

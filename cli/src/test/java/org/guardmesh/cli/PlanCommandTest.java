@@ -89,6 +89,17 @@ final class PlanCommandTest {
   }
 
   @Test
+  void replacesItsOwnOutputOnlyWhileThatIsUnchanged() throws IOException {
+    assertThat(runPlan(ROSTER)).isZero();
+    assertThat(runPlan(ROSTER)).isZero();
+    Path userFile = Files.writeString(directory.resolve("out/devices.csv"), "edited");
+
+    assertThat(runPlan(ROSTER)).isEqualTo(Main.EXIT_BAD_INPUT);
+
+    assertThat(userFile).hasContent("edited");
+  }
+
+  @Test
   void simulatesFeedsAndSuggestsAWiredRadioForADistantArea() throws IOException {
     String roster =
         """

@@ -82,6 +82,31 @@ class ReleaseArchiveIT {
     assertLaterStartUsesClassArchive(config);
   }
 
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void readsArgumentsAsUtf8InEveryLocaleAndRefusesOtherBytes() throws Exception {
+    String script = "! LC_ALL=C ./guardmesh \"$0\" \"$(printf \"$1\")\"";
+
+    assertThat(runCommand("bash", "-c", script, "status", "S\\303\\274d")).contains("Süd");
+    assertThat(runCommand("bash", "-c", script, "alert", "S\\374d")).contains("not valid UTF-8");
+  }
+
+  @Test
+  void writesAsciiDigitsInEveryLocale() throws Exception {
+    String script =
+        """
+        export GUARDMESH_JAVA_OPTS='-Duser.language=ar -Duser.country=QA'
+        mkdir arabic && cd arabic && ../guardmesh venue init
+        ../guardmesh venue enroll ../roster.csv --phone-interface usb0
+        """;
+
+    runCommand("bash", "-ec", script);
+
+    assertThat(directory.resolve("arabic/venue/bundles/1/guardmesh-phone.network"))
+        .content(StandardCharsets.UTF_8)
+        .contains("Address=10.46.0.1/15");
+  }
+
   private static void assertLaterStartUsesClassArchive(String config) throws Exception {
     // Java 17 archives no class whose jar has a space in its path, so the test runs a copy.
     // This sleep command replaces the launcher's delay by a wait for the first node's exit.
@@ -104,6 +129,9 @@ class ReleaseArchiveIT {
         : >exited
         timeout 60 sh -c 'until ls cache/*.jsa; do sleep 0.2; done'
         GUARDMESH_JAVA_OPTS=-Xlog:class+load:file=classes.log run_node
+        chmod u+w cache/*.jsa
+        truncate --size=-4M cache/*.jsa
+        run_node
         """;
     runCommand("bash", "-c", script, config);
 

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The charge of the device's own battery, from a file such as a power supply's in sysfs. */
 public final class BatteryFile {
-  private static final long POLL_INTERVAL_S = 30;
+  private static final long POLL_INTERVAL_S = 5;
 
   private final Path file;
   private volatile @Nullable Integer percent;

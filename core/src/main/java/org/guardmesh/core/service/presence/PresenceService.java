@@ -21,7 +21,10 @@ public final class PresenceService {
   /** A position multiplies a report's size by five, so only one report in this many has it. */
   private static final int POSITION_PERIOD = 3;
 
-  /** Health goes once a minute, and in the next report after a change of state. */
+  /**
+   * Health goes in two consecutive reports of this many, so that one may be lost, and in the next
+   * report after a change of state.
+   */
   private static final int HEALTH_PERIOD = 10;
 
   /** The state of this device that only its driver knows. */
@@ -145,7 +148,7 @@ public final class PresenceService {
   /** Returns {@code health} if the next report is to carry it. */
   private @Nullable DeviceHealth selectHealth(DeviceHealth health) {
     if (--reportsUntilHealth > 0 && reportedHealth != null && reportedHealth.hasSameState(health)) {
-      return null;
+      return reportsUntilHealth == 1 ? health : null;
     }
     reportedHealth = health;
     reportsUntilHealth = HEALTH_PERIOD;
