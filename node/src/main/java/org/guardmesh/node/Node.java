@@ -69,6 +69,7 @@ public final class Node implements AutoCloseable {
             entropy);
     mesh.getAlerts().setRetentionS(TimeUnit.HOURS.toSeconds(settings.retentionHours()));
     storage.checkWrites();
+    storages.forEach(FileStorage::finishStartup);
     counters = mesh.getContext().getCounters(NodeCounter.class);
     sessions = new Sessions(mesh, events);
     RollCallStatus rollCallStatus =
@@ -131,6 +132,7 @@ public final class Node implements AutoCloseable {
     // Neighbors learn at once that the feed and the talk have ended.
     sessions.closeAll();
     pollProtocol();
+    mesh.getContext().runShutdownTasks();
   }
 
   /** The JVM would interpret this for minutes if it were the body of the loop in {@link #run}. */

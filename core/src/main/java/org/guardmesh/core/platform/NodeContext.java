@@ -1,8 +1,10 @@
 package org.guardmesh.core.platform;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -17,6 +19,7 @@ public final class NodeContext {
   private final byte[] bootId;
   private final SplittableRandom random;
   private final TimerQueue timers = new TimerQueue();
+  private final List<Runnable> shutdownTasks = new ArrayList<>();
   private final Map<Class<?>, Counters<?>> counters = new LinkedHashMap<>();
 
   /** Creates the context of one boot from 32 bytes of {@code entropy}. */
@@ -60,6 +63,16 @@ public final class NodeContext {
 
   public Timer createTimer(Runnable action) {
     return timers.createTimer(action);
+  }
+
+  /** Registers {@code task}, which passes its owner's delayed writes to the storage at once. */
+  public void addShutdownTask(Runnable task) {
+    shutdownTasks.add(task);
+  }
+
+  /** A driver calls this after the last input, and then waits for its storage's operations. */
+  public void runShutdownTasks() {
+    shutdownTasks.forEach(Runnable::run);
   }
 
   /** Returns this node's values for the counters that the enum {@code type} lists. */

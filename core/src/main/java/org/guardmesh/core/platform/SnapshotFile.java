@@ -8,6 +8,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
@@ -15,9 +16,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * State that is stored as a whole. Each write makes a new file with a checksum, and then deletes
  * the older ones, so a crash leaves the previous state or the new one.
+ *
+ * <p>A file name is used for one write only. A file is deleted only after its state was read, so an
+ * unreadable one is retried until it can be merged.
  */
 public final class SnapshotFile {
   private static final long RETRY_US = 5_000_000;
+  private static final long READ_RETRY_US = 1_000_000;
 
   private final NodeContext context;
   private final Storage storage;
@@ -25,8 +30,18 @@ public final class SnapshotFile {
   private final Supplier<byte[]> encoder;
   private final Runnable failureListener;
   private final Timer timer;
+  private final Timer readTimer;
+
+  /** The files that the next successful write makes obsolete. */
   private final NavigableSet<Long> generations = new TreeSet<>();
+
+  /** The files that may hold state which the owner lacks. */
+  private final NavigableSet<Long> unreadGenerations = new TreeSet<>();
+
   private final List<Storage.Completion> pendingCompletions = new ArrayList<>();
+  private Consumer<byte[]> mergeListener = state -> {};
+  private long lastGeneration;
+  private boolean isListed;
   private boolean isWriting;
   private boolean isWriteDue;
 
@@ -43,29 +58,85 @@ public final class SnapshotFile {
     this.encoder = encoder;
     this.failureListener = failureListener;
     this.timer = context.createTimer(this::write);
+    this.readTimer = context.createTimer(this::mergeUnreadFiles);
+    context.addShutdownTask(this::flushState);
+  }
+
+  /** Sets the receiver of each intact state besides the one that {@link #load} returned. */
+  public void setMergeListener(Consumer<byte[]> listener) {
+    mergeListener = listener;
+  }
+
+  /** Returns whether a file may still reach the merge listener. */
+  public boolean hasUnreadFiles() {
+    return !isListed || !unreadGenerations.isEmpty();
   }
 
   /** Returns the newest intact state, or no bytes. Call it once, at start-up. */
   public byte[] load() {
+    byte[] state = null;
     try {
-      for (String name : storage.listFiles()) {
-        if (name.startsWith(prefix)
-            && name.substring(prefix.length()).matches("[1-9][0-9]{0,17}")) {
-          generations.add(Long.parseLong(name.substring(prefix.length())));
-        }
-      }
-      for (long generation : generations.descendingSet()) {
-        byte[] file = storage.readFile(prefix + generation);
-        byte[] state = Arrays.copyOf(file, Math.max(0, file.length - Integer.BYTES));
-        if (Arrays.equals(file, appendChecksum(state))) {
-          return state;
-        }
-        failureListener.run();
+      listGenerations();
+      while (state == null && !unreadGenerations.isEmpty()) {
+        state = readGeneration(unreadGenerations.last());
       }
     } catch (IOException failure) {
       failureListener.run();
     }
-    return new byte[0];
+    scheduleRead();
+    return state == null ? new byte[0] : state;
+  }
+
+  private void listGenerations() throws IOException {
+    if (isListed) {
+      return;
+    }
+    for (String name : storage.listFiles()) {
+      if (name.startsWith(prefix) && name.substring(prefix.length()).matches("[1-9][0-9]{0,17}")) {
+        unreadGenerations.add(Long.parseLong(name.substring(prefix.length())));
+        lastGeneration = unreadGenerations.last();
+      }
+    }
+    isListed = true;
+  }
+
+  /** Returns null if the file is torn or corrupt. */
+  private byte @Nullable [] readGeneration(long generation) throws IOException {
+    byte[] file = storage.readFile(prefix + generation);
+    unreadGenerations.remove(generation);
+    generations.add(generation);
+    byte[] state = Arrays.copyOf(file, Math.max(0, file.length - Integer.BYTES));
+    if (Arrays.equals(file, appendChecksum(state))) {
+      return state;
+    }
+    failureListener.run();
+    return null;
+  }
+
+  private void scheduleRead() {
+    if (hasUnreadFiles()) {
+      readTimer.scheduleAt(context.getNowUs() + READ_RETRY_US);
+    }
+  }
+
+  private void mergeUnreadFiles() {
+    try {
+      listGenerations();
+    } catch (IOException failure) {
+      failureListener.run();
+    }
+    for (long generation : new ArrayList<>(unreadGenerations)) {
+      try {
+        byte[] state = readGeneration(generation);
+        if (state != null) {
+          mergeListener.accept(state);
+          scheduleWrite(0);
+        }
+      } catch (IOException failure) {
+        failureListener.run();
+      }
+    }
+    scheduleRead();
   }
 
   /** Stores the state within {@code delayUs}, and retries until that succeeds. */
@@ -86,10 +157,28 @@ public final class SnapshotFile {
     if (isWriting) {
       return;
     }
-    isWriting = true;
-    long generation = generations.isEmpty() ? 1 : generations.last() + 1;
+    writeGeneration();
+  }
+
+  private void flushState() {
+    if (isWriteDue || timer.isPending()) {
+      writeGeneration();
+    }
+  }
+
+  private void writeGeneration() {
     List<Storage.Completion> completions = new ArrayList<>(pendingCompletions);
     pendingCompletions.clear();
+    try {
+      listGenerations();
+    } catch (IOException failure) {
+      failureListener.run();
+      scheduleWrite(RETRY_US);
+      completions.forEach(completion -> completion.onComplete(failure));
+      return;
+    }
+    isWriting = true;
+    long generation = ++lastGeneration;
     storage.append(
         prefix + generation,
         appendChecksum(encoder.get()),
@@ -133,6 +222,7 @@ public final class SnapshotFile {
         failure -> {
           if (failure != null) {
             failureListener.run();
+            generations.add(generation);
           }
           onFinished.run();
         });

@@ -16,18 +16,40 @@ public interface Storage {
     void onComplete(@Nullable IOException failure);
   }
 
+  /** Preallocated space that is overwritten in place, so that a full disk still takes it. */
+  interface Reserve {
+    int CAPACITY_BYTES = 1 << 20;
+
+    /** Returns the contents, which may omit the bytes that were never written. For start-up. */
+    byte[] readContents() throws IOException;
+
+    /** Overwrites and syncs the range from {@code offset}. It does not wait for other files. */
+    void writeRange(int offset, byte[] bytes, Completion completion);
+  }
+
+  /** Returns the reserve, which belongs to the alert log, or null if the driver has none. */
+  default @Nullable Reserve openReserve() {
+    return null;
+  }
+
+  /** Returns false for a file that start-up could not sync, whose end a power loss can remove. */
+  default boolean isSyncedAtStartup(String name) {
+    return true;
+  }
+
   /** Returns the file names in ascending order. Blocks, so it is for start-up only. */
   List<String> listFiles() throws IOException;
 
   /**
-   * Syncs a file, which a killed process may have left unsynced, and returns its contents. Blocks,
-   * so it is for start-up only.
+   * Returns a file's contents. Blocks, but after start-up a driver bounds the wait and then throws.
+   * An exception never means that the file is empty or corrupt: keep the file and retry.
    */
   byte[] readFile(String name) throws IOException;
 
   /**
-   * Returns {@code maxLength} bytes of a file from {@code offset}, or fewer at its end. Blocks. A
-   * storage whose files can be large overrides this, so as not to read the whole file.
+   * Returns {@code maxLength} bytes of a file from {@code offset}, or fewer at its end. Blocks as
+   * {@link #readFile} does. A storage whose files can be large overrides this, so as not to read
+   * the whole file.
    */
   default byte[] readRange(String name, long offset, int maxLength) throws IOException {
     byte[] contents = readFile(name);

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import org.guardmesh.core.platform.Storage;
 
 /** A device's disk that can be full, stall, or lose power in the middle of a chosen operation. */
@@ -22,6 +23,10 @@ public final class FaultyDisk implements Storage {
   private boolean isFull;
   private boolean isOutOfInodes;
   private boolean isStalled;
+  private boolean isDeleteFailing;
+  private Predicate<String> unreadableNames = name -> false;
+  private Predicate<String> unsyncedNames = name -> false;
+  private boolean hasReserve;
   private int operationsUntilCrash = -1;
   private Tear tear = Tear.NOTHING;
   private boolean hasCrashed;
@@ -38,6 +43,36 @@ public final class FaultyDisk implements Storage {
   /** Makes each append fail without creating its file. */
   public void setOutOfInodes(boolean isOutOfInodes) {
     this.isOutOfInodes = isOutOfInodes;
+  }
+
+  /** Makes each read of a file whose name matches fail. */
+  public void setUnreadable(Predicate<String> names) {
+    unreadableNames = names;
+  }
+
+  /** Makes start-up's sync of a file whose name matches fail. */
+  public void setUnsyncedAtStartup(Predicate<String> names) {
+    unsyncedNames = names;
+  }
+
+  /** Makes each deletion fail and leave its file. */
+  public void setDeleteFailing(boolean isDeleteFailing) {
+    this.isDeleteFailing = isDeleteFailing;
+  }
+
+  /** Gives later boots a reserve. Without it, the disk is one that was full at its first boot. */
+  public void allocateReserve() {
+    hasReserve = true;
+  }
+
+  @Override
+  public Reserve openReserve() {
+    return hasReserve ? new MemoryReserve() : null;
+  }
+
+  @Override
+  public boolean isSyncedAtStartup(String name) {
+    return !unsyncedNames.test(name);
   }
 
   /** Holds appends back, or lets the held ones proceed. */
@@ -69,6 +104,9 @@ public final class FaultyDisk implements Storage {
 
   @Override
   public byte[] readFile(String name) throws IOException {
+    if (unreadableNames.test(name)) {
+      throw new IOException("Input/output error");
+    }
     return device.readFile(name);
   }
 
@@ -96,6 +134,8 @@ public final class FaultyDisk implements Storage {
   public void delete(String name, Completion completion) {
     if (operationsUntilCrash-- == 0) {
       device.delete(tear == Tear.NOTHING ? "" : name, failure -> crash());
+    } else if (isDeleteFailing) {
+      device.delete("", failure -> completion.onComplete(new IOException("Input/output error")));
     } else {
       device.delete(name, completion);
     }
@@ -117,5 +157,26 @@ public final class FaultyDisk implements Storage {
   private void crash() {
     hasCrashed = true;
     device.crash();
+  }
+
+  private final class MemoryReserve implements Reserve {
+    @Override
+    public byte[] readContents() throws IOException {
+      return device.getFiles().containsKey("reserve") ? readFile("reserve") : new byte[0];
+    }
+
+    @Override
+    public void writeRange(int offset, byte[] bytes, Completion completion) {
+      device.delete(
+          "",
+          failure -> {
+            byte[] previous = device.getFiles().getOrDefault("reserve", new byte[0]);
+            byte[] contents =
+                Arrays.copyOf(previous, Math.max(previous.length, offset + bytes.length));
+            System.arraycopy(bytes, 0, contents, offset, bytes.length);
+            device.getFiles().put("reserve", contents);
+            completion.onComplete(null);
+          });
+    }
   }
 }

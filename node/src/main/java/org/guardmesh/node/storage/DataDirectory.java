@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -12,40 +13,75 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.concurrent.Executor;
+import org.guardmesh.node.loop.Log;
 import org.jspecify.annotations.Nullable;
 
 /** A node's data directory, which one process at a time holds. */
 public final class DataDirectory implements AutoCloseable {
+  private static final String LOCK_FILE = "lock";
   private static final String TOKEN_FILE = "api-token";
   private static final String API_PORT_FILE = "api-port";
   private static final int TOKEN_BYTES = 24;
 
   private final Path path;
-  private final FileChannel lockChannel;
+  private @Nullable FileChannel lockChannel;
+  private boolean isLockExclusive;
 
-  private DataDirectory(Path path, FileChannel lockChannel) {
+  private DataDirectory(Path path) {
     this.path = path;
-    this.lockChannel = lockChannel;
   }
 
-  /** Creates the directory if necessary and locks it. The lock ends with the process. */
+  /**
+   * Creates the directory if necessary and locks it. The lock ends with the process. On a read-only
+   * disk it is a shared one, and the first write after the disk's recovery makes it exclusive.
+   */
   public static DataDirectory open(Path path) throws IOException {
     createDirectory(path.toAbsolutePath());
-    FileChannel lockChannel =
-        FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-    if (!tryLock(lockChannel)) {
-      lockChannel.close();
-      throw new IOException("data directory " + path + " is in use by another node process");
+    DataDirectory directory = new DataDirectory(path);
+    boolean isLocked;
+    try {
+      isLocked = directory.tryLock(true);
+    } catch (IOException unwritable) {
+      if (unwritable instanceof AccessDeniedException || !Files.exists(path.resolve(LOCK_FILE))) {
+        throw unwritable;
+      }
+      isLocked = directory.tryLock(false);
     }
-    return new DataDirectory(path, lockChannel);
+    if (!isLocked) {
+      throw directory.createInUseException();
+    }
+    return directory;
   }
 
-  private static boolean tryLock(FileChannel channel) throws IOException {
-    try {
-      return channel.tryLock() != null;
-    } catch (OverlappingFileLockException exception) {
-      return false;
+  private IOException createInUseException() {
+    return new IOException("data directory " + path + " is in use by another node process");
+  }
+
+  private synchronized void requireExclusiveLock() throws IOException {
+    if (!isLockExclusive && !tryLock(true)) {
+      throw createInUseException();
     }
+  }
+
+  private synchronized boolean tryLock(boolean isExclusive) throws IOException {
+    Path file = path.resolve(LOCK_FILE);
+    FileChannel channel =
+        isExclusive
+            ? FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE)
+            : FileChannel.open(file);
+    close();
+    lockChannel = channel;
+    boolean isLocked;
+    try {
+      isLocked = channel.tryLock(0, Long.MAX_VALUE, !isExclusive) != null;
+    } catch (OverlappingFileLockException exception) {
+      isLocked = false;
+    }
+    if (!isLocked) {
+      close();
+    }
+    isLockExclusive = isLocked && isExclusive;
+    return isLocked;
   }
 
   /** Returns the token that a node generated in {@code dataDirectory}, or null before that. */
@@ -73,8 +109,12 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   /** Records a port that the system chose, so that the command-line tools can find the node. */
-  public void writeApiPort(int port) throws IOException {
-    Files.writeString(path.resolve(API_PORT_FILE), port + "\n");
+  public void writeApiPort(int port) {
+    try {
+      Files.writeString(path.resolve(API_PORT_FILE), port + "\n");
+    } catch (IOException exception) {
+      Log.warn("cannot record API port " + port + ": " + IoErrors.describe(exception));
+    }
   }
 
   /** Returns the port that {@link #writeApiPort} recorded in {@code dataDirectory}, or 0. */
@@ -91,7 +131,7 @@ public final class DataDirectory implements AutoCloseable {
 
   /** Opens the protocol's files. {@code completionExecutor} runs the completions of writes. */
   public FileStorage openStorage(Executor completionExecutor) throws IOException {
-    return FileStorage.open(path.resolve("store"), completionExecutor);
+    return new FileStorage(path.resolve("store"), completionExecutor, this::requireExclusiveLock);
   }
 
   /** Creates a private directory and its parents, and syncs each new directory entry. */
@@ -113,7 +153,9 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   @Override
-  public void close() throws IOException {
-    lockChannel.close();
+  public synchronized void close() throws IOException {
+    if (lockChannel != null) {
+      lockChannel.close();
+    }
   }
 }

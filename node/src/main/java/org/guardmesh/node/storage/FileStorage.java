@@ -1,10 +1,13 @@
 package org.guardmesh.node.storage;
 
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
@@ -13,7 +16,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.guardmesh.core.platform.Storage;
 import org.guardmesh.node.loop.Log;
@@ -29,6 +36,17 @@ public final class FileStorage implements Storage, AutoCloseable {
 
   private static final String WRITE_CHECK_FILE = "write-check";
 
+  /** Longer than the alert log's retry interval, so that its own writes decide while it has any. */
+  private static final long WRITE_CHECK_INTERVAL_MS = 1_500;
+
+  private static final int STARTUP_SYNC_THREAD_COUNT = 32;
+  private static final long STARTUP_SYNC_TIMEOUT_S = 2;
+
+  /** What must succeed before each write, such as taking the directory's lock. */
+  interface WritePrecondition {
+    void check() throws IOException;
+  }
+
   /** An append, or a deletion if {@code bytes} is null. */
   private record Operation(String name, byte @Nullable [] bytes, Completion completion) {
     int getByteCount() {
@@ -38,6 +56,11 @@ public final class FileStorage implements Storage, AutoCloseable {
 
   private final Path directory;
   private final Executor completionExecutor;
+  private final WritePrecondition writePrecondition;
+  private final DiskHealth health;
+  private final TimedReader reader = new TimedReader(this::readBlocking);
+  private final Set<String> unsyncedNames = ConcurrentHashMap.newKeySet();
+  private volatile @Nullable ReserveFile reserve;
   private final Thread writerThread = new Thread(this::writeUntilClosed, "storage");
 
   // Guarded by this.
@@ -49,18 +72,19 @@ public final class FileStorage implements Storage, AutoCloseable {
   private final Set<String> syncedDirectoryEntries = new HashSet<>();
 
   private volatile @Nullable String error;
+  private volatile boolean isDirectoryCreated;
 
-  FileStorage(Path directory, Executor completionExecutor) throws IOException {
-    this.directory = directory;
+  FileStorage(Path directory, Executor completionExecutor, WritePrecondition writePrecondition) {
+    this.directory = directory.toAbsolutePath();
     this.completionExecutor = completionExecutor;
-    // A killed process can leave writes in the page cache, which the protocol would take as
-    // durable.
-    for (String name : listFiles()) {
-      DataDirectory.sync(directory.resolve(name));
-      syncedDirectoryEntries.add(name);
-    }
-    if (!syncedDirectoryEntries.isEmpty()) {
-      DataDirectory.sync(directory);
+    this.writePrecondition = writePrecondition;
+    this.health = new DiskHealth(directory, System::nanoTime);
+    try {
+      DataDirectory.createDirectory(this.directory);
+      isDirectoryCreated = true;
+      syncExistingFiles();
+    } catch (IOException exception) {
+      reportWriteFailure(exception);
     }
     writerThread.setDaemon(true);
     writerThread.start();
@@ -69,7 +93,67 @@ public final class FileStorage implements Storage, AutoCloseable {
   /** Opens {@code directory}, which is created if necessary. */
   public static FileStorage open(Path directory, Executor completionExecutor) throws IOException {
     DataDirectory.createDirectory(directory.toAbsolutePath());
-    return new FileStorage(directory.toAbsolutePath(), completionExecutor);
+    return new FileStorage(directory, completionExecutor, () -> {});
+  }
+
+  /**
+   * A killed process can leave writes in the page cache, which the protocol would take as durable.
+   */
+  private void syncExistingFiles() throws IOException {
+    List<String> names = new ArrayList<>(listFiles());
+    // The empty name stands for the directory.
+    names.add(0, "");
+    unsyncedNames.addAll(names);
+    ExecutorService executor =
+        Executors.newFixedThreadPool(
+            Math.min(STARTUP_SYNC_THREAD_COUNT, 1 + names.size() / 4),
+            new DefaultThreadFactory("storage-sync", true));
+    for (String name : names) {
+      executor.execute(
+          () -> {
+            try {
+              DataDirectory.sync(directory.resolve(name));
+              unsyncedNames.remove(name);
+            } catch (IOException exception) {
+              Log.warn(
+                  "cannot sync " + directory.resolve(name) + ": " + IoErrors.describe(exception));
+            }
+          });
+    }
+    executor.shutdown();
+    try {
+      if (!executor.awaitTermination(STARTUP_SYNC_TIMEOUT_S, TimeUnit.SECONDS)) {
+        Log.warn("the sync of " + directory + " continues after " + STARTUP_SYNC_TIMEOUT_S + " s");
+      }
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Shortens the timeout of reads to what the event loop can afford. */
+  public void finishStartup() {
+    reader.finishStartup();
+  }
+
+  @Override
+  public boolean isSyncedAtStartup(String name) {
+    return !unsyncedNames.contains(name) && !unsyncedNames.contains("");
+  }
+
+  @Override
+  public Reserve openReserve() {
+    ReserveFile file = new ReserveFile(directory, this, completionExecutor);
+    file.allocateSpace();
+    reserve = file;
+    return file;
+  }
+
+  void prepareWrite() throws IOException {
+    writePrecondition.check();
+    if (!isDirectoryCreated) {
+      DataDirectory.createDirectory(directory);
+      isDirectoryCreated = true;
+    }
   }
 
   /**
@@ -81,32 +165,47 @@ public final class FileStorage implements Storage, AutoCloseable {
     delete(WRITE_CHECK_FILE, failure -> {});
   }
 
-  /** Returns the cause of the last failed write, or null if an append has succeeded since. */
+  /** Returns the cause of a failure or stall that still lasts, or null. */
   public @Nullable String getError() {
-    return error;
+    String writeError = error;
+    return writeError != null ? writeError : health.getError();
   }
 
   @Override
   public List<String> listFiles() throws IOException {
     try (Stream<Path> files = Files.list(directory)) {
       return files
-          .filter(Files::isRegularFile)
+          .filter(file -> !Files.isDirectory(file))
           .map(file -> file.getFileName().toString())
+          .filter(name -> !name.equals(ReserveFile.FILE_NAME))
           .sorted()
           .toList();
+    } catch (NoSuchFileException absent) {
+      return List.of();
+    } catch (UncheckedIOException exception) {
+      throw new IOException(exception);
     }
   }
 
   @Override
   public byte[] readFile(String name) throws IOException {
-    return Files.readAllBytes(directory.resolve(name));
+    return readRange(name, 0, Integer.MAX_VALUE);
   }
 
   @Override
   public byte[] readRange(String name, long offset, int maxLength) throws IOException {
-    try (FileChannel file = FileChannel.open(directory.resolve(name))) {
-      return Channels.newInputStream(file.position(offset)).readNBytes(maxLength);
-    }
+    return reader.readBytes(new TimedReader.Request(name, offset, maxLength));
+  }
+
+  private byte[] readBlocking(TimedReader.Request request) throws IOException {
+    return health.monitorRead(
+        request.name(),
+        () -> {
+          try (FileChannel file = FileChannel.open(directory.resolve(request.name()))) {
+            return Channels.newInputStream(file.position(request.offset()))
+                .readNBytes(request.maxLength());
+          }
+        });
   }
 
   @Override
@@ -133,7 +232,10 @@ public final class FileStorage implements Storage, AutoCloseable {
   /** Waits for a deletion or a run of appends to one file, and returns none once closed. */
   private synchronized List<Operation> takeBatch() throws InterruptedException {
     while (pendingOperations.isEmpty() && !isClosed) {
-      wait();
+      wait(error == null ? 0 : WRITE_CHECK_INTERVAL_MS);
+      if (error != null && pendingOperations.isEmpty() && !isClosed) {
+        checkWrites();
+      }
     }
     List<Operation> batch = new ArrayList<>();
     while (!pendingOperations.isEmpty()
@@ -153,7 +255,12 @@ public final class FileStorage implements Storage, AutoCloseable {
     try {
       for (List<Operation> batch = takeBatch(); !batch.isEmpty(); batch = takeBatch()) {
         try {
-          commit(batch);
+          List<Operation> operations = batch;
+          health.monitorOperation(
+              () -> {
+                commit(operations);
+                return operations;
+              });
           complete(batch, null);
         } catch (IOException exception) {
           complete(batch, exception);
@@ -165,6 +272,7 @@ public final class FileStorage implements Storage, AutoCloseable {
   }
 
   private void commit(List<Operation> batch) throws IOException {
+    prepareWrite();
     String name = batch.get(0).name();
     if (batch.get(0).bytes() == null) {
       syncedDirectoryEntries.remove(name);
@@ -185,6 +293,10 @@ public final class FileStorage implements Storage, AutoCloseable {
     if (error != null && batch.get(0).getByteCount() > 0) {
       error = null;
       Log.info("writes to " + directory + " succeed again");
+      ReserveFile file = reserve;
+      if (file != null) {
+        file.allocateSpace();
+      }
     }
   }
 
@@ -205,13 +317,17 @@ public final class FileStorage implements Storage, AutoCloseable {
     }
   }
 
+  private void reportWriteFailure(IOException failure) {
+    String message = "cannot write to " + directory + ": " + IoErrors.describe(failure);
+    if (error == null) {
+      Log.warn(message);
+    }
+    error = message;
+  }
+
   private void complete(List<Operation> batch, @Nullable IOException failure) {
     if (failure != null) {
-      String message = "cannot write to " + directory + ": " + IoErrors.describe(failure);
-      if (error == null) {
-        Log.warn(message);
-      }
-      error = message;
+      reportWriteFailure(failure);
     }
     completionExecutor.execute(
         () -> batch.forEach(operation -> operation.completion().onComplete(failure)));
@@ -226,6 +342,12 @@ public final class FileStorage implements Storage, AutoCloseable {
     }
     try {
       writerThread.join();
+      ReserveFile file = reserve;
+      if (file != null) {
+        file.close();
+      }
+    } catch (IOException exception) {
+      reportWriteFailure(exception);
     } catch (InterruptedException exception) {
       Thread.currentThread().interrupt();
     }

@@ -160,4 +160,27 @@ final class DiskFaultTest {
     assertThat(screen.readEntries().get(0).createdAtMs()).isEqualTo(createdAtMs);
     assertThat(screen.readEntries().get(0).receivedAtMs()).isBetween(sentAtMs, sentAtMs + 100);
   }
+
+  @Test
+  void savesARoutineAlertOnAScreenWhileItsWriteStalls() throws Exception {
+    guard.getDisk().setStalled(true);
+    String id = guard.send("medical");
+    network.runForMs(3000);
+    assertThat(guard.getAlerts().getAlertStatus(id)).isEqualTo(Status.DELIVERED);
+  }
+
+  @Test
+  void writesTheRecordsBehindTheBatchInFlightAtShutdown() throws Exception {
+    guard.getDisk().setStalled(true);
+    guard.send("in flight");
+    network.runForMs(200);
+    guard.send("queued");
+    guard.getDevice().pause();
+    guard.getNode().getContext().runShutdownTasks();
+    guard.getDisk().setStalled(false);
+    network.runForMs(100);
+    guard.restart();
+    network.runForMs(3000);
+    assertThat(screen.readTexts()).containsExactly("in flight", "queued");
+  }
 }

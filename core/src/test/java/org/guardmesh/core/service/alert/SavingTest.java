@@ -35,14 +35,19 @@ final class SavingTest {
   }
 
   @Test
-  void sendsNothingBeforeTheSendersOwnSync() throws Exception {
+  void sendsNothingBeforeTheSendersOwnSyncOrItsTimeout() throws Exception {
     List<AlertClient> clients = bootGuardClique(3);
     clients.get(0).getDisk().setStalled(true);
-    clients.get(0).send("fight");
-    network.runForMs(3000);
+    String id = clients.get(0).send("fight");
+    network.runForMs(1490);
     assertThat(clients.subList(1, 3))
         .allSatisfy(client -> assertThat(client.readTexts()).isEmpty());
     assertThat(clients.get(0).readEntries()).map(AlertApi.Entry::isDurable).containsExactly(false);
+
+    network.runForMs(3000);
+    assertThat(clients)
+        .allSatisfy(client -> assertThat(client.readTexts()).containsExactly("fight"));
+    assertThat(clients.get(0).getAlerts().getAlertStatus(id)).isEqualTo(Status.SENDING);
   }
 
   @Test

@@ -121,6 +121,7 @@ public final class AlertService implements AlertApi {
             cloneDetector)
         .forEach(log::addObserver);
     log.load();
+    context.addShutdownTask(outbox::flushRecords);
   }
 
   /** Sets how long records are kept. It has an effect on screens, which decide for the venue. */

@@ -26,6 +26,9 @@ public final class LogWriter {
    */
   private static final long STALL_CHECK_US = 250_000;
 
+  /** A stalled write counts as failed after this much more time. */
+  private static final long STALL_TIMEOUT_US = 1_000_000;
+
   /** Receives the progress of each batch. */
   interface Listener {
     /** Reports that {@code entries} are durable in one file. */
@@ -84,9 +87,20 @@ public final class LogWriter {
     return hasFailed || isStalled;
   }
 
-  /** Returns whether the last write failed. */
+  /** Returns whether the last write failed or timed out. */
   public boolean hasFailed() {
     return hasFailed;
+  }
+
+  /** Writes every queued frame without waiting for the batch in flight. No write may follow. */
+  public void flushQueue() {
+    if (!queue.isEmpty()) {
+      WireWriter buffer = new WireWriter();
+      queue.forEach(queued -> queued.frame().encode(buffer));
+      byte[] bytes = buffer.toByteArray();
+      SegmentFile file = directory.allocateSegment();
+      directory.append(file, bytes, isSuccess -> {});
+    }
   }
 
   boolean isIdle() {
@@ -183,8 +197,12 @@ public final class LogWriter {
   }
 
   private void checkStall() {
-    if (isStallSuspected) {
+    if (isStalled) {
+      hasFailed = true;
+      listener.onWriteFailed();
+    } else if (isStallSuspected) {
       isStalled = true;
+      stallTimer.scheduleAt(context.getNowUs() + STALL_TIMEOUT_US);
       context.getCounters(AlertCounter.class).increment(AlertCounter.ALERT_WRITE_STALLS);
       listener.onWriteFailed();
     } else {

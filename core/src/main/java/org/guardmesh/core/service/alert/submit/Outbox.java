@@ -135,6 +135,12 @@ public final class Outbox implements AlertLog.Observer {
     return id;
   }
 
+  /** Passes every accepted record to the storage, before the process exits. */
+  public void flushRecords() {
+    signNext();
+    log.getWriter().flushQueue();
+  }
+
   /** Returns whether publication still waits for {@link #releaseRecords}. */
   boolean isHeld() {
     return isHeld;
@@ -182,7 +188,7 @@ public final class Outbox implements AlertLog.Observer {
   /**
    * An alert must get out even if its write fails, and command's receipt can still save it. A
    * stalled write may yet complete, so only an emergency or order is worth the risk to the send
-   * order.
+   * order before the write times out.
    */
   private boolean isPublishable(RecordId id) {
     return log.getChains().isSynced(id)
