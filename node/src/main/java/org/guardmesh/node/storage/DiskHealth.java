@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The failed reads and the stalled operations of one directory. Any thread may call it. */
 final class DiskHealth {
-  private static final long STALL_TIMEOUT_NS = 2_000_000_000L;
+  private static final long STALL_TIMEOUT_NS = 1_000_000_000L;
 
   /** A blocking file operation. */
   interface Operation<T> {
@@ -74,7 +74,7 @@ final class DiskHealth {
   @Nullable String getError() {
     long nowNs = clockNs.getAsLong();
     return startNsByThread.values().stream().anyMatch(startNs -> nowNs - startNs > STALL_TIMEOUT_NS)
-        ? "a read or write in " + directory + " has stalled for over 2 s"
+        ? "a read or write in " + directory + " has stalled for over 1 s"
         : readErrorsByName.values().stream().findAny().orElse(null);
   }
 }

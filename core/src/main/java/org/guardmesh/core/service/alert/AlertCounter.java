@@ -56,7 +56,10 @@ public enum AlertCounter implements Counter {
   ALERT_WRITE_FAILURES,
   /** Writes that took over 500 ms, during which clients were served from memory. */
   ALERT_WRITE_STALLS,
-  /** Reads of a record that failed in both copies after start-up; a restart fetches it again. */
+  /**
+   * Reads of a record that failed in both copies after start-up. The node retries, and asks a
+   * neighbor.
+   */
   ALERT_READ_FAILURES,
   /** Log files that were unreadable at start-up, or ended in a torn or corrupt frame. */
   ALERT_DAMAGED_FILES,

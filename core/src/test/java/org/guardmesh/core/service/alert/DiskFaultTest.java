@@ -3,6 +3,7 @@ package org.guardmesh.core.service.alert;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -127,7 +128,7 @@ final class DiskFaultTest {
   }
 
   @Test
-  void readsOldEntriesFromEitherCopyAndIsNotCurrentOnceBothAreCorrupt() {
+  void readsOldEntriesFromEitherCopyAndFromANeighborOnceBothAreCorrupt() {
     LogBuilder log = new LogBuilder(network);
     for (int index = 0; index < 3000; index++) {
       log.addRecord(1, Draft.ofText("alert " + index, false));
@@ -142,8 +143,11 @@ final class DiskFaultTest {
     assertThat(screen.getAlerts().isCurrent()).isTrue();
 
     screen.getDevice().getFiles().get("alerts-v1-00000001.log")[50] ^= 1;
-    assertThat(screen.listStoredTexts()).isEqualTo(expected.subList(1, 3000));
+    assertThat(screen.listStoredTexts()).isEmpty();
     assertThat(screen.getAlerts().isCurrent()).isFalse();
+    network.runForMs(1000);
+    assertThat(screen.listStoredTexts()).isEqualTo(expected);
+    assertThat(screen.getAlerts().isCurrent()).isTrue();
 
     screen.restart();
     network.runForMs(5000);
@@ -182,5 +186,128 @@ final class DiskFaultTest {
     guard.restart();
     network.runForMs(3000);
     assertThat(screen.readTexts()).containsExactly("in flight", "queued");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsOnAfterAReadErrorFromTheDiskOrANeighbor(boolean isPermanent) throws Exception {
+    for (String text : List.of("on disk", "in the last block")) {
+      guard.send(text);
+      network.runForMs(3000);
+      screen.restart();
+    }
+    guard.send("in memory");
+    network.runForMs(3000);
+    screen.getDisk().setUnreadable(name -> true);
+    screen.readEntries();
+    if (!isPermanent) {
+      guard.getDevice().crash();
+      screen.getDisk().setUnreadable(name -> false);
+    }
+    network.runForMs(1000);
+    assertThat(screen.readTexts()).containsExactly("on disk", "in the last block", "in memory");
+    assertThat(screen.getAlerts().isCurrent()).isTrue();
+  }
+
+  @Test
+  void skipsARecordThatIsCorruptInBothCopiesIfNoNeighborHasIt() {
+    LogBuilder log = new LogBuilder(network);
+    IntStream.range(0, 300).forEach(index -> log.addRecord(1, Draft.ofText("alert", false)));
+    guard.getDevice().crash();
+    screen.restartWithDisk(log.createFiles());
+    screen.getDevice().getFiles().values().forEach(file -> file[50] ^= 1);
+    screen.readEntries();
+    network.runForMs(4000);
+    assertThat(screen.readEntries()).hasSize(299);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deliversTheAlertsOfFilesThatOneStartCouldNotRead(boolean recoversWhileRunning)
+      throws Exception {
+    screen.getDevice().crash();
+    for (String text : List.of("1", "2", "3")) {
+      guard.send(text);
+    }
+    network.runForMs(100);
+    guard.getDisk().setUnreadable(name -> name.startsWith("alerts-v1-00000001"));
+    guard.restart();
+    screen.restart();
+    screen.send("from command");
+    // A compaction is due within this time.
+    network.runForMs(610_000);
+    guard.readEntries();
+    guard.getDisk().setUnreadable(name -> false);
+    if (!recoversWhileRunning) {
+      guard.restart();
+    }
+    network.runForMs(5000);
+    assertThat(screen.readTexts()).containsExactly("from command", "1", "2", "3");
+    guard.restart();
+    network.runForMs(1000);
+    assertThat(guard.readTexts()).containsExactly("from command", "1", "2", "3");
+  }
+
+  @Test
+  void givesNoReceiptForABatchThatStartupCouldNotSync() {
+    LogBuilder log = new LogBuilder(network);
+    String id = log.addRecord(1, Draft.ofText("in the page cache", false));
+    Map<String, byte[]> files = new HashMap<>(log.createFiles());
+    guard.restartWithDisk(files);
+    files.remove("alerts-v1-00000001.mirror");
+    screen.getDisk().setUnsyncedAtStartup(name -> true);
+    screen.getDisk().setFull(true);
+    screen.restartWithDisk(files);
+    network.runForMs(5000);
+    assertThat(screen.readEntries()).map(Entry::isDurable).containsExactly(false);
+    assertThat(guard.getAlerts().getAlertStatus(id)).isEqualTo(Status.SENDING);
+
+    screen.getDisk().setFull(false);
+    network.runForMs(5000);
+    assertThat(guard.getAlerts().getAlertStatus(id)).isEqualTo(Status.DELIVERED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsOrderCursorsAndRequestIdsInTheReserveAcrossRestarts(boolean isStalled)
+      throws Exception {
+    guard.getDisk().allocateReserve();
+    guard.restart();
+    guard.getDisk().setFull(!isStalled);
+    guard.getDisk().setStalled(isStalled);
+    screen.send("from command");
+    network.runForMs(2000);
+    Draft draft = new Draft(AlertApi.Kind.ALERT, "", true, "1", "", null, 7);
+    String id = guard.getAlerts().submitAlert(draft);
+    network.runForMs(2000);
+    screen.restartWithDisk(Map.of());
+    for (String text : List.of("2", "3")) {
+      guard.readEntries();
+      guard.restart();
+      assertThat(guard.getAlerts().submitAlert(draft)).isEqualTo(id);
+      guard.send(text);
+      network.runForMs(4000);
+    }
+    for (AlertClient client : List.of(guard, screen)) {
+      assertThat(client.readTexts()).hasSize(4).containsSubsequence("1", "2", "3");
+      assertThat(client.readEntries()).noneMatch(Entry::isLate);
+    }
+  }
+
+  @Test
+  void keepsItsOwnAlertInAReserveThatOtherSendersHaveFilled() throws Exception {
+    guard.getDisk().allocateReserve();
+    guard.restart();
+    guard.getDisk().setFull(true);
+    for (int index = 0; index < 1400; index++) {
+      screen.send("x".repeat(700));
+    }
+    network.runForMs(15_000);
+    String id = guard.send("own");
+    network.runForMs(100);
+    guard.restart();
+    assertThat(guard.readEntries()).hasSizeLessThan(1400).map(Entry::id).endsWith(id);
+    network.runForMs(10_000);
+    assertThat(guard.readEntries()).map(Entry::id).hasSize(1401).doesNotHaveDuplicates();
   }
 }

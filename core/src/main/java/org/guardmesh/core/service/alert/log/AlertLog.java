@@ -27,6 +27,9 @@ public final class AlertLog implements LogWriter.Listener {
   /** Bounds the records that a failing disk leaves in memory to about 25 MB. */
   private static final int MAX_UNSYNCED_COUNT = 20_000;
 
+  /** More entries than one write holds. */
+  private static final int MAX_BATCH_COUNT = 4096;
+
   /** Observes the log. No method may append to it. */
   public interface Observer {
     /** Called once for each frame that was on disk at start-up and still applies. */
@@ -50,6 +53,10 @@ public final class AlertLog implements LogWriter.Listener {
   private final SegmentDirectory directory;
   private final LogWriter writer;
   private final EntryReader reader;
+  private final Storage storage;
+  private final ReserveWriter reserve;
+  private final SegmentRecovery recovery;
+  private final UnreadableEntries unreadableEntries;
   private final UnsyncedAlertMarker unsyncedMarker;
   private final ChainTable chains = new ChainTable();
   private final Cursors cursors = new Cursors();
@@ -79,6 +86,10 @@ public final class AlertLog implements LogWriter.Listener {
     this.directory = new SegmentDirectory(storage, counters);
     this.writer = new LogWriter(context, directory, this);
     this.reader = new EntryReader(storage, counters);
+    this.storage = storage;
+    this.reserve = new ReserveWriter(context, this::onReserveProgress);
+    this.recovery = new SegmentRecovery(context, storage, directory, this);
+    this.unreadableEntries = new UnreadableEntries(context, this, reader, listener);
     this.unsyncedMarker = new UnsyncedAlertMarker(storage);
     this.writerId = new WireReader(context.getBootId()).readLong();
     this.bootUs = context.getNowUs();
@@ -90,7 +101,8 @@ public final class AlertLog implements LogWriter.Listener {
 
   /** Restores the log from disk. Call it once, after adding the observers. */
   public void load() {
-    LogScan scan = directory.scanFiles();
+    LogScan scan = directory.scanFiles(context.getRandom());
+    List<LogFrame.Entry> unsyncedFrames = removeUnsyncedTail(scan);
     unsyncedMarker.restore(scan.hasUnsyncedAlertMarker);
     for (LogFrame frame : scan.otherFrames) {
       if (frame instanceof Checkpoint checkpoint) {
@@ -105,11 +117,29 @@ public final class AlertLog implements LogWriter.Listener {
         chains.expire(record);
       }
     }
-    scan.entriesByIndex.values().forEach(this::restoreEntry);
+    scan.entriesByIndex.values().forEach(entry -> restoreEntry(entry, scan));
     syncedIndex = lastIndex;
+    recovery.startRecovery(scan);
+    unsyncedFrames.addAll(reserve.loadFrames(storage));
+    restoreUnsyncedFrames(unsyncedFrames);
+    reserve.setOfferedIndex(lastIndex);
     readableIndex = lastIndex;
-    scan.otherFrames.forEach(frame -> observers.forEach(observer -> observer.onRestored(frame)));
+    scan.otherFrames.forEach(this::notifyRestored);
     restoreSecondCopies();
+  }
+
+  public SegmentRecovery getRecovery() {
+    return recovery;
+  }
+
+  public UnreadableEntries getUnreadableEntries() {
+    return unreadableEntries;
+  }
+
+  /** Returns whether the record {@code id} must wait for a write to the reserve. */
+  public boolean awaitsReserve(RecordId id) {
+    LogEntry entry = chains.findEntry(id);
+    return entry != null && entry.index >= reserve.getAwaitedIndex();
   }
 
   public ChainTable getChains() {
@@ -150,7 +180,7 @@ public final class AlertLog implements LogWriter.Listener {
    * Returns whether clients can read every entry through {@code index}, and later ones will follow.
    */
   public boolean isReadableThrough(long index) {
-    return readableIndex >= index && !isFull() && !reader.hasFailed();
+    return readableIndex >= index && !isFull() && unreadableEntries.isEmpty();
   }
 
   /** Returns whether the log takes no more of other devices' records until its disk works again. */
@@ -192,21 +222,35 @@ public final class AlertLog implements LogWriter.Listener {
    * @param isPublished false for this node's own record, which peers must not see before its sync
    */
   public void append(AlertRecord record, boolean isPublished, long receivedAtMs) {
-    Chain chain = chains.addHeads(record);
+    chains.addHeads(record);
     boolean isLate = chains.isLate(record) || (isPublished && mayPrecedeUnsyncedAlert(record));
-    LogFrame.Entry frame =
-        new LogFrame.Entry(++lastIndex, writerId, getRunClockS(), isLate, record, receivedAtMs);
-    LogEntry entry = new LogEntry(frame, chain.id);
-    entry.cachedFrame = frame;
-    chains.add(record, entry);
-    entries.add(entry);
-    writer.appendEntry(frame, entry);
+    addUnsyncedEntry(
+        new LogFrame.Entry(lastIndex + 1, writerId, getRunClockS(), isLate, record, receivedAtMs));
     counters.increment(AlertCounter.ALERT_STORED);
     if (isPublished) {
       chains.publish(record.getId());
     } else {
       lastSignedIndex = lastIndex;
     }
+    if (writer.isFailing()) {
+      writeReserve();
+    }
+    for (Observer observer : observers) {
+      observer.onAppended(record);
+    }
+    if (writer.isFailing()) {
+      showUnsyncedEntries();
+    }
+  }
+
+  private void addUnsyncedEntry(LogFrame.Entry frame) {
+    AlertRecord record = frame.record();
+    LogEntry entry = new LogEntry(frame, chains.addHeads(record).id);
+    entry.cachedFrame = frame;
+    lastIndex = entry.index;
+    chains.add(record, entry);
+    entries.add(entry);
+    writer.appendEntry(frame, entry);
     if (record.isExpiry()) {
       chains.expire(record);
       int previousSize = entries.size();
@@ -214,12 +258,15 @@ public final class AlertLog implements LogWriter.Listener {
       obsoleteCount += previousSize - entries.size();
       counters.add(AlertCounter.ALERT_EXPIRED, previousSize - entries.size());
     }
-    for (Observer observer : observers) {
-      observer.onAppended(record);
-    }
-    if (writer.isFailing()) {
-      advanceReadableIndex(lastIndex);
-    }
+  }
+
+  /** Returns a view of the entries whose index exceeds {@code index}. */
+  List<LogEntry> listEntriesAfter(long index) {
+    return entries.subList(findListIndexAfter(index), entries.size());
+  }
+
+  void notifyRestored(LogFrame frame) {
+    observers.forEach(observer -> observer.onRestored(frame));
   }
 
   /** Returns the index of the last entry that the client with {@code cursor} has read. */
@@ -244,6 +291,8 @@ public final class AlertLog implements LogWriter.Listener {
                 .record()
                 .toClientEntry(
                     cursors.format(entry), frame.receivedAtMs(), frame.isLate(), isDurable));
+      } else if (entry.kind != null && !unreadableEntries.trySkipEntry(entry)) {
+        break;
       }
     }
     return result;
@@ -281,7 +330,7 @@ public final class AlertLog implements LogWriter.Listener {
     for (LogEntry entry : syncedEntries) {
       AlertRecord record = Objects.requireNonNull(entry.cachedFrame).record();
       syncedIndex = entry.index;
-      cursors.onDurable(writerId, syncedIndex);
+      cursors.onDurable(entry.writerId, syncedIndex);
       chains.markSynced(record.getId());
       reader.onSynced(entry);
       for (Observer observer : observers) {
@@ -296,9 +345,30 @@ public final class AlertLog implements LogWriter.Listener {
   }
 
   @Override
+  public void onWriteDelayed() {
+    writeReserve();
+  }
+
+  @Override
   public void onWriteFailed() {
+    writeReserve();
     observers.forEach(Observer::onWriteFailed);
-    advanceReadableIndex(lastIndex);
+    showUnsyncedEntries();
+  }
+
+  private void onReserveProgress() {
+    if (writer.isFailing()) {
+      onWriteFailed();
+    }
+  }
+
+  private void writeReserve() {
+    reserve.writeEntries(
+        listEntriesAfter(Math.max(syncedIndex, reserve.getOfferedIndex())), syncedIndex);
+  }
+
+  private void showUnsyncedEntries() {
+    advanceReadableIndex(Math.min(lastIndex, reserve.getAwaitedIndex() - 1));
   }
 
   private boolean mayPrecedeUnsyncedAlert(AlertRecord fetched) {
@@ -308,7 +378,9 @@ public final class AlertLog implements LogWriter.Listener {
   }
 
   private void advanceReadableIndex(long index) {
-    unsyncedMarker.update(Math.min(lastSignedIndex, Math.max(index, readableIndex)) > syncedIndex);
+    unsyncedMarker.update(
+        reserve.mayLackOwnRecords()
+            && Math.min(lastSignedIndex, Math.max(index, readableIndex)) > syncedIndex);
     if (index > readableIndex) {
       readableIndex = index;
       cursors.onReadable(writerId, index);
@@ -321,7 +393,9 @@ public final class AlertLog implements LogWriter.Listener {
    */
   private void restoreSecondCopies() {
     List<LogEntry> singleCopies =
-        entries.stream().filter(entry -> !entry.hasSecondCopy).collect(Collectors.toList());
+        entries.stream()
+            .filter(entry -> entry.index <= syncedIndex && !entry.hasSecondCopy)
+            .collect(Collectors.toList());
     if (!singleCopies.isEmpty()) {
       copyToNewSegment(singleCopies, () -> {});
     }
@@ -330,6 +404,7 @@ public final class AlertLog implements LogWriter.Listener {
   private void copyToNewSegment(List<LogEntry> selectedEntries, Runnable onSuccess) {
     List<LogFrame> stateFrames = new ArrayList<>(cursors.createCheckpoints(getRunClockS()));
     observers.forEach(observer -> observer.saveState(stateFrames));
+    stateFrames.addAll(recovery.getExclusions());
     isCopying = true;
     SegmentDirectory.WriteCompletion completion =
         isSuccess -> {
@@ -338,7 +413,8 @@ public final class AlertLog implements LogWriter.Listener {
             onSuccess.run();
           }
         };
-    new SegmentCopy(directory, reader, selectedEntries, completion).writeBatch(stateFrames);
+    new SegmentCopy(context, directory, reader, selectedEntries, completion)
+        .writeBatch(stateFrames);
   }
 
   private void restoreClocks(long frameWriterId, long index, long runClockS) {
@@ -350,8 +426,12 @@ public final class AlertLog implements LogWriter.Listener {
   }
 
   /** Skips an entry that has expired, or whose predecessor is corrupt in both copies. */
-  private void restoreEntry(LogEntry entry) {
-    LogFrame.Entry frame = chains.contains(entry.getId()) ? null : reader.readFrame(entry);
+  private void restoreEntry(LogEntry entry, LogScan scan) {
+    boolean isNeeded = !chains.contains(entry.getId()) && !scan.isExcluded(entry);
+    LogFrame.Entry frame = isNeeded ? reader.readFrame(entry) : null;
+    if (isNeeded && frame == null) {
+      scan.excludeSegment(Objects.requireNonNull(entry.file), entry.fileOffset);
+    }
     if (frame == null || chains.findMissingPredecessor(frame.record()) != null) {
       obsoleteCount++;
       return;
@@ -361,7 +441,53 @@ public final class AlertLog implements LogWriter.Listener {
     chains.publish(entry.getId());
     chains.markSynced(entry.getId());
     entries.add(entry);
-    observers.forEach(observer -> observer.onRestored(frame));
+    notifyRestored(frame);
+  }
+
+  /** Returns the last batch if it may be only in the page cache. A mirrored frame was synced. */
+  private List<LogFrame.Entry> removeUnsyncedTail(LogScan scan) {
+    ArrayDeque<LogFrame.Entry> frames = new ArrayDeque<>();
+    for (LogEntry entry : scan.entriesByIndex.descendingMap().values()) {
+      boolean isSynced =
+          entry.hasSecondCopy
+              || storage.isSyncedAtStartup(Objects.requireNonNull(entry.file).getName());
+      LogFrame.Entry frame = isSynced ? null : reader.readFrame(entry);
+      if (frame == null || frames.size() == MAX_BATCH_COUNT) {
+        break;
+      }
+      frames.addFirst(frame);
+    }
+    frames.forEach(frame -> scan.entriesByIndex.remove(frame.index()));
+    return new ArrayList<>(frames);
+  }
+
+  /** Queues earlier boots' {@code frames} again. They keep their indexes up to the first gap. */
+  private void restoreUnsyncedFrames(List<LogFrame.Entry> frames) {
+    boolean isContiguous = true;
+    for (LogFrame.Entry stored : frames) {
+      AlertRecord record = stored.record();
+      if (chains.contains(record.getId())) {
+        LogEntry entry = chains.findEntry(record.getId());
+        isContiguous &= entry == null || entry.index == stored.index();
+      } else if (chains.findMissingPredecessor(record) == null) {
+        isContiguous &= stored.index() == lastIndex + 1;
+        runClockAtBootS = Math.max(runClockAtBootS, stored.storedAtS());
+        LogFrame.Entry frame =
+            isContiguous
+                ? stored
+                : new LogFrame.Entry(
+                    lastIndex + 1,
+                    writerId,
+                    getRunClockS(),
+                    stored.isLate(),
+                    record,
+                    stored.receivedAtMs());
+        addUnsyncedEntry(frame);
+        chains.publish(record.getId());
+        cursors.onReadable(frame.writerId(), frame.index());
+        notifyRestored(frame);
+      }
+    }
   }
 
   private int findListIndexAfter(long index) {

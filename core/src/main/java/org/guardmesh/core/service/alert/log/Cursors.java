@@ -22,11 +22,10 @@ final class Cursors {
   private static final Pattern TEXT = Pattern.compile("([0-9a-f]{1,16})-([0-9]{1,18})");
 
   private final Map<Long, Long> lastIndexByWriter = new HashMap<>();
+  private final Map<Long, Long> readableIndexByWriter = new HashMap<>();
 
   private long durableWriterId;
   private long durableIndex;
-  private long readableWriterId;
-  private long readableIndex;
 
   String format(LogEntry entry) {
     String cursor = format(entry.writerId, entry.index);
@@ -47,10 +46,9 @@ final class Cursors {
     }
   }
 
-  /** Notes that clients can read this boot's entries through {@code index}, durable or not. */
+  /** Notes that clients can read a writer's entries through {@code index}, durable or not. */
   void onReadable(long writerId, long index) {
-    readableWriterId = writerId;
-    readableIndex = index;
+    readableIndexByWriter.put(writerId, index);
   }
 
   /** Returns the index that {@code cursor} names, or 0 if this disk did not issue it. */
@@ -63,7 +61,7 @@ final class Cursors {
       long index = Long.parseLong(matcher.group(2));
       long writerId = Long.parseUnsignedLong(matcher.group(1), 16);
       if (index <= lastIndexByWriter.getOrDefault(writerId, 0L)
-          || (writerId == readableWriterId && index <= readableIndex)) {
+          || index <= readableIndexByWriter.getOrDefault(writerId, 0L)) {
         return index;
       }
     }

@@ -25,16 +25,16 @@ final class EntryReader {
   private @Nullable SegmentFile blockFile;
   private long blockOffset;
   private byte[] block = new byte[0];
-  private boolean hasFailed;
+  private boolean hadReadError;
 
   EntryReader(Storage storage, Counters<AlertCounter> counters) {
     this.storage = storage;
     this.counters = counters;
   }
 
-  /** Returns whether a frame has been unreadable in both copies since start-up. */
-  boolean hasFailed() {
-    return hasFailed;
+  /** Returns whether the last {@link #readFrame} met an error, and not only corrupt bytes. */
+  boolean hadReadError() {
+    return hadReadError;
   }
 
   /** Lets the frame of {@code entry} leave memory once enough later entries are synced. */
@@ -45,18 +45,19 @@ final class EntryReader {
     }
   }
 
-  /** Returns null if both copies have become unreadable. The next start-up fetches the record. */
+  /** Returns null if both copies are unreadable or corrupt. */
   LogFrame.@Nullable Entry readFrame(LogEntry entry) {
     if (entry.cachedFrame != null) {
       return entry.cachedFrame;
     }
+    hadReadError = false;
     SegmentFile file = Objects.requireNonNull(entry.file);
     LogFrame.Entry frame = readCopy(file, entry);
     if (frame == null) {
       frame = readCopy(file.getOtherCopy(), entry);
     }
     if (frame == null) {
-      hasFailed = true;
+
       counters.increment(AlertCounter.ALERT_READ_FAILURES);
     }
     return frame;
@@ -70,6 +71,7 @@ final class EntryReader {
     try {
       block = storage.readRange(file.getName(), entry.fileOffset, BLOCK_BYTES);
     } catch (IOException unreadable) {
+      hadReadError = true;
       return null;
     }
     blockFile = file;

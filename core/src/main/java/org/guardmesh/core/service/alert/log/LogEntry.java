@@ -13,6 +13,7 @@ public final class LogEntry {
   final AlertApi.@Nullable Kind kind;
   final boolean isExpiry;
   final boolean isUrgent;
+  final boolean isLate;
 
   /** The frame, while it is recent or not yet synced. */
   LogFrame.@Nullable Entry cachedFrame;
@@ -41,6 +42,7 @@ public final class LogEntry {
     this.kind = frame.record().getKind();
     this.isExpiry = frame.record().isExpiry();
     this.isUrgent = frame.record().isUrgent();
+    this.isLate = frame.isLate();
     this.chain = chain;
     this.sequence = frame.record().getId().sequence();
   }

@@ -85,6 +85,21 @@ public sealed interface LogFrame {
     }
   }
 
+  /**
+   * States that a boot could not read {@code segment} from {@code offset}, and so may have assigned
+   * the indexes of its entries again.
+   */
+  record Exclusion(int segment, long offset) implements LogFrame {
+    private static final int CODE = 5;
+
+    @Override
+    public void encodeBody(WireWriter writer) {
+      writer.writeU8(CODE);
+      writer.writeVarint(segment);
+      writer.writeVarint(offset);
+    }
+  }
+
   /** Appends this frame, with its length and checksum, to {@code file}. */
   default void encode(WireWriter file) {
     WireWriter body = new WireWriter();
@@ -139,6 +154,8 @@ public sealed interface LogFrame {
       case Confirmation.CODE ->
           new Confirmation(
               RecordId.decode(reader), reader.getRemaining() == 0 ? null : Identity.decode(reader));
+      case Exclusion.CODE ->
+          new Exclusion(reader.readVarint(Integer.MAX_VALUE), reader.readVarint());
       default -> throw new MalformedException("unknown log frame " + code);
     };
   }

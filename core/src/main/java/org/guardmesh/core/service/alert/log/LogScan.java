@@ -1,12 +1,13 @@
 package org.guardmesh.core.service.alert.log;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.guardmesh.core.platform.Storage;
@@ -19,8 +20,11 @@ final class LogScan {
   final NavigableMap<Long, LogEntry> entriesByIndex = new TreeMap<>();
   final Set<LogFrame> otherFrames = new LinkedHashSet<>();
 
-  /** The files that could be read. A compaction must not delete any other. */
+  /** The files that were read to their end. A compaction must not delete any other. */
   final Set<SegmentFile> files = new LinkedHashSet<>();
+
+  /** The other files, with the offset from which the scan lacks their frames. */
+  final Map<SegmentFile, Long> excludedOffsetsByFile = new LinkedHashMap<>();
 
   int lastSegment;
   int damagedFileCount;
@@ -29,11 +33,28 @@ final class LogScan {
 
   private final Map<ChainId, ChainId> sharedChainIds = new HashMap<>();
 
-  /** The offset at which the last scan of each readable file ended. */
-  private final Map<SegmentFile, Long> endOffsetsByFile = new HashMap<>();
+  /** The offset at which the last scan of each file ended. */
+  private final Map<SegmentFile, Long> endOffsetsByFile = new LinkedHashMap<>();
 
-  LogScan(Storage storage) {
-    for (String name : listNames(storage)) {
+  private final Map<Integer, Long> excludedOffsetsBySegment;
+
+  /** Whether the scan has taken frames that an exclusion, which it found later, covers. */
+  private boolean needsRescan;
+
+  /** Reads the log files among {@code names}. */
+  static LogScan scanFiles(Storage storage, List<String> names) {
+    Map<Integer, Long> excludedOffsetsBySegment = new HashMap<>();
+    LogScan scan;
+    do {
+      scan = new LogScan(storage, names, excludedOffsetsBySegment);
+    } while (scan.needsRescan);
+    return scan;
+  }
+
+  private LogScan(
+      Storage storage, List<String> names, Map<Integer, Long> excludedOffsetsBySegment) {
+    this.excludedOffsetsBySegment = excludedOffsetsBySegment;
+    for (String name : names) {
       SegmentFile file = SegmentFile.parse(name);
       if (file != null) {
         lastSegment = Math.max(lastSegment, file.segment());
@@ -45,14 +66,40 @@ final class LogScan {
         hasUnsyncedAlertMarker = true;
       }
     }
+    endOffsetsByFile.forEach(
+        (file, endOffset) -> {
+          if (!files.contains(file) || excludedOffsetsBySegment.containsKey(file.segment())) {
+            excludeSegment(
+                file, Math.max(endOffset, endOffsetsByFile.getOrDefault(file.getOtherCopy(), 0L)));
+          }
+        });
   }
 
-  private static List<String> listNames(Storage storage) {
-    try {
-      return storage.listFiles();
-    } catch (IOException failure) {
-      // Without the names, a write could land behind a torn tail, where it would be unreadable.
-      throw new UncheckedIOException("cannot list the data directory", failure);
+  /** Returns whether {@code entry} is located in an excluded part of its segment. */
+  boolean isExcluded(LogEntry entry) {
+    return entry.fileOffset >= getExcludedOffset(Objects.requireNonNull(entry.file).segment());
+  }
+
+  /** Excludes the segment of {@code file} from {@code offset}. */
+  void excludeSegment(SegmentFile file, long offset) {
+    excludedOffsetsBySegment.merge(file.segment(), offset, Math::min);
+    long excludedOffset = getExcludedOffset(file.segment());
+    for (SegmentFile copy : List.of(file, file.getOtherCopy())) {
+      if (endOffsetsByFile.containsKey(copy)) {
+        files.remove(copy);
+        excludedOffsetsByFile.put(copy, excludedOffset);
+      }
+    }
+  }
+
+  private long getExcludedOffset(int segment) {
+    return excludedOffsetsBySegment.getOrDefault(segment, Long.MAX_VALUE);
+  }
+
+  private void excludeOnRescan(int segment, long offset) {
+    if (offset < getExcludedOffset(segment)) {
+      excludedOffsetsBySegment.put(segment, offset);
+      needsRescan |= endOffsetsByFile.keySet().stream().anyMatch(file -> file.segment() == segment);
     }
   }
 
@@ -82,6 +129,8 @@ final class LogScan {
       try {
         block = storage.readRange(file.getName(), blockOffset, BLOCK_BYTES);
       } catch (IOException unreadable) {
+        files.remove(file);
+        endOffsetsByFile.put(file, blockOffset);
         return false;
       }
       nextOffset +=
@@ -95,6 +144,12 @@ final class LogScan {
   }
 
   private void addFrame(LogFrame frame, SegmentFile file, long offset) {
+    if (frame instanceof LogFrame.Exclusion exclusion) {
+      excludeOnRescan(exclusion.segment(), exclusion.offset());
+    }
+    if (offset >= getExcludedOffset(file.segment())) {
+      return;
+    }
     if (!(frame instanceof LogFrame.Entry entryFrame)) {
       otherFrames.add(frame);
       return;
@@ -104,6 +159,10 @@ final class LogScan {
     if (entry != null && entry.writerId == entryFrame.writerId()) {
       entry.hasSecondCopy = true;
     } else {
+      if (entry != null && entry.file != null && entry.file.segment() != file.segment()) {
+        // The index was assigned again, by a boot that wrote no exclusion.
+        excludeOnRescan(entry.file.segment(), entry.fileOffset);
+      }
       entry = new LogEntry(entryFrame, chain);
       entriesByIndex.put(entry.index, entry);
     }

@@ -37,6 +37,9 @@ public final class LogWriter {
     /** Reports that the synced entries are in the mirror too, or that its write failed. */
     void onMirrored();
 
+    /** Reports a write that may turn out to be stalled. */
+    void onWriteDelayed();
+
     /** Reports a write that failed or stalled. Its frames stay queued. */
     void onWriteFailed();
   }
@@ -207,6 +210,7 @@ public final class LogWriter {
       listener.onWriteFailed();
     } else {
       isStallSuspected = true;
+      listener.onWriteDelayed();
       stallTimer.scheduleAt(context.getNowUs() + STALL_CHECK_US);
     }
   }

@@ -2,6 +2,7 @@ package org.guardmesh.core.service.alert.log;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.wire.WireWriter;
 
 /**
@@ -10,7 +11,10 @@ import org.guardmesh.core.wire.WireWriter;
  */
 final class SegmentCopy {
   private static final int ENTRIES_PER_WRITE = 256;
+  private static final long READ_RETRY_US = 100_000;
+  private static final int MAX_READ_RETRY_COUNT = 50;
 
+  private final NodeContext context;
   private final SegmentDirectory directory;
   private final EntryReader reader;
   private final List<LogEntry> entries;
@@ -19,12 +23,15 @@ final class SegmentCopy {
   private final long[] offsets;
   private int copiedCount;
   private long fileLength;
+  private int readRetryCount;
 
   SegmentCopy(
+      NodeContext context,
       SegmentDirectory directory,
       EntryReader reader,
       List<LogEntry> entries,
       SegmentDirectory.WriteCompletion completion) {
+    this.context = context;
     this.directory = directory;
     this.reader = reader;
     this.entries = new ArrayList<>(entries);
@@ -41,11 +48,21 @@ final class SegmentCopy {
     for (; copiedCount < endIndex; copiedCount++) {
       LogFrame frame = reader.readFrame(entries.get(copiedCount));
       if (frame == null) {
-        abortCopy();
-        return;
+        break;
       }
+      readRetryCount = 0;
       offsets[copiedCount] = fileLength + batch.getSize();
       frame.encode(batch);
+    }
+    if (batch.getSize() == 0 && copiedCount < endIndex) {
+      if (reader.hadReadError() && ++readRetryCount <= MAX_READ_RETRY_COUNT) {
+        context
+            .createTimer(() -> writeBatch(List.of()))
+            .scheduleAt(context.getNowUs() + READ_RETRY_US);
+      } else {
+        abortCopy();
+      }
+      return;
     }
     byte[] bytes = batch.toByteArray();
     fileLength += bytes.length;

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.Storage;
 import org.guardmesh.core.service.alert.AlertCounter;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 /** Numbers the log's segments, and knows which files exist and whether any is damaged. */
 final class SegmentDirectory {
   private static final int MAX_FILE_COUNT = 16;
+
+  private static final int MIN_RANDOM_SEGMENT = 10_000_000;
+  private static final int MAX_RANDOM_SEGMENT = 50_000_000;
 
   /** Receives the outcome of a write. */
   interface WriteCompletion {
@@ -31,10 +35,18 @@ final class SegmentDirectory {
   }
 
   /** Reads all files. Call it once, before any other method. */
-  LogScan scanFiles() {
-    LogScan scan = new LogScan(storage);
+  LogScan scanFiles(SplittableRandom random) {
+    List<String> names = List.of();
+    try {
+      names = storage.listFiles();
+    } catch (IOException failure) {
+      // A write to an existing segment could land behind a torn tail.
+      lastSegment = random.nextInt(MIN_RANDOM_SEGMENT, MAX_RANDOM_SEGMENT);
+      counters.increment(AlertCounter.ALERT_DAMAGED_FILES);
+    }
+    LogScan scan = LogScan.scanFiles(storage, names);
     files.addAll(scan.files);
-    lastSegment = scan.lastSegment;
+    lastSegment = Math.max(lastSegment, scan.lastSegment);
     isDamaged = scan.damagedFileCount > 0;
     counters.add(AlertCounter.ALERT_DAMAGED_FILES, scan.damagedFileCount);
     counters.add(AlertCounter.ALERT_UNSUPPORTED_FILES, scan.unsupportedFileCount);
@@ -44,6 +56,12 @@ final class SegmentDirectory {
   /** Returns the first file of a new segment, which its first append creates. */
   SegmentFile allocateSegment() {
     return new SegmentFile(++lastSegment, false);
+  }
+
+  /** Lets a compaction delete {@code file}, all of whose records are in the log. */
+  void addRecoveredFile(SegmentFile file) {
+    files.add(file);
+    isDamaged = true;
   }
 
   List<SegmentFile> listFiles() {

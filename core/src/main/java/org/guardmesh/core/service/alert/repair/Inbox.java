@@ -19,6 +19,7 @@ import org.guardmesh.core.service.alert.AlertCounter;
 import org.guardmesh.core.service.alert.log.AlertLog;
 import org.guardmesh.core.service.alert.log.BundlePacker;
 import org.guardmesh.core.service.alert.log.ChainTable;
+import org.guardmesh.core.service.alert.log.SegmentRecovery;
 import org.guardmesh.core.service.alert.log.UrgentAlerts;
 import org.guardmesh.core.service.alert.record.AlertRecord;
 import org.guardmesh.core.service.alert.record.ChainId;
@@ -26,7 +27,7 @@ import org.guardmesh.core.service.alert.record.RecordId;
 import org.guardmesh.core.service.alert.record.RecordPolicy;
 
 /** Verifies received records, and appends each to the log once its predecessors are there. */
-final class Inbox {
+final class Inbox implements SegmentRecovery.Importer {
   private static final int MAX_PENDING_COUNT = 4096;
 
   /** Learns of records that are missing here. */
@@ -67,6 +68,22 @@ final class Inbox {
     return chains.contains(id) || pending.containsKey(id);
   }
 
+  @Override
+  public void previewRecord(AlertRecord record) {
+    urgentAlerts.onVerified(record);
+    if (record.isMerge()) {
+      chains.addHeads(record);
+    }
+  }
+
+  @Override
+  public void importRecord(AlertRecord record) {
+    if (!isKnown(record.getId())) {
+      previewRecord(record);
+      insertRecord(record);
+    }
+  }
+
   /** Returns up to {@code count} of the records that wait for a predecessor. */
   List<RecordId> listPendingIds(int count) {
     return pending.keySet().stream().limit(count).collect(Collectors.toList());
@@ -84,12 +101,7 @@ final class Inbox {
     if (newRecords.isEmpty()) {
       return newRecords;
     }
-    for (AlertRecord record : newRecords) {
-      urgentAlerts.onVerified(record);
-      if (record.isMerge()) {
-        chains.addHeads(record);
-      }
-    }
+    newRecords.forEach(this::previewRecord);
     if (log.isFull()) {
       counters.add(AlertCounter.ALERT_DROPPED_LOG_FULL, newRecords.size());
       return List.of();

@@ -53,6 +53,7 @@ public final class Replicator {
   private final ChainTable chains;
   private final UrgentAlerts urgentAlerts;
   private final Inbox inbox;
+  private final RecordRefetcher refetcher;
   private final MediaPreemption preemption;
   private final DigestAnnouncer announcer;
   private final RepairSpreader spreader;
@@ -88,6 +89,8 @@ public final class Replicator {
     this.urgentAlerts = urgentAlerts;
     this.preemption = new MediaPreemption(context, linkLayer);
     this.inbox = new Inbox(context, keyring, log, urgentAlerts, this::request);
+    this.refetcher = new RecordRefetcher(context, link, keyring, log);
+    log.getRecovery().setImporter(inbox);
     this.announcer = new DigestAnnouncer(context, linkLayer, link, log, urgentAlerts, preemption);
     this.spreader = new RepairSpreader(context, link, flooder, new BundlePacker(log));
     UplinkRepeater repeater = new UplinkRepeater(context, uplinkPort, link);
@@ -187,6 +190,7 @@ public final class Replicator {
   /** Returns the records of {@code bundle} that were new. */
   private List<AlertRecord> acceptRecords(Neighbor sender, Bundle bundle) {
     responder.onRecordsOverheard(bundle.records());
+    refetcher.onRecords(bundle.records());
     return inbox.accept(bundle.records(), sender);
   }
 
@@ -200,6 +204,7 @@ public final class Replicator {
     boolean hasUnnamedRecords = false;
     boolean isEqual = chains.matches(digest);
     digestListener.accept(sender, digest);
+    refetcher.onDigest(sender);
     if (sender.getMedium() == Medium.UPLINK) {
       uplinkPusher.onDigest(sender, digest);
     } else if (sender.getMedium() == Medium.RADIO) {

@@ -192,8 +192,9 @@ public final class Outbox implements AlertLog.Observer {
    */
   private boolean isPublishable(RecordId id) {
     return log.getChains().isSynced(id)
-        || log.getWriter().hasFailed()
-        || (log.getWriter().isFailing() && hasUnpublishedUrgent());
+        || (!log.awaitsReserve(id)
+            && (log.getWriter().hasFailed()
+                || (log.getWriter().isFailing() && hasUnpublishedUrgent())));
   }
 
   private void signNext() {

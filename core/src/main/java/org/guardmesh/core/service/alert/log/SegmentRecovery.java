@@ -1,0 +1,136 @@
+package org.guardmesh.core.service.alert.log;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Storage;
+import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.service.alert.record.AlertRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Imports the records of files that a start-up could not read, as soon as they are readable. They
+ * get new indexes, like records from a neighbor. Such a file is kept until the log has all of them.
+ */
+public final class SegmentRecovery {
+  private static final int BLOCK_BYTES = 16 << 10;
+  private static final long BLOCK_INTERVAL_US = 10_000;
+  private static final long RETRY_US = 500_000;
+
+  /** Takes records that were verified before they were stored. */
+  public interface Importer {
+    /** Notes a resolution or merge ahead of the records that it concerns. */
+    void previewRecord(AlertRecord record);
+
+    void importRecord(AlertRecord record);
+  }
+
+  /** The two passes over one file: the preview, and then the import. */
+  private static final class Task {
+    final SegmentFile file;
+    final long startOffset;
+    long offset;
+    boolean isPreview = true;
+    boolean hasMissingRecords;
+
+    Task(SegmentFile file, long startOffset) {
+      this.file = file;
+      this.startOffset = startOffset;
+      this.offset = startOffset;
+    }
+  }
+
+  private final NodeContext context;
+  private final Storage storage;
+  private final SegmentDirectory directory;
+  private final AlertLog log;
+  private final Timer timer;
+  private final List<Task> tasks = new ArrayList<>();
+  private final Set<LogFrame> exclusions = new LinkedHashSet<>();
+  private @Nullable Importer importer;
+
+  SegmentRecovery(NodeContext context, Storage storage, SegmentDirectory directory, AlertLog log) {
+    this.context = context;
+    this.storage = storage;
+    this.directory = directory;
+    this.log = log;
+    this.timer = context.createTimer(this::readNextBlock);
+  }
+
+  public void setImporter(Importer newImporter) {
+    importer = newImporter;
+  }
+
+  /**
+   * Stores the exclusions of {@code scan}, ahead of any new entry, and starts to read their files.
+   */
+  void startRecovery(LogScan scan) {
+    scan.excludedOffsetsByFile.forEach(
+        (file, offset) -> {
+          tasks.add(new Task(file, offset));
+          LogFrame exclusion = new LogFrame.Exclusion(file.segment(), offset);
+          if (exclusions.add(exclusion) && !scan.otherFrames.contains(exclusion)) {
+            log.getWriter().append(exclusion);
+          }
+          timer.scheduleAt(context.getNowUs());
+        });
+  }
+
+  /** Returns the frames that a compaction must keep. */
+  Set<LogFrame> getExclusions() {
+    return exclusions;
+  }
+
+  private void readNextBlock() {
+    tasks.sort(Comparator.comparing(task -> !task.isPreview));
+    for (Task task : tasks) {
+      if (!log.isFull() && tryReadBlock(task)) {
+        timer.scheduleAt(context.getNowUs() + BLOCK_INTERVAL_US);
+        return;
+      }
+      timer.scheduleAt(context.getNowUs() + RETRY_US);
+    }
+  }
+
+  private boolean tryReadBlock(Task task) {
+    byte[] block;
+    try {
+      block = storage.readRange(task.file.getName(), task.offset, BLOCK_BYTES);
+    } catch (IOException unreadable) {
+      return false;
+    }
+    int byteCount = LogFrame.decodeAll(block, (frame, offset) -> importFrame(frame, task));
+    task.offset += byteCount;
+    if (byteCount == 0 && task.isPreview) {
+      task.isPreview = false;
+      task.offset = task.startOffset;
+    } else if (byteCount == 0) {
+      tasks.remove(task);
+      if (!task.hasMissingRecords) {
+        directory.addRecoveredFile(task.file);
+      }
+    }
+    return true;
+  }
+
+  private void importFrame(LogFrame frame, Task task) {
+    if (!(frame instanceof LogFrame.Entry entry)) {
+      if (!task.isPreview) {
+        log.notifyRestored(frame);
+      }
+      return;
+    }
+    AlertRecord record = entry.record();
+    if (!task.isPreview || record.isExpiry()) {
+      Objects.requireNonNull(importer).importRecord(record);
+      task.hasMissingRecords |= !log.getChains().contains(record.getId());
+    } else if (!record.isUrgent() && !log.getChains().contains(record.getId())) {
+      Objects.requireNonNull(importer).previewRecord(record);
+    }
+  }
+}
