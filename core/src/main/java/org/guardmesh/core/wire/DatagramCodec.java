@@ -81,6 +81,14 @@ public final class DatagramCodec {
   }
 
   /**
+   * Returns the unauthenticated first half of the boot ID of a datagram that passed {@link
+   * #peekEpoch}.
+   */
+  public static long peekBootIdHigh(byte[] datagram) {
+    return new WireReader(datagram, NONCE_OFFSET, Long.BYTES).readLong();
+  }
+
+  /**
    * Returns the timestamp of the last datagram sealed. Timestamps strictly increase, which makes
    * nonces unique, so a burst within one microsecond runs ahead of the clock.
    */

@@ -3,6 +3,7 @@ package org.guardmesh.node.doctor;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.BindException;
+import java.net.NetworkInterface;
 import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -146,17 +147,14 @@ public final class Doctor {
         return;
       }
     }
-    InterfaceBinding binding = InterfaceBinding.lookUp(interfaceName, medium);
+    InterfaceBinding binding = InterfaceBinding.lookUp(interfaceName, medium).get(0);
     addFinding(Verdict.OK, name, interfaceName + " is up at " + binding.address().getHostAddress());
-    if (binding.mtu() < MIN_MTU_BYTES) {
+    int mtu = NetworkInterface.getByName(interfaceName).getMTU();
+    if (mtu < MIN_MTU_BYTES) {
       addFinding(
           Verdict.WARN,
           name,
-          interfaceName
-              + " has MTU "
-              + binding.mtu()
-              + "; datagrams fragment below "
-              + MIN_MTU_BYTES);
+          interfaceName + " has MTU " + mtu + "; datagrams fragment below " + MIN_MTU_BYTES);
     }
   }
 

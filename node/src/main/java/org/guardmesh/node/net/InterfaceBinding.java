@@ -4,25 +4,25 @@ import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.Inet4Address;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.InterfaceAddress;
 import java.net.NetworkInterface;
-import java.net.StandardProtocolFamily;
-import java.net.StandardSocketOptions;
 import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
-import java.nio.channels.DatagramChannel;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import org.guardmesh.core.platform.Medium;
-import org.jspecify.annotations.Nullable;
 
-/**
- * The IPv4 address of a network interface, and its subnet's broadcast address, which an uplink
- * lacks.
- */
-public record InterfaceBinding(
-    InetAddress address, @Nullable InetAddress broadcastAddress, int mtu) {
-  /** Returns the binding of interface {@code name}, or throws with the reason that it has none. */
-  public static InterfaceBinding lookUp(String name, Medium medium) throws IOException {
+/** One IPv4 address of a network interface, and its subnet. */
+public record InterfaceBinding(Inet4Address address, int prefixLength) {
+  /**
+   * Returns the bindings of interface {@code name}, oldest first and link-local ones last, or
+   * throws with the reason that it has none. The radio and the LAN have one for each subnet: its
+   * primary address, which the kernel puts in broadcasts.
+   */
+  public static List<InterfaceBinding> lookUp(String name, Medium medium) throws IOException {
     NetworkInterface networkInterface = NetworkInterface.getByName(name);
     if (networkInterface == null) {
       throw new IOException(name + " does not exist or has no address");
@@ -30,43 +30,57 @@ public record InterfaceBinding(
     if (!networkInterface.isUp()) {
       throw new IOException(name + " is down");
     }
+    List<InterfaceBinding> bindings = listBindings(networkInterface);
+    if (bindings.isEmpty()) {
+      throw new IOException(name + " has no IPv4 address");
+    }
+    if (medium != Medium.UPLINK) {
+      Set<Integer> broadcastHosts = new HashSet<>();
+      bindings.removeIf(
+          binding -> binding.getHostMask() == 0 || !broadcastHosts.add(binding.getBroadcastHost()));
+    }
+    if (bindings.isEmpty()) {
+      throw new IOException(name + " has a /32 address, which allows no broadcast");
+    }
+    return bindings;
+  }
+
+  /** Returns the bindings of all interfaces. */
+  static List<InterfaceBinding> listLocalBindings() throws IOException {
+    List<InterfaceBinding> bindings = new ArrayList<>();
+    for (NetworkInterface networkInterface : NetworkInterface.networkInterfaces().toList()) {
+      bindings.addAll(listBindings(networkInterface));
+    }
+    return bindings;
+  }
+
+  private static List<InterfaceBinding> listBindings(NetworkInterface networkInterface) {
+    List<InterfaceBinding> bindings = new ArrayList<>();
     for (InterfaceAddress candidate : networkInterface.getInterfaceAddresses()) {
       if (candidate.getAddress() instanceof Inet4Address address) {
-        // The kernel accepts this address even if the interface was configured without one.
-        int hostMask = (int) (0xffff_ffffL >>> candidate.getNetworkPrefixLength());
-        if (hostMask == 0 && medium != Medium.UPLINK) {
-          throw new IOException(name + " has a /32 address, which allows no broadcast");
-        }
-        return new InterfaceBinding(
-            address,
-            medium == Medium.UPLINK
-                ? null
-                : toInetAddress(NetUtil.ipv4AddressToInt(address) | hostMask),
-            networkInterface.getMTU());
+        // Java reverses the kernel's order.
+        bindings.add(0, new InterfaceBinding(address, candidate.getNetworkPrefixLength()));
       }
     }
-    throw new IOException(name + " has no IPv4 address");
+    bindings.sort(Comparator.comparing(binding -> binding.address().isLinkLocalAddress()));
+    return bindings;
   }
 
   /** Returns the binding of an uplink that may use any interface. */
   static InterfaceBinding createWildcard() throws UnknownHostException {
-    return new InterfaceBinding(toInetAddress(0), null, 0);
+    return new InterfaceBinding((Inet4Address) toInetAddress(0), 0);
   }
 
-  /**
-   * Returns the address that the kernel puts in broadcasts, to which neighbors reply. It can differ
-   * from {@link #address} if the interface has several in one subnet.
-   */
-  InetAddress findSourceAddress() throws IOException {
-    if (broadcastAddress == null) {
-      return address;
-    }
-    try (DatagramChannel channel = DatagramChannel.open(StandardProtocolFamily.INET)) {
-      // Connecting only selects a route, so the port is arbitrary and nothing is sent.
-      channel.setOption(StandardSocketOptions.SO_BROADCAST, true);
-      channel.connect(new InetSocketAddress(broadcastAddress, 1));
-      return channel.socket().getLocalAddress();
-    }
+  int getBroadcastHost() {
+    return NetUtil.ipv4AddressToInt(address) | getHostMask();
+  }
+
+  boolean containsHost(int host) {
+    return (host | getHostMask()) == getBroadcastHost();
+  }
+
+  private int getHostMask() {
+    return (int) (0xffff_ffffL >>> prefixLength);
   }
 
   static InetAddress toInetAddress(int address) throws UnknownHostException {

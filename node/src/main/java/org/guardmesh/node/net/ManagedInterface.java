@@ -1,15 +1,19 @@
 package org.guardmesh.node.net;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.guardmesh.core.platform.AccessClass;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.Datagram;
 import org.guardmesh.core.platform.Host;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.node.config.InterfaceSettings;
+import org.guardmesh.node.loop.DatagramReceiver;
 import org.guardmesh.node.loop.EventLoop;
 import org.guardmesh.node.loop.Log;
 import org.guardmesh.node.loop.NodeCounter;
@@ -24,13 +28,14 @@ import org.jspecify.annotations.Nullable;
  * monitor mode uses injection, and every other interface uses UDP.
  */
 final class ManagedInterface {
-  /** What a link depends on. A monitor interface has no {@code binding}. */
-  private record Configuration(@Nullable WifiDevice device, @Nullable InterfaceBinding binding) {}
+  /** What a link depends on. A monitor interface has no {@code bindings}. */
+  private record Configuration(@Nullable WifiDevice device, List<InterfaceBinding> bindings) {}
 
   private final Medium medium;
   private final @Nullable String name;
   private final InterfaceSettings settings;
   private final EventLoop loop;
+  private final LongSupplier clockUs;
   private final @Nullable BeaconBatcher batcher;
   private final Network.Receiver receiver;
   private final Counters<NodeCounter> counters;
@@ -43,6 +48,7 @@ final class ManagedInterface {
       Medium medium,
       InterfaceSettings settings,
       EventLoop loop,
+      LongSupplier clockUs,
       @Nullable BeaconBatcher batcher,
       Network.Receiver receiver,
       Counters<NodeCounter> counters) {
@@ -50,6 +56,7 @@ final class ManagedInterface {
     name = settings.findInterfaceName(medium);
     this.settings = settings;
     this.loop = loop;
+    this.clockUs = clockUs;
     this.batcher = batcher;
     this.receiver = receiver;
     this.counters = counters;
@@ -73,8 +80,11 @@ final class ManagedInterface {
   void refresh() {
     try {
       Configuration current = readConfiguration();
-      if (!current.equals(configuration)) {
+      if (link != null && !current.equals(configuration)) {
         closeLink();
+        // A closed socket keeps its port until the next pass of the selector.
+        loop.schedule(1, () -> loop.schedule(1, this::refresh));
+      } else if (link == null) {
         link = openLink(current);
         configuration = current;
         logState("up at " + link.getAddress(), Log::info);
@@ -87,16 +97,20 @@ final class ManagedInterface {
 
   private Configuration readConfiguration() throws IOException {
     if (name == null) {
-      return new Configuration(null, InterfaceBinding.createWildcard());
+      List<InterfaceBinding> bindings = new ArrayList<>(List.of(InterfaceBinding.createWildcard()));
+      if (settings.uplinkPort() != 0) {
+        bindings.addAll(InterfaceBinding.listLocalBindings());
+      }
+      return new Configuration(null, bindings);
     }
     WifiDevice device = medium == Medium.RADIO ? WifiDevice.find(name) : null;
     boolean isMonitor = device != null && device.isMonitor();
-    return new Configuration(device, isMonitor ? null : InterfaceBinding.lookUp(name, medium));
+    return new Configuration(device, isMonitor ? List.of() : InterfaceBinding.lookUp(name, medium));
   }
 
   private Link openLink(Configuration current) throws IOException {
     WifiDevice device = current.device();
-    if (current.binding() == null) {
+    if (current.bindings().isEmpty()) {
       Objects.requireNonNull(device);
       InjectionSocket socket =
           new InjectionSocket(
@@ -108,10 +122,26 @@ final class ManagedInterface {
               counters);
       return new InjectionLink(device, socket, DriverSampler.start(device));
     }
-    int port = medium == Medium.UPLINK ? settings.uplinkPort() : settings.meshPort();
-    UdpLink udpLink = new UdpLink(loop, current.binding(), port, this::onDatagram, counters);
+    if (medium == Medium.UPLINK) {
+      return new UplinkLink(
+          loop, current.bindings(), settings.uplinkPort(), this::onDatagram, clockUs, counters);
+    }
+    return current.bindings().size() == 1
+        ? openSubnet(device, current.bindings().get(0), this::onDatagram)
+        : new MultiSubnetLink(
+            current.bindings(),
+            (binding, subnetReceiver) -> openSubnet(device, binding, subnetReceiver),
+            this::onDatagram,
+            clockUs);
+  }
+
+  private UdpLink openSubnet(
+      @Nullable WifiDevice device, InterfaceBinding binding, DatagramReceiver subnetReceiver)
+      throws IOException {
+    UdpLink udpLink =
+        new UdpLink(loop, medium, binding, settings.meshPort(), subnetReceiver, counters);
     if (batcher != null) {
-      udpLink.startBatching(loop, batcher);
+      udpLink.startBatching(batcher);
     }
     if (device != null) {
       udpLink.startSignals(device);

@@ -36,7 +36,13 @@ public final class SystemNetwork implements Network {
     for (Medium medium : getMedia()) {
       ManagedInterface managed =
           new ManagedInterface(
-              medium, settings, loop, medium == Medium.RADIO ? batcher : null, receiver, counters);
+              medium,
+              settings,
+              loop,
+              clock::getTimeUs,
+              medium == Medium.RADIO ? batcher : null,
+              receiver,
+              counters);
       interfaces.put(medium, managed);
       managed.refresh();
     }

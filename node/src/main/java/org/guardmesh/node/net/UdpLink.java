@@ -7,10 +7,12 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
-import java.util.Objects;
+import java.util.HashMap;
+import java.util.Map;
 import org.guardmesh.core.platform.AccessClass;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.Host;
+import org.guardmesh.core.platform.Medium;
 import org.guardmesh.node.loop.DatagramReceiver;
 import org.guardmesh.node.loop.EventLoop;
 import org.guardmesh.node.loop.NodeCounter;
@@ -23,65 +25,74 @@ import org.guardmesh.node.wifi.WifiDevice;
 import org.jspecify.annotations.Nullable;
 
 /**
- * UDP on one interface.
+ * UDP on one subnet of the radio or the LAN.
  *
  * <p>Java cannot bind a socket to a device, so one socket binds the interface's address and a
  * second one its subnet's broadcast address. The radio and the LAN therefore need distinct subnets.
  *
  * <p>Broadcasts also leave through the second socket. Unicast to an absent neighbor waits 3 s for
- * ARP in the first one's send buffer, and can fill it.
+ * ARP in the first one's send buffer, and can fill it. Each destination then gets a socket of its
+ * own.
  */
 final class UdpLink implements Link {
+  private static final int MAX_OVERFLOW_SOCKET_COUNT = 128;
+
+  private final EventLoop loop;
+  private final Medium medium;
   private final InterfaceBinding binding;
+  private final InetAddress broadcastAddress;
   private final InetAddress ownAddress;
   private final int port;
   private final DatagramReceiver receiver;
   private final Counters<NodeCounter> counters;
   private final ByteBuffer sendBuffer = ByteBuffer.allocateDirect(Host.MAX_DATAGRAM_BYTES);
   private final UdpSocket unicastSocket;
-  private final @Nullable UdpSocket broadcastSocket;
+  private final UdpSocket broadcastSocket;
+  private final Map<Long, UdpSocket> overflowSockets = new HashMap<>();
   private @Nullable UdpSocket beaconSocket;
   private @Nullable SocketBacklog broadcastBacklog;
   private @Nullable DriverSampler sampler;
 
-  /** A {@code port} of 0 binds any free port. */
   UdpLink(
       EventLoop loop,
+      Medium medium,
       InterfaceBinding binding,
       int port,
       DatagramReceiver receiver,
       Counters<NodeCounter> counters)
       throws IOException {
+    this.loop = loop;
+    this.medium = medium;
     this.binding = binding;
     this.port = port;
     this.receiver = receiver;
     this.counters = counters;
-    ownAddress = binding.findSourceAddress();
-    unicastSocket = openSocket(loop, ownAddress);
+    ownAddress = binding.address();
+    broadcastAddress = InterfaceBinding.toInetAddress(binding.getBroadcastHost());
+    unicastSocket = openSocket(ownAddress);
     try {
-      broadcastSocket =
-          binding.broadcastAddress() == null ? null : openSocket(loop, binding.broadcastAddress());
+      broadcastSocket = openSocket(broadcastAddress);
     } catch (IOException exception) {
       unicastSocket.close();
       throw exception;
     }
   }
 
-  private UdpSocket openSocket(EventLoop loop, InetAddress address) throws IOException {
+  private UdpSocket openSocket(InetAddress address) throws IOException {
     // The extra byte reveals an oversized datagram.
     return new UdpSocket(
         loop,
         new InetSocketAddress(address, port),
         Host.MAX_DATAGRAM_BYTES + 1,
-        address.equals(binding.broadcastAddress()),
+        address.equals(broadcastAddress),
         this::onDatagram);
   }
 
   /** Moves the reception of routine beacons to a third socket. */
-  void startBatching(EventLoop loop, BeaconBatcher batcher) throws IOException {
+  void startBatching(BeaconBatcher batcher) throws IOException {
     try {
-      beaconSocket = openSocket(loop, Objects.requireNonNull(binding.broadcastAddress()));
-      batcher.splitBroadcasts(Objects.requireNonNull(broadcastSocket), beaconSocket);
+      beaconSocket = openSocket(broadcastAddress);
+      batcher.splitBroadcasts(broadcastSocket, beaconSocket);
     } catch (IOException exception) {
       close();
       throw exception;
@@ -90,8 +101,7 @@ final class UdpLink implements Link {
 
   /** Starts to read the queue length, busy time and signal strengths of a Wi-Fi interface. */
   void startSignals(WifiDevice device) {
-    broadcastBacklog =
-        SocketBacklog.forChannel(Objects.requireNonNull(broadcastSocket).getChannel());
+    broadcastBacklog = SocketBacklog.forChannel(broadcastSocket.getChannel());
     sampler = DriverSampler.start(device);
   }
 
@@ -105,13 +115,24 @@ final class UdpLink implements Link {
     return (int) (address >>> 16);
   }
 
-  private static InetSocketAddress unpackAddress(long address) throws UnknownHostException {
+  static InetSocketAddress unpackAddress(long address) throws UnknownHostException {
     return new InetSocketAddress(
         InterfaceBinding.toInetAddress(unpackHost(address)), (int) (address & 0xffff));
   }
 
-  /** Returns DSCP CS6, AF41, default or CS1, which Linux maps to a unicast frame's access class. */
-  private static int getTypeOfService(AccessClass accessClass) {
+  /** Returns whether {@code address} is in this link's subnet. */
+  boolean containsAddress(long address) {
+    return binding.containsHost(unpackHost(address));
+  }
+
+  /**
+   * Returns DSCP CS6, AF41, default or CS1, which Linux maps to a unicast frame's access class.
+   * Only the radio is marked, because switches and routers may drop CS6.
+   */
+  private int getTypeOfService(AccessClass accessClass) {
+    if (medium != Medium.RADIO) {
+      return 0;
+    }
     return switch (accessClass) {
       case VO -> 48 << 2;
       case VI -> 34 << 2;
@@ -135,7 +156,8 @@ final class UdpLink implements Link {
     }
     byte[] bytes = new byte[datagram.remaining()];
     datagram.get(bytes);
-    long address = packAddress(sender);
+    // An overflow socket sends from another port.
+    long address = (packAddress(sender) & ~0xffffL) | port;
     int signalDbm =
         sampler == null
             ? Host.SIGNAL_UNAVAILABLE
@@ -148,15 +170,34 @@ final class UdpLink implements Link {
     sendBuffer.clear().put(bytes).flip();
     if (address != Host.BROADCAST) {
       unicastSocket.setTypeOfService(getTypeOfService(accessClass));
-      return unicastSocket.send(sendBuffer, unpackAddress(address));
+      return unicastSocket.send(sendBuffer, unpackAddress(address))
+          || sendOverflow(address, accessClass);
     }
-    UdpSocket socket = Objects.requireNonNull(broadcastSocket, "broadcast on an uplink");
-    socket.setTypeOfService(getTypeOfService(accessClass));
+    broadcastSocket.setTypeOfService(getTypeOfService(accessClass));
     SocketBacklog.Transmission transmission =
-        () -> socket.send(sendBuffer, new InetSocketAddress(binding.broadcastAddress(), port));
+        () -> broadcastSocket.send(sendBuffer, new InetSocketAddress(broadcastAddress, port));
     return broadcastBacklog == null
         ? transmission.send()
         : broadcastBacklog.sendFrame(accessClass, bytes.length, transmission);
+  }
+
+  private boolean sendOverflow(long address, AccessClass accessClass) throws IOException {
+    UdpSocket socket = overflowSockets.get(address);
+    if (socket == null) {
+      if (overflowSockets.size() == MAX_OVERFLOW_SOCKET_COUNT) {
+        closeOverflowSockets();
+      }
+      socket =
+          new UdpSocket(loop, new InetSocketAddress(ownAddress, 0), 1, (datagram, sender) -> {});
+      overflowSockets.put(address, socket);
+    }
+    socket.setTypeOfService(getTypeOfService(accessClass));
+    return socket.send(sendBuffer, unpackAddress(address));
+  }
+
+  private void closeOverflowSockets() {
+    overflowSockets.values().forEach(UdpSocket::close);
+    overflowSockets.clear();
   }
 
   /** Counts only broadcasts: the protocol would otherwise pause while unicast waits for ARP. */
@@ -175,9 +216,8 @@ final class UdpLink implements Link {
   @Override
   public void close() {
     unicastSocket.close();
-    if (broadcastSocket != null) {
-      broadcastSocket.close();
-    }
+    broadcastSocket.close();
+    closeOverflowSockets();
     if (beaconSocket != null) {
       beaconSocket.close();
     }

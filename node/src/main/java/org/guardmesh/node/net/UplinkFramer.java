@@ -1,0 +1,157 @@
+package org.guardmesh.node.net;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.guardmesh.core.platform.Host;
+import org.guardmesh.core.platform.Timer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries datagrams to and from one uplink peer, over a path that may silently drop large packets.
+ *
+ * <p>A receiver acknowledges the size of large datagrams. Without that, the sender splits them into
+ * fragments that every IPv4 path carries, and sends one a second whole as well, as the probe of RFC
+ * 8899. docs/wire-format.md has the packets.
+ */
+final class UplinkFramer {
+  /** The UDP payload of a 576-byte IPv4 packet. */
+  static final int SAFE_BYTES = 548;
+
+  // The high four bits of a datagram's first byte are its version, which is never 0.
+  private static final byte FRAGMENT = 1;
+  private static final byte ACKNOWLEDGEMENT = 2;
+
+  private static final int ACKNOWLEDGEMENT_BYTES = 3;
+  private static final int FRAGMENT_HEADER_BYTES = 8;
+  private static final int FRAGMENT_BYTES = SAFE_BYTES - FRAGMENT_HEADER_BYTES;
+  private static final long TIMEOUT_US = 1_000_000;
+  private static final long ACKNOWLEDGEMENT_INTERVAL_US = 250_000;
+
+  /** A datagram whose fragments are arriving. */
+  static final class Partial {
+    private final byte[] bytes;
+    private int missingMask;
+
+    private Partial(int length) {
+      bytes = new byte[length];
+      missingMask = (2 << ((length - 1) / FRAGMENT_BYTES)) - 1;
+    }
+  }
+
+  private final Map<Long, Partial> partials;
+  private int maxBytes = Host.MAX_DATAGRAM_BYTES;
+  private long probedUs = Timer.DISTANT_PAST_US;
+
+  // The largest datagram that awaits an acknowledgement, and when the wait ends.
+  private int pendingBytes;
+  private long timeoutUs = Timer.NEVER;
+
+  // The last acknowledgement received, and the last one sent.
+  private int confirmedBytes;
+  private long confirmedUs = Timer.DISTANT_PAST_US;
+  private int acknowledgedBytes;
+  private long acknowledgedUs = Timer.DISTANT_PAST_US;
+
+  /** All peers share the bounded table {@code partials}. */
+  UplinkFramer(Map<Long, Partial> partials) {
+    this.partials = partials;
+  }
+
+  /** Returns the UDP payloads that carry {@code datagram}. */
+  List<byte[]> createPackets(byte[] datagram, long nowUs) {
+    if (nowUs >= timeoutUs) {
+      maxBytes = SAFE_BYTES;
+      clearPending();
+    }
+    if (datagram.length > maxBytes) {
+      List<byte[]> packets = createFragments(datagram);
+      if (nowUs - probedUs >= TIMEOUT_US) {
+        probedUs = nowUs;
+        packets.add(datagram);
+      }
+      return packets;
+    }
+    if (datagram.length > SAFE_BYTES
+        && (datagram.length > confirmedBytes
+            || nowUs - confirmedUs >= 2 * ACKNOWLEDGEMENT_INTERVAL_US)) {
+      pendingBytes = Math.max(pendingBytes, datagram.length);
+      timeoutUs = Math.min(timeoutUs, nowUs + TIMEOUT_US);
+    }
+    return List.of(datagram);
+  }
+
+  /** Returns the datagram that {@code packet} is or completes, or null. */
+  byte @Nullable [] receivePacket(byte[] packet, Consumer<byte[]> replySender, long nowUs) {
+    if (packet.length > FRAGMENT_HEADER_BYTES && packet[0] == FRAGMENT) {
+      return addFragment(packet);
+    }
+    if (packet.length == ACKNOWLEDGEMENT_BYTES && packet[0] == ACKNOWLEDGEMENT) {
+      confirmedBytes = ByteBuffer.wrap(packet).getChar(1);
+      confirmedUs = nowUs;
+      maxBytes = Math.max(maxBytes, confirmedBytes);
+      if (confirmedBytes >= pendingBytes) {
+        clearPending();
+      }
+      return null;
+    }
+    if (packet.length > SAFE_BYTES
+        && (packet.length > acknowledgedBytes
+            || nowUs - acknowledgedUs >= ACKNOWLEDGEMENT_INTERVAL_US)) {
+      acknowledgedBytes = packet.length;
+      acknowledgedUs = nowUs;
+      replySender.accept(
+          ByteBuffer.allocate(ACKNOWLEDGEMENT_BYTES)
+              .put(ACKNOWLEDGEMENT)
+              .putChar((char) packet.length)
+              .array());
+    }
+    return packet;
+  }
+
+  private void clearPending() {
+    pendingBytes = 0;
+    timeoutUs = Timer.NEVER;
+  }
+
+  private static List<byte[]> createFragments(byte[] datagram) {
+    List<byte[]> fragments = new ArrayList<>();
+    for (int offset = 0; offset < datagram.length; offset += FRAGMENT_BYTES) {
+      int length = Math.min(FRAGMENT_BYTES, datagram.length - offset);
+      fragments.add(
+          ByteBuffer.allocate(FRAGMENT_HEADER_BYTES + length)
+              .put(FRAGMENT)
+              // The end of the authentication tag is an ID that no outsider can predict.
+              .put(datagram, datagram.length - Integer.BYTES, Integer.BYTES)
+              .putChar((char) datagram.length)
+              .put((byte) fragments.size())
+              .put(datagram, offset, length)
+              .array());
+    }
+    return fragments;
+  }
+
+  /** Returns a malformed fragment unchanged, so that the protocol counts and drops it. */
+  private byte @Nullable [] addFragment(byte[] packet) {
+    ByteBuffer fragment = ByteBuffer.wrap(packet).position(1);
+    long datagramId = fragment.getInt();
+    int length = fragment.getChar();
+    int index = Byte.toUnsignedInt(fragment.get());
+    int offset = index * FRAGMENT_BYTES;
+    if (length > Host.MAX_DATAGRAM_BYTES
+        || fragment.remaining() != Math.min(FRAGMENT_BYTES, length - offset)) {
+      return packet;
+    }
+    long key = datagramId << Character.SIZE | length;
+    Partial partial = partials.computeIfAbsent(key, unused -> new Partial(length));
+    fragment.get(partial.bytes, offset, fragment.remaining());
+    partial.missingMask &= ~(1 << index);
+    if (partial.missingMask != 0) {
+      return null;
+    }
+    partials.remove(key);
+    return partial.bytes;
+  }
+}
