@@ -1,5 +1,6 @@
 package org.guardmesh.core.airtime;
 
+import org.guardmesh.core.link.RoundTripStep;
 import org.guardmesh.core.link.UplinkPacer;
 
 /**
@@ -44,11 +45,17 @@ public final class UplinkAirtime {
   private static final long BASELINE_DRIFT_US = 100;
 
   private static final long BASE_BURST_US = 200_000;
+
+  /** The further burst of a base layer while its rate catches up; see {@link #setOnlyPath}. */
+  private static final long STARTUP_BURST_US = 800_000;
+
   private static final long LAYER_1_BURST_US = 80_000;
   private static final long LAYER_2_BURST_US = 30_000;
 
   private final UplinkRate base;
   private final UplinkRate enhancement;
+  private final RoundTripStep step = new RoundTripStep();
+  private boolean isOnlyPath;
   private long minRoundTripUs = Long.MAX_VALUE / 2;
   private long updatedUs;
 
@@ -69,12 +76,31 @@ public final class UplinkAirtime {
     return base.getRate();
   }
 
+  /**
+   * Sets whether a refused chunk has no other path. A refusal then suspends the feed, which leaves
+   * no traffic to raise the rate. So while such a path shows no queue, the base rate doubles
+   * towards the offered rate.
+   */
+  public void setOnlyPath(boolean isOnlyPath) {
+    this.isOnlyPath = isOnlyPath;
+  }
+
   /** Returns whether {@code byteCount} bytes of {@code rank} fit, and if so charges them. */
   public boolean tryGrant(long rank, int byteCount, long roundTripUs, long nowUs) {
     minRoundTripUs = Math.min(minRoundTripUs, roundTripUs);
+    boolean isBackingOff =
+        base.isNearMinimum() && getQueueRatio(roundTripUs, BASE_TARGET_FACTOR) > 1;
+    if (step.addSample(roundTripUs, isBackingOff, nowUs)) {
+      minRoundTripUs = step.getMinimumUs();
+    }
     double enhancementRatio = getQueueRatio(roundTripUs, 1);
+    boolean isStartingUp =
+        isOnlyPath && enhancementRatio < 1 && roundTripUs < UplinkPacer.FAST_ROUND_TRIP_US;
     // An interval that included the queue would grow faster than time passes on an overloaded cell.
     if (nowUs - updatedUs >= Math.max(UPDATE_INTERVAL_US, 2 * minRoundTripUs)) {
+      if (isStartingUp) {
+        base.catchUp(nowUs - updatedUs);
+      }
       base.update(getQueueRatio(roundTripUs, BASE_TARGET_FACTOR), nowUs - updatedUs);
       enhancement.update(enhancementRatio, nowUs - updatedUs);
       minRoundTripUs += BASELINE_DRIFT_US;
@@ -82,7 +108,11 @@ public final class UplinkAirtime {
     }
     FlowClass flowClass = FlowRank.getFlowClass(rank);
     return flowClass.compareTo(FlowClass.LAYER_1) < 0
-        ? base.tryCharge(byteCount, getBurstUs(flowClass), nowUs)
+        ? base.tryCharge(
+            byteCount,
+            getBurstUs(flowClass)
+                + (isStartingUp && !FlowRank.isVoice(rank) ? STARTUP_BURST_US : 0),
+            nowUs)
         : enhancementRatio < MAX_ENHANCEMENT_QUEUE_RATIO
             && roundTripUs < UplinkPacer.FAST_ROUND_TRIP_US
             && base.hasRoom(BASE_BURST_US, nowUs)

@@ -16,6 +16,7 @@ final class UplinkRate {
   private double rate;
   private long busyUntilUs;
   private long offeredBytes;
+  private boolean hasRefused;
 
   /**
    * Creates a rate in bytes a second.
@@ -34,6 +35,20 @@ final class UplinkRate {
     return rate;
   }
 
+  /** Returns whether the rate is too low for a typical flow. */
+  boolean isNearMinimum() {
+    return rate < idleRate / 2;
+  }
+
+  /**
+   * Raises the rate to that offered in the last {@code elapsedUs}, at most doubling it, or doubles
+   * it after a refusal.
+   */
+  void catchUp(long elapsedUs) {
+    double neededRate = hasRefused ? MAX_RATE : Math.min(MAX_RATE, 1e6 * offeredBytes / elapsedUs);
+    rate = Math.max(Math.max(rate, idleRate), Math.min(2 * rate, neededRate));
+  }
+
   boolean hasRoom(long burstUs, long nowUs) {
     return busyUntilUs - nowUs <= burstUs;
   }
@@ -45,6 +60,7 @@ final class UplinkRate {
     if (isGranted) {
       busyUntilUs = Math.max(busyUntilUs, nowUs) + (long) (1e6 * byteCount / rate);
     }
+    hasRefused |= !isGranted;
     return isGranted;
   }
 
@@ -59,5 +75,6 @@ final class UplinkRate {
       rate = Math.min(MAX_RATE, rate * factor + step);
     }
     offeredBytes = 0;
+    hasRefused = false;
   }
 }

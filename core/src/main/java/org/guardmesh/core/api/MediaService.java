@@ -34,7 +34,7 @@ public final class MediaService {
       BooleanSupplier hasEmergency,
       VideoApi.Listener videoListener,
       VoiceApi.Listener voiceListener) {
-    CommandSites sites = new CommandSites(context, link, routing.getFlooder(), gradient, keyring);
+    CommandSites sites = new CommandSites(context, routing.getFlooder(), gradient, keyring);
     Transport transport = new Transport(context, link, airtime, routing, gradient, uplink, sites);
     video =
         new VideoService(

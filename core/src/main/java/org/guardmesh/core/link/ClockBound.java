@@ -21,6 +21,14 @@ public final class ClockBound {
     return offsetUs - (Math.abs(timeUs - referenceUs) >> DRIFT_SHIFT);
   }
 
+  /** Lowers the bound to at most {@code limitUs} at {@code timeUs}. */
+  void limitOffset(long limitUs, long timeUs) {
+    if (limitUs < getOffsetUs(timeUs)) {
+      offsetUs = limitUs;
+      referenceUs = timeUs;
+    }
+  }
+
   /** Adds a sample taken at {@code timeUs}. */
   void addSample(long sampleUs, long timeUs) {
     if (sampleUs >= getOffsetUs(timeUs)) {

@@ -7,6 +7,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.bouncycastle.util.Arrays;
 import org.guardmesh.core.crypto.Keyring;
+import org.guardmesh.core.crypto.Roster;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.Datagram;
 import org.guardmesh.core.platform.Host;
@@ -57,6 +58,7 @@ public final class LinkLayer {
   private static final int LAST_MEDIA_CODE = 71;
 
   private final NodeContext context;
+  private final Keyring keyring;
   private final LoadMonitor load;
   private final NeighborTable table;
   private final DatagramSender sender;
@@ -72,6 +74,7 @@ public final class LinkLayer {
 
   public LinkLayer(NodeContext context, Keyring keyring) {
     this.context = context;
+    this.keyring = keyring;
     DatagramCodec codec = new DatagramCodec(context.getDeviceId(), context.getBootId());
     load = new LoadMonitor(context.getHost());
     table = new NeighborTable(context);
@@ -399,6 +402,10 @@ public final class LinkLayer {
    */
   public long getExtraLatencyUs() {
     return receiver.getLatency().getExtraUs();
+  }
+
+  public Roster getRoster() {
+    return keyring.getRoster();
   }
 
   public LoadMonitor getLoadMonitor() {

@@ -258,7 +258,9 @@ public final class Neighbor {
       int signalDbm,
       long nowUs) {
     long timestampUs = datagram.getTimestampUs();
-    clock.onDatagram(timestampUs, airtimeUs, nowUs);
+    if (clock.onDatagram(timestampUs, airtimeUs, nowUs)) {
+      handshake.onStaleDatagram();
+    }
     load.onFrame(airtimeUs);
     datagramAgeUs = isVerified ? nowUs - toLocalTimeUs(timestampUs) : 0;
     boolean isFresh = isVerified && isFresh(datagramAgeUs);

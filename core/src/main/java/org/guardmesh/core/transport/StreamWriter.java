@@ -1,5 +1,6 @@
 package org.guardmesh.core.transport;
 
+import java.util.Arrays;
 import java.util.List;
 import org.guardmesh.core.airtime.FlowClass;
 import org.guardmesh.core.airtime.FlowRank;
@@ -11,6 +12,7 @@ import org.guardmesh.core.routing.Flooder;
 import org.guardmesh.core.routing.gradient.CommandGradient;
 import org.guardmesh.core.routing.gradient.CommandPath;
 import org.guardmesh.core.transport.cache.ChunkStore;
+import org.guardmesh.core.transport.message.Advert;
 import org.guardmesh.core.transport.message.Announcement;
 import org.guardmesh.core.transport.message.ChunkHeader;
 import org.guardmesh.core.transport.message.LimitReport;
@@ -21,6 +23,9 @@ public final class StreamWriter {
 
   /** Feeds with at least this allowance, which are the best three, defer no keyframe. */
   private static final double PROMPT_ALLOWANCE = 0.38;
+
+  /** Leaves room for the chunks of the frames that are appended before the stream is replaced. */
+  private static final int SEQUENCE_LIMIT = Advert.MAX_SEQUENCE - (1 << 16);
 
   private final NodeContext context;
   private final Flooder flooder;
@@ -168,6 +173,14 @@ public final class StreamWriter {
               getRank());
       stream.append(header, data, isKeyframe && index == 0, isPushed, delayUs);
     }
+  }
+
+  /**
+   * Returns whether a layer nears the last chunk sequence, so that the source must open a new
+   * stream.
+   */
+  public boolean isExhausted() {
+    return Arrays.stream(nextSequences).anyMatch(sequence -> sequence >= SEQUENCE_LIMIT);
   }
 
   /** Pushes a base chunk to command again. */

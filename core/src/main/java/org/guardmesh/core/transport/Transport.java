@@ -1,6 +1,7 @@
 package org.guardmesh.core.transport;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.guardmesh.core.airtime.FlowClass;
@@ -11,6 +12,7 @@ import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.RefusedException;
+import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.routing.Flooder;
 import org.guardmesh.core.routing.Router;
 import org.guardmesh.core.routing.RoutingService;
@@ -314,8 +316,10 @@ public final class Transport {
   }
 
   private void onJoin(Neighbor sender, Join join) {
-    if (join.parent() == context.getDeviceId() && !join.isLeaving()) {
-      streams.findOrAdd(join.stream());
+    if (join.parent() == context.getDeviceId()
+        && !join.isLeaving()
+        && !acceptRequest(join.stream(), join.recentIds())) {
+      return;
     }
     dispatch(join.stream(), dispatcher -> dispatcher.onJoin(sender, join));
   }
@@ -331,10 +335,30 @@ public final class Transport {
   }
 
   private void onSymbolRequest(Neighbor sender, SymbolRequest request) {
-    if (request.supplier() == context.getDeviceId()) {
-      streams.findOrAdd(request.stream());
+    if (request.supplier() == context.getDeviceId()
+        && !acceptRequest(request.stream(), request.recentIds())) {
+      return;
     }
     dispatch(request.stream(), dispatcher -> dispatcher.onSymbolRequest(sender, request));
+  }
+
+  /**
+   * Adds the stream that a neighbor requests from this node. Returns false if the stream has shown
+   * no sign of life, and is this device's own or the request has looped: forwarders would then
+   * renew each other's subscriptions forever.
+   */
+  private boolean acceptRequest(long id, List<Integer> recentIds) {
+    Stream stream = streams.find(id);
+    boolean isAlive =
+        stream != null
+            && (stream.getState().isSource()
+                || stream.getState().getAliveUs() > Timer.DISTANT_PAST_US);
+    int deviceId = context.getDeviceId();
+    if (!isAlive && (StreamId.getSource(id) == deviceId || recentIds.contains(deviceId))) {
+      return false;
+    }
+    streams.findOrAdd(id);
+    return true;
   }
 
   private void onHandoff(Neighbor sender, Handoff handoff) {

@@ -50,6 +50,7 @@ public final class TestDevice implements Host, Storage {
   private boolean isPaused;
   private long clockOriginUs;
   private long wallClockStepMs;
+  private long clockGainUs;
   private boolean isUplinkDetached;
   private int busyPercent;
   private long busyOffsetUs;
@@ -139,6 +140,11 @@ public final class TestDevice implements Host, Storage {
     runInput(current, () -> current.input().onDatagram(medium, sourceAddress, datagram, signalDbm));
   }
 
+  /** Moves the monotonic clock forward by {@code gainUs}. Many small gains emulate an NTP slew. */
+  public void advanceClock(long gainUs) {
+    clockGainUs += gainUs;
+  }
+
   public void stepWallClock(long stepMs) {
     wallClockStepMs += stepMs;
   }
@@ -177,7 +183,7 @@ public final class TestDevice implements Host, Storage {
 
   @Override
   public long getTimeUs() {
-    return clockOriginUs + (long) (network.getNowUs() * (1 + driftPpm / 1e6));
+    return clockOriginUs + clockGainUs + (long) (network.getNowUs() * (1 + driftPpm / 1e6));
   }
 
   @Override

@@ -48,6 +48,7 @@ public final class TestNetwork {
   private record LinkKey(Medium medium, TestDevice sender, TestDevice receiver) {}
 
   private final SplittableRandom random;
+  private final String talkgroup;
   private final List<TestDevice> devices = new ArrayList<>();
   private final Map<LinkKey, Link> links = new HashMap<>();
   private final PriorityQueue<Event> events =
@@ -59,6 +60,12 @@ public final class TestNetwork {
   private long eventCount;
 
   public TestNetwork(long seed) {
+    this(seed, "all");
+  }
+
+  /** Creates a network whose devices are all members of {@code talkgroup}. */
+  public TestNetwork(long seed, String talkgroup) {
+    this.talkgroup = talkgroup;
     random = new SplittableRandom(seed);
   }
 
@@ -74,7 +81,7 @@ public final class TestNetwork {
   /** Adds a device that is switched off. Two devices with one ID are clones. */
   public TestDevice addDevice(int deviceId, Role role, Medium... media) {
     Member member =
-        new Member(deviceId, "device-" + deviceId, role, new Position(0, 0), List.of("all"));
+        new Member(deviceId, "device-" + deviceId, role, new Position(0, 0), List.of(talkgroup));
     TestDevice device = new TestDevice(this, devices.size(), member, Set.of(media), random.split());
     devices.add(device);
     return device;

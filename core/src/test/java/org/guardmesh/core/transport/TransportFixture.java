@@ -133,8 +133,7 @@ public final class TransportFixture {
     gradient = new CommandGradient(context, link, airtime);
     RoutingService routing = routings.get(OWN_ID);
     CommandSites sites =
-        new CommandSites(
-            context, link, routing.getFlooder(), gradient, stacks.get(OWN_ID).keyring());
+        new CommandSites(context, routing.getFlooder(), gradient, stacks.get(OWN_ID).keyring());
     transport =
         new Transport(
             context,

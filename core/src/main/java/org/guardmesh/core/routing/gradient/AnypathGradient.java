@@ -81,9 +81,7 @@ public final class AnypathGradient {
     for (Neighbor neighbor : link.getNeighbors(Medium.RADIO)) {
       GradientAdvert advert = adverts.find(neighbor);
       int linkCost = neighbor.getStableCost();
-      if (advert != null
-          && linkCost != CommandGradient.NO_PATH
-          && !ticks.isStale(advert.sequence(), nowUs)) {
+      if (advert != null && linkCost != CommandGradient.NO_PATH && !ticks.isStale(advert, nowUs)) {
         candidates.add(advert.anypathCost(), predictDelivery(linkCost));
       }
     }

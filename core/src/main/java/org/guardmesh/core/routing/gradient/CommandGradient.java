@@ -30,11 +30,6 @@ import org.jspecify.annotations.Nullable;
 public final class CommandGradient {
   public static final int NO_PATH = Neighbor.UNUSABLE_COST;
 
-  private static final long RELAY_SCREEN_TIMEOUT_US = 6_000_000;
-
-  /** Over two LAN beacon intervals. Until then, a wired radio without its cable discards media. */
-  private static final long WIRED_RADIO_SCREEN_TIMEOUT_US = 1_200_000;
-
   private static final long UPLINK_TIMEOUT_US = 700_000;
   private static final long UPLINK_TIMEOUT_PER_COST_US = 3_000;
   private static final int MAX_UPLINK_DETOUR_COST = 48 * Neighbor.UNIT_COST;
@@ -77,6 +72,7 @@ public final class CommandGradient {
   private final AdvertTable adverts = new AdvertTable();
 
   private final CommandTicks ticks = new CommandTicks();
+  private final LanMembers lanMembers;
   private final AdvertTrigger trigger;
   private final FloodGradient flood;
   private final PathHeadroom pathHeadroom;
@@ -100,6 +96,7 @@ public final class CommandGradient {
     anypath = new AnypathGradient(context, link, this::isCommand, this::getMeshPathAgeUs);
     this.context = context;
     this.link = link;
+    lanMembers = new LanMembers(context, link);
     trigger = new AdvertTrigger(context, link, this::advertiseIfChanged);
     flood = new FloodGradient(context, link, this::isCommand);
     link.register(GradientAdvert.TYPE, this::onAdvert);
@@ -110,6 +107,21 @@ public final class CommandGradient {
   /** Returns whether this node is a screen, or a relay or wired radio that hears one. */
   public boolean isCommand() {
     return context.getConfig().role() == Role.SCREEN || context.getNowUs() < screenExpiryUs;
+  }
+
+  public LanMembers getLanMembers() {
+    return lanMembers;
+  }
+
+  /** Returns whether the mesh path ends at a LAN on which relay {@code relayId} is not heard. */
+  public boolean isRelayMissing(int relayId) {
+    return ticks.getPathSite().missingRelayIds().contains(relayId);
+  }
+
+  /** Returns whether {@link #isRelayMissing} holds for all enrolled relays, and there is one. */
+  public boolean areAllRelaysMissing() {
+    List<Integer> missingIds = ticks.getPathSite().missingRelayIds();
+    return !missingIds.isEmpty() && missingIds.containsAll(lanMembers.listEnrolledIds(Role.RELAY));
   }
 
   /** Returns whether radio and LAN links alone lead to command. */
@@ -205,7 +217,7 @@ public final class CommandGradient {
    * sequence} on it.
    */
   public void startFlood(int source, int sequence) {
-    flood.originate(new CostFlood(ticks.advance(), 0, source, sequence));
+    flood.originate(new CostFlood(ticks.advance(lanMembers.describeSite()), 0, source, sequence));
   }
 
   /**
@@ -282,8 +294,7 @@ public final class CommandGradient {
     if (advert == null || path == CommandPath.UPLINK) {
       return advert == null ? NO_PATH : advert.uplinkCost();
     }
-    return advert.nextHopId() == context.getDeviceId()
-            || ticks.isStale(advert.sequence(), context.getNowUs())
+    return advert.nextHopId() == context.getDeviceId() || ticks.isStale(advert, context.getNowUs())
         ? NO_PATH
         : advert.meshCost();
   }
@@ -382,19 +393,18 @@ public final class CommandGradient {
     if (advert.uplinkCost() != NO_PATH) {
       uplinkConfirmedUs = Math.max(uplinkConfirmedUs, context.getNowUs() - advert.uplinkAgeUs());
     }
-    if (advert.meshCost() == 0 && sender.getMedium() == Medium.LAN && isGateway()) {
-      screenExpiryUs =
-          context.getNowUs()
-              + (context.getConfig().role() == Role.RELAY
-                  ? RELAY_SCREEN_TIMEOUT_US
-                  : WIRED_RADIO_SCREEN_TIMEOUT_US);
+    if (advert.meshCost() == 0
+        && sender.getMedium() == Medium.LAN
+        && isGateway()
+        && !advert.site().missingRelayIds().contains(context.getDeviceId())) {
+      screenExpiryUs = context.getNowUs() + LanMembers.TIMEOUT_US;
     }
     boolean hasPath = advert.meshCost() != NO_PATH && sender.getStableCost() != NO_PATH;
     if (isTickSource()) {
       // After all screens were down, only the guards remember how far the counter had got.
       ticks.catchUp(advert.sequence());
     } else if (hasPath) {
-      ticks.onTick(advert.sequence(), context.getNowUs());
+      ticks.onTick(advert, context.getNowUs());
       followTick(advert, context.getNowUs());
     }
   }
@@ -404,18 +414,18 @@ public final class CommandGradient {
    * detour's. Dropping the neighbors with stale ticks takes one pass instead.
    */
   private void followTick(GradientAdvert advert, long nowUs) {
-    int tick = advert.sequence();
+
     int previousCost = meshCost;
     if (meshCost == NO_PATH || isCommand()) {
-      ticks.onPathTick(tick, nowUs);
+      ticks.onPathTick(advert, nowUs);
       updateCosts();
-    } else if (advert.meshCost() < meshCost && ticks.isFresherThanPath(tick)) {
-      ticks.onPathTick(tick, nowUs);
-    } else if (ticks.revealsBreak(tick, link.getBeaconIntervalUs(), nowUs)) {
+    } else if (advert.meshCost() < meshCost && ticks.isFresherThanPath(advert)) {
+      ticks.onPathTick(advert, nowUs);
+    } else if (ticks.revealsBreak(advert, link.getBeaconIntervalUs(), nowUs)) {
       context
           .getCounters(GradientCounter.class)
           .increment(GradientCounter.GRADIENT_BREAKS_DETECTED);
-      ticks.onBreak(tick, nowUs);
+      ticks.onBreak(advert, nowUs);
       updateCosts();
     }
     if (AdvertTrigger.isSignificant(previousCost, meshCost)) {
@@ -463,7 +473,7 @@ public final class CommandGradient {
 
   private GradientAdvert createAdvert(Medium medium) {
     trigger.onAdvertised(meshCost);
-    int tick = isTickSource() ? ticks.advance() : ticks.getPathTick();
+    int tick = isTickSource() ? ticks.advance(lanMembers.describeSite()) : ticks.getPathTick();
     // On the LAN only a screen advertises 0, so two wired radios cannot take each other for one.
     int minCost = medium == Medium.LAN && isGateway() ? Neighbor.LAN_COST : 0;
     return new GradientAdvert(
@@ -475,7 +485,8 @@ public final class CommandGradient {
         context.getNowUs() - uplinkConfirmedUs,
         anypath.getCost(),
         pathHeadroom.getHeadroom(),
-        pathHeadroom.getLevel());
+        pathHeadroom.getLevel(),
+        ticks.getPathSite());
   }
 
   public AnypathGradient getAnypath() {

@@ -13,6 +13,7 @@ import org.guardmesh.core.wire.WireWriter;
  * @param loadedCost the mesh cost with each link weighted by its sender's load
  * @param uplinkAgeUs how long ago a guard last vouched for its own uplink, as far as the sender
  *     knows
+ * @param site the origin of {@code sequence}
  */
 record GradientAdvert(
     int sequence,
@@ -23,7 +24,8 @@ record GradientAdvert(
     long uplinkAgeUs,
     int anypathCost,
     double headroom,
-    double level)
+    double level,
+    Site site)
     implements Message {
   private static final long AGE_UNIT_US = 20_000;
   private static final double HEADROOM_SCALE = 200;
@@ -41,7 +43,8 @@ record GradientAdvert(
                   reader.readU8() * AGE_UNIT_US,
                   reader.readU16(),
                   (byte) reader.readU8() / HEADROOM_SCALE,
-                  reader.readU8() / LEVEL_SCALE));
+                  reader.readU8() / LEVEL_SCALE,
+                  Site.decode(reader)));
 
   /** Returns a copy whose mesh and loaded costs are higher by {@code increase}. */
   GradientAdvert raise(int increase) {
@@ -55,7 +58,8 @@ record GradientAdvert(
         uplinkAgeUs,
         anypathCost,
         headroom,
-        level);
+        level,
+        site);
   }
 
   @Override
@@ -74,5 +78,6 @@ record GradientAdvert(
     writer.writeU16(anypathCost);
     writer.writeU8((int) Math.round(Math.max(-0.6, headroom) * HEADROOM_SCALE));
     writer.writeU8((int) Math.round(level * LEVEL_SCALE));
+    site.encode(writer);
   }
 }

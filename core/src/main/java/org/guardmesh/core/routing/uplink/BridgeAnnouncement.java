@@ -10,8 +10,11 @@ import org.guardmesh.core.wire.WireWriter;
  *
  * @param ageUs the time since the bridge itself announced it; rounded up on the wire, so that a
  *     copy which loops back never looks newer
+ * @param hasMeshPath whether the bridge has a mesh path to a screen, and serves a relay that is not
+ *     on its LAN
  */
-record BridgeAnnouncement(int bridgeId, PathGrade grade, int hopCount, long ageUs)
+record BridgeAnnouncement(
+    int bridgeId, PathGrade grade, int hopCount, long ageUs, boolean hasMeshPath)
     implements Message {
   static final MessageType<BridgeAnnouncement> TYPE =
       new MessageType<>(75, BridgeAnnouncement::decode);
@@ -20,7 +23,11 @@ record BridgeAnnouncement(int bridgeId, PathGrade grade, int hopCount, long ageU
 
   private static BridgeAnnouncement decode(WireReader reader) {
     return new BridgeAnnouncement(
-        reader.readU16(), PathGrade.decode(reader), reader.readU8(), reader.readU8() * AGE_UNIT_US);
+        reader.readU16(),
+        PathGrade.decode(reader),
+        reader.readU8(),
+        reader.readU8() * AGE_UNIT_US,
+        reader.getRemaining() > 0 && reader.readU8() != 0);
   }
 
   @Override
@@ -34,5 +41,8 @@ record BridgeAnnouncement(int bridgeId, PathGrade grade, int hopCount, long ageU
     grade.encode(writer);
     writer.writeU8(hopCount);
     writer.writeU8((int) Math.min(0xff, ageUs / AGE_UNIT_US + 2));
+    if (hasMeshPath) {
+      writer.writeU8(1);
+    }
   }
 }

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Elects the guard whose uplink carries the broadcasts of a radio component that has no mesh path
- * to command. Beacons spread the best known bridge, and any other bridge that hears of it resigns.
+ * to command, or whose screens share no LAN with a relay. Beacons spread the best known bridge, and
+ * any other bridge that hears of it resigns.
  */
 final class BridgeElection {
   /** A bridge expires after this time without an announcement, plus an allowance for each hop. */
@@ -40,9 +41,11 @@ final class BridgeElection {
   private long leaderOriginUs;
   private long confirmedUntilUs;
   private long isolatedUs = -LINGER_US;
+  private long neededUs = -LINGER_US;
   private long electionUs = Timer.NEVER;
   private PathGrade ownGrade = PathGrade.DOWN;
   private boolean isBridge;
+  private boolean hasMeshPath;
 
   BridgeElection(NodeContext context, LinkLayer link) {
     this.context = context;
@@ -77,18 +80,22 @@ final class BridgeElection {
     confirmedUntilUs = Math.max(confirmedUntilUs, nowUs + CONFIRMATION_TIMEOUT_US);
   }
 
-  void update(boolean isIsolated, @Nullable RelayPath path, long nowUs) {
+  void update(boolean isIsolated, boolean needsBridge, @Nullable RelayPath path, long nowUs) {
     PathGrade grade =
         path == null ? PathGrade.DOWN : nowUs < confirmedUntilUs ? path.getGrade() : PathGrade.POOR;
     ownGrade = grade;
     if (isIsolated) {
       isolatedUs = nowUs;
     }
+    if (needsBridge) {
+      neededUs = nowUs;
+      hasMeshPath = !isIsolated;
+    }
     if (isBridge && grade == PathGrade.DOWN) {
       resign(nowUs);
     }
-    isBridge &= nowUs - isolatedUs < LINGER_US;
-    if (isBridge || !isIsolated || grade.compareTo(getLeaderGrade(nowUs)) >= 0) {
+    isBridge &= nowUs - neededUs < LINGER_US;
+    if (isBridge || !needsBridge || grade.compareTo(getLeaderGrade(nowUs)) >= 0) {
       electionUs = Timer.NEVER;
       return;
     }
@@ -130,14 +137,20 @@ final class BridgeElection {
   /** Returns what this guard's beacon says, or null. */
   @Nullable BridgeAnnouncement createAnnouncement(long nowUs) {
     if (isBridge) {
-      return new BridgeAnnouncement(context.getDeviceId(), ownGrade, 0, 0);
+      return new BridgeAnnouncement(context.getDeviceId(), ownGrade, 0, 0, hasMeshPath);
     }
     BridgeAnnouncement current = findLeader(nowUs);
-    if (current == null || current.hopCount() >= MAX_HOP_COUNT || nowUs - isolatedUs > LINGER_US) {
+    if (current == null
+        || current.hopCount() >= MAX_HOP_COUNT
+        || (!current.hasMeshPath() && nowUs - isolatedUs > LINGER_US)) {
       return null;
     }
     return new BridgeAnnouncement(
-        current.bridgeId(), current.grade(), current.hopCount() + 1, nowUs - leaderOriginUs);
+        current.bridgeId(),
+        current.grade(),
+        current.hopCount() + 1,
+        nowUs - leaderOriginUs,
+        current.hasMeshPath());
   }
 
   /**
@@ -146,7 +159,7 @@ final class BridgeElection {
   private void resign(long nowUs) {
     isBridge = false;
     if (findLeader(nowUs) == null) {
-      leader = new BridgeAnnouncement(context.getDeviceId(), PathGrade.DOWN, 0, 0);
+      leader = new BridgeAnnouncement(context.getDeviceId(), PathGrade.DOWN, 0, 0, hasMeshPath);
       leaderOriginUs = nowUs;
       link.requestBeacon(Medium.RADIO);
     }

@@ -18,7 +18,7 @@ final class GuardUplink implements LinkLayer.BeaconSource {
   private enum Mode {
     /** Its link carries the broadcasts of its radio component. */
     BRIDGE,
-    /** Its radio component has neither a mesh path to command nor a usable bridge. */
+    /** Its radio component needs a bridge, and has no usable one. */
     SEARCH,
     /** It has media for command. */
     ACTIVE,
@@ -85,6 +85,7 @@ final class GuardUplink implements LinkLayer.BeaconSource {
   private @Nullable RelayPath selected;
 
   private boolean isOffered;
+  private boolean isIsolated;
   private long activeEndUs;
   private long isolationStartUs = Timer.NEVER;
   private long searchStartUs = Timer.NEVER;
@@ -123,7 +124,8 @@ final class GuardUplink implements LinkLayer.BeaconSource {
 
   @Override
   public boolean needsEveryBeacon() {
-    return mode != Mode.OFF;
+    // All guards search for as long as all relays are down.
+    return mode != Mode.OFF && (mode != Mode.SEARCH || isIsolated || proberElection.isProber());
   }
 
   @Override
@@ -153,8 +155,7 @@ final class GuardUplink implements LinkLayer.BeaconSource {
   private void onReply(Neighbor sender, ProbeReply reply) {
     for (RelayPath path : paths) {
       if (sender.getMedium() == Medium.UPLINK && path.getAddress() == sender.getAddress()) {
-        Neighbor previousRelay = path.getRelay();
-        boolean isNewPeer = previousRelay != sender;
+        boolean isNewPeer = paths.stream().noneMatch(other -> other.leadsTo(sender));
         path.onReply(sender, reply, context.getNowUs());
         port.adaptRate(sender, path.isCongested(), path.getRoundTripUs());
         if (reply.holdsVideo()) {
@@ -164,9 +165,7 @@ final class GuardUplink implements LinkLayer.BeaconSource {
           bridgeElection.onReply(context.getNowUs());
         }
         if (isNewPeer) {
-          if (previousRelay != null) {
-            port.setBridge(previousRelay, false);
-          }
+
           // The relay accepts nothing from this guard until it has an echo.
           sendProbe(path);
         }
@@ -180,9 +179,7 @@ final class GuardUplink implements LinkLayer.BeaconSource {
     boolean isAttached =
         context.getHost().isUplinkAttached() && !context.getConfig().relayAddresses().isEmpty();
     long pathAgeUs = gradient.getMeshPathAgeUs();
-    boolean isIsolated = pathAgeUs > ISOLATION_TIMEOUT_US || hasLostOutboundLinks();
-    isolationStartUs = isIsolated ? Math.min(isolationStartUs, nowUs) : Timer.NEVER;
-    port.setRoutable(isolationStartUs <= nowUs - ROUTING_DELAY_US);
+    isIsolated = pathAgeUs > ISOLATION_TIMEOUT_US || hasLostOutboundLinks();
     port.removeSilentPeers();
     proberElection.update(isAttached, nowUs);
     for (RelayPath path : paths) {
@@ -194,8 +191,12 @@ final class GuardUplink implements LinkLayer.BeaconSource {
       }
     }
     select(isAttached, nowUs);
-    bridgeElection.update(isIsolated, selected, nowUs);
-    mode = isAttached ? chooseMode(isIsolated, nowUs) : Mode.OFF;
+    boolean needsBridge =
+        isIsolated || gradient.areAllRelaysMissing() || paths.stream().anyMatch(this::leadsOffSite);
+    isolationStartUs = needsBridge ? Math.min(isolationStartUs, nowUs) : Timer.NEVER;
+    port.setRoutable(isolationStartUs <= nowUs - ROUTING_DELAY_US);
+    bridgeElection.update(isIsolated, needsBridge, selected, nowUs);
+    mode = isAttached ? chooseMode(needsBridge, nowUs) : Mode.OFF;
     updateBridgePeers();
     updateOffer(nowUs);
 
@@ -212,6 +213,15 @@ final class GuardUplink implements LinkLayer.BeaconSource {
     if (mode != Mode.OFF) {
       sendDueProbes(nowUs);
     }
+  }
+
+  /** Returns whether {@code path} works, and its relay is not on the LAN at the mesh path's end. */
+  private boolean leadsOffSite(RelayPath path) {
+    Neighbor relay = path.getRelay();
+    return !isIsolated
+        && relay != null
+        && path.getGrade() != PathGrade.DOWN
+        && (!path.reachesCommand() || gradient.isRelayMissing(relay.getId()));
   }
 
   /**
@@ -233,11 +243,11 @@ final class GuardUplink implements LinkLayer.BeaconSource {
     return lostCount >= MIN_LOST_LINK_COUNT && 3 * lostCount >= heardCount;
   }
 
-  private Mode chooseMode(boolean isIsolated, long nowUs) {
+  private Mode chooseMode(boolean needsBridge, long nowUs) {
     if (bridgeElection.isBridge()) {
       return Mode.BRIDGE;
     }
-    if (!isIsolated || bridgeElection.getLeaderGrade(nowUs).compareTo(PathGrade.POOR) < 0) {
+    if (!needsBridge || bridgeElection.getLeaderGrade(nowUs).compareTo(PathGrade.POOR) < 0) {
       searchStartUs = Timer.NEVER;
     } else if (searchStartUs == Timer.NEVER) {
       long maxDelayUs =
@@ -280,13 +290,18 @@ final class GuardUplink implements LinkLayer.BeaconSource {
 
   /** A bridge uses a second relay too, because a failover on a choked cell takes seconds. */
   private void updateBridgePeers() {
+    for (Neighbor bridge : List.copyOf(port.getBridges())) {
+      if (paths.stream().noneMatch(path -> bridge.equals(path.getRelay()))) {
+        port.setBridge(bridge, false);
+      }
+    }
     int spareCount = 1;
     for (RelayPath path : paths) {
       Neighbor relay = path.getRelay();
       boolean isBridge =
           mode == Mode.BRIDGE
               && path.getGrade() != PathGrade.DOWN
-              && (path == selected || spareCount-- > 0);
+              && (path == selected || spareCount-- > 0 || leadsOffSite(path));
       if (relay != null && isBridge != port.getBridges().contains(relay)) {
         port.setBridge(relay, isBridge);
         // The probe's flag tells the relay.
@@ -313,12 +328,28 @@ final class GuardUplink implements LinkLayer.BeaconSource {
       }
     }
     for (RelayPath path : paths) {
+      if (isSpareAddress(path)) {
+        continue;
+      }
       long intervalUs = getProbeIntervalUs(path);
       if (nowUs >= path.getProbeDueUs(intervalUs)) {
         sendProbe(path);
       }
       timer.scheduleNoLaterThan(path.getProbeDueUs(intervalUs));
     }
+  }
+
+  /**
+   * Returns whether the relay of {@code path} answers at another address. Each end has one address
+   * for its peer, so a probe of {@code path} would divert the traffic.
+   */
+  private boolean isSpareAddress(RelayPath path) {
+    return paths.stream()
+        .anyMatch(
+            other ->
+                other != path
+                    && other.getGrade() != PathGrade.DOWN
+                    && path.leadsTo(other.getRelay()));
   }
 
   private long getProbeIntervalUs(RelayPath path) {
@@ -338,7 +369,7 @@ final class GuardUplink implements LinkLayer.BeaconSource {
       intervalUs =
           switch (mode) {
             case BRIDGE -> (path.isCongested() ? 2 : 1) * BRIDGE_PROBE_INTERVAL_US;
-            case SEARCH -> getSearchIntervalUs();
+            case SEARCH -> (isIsolated ? 1 : 2) * getSearchIntervalUs();
             // Hundreds of guards may go live at once in one choked cell.
             case ACTIVE -> Math.max(STANDBY_PROBE_INTERVAL_US / 2, 2 * path.getRoundTripUs());
             case STANDBY, OFF -> isFast ? STANDBY_PROBE_INTERVAL_US : MAX_PROBE_INTERVAL_US;

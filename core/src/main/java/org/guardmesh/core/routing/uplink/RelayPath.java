@@ -1,6 +1,7 @@
 package org.guardmesh.core.routing.uplink;
 
 import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.link.RoundTripStep;
 import org.guardmesh.core.link.UplinkPacer;
 import org.guardmesh.core.platform.Counters;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,7 @@ final class RelayPath {
   private final long[] sentUs = new long[HISTORY_SIZE];
   private final long[] recentRoundTripsUs = new long[RECENT_SAMPLE_COUNT];
 
+  private final RoundTripStep step = new RoundTripStep();
   private @Nullable Neighbor relay;
   private boolean reachesCommand;
   private int sentCount;
@@ -73,9 +75,14 @@ final class RelayPath {
     return address;
   }
 
-  /** Returns the relay's current boot, or null if it has not answered recently. */
+  /** Returns the relay's current boot, or null unless it was last heard at this path's address. */
   @Nullable Neighbor getRelay() {
-    return relay == null || relay.isRemoved() ? null : relay;
+    return relay == null || relay.isRemoved() || relay.getAddress() != address ? null : relay;
+  }
+
+  /** Returns whether {@code peer} sent the last reply. One relay can have several addresses. */
+  boolean leadsTo(@Nullable Neighbor peer) {
+    return relay != null && relay.equals(peer);
   }
 
   boolean reachesCommand() {
@@ -222,6 +229,10 @@ final class RelayPath {
       minimumUs = sampleUs;
     }
     minimumUs = Math.min(minimumUs, sampleUs);
+    if (step.addSample(sampleUs, isCongested(), nowUs)) {
+      minimumUs = step.getMinimumUs();
+      previousMinimumUs = minimumUs;
+    }
   }
 
   private long getSentUs(int age) {

@@ -15,6 +15,10 @@ public final class UplinkService {
 
     long getMeshPathAgeUs();
 
+    boolean isRelayMissing(int relayId);
+
+    boolean areAllRelaysMissing();
+
     void setUplink(@Nullable Neighbor relay, long roundTripUs);
   }
 
@@ -36,6 +40,16 @@ public final class UplinkService {
           @Override
           public long getMeshPathAgeUs() {
             return gradient.getMeshPathAgeUs();
+          }
+
+          @Override
+          public boolean isRelayMissing(int relayId) {
+            return gradient.isRelayMissing(relayId);
+          }
+
+          @Override
+          public boolean areAllRelaysMissing() {
+            return gradient.areAllRelaysMissing();
           }
 
           @Override

@@ -59,6 +59,15 @@ final class Camera {
     return publisher.getStream();
   }
 
+  /**
+   * Restarts the camera if {@link Publisher#needsNewStream}, and returns the new stream or null.
+   */
+  @Nullable Stream renewStream(VideoFrame frame) throws RefusedException {
+    return publisher != null && publisher.needsNewStream(frame)
+        ? start(publisher.getStream().getState().getLabel())
+        : null;
+  }
+
   void stop() {
     if (publisher != null) {
       publisher.stop();

@@ -128,6 +128,13 @@ final class Publisher {
     return stream;
   }
 
+  /**
+   * Returns whether {@code frame} is in order, and this stream has no chunk sequences left for it.
+   */
+  boolean needsNewStream(VideoFrame frame) {
+    return frame.number() > lastNumber && writer.isExhausted();
+  }
+
   void stop() {
     announcementTimer.cancel();
     refreshTimer.cancel();

@@ -108,6 +108,10 @@ public final class VideoService implements VideoApi, Transport.Listener {
 
   @Override
   public void publishFrame(VideoFrame frame) throws RefusedException {
+    Stream renewed = camera.renewStream(frame);
+    if (renewed != null) {
+      onStreamUpdated(renewed);
+    }
     camera.publish(frame);
   }
 

@@ -44,6 +44,11 @@ public final class SourceClock {
 
   /** Returns a lower bound on a symbol's capture time, or {@link Neighbor#UNKNOWN_TIME}. */
   public long boundCaptureUs(Neighbor sender, BurstHeader burst, long nowUs) {
+    if (toLocalTimeUs(burst.chunk().sourceTimeUs()) > nowUs) {
+      // A capture in the future shows that a clock has exceeded the drift allowance.
+      hasSample = false;
+      acceptedUs = Timer.DISTANT_PAST_US;
+    }
     long localUs = sender.toLocalTimeUs(burst.senderCaptureUs());
     if (localUs != Neighbor.UNKNOWN_TIME
         && localUs <= nowUs

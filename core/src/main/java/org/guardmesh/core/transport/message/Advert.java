@@ -34,7 +34,7 @@ public record Advert(
    * at {@code MAX_SEQUENCE - 1}. {@link Join} and {@link Solicit} can name the successor of the
    * newest chunk, so they are bounded at {@code MAX_SEQUENCE}.
    */
-  static final int MAX_SEQUENCE = 1 << 27;
+  public static final int MAX_SEQUENCE = 1 << 27;
 
   private static final int LIFETIME_UNIT_US = 8_000;
 

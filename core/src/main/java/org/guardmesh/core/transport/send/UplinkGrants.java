@@ -44,8 +44,9 @@ public final class UplinkGrants {
         header.isKeyframe() && header.hasMore() ? 0 : symbolCount * header.getSymbolBytes();
     // A guard's own estimate also counts the probes that are still overdue.
     long roundTripUs = Math.max(port.getRoundTripUs(peer), gradient.getUplinkRoundTripUs());
-    return airtimeByPeer
-        .computeIfAbsent(peer, unused -> new UplinkAirtime(roundTripUs))
-        .tryGrant(rank, byteCount, roundTripUs, nowUs);
+    UplinkAirtime airtime =
+        airtimeByPeer.computeIfAbsent(peer, unused -> new UplinkAirtime(roundTripUs));
+    airtime.setOnlyPath(gradient.isCommand() || !gradient.hasMeshPath());
+    return airtime.tryGrant(rank, byteCount, roundTripUs, nowUs);
   }
 }

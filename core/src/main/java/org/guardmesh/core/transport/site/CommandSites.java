@@ -1,24 +1,30 @@
 package org.guardmesh.core.transport.site;
 
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.guardmesh.core.crypto.Keyring;
-import org.guardmesh.core.link.LinkLayer;
-import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
-import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.routing.Flooder;
 import org.guardmesh.core.routing.gradient.CommandGradient;
+import org.guardmesh.core.routing.gradient.LanMembers;
 
 /**
- * Tells a screen whether command is split: whether the mesh reaches a screen that is not on its
- * LAN, because a cable is out or there is a second command post.
+ * Tells a screen whether command is split: whether some screen does not hear another running one on
+ * its LAN, because a cable is out, a link works one way, or there is a second command post.
  *
  * <p>A pushed chunk stops at the nearest screen and reaches the others over the LAN, so a split
  * command cannot rely on push. The lowest screen of each LAN, or <i>site</i>, floods a {@link
  * SiteAnnouncement}, at intervals that double from each change, unless every enrolled screen is on
- * that LAN. See journal/split-command.md.
+ * that LAN. So does a screen that hears other screens than the lowest does. See
+ * journal/split-command.md.
  */
 public final class CommandSites {
   private static final long CHECK_INTERVAL_US = 500_000;
@@ -27,77 +33,89 @@ public final class CommandSites {
   /** Outlasts two lost announcements, and a short partition between the sites. */
   private static final long SPLIT_TIMEOUT_US = 30_000_000;
 
-  /** More than two LAN beacon intervals. */
-  private static final long LAN_TIMEOUT_US = 1_200_000;
+  /** More than one LAN beacon interval. */
+  private static final long BOOT_DELAY_US = 700_000;
+
+  /** The time in which a lower screen notices the same change of the LAN, and announces it. */
+  private static final long DEFERRAL_US = 1_000_000;
+
+  private record Received(SiteAnnouncement announcement, long timeUs) {}
 
   private final NodeContext context;
-  private final LinkLayer link;
   private final Flooder flooder;
   private final CommandGradient gradient;
+  private final LanMembers lan;
   private final Keyring keyring;
   private final Timer timer;
-  private int remoteScreenId;
-  private long remoteScreenUs = Timer.DISTANT_PAST_US;
-  private int lanScreenCount;
+  private final Map<Integer, Received> receivedByOrigin = new HashMap<>();
+
+  /**
+   * The origins in {@link #receivedByOrigin} that have not been on the LAN since they announced.
+   */
+  private final Set<Integer> remoteIds = new HashSet<>();
+
+  private SiteAnnouncement current = new SiteAnnouncement(false, List.of());
+  private boolean isSplit;
+  private long announcedUs = Timer.DISTANT_PAST_US;
+  private long changedUs = Timer.DISTANT_PAST_US;
   private long intervalUs = CHECK_INTERVAL_US;
   private long nextAnnouncementUs;
 
   public CommandSites(
-      NodeContext context,
-      LinkLayer link,
-      Flooder flooder,
-      CommandGradient gradient,
-      Keyring keyring) {
+      NodeContext context, Flooder flooder, CommandGradient gradient, Keyring keyring) {
     this.gradient = gradient;
     this.context = context;
-    this.link = link;
     this.flooder = flooder;
     this.keyring = keyring;
+    lan = gradient.getLanMembers();
     timer = context.createTimer(this::announceIfDue);
     flooder.register(
         SiteAnnouncement.TYPE,
-        (origin, message, sender, cost, isFirstCopy) -> onAnnouncement(origin, isFirstCopy));
+        (origin, message, sender, cost, isFirstCopy) ->
+            onAnnouncement(origin, message, isFirstCopy));
     if (context.getConfig().role() == Role.SCREEN) {
-      timer.scheduleAt(context.getNowUs() + LAN_TIMEOUT_US);
+      timer.scheduleAt(context.getNowUs() + BOOT_DELAY_US);
     }
   }
 
   /** Returns whether streams reach this node by push, so that it need not join their trees. */
   public boolean isServedByPush() {
-    return gradient.isCommand() && !isSplit();
+    return gradient.isCommand() && !isSplit;
   }
 
-  /** Returns whether this node is a screen that has recently heard of one outside its LAN. */
-  private boolean isSplit() {
-    return context.getNowUs() - remoteScreenUs < SPLIT_TIMEOUT_US;
-  }
-
-  private void onAnnouncement(int origin, boolean isFirstCopy) {
-    if (isFirstCopy
-        && keyring.isCommand(origin)
-        && context.getConfig().role() == Role.SCREEN
-        && !isOnLan(origin)) {
-      if (!isSplit()) {
-        resetInterval();
-      }
-      remoteScreenId = origin;
-      remoteScreenUs = context.getNowUs();
+  private void onAnnouncement(int origin, SiteAnnouncement announcement, boolean isFirstCopy) {
+    if (!isFirstCopy || !keyring.isCommand(origin) || context.getConfig().role() != Role.SCREEN) {
+      return;
+    }
+    receivedByOrigin.put(origin, new Received(announcement, context.getNowUs()));
+    if (!lan.contains(origin)) {
+      remoteIds.add(origin);
+    }
+    updateSplit();
+    if (omitsThisScreen(announcement)
+        && !announcement.hasRemoteScreen()
+        && !current.screenIds().isEmpty()) {
+      // The origin relies on push until it learns of this site.
+      resetInterval();
+      timer.scheduleAt(context.getNowUs());
     }
   }
 
-  private boolean isOnLan(int deviceId) {
-    Neighbor neighbor = link.findNeighbor(Medium.LAN, deviceId);
-    return neighbor != null && isHeard(neighbor);
+  private boolean omitsThisScreen(SiteAnnouncement announcement) {
+    return !announcement.screenIds().contains(context.getDeviceId());
   }
 
-  private boolean isHeard(Neighbor neighbor) {
-    return context.getNowUs() - neighbor.getLastHeardUs() < LAN_TIMEOUT_US;
+  /** A camera obeys the last demand, so all screens leave push if one does. */
+  private void updateSplit() {
+    receivedByOrigin
+        .values()
+        .removeIf(received -> context.getNowUs() - received.timeUs() >= SPLIT_TIMEOUT_US);
+    remoteIds.removeIf(id -> !receivedByOrigin.containsKey(id) || lan.contains(id));
+    isSplit = !remoteIds.isEmpty() || hasReceived(SiteAnnouncement::hasRemoteScreen);
   }
 
-  private long countEnrolledScreens() {
-    return keyring.getRoster().listMembers().stream()
-        .filter(member -> keyring.isCommand(member.id()))
-        .count();
+  private boolean hasReceived(Predicate<SiteAnnouncement> predicate) {
+    return receivedByOrigin.values().stream().map(Received::announcement).anyMatch(predicate);
   }
 
   private void resetInterval() {
@@ -108,27 +126,35 @@ public final class CommandSites {
   private void announceIfDue() {
     long nowUs = context.getNowUs();
     timer.scheduleAt(nowUs + CHECK_INTERVAL_US);
-    if (isSplit() && isOnLan(remoteScreenId)) {
-      remoteScreenUs = Timer.DISTANT_PAST_US;
-    }
-    int screenCount = 0;
-    boolean isLowest = true;
-    for (Neighbor neighbor : link.getNeighbors(Medium.LAN)) {
-      if (isHeard(neighbor) && keyring.isCommand(neighbor.getId())) {
-        screenCount++;
-        isLowest &= neighbor.getId() >= context.getDeviceId();
-      }
-    }
-    if (screenCount < lanScreenCount) {
+    updateSplit();
+    SiteAnnouncement previous = current;
+    current = new SiteAnnouncement(!remoteIds.isEmpty(), lan.listScreenIds());
+    boolean hasChanged = !previous.screenIds().isEmpty() && !current.equals(previous);
+    if (hasChanged) {
+      changedUs = nowUs;
       resetInterval();
     }
-    lanScreenCount = screenCount;
-    if (isLowest && nowUs >= nextAnnouncementUs) {
-      if (screenCount + 1 < countEnrolledScreens()) {
-        flooder.flood(TrafficClass.SIGNAL, new SiteAnnouncement(), Flooder.UNLIMITED_HOPS);
-      }
+    boolean isCorrection = hasChanged && nowUs - announcedUs < SPLIT_TIMEOUT_US;
+    if (isCorrection || (context.getNowUs() >= nextAnnouncementUs && isAnnouncer(nowUs))) {
+      flooder.flood(TrafficClass.SIGNAL, current, Flooder.UNLIMITED_HOPS);
+      announcedUs = nowUs;
       nextAnnouncementUs = nowUs + intervalUs;
       intervalUs = Math.min(2 * intervalUs, MAX_ANNOUNCEMENT_INTERVAL_US);
     }
+  }
+
+  /** Returns whether another screen may need to learn of this one, and no lower one tells it. */
+  private boolean isAnnouncer(long nowUs) {
+    List<Integer> screenIds = current.screenIds();
+    List<Integer> lowerIds =
+        screenIds.stream().filter(id -> id < context.getDeviceId()).collect(Collectors.toList());
+    if (hasReceived(other -> omitsThisScreen(other) && other.screenIds().containsAll(lowerIds))) {
+      return true;
+    }
+    return !screenIds.equals(lan.listEnrolledIds(Role.SCREEN))
+        && (lowerIds.isEmpty() || nowUs - changedUs >= DEFERRAL_US)
+        && lowerIds.stream()
+            .map(receivedByOrigin::get)
+            .noneMatch(lower -> lower != null && lower.announcement().equals(current));
   }
 }

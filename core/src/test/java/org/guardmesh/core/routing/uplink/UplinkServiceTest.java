@@ -76,6 +76,16 @@ class UplinkServiceTest {
     }
 
     @Override
+    public boolean isRelayMissing(int relayId) {
+      return false;
+    }
+
+    @Override
+    public boolean areAllRelaysMissing() {
+      return false;
+    }
+
+    @Override
     public void setUplink(Neighbor relay, long roundTripUs) {
       offeredRelay = relay;
       offeredRoundTripUs = roundTripUs;

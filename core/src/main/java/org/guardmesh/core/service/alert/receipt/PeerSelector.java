@@ -115,7 +115,9 @@ public final class PeerSelector {
   /** Returns the routes to the screens other than this node. */
   List<Route> listScreenRoutes() {
     // The gradient is free to read, whereas listing the routes computes them all.
-    if (!gradient.isCommand() && gradient.getNextHop() == null) {
+    if (!gradient.isCommand()
+        && gradient.getNextHop() == null
+        && link.getUplinkPort().getBridges().isEmpty()) {
       return List.of();
     }
     return routing.listRoutes().stream()

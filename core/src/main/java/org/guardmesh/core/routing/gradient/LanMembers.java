@@ -1,0 +1,79 @@
+package org.guardmesh.core.routing.gradient;
+
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.guardmesh.core.crypto.Member;
+import org.guardmesh.core.crypto.Roster;
+import org.guardmesh.core.link.LinkLayer;
+import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Role;
+import org.jspecify.annotations.Nullable;
+
+/** Compares the devices that this node hears on its LAN with the roster. */
+public final class LanMembers {
+  /** More than two LAN beacon intervals. */
+  static final long TIMEOUT_US = 1_200_000;
+
+  private final NodeContext context;
+  private final LinkLayer link;
+  private final long bootUs;
+  private final Map<Role, List<Integer>> enrolledIdsByRole = new EnumMap<>(Role.class);
+  private @Nullable Roster cachedRoster;
+
+  LanMembers(NodeContext context, LinkLayer link) {
+    this.context = context;
+    this.link = link;
+    bootUs = context.getNowUs();
+  }
+
+  /** Returns whether {@code deviceId} is this node, or was recently heard on the LAN. */
+  public boolean contains(int deviceId) {
+    Neighbor neighbor = link.findNeighbor(Medium.LAN, deviceId);
+    return deviceId == context.getDeviceId()
+        || (neighbor != null && context.getNowUs() - neighbor.getLastHeardUs() < TIMEOUT_US);
+  }
+
+  /** Returns the IDs of the screens on the LAN, ascending. */
+  public List<Integer> listScreenIds() {
+    return listEnrolledIds(Role.SCREEN).stream()
+        .filter(this::contains)
+        .collect(Collectors.toList());
+  }
+
+  /** Returns the IDs of the unrevoked devices of {@code role}, ascending. */
+  public List<Integer> listEnrolledIds(Role role) {
+    Roster roster = link.getRoster();
+    if (!roster.equals(cachedRoster)) {
+      cachedRoster = roster;
+      enrolledIdsByRole.clear();
+    }
+    return enrolledIdsByRole.computeIfAbsent(
+        role,
+        unused ->
+            roster.listMembers().stream()
+                .filter(member -> member.role() == role && !roster.isRevoked(member.id()))
+                .map(Member::id)
+                .sorted()
+                .collect(Collectors.toList()));
+  }
+
+  /** Describes this node's LAN. No device counts as missing until it has had time to be heard. */
+  Site describeSite() {
+    if (context.getNowUs() - bootUs < TIMEOUT_US) {
+      return Site.COMPLETE;
+    }
+    List<Integer> screenIds = listScreenIds();
+    return new Site(
+        screenIds.isEmpty() || screenIds.equals(listEnrolledIds(Role.SCREEN))
+            ? 0
+            : screenIds.get(0),
+        listEnrolledIds(Role.RELAY).stream()
+            .filter(id -> !contains(id))
+            .limit(Site.MAX_RELAY_COUNT)
+            .collect(Collectors.toList()));
+  }
+}

@@ -1,0 +1,148 @@
+package org.guardmesh.core.routing.uplink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntConsumer;
+import org.guardmesh.core.platform.Datagram;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.Role;
+import org.guardmesh.core.service.alert.AlertApi;
+import org.guardmesh.core.testing.AlertClient;
+import org.guardmesh.core.testing.TestDevice;
+import org.guardmesh.core.testing.TestNetwork;
+import org.guardmesh.core.testing.TestNetwork.Link;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Alerts cross every working path, whichever screens and relays share a LAN. */
+class SplitLanTest {
+  private static final Link CELL = new Link(0, 25_000, 10_000);
+
+  private final TestNetwork network = new TestNetwork(1);
+  private final TestDevice relay = network.addDevice(120, Role.RELAY, Medium.LAN, Medium.UPLINK);
+  private final TestDevice screen = network.addDevice(110, Role.SCREEN, Medium.RADIO, Medium.LAN);
+  private final TestDevice loneGuard = addGuard(100);
+
+  @Test
+  void shouldBridgeTheGuardsOfAScreenThatLosesItsLan() throws Exception {
+    TestDevice lanScreen = network.addDevice(111, Role.SCREEN, Medium.LAN);
+    List<AlertClient> clients =
+        AlertClient.bootAll(List.of(addChain(1).get(0), loneGuard, screen, lanScreen));
+    relay.bootNode();
+    network.runForMs(8000);
+    network.connect(Medium.LAN, screen, relay, null);
+    network.connect(Medium.LAN, screen, lanScreen, null);
+    assertAlertsCross(clients);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true"})
+  void shouldKeepOneBridgeToARelayWhileItIsOffTheLan(boolean cutsInbound, boolean cutsOutbound)
+      throws Exception {
+    List<AlertClient> guards = AlertClient.bootAll(addChain(8));
+    List<AlertClient> clients = AlertClient.bootAll(List.of(loneGuard, screen));
+    relay.bootNode();
+    network.runForMs(10_000);
+    assertThat(countBridges(guards)).isZero();
+
+    network.setLink(Medium.LAN, screen, relay, cutsInbound ? null : Link.CLEAN);
+    network.setLink(Medium.LAN, relay, screen, cutsOutbound ? null : Link.CLEAN);
+    assertAlertsCross(clients);
+    assertThat(countBridges(guards)).isOne();
+
+    network.connect(Medium.LAN, screen, relay, Link.CLEAN);
+    network.runForMs(6000);
+    assertThat(countBridges(guards)).isZero();
+  }
+
+  @Test
+  void shouldBridgeTwoPostsThatEachHaveARelay() throws Exception {
+    TestDevice otherRelay = network.addDevice(121, Role.RELAY, Medium.LAN, Medium.UPLINK);
+    TestDevice otherScreen = network.addDevice(111, Role.SCREEN, Medium.LAN);
+    TestDevice guard = addChain(1).get(0);
+    network.connect(Medium.UPLINK, guard, otherRelay, CELL);
+    for (TestDevice device : List.of(screen, relay)) {
+      network.connect(Medium.LAN, device, otherRelay, null);
+      network.connect(Medium.LAN, device, otherScreen, null);
+    }
+    relay.bootNode();
+    otherRelay.bootNode();
+    List<AlertClient> clients = AlertClient.bootAll(List.of(guard, screen, otherScreen));
+    network.runForMs(10_000);
+    assertAlertsCross(clients);
+  }
+
+  @Test
+  void shouldUseOneAddressOfARelayAndFailOverToItsOther() throws Exception {
+    // This device stays off, and the observer forwards its address to the relay.
+    TestDevice forwarder = network.addDevice(121, Role.RELAY, Medium.UPLINK);
+    List<TestNetwork.Transmission> forwarded = new ArrayList<>();
+    network.setObserver(
+        transmission -> {
+          if (transmission.address() == forwarder.getAddress()) {
+            forwarded.add(transmission);
+          }
+        });
+    IntConsumer runForMs =
+        durationMs -> {
+          for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 40) {
+            List<TestNetwork.Transmission> batch = List.copyOf(forwarded);
+            assertThat(batch.size()).isLessThan(100);
+            forwarded.clear();
+            for (TestNetwork.Transmission each : batch) {
+              (each.sender() == relay ? loneGuard : relay)
+                  .receive(Medium.UPLINK, forwarder.getAddress(), new Datagram(each.bytes()));
+            }
+            network.runForMs(40);
+          }
+        };
+    List<AlertClient> clients = AlertClient.bootAll(List.of(loneGuard, screen, relay));
+    for (int index = 0; index < 50; index++) {
+      runForMs.accept(200);
+      assertThat(clients.get(0).getCounter("uplink_probes_sent")).isLessThan(100);
+    }
+
+    network.connect(Medium.UPLINK, loneGuard, relay, null);
+    clients.get(0).send("help");
+    runForMs.accept(5000);
+    assertThat(clients.get(1).readTexts()).containsExactly("help");
+  }
+
+  private void assertAlertsCross(List<AlertClient> clients) throws Exception {
+    for (AlertClient client : clients) {
+      client.send("help");
+    }
+    network.runForMs(5000);
+    assertThat(clients).allSatisfy(client -> assertThat(client.readTexts()).hasSameSizeAs(clients));
+    network.runForMs(5000);
+    assertThat(clients)
+        .allSatisfy(
+            client ->
+                assertThat(client.getReportedStatuses().values())
+                    .containsExactly(AlertApi.Status.DELIVERED));
+  }
+
+  private static long countBridges(List<AlertClient> guards) {
+    return guards.stream()
+        .filter(guard -> !guard.getNode().getLink().getUplinkPort().getBridges().isEmpty())
+        .count();
+  }
+
+  private List<TestDevice> addChain(int guardCount) {
+    List<TestDevice> guards = new ArrayList<>();
+    for (int index = 0; index < guardCount; index++) {
+      guards.add(addGuard(index + 1));
+      network.connect(guards.get(index), index == 0 ? screen : guards.get(index - 1));
+    }
+    return guards;
+  }
+
+  private TestDevice addGuard(int deviceId) {
+    TestDevice guard = network.addDevice(deviceId, Role.GUARD, Medium.RADIO, Medium.UPLINK);
+    network.connect(Medium.UPLINK, guard, relay, CELL);
+    return guard;
+  }
+}
