@@ -18,7 +18,7 @@ import secrets
 import struct
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import websocket
@@ -28,6 +28,7 @@ VIDEO_HEADER = struct.Struct(">BBHqqqq")
 VOICE_HEADER = struct.Struct(">BBHqqq")
 CLOCK_DRIFT = 200e-6
 CLOCK_INTERVAL_US, NODE_TIMEOUT_US, VOICE_INTERVAL_US = 1_000_000, 5_000_000, 20_000
+MAX_VOICE_WAIT_US, MIN_BLOCKED_READ_US = 300_000, 2_000
 RETRY_INTERVAL_S = 0.3
 
 
@@ -129,24 +130,39 @@ def watch_feed(connection: Connection, source: int) -> None:
             connection.send_request("watch", source=source)  # Restarts at a keyframe.
 
 
-def send_speech(connection: Connection, talkgroup: str) -> None:
-    """Reads no input while it lacks the floor, and sends at most one packet in 20 ms."""
-    connection.send_request("talk", talkgroup=talkgroup)
-    name, has_floor, number, next_us = talkgroup.encode(), False, 0, 0
+def read_packets(capture_us: int) -> Iterator[tuple[int, bytes]]:
+    """Yields each packet with its capture time: 20 ms after the last, unless the input paused."""
     while True:
-        wait_s = max(0.001, (next_us - read_clock_us()) / 1e6) if has_floor else 0.1
-        event = connection.receive_message(wait_s).get("event")
-        if event in ("talk_granted", "talk_refused"):
-            has_floor = event == "talk_granted"
-        if has_floor and read_clock_us() >= next_us:
-            if not (line := sys.stdin.readline()):
-                return
-            packet = base64.b64decode(line.strip(), validate=True)
-            capture_us = connection.get_time_bounds_us()[0]
-            header = VOICE_HEADER.pack(VOICE, len(name), 0, number, capture_us, 0)
+        start_us = read_clock_us()
+        if not (line := sys.stdin.readline()):
+            return
+        if sys.stdin.seekable() or read_clock_us() - start_us > MIN_BLOCKED_READ_US:
+            capture_us = max(capture_us, read_clock_us())
+        yield capture_us, base64.b64decode(line.strip(), validate=True)
+        capture_us += VOICE_INTERVAL_US
+
+
+def send_speech(connection: Connection, group: str, packets: Iterator[tuple[int, bytes]]) -> None:
+    """A file waits for the floor. A pipe is live, so what it delivers meanwhile is dropped."""
+    connection.send_request("talk", call=1, talkgroup=group)
+    while connection.receive_message().get("call") != 1:
+        pass
+    name, has_floor, is_live = group.encode(), False, not sys.stdin.seekable()
+    max_wait_us = MAX_VOICE_WAIT_US if is_live else math.inf
+    for number, (capture_us, packet) in enumerate(packets):
+        wait_us = 1.0
+        while wait_us > 0:
+            message = connection.receive_message(min(0.1, max(0.001, wait_us / 1e6)))
+            if message.get("event") in ("talk_granted", "talk_refused"):
+                has_floor = message["event"] == "talk_granted"
+            if message.get("reason") == "time_limit":
+                connection.send_request("talk", talkgroup=group)
+            wait_us = capture_us + (0 if has_floor else max_wait_us) - read_clock_us()
+        age_us = read_clock_us() - capture_us if is_live else 0
+        if has_floor and age_us <= MAX_VOICE_WAIT_US:
+            device_capture_us = max(0, connection.get_time_bounds_us()[0] - age_us)
+            header = VOICE_HEADER.pack(VOICE, len(name), 0, number, device_capture_us, 0)
             connection.socket.send_binary(header + name + packet)
-            number += 1
-            next_us = max(next_us + VOICE_INTERVAL_US, read_clock_us())
 
 
 def run_with_reconnection(url: str, command: Callable[[Connection], None]) -> None:
@@ -178,10 +194,11 @@ def main() -> None:
     if arguments.command == "watch" and not arguments.subject.isdecimal():
         sys.exit(f"DEVICE: expected a device ID, found {arguments.subject!r}")
     request_id, created_us = 1 + secrets.randbelow(2**53 - 1), read_clock_us()
+    packets = read_packets(created_us)
     commands: dict[str, Callable[[Connection], None]] = {
         "alert": lambda node: send_alert(node, arguments.subject, request_id, created_us),
         "watch": lambda node: watch_feed(node, int(arguments.subject)),
-        "talk": lambda node: send_speech(node, arguments.subject),
+        "talk": lambda node: send_speech(node, arguments.subject, packets),
     }
     try:
         url = f"ws://{link[1]}/api/v1/socket?token={link[2]}"

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import org.guardmesh.core.wire.MalformedException;
 import org.guardmesh.core.wire.WireReader;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,7 @@ public final class H264Units {
   public static final int SEQUENCE_PARAMETERS = 7;
   public static final int PICTURE_PARAMETERS = 8;
 
+  private static final int MAX_PARAMETER_SET_ID = 255;
   private static final int SUPPLEMENTAL_INFORMATION = 6;
   private static final int RECOVERY_POINT_MESSAGE = 6;
   private static final byte[] START_CODE = {0, 0, 0, 1};
@@ -23,6 +25,18 @@ public final class H264Units {
 
   public static int getType(byte[] unit) {
     return unit[0] & 0x1f;
+  }
+
+  /** Returns the ID of a sequence or picture parameter set, or -1 if it has no valid one. */
+  public static int getParameterSetId(byte[] unit) {
+    BitReader bits = new BitReader(removeEmulationPrevention(unit));
+    try {
+      bits.readBits(getType(unit) == SEQUENCE_PARAMETERS ? 32 : 8);
+      int id = bits.readGolomb();
+      return id <= MAX_PARAMETER_SET_ID ? id : -1;
+    } catch (MalformedException truncated) {
+      return -1;
+    }
   }
 
   public static byte @Nullable [] findUnit(List<byte[]> units, int type) {

@@ -13,4 +13,9 @@ interface Depacketizer {
    * @throws MalformedException if they are not one whole picture
    */
   Picture joinPicture(List<byte[]> payloads);
+
+  /** Returns whether a picture can have several slices, each of which some senders mark. */
+  default boolean hasSlices() {
+    return false;
+  }
 }

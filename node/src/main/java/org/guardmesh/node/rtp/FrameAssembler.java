@@ -14,8 +14,20 @@ import org.guardmesh.node.loop.RateLimitedLog;
  * Turns a video sender's packets into mesh frames. A frame references the latest one in its own or
  * a lower layer. After any loss, nothing is emitted until a keyframe.
  */
-final class FrameAssembler {
+final class FrameAssembler implements InboundStream.Receiver {
   private static final int MAX_PACKETS_PER_FRAME = 4096;
+
+  /**
+   * How long a marked packet waits for a further slice, unless markers are known to end pictures.
+   */
+  private static final long SLICE_TIMEOUT_US = 100_000;
+
+  /** What the sender's marker bit ends. Its first keyframe shows that. */
+  private enum MarkerScope {
+    UNKNOWN,
+    SLICE,
+    PICTURE
+  }
 
   private final InboundStream stream;
   private final RateLimitedLog log = new RateLimitedLog();
@@ -28,6 +40,8 @@ final class FrameAssembler {
   private int payloadBytes;
   private int timestamp;
   private long captureTimeUs;
+  private MarkerScope markerScope = MarkerScope.UNKNOWN;
+  private boolean isLastPacketMarked;
   private boolean isDamaged;
   private boolean needsKeyframe = true;
   private boolean hasDroppedFrame;
@@ -43,7 +57,7 @@ final class FrameAssembler {
     this.counters = counters;
     this.output = output;
     this.oversizeListener = oversizeListener;
-    stream = new InboundStream(Packetizer.VIDEO_CLOCK_RATE_HZ, counters, nowUs, this::addPacket);
+    stream = new InboundStream(Packetizer.VIDEO_CLOCK_RATE_HZ, counters, nowUs, this);
   }
 
   InboundStream getStream() {
@@ -60,14 +74,26 @@ final class FrameAssembler {
     needsKeyframe = true;
   }
 
-  private void addPacket(
+  @Override
+  public void onPacket(
       RtpPacket packet, InboundStream.Order order, long packetCaptureTimeUs, long nowUs) {
+    if (order == InboundStream.Order.FIRST) {
+      markerScope = depacketizer.hasSlices() ? MarkerScope.UNKNOWN : MarkerScope.PICTURE;
+    }
     if (order != InboundStream.Order.NEXT) {
       discardPackets();
       needsKeyframe = true;
     } else if (packet.timestamp() != timestamp) {
       finishFrame(nowUs);
+      if (markerScope == MarkerScope.UNKNOWN && !needsKeyframe) {
+        markerScope = MarkerScope.PICTURE;
+      }
+    } else if (isLastPacketMarked && depacketizer.hasSlices() && packet.payload().length > 0) {
+      markerScope = MarkerScope.SLICE;
+      // The start of this picture may have been emitted already.
+      isDamaged |= payloads.isEmpty();
     }
+    isLastPacketMarked = packet.isMarked();
     // The lost packets may be the start of this picture.
     isDamaged |= order == InboundStream.Order.AFTER_LOSS;
     timestamp = packet.timestamp();
@@ -86,7 +112,14 @@ final class FrameAssembler {
     } else if (packet.payload().length > 0) {
       payloads.add(packet.payload());
     }
-    if (packet.isMarked()) {
+    if (packet.isMarked() && markerScope == MarkerScope.PICTURE) {
+      finishFrame(nowUs);
+    }
+  }
+
+  @Override
+  public void onDrained(long nowUs) {
+    if (isLastPacketMarked && nowUs - stream.getArrivalUs() >= SLICE_TIMEOUT_US) {
       finishFrame(nowUs);
     }
   }

@@ -1,9 +1,10 @@
 package org.guardmesh.node.rtp;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
+import java.util.TreeSet;
 import org.guardmesh.core.wire.MalformedException;
 import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
@@ -18,12 +19,21 @@ final class H264Depacketizer implements Depacketizer {
   static final int FIRST_FRAGMENT_BIT = 0x80;
   static final int LAST_FRAGMENT_BIT = 0x40;
 
+  private static final int DELIMITER = 9;
   private static final int AGGREGATE = 24;
 
-  private final Map<Integer, byte[]> parameterSetsByType = new TreeMap<>();
+  private final Set<byte[]> storedSets =
+      new TreeSet<>(
+          Comparator.comparingInt(H264Units::getType)
+              .thenComparingInt(H264Units::getParameterSetId));
 
   H264Depacketizer(List<byte[]> parameterSets) {
     storeParameterSets(parameterSets);
+  }
+
+  @Override
+  public boolean hasSlices() {
+    return true;
   }
 
   @Override
@@ -51,8 +61,9 @@ final class H264Depacketizer implements Depacketizer {
     }
     storeParameterSets(units);
     boolean isKeyframe = H264Units.isRandomAccessPoint(units);
-    if (isKeyframe && H264Units.findUnit(units, H264Units.SEQUENCE_PARAMETERS) == null) {
-      units.addAll(0, parameterSetsByType.values());
+    if (isKeyframe) {
+      units.removeIf(H264Depacketizer::isParameterSet);
+      units.addAll(H264Units.getType(units.get(0)) == DELIMITER ? 1 : 0, storedSets);
     }
     return new Picture(isKeyframe, 0, H264Units.joinUnits(units));
   }
@@ -76,10 +87,15 @@ final class H264Depacketizer implements Depacketizer {
 
   private void storeParameterSets(List<byte[]> units) {
     for (byte[] unit : units) {
-      int type = H264Units.getType(unit);
-      if (type == H264Units.SEQUENCE_PARAMETERS || type == H264Units.PICTURE_PARAMETERS) {
-        parameterSetsByType.put(type, unit);
+      if (isParameterSet(unit)) {
+        storedSets.remove(unit);
+        storedSets.add(unit);
       }
     }
+  }
+
+  private static boolean isParameterSet(byte[] unit) {
+    int type = H264Units.getType(unit);
+    return type == H264Units.SEQUENCE_PARAMETERS || type == H264Units.PICTURE_PARAMETERS;
   }
 }

@@ -10,7 +10,7 @@ final class InboundStream {
   /** After this much silence, any sender and any sequence number may take over. */
   private static final long TAKEOVER_US = 1_000_000;
 
-  /** A packet at most this far behind is a duplicate or too late, and never a restart. */
+  /** At a stream's start, a packet at most this far behind the first is out of order. */
   private static final int MAX_MISORDER = 100;
 
   /** How long packets wait for a missing predecessor. Packets in sequence do not wait. */
@@ -21,6 +21,9 @@ final class InboundStream {
   /** Takes packets in sequence. */
   interface Receiver {
     void onPacket(RtpPacket packet, Order order, long captureTimeUs, long nowUs);
+
+    /** Follows each arrival and each tick after which no packet waits. */
+    default void onDrained(long nowUs) {}
   }
 
   /** How a packet continues the stream. */
@@ -53,10 +56,11 @@ final class InboundStream {
     pauses = new PauseDetector(nowUs);
   }
 
-  void addPacket(RtpPacket packet, long nowUs) {
+  /** Returns false if the packet is a duplicate, too late, or from a second sender. */
+  boolean addPacket(RtpPacket packet, long nowUs) {
     int advance = (short) (packet.sequence() - nextIndex);
     boolean isSameStream = packet.ssrc() == ssrc && advance >= -MAX_MISORDER && arrivalUs >= 0;
-    if (!isSameStream && nowUs - arrivalUs > TAKEOVER_US) {
+    if ((!isSameStream || advance < 0) && isSilent(nowUs)) {
       ssrc = packet.ssrc();
       nextIndex = packet.sequence();
       advance = 0;
@@ -67,11 +71,17 @@ final class InboundStream {
         || (advance < 0 && !isStarting)
         || pending.containsKey(nextIndex + advance)) {
       counters.increment(RtpCounter.RTP_DROPPED_OUT_OF_ORDER);
-      return;
+      return false;
     }
     arrivalUs = nowUs;
     pending.put(nextIndex + advance, new Arrival(packet, nowUs));
     releasePackets(nowUs);
+    return true;
+  }
+
+  /** Returns whether another sender may take over. */
+  boolean isSilent(long nowUs) {
+    return nowUs - arrivalUs > TAKEOVER_US;
   }
 
   /** Handles a compound RTCP packet from the sender. */
@@ -99,6 +109,7 @@ final class InboundStream {
       isStarting = false;
       deliverPacket(head.getValue(), isNext ? Order.NEXT : Order.AFTER_LOSS, nowUs);
     }
+    receiver.onDrained(nowUs);
   }
 
   private void deliverPacket(Arrival arrival, Order order, long nowUs) {
@@ -112,8 +123,11 @@ final class InboundStream {
       clock = new SenderClock(clockRateHz, timestamp, arrival.timeUs());
       receiver.onPacket(arrival.packet(), Order.FIRST, arrival.timeUs(), nowUs);
     } else {
-      receiver.onPacket(
-          arrival.packet(), order, clock.mapTimestamp(timestamp, arrival.timeUs()), nowUs);
+      long captureTimeUs =
+          pauses.isArrivalTimeKnown(arrival.timeUs())
+              ? clock.mapTimestamp(timestamp, arrival.timeUs())
+              : Math.min(clock.extrapolateTimestamp(timestamp), arrival.timeUs());
+      receiver.onPacket(arrival.packet(), order, captureTimeUs, nowUs);
     }
   }
 

@@ -1,11 +1,9 @@
 package org.guardmesh.node.rtp;
 
-import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.SplittableRandom;
 import org.guardmesh.node.config.RtpSettings;
-import org.guardmesh.node.loop.UdpSocket;
 
 /** Sends one RTP stream with consecutive sequence numbers, whatever the mesh has shed. */
 final class OutboundStream {
@@ -14,7 +12,7 @@ final class OutboundStream {
   private final RtpGateway gateway;
   private final InetSocketAddress destination;
   private final int clockRateHz;
-  private final UdpSocket socket;
+  private final RtpSocket socket;
   private final SplittableRandom random = new SplittableRandom();
   private final int ssrc = random.nextInt();
   private final int firstSequence = random.nextInt();
@@ -24,8 +22,10 @@ final class OutboundStream {
 
   /** Runs {@code onKeyframeRequest} for each request that the destination's host sends. */
   OutboundStream(
-      RtpGateway gateway, RtpSettings.Output<?> output, int clockRateHz, Runnable onKeyframeRequest)
-      throws IOException {
+      RtpGateway gateway,
+      RtpSettings.Output<?> output,
+      int clockRateHz,
+      Runnable onKeyframeRequest) {
     this.gateway = gateway;
     this.clockRateHz = clockRateHz;
     destination = output.destination();

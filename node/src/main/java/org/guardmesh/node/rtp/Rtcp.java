@@ -35,6 +35,11 @@ final class Rtcp {
     return new SenderReport(ssrc, seconds * 1_000_000 + fractionUs, reader.readInt());
   }
 
+  /** Returns the SSRC of a compound packet's sender. */
+  static int getSenderSsrc(byte[] bytes) {
+    return (int) new WireReader(bytes).readLong();
+  }
+
   /** Tells RTCP from RTP on a shared port (RFC 5761, section 4). */
   static boolean isRtcp(byte[] bytes) {
     return bytes.length > 1 && (bytes[1] & 0xe0) == 0xc0;

@@ -16,15 +16,12 @@ import org.guardmesh.core.wire.MalformedException;
 import org.guardmesh.node.config.RtpSettings;
 import org.guardmesh.node.loop.EventLoop;
 import org.guardmesh.node.loop.Log;
-import org.guardmesh.node.loop.UdpSocket;
 
 /**
  * Connects RTP senders and receivers to the mesh. Each stream is a client session of its own, so it
  * shares the camera, the floor and watched feeds with the console under the same rules.
  */
 public final class RtpGateway {
-  private static final int MAX_UDP_BYTES = 65_507;
-
   final Sessions sessions;
   final Counters<RtpCounter> counters;
   private final EventLoop loop;
@@ -37,8 +34,7 @@ public final class RtpGateway {
 
   /** Opens the configured streams, which last until {@code loop} closes. */
   public static void start(
-      RtpSettings settings, Sessions sessions, NodeContext context, EventLoop loop)
-      throws IOException {
+      RtpSettings settings, Sessions sessions, NodeContext context, EventLoop loop) {
     RtpGateway gateway = new RtpGateway(sessions, context, loop);
     Predicate<InetAddress> isSender =
         host -> host.isLoopbackAddress() || settings.senders().contains(host);
@@ -71,15 +67,13 @@ public final class RtpGateway {
   }
 
   /** Binds a socket whose {@code receiver} may throw {@link MalformedException}. */
-  UdpSocket openSocket(
+  RtpSocket openSocket(
       InetSocketAddress address,
       Predicate<InetAddress> isAllowed,
-      BiConsumer<byte[], InetSocketAddress> receiver)
-      throws IOException {
-    return new UdpSocket(
+      BiConsumer<byte[], InetSocketAddress> receiver) {
+    return new RtpSocket(
         loop,
         address,
-        MAX_UDP_BYTES,
         (datagram, sender) -> {
           if (!isAllowed.test(sender.getAddress())) {
             counters.increment(RtpCounter.RTP_DROPPED_FOREIGN);
@@ -95,7 +89,7 @@ public final class RtpGateway {
         });
   }
 
-  void sendDatagram(UdpSocket socket, byte[] bytes, InetSocketAddress destination) {
+  void sendDatagram(RtpSocket socket, byte[] bytes, InetSocketAddress destination) {
     try {
       if (!socket.send(ByteBuffer.wrap(bytes), destination)) {
         counters.increment(RtpCounter.RTP_DROPPED_SEND_ERROR);

@@ -56,6 +56,13 @@ final class SenderClock {
     return getCaptureTimeUs();
   }
 
+  /**
+   * Returns the capture time of a packet whose arrival time is unknown, with no credit for drift.
+   */
+  long extrapolateTimestamp(int nextTimestamp) {
+    return getCaptureTimeUs() + toMicroseconds(nextTimestamp - timestamp);
+  }
+
   /** Discounts the time that the sender's RTP clock has lost against its own wall clock. */
   void addReport(Rtcp.SenderReport report) {
     long leadUs =

@@ -1,6 +1,5 @@
 package org.guardmesh.node.rtp;
 
-import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Locale;
@@ -29,16 +28,17 @@ final class VideoInput implements SessionListener {
   private final RtpSettings.VideoSource settings;
   private final ClientSession session;
   private final FrameAssembler assembler;
-  private final UdpSocket controlSocket;
+  private final RtpSocket controlSocket;
   private final RateLimitedLog log = new RateLimitedLog();
   private final int ssrc = new SplittableRandom().nextInt();
   private @Nullable InetSocketAddress mediaSender;
   private @Nullable InetSocketAddress controlSender;
+  private int controlSsrc;
   private boolean isPublishing;
   private long nextRetryUs;
 
-  VideoInput(RtpGateway gateway, RtpSettings.VideoSource settings, Predicate<InetAddress> isSender)
-      throws IOException {
+  VideoInput(
+      RtpGateway gateway, RtpSettings.VideoSource settings, Predicate<InetAddress> isSender) {
     this.gateway = gateway;
     this.settings = settings;
     session = gateway.sessions.open(this);
@@ -58,8 +58,14 @@ final class VideoInput implements SessionListener {
   }
 
   private void onControlDatagram(byte[] bytes, InetSocketAddress sender) {
-    controlSender = sender;
-    assembler.getStream().addControlPacket(bytes);
+    InboundStream stream = assembler.getStream();
+    int senderSsrc = Rtcp.getSenderSsrc(bytes);
+    // A sender's first report can precede its first RTP packet.
+    if (senderSsrc == stream.getSsrc() || stream.isSilent(gateway.sessions.getTimeUs())) {
+      controlSender = sender;
+      controlSsrc = senderSsrc;
+    }
+    stream.addControlPacket(bytes);
   }
 
   private void onDatagram(byte[] bytes, InetSocketAddress sender) {
@@ -68,7 +74,9 @@ final class VideoInput implements SessionListener {
       return;
     }
     long nowUs = gateway.sessions.getTimeUs();
-    assembler.getStream().addPacket(RtpPacket.decode(bytes), nowUs);
+    if (!assembler.getStream().addPacket(RtpPacket.decode(bytes), nowUs)) {
+      return;
+    }
     mediaSender = sender;
     if (assembler.isWaitingForKeyframe() && nowUs >= nextRetryUs) {
       nextRetryUs = nowUs + KEYFRAME_RETRY_US;
@@ -109,7 +117,9 @@ final class VideoInput implements SessionListener {
   public void onKeyframeRequest() {
     if (mediaSender != null) {
       InetSocketAddress learned =
-          controlSender != null ? controlSender : RtpGateway.toControlAddress(mediaSender);
+          controlSender != null && controlSsrc == assembler.getStream().getSsrc()
+              ? controlSender
+              : RtpGateway.toControlAddress(mediaSender);
       gateway.sendDatagram(
           controlSocket,
           Rtcp.encodePictureLoss(ssrc, assembler.getStream().getSsrc()),

@@ -1,6 +1,5 @@
 package org.guardmesh.node.rtp;
 
-import java.io.IOException;
 import org.guardmesh.core.api.session.SessionListener;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.service.video.VideoFrame;
@@ -27,7 +26,7 @@ final class VideoOutput implements SessionListener {
   private long nextRequestUs;
   private long keyframeUs;
 
-  VideoOutput(RtpGateway gateway, RtpSettings.Output<Integer> output) throws IOException {
+  VideoOutput(RtpGateway gateway, RtpSettings.Output<Integer> output) {
     this.gateway = gateway;
     source = output.subject();
     stream =

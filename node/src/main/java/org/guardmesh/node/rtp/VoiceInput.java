@@ -1,6 +1,5 @@
 package org.guardmesh.node.rtp;
 
-import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
@@ -34,11 +33,12 @@ final class VoiceInput implements SessionListener {
   private boolean isPressed;
   private boolean isGranted;
   private String refusalReason = "";
+  private long lastFrameUs;
   private long nextNumber;
   private long nextPressUs;
 
-  VoiceInput(RtpGateway gateway, RtpSettings.VoiceSource settings, Predicate<InetAddress> isSender)
-      throws IOException {
+  VoiceInput(
+      RtpGateway gateway, RtpSettings.VoiceSource settings, Predicate<InetAddress> isSender) {
     this.gateway = gateway;
     talkgroup = settings.talkgroup();
     session = gateway.sessions.open(this);
@@ -49,6 +49,10 @@ final class VoiceInput implements SessionListener {
             gateway.sessions.getTimeUs(),
             (packet, order, captureTimeUs, nowUs) -> addFrame(packet, captureTimeUs));
     gateway.openSocket(settings.address(), isSender, this::onDatagram);
+    gateway.openSocket(
+        RtpGateway.toControlAddress(settings.address()),
+        isSender,
+        (bytes, sender) -> stream.addControlPacket(bytes));
   }
 
   private void onDatagram(byte[] bytes, InetSocketAddress unusedSender) {
@@ -64,6 +68,11 @@ final class VoiceInput implements SessionListener {
   }
 
   private void addFrame(RtpPacket packet, long captureTimeUs) {
+    // A keepalive (RFC 6263) is no speech.
+    if (packet.payload().length == 0) {
+      return;
+    }
+    lastFrameUs = gateway.sessions.getTimeUs();
     if (pendingFrames.size() == MAX_PENDING_FRAMES) {
       dropFrame();
     }
@@ -117,7 +126,7 @@ final class VoiceInput implements SessionListener {
 
   void onTick() {
     stream.releasePackets(gateway.sessions.getTimeUs());
-    if (isPressed && gateway.sessions.getTimeUs() - stream.getArrivalUs() > RELEASE_TIMEOUT_US) {
+    if (isPressed && gateway.sessions.getTimeUs() - lastFrameUs > RELEASE_TIMEOUT_US) {
       releaseButton();
     }
   }

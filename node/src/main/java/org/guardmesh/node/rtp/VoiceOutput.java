@@ -1,6 +1,5 @@
 package org.guardmesh.node.rtp;
 
-import java.io.IOException;
 import org.guardmesh.core.api.session.SessionListener;
 import org.guardmesh.core.crypto.Talkgroups;
 import org.guardmesh.core.service.voice.VoiceFrame;
@@ -24,7 +23,7 @@ final class VoiceOutput implements SessionListener {
   private long previousNumber;
   private long previousEndUs = Long.MIN_VALUE / 2;
 
-  VoiceOutput(RtpGateway gateway, RtpSettings.Output<String> output) throws IOException {
+  VoiceOutput(RtpGateway gateway, RtpSettings.Output<String> output) {
     this.gateway = gateway;
     talkgroup = Talkgroups.normalizeName(output.subject());
     stream = new OutboundStream(gateway, output, OpusPackets.SAMPLE_RATE_HZ, () -> {});

@@ -2,6 +2,7 @@ package org.guardmesh.node.rtp;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.guardmesh.testing.KnownIssues.expectFailure;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -257,6 +258,76 @@ class FrameAssemblerTest {
     assertThat(frames.get(0).isKeyframe()).isTrue();
     assertThat(H264Units.splitUnits(frames.get(0).payload()))
         .containsExactly(parameterSets.get(0), parameterSets.get(1), slice);
+  }
+
+  @Test
+  void h264KeyframeGetsEveryParameterSet() {
+    List<byte[]> sets =
+        List.of(toBytes(0x67, 66, 0, 30, 0x80), toBytes(0x68, 0x80), toBytes(0x68, 0x40));
+    assembler = createAssembler(new H264Depacketizer(sets));
+
+    sendPicture(List.of(sets.get(0), toBytes(0x65, 1)));
+    advanceTime(100_000);
+
+    assertThat(H264Units.splitUnits(frames.get(0).payload()))
+        .containsExactly(sets.get(0), sets.get(1), sets.get(2), toBytes(0x65, 1));
+  }
+
+  @Test
+  void h264SlicesWithAMarkerEachFormOnePicture() {
+    assembler = createAssembler(new H264Depacketizer(List.of()));
+    for (int index = 0; index < 12; index++) {
+      byte[] slice = toBytes(index < 4 ? 0x65 : 0x41, 1);
+      assembler
+          .getStream()
+          .addPacket(new RtpPacket(96, true, index, index / 4 * TICKS_PER_FRAME, 7, slice), nowUs);
+      nowUs += FRAME_US / 4;
+    }
+    advanceTime(200_000);
+
+    assertThat(frames)
+        .extracting(frame -> H264Units.splitUnits(frame.payload()).size())
+        .containsExactly(4, 4, 4);
+  }
+
+  @Test
+  void senderThatRestartsWithItsSsrcAfterAShortTransmissionLosesNothing() {
+    sendKeyframes(30);
+    advanceTime(4_000_000);
+    sequence -= 30;
+    timestamp -= 30 * TICKS_PER_FRAME;
+    sendKeyframes(60);
+
+    assertThat(frames).hasSize(90);
+  }
+
+  @Test
+  void packetThatWaitedThroughAPauseGetsNoCreditForDrift() {
+    sendKeyframes(10);
+    advanceTime(100_000_000);
+    timestamp += 90_000 * 100;
+    long captureUs = nowUs;
+    nowUs += 600_000;
+    sendKeyframes(1);
+
+    assertThat(frames.get(10).captureTimeUs()).isLessThan(captureUs + 1000);
+  }
+
+  @Test
+  void streamThatIsDelayedFromItsFirstPacketIsLate() {
+    advanceTime(3_000_000);
+    sendKeyframes(10);
+
+    expectFailure("known-18", () -> assertThat(frames).isEmpty());
+  }
+
+  @Test
+  void streamResumesAfterItsClockStoppedWithoutAReport() {
+    sendKeyframes(10);
+    advanceTime(1_700_000);
+    sendKeyframes(600);
+
+    expectFailure("known-18", () -> assertThat(frames.size()).isGreaterThan(10));
   }
 
   @Test

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.core.api.session.ProtocolEvents;
@@ -50,7 +51,7 @@ class VoiceInputTest {
         FileStorage storage = data.openStorage(loop);
         DatagramSocket camera = new DatagramSocket()) {
       ProtocolEvents events = new ProtocolEvents();
-      MeshNode mesh = bootNode(storage, events);
+      MeshNode mesh = bootNode(storage, events, () -> nowUs);
       Sessions sessions = new Sessions(mesh, events);
       List<Long> capturedNumbers = new ArrayList<>();
       sessions.addCaptureListener((talkgroup, frame) -> capturedNumbers.add(frame.number()));
@@ -84,7 +85,7 @@ class VoiceInputTest {
     }
   }
 
-  private MeshNode bootNode(Storage storage, ProtocolEvents events) {
+  static MeshNode bootNode(Storage storage, ProtocolEvents events, LongSupplier clockUs) {
     Member member = new Member(1, "camera", Role.GUARD, new Position(0, 0), List.of("north"));
     VenueAuthority authority = VenueAuthority.create(new byte[32]);
     authority.enroll(List.of(member));
@@ -94,7 +95,13 @@ class VoiceInputTest {
                 Host.class.getClassLoader(),
                 new Class<?>[] {Host.class},
                 (proxy, method, arguments) ->
-                    Map.of(long.class, nowUs, int.class, Host.UNAVAILABLE, boolean.class, false)
+                    Map.of(
+                            long.class,
+                            clockUs.getAsLong(),
+                            int.class,
+                            Host.UNAVAILABLE,
+                            boolean.class,
+                            false)
                         .get(method.getReturnType()));
     NodeConfig config =
         new NodeConfig(1, "", Role.GUARD, member.talkgroups(), member.post(), Set.of(), List.of());

@@ -76,7 +76,7 @@ class ReferenceClientTest {
       assertThat(alerts.findValuesAsText("text")).containsExactly("Fight at gate 4");
       assertThat(alerts.findValuesAsText("id")).isEqualTo(readOutput("stdout"));
     }
-    assertThat(Files.readAllLines(SCRIPT)).hasSizeLessThan(200);
+    assertThat(Files.readAllLines(SCRIPT)).hasSizeLessThan(220);
   }
 
   @Test
@@ -113,13 +113,7 @@ class ReferenceClientTest {
   void talkResumesAfterARestart() throws Exception {
     try (SocketClient peer = connect(PEER_ID)) {
       peer.call("listen");
-      List<String> packets =
-          LongStream.range(0, 10_000)
-              .mapToObj(
-                  index ->
-                      Base64.getEncoder()
-                          .encodeToString(MediaSource.createPayload(index, VOICE_BYTES)))
-              .toList();
+      List<String> packets = createPackets(10_000);
       Files.write(directory.resolve("stdin"), packets);
       startClient("talk", "north");
       Waits.waitUntil("speech arrives", () -> peer.getVoiceFrames().size() > 20);
@@ -137,6 +131,47 @@ class ReferenceClientTest {
           .doesNotContain(-1)
           .doesNotHaveDuplicates();
     }
+  }
+
+  @Test
+  void talkDropsLiveSpeechThatWaitedForTheFloor() throws Exception {
+    try (SocketClient peer = connect(PEER_ID)) {
+      peer.call("listen");
+      peer.call("talk", "talkgroup", "north", "emergency", true);
+      peer.takeEvent("talk_granted");
+      List<String> packets = createPackets(700);
+      startClient("talk", "north");
+      client.outputWriter().write(String.join("\n", packets) + "\n");
+      client.outputWriter().flush();
+      Waits.waitUntil(
+          "the floor is refused", () -> readOutput("stderr").toString().contains("talk_refused"));
+      Thread.sleep(PAUSE_MS);
+      int earlierCount = peer.getVoiceFrames().size();
+
+      peer.call("end_talk", "talkgroup", "north");
+      Waits.waitUntil("speech arrives", () -> peer.getVoiceFrames().size() > earlierCount);
+
+      String first =
+          Base64.getEncoder().encodeToString(peer.getVoiceFrames().get(earlierCount).payload());
+      assertThat(packets.indexOf(first)).isGreaterThan(earlierCount + 50);
+    }
+  }
+
+  @Test
+  void talkFinishesAFileThatOutlastsTheTimeLimit() throws Exception {
+    Files.write(directory.resolve("stdin"), createPackets(62 * 50));
+    startClient("talk", "north");
+
+    assertThat(client.waitFor(180, TimeUnit.SECONDS)).isTrue();
+    assertThat(client.exitValue()).isZero();
+  }
+
+  private static List<String> createPackets(int count) {
+    return LongStream.range(0, count)
+        .mapToObj(
+            index ->
+                Base64.getEncoder().encodeToString(MediaSource.createPayload(index, VOICE_BYTES)))
+        .toList();
   }
 
   @ParameterizedTest

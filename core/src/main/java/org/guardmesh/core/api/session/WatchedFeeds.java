@@ -29,6 +29,7 @@ final class WatchedFeeds {
   private static final class Viewer {
     final SessionListener client;
     final ReferenceTracker references = new ReferenceTracker();
+    final FrameNumbering numbering = new FrameNumbering();
     @Nullable String codec;
     @Nullable String refusalReason;
 
@@ -190,7 +191,9 @@ final class WatchedFeeds {
         announceCodec(source, viewer);
       }
       viewer.references.addFrame(frame);
-      viewer.client.onVideoFrame(source, frame);
+      // The recorder needs the source's own numbers, which its footage repeats.
+      viewer.client.onVideoFrame(
+          source, viewer.client.isInteractive() ? viewer.numbering.mapFrame(frame) : frame);
     }
   }
 

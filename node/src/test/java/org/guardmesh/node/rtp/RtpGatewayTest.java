@@ -1,0 +1,159 @@
+package org.guardmesh.node.rtp;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.DatagramChannel;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.guardmesh.core.api.MeshNode;
+import org.guardmesh.core.api.session.ProtocolEvents;
+import org.guardmesh.core.api.session.Sessions;
+import org.guardmesh.node.codec.VideoCodec;
+import org.guardmesh.node.config.RtpSettings;
+import org.guardmesh.node.loop.EventLoop;
+import org.guardmesh.node.storage.DataDirectory;
+import org.guardmesh.node.storage.FileStorage;
+import org.guardmesh.node.testing.Waits;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The sockets of a lone node's RTP inputs, on a virtual clock. */
+class RtpGatewayTest {
+  private static final int FRAME_US = 20_000;
+
+  /** This process's own loopback address, so that the fixed ports are free. */
+  private static final String HOST =
+      "127.91."
+          + (ProcessHandle.current().pid() >> 8 & 0xff)
+          + "."
+          + (ProcessHandle.current().pid() & 0xff);
+
+  private static final InetSocketAddress INPUT = new InetSocketAddress(HOST, 15_004);
+
+  private final EventLoop loop = new EventLoop();
+  private long nowUs;
+  private DataDirectory data;
+  private FileStorage storage;
+  private MeshNode mesh;
+  private Sessions sessions;
+  private DatagramChannel sender;
+  private int sequence;
+
+  @BeforeEach
+  void bootNode(@TempDir Path directory) throws IOException {
+    data = DataDirectory.open(directory);
+    storage = data.openStorage(loop);
+    ProtocolEvents events = new ProtocolEvents();
+    mesh = VoiceInputTest.bootNode(storage, events, () -> nowUs);
+    sessions = new Sessions(mesh, events);
+    sender = openChannel(17_000);
+  }
+
+  @AfterEach
+  void closeNode() throws IOException {
+    sender.close();
+    storage.close();
+    data.close();
+    loop.close();
+  }
+
+  @Test
+  void startsWithoutItsAddressAndBindsItLater() throws Exception {
+    try (DatagramChannel occupant = openChannel(INPUT.getPort())) {
+      assertThat(occupant.getLocalAddress()).isEqualTo(INPUT);
+      startVoiceInput();
+    }
+
+    Waits.waitUntil(
+        "the input takes speech",
+        () -> {
+          sendPackets(20, new byte[2]);
+          return getFrameCount() > 0;
+        });
+  }
+
+  @Test
+  void keepalivesAreNoSpeech() throws IOException {
+    startVoiceInput();
+
+    sendPackets(50, new byte[0]);
+    assertThat(getFrameCount()).isZero();
+    sendPackets(50, new byte[2]);
+
+    assertThat(getFrameCount()).isGreaterThan(45);
+  }
+
+  @Test
+  void voiceInputTakesSenderReportsOnTheNextPort() throws IOException {
+    startVoiceInput();
+
+    for (int index = 0; index < 2; index++) {
+      sendPackets(3, new byte[2]);
+      sender.send(
+          ByteBuffer.wrap(Rtcp.encodeSenderReport(1, nowUs / 1000, 960 * sequence, 0, 0)),
+          RtpGateway.toControlAddress(INPUT));
+      sendPackets(100, new byte[2]);
+      nowUs += 3_000_000;
+    }
+
+    assertThat(getFrameCount()).isGreaterThan(180);
+  }
+
+  @Test
+  void rejectedSenderDoesNotTakeTheKeyframeRequests() throws IOException {
+    RtpSettings.VideoSource source =
+        new RtpSettings.VideoSource(INPUT, VideoCodec.VP8, List.of(0), List.of(), null);
+    RtpGateway.start(
+        new RtpSettings(source, null, Set.of(), List.of(), List.of()),
+        sessions,
+        mesh.getContext(),
+        loop);
+    sendPackets(5, new byte[] {0x10, 1});
+
+    try (DatagramChannel feedback = openChannel(17_001);
+        DatagramChannel other = openChannel(0)) {
+      other.send(
+          ByteBuffer.wrap(Rtcp.encodeSenderReport(2, 0, 0, 0, 0)),
+          RtpGateway.toControlAddress(INPUT));
+      sendPackets(150, new byte[] {0x10, 1});
+
+      feedback.configureBlocking(false);
+      assertThat(feedback.receive(ByteBuffer.allocate(100))).isNotNull();
+    }
+  }
+
+  private void startVoiceInput() throws IOException {
+    RtpSettings.VoiceSource source = new RtpSettings.VoiceSource(INPUT, "north");
+    RtpGateway.start(
+        new RtpSettings(null, source, Set.of(), List.of(), List.of()),
+        sessions,
+        mesh.getContext(),
+        loop);
+  }
+
+  private void sendPackets(int count, byte[] payload) throws IOException {
+    for (int index = 0; index < count; index++, sequence++) {
+      nowUs += FRAME_US;
+      sender.send(
+          ByteBuffer.wrap(new RtpPacket(111, true, sequence, 960 * sequence, 1, payload).encode()),
+          INPUT);
+      loop.runOnce(10_000);
+      mesh.poll();
+      sessions.dispatchEvents();
+    }
+  }
+
+  private long getFrameCount() {
+    return mesh.getCounters().get("rtp_frames_in");
+  }
+
+  private static DatagramChannel openChannel(int port) throws IOException {
+    return DatagramChannel.open().bind(new InetSocketAddress(HOST, port));
+  }
+}
