@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * transfers. A slot holds the assignment with the highest version.
  *
  * @param deviceId the device that the statement is about
- * @param version the signer's wall clock in ms, raised above the assignments that this one replaces
+ * @param version the time of the request in ms, raised above the assignments that this one replaces
  */
 public record Assignment(int deviceId, long version, AssignmentBody body, Signed signed) {
   public static final long MAX_VERSION = (1L << 44) - 1;

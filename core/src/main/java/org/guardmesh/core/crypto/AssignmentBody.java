@@ -21,19 +21,23 @@ public sealed interface AssignmentBody {
   /**
    * A move from {@code rosterZone} to {@code zone}. It lapses when the roster gives the guard
    * another zone.
+   *
+   * @param rosterVersion the version of the screen's roster at the move
    */
-  record ZoneChange(String rosterZone, String zone) {
-    public static final ZoneChange NONE = new ZoneChange("", "");
+  record ZoneChange(String rosterZone, String zone, int rosterVersion) {
+    public static final ZoneChange NONE = new ZoneChange("", "", 0);
 
     private void encode(WireWriter writer) {
       writer.writeString(rosterZone);
       writer.writeString(zone);
+      writer.writeVarint(rosterVersion);
     }
 
-    private static ZoneChange decode(WireReader reader) {
+    private static ZoneChange decode(WireReader reader, boolean hasRosterVersion) {
       return new ZoneChange(
           reader.readValidString(Member.MAX_TALKGROUP_BYTES),
-          reader.readValidString(Member.MAX_TALKGROUP_BYTES));
+          reader.readValidString(Member.MAX_TALKGROUP_BYTES),
+          hasRosterVersion ? reader.readVarint(Integer.MAX_VALUE) : 0);
     }
   }
 
@@ -43,14 +47,34 @@ public sealed interface AssignmentBody {
    * @param zoneChange the move that the person brings along from their previous device
    * @param transferVersion only a {@link Transfer} with a higher version applies to this sign-in
    * @param listingVersion the value of {@link Roster#getListingVersion} on the signing device
+   * @param knownVersion the highest version of any sign-in or sign-out that the signing device had
+   * @param wallTimeMs the signing device's own wall clock at the request
    */
   record SignIn(
-      SignInKey.Proof proof, ZoneChange zoneChange, long transferVersion, int listingVersion)
+      SignInKey.Proof proof,
+      ZoneChange zoneChange,
+      long transferVersion,
+      int listingVersion,
+      long knownVersion,
+      long wallTimeMs)
       implements AssignmentBody {
-    private static final int CODE = 6;
+    private static final int CODE = 8;
+
+    /** The format that release 0.5.0 stored, which ends with {@code listingVersion}. */
+    private static final int UNDATED_CODE = 6;
 
     /** The format that release 0.4.0 stored, whose {@code listingVersion} is 0. */
     private static final int UNVERSIONED_CODE = 1;
+
+    public SignIn withMove(ZoneChange newZoneChange, long newTransferVersion) {
+      return new SignIn(
+          proof, newZoneChange, newTransferVersion, listingVersion, knownVersion, wallTimeMs);
+    }
+
+    public SignIn withListingVersion(int newListingVersion) {
+      return new SignIn(
+          proof, zoneChange, transferVersion, newListingVersion, knownVersion, wallTimeMs);
+    }
 
     /** A code that was withdrawn and issued again identifies another person. */
     public boolean isOfSamePerson(SignIn other) {
@@ -69,6 +93,8 @@ public sealed interface AssignmentBody {
       zoneChange.encode(writer);
       writer.writeVarint(transferVersion);
       writer.writeVarint(listingVersion);
+      writer.writeVarint(knownVersion);
+      writer.writeVarint(wallTimeMs);
     }
   }
 
@@ -87,9 +113,16 @@ public sealed interface AssignmentBody {
     }
   }
 
-  /** A person has left the device for the signing device. The device itself may be switched off. */
-  record Release(SignInKey.Proof proof) implements AssignmentBody {
-    private static final int CODE = 3;
+  /**
+   * A person has left the device for another. The device itself may be switched off.
+   *
+   * @param endVersion the version of the person's later sign-in
+   */
+  record Release(SignInKey.Proof proof, long endVersion) implements AssignmentBody {
+    private static final int CODE = 7;
+
+    /** The format that release 0.5.0 stored, whose {@code endVersion} is 0. */
+    private static final int UNDATED_CODE = 3;
 
     @Override
     public Slot getSlot() {
@@ -100,12 +133,16 @@ public sealed interface AssignmentBody {
     public void encode(WireWriter writer) {
       writer.writeU8(CODE);
       proof.encode(writer);
+      writer.writeVarint(endVersion);
     }
   }
 
   /** A screen moves the device's holder {@code staffId}, or the device itself if that is empty. */
   record Transfer(String staffId, ZoneChange zoneChange) implements AssignmentBody {
-    private static final int CODE = 4;
+    private static final int CODE = 9;
+
+    /** The format that release 0.5.0 stored, whose {@code rosterVersion} is 0. */
+    private static final int UNVERSIONED_CODE = 4;
 
     @Override
     public Slot getSlot() {
@@ -139,16 +176,23 @@ public sealed interface AssignmentBody {
   static AssignmentBody decode(WireReader reader) {
     int code = reader.readU8();
     return switch (code) {
-      case SignIn.CODE, SignIn.UNVERSIONED_CODE ->
+      case SignIn.CODE, SignIn.UNDATED_CODE, SignIn.UNVERSIONED_CODE ->
           new SignIn(
               SignInKey.Proof.decode(reader),
-              ZoneChange.decode(reader),
+              ZoneChange.decode(reader, code == SignIn.CODE),
               reader.readVarint(),
-              code == SignIn.CODE ? reader.readVarint(Integer.MAX_VALUE) : 0);
+              code == SignIn.UNVERSIONED_CODE ? 0 : reader.readVarint(Integer.MAX_VALUE),
+              code == SignIn.CODE ? reader.readVarint() : 0,
+              code == SignIn.CODE ? reader.readVarint() : 0);
       case SignOut.CODE -> new SignOut();
-      case Release.CODE -> new Release(SignInKey.Proof.decode(reader));
-      case Transfer.CODE ->
-          new Transfer(reader.readString(Person.MAX_STAFF_ID_BYTES), ZoneChange.decode(reader));
+      case Release.CODE, Release.UNDATED_CODE ->
+          new Release(
+              SignInKey.Proof.decode(reader),
+              code == Release.CODE ? Math.min(reader.readVarint(), Assignment.MAX_VERSION) : 0);
+      case Transfer.CODE, Transfer.UNVERSIONED_CODE ->
+          new Transfer(
+              reader.readString(Person.MAX_STAFF_ID_BYTES),
+              ZoneChange.decode(reader, code == Transfer.CODE));
       case Suspension.CODE -> new Suspension(reader.readU8() != 0);
       default -> throw new MalformedException("unknown assignment " + code);
     };

@@ -13,7 +13,6 @@ import org.guardmesh.core.crypto.AssignmentBody.SignIn;
 import org.guardmesh.core.crypto.AssignmentBody.Slot;
 import org.guardmesh.core.crypto.AssignmentBody.Suspension;
 import org.guardmesh.core.crypto.AssignmentBody.Transfer;
-import org.guardmesh.core.crypto.AssignmentBody.ZoneChange;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,34 +127,37 @@ public final class AssignmentTable {
 
   /** Returns the sign-in on {@code deviceId}, unless its person has moved to another device. */
   public @Nullable SignIn findSignIn(int deviceId) {
-    if (!(findBody(deviceId, Slot.HOLDER) instanceof SignIn signIn)) {
-      return null;
-    }
-    boolean isReleased =
-        findBody(deviceId, Slot.RELEASE) instanceof Release release
-            && release.proof().isOfSamePerson(signIn.proof())
-            && getVersion(deviceId, Slot.RELEASE) >= getVersion(deviceId, Slot.HOLDER);
-    return isReleased ? null : signIn;
+    return findBody(deviceId, Slot.HOLDER) instanceof SignIn signIn
+            && getHolderVersion(deviceId) == getVersion(deviceId, Slot.HOLDER)
+        ? signIn
+        : null;
+  }
+
+  /** Returns the version since which {@code deviceId} has had its holder, or has had none. */
+  public long getHolderVersion(int deviceId) {
+    long version = getVersion(deviceId, Slot.HOLDER);
+    return findBody(deviceId, Slot.HOLDER) instanceof SignIn signIn
+        ? Math.max(version, getReleasedVersion(deviceId, signIn.proof()) + 1)
+        : version;
+  }
+
+  /** Returns the version up to which the sign-ins of a person on {@code deviceId} are ended. */
+  public long getReleasedVersion(int deviceId, SignInKey.Proof proof) {
+    return findBody(deviceId, Slot.RELEASE) instanceof Release release
+            && release.proof().isOfSamePerson(proof)
+        ? Math.max(release.endVersion(), getVersion(deviceId, Slot.RELEASE))
+        : 0;
+  }
+
+  /** Returns the version of {@link #findTransfer}, or 0. */
+  public long getTransferVersion(String staffId) {
+    Assignment transfer = findTransfer(staffId);
+    return transfer == null ? 0 : transfer.version();
   }
 
   /** Returns the latest transfer of a person, on whichever device they held then. */
   public @Nullable Assignment findTransfer(String staffId) {
     return transfersByStaffId.get(staffId);
-  }
-
-  /** Returns command's move of {@code holder}, or of the device if nobody holds it. */
-  public ZoneChange getZoneChange(int deviceId, @Nullable Person holder) {
-    SignIn signIn = findSignIn(deviceId);
-    if (holder == null || signIn == null) {
-      return findBody(deviceId, Slot.TRANSFER) instanceof Transfer transfer
-              && getVersion(deviceId, Slot.TRANSFER) > getVersion(deviceId, Slot.HOLDER)
-          ? transfer.zoneChange()
-          : ZoneChange.NONE;
-    }
-    Assignment latest = findTransfer(holder.staffId());
-    return latest != null && latest.version() > signIn.transferVersion()
-        ? ((Transfer) latest.body()).zoneChange()
-        : signIn.zoneChange();
   }
 
   boolean isSuspended(int deviceId) {

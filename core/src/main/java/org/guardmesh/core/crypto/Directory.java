@@ -6,6 +6,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.guardmesh.core.crypto.AssignmentBody.SignIn;
+import org.guardmesh.core.crypto.AssignmentBody.Slot;
+import org.guardmesh.core.crypto.AssignmentBody.Transfer;
 import org.guardmesh.core.crypto.AssignmentBody.ZoneChange;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.platform.Role;
@@ -65,8 +67,8 @@ public final class Directory {
   public List<String> getTalkgroups(int deviceId) {
     Person holder = findHolder(deviceId);
     List<String> talkgroups = getRosterTalkgroups(deviceId, holder);
-    ZoneChange change = assignments.getZoneChange(deviceId, holder);
-    if (!change.rosterZone().equals(roster.selectZone(talkgroups))) {
+    ZoneChange change = getZoneChange(deviceId, holder);
+    if (change.equals(ZoneChange.NONE)) {
       return talkgroups;
     }
     String zone = roster.findTalkgroup(change.zone());
@@ -78,6 +80,51 @@ public final class Directory {
         name -> name.equals(zone) || (name.equals(change.rosterZone()) && isZone(name)));
     movedTalkgroups.add(0, zone);
     return movedTalkgroups;
+  }
+
+  /**
+   * Returns the move in force for {@code holder}, the person of the last sign-in on {@code
+   * deviceId}, or for the device itself if {@code holder} is null.
+   */
+  public ZoneChange getZoneChange(int deviceId, @Nullable Person holder) {
+    Assignment deviceTransfer = assignments.find(deviceId, Slot.TRANSFER);
+    ZoneChange deviceChange =
+        deviceTransfer == null
+            ? ZoneChange.NONE
+            : discardIfLapsed(((Transfer) deviceTransfer.body()).zoneChange(), deviceId, null);
+    long deviceVersion = assignments.getVersion(deviceId, Slot.TRANSFER);
+    boolean followsHolderChange = deviceVersion > assignments.getHolderVersion(deviceId);
+    Assignment last = assignments.find(deviceId, Slot.HOLDER);
+    if (holder == null || last == null || !(last.body() instanceof SignIn signIn)) {
+      return followsHolderChange ? deviceChange : ZoneChange.NONE;
+    }
+    ZoneChange change = signIn.zoneChange();
+    long version = last.version();
+    Assignment transfer = assignments.findTransfer(holder.staffId());
+    if (transfer != null && transfer.version() > signIn.transferVersion()) {
+      change = ((Transfer) transfer.body()).zoneChange();
+      version = Math.max(version, transfer.version());
+    }
+    // A screen that lacked the sign-in has moved the device while this person held it.
+    if (deviceVersion > version
+        && !deviceChange.equals(ZoneChange.NONE)
+        && (assignments.findSignIn(deviceId) != null || !followsHolderChange)) {
+      String rosterZone = roster.selectZone(getRosterTalkgroups(deviceId, holder));
+      change = new ZoneChange(rosterZone, deviceChange.zone(), deviceChange.rosterVersion());
+    }
+    return discardIfLapsed(change, deviceId, holder);
+  }
+
+  /** Returns {@code change}, unless the roster has given the guard another zone since. */
+  private ZoneChange discardIfLapsed(ZoneChange change, int deviceId, @Nullable Person holder) {
+    int zoneVersion = holder == null ? 0 : roster.getStaff().getZoneVersion(holder.staffId());
+    if (holder == null || holder.talkgroups().stream().noneMatch(this::isZone)) {
+      zoneVersion = Math.max(zoneVersion, roster.getZoneVersion(deviceId));
+    }
+    return zoneVersion <= change.rosterVersion()
+            && change.rosterZone().equals(roster.selectZone(getRosterTalkgroups(deviceId, holder)))
+        ? change
+        : ZoneChange.NONE;
   }
 
   /** Returns the zone that {@code deviceId} has unless command moves it. */

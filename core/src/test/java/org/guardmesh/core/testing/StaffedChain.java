@@ -91,7 +91,8 @@ public final class StaffedChain {
                 person ->
                     new StaffMember(
                         person, new SignInKey(codeFunction.apply(person), venueId), true))
-            .toList());
+            .toList(),
+        getClient(SCREEN_ID).getDevice().getWallTimeMs());
   }
 
   /** Hands the authority's updates to the screen, and lets them spread. */

@@ -7,8 +7,7 @@ import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import org.bouncycastle.util.encoders.DecoderException;
 import org.bouncycastle.util.encoders.Hex;
 import org.guardmesh.core.crypto.Assignment;
 import org.guardmesh.core.crypto.AssignmentBody;
@@ -22,18 +21,16 @@ import org.guardmesh.core.service.staff.MarkerFlags.Flag;
 import org.guardmesh.core.wire.MalformedException;
 import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The assignments in one storage: a snapshot, and {@link MarkerFlags} that tell whether it can be
- * trusted. If the snapshot cannot be written, each new suspension is stored as the name of an empty
- * file, which needs no data block.
+ * trusted. The suspensions in force and the {@link HolderMarker} are also stored as {@link
+ * MarkerNames}, so that neither a full disk nor a corrupt snapshot loses them.
  */
 final class AssignmentCopy {
   private static final String SNAPSHOT_PREFIX = "assignments-v1-";
   private static final String SUSPENSION_PREFIX = "staff-v1-suspension-";
-  private static final Pattern SUSPENSION_NAME =
-      Pattern.compile(SUSPENSION_PREFIX + "((?:[0-9a-f]{2})+)");
+  private static final String HOLDER_PREFIX = "staff-v1-holder-";
 
   private final int deviceId;
   private final Storage storage;
@@ -48,14 +45,16 @@ final class AssignmentCopy {
   /** The critical assignments that the snapshot lacks, in order of arrival. */
   private final List<Assignment> unstored = new ArrayList<>();
 
-  private final Set<String> suspensionNames = new LinkedHashSet<>();
+  private final MarkerNames suspensionNames;
+  private final MarkerNames holderNames;
+  private final HolderMarker bootHolderMarker;
   private boolean hasSnapshotFailed;
 
   /** Whether the snapshot is still one that the boot found incomplete. */
   private boolean isSnapshotOutdated;
 
-  /** Merges the stored assignments into {@code directory}. */
-  AssignmentCopy(NodeContext context, Storage storage, Directory directory) {
+  /** Merges the stored assignments into {@code directory} and {@code history}. */
+  AssignmentCopy(NodeContext context, Storage storage, Directory directory, SignInHistory history) {
     this.deviceId = context.getDeviceId();
     this.storage = storage;
     this.directory = directory;
@@ -67,23 +66,30 @@ final class AssignmentCopy {
       throw new UncheckedIOException("cannot list the data directory", failure);
     }
     flags = new MarkerFlags(storage, names);
+    suspensionNames = new MarkerNames(storage, SUSPENSION_PREFIX, names);
+    holderNames = new MarkerNames(storage, HOLDER_PREFIX, names);
+    bootHolderMarker =
+        holderNames.listValues().stream()
+            .map(HolderMarker::parseValue)
+            .reduce(HolderMarker.NONE, HolderMarker::selectLater);
     snapshot =
         new SnapshotFile(
             context,
             storage,
             SNAPSHOT_PREFIX,
-            () -> encode(directory.getAssignments().getAssignments()),
+            () -> encodeSnapshot(history),
             this::onSnapshotFailure);
     // Signatures were verified on receipt.
     List<Assignment> stored = AssignmentBatch.decode(new WireReader(snapshot.load())).assignments();
     stored.forEach(directory.getAssignments()::merge);
+    stored.stream().filter(assignment -> assignment.deviceId() == deviceId).forEach(history::add);
     isBlank = stored.isEmpty();
     // An intact older snapshot shows that the bad one is a torn write, which nobody was promised.
     isCorrupt = isBlank && hasSnapshotFailed;
     hasSeveralSnapshots =
         names.stream().filter(name -> name.startsWith(SNAPSHOT_PREFIX)).count() > 1;
     isSnapshotOutdated = hadLoss();
-    names.forEach(this::loadSuspension);
+    suspensionNames.listValues().forEach(this::loadSuspension);
   }
 
   /** Returns whether the boot found every critical assignment that this node had stored. */
@@ -108,6 +114,10 @@ final class AssignmentCopy {
         || flags.wasSetAtBoot(Flag.HOLDER_CHANGED);
   }
 
+  HolderMarker getBootHolderMarker() {
+    return bootHolderMarker;
+  }
+
   boolean wasSuspended() {
     return flags.wasSetAtBoot(Flag.SUSPENDED);
   }
@@ -127,28 +137,45 @@ final class AssignmentCopy {
 
   /** Creates the markers of a storage that has nothing else to store yet. */
   void initializeFlags() {
-    flags.update(getBaseFlags(), () -> {});
+    updateMarkers(getBaseFlags(), createHolderMarker(), () -> {});
   }
 
   /** Writes the snapshot. {@code completion} also waits for the markers of the outcome. */
   void write(Storage.Completion completion) {
     if (isSnapshotOutdated) {
       // The new snapshot may replace a corrupt one, which is so far the only evidence of the loss.
-      flags.update(recordUnstored(), () -> {});
+      updateMarkers(getFailureFlags(), createHolderMarker(), () -> {});
     }
     List<Assignment> written = List.copyOf(unstored);
-    List<String> obsoleteNames = List.copyOf(suspensionNames);
+    HolderMarker writtenHolder = createHolderMarker();
     snapshot.writeNow(
         failure -> {
           if (failure == null) {
             isSnapshotOutdated = false;
             unstored.removeAll(written);
-            obsoleteNames.forEach(this::deleteSuspension);
           }
-          flags.update(
-              failure == null ? getBaseFlags() : recordUnstored(),
+          updateMarkers(
+              failure == null ? getBaseFlags() : getFailureFlags(),
+              failure == null ? writtenHolder : createHolderMarker(),
               () -> completion.onComplete(failure));
         });
+  }
+
+  private HolderMarker createHolderMarker() {
+    return HolderMarker.create(directory.getAssignments(), deviceId).selectLater(bootHolderMarker);
+  }
+
+  private void updateMarkers(Set<Flag> newFlags, HolderMarker holder, Runnable onFinished) {
+    holderNames.setValues(holder.version() == 0 ? List.of() : List.of(holder.formatValue()));
+    Set<String> suspensions = new LinkedHashSet<>();
+    for (Assignment suspension : directory.getAssignments().listSuspensions()) {
+      if (directory.isSuspended(suspension.deviceId()) || unstored.contains(suspension)) {
+        suspensions.add(Hex.toHexString(encode(List.of(suspension))));
+      }
+    }
+    suspensionNames.setValues(suspensions);
+    flags.update(
+        newFlags, () -> holderNames.runWhenIdle(() -> suspensionNames.runWhenIdle(onFinished)));
   }
 
   private Set<Flag> getBaseFlags() {
@@ -165,19 +192,15 @@ final class AssignmentCopy {
     return result;
   }
 
-  /** Stores the unstored suspensions as names, and returns the flags after a failed write. */
-  private Set<Flag> recordUnstored() {
+  /** Returns the flags after a failed write. */
+  private Set<Flag> getFailureFlags() {
     Set<Flag> result = getBaseFlags();
     if (!unstored.isEmpty() || isSnapshotOutdated) {
       result.add(Flag.INCOMPLETE);
     }
     for (Assignment assignment : unstored) {
-      if (assignment.body() instanceof AssignmentBody.Suspension) {
-        String name = SUSPENSION_PREFIX + Hex.toHexString(encode(List.of(assignment)));
-        if (suspensionNames.add(name)) {
-          storage.append(name, new byte[0], this::countFailure);
-        }
-      } else if (assignment.deviceId() == deviceId
+      if (assignment.deviceId() == deviceId
+          && !(assignment.body() instanceof AssignmentBody.Suspension)
           && !(assignment.body() instanceof AssignmentBody.Transfer)) {
         result.add(Flag.HOLDER_CHANGED);
       }
@@ -185,25 +208,16 @@ final class AssignmentCopy {
     return result;
   }
 
-  private void loadSuspension(String name) {
-    Matcher matcher = SUSPENSION_NAME.matcher(name);
-    if (!matcher.matches()) {
-      return;
-    }
-    suspensionNames.add(name);
+  private void loadSuspension(String hex) {
     try {
-      Assignment assignment = Assignment.decode(new WireReader(Hex.decode(matcher.group(1))));
-      if (assignment.verify(directory.getRoster())) {
+      Assignment assignment = Assignment.decode(new WireReader(Hex.decode(hex)));
+      if (directory.getAssignments().isNew(assignment)
+          && assignment.verify(directory.getRoster())) {
         directory.getAssignments().merge(assignment);
+        addCritical(assignment);
       }
-    } catch (MalformedException malformed) {
+    } catch (MalformedException | DecoderException malformed) {
       counters.increment(StaffCounter.ASSIGNMENT_STORAGE_FAILURES);
-    }
-  }
-
-  private void deleteSuspension(String name) {
-    if (suspensionNames.remove(name)) {
-      storage.delete(name, this::countFailure);
     }
   }
 
@@ -212,10 +226,13 @@ final class AssignmentCopy {
     counters.increment(StaffCounter.ASSIGNMENT_STORAGE_FAILURES);
   }
 
-  private void countFailure(@Nullable IOException failure) {
-    if (failure != null) {
-      counters.increment(StaffCounter.ASSIGNMENT_STORAGE_FAILURES);
-    }
+  private byte[] encodeSnapshot(SignInHistory history) {
+    List<Assignment> assignments = directory.getAssignments().getAssignments();
+    long holderVersion = directory.getAssignments().getVersion(deviceId, Slot.HOLDER);
+    history.listSignIns().stream()
+        .filter(signIn -> signIn.version() < holderVersion)
+        .forEach(assignments::add);
+    return encode(assignments);
   }
 
   private static byte[] encode(List<Assignment> assignments) {

@@ -7,16 +7,24 @@ import org.guardmesh.core.wire.WireWriter;
 
 /**
  * Identifies the sender's assignments. With {@code isRequest}, it asks for a {@link BucketSummary}.
+ *
+ * @param commandTimeMs the sender's reading of command's clock, or 0
  */
-record AssignmentDigest(long versionSum, int hashSum, boolean isRequest) implements Message {
+record AssignmentDigest(long versionSum, int hashSum, boolean isRequest, long commandTimeMs)
+    implements Message {
   static final MessageType<AssignmentDigest> TYPE =
       new MessageType<>(
           96,
           reader ->
-              new AssignmentDigest(reader.readVarint(), reader.readInt(), reader.readU8() != 0));
+              new AssignmentDigest(
+                  reader.readVarint(),
+                  reader.readInt(),
+                  reader.readU8() != 0,
+                  reader.readVarint()));
 
-  static AssignmentDigest create(AssignmentTable table, boolean isRequest) {
-    return new AssignmentDigest(table.getVersionSum(), table.getHashSum(), isRequest);
+  static AssignmentDigest create(AssignmentTable table, boolean isRequest, long commandTimeMs) {
+    return new AssignmentDigest(
+        table.getVersionSum(), table.getHashSum(), isRequest, commandTimeMs);
   }
 
   boolean matches(AssignmentTable table) {
@@ -39,5 +47,6 @@ record AssignmentDigest(long versionSum, int hashSum, boolean isRequest) impleme
     writer.writeVarint(versionSum);
     writer.writeInt(hashSum);
     writer.writeU8(isRequest ? 1 : 0);
+    writer.writeVarint(commandTimeMs);
   }
 }

@@ -11,6 +11,7 @@ import org.guardmesh.core.crypto.AssignmentTable;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
+import org.guardmesh.core.platform.CommandClock;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
@@ -48,6 +49,8 @@ final class AssignmentRepair {
   private final NodeContext context;
   private final LinkLayer link;
   private final AssignmentTable table;
+  private final CommandClock clock;
+  private final Runnable clockListener;
   private final Counters<StaffCounter> counters;
   private final TokenBucket summaryBudget = new TokenBucket(8, 16);
 
@@ -74,7 +77,14 @@ final class AssignmentRepair {
   /** Whether a different digest has arrived since the last radio beacon. */
   private boolean hasDifferentNeighbor;
 
-  AssignmentRepair(NodeContext context, LinkLayer link, AssignmentTable table) {
+  AssignmentRepair(
+      NodeContext context,
+      LinkLayer link,
+      AssignmentTable table,
+      CommandClock clock,
+      Runnable clockListener) {
+    this.clock = clock;
+    this.clockListener = clockListener;
     this.context = context;
     this.link = link;
     this.table = table;
@@ -98,7 +108,7 @@ final class AssignmentRepair {
 
   private void appendDigest(Medium medium, List<Message> beacon) {
     if (table.getVersionSum() > 0 && (medium != Medium.RADIO || isRadioDigestDue())) {
-      beacon.add(AssignmentDigest.create(table, false));
+      beacon.add(AssignmentDigest.create(table, false, clock.getCommandTimeMs()));
     }
   }
 
@@ -113,6 +123,11 @@ final class AssignmentRepair {
   }
 
   private void onDigest(Neighbor sender, AssignmentDigest digest) {
+    if (clock.isNewReading(digest.commandTimeMs())) {
+      clock.addReading(digest.commandTimeMs());
+      beaconsSinceChange = 0;
+      clockListener.run();
+    }
     if (digest.isRequest() && takeReplyToken(summaryBudget)) {
       send(sender, BucketSummary.create(table));
     }
@@ -143,7 +158,7 @@ final class AssignmentRepair {
     }
     Neighbor peer = selector.selectPeer();
     counters.increment(StaffCounter.ASSIGNMENT_REPAIR_ROUNDS);
-    send(peer, AssignmentDigest.create(table, true));
+    send(peer, AssignmentDigest.create(table, true, clock.getCommandTimeMs()));
     boolean hasSpareCapacity =
         link.getLoadMonitor().getUtilization() <= MAX_UTILIZATION
             && peer.getMedium() != Medium.UPLINK;

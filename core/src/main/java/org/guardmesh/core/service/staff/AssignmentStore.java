@@ -31,6 +31,7 @@ final class AssignmentStore {
   private final AssignmentTable table;
   private final List<AssignmentCopy> copies = new ArrayList<>();
   private final List<Storage.Completion> waitingCompletions = new ArrayList<>();
+  private final SignInHistory history = new SignInHistory();
   private final Timer writeTimer;
 
   AssignmentStore(NodeContext context, Directory directory, List<Storage> storages) {
@@ -38,11 +39,14 @@ final class AssignmentStore {
     this.directory = directory;
     this.table = directory.getAssignments();
     this.writeTimer = context.createTimer(this::writeCopies);
-    storages.forEach(storage -> copies.add(new AssignmentCopy(context, storage, directory)));
+    storages.forEach(
+        storage -> copies.add(new AssignmentCopy(context, storage, directory, history)));
     boolean hasLoss = copies.stream().anyMatch(AssignmentCopy::hadLoss);
     if (hasLoss && copies.stream().noneMatch(AssignmentCopy::wasComplete)) {
-      boolean wasSuspended = copies.stream().anyMatch(AssignmentCopy::wasSuspended);
-      directory.markIncomplete(wasSuspended ? context.getDeviceId() : 0);
+      boolean hasLostSuspension =
+          copies.stream().anyMatch(AssignmentCopy::wasSuspended)
+              && !directory.isSuspended(context.getDeviceId());
+      directory.markIncomplete(hasLostSuspension ? context.getDeviceId() : 0);
       context.getCounters(StaffCounter.class).increment(StaffCounter.ASSIGNMENT_LOSSES);
     }
     if (copies.stream().anyMatch(AssignmentCopy::needsRewrite)) {
@@ -52,9 +56,29 @@ final class AssignmentStore {
     }
   }
 
-  /** Returns whether this device's last sign-in or sign-out may be among the lost assignments. */
+  /** Returns whether this device's last sign-in or sign-out may be lost, and its marker too. */
   boolean isHolderUnknown() {
-    return directory.isIncomplete() && copies.stream().anyMatch(AssignmentCopy::hadUnknownHolder);
+    return directory.isIncomplete()
+        && copies.stream()
+            .anyMatch(copy -> copy.hadUnknownHolder() && copy.getBootHolderMarker().version() == 0);
+  }
+
+  /** Returns the last change of holder before this boot. */
+  HolderMarker getBootHolderMarker() {
+    return copies.stream()
+        .map(AssignmentCopy::getBootHolderMarker)
+        .reduce(HolderMarker.NONE, HolderMarker::selectLater);
+  }
+
+  /** Returns the sign-ins of the {@link SignInHistory}. */
+  List<Assignment> listOwnSignIns() {
+    return history.listSignIns();
+  }
+
+  /** Stores a sign-in of this device that a later assignment has already replaced. */
+  void addToHistory(Assignment assignment) {
+    history.add(assignment);
+    scheduleCriticalWrite();
   }
 
   /** Adds a verified {@code assignment} to the table, and schedules its write. */
@@ -68,6 +92,9 @@ final class AssignmentStore {
           .scheduleWrite(MIN_WRITE_DELAY_US + WRITE_DELAY_PER_ASSIGNMENT_US * table.getSize());
     }
     table.merge(assignment);
+    if (assignment.deviceId() == context.getDeviceId()) {
+      history.add(assignment);
+    }
   }
 
   /** Writes every copy, and reports a failure only if none could be written. */

@@ -24,9 +24,12 @@ record BucketFetch(Map<Integer, Set<Integer>> knownHashesByBucket) implements Me
   static BucketFetch create(AssignmentTable table, BucketSummary peerSummary, int firstBucket) {
     Map<Integer, Set<Integer>> ownHashes = new HashMap<>();
     for (Assignment assignment : table.getAssignments()) {
-      ownHashes
-          .computeIfAbsent(BucketSummary.getBucket(assignment), unused -> new HashSet<>())
-          .add(assignment.getHash());
+      Set<Integer> hashes =
+          ownHashes.computeIfAbsent(BucketSummary.getBucket(assignment), unused -> new HashSet<>());
+      // A larger bucket is still fetched, and the reply repeats its unlisted assignments.
+      if (hashes.size() < MAX_HASH_COUNT - 1) {
+        hashes.add(assignment.getHash());
+      }
     }
     int[] ownSums = BucketSummary.create(table).hashSums();
     Map<Integer, Set<Integer>> selected = new LinkedHashMap<>();

@@ -2,6 +2,7 @@ package org.guardmesh.core.service.staff;
 
 import java.util.Arrays;
 import org.guardmesh.core.crypto.Assignment;
+import org.guardmesh.core.crypto.AssignmentBody.Transfer;
 import org.guardmesh.core.crypto.AssignmentTable;
 import org.guardmesh.core.wire.Message;
 import org.guardmesh.core.wire.MessageType;
@@ -14,9 +15,16 @@ record BucketSummary(int[] hashSums) implements Message {
   static final MessageType<BucketSummary> TYPE = new MessageType<>(97, BucketSummary::decode);
   static final int BUCKET_COUNT = 256;
 
-  /** Spreads any pattern of device IDs evenly, by Fibonacci hashing. */
+  /**
+   * Spreads any pattern of IDs evenly, by Fibonacci hashing. A person's transfer goes by the staff
+   * ID, since one device can have had more holders than a {@link BucketFetch} has room for.
+   */
   static int getBucket(Assignment assignment) {
-    return (assignment.deviceId() * 0x9e3779b9) >>> (Integer.SIZE - Byte.SIZE);
+    int key =
+        assignment.body() instanceof Transfer transfer && !transfer.staffId().isEmpty()
+            ? transfer.staffId().hashCode()
+            : assignment.deviceId();
+    return (key * 0x9e3779b9) >>> (Integer.SIZE - Byte.SIZE);
   }
 
   static BucketSummary create(AssignmentTable table) {

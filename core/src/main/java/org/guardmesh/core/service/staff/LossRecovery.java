@@ -117,7 +117,7 @@ final class LossRecovery {
       router.send(
           screenIds.get(context.getRandom().nextInt(screenIds.size())),
           TrafficClass.CONTROL,
-          new TableComparison(AssignmentDigest.create(table, false), false));
+          new TableComparison(AssignmentDigest.create(table, false, 0), false));
       queryIntervalUs = Math.min(MAX_QUERY_INTERVAL_US, queryIntervalUs * 3 / 2);
     }
     timer.scheduleAt(nowUs + queryIntervalUs);

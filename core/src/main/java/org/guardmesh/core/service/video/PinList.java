@@ -7,18 +7,25 @@ import org.guardmesh.core.wire.MessageType;
 import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
 
-/** One screen's {@link PinTable}, with its signature. */
-record PinList(PinTable table, Signed signed) implements Message {
+/**
+ * A part of one screen's {@link PinTable} and its reading of command's clock, with its signature.
+ */
+record PinList(long commandTimeMs, PinTable table, Signed signed) implements Message {
   static final MessageType<PinList> TYPE = new MessageType<>(112, PinList::decode);
   private static final String PURPOSE = "pins";
 
-  static PinList create(Keyring keyring, PinTable table) {
-    return new PinList(table, keyring.sign(PURPOSE, table.encode()));
+  static PinList create(Keyring keyring, long commandTimeMs, PinTable table) {
+    WireWriter writer = new WireWriter();
+    writer.writeVarint(commandTimeMs);
+    writer.writeBytes(table.encode());
+    return new PinList(commandTimeMs, table, keyring.sign(PURPOSE, writer.toByteArray()));
   }
 
   private static PinList decode(WireReader reader) {
     Signed signed = Signed.decode(reader);
-    return new PinList(PinTable.decode(signed.getPayload()), signed);
+    WireReader payload = new WireReader(signed.getPayload());
+    return new PinList(
+        payload.readVarint(), PinTable.decode(payload.readBytes(payload.getRemaining())), signed);
   }
 
   @Override

@@ -1,11 +1,14 @@
 package org.guardmesh.core.service.video;
 
-import java.util.Collections;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import org.guardmesh.core.wire.MalformedException;
 import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
@@ -14,17 +17,17 @@ import org.guardmesh.core.wire.WireWriter;
  * The latest pin or unpin of each source, immutable. Tables merge source by source, so concurrent
  * changes to different sources all survive.
  *
- * @param evictedVersion the highest version that was evicted for lack of room. Another table's
- *     change up to this version is obsolete if this table lacks its source.
+ * @param evictedVersion the highest version that release 0.5.0 evicted from the stored table. A pin
+ *     up to this version is obsolete if this table lacks its source.
  */
 record PinTable(SortedMap<Integer, Change> changesBySource, long evictedVersion) {
   static final PinTable EMPTY = new PinTable(new TreeMap<>(), 0);
+
+  /** The changes in one {@link PinList}. */
   static final int MAX_CHANGE_COUNT = 64;
 
   private static final Comparator<Change> PRECEDENCE =
       Comparator.comparingLong(Change::version).thenComparing(Change::isPinned);
-  private static final Comparator<Change> EVICTION_ORDER =
-      Comparator.comparing(Change::isPinned).thenComparingLong(Change::version);
 
   /** One pin or unpin. */
   record Change(long version, boolean isPinned) {}
@@ -35,9 +38,8 @@ record PinTable(SortedMap<Integer, Change> changesBySource, long evictedVersion)
     SortedMap<Integer, Change> changes = new TreeMap<>();
     while (reader.getRemaining() > 0) {
       int source = reader.readU16();
-      if (source == 0 || changes.size() == MAX_CHANGE_COUNT) {
-        throw new MalformedException(
-            "pin table has source 0, or over " + MAX_CHANGE_COUNT + " sources");
+      if (source == 0) {
+        throw new MalformedException("pin table has source 0");
       }
       changes.put(source, new Change(reader.readVarint(), reader.readVarint(1) == 1));
     }
@@ -80,34 +82,48 @@ record PinTable(SortedMap<Integer, Change> changesBySource, long evictedVersion)
             .reduce(evictedVersion, Math::max);
     SortedMap<Integer, Change> changes = new TreeMap<>(changesBySource);
     changes.put(source, new Change(Math.max(lastVersion + 1, wallTimeMs), isPinned));
-    return createBounded(changes, evictedVersion);
+    return new PinTable(changes, evictedVersion);
+  }
+
+  /** Returns this table with {@code change}, unless it has a later change of {@code source}. */
+  PinTable merge(int source, Change change) {
+    SortedMap<Integer, Change> changes = new TreeMap<>(changesBySource);
+    changes.merge(source, change, BinaryOperator.maxBy(PRECEDENCE));
+    return new PinTable(changes, evictedVersion);
   }
 
   PinTable merge(PinTable other) {
-    SortedMap<Integer, Change> changes = new TreeMap<>();
-    addCurrentChanges(other, changes);
-    other.addCurrentChanges(this, changes);
-    return createBounded(changes, Math.max(evictedVersion, other.evictedVersion));
-  }
-
-  private void addCurrentChanges(PinTable other, SortedMap<Integer, Change> merged) {
-    changesBySource.forEach(
+    SortedMap<Integer, Change> changes = new TreeMap<>(changesBySource);
+    other.changesBySource.forEach(
         (source, change) -> {
-          if (change.version() > other.evictedVersion
-              || other.changesBySource.containsKey(source)) {
-            merged.merge(source, change, BinaryOperator.maxBy(PRECEDENCE));
+          if (change.isPinned() && change.version() <= evictedVersion) {
+            changes.putIfAbsent(source, new Change(change.version() + 1, false));
           }
+          changes.merge(source, change, BinaryOperator.maxBy(PRECEDENCE));
         });
+    return new PinTable(changes, evictedVersion);
   }
 
-  private static PinTable createBounded(SortedMap<Integer, Change> changes, long evictedVersion) {
-    long maxEvictedVersion = evictedVersion;
-    while (changes.size() > MAX_CHANGE_COUNT) {
-      Map.Entry<Integer, Change> evicted =
-          Collections.min(changes.entrySet(), Map.Entry.comparingByValue(EVICTION_ORDER));
-      maxEvictedVersion = Math.max(maxEvictedVersion, evicted.getValue().version());
-      changes.remove(evicted.getKey());
+  /**
+   * Returns what a screen repeats, in parts of at most {@link #MAX_CHANGE_COUNT} changes: the pins,
+   * the unpins of {@code staleSources}, and as many of the latest unpins as fill the first part.
+   */
+  List<PinTable> listParts(Set<Integer> staleSources) {
+    Predicate<Integer> isRequired = source -> isPinned(source) || staleSources.contains(source);
+    List<Map.Entry<Integer, Change>> entries = new ArrayList<>(changesBySource.entrySet());
+    entries.sort(Map.Entry.comparingByValue(PRECEDENCE.reversed()));
+    entries.sort(Comparator.comparing(entry -> !isRequired.test(entry.getKey())));
+    List<PinTable> parts = new ArrayList<>();
+    for (int index = 0; index < entries.size(); index++) {
+      Map.Entry<Integer, Change> entry = entries.get(index);
+      if (index >= MAX_CHANGE_COUNT && !isRequired.test(entry.getKey())) {
+        break;
+      }
+      if (index % MAX_CHANGE_COUNT == 0) {
+        parts.add(new PinTable(new TreeMap<>(), 0));
+      }
+      parts.get(parts.size() - 1).changesBySource.put(entry.getKey(), entry.getValue());
     }
-    return new PinTable(changes, maxEvictedVersion);
+    return parts;
   }
 }

@@ -1,8 +1,15 @@
 package org.guardmesh.core.service.video;
 
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.TrafficClass;
+import org.guardmesh.core.platform.CommandClock;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.RefusedException;
@@ -10,6 +17,7 @@ import org.guardmesh.core.platform.SnapshotFile;
 import org.guardmesh.core.platform.Storage;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.routing.Flooder;
+import org.guardmesh.core.service.video.PinTable.Change;
 import org.guardmesh.core.transport.metrics.MediaCounter;
 import org.guardmesh.core.transport.site.CommandSites;
 
@@ -24,6 +32,8 @@ final class Pins {
   /** Screens that pin concurrently can exceed this, because a merge keeps the pins of both. */
   private static final int MAX_PIN_COUNT = 16;
 
+  private record Request(Change change, long timeUs) {}
+
   private final NodeContext context;
   private final LinkLayer link;
   private final Flooder flooder;
@@ -32,6 +42,14 @@ final class Pins {
   private final CommandSites sites;
   private final Runnable changeListener;
   private final Timer timer;
+  private final CommandClock clock;
+
+  /** The changes from before this boot's first list of another screen, by source. */
+  private final Map<Integer, Request> undatedRequests = new HashMap<>();
+
+  /** The unpinned sources that another screen still lists as pinned. */
+  private final Set<Integer> staleSources = new HashSet<>();
+
   private PinTable table = PinTable.EMPTY;
 
   Pins(
@@ -48,6 +66,7 @@ final class Pins {
     this.keyring = keyring;
     file =
         new SnapshotFile(context, storage, FILE_PREFIX, () -> table.encode(), this::countFailure);
+    clock = new CommandClock(context);
     this.sites = sites;
     this.changeListener = changeListener;
     timer = context.createTimer(this::sendList);
@@ -76,21 +95,53 @@ final class Pins {
     if (isPinned && !contains(source) && getSources().length >= MAX_PIN_COUNT) {
       throw new RefusedException("too_large", "at most " + MAX_PIN_COUNT + " feeds can be pinned");
     }
-    setTable(table.withChange(source, isPinned, context.getHost().getWallTimeMs()));
+    setTable(table.withChange(source, isPinned, clock.getTimeMs()));
+    if (!clock.hasReading()) {
+      Change change = Objects.requireNonNull(table.changesBySource().get(source));
+      undatedRequests.put(source, new Request(change, context.getNowUs()));
+    }
     file.writeNow(completion);
     sendList();
   }
 
   private void onCopy(PinList copy) {
-    if (copy.table().equals(table)) {
-      scheduleRepeat();
-      return;
+    if (copy.signed().getSigner() != context.getDeviceId()
+        && clock.isNewReading(copy.commandTimeMs())
+        && copy.isAuthentic(keyring)) {
+      clock.addReading(copy.commandTimeMs());
+      correctDates();
     }
     PinTable merged = table.merge(copy.table());
-    if (!merged.equals(table) && copy.isAuthentic(keyring)) {
+    if (!merged.equals(table)) {
+      if (!copy.isAuthentic(keyring)) {
+        return;
+      }
       setTable(merged);
       file.scheduleWrite(0);
     }
+    for (int source : copy.table().getPinnedSources()) {
+      if (!contains(source)) {
+        staleSources.add(source);
+      }
+    }
+    if (staleSources.isEmpty() && table.listParts(staleSources).equals(List.of(copy.table()))) {
+      // Each copy postpones the other screens' copies.
+      timer.cancel();
+      scheduleRepeat();
+    }
+  }
+
+  /** Raises the versions of the changes that this screen's clock dated too early. */
+  private void correctDates() {
+    undatedRequests.forEach(
+        (source, request) -> {
+          long version = clock.toTimeMs(request.timeUs());
+          if (version > request.change().version() + CommandClock.TOLERANCE_MS) {
+            setTable(table.merge(source, new Change(version, request.change().isPinned())));
+            file.scheduleWrite(0);
+          }
+        });
+    undatedRequests.clear();
   }
 
   private void setTable(PinTable newTable) {
@@ -99,21 +150,24 @@ final class Pins {
     changeListener.run();
   }
 
-  /** Each copy postpones the other screens' copies. */
   private void scheduleRepeat() {
-    timer.scheduleAt(
+    timer.scheduleNoLaterThan(
         context.getNowUs()
             + REPEAT_INTERVAL_US / 2
             + context.getRandom().nextLong(REPEAT_INTERVAL_US));
   }
 
   private void sendList() {
-    PinList current = PinList.create(keyring, table);
-    link.broadcast(
-        Medium.LAN, TrafficClass.SIGNAL, current, context.getNowUs() + REPEAT_INTERVAL_US);
-    if (!sites.isServedByPush()) {
-      flooder.flood(TrafficClass.VIDEO_SIGNAL, current, Flooder.UNLIMITED_HOPS);
+    for (PinTable part : table.listParts(staleSources)) {
+      PinList current = PinList.create(keyring, clock.getCommandTimeMs(), part);
+      link.broadcast(
+          Medium.LAN, TrafficClass.SIGNAL, current, context.getNowUs() + REPEAT_INTERVAL_US);
+      if (!sites.isServedByPush()) {
+        flooder.flood(TrafficClass.VIDEO_SIGNAL, current, Flooder.UNLIMITED_HOPS);
+      }
     }
+    staleSources.clear();
+    timer.cancel();
     scheduleRepeat();
   }
 

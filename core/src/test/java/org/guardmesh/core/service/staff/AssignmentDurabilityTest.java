@@ -6,10 +6,13 @@ import static org.guardmesh.core.testing.StaffedChain.assertRefused;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import org.guardmesh.core.crypto.Identity;
 import org.guardmesh.core.crypto.Person;
 import org.guardmesh.core.testing.SessionClient;
 import org.guardmesh.core.testing.StaffedChain;
+import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -114,6 +117,8 @@ final class AssignmentDurabilityTest {
     assertThat(handheld.getDirectory().isSuspended(1)).isTrue();
     chain.sendTalkSpurt(SCREEN_ID, GROUP, "secret");
     assertThat(talker.getSpeech()).hasSize(50);
+    screen.getStaff().setSuspended(1, false);
+    chain.runForMs(200);
     assertThat(screen.getDevice().getFiles().keySet())
         .noneMatch(name -> name.contains("suspension"));
   }
@@ -149,7 +154,7 @@ final class AssignmentDurabilityTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void restoresNoLostSignInAfterABackwardClockStepAndASecondRestart(boolean hasNewHolder)
+  void keepsTheLastRequestAfterABackwardClockStepAndASecondRestart(boolean hasNewHolder)
       throws Exception {
     Person newHolder = new Person("S2", "Guard", List.of("all"));
     chain.setStaff(List.of(handheld.getDirectory().findHolder(1), newHolder));
@@ -159,6 +164,8 @@ final class AssignmentDurabilityTest {
     restartAfterFault(handheld, DiskFault.FLIPPED_BIT);
     if (hasNewHolder) {
       chain.signIn(1, "S2");
+    } else {
+      handheld.getStaff().signOut();
     }
     chain.runForMs(1000);
     handheld.restart();
@@ -168,12 +175,97 @@ final class AssignmentDurabilityTest {
     chain.setLinkAfter(1, true);
     chain.runForMs(15_000);
 
-    assertThat(handheld.getDirectory().findHolder(1)).isNull();
-    assertThat(screen.getDirectory().findHolder(1)).isNull();
+    assertThat(handheld.getDirectory().findHolder(1)).isEqualTo(hasNewHolder ? newHolder : null);
+    assertThat(screen.getDirectory().findHolder(1)).isEqualTo(hasNewHolder ? newHolder : null);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FULL", "FLIPPED_BIT"})
+  void recoversASignInAndItsMoveFromOtherDevices(DiskFault fault) throws Exception {
+    chain.enrollDevice(4, "device-4", "south", "all");
+    chain.publishRoster();
+    startFault(handheld, fault);
+    chain.signIn(1, "S1");
+    screen.getStaff().moveGuards(Set.of(1), "south");
+    restartAfterFault(handheld, fault);
+    chain.runForMs(8000);
+
+    assertThat(
+            List.of(screen.getDirectory().getIdentity(1), handheld.getDirectory().getIdentity(1)))
+        .containsOnly(new Identity("Supervisor", "south", "S1"));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void restoresNoEarlierHolderWhenALaterSignInIsLost(DiskFault fault) throws Exception {
+    chain.setStaff(
+        List.of(handheld.getDirectory().findHolder(1), new Person("S2", "Guard", List.of("all"))));
+    chain.publishRoster();
+    chain.setLinkAfter(1, false);
+    startFault(handheld, fault);
+    handheld.getStaff().signOut();
+    chain.signIn(1, "S2");
+    restartAfterFault(handheld, fault);
+    chain.setLinkAfter(1, true);
+
+    for (int step = 0; step < 400; step++) {
+      assertThat(handheld.getDirectory().getIdentity(1).staffId()).isNotEqualTo("S1");
+      chain.runForMs(20);
+    }
+    assertThat(screen.getDirectory().getIdentity(1).staffId()).isNotEqualTo("S1");
   }
 
   @Test
-  void confirmsASignOutOnlyOnceNoOlderSnapshotCanReplaceACorruptOne() {
+  void keepsASuspensionThatOnlyACorruptScreenKnows() throws Exception {
+    chain.setLinkAfter(4, false);
+    screen.getStaff().setSuspended(1, true);
+    restartAfterFault(screen, DiskFault.FLIPPED_BIT);
+    chain.setLinkAfter(4, true);
+    chain.runForMs(20_000);
+
+    chain.sendTalkSpurt(SCREEN_ID, GROUP, "secret");
+
+    assertThat(talker.getSpeech()).hasSize(50);
+    assertThat(handheld.getSpeech()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FULL", "FLIPPED_BIT"})
+  void acceptsAReinstatementWhileItAwaitsAssignments(DiskFault fault) throws Exception {
+    startFault(handheld, fault);
+    screen.getStaff().setSuspended(1, true);
+    chain.runForMs(200);
+    chain.setLinkAfter(1, false);
+    restartAfterFault(handheld, fault);
+    screen.getStaff().setSuspended(1, false);
+    chain.runForMs(200);
+
+    chain.setLinkAfter(4, false);
+    chain.setLinkAfter(1, true);
+    chain.runForMs(12_000);
+
+    assertThat(handheld.getDirectory().isIncomplete()).isTrue();
+    assertThat(handheld.getDirectory().isSuspended(1)).isFalse();
+  }
+
+  /** The disk is the same as after a crash before the sign-out, which must keep the holder. */
+  @Test
+  void keepsAnIsolatedSignOutThatLeftNoTraceOnTheDisk() throws Exception {
+    chain.setLinkAfter(1, false);
+    Map<String, byte[]> readOnlyFiles = Map.copyOf(handheld.getDevice().getFiles());
+    handheld.getStaff().signOut();
+    chain.runForMs(200);
+    handheld.getDevice().crash();
+    handheld.getDevice().getFiles().clear();
+    handheld.getDevice().getFiles().putAll(readOnlyFiles);
+    handheld.restart();
+
+    KnownIssues.expectFailure(
+        "core-8", () -> assertThat(handheld.getDirectory().findHolder(1)).isNull());
+  }
+
+  @Test
+  void confirmsASignOutOnlyOnceNoOlderSnapshotCanReplaceACorruptOne() throws Exception {
     List<Long> snapshotCounts = new ArrayList<>();
 
     handheld.getStaff().signOut();

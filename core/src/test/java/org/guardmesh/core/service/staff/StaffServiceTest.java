@@ -65,7 +65,7 @@ final class StaffServiceTest {
       batches.clear();
       for (int request = 0; request < 100; request++) {
         link.broadcast(
-            Medium.RADIO, TrafficClass.BULK, new AssignmentDigest(0, 0, true), Long.MAX_VALUE);
+            Medium.RADIO, TrafficClass.BULK, new AssignmentDigest(0, 0, true, 0), Long.MAX_VALUE);
         chain.getNetwork().runForMs(10);
       }
     }
@@ -81,7 +81,7 @@ final class StaffServiceTest {
     LinkLayer link = handheld.getDevice().bootLinkStack().link();
     List<AssignmentDigest> digests = new ArrayList<>();
     link.registerReplaySafe(AssignmentDigest.TYPE, (sender, digest) -> digests.add(digest));
-    link.addBeaconSource((medium, beacon) -> beacon.add(new AssignmentDigest(1, 1, false)));
+    link.addBeaconSource((medium, beacon) -> beacon.add(new AssignmentDigest(1, 1, false, 0)));
 
     chain.getNetwork().runForMs(3000);
 

@@ -89,6 +89,38 @@ class PinsTest {
   }
 
   @Test
+  void isolatedPinOutlastsManyChangesOfAnotherScreen() throws RefusedException {
+    setConnected(false);
+    setPinned(first, 10, true);
+    network.runForMs(1_000);
+    for (int source = 11; source < 11 + 2 * PinTable.MAX_CHANGE_COUNT; source++) {
+      setPinned(second, source, true);
+      setPinned(second, source, false);
+    }
+    network.runForMs(5_000);
+    setConnected(true);
+
+    assertPinsConvergeTo(10);
+  }
+
+  @Test
+  void laterChangesWinWhenOneScreenHasAnOldDate() throws RefusedException {
+    setConnected(false);
+    secondDevice.stepWallClock(-7 * 86_400_000L);
+    setPinned(first, 10, false);
+    setPinned(first, 11, true);
+    setPinned(second, 12, true);
+    network.runForMs(5_000);
+    setPinned(second, 10, true);
+    setPinned(second, 11, false);
+    setPinned(first, 12, false);
+    network.runForMs(5_000);
+    setConnected(true);
+
+    assertPinsConvergeTo(10);
+  }
+
+  @Test
   void eachCompletionFollowsTheWriteOfItsChange() throws RefusedException {
     setConnected(false);
     List<Map<String, byte[]>> disks = new ArrayList<>();

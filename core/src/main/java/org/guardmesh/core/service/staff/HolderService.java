@@ -1,0 +1,340 @@
+package org.guardmesh.core.service.staff;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.guardmesh.core.crypto.Assignment;
+import org.guardmesh.core.crypto.AssignmentBody;
+import org.guardmesh.core.crypto.AssignmentBody.Release;
+import org.guardmesh.core.crypto.AssignmentBody.SignIn;
+import org.guardmesh.core.crypto.AssignmentBody.SignOut;
+import org.guardmesh.core.crypto.AssignmentBody.Slot;
+import org.guardmesh.core.crypto.AssignmentBody.Transfer;
+import org.guardmesh.core.crypto.AssignmentBody.ZoneChange;
+import org.guardmesh.core.crypto.AssignmentTable;
+import org.guardmesh.core.crypto.Directory;
+import org.guardmesh.core.crypto.Keyring;
+import org.guardmesh.core.crypto.Person;
+import org.guardmesh.core.crypto.Roster;
+import org.guardmesh.core.crypto.SignInKey;
+import org.guardmesh.core.platform.CommandClock;
+import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Timer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes this device's sign-ins and sign-outs. A request may be made out of reach, so it is amended
+ * when the device learns what it lacked: command's time, the person's other sign-ins and their
+ * move, or a later staff list.
+ */
+final class HolderService {
+  /** A person whose last sign-in is older starts a new shift, in the zone of the staff list. */
+  private static final long MAX_SHIFT_MS = 16 * 3_600_000L;
+
+  /** Ends the exchange between two devices that were given the same bundle. */
+  private static final int MAX_REPUBLICATION_COUNT = 4;
+
+  private static final int MAX_UNDATED_COUNT = 64;
+  private static final long MIN_SIGN_OUT_INTERVAL_US = 1_000_000;
+
+  /** A request from before this boot's first reading of command's time. */
+  private record UndatedRequest(Assignment assignment, long timeUs, boolean isNewShift) {}
+
+  private final NodeContext context;
+  private final int deviceId;
+  private final Keyring keyring;
+  private final Directory directory;
+  private final AssignmentTable table;
+  private final CommandClock clock;
+  private final AssignmentSigner signer;
+  private final AssignmentStore store;
+  private final AssignmentReplicator replicator;
+  private final List<UndatedRequest> undatedRequests = new ArrayList<>();
+
+  /** What to publish if a peer has a sign-in or sign-out of this device above the known one. */
+  private @Nullable AssignmentBody intendedHolder;
+
+  private int republicationCount;
+  private long signOutUs = Timer.DISTANT_PAST_US;
+
+  HolderService(
+      NodeContext context,
+      Keyring keyring,
+      CommandClock clock,
+      AssignmentStore store,
+      AssignmentReplicator replicator) {
+    this.context = context;
+    this.deviceId = context.getDeviceId();
+    this.keyring = keyring;
+    this.directory = keyring.getDirectory();
+    this.table = directory.getAssignments();
+    this.clock = clock;
+    this.signer = new AssignmentSigner(keyring, clock);
+    this.store = store;
+    this.replicator = replicator;
+  }
+
+  /** Ensures that no earlier holder returns if the disk has lost the last sign-in or sign-out. */
+  void start() {
+    HolderMarker marker = store.getBootHolderMarker();
+    if (store.isHolderUnknown()) {
+      signOut();
+    } else if (marker.version() > table.getHolderVersion(deviceId)) {
+      // The lost sign-in replaces this sign-out when another device supplies it.
+      long version = marker.version() - (marker.isSignedIn() ? 1 : 0);
+      if (version > table.getVersion(deviceId, Slot.HOLDER)) {
+        publish(version, new SignOut());
+      }
+    }
+    if (directory.isIncomplete() && table.find(deviceId, Slot.HOLDER) != null) {
+      // A lost sign-in can have a higher version than the marker. Repeating a stored sign-in could
+      // undo a later sign-out after a rollback, so a conflict always signs out.
+      intendedHolder = new SignOut();
+    }
+    Timer listingTimer = context.createTimer(this::renewListing);
+    directory.addChangeListener(
+        () -> {
+          if (findOutdatedSignIn() != null) {
+            listingTimer.scheduleNoLaterThan(context.getNowUs());
+          }
+        });
+  }
+
+  /** A person who changes device during a shift keeps the zone that command moved them to. */
+  void signIn(Person person, SignInKey.Proof proof) {
+    long knownVersion =
+        table.getAssignments().stream()
+            .filter(assignment -> assignment.body().getSlot() == Slot.HOLDER)
+            .mapToLong(Assignment::version)
+            .reduce(0, Math::max);
+    SignIn body =
+        new SignIn(
+            proof,
+            ZoneChange.NONE,
+            0,
+            keyring.getRoster().getListingVersion(proof),
+            knownVersion,
+            Math.max(0, context.getHost().getWallTimeMs()));
+    List<Assignment> previousSignIns = listSignIns(body);
+    long version =
+        signer.selectVersion(
+            getReplacedVersion(),
+            table.getReleasedVersion(deviceId, proof),
+            table.getTransferVersion(person.staffId()),
+            previousSignIns.stream()
+                .mapToLong(previous -> table.getHolderVersion(previous.deviceId()))
+                .reduce(0, Math::max));
+    previousSignIns.removeIf(previous -> !isInForce(previous));
+    boolean isNewShift =
+        previousSignIns.isEmpty()
+            || clock.getTimeMs() - previousSignIns.get(0).version() >= MAX_SHIFT_MS;
+    body = body.withMove(ZoneChange.NONE, version - 1);
+    List<Assignment> assignments = new ArrayList<>();
+    assignments.add(
+        signer.sign(
+            deviceId,
+            version,
+            isNewShift ? body : inheritMove(body, person, previousSignIns.get(0))));
+    for (Assignment previous : previousSignIns) {
+      if (previous.deviceId() != deviceId) {
+        assignments.add(createRelease(previous, proof, version));
+      }
+    }
+    publishRequest(assignments, isNewShift);
+  }
+
+  void signOut() {
+    boolean isRepeated =
+        context.getNowUs() - signOutUs < MIN_SIGN_OUT_INTERVAL_US
+            && intendedHolder instanceof SignOut
+            && table.findSignIn(deviceId) == null
+            && directory.getZoneChange(deviceId, null).equals(ZoneChange.NONE);
+    if (!isRepeated) {
+      signOutUs = context.getNowUs();
+      long version = signer.selectVersion(getReplacedVersion());
+      publishRequest(List.of(signer.sign(deviceId, version, new SignOut())), false);
+    }
+  }
+
+  /** Signs the requests again that this device's clock dated too early. */
+  void onClockReading() {
+    // The newest comes first, so that the history never exceeds the holder's slot.
+    Collections.reverse(undatedRequests);
+    for (UndatedRequest request : undatedRequests) {
+      boolean isNewest = request.equals(undatedRequests.get(0));
+      long version = clock.toTimeMs(request.timeUs());
+      if (!isNewest) {
+        version = Math.min(version, table.getVersion(deviceId, Slot.HOLDER) - 1);
+      }
+      if (version <= request.assignment().version() + CommandClock.TOLERANCE_MS) {
+        continue;
+      }
+      AssignmentBody body = request.assignment().body();
+      if (request.isNewShift()) {
+        body = ((SignIn) body).withMove(ZoneChange.NONE, version - 1);
+      }
+      if (isNewest) {
+        publish(version, body);
+      } else {
+        store.addToHistory(Assignment.sign(keyring, deviceId, version, body));
+      }
+    }
+    undatedRequests.clear();
+    renewListing();
+    resolveConflicts();
+  }
+
+  void onReceived(List<Assignment> received) {
+    if (intendedHolder != null
+        && received.contains(table.find(deviceId, Slot.HOLDER))
+        && table.getVersion(deviceId, Slot.HOLDER) > store.getBootHolderMarker().version()
+        && republicationCount++ < MAX_REPUBLICATION_COUNT) {
+      // This device lost its disk, and its clock is behind its own earlier assignment.
+      publish(0, intendedHolder);
+    }
+    if (received.stream().anyMatch(this::mayConflict)) {
+      resolveConflicts();
+    }
+  }
+
+  private boolean mayConflict(Assignment received) {
+    if (received.body() instanceof SignIn signIn) {
+      return store.listOwnSignIns().stream()
+          .anyMatch(own -> signIn.isOfSamePerson((SignIn) own.body()));
+    }
+    return received.body() instanceof Transfer transfer && transfer.staffId().isEmpty();
+  }
+
+  /** Of two sign-ins of one person on devices that could not reach each other, the later wins. */
+  private void resolveConflicts() {
+    for (Assignment own : store.listOwnSignIns()) {
+      SignIn body = (SignIn) own.body();
+      for (Assignment other : listSignIns(body)) {
+        if (other.deviceId() == deviceId) {
+          continue;
+        }
+        if (other.supersedes(own)) {
+          if (isInForce(own)) {
+            replicator.publish(List.of(createRelease(own, body.proof(), other.version())));
+          }
+        } else if (isInForce(other)
+            // The other device cannot have raised its version above a sign-in that it saw replaced.
+            && (isInForce(own) || ((SignIn) other.body()).knownVersion() < own.version())) {
+          replicator.publish(List.of(createRelease(other, body.proof(), own.version())));
+        }
+      }
+    }
+    continueShift();
+  }
+
+  /** Takes over the move of each sign-in that lasted until the holder's shift began here. */
+  private void continueShift() {
+    SignIn own = table.findSignIn(deviceId);
+    Person person = directory.findHolder(deviceId);
+    if (own == null
+        || person == null
+        || table.getTransferVersion(person.staffId()) > own.transferVersion()) {
+      return;
+    }
+    SignIn amended = own;
+    for (Assignment previous : listSignIns(own)) {
+      if (previous.deviceId() != deviceId
+          && table.getHolderVersion(previous.deviceId()) > amended.transferVersion()
+          && amended.transferVersion() - previous.version() < MAX_SHIFT_MS) {
+        amended = inheritMove(amended, person, previous);
+      }
+    }
+    if (!amended.equals(own)) {
+      publish(0, amended);
+    }
+  }
+
+  private SignIn inheritMove(SignIn signIn, Person person, Assignment previous) {
+    long transferVersion =
+        Math.max(
+            table.getTransferVersion(person.staffId()),
+            ((SignIn) previous.body()).transferVersion());
+    return signIn.withMove(
+        signIn.zoneChange().equals(ZoneChange.NONE)
+            ? directory.getZoneChange(previous.deviceId(), person)
+            : signIn.zoneChange(),
+        Math.min(signIn.transferVersion(), transferVersion));
+  }
+
+  /** Returns this device's sign-in if a dated staff list has listed its code anew. */
+  private @Nullable SignIn findOutdatedSignIn() {
+    SignIn own = table.findSignIn(deviceId);
+    Roster roster = keyring.getRoster();
+    return own != null
+            && roster.getListingVersion(own.proof()) > own.listingVersion()
+            && roster.getListingTimeMs(own.proof()) > 0
+        ? own
+        : null;
+  }
+
+  /**
+   * Keeps a sign-in that followed the new listing by both this device's clock and command's. Any
+   * other is released, so that no later clock step can revive it.
+   */
+  private void renewListing() {
+    SignIn own = findOutdatedSignIn();
+    long commandTimeMs = clock.getCommandTimeMs();
+    if (own == null || commandTimeMs == 0) {
+      return;
+    }
+    long version = table.getVersion(deviceId, Slot.HOLDER);
+    long ageMs = context.getHost().getWallTimeMs() - own.wallTimeMs();
+    Roster roster = keyring.getRoster();
+    if (ageMs >= 0
+        && Math.min(own.wallTimeMs(), commandTimeMs - ageMs)
+            > roster.getListingTimeMs(own.proof())) {
+      SignIn renewed = own.withListingVersion(roster.getListingVersion(own.proof()));
+      publish(0, renewed.withMove(ZoneChange.NONE, version - 1));
+      resolveConflicts();
+    } else {
+      publish(version, new Release(own.proof(), version));
+    }
+  }
+
+  /** Returns the last sign-ins of devices by the person of {@code reference}, newest first. */
+  private List<Assignment> listSignIns(SignIn reference) {
+    List<Assignment> signIns = table.getAssignments();
+    signIns.removeIf(
+        other -> !(other.body() instanceof SignIn body && body.isOfSamePerson(reference)));
+    signIns.sort(Comparator.comparingLong(Assignment::version).reversed());
+    return signIns;
+  }
+
+  private boolean isInForce(Assignment signIn) {
+    return table.getHolderVersion(signIn.deviceId()) == signIn.version()
+        && table.findSignIn(signIn.deviceId()) != null;
+  }
+
+  /** Returns the version of the last holder change or move of this device, which a request ends. */
+  private long getReplacedVersion() {
+    return Math.max(table.getHolderVersion(deviceId), table.getVersion(deviceId, Slot.TRANSFER));
+  }
+
+  /** The release has the version of the sign-in that it ends, so it replaces no later release. */
+  private Assignment createRelease(Assignment signIn, SignInKey.Proof proof, long endVersion) {
+    return signer.sign(signIn.deviceId(), signIn.version(), new Release(proof, endVersion));
+  }
+
+  /** Publishes a sign-in or sign-out, which is the first of {@code assignments}. */
+  private void publishRequest(List<Assignment> assignments, boolean isNewShift) {
+    intendedHolder = assignments.get(0).body();
+    republicationCount = 0;
+    if (!clock.hasReading()) {
+      undatedRequests.add(new UndatedRequest(assignments.get(0), context.getNowUs(), isNewShift));
+      if (undatedRequests.size() > MAX_UNDATED_COUNT) {
+        undatedRequests.remove(0);
+      }
+    }
+    replicator.publish(assignments);
+  }
+
+  private void publish(long minimumVersion, AssignmentBody body) {
+    replicator.publish(List.of(signer.sign(deviceId, minimumVersion, body)));
+  }
+}

@@ -1,0 +1,228 @@
+package org.guardmesh.core.service.staff;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.guardmesh.core.testing.StaffedChain.SCREEN_ID;
+import static org.guardmesh.core.testing.StaffedChain.assertRefused;
+
+import java.util.List;
+import java.util.Set;
+import org.guardmesh.core.crypto.Assignment;
+import org.guardmesh.core.crypto.AssignmentBody.Transfer;
+import org.guardmesh.core.crypto.AssignmentBody.ZoneChange;
+import org.guardmesh.core.crypto.Identity;
+import org.guardmesh.core.crypto.Person;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.Role;
+import org.guardmesh.core.testing.SessionClient;
+import org.guardmesh.core.testing.StaffedChain;
+import org.guardmesh.core.testing.TestNetwork;
+import org.guardmesh.testing.KnownIssues;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Requests that a device makes without another's assignments, roster or clock. */
+final class ConcurrentRequestsTest {
+  private static final Person FIRST = new Person("A1", "First guard", List.of("north"));
+  private static final Person SECOND = new Person("A2", "Second guard", List.of("south"));
+  private static final long WEEK_MS = 7 * 86_400_000L;
+
+  private final StaffedChain chain = new StaffedChain();
+  private final SessionClient screen = chain.getClient(SCREEN_ID);
+  private final SessionClient spare = chain.getClient(1);
+
+  @BeforeEach
+  void publishStaffList() throws Exception {
+    publishStaff(FIRST, SECOND);
+  }
+
+  @Test
+  void endsTheEarlierSignInAfterTheSpareHasSignedOutAndRestarted() throws Exception {
+    moveToIsolatedSpare(0);
+    spare.getStaff().signOut();
+    chain.runForMs(200);
+    spare.restart();
+
+    reconnectSpare();
+
+    assertIdentity(3, "", "all");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, -120_000, -WEEK_MS})
+  void keepsTheSignInAndTheMoveOnASpareThatLackedThem(long clockOffsetMs) throws Exception {
+    moveToIsolatedSpare(clockOffsetMs);
+
+    reconnectSpare();
+
+    assertIdentity(1, "A1", "south");
+    assertIdentity(3, "", "all");
+  }
+
+  /** After the restart, nothing tells how long ago the request was made. */
+  @Test
+  void keepsTheSignInOfASpareThatRestartedWithAnOldDate() throws Exception {
+    moveToIsolatedSpare(-WEEK_MS);
+    spare.restart();
+
+    reconnectSpare();
+
+    KnownIssues.expectFailure("known-11", () -> assertIdentity(1, "A1", "south"));
+  }
+
+  @Test
+  void keepsASignInThatFollowsASignOutWithAFastClock() throws Exception {
+    spare.getDevice().stepWallClock(WEEK_MS);
+    chain.signIn(1, "A1");
+    spare.getStaff().signOut();
+    chain.runForMs(200);
+
+    chain.signIn(3, "A1");
+    chain.runForMs(3000);
+
+    assertIdentity(3, "A1", "north");
+  }
+
+  @Test
+  void keepsASignInThatFollowedTheListThatRestoredItsPerson() throws Exception {
+    chain.setLinkAfter(1, false);
+    publishStaff(SECOND);
+    publishStaff(FIRST, SECOND);
+    chain.signIn(1, "A1");
+    spare.restart();
+
+    reconnectSpare();
+
+    assertIdentity(1, "A1", "north");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, WEEK_MS, -WEEK_MS})
+  void endsAnIsolatedSignInThatPrecededItsPersonsRemoval(long clockOffsetMs) throws Exception {
+    chain.setLinkAfter(1, false);
+    spare.getDevice().stepWallClock(clockOffsetMs);
+    chain.signIn(1, "A1");
+    publishStaff(SECOND);
+    publishStaff(FIRST, SECOND);
+
+    reconnectSpare();
+
+    assertIdentity(1, "", "all");
+  }
+
+  @Test
+  void restoresNoMoveWhenTheRosterReturnsToTheEarlierZone() throws Exception {
+    publishZone("north");
+    chain.signIn(3, "A1");
+    screen.getStaff().moveGuards(Set.of(2, 3), "south");
+    chain.runForMs(200);
+    chain.setLinkAfter(1, false);
+
+    publishZone("east");
+    publishZone("north");
+    reconnectSpare();
+
+    assertIdentity(2, "", "north");
+    assertIdentity(3, "A1", "north");
+    screen.getStaff().moveGuards(Set.of(2, 3), "south");
+    chain.runForMs(200);
+    assertIdentity(2, "", "south");
+    assertIdentity(3, "A1", "south");
+  }
+
+  @Test
+  void endsAMoveAtASignOutWithASlowClock() throws Exception {
+    spare.getDevice().stepWallClock(-120_000);
+    screen.getStaff().moveGuards(Set.of(1), "south");
+    chain.runForMs(200);
+
+    spare.getStaff().signOut();
+    chain.runForMs(200);
+
+    assertIdentity(1, "", "all");
+  }
+
+  @Test
+  void movesAHolderWhoseSignInTheScreenLacked() throws Exception {
+    chain.setLinkAfter(1, false);
+    chain.signIn(1, "A1");
+    screen.getStaff().moveGuards(Set.of(1), "south");
+
+    reconnectSpare();
+
+    assertIdentity(1, "A1", "south");
+    chain.signIn(2, "A1");
+    assertIdentity(2, "A1", "south");
+    assertIdentity(1, "", "all");
+  }
+
+  @Test
+  void refusesASignOutOnASuspendedDevice() throws Exception {
+    chain.signIn(1, "A1");
+    screen.getStaff().setSuspended(1, true);
+    chain.runForMs(200);
+
+    assertRefused("suspended", () -> spare.getStaff().signOut());
+  }
+
+  @Test
+  void refusesASignInOnARelay() {
+    StaffService relay =
+        new TestNetwork(1).addDevice(1, Role.RELAY, Medium.LAN).bootNode().getStaff();
+
+    assertRefused("forbidden", () -> relay.signIn("123456"));
+  }
+
+  @Test
+  void repairsTheTransfersOfADeviceThatHadManyHolders() {
+    for (int index = 0; index < 400; index++) {
+      Assignment transfer =
+          Assignment.sign(
+              screen.getNode().getKeyring(),
+              3,
+              index + 1,
+              new Transfer("P" + index, ZoneChange.NONE));
+      chain.getClient(2).getDirectory().getAssignments().merge(transfer);
+      if (index > 0) {
+        spare.getDirectory().getAssignments().merge(transfer);
+      }
+    }
+
+    chain.runForMs(12_000);
+
+    assertThat(spare.getDirectory().getAssignments().getSize()).isEqualTo(400);
+  }
+
+  private void moveToIsolatedSpare(long clockOffsetMs) throws Exception {
+    chain.setLinkAfter(1, false);
+    chain.signIn(3, "A1");
+    screen.getStaff().moveGuards(Set.of(3), "south");
+    chain.runForMs(2000);
+    spare.getDevice().stepWallClock(clockOffsetMs);
+    chain.signIn(1, "A1");
+  }
+
+  private void publishZone(String zone) throws Exception {
+    chain.enrollDevice(2, "device-2", zone, "all");
+    publishStaff(new Person("A1", FIRST.name(), List.of(zone)), SECOND);
+  }
+
+  private void publishStaff(Person... staff) throws Exception {
+    chain.setStaff(List.of(staff));
+    chain.publishRoster();
+  }
+
+  private void reconnectSpare() {
+    chain.setLinkAfter(1, true);
+    chain.runForMs(12_000);
+  }
+
+  private void assertIdentity(int deviceId, String staffId, String zone) {
+    for (SessionClient client : List.of(screen, spare)) {
+      assertThat(client.getDirectory().getIdentity(deviceId))
+          .extracting(Identity::staffId, Identity::zone)
+          .containsExactly(staffId, zone);
+    }
+  }
+}
