@@ -15,6 +15,7 @@ import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.platform.Storage;
 import org.guardmesh.lab.history.HistoryEvent;
 import org.guardmesh.lab.history.HistorySink;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks each saved report against the bytes that the disks have synced. The history alone cannot
@@ -68,6 +69,11 @@ final class DiskAudit implements HistorySink {
     @Override
     public List<String> listFiles() throws IOException {
       return storage.listFiles();
+    }
+
+    @Override
+    public @Nullable Reserve openReserve() {
+      return storage.openReserve();
     }
 
     @Override

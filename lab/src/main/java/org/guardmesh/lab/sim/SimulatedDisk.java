@@ -38,6 +38,8 @@ public final class SimulatedDisk implements Storage {
   private Map<String, List<byte[]>> files = new TreeMap<>();
 
   private Map<String, List<byte[]>> snapshot = new TreeMap<>();
+  private byte[] reserveBytes = new byte[0];
+  private byte[] reserveSnapshot = reserveBytes;
   private int crashCount;
   private long fullUntilUs = Long.MIN_VALUE;
 
@@ -87,9 +89,36 @@ public final class SimulatedDisk implements Storage {
     enqueue(new Operation(name, null, completion));
   }
 
+  @Override
+  public Reserve openReserve() {
+    return new Reserve() {
+      @Override
+      public byte[] readContents() {
+        return reserveBytes;
+      }
+
+      @Override
+      public void writeRange(int offset, byte[] bytes, Completion completion) {
+        int expectedCrashCount = crashCount;
+        clock.schedule(
+            clock.getTimeUs() + SYNC_US,
+            () -> {
+              if (crashCount == expectedCrashCount) {
+                reserveBytes =
+                    Arrays.copyOf(
+                        reserveBytes, Math.max(reserveBytes.length, offset + bytes.length));
+                System.arraycopy(bytes, 0, reserveBytes, offset, bytes.length);
+                completionExecutor.accept(() -> completion.onComplete(null));
+              }
+            });
+      }
+    };
+  }
+
   /** Saves the synced contents as the state that {@link Disk#OLD} restores. */
   void takeSnapshot() {
     snapshot = copyFiles(files);
+    reserveSnapshot = reserveBytes;
   }
 
   /** Until {@code endUs}, makes each append fail and leave a random prefix of its bytes. */
@@ -129,6 +158,7 @@ public final class SimulatedDisk implements Storage {
     Operation interrupted = unsyncedOperations.peek();
     unsyncedOperations.clear();
     if (disk != Disk.KEEP) {
+      reserveBytes = disk == Disk.OLD ? reserveSnapshot : new byte[0];
       files = disk == Disk.OLD ? copyFiles(snapshot) : new TreeMap<>();
     } else if (interrupted != null && interrupted.bytes() != null && random.nextBoolean()) {
       apply(interrupted.name(), tearWrite(interrupted.bytes()));

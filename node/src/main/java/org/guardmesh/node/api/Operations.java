@@ -146,13 +146,13 @@ final class Operations {
   private Map<String, ?> submitAlert(Request request) throws ApiException, RefusedException {
     long expiresAtMs =
         request.getLong("expires_at_ms", 0, Request.MAX_SAFE_INTEGER, Long.MAX_VALUE);
-    if (mesh.getContext().getHost().getWallTimeMs() > expiresAtMs) {
+    int level = DispatchOperations.getPostLevel(mesh, mesh.getContext().getDeviceId());
+    AlertApi.Draft draft = AlertJson.readDraft(request, level);
+    if (mesh.getContext().getHost().getWallTimeMs() > expiresAtMs
+        && mesh.getAlerts().findSubmission(draft) == null) {
       throw new RefusedException("expired", "the node's wall clock is past expires_at_ms");
     }
-    int level = DispatchOperations.getPostLevel(mesh, mesh.getContext().getDeviceId());
-    return describeAlertStatus(
-        mesh.getAlerts()
-            .submitAlert(AlertJson.readDraft(request, level), AlertJson.readAgeMs(request)));
+    return describeAlertStatus(mesh.getAlerts().submitAlert(draft, AlertJson.readAgeMs(request)));
   }
 
   private Map<String, ?> readAlerts(Request request) throws ApiException {

@@ -102,6 +102,21 @@ class SocketApiTest {
   }
 
   @Test
+  void retryOfAnAcceptedRequestReturnsItsIdAfterItsExpiry() throws Exception {
+    SocketClient client = nodes.connect(1);
+    String id =
+        client.call("submit_alert", "text", "Smoke", "request_id", 7).at("/result/id").asText();
+
+    assertThat(
+            client
+                .call("submit_alert", "text", "Smoke", "request_id", 7, "expires_at_ms", 1)
+                .at("/result/id")
+                .asText())
+        .isNotEmpty()
+        .isEqualTo(id);
+  }
+
+  @Test
   void failingDiskIsReportedAndItsAlertsAreNotDurableUntilItRecovers() throws Exception {
     Path store = nodes.getConfigFile(2).resolveSibling("data/store");
     Waits.waitUntil("the write check ends", () -> Files.notExists(store.resolve("write-check")));

@@ -145,6 +145,15 @@ public interface AlertApi {
    */
   String submitAlert(Draft draft, long ageMs) throws RefusedException;
 
+  /**
+   * Returns the ID that an earlier submission of {@code draft} got, or null if there was none.
+   *
+   * @throws RefusedException with the reason {@code request_id_reused}
+   */
+  default @Nullable String findSubmission(Draft draft) throws RefusedException {
+    return null;
+  }
+
   /** Submits a draft that was created now. */
   default String submitAlert(Draft draft) throws RefusedException {
     return submitAlert(draft, 0);

@@ -14,6 +14,7 @@ import org.guardmesh.core.testing.FaultyDisk.Tear;
 import org.guardmesh.core.testing.TestDevice;
 import org.guardmesh.core.testing.TestNetwork;
 import org.guardmesh.core.testing.TestNetwork.Link;
+import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -93,6 +94,58 @@ final class RetentionTest {
       assertThat(client.listStoredTexts()).containsExactly("recent", "new");
     }
     assertThat(clients.get(0).getAlerts().getAlertStatus(oldId)).isEqualTo(Status.DELIVERED);
+  }
+
+  @Test
+  void keepsAResolutionUntilItsDelayedEmergencyExpires() throws Exception {
+    AlertClient sender = clients.get(0);
+    clients.forEach(
+        client -> network.connect(Medium.RADIO, sender.getDevice(), client.getDevice(), null));
+    String id = sender.getAlerts().submitAlert(AlertApi.Draft.ofText("help", true));
+    screen.send(Kind.RESOLVE, id);
+    passHours(30);
+    network.connect(sender.getDevice(), screen.getDevice());
+    passHours(20);
+    screen.restart();
+    assertThat(screen.listStoredTexts()).contains("help");
+    assertThat(screen.readUrgentIds()).isEmpty();
+    passHours(9);
+    assertThat(screen.listStoredTexts()).isEmpty();
+  }
+
+  @Test
+  void marksNothingLateOnADeviceThatMissedAnExpiry() throws Exception {
+    AlertClient sender = clients.get(0);
+    AlertClient absent = clients.get(1);
+    sender.send("first match");
+    network.runForMs(1000);
+    absent.getDevice().crash();
+    passHours(28);
+    for (int index = 0; index < 14; index++) {
+      sender.restart();
+      sender.getAlerts().submitAlert(AlertApi.Draft.ofText("second match", true));
+      network.runForMs(2000);
+    }
+    absent.restart();
+    network.runForMs(5000);
+    assertThat(absent.readEntries()).hasSize(14).noneMatch(AlertApi.Entry::isLate);
+  }
+
+  @Test
+  void revivesNothingBetweenTwoDevicesThatMissedTheExpiry() throws Exception {
+    AlertClient spare = clients.get(0);
+    AlertClient absent = clients.get(1);
+    spare.getDevice().crash();
+    String id = screen.send(Kind.ORDER, "all");
+    network.runForMs(1000);
+    absent.getDevice().crash();
+    screen.send(Kind.RESOLVE, id);
+    passHours(28);
+    assertThat(screen.listStoredTexts()).isEmpty();
+    clients.forEach(client -> client.getDevice().crash());
+    List.of(spare, absent).forEach(AlertClient::restart);
+    network.runForMs(2000);
+    KnownIssues.expectFailure("core-23", () -> assertThat(spare.readUrgentIds()).isEmpty());
   }
 
   @Test

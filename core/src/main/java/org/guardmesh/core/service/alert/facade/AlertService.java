@@ -35,6 +35,7 @@ import org.guardmesh.core.service.alert.repair.Replicator;
 import org.guardmesh.core.service.alert.submit.Admission;
 import org.guardmesh.core.service.alert.submit.ChainMerger;
 import org.guardmesh.core.service.alert.submit.CloneDetector;
+import org.guardmesh.core.service.alert.submit.EarlierBootMerger;
 import org.guardmesh.core.service.alert.submit.Outbox;
 import org.guardmesh.core.service.alert.submit.Retention;
 import org.jspecify.annotations.Nullable;
@@ -76,10 +77,10 @@ public final class AlertService implements AlertApi {
     outbox = new Outbox(context, link, flooder, keyring, log, urgentAlerts, tracker);
     admission = new Admission(context);
     ConfirmationCollector collector =
-        new ConfirmationCollector(context, router, keyring, log, outbox);
+        new ConfirmationCollector(context, router, keyring, log, outbox, urgentAlerts);
     confirmations =
         new ConfirmationSender(context, router, peers, keyring, log, listener, collector);
-    retention = new Retention(context, log, replicator, outbox);
+    retention = new Retention(context, log, replicator, outbox, urgentAlerts);
     StormReceipts stormReceipts = new StormReceipts(context, flooder, keyring, replicator);
     boolean isScreen = context.getConfig().role() == Role.SCREEN;
     Witness witness =
@@ -112,6 +113,7 @@ public final class AlertService implements AlertApi {
     List.of(
             urgentAlerts,
             merger,
+            new EarlierBootMerger(context, log, outbox),
             tracker,
             outbox,
             admission,
@@ -144,22 +146,33 @@ public final class AlertService implements AlertApi {
 
   @Override
   public String submitAlert(Draft submitted, long ageMs) throws RefusedException {
+    String firstId = findSubmission(submitted);
+    if (firstId != null) {
+      return firstId;
+    }
     directory.checkNotSuspended(context.getDeviceId());
     Role role = context.getConfig().role();
     RecordPolicy.checkDraft(role, context.getDeviceId(), submitted);
     Draft draft = OrderSubject.resolveSubject(submitted, directory);
-    if (role == Role.GUARD && draft.kind() == Kind.ACKNOWLEDGE) {
+    if (isConfirmation(draft)) {
       return confirmations.confirm(draft.subject());
     }
-    RecordId id = admission.findRequest(draft);
-    if (id == null) {
-      Map<Integer, Identity> holders = OrderSubject.findHolders(draft, directory);
-      admission.takeToken(draft.isEmergency());
-      id = outbox.add(draft, ageMs, holders);
-      admission.addRequest(draft, id);
-      context.getCounters(AlertCounter.class).increment(AlertCounter.ALERT_SUBMITTED);
-    }
+    Map<Integer, Identity> holders = OrderSubject.findHolders(draft, directory);
+    admission.takeToken(draft.isEmergency());
+    RecordId id = outbox.add(draft, ageMs, holders);
+    admission.addRequest(draft, id);
+    context.getCounters(AlertCounter.class).increment(AlertCounter.ALERT_SUBMITTED);
     return id.toString();
+  }
+
+  @Override
+  public @Nullable String findSubmission(Draft draft) throws RefusedException {
+    RecordId id = isConfirmation(draft) ? null : admission.findRequest(draft);
+    return id == null ? null : id.toString();
+  }
+
+  private boolean isConfirmation(Draft draft) {
+    return context.getConfig().role() == Role.GUARD && draft.kind() == Kind.ACKNOWLEDGE;
   }
 
   @Override

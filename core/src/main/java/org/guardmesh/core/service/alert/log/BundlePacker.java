@@ -1,8 +1,10 @@
 package org.guardmesh.core.service.alert.log;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.core.service.alert.record.AlertRecord;
 import org.guardmesh.core.service.alert.record.Bundle;
 import org.guardmesh.core.service.alert.record.RecordBody;
@@ -15,6 +17,8 @@ import org.guardmesh.core.service.alert.record.RecordBody;
  *   <li>the resolution of an emergency or order, so that a catch-up raises no false alarm
  *   <li>the {@link RecordBody.Merge} of a chain's first record, so that earlier boots come first
  * </ul>
+ *
+ * <p>If these exceed a datagram, each goes alone, and the receiver refuses the record without them.
  */
 public final class BundlePacker {
   /**
@@ -24,6 +28,9 @@ public final class BundlePacker {
 
   private final AlertLog log;
   private final ChainTable chains;
+
+  /** The remaining datagrams of the record at the front of the queue, whose own is the last. */
+  private final ArrayDeque<Bundle> splitBundles = new ArrayDeque<>(0);
 
   public BundlePacker(AlertLog log) {
     this.log = log;
@@ -45,21 +52,60 @@ public final class BundlePacker {
     return takeBundle(queue, true, 0);
   }
 
+  /** Returns whether the last bundle was a companion of a record that is still in the queue. */
+  public boolean isSplitting() {
+    return !splitBundles.isEmpty();
+  }
+
+  private Bundle takeSplitBundle(Queue<AlertRecord> queue) {
+    if (splitBundles.size() == 1) {
+      queue.remove();
+    }
+    return splitBundles.remove();
+  }
+
+  private void splitGroup(List<AlertRecord> group, AlertRecord record) {
+    boolean isResolved =
+        record.isUrgent()
+            && group.stream().anyMatch(member -> member.getKind() == AlertApi.Kind.RESOLVE);
+    for (int index = 0; index < group.size(); index++) {
+      AlertRecord member = group.get(index);
+      boolean isCompanion = !member.equals(record);
+      boolean needsMerge = index > 0 && group.get(index - 1).isMergeOf(member);
+      Bundle bundle = new Bundle(List.of(member), isResolved && !isCompanion, needsMerge);
+      if (isCompanion && member.isMerge()) {
+        splitBundles.addFirst(bundle);
+      } else {
+        splitBundles.addLast(bundle);
+      }
+    }
+  }
+
   private Bundle takeBundle(Queue<AlertRecord> queue, boolean isFlood, int reservedBytes) {
     List<AlertRecord> records = new ArrayList<>();
     int size = 0;
+    if (isSplitting()
+        && !queue.isEmpty()
+        && containsRecord(splitBundles.getLast().records(), queue.element())) {
+      return takeSplitBundle(queue);
+    }
+    splitBundles.clear();
     while (!queue.isEmpty()) {
       AlertRecord record = queue.element();
       List<AlertRecord> group = listWithCompanions(record, isFlood);
       int groupSize = new Bundle(listAbsent(group, records)).getSize();
       if (size + groupSize
           > Bundle.MAX_BYTES - (records.isEmpty() ? 0 : PREAMBLE_BYTES + reservedBytes)) {
-        return new Bundle(records.isEmpty() ? List.of(queue.remove()) : records);
+        if (!records.isEmpty()) {
+          break;
+        }
+        splitGroup(group, record);
+        return takeSplitBundle(queue);
       }
       queue.remove();
-      if (!containsRecord(records, record)) {
+      for (AlertRecord member : listAbsent(group, records)) {
         // A receiver waits for earlier chains only if the merge directly precedes the first record.
-        records.removeIf(packed -> packed.isMerge() && containsRecord(group, packed));
+        records.removeIf(packed -> packed.isMergeOf(member) && containsRecord(group, packed));
       }
       records.addAll(listAbsent(group, records));
       size += groupSize;
@@ -81,17 +127,26 @@ public final class BundlePacker {
   private List<AlertRecord> listWithCompanions(AlertRecord record, boolean isFlood) {
     List<AlertRecord> group = new ArrayList<>(1);
     LogEntry entry = record.isUrgent() ? chains.findEntry(record.getId()) : null;
-    AlertRecord resolution =
-        entry == null || entry.resolutionId == null ? null : log.readRecord(entry.resolutionId);
-    if (resolution != null && chains.isPublished(resolution.getId())) {
-      group.add(resolution);
+    if (entry != null && entry.pendingResolution != null) {
+      addWithMerge(entry.pendingResolution, group, false);
+    } else if (entry != null && entry.resolutionId != null) {
+      log.readPublishedRecords(List.of(entry.resolutionId))
+          .forEach(resolution -> addWithMerge(resolution, group, isFlood));
     }
+    addWithMerge(record, group, isFlood);
+    return group;
+  }
+
+  private void addWithMerge(AlertRecord record, List<AlertRecord> group, boolean isFlood) {
     group.add(record);
     Chain chain = record.getId().sequence() == 1 ? chains.findChain(record.getId().chain()) : null;
-    if (chain != null && chain.lastMerge != null && chain.lastMerge.getId().sequence() > 1) {
+    if (chain != null
+        && chain.lastMerge != null
+        && !chain.lastMerge.getId().equals(record.getId())) {
       // Another boot's merge is valid even while it waits for its predecessors.
       boolean isSendable =
-          chains.isPublished(chain.lastMerge.getId()) || chain.id.bootId() != log.getWriterId();
+          chains.isPublished(chain.lastMerge.getId())
+              || chain.lastMerge.getId().chain().bootId() != log.getWriterId();
       if (isSendable && (isFlood || canSupplyEarlierChains(chain))) {
         group.add(group.size() - 1, chain.lastMerge);
       } else if (isSendable) {
@@ -99,7 +154,6 @@ public final class BundlePacker {
         group.add(chain.lastMerge);
       }
     }
-    return group;
   }
 
   /**

@@ -55,6 +55,10 @@ public final class Chain {
     return earlierHeads;
   }
 
+  public boolean hasMerge() {
+    return lastMerge != null;
+  }
+
   public int getCount() {
     return expiredCount + entries.size();
   }

@@ -19,8 +19,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The version vector of this node, its digest, and the heads of each sender's log. */
 public final class ChainTable {
+  private static final int MAX_EXPIRED_HEAD_COUNT = 4;
+
   private final Map<ChainId, Chain> chains = new LinkedHashMap<>();
   private final Map<Integer, List<Chain>> headsBySender = new HashMap<>();
+  private final Map<Integer, List<Chain>> expiredChainsBySender = new HashMap<>();
   private long digestCount;
   private int digestHash;
 
@@ -105,6 +108,21 @@ public final class ChainTable {
     return heads;
   }
 
+  /**
+   * Returns the heads that the first record of {@code author} must name. Without a live one, these
+   * are the last that expired, so that a receiver that still holds them takes their watermark
+   * first.
+   */
+  public List<RecordId> listFirstHeads(ChainId author) {
+    List<RecordId> heads = listOtherHeads(author);
+    if (heads.isEmpty()) {
+      expiredChainsBySender
+          .getOrDefault(author.sender(), List.of())
+          .forEach(chain -> heads.add(new RecordId(chain.id, chain.getCount())));
+    }
+    return heads;
+  }
+
   /** Returns the published heads of the log of {@code sender}. */
   public List<RecordId> listPublishedHeads(int sender) {
     return headsBySender.getOrDefault(sender, List.of()).stream()
@@ -121,12 +139,16 @@ public final class ChainTable {
       chain.earlierHeads = RecordId.mergeHeads(chain.earlierHeads, record.getHeads());
     }
     if (record.isMerge()) {
-      if (chain.lastMerge == null
-          || record.getId().sequence() > chain.lastMerge.getId().sequence()) {
-        chain.lastMerge = record;
+      Chain merged = chains.computeIfAbsent(record.getMergedChain(), Chain::new);
+      RecordId lastId = merged.lastMerge == null ? null : merged.lastMerge.getId();
+      if (lastId == null
+          || (lastId.chain().equals(chain.id)
+              ? record.getId().sequence() > lastId.sequence()
+              : !merged.equals(chain))) {
+        merged.lastMerge = record;
       }
       List<RecordId> heads = ((RecordBody.Merge) record.decodeBody()).earlierHeads();
-      chain.earlierHeads = RecordId.mergeHeads(chain.earlierHeads, heads);
+      merged.earlierHeads = RecordId.mergeHeads(merged.earlierHeads, heads);
     }
     return chain;
   }
@@ -199,7 +221,15 @@ public final class ChainTable {
   /** Raises the watermarks that {@code expiry} lists. */
   void expire(AlertRecord expiry) {
     for (RecordId watermark : ((RecordBody.Expiry) expiry.decodeBody()).watermarks()) {
-      chains.computeIfAbsent(watermark.chain(), Chain::new).expireThrough(watermark.sequence());
+      Chain chain = chains.computeIfAbsent(watermark.chain(), Chain::new);
+      chain.expireThrough(watermark.sequence());
+      List<Chain> expired =
+          expiredChainsBySender.computeIfAbsent(chain.id.sender(), sender -> new ArrayList<>(1));
+      expired.remove(chain);
+      expired.add(chain);
+      if (expired.size() > MAX_EXPIRED_HEAD_COUNT) {
+        expired.remove(0);
+      }
       publish(watermark);
     }
   }

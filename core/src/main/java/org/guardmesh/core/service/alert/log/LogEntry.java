@@ -1,6 +1,7 @@
 package org.guardmesh.core.service.alert.log;
 
 import org.guardmesh.core.service.alert.AlertApi;
+import org.guardmesh.core.service.alert.record.AlertRecord;
 import org.guardmesh.core.service.alert.record.ChainId;
 import org.guardmesh.core.service.alert.record.RecordId;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +13,7 @@ public final class LogEntry {
   final long storedAtS;
   final AlertApi.@Nullable Kind kind;
   final boolean isExpiry;
-  final boolean isUrgent;
+
   final boolean isLate;
 
   /** The frame, while it is recent or not yet synced. */
@@ -26,8 +27,11 @@ public final class LogEntry {
   /** Whether start-up found a second intact copy of the frame. */
   boolean hasSecondCopy;
 
-  /** The record that resolves this urgent one, if there is one. */
+  /** The record that resolves this one, if there is one. */
   @Nullable RecordId resolutionId;
+
+  /** That record, while it waits for its predecessors. */
+  @Nullable AlertRecord pendingResolution;
 
   private final ChainId chain;
   private final int sequence;
@@ -41,7 +45,7 @@ public final class LogEntry {
     this.storedAtS = frame.storedAtS();
     this.kind = frame.record().getKind();
     this.isExpiry = frame.record().isExpiry();
-    this.isUrgent = frame.record().isUrgent();
+
     this.isLate = frame.isLate();
     this.chain = chain;
     this.sequence = frame.record().getId().sequence();
@@ -53,6 +57,10 @@ public final class LogEntry {
 
   public AlertApi.@Nullable Kind getKind() {
     return kind;
+  }
+
+  public @Nullable RecordId getResolutionId() {
+    return resolutionId;
   }
 
   public boolean isExpiry() {

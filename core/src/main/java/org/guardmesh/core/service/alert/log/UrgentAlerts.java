@@ -7,7 +7,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.guardmesh.core.platform.NodeContext;
@@ -42,7 +41,7 @@ public final class UrgentAlerts implements AlertLog.Observer {
   private final Map<RecordId, Long> earlyArrivalMsById = new HashMap<>();
 
   /** The resolutions of records that are not in the log yet. */
-  private final Map<RecordId, RecordId> earlyResolutionBySubject = new HashMap<>();
+  private final Map<RecordId, AlertRecord> earlyResolutionBySubject = new HashMap<>();
 
   private final Set<RecordId> ownOpenEmergencyIds = new HashSet<>();
   private long lastSerial;
@@ -76,6 +75,24 @@ public final class UrgentAlerts implements AlertLog.Observer {
 
   public boolean hasOwnOpenEmergency() {
     return !ownOpenEmergencyIds.isEmpty();
+  }
+
+  /** Returns whether {@code id} is an open order, which need not be in the log yet. */
+  public boolean isOpenOrder(RecordId id) {
+    OpenRecord open = openRecords.get(id);
+    return open != null && open.record().getKind() == AlertApi.Kind.ORDER;
+  }
+
+  /** Returns whether a resolution of {@code id}, which is not in the log, has arrived. */
+  public boolean hasEarlyResolution(RecordId id) {
+    return earlyResolutionBySubject.containsKey(id);
+  }
+
+  /** Returns the IDs of the resolutions whose subjects are not in the log yet. */
+  public List<RecordId> listEarlyResolutionIds() {
+    return earlyResolutionBySubject.values().stream()
+        .map(AlertRecord::getId)
+        .collect(Collectors.toList());
   }
 
   /** Returns whether the urgent record {@code id} has arrived, in order or not. */
@@ -156,10 +173,14 @@ public final class UrgentAlerts implements AlertLog.Observer {
       earlyResolutionBySubject.keySet().removeIf(chains::contains);
       return;
     }
-    RecordId resolutionId = earlyResolutionBySubject.remove(id);
+    AlertRecord resolution = earlyResolutionBySubject.remove(id);
     if (record.isUrgent()) {
       earlyArrivalMsById.remove(id);
-      Objects.requireNonNull(chains.findEntry(id)).resolutionId = resolutionId;
+      if (resolution != null) {
+        resolveSubject(resolution);
+      }
+    } else if (record.getKind() == AlertApi.Kind.RESOLVE) {
+      resolveSubject(record);
     }
   }
 
@@ -222,10 +243,11 @@ public final class UrgentAlerts implements AlertLog.Observer {
     openRecords.remove(subject);
     ownOpenEmergencyIds.remove(subject);
     LogEntry entry = chains.findEntry(subject);
-    if (entry != null && entry.isUrgent) {
+    if (entry != null) {
       entry.resolutionId = resolution.getId();
+      entry.pendingResolution = chains.contains(resolution.getId()) ? null : resolution;
     } else if (!chains.contains(subject)) {
-      earlyResolutionBySubject.put(subject, resolution.getId());
+      earlyResolutionBySubject.put(subject, resolution);
     }
   }
 }

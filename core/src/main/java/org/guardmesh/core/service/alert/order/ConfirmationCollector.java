@@ -21,6 +21,7 @@ import org.guardmesh.core.service.alert.log.AlertLog;
 import org.guardmesh.core.service.alert.log.ChainTable;
 import org.guardmesh.core.service.alert.log.LogEntry;
 import org.guardmesh.core.service.alert.log.LogFrame;
+import org.guardmesh.core.service.alert.log.UrgentAlerts;
 import org.guardmesh.core.service.alert.record.AlertRecord;
 import org.guardmesh.core.service.alert.record.RecordBody;
 import org.guardmesh.core.service.alert.record.RecordId;
@@ -46,6 +47,7 @@ public final class ConfirmationCollector implements AlertLog.Observer {
   private final Keyring keyring;
   private final AlertLog log;
   private final Outbox outbox;
+  private final UrgentAlerts urgentAlerts;
   private final Counters<AlertCounter> counters;
 
   private final Timer publishTimer;
@@ -55,11 +57,17 @@ public final class ConfirmationCollector implements AlertLog.Observer {
       new LinkedHashMap<>();
 
   public ConfirmationCollector(
-      NodeContext context, Router router, Keyring keyring, AlertLog log, Outbox outbox) {
+      NodeContext context,
+      Router router,
+      Keyring keyring,
+      AlertLog log,
+      Outbox outbox,
+      UrgentAlerts urgentAlerts) {
     this.context = context;
     this.keyring = keyring;
     this.log = log;
     this.outbox = outbox;
+    this.urgentAlerts = urgentAlerts;
     this.counters = context.getCounters(AlertCounter.class);
 
     this.publishTimer = context.createTimer(this::publish);
@@ -75,7 +83,7 @@ public final class ConfirmationCollector implements AlertLog.Observer {
 
   boolean isOrder(RecordId id) {
     LogEntry entry = log.getChains().findEntry(id);
-    return entry != null && entry.getKind() == AlertApi.Kind.ORDER;
+    return entry == null ? urgentAlerts.isOpenOrder(id) : entry.getKind() == AlertApi.Kind.ORDER;
   }
 
   @Override

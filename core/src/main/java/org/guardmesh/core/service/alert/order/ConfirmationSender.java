@@ -145,13 +145,15 @@ public final class ConfirmationSender implements AlertLog.Observer {
   }
 
   private void onTimer() {
-    pendingOrders.keySet().removeIf(key -> !collector.isOrder(key.order()));
+    pendingOrders
+        .keySet()
+        .removeIf(key -> log.getChains().contains(key.order()) && !collector.isOrder(key.order()));
     pendingOrders.forEach(
         (key, pending) -> {
           Backoff retry = pending.retry();
           if (retry.getDueUs() <= context.getNowUs()) {
             Integer screen = peers.selectScreen(retry.getAttemptCount());
-            if (screen == null) {
+            if (screen == null || !collector.isOrder(key.order())) {
               retry.resetAttempts();
             } else {
               router.send(

@@ -120,6 +120,17 @@ public final class AlertRecord {
     return kind == null && !isExpiry;
   }
 
+  /** Returns the chain that this merge puts after its heads. */
+  public ChainId getMergedChain() {
+    Long bootId = ((RecordBody.Merge) decodeBody()).bootId();
+    return bootId == null ? id.chain() : new ChainId(id.getSender(), bootId);
+  }
+
+  /** Returns whether this is a merge of the chain that starts with {@code first}. */
+  public boolean isMergeOf(AlertRecord first) {
+    return isMerge() && first.id.sequence() == 1 && getMergedChain().equals(first.id.chain());
+  }
+
   /** Returns whether this is an emergency alert or an order. */
   public boolean isUrgent() {
     return isUrgent;

@@ -22,6 +22,7 @@ public sealed interface RecordBody {
     int code = reader.readU8();
     return switch (code) {
       case Merge.CODE -> new Merge(RecordId.decodeAll(reader));
+      case Merge.EARLIER_BOOT_CODE -> new Merge(reader.readLong(), RecordId.decodeAll(reader));
       case Expiry.CODE -> new Expiry(RecordId.decodeAll(reader));
       default -> Content.decode(code, reader);
     };
@@ -30,13 +31,23 @@ public sealed interface RecordBody {
   /**
    * States that the whole of its chain was written after {@code earlierHeads}. Unlike a record's
    * own heads they are not predecessors, so a lost one blocks nothing. See {@code ChainMerger}.
+   *
+   * @param bootId null, or an earlier boot of the sender, of whose chain this is stated instead
    */
-  record Merge(List<RecordId> earlierHeads) implements RecordBody {
+  record Merge(@Nullable Long bootId, List<RecordId> earlierHeads) implements RecordBody {
     private static final int CODE = 16;
+    private static final int EARLIER_BOOT_CODE = 18;
+
+    public Merge(List<RecordId> earlierHeads) {
+      this(null, earlierHeads);
+    }
 
     @Override
     public void encode(WireWriter writer) {
-      writer.writeU8(CODE);
+      writer.writeU8(bootId == null ? CODE : EARLIER_BOOT_CODE);
+      if (bootId != null) {
+        writer.writeLong(bootId);
+      }
       RecordId.encodeAll(earlierHeads, writer);
     }
   }

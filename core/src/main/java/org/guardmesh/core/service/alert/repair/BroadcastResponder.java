@@ -222,10 +222,12 @@ final class BroadcastResponder implements AlertLog.Observer {
     ArrayDeque<AlertRecord> records = log.readPublishedRecords(ids);
     if (!records.isEmpty()) {
       RecordFilter filter = broadcaster.isFilterUseful() ? broadcaster.issueFilter() : null;
-      Bundle bundle = packer.takeForBroadcast(records, filter == null ? 0 : filter.getSize());
-      bundle.records().forEach(record -> demands.remove(record.getId()));
-      context.getCounters(AlertCounter.class).increment(AlertCounter.ALERT_PUSHES);
-      link.broadcast(Medium.RADIO, TrafficClass.ALERT, bundle);
+      do {
+        Bundle bundle = packer.takeForBroadcast(records, filter == null ? 0 : filter.getSize());
+        bundle.records().forEach(record -> demands.remove(record.getId()));
+        context.getCounters(AlertCounter.class).increment(AlertCounter.ALERT_PUSHES);
+        link.broadcast(Medium.RADIO, TrafficClass.ALERT, bundle);
+      } while (packer.isSplitting());
       if (filter != null) {
         link.broadcast(Medium.RADIO, TrafficClass.ALERT, filter);
       }

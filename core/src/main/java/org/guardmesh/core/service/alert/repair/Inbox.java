@@ -17,11 +17,12 @@ import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.service.alert.AlertCounter;
 import org.guardmesh.core.service.alert.log.AlertLog;
-import org.guardmesh.core.service.alert.log.BundlePacker;
+import org.guardmesh.core.service.alert.log.Chain;
 import org.guardmesh.core.service.alert.log.ChainTable;
 import org.guardmesh.core.service.alert.log.SegmentRecovery;
 import org.guardmesh.core.service.alert.log.UrgentAlerts;
 import org.guardmesh.core.service.alert.record.AlertRecord;
+import org.guardmesh.core.service.alert.record.Bundle;
 import org.guardmesh.core.service.alert.record.ChainId;
 import org.guardmesh.core.service.alert.record.RecordId;
 import org.guardmesh.core.service.alert.record.RecordPolicy;
@@ -95,8 +96,12 @@ final class Inbox implements SegmentRecovery.Importer {
         && pending.containsKey(new RecordId(chain, chains.getCount(chain) + 1));
   }
 
-  /** Accepts the valid records among {@code records}, and returns those that were new. */
-  List<AlertRecord> accept(List<AlertRecord> records, Neighbor sender) {
+  /** Accepts the valid records of {@code bundle}, and returns those that were new. */
+  List<AlertRecord> accept(Bundle bundle, Neighbor sender) {
+    List<AlertRecord> records = bundle.records();
+    if (bundle.needsResolution() && !urgentAlerts.hasEarlyResolution(records.get(0).getId())) {
+      return List.of();
+    }
     List<AlertRecord> newRecords = selectNewAuthentic(records);
     if (newRecords.isEmpty()) {
       return newRecords;
@@ -106,9 +111,16 @@ final class Inbox implements SegmentRecovery.Importer {
       counters.add(AlertCounter.ALERT_DROPPED_LOG_FULL, newRecords.size());
       return List.of();
     }
+    if (bundle.needsMerge()) {
+      RecordId first = records.get(0).getId();
+      Chain chain = chains.findChain(first.chain());
+      if (chain == null || !chain.hasMerge() || requestEarlierChains(first, sender)) {
+        return List.of();
+      }
+    }
     for (int index = 1; index < records.size(); index++) {
       AlertRecord record = records.get(index);
-      if (isMergeOfFirst(records.get(index - 1), record)
+      if (records.get(index - 1).isMergeOf(record)
           && newRecords.contains(record)
           && requestEarlierChains(record.getId(), sender)) {
         newRecords.remove(record);
@@ -122,16 +134,6 @@ final class Inbox implements SegmentRecovery.Importer {
       }
     }
     return newRecords;
-  }
-
-  /**
-   * Returns whether {@code previous} is the merge that {@link BundlePacker} put before {@code
-   * record}.
-   */
-  private static boolean isMergeOfFirst(AlertRecord previous, AlertRecord record) {
-    return previous.isMerge()
-        && record.getId().sequence() == 1
-        && previous.getId().chain().equals(record.getId().chain());
   }
 
   /**

@@ -108,10 +108,11 @@ final class RepairServer {
       int last = Math.min(range.first().sequence() + range.length() - 1, chain.getPublishedCount());
       for (int sequence = first; sequence <= last && remainingBytes > 0; sequence++) {
         AlertRecord record = log.readRecord(new RecordId(chain.getId(), sequence));
-        if (record != null) {
-          records.add(record);
-          remainingBytes -= record.getSize();
+        if (record == null) {
+          break;
         }
+        records.add(record);
+        remainingBytes -= record.getSize();
       }
     }
     return records;
@@ -122,7 +123,7 @@ final class RepairServer {
     List<Bundle> bundles = new ArrayList<>();
     do {
       bundles.add(packer.takeForRepair(records));
-    } while (!records.isEmpty() && bundles.size() < fetch.window());
+    } while (!records.isEmpty() && (bundles.size() < fetch.window() || packer.isSplitting()));
     boolean isShared =
         requester.getMedium() == Medium.RADIO
             && (recordDemand(requester, fetch) || fetch.isShared());

@@ -160,7 +160,7 @@ public final class Replicator {
       if (announcer.isStorm()) {
         uplinkPort.holdMediaUntil(context.getNowUs() + STORM_HOLD_US);
       }
-      inbox.accept(bundle.records(), sender);
+      inbox.accept(bundle, sender);
     } else if (sender.getMedium() == Medium.RADIO) {
       responder.onRecordsOverheard(bundle.records());
     }
@@ -191,7 +191,7 @@ public final class Replicator {
   private List<AlertRecord> acceptRecords(Neighbor sender, Bundle bundle) {
     responder.onRecordsOverheard(bundle.records());
     refetcher.onRecords(bundle.records());
-    return inbox.accept(bundle.records(), sender);
+    return inbox.accept(bundle, sender);
   }
 
   private void forwardRepaired(List<AlertRecord> records, Neighbor source) {

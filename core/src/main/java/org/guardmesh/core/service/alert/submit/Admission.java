@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.bouncycastle.crypto.digests.SHA256Digest;
+import org.guardmesh.core.crypto.Talkgroups;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.platform.Role;
@@ -96,7 +97,11 @@ public final class Admission implements AlertLog.Observer {
     WireWriter writer = new WireWriter();
     writer.writeU8(draft.kind().ordinal());
     writer.writeU8(draft.isEmergency() ? 1 : 0);
-    List.of(draft.type(), draft.text(), draft.subject()).forEach(writer::writeString);
+    String subject =
+        draft.kind() == AlertApi.Kind.ORDER
+            ? Talkgroups.normalizeName(draft.subject())
+            : draft.subject();
+    List.of(draft.type(), draft.text(), subject).forEach(writer::writeString);
     if (position != null) {
       RecordBody.Content.encodePosition(position.position(), true, writer);
       writer.writeString(position.source());

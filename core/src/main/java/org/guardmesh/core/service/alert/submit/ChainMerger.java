@@ -3,6 +3,7 @@ package org.guardmesh.core.service.alert.submit;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
@@ -35,8 +36,11 @@ public final class ChainMerger implements AlertLog.Observer {
   private static final long UPLINK_QUERY_INTERVAL_US = 200_000;
   private static final int MAX_QUERY_COUNT = 6;
 
+  /** Every third query is a broadcast, since one lost ARP request blocks unicasts for a second. */
+  private static final int BROADCAST_INTERVAL = 3;
+
   /** Lets one merge cover the records of one repair. */
-  private static final long MERGE_DELAY_US = 200_000;
+  static final long MERGE_DELAY_US = 200_000;
 
   private final NodeContext context;
   private final AlertLink link;
@@ -68,8 +72,11 @@ public final class ChainMerger implements AlertLog.Observer {
     replicator.setDigestListener(this::onDigest);
     link.registerRequest(
         HeadsQuery.TYPE,
-        (sender, query) ->
-            link.unicast(sender, new HeadsReply(chains.listPublishedHeads(sender.getId()))));
+        (sender, query) -> {
+          if (query.addresseeId() == context.getDeviceId()) {
+            link.unicast(sender, new HeadsReply(chains.listPublishedHeads(sender.getId())));
+          }
+        });
     link.registerRequest(HeadsReply.TYPE, this::onReply);
   }
 
@@ -128,7 +135,12 @@ public final class ChainMerger implements AlertLog.Observer {
     } else if (peer != null) {
       // On a congested radio, the first query is still queued when the others would be due.
       if (queryCount++ == 0 || peer.getMedium() != Medium.RADIO || !link.isCongested()) {
-        link.unicast(peer, new HeadsQuery());
+        HeadsQuery query = new HeadsQuery(peer.getId());
+        if (queryCount % BROADCAST_INTERVAL == 0 && peer.getMedium() != Medium.UPLINK) {
+          link.broadcast(peer.getMedium(), TrafficClass.ALERT, query);
+        } else {
+          link.unicast(peer, query);
+        }
       }
       boolean isUplink = peer.getMedium() == Medium.UPLINK;
       queryTimer.scheduleAt(

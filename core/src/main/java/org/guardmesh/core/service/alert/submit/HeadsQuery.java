@@ -4,9 +4,10 @@ import org.guardmesh.core.wire.Message;
 import org.guardmesh.core.wire.MessageType;
 import org.guardmesh.core.wire.WireWriter;
 
-/** Asks a neighbor for a {@link HeadsReply}. */
-record HeadsQuery() implements Message {
-  static final MessageType<HeadsQuery> TYPE = new MessageType<>(46, reader -> new HeadsQuery());
+/** Asks the neighbor {@code addresseeId} for a {@link HeadsReply}. */
+record HeadsQuery(int addresseeId) implements Message {
+  static final MessageType<HeadsQuery> TYPE =
+      new MessageType<>(46, reader -> new HeadsQuery(reader.readU16()));
 
   @Override
   public MessageType<?> getType() {
@@ -14,5 +15,7 @@ record HeadsQuery() implements Message {
   }
 
   @Override
-  public void encode(WireWriter writer) {}
+  public void encode(WireWriter writer) {
+    writer.writeU16(addresseeId);
+  }
 }

@@ -200,8 +200,13 @@ public final class Outbox implements AlertLog.Observer {
   private void signNext() {
     for (Unsigned next = unsigned.poll(); next != null; next = unsigned.poll()) {
       Tail tail = next.tail();
-      List<RecordId> heads =
-          tail.equals(mainTail) ? log.getChains().listOtherHeads(tail.chain) : List.of();
+      List<RecordId> heads = List.of();
+      if (tail.equals(mainTail)) {
+        heads =
+            tail.lastRecord == null
+                ? log.getChains().listFirstHeads(tail.chain)
+                : log.getChains().listOtherHeads(tail.chain);
+      }
       tail.lastRecord = AlertRecord.sign(keyring, next.id(), tail.lastRecord, heads, next.body());
       if (!log.getChains().contains(next.id())) {
         unpublished.add(tail.lastRecord);
