@@ -213,7 +213,7 @@ final class IncidentCommand {
     @Override
     public Integer call() throws IOException {
       EventReport.publish(
-          EventAnalysis.summarizeRecording(recording, period.parseFromMs(), period.parseToMs()),
+          EventAnalysis.summarizeUpdated(recording, period.parseFromMs(), period.parseToMs()),
           ZoneId.systemDefault(),
           outputDirectory,
           spec.commandLine().getOut());

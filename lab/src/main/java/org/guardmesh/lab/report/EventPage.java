@@ -37,7 +37,7 @@ final class EventPage {
   private static final long DAY_MS = 86_400_000;
 
   /** An incident's times are marked as upper bounds if its start is less certain than this. */
-  private static final long MAX_UNCERTAINTY_MS = 1000;
+  static final long MAX_UNCERTAINTY_MS = 1000;
 
   /** The refusals that give a wait's cause, by precedence. */
   private static final List<Map.Entry<String, String>> CAUSES =
@@ -102,7 +102,7 @@ final class EventPage {
   private void renderIncidents() {
     markup.append(
         "<h2>Incidents</h2><p>Times run from when the alert was raised. ≤ marks an upper bound:"
-            + " the alert may have been delayed, and its sender's clock was not measured.</p>%n");
+            + " the alert or reply may have been delayed, by an unmeasured time.</p>%n");
     List<String> headings =
         List.of("Raised", "Guard", "Alert", "Arrived", "Picture", "Acknowledged", "Resolved");
     Map<Boolean, List<Incident>> incidents =
@@ -128,7 +128,7 @@ final class EventPage {
   }
 
   private void renderIncident(Incident incident) {
-    String bound = incident.uncertaintyMs() > MAX_UNCERTAINTY_MS ? "≤ " : "";
+    String bound = incident.raisedUncertaintyMs() > MAX_UNCERTAINTY_MS ? "≤ " : "";
     markup.append("<td class=\"time\">%s", formatTime(incident.raisedMs()));
     renderDevice(incident.device(), incident.position());
     markup.append(
@@ -154,8 +154,8 @@ final class EventPage {
         markup.append("<small>then frozen for %s</small>", formatDuration(incident.frozenMs()));
       }
     }
-    renderReply(incident.acknowledgement(), bound, incident.isEmergency());
-    renderReply(incident.resolution(), bound, incident.isEmergency());
+    renderReply(incident.acknowledgement(), incident.isEmergency());
+    renderReply(incident.resolution(), incident.isEmergency());
   }
 
   private static String describePicture(Incident incident) {
@@ -169,13 +169,15 @@ final class EventPage {
     };
   }
 
-  private void renderReply(@Nullable Reply reply, String bound, boolean isRequired) {
+  private void renderReply(@Nullable Reply reply, boolean isRequired) {
     if (reply == null) {
       markup.append("<td class=\"%s\">no", isRequired ? "bad" : "");
     } else {
       markup.append(
           "<td>%s%s<small><bdi>%s</bdi></small>",
-          bound, formatDuration(reply.afterMs()), formatName(reply.device()));
+          reply.uncertaintyMs() > MAX_UNCERTAINTY_MS ? "≤ " : "",
+          formatDuration(reply.afterMs()),
+          formatName(reply.device()));
     }
   }
 

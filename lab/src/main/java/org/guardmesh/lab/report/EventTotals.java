@@ -2,6 +2,7 @@ package org.guardmesh.lab.report;
 
 import static org.guardmesh.lab.report.Figures.formatDuration;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -54,14 +55,24 @@ final class EventTotals {
             "%,d of %,d%s",
             picturesMs.length,
             emergencyCount,
-            formatSpread(picturesMs)),
+            formatSpread(picturesMs)
+                + formatBoundCount(
+                    summary,
+                    incident ->
+                        incident.pictureAfterMs() == null ? null : incident.raisedUncertaintyMs())),
         createTotal(
             "Emergencies acknowledged",
             acknowledgementsMs.length < emergencyCount ? "bad" : "good",
             "%,d of %,d%s",
             acknowledgementsMs.length,
             emergencyCount,
-            formatSpread(acknowledgementsMs)),
+            formatSpread(acknowledgementsMs)
+                + formatBoundCount(
+                    summary,
+                    incident ->
+                        incident.acknowledgement() == null
+                            ? null
+                            : incident.acknowledgement().uncertaintyMs())),
         createTotal(
             "Live video",
             freezesMs.length + joinsMs.length > 0 ? "warning" : "good",
@@ -144,5 +155,14 @@ final class EventTotals {
         .formatted(
             formatDuration(sortedMs[(sortedMs.length - 1) / 2]),
             formatDuration(sortedMs[sortedMs.length - 1]));
+  }
+
+  private static String formatBoundCount(
+      EventSummary summary, Function<Incident, @Nullable Long> uncertaintyMs) {
+    long count =
+        Arrays.stream(listEmergencyTimesMs(summary, uncertaintyMs))
+            .filter(timeMs -> timeMs > EventPage.MAX_UNCERTAINTY_MS)
+            .count();
+    return count == 0 ? "" : "; times that are upper bounds: " + count;
   }
 }

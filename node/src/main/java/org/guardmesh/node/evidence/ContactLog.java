@@ -9,16 +9,20 @@ import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.service.presence.PresenceService;
 import org.jspecify.annotations.Nullable;
 
-/** Records when each device leaves this screen's roll call, and when it returns. */
+/** Records when each device leaves this screen's roll call, returns, or changes its holder. */
 final class ContactLog {
   /** It starts when the device was last heard, or at 0 if it never was. */
   private record Outage(long startMs, long detectedUs, Identity holder, String position) {}
+
+  /** Two reports in a row have not arrived. */
+  private static final long OVERDUE_MS = 13_000;
 
   private final NodeContext context;
   private final PresenceService presence;
   private final Directory directory;
   private final Recording recording;
   private final Map<Integer, Outage> outages = new HashMap<>();
+  private final Map<Integer, Identity> holders = new HashMap<>();
 
   ContactLog(
       NodeContext context, PresenceService presence, Directory directory, Recording recording) {
@@ -32,6 +36,10 @@ final class ContactLog {
     long nowMs = recording.getWallTimeMs();
     for (PresenceService.Contact contact : presence.getContacts()) {
       int device = contact.deviceId();
+      Identity holder = directory.getIdentity(device);
+      if (!holder.equals(holders.put(device, holder))) {
+        recording.addHolder(device);
+      }
       Outage outage = outages.get(device);
       if (!contact.isInContact()) {
         openOutage(device, contact);
@@ -42,6 +50,13 @@ final class ContactLog {
             device, outage.startMs, nowMs - contact.silenceMs(), outage.holder, outage.position);
       }
     }
+  }
+
+  /** An export cannot wait for roll call's timeout to learn which devices are silent. */
+  void recordOverdueDevices() {
+    presence.getContacts().stream()
+        .filter(contact -> contact.silenceMs() > OVERDUE_MS)
+        .forEach(contact -> openOutage(contact.deviceId(), contact));
   }
 
   /** A device that did not answer a request is out of contact until its next report. */
@@ -58,6 +73,7 @@ final class ContactLog {
   /** Records every present outage again, after records were dropped. */
   void reset() {
     outages.clear();
+    holders.clear();
   }
 
   private void openOutage(int device, PresenceService.@Nullable Contact contact) {

@@ -44,7 +44,12 @@ final class Recording implements Archive {
 
   /** Runs {@code task} once all that has been added is synced, or has failed to be. */
   void runAfterSync(Runnable task) {
-    queue.addRecords(List.of(createNote(RecordType.HEARTBEAT, 0)), failure -> task.run());
+    confirmSync(failure -> task.run());
+  }
+
+  /** Passes the result of the next sync to {@code completion}. */
+  void confirmSync(Storage.Completion completion) {
+    queue.addRecords(List.of(createNote(RecordType.HEARTBEAT, 0)), completion);
   }
 
   void close() throws IOException {
@@ -125,6 +130,7 @@ final class Recording implements Archive {
 
   @Override
   public void storeBacklog(int source, Backlog backlog) {
+    addHolder(source);
     WireWriter payload = new WireWriter();
     backlog.encode(payload);
     queue.addRecord(createRecord(RecordType.BACKLOG, source, 0, 0, payload.toByteArray()));
@@ -166,7 +172,7 @@ final class Recording implements Archive {
             type, wallTimeMs, captureTimeUs, source, number, reference, List.of(label), payload));
   }
 
-  private void addHolder(int device) {
+  void addHolder(int device) {
     Identity holder = directory.getIdentity(device);
     if (!holder.equals(holders.put(device, holder))) {
       WireWriter payload = new WireWriter();

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RequestFiles {
   /** Bounds the packets that one export causes. */
-  private static final int MAX_REQUEST_COUNT = 32;
+  public static final int MAX_REQUEST_COUNT = 32;
 
   private static final String DIRECTORY_NAME = "requests";
   private static final String SUFFIX = ".request";
@@ -37,29 +37,37 @@ public final class RequestFiles {
 
   private RequestFiles() {}
 
-  /** Waits until the recorder has stored what {@code devices} hold, or that they are silent. */
-  public static void waitForReports(Path recording, Collection<Integer> devices)
+  /**
+   * Waits until the recorder has stored what {@code devices} hold, or that they are silent. Returns
+   * false if it could not be asked, or did not confirm that.
+   */
+  public static boolean waitForReports(Path recording, Collection<Integer> devices)
       throws IOException {
     Path file =
-        submitRequests(
+        writeRequests(
             recording, devices.stream().map(device -> new Request(device, 1, 0)).toList());
-    if (file != null) {
-      long deadlineNs = System.nanoTime() + REPORT_TIMEOUT.toNanos();
-      while (Files.exists(file) && System.nanoTime() < deadlineNs) {
-        LockSupport.parkNanos(POLL_INTERVAL.toNanos());
-      }
-      Files.deleteIfExists(file);
+    if (file == null) {
+      return false;
+    }
+    long deadlineNs = System.nanoTime() + REPORT_TIMEOUT.toNanos();
+    while (Files.exists(file) && System.nanoTime() < deadlineNs) {
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    }
+    return !Files.deleteIfExists(file);
+  }
+
+  /** Passes {@code requests} to the recorder if one runs, without waiting. */
+  public static void submitRequests(Path recording, List<Request> requests) {
+    if (!requests.isEmpty()) {
+      writeRequests(recording, requests);
     }
   }
 
   /**
    * Returns the file that the recorder deletes once it has handled {@code requests}. It is null if
-   * there are none, no recorder runs, or this user may only read the recording.
+   * no recorder runs, or this user may only read the recording.
    */
-  public static @Nullable Path submitRequests(Path recording, List<Request> requests) {
-    if (requests.isEmpty()) {
-      return null;
-    }
+  private static @Nullable Path writeRequests(Path recording, List<Request> requests) {
     ByteBuffer bytes =
         ByteBuffer.allocate(Math.min(MAX_REQUEST_COUNT, requests.size()) * REQUEST_BYTES);
     requests.stream()

@@ -85,14 +85,29 @@ final class RequestServer implements AutoCloseable {
               }
               awaitedDevices.remove(device);
               if (awaitedDevices.isEmpty()) {
-                recording.runAfterSync(() -> deleteFile(file));
+                confirmAfterSync(file);
               }
             });
       }
     }
-    if (awaitedDevices.isEmpty()) {
+    if (requests.isEmpty()) {
+      confirmAfterSync(file);
+    } else if (awaitedDevices.isEmpty()) {
       deleteFile(file);
     }
+  }
+
+  /** After a failed write the file stays, and is handled again until its export gives up. */
+  private void confirmAfterSync(Path file) {
+    contacts.recordOverdueDevices();
+    recording.confirmSync(
+        failure -> {
+          if (failure == null) {
+            deleteFile(file);
+          } else {
+            diskThread.execute(() -> activeFiles.remove(file));
+          }
+        });
   }
 
   private long getAgeUs(long wallTimeMs) {

@@ -5,6 +5,7 @@ import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.stream.Stream;
 import org.guardmesh.core.service.footage.Hashes;
 import org.guardmesh.core.wire.MalformedException;
 import org.guardmesh.node.input.InputException;
+import org.guardmesh.node.storage.IoErrors;
 
 /** The file format of a recording: numbered, append-only segments of checksummed records. */
 public final class Segments {
@@ -76,7 +78,8 @@ public final class Segments {
 
   public static void readRecording(Path directory, Visitor visitor) throws IOException {
     int previousIndex = -1;
-    for (int index : listIndexes(directory)) {
+    List<Integer> indexes = listIndexes(directory);
+    for (int index : indexes) {
       if (previousIndex >= 0 && index != previousIndex + 1) {
         visitor.onDamage("segments " + (previousIndex + 1) + " to " + (index - 1) + " are missing");
       }
@@ -84,14 +87,19 @@ public final class Segments {
       Path file = resolveSegment(directory, index);
       try (DataInputStream input =
           new DataInputStream(new BufferedInputStream(Files.newInputStream(file), 1 << 16))) {
-        readSegment(file, index, input, visitor);
+        readSegment(file, index, index == indexes.get(indexes.size() - 1), input, visitor);
       } catch (EOFException exception) {
         visitor.onDamage(file.getFileName() + " ends in an incomplete record");
+      } catch (AccessDeniedException exception) {
+        throw exception;
+      } catch (IOException exception) {
+        visitor.onDamage(file.getFileName() + " is unreadable: " + IoErrors.describe(exception));
       }
     }
   }
 
-  private static void readSegment(Path file, int index, DataInputStream input, Visitor visitor)
+  private static void readSegment(
+      Path file, int index, boolean isNewest, DataInputStream input, Visitor visitor)
       throws IOException {
     if (input.readInt() != MAGIC) {
       visitor.onDamage(file.getFileName() + " has a damaged header");
@@ -99,12 +107,13 @@ public final class Segments {
     } else {
       int version = input.readInt();
       if (version < 1 || version > VERSION) {
-        throw new InputException(
-            file
-                + ": format version "
-                + version
-                + " is not supported; this release reads 1 to "
-                + VERSION);
+        String problem =
+            ": format version " + version + " is not supported; this release reads 1 to " + VERSION;
+        // The header has no checksum, so the field may be damaged.
+        if (isNewest && !hasIntactRecord(input)) {
+          throw new InputException(file + problem);
+        }
+        visitor.onDamage(file.getFileName() + problem);
       }
     }
     long address = ((long) index << Integer.SIZE) + HEADER_BYTES;
@@ -123,6 +132,21 @@ public final class Segments {
         visitor.onDamage(file.getFileName() + " has a damaged record: " + exception.getMessage());
       }
       address += HEADER_BYTES + length;
+    }
+  }
+
+  /** Returns whether the next record is intact, without consuming it. */
+  private static boolean hasIntactRecord(DataInputStream input) throws IOException {
+    input.mark(HEADER_BYTES + EvidenceRecord.MAX_BYTES);
+    try {
+      int length = Math.max(0, Math.min(input.readInt(), EvidenceRecord.MAX_BYTES));
+      int checksum = input.readInt();
+      decodeRecord(input.readNBytes(length), checksum);
+      return true;
+    } catch (EOFException | MalformedException damaged) {
+      return false;
+    } finally {
+      input.reset();
     }
   }
 }

@@ -56,10 +56,6 @@ class EventAnalysisTest extends RecordingTestBase {
     records.clear();
   }
 
-  private EventSummary summarizeAll() throws IOException {
-    return EventAnalysis.summarizeRecording(directory, Long.MIN_VALUE, Long.MAX_VALUE);
-  }
-
   private static String formatPeriod(
       long startMs, boolean isStartKnown, long endMs, boolean isEndKnown) {
     return (isStartKnown ? "" : "?")

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -96,6 +97,15 @@ class ExportVerificationTest extends RecordingTestBase {
     String hiddenEntry = forged.substring(0, forged.indexOf("PK\3\4", 1));
 
     assertThat(verifyZip(hiddenEntry + createZip("", Map.of())).problems()).isNotEmpty();
+  }
+
+  /** Such a ZIP file has stored entries whose sizes follow their data. */
+  @Test
+  void zipThatWasWrittenToAPipeVerifies() throws IOException {
+    try (InputStream zip = getClass().getResourceAsStream("streamed.zip")) {
+      assertThat(verifyZip(new String(zip.readAllBytes(), StandardCharsets.ISO_8859_1)).problems())
+          .containsExactly("SHA256SUMS.sig is not a valid signature: the file is missing");
+    }
   }
 
   @Test

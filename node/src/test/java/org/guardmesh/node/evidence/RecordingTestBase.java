@@ -8,9 +8,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.guardmesh.core.crypto.Identity;
+import org.guardmesh.core.service.footage.ClipFrame;
 import org.guardmesh.core.wire.WireWriter;
 import org.guardmesh.node.config.RecorderSettings;
 import org.guardmesh.node.evidence.EvidenceRecord.RecordType;
+import org.guardmesh.node.evidence.export.EventAnalysis;
+import org.guardmesh.node.evidence.export.EventSummary;
 import org.guardmesh.node.evidence.export.ExportSelection;
 import org.guardmesh.node.evidence.export.IncidentExport;
 import org.junit.jupiter.api.io.TempDir;
@@ -122,5 +125,20 @@ abstract class RecordingTestBase {
 
   private static long parseTimeMs(String cell) {
     return Instant.parse(cell).toEpochMilli() - ORIGIN_MS;
+  }
+
+  static ClipFrame describeFrame(ClipFrame.Kind kind, EvidenceRecord frame, long clockOffsetUs) {
+    return new ClipFrame(
+        kind,
+        frame.number(),
+        frame.reference(),
+        frame.clockUs() + clockOffsetUs,
+        "vp8",
+        frame.payload().length,
+        frame.computeFrameHash());
+  }
+
+  EventSummary summarizeAll() throws IOException {
+    return EventAnalysis.summarizeRecording(directory, Long.MIN_VALUE, Long.MAX_VALUE);
   }
 }

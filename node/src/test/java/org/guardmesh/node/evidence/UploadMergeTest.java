@@ -75,14 +75,10 @@ class UploadMergeTest extends RecordingTestBase {
     List<ClipFrame> frames = new ArrayList<>();
     for (EvidenceRecord frame : createVideo(30 * index, 30 * index + 30)) {
       frames.add(
-          new ClipFrame(
+          describeFrame(
               frame.number() == 0 ? ClipFrame.Kind.FIRST_VIDEO : ClipFrame.Kind.VIDEO,
-              frame.number(),
-              frame.reference(),
-              frame.clockUs() + SOURCE_OFFSET_US,
-              "vp8",
-              frame.payload().length,
-              frame.computeFrameHash()));
+              frame,
+              SOURCE_OFFSET_US));
       if (!liveNumbers.contains(frame.number())) {
         addRecord(RecordType.FRAME, timeMs, frame.number(), 0, frame.payload());
       }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param offer null in an answer to a {@link FootageRequest} while no clip is ready
  * @param bootId the source's present boot, whose clips have exact ages, or {@link #UNKNOWN_BOOT_ID}
  * @param droppedRanges for each boot, the span from the first to the last clip that was dropped
- * @param mayHaveEmergencySpeech false if no clip in {@code ranges} has speech on an emergency
+ * @param mayHaveEmergencySpeech false if no listed or dropped clip has speech on an emergency
  *     channel
  */
 public record Backlog(

@@ -171,7 +171,11 @@ final class ClipStore {
         counters.increment(FootageCounter.FOOTAGE_CLIPS_EVICTED);
         removeDependencies(victim);
         long startUs = context.getNowUs() - getAgeUs(victim);
-        droppedClips.addClip(victim.id, startUs, startUs + victim.endUs - victim.startUs);
+        droppedClips.addClip(
+            victim.id,
+            startUs,
+            startUs + victim.endUs - victim.startUs,
+            victim.mayHaveEmergencySpeech);
       }
       deleteClip(victim);
     }

@@ -231,7 +231,7 @@ final class ClipWriter {
       batch.add(next);
       ClipFile.writeFrame(bytes, clip.startUs, next.frame, next.payload);
       current.frameCount++;
-      clip.hasEmergencySpeech |= next.isEmergencySpeech();
+      clip.mayHaveEmergencySpeech |= next.isEmergencySpeech();
       current.payloadBytes += next.payload.length;
       clip.endUs = Math.max(clip.endUs, next.frame.captureUs());
       if (next.isVideo() && clip.keyframeIndex == StoredClip.NO_INDEX) {
@@ -361,7 +361,10 @@ final class ClipWriter {
     hasDropped = true;
     for (PendingFrame dropped : frames) {
       long captureUs = dropped.frame.captureUs();
-      store.getDroppedClips().addClip(new ClipId(bootId, nextIndex), captureUs, captureUs);
+      store
+          .getDroppedClips()
+          .addClip(
+              new ClipId(bootId, nextIndex), captureUs, captureUs, dropped.isEmergencySpeech());
     }
     error = String.valueOf(cause.getMessage());
     counters.add(FootageCounter.FOOTAGE_FRAMES_DROPPED, frames.size());

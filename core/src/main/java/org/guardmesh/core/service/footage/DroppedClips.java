@@ -21,8 +21,15 @@ final class DroppedClips {
 
   private final Map<Long, Span> spansByBoot = new LruMap<>(MAX_BOOT_COUNT);
 
+  private boolean mayHaveEmergencySpeech;
+
+  boolean mayHaveEmergencySpeech() {
+    return mayHaveEmergencySpeech;
+  }
+
   /** The times are on this boot's clock. */
-  void addClip(ClipId id, long startUs, long endUs) {
+  void addClip(ClipId id, long startUs, long endUs, boolean mayBeEmergencySpeech) {
+    mayHaveEmergencySpeech |= mayBeEmergencySpeech;
     spansByBoot.merge(id.bootId(), new Span(id.index(), id.index(), startUs, endUs), Span::merge);
   }
 

@@ -58,8 +58,8 @@ final class StoredClip {
 
   boolean hasKeyframe;
 
-  /** Whether it has speech on any emergency channel. Unknown for a clip of an earlier boot. */
-  boolean hasEmergencySpeech;
+  /** Whether it has speech on any emergency channel, or is of an earlier boot and so unread. */
+  boolean mayHaveEmergencySpeech;
 
   /** Moves an unreadable or rejected clip behind the others, so that it does not block them. */
   int readFailureCount;
@@ -93,6 +93,7 @@ final class StoredClip {
             Long.parseLong(matcher.group(6)),
             "still".equals(matcher.group(1)));
     clip.endUs += clip.isPhoto ? 0 : ClipManifest.MAX_DURATION_US;
+    clip.mayHaveEmergencySpeech = !clip.isPhoto;
     return clip;
   }
 

@@ -216,8 +216,8 @@ final class Uploader {
             writer.getBootId(),
             store.getDroppedClips().listRanges(context.getNowUs()),
             writer.hasPendingEmergencySpeech()
-                || unsigned.stream()
-                    .anyMatch(clip -> clip.hasEmergencySpeech || !isOfThisBoot(clip))),
+                || unsigned.stream().anyMatch(clip -> clip.mayHaveEmergencySpeech)
+                || store.getDroppedClips().mayHaveEmergencySpeech()),
         hasPriority);
   }
 

@@ -23,17 +23,17 @@ final class AlertSelector {
   /** A sender's time that is earlier than this is taken for a step of its clock. */
   private static final long MAX_DELIVERY_DELAY_MS = 86_400_000;
 
-  /** A clock's error is trusted for this long, because a restart or a time server can step it. */
-  private static final long CLOCK_ERROR_LIFETIME_MS = 600_000;
+  /** The longest delay that leaves no outage: roll call's 32 s, and the delivery after a return. */
+  static final long MAX_UNNOTICED_DELAY_MS = 40_000;
 
   /** A corrected time that is this much later than the arrival shows that the clock stepped. */
   private static final long CLOCK_TOLERANCE_MS = 5000;
 
   /** A clock's error hardly ever equals an alert's delay to within this time. */
-  private static final long PROMPT_DELIVERY_MS = 1000;
+  static final long PROMPT_DELIVERY_MS = 1000;
 
-  /** An alert with the bounds of its creation on the recorder's wall clock. */
-  record DatedAlert(RecordedAlert alert, long earliestMs, long latestMs) {}
+  /** An alert with the bounds of its creation, and its arrival, in recording time. */
+  record DatedAlert(RecordedAlert alert, long earliestMs, long latestMs, long receivedMs) {}
 
   private final RecordingIndex index;
   private final List<DatedAlert> alerts;
@@ -47,41 +47,51 @@ final class AlertSelector {
     return alerts;
   }
 
-  /** Without a recent measurement of the sender's clock, the earliest plausible time counts. */
+  /** Unless the sender's clock was measured on both sides, the earliest plausible time counts. */
   private DatedAlert dateAlert(RecordedAlert alert) {
-    long receivedMs = alert.receivedAtMs();
-    Long correctedMs = findCorrectedTimeMs(alert, CLOCK_ERROR_LIFETIME_MS);
-    if (correctedMs != null) {
-      long createdMs = Math.min(receivedMs, correctedMs);
-      return new DatedAlert(alert, createdMs, createdMs);
+    long receivedMs = Objects.requireNonNull(index.arrivalsMs.get(alert.id()));
+    ClockErrors clockErrors = index.getUploads(alert.sender()).clockErrors;
+    List<Long> estimatesMs =
+        clockErrors.listErrorsMs(receivedMs).stream()
+            .map(errorMs -> alert.createdAtMs() + errorMs)
+            .filter(createdMs -> isPlausible(createdMs, receivedMs))
+            .toList();
+    for (long createdMs : estimatesMs) {
+      if (clockErrors.isSteady(
+          createdMs - alert.createdAtMs(), createdMs, receivedMs - CLOCK_TOLERANCE_MS)) {
+        long exactMs = Math.min(createdMs, receivedMs);
+        return new DatedAlert(alert, exactMs, exactMs, receivedMs);
+      }
     }
-    Long distantMs = findCorrectedTimeMs(alert, Long.MAX_VALUE);
-    long estimateMs = distantMs != null ? distantMs : alert.createdAtMs();
-    if (Math.abs(receivedMs - estimateMs) <= PROMPT_DELIVERY_MS) {
-      return new DatedAlert(alert, Math.min(receivedMs, estimateMs), receivedMs);
+    long uncorrectedMs = getUncorrectedMs(alert, receivedMs);
+    for (long createdMs : Stream.concat(estimatesMs.stream(), Stream.of(uncorrectedMs)).toList()) {
+      if (Math.abs(receivedMs - createdMs) <= PROMPT_DELIVERY_MS) {
+        return new DatedAlert(alert, Math.min(receivedMs, createdMs), receivedMs, receivedMs);
+      }
     }
+    long observedMs =
+        Objects.requireNonNullElse(index.history.findOutageStartMs(receivedMs), receivedMs);
     long earliestMs =
-        Stream.of(
-                distantMs,
-                isPlausible(alert.createdAtMs(), alert) ? alert.createdAtMs() : null,
-                index.history.findOutageStartMs(receivedMs),
-                index.contacts.findOutageStartMs(alert.sender(), receivedMs))
+        Stream.concat(
+                estimatesMs.stream(),
+                Stream.of(
+                    estimatesMs.isEmpty() && isPlausible(uncorrectedMs, receivedMs)
+                        ? uncorrectedMs
+                        : null,
+                    index.contacts.findOutageStartMs(alert.sender(), receivedMs)))
             .filter(Objects::nonNull)
-            .reduce(receivedMs, Math::min);
-    return new DatedAlert(alert, earliestMs, receivedMs);
+            .reduce(observedMs - MAX_UNNOTICED_DELAY_MS, Math::min);
+    return new DatedAlert(alert, earliestMs, receivedMs, receivedMs);
   }
 
-  private @Nullable Long findCorrectedTimeMs(RecordedAlert alert, long maxDistanceMs) {
-    Long errorMs =
-        index.getUploads(alert.sender()).findClockErrorMs(alert.receivedAtMs(), maxDistanceMs);
-    return errorMs != null && isPlausible(alert.createdAtMs() + errorMs, alert)
-        ? alert.createdAtMs() + errorMs
-        : null;
+  /** Returns the recording time of the alert's creation if its sender's clock was right. */
+  private static long getUncorrectedMs(RecordedAlert alert, long receivedMs) {
+    return receivedMs + alert.createdAtMs() - alert.receivedAtMs();
   }
 
-  private static boolean isPlausible(long createdMs, RecordedAlert alert) {
-    return createdMs > alert.receivedAtMs() - MAX_DELIVERY_DELAY_MS
-        && createdMs < alert.receivedAtMs() + CLOCK_TOLERANCE_MS;
+  private static boolean isPlausible(long createdMs, long receivedMs) {
+    return createdMs > receivedMs - MAX_DELIVERY_DELAY_MS
+        && createdMs < receivedMs + CLOCK_TOLERANCE_MS;
   }
 
   /** Returns {@code selection} with the period and the sender of its alert, if it names one. */
@@ -106,14 +116,18 @@ final class AlertSelector {
     }
     // The margins must not reach into another emergency of the same guard.
     for (DatedAlert other : alerts) {
-      if (other.alert.sender() == alert.sender() && other.alert.isEmergency()) {
+      if (other.alert.sender() == alert.sender()
+          && other.alert.isEmergency()
+          && !other.alert.equals(alert)) {
         Long otherResolvedMs = findResolutionMs(other.alert);
         if (otherResolvedMs != null && otherResolvedMs < incident.earliestMs) {
           fromMs = Math.max(fromMs, (otherResolvedMs + incident.earliestMs) / 2);
-        } else if (resolvedMs != null && other.earliestMs > resolvedMs) {
-          toMs = Math.min(toMs, (resolvedMs + other.earliestMs) / 2);
-        } else if (resolvedMs == null && other.earliestMs > incident.latestMs) {
-          toMs = Math.min(toMs, other.earliestMs);
+        } else if (resolvedMs != null && other.latestMs > resolvedMs) {
+          toMs = Math.min(toMs, (resolvedMs + other.latestMs) / 2);
+        } else if (resolvedMs == null
+            && other.latestMs > incident.latestMs
+            && other.receivedMs >= incident.receivedMs) {
+          toMs = Math.min(toMs, other.latestMs);
         }
       }
     }
@@ -154,9 +168,10 @@ final class AlertSelector {
     if (selection.alertId() != null) {
       return alert.id().equals(selection.alertId());
     }
+    long uncorrectedMs = getUncorrectedMs(alert, dated.receivedMs);
     return selection.includesDevice(alert.sender())
-        && (selection.overlaps(dated.earliestMs, alert.receivedAtMs())
-            || selection.overlaps(alert.createdAtMs(), alert.createdAtMs()));
+        && (selection.overlaps(dated.earliestMs, dated.receivedMs)
+            || selection.overlaps(uncorrectedMs, uncorrectedMs));
   }
 
   Timeline.Row createRow(DatedAlert dated) {
@@ -172,7 +187,7 @@ final class AlertSelector {
             .collect(Collectors.joining(" | "));
     return new Timeline.Row(
         dated.earliestMs,
-        alert.receivedAtMs(),
+        dated.receivedMs,
         alert.kind(),
         alert.sender(),
         index.findAuthor(alert),

@@ -9,7 +9,7 @@ import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.node.evidence.EvidenceRecord;
 import org.jspecify.annotations.Nullable;
 
-/** The periods in which each device was out of the recorder's contact, on its wall clock. */
+/** The periods in which each device was out of the recorder's contact, in recording time. */
 final class ContactHistory {
   static final long NOT_ENDED = Long.MAX_VALUE;
 
@@ -35,16 +35,17 @@ final class ContactHistory {
 
   private final Map<Integer, List<Outage>> outagesByDevice = new TreeMap<>();
 
-  void addRecord(EvidenceRecord record) {
+  void addRecord(EvidenceRecord record, long timeMs) {
+    long offsetMs = timeMs - record.wallTimeMs();
     List<Outage> outages =
         outagesByDevice.computeIfAbsent(record.device(), unused -> new ArrayList<>());
     boolean hasEnded = record.reference() != 0;
     Outage added =
         new Outage(
             record.device(),
-            record.number(),
-            record.wallTimeMs(),
-            hasEnded ? record.reference() : NOT_ENDED,
+            record.number() == 0 ? 0 : record.number() + offsetMs,
+            timeMs,
+            hasEnded ? record.reference() + offsetMs : NOT_ENDED,
             hasEnded,
             Identity.decode(new WireReader(record.payload())),
             record.texts().get(0));
@@ -59,11 +60,11 @@ final class ContactHistory {
   }
 
   /** Ends every outage at a restart or a loss. The recorder then repeats those that continue. */
-  void endOutages(long wallTimeMs) {
+  void endOutages(long timeMs) {
     for (List<Outage> outages : outagesByDevice.values()) {
       Outage last = outages.get(outages.size() - 1);
       if (last.endMs == NOT_ENDED) {
-        outages.set(outages.size() - 1, withEnd(last, last.detectedMs, wallTimeMs, false));
+        outages.set(outages.size() - 1, withEnd(last, last.detectedMs, timeMs, false));
       }
     }
   }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.guardmesh.core.service.footage.PhotoId;
+import org.guardmesh.node.evidence.RequestFiles;
 import org.guardmesh.node.evidence.export.AlertSelector.DatedAlert;
 import org.guardmesh.node.evidence.export.EventSummary.Device;
 import org.guardmesh.node.evidence.export.EventSummary.MissingFootage;
@@ -17,7 +18,7 @@ import org.guardmesh.node.evidence.export.EventSummary.RecorderGap;
 import org.guardmesh.node.evidence.export.EventSummary.VideoWait;
 import org.guardmesh.node.input.InputException;
 
-/** Summarizes an event in one reading of its recording. It asks nothing of any node. */
+/** Summarizes an event in one reading of its recording. It sends nothing on the network. */
 public final class EventAnalysis {
   /** Roll call loses a device after 30 s of silence, and the recorder looks every 2 s. */
   private static final long MIN_OUTAGE_MS = 28_000;
@@ -30,7 +31,11 @@ public final class EventAnalysis {
   private final List<DatedAlert> alerts;
   private final List<RecorderGap> gaps;
 
+  /** Converts to the wall clock as it was at the period's end, so that no step distorts a time. */
+  private final long wallOffsetMs;
+
   private EventAnalysis(RecordingIndex index, ExportSelection period) {
+    wallOffsetMs = index.clock.getWallOffsetMs(period.toMs());
     this.index = index;
     this.period = period;
     alerts = new AlertSelector(index).getAlerts();
@@ -50,25 +55,42 @@ public final class EventAnalysis {
    */
   public static EventSummary summarizeRecording(Path source, long fromMs, long toMs)
       throws IOException {
+    return summarizeRecording(source, fromMs, toMs, true);
+  }
+
+  private static EventSummary summarizeRecording(
+      Path source, long fromMs, long toMs, boolean isCurrent) throws IOException {
     RecordingIndex index = RecordingIndex.read(RecordingIndex.resolveRecording(source));
     List<Timeline.Row> rows = index.history.getRows();
     if (rows.isEmpty()) {
       throw new InputException(source + ": the recording has no readable record");
     }
-    // A step of the wall clock can put the first record after the last.
     long startMs = rows.stream().mapToLong(Timeline.Row::startMs).min().orElseThrow();
-    long endMs = rows.stream().mapToLong(Timeline.Row::endMs).reduce(index.getEndMs(), Math::max);
-    if (fromMs > endMs || toMs < startMs) {
+    long endMs = index.getEndMs();
+    ExportSelection requested =
+        index.clock.toRecordingPeriod(new ExportSelection(fromMs, toMs, Set.of(), null));
+    if (!requested.overlaps(startMs, endMs)) {
       throw new InputException(
-          "the period is outside the recording, which runs from "
-              + Timeline.formatTime(startMs)
-              + " to "
-              + Timeline.formatTime(endMs));
+          "the period is outside the recording, which runs " + index.formatPeriod());
+    }
+    if (!isCurrent && !index.history.isStopped()) {
+      rows.add(index.history.createEndGap(requested.toMs()));
     }
     ExportSelection period =
         new ExportSelection(
-            fromMs == Long.MIN_VALUE ? startMs : fromMs, Math.min(toMs, endMs), Set.of(), null);
+            fromMs == Long.MIN_VALUE ? startMs : requested.fromMs(),
+            Math.min(requested.toMs(), endMs),
+            Set.of(),
+            null);
     return new EventAnalysis(index, period).createSummary(startMs, endMs);
+  }
+
+  /** Summarizes {@code source} after its recorder has synced it, or with a gap if that fails. */
+  public static EventSummary summarizeUpdated(Path source, long fromMs, long toMs)
+      throws IOException {
+    boolean isCurrent =
+        RequestFiles.waitForReports(RecordingIndex.resolveRecording(source), List.of());
+    return summarizeRecording(source, fromMs, toMs, isCurrent);
   }
 
   private EventSummary createSummary(long recordingStartMs, long recordingEndMs) {
@@ -77,19 +99,30 @@ public final class EventAnalysis {
       allGaps.add(0, new RecorderGap(period.fromMs(), recordingStartMs, "before the recording"));
     }
     return new EventSummary(
-        period.fromMs(),
-        period.toMs(),
+        period.fromMs() + wallOffsetMs,
+        period.toMs() + wallOffsetMs,
         index.recorder,
         sumLiveVideoMs(),
         new IncidentAnalysis(index, alerts, allGaps).listIncidents(period),
         listVideoWaits(),
         listOutages(recordingStartMs, recordingEndMs),
-        listMissingFootage(),
-        allGaps.stream().filter(gap -> period.overlaps(gap.startMs(), gap.endMs())).toList());
-  }
-
-  private long toWallTimeMs(long timeUs) {
-    return index.clock.toWallTimeMs(timeUs);
+        listMissingFootage().stream()
+            .map(
+                footage ->
+                    new MissingFootage(
+                        footage.device(),
+                        footage.startMs() + wallOffsetMs,
+                        footage.endMs() + wallOffsetMs,
+                        footage.isPending(),
+                        footage.detail()))
+            .toList(),
+        allGaps.stream()
+            .filter(gap -> period.overlaps(gap.startMs(), gap.endMs()))
+            .map(
+                gap ->
+                    new RecorderGap(
+                        gap.startMs() + wallOffsetMs, gap.endMs() + wallOffsetMs, gap.detail()))
+            .toList());
   }
 
   private long sumLiveVideoMs() {
@@ -97,8 +130,8 @@ public final class EventAnalysis {
         .flatMap(feed -> feed.getPicturesUs().entrySet().stream())
         .mapToLong(
             picture ->
-                Math.min(period.toMs(), toWallTimeMs(picture.getValue()))
-                    - Math.max(period.fromMs(), toWallTimeMs(picture.getKey())))
+                Math.min(period.toMs(), picture.getValue() / 1000)
+                    - Math.max(period.fromMs(), picture.getKey() / 1000))
         .filter(durationMs -> durationMs > 0)
         .sum();
   }
@@ -107,21 +140,22 @@ public final class EventAnalysis {
     List<VideoWait> waits = new ArrayList<>();
     index.feedsBySource.forEach(
         (source, feed) -> feed.getWaits().forEach(wait -> waits.add(describeWait(source, wait))));
-    waits.removeIf(wait -> !period.overlaps(wait.startMs(), wait.endMs()));
+    waits.removeIf(
+        wait -> !period.shiftPeriod(wallOffsetMs).overlaps(wait.startMs(), wait.endMs()));
     waits.sort(Comparator.comparingLong(VideoWait::startMs));
     return waits;
   }
 
   private VideoWait describeWait(int source, FeedHistory.Wait wait) {
-    long startMs = toWallTimeMs(wait.startUs());
+    long startMs = wait.startUs() / 1000;
     long endMs = startMs + (wait.endUs() - wait.startUs()) / 1000;
     // Roll call's bounds are reports, seconds apart, so only the wait's middle is surely within.
     long middleMs = startMs + (endMs - startMs) / 2;
     return new VideoWait(
         new Device(source, index.findHolder(source, endMs)),
         wait.kind(),
-        startMs,
-        endMs,
+        startMs + wallOffsetMs,
+        endMs + wallOffsetMs,
         wait.isEndKnown(),
         wait.reasons(),
         wait.reasons().contains("unreachable")
@@ -158,8 +192,8 @@ public final class EventAnalysis {
       outages.add(
           new Outage(
               new Device(outage.device(), outage.holder()),
-              fromMs,
-              toMs,
+              fromMs + wallOffsetMs,
+              toMs + wallOffsetMs,
               fromMs == outage.startMs(),
               toMs == outage.endMs() && outage.hasReturned(),
               outage.position()));
@@ -197,7 +231,7 @@ public final class EventAnalysis {
             .mapToLong(SourceUploads.Clip::endUs)
             .max()
             .orElse(Long.MIN_VALUE);
-    for (SourceUploads.MissingFootage clips : uploads.listMissingFootage(index.endUs)) {
+    for (SourceUploads.MissingFootage clips : uploads.listMissingFootage(index)) {
       missing.add(
           createMissing(
               source, clips.startUs(), clips.endUs(), clips.isPending(), clips.formatDetail()));
@@ -221,8 +255,8 @@ public final class EventAnalysis {
 
   private MissingFootage createMissing(
       int source, long startUs, long endUs, boolean isPending, String detail) {
-    long startMs = toWallTimeMs(startUs);
-    long endMs = Math.max(startMs, toWallTimeMs(endUs));
+    long startMs = startUs / 1000;
+    long endMs = Math.max(startMs, endUs / 1000);
     return new MissingFootage(
         new Device(source, index.findHolder(source, endMs)), startMs, endMs, isPending, detail);
   }

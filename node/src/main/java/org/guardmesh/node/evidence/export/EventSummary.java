@@ -25,8 +25,13 @@ public record EventSummary(
   /** A device and its holder at the time, who is null if the recording does not name one. */
   public record Device(int id, @Nullable Identity holder) {}
 
-  /** The first acknowledgement or resolution, and its time from the incident's {@code raisedMs}. */
-  public record Reply(Device device, long afterMs) {}
+  /**
+   * The first acknowledgement or resolution.
+   *
+   * @param afterMs the longest time that it may have taken
+   * @param uncertaintyMs how much shorter that time may be
+   */
+  public record Reply(Device device, long afterMs, long uncertaintyMs) {}
 
   /** Whether the sender's live video reached the recorder during an incident, or why not. */
   public enum PictureState {
@@ -47,7 +52,8 @@ public record EventSummary(
    * An alert, and what followed it.
    *
    * @param raisedMs the earliest time at which it may have been raised
-   * @param uncertaintyMs how much later it may have been raised, if the sender's clock is unknown
+   * @param raisedUncertaintyMs how much later it may have been raised
+   * @param uncertaintyMs the most by which any of its times, or its replies', may be too long
    * @param pictureAfterMs null unless {@code picture} is {@link PictureState#SHOWN}
    * @param frozenMs the time without a picture between the first one and the incident's end
    */
@@ -59,6 +65,7 @@ public record EventSummary(
       Device device,
       String position,
       long raisedMs,
+      long raisedUncertaintyMs,
       long uncertaintyMs,
       long arrivedAfterMs,
       PictureState picture,

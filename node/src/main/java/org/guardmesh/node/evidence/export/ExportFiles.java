@@ -1,6 +1,5 @@
 package org.guardmesh.node.evidence.export;
 
-import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,7 +15,6 @@ import java.util.TreeMap;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
-import java.util.zip.ZipInputStream;
 import org.guardmesh.core.service.footage.Hashes;
 import org.guardmesh.node.input.InputException;
 import org.jspecify.annotations.Nullable;
@@ -95,7 +93,7 @@ record ExportFiles(
         hashes.put(name, hasher.hashStream(input));
       }
     }
-    if (problems.isEmpty() && !hasSameLocalEntries(export, root, hashes)) {
+    if (problems.isEmpty() && !hasSameLocalEntries(export, zip, root, hashes)) {
       problems.add(
           "the ZIP file's entries do not match its directory; extract it, and verify the result");
     }
@@ -123,23 +121,19 @@ record ExportFiles(
   }
 
   /** A program that reads a ZIP file as a stream never sees its central directory. */
-  private static boolean hasSameLocalEntries(Path export, String root, Map<String, String> hashes)
-      throws IOException {
+  private static boolean hasSameLocalEntries(
+      Path export, ZipFile zip, String root, Map<String, String> hashes) throws IOException {
     Map<String, String> remaining = new TreeMap<>(hashes);
     Hasher hasher = new Hasher(export);
-    try (ZipInputStream zip =
-        new ZipInputStream(
-            new BufferedInputStream(Files.newInputStream(export)), DEFAULT_CHARSET)) {
-      for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
-        String hash = hasher.hashStream(zip);
-        if (isFile(entry) && !remaining.remove(relativize(root, entry), hash)) {
-          return false;
-        }
-      }
-    } catch (ZipException | EOFException | IllegalArgumentException unreadableEntry) {
-      return false;
-    }
-    return remaining.isEmpty();
+    return LocalZipEntries.matchEntries(
+            export,
+            zip,
+            DEFAULT_CHARSET,
+            (entry, content) -> {
+              String hash = hasher.hashStream(content);
+              return !isFile(entry) || remaining.remove(relativize(root, entry), hash);
+            })
+        && remaining.isEmpty();
   }
 
   private static boolean isFile(ZipEntry entry) {

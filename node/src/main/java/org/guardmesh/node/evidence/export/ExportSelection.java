@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The part of a recording to export.
  *
- * @param fromMs inclusive, on the recorder's wall clock
+ * @param fromMs inclusive, on the recorder's wall clock until {@link RecordingClock} converts it
  * @param devices the cameras, talkers and alert senders; empty for all
  * @param alertId selects one incident; its sender is added to {@code devices}, and its period
  *     replaces unbounded times
@@ -37,5 +37,13 @@ public record ExportSelection(
 
   boolean overlaps(long startMs, long endMs) {
     return startMs <= toMs && endMs >= fromMs;
+  }
+
+  ExportSelection shiftPeriod(long offsetMs) {
+    return new ExportSelection(
+        fromMs == Long.MIN_VALUE ? fromMs : fromMs + offsetMs,
+        toMs == Long.MAX_VALUE ? toMs : toMs + offsetMs,
+        devices,
+        alertId);
   }
 }

@@ -42,6 +42,35 @@ final class FeedHistory {
   /** The freeze during which the feed expired. The next frame may show that it lasted longer. */
   private @Nullable Wait expiredFreeze;
 
+  /** The times between two pictures in which the feed had ended, by a stop or a stall. */
+  private final List<SourceUploads.Period> pauses = new ArrayList<>();
+
+  private boolean hasEndedSincePicture;
+
+  /** Turns each pause into a freeze if {@code uploads} show that the camera was on. */
+  void markStalls(SourceUploads uploads) {
+    for (SourceUploads.Period pause : pauses) {
+      if (uploads.wasCameraOn(pause.startUs(), pause.endUs())) {
+        Set<String> pauseReasons = new LinkedHashSet<>();
+        List<Wait> covered =
+            waits.stream()
+                .filter(wait -> wait.startUs >= pause.startUs() && wait.endUs <= pause.endUs())
+                .toList();
+        if (covered.stream().noneMatch(wait -> wait.kind == WaitKind.NOT_WATCHED)) {
+          covered.forEach(wait -> pauseReasons.addAll(wait.reasons));
+          waits.removeAll(covered);
+          waits.add(
+              new Wait(
+                  WaitKind.FREEZE,
+                  pause.startUs(),
+                  pause.endUs(),
+                  true,
+                  List.copyOf(pauseReasons)));
+        }
+      }
+    }
+  }
+
   List<Wait> getWaits() {
     return waits;
   }
@@ -83,6 +112,7 @@ final class FeedHistory {
 
   /** A feed also expires when its source is cut off, and then the wait's end is unknown. */
   private void endFeed(long timeUs) {
+    hasEndedSincePicture |= kind == WaitKind.FREEZE;
     Wait ended = endWait(timeUs, !reasons.contains("unreachable"));
     if (ended != null && ended.kind == WaitKind.FREEZE && !ended.isEndKnown) {
       expiredFreeze = ended;
@@ -92,6 +122,7 @@ final class FeedHistory {
   /** Ends the observation, because the recorder stopped or the recording ends. */
   void stopObserving(long timeUs) {
     endWait(timeUs, false);
+    hasEndedSincePicture = false;
     expiredFreeze = null;
   }
 
@@ -122,6 +153,10 @@ final class FeedHistory {
   /** A frame has its capture time, which precedes the arrival that a picture record gives. */
   private void addPicture(long frameNumber, long frameUs) {
     long timeUs = kind == null ? frameUs : Math.max(frameUs, waitStartUs);
+    if (hasEndedSincePicture && timeUs - lastFrameUs > Recorder.MAX_FRAME_INTERVAL_US) {
+      pauses.add(new SourceUploads.Period(lastFrameUs, timeUs));
+    }
+    hasEndedSincePicture = false;
     if (expiredFreeze != null
         && VideoSplitter.isSameCapture(frameNumber - lastFrameNumber, timeUs - lastFrameUs)) {
       waits.subList(waits.lastIndexOf(expiredFreeze), waits.size()).clear();

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param runId equal for the frames of consecutive uploaded clips, between which nothing is
  *     missing; {@link #LIVE} or {@link #LIVE_FINAL} for a frame that no clip lists
  * @param isFirst whether the source says that its camera started with this frame
+ * @param bootId that of its clip, or 0 for a frame that no clip lists
  */
 record Frame(
     long timeUs,
@@ -23,7 +24,8 @@ record Frame(
     long address,
     @Nullable Identity holder,
     int runId,
-    boolean isFirst) {
+    boolean isFirst,
+    long bootId) {
   /** The source is expected to upload the frame's clip. */
   static final int LIVE = 0;
 

@@ -8,13 +8,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.guardmesh.core.crypto.Identity;
-import org.guardmesh.core.crypto.Talkgroups;
 import org.guardmesh.core.service.footage.ClipFrame;
 import org.guardmesh.core.service.footage.ClipManifest;
 import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.node.evidence.EvidenceRecord;
 import org.guardmesh.node.evidence.RecordReader;
-import org.guardmesh.node.evidence.RecordedAlert;
 import org.guardmesh.node.evidence.Segments;
 import org.jspecify.annotations.Nullable;
 
@@ -27,28 +25,27 @@ final class FrameScan implements Segments.Visitor {
 
   private final RecordingIndex index;
   private final ExportSelection selection;
-  private final String emergencyChannel;
-  private final RecordingClock clock = new RecordingClock();
+  private final MediaFilter filter;
+  private final RecordingClock clock;
   private final Map<Integer, SourceMedia> sources = new TreeMap<>();
   private final Map<Integer, Identity> holders = new HashMap<>();
   private long previousUs;
 
-  private FrameScan(RecordingIndex index, ExportSelection selection) {
+  private FrameScan(RecordingIndex index, MediaFilter filter) {
     this.index = index;
-    this.selection = selection;
-    RecordedAlert alert = index.alertsById.get(selection.alertId());
-    emergencyChannel =
-        alert != null && alert.isEmergency() ? Talkgroups.getEmergencyName(alert.sender()) : "";
+    this.filter = filter;
+    selection = filter.selection;
+    clock = index.clock.createReplay();
   }
 
   static Collection<SourceMedia> readSources(
-      Path recording, RecordingIndex index, ExportSelection selection, RecordReader reader)
+      Path recording, RecordingIndex index, MediaFilter filter, RecordReader reader)
       throws IOException {
-    FrameScan scan = new FrameScan(index, selection);
+    FrameScan scan = new FrameScan(index, filter);
     for (Map.Entry<Integer, SourceUploads> uploads : index.uploadsBySource.entrySet()) {
-      if (selection.includesDevice(uploads.getKey())) {
+      if (filter.coversAllDevices() || filter.selection.includesDevice(uploads.getKey())) {
         // A source without any frame can still have footage pending.
-        scan.sources.put(uploads.getKey(), new SourceMedia(uploads.getKey()));
+        scan.getSource(uploads.getKey());
       }
       for (SourceUploads.Clip clip : uploads.getValue().getClips()) {
         if (scan.isCandidate(uploads.getKey(), clip)) {
@@ -65,12 +62,11 @@ final class FrameScan implements Segments.Visitor {
 
   /** An inexact time can be wrong by any amount, until a live frame corrects it. */
   private boolean isCandidate(int source, SourceUploads.Clip clip) {
-    return (selection.includesDevice(source) && !clip.isTimeExact())
-        || isNearSelection(index.clock.toWallTimeMs(clip.startUs()));
+    return (sources.containsKey(source) && !clip.isTimeExact()) || isNearSelection(clip.startUs());
   }
 
-  private boolean isNearSelection(long wallTimeMs) {
-    return selection.overlaps(wallTimeMs - MARGIN_MS, wallTimeMs + MARGIN_MS);
+  private boolean isNearSelection(long timeUs) {
+    return selection.overlaps(timeUs / 1000 - MARGIN_MS, timeUs / 1000 + MARGIN_MS);
   }
 
   private void addClip(int source, SourceUploads.Clip clip, ClipManifest manifest) {
@@ -79,7 +75,8 @@ final class FrameScan implements Segments.Visitor {
             .filter(
                 frame ->
                     frame.kind() != ClipFrame.Kind.PHOTO
-                        && isSelected(source, frame.kind() == ClipFrame.Kind.VOICE, frame.label()))
+                        && filter.isCandidate(
+                            source, frame.kind() == ClipFrame.Kind.VOICE, frame.label()))
             .toList();
     if (selection.includesDevice(source) || !frames.isEmpty()) {
       getSource(source)
@@ -94,12 +91,8 @@ final class FrameScan implements Segments.Visitor {
     }
   }
 
-  private boolean isSelected(int source, boolean isVoice, String label) {
-    return selection.includesDevice(source) || (isVoice && label.equals(emergencyChannel));
-  }
-
   private SourceMedia getSource(int source) {
-    return sources.computeIfAbsent(source, SourceMedia::new);
+    return sources.computeIfAbsent(source, unused -> new SourceMedia(source, index));
   }
 
   @Override
@@ -107,7 +100,7 @@ final class FrameScan implements Segments.Visitor {
     if (address > index.endAddress) {
       return; // The recorder has appended it since the first reading.
     }
-    long timeUs = clock.advance(record);
+    long timeUs = clock.advance(record, address);
     int device = record.device();
     switch (record.type()) {
       case HOLDER ->
@@ -120,8 +113,7 @@ final class FrameScan implements Segments.Visitor {
               .values()
               .forEach(source -> source.notes.add(new VideoSplitter.Note(previousUs, null, null)));
       case NO_VIDEO, FEED_END -> {
-        if (selection.includesDevice(device)
-            && record.wallTimeMs() - MARGIN_MS <= selection.toMs()) {
+        if (selection.includesDevice(device) && timeUs / 1000 - MARGIN_MS <= selection.toMs()) {
           getSource(device)
               .notes
               .add(
@@ -138,11 +130,16 @@ final class FrameScan implements Segments.Visitor {
     previousUs = timeUs;
   }
 
+  @Override
+  public void onDamage(String description) {
+    clock.onDamage();
+  }
+
   private void addLiveFrame(EvidenceRecord record, long timeUs, long address) {
     int device = record.device();
     boolean isVoice = record.type() == EvidenceRecord.RecordType.VOICE;
     String label = record.texts().get(0).intern();
-    if (isSelected(device, isVoice, label) && isNearSelection(record.wallTimeMs())) {
+    if (filter.isCandidate(device, isVoice, label) && isNearSelection(timeUs)) {
       boolean isFinal =
           !holders.containsKey(device)
               || (isVoice && record.reference() == EvidenceRecord.NOT_UPLOADED);
@@ -158,11 +155,12 @@ final class FrameScan implements Segments.Visitor {
                   address,
                   findHolder(device),
                   isFinal ? Frame.LIVE_FINAL : Frame.LIVE,
-                  false));
+                  false,
+                  0));
       return;
     }
     locatePayload(record, address);
-    if (!isVoice && record.wallTimeMs() < selection.fromMs() && sources.containsKey(device)) {
+    if (!isVoice && timeUs / 1000 < selection.fromMs() && sources.containsKey(device)) {
       getSource(device).notes.clear();
     }
   }

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.guardmesh.node.evidence.RecordedAlert;
 import org.guardmesh.node.evidence.export.AlertSelector.DatedAlert;
@@ -59,7 +60,7 @@ final class IncidentAnalysis {
     Map<Integer, Long> nextEmergenciesMs = new HashMap<>();
     for (DatedAlert dated : alerts) {
       RecordedAlert alert = dated.alert();
-      if (period.overlaps(dated.earliestMs(), alert.receivedAtMs())) {
+      if (period.overlaps(dated.earliestMs(), dated.receivedMs())) {
         DatedAlert resolution = replies.get(List.of("resolve", alert.id()));
         long endMs =
             resolution != null && alert.isEmergency()
@@ -71,7 +72,7 @@ final class IncidentAnalysis {
         if (!alert.isEmergency()) {
           endMs = Math.min(endMs, dated.latestMs() + AlertSelector.MAX_ROUTINE_DURATION_MS);
         }
-        incidents.add(createIncident(dated, endMs));
+        incidents.add(createIncident(dated, endMs, index.clock.getWallOffsetMs(period.toMs())));
       }
       nextAlertsMs.put(alert.sender(), dated.earliestMs());
       if (alert.isEmergency()) {
@@ -82,7 +83,7 @@ final class IncidentAnalysis {
     return incidents;
   }
 
-  private Incident createIncident(DatedAlert dated, long endMs) {
+  private Incident createIncident(DatedAlert dated, long endMs, long wallOffsetMs) {
     RecordedAlert alert = dated.alert();
     long raisedMs = dated.earliestMs();
     FeedHistory feed = index.feedsBySource.getOrDefault(alert.sender(), new FeedHistory());
@@ -98,6 +99,9 @@ final class IncidentAnalysis {
                 .filter(wait -> wait.kind() != WaitKind.NOT_WATCHED)
                 .mapToLong(wait -> getOverlapMs(wait.startUs(), wait.endUs(), pictureMs, endMs))
                 .sum();
+    Reply acknowledgement = findReply("acknowledge", dated);
+    Reply resolution = findReply("resolve", dated);
+    long raisedUncertaintyMs = dated.latestMs() - raisedMs;
     return new Incident(
         alert.id(),
         alert.isEmergency(),
@@ -105,21 +109,25 @@ final class IncidentAnalysis {
         alert.text(),
         getAuthor(index, dated),
         alert.position(),
-        raisedMs,
-        dated.latestMs() - raisedMs,
-        alert.receivedAtMs() - raisedMs,
+        raisedMs + wallOffsetMs,
+        raisedUncertaintyMs,
+        Stream.of(acknowledgement, resolution)
+            .filter(Objects::nonNull)
+            .mapToLong(Reply::uncertaintyMs)
+            .reduce(raisedUncertaintyMs, Math::max),
+        dated.receivedMs() - raisedMs,
         pictureMs != null ? PictureState.SHOWN : explainMissingPicture(dated, endMs, waits),
         pictureMs == null ? null : pictureMs - raisedMs,
         frozenMs,
-        findReply("acknowledge", dated),
-        findReply("resolve", dated));
+        acknowledgement,
+        resolution);
   }
 
   /** A picture from before the latest time at which the alert may have been raised is not its. */
   private @Nullable Long findPictureMs(FeedHistory feed, DatedAlert dated, long endMs) {
     for (Map.Entry<Long, Long> picture : feed.getPicturesUs().entrySet()) {
-      long startMs = index.clock.toWallTimeMs(picture.getKey());
-      if (startMs <= endMs && index.clock.toWallTimeMs(picture.getValue()) >= dated.latestMs()) {
+      long startMs = picture.getKey() / 1000;
+      if (startMs <= endMs && picture.getValue() / 1000 >= dated.latestMs()) {
         return Math.max(startMs, dated.earliestMs());
       }
     }
@@ -127,10 +135,7 @@ final class IncidentAnalysis {
   }
 
   private long getOverlapMs(long startUs, long endUs, long fromMs, long toMs) {
-    return Math.max(
-        0,
-        Math.min(toMs, index.clock.toWallTimeMs(endUs))
-            - Math.max(fromMs, index.clock.toWallTimeMs(startUs)));
+    return Math.max(0, Math.min(toMs, endUs / 1000) - Math.max(fromMs, startUs / 1000));
   }
 
   private PictureState explainMissingPicture(
@@ -149,7 +154,7 @@ final class IncidentAnalysis {
                 uploads.getClips().stream()
                     .filter(SourceUploads.Clip::hasVideo)
                     .map(clip -> getOverlapMs(clip.startUs(), clip.endUs(), raisedMs, endMs)),
-                uploads.listMissingFootage(index.endUs).stream()
+                uploads.listMissingFootage(index).stream()
                     .map(clips -> getOverlapMs(clips.startUs(), clips.endUs(), raisedMs, endMs)))
             .anyMatch(overlapMs -> overlapMs > 0);
     return hasFootage ? PictureState.FOOTAGE_ONLY : PictureState.NONE;
@@ -157,8 +162,11 @@ final class IncidentAnalysis {
 
   private @Nullable Reply findReply(String kind, DatedAlert dated) {
     DatedAlert reply = replies.get(List.of(kind, dated.alert().id()));
-    return reply == null
-        ? null
-        : new Reply(getAuthor(index, reply), Math.max(0, reply.latestMs() - dated.earliestMs()));
+    if (reply == null) {
+      return null;
+    }
+    long longestMs = Math.max(0, reply.latestMs() - dated.earliestMs());
+    long shortestMs = Math.max(0, reply.earliestMs() - dated.latestMs());
+    return new Reply(getAuthor(index, reply), longestMs, longestMs - shortestMs);
   }
 }

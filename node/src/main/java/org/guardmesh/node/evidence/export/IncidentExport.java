@@ -3,6 +3,7 @@ package org.guardmesh.node.evidence.export;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -45,6 +46,12 @@ public final class IncidentExport {
   private @Nullable Credentials credentials;
   private long reserveBytes;
 
+  /** False if the recorder was asked to bring the recording up to date, and did not. */
+  private boolean isCurrent = true;
+
+  /** The devices that should have been asked what they hold, and were not. */
+  private final Set<Integer> unaskedDevices = new TreeSet<>();
+
   /**
    * Reads the index of {@code source}, which is a recording or the data directory that contains it.
    * Exports are signed with the recorder's credentials if this process can read them.
@@ -68,9 +75,21 @@ public final class IncidentExport {
    */
   public static IncidentExport openUpdated(Path source, ExportSelection selection)
       throws IOException {
-    RequestFiles.waitForReports(
-        RecordingIndex.resolveRecording(source), selection.listNamedDevices());
-    return new IncidentExport(source);
+    Path recording = RecordingIndex.resolveRecording(source);
+    Set<Integer> devices = selection.listNamedDevices();
+    boolean isCurrent = RequestFiles.waitForReports(recording, devices);
+    IncidentExport export = new IncidentExport(source);
+    // Only the recording tells which other devices the alert's author has held.
+    if (devices.addAll(new MediaFilter(export.index, export.alerts, selection).selection.devices())
+        && isCurrent) {
+      isCurrent = RequestFiles.waitForReports(recording, devices);
+      export = new IncidentExport(source);
+    }
+    export.isCurrent = isCurrent;
+    devices.stream()
+        .skip(isCurrent ? RequestFiles.MAX_REQUEST_COUNT : 0)
+        .forEach(export.unaskedDevices::add);
+    return export;
   }
 
   /** Signs exports with the screen's credentials in {@code file}. */
@@ -104,23 +123,24 @@ public final class IncidentExport {
             && ExportManifest.listFiles(outputDirectory).isEmpty())) {
       throw new InputException(outputDirectory + ": the output must be a new or empty directory");
     }
-    ExportSelection selection = alerts.resolveIncident(requested);
-    Timeline timeline = new Timeline();
+    MediaFilter filter = new MediaFilter(index, alerts, requested);
+    ExportSelection selection = filter.selection;
+    Timeline timeline = new Timeline(index.clock);
+    markRecordingBounds(selection, timeline);
     index.history.getRows().stream()
         .filter(row -> selection.overlaps(row.startMs(), row.endMs()))
         .forEach(timeline::addRow);
     List<AlertSelector.DatedAlert> selectedAlerts = alerts.selectAlerts(selection);
     try (RecordReader reader = new RecordReader(recording)) {
-      MediaWriter writer =
-          new MediaWriter(outputDirectory, reader, index.clock, timeline, reserveBytes);
-      for (SourceMedia source : FrameScan.readSources(recording, index, selection, reader)) {
-        new SourceExport(index, selection, timeline, source).writeMedia(writer);
+      MediaWriter writer = new MediaWriter(outputDirectory, reader, timeline, reserveBytes);
+      for (SourceMedia source : FrameScan.readSources(recording, index, filter, reader)) {
+        new SourceExport(index, filter, timeline, source).writeMedia(writer);
       }
       for (AlertSelector.DatedAlert alert : selectedAlerts) {
         addAlert(alert, timeline, writer);
       }
     }
-    markAbsentMedia(requested, selection, selectedAlerts, timeline);
+    markAbsentMedia(requested, filter, selectedAlerts, timeline);
     requestPendingFootage(selection, timeline);
     int videoCount = timeline.listRows(Timeline.VIDEO).size();
     int voiceCount = timeline.listRows(Timeline.VOICE).size();
@@ -140,18 +160,48 @@ public final class IncidentExport {
         credentials != null);
   }
 
+  /** Marks the parts of the period that lie outside the recording's segments. */
+  private void markRecordingBounds(ExportSelection selection, Timeline timeline) {
+    if (index.lacksFirstSegments
+        && selection.fromMs() != Long.MIN_VALUE
+        && selection.fromMs() < index.getStartMs()) {
+      timeline.addRow(
+          Timeline.Row.createNote(
+              selection.fromMs(),
+              Math.min(selection.toMs(), index.getStartMs()),
+              Timeline.GAP,
+              0,
+              null,
+              "the recording's earlier segments were moved or deleted"));
+    }
+    boolean endsWithRecording =
+        index.history.isStopped()
+            && selection.alertId() == null
+            && selection.toMs() == Long.MAX_VALUE;
+    if (!isCurrent && selection.toMs() > index.getEndMs() && !endsWithRecording) {
+      timeline.addRow(index.history.createEndGap(selection.toMs()));
+    }
+  }
+
   /** Says which named devices and senders may hold more, and which cameras have nothing. */
   private void markAbsentMedia(
       ExportSelection requested,
-      ExportSelection selection,
+      MediaFilter filter,
       List<AlertSelector.DatedAlert> selectedAlerts,
       Timeline timeline) {
+    ExportSelection selection = filter.selection;
     Set<Integer> devices = new TreeSet<>(selection.devices());
+    if (filter.coversAllDevices()) {
+      devices.addAll(UnreportedFootage.listSilencedDevices(index, selection));
+    }
     selectedAlerts.stream()
         .filter(dated -> dated.alert().kind().equals("alert"))
         .forEach(dated -> devices.add(dated.alert().sender()));
     for (int device : devices) {
       Timeline.Row warning = UnreportedFootage.findWarning(index, device, selection);
+      if (warning == null && unaskedDevices.contains(device)) {
+        warning = UnreportedFootage.findUnaskedWarning(index, device, selection);
+      }
       if (warning != null) {
         timeline.addRow(warning);
       }
@@ -172,12 +222,14 @@ public final class IncidentExport {
 
   /** Has a running recorder give priority to the uploads that this export lacks. */
   private void requestPendingFootage(ExportSelection selection, Timeline timeline) {
+    ExportSelection period = selection.shiftPeriod(index.clock.getWallOffsetMs(index.getEndMs()));
     RequestFiles.submitRequests(
         recording,
         timeline.listRows(Timeline.PENDING).stream()
             .map(Timeline.Row::device)
             .distinct()
-            .map(device -> new RequestFiles.Request(device, selection.fromMs(), selection.toMs()))
+            .sorted(Comparator.comparing(device -> !selection.includesDevice(device)))
+            .map(device -> new RequestFiles.Request(device, period.fromMs(), period.toMs()))
             .toList());
   }
 
@@ -220,13 +272,8 @@ public final class IncidentExport {
           .limit(1)
           .forEach(row -> message.append("; ").append(event).append(": ").append(row.detail()));
     }
-    List<Timeline.Row> rows = index.history.getRows();
-    if (!rows.isEmpty()) {
-      message
-          .append("; the recording runs from ")
-          .append(Timeline.formatTime(rows.get(0).startMs()))
-          .append(" to ")
-          .append(Timeline.formatTime(rows.get(rows.size() - 1).endMs()));
+    if (index.endAddress != 0) {
+      message.append("; the recording runs ").append(index.formatPeriod());
     }
     return new InputException(message.toString());
   }

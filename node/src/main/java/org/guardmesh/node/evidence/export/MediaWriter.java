@@ -19,20 +19,15 @@ final class MediaWriter {
 
   private final Path outputDirectory;
   private final RecordReader reader;
-  private final RecordingClock clock;
+
   private final Timeline timeline;
   private final long reserveBytes;
 
   /** Writing fails rather than leave less than {@code reserveBytes} free. */
-  MediaWriter(
-      Path outputDirectory,
-      RecordReader reader,
-      RecordingClock clock,
-      Timeline timeline,
-      long reserveBytes) {
+  MediaWriter(Path outputDirectory, RecordReader reader, Timeline timeline, long reserveBytes) {
+
     this.outputDirectory = outputDirectory.toAbsolutePath();
     this.reader = reader;
-    this.clock = clock;
     this.timeline = timeline;
     this.reserveBytes = reserveBytes;
   }
@@ -68,6 +63,7 @@ final class MediaWriter {
     long startUs = frames.get(0).timeUs();
     long endUs = frames.get(frames.size() - 1).timeUs();
     String detail = frames.size() + " frames, " + format.label;
+    markHandovers(device, frames);
     if (format.size == null) {
       try (IvfFile file =
           new IvfFile(
@@ -107,6 +103,25 @@ final class MediaWriter {
       OpusTrack audio = new OpusTrack(file, reader, sound, originUs);
       writeFrames(file, frames, originUs, audio);
       audio.writeUntil(Long.MAX_VALUE);
+    }
+  }
+
+  /** A file cannot end before a keyframe, so a row names each later holder of its frames. */
+  private void markHandovers(int device, List<Frame> frames) {
+    int endIndex = frames.size();
+    for (int index = endIndex - 1; index > 0; index--) {
+      Frame frame = frames.get(index);
+      if (!Objects.equals(frame.holder(), frames.get(index - 1).holder())) {
+        timeline.addRow(
+            Timeline.Row.createNote(
+                frame.timeUs() / 1000,
+                frames.get(endIndex - 1).timeUs() / 1000,
+                "handover",
+                device,
+                frame.holder(),
+                (endIndex - index) + " frames of this holder are in the previous holder's file"));
+        endIndex = index;
+      }
     }
   }
 
@@ -172,7 +187,7 @@ final class MediaWriter {
       String detail,
       String extension)
       throws IOException {
-    long startMs = clock.toWallTimeMs(startUs);
+    long startMs = startUs / 1000;
     String fileName = timeline.allocateFileName(startMs, event, device, extension);
     return addFile(
         new Timeline.Row(

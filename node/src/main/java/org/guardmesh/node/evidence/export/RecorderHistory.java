@@ -10,12 +10,13 @@ import org.guardmesh.node.evidence.EvidenceRecord;
 import org.guardmesh.node.evidence.EvidenceRecord.RecordType;
 import org.jspecify.annotations.Nullable;
 
-/** Derives the rows about the recorder itself: its start, end, outages, clock steps and damage. */
+/**
+ * Derives the rows about the recorder itself, in recording time: its start, end, outages, clock
+ * steps and damage.
+ */
 final class RecorderHistory {
   /** Four missed heartbeats: the node was paused or its disk stalled. */
-  private static final long MAX_HEARTBEAT_INTERVAL_US = 2_000_000;
-
-  private static final long MIN_CLOCK_STEP_MS = 1000;
+  private static final long MAX_HEARTBEAT_INTERVAL_MS = 2000;
 
   /** Twice the time within which a connected device gets every saved alert. */
   private static final long CATCH_UP_MS = 10_000;
@@ -28,6 +29,8 @@ final class RecorderHistory {
 
   /** The latest start, stop or heartbeat. */
   private @Nullable EvidenceRecord marker;
+
+  private long markerMs;
 
   List<Timeline.Row> getRows() {
     return rows;
@@ -46,59 +49,69 @@ final class RecorderHistory {
     pendingDamage.add(description);
   }
 
-  void addLoss(EvidenceRecord record) {
-    addGap(record.number(), record.wallTimeMs(), "not stored: " + record.texts().get(0));
+  /** Returns whether the recording ends with the recorder's shutdown. */
+  boolean isStopped() {
+    return marker != null && marker.type() == RecordType.STOP;
   }
 
-  void addMarker(EvidenceRecord record) {
-    markDamage(record);
+  /** Returns the gap from the end of a recording that nobody extends until {@code toMs}. */
+  Timeline.Row createEndGap(long toMs) {
+    return Timeline.Row.createNote(
+        markerMs,
+        toMs == Long.MAX_VALUE ? markerMs : toMs,
+        Timeline.GAP,
+        0,
+        null,
+        "nothing later is recorded: the recorder "
+            + (isStopped() ? "was stopped" : "crashed, cannot store, or could not be asked"));
+  }
+
+  void addLoss(EvidenceRecord record, long startMs, long endMs) {
+    addGap(startMs, endMs, "not stored: " + record.texts().get(0));
+  }
+
+  void addMarker(EvidenceRecord record, long timeMs) {
+    markDamage(timeMs);
     if (marker == null) {
-      addEvent(record, "recording_start", "");
-    } else if (record.type() == RecordType.START) {
-      addOutage(
-          marker,
-          record,
-          marker.type() == RecordType.STOP ? "the recorder was stopped" : "the recorder crashed");
+      addEvent(timeMs, "recording_start", "");
     } else {
-      long elapsedUs = record.clockUs() - marker.clockUs();
-      long stepMs = record.wallTimeMs() - marker.wallTimeMs() - elapsedUs / 1000;
-      if (Math.abs(stepMs) >= MIN_CLOCK_STEP_MS) {
-        addEvent(record, "clock_step", "the recorder's clock stepped by " + stepMs + " ms");
+      long stepMs = record.wallTimeMs() - marker.wallTimeMs() - (timeMs - markerMs);
+      if (Math.abs(stepMs) >= RecordingClock.MIN_STEP_MS) {
+        addEvent(timeMs, "clock_step", "the recorder's clock stepped by " + stepMs + " ms");
       }
-      if (elapsedUs > MAX_HEARTBEAT_INTERVAL_US) {
-        addOutage(marker, record, "the recorder stored no heartbeat");
+      if (record.type() == RecordType.START) {
+        addOutage(timeMs, isStopped() ? "the recorder was stopped" : "the recorder crashed");
+      } else if (timeMs - markerMs > MAX_HEARTBEAT_INTERVAL_MS) {
+        addOutage(timeMs, "the recorder stored no heartbeat");
       }
     }
     marker = record;
+    markerMs = timeMs;
   }
 
   void finish() {
     if (marker != null) {
-      markDamage(marker);
-      addEvent(
-          marker,
-          "recording_end",
-          marker.type() == RecordType.STOP ? "" : "the recorder is running or crashed");
+      markDamage(markerMs);
+      addEvent(markerMs, "recording_end", isStopped() ? "" : "the recorder is running or crashed");
     }
   }
 
-  private void markDamage(EvidenceRecord next) {
-    long startMs = (marker == null ? next : marker).wallTimeMs();
-    pendingDamage.forEach(description -> addGap(startMs, next.wallTimeMs(), description));
+  private void markDamage(long endMs) {
+    long startMs = marker == null ? endMs : markerMs;
+    pendingDamage.forEach(description -> addGap(startMs, endMs, description));
     pendingDamage.clear();
   }
 
-  private void addOutage(EvidenceRecord start, EvidenceRecord end, String cause) {
-    outagesMs.put(start.wallTimeMs(), end.wallTimeMs());
-    addGap(start.wallTimeMs(), end.wallTimeMs(), cause);
+  private void addOutage(long endMs, String cause) {
+    outagesMs.put(markerMs, endMs);
+    addGap(markerMs, endMs, cause);
   }
 
   private void addGap(long startMs, long endMs, String detail) {
     rows.add(Timeline.Row.createNote(startMs, endMs, Timeline.GAP, 0, null, detail));
   }
 
-  private void addEvent(EvidenceRecord record, String event, String detail) {
-    rows.add(
-        Timeline.Row.createNote(record.wallTimeMs(), record.wallTimeMs(), event, 0, null, detail));
+  private void addEvent(long timeMs, String event, String detail) {
+    rows.add(Timeline.Row.createNote(timeMs, timeMs, event, 0, null, detail));
   }
 }

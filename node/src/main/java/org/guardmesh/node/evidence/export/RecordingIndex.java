@@ -3,9 +3,12 @@ package org.guardmesh.node.evidence.export;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.guardmesh.core.crypto.Identity;
 import org.guardmesh.core.service.footage.PhotoId;
@@ -19,12 +22,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The first reading of a recording: everything but its frames. */
 final class RecordingIndex implements Segments.Visitor {
-  final RecordingClock clock = new RecordingClock();
+  /** Bounds the memory of a holder whom every batch names. */
+  private static final long HOLDER_INTERVAL_MS = 10_000;
+
+  final RecordingClock clock;
   final RecorderHistory history = new RecorderHistory();
   final ContactHistory contacts = new ContactHistory();
 
   /** An alert can be stored more than once; the first copy counts. */
   final Map<String, RecordedAlert> alertsById = new LinkedHashMap<>();
+
+  /** The recording time at which each alert arrived, by its ID. */
+  final Map<String, Long> arrivalsMs = new HashMap<>();
 
   final Map<PhotoId, Long> photoAddresses = new HashMap<>();
   final Map<Integer, SourceUploads> uploadsBySource = new TreeMap<>();
@@ -34,7 +43,7 @@ final class RecordingIndex implements Segments.Visitor {
 
   final Map<Integer, FeedHistory> feedsBySource = new TreeMap<>();
 
-  /** Each device's holders, by the wall time at which the recording first names them. */
+  /** Each device's holders, by the recording times at which they are named. */
   private final Map<Integer, TreeMap<Long, Identity>> holdersByDevice = new HashMap<>();
 
   /** The device that recorded, or 0 if the segments with its starts are gone. */
@@ -45,14 +54,67 @@ final class RecordingIndex implements Segments.Visitor {
 
   long endAddress;
 
-  private RecordingIndex() {}
+  /** Whether the oldest segments were archived or deleted. */
+  boolean lacksFirstSegments;
 
+  private RecordingIndex(Map<Integer, Long> downtimeCorrectionsUs) {
+    clock = new RecordingClock(downtimeCorrectionsUs);
+  }
+
+  /** Reads the recording once, or twice if the recorder's clock changed across a restart. */
   static RecordingIndex read(Path recording) throws IOException {
-    RecordingIndex index = new RecordingIndex();
+    RecordingIndex index = new RecordingIndex(Map.of());
     Segments.readRecording(recording, index);
-    index.history.finish();
-    index.stopObservingFeeds();
+    Map<Integer, Long> correctionsUs = DowntimeMeasurement.computeCorrectionsUs(index);
+    if (!correctionsUs.isEmpty()) {
+      index = new RecordingIndex(correctionsUs);
+      Segments.readRecording(recording, index);
+    }
+    index.finishReading();
     return index;
+  }
+
+  private void finishReading() {
+    history.finish();
+    stopObservingFeeds();
+    uploadsBySource.forEach(
+        (source, uploads) -> {
+          uploads.dateInexactClips(clock.getRunStartUs(0));
+          uploads
+              .getClips()
+              .forEach(clip -> addHolder(source, clip.startUs() / 1000, clip.content().holder()));
+          FeedHistory feed = feedsBySource.get(source);
+          if (feed != null) {
+            feed.markStalls(uploads);
+          }
+        });
+  }
+
+  String formatPeriod() {
+    return "from "
+        + Timeline.formatTime(clock.toWallTimeMs(getStartMs()))
+        + " to "
+        + Timeline.formatTime(clock.toWallTimeMs(getEndMs()));
+  }
+
+  long getStartMs() {
+    return endAddress == 0 ? 0 : clock.getRunStartUs(0) / 1000;
+  }
+
+  /** Returns the devices on which {@code staffId} was signed in during {@code period}. */
+  List<Integer> listHeldDevices(String staffId, ExportSelection period) {
+    List<Integer> devices = new ArrayList<>();
+    holdersByDevice.forEach(
+        (device, holders) -> {
+          long fromMs =
+              Objects.requireNonNullElse(holders.floorKey(period.fromMs()), period.fromMs());
+          if (fromMs <= period.toMs()
+              && holders.subMap(fromMs, true, period.toMs(), true).values().stream()
+                  .anyMatch(holder -> holder.staffId().equals(staffId))) {
+            devices.add(device);
+          }
+        });
+    return devices;
   }
 
   /** Returns {@code source}, or the recording in it if it is a data directory. */
@@ -68,7 +130,7 @@ final class RecordingIndex implements Segments.Visitor {
   }
 
   long getEndMs() {
-    return endAddress == 0 ? 0 : clock.toWallTimeMs(endUs);
+    return endAddress == 0 ? 0 : clock.getRunEndUs(clock.getRunCount() - 1) / 1000;
   }
 
   SourceUploads getUploads(int source) {
@@ -79,22 +141,39 @@ final class RecordingIndex implements Segments.Visitor {
     return alert.author() != null ? alert.author() : deviceNames.get(alert.sender());
   }
 
-  /** Returns who held {@code device} when the recording last named it before {@code wallTimeMs}. */
-  @Nullable Identity findHolder(int device, long wallTimeMs) {
+  /** Returns who held {@code device} when the recording last named it before {@code timeMs}. */
+  @Nullable Identity findHolder(int device, long timeMs) {
     TreeMap<Long, Identity> holders = holdersByDevice.get(device);
-    Map.Entry<Long, Identity> entry = holders == null ? null : holders.floorEntry(wallTimeMs);
+    Map.Entry<Long, Identity> entry = holders == null ? null : holders.floorEntry(timeMs);
     return entry == null ? deviceNames.get(device) : entry.getValue();
   }
 
-  private void addHolder(int device, long wallTimeMs, @Nullable Identity holder) {
-    if (holder != null && !holder.equals(findHolder(device, wallTimeMs))) {
-      holdersByDevice.computeIfAbsent(device, unused -> new TreeMap<>()).put(wallTimeMs, holder);
+  private void addHolder(int device, long timeMs, @Nullable Identity holder) {
+    if (holder == null) {
+      return;
+    }
+    TreeMap<Long, Identity> holders =
+        holdersByDevice.computeIfAbsent(device, unused -> new TreeMap<>());
+    Map.Entry<Long, Identity> known = holders.floorEntry(timeMs);
+    if (known == null || !holder.equals(known.getValue())) {
+      holders.put(timeMs, holder);
+    } else if (timeMs - known.getKey() > HOLDER_INTERVAL_MS) {
+      holders.put(timeMs, known.getValue());
     }
   }
 
   private void addAlert(RecordedAlert alert) {
-    alertsById.putIfAbsent(alert.id(), alert);
-    addHolder(alert.sender(), alert.receivedAtMs(), alert.author());
+    if (alertsById.putIfAbsent(alert.id(), alert) == null) {
+      long arrivalMs = clock.findPastTimeMs(alert.receivedAtMs(), endUs / 1000);
+      arrivalsMs.put(alert.id(), arrivalMs);
+      addHolder(alert.sender(), arrivalMs, alert.author());
+      if (Math.abs(alert.receivedAtMs() - alert.createdAtMs())
+          <= AlertSelector.PROMPT_DELIVERY_MS) {
+        getUploads(alert.sender())
+            .clockErrors
+            .addMeasurement(arrivalMs, arrivalMs - alert.receivedAtMs());
+      }
+    }
   }
 
   private void stopObservingFeeds() {
@@ -105,28 +184,32 @@ final class RecordingIndex implements Segments.Visitor {
   public void onRecord(EvidenceRecord record, long address) {
     if (record.type() == EvidenceRecord.RecordType.START) {
       recorder = record.device();
+    }
+    lacksFirstSegments |= endAddress == 0 && address >>> Integer.SIZE > 1;
+    int previousRunCount = clock.getRunCount();
+    long timeUs = clock.advance(record, address);
+    long timeMs = timeUs / 1000;
+    boolean isNewRun = clock.getRunCount() > previousRunCount;
+    if (isNewRun) {
       stopObservingFeeds();
     }
-    endUs = clock.advance(record);
+    endUs = timeUs;
     endAddress = address;
-    if (record.type() == EvidenceRecord.RecordType.START
-        || record.type() == EvidenceRecord.RecordType.LOSS) {
-      contacts.endOutages(record.wallTimeMs());
+    if (isNewRun || record.type() == EvidenceRecord.RecordType.LOSS) {
+      contacts.endOutages(timeMs);
     }
     switch (record.type()) {
-      case START, STOP, HEARTBEAT -> history.addMarker(record);
-      case LOSS -> history.addLoss(record);
+      case START, STOP, HEARTBEAT -> history.addMarker(record, timeMs);
+      case LOSS -> history.addLoss(record, clock.findPastTimeMs(record.number(), timeMs), timeMs);
       case DEVICE -> deviceNames.put(record.device(), new Identity(record.texts().get(0), "", ""));
       case ALERT -> addAlert(RecordedAlert.decode(record));
       case PHOTO -> photoAddresses.put(PhotoId.compute(record.payload()), address);
-      case CLIP -> getUploads(record.device()).addClip(record, endUs, address);
-      case BACKLOG -> getUploads(record.device()).addBacklog(record, endUs);
-      case CONTACT -> contacts.addRecord(record);
+      case CLIP ->
+          getUploads(record.device()).addClip(record, endUs, address, clock.findRun(address));
+      case BACKLOG -> getUploads(record.device()).addBacklog(record, endUs, clock);
+      case CONTACT -> contacts.addRecord(record, timeMs);
       case HOLDER ->
-          addHolder(
-              record.device(),
-              record.wallTimeMs(),
-              Identity.decode(new WireReader(record.payload())));
+          addHolder(record.device(), timeMs, Identity.decode(new WireReader(record.payload())));
       case WATCH, PICTURE, VIDEO, NO_VIDEO, FEED_END ->
           feedsBySource
               .computeIfAbsent(record.device(), unused -> new FeedHistory())
@@ -137,6 +220,7 @@ final class RecordingIndex implements Segments.Visitor {
 
   @Override
   public void onDamage(String description) {
+    clock.onDamage();
     history.addDamage(description);
   }
 }

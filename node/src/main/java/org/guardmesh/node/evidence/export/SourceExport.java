@@ -10,15 +10,16 @@ import org.jspecify.annotations.Nullable;
 /** Exports one device's media, and says what the recording lacks of it. */
 final class SourceExport {
   private final RecordingIndex index;
+  private final MediaFilter filter;
   private final ExportSelection selection;
   private final Timeline timeline;
   private final SourceMedia source;
   private final SourceUploads uploads;
 
-  SourceExport(
-      RecordingIndex index, ExportSelection selection, Timeline timeline, SourceMedia source) {
+  SourceExport(RecordingIndex index, MediaFilter filter, Timeline timeline, SourceMedia source) {
     this.index = index;
-    this.selection = selection;
+    this.filter = filter;
+    selection = filter.selection;
     this.timeline = timeline;
     this.source = source;
     uploads = index.getUploads(source.device);
@@ -40,6 +41,7 @@ final class SourceExport {
       }
     }
     for (List<Frame> transmission : VoiceSplitter.splitFrames(speech, this::addGap)) {
+      markOmission(transmission);
       List<Frame> selected = selectVoice(transmission);
       if (!selected.isEmpty()) {
         writer.writeVoice(source.device, selected);
@@ -49,7 +51,23 @@ final class SourceExport {
   }
 
   private List<Frame> selectVoice(List<Frame> frames) {
-    return frames.stream().filter(this::isSelected).toList();
+    return frames.stream()
+        .filter(
+            frame -> isSelected(frame) && filter.findOmissionReason(source.device, frame) == null)
+        .toList();
+  }
+
+  private void markOmission(List<Frame> transmission) {
+    Frame first = transmission.get(0);
+    String reason = filter.findOmissionReason(source.device, first);
+    if (reason != null && filter.isRelated(source.device, first)) {
+      addGap(
+          "omitted",
+          first.timeUs(),
+          transmission.get(transmission.size() - 1).timeUs(),
+          first.holder(),
+          reason);
+    }
   }
 
   /** Returns the selected frames, from the keyframe that the first of them needs. */
@@ -68,22 +86,28 @@ final class SourceExport {
   }
 
   private boolean isSelected(Frame frame) {
-    long wallTimeMs = index.clock.toWallTimeMs(frame.timeUs());
-    return selection.overlaps(wallTimeMs, wallTimeMs);
+    SourceUploads.Period undated = source.undatedPeriodsByBoot.get(frame.bootId());
+    return filter.isRelated(source.device, frame)
+        && (selection.overlaps(frame.timeUs() / 1000, frame.timeUs() / 1000)
+            || (undated != null
+                && selection.overlaps(undated.startUs() / 1000, undated.endUs() / 1000)));
   }
 
   private void markMissingFootage() {
+    boolean isNamed = selection.includesDevice(source.device);
     List<SourceUploads.MissingFootage> missing =
-        selection.includesDevice(source.device)
-            ? uploads.listMissingFootage(index.endUs)
-            : List.of();
+        uploads.listMissingFootage(index).stream()
+            .filter(
+                footage -> isNamed || uploads.backlogs.mayHaveEmergencySpeech(footage.isPending()))
+            .toList();
     for (SourceUploads.MissingFootage footage : missing) {
       addGap(
           footage.isPending() ? Timeline.PENDING : Timeline.GAP,
           footage.startUs(),
           footage.endUs(),
-          null,
-          footage.formatDetail());
+          index.findHolder(source.device, footage.endUs() / 1000),
+          footage.formatDetail()
+              + (isNamed ? "" : "; they may have speech on the emergency channel"));
     }
     for (Track track : List.of(source.video, source.voice)) {
       for (List<Frame> block : track.listLiveBlocks()) {
@@ -118,8 +142,8 @@ final class SourceExport {
 
   private void addGap(
       String event, long startUs, long endUs, @Nullable Identity holder, String detail) {
-    long startMs = index.clock.toWallTimeMs(startUs);
-    long endMs = index.clock.toWallTimeMs(endUs);
+    long startMs = startUs / 1000;
+    long endMs = endUs / 1000;
     if (selection.overlaps(startMs, endMs)) {
       timeline.addRow(
           Timeline.Row.createNote(startMs, endMs, event, source.device, holder, detail));

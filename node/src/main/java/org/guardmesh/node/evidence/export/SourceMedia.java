@@ -7,8 +7,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
+import java.util.function.BinaryOperator;
+import java.util.function.ToLongFunction;
 import org.guardmesh.core.service.footage.ClipFrame;
 import org.guardmesh.core.service.footage.ClipId;
 import org.guardmesh.core.service.footage.ClipManifest;
@@ -25,6 +26,7 @@ final class SourceMedia {
   /** Two clocks drift apart by about 0.1 s at most in this time, so one offset serves its clips. */
   private static final long ALIGNMENT_PERIOD_US = 600_000_000;
 
+  private static final int MAX_SILENCE_BYTES = 16;
   private static final long NOT_FOUND = -1;
 
   private record LoadedClip(SourceUploads.Clip clip, ClipManifest manifest) {
@@ -38,17 +40,27 @@ final class SourceMedia {
   final Track video = new Track();
   final Track voice = new Track();
 
+  /** The period in which each boot whose clips have no measured time may have captured them. */
+  final Map<Long, SourceUploads.Period> undatedPeriodsByBoot = new HashMap<>();
+
+  private final RecordingIndex index;
+
   /** Each group has the clips of one boot and one alignment period, in order. */
   private final List<List<LoadedClip>> clipGroups = new ArrayList<>();
 
   private final Map<Long, Long> addressesByHash = new HashMap<>();
   private final Map<Long, List<Frame>> liveFramesByHash = new HashMap<>();
+
+  /** The hashes that clips list more than once, as when a client replays a file. */
+  private final Set<Long> repeatedHashes = new HashSet<>();
+
   private @Nullable ClipId previousClipId;
   private Set<ClipFrame> previousClipFrames = Set.of();
   private int runId;
 
-  SourceMedia(int device) {
+  SourceMedia(int device, RecordingIndex index) {
     this.device = device;
+    this.index = index;
   }
 
   /**
@@ -64,7 +76,11 @@ final class SourceMedia {
       clipGroups.add(new ArrayList<>());
     }
     clipGroups.get(clipGroups.size() - 1).add(new LoadedClip(clip, manifest));
-    manifest.frames().forEach(frame -> addressesByHash.put(frame.hash(), NOT_FOUND));
+    for (ClipFrame frame : manifest.frames()) {
+      if (addressesByHash.put(frame.hash(), NOT_FOUND) != null) {
+        repeatedHashes.add(frame.hash());
+      }
+    }
   }
 
   void locatePayload(long hash, long address) {
@@ -74,61 +90,107 @@ final class SourceMedia {
   void addLiveFrame(boolean isVoice, Frame frame) {
     locatePayload(frame.hash(), frame.address());
     // A restarted watch repeats the frames since the cached keyframe.
-    if (isVoice || findLiveCopies(frame.hash(), frame.timeUs()).isEmpty()) {
+    if (isVoice || findLiveCopies(frame.hash(), live -> frame.timeUs()).isEmpty()) {
       liveFramesByHash.computeIfAbsent(frame.hash(), unused -> new ArrayList<>(1)).add(frame);
       (isVoice ? voice : video).addLiveFrame(frame);
     }
   }
 
-  private List<Frame> findLiveCopies(long hash, long timeUs) {
+  private List<Frame> findLiveCopies(long hash, ToLongFunction<Frame> expectedTimeUs) {
     return liveFramesByHash.getOrDefault(hash, List.of()).stream()
-        .filter(frame -> Math.abs(frame.timeUs() - timeUs) <= MATCH_TOLERANCE_US)
+        .filter(
+            frame ->
+                Math.abs(frame.timeUs() - expectedTimeUs.applyAsLong(frame)) <= MATCH_TOLERANCE_US)
         .toList();
   }
 
   /** Adds the clips to the tracks, in place of the live copies of their frames. */
   void mergeClips(GapListener listener) {
     for (List<LoadedClip> group : clipGroups) {
-      long offsetUs = computeOffsetUs(group, listener);
-      group.forEach(loaded -> mergeClip(loaded.manifest, offsetUs, listener));
+      SourceUploads.Clip best =
+          Collections.min(group, Comparator.comparingLong(LoadedClip::getEstimatedOffsetUs)).clip;
+      Map<Integer, Long> offsetsByRun = measureOffsetsUs(group, best);
+      long offsetUs =
+          offsetsByRun.values().stream()
+              .min(compareByDistance(best.offsetUs()))
+              .orElse(best.offsetUs());
+      if (offsetsByRun.isEmpty() && !best.isTimeExact()) {
+        markUndated(best, listener);
+      }
+      for (LoadedClip loaded : group) {
+        // A downtime that nothing measured must not move a clip out of the run that saw it live.
+        long clipOffsetUs =
+            offsetsByRun.entrySet().stream()
+                .filter(
+                    run ->
+                        run.getValue() < offsetUs - MAX_TRANSIT_US
+                            && loaded.manifest.startUs() + run.getValue()
+                                < index.clock.getRunEndUs(run.getKey()))
+                .mapToLong(Map.Entry::getValue)
+                .min()
+                .orElse(offsetUs);
+        mergeClip(loaded.manifest, clipOffsetUs, offsetsByRun, listener);
+      }
     }
+  }
+
+  private void markUndated(SourceUploads.Clip clip, GapListener listener) {
+    SourceUploads.Period period = index.getUploads(device).getPossiblePeriod(clip);
+    if (undatedPeriodsByBoot.put(clip.id().bootId(), period) == null) {
+      listener.onGap(
+          "inexact_time",
+          Math.min(period.startUs(), clip.startUs()),
+          period.endUs(),
+          clip.content().holder(),
+          "footage from before the device's restart lies somewhere in this period; its times"
+              + " rely on the device's wall clock");
+    }
+  }
+
+  private static Comparator<Long> compareByDistance(long estimateUs) {
+    return Comparator.comparingLong(offsetUs -> Math.abs(offsetUs - estimateUs));
   }
 
   /**
-   * Returns the recording time less the source's clock: from a live frame, or else from the offers.
+   * Returns the recording time less the source's clock, for each run with a live copy of a frame.
    */
-  private long computeOffsetUs(List<LoadedClip> group, GapListener listener) {
-    LoadedClip best =
-        Collections.min(
-            group,
-            Comparator.comparing((LoadedClip loaded) -> !loaded.clip.isTimeExact())
-                .thenComparingLong(LoadedClip::getEstimatedOffsetUs));
-    long estimateUs = best.getEstimatedOffsetUs();
-    // Silence encodes to equal bytes in every transmission, so only video identifies a moment.
-    Optional<Long> measuredUs =
-        group.stream()
-            .flatMap(loaded -> loaded.manifest.frames().stream())
-            .filter(frame -> best.clip.isTimeExact() || frame.kind() != ClipFrame.Kind.VOICE)
-            .flatMap(
-                frame ->
-                    liveFramesByHash.getOrDefault(frame.hash(), List.of()).stream()
-                        .map(live -> live.timeUs() - frame.captureUs()))
-            .min(Comparator.comparingLong(offsetUs -> Math.abs(offsetUs - estimateUs)))
-            .filter(
-                offsetUs ->
-                    !best.clip.isTimeExact() || Math.abs(offsetUs - estimateUs) < MAX_TRANSIT_US);
-    if (measuredUs.isEmpty() && !best.clip.isTimeExact()) {
-      listener.onGap(
-          "inexact_time",
-          group.get(0).clip.startUs(),
-          group.get(group.size() - 1).clip.endUs(),
-          best.manifest.holder(),
-          "these times rely on the device's wall clock across its restart");
+  private Map<Integer, Long> measureOffsetsUs(List<LoadedClip> group, SourceUploads.Clip best) {
+    Map<Integer, Long> offsetsByRun = new HashMap<>();
+    for (LoadedClip loaded : group) {
+      for (ClipFrame frame : loaded.manifest.frames()) {
+        for (Frame live : liveFramesByHash.getOrDefault(frame.hash(), List.of())) {
+          if (mayBeLiveCopy(live, frame, best)) {
+            offsetsByRun.merge(
+                index.clock.findRun(live.address()),
+                live.timeUs() - frame.captureUs(),
+                BinaryOperator.minBy(compareByDistance(best.offsetUs())));
+          }
+        }
+      }
     }
-    return measuredUs.orElse(estimateUs);
+    return offsetsByRun;
   }
 
-  private void mergeClip(ClipManifest manifest, long offsetUs, GapListener listener) {
+  /** Silence encodes to equal bytes in every transmission, so it identifies no moment. */
+  private boolean mayBeLiveCopy(Frame live, ClipFrame frame, SourceUploads.Clip best) {
+    boolean isDistinct =
+        frame.kind() != ClipFrame.Kind.VOICE || frame.byteCount() > MAX_SILENCE_BYTES;
+    if (!best.isTimeExact()) {
+      SourceUploads.Period period = index.getUploads(device).getPossiblePeriod(best);
+      return isDistinct
+          && live.timeUs() >= Math.min(period.startUs(), best.startUs()) - MAX_TRANSIT_US
+          && live.timeUs() <= period.endUs();
+    }
+    long estimateUs = frame.captureUs() + best.offsetUs();
+    return Math.abs(live.timeUs() - estimateUs) < MAX_TRANSIT_US
+        || (isDistinct
+            && index.clock.findRun(live.address()) < best.run()
+            && estimateUs < index.clock.getRunStartUs(best.run())
+            && !repeatedHashes.contains(frame.hash()));
+  }
+
+  private void mergeClip(
+      ClipManifest manifest, long offsetUs, Map<Integer, Long> offsetsByRun, GapListener listener) {
     ClipId id = manifest.id();
     runId += new ClipId(id.bootId(), id.index() - 1).equals(previousClipId) ? 0 : 1;
     previousClipId = id;
@@ -153,8 +215,14 @@ final class SourceMedia {
                 address,
                 manifest.holder(),
                 runId,
-                frame.kind() == ClipFrame.Kind.FIRST_VIDEO),
-            findLiveCopies(frame.hash(), timeUs));
+                frame.kind() == ClipFrame.Kind.FIRST_VIDEO,
+                id.bootId()),
+            findLiveCopies(
+                frame.hash(),
+                live ->
+                    frame.captureUs()
+                        + offsetsByRun.getOrDefault(
+                            index.clock.findRun(live.address()), offsetUs)));
       }
     }
     previousClipFrames = new HashSet<>(manifest.frames());

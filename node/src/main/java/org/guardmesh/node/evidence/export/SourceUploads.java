@@ -3,11 +3,13 @@ package org.guardmesh.node.evidence.export;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import org.guardmesh.core.crypto.Identity;
 import org.guardmesh.core.service.footage.Backlog;
 import org.guardmesh.core.service.footage.ClipFrame;
 import org.guardmesh.core.service.footage.ClipId;
@@ -16,20 +18,49 @@ import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.node.evidence.EvidenceRecord;
 import org.jspecify.annotations.Nullable;
 
-/** The clips that one device has uploaded, and what it last reported about the others. */
+/** The clips that one device has uploaded, and what it has reported about the others. */
 final class SourceUploads {
   /** The error of a time that a source reports. */
   static final long TOLERANCE_US = 1_000_000;
 
-  private static final long MINUTE_MS = 60_000;
+  /**
+   * What a clip's record says, with capture times on the source's clock.
+   *
+   * @param cameraStartsUs the times of the frames with which the camera started
+   * @param uploadedUs the recording time of the record
+   */
+  record ClipContent(
+      long startUs,
+      long endUs,
+      boolean hasVideo,
+      List<Long> cameraStartsUs,
+      @Nullable Identity holder,
+      long uploadedUs,
+      long address) {}
 
   /**
    * An uploaded clip, without its frames.
    *
-   * @param startUs the recording time that the upload estimated
+   * @param offsetUs the estimated recording time less the source's clock
+   * @param run the recorder's run that made that estimate
    */
-  record Clip(
-      ClipId id, long startUs, long endUs, boolean isTimeExact, boolean hasVideo, long address) {}
+  record Clip(ClipId id, ClipContent content, long offsetUs, boolean isTimeExact, int run) {
+    long startUs() {
+      return content.startUs + offsetUs;
+    }
+
+    long endUs() {
+      return content.endUs + offsetUs;
+    }
+
+    boolean hasVideo() {
+      return content.hasVideo;
+    }
+
+    long address() {
+      return content.address;
+    }
+  }
 
   /**
    * A period of footage that the recording lacks, which the source still holds if it {@code
@@ -40,39 +71,127 @@ final class SourceUploads {
       return clipCount
           + (isPending
               ? " clips are still on the device"
-              : " clips were not uploaded: the device dropped them or gave them to another recorder");
+              : " clips were not uploaded: the device dropped or lost them, or they went to another"
+                  + " recorder or a removed segment");
     }
   }
 
+  /** A period of recording time. */
+  record Period(long startUs, long endUs) {}
+
+  /** The recording time at which a clip started, from an offer that its own boot made. */
+  private record ExactOffer(ClipId id, long startUs, int run) {}
+
+  final SourceBacklogs backlogs = new SourceBacklogs();
+  final ClockErrors clockErrors = new ClockErrors();
+
   private final TreeMap<ClipId, Clip> clips =
       new TreeMap<>(Comparator.comparingLong(ClipId::bootId).thenComparingInt(ClipId::index));
-
-  /** The recorder's wall clock less the source's, by the minute in which that was measured. */
-  private final TreeMap<Long, Long> clockErrorsMs = new TreeMap<>();
-
-  private @Nullable Backlog backlog;
-  private long backlogUs = Long.MIN_VALUE;
+  private final Map<Long, ExactOffer> exactOffersByBoot = new HashMap<>();
+  private final Map<Long, Period> inexactPeriodsByBoot = new HashMap<>();
 
   /** A clip is uploaded again if its receipt is lost; the first copy has the better time. */
-  void addClip(EvidenceRecord record, long timeUs, long address) {
+  void addClip(EvidenceRecord record, long timeUs, long address, int run) {
     ClipManifest manifest = ClipManifest.decode(record.payload());
-    long startUs = timeUs - record.number();
-    clips.putIfAbsent(
-        manifest.id(),
-        new Clip(
-            manifest.id(),
-            startUs,
-            startUs + manifest.getDurationUs(),
-            record.reference() != 0,
+    ClipContent content =
+        new ClipContent(
+            manifest.startUs(),
+            manifest.startUs() + manifest.getDurationUs(),
             manifest.frames().stream().anyMatch(frame -> frame.kind() == ClipFrame.Kind.VIDEO),
-            address));
+            manifest.frames().stream()
+                .filter(frame -> frame.kind() == ClipFrame.Kind.FIRST_VIDEO)
+                .map(ClipFrame::captureUs)
+                .toList(),
+            manifest.holder(),
+            timeUs,
+            address);
+    long offsetUs = timeUs - record.number() - manifest.startUs();
+    clips.putIfAbsent(
+        manifest.id(), new Clip(manifest.id(), content, offsetUs, record.reference() != 0, run));
   }
 
-  void addBacklog(EvidenceRecord record, long timeUs) {
-    backlog = Backlog.decode(new WireReader(record.payload()));
-    backlogUs = timeUs;
-    clockErrorsMs.merge(
-        record.wallTimeMs() / MINUTE_MS, record.wallTimeMs() - backlog.wallTimeMs(), Math::min);
+  void addBacklog(EvidenceRecord record, long timeUs, RecordingClock clock) {
+    Backlog backlog = Backlog.decode(new WireReader(record.payload()));
+    backlogs.addBacklog(backlog, timeUs, clock.getRunStartUs(0));
+    clockErrors.addMeasurement(timeUs / 1000, timeUs / 1000 - backlog.wallTimeMs());
+    Backlog.Offer offer = backlog.offer();
+    if (offer != null && offer.isAgeExact()) {
+      exactOffersByBoot.put(
+          offer.id().bootId(),
+          new ExactOffer(offer.id(), timeUs - offer.ageUs(), clock.getRunCount() - 1));
+    }
+  }
+
+  /** Dates the clips that were uploaded after a restart, once the whole recording is read. */
+  void dateInexactClips(long recordingStartUs) {
+    listClipsByBoot().forEach(this::applyExactOffset);
+    List<Period> occupied = new ArrayList<>();
+    List<List<Clip>> inexactBoots = new ArrayList<>();
+    for (List<Clip> boot : listClipsByBoot()) {
+      if (boot.get(0).isTimeExact) {
+        occupied.add(new Period(boot.get(0).startUs(), boot.get(boot.size() - 1).endUs()));
+      } else {
+        inexactBoots.add(boot);
+      }
+    }
+    // Uploads go from oldest to newest, so this places the newest boot first.
+    inexactBoots.sort(Comparator.comparingLong(boot -> -boot.get(0).content.uploadedUs));
+    inexactBoots.forEach(boot -> estimateOffset(boot, occupied, recordingStartUs));
+  }
+
+  /** One exact time dates every clip of its boot, because they share a monotonic clock. */
+  private void applyExactOffset(List<Clip> boot) {
+    Clip anchor = boot.stream().filter(Clip::isTimeExact).findFirst().orElse(null);
+    ExactOffer offer = exactOffersByBoot.get(boot.get(0).id.bootId());
+    Clip offered = offer == null ? null : clips.get(offer.id);
+    if (anchor == null && offer != null && offered != null) {
+      anchor =
+          new Clip(
+              offer.id, offered.content, offer.startUs - offered.content.startUs, true, offer.run);
+    }
+    for (Clip clip : boot) {
+      if (clip.isTimeExact) {
+        anchor = clip;
+      } else if (anchor != null) {
+        clips.put(clip.id, new Clip(clip.id, clip.content, anchor.offsetUs, true, anchor.run));
+      }
+    }
+  }
+
+  /**
+   * Keeps the wall clock's estimate for {@code boot} unless that is impossible: a boot ends before
+   * the one that uploads it, and overlaps no other.
+   */
+  private void estimateOffset(List<Clip> boot, List<Period> occupied, long recordingStartUs) {
+    Clip first = boot.get(0);
+    Clip last = boot.get(boot.size() - 1);
+    long uploadedUs = boot.stream().mapToLong(clip -> clip.content.uploadedUs).min().orElseThrow();
+    long latestUs =
+        clips.values().stream()
+            .filter(clip -> clip.isTimeExact && clip.content.uploadedUs > uploadedUs)
+            .mapToLong(Clip::startUs)
+            .reduce(uploadedUs, Math::min);
+    long durationUs = last.content.endUs - first.content.startUs;
+    long endUs = Math.min(latestUs, last.endUs());
+    occupied.sort(Comparator.comparingLong(period -> -period.startUs));
+    for (Period other : occupied) {
+      if (endUs >= other.startUs && endUs - durationUs < other.endUs) {
+        endUs = other.startUs - TOLERANCE_US;
+      }
+    }
+    occupied.add(new Period(endUs - durationUs, endUs));
+    long offsetUs = endUs - last.content.endUs;
+    boot.forEach(
+        clip -> clips.put(clip.id, new Clip(clip.id, clip.content, offsetUs, false, clip.run)));
+    long earliestUs =
+        backlogs.findEarliestCaptureUs(
+            first.id.bootId(), Math.min(recordingStartUs, endUs - durationUs));
+    inexactPeriodsByBoot.put(first.id.bootId(), new Period(earliestUs, latestUs));
+  }
+
+  /** Returns the period in which the boot of an inexact {@code clip} captured its footage. */
+  Period getPossiblePeriod(Clip clip) {
+    return Objects.requireNonNull(inexactPeriodsByBoot.get(clip.id.bootId()));
   }
 
   /** Returns the clips by boot, and within a boot in order of capture. */
@@ -80,9 +199,34 @@ final class SourceUploads {
     return clips.values();
   }
 
+  Collection<List<Clip>> listClipsByBoot() {
+    return clips.values().stream()
+        .collect(Collectors.groupingBy(clip -> clip.id.bootId()))
+        .values();
+  }
+
+  /** Returns whether uploads show that the camera stayed on between two of its pictures. */
+  boolean wasCameraOn(long startUs, long endUs) {
+    List<Clip> nearby =
+        clips.values().stream()
+            .filter(clip -> clip.endUs() > startUs && clip.startUs() < endUs + TOLERANCE_US)
+            .toList();
+    return nearby.stream()
+            .anyMatch(
+                clip ->
+                    clip.hasVideo()
+                        && clip.endUs() >= endUs
+                        && clips.containsKey(
+                            new ClipId(clip.id.bootId(), Math.max(0, clip.id.index() - 1))))
+        && nearby.stream()
+            .flatMap(
+                clip -> clip.content.cameraStartsUs.stream().map(timeUs -> timeUs + clip.offsetUs))
+            .noneMatch(timeUs -> timeUs > startUs && timeUs < endUs + TOLERANCE_US);
+  }
+
   /** Returns whether the source has not reported since it captured a frame at {@code timeUs}. */
   boolean mayStillUpload(long timeUs) {
-    return timeUs + TOLERANCE_US > backlogUs;
+    return timeUs + TOLERANCE_US > getBacklogUs();
   }
 
   static String describeLiveCopy(boolean isPending) {
@@ -92,84 +236,10 @@ final class SourceUploads {
 
   /** Returns the recording time of the source's last report, or {@link Long#MIN_VALUE}. */
   long getBacklogUs() {
-    return backlogUs;
+    return backlogs.getLatestUs();
   }
 
-  /**
-   * Returns what to add to the source's wall clock around {@code wallTimeMs}, if that was measured
-   * within {@code maxDistanceMs}.
-   */
-  @Nullable Long findClockErrorMs(long wallTimeMs, long maxDistanceMs) {
-    long minute = wallTimeMs / MINUTE_MS;
-    return Stream.of(clockErrorsMs.floorEntry(minute), clockErrorsMs.ceilingEntry(minute))
-        .filter(Objects::nonNull)
-        .filter(entry -> Math.abs(entry.getKey() - minute) <= maxDistanceMs / MINUTE_MS)
-        .min(Comparator.comparingLong(entry -> Math.abs(entry.getKey() - minute)))
-        .map(Map.Entry::getValue)
-        .orElse(null);
-  }
-
-  List<MissingFootage> listMissingFootage(long recordingEndUs) {
-    List<MissingFootage> missing = new ArrayList<>();
-    List<Backlog.Range> ranges = backlog == null ? List.of() : backlog.ranges();
-    for (int index = 0; index < ranges.size(); index++) {
-      boolean isOpen = backlog != null && backlog.isCapturing() && index == ranges.size() - 1;
-      addPendingPart(
-          ranges.get(index),
-          isOpen ? recordingEndUs : backlogUs - ranges.get(index).endAgeUs(),
-          missing);
-    }
-    for (Clip clip : clips.values()) {
-      addSkippedClips(clip, ranges, missing);
-    }
-    return missing;
-  }
-
-  /** Adds the part of {@code range} that has not arrived since the report. */
-  private void addPendingPart(Backlog.Range range, long endUs, List<MissingFootage> missing) {
-    ClipId end = new ClipId(range.first().bootId(), range.first().index() + range.clipCount());
-    int clipCount = range.clipCount() - clips.subMap(range.first(), end).size();
-    if (clipCount > 0) {
-      Clip first = clips.get(range.first());
-      missing.add(
-          new MissingFootage(
-              first == null ? backlogUs - range.startAgeUs() : first.endUs,
-              endUs,
-              clipCount,
-              true));
-    }
-  }
-
-  /**
-   * Adds the clips just before {@code clip} that have neither arrived nor been reported as pending.
-   */
-  private void addSkippedClips(
-      Clip clip, List<Backlog.Range> ranges, List<MissingFootage> missing) {
-    long bootId = clip.id.bootId();
-    Map.Entry<ClipId, Clip> previous =
-        clips.subMap(new ClipId(bootId, 0), true, clip.id, false).lastEntry();
-    int startIndex = previous == null ? 0 : previous.getKey().index() + 1;
-    int clipCount = clip.id.index() - startIndex;
-    for (Backlog.Range range : ranges) {
-      if (range.first().bootId() == bootId) {
-        int endIndex = Math.min(clip.id.index(), range.first().index() + range.clipCount());
-        clipCount -= Math.max(0, endIndex - Math.max(startIndex, range.first().index()));
-      }
-    }
-    if (clipCount > 0) {
-      long startUs =
-          previous == null
-              ? clip.startUs - clipCount * ClipManifest.MAX_DURATION_US
-              : previous.getValue().endUs;
-      boolean mayBeUnlisted =
-          ranges.stream()
-              .anyMatch(
-                  range ->
-                      range.first().equals(Backlog.UNLISTED)
-                          && clip.startUs > backlogUs - range.startAgeUs());
-      if (!mayBeUnlisted) {
-        missing.add(new MissingFootage(startUs, clip.startUs, clipCount, false));
-      }
-    }
+  List<MissingFootage> listMissingFootage(RecordingIndex index) {
+    return backlogs.listMissingFootage(clips, index.endUs, index.lacksFirstSegments);
   }
 }

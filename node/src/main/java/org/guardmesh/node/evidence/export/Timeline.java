@@ -32,10 +32,11 @@ final class Timeline {
       DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'").withZone(ZoneOffset.UTC);
 
   private final List<Row> rows = new ArrayList<>();
+  private final RecordingClock clock;
   private int fileCount;
 
   /**
-   * One line of the timeline.
+   * One line of the timeline, in recording time.
    *
    * @param device 0 for a row about the whole recording
    * @param holder who held the device at that time, if it is known
@@ -63,6 +64,10 @@ final class Timeline {
     }
   }
 
+  Timeline(RecordingClock clock) {
+    this.clock = clock;
+  }
+
   void addRow(Row row) {
     rows.add(row);
   }
@@ -81,18 +86,18 @@ final class Timeline {
   }
 
   /** Returns the name of a new file. No user text is in it. */
-  String allocateFileName(long wallTimeMs, String event, int device, String extension) {
+  String allocateFileName(long timeMs, String event, int device, String extension) {
     return String.format(
         Locale.ROOT,
         "%04d-%s-%s-%d.%s",
         ++fileCount,
-        FILE_TIME.format(Instant.ofEpochMilli(wallTimeMs)),
+        FILE_TIME.format(Instant.ofEpochMilli(clock.toWallTimeMs(timeMs))),
         event,
         device,
         extension);
   }
 
-  /** Writes the rows by start time. */
+  /** Writes the rows in true order, each on the wall clock of its start. */
   void writeCsv(Path file) throws IOException {
     rows.sort(Comparator.comparingLong(Row::startMs));
     try (Writer writer = Files.newBufferedWriter(file)) {
@@ -100,11 +105,12 @@ final class Timeline {
       writer.write(
           "\uFEFFstart_utc,end_utc,event,device,name,subject,detail,file,staff_id,zone,position\r\n");
       for (Row row : rows) {
+        long offsetMs = clock.getWallOffsetMs(row.startMs);
         Identity holder = Objects.requireNonNullElse(row.holder, new Identity("", "", ""));
         writer.write(
             Stream.of(
-                    formatTime(row.startMs),
-                    formatTime(row.endMs),
+                    formatTime(row.startMs + offsetMs),
+                    formatTime(row.endMs + offsetMs),
                     row.event,
                     row.device == 0 ? "" : Integer.toString(row.device),
                     holder.name(),

@@ -1,5 +1,6 @@
 package org.guardmesh.node.evidence.export;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the footage that a device may hold, but could not report while it was out of contact. */
@@ -13,7 +14,7 @@ final class UnreportedFootage {
   static Timeline.@Nullable Row findWarning(
       RecordingIndex index, int device, ExportSelection selection) {
     long backlogUs = index.getUploads(device).getBacklogUs();
-    long reportMs = backlogUs == Long.MIN_VALUE ? 0 : index.clock.toWallTimeMs(backlogUs);
+    long reportMs = backlogUs == Long.MIN_VALUE ? 0 : backlogUs / 1000;
     long endMs = Math.min(selection.toMs(), index.getEndMs());
     for (ContactHistory.Outage outage : index.contacts.listOutages(device)) {
       if (reportMs < Math.min(endMs, outage.detectedMs())
@@ -27,18 +28,53 @@ final class UnreportedFootage {
             Timeline.PENDING,
             device,
             outage.holder(),
-            "the device may hold footage that it has not reported: " + describeOutage(outage));
+            "the device may hold footage that it has not reported: "
+                + describeOutage(outage, index.clock));
       }
     }
     return null;
   }
 
-  private static String describeOutage(ContactHistory.Outage outage) {
+  /** Returns the devices that were last heard during the period, or shortly before it. */
+  static List<Integer> listSilencedDevices(RecordingIndex index, ExportSelection selection) {
+    return index.contacts.listOutages().stream()
+        .filter(
+            outage ->
+                outage.startMs() + OFFER_TIMEOUT_MS > index.getStartMs()
+                    && selection.overlaps(outage.startMs(), outage.startMs() + OFFER_TIMEOUT_MS))
+        .map(ContactHistory.Outage::device)
+        .toList();
+  }
+
+  /**
+   * Returns a pending row for a {@code device} that could not be asked, unless it reported after
+   * the period or roll call had time to miss it.
+   */
+  static Timeline.@Nullable Row findUnaskedWarning(
+      RecordingIndex index, int device, ExportSelection selection) {
+    long reportMs = index.getUploads(device).getBacklogUs() / 1000;
+    if (selection.toMs()
+        < Math.max(reportMs, index.getEndMs() - AlertSelector.MAX_UNNOTICED_DELAY_MS)) {
+      return null;
+    }
+    long endMs = Math.min(selection.toMs(), index.getEndMs());
+    return Timeline.Row.createNote(
+        Math.max(selection.fromMs(), Math.max(reportMs, index.getStartMs())),
+        endMs,
+        Timeline.PENDING,
+        device,
+        index.findHolder(device, endMs),
+        "the device may hold footage that it has not reported: no working recorder could ask it");
+  }
+
+  private static String describeOutage(ContactHistory.Outage outage, RecordingClock clock) {
     if (outage.endMs() != ContactHistory.NOT_ENDED) {
-      return "it was out of contact until " + Timeline.formatTime(outage.endMs());
+      return "it was out of contact until "
+          + Timeline.formatTime(clock.toWallTimeMs(outage.endMs()));
     }
     return outage.startMs() == 0
         ? "it is out of contact"
-        : "it has been out of contact since " + Timeline.formatTime(outage.startMs());
+        : "it has been out of contact since "
+            + Timeline.formatTime(clock.toWallTimeMs(outage.startMs()));
   }
 }

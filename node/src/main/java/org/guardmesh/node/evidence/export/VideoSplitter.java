@@ -13,6 +13,9 @@ final class VideoSplitter {
   /** The base layer alone has a frame every 133 ms, so shed enhancement layers are not a gap. */
   private static final long MIN_GAP_US = 500_000;
 
+  /** After a longer time without a picture, a device was switched off and not restarted. */
+  private static final long MAX_RESTART_US = 600_000_000;
+
   /** More frames than a camera's stop can cut off. */
   private static final int MIN_SKIPPED_FRAME_COUNT = 30;
 
@@ -34,6 +37,9 @@ final class VideoSplitter {
   private @Nullable Note interruption;
 
   private boolean wasUnreachable;
+
+  /** The last picture, unless a gap has been reported since. */
+  private @Nullable Frame lastBeforeStop;
 
   private VideoSplitter(GapListener listener) {
     this.listener = listener;
@@ -108,11 +114,13 @@ final class VideoSplitter {
       }
       return;
     }
-    boolean isAccountedFor =
-        last != null && (last.isCompleteUntil(frame) || (last.isUploaded() && frame.isFirst()));
-    if (interruption != null || !isAccountedFor) {
+    if (interruption == null && last != null && last.isCompleteUntil(frame) && !frame.isFirst()) {
+      interruption = new Note(last.timeUs(), "the camera delivered no frame", last.holder());
+    }
+    if (interruption != null || last == null || !(last.isUploaded() && frame.isFirst())) {
       markGap(frame.timeUs());
     }
+    markRestart(frame);
     if (frame.isKeyframe()) {
       decodableNumbers.clear();
       if (last == null || frame.isFirst()) {
@@ -124,11 +132,30 @@ final class VideoSplitter {
     last = frame;
   }
 
+  /** A crash ends a camera as a stop does, so the time until the next boot's picture is a gap. */
+  private void markRestart(Frame next) {
+    Frame previous = lastBeforeStop;
+    lastBeforeStop = next;
+    if (previous != null
+        && previous.isUploaded()
+        && next.isUploaded()
+        && previous.bootId() != next.bootId()
+        && next.timeUs() - previous.timeUs() < MAX_RESTART_US) {
+      listener.onGap(
+          Timeline.GAP,
+          previous.timeUs(),
+          next.timeUs(),
+          previous.holder(),
+          "no video: the device restarted");
+    }
+  }
+
   private void markGap(long endUs) {
     Note start = last != null ? new Note(last.timeUs(), null, last.holder()) : interruption;
     if (start != null && endUs - start.timeUs > MIN_GAP_US) {
       String cause = interruption == null ? "no frame was recorded" : interruption.reason;
       listener.onGap(Timeline.GAP, start.timeUs, endUs, start.holder, "no video: " + cause);
+      lastBeforeStop = null;
     }
     interruption = null;
     wasUnreachable = false;

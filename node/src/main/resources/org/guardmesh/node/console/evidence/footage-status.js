@@ -2,8 +2,11 @@ import { setNotice } from "../ui/dom.js";
 /** @import {EvidenceState} from "./evidence-state.js" */
 /** @import {Evidence} from "./types.d.ts" */
 
-/** A radio call is below this, so that the notice does not appear and vanish with each one. */
+/** More than this is shown at once. */
 const MIN_SHOWN_BYTES = 500_000;
+
+/** A radio call is uploaded within this time of its end, so the notice does not flash with each. */
+const UPLOAD_DELAY_MS = 6000;
 
 /**
  * Tells a guard that the handheld holds footage that no recorder has signed for, or has lost some.
@@ -11,15 +14,35 @@ const MIN_SHOWN_BYTES = 500_000;
  * @returns {() => void} the render function
  */
 export function createFootageStatus(evidence) {
-  return () => setNotice("footage-status", evidence.value ? describeFootage(evidence.value) : "");
+  let bytes = 0;
+  let changedMs = -Infinity;
+  let isFirstReport = true;
+  return () => {
+    const { value } = evidence;
+    if (value) {
+      if (!isFirstReport && value.footage.bytes > bytes) changedMs = performance.now();
+      bytes = value.footage.bytes;
+      isFirstReport = false;
+    }
+    setNotice("footage-status", value ? describeFootage(value, performance.now() - changedMs) : "");
+  };
 }
 
-/** @param {Evidence} evidence */
-function describeFootage({ footage }) {
+/**
+ * @param {Evidence} evidence
+ * @param {number} waitedMs the time since the stored footage last grew
+ */
+export function describeFootage({ footage, recorders }, waitedMs) {
+  const isLarge = footage.bytes >= MIN_SHOWN_BYTES;
+  const isDelayed =
+    waitedMs >= UPLOAD_DELAY_MS || !recorders.some(({ state }) => state === "recording");
+  const size = isLarge
+    ? `${Math.round(footage.bytes / 1e6)} MB`
+    : `${Math.ceil(footage.bytes / 1e3)} kB`;
   return [
     footage.error && `Footage is not being saved: ${footage.error}.`,
-    footage.bytes >= MIN_SHOWN_BYTES &&
-      `${Math.round(footage.bytes / 1e6)} MB of footage on this device awaits upload.`,
+    (isLarge || (footage.bytes > 0 && isDelayed)) &&
+      `${size} of footage on this device awaits upload.`,
     footage.evicted_clip_count > 0 && "Storage was full: the oldest footage was deleted.",
   ]
     .filter(Boolean)

@@ -1,0 +1,85 @@
+package org.guardmesh.node.evidence.export;
+
+import java.util.Set;
+import java.util.TreeSet;
+import org.guardmesh.core.crypto.Identity;
+import org.guardmesh.core.crypto.Talkgroups;
+import org.guardmesh.node.evidence.RecordedAlert;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whose media a selection covers. An incident follows the person who raised its alert. */
+final class MediaFilter {
+  /** The period in recording time, with every device whose media may be selected. */
+  final ExportSelection selection;
+
+  private final Set<Integer> requestedDevices;
+  private final @Nullable RecordedAlert alert;
+
+  /** Empty unless the selection is an emergency. */
+  private final String emergencyChannel;
+
+  /** Empty unless the selection is an alert of a person who was signed in. */
+  private final String staffId;
+
+  /** The period of {@code requested} is on the wall clock. */
+  MediaFilter(RecordingIndex index, AlertSelector alerts, ExportSelection requested) {
+    ExportSelection incident = alerts.resolveIncident(index.clock.toRecordingPeriod(requested));
+    requestedDevices = requested.devices();
+    alert = index.alertsById.get(incident.alertId());
+    emergencyChannel =
+        alert != null && alert.isEmergency() ? Talkgroups.getEmergencyName(alert.sender()) : "";
+    staffId = getStaffId(alert == null ? null : alert.author());
+    Set<Integer> devices = new TreeSet<>(incident.devices());
+    if (!staffId.isEmpty()) {
+      devices.addAll(index.listHeldDevices(staffId, incident));
+    }
+    selection =
+        new ExportSelection(incident.fromMs(), incident.toMs(), devices, incident.alertId());
+  }
+
+  private static String getStaffId(@Nullable Identity holder) {
+    return holder == null ? "" : holder.staffId();
+  }
+
+  /** Returns whether any device can have selected media, also one that is not named. */
+  boolean coversAllDevices() {
+    return selection.devices().isEmpty() || !emergencyChannel.isEmpty();
+  }
+
+  /** Returns whether media with this codec or talkgroup is read at all. */
+  boolean isCandidate(int device, boolean isVoice, String label) {
+    return selection.includesDevice(device) || (isVoice && label.equals(emergencyChannel));
+  }
+
+  /** Returns false for what other people captured on a device that the alert's author also held. */
+  boolean isRelated(int device, Frame frame) {
+    return alert == null
+        || device == alert.sender()
+        || isRequested(device, frame)
+        || getStaffId(frame.holder()).equals(staffId);
+  }
+
+  private boolean isRequested(int device, Frame frame) {
+    return requestedDevices.contains(device)
+        || (!emergencyChannel.isEmpty() && frame.label().equals(emergencyChannel));
+  }
+
+  /** Returns why an incident leaves out a voice {@code frame}, or null if it does not. */
+  @Nullable String findOmissionReason(int device, Frame frame) {
+    if (alert == null || frame.label().equals(emergencyChannel)) {
+      return null;
+    }
+    if (frame.runId() == Frame.LIVE_FINAL
+        && frame.label().startsWith("call-")
+        && Talkgroups.isReserved(frame.label())) {
+      return "a private call is no part of an incident; export both parties with --device alone";
+    }
+    String speakerId = getStaffId(frame.holder());
+    return isRequested(device, frame)
+            || staffId.isEmpty()
+            || speakerId.isEmpty()
+            || speakerId.equals(staffId)
+        ? null
+        : "speech of another holder of the sender's device; --device includes it";
+  }
+}

@@ -1,0 +1,65 @@
+package org.guardmesh.node.evidence;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.Set;
+import org.guardmesh.core.service.footage.ClipId;
+import org.guardmesh.node.evidence.export.ExportSelection;
+import org.junit.jupiter.api.Test;
+
+/** Whose media an incident has, and whom its rows name. */
+class EvidenceAttributionTest extends ScriptedRecordingTestBase {
+  @Test
+  void incidentOmitsItsSendersPrivateCallAndSaysSo() throws IOException {
+    addEmergency(1000, 1000);
+    addLiveVideo(1000);
+    addSpeech(3900, 1, "call-9");
+    writeSegment(5000);
+
+    assertThat(exportTimeline(INCIDENT)).contains("omitted").doesNotContain("opus", "with sound");
+  }
+
+  @Test
+  void incidentFollowsItsAuthorToAnotherDevice() throws IOException {
+    addEmergency(1000, 1000);
+    holder = BO;
+    addSpeech(2000, 7, "before-the-swap");
+    addSpeech(9000, 1, "food-court");
+    holder = ANN;
+    addSpeech(10_000, 7, "tunnel");
+    writeSegment(11_000);
+
+    assertThat(exportTimeline(INCIDENT))
+        .contains("tunnel", "omitted")
+        .doesNotContain("food-court", "before-the-swap");
+    assertThat(
+            exportTimeline(
+                new ExportSelection(Long.MIN_VALUE, Long.MAX_VALUE, Set.of(1), ALERT_ID)))
+        .contains("food-court");
+  }
+
+  @Test
+  void missingFootageNamesTheHolderOfTheClipsBeforeIt() throws IOException {
+    addSpeech(1000, 1, "north");
+    holder = BO;
+    addBacklog(30_000, 1, 0, createRange(30_000, new ClipId(5, 0), 3, 10_000));
+    addClip(31_000, new ClipId(5, 0), 10_000, 0);
+    writeSegment(32_000);
+
+    assertThat(summarizeAll().missingFootage())
+        .extracting(footage -> footage.device().holder())
+        .containsExactly(BO);
+  }
+
+  @Test
+  void framesBetweenAHandoverAndItsKeyframeNameTheNewHolder() throws IOException {
+    addLiveVideo(500);
+    holder = BO;
+    addLiveVideo(3500);
+    writeSegment(7000);
+
+    assertThat(exportTimeline(ExportSelection.ALL))
+        .containsPattern("03.500Z.*03.900Z.,.handover.,.1.,.Bo.*5 frames");
+  }
+}

@@ -1,0 +1,142 @@
+package org.guardmesh.node.evidence;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import org.guardmesh.core.service.footage.ClipId;
+import org.guardmesh.node.evidence.export.EventSummary;
+import org.guardmesh.node.evidence.export.ExportSelection;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Exports and reports while the recorder's or a device's wall clock is wrong. */
+class EvidenceDatingTest extends ScriptedRecordingTestBase {
+  @ParameterizedTest
+  @ValueSource(longs = {-3_600_000, 45_000, 3_600_000})
+  void footageOfAnUndatedBootIsSelectedWhereverItMayLie(long errorMs) throws IOException {
+    addBacklog(100_000, 1, 0);
+    addEmergency(200_000, 200_000);
+    addResolution(204_000, 204_000);
+    addBacklog(300_000, 1, 0, createRange(300_000, new ClipId(5, 0), 1, 201_000 + errorMs));
+    addClip(301_000, new ClipId(5, 0), 201_000, errorMs);
+    writeSegment(302_000);
+
+    assertThat(exportTimeline(INCIDENT)).contains("30 frames, vp8", "inexact_time");
+    assertThatThrownBy(() -> exportTimeline(selectPeriod(0, 90_000)))
+        .hasMessageContaining("no video");
+  }
+
+  @Test
+  void oneExactClipDatesItsWholeBoot() throws IOException {
+    addClip(10_000, new ClipId(5, 0), 1000, 0);
+    addClip(2_000_000, new ClipId(5, 1), 1_000_000, 3_600_000);
+    writeSegment(2_001_000);
+
+    assertThat(exportRows(selectPeriod(999_000, 1_010_000), "video"))
+        .containsExactly("1000000-1002900 30 frames, vp8");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-120_000, 120_000})
+  void recordersClockStepChangesNoSelectionOrDuration(long errorMs) throws IOException {
+    wallErrorMs = errorMs;
+    addEmergency(10_000, 10_000);
+    addLiveVideo(11_000);
+    addBacklog(14_000, 1, 0);
+    wallErrorMs = 0;
+    addLiveVideo(14_000);
+    addResolution(20_000, 20_000);
+    writeSegment(21_000);
+
+    assertThat(exportTimeline(INCIDENT)).contains("60 frames, vp8", "clock_step");
+    assertThat(exportTimeline(selectPeriod(10_000, 20_000))).contains("60 frames, vp8");
+    assertThat(summarizeAll().liveVideoMs()).isEqualTo(5900);
+    assertThat(summarizeAll().incidents())
+        .extracting(
+            incident -> incident.raisedMs() - ORIGIN_MS,
+            EventSummary.Incident::pictureAfterMs,
+            incident -> incident.resolution().afterMs())
+        .containsExactly(tuple(10_000L, 1000L, 10_000L));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3000, true", "3600000, true", "-3600000, true", "3000, false", "120000, false"})
+  void clockChangeAcrossARestartRepeatsNoFrame(long errorMs, boolean isMeasured)
+      throws IOException {
+    addLiveVideo(1000);
+    addLiveVideo(4000);
+    if (isMeasured) {
+      addClip(7000, new ClipId(5, 0), 1000, 0);
+    }
+    writeSegment(7000);
+    wallErrorMs = errorMs;
+    startRun(10_000);
+    addLiveVideo(10_000);
+    for (int index = 0; index < 4; index++) {
+      addClip(15_000, new ClipId(5, index), 1000 + 3000 * index, 0);
+    }
+    writeSegment(16_000);
+
+    assertThat(exportRows(ExportSelection.ALL, "video"))
+        .singleElement()
+        .asString()
+        .endsWith(" 120 frames, vp8");
+    assertThat(exportRows(ExportSelection.ALL, "clock_step")).hasSize(isMeasured ? 1 : 0);
+  }
+
+  @Test
+  void missingStartRecordMisdatesNoEarlierRun() throws IOException {
+    addLiveVideo(10_000);
+    writeSegment(20_000);
+    monotonicErrorMs = -60_000;
+    startRun(60_000);
+    writeSegment(62_000);
+    writeSegment(90_000);
+    Files.delete(Segments.resolveSegment(getRecording(), 2));
+
+    assertThat(exportRows(ExportSelection.ALL, "video"))
+        .containsExactly("10000-12900 30 frames, vp8");
+    assertThat(exportRows(ExportSelection.ALL, "clock_step")).isEmpty();
+  }
+
+  @Test
+  void replyDuringTheRecordersDowntimeIsAnUpperBound() throws IOException {
+    addEmergency(1000, 1000);
+    writeSegment(2000);
+    startRun(30_000);
+    addResolution(3000, 31_000);
+    writeSegment(32_000);
+
+    EventSummary.Incident incident = summarizeAll().incidents().get(0);
+    assertThat(incident.resolution().afterMs()).isEqualTo(30_000);
+    assertThat(incident.uncertaintyMs()).isEqualTo(30_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 12000, 0", "-50000, 10000, 60000"})
+  void alertIsExactOnlyBetweenTwoEqualMeasurements(long stepMs, long raisedMs, long uncertaintyMs)
+      throws IOException {
+    addBacklog(5000, 1, -100_000);
+    addOutage(42_000, 1, 10_000);
+    addEmergency(12_000 - 100_000, 70_000);
+    addBacklog(71_000, 1, stepMs - 100_000);
+    writeSegment(72_000);
+
+    assertThat(summarizeAll().incidents())
+        .extracting(EventSummary.Incident::raisedMs, EventSummary.Incident::uncertaintyMs)
+        .containsExactly(tuple(ORIGIN_MS + raisedMs, uncertaintyMs));
+  }
+
+  @Test
+  void alertOfAFastClockMayHaveBeenDelayedWithoutAnOutage() throws IOException {
+    addEmergency(3_650_000, 68_000);
+    writeSegment(70_000);
+
+    assertThat(exportRows(selectPeriod(45_000, 55_000), "alert")).hasSize(1);
+  }
+}

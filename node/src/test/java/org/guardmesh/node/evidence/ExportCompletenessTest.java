@@ -1,0 +1,128 @@
+package org.guardmesh.node.evidence;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.guardmesh.core.service.footage.ClipId;
+import org.guardmesh.node.evidence.EvidenceRecord.RecordType;
+import org.guardmesh.node.evidence.export.EventSummary;
+import org.guardmesh.node.evidence.export.ExportSelection;
+import org.guardmesh.node.evidence.export.IncidentExport;
+import org.junit.jupiter.api.Test;
+
+/** An export or a report names all that it may lack, and nothing else. */
+class ExportCompletenessTest extends ScriptedRecordingTestBase {
+  @Test
+  void recorderThatCannotBeAskedLeavesAGapAndAPendingRow() throws IOException {
+    addEmergency(1000, 1000);
+    writeSegment(5000);
+
+    IncidentExport.Summary summary =
+        IncidentExport.openUpdated(directory, INCIDENT)
+            .writeExport(INCIDENT, directory.resolve("export"));
+
+    assertThat(summary.pendingCount()).isOne();
+    assertThat(directory.resolve("export/timeline.csv"))
+        .content()
+        .contains("nothing later is recorded");
+  }
+
+  @Test
+  void respondersPendingClipsMayHaveSpeechOfTheEmergency() throws IOException {
+    addEmergency(1000, 1000);
+    addBacklog(9000, 3, 0, createRange(9000, new ClipId(7, 0), 2, 2000));
+    writeSegment(10_000);
+
+    assertThat(exportRows(INCIDENT, "pending"))
+        .singleElement()
+        .asString()
+        .startsWith("2000-8000 2 clips are still on the device");
+  }
+
+  @Test
+  void unnamedDeviceThatFellSilentInThePeriodMayHoldFootage() throws IOException {
+    addOutage(500, 4, -86_400_000);
+    addEmergency(1000, 1000);
+    addOutage(40_000, 3, 8000);
+    writeSegment(50_000);
+
+    assertThat(exportTimeline(INCIDENT)).contains("Holder 3").doesNotContain("Holder 4");
+    assertThat(exportTimeline(ExportSelection.ALL)).contains("Holder 3").doesNotContain("Holder 4");
+  }
+
+  @Test
+  void reportedClipsThatVanishAreLost() throws IOException {
+    addEmergency(1000, 1000);
+    addBacklog(20_000, 1, 0, createRange(20_000, new ClipId(5, 0), 4, 2000));
+    addClip(21_000, new ClipId(5, 0), 2000, 0);
+    addBacklog(30_000, 1, 0);
+    writeSegment(31_000);
+
+    assertThat(exportRows(INCIDENT, "gap"))
+        .singleElement()
+        .asString()
+        .startsWith("4900-14000 3 clips were not uploaded");
+    assertThat(summarizeAll().missingFootage())
+        .extracting(EventSummary.MissingFootage::isPending)
+        .containsExactly(false);
+  }
+
+  @Test
+  void clipsOfAnArchivedSegmentAreNotLost() throws IOException {
+    addClip(6000, new ClipId(5, 0), 1000, 0);
+    writeSegment(10_000);
+    addEmergency(50_000, 50_000);
+    addBacklog(56_000, 1, 0, createRange(56_000, new ClipId(5, 1), 1, 51_000));
+    addClip(57_000, new ClipId(5, 1), 51_000, 0);
+    writeSegment(60_000);
+    Files.delete(Segments.resolveSegment(getRecording(), 1));
+
+    assertThat(exportRows(INCIDENT, "gap")).isEmpty();
+    assertThat(summarizeAll().missingFootage()).isEmpty();
+    assertThat(exportRows(selectPeriod(0, 60_000), "gap"))
+        .containsExactly("0-10000 the recording's earlier segments were moved or deleted");
+  }
+
+  private void writeTwoClips(ClipId secondId) throws IOException {
+    addLiveVideo(1000);
+    addNote(RecordType.NO_VIDEO, 6000, 1, "not_publishing");
+    addLiveVideo(10_000);
+    addClip(15_000, new ClipId(5, 0), 1000, 0);
+    addClip(16_000, secondId, 10_000, 0);
+    writeSegment(17_000);
+  }
+
+  @Test
+  void stalledCameraIsAGapAndAFreeze() throws IOException {
+    writeTwoClips(new ClipId(5, 1));
+
+    assertThat(exportRows(ExportSelection.ALL, "gap"))
+        .containsExactly("3900-10000 no video: the camera delivered no frame");
+    assertThat(summarizeAll().videoWaits())
+        .extracting(wait -> wait.endMs() - wait.startMs())
+        .containsExactly(6100L);
+  }
+
+  @Test
+  void devicesRestartBetweenTwoFilesIsAGap() throws IOException {
+    writeTwoClips(new ClipId(6, 0));
+
+    assertThat(exportRows(ExportSelection.ALL, "gap"))
+        .containsExactly("3900-10000 no video: the device restarted");
+    assertThat(summarizeAll().videoWaits()).isEmpty();
+  }
+
+  @Test
+  void damagedVersionFieldCostsNoRecord() throws IOException {
+    addLiveVideo(1000);
+    writeSegment(5000);
+    Path segment = Segments.resolveSegment(getRecording(), 1);
+    byte[] bytes = Files.readAllBytes(segment);
+    bytes[7] ^= 4;
+    Files.write(segment, bytes);
+
+    assertThat(exportTimeline(ExportSelection.ALL)).contains("30 frames, vp8", "format version 7");
+  }
+}

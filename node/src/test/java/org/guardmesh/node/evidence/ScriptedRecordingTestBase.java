@@ -1,0 +1,182 @@
+package org.guardmesh.node.evidence;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.guardmesh.core.crypto.Identity;
+import org.guardmesh.core.service.footage.Backlog;
+import org.guardmesh.core.service.footage.ClipFrame;
+import org.guardmesh.core.service.footage.ClipId;
+import org.guardmesh.core.service.footage.ClipManifest;
+import org.guardmesh.core.wire.WireWriter;
+import org.guardmesh.node.config.RecorderSettings;
+import org.guardmesh.node.evidence.EvidenceRecord.RecordType;
+import org.guardmesh.node.evidence.export.ExportSelection;
+import org.junit.jupiter.api.BeforeEach;
+
+/** Builds a recording from events. Times are true milliseconds, and the recorder is device 9. */
+abstract class ScriptedRecordingTestBase extends RecordingTestBase {
+  static final Identity ANN = new Identity("Ann", "north", "S1");
+  static final Identity BO = new Identity("Bo", "south", "S2");
+  static final String ALERT_ID = "1-a-1";
+  static final ExportSelection INCIDENT = ExportSelection.ofAlert(ALERT_ID);
+
+  /** The errors of the recorder's clocks in the records that are added next. */
+  long wallErrorMs;
+
+  long monotonicErrorMs;
+
+  /** The holder in the records that are added next. */
+  Identity holder = ANN;
+
+  private final List<EvidenceRecord> records = new ArrayList<>();
+  private long heartbeatMs;
+
+  @BeforeEach
+  void startFirstRun() {
+    startRun(0);
+  }
+
+  void startRun(long timeMs) {
+    heartbeatMs = timeMs;
+    addNote(RecordType.START, timeMs, 9);
+  }
+
+  void addNote(RecordType type, long timeMs, int device, String... texts) {
+    addRecord(type, timeMs, device, 0, 0, new byte[0], texts);
+  }
+
+  private void addRecord(
+      RecordType type,
+      long timeMs,
+      int device,
+      long number,
+      long reference,
+      byte[] payload,
+      String... texts) {
+    while (heartbeatMs + 1000 < timeMs) {
+      heartbeatMs += 1000;
+      addNote(RecordType.HEARTBEAT, heartbeatMs, 0);
+    }
+    records.add(
+        new EvidenceRecord(
+            type,
+            ORIGIN_MS + timeMs + wallErrorMs,
+            1000 * (timeMs + monotonicErrorMs),
+            device,
+            number,
+            reference,
+            List.of(texts),
+            payload));
+  }
+
+  void writeSegment(long endMs) throws IOException {
+    addNote(RecordType.HEARTBEAT, endMs, 0);
+    try (SegmentWriter writer =
+        new SegmentWriter(new RecorderSettings(getRecording(), 1, 0, directory))) {
+      writer.appendRecords(records);
+    }
+    records.clear();
+  }
+
+  private void addEntry(long senderClockMs, long timeMs, int sender, String... texts) {
+    WireWriter payload = new WireWriter();
+    payload.writeString("");
+    (sender == 1 ? holder : new Identity("Control", "", "")).encode(payload);
+    addRecord(
+        RecordType.ALERT,
+        timeMs,
+        sender,
+        ORIGIN_MS + senderClockMs,
+        ORIGIN_MS + timeMs + wallErrorMs,
+        payload.toByteArray(),
+        texts);
+  }
+
+  void addEmergency(long senderClockMs, long timeMs) {
+    addEntry(senderClockMs, timeMs, 1, ALERT_ID, "alert", "emergency", "", "", "");
+  }
+
+  void addResolution(long senderClockMs, long timeMs) {
+    addEntry(senderClockMs, timeMs, 8, "8-a-1", "resolve", "", "", ALERT_ID, "");
+  }
+
+  void addOutage(long timeMs, int device, long startMs) {
+    EvidenceRecord outage = createOutage(timeMs, device, startMs, 0);
+    addRecord(RecordType.CONTACT, timeMs, device, outage.number(), 0, outage.payload(), "");
+  }
+
+  void addHolder(long timeMs, int device) {
+    WireWriter payload = new WireWriter();
+    holder.encode(payload);
+    addRecord(RecordType.HOLDER, timeMs, device, 0, 0, payload.toByteArray());
+  }
+
+  void addSpeech(long timeMs, int device, String talkgroup) {
+    addHolder(timeMs, device);
+    long reference = talkgroup.startsWith("call-") ? EvidenceRecord.NOT_UPLOADED : -1;
+    addRecord(RecordType.VOICE, timeMs, device, 0, reference, new byte[] {8, 1}, talkgroup);
+  }
+
+  private static List<EvidenceRecord> createClipFrames(int startMs) {
+    return createVideo(startMs / 100, startMs / 100 + 30);
+  }
+
+  /** Adds the live copy of the 30 frames that device 1 captures from {@code startMs}. */
+  void addLiveVideo(int startMs) {
+    addHolder(startMs, 1);
+    for (EvidenceRecord frame : createClipFrames(startMs)) {
+      addRecord(
+          RecordType.VIDEO,
+          frame.clockUs() / 1000,
+          1,
+          frame.number(),
+          frame.reference(),
+          frame.payload(),
+          frame.texts().get(0));
+    }
+  }
+
+  /**
+   * Uploads those frames. With a {@code timeErrorMs}, device 1 has restarted since their capture.
+   */
+  void addClip(long timeMs, ClipId id, int startMs, long timeErrorMs) {
+    List<ClipFrame> frames = new ArrayList<>();
+    for (EvidenceRecord frame : createClipFrames(startMs)) {
+      ClipFrame.Kind kind =
+          id.index() == 0 && frames.isEmpty() ? ClipFrame.Kind.FIRST_VIDEO : ClipFrame.Kind.VIDEO;
+      frames.add(describeFrame(kind, frame, 0));
+      addRecord(RecordType.FRAME, timeMs, 1, frame.number(), 0, frame.payload());
+    }
+    addRecord(
+        RecordType.CLIP,
+        timeMs,
+        1,
+        1000 * (timeMs - startMs - timeErrorMs),
+        timeErrorMs == 0 ? 1 : 0,
+        new ClipManifest(id, 1000L * startMs, holder, false, frames).encode());
+  }
+
+  /** Returns {@code clipCount} clips from {@code startMs}, as reported at {@code timeMs}. */
+  static Backlog.Range createRange(long timeMs, ClipId first, int clipCount, long startMs) {
+    return new Backlog.Range(
+        first, clipCount, 1000 * (timeMs - startMs), 1000 * (timeMs - startMs - 3000L * clipCount));
+  }
+
+  void addBacklog(long timeMs, int device, long clockErrorMs, Backlog.Range... ranges) {
+    addBacklog(
+        timeMs,
+        device,
+        new Backlog(ORIGIN_MS + timeMs + clockErrorMs, false, List.of(ranges), null));
+  }
+
+  void addBacklog(long timeMs, int device, Backlog backlog) {
+    WireWriter payload = new WireWriter();
+    backlog.encode(payload);
+    addRecord(RecordType.BACKLOG, timeMs, device, 0, 0, payload.toByteArray());
+  }
+
+  List<String> exportRows(ExportSelection selection, String event) throws IOException {
+    return listRows(exportTimeline(selection), event);
+  }
+}
