@@ -136,8 +136,10 @@ class IncidentCommandTest {
     String id = nodes.connect(1).call("submit_alert", "text", "Fight").at("/result/id").asText();
     waitForRow("--alert", id, "Fight");
     Path config = nodes.getConfigFile(SCREEN);
-Files.writeString(config, Files.readString(config).replace("reserve_mib = 0", "reserve_mib = " + Integer.MAX_VALUE));
-nodes.restartNode(SCREEN, "");
+    Files.writeString(
+        config,
+        Files.readString(config).replace("reserve_mib = 0", "reserve_mib = " + Integer.MAX_VALUE));
+    nodes.restartNode(SCREEN, "");
 
     assertThat(exportTimeline("--alert", id))
         .contains("no working recorder could ask it", "nothing later is recorded");
