@@ -135,6 +135,16 @@ public final class MeshNode implements Protocol {
   }
 
   @Override
+  public boolean isBooting() {
+    return staff.isBooting();
+  }
+
+  @Override
+  public boolean isSuspended() {
+    return keyring.getDirectory().isSuspended(context.getDeviceId());
+  }
+
+  @Override
   public AlertService getAlerts() {
     return alerts;
   }

@@ -54,6 +54,15 @@ public interface Protocol {
 
   NodeContext getContext();
 
+  /** Returns whether the boot may still learn that this device is suspended or has no holder. */
+  default boolean isBooting() {
+    return false;
+  }
+
+  default boolean isSuspended() {
+    return false;
+  }
+
   AlertApi getAlerts();
 
   VideoApi getVideo();

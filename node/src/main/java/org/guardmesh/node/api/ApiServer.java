@@ -55,7 +55,7 @@ public final class ApiServer {
             reports,
             sessions,
             new ConnectionTable(sessions::getTimeUs, counters),
-            new ReadScheduler(loop, sessions::getTimeUs),
+            new ReadScheduler(loop, sessions::getTimeUs, mesh::isBooting),
             counters);
     ChannelFuture binding =
         bind(

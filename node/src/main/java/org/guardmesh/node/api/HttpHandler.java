@@ -60,8 +60,9 @@ final class HttpHandler extends ConnectionHandler<FullHttpRequest> {
   @Override
   protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
     // HTTP replies keep the order of their requests.
-    if (Operations.isBulkRead(
-            request.method() + " " + new QueryStringDecoder(request.uri()).rawPath())
+    String path = new QueryStringDecoder(request.uri()).rawPath();
+    if (Operations.isBulkRead(request.method() + " " + path)
+        || services.reads().isDeferredByBoot(path)
         || !connection.deferredRequests.isEmpty()) {
       FullHttpRequest copy = request.replace(Unpooled.copiedBuffer(request.content()));
       scheduleRead(

@@ -126,7 +126,7 @@ final class SocketHandler extends ConnectionHandler<WebSocketFrame> {
       throw new ApiException(404, "not_found", "op", "op is not an operation of this API");
     }
     connection.hasSessionState |= sessionOperations.containsKey(name);
-    if (operation.isBulkRead()) {
+    if (operation.isBulkRead() || services.reads().isDeferredByBoot(name)) {
       scheduleRead(byteCount, () -> perform(operation, request, call));
     } else {
       perform(operation, request, call);

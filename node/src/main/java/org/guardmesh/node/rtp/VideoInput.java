@@ -4,6 +4,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import org.guardmesh.core.api.session.ClientSession;
@@ -108,6 +109,8 @@ final class VideoInput implements SessionListener {
       gateway.counters.increment(RtpCounter.RTP_FRAMES_IN);
     } catch (RefusedException exception) {
       gateway.counters.increment(RtpCounter.RTP_DROPPED_REFUSED);
+      // A suspension ends the feed, and the first keyframe after the reinstatement restarts it.
+      isPublishing &= !Set.of("suspended", "not_publishing").contains(exception.getReason());
       log.warn("the RTP video input is refused: " + exception.getMessage());
       assembler.restartAtKeyframe();
     }

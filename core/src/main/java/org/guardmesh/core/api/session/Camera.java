@@ -1,5 +1,6 @@
 package org.guardmesh.core.api.session;
 
+import java.util.function.BooleanSupplier;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.service.video.Preview;
 import org.guardmesh.core.service.video.VideoApi;
@@ -9,10 +10,12 @@ import org.jspecify.annotations.Nullable;
 /** The device's one outgoing feed, which one client at a time publishes. */
 final class Camera {
   private final VideoApi video;
+  private final BooleanSupplier isSuspended;
   private @Nullable SessionListener publisher;
   private long lastPreviewNumber;
 
-  Camera(VideoApi video) {
+  Camera(VideoApi video, BooleanSupplier isSuspended) {
+    this.isSuspended = isSuspended;
     this.video = video;
   }
 
@@ -49,6 +52,9 @@ final class Camera {
   }
 
   private void checkPublisher(SessionListener client, String subject) throws RefusedException {
+    if (isSuspended.getAsBoolean()) {
+      throw new RefusedException("suspended", "a suspended device cannot publish " + subject);
+    }
     if (!client.equals(publisher)) {
       throw new RefusedException("not_publishing", subject + " needs a preceding publish request");
     }
@@ -58,6 +64,13 @@ final class Camera {
     if (client.equals(publisher)) {
       publisher = null;
       video.stopPublishing();
+    }
+  }
+
+  /** Ends the feed of a suspended device. After a reinstatement, a client must publish again. */
+  void stopIfSuspended() {
+    if (publisher != null && isSuspended.getAsBoolean()) {
+      stop(publisher);
     }
   }
 

@@ -92,6 +92,9 @@ public final class ClientSession {
 
   public void sendVoice(String talkgroup, VoiceFrame frame) throws RefusedException {
     sessions.getTalkButtons().sendVoice(listener, talkgroup, frame);
+    if (sessions.getProtocol().isSuspended()) {
+      return;
+    }
     for (CaptureListener capture : sessions.getCaptureListeners()) {
       capture.onVoiceCaptured(sessions.getProtocol().getVoice().resolveTalkgroup(talkgroup), frame);
     }
@@ -157,7 +160,7 @@ public final class ClientSession {
 
   /** Delivers one batch of alerts if one is due, and returns whether it did. */
   boolean deliverAlerts() {
-    if (alertCursor == null || !listener.canAcceptMedia()) {
+    if (alertCursor == null || !listener.canAcceptMedia() || sessions.getProtocol().isBooting()) {
       return false;
     }
     AlertApi alerts = sessions.getProtocol().getAlerts();

@@ -35,7 +35,7 @@ public final class Sessions {
     counters = protocol.getContext().getCounters(SessionCounter.class);
     talkgroups = new TalkgroupSelection(protocol.getVoice(), protocol.getContext().getConfig());
     feeds = new WatchedFeeds(protocol.getVideo(), events, clockUs, counters);
-    camera = new Camera(protocol.getVideo());
+    camera = new Camera(protocol.getVideo(), protocol::isSuspended);
     talkButtons = new TalkButtons(protocol.getVoice(), events, protocol.getContext().getConfig());
     pings = new Pings(protocol.getPing(), clockUs);
   }
@@ -95,6 +95,7 @@ public final class Sessions {
 
   /** Delivers pending events, and returns whether a listener may have called the protocol. */
   public boolean dispatchEvents() {
+    camera.stopIfSuspended();
     boolean hasDispatched = events.dispatchTo(this);
     for (ClientSession session : openSessions) {
       hasDispatched |= session.deliverAlerts();

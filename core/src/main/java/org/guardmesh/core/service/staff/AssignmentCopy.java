@@ -7,6 +7,7 @@ import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.bouncycastle.util.encoders.DecoderException;
 import org.bouncycastle.util.encoders.Hex;
 import org.guardmesh.core.crypto.Assignment;
@@ -129,6 +130,12 @@ final class AssignmentCopy {
             earlier.deviceId() == assignment.deviceId()
                 && earlier.body().getSlot() == assignment.body().getSlot());
     unstored.add(assignment);
+  }
+
+  /** Passes {@code listener} the snapshots that could not be read at boot, once they can. */
+  void setMergeListener(Consumer<AssignmentBatch> listener) {
+    snapshot.setMergeListener(
+        bytes -> listener.accept(AssignmentBatch.decode(new WireReader(bytes))));
   }
 
   void scheduleWrite(long delayUs) {

@@ -51,6 +51,7 @@ final class AssignmentReplicator {
     this.receiptListener = receiptListener;
     this.counters = context.getCounters(StaffCounter.class);
     this.store = store;
+    store.setMergeListener(this::onBatch);
     link.registerReplaySafe(AssignmentBatch.TYPE, (sender, batch) -> forward(onBatch(batch)));
     // Alerts from an unverified neighbor are accepted, and wait for these suspensions.
     flooder.registerReplaySafe(AssignmentBatch.TYPE, (sender, batch) -> forward(onBatch(batch)));

@@ -3,6 +3,7 @@ package org.guardmesh.core.service.staff;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.guardmesh.core.crypto.Assignment;
 import org.guardmesh.core.crypto.AssignmentBody;
 import org.guardmesh.core.crypto.AssignmentTable;
@@ -79,6 +80,11 @@ final class AssignmentStore {
   void addToHistory(Assignment assignment) {
     history.add(assignment);
     scheduleCriticalWrite();
+  }
+
+  /** See {@link AssignmentCopy#setMergeListener}. */
+  void setMergeListener(Consumer<AssignmentBatch> listener) {
+    copies.forEach(copy -> copy.setMergeListener(listener));
   }
 
   /** Adds a verified {@code assignment} to the table, and schedules its write. */

@@ -35,6 +35,9 @@ final class BootSuspensionCheck implements BootCheckExtension {
   /** An answer through a cell can arrive after the key check has ended. */
   private static final long LATE_ANSWER_US = 3_000_000;
 
+  /** Limits how long clients wait for a check that is fetching a later key. */
+  private static final long MAX_PENDING_US = 2_000_000;
+
   private static final int MAX_BUFFERED_COUNT = 16;
 
   /** The assignments that fit in one datagram. Anti-entropy brings the older ones. */
@@ -107,6 +110,7 @@ final class BootSuspensionCheck implements BootCheckExtension {
   private final TokenBucket answerBudget = new TokenBucket(20, 20);
   private final Map<Destination, Timer> answerTimers = new HashMap<>();
   private final List<BootAnswer> bufferedAnswers = new ArrayList<>();
+  private long checkStartUs = Timer.NEVER;
   private long checkEndUs = Timer.NEVER;
 
   BootSuspensionCheck(
@@ -116,8 +120,15 @@ final class BootSuspensionCheck implements BootCheckExtension {
     this.keyring = keyring;
     this.table = keyring.getDirectory().getAssignments();
     this.replicator = replicator;
+    // The check starts at the first poll, which follows the loading of the whole disk.
+    context.createTimer(() -> checkStartUs = context.getNowUs()).scheduleAt(context.getNowUs());
     link.registerRecovery(BootQuery.TYPE, this::onQuery);
     link.registerRecovery(BootAnswer.TYPE, (medium, address, answer) -> onAnswer(medium, answer));
+  }
+
+  /** Returns whether answers to clients should wait for this check. */
+  boolean isPending() {
+    return checkEndUs == Timer.NEVER && context.getNowUs() - checkStartUs < MAX_PENDING_US;
   }
 
   /** After an answer, only a device that knows more than its sender answers again. */

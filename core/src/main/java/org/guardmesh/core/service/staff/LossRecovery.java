@@ -68,6 +68,7 @@ final class LossRecovery {
 
   private long queryIntervalUs = MIN_QUERY_INTERVAL_US;
   private long settledSinceUs;
+  private long confirmedUs = Timer.DISTANT_PAST_US;
 
   LossRecovery(
       NodeContext context,
@@ -96,13 +97,40 @@ final class LossRecovery {
     }
   }
 
+  /**
+   * Returns whether a screen has confirmed the table since {@code sinceUs}, and asks one if not.
+   */
+  boolean pollConfirmation(long sinceUs) {
+    if (confirmedUs < sinceUs) {
+      sendQuery();
+    }
+    return confirmedUs >= sinceUs;
+  }
+
+  /** Asks a random screen to confirm the table, and returns false if none has a route. */
+  private boolean sendQuery() {
+    List<Integer> screenIds = listScreenIds();
+    screenIds.removeIf(id -> id == context.getDeviceId() || router.findRoute(id) == null);
+    if (screenIds.isEmpty()) {
+      return false;
+    }
+    router.send(
+        screenIds.get(context.getRandom().nextInt(screenIds.size())),
+        TrafficClass.CONTROL,
+        new TableComparison(AssignmentDigest.create(table, false, 0), false));
+    return true;
+  }
+
+  private List<Integer> listScreenIds() {
+    return keyring.getRoster().listMembers().stream()
+        .map(Member::id)
+        .filter(keyring::isCommand)
+        .collect(Collectors.toList());
+  }
+
   private void checkProgress() {
     long nowUs = context.getNowUs();
-    List<Integer> screenIds =
-        keyring.getRoster().listMembers().stream()
-            .map(Member::id)
-            .filter(keyring::isCommand)
-            .collect(Collectors.toList());
+    List<Integer> screenIds = listScreenIds();
     boolean maySettle = screenIds.isEmpty() || screenIds.contains(context.getDeviceId());
     if (repair.isBehind() || link.getNeighbors().stream().noneMatch(Neighbor::isVerified)) {
       settledSinceUs = nowUs;
@@ -110,16 +138,10 @@ final class LossRecovery {
       finishRecovery();
       return;
     }
-    screenIds.removeIf(id -> id == context.getDeviceId() || router.findRoute(id) == null);
-    if (screenIds.isEmpty() || repair.isBehind()) {
-      queryIntervalUs = MIN_QUERY_INTERVAL_US;
-    } else {
-      router.send(
-          screenIds.get(context.getRandom().nextInt(screenIds.size())),
-          TrafficClass.CONTROL,
-          new TableComparison(AssignmentDigest.create(table, false, 0), false));
-      queryIntervalUs = Math.min(MAX_QUERY_INTERVAL_US, queryIntervalUs * 3 / 2);
-    }
+    queryIntervalUs =
+        !repair.isBehind() && sendQuery()
+            ? Math.min(MAX_QUERY_INTERVAL_US, queryIntervalUs * 3 / 2)
+            : MIN_QUERY_INTERVAL_US;
     timer.scheduleAt(nowUs + queryIntervalUs);
     if (maySettle) {
       timer.scheduleNoLaterThan(settledSinceUs + SETTLING_US);
@@ -143,8 +165,11 @@ final class LossRecovery {
     }
     if (!comparison.isReply()) {
       router.send(origin, TrafficClass.CONTROL, new TableComparison(comparison.digest(), true));
-    } else if (directory.isIncomplete() && keyring.isCommand(origin)) {
-      finishRecovery();
+    } else if (keyring.isCommand(origin)) {
+      confirmedUs = context.getNowUs();
+      if (directory.isIncomplete()) {
+        finishRecovery();
+      }
     }
   }
 }

@@ -41,6 +41,7 @@ public final class StaffService {
   private final CommandHistory commands;
   private final AssignmentSigner signer;
   private final HolderService holder;
+  private final BootSuspensionCheck bootCheck;
 
   /** Limits the guessing of codes at the page. */
   private final TokenBucket signInBudget = new TokenBucket(0.1, 10);
@@ -77,10 +78,20 @@ public final class StaffService {
     AssignmentRepair repair =
         new AssignmentRepair(context, link, table, clock, this::onClockReading);
     repair.start();
-    security.extendBootCheck(new BootSuspensionCheck(context, link, keyring, replicator));
-    new SuspensionCatchUp(context, link, directory, storages.get(0), alertAccessListener).start();
+    this.bootCheck = new BootSuspensionCheck(context, link, keyring, replicator);
+    security.extendBootCheck(bootCheck);
+    LossRecovery recovery =
+        new LossRecovery(context, link, routing.getRouter(), keyring, repair, store);
+    new SuspensionCatchUp(
+            context,
+            link,
+            directory,
+            storages.get(0),
+            recovery::pollConfirmation,
+            alertAccessListener)
+        .start();
     new SuspensionPusher(context, link, directory).start();
-    new LossRecovery(context, link, routing.getRouter(), keyring, repair, store).start();
+    recovery.start();
     holder.start();
     directory.addChangeListener(
         new RosterNotifier(context, directory, listener)::onDirectoryChanged);
@@ -122,6 +133,11 @@ public final class StaffService {
     if (context.getConfig().role().isAttended() || table.findSignIn(deviceId) != null) {
       holder.signOut();
     }
+  }
+
+  /** Returns whether the boot is still asking the devices in reach for missed assignments. */
+  public boolean isBooting() {
+    return bootCheck.isPending();
   }
 
   /** Writes the assignments now, and passes null to {@code completion} once a copy is durable. */

@@ -1,14 +1,13 @@
 package org.guardmesh.core.service.staff;
 
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.guardmesh.core.crypto.Assignment;
 import org.guardmesh.core.crypto.AssignmentBody.Slot;
 import org.guardmesh.core.crypto.AssignmentTable;
@@ -39,8 +38,8 @@ final class SuspensionCatchUp {
   private static final long TIMEOUT_US = 2_000_000;
 
   /**
-   * The timeout of a device that a watermark lists as suspended. It covers several round trips
-   * through a choked cell, and stays within the alerts' deadline in case the suspension is lost.
+   * How long a device that a watermark lists as suspended tries to fetch. It covers several round
+   * trips through a choked cell.
    */
   private static final long LISTED_TIMEOUT_US = 4_500_000;
 
@@ -62,10 +61,11 @@ final class SuspensionCatchUp {
    * @param versionSum the sum of the versions of those that the sender has, or is fetching
    * @param latestDeviceId the device of the latest that it has, or 0
    * @param latestVersion the version of that suspension, or 0
-   * @param suspendedIds the devices that were suspended last, as far as the sender has heard
+   * @param suspendedVersions the versions of the last suspensions by device, as far as the sender
+   *     has heard
    */
   record Watermark(
-      long versionSum, int latestDeviceId, long latestVersion, List<Integer> suspendedIds)
+      long versionSum, int latestDeviceId, long latestVersion, Map<Integer, Long> suspendedVersions)
       implements Message {
     static final MessageType<Watermark> TYPE = new MessageType<>(93, Watermark::decode);
     static final int MAX_ID_COUNT = 4;
@@ -80,23 +80,34 @@ final class SuspensionCatchUp {
       writer.writeVarint(versionSum);
       writer.writeU16(latestDeviceId);
       writer.writeVarint(latestVersion);
-      suspendedIds.forEach(writer::writeU16);
+      suspendedVersions.forEach(
+          (deviceId, version) -> {
+            writer.writeU16(deviceId);
+            writer.writeVarint(version);
+          });
     }
 
     private static Watermark decode(WireReader reader) {
       long versionSum = reader.readVarint();
       int latestDeviceId = reader.readU16();
       long latestVersion = reader.readVarint();
-      List<Integer> suspendedIds = new ArrayList<>(0);
-      while (reader.getRemaining() > 0 && suspendedIds.size() < MAX_ID_COUNT) {
-        suspendedIds.add(reader.readU16());
+      Map<Integer, Long> suspendedVersions = new LinkedHashMap<>();
+      while (reader.getRemaining() > 0 && suspendedVersions.size() < MAX_ID_COUNT) {
+        suspendedVersions.put(reader.readU16(), reader.readVarint());
       }
-      return new Watermark(versionSum, latestDeviceId, latestVersion, suspendedIds);
+      return new Watermark(versionSum, latestDeviceId, latestVersion, suspendedVersions);
     }
 
-    /** Returns a sum that {@code table} reaches once it has the sender's suspensions too. */
-    long getRequiredSum(AssignmentTable table) {
-      long increase = latestVersion - table.getVersion(latestDeviceId, Slot.SUSPENSION);
+    /**
+     * Returns a sum that {@code table} of {@code deviceId} reaches once it has the sender's
+     * suspensions too.
+     */
+    long getRequiredSum(AssignmentTable table, int deviceId) {
+      long increase =
+          Math.max(
+              latestVersion - table.getVersion(latestDeviceId, Slot.SUSPENSION),
+              suspendedVersions.getOrDefault(deviceId, 0L)
+                  - table.getVersion(deviceId, Slot.SUSPENSION));
       return increase > 0
           ? Math.max(versionSum, table.getSuspensionVersionSum() + increase)
           : versionSum;
@@ -138,6 +149,8 @@ final class SuspensionCatchUp {
   private final Timer timeoutTimer;
 
   private final WatermarkFile watermarkFile;
+  private final ListedSuspension listedSuspension;
+  private final SuspensionBroadcaster broadcaster;
 
   /** The neighbors that have announced {@link #awaitedSum}. They may be waiting too. */
   private final PeerSelector selector = new PeerSelector();
@@ -149,10 +162,10 @@ final class SuspensionCatchUp {
   private long awaitedSum;
 
   /** The IDs in the watermarks above the table's sum, which this node's own watermark passes on. */
-  private final Set<Integer> announcedIds = new LinkedHashSet<>();
+  private final Map<Integer, Long> announcedIds = new LinkedHashMap<>();
 
   /** The first IDs of {@link #announcedIds}, and then of the table's suspended devices. */
-  private List<Integer> listedIds = List.of();
+  private Map<Integer, Long> listedIds = Map.of();
 
   /** The table's sum when {@link #listedIds} was computed. */
   private long listedSum;
@@ -171,6 +184,7 @@ final class SuspensionCatchUp {
       LinkLayer link,
       Directory directory,
       Storage storage,
+      LongPredicate confirmationPoller,
       Runnable alertAccessListener) {
     this.context = context;
     this.link = link;
@@ -180,7 +194,10 @@ final class SuspensionCatchUp {
     this.counters = context.getCounters(StaffCounter.class);
     this.fetchTimer = context.createTimer(this::sendFetch);
     this.timeoutTimer = context.createTimer(this::onTimeout);
-    this.watermarkFile = new WatermarkFile(storage);
+    this.watermarkFile = new WatermarkFile(storage, "staff-v1-awaited-");
+    this.listedSuspension =
+        new ListedSuspension(context, table, storage, confirmationPoller, this::updateState);
+    this.broadcaster = new SuspensionBroadcaster(context, link, directory);
     this.couldReadAlerts = directory.mayReadAlerts(context.getDeviceId());
   }
 
@@ -194,13 +211,18 @@ final class SuspensionCatchUp {
     if (watermarkFile.getVersionSum() > table.getSuspensionVersionSum()) {
       startWait(watermarkFile.getVersionSum());
     }
+    updateState();
   }
 
   private @Nullable Message createWatermark() {
     long versionSum = Math.max(awaitedSum, table.getSuspensionVersionSum());
     if (context.getNowUs() - timedOutUs < TIMED_OUT_ANNOUNCEMENT_US) {
       versionSum = Math.max(versionSum, timedOutSum);
+    } else if (awaitedSum == 0 && !announcedIds.isEmpty()) {
+      announcedIds.clear();
+      updateListedIds();
     }
+    broadcaster.onAlertMessage();
     Assignment latest = table.findLatestSuspension();
     if (latest != null) {
       return new Watermark(versionSum, latest.deviceId(), latest.version(), listedIds);
@@ -209,14 +231,18 @@ final class SuspensionCatchUp {
   }
 
   private void onWatermark(Neighbor sender, Watermark watermark) {
-    long versionSum = watermark.getRequiredSum(table);
+    long versionSum = watermark.getRequiredSum(table, context.getDeviceId());
     if (versionSum <= table.getSuspensionVersionSum()) {
       return;
     }
-    watermark.suspendedIds().forEach(this::onAnnouncedId);
+    watermark.suspendedVersions().forEach(this::onAnnouncedId);
+    long listedVersion = watermark.suspendedVersions().getOrDefault(context.getDeviceId(), 0L);
     boolean listsThisDevice =
-        watermark.suspendedIds().contains(context.getDeviceId())
-            && !directory.isSuspended(context.getDeviceId());
+        listedVersion > table.getVersion(context.getDeviceId(), Slot.SUSPENSION);
+    if (listsThisDevice) {
+      listedSuspension.awaitVersion(listedVersion);
+      updateState();
+    }
     if (versionSum == timedOutSum && !listsThisDevice) {
       return;
     }
@@ -236,23 +262,26 @@ final class SuspensionCatchUp {
     }
   }
 
-  private void onAnnouncedId(int deviceId) {
-    if (!directory.isSuspended(deviceId)
-        && announcedIds.size() < Watermark.MAX_ID_COUNT
-        && announcedIds.add(deviceId)) {
+  private void onAnnouncedId(int deviceId, long version) {
+    if (version
+            > Math.max(
+                table.getVersion(deviceId, Slot.SUSPENSION),
+                announcedIds.getOrDefault(deviceId, 0L))
+        && announcedIds.size() < Watermark.MAX_ID_COUNT) {
+      announcedIds.put(deviceId, version);
       updateListedIds();
     }
   }
 
   private void updateListedIds() {
     listedSum = table.getSuspensionVersionSum();
-    Stream<Integer> storedIds =
-        table.listSuspensions().stream().map(Assignment::deviceId).filter(directory::isSuspended);
-    listedIds =
-        Stream.concat(announcedIds.stream(), storedIds)
-            .distinct()
-            .limit(Watermark.MAX_ID_COUNT)
-            .collect(Collectors.toList());
+    listedIds = new LinkedHashMap<>(announcedIds);
+    for (Assignment suspension : table.listSuspensions()) {
+      if (directory.isSuspended(suspension.deviceId())
+          && listedIds.size() < Watermark.MAX_ID_COUNT) {
+        listedIds.merge(suspension.deviceId(), suspension.version(), Math::max);
+      }
+    }
   }
 
   /** A higher {@code versionSum} during a wait does not extend it. */
@@ -295,7 +324,9 @@ final class SuspensionCatchUp {
     } else if (listedSum != table.getSuspensionVersionSum()) {
       updateListedIds();
     }
-    directory.setAwaitingSuspensions(awaitedSum != 0 && context.getConfig().role() == Role.GUARD);
+    directory.setAwaitingSuspensions(
+        (awaitedSum != 0 || listedSuspension.isAwaited())
+            && context.getConfig().role() == Role.GUARD);
     boolean mayReadAlerts = directory.mayReadAlerts(context.getDeviceId());
     if (mayReadAlerts && !couldReadAlerts) {
       alertAccessListener.run();

@@ -11,17 +11,17 @@ import org.guardmesh.core.platform.Storage;
  * alerts that were stored during the wait. A failed operation only loses that protection.
  */
 final class WatermarkFile {
-  private static final String PREFIX = "staff-v1-awaited-";
-
+  private final String prefix;
   private final Storage storage;
   private final List<Long> versionSums = new ArrayList<>();
 
-  WatermarkFile(Storage storage) {
+  WatermarkFile(Storage storage, String prefix) {
+    this.prefix = prefix;
     this.storage = storage;
     try {
       for (String name : storage.listFiles()) {
-        if (name.matches(PREFIX + "[0-9]{1,18}")) {
-          versionSums.add(Long.parseLong(name.substring(PREFIX.length())));
+        if (name.matches(prefix + "[0-9]{1,18}")) {
+          versionSums.add(Long.parseLong(name.substring(prefix.length())));
         }
       }
     } catch (IOException failure) {
@@ -44,8 +44,8 @@ final class WatermarkFile {
     versionSums.clear();
     if (versionSum != 0) {
       versionSums.add(versionSum);
-      storage.append(PREFIX + versionSum, new byte[0], failure -> {});
+      storage.append(prefix + versionSum, new byte[0], failure -> {});
     }
-    obsoleteSums.forEach(stored -> storage.delete(PREFIX + stored, failure -> {}));
+    obsoleteSums.forEach(stored -> storage.delete(prefix + stored, failure -> {}));
   }
 }

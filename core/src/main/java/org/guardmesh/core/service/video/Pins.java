@@ -72,6 +72,7 @@ final class Pins {
     timer = context.createTimer(this::sendList);
     link.register(PinList.TYPE, (sender, copy) -> onCopy(copy));
     flooder.register(PinList.TYPE, (origin, copy, sender, cost, isFirstCopy) -> onCopy(copy));
+    file.setMergeListener(bytes -> setTable(PinTable.decode(bytes).merge(table)));
     byte[] stored = file.load();
     if (stored.length > 0) {
       setTable(PinTable.decode(stored));

@@ -216,6 +216,19 @@ final class AssignmentDurabilityTest {
   }
 
   @Test
+  void recoversAnIsolatedSignInAfterAReadErrorAtBoot() {
+    chain.setLinkAfter(1, false);
+    handheld.getDisk().setUnreadable(name -> name.startsWith("assignments-"));
+    handheld.restart();
+    chain.runForMs(3000);
+
+    handheld.getDisk().setUnreadable(name -> false);
+    chain.runForMs(3000);
+
+    assertThat(handheld.getDirectory().getIdentity(1).staffId()).isEqualTo("S1");
+  }
+
+  @Test
   void keepsASuspensionThatOnlyACorruptScreenKnows() throws Exception {
     chain.setLinkAfter(4, false);
     screen.getStaff().setSuspended(1, true);

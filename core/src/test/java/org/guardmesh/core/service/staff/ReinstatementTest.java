@@ -58,6 +58,31 @@ final class ReinstatementTest {
         .doesNotHaveDuplicates();
   }
 
+  @Test
+  void endsARunningFeedUntilItsClientPublishesAgain() throws Exception {
+    source.getSession().startPublishing("vp8");
+    publishKeyframe(0);
+
+    chain.getClient(SCREEN_ID).getStaff().setSuspended(3, true);
+    chain.runForMs(200);
+
+    assertThat(source.getSessions().isPublishing()).isFalse();
+    StaffedChain.assertRefused("suspended", () -> publishKeyframe(1));
+    chain.getClient(SCREEN_ID).getStaff().setSuspended(3, false);
+    chain.runForMs(200);
+    StaffedChain.assertRefused("not_publishing", () -> publishKeyframe(2));
+    source.getSession().startPublishing("vp8");
+    publishKeyframe(3);
+  }
+
+  private void publishKeyframe(int number) throws RefusedException {
+    source
+        .getSession()
+        .publishFrame(
+            new VideoFrame(
+                number, 0, VideoFrame.NO_REFERENCE, source.getDevice().getTimeUs(), new byte[100]));
+  }
+
   private void advanceAfterFrame(int number) throws RefusedException {
     if (number == SUSPENSION_FRAME || number == SUSPENSION_FRAME + 2) {
       chain.getClient(SCREEN_ID).getStaff().setSuspended(4, number == SUSPENSION_FRAME);

@@ -3,7 +3,10 @@ package org.guardmesh.core.service.staff;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.guardmesh.core.testing.StaffedChain.SCREEN_ID;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import org.guardmesh.core.api.session.SessionListener;
 import org.guardmesh.core.crypto.AssignmentTable;
 import org.guardmesh.core.crypto.Person;
 import org.guardmesh.core.platform.Medium;
@@ -144,7 +147,7 @@ final class SuspensionCatchUpTest {
   }
 
   @Test
-  void waitsLongerThanItsNeighborsIfTheirWatermarksListIt() throws Exception {
+  void learnsOfItsSuspensionOverAOneWayLink() throws Exception {
     SessionClient first = chain.getClient(4);
     chain.setLinkAfter(4, false);
     screen.getStaff().setSuspended(1, true);
@@ -160,12 +163,13 @@ final class SuspensionCatchUpTest {
     assertThat(readAlerts(chain.getClient(2))).hasSize(1);
     assertThat(readAlerts(chain.getClient(3))).isEmpty();
     assertThat(readAlerts(handheld)).isEmpty();
-    chain.runForMs(600);
-    assertThat(readAlerts(handheld)).hasSize(1);
+    chain.runForMs(20_000);
+    assertThat(readAlerts(handheld)).isEmpty();
+    assertThat(handheld.getDirectory().isSuspended(1)).isTrue();
   }
 
   @Test
-  void waitsAgainAfterATimeoutEvenIfItsNeighborsHaveTimedOut() throws Exception {
+  void showsNoAlertAfterItsNeighborsHaveTimedOut() throws Exception {
     chain.setLinkAfter(4, false);
     screen.getStaff().setSuspended(1, true);
     chain.runForMs(10_000);
@@ -177,14 +181,20 @@ final class SuspensionCatchUpTest {
             chain.getClient(4).getDevice(),
             TestNetwork.Link.CLEAN);
     screen.getNode().getAlerts().submitAlert(AlertApi.Draft.ofText("First", false));
-    chain.runForMs(30_000);
-    assertThat(readAlerts(handheld)).hasSize(1);
-
-    screen.getNode().getAlerts().submitAlert(AlertApi.Draft.ofText("Second", false));
     chain.runForMs(100);
+    chain.setLinkAfter(4, false);
+    chain.runForMs(30_000);
 
-    assertThat(readAlerts(chain.getClient(2))).hasSize(2);
+    assertThat(handheld.getDirectory().isSuspended(1)).isFalse();
+    assertThat(readAlerts(chain.getClient(2))).hasSize(1);
     assertThat(readAlerts(handheld)).isEmpty();
+
+    // The suspension is lost with the only disk that has it.
+    screen.getDevice().getFiles().clear();
+    screen.restart();
+    chain.setLinkAfter(4, true);
+    chain.runForMs(80_000);
+    assertThat(readAlerts(handheld)).hasSize(1);
   }
 
   @Test
@@ -236,8 +246,8 @@ final class SuspensionCatchUpTest {
     handheld.restart();
 
     assertThat(readAlerts(handheld)).isEmpty();
-    chain.runForMs(2100);
-    assertThat(readAlerts(handheld)).hasSize(1);
+    chain.runForMs(20_000);
+    assertThat(readAlerts(handheld)).isEmpty();
   }
 
   @Test
@@ -285,10 +295,40 @@ final class SuspensionCatchUpTest {
     AssignmentTable table = handheld.getDirectory().getAssignments();
     long version = table.getSuspensionVersionSum();
 
-    assertThat(new Watermark(version - 5, 1, version - 5, List.of()).getRequiredSum(table))
+    assertThat(new Watermark(version - 5, 1, version - 5, Map.of()).getRequiredSum(table, 1))
         .isEqualTo(2 * version - 5);
-    assertThat(new Watermark(version - 5, 3, version - 5, List.of()).getRequiredSum(table))
+    assertThat(new Watermark(version - 5, 3, version - 5, Map.of()).getRequiredSum(table, 1))
         .isLessThan(version);
+    assertThat(new Watermark(version, 3, version, Map.of(1, 5L)).getRequiredSum(table, 1))
+        .isEqualTo(version + 5);
+  }
+
+  @Test
+  void deliversNoAlertToASubscriberBeforeTheKeyCheckEnds() throws Exception {
+    sendAlerts();
+    chain.runForMs(2000);
+    handheld.getDevice().crash();
+    screen.getStaff().setSuspended(1, true);
+    chain.getNetwork().runForMs(5000);
+    List<AlertApi.Entry> delivered = new ArrayList<>();
+
+    handheld.restart();
+    handheld
+        .getSessions()
+        .open(
+            new SessionListener() {
+              @Override
+              public void onAlerts(List<AlertApi.Entry> entries, String cursor, boolean isCurrent) {
+                delivered.addAll(entries);
+              }
+            })
+        .subscribeAlerts("");
+    chain.runForMs(1000);
+
+    assertThat(delivered).isEmpty();
+    screen.getStaff().setSuspended(1, false);
+    chain.runForMs(3000);
+    assertThat(delivered).hasSize(ALERT_COUNT);
   }
 
   private void sendAlerts() throws RefusedException {

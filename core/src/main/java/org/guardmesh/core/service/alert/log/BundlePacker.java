@@ -24,7 +24,7 @@ public final class BundlePacker {
   /**
    * The suspension watermark must share the records' datagram, or it could be lost without them.
    */
-  private static final int PREAMBLE_BYTES = 32;
+  private static final int PREAMBLE_BYTES = 56;
 
   private final AlertLog log;
   private final ChainTable chains;
