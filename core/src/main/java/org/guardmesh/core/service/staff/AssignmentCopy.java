@@ -34,7 +34,6 @@ final class AssignmentCopy {
   private static final String HOLDER_PREFIX = "staff-v1-holder-";
 
   private final int deviceId;
-  private final Storage storage;
   private final Directory directory;
   private final Counters<StaffCounter> counters;
   private final SnapshotFile snapshot;
@@ -57,7 +56,6 @@ final class AssignmentCopy {
   /** Merges the stored assignments into {@code directory} and {@code history}. */
   AssignmentCopy(NodeContext context, Storage storage, Directory directory, SignInHistory history) {
     this.deviceId = context.getDeviceId();
-    this.storage = storage;
     this.directory = directory;
     this.counters = context.getCounters(StaffCounter.class);
     List<String> names;
