@@ -107,6 +107,19 @@ class ReleaseArchiveIT {
         .contains("Address=10.46.0.1/15");
   }
 
+  @Test
+  void runsOnlyANodeWithAPhoneWithoutTheOptimizingCompiler() throws Exception {
+    String script =
+        """
+        echo "$0" >compiler.conf
+        export GUARDMESH_JAVA_OPTS='-XX:+PrintFlagsFinal -version'
+        ./guardmesh node --config compiler.conf | grep TieredStopAtLevel
+        """;
+
+    assertThat(runCommand("bash", "-ec", script, "phone_interface = usb0")).contains("= 1 ");
+    assertThat(runCommand("bash", "-ec", script, "# phone_interface = usb0")).contains("= 4 ");
+  }
+
   private static void assertLaterStartUsesClassArchive(String config) throws Exception {
     // Java 17 archives no class whose jar has a space in its path, so the test runs a copy.
     // This sleep command replaces the launcher's delay by a wait for the first node's exit.
