@@ -16,16 +16,21 @@ final class AlertCursorFile {
 
   private AlertCursorFile() {}
 
-  /** Returns an empty cursor if the file is unreadable, or its segment has been moved away. */
+  /**
+   * Returns an empty cursor if the file is unreadable, or its segment is gone or shorter, as in a
+   * copy of a running recorder.
+   */
   static String readCursor(Path directory) {
     try {
       String[] fields =
           Files.readString(directory.resolve(FILE_NAME), StandardCharsets.ISO_8859_1)
               .split("\n", -1);
-      return fields.length == 3 && Files.isRegularFile(directory.resolve(fields[0]))
+      // Release 0.5.0 wrote no size.
+      long expectedBytes = fields.length == 4 ? Long.parseLong(fields[2]) : 0;
+      return fields.length >= 3 && Files.size(directory.resolve(fields[0])) >= expectedBytes
           ? fields[1]
           : "";
-    } catch (IOException | InvalidPathException unreadable) {
+    } catch (IOException | InvalidPathException | NumberFormatException unreadable) {
       return "";
     }
   }
@@ -33,7 +38,8 @@ final class AlertCursorFile {
   /** {@code segment} is the recording's newest. */
   static void writeCursor(Path segment, String cursor) throws IOException {
     Path temporary = segment.resolveSibling(FILE_NAME + ".new");
-    Files.writeString(temporary, segment.getFileName() + "\n" + cursor + "\n");
+    Files.writeString(
+        temporary, segment.getFileName() + "\n" + cursor + "\n" + Files.size(segment) + "\n");
     Files.move(temporary, segment.resolveSibling(FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
   }
 }

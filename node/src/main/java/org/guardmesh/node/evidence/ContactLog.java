@@ -1,7 +1,9 @@
 package org.guardmesh.node.evidence;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.guardmesh.core.crypto.Directory;
 import org.guardmesh.core.crypto.Identity;
 import org.guardmesh.core.crypto.Member;
@@ -24,12 +26,16 @@ final class ContactLog {
   private final Map<Integer, Outage> outages = new HashMap<>();
   private final Map<Integer, Identity> holders = new HashMap<>();
 
+  /** The devices that have ever reported. A first report is stored as an outage without a start. */
+  private final Set<Integer> knownDevices = new HashSet<>();
+
   ContactLog(
       NodeContext context, PresenceService presence, Directory directory, Recording recording) {
     this.context = context;
     this.presence = presence;
     this.directory = directory;
     this.recording = recording;
+    presence.getContacts().forEach(contact -> knownDevices.add(contact.deviceId()));
   }
 
   void recordChanges() {
@@ -37,6 +43,9 @@ final class ContactLog {
     for (PresenceService.Contact contact : presence.getContacts()) {
       int device = contact.deviceId();
       Identity holder = directory.getIdentity(device);
+      if (knownDevices.add(device) && contact.isInContact() && !outages.containsKey(device)) {
+        recording.addOutage(device, 0, nowMs, holder, "");
+      }
       if (!holder.equals(holders.put(device, holder))) {
         recording.addHolder(device);
       }

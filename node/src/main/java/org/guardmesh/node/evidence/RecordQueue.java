@@ -180,7 +180,10 @@ final class RecordQueue {
                     removalListener.run();
                   }
                 });
-          } catch (IOException exception) {
+          } catch (IOException | RuntimeException failure) {
+            // An unreported failure would stop the queue for good.
+            IOException exception =
+                failure instanceof IOException cause ? cause : new IOException(failure);
             loop.execute(
                 () -> {
                   onFailed(batch, exception);

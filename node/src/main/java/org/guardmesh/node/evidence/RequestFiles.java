@@ -1,6 +1,7 @@
 package org.guardmesh.node.evidence;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -92,6 +93,8 @@ public final class RequestFiles {
   static List<Path> listFiles(Path recording) throws IOException {
     try (Stream<Path> files = Files.list(resolveDirectory(recording))) {
       return files.filter(file -> file.toString().endsWith(SUFFIX)).toList();
+    } catch (UncheckedIOException exception) {
+      throw exception.getCause();
     }
   }
 

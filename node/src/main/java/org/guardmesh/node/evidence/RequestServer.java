@@ -49,8 +49,11 @@ final class RequestServer implements AutoCloseable {
       isPolling = true;
       diskThread.execute(
           () -> {
-            readNewFiles();
-            loop.execute(() -> isPolling = false);
+            try {
+              readNewFiles();
+            } finally {
+              loop.execute(() -> isPolling = false);
+            }
           });
     }
   }

@@ -4,6 +4,7 @@ import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
@@ -52,6 +53,8 @@ public final class Segments {
           .map(name -> Integer.valueOf(name.substring(0, INDEX_DIGITS)))
           .sorted()
           .toList();
+    } catch (UncheckedIOException exception) {
+      throw exception.getCause();
     }
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -103,5 +104,20 @@ class AlertCopierTest extends RecordingTestBase {
     deliverPages(2 * PAGE_SIZE);
     flushQueue();
     assertThat(closeAndListIds()).contains("1-a-0", "1-a-99");
+  }
+
+  @Test
+  void cursorIsIgnoredIfItsSegmentWasCopiedBeforeItsAlerts() throws Exception {
+    flushQueue();
+    Path segment = Segments.resolveSegment(getRecording(), 1);
+    byte[] earlierCopy = Files.readAllBytes(segment);
+    deliverPages(PAGE_SIZE);
+    flushQueue();
+    closeAndListIds();
+    assertThat(AlertCursorFile.readCursor(getRecording())).isEqualTo("50");
+
+    Files.write(segment, earlierCopy);
+
+    assertThat(AlertCursorFile.readCursor(getRecording())).isEmpty();
   }
 }

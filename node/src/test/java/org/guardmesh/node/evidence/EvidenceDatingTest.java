@@ -139,4 +139,43 @@ class EvidenceDatingTest extends ScriptedRecordingTestBase {
 
     assertThat(exportRows(selectPeriod(45_000, 55_000), "alert")).hasSize(1);
   }
+
+  @Test
+  void alertOfADeviceThatWasNeverHeardMayBeAsOldAsTheRecording() throws IOException {
+    addEmergency(3_610_000, 200_000);
+    addFirstContact(203_000, 1);
+    writeSegment(204_000);
+
+    assertThat(exportRows(selectPeriod(5000, 15_000), "alert")).hasSize(1);
+    assertThat(summarizeAll().outages()).isEmpty();
+  }
+
+  @Test
+  void newRecorderDatesTheAlertOfAnEarlierDay() throws IOException {
+    addEmergency(-90_000_000, 2000);
+    writeSegment(3000);
+
+    assertThat(summarizeAll().incidents().get(0).raisedMs()).isEqualTo(ORIGIN_MS - 90_000_000);
+  }
+
+  @Test
+  void oneEqualFrameOfALaterFeedDatesNoClip() throws IOException {
+    addLiveFrame(29_900, createVideo(10, 11).get(0));
+    addLiveVideo(30_000);
+    addClip(40_000, new ClipId(5, 0), 1000, 100);
+    writeSegment(41_000);
+
+    assertThat(exportRows(selectPeriod(0, 10_000), "video"))
+        .containsExactly("1100-4000 30 frames, vp8");
+  }
+
+  @Test
+  void speechIsExportedOnceAfterARestartWithAnotherClock() throws IOException {
+    addSpeech(5000, 1, "north");
+    addSpeechClip(20_000, 7000);
+    writeSegment(21_000);
+
+    assertThat(exportRows(ExportSelection.ALL, "voice"))
+        .containsExactly("5000-5000 1 frames, opus");
+  }
 }

@@ -125,4 +125,27 @@ class ExportCompletenessTest extends ScriptedRecordingTestBase {
 
     assertThat(exportTimeline(ExportSelection.ALL)).contains("30 frames, vp8", "format version 7");
   }
+
+  @Test
+  void refusalOfAnEarlierUploadedFeedIsNoGap() throws IOException {
+    addLiveVideo(1000);
+    addNote(RecordType.NO_VIDEO, 5000, 1, "unreachable");
+    addClip(20_000, new ClipId(5, 0), 1000, 0);
+    addBacklog(21_000, 1, 0);
+    addEmergency(400_000, 400_000);
+    addLiveVideo(401_000);
+    writeSegment(404_000);
+
+    assertThat(exportRows(INCIDENT, "gap")).isEmpty();
+  }
+
+  @Test
+  void unreadableSegmentIsAGap() throws IOException {
+    Files.createDirectories(Segments.resolveSegment(getRecording(), 1));
+    addLiveVideo(1000);
+    writeSegment(4000);
+
+    assertThat(exportTimeline(ExportSelection.ALL))
+        .contains("30 frames, vp8", "00000001.gmev is unreadable");
+  }
 }

@@ -109,6 +109,17 @@ class ExportVerificationTest extends RecordingTestBase {
   }
 
   @Test
+  void guardsCredentialsOrADamagedPathLeaveTheExportUnsigned() throws IOException {
+    authority.enroll(List.of(new Member(2, "Guard", Role.GUARD, new Position(0, 0), List.of())));
+    Files.write(directory.resolve("credentials.bin"), authority.issueCredentials(2).encode());
+    exportTimeline(ExportSelection.ALL);
+    assertThat(output.resolve(ExportManifest.SIGNATURE_FILE_NAME)).doesNotExist();
+
+    Files.write(getRecording().resolve(Segments.CREDENTIALS_PATH_FILE_NAME), new byte[] {-1});
+    assertThat(exportTimeline(ExportSelection.ALL)).contains("5 frames");
+  }
+
+  @Test
   void fileManagersFilesAreNotChangedEvidence() throws IOException {
     exportSigned();
     Files.write(output.resolve(".DS_Store"), EDITED);

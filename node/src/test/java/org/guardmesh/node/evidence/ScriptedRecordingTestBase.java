@@ -8,6 +8,7 @@ import org.guardmesh.core.service.footage.Backlog;
 import org.guardmesh.core.service.footage.ClipFrame;
 import org.guardmesh.core.service.footage.ClipId;
 import org.guardmesh.core.service.footage.ClipManifest;
+import org.guardmesh.core.service.footage.Hashes;
 import org.guardmesh.core.wire.WireWriter;
 import org.guardmesh.node.config.RecorderSettings;
 import org.guardmesh.node.evidence.EvidenceRecord.RecordType;
@@ -126,14 +127,7 @@ abstract class ScriptedRecordingTestBase extends RecordingTestBase {
   void addLiveVideo(int startMs) {
     addHolder(startMs, 1);
     for (EvidenceRecord frame : createClipFrames(startMs)) {
-      addRecord(
-          RecordType.VIDEO,
-          frame.clockUs() / 1000,
-          1,
-          frame.number(),
-          frame.reference(),
-          frame.payload(),
-          frame.texts().get(0));
+      addLiveFrame(frame.clockUs() / 1000, frame);
     }
   }
 
@@ -178,5 +172,41 @@ abstract class ScriptedRecordingTestBase extends RecordingTestBase {
 
   List<String> exportRows(ExportSelection selection, String event) throws IOException {
     return listRows(exportTimeline(selection), event);
+  }
+
+  void addFirstContact(long timeMs, int device) {
+    addRecord(
+        RecordType.CONTACT,
+        timeMs,
+        device,
+        0,
+        ORIGIN_MS + timeMs,
+        createOutage(0, device, 0, 0).payload(),
+        "");
+  }
+
+  void addLiveFrame(long timeMs, EvidenceRecord frame) {
+    addRecord(
+        frame.type(),
+        timeMs,
+        1,
+        frame.number(),
+        frame.reference(),
+        frame.payload(),
+        frame.texts().get(0));
+  }
+
+  /** Uploads, after a restart, the frame that {@link #addSpeech} adds for device 1. */
+  void addSpeechClip(long timeMs, long estimatedMs) {
+    ClipFrame frame =
+        new ClipFrame(
+            ClipFrame.Kind.VOICE, 0, -1, 0, "north", 2, Hashes.hashFrame(1, 0, new byte[] {8, 1}));
+    addRecord(
+        RecordType.CLIP,
+        timeMs,
+        1,
+        1000 * (timeMs - estimatedMs),
+        0,
+        new ClipManifest(new ClipId(5, 0), 0, holder, false, List.of(frame)).encode());
   }
 }

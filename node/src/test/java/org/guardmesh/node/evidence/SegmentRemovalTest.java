@@ -12,12 +12,14 @@ import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.service.footage.ClipFrame;
 import org.guardmesh.core.service.footage.ClipId;
 import org.guardmesh.core.service.footage.ClipManifest;
+import org.guardmesh.core.service.footage.RecorderStatus;
 import org.guardmesh.node.config.RecorderSettings;
 import org.guardmesh.node.evidence.EvidenceRecord.RecordType;
 import org.guardmesh.node.evidence.export.ExportSelection;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -89,5 +91,16 @@ class SegmentRemovalTest extends RecordingTestBase {
     Files.move(Segments.resolveSegment(getRecording(), 1), directory.resolve("archived"));
     writeRun(0, frames);
     assertThat(Segments.listIndexes(getRecording())).containsExactly(2);
+  }
+
+  @Test
+  @Timeout(60)
+  void uncheckedFailureOfAWriteDoesNotStopTheQueue() throws InterruptedException {
+    // A record without a type fails in the disk thread.
+    queue.flush(new EvidenceRecord(null, 0, 0, 0, 0, 0, List.of(), new byte[0]));
+    tasks.take().run();
+    assertThat(queue.getStatus().state()).isEqualTo(RecorderStatus.State.DISK_ERROR);
+
+    assertThat(storeClip(frames)).isTrue();
   }
 }

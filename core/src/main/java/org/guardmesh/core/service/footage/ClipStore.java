@@ -9,6 +9,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.NodeContext;
@@ -19,6 +21,12 @@ import org.jspecify.annotations.Nullable;
 final class ClipStore {
   /** Bounds the memory and the start time. It is over 11 hours of continuous footage. */
   private static final int MAX_CLIP_COUNT = 8192;
+
+  /** An empty file with a clip's name, this suffix and a recorder's ID stores its receipt. */
+  private static final String RECEIPT_SUFFIX = ".receipt-";
+
+  private static final Pattern RECEIPT_FILE_NAME =
+      Pattern.compile("(.+)" + Pattern.quote(RECEIPT_SUFFIX) + "(\\d{1,5})");
 
   private final NodeContext context;
   private final long bootId;
@@ -61,6 +69,35 @@ final class ClipStore {
         });
     found.sort(Comparator.comparingLong(clip -> clip.sequence));
     found.forEach(this::addClip);
+    fileSizes.keySet().forEach(this::restoreReceipt);
+  }
+
+  private void restoreReceipt(String fileName) {
+    Matcher matcher = RECEIPT_FILE_NAME.matcher(fileName);
+    StoredClip named = matcher.matches() ? StoredClip.parseFileName(matcher.group(1)) : null;
+    StoredClip clip = named == null ? null : clips.get(named.id);
+    if (clip != null) {
+      clip.receiptSigners.add(Integer.valueOf(matcher.group(2)));
+      clip.storedSigners.addAll(clip.receiptSigners);
+    } else if (named != null) {
+      storage.delete(fileName);
+    }
+  }
+
+  /** Stores the receipts of a clip that awaits another recorder. Another call retries a failure. */
+  void storeReceipts(StoredClip clip) {
+    for (Integer signer : clip.receiptSigners) {
+      if (clip.storedSigners.add(signer)) {
+        storage.append(
+            clip.getFileName() + RECEIPT_SUFFIX + signer,
+            new byte[0],
+            failure -> {
+              if (failure != null) {
+                clip.storedSigners.remove(signer);
+              }
+            });
+      }
+    }
   }
 
   /** Returns the live collection of clips, from oldest to newest. */
@@ -227,6 +264,8 @@ final class ClipStore {
     clips.remove(clip.id);
     byteCount -= clip.byteCount;
     storage.delete(clip.getFileName());
+    clip.storedSigners.forEach(
+        signer -> storage.delete(clip.getFileName() + RECEIPT_SUFFIX + signer));
     if (clip.isEmergency) {
       storage.delete(clip.getFileName() + StoredClip.EMERGENCY_SUFFIX);
     }

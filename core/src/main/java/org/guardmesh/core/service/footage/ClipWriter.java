@@ -133,6 +133,11 @@ final class ClipWriter {
     return pending.stream().anyMatch(PendingFrame::isEmergencySpeech);
   }
 
+  /** Returns the size of the frames that wait in memory for free space. */
+  int getBlockedBytes() {
+    return diskFull == null ? 0 : pendingBytes;
+  }
+
   boolean hasPendingFrames() {
     return !pending.isEmpty();
   }

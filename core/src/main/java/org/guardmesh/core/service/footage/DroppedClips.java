@@ -22,6 +22,14 @@ final class DroppedClips {
   private final Map<Long, Span> spansByBoot = new LruMap<>(MAX_BOOT_COUNT);
 
   private boolean mayHaveEmergencySpeech;
+  private boolean hasChanged;
+
+  /** Returns whether a clip was added since the last call. */
+  boolean pollChange() {
+    boolean hadChanged = hasChanged;
+    hasChanged = false;
+    return hadChanged;
+  }
 
   boolean mayHaveEmergencySpeech() {
     return mayHaveEmergencySpeech;
@@ -29,6 +37,7 @@ final class DroppedClips {
 
   /** The times are on this boot's clock. */
   void addClip(ClipId id, long startUs, long endUs, boolean mayBeEmergencySpeech) {
+    hasChanged = true;
     mayHaveEmergencySpeech |= mayBeEmergencySpeech;
     spansByBoot.merge(id.bootId(), new Span(id.index(), id.index(), startUs, endUs), Span::merge);
   }

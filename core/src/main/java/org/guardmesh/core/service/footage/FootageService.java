@@ -127,8 +127,8 @@ public final class FootageService implements CaptureListener {
   public Status getStatus() {
     List<StoredClip> awaiting = uploader.listAwaitingUpload();
     return new Status(
-        awaiting.size(),
-        awaiting.stream().mapToLong(clip -> clip.byteCount).sum(),
+        awaiting.size() + (writer.getBlockedBytes() > 0 ? 1 : 0),
+        awaiting.stream().mapToLong(clip -> clip.byteCount).sum() + writer.getBlockedBytes(),
         clips.getCapacityBytes(),
         context.getCounters(FootageCounter.class).get(FootageCounter.FOOTAGE_CLIPS_EVICTED),
         writer.getError());

@@ -37,8 +37,11 @@ final class StoredClip {
   final long startWallMs;
   final boolean isPhoto;
 
-  /** The recorders that have signed for the clip since this boot. */
+  /** The recorders that have signed for the clip. */
   final Set<Integer> receiptSigners = new HashSet<>();
+
+  /** The signers whose receipt file is synced or being written. */
+  final Set<Integer> storedSigners = new HashSet<>();
 
   long endUs;
   long byteCount;

@@ -27,6 +27,9 @@ final class Uploader {
   private static final long MAX_RETRY_INTERVAL_US = 16_000_000;
   private static final long REJECTION_BACKOFF_US = 600_000_000;
 
+  /** No recorder acknowledges a backlog, so one that reports a drop is repeated. */
+  private static final int DROP_REPORT_COUNT = 8;
+
   /** Clips that are further apart are reported as separate ranges. */
   private static final long MAX_PAUSE_US = 2_000_000;
 
@@ -55,6 +58,8 @@ final class Uploader {
   private final Counters<FootageCounter> counters;
   private final Timer timer;
   private final Map<Integer, Schedule> schedules = new HashMap<>();
+  private int remainingDropReportCount;
+  private long dropReportDueUs = Long.MIN_VALUE;
 
   Uploader(
       NodeContext context,
@@ -156,11 +161,28 @@ final class Uploader {
         }
       }
     }
+    store.getClips().forEach(store::storeReceipts);
     recorders.updateMarkers(!store.getClips().isEmpty() || writer.hasPendingFrames());
     targets.forEach(recorder -> offerNextClip(recorder, nowUs));
-    if (!store.getClips().isEmpty()) {
+    boolean hasUnreportedDrops = reportDrops(targets, nowUs);
+    if (!store.getClips().isEmpty() || writer.hasPendingFrames() || hasUnreportedDrops) {
       startPolling();
     }
+  }
+
+  /** Sends the backlog after a drop even if no clip is left to offer. Returns true until done. */
+  private boolean reportDrops(List<Integer> targets, long nowUs) {
+    if (store.getDroppedClips().pollChange()) {
+      remainingDropReportCount = DROP_REPORT_COUNT;
+    }
+    if (remainingDropReportCount > 0
+        && nowUs >= dropReportDueUs
+        && targets.stream().anyMatch(channel::isReachable)) {
+      remainingDropReportCount--;
+      dropReportDueUs = nowUs + MAX_RETRY_INTERVAL_US;
+      targets.forEach(recorder -> sendBacklog(recorder, null, true));
+    }
+    return remainingDropReportCount > 0;
   }
 
   private void offerNextClip(int recorder, long nowUs) {

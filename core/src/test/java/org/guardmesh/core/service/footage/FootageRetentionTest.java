@@ -228,4 +228,34 @@ class FootageRetentionTest extends FootageTestBase {
         .extracting(Backlog.Range::clipCount)
         .containsExactly(2);
   }
+
+  @Test
+  void clipThatOneRecorderHasIsEvictedFirstAfterARestart() throws RefusedException {
+    bootIsolatedCamera(20);
+    secondRecorder.boot();
+    network.runForMs(3000);
+    secondRecorder.device.crash();
+    String id = raiseEmergency();
+    captureForS(18);
+    resolveAlert(id);
+    setCameraLink(TestNetwork.Link.CLEAN);
+    network.runForMs(90_000);
+    bootIsolatedCamera(20);
+    captureForS(10);
+    setCameraLink(TestNetwork.Link.CLEAN);
+    network.runForMs(90_000);
+
+    assertComplete(recorder);
+  }
+
+  @Test
+  void framesThatAFullDiskHoldsOrDropsAreReportedWithoutAnyClip() {
+    camera.diskBytes = -(24 << 20);
+    captureForS(45);
+    network.runForMs(20_250);
+
+    assertThat(camera.footage.getStatus().clipCount()).isPositive();
+    assertThat(recorder.backlogs)
+        .anyMatch(backlog -> !backlog.droppedRanges().isEmpty() && !backlog.ranges().isEmpty());
+  }
 }

@@ -23,6 +23,9 @@ final class AlertSelector {
   /** A sender's time that is earlier than this is taken for a step of its clock. */
   private static final long MAX_DELIVERY_DELAY_MS = 86_400_000;
 
+  /** The same for a log that a recorder reads for the first time. Retention counts running time. */
+  private static final long MAX_RETAINED_AGE_MS = 365 * MAX_DELIVERY_DELAY_MS;
+
   /** The longest delay that leaves no outage: roll call's 32 s, and the delivery after a return. */
   static final long MAX_UNNOTICED_DELAY_MS = 40_000;
 
@@ -50,11 +53,16 @@ final class AlertSelector {
   /** Unless the sender's clock was measured on both sides, the earliest plausible time counts. */
   private DatedAlert dateAlert(RecordedAlert alert) {
     long receivedMs = Objects.requireNonNull(index.arrivalsMs.get(alert.id()));
+    // Nothing bounds the age of what waited for a new recorder, or for its sender's first contact.
+    boolean isAgeUnbounded =
+        receivedMs <= index.getStartMs() + MAX_UNNOTICED_DELAY_MS
+            || index.contacts.isNearFirstContact(alert.sender(), receivedMs);
+    long oldestMs = receivedMs - (isAgeUnbounded ? MAX_RETAINED_AGE_MS : MAX_DELIVERY_DELAY_MS);
     ClockErrors clockErrors = index.getUploads(alert.sender()).clockErrors;
     List<Long> estimatesMs =
         clockErrors.listErrorsMs(receivedMs).stream()
             .map(errorMs -> alert.createdAtMs() + errorMs)
-            .filter(createdMs -> isPlausible(createdMs, receivedMs))
+            .filter(createdMs -> isPlausible(createdMs, oldestMs, receivedMs))
             .toList();
     for (long createdMs : estimatesMs) {
       if (clockErrors.isSteady(
@@ -75,8 +83,11 @@ final class AlertSelector {
         Stream.concat(
                 estimatesMs.stream(),
                 Stream.of(
-                    estimatesMs.isEmpty() && isPlausible(uncorrectedMs, receivedMs)
+                    estimatesMs.isEmpty() && isPlausible(uncorrectedMs, oldestMs, receivedMs)
                         ? uncorrectedMs
+                        : null,
+                    index.contacts.isNearFirstContact(alert.sender(), receivedMs)
+                        ? index.getStartMs()
                         : null,
                     index.contacts.findOutageStartMs(alert.sender(), receivedMs)))
             .filter(Objects::nonNull)
@@ -89,9 +100,8 @@ final class AlertSelector {
     return receivedMs + alert.createdAtMs() - alert.receivedAtMs();
   }
 
-  private static boolean isPlausible(long createdMs, long receivedMs) {
-    return createdMs > receivedMs - MAX_DELIVERY_DELAY_MS
-        && createdMs < receivedMs + CLOCK_TOLERANCE_MS;
+  private static boolean isPlausible(long createdMs, long oldestMs, long receivedMs) {
+    return createdMs > oldestMs && createdMs < receivedMs + CLOCK_TOLERANCE_MS;
   }
 
   /** Returns {@code selection} with the period and the sender of its alert, if it names one. */

@@ -1,6 +1,7 @@
 package org.guardmesh.node.evidence.export;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -34,8 +35,15 @@ final class ContactHistory {
       String position) {}
 
   private final Map<Integer, List<Outage>> outagesByDevice = new TreeMap<>();
+  private final Map<Integer, Long> firstContactsMs = new HashMap<>();
 
   void addRecord(EvidenceRecord record, long timeMs) {
+    if (record.number() == 0 && record.reference() != 0) {
+      firstContactsMs.put(record.device(), timeMs);
+      if (!outagesByDevice.containsKey(record.device())) {
+        return;
+      }
+    }
     long offsetMs = timeMs - record.wallTimeMs();
     List<Outage> outages =
         outagesByDevice.computeIfAbsent(record.device(), unused -> new ArrayList<>());
@@ -96,5 +104,11 @@ final class ContactHistory {
         .map(Outage::startMs)
         .findFirst()
         .orElse(null);
+  }
+
+  /** Returns whether {@code device} reported for the first time at about {@code timeMs}. */
+  boolean isNearFirstContact(int device, long timeMs) {
+    Long firstMs = firstContactsMs.get(device);
+    return firstMs != null && Math.abs(timeMs - firstMs) <= AlertSelector.MAX_UNNOTICED_DELAY_MS;
   }
 }

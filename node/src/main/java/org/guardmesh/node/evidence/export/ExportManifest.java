@@ -1,6 +1,7 @@
 package org.guardmesh.node.evidence.export;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -150,6 +151,8 @@ public final class ExportManifest {
   static List<Path> listFiles(Path directory) throws IOException {
     try (Stream<Path> files = Files.list(directory)) {
       return files.sorted().toList();
+    } catch (UncheckedIOException exception) {
+      throw exception.getCause();
     }
   }
 }

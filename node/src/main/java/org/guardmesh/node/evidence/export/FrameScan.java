@@ -113,7 +113,9 @@ final class FrameScan implements Segments.Visitor {
               .values()
               .forEach(source -> source.notes.add(new VideoSplitter.Note(previousUs, null, null)));
       case NO_VIDEO, FEED_END -> {
-        if (selection.includesDevice(device) && timeUs / 1000 - MARGIN_MS <= selection.toMs()) {
+        if (selection.includesDevice(device)
+            && timeUs / 1000 - MARGIN_MS <= selection.toMs()
+            && !isAccountedFor(record, timeUs)) {
           getSource(device)
               .notes
               .add(
@@ -133,6 +135,15 @@ final class FrameScan implements Segments.Visitor {
   @Override
   public void onDamage(String description) {
     clock.onDamage();
+  }
+
+  /**
+   * The clips that end an early refusal are not read, and a later backlog lists any missing one.
+   */
+  private boolean isAccountedFor(EvidenceRecord note, long timeUs) {
+    return note.type() == EvidenceRecord.RecordType.NO_VIDEO
+        && timeUs / 1000 + MARGIN_MS / 2 < selection.fromMs()
+        && !index.getUploads(note.device()).mayStillUpload(timeUs);
   }
 
   private void addLiveFrame(EvidenceRecord record, long timeUs, long address) {

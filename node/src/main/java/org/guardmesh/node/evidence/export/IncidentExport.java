@@ -2,6 +2,7 @@ package org.guardmesh.node.evidence.export;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
@@ -60,12 +61,24 @@ public final class IncidentExport {
     recording = RecordingIndex.resolveRecording(source);
     index = RecordingIndex.read(recording);
     alerts = new AlertSelector(index);
-    Path pathFile = recording.resolve(Segments.CREDENTIALS_PATH_FILE_NAME);
-    if (Files.exists(pathFile)) {
-      Path credentialsFile = Path.of(Files.readString(pathFile).strip());
-      if (Files.isRegularFile(credentialsFile) && Files.isReadable(credentialsFile)) {
-        credentials = CredentialsFile.read(credentialsFile);
-      }
+    credentials = findRecordersCredentials();
+  }
+
+  /**
+   * Returns null if the recorded path, or the file that it names, is unusable or another device's.
+   */
+  private @Nullable Credentials findRecordersCredentials() {
+    try {
+      Path file =
+          Path.of(Files.readString(recording.resolve(Segments.CREDENTIALS_PATH_FILE_NAME)).strip());
+      Credentials found = Files.isRegularFile(file) ? CredentialsFile.read(file) : null;
+      return found != null
+              && found.getMember().role() == Role.SCREEN
+              && (index.recorder == 0 || found.getDeviceId() == index.recorder)
+          ? found
+          : null;
+    } catch (IOException | InvalidPathException | InputException unusable) {
+      return null;
     }
   }
 

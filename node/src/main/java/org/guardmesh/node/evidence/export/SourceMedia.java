@@ -1,6 +1,7 @@
 package org.guardmesh.node.evidence.export;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -8,8 +9,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.guardmesh.core.service.footage.ClipFrame;
 import org.guardmesh.core.service.footage.ClipId;
 import org.guardmesh.core.service.footage.ClipManifest;
@@ -50,6 +53,7 @@ final class SourceMedia {
 
   private final Map<Long, Long> addressesByHash = new HashMap<>();
   private final Map<Long, List<Frame>> liveFramesByHash = new HashMap<>();
+  private final TreeMap<Long, Long> liveHashesByTime = new TreeMap<>();
 
   /** The hashes that clips list more than once, as when a client replays a file. */
   private final Set<Long> repeatedHashes = new HashSet<>();
@@ -92,6 +96,7 @@ final class SourceMedia {
     // A restarted watch repeats the frames since the cached keyframe.
     if (isVoice || findLiveCopies(frame.hash(), live -> frame.timeUs()).isEmpty()) {
       liveFramesByHash.computeIfAbsent(frame.hash(), unused -> new ArrayList<>(1)).add(frame);
+      liveHashesByTime.put(frame.timeUs(), frame.hash());
       (isVoice ? voice : video).addLiveFrame(frame);
     }
   }
@@ -157,12 +162,19 @@ final class SourceMedia {
   private Map<Integer, Long> measureOffsetsUs(List<LoadedClip> group, SourceUploads.Clip best) {
     Map<Integer, Long> offsetsByRun = new HashMap<>();
     for (LoadedClip loaded : group) {
+      Map<Long, Boolean> verdictsBySecond = new HashMap<>();
       for (ClipFrame frame : loaded.manifest.frames()) {
         for (Frame live : liveFramesByHash.getOrDefault(frame.hash(), List.of())) {
-          if (mayBeLiveCopy(live, frame, best)) {
+          long offsetUs = live.timeUs() - frame.captureUs();
+          boolean isNear = Math.abs(offsetUs - best.offsetUs()) < MAX_TRANSIT_US;
+          if ((isNear && best.isTimeExact())
+              || ((isNear || mayBeDistantCopy(live, frame, best))
+                  && verdictsBySecond.computeIfAbsent(
+                      offsetUs / 1_000_000,
+                      unused -> matchesLiveFrames(loaded.manifest, offsetUs)))) {
             offsetsByRun.merge(
                 index.clock.findRun(live.address()),
-                live.timeUs() - frame.captureUs(),
+                offsetUs,
                 BinaryOperator.minBy(compareByDistance(best.offsetUs())));
           }
         }
@@ -171,8 +183,27 @@ final class SourceMedia {
     return offsetsByRun;
   }
 
+  /**
+   * One equal frame, such as a black first picture, proves nothing: most of that time's must be.
+   */
+  private boolean matchesLiveFrames(ClipManifest manifest, long offsetUs) {
+    Set<Long> hashes = manifest.frames().stream().map(ClipFrame::hash).collect(Collectors.toSet());
+    long startUs = manifest.startUs() + offsetUs;
+    long endUs = startUs + manifest.getDurationUs();
+    Collection<Long> liveHashes =
+        liveHashesByTime.subMap(startUs, true, Math.max(startUs, endUs), true).values();
+    return 2 * liveHashes.stream().filter(hashes::contains).count() > liveHashes.size()
+        && index.getUploads(device).getClips().stream()
+            .noneMatch(
+                other ->
+                    other.isTimeExact()
+                        && other.id().bootId() != manifest.id().bootId()
+                        && other.startUs() < endUs
+                        && other.endUs() > startUs);
+  }
+
   /** Silence encodes to equal bytes in every transmission, so it identifies no moment. */
-  private boolean mayBeLiveCopy(Frame live, ClipFrame frame, SourceUploads.Clip best) {
+  private boolean mayBeDistantCopy(Frame live, ClipFrame frame, SourceUploads.Clip best) {
     boolean isDistinct =
         frame.kind() != ClipFrame.Kind.VOICE || frame.byteCount() > MAX_SILENCE_BYTES;
     if (!best.isTimeExact()) {
@@ -182,11 +213,10 @@ final class SourceMedia {
           && live.timeUs() <= period.endUs();
     }
     long estimateUs = frame.captureUs() + best.offsetUs();
-    return Math.abs(live.timeUs() - estimateUs) < MAX_TRANSIT_US
-        || (isDistinct
-            && index.clock.findRun(live.address()) < best.run()
-            && estimateUs < index.clock.getRunStartUs(best.run())
-            && !repeatedHashes.contains(frame.hash()));
+    return isDistinct
+        && index.clock.findRun(live.address()) < best.run()
+        && estimateUs < index.clock.getRunStartUs(best.run())
+        && !repeatedHashes.contains(frame.hash());
   }
 
   private void mergeClip(

@@ -38,6 +38,9 @@ final class VideoSplitter {
 
   private boolean wasUnreachable;
 
+  /** The last frame, if it was uploaded and is undecodable. */
+  private @Nullable Frame undecodable;
+
   /** The last picture, unless a gap has been reported since. */
   private @Nullable Frame lastBeforeStop;
 
@@ -65,6 +68,7 @@ final class VideoSplitter {
       }
       splitter.addFrame(frame);
     }
+    splitter.endUndecodableFrames();
     // Refusals that outlast a camera's uploaded footage are no gap, if it has reported since.
     boolean endsWithUpload = splitter.last != null && splitter.last.isUploaded();
     remainingNotes.removeIf(
@@ -107,8 +111,22 @@ final class VideoSplitter {
     return frameCount > Math.max(MIN_SKIPPED_FRAME_COUNT, elapsedUs / 1_000_000);
   }
 
+  /** Undecodable frames are a gap only until their camera stops. */
+  private void endUndecodableFrames() {
+    if (undecodable != null) {
+      markGap(undecodable.timeUs());
+      last = null;
+      decodableNumbers.clear();
+    }
+  }
+
   private void addFrame(Frame frame) {
+    if (frame.isFirst()) {
+      endUndecodableFrames();
+    }
+    undecodable = null;
     if (!frame.isKeyframe() && !decodableNumbers.contains(frame.reference())) {
+      undecodable = frame.isUploaded() ? frame : null;
       if (interruption == null) {
         interruption = new Note(frame.timeUs(), "frames lack their reference", frame.holder());
       }
