@@ -11,3 +11,6 @@
 **Cost.** One small entry for each device and talkgroup that a node has played.
 
 **Test.** `SeveralTalkersTest.playsEveryFrameOfTwoStreamsFromOneDevice`.
+
+**The checker was wrong too.** The scripted client numbers a device's frames with one counter, and `media_order` compared them across talkgroups. Chaos seeds 2, 16 and 85 have a device that talks on two at once, and
+passed only because this bug dropped the interleaved frames. Real clients number their streams independently, so there is no order between them. The checker compares within each talkgroup; a repeated or reordered frame still fails.

@@ -21,7 +21,9 @@ final class CaptureLog {
   /** What one decoder has received from one source. */
   static final class Decoder {
     private final BitSet receivedIndexes = new BitSet();
-    private long latestFrame = Long.MIN_VALUE;
+
+    /** A source's speech on each talkgroup is a stream of its own. */
+    private final Map<String, Long> latestFrameByTalkgroup = new TreeMap<>();
   }
 
   CaptureLog(String medium, double maxAgeMs, Promise stalePromise, Findings findings) {
@@ -57,8 +59,10 @@ final class CaptureLog {
     if (ageMs > maxAgeMs) {
       addViolation(stalePromise, device, source, frame, "at age " + Math.round(ageMs) + " ms");
     }
-    if (frame <= decoder.latestFrame) {
-      addViolation(Promise.MEDIA_ORDER, device, source, frame, "after " + decoder.latestFrame);
+    long latestFrame =
+        decoder.latestFrameByTalkgroup.getOrDefault(capture.talkgroup(), Long.MIN_VALUE);
+    if (frame <= latestFrame) {
+      addViolation(Promise.MEDIA_ORDER, device, source, frame, "after " + latestFrame);
     }
     if (capture.reference() != null) {
       Capture reference = captures.get(capture.reference());
@@ -68,7 +72,7 @@ final class CaptureLog {
       }
     }
     decoder.receivedIndexes.set(capture.index());
-    decoder.latestFrame = Math.max(decoder.latestFrame, frame);
+    decoder.latestFrameByTalkgroup.put(capture.talkgroup(), Math.max(latestFrame, frame));
     return capture;
   }
 
