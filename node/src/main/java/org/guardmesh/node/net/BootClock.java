@@ -1,6 +1,7 @@
 package org.guardmesh.node.net;
 
 import com.sun.jna.Native;
+import com.sun.jna.NativeLibrary;
 import com.sun.jna.Platform;
 import com.sun.jna.Pointer;
 import java.io.IOException;
@@ -24,7 +25,8 @@ final class BootClock {
     if (!Platform.isLinux()) {
       throw new IOException("cannot read CLOCK_BOOTTIME: real interfaces need Linux");
     }
-    Native.register(BootClock.class, Platform.C_LIBRARY_NAME);
+    // As for the JVM's own clocks, a preloaded library such as libfaketime takes effect.
+    Native.register(BootClock.class, NativeLibrary.getProcess());
     return new BootClock();
   }
 
