@@ -20,6 +20,11 @@ public interface Host {
   /** Returns the monotonic clock: non-negative, with an arbitrary origin, and counting suspend. */
   long getTimeUs();
 
+  /** Returns a monotonic clock, with an arbitrary origin, that stops during suspend. */
+  default long getRunningTimeUs() {
+    return getTimeUs();
+  }
+
   /** Returns the wall clock in Unix milliseconds. It can be wrong and can step. */
   long getWallTimeMs();
 

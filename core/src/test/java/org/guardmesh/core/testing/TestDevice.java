@@ -50,6 +50,7 @@ public final class TestDevice implements Host, Storage {
   private boolean isPaused;
   private long clockOriginUs;
   private long wallClockStepMs;
+  private long suspendedUs;
   private long clockGainUs;
   private boolean isUplinkDetached;
   private int busyPercent;
@@ -143,6 +144,20 @@ public final class TestDevice implements Host, Storage {
   /** Moves the monotonic clock forward by {@code gainUs}. Many small gains emulate an NTP slew. */
   public void advanceClock(long gainUs) {
     clockGainUs += gainUs;
+  }
+
+  /** Suspends the host to RAM while the network runs for {@code durationMs}. */
+  public void suspendForMs(long durationMs) {
+    long startUs = getTimeUs();
+    pause();
+    network.runForMs(durationMs);
+    suspendedUs += getTimeUs() - startUs;
+    resume();
+  }
+
+  @Override
+  public long getRunningTimeUs() {
+    return getTimeUs() - suspendedUs;
   }
 
   public void stepWallClock(long stepMs) {

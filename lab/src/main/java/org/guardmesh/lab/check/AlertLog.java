@@ -17,8 +17,6 @@ import java.util.Set;
  * Disk}. Disks have dense indexes, which makes a show cost 8 bytes.
  */
 final class AlertLog {
-  /** A node retries a failed write each second, and then syncs it. */
-  private static final double REWRITE_MS = 1500;
 
   private final Findings findings;
   private final Map<String, Alert> alertsByKey = new LinkedHashMap<>();
@@ -192,15 +190,6 @@ final class AlertLog {
     return Double.POSITIVE_INFINITY;
   }
 
-  /** Returns whether a full disk refused the alert until a crash by {@code timeMs}. */
-  private boolean isLostOnFullDisk(Alert alert, double timeMs) {
-    int device = alert.senderDisk.device;
-    Spans writable = fullDisks.selectWritable(Spans.of(alert.sendMs, alert.senderCrashMs), device);
-    return alert.senderCrashMs <= Math.min(timeMs, alert.savedMs)
-        && fullDisks.selectWritable(Spans.of(alert.sendMs, alert.sendMs + 1), device).isEmpty()
-        && writable.getLongestMs() <= REWRITE_MS;
-  }
-
   private void checkOrder(Alert alert, Disk disk, boolean isLate) {
     Sender sender = alert.sender;
     if (disk.index >= sender.latestIndexByDisk.length) {
@@ -211,9 +200,7 @@ final class AlertLog {
     for (int index = alert.sendIndex + 1; index <= latestIndex; index++) {
       Alert later = sender.alerts.get(index);
       boolean wasUnknownToSender =
-          later.senderDisk == alert.senderDisk
-              ? isLostOnFullDisk(alert, later.sendMs)
-              : alert.getShowMs(later.senderDisk) >= later.sendMs;
+          later.senderDisk != alert.senderDisk && alert.getShowMs(later.senderDisk) >= later.sendMs;
       if (Double.isFinite(later.getShowMs(disk)) && !(isLate && wasUnknownToSender)) {
         findings.addViolation(
             Promise.ALERT_ORDER, "device %d shows %s after %s", disk.device, alert.key, later.key);

@@ -185,7 +185,7 @@ class AlertPromisesTest {
   }
 
   @Test
-  void lateMarkExcusesACrashOnlyIfAFullDiskLostTheAlert() {
+  void lateMarkDoesNotExcuseACrashOnAFullDisk() {
     for (int fullDevice : List.of(1, 2)) {
       TestHistory history =
           new TestHistory(
@@ -201,8 +201,7 @@ class AlertPromisesTest {
               .showAlert(2150, "b", 2, 3, 4, 5)
               .add(new AlertShow(2500, 4, "a", "id-a", true));
 
-      assertThat(history.listBrokenPromises())
-          .isEqualTo(fullDevice == 1 ? List.of() : List.of(Promise.ALERT_ORDER));
+      assertThat(history.listBrokenPromises()).containsExactly(Promise.ALERT_ORDER);
     }
   }
 

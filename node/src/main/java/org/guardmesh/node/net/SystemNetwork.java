@@ -70,6 +70,11 @@ public final class SystemNetwork implements Network {
   }
 
   @Override
+  public long getRunningTimeUs() {
+    return System.nanoTime() / 1_000;
+  }
+
+  @Override
   public long getWallTimeMs() {
     return System.currentTimeMillis();
   }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.guardmesh.core.platform.Datagram;
+import org.guardmesh.core.platform.Host;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.service.alert.AlertApi.Draft;
@@ -69,6 +71,32 @@ final class CatchUpTest {
     network.runForMs(100);
     sender.restart();
     assertCatchUpOrder("1", "2");
+  }
+
+  @Test
+  void marksNothingLateIfTheUnicastsOfASenderWithALostDiskAreDelayed() throws Exception {
+    bootDevices(1);
+    sender.send("1");
+    for (int index = 0; index < 600; index++) {
+      screen.send("routine");
+    }
+    restartOutOfReach(Map.of());
+    sender.getAlerts().submitAlert(Draft.ofText("2", true));
+    network.setLink(Medium.RADIO, screen.getDevice(), sender.getDevice(), TestNetwork.Link.CLEAN);
+    network.setObserver(
+        sent -> {
+          if (sent.sender().equals(sender.getDevice()) && sent.address() == Host.BROADCAST) {
+            screen
+                .getDevice()
+                .receive(sent.medium(), sent.sender().getAddress(), new Datagram(sent.bytes()));
+          }
+        });
+    network.runForMs(1500);
+    network.setObserver(sent -> {});
+    network.connect(sender.getDevice(), screen.getDevice());
+    network.runForMs(5000);
+    assertThat(screen.readTexts()).containsSubsequence("1", "2");
+    assertThat(screen.readEntries()).noneMatch(AlertApi.Entry::isLate);
   }
 
   @Test

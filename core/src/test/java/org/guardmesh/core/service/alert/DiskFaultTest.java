@@ -138,11 +138,11 @@ final class DiskFaultTest {
     network.runForMs(3000);
     List<String> expected = IntStream.range(0, 3000).mapToObj(index -> "alert " + index).toList();
 
-    screen.getDevice().getFiles().get("alerts-v1-00000001.mirror")[50] ^= 1;
+    screen.getDevice().getFiles().get("alerts-v1-00000001.mirror")[50] ^= 3;
     assertThat(screen.listStoredTexts()).isEqualTo(expected);
     assertThat(screen.getAlerts().isCurrent()).isTrue();
 
-    screen.getDevice().getFiles().get("alerts-v1-00000001.log")[50] ^= 1;
+    screen.getDevice().getFiles().get("alerts-v1-00000001.log")[50] ^= 3;
     assertThat(screen.listStoredTexts()).isEmpty();
     assertThat(screen.getAlerts().isCurrent()).isFalse();
     network.runForMs(1000);
@@ -215,7 +215,7 @@ final class DiskFaultTest {
     IntStream.range(0, 300).forEach(index -> log.addRecord(1, Draft.ofText("alert", false)));
     guard.getDevice().crash();
     screen.restartWithDisk(log.createFiles());
-    screen.getDevice().getFiles().values().forEach(file -> file[50] ^= 1);
+    screen.getDevice().getFiles().values().forEach(file -> file[50] ^= 3);
     screen.readEntries();
     network.runForMs(4000);
     assertThat(screen.readEntries()).hasSize(299);

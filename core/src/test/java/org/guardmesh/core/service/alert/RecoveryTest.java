@@ -19,6 +19,7 @@ import org.guardmesh.core.testing.FaultyDisk.Tear;
 import org.guardmesh.core.testing.TestDevice;
 import org.guardmesh.core.testing.TestNetwork;
 import org.guardmesh.core.testing.TestNetwork.Link;
+import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -99,6 +100,53 @@ final class RecoveryTest {
   }
 
   @Test
+  void keepsTheCursorWhicheverBitIsFlippedInBothCopies() throws Exception {
+    sendAll(clients.get(0), "a", "b", "c");
+    AlertClient reader = clients.get(1);
+    List<AlertApi.Entry> expected = List.copyOf(reader.readEntries());
+    Map<String, byte[]> files = reader.getDevice().getFiles();
+    byte[] file = files.get("alerts-v1-00000001.log");
+    files.put("alerts-v1-00000001.mirror", file);
+    for (int bit = 0; bit < 8 * file.length; bit++) {
+      file[bit / 8] ^= (byte) (1 << (bit % 8));
+      reader.restart();
+      assertThat(reader.getAlerts().readAlerts("", 10)).isEqualTo(expected);
+      assertThat(reader.readEntries()).isEqualTo(expected);
+      file[bit / 8] ^= (byte) (1 << (bit % 8));
+    }
+  }
+
+  @Test
+  void alternatesBetweenCopiesThatAreCorruptInDifferentFrames() throws Exception {
+    sendAll(clients.get(0), "a", "b", "c", "d");
+    AlertClient reader = clients.get(1);
+    for (int index = 0; index < 4; index++) {
+      byte[] file =
+          reader
+              .getDevice()
+              .getFiles()
+              .get("alerts-v1-00000001." + (index % 2 == 0 ? "log" : "mirror"));
+      file[file.length * (2 * index + 1) / 8] ^= 3;
+    }
+    reader.restart();
+    assertThat(reader.listStoredTexts()).containsExactly("a", "b", "c", "d");
+  }
+
+  @Test
+  void repeatsNothingAfterSeveralBitsOfAFrameAreCorruptInBothCopies() throws Exception {
+    sendAll(clients.get(0), "a", "b");
+    AlertClient reader = clients.get(1);
+    reader.readEntries();
+    for (String suffix : List.of("log", "mirror")) {
+      reader.getDevice().getFiles().get("alerts-v1-00000001." + suffix)[50] ^= 3;
+    }
+    reader.restart();
+    network.runForMs(3000);
+    assertThat(reader.listStoredTexts()).containsExactly("a", "b");
+    KnownIssues.expectFailure("known-10", () -> assertThat(reader.readTexts()).hasSize(2));
+  }
+
+  @Test
   void fetchesAgainWhatIsCorruptInBothCopies() throws Exception {
     sendAll(clients.get(0), "a", "b", "c");
     AlertClient reader = clients.get(1);
@@ -106,7 +154,7 @@ final class RecoveryTest {
     sendAll(clients.get(0), "d");
     reader.getDevice().getFiles().entrySet().stream()
         .limit(2)
-        .forEach(file -> file.getValue()[file.getValue().length / 2] ^= 1);
+        .forEach(file -> file.getValue()[file.getValue().length / 2] ^= 3);
     reader.restart();
     assertThat(reader.listStoredTexts()).containsExactly("a");
     network.runForMs(3000);

@@ -18,7 +18,7 @@ import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Expiry and compaction over several days. Devices are suspended between events, for speed. */
+/** Expiry and compaction over several days. Processes are paused between events, for speed. */
 final class RetentionTest {
   private static final long HOUR_MS = 3_600_000;
 
@@ -146,6 +146,17 @@ final class RetentionTest {
     List.of(spare, absent).forEach(AlertClient::restart);
     network.runForMs(2000);
     KnownIssues.expectFailure("core-23", () -> assertThat(spare.readUrgentIds()).isEmpty());
+  }
+
+  @Test
+  void doesNotCountASuspendAsRunningTime() throws Exception {
+    clients.get(0).send("alert");
+    network.runForMs(1000);
+    clients.subList(0, 3).forEach(client -> client.getDevice().crash());
+    screen.getDevice().suspendForMs(27 * HOUR_MS);
+    clients.get(0).restart();
+    passHours(1);
+    assertThat(screen.listStoredTexts()).containsExactly("alert");
   }
 
   @Test

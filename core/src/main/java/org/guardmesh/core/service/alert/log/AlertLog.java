@@ -92,7 +92,7 @@ public final class AlertLog implements LogWriter.Listener {
     this.unreadableEntries = new UnreadableEntries(context, this, reader, listener);
     this.unsyncedMarker = new UnsyncedAlertMarker(storage);
     this.writerId = new WireReader(context.getBootId()).readLong();
-    this.bootUs = context.getNowUs();
+    this.bootUs = context.getHost().getRunningTimeUs();
   }
 
   public void addObserver(Observer observer) {
@@ -190,7 +190,8 @@ public final class AlertLog implements LogWriter.Listener {
 
   /** Returns the seconds that this device has run with this disk: a lower bound on elapsed time. */
   public long getRunClockS() {
-    return runClockAtBootS + (context.getNowUs() - bootUs) / MICROSECONDS_PER_SECOND;
+    return runClockAtBootS
+        + (context.getHost().getRunningTimeUs() - bootUs) / MICROSECONDS_PER_SECOND;
   }
 
   /** Returns null if the record is missing, expired or unreadable. */
@@ -433,6 +434,10 @@ public final class AlertLog implements LogWriter.Listener {
       scan.excludeSegment(Objects.requireNonNull(entry.file), entry.fileOffset);
     }
     if (frame == null || chains.findMissingPredecessor(frame.record()) != null) {
+      if (frame != null) {
+        scan.orphanOffsetsByFile.merge(
+            Objects.requireNonNull(entry.file), entry.fileOffset, Math::min);
+      }
       obsoleteCount++;
       return;
     }
@@ -469,7 +474,10 @@ public final class AlertLog implements LogWriter.Listener {
       if (chains.contains(record.getId())) {
         LogEntry entry = chains.findEntry(record.getId());
         isContiguous &= entry == null || entry.index == stored.index();
-      } else if (chains.findMissingPredecessor(record) == null) {
+      } else if (chains.findMissingPredecessor(record) != null) {
+        recovery.addOrphan(record);
+        reserve.retainFrames();
+      } else {
         isContiguous &= stored.index() == lastIndex + 1;
         runClockAtBootS = Math.max(runClockAtBootS, stored.storedAtS());
         LogFrame.Entry frame =

@@ -2,6 +2,7 @@ package org.guardmesh.core.service.alert.log;
 
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Objects;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.Storage;
@@ -55,6 +56,12 @@ final class EntryReader {
     LogFrame.Entry frame = readCopy(file, entry);
     if (frame == null) {
       frame = readCopy(file.getOtherCopy(), entry);
+    }
+    for (SegmentFile copy : List.of(file, file.getOtherCopy())) {
+      if (frame == null && !hadReadError && readCopy(copy, entry) == null) {
+        block = LogFrame.correctFirstFrame(block);
+        frame = decodeFromBlock(entry);
+      }
     }
     if (frame == null) {
 

@@ -1,5 +1,6 @@
 package org.guardmesh.core.service.alert.log;
 
+import java.util.Arrays;
 import java.util.function.ObjIntConsumer;
 import java.util.zip.CRC32;
 import org.guardmesh.core.crypto.Identity;
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One checksummed unit of a log file; docs/log-format.md is the specification. */
 public sealed interface LogFrame {
+  /** An upper bound on the encoded size. */
+  int MAX_BYTES = 1500;
+
   void encodeBody(WireWriter writer);
 
   /**
@@ -134,6 +138,30 @@ public sealed interface LogFrame {
     } catch (MalformedException tornFrame) {
       return null;
     }
+  }
+
+  /**
+   * Returns {@code block}, with its first frame corrected if exactly one of its bits is flipped. At
+   * a frame's length, CRC-32 distinguishes that from any two flipped bits.
+   */
+  static byte[] correctFirstFrame(byte[] block) {
+    byte[] frame = Arrays.copyOf(block, Math.min(block.length, MAX_BYTES));
+    if (frame.length < Short.BYTES) {
+      return block;
+    }
+    int length = Short.BYTES + new WireReader(frame).readU16() + Integer.BYTES;
+    int bitCount = Byte.SIZE * (length <= frame.length ? length : Short.BYTES);
+    for (int bit = 0; bit < bitCount; bit++) {
+      byte mask = (byte) (1 << (bit % Byte.SIZE));
+      frame[bit / Byte.SIZE] ^= mask;
+      if (decodeAt(frame, 0) != null) {
+        byte[] corrected = block.clone();
+        corrected[bit / Byte.SIZE] ^= mask;
+        return corrected;
+      }
+      frame[bit / Byte.SIZE] ^= mask;
+    }
+    return block;
   }
 
   private static LogFrame decodeBody(WireReader reader) {

@@ -26,6 +26,9 @@ final class LogScan {
   /** The other files, with the offset from which the scan lacks their frames. */
   final Map<SegmentFile, Long> excludedOffsetsByFile = new LinkedHashMap<>();
 
+  /** The offset in each file of its first entry whose predecessor is missing. */
+  final Map<SegmentFile, Long> orphanOffsetsByFile = new LinkedHashMap<>();
+
   int lastSegment;
   int damagedFileCount;
   int unsupportedFileCount;
@@ -58,7 +61,7 @@ final class LogScan {
       SegmentFile file = SegmentFile.parse(name);
       if (file != null) {
         lastSegment = Math.max(lastSegment, file.segment());
-        damagedFileCount += scanFile(storage, file, 0) ? 0 : 1;
+        damagedFileCount += scanFile(storage, file, 0, false) ? 0 : 1;
         scanBeyondDamage(storage, file);
       } else if (SegmentFile.isLogName(name)) {
         unsupportedFileCount++;
@@ -66,13 +69,11 @@ final class LogScan {
         hasUnsyncedAlertMarker = true;
       }
     }
-    endOffsetsByFile.forEach(
-        (file, endOffset) -> {
-          if (!files.contains(file) || excludedOffsetsBySegment.containsKey(file.segment())) {
-            excludeSegment(
-                file, Math.max(endOffset, endOffsetsByFile.getOrDefault(file.getOtherCopy(), 0L)));
-          }
-        });
+    for (SegmentFile file : endOffsetsByFile.keySet()) {
+      if (!files.contains(file) || excludedOffsetsBySegment.containsKey(file.segment())) {
+        excludeSegment(file, getEndOffset(file));
+      }
+    }
   }
 
   /** Returns whether {@code entry} is located in an excluded part of its segment. */
@@ -108,20 +109,38 @@ final class LogScan {
    * the other file. That file may have more, such as a batch that a crash kept from the mirror.
    */
   private void scanBeyondDamage(Storage storage, SegmentFile file) {
-    Long endOffset = endOffsetsByFile.get(file);
-    Long otherEndOffset = endOffsetsByFile.get(file.getOtherCopy());
-    if (endOffset != null && otherEndOffset != null && !endOffset.equals(otherEndOffset)) {
-      scanFile(
-          storage,
-          endOffset < otherEndOffset ? file : file.getOtherCopy(),
-          Math.max(endOffset, otherEndOffset));
+    List<SegmentFile> copies = List.of(file, file.getOtherCopy());
+    boolean hasProgress = endOffsetsByFile.containsKey(file.getOtherCopy());
+    while (hasProgress) {
+      hasProgress = tryScanFurther(storage, copies, false) || tryScanFurther(storage, copies, true);
     }
+  }
+
+  private boolean tryScanFurther(Storage storage, List<SegmentFile> copies, boolean correctsBit) {
+    long endOffset = getEndOffset(copies.get(0));
+    for (SegmentFile copy : copies) {
+      if (files.contains(copy)) {
+        scanFile(storage, copy, endOffset, correctsBit);
+      }
+      if (getEndOffset(copy) > endOffset) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns how far either copy of the segment of {@code file} has been scanned. */
+  private long getEndOffset(SegmentFile file) {
+    return Math.max(
+        endOffsetsByFile.getOrDefault(file, 0L),
+        endOffsetsByFile.getOrDefault(file.getOtherCopy(), 0L));
   }
 
   /**
    * Adds the frames from {@code startOffset} to a damaged one, and returns whether there is none.
    */
-  private boolean scanFile(Storage storage, SegmentFile file, long startOffset) {
+  private boolean scanFile(
+      Storage storage, SegmentFile file, long startOffset, boolean correctsBit) {
     long nextOffset = startOffset;
     while (true) {
       long blockOffset = nextOffset;
@@ -132,6 +151,9 @@ final class LogScan {
         files.remove(file);
         endOffsetsByFile.put(file, blockOffset);
         return false;
+      }
+      if (correctsBit && blockOffset == startOffset) {
+        block = LogFrame.correctFirstFrame(block);
       }
       nextOffset +=
           LogFrame.decodeAll(block, (frame, offset) -> addFrame(frame, file, blockOffset + offset));

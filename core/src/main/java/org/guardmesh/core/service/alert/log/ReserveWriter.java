@@ -30,6 +30,7 @@ final class ReserveWriter {
   private final Timer timeoutTimer;
   private Storage.@Nullable Reserve reserve;
   private int length;
+  private int retainedLength;
   private long offeredIndex;
   private long awaitedIndex = NO_INDEX;
   private boolean isWriting;
@@ -66,6 +67,11 @@ final class ReserveWriter {
     return offeredIndex;
   }
 
+  /** Keeps the loaded frames, not all of which the log could take, for the next boot. */
+  void retainFrames() {
+    retainedLength = length;
+  }
+
   void setOfferedIndex(long index) {
     offeredIndex = index;
   }
@@ -85,7 +91,7 @@ final class ReserveWriter {
       return;
     }
     if (syncedIndex >= offeredIndex) {
-      length = 0;
+      length = retainedLength;
       lacksOwnRecords = false;
     }
     WireWriter batch = new WireWriter();

@@ -58,6 +58,11 @@ final class SegmentDirectory {
     return new SegmentFile(++lastSegment, false);
   }
 
+  /** Keeps a compaction from deleting {@code file}. */
+  void retainFile(SegmentFile file) {
+    files.remove(file);
+  }
+
   /** Lets a compaction delete {@code file}, all of whose records are in the log. */
   void addRecoveredFile(SegmentFile file) {
     files.add(file);

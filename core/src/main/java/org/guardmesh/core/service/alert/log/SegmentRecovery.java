@@ -14,8 +14,9 @@ import org.guardmesh.core.service.alert.record.AlertRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Imports the records of files that a start-up could not read, as soon as they are readable. They
- * get new indexes, like records from a neighbor. Such a file is kept until the log has all of them.
+ * Imports the records of files that a start-up could not read, and their successors, as soon as
+ * they are readable. They get new indexes, like records from a neighbor. Such a file is kept until
+ * the log has all of them.
  */
 public final class SegmentRecovery {
   private static final int BLOCK_BYTES = 16 << 10;
@@ -52,6 +53,7 @@ public final class SegmentRecovery {
   private final Timer timer;
   private final List<Task> tasks = new ArrayList<>();
   private final Set<LogFrame> exclusions = new LinkedHashSet<>();
+  private final List<AlertRecord> orphans = new ArrayList<>();
   private @Nullable Importer importer;
 
   SegmentRecovery(NodeContext context, Storage storage, SegmentDirectory directory, AlertLog log) {
@@ -70,15 +72,29 @@ public final class SegmentRecovery {
    * Stores the exclusions of {@code scan}, ahead of any new entry, and starts to read their files.
    */
   void startRecovery(LogScan scan) {
+    scan.orphanOffsetsByFile.forEach(this::addTask);
     scan.excludedOffsetsByFile.forEach(
         (file, offset) -> {
-          tasks.add(new Task(file, offset));
+          if (!scan.orphanOffsetsByFile.containsKey(file)) {
+            addTask(file, offset);
+          }
           LogFrame exclusion = new LogFrame.Exclusion(file.segment(), offset);
           if (exclusions.add(exclusion) && !scan.otherFrames.contains(exclusion)) {
             log.getWriter().append(exclusion);
           }
-          timer.scheduleAt(context.getNowUs());
         });
+  }
+
+  /** Imports {@code record}, which is from the reserve, once its predecessors are in the log. */
+  void addOrphan(AlertRecord record) {
+    orphans.add(record);
+    timer.scheduleAt(context.getNowUs());
+  }
+
+  private void addTask(SegmentFile file, long offset) {
+    tasks.add(new Task(file, offset));
+    directory.retainFile(file);
+    timer.scheduleAt(context.getNowUs());
   }
 
   /** Returns the frames that a compaction must keep. */
@@ -87,7 +103,11 @@ public final class SegmentRecovery {
   }
 
   private void readNextBlock() {
-    tasks.sort(Comparator.comparing(task -> !task.isPreview));
+    orphans.forEach(Objects.requireNonNull(importer)::importRecord);
+    orphans.clear();
+    tasks.sort(
+        Comparator.comparing((Task task) -> !task.isPreview)
+            .thenComparing(task -> task.file.segment()));
     for (Task task : tasks) {
       if (!log.isFull() && tryReadBlock(task)) {
         timer.scheduleAt(context.getNowUs() + BLOCK_INTERVAL_US);
