@@ -52,6 +52,14 @@ public record Assignment(int deviceId, long version, AssignmentBody body, Signed
 
   /** Returns whether this assignment replaces {@code other} in their slot. */
   public boolean supersedes(@Nullable Assignment other) {
+    // Of two devices that release one sign-in, the one that took the person over first is right.
+    if (other != null
+        && version == other.version
+        && body instanceof AssignmentBody.Release release
+        && other.body instanceof AssignmentBody.Release rival
+        && release.endVersion() != rival.endVersion()) {
+      return release.endVersion() < rival.endVersion();
+    }
     return other == null
         || version > other.version
         || (version == other.version && getHash() > other.getHash());

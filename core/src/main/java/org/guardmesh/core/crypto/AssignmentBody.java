@@ -157,9 +157,16 @@ public sealed interface AssignmentBody {
     }
   }
 
-  /** A screen suspends or reinstates the device. */
-  record Suspension(boolean isSuspended) implements AssignmentBody {
+  /**
+   * A screen suspends or reinstates the device.
+   *
+   * @param replacedVersion for a reinstatement, the version that the screen had in the slot; else 0
+   */
+  record Suspension(boolean isSuspended, long replacedVersion) implements AssignmentBody {
     private static final int CODE = 5;
+
+    /** The format with a {@code replacedVersion} other than 0. */
+    private static final int REPLACING_CODE = 10;
 
     @Override
     public Slot getSlot() {
@@ -168,8 +175,11 @@ public sealed interface AssignmentBody {
 
     @Override
     public void encode(WireWriter writer) {
-      writer.writeU8(CODE);
+      writer.writeU8(replacedVersion == 0 ? CODE : REPLACING_CODE);
       writer.writeU8(isSuspended ? 1 : 0);
+      if (replacedVersion != 0) {
+        writer.writeVarint(replacedVersion);
+      }
     }
   }
 
@@ -193,7 +203,8 @@ public sealed interface AssignmentBody {
           new Transfer(
               reader.readString(Person.MAX_STAFF_ID_BYTES),
               ZoneChange.decode(reader, code == Transfer.CODE));
-      case Suspension.CODE -> new Suspension(reader.readU8() != 0);
+      case Suspension.CODE, Suspension.REPLACING_CODE ->
+          new Suspension(reader.readU8() != 0, code == Suspension.CODE ? 0 : reader.readVarint());
       default -> throw new MalformedException("unknown assignment " + code);
     };
   }

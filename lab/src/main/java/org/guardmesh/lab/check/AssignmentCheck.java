@@ -49,52 +49,18 @@ final class AssignmentCheck {
       }
     }
     log.getViewerIds().forEach(this::checkKnownSuspensions);
-    log.getLeaks().forEach(this::checkLeaks);
+    log.getLeaks().forEach(this::reportLeak);
     checkConvergence();
   }
 
-  /** After the first timeout, an alert is a violation once the device could have fetched again. */
-  private void checkLeaks(List<HistoryEvent.AlertShow> shows) {
-    for (HistoryEvent.AlertShow show : shows) {
-      double timeMs = show.timeMs();
-      Spans contact = findInformedContact(show.device(), timeMs);
-      if (contact.covers(timeMs - StaffLog.MAX_ALERT_HOLD_MS, timeMs)
-          || (show.equals(shows.get(0)) && !mayHaveTimedOut(show, contact))) {
-        findings.addViolation(
-            Promise.SUSPENSION_LEAK,
-            "device %d shows %s at %.0f ms, whose sender knew of its suspension",
-            show.device(),
-            show.key(),
-            timeMs);
-        return;
-      }
-    }
-  }
-
-  /**
-   * A device's wait for its suspension times out if it only overhears the informed devices, or
-   * loses contact with them during the wait. No wait begins before the first suspension.
-   */
-  private boolean mayHaveTimedOut(HistoryEvent.AlertShow show, Spans contact) {
-    double timeMs = show.timeMs();
-    double waitStartMs = timeMs - StaffLog.MAX_ALERT_HOLD_MS;
-    boolean wasInterrupted =
-        contact.covers(waitStartMs, waitStartMs)
-            && connectivity.getRunning(show.device()).covers(waitStartMs, timeMs);
-    return waitStartMs >= log.getFirstSuspensionMs()
-        && (wasInterrupted || !contact.covers(timeMs, timeMs));
-  }
-
-  /** Returns when {@code device} was connected to one that knows its suspension at a time. */
-  private Spans findInformedContact(int device, double timeMs) {
-    Spans contact = Spans.EMPTY;
-    for (int peer : log.getViewerIds()) {
-      StaffView view = log.findView(peer, timeMs);
-      if (view != null && view.suspended().contains(device)) {
-        contact = contact.union(connectivity.getConnected(device, peer));
-      }
-    }
-    return contact;
+  private void reportLeak(List<HistoryEvent.AlertShow> shows) {
+    HistoryEvent.AlertShow show = shows.get(0);
+    findings.addViolation(
+        Promise.SUSPENSION_LEAK,
+        "device %d shows %s at %.0f ms, whose sender knew of its suspension",
+        show.device(),
+        show.key(),
+        show.timeMs());
   }
 
   /** Even after a failed write or a flipped bit, the previous holder must not return. */
@@ -116,9 +82,7 @@ final class AssignmentCheck {
     int guard = suspension.guard();
     Predicate<Request> isRival =
         other -> other.action instanceof Action.SetSuspended rival && rival.guard() == guard;
-    if (request.isDurable()
-        && !hasCorruption(request.device)
-        && !hasRivalDevice(request, isRival)) {
+    if (request.isDurable() && !hasRivalDevice(request, isRival)) {
       checkViews(
           request,
           findNextMs(request, isRival),

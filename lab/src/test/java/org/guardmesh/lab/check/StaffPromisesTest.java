@@ -75,12 +75,12 @@ class StaffPromisesTest {
   }
 
   @Test
-  void suspendedDeviceMustNotShowALaterAlertUnlessItCannotReachAnInformedDevice() {
+  void suspendedDeviceMustNotShowALaterAlertEvenIfItCannotReachAnInformedDevice() {
     TestHistory history = createLaterAlert().showAlert(4050, "a", 3);
 
     assertThat(history.listBrokenPromises()).containsExactly(Promise.SUSPENSION_LEAK);
     assertThat(history.add(new Components(500, List.of(List.of(3)))).listBrokenPromises())
-        .isEmpty();
+        .containsExactly(Promise.SUSPENSION_LEAK);
   }
 
   @Test
@@ -89,18 +89,6 @@ class StaffPromisesTest {
         createLaterAlert().add(new Components(500, List.of(List.of(3)))).showAlert(2050, "a", 3);
 
     assertThat(history.listBrokenPromises()).containsExactly(Promise.SUSPENSION_LEAK);
-  }
-
-  @Test
-  void timeoutDoesNotExcuseAlertsAfterContactHasReturned() {
-    TestHistory history =
-        createLaterAlert()
-            .add(new Components(500, List.of(List.of(3))), new Components(5000, List.of()))
-            .showAlert(4050, "a", 3);
-
-    assertThat(history.listBrokenPromises()).isEmpty();
-    assertThat(history.saveAlert(8000, "b").showAlert(8050, "b", 2, 3, 4, 5).listBrokenPromises())
-        .containsExactly(Promise.SUSPENSION_LEAK);
   }
 
   @Test
@@ -154,7 +142,7 @@ class StaffPromisesTest {
   }
 
   @Test
-  void partitionExcusesALeakOnlyIfItInterruptedTheWait() {
+  void partitionExcusesNoLeak() {
     for (int partitionMs : List.of(500, 2500)) {
       TestHistory history =
           createLaterAlert()
@@ -162,8 +150,7 @@ class StaffPromisesTest {
                   new Components(partitionMs, List.of(List.of(3))), new Components(3900, List.of()))
               .showAlert(4010, "a", 3);
 
-      assertThat(history.listBrokenPromises())
-          .isEqualTo(partitionMs == 500 ? List.of(Promise.SUSPENSION_LEAK) : List.of());
+      assertThat(history.listBrokenPromises()).containsExactly(Promise.SUSPENSION_LEAK);
     }
   }
 

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.bouncycastle.util.encoders.DecoderException;
 import org.bouncycastle.util.encoders.Hex;
 import org.guardmesh.core.crypto.Assignment;
@@ -40,7 +41,8 @@ final class AssignmentCopy {
   private final MarkerFlags flags;
   private final boolean isBlank;
   private final boolean isCorrupt;
-  private final boolean hasSeveralSnapshots;
+  private final Storage storage;
+  private final List<String> snapshotNames;
 
   /** The critical assignments that the snapshot lacks, in order of arrival. */
   private final List<Assignment> unstored = new ArrayList<>();
@@ -85,8 +87,11 @@ final class AssignmentCopy {
     isBlank = stored.isEmpty();
     // An intact older snapshot shows that the bad one is a torn write, which nobody was promised.
     isCorrupt = isBlank && hasSnapshotFailed;
-    hasSeveralSnapshots =
-        names.stream().filter(name -> name.startsWith(SNAPSHOT_PREFIX)).count() > 1;
+    this.storage = storage;
+    snapshotNames =
+        names.stream()
+            .filter(name -> name.startsWith(SNAPSHOT_PREFIX))
+            .collect(Collectors.toList());
     isSnapshotOutdated = hadLoss();
     suspensionNames.listValues().forEach(this::loadSuspension);
   }
@@ -104,8 +109,23 @@ final class AssignmentCopy {
   /** An old snapshot that a crash left behind would hide a later corruption of the new one. */
   boolean needsRewrite() {
     return hadLoss()
-        || hasSeveralSnapshots
+        || snapshotNames.size() > 1
         || (isBlank && directory.getAssignments().getSize() > 0);
+  }
+
+  /** Merges what is intact in a corrupt snapshot. Call it at boot, before the first write. */
+  void salvageAssignments() {
+    if (!isCorrupt || snapshot.hasUnreadFiles()) {
+      return;
+    }
+    try {
+      for (String name : snapshotNames) {
+        SnapshotSalvage.findAssignments(storage.readFile(name), directory.getRoster())
+            .forEach(directory.getAssignments()::merge);
+      }
+    } catch (IOException failure) {
+      counters.increment(StaffCounter.ASSIGNMENT_STORAGE_FAILURES);
+    }
   }
 
   boolean hadUnknownHolder() {

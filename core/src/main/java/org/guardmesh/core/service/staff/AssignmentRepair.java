@@ -15,6 +15,7 @@ import org.guardmesh.core.platform.CommandClock;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.platform.TokenBucket;
 import org.guardmesh.core.wire.Message;
@@ -73,6 +74,7 @@ final class AssignmentRepair {
   private int hashSumAtLastRound;
   private int beaconsSinceChange;
   private int advertisedHashSum;
+  private long clockOffsetMs;
 
   /** Whether a different digest has arrived since the last radio beacon. */
   private boolean hasDifferentNeighbor;
@@ -84,6 +86,7 @@ final class AssignmentRepair {
       CommandClock clock,
       Runnable clockListener) {
     this.clock = clock;
+    this.clockOffsetMs = clock.toTimeMs(0);
     this.clockListener = clockListener;
     this.context = context;
     this.link = link;
@@ -107,9 +110,20 @@ final class AssignmentRepair {
   }
 
   private void appendDigest(Medium medium, List<Message> beacon) {
+    if (clock.toTimeMs(0) > clockOffsetMs + CommandClock.TOLERANCE_MS
+        && context.getConfig().role() == Role.SCREEN) {
+      notifyClockListener();
+    }
     if (table.getVersionSum() > 0 && (medium != Medium.RADIO || isRadioDigestDue())) {
       beacon.add(AssignmentDigest.create(table, false, clock.getCommandTimeMs()));
     }
+  }
+
+  /** Follows a new reading of command's time, or a step of this screen's own clock. */
+  private void notifyClockListener() {
+    clockOffsetMs = clock.toTimeMs(0);
+    beaconsSinceChange = 0;
+    clockListener.run();
   }
 
   private boolean isRadioDigestDue() {
@@ -125,8 +139,7 @@ final class AssignmentRepair {
   private void onDigest(Neighbor sender, AssignmentDigest digest) {
     if (clock.isNewReading(digest.commandTimeMs())) {
       clock.addReading(digest.commandTimeMs());
-      beaconsSinceChange = 0;
-      clockListener.run();
+      notifyClockListener();
     }
     if (digest.isRequest() && takeReplyToken(summaryBudget)) {
       send(sender, BucketSummary.create(table));

@@ -44,6 +44,7 @@ final class AssignmentStore {
         storage -> copies.add(new AssignmentCopy(context, storage, directory, history)));
     boolean hasLoss = copies.stream().anyMatch(AssignmentCopy::hadLoss);
     if (hasLoss && copies.stream().noneMatch(AssignmentCopy::wasComplete)) {
+      copies.forEach(AssignmentCopy::salvageAssignments);
       boolean hasLostSuspension =
           copies.stream().anyMatch(AssignmentCopy::wasSuspended)
               && !directory.isSuspended(context.getDeviceId());

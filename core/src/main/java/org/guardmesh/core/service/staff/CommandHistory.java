@@ -7,9 +7,7 @@ import java.util.Map;
 import org.guardmesh.core.crypto.Assignment;
 import org.guardmesh.core.crypto.AssignmentBody.Slot;
 import org.guardmesh.core.crypto.AssignmentBody.Suspension;
-import org.guardmesh.core.crypto.AssignmentBody.Transfer;
 import org.guardmesh.core.crypto.Directory;
-import org.guardmesh.core.crypto.Identity;
 import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.platform.CommandClock;
 import org.guardmesh.core.platform.NodeContext;
@@ -21,14 +19,15 @@ import org.guardmesh.core.platform.NodeContext;
 final class CommandHistory {
   private record Subject(int deviceId, Slot slot) {}
 
-  private record Request(Assignment assignment, long timeUs, boolean hasHadReading) {}
-
   private final NodeContext context;
   private final Directory directory;
   private final CommandClock clock;
   private final AssignmentSigner signer;
   private final AssignmentReplicator replicator;
-  private final Map<Subject, Request> requests = new LinkedHashMap<>();
+  private final Map<Subject, DatedRequest> requests = new LinkedHashMap<>();
+
+  /** The suspensions in force that an earlier boot made, by guard. Their true dates are unknown. */
+  private final Map<Integer, Assignment> storedSuspensions = new LinkedHashMap<>();
 
   CommandHistory(
       NodeContext context, Keyring keyring, CommandClock clock, AssignmentReplicator replicator) {
@@ -37,46 +36,73 @@ final class CommandHistory {
     this.clock = clock;
     this.signer = new AssignmentSigner(keyring, clock);
     this.replicator = replicator;
+    for (Assignment suspension : directory.getAssignments().listSuspensions()) {
+      if (suspension.signed().getSigner() == context.getDeviceId()
+          && directory.isSuspended(suspension.deviceId())) {
+        storedSuspensions.put(suspension.deviceId(), suspension);
+      }
+    }
+  }
+
+  /**
+   * Repeats a stored suspension if another screen has replaced it unknowingly, at a date that this
+   * screen's clock has not reached. The clocks then cannot order the two, and suspending is safe.
+   */
+  void onReceived(Assignment received) {
+    if (!(received.body() instanceof Suspension change)) {
+      return;
+    }
+    Assignment stored = storedSuspensions.remove(received.deviceId());
+    long latestVersion = context.getHost().getWallTimeMs() + CommandClock.TOLERANCE_MS;
+    if (stored != null
+        && !change.isSuspended()
+        && change.replacedVersion() != stored.version()
+        && stored.version() <= latestVersion
+        && received.version() > latestVersion) {
+      replicator.publishSuspension(signer.sign(stored.deviceId(), 0, stored.body()));
+    }
   }
 
   /** Adds the assignment of a request that is made now. */
   void add(Assignment assignment) {
+    if (assignment.body() instanceof Suspension) {
+      storedSuspensions.remove(assignment.deviceId());
+    }
     requests.put(
         new Subject(assignment.deviceId(), assignment.body().getSlot()),
-        new Request(assignment, context.getNowUs(), clock.hasReading()));
+        DatedRequest.create(assignment, context.getNowUs(), clock));
   }
 
-  /**
-   * The first reading can be this screen's own old date, returned by a guard, so later ones count
-   * too. They only correct what is in force, since other devices correct their requests only once.
-   */
   void onClockReading() {
     List<Assignment> corrected = new ArrayList<>();
     requests.replaceAll(
         (subject, request) -> {
           Assignment assignment = request.assignment();
-          long version = clock.toTimeMs(request.timeUs());
-          if (version > assignment.version() + CommandClock.TOLERANCE_MS
+          long version = clock.toTimeMs(request.monotonicUs());
+          if (request.isDatedTooEarly(clock)
               && version > getSlotVersion(assignment)
-              && (!request.hasHadReading() || isInForce(assignment))) {
+              && isCorrectable(request)) {
             assignment = signer.sign(assignment.deviceId(), version, assignment.body());
             corrected.add(assignment);
           }
-          return new Request(assignment, request.timeUs(), true);
+          return DatedRequest.create(assignment, request.monotonicUs(), clock);
         });
     if (!corrected.isEmpty()) {
       replicator.publish(corrected);
     }
   }
 
-  private boolean isInForce(Assignment assignment) {
-    if (assignment.body() instanceof Transfer transfer) {
-      Identity identity = directory.getIdentity(assignment.deviceId());
-      return identity.staffId().equals(transfer.staffId())
-          && identity.zone().equals(transfer.zoneChange().zone());
+  private boolean isCorrectable(DatedRequest request) {
+    Assignment assignment = request.assignment();
+    if (request.isFollowedBy(getSlotVersion(assignment), clock)) {
+      return false;
     }
-    return directory.isSuspended(assignment.deviceId())
-        && assignment.body().equals(new Suspension(true));
+    if (assignment.body() instanceof Suspension suspension) {
+      return suspension.isSuspended() || !request.isExpired(clock);
+    }
+    return !request.isExpired(clock)
+        && !request.isFollowedBy(
+            directory.getAssignments().getVersion(assignment.deviceId(), Slot.HOLDER), clock);
   }
 
   private long getSlotVersion(Assignment assignment) {

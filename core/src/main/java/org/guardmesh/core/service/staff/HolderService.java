@@ -1,9 +1,9 @@
 package org.guardmesh.core.service.staff;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.guardmesh.core.crypto.Assignment;
 import org.guardmesh.core.crypto.AssignmentBody;
 import org.guardmesh.core.crypto.AssignmentBody.Release;
@@ -35,11 +35,8 @@ final class HolderService {
   /** Ends the exchange between two devices that were given the same bundle. */
   private static final int MAX_REPUBLICATION_COUNT = 4;
 
-  private static final int MAX_UNDATED_COUNT = 64;
+  private static final int MAX_REQUEST_COUNT = 64;
   private static final long MIN_SIGN_OUT_INTERVAL_US = 1_000_000;
-
-  /** A request from before this boot's first reading of command's time. */
-  private record UndatedRequest(Assignment assignment, long timeUs, boolean isNewShift) {}
 
   private final NodeContext context;
   private final int deviceId;
@@ -50,7 +47,9 @@ final class HolderService {
   private final AssignmentSigner signer;
   private final AssignmentStore store;
   private final AssignmentReplicator replicator;
-  private final List<UndatedRequest> undatedRequests = new ArrayList<>();
+
+  /** This boot's sign-ins and sign-outs, newest first. */
+  private final List<DatedRequest> requests = new ArrayList<>();
 
   /** What to publish if a peer has a sign-in or sign-out of this device above the known one. */
   private @Nullable AssignmentBody intendedHolder;
@@ -141,7 +140,7 @@ final class HolderService {
         assignments.add(createRelease(previous, proof, version));
       }
     }
-    publishRequest(assignments, isNewShift);
+    publishRequest(assignments);
   }
 
   void signOut() {
@@ -153,36 +152,53 @@ final class HolderService {
     if (!isRepeated) {
       signOutUs = context.getNowUs();
       long version = signer.selectVersion(getReplacedVersion());
-      publishRequest(List.of(signer.sign(deviceId, version, new SignOut())), false);
+      publishRequest(List.of(signer.sign(deviceId, version, new SignOut())));
     }
   }
 
   /** Signs the requests again that this device's clock dated too early. */
   void onClockReading() {
-    // The newest comes first, so that the history never exceeds the holder's slot.
-    Collections.reverse(undatedRequests);
-    for (UndatedRequest request : undatedRequests) {
-      boolean isNewest = request.equals(undatedRequests.get(0));
-      long version = clock.toTimeMs(request.timeUs());
-      if (!isNewest) {
-        version = Math.min(version, table.getVersion(deviceId, Slot.HOLDER) - 1);
+    for (int index = 0; index < requests.size(); index++) {
+      DatedRequest request = requests.get(index);
+      Assignment assignment = request.assignment();
+      if (request.isDatedTooEarly(clock) && !request.isExpired(clock)) {
+        assignment = index == 0 ? correctLastRequest(request) : correctReplacedRequest(request);
       }
-      if (version <= request.assignment().version() + CommandClock.TOLERANCE_MS) {
-        continue;
-      }
-      AssignmentBody body = request.assignment().body();
-      if (request.isNewShift()) {
-        body = ((SignIn) body).withMove(ZoneChange.NONE, version - 1);
-      }
-      if (isNewest) {
-        publish(version, body);
-      } else {
-        store.addToHistory(Assignment.sign(keyring, deviceId, version, body));
-      }
+      requests.set(index, DatedRequest.create(assignment, request.monotonicUs(), clock));
     }
-    undatedRequests.clear();
     renewListing();
     resolveConflicts();
+  }
+
+  private Assignment correctLastRequest(DatedRequest request) {
+    AssignmentBody body = Objects.requireNonNull(table.find(deviceId, Slot.HOLDER)).body();
+    boolean isReleased = body instanceof SignIn && table.findSignIn(deviceId) == null;
+    if (request.isFollowedBy(table.getVersion(deviceId, Slot.TRANSFER), clock)
+        || (isReleased && request.isFollowedBy(table.getHolderVersion(deviceId), clock))) {
+      return request.assignment();
+    }
+    long version = clock.toTimeMs(request.monotonicUs());
+    if (body instanceof SignIn signIn
+        && signIn.transferVersion() == request.assignment().version() - 1) {
+      // The sign-in began a shift, to which no earlier move applies.
+      Person person = keyring.getRoster().findPerson(signIn);
+      if (person == null
+          || !request.isFollowedBy(table.getTransferVersion(person.staffId()), clock)) {
+        body = signIn.withMove(signIn.zoneChange(), version - 1);
+      }
+    }
+    Assignment corrected = signer.sign(deviceId, version, body);
+    replicator.publish(List.of(corrected));
+    return corrected;
+  }
+
+  private Assignment correctReplacedRequest(DatedRequest request) {
+    long version =
+        Math.min(
+            clock.toTimeMs(request.monotonicUs()), table.getVersion(deviceId, Slot.HOLDER) - 1);
+    Assignment corrected = Assignment.sign(keyring, deviceId, version, request.assignment().body());
+    store.addToHistory(corrected);
+    return corrected;
   }
 
   void onReceived(List<Assignment> received) {
@@ -322,14 +338,12 @@ final class HolderService {
   }
 
   /** Publishes a sign-in or sign-out, which is the first of {@code assignments}. */
-  private void publishRequest(List<Assignment> assignments, boolean isNewShift) {
+  private void publishRequest(List<Assignment> assignments) {
     intendedHolder = assignments.get(0).body();
     republicationCount = 0;
-    if (!clock.hasReading()) {
-      undatedRequests.add(new UndatedRequest(assignments.get(0), context.getNowUs(), isNewShift));
-      if (undatedRequests.size() > MAX_UNDATED_COUNT) {
-        undatedRequests.remove(0);
-      }
+    requests.add(0, DatedRequest.create(assignments.get(0), context.getNowUs(), clock));
+    if (requests.size() > MAX_REQUEST_COUNT) {
+      requests.remove(MAX_REQUEST_COUNT);
     }
     replicator.publish(assignments);
   }

@@ -176,8 +176,12 @@ public final class StaffService {
   /** Suspends or reinstates a guard's device. Screens only. */
   public void setSuspended(int guardId, boolean isSuspended) throws RefusedException {
     checkCommand(Set.of(guardId));
-    long version = signer.selectVersion(table.getVersion(guardId, Slot.SUSPENSION));
-    Assignment suspension = signer.sign(guardId, version, new Suspension(isSuspended));
+    long replacedVersion = table.getVersion(guardId, Slot.SUSPENSION);
+    Assignment suspension =
+        signer.sign(
+            guardId,
+            signer.selectVersion(replacedVersion),
+            new Suspension(isSuspended, isSuspended ? 0 : replacedVersion));
     replicator.publishSuspension(suspension);
     commands.add(suspension);
   }
@@ -209,6 +213,7 @@ public final class StaffService {
 
   private void onReceived(List<Assignment> received) {
     holder.onReceived(received);
+    received.forEach(commands::onReceived);
   }
 
   private void onClockReading() {

@@ -229,6 +229,21 @@ final class AssignmentDurabilityTest {
   }
 
   @Test
+  void losesOnlyTheCorruptMoveOfAnIsolatedScreen() throws Exception {
+    chain.getAuthority().declareTalkgroup("south", false);
+    chain.publishRoster();
+    chain.setLinkAfter(4, false);
+    Set<Integer> guardIds = Set.of(2, 3, 4);
+    screen.getStaff().moveGuards(guardIds, "south");
+
+    restartAfterFault(screen, DiskFault.FLIPPED_BIT);
+
+    assertThat(guardIds)
+        .filteredOn(id -> screen.getDirectory().getTalkgroups(id).contains("south"))
+        .hasSizeGreaterThanOrEqualTo(2);
+  }
+
+  @Test
   void keepsASuspensionThatOnlyACorruptScreenKnows() throws Exception {
     chain.setLinkAfter(4, false);
     screen.getStaff().setSuspended(1, true);

@@ -21,9 +21,11 @@ import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.testing.SessionClient;
 import org.guardmesh.core.testing.TestDevice;
 import org.guardmesh.core.testing.TestNetwork;
+import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Makes random requests in random partitions, on devices that boot with old dates. Once the mesh
@@ -49,6 +51,7 @@ final class AssignmentModelTest {
   /** The people who have changed device, and those who have been signed out, in this partition. */
   private final Set<String> signedInIds = new HashSet<>();
 
+  private final Set<Integer> movedDeviceIds = new HashSet<>();
   private final Set<String> replacedIds = new HashSet<>();
   private final Map<Integer, String> lastSignIns = new HashMap<>();
 
@@ -73,12 +76,24 @@ final class AssignmentModelTest {
                         new SignInKey(id, authority.getRoster().getVenueId()),
                         true))
             .toList());
+    network.connect(Medium.LAN, devices.get(GUARD_COUNT), devices.get(GUARD_COUNT + 1), null);
     devices.forEach(device -> clients.add(new SessionClient(device)));
   }
 
   @ParameterizedTest
   @MethodSource("listSeeds")
   void agreesWithTheSequentialReference(int seed) throws Exception {
+    runRounds(seed);
+  }
+
+  /** A device is moved without knowledge of its holder, who takes a spare in the same partition. */
+  @ParameterizedTest
+  @ValueSource(ints = {245, 324})
+  void carriesTheMoveOfADeviceToItsHoldersSpare(int seed) {
+    KnownIssues.expectFailure("core-24", () -> runRounds(seed));
+  }
+
+  private void runRounds(int seed) throws RefusedException {
     Random random = new Random(seed);
     for (int round = 0; round < 6; round++) {
       createPartitions(random);
@@ -91,6 +106,28 @@ final class AssignmentModelTest {
       network.runForMs(12_000);
       checkDevices();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void endsTheSuspensionOfARestartedScreenWithAnOldDateOnlyIfItWasKnown(boolean wasKnown)
+      throws Exception {
+    SessionClient slow = clients.get(GUARD_COUNT);
+    SessionClient other = clients.get(GUARD_COUNT + 1);
+    slow.getDevice().stepWallClock(-120_000);
+    slow.getStaff().setSuspended(ABSENT_GUARD_ID, true);
+    network.runForMs(1000);
+    slow.restart();
+    if (wasKnown) {
+      network.connect(slow.getDevice(), other.getDevice());
+      network.runForMs(8000);
+    }
+    other.getStaff().setSuspended(ABSENT_GUARD_ID, false);
+
+    network.connect(slow.getDevice(), other.getDevice());
+    network.runForMs(8000);
+
+    assertThat(other.getDirectory().isSuspended(ABSENT_GUARD_ID)).isEqualTo(!wasKnown);
   }
 
   /** The last screen keeps the right date. */
@@ -159,6 +196,9 @@ final class AssignmentModelTest {
     String shownId = screen.getDirectory().getIdentity(guardId).staffId();
     history.add("move " + guardId + " (" + shownId + ") to " + zone + " on " + screenId);
     screen.getStaff().moveGuards(Set.of(guardId), zone);
+    if (shownId.isEmpty() && !movedDeviceIds.add(guardId)) {
+      replacedIds.add(lastSignIns.get(guardId));
+    }
     String staffId = shownId.isEmpty() ? holders.get(guardId) : shownId;
     if (staffId == null) {
       deviceZones.put(guardId, zone);
@@ -172,8 +212,8 @@ final class AssignmentModelTest {
   }
 
   private void checkDevices() {
-    // A device keeps only its last holder. Once that is replaced, a spare that was out of reach
-    // cannot tell whether the person's shift had ended, so the devices only have to agree.
+    // A device keeps only its last holder and its last move. Once those are replaced, a spare that
+    // was out of reach cannot tell the person's zone, so the devices only have to agree on it.
     holders.forEach(
         (guardId, staffId) -> {
           if (signedInIds.contains(staffId) && replacedIds.contains(staffId)) {
@@ -182,6 +222,7 @@ final class AssignmentModelTest {
         });
     signedInIds.clear();
     replacedIds.clear();
+    movedDeviceIds.clear();
     for (SessionClient client : clients) {
       for (int guardId = 1; guardId <= GUARD_COUNT; guardId++) {
         String staffId = holders.getOrDefault(guardId, "");

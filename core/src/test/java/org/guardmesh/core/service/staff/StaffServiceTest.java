@@ -285,7 +285,7 @@ final class StaffServiceTest {
         List.of(
             Assignment.sign(keyring, 4, Assignment.MAX_VERSION, copiedSignIn),
             Assignment.sign(keyring, 1, Assignment.MAX_VERSION, new AssignmentBody.SignOut()),
-            Assignment.sign(keyring, 1, 1, new AssignmentBody.Suspension(true)));
+            Assignment.sign(keyring, 1, 1, new AssignmentBody.Suspension(true, 0)));
 
     modified.getRouting().getFlooder().flood(TrafficClass.CONTROL, new AssignmentBatch(invalid), 1);
     chain.runForMs(200);

@@ -1,0 +1,11 @@
+# A suspended device showed alerts
+
+Found by the independent reproduction of recorded limits (model-run), on node processes (`suspended-device-shows-alert`, `suspension-hidden-by-other-suspensions`).
+
+**Symptom.** On a one-way link it showed them after 4.5 s, and at once if other suspensions outweighed its own.
+
+**Cause.** The wait timed out, and compared only sums.
+
+**Fix.** The watermark gives the version of each listed suspension, and a listed device waits until it has it or a screen confirms its table. My first exit was a route to a screen, but the test showed the alert without any screen in reach. Nodes that send alerts broadcast the signed suspensions, about ten a second in a neighborhood at most. Putting them in each alert datagram would cost 80 bytes for each device. A device beyond the four listed still has only the 2 s wait.
+
+**Test.** `SuspensionCatchUpTest.learnsOfItsSuspensionOverAOneWayLink` and `showsNoAlertAfterItsNeighborsHaveTimedOut`.
