@@ -33,6 +33,7 @@ class PointerInputTest extends VenueTestBase {
   void shouldRaiseOneEmergencyForTwoHoldsAndCancelOnlyDeliberately() throws Exception {
     Browser handheld = openConsole(ANA);
     Browser wall = openConsole(CONTROL);
+    handheld.waitForText("#link-status", "Command connected");
     handheld.hold("#emergency");
     handheld.hold("#emergency");
     handheld.waitForText("#own-emergencies", "Delivered to command");

@@ -30,7 +30,7 @@ function getEntryKey({ sender, request_id, id }) {
  * @extends {Emitter<{change: undefined}>}
  */
 export class AlertLog extends Emitter {
-  /** @type {Entry[]} Alerts and orders, in order of arrival. */
+  /** @type {Entry[]} Alerts and orders, in the order of the node's log. */
   entries = [];
   /** @type {Entry[]} The orders among them. */
   orders = [];
@@ -49,6 +49,8 @@ export class AlertLog extends Emitter {
   #unverifiedEntries = [];
   /** @type {Map<Entry, Map<string, GuardIdentity>>} Cleared whenever entries are added. */
   #confirmationCache = new Map();
+  /** @type {Set<Entry>} Urgent entries that the backlog has not reached. They are the last of `entries`. */
+  #earlyEntries = new Set();
   #cursor = "";
 
   /** @param {Connection} connection */
@@ -57,15 +59,27 @@ export class AlertLog extends Emitter {
     connection.on("open", () => connection.send("subscribe_alerts", { cursor: this.#cursor }));
     connection.on("close", () => (this.isCurrent = false));
     connection.on("urgent_alerts", ({ alerts }) => {
-      alerts.forEach((entry) => this.#openEntries.add(this.#addEntry(entry)));
+      for (const entry of alerts) {
+        const stored = this.#addEntry(entry);
+        this.#openEntries.add(stored);
+        if (stored === entry) this.#earlyEntries.add(entry);
+      }
       this.#onEntriesAdded();
     });
     connection.on("alerts", ({ alerts, cursor, current }) => {
-      alerts.forEach((entry) => this.#addEntry(entry));
+      this.#appendBacklog(alerts);
       this.#cursor = cursor;
       this.isCurrent = current;
       this.#onEntriesAdded();
     });
+  }
+
+  /**
+   * Adds a response that an earlier page received, ahead of the backlog.
+   * @param {Entry} response
+   */
+  restoreResponse(response) {
+    this.#addEntry(response);
   }
 
   /** Returns the unresolved emergencies, in order of arrival. */
@@ -152,6 +166,16 @@ export class AlertLog extends Emitter {
     return this.getIds(entry).flatMap((id) => this.#responsesBySubject.get(id) ?? []);
   }
 
+  /** @param {Entry[]} records the next ones of the node's log */
+  #appendBacklog(records) {
+    this.entries.length -= this.#earlyEntries.size;
+    for (const record of records) {
+      const stored = this.#addEntry(record);
+      if (this.#earlyEntries.delete(stored)) this.entries.push(stored);
+    }
+    this.#earlyEntries.forEach((entry) => this.entries.push(entry));
+  }
+
   #onEntriesAdded() {
     this.#confirmationCache.clear();
     if (this.isCurrent) {
@@ -171,6 +195,7 @@ export class AlertLog extends Emitter {
     const retainedIds = new Set(
       [...this.#openEntries, ...unresolved, ...records.slice(-MAX_RECORDS / 2)].map(({ id }) => id),
     );
+    const orderedEntries = this.entries;
     this.#entriesByKey.clear();
     this.#responsesBySubject.clear();
     this.entries = [];
@@ -179,6 +204,8 @@ export class AlertLog extends Emitter {
     records
       .filter(({ id, subject }) => retainedIds.has(id) || retainedIds.has(subject))
       .forEach((entry) => this.#addEntry(entry));
+    this.entries = orderedEntries.filter((entry) => this.#entriesByKey.has(getEntryKey(entry)));
+    this.#earlyEntries = new Set(this.entries.filter((entry) => this.#earlyEntries.has(entry)));
   }
 
   /**

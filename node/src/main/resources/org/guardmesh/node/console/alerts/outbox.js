@@ -1,4 +1,4 @@
-import { isDisconnection } from "../api/connection.js";
+import { ApiError, isDisconnection } from "../api/connection.js";
 import { Emitter } from "../api/emitter.js";
 import { storeJson } from "../api/stored-value.js";
 import { FALSE_ALARM, WITHDRAWN } from "./alert-log.js";
@@ -27,13 +27,15 @@ const WITHDRAWAL_RETENTION_MS = 24 * 3_600_000;
  * @property {number} createdAtMs
  * @property {boolean} [isTransmitted] whether the node may have accepted the draft
  * @property {boolean} [isWithdrawn]
+ * @property {boolean} [isAbsent] whether a node that had caught up lacked the withdrawn draft
  * @property {string} [staffId] the only holder in whose name the draft may be sent
- * @property {Holder} [author] who wrote an alert while the node was down
+ * @property {Holder} [author] who wrote an alert
  *
  * @typedef {object} SubmissionState
  * @property {string} [id] set while the connected node has accepted the draft
  * @property {string} [refusal] why the node refuses the draft
  * @property {boolean} [isExpired] whether its age or a handover makes it wait for the user
+ * @property {boolean} [isDeferred] whether it waits for `sendDeferred` or a reload
  * @property {boolean} [isInFlight]
  *
  * @typedef {StoredSubmission & SubmissionState} Submission
@@ -76,7 +78,10 @@ export class Outbox extends Emitter {
       const submission = this.getSubmissions().find((candidate) => candidate.id === id);
       if (submission && status !== "sending") this.#onSaved(submission);
     });
-    log.on("change", () => this.#completeWithdrawals());
+    log.on("change", () => {
+      this.#completeWithdrawals();
+      if (log.isCurrent) this.#markAbsentDrafts();
+    });
     setInterval(() => this.#sendAll(), RETRY_INTERVAL_MS);
   }
 
@@ -101,17 +106,46 @@ export class Outbox extends Emitter {
    * @param {string} [staffId] if given, the draft waits while the device has another holder
    */
   submit(draft, staffId) {
+    this.#send(this.#addSubmission(draft, { staffId }));
+  }
+
+  /**
+   * Stores a draft that is sent by {@link sendDeferred}, or by the next page that loads.
+   * @param {Draft} draft
+   */
+  deferDraft(draft) {
+    return this.#addSubmission(draft, { isDeferred: true });
+  }
+
+  /** @param {Submission} submission */
+  sendDeferred(submission) {
+    submission.isDeferred = false;
+    this.#sendAll();
+    this.emit("change");
+  }
+
+  /**
+   * @param {Draft} draft
+   * @param {Pick<Submission, "staffId" | "isDeferred">} conditions
+   * @returns {Submission}
+   */
+  #addSubmission(draft, conditions) {
     const [random] = crypto.getRandomValues(new BigUint64Array(1));
+    // A node that looks connected may have failed, so every alert records its author.
+    const holder = this.#connection.isOpen ? this.#connection.status : this.#getHolder();
     const submission = {
       requestId: Number(random >> 12n) + 1,
       draft,
-      staffId,
-      author: draft.kind === "alert" && !this.#connection.isOpen ? this.#getHolder() : undefined,
+      ...conditions,
+      author:
+        draft.kind === "alert" && holder
+          ? { staff_id: holder.staff_id, name: holder.name }
+          : undefined,
       createdAtMs: Date.now(),
     };
     this.#submissions.set(submission.requestId, submission);
     this.#update(submission, {});
-    this.#send(submission);
+    return submission;
   }
 
   /**
@@ -169,9 +203,18 @@ export class Outbox extends Emitter {
    */
   #update(submission, changes) {
     if (!this.#submissions.has(submission.requestId)) return;
-    const { requestId, draft, staffId, author, createdAtMs, isTransmitted, isWithdrawn } =
+    const { requestId, draft, staffId, author, createdAtMs, isTransmitted, isWithdrawn, isAbsent } =
       Object.assign(submission, changes);
-    const stored = { requestId, draft, staffId, author, createdAtMs, isTransmitted, isWithdrawn };
+    const stored = {
+      requestId,
+      draft,
+      staffId,
+      author,
+      createdAtMs,
+      isTransmitted,
+      isWithdrawn,
+      isAbsent,
+    };
     storeJson(this.#storage, this.#getKey(submission), stored);
     this.emit("change");
   }
@@ -196,6 +239,15 @@ export class Outbox extends Emitter {
     }
   }
 
+  #markAbsentDrafts() {
+    this.getSubmissions()
+      .filter(
+        ({ isWithdrawn, isAbsent, isInFlight, id }) =>
+          isWithdrawn && !isAbsent && !isInFlight && !id,
+      )
+      .forEach((submission) => this.#update(submission, { isAbsent: true }));
+  }
+
   #restoreSubmissions() {
     /** @type {Submission[]} */
     const stored = Object.entries(this.#storage)
@@ -203,9 +255,7 @@ export class Outbox extends Emitter {
       .map(([, json]) => JSON.parse(json));
     for (const submission of stored.sort((a, b) => a.createdAtMs - b.createdAtMs)) {
       submission.isExpired =
-        submission.draft.kind === "alert" &&
-        !submission.isTransmitted &&
-        getAgeMs(submission) > MAX_RESTORED_AGE_MS;
+        submission.draft.kind === "alert" && getAgeMs(submission) > MAX_RESTORED_AGE_MS;
       this.#submissions.set(submission.requestId, submission);
     }
   }
@@ -241,10 +291,10 @@ export class Outbox extends Emitter {
   /** @param {Submission} submission */
   async #send(submission) {
     const { id, isInFlight, isWithdrawn, isTransmitted, draft, requestId, staffId } = submission;
-    if (id || isInFlight || isWithdrawn) return;
+    if (id || isInFlight || isWithdrawn || submission.isDeferred) return;
     const ageMs = getAgeMs(submission);
     submission.isExpired ||= draft.kind === "order" && ageMs > MAX_ORDER_AGE_MS;
-    submission.isExpired ||= !isTransmitted && this.#isInherited(submission);
+    submission.isExpired ||= this.#isInherited(submission);
     if (submission.isExpired && this.#log.findRequest(this.#deviceId, requestId)) {
       this.#remove(submission);
     }
@@ -253,7 +303,7 @@ export class Outbox extends Emitter {
       if (ageMs > WITHDRAWAL_RETENTION_MS) this.#remove(submission);
       return;
     }
-    if (!isTransmitted) this.#addPreviousAuthor(submission);
+    if (!this.#log.findRequest(this.#deviceId, requestId)) this.#addPreviousAuthor(submission);
     submission.isInFlight = true;
     this.#update(submission, { isTransmitted: true });
     try {
@@ -272,7 +322,10 @@ export class Outbox extends Emitter {
       delete submission.refusal;
       if (result.status !== "sending") this.#onSaved(submission);
     } catch (error) {
-      if (!isDisconnection(error)) {
+      if (error instanceof ApiError && error.reason === "request_id_reused") {
+        // The node had stored the alert before its text named the author.
+        this.#onSaved(submission);
+      } else if (!isDisconnection(error)) {
         submission.refusal = /** @type {Error} */ (error).message;
         // A refusal changes nothing in the node.
         this.#update(submission, { isTransmitted });

@@ -3,12 +3,18 @@ import { fillSlots, getElement, getSlot, setState } from "../ui/dom.js";
 import { bindHold } from "../ui/hold-button.js";
 import { ListView } from "../ui/list-view.js";
 import { describeProgress, describeQueuedState, getQueuedSubmissions } from "../ui/progress.js";
+import { EmergencyCache } from "./emergency-cache.js";
 import { findOwnPosition } from "./proximity.js";
+import { RepeatedHold } from "./repeated-hold.js";
 /** @import {Submission} from "../alerts/outbox.js" */
-/** @import {Entry} from "../api/types.d.ts" */
+/** @import {Draft, Entry} from "../api/types.d.ts" */
 /** @import {Session} from "../ui/session.js" */
 /** @import {PrivateCall} from "../ui/private-call.js" */
+/** @import {EmergencyProgress} from "./emergency-cache.js" */
 /** @import {LivePanel} from "./live-panel.js" */
+
+/** A hold this long after an emergency is a new one, since command may have lost the first. */
+const MAX_REPEAT_AGE_MS = 10 * 60_000;
 
 /**
  * @typedef {object} OwnEmergency
@@ -16,6 +22,9 @@ import { findOwnPosition } from "./proximity.js";
  * @property {string} state
  * @property {string} label
  * @property {() => void} cancel
+ * @property {string} [staffId] who raised it
+ * @property {Entry} [entry]
+ * @property {Submission} [submission] set instead of `entry` until the log has it
  * @property {string} [detachedTitle] set if its guard and its device have parted; it is then only shown
  */
 
@@ -28,17 +37,20 @@ import { findOwnPosition } from "./proximity.js";
  * @returns {() => void} the render function
  */
 export function createEmergencyPanel(session, livePanel, call) {
-  const { log, outbox, roster, device, cues, sync } = session;
+  const { log, outbox, roster, device, cues, sync, connection } = session;
+  const repeatedHold = new RepeatedHold(session);
+  const cache = new EmergencyCache(session);
   /** @type {ListView<OwnEmergency>} */
   const list = new ListView("own-emergencies", {
     getKey: ({ key }) => key,
-    updateRow: (row, { state, label, detachedTitle }) => {
+    updateRow: (row, { state, label, detachedTitle, entry }) => {
       const isCancelling = state === "cancelling";
       setState(getSlot(row, "progress"), state);
       const ownTitle =
         livePanel.hasVideo || isCancelling ? "Your emergency" : "Your emergency · no video";
+      const isAnonymous = entry && !entry.sender_staff_id && getHolderId();
       fillSlots(row, {
-        title: detachedTitle ?? ownTitle,
+        title: detachedTitle ?? (isAnonymous ? "Emergency raised here before sign-in" : ownTitle),
         progress: label || `Not acknowledged${sync.staleReason ? ", as far as known" : ""}`,
         cancel: !isCancelling && !detachedTitle,
       });
@@ -47,27 +59,69 @@ export function createEmergencyPanel(session, livePanel, call) {
   });
   bindHold(getElement("emergency"), raiseEmergency);
   return () => {
-    list.render(listEmergencies());
-    if (listActiveEmergencies().length === 0) livePanel.cancelMicrophoneRetry();
+    const emergencies = listEmergencies();
+    // Repeated holds are one emergency to the guard, whose row has the progress of the last.
+    const repeated = emergencies.filter(isUnanswered).slice(1);
+    list.render(emergencies.filter((emergency) => !repeated.includes(emergency)));
+    const hasChannel = emergencies.some(
+      ({ state, entry }) => state !== "cancelling" && (!entry || entry.sender === device.id),
+    );
+    if (!hasChannel) livePanel.closeMicrophone();
   };
 
-  /** A repeated hold only reopens the media, unless command has answered and needs a new alarm. */
   function raiseEmergency() {
     // The node starts the feed towards command if it is publishing when the alert arrives. Neither
     // request waits for the camera to open.
     livePanel.startEmergencyMedia();
     call.endCall();
-    if (listActiveEmergencies().every(({ state }) => state === "acknowledged")) {
-      const position = findOwnPosition(session);
-      outbox.submit({ kind: "alert", type: "emergency", emergency: true, position });
-    }
+    submitAlert({
+      kind: "alert",
+      type: "emergency",
+      emergency: true,
+      position: findOwnPosition(session),
+    });
     cues.play("sent");
   }
 
+  /** @param {Draft} draft */
+  function submitAlert(draft) {
+    const { entry, submission, state } = listEmergencies().find(isUnanswered) ?? {};
+    if (entry) {
+      repeatedHold.deferAlert(draft, () => entry, state === "delivered");
+    } else if (!submission) {
+      outbox.submit(draft);
+    } else if (submission.isTransmitted) {
+      repeatedHold.deferAlert(draft, () => log.findRequest(device.id, submission.requestId), false);
+    }
+  }
+
   /** @param {OwnEmergency} emergency */
-  function cancelEmergency({ cancel }) {
-    cancel();
+  function cancelEmergency(emergency) {
+    if (isUnanswered(emergency)) {
+      repeatedHold.discardAlert();
+      listEmergencies()
+        .filter((other) => other.key !== emergency.key && isUnanswered(other))
+        .forEach(({ cancel }) => cancel());
+    }
+    emergency.cancel();
     if (listActiveEmergencies().length === 0) livePanel.stop();
+  }
+
+  function getHolderId() {
+    return roster.findDevice(device.id)?.staff_id ?? "";
+  }
+
+  /**
+   * Returns whether the present holder raised the emergency here, recently, and knows of no answer.
+   * @param {OwnEmergency} emergency
+   */
+  function isUnanswered({ state, detachedTitle, staffId = "", entry }) {
+    return (
+      !["acknowledged", "cancelling"].includes(state) &&
+      !detachedTitle &&
+      staffId === getHolderId() &&
+      (!entry || connection.getAgeMs(entry) < MAX_REPEAT_AGE_MS)
+    );
   }
 
   function listActiveEmergencies() {
@@ -86,25 +140,30 @@ export function createEmergencyPanel(session, livePanel, call) {
           ? open.has(entry) || log.findResolution(entry)
           : open.has(entry) && roster.findAuthorDeviceId(entry) === device.id,
       )
-      .map(describeEntry)
-      .filter(({ state }) => state !== "resolved");
+      .map((entry) => ({ entry, ...describeProgress(session, entry) }));
     const queued = getQueuedSubmissions(session).filter(
-      ({ draft, isExpired }) => isEmergency(draft) && !isExpired,
+      ({ draft, isExpired, isDeferred }) => isEmergency(draft) && !isExpired && !isDeferred,
     );
-    return [...logged, ...queued.map(describeSubmission)].reverse();
+    return [
+      ...cache.mergeEmergencies(logged).map(describeEntry),
+      ...queued.map(describeSubmission),
+    ].reverse();
   }
 
   /**
-   * @param {Entry} entry
+   * @param {EmergencyProgress} progress
    * @returns {OwnEmergency}
    */
-  function describeEntry(entry) {
+  function describeEntry({ entry, state, label }) {
     const cancel = () => outbox.cancelEntry(entry);
     return {
       key: entry.request_id || entry.id,
       cancel,
       detachedTitle: describeDetachment(entry),
-      ...describeProgress(session, entry),
+      staffId: entry.sender_staff_id,
+      entry,
+      state,
+      label,
     };
   }
 
@@ -123,6 +182,8 @@ export function createEmergencyPanel(session, livePanel, call) {
   function describeSubmission(submission) {
     return {
       key: submission.requestId,
+      staffId: submission.author?.staff_id,
+      submission,
       state: submission.isWithdrawn ? "cancelling" : "sending",
       label: describeQueuedState(session, submission),
       cancel: () => outbox.withdraw(submission),

@@ -12,12 +12,12 @@ const REFUSAL_LABELS = {
 };
 
 /**
- * Signs a guard in and out, and locks the page of a suspended device. Everything else works without
+ * Signs a guard in and out, and locks and mutes the page of a suspended device. Everything else works without
  * a sign-in, so an emergency never waits for one.
  * @param {Session} session
  * @returns {() => void} the render function
  */
-export function createHolderPanel({ connection, roster, device }) {
+export function createHolderPanel({ connection, roster, device, alarms }) {
   const form = getElement("sign-in");
   const code = getElement("sign-in-code", HTMLInputElement);
 
@@ -27,6 +27,9 @@ export function createHolderPanel({ connection, roster, device }) {
     code.value = "";
   };
   bindHold(getElement("sign-out"), () => changeHolder("sign_out"));
+  const muteAlarms = () => (alarms.isMuted = roster.findDevice(device.id)?.suspended === true);
+  roster.on("change", muteAlarms);
+  muteAlarms();
 
   return () => {
     const own = roster.findDevice(device.id);
@@ -42,9 +45,13 @@ export function createHolderPanel({ connection, roster, device }) {
    */
   function changeHolder(op, fields) {
     setNotice("sign-in-error", "");
-    connection.call(op, fields).then(
-      ({ durable }) => setNotice("sign-in-error", durable === false ? NOT_DURABLE_NOTICE : ""),
-      ({ reason, message }) => setNotice("sign-in-error", REFUSAL_LABELS[reason] ?? message),
-    );
+    connection
+      .call(op, fields)
+      .then(
+        ({ durable }) => setNotice("sign-in-error", durable === false ? NOT_DURABLE_NOTICE : ""),
+        ({ reason, message }) => setNotice("sign-in-error", REFUSAL_LABELS[reason] ?? message),
+      )
+      // The outbox takes an alert's author from the status.
+      .then(() => connection.refreshStatus());
   }
 }

@@ -32,7 +32,7 @@ export class LivePanel {
   #wasSending = false;
   /** @type {TalkRequest | undefined} */
   #microphoneRequest;
-  /** Time without a working microphone does not count. */
+  /** Time without the floor or a working microphone does not count. */
   #microphoneRemainingMs = 0;
 
   /** @param {Session} session */
@@ -82,13 +82,13 @@ export class LivePanel {
   /** Turns the camera and the open microphone off. */
   stop() {
     this.#camera.stop();
-    this.#closeMicrophone();
+    this.closeMicrophone();
   }
 
-  /** Keeps a failed microphone from opening by itself after the emergency has been closed. */
-  cancelMicrophoneRetry() {
-    if (this.#microphoneRequest && !this.#session.transmitter.isMicrophoneOpen)
-      this.#closeMicrophone();
+  closeMicrophone() {
+    const request = this.#microphoneRequest;
+    this.#microphoneRequest = undefined;
+    this.#session.transmitter.release(request);
   }
 
   render() {
@@ -122,18 +122,12 @@ export class LivePanel {
   /** @param {TalkRequest} request */
   async #countDown(request) {
     while (request === this.#microphoneRequest) {
-      if (this.#microphoneRemainingMs <= 0) return this.#closeMicrophone();
+      if (this.#microphoneRemainingMs <= 0) return this.closeMicrophone();
       const startMs = performance.now();
       await waitForMs(COUNTDOWN_INTERVAL_MS);
-      if (this.#session.transmitter.isMicrophoneOpen)
+      if (this.#session.transmitter.isSending)
         this.#microphoneRemainingMs -= performance.now() - startMs;
     }
-  }
-
-  #closeMicrophone() {
-    const request = this.#microphoneRequest;
-    this.#microphoneRequest = undefined;
-    this.#session.transmitter.release(request);
   }
 
   #describeCamera() {

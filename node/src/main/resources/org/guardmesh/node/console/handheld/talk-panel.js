@@ -1,5 +1,6 @@
 import { getEmergencyChannel } from "../api/roster.js";
-import { fillSlots, getElement, setOptions } from "../ui/dom.js";
+import { StoredValue } from "../api/stored-value.js";
+import { fillSlots, getElement } from "../ui/dom.js";
 import { describeTalkgroup } from "../ui/labels.js";
 import {
   bindTalkButton,
@@ -7,6 +8,7 @@ import {
   describeTalkers,
   renderTalkButton,
 } from "../ui/talk-button.js";
+import { renderTalkgroups, TalkgroupChoice } from "../ui/talkgroup-choice.js";
 import { getNearbyEmergencies } from "./proximity.js";
 /** @import {PrivateCall} from "../ui/private-call.js" */
 /** @import {Session} from "../ui/session.js" */
@@ -27,14 +29,18 @@ export function createTalkPanel(session, call) {
   const { connection, roster, device, log, sync, transmitter, voicePlayer } = session;
   const select = getElement("talkgroup", HTMLSelectElement);
   const button = getElement("talk");
-  let defaultTalkgroup = "";
+  const choice = new TalkgroupChoice(session);
+  const ownChannel = getEmergencyChannel(device.id);
+  /** The emergency during which the guard chose another talkgroup than its channel. */
+  const deselectedId = new StoredValue(sessionStorage, "deselected-emergency", "");
   bindTalkCues(session);
   bindTalkButton(session, button, createRequest);
   select.onchange = () => {
     const talkgroup = select.value;
-    if (talkgroup !== call.talkgroup) call.endCall();
-    updateTalkgroups();
-    select.value = talkgroup;
+    if (talkgroup === call.talkgroup) return;
+    call.endCall();
+    deselectedId.value = talkgroup === ownChannel ? "" : (findChannelEmergency()?.id ?? "");
+    if (talkgroup !== ownChannel) choice.selectTalkgroup(talkgroup);
     render();
   };
   transmitter.on("change", render);
@@ -43,41 +49,57 @@ export function createTalkPanel(session, call) {
 
   function createRequest() {
     updateTalkgroups();
-    const emergency = select.value === getEmergencyChannel(device.id);
+    const talkgroup = select.value;
+    const emergency = talkgroup === ownChannel;
+    const findRefusal = () => {
+      if (!emergency) return choice.findRefusal(talkgroup);
+      const isOpen = log.getOpenEmergencies().some(({ sender }) => sender === device.id);
+      return isOpen ? undefined : "emergency_ended";
+    };
     const findWarning = () => {
       if (!connection.status?.command_reachable) return emergency ? "no_command" : "nearby_only";
       return sync.isOutOfSync ? "out_of_sync" : undefined;
     };
     return (
-      (select.value === call.talkgroup && call.createTalkRequest()) || {
-        talkgroup: select.value,
+      (talkgroup === call.talkgroup && call.createTalkRequest()) || {
+        talkgroup,
         emergency,
+        findRefusal,
         findWarning,
       }
     );
   }
 
-  function updateTalkgroups() {
-    const ownEmergencies = log
+  function listOwnEmergencies() {
+    return log
       .getOpenEmergencies()
       .filter((alert) => roster.findAuthorDeviceId(alert) === device.id);
-    const hasEmergency = ownEmergencies.some(({ sender }) => sender === device.id);
-    const ownChannels = hasEmergency ? [getEmergencyChannel(device.id)] : [];
-    const own = [...ownChannels, ...roster.getTalkgroups(device.id)];
-    const names = new Set([...own, ...roster.listAudibleTalkgroups()]);
+  }
 
-    const previousDefault = defaultTalkgroup;
-    defaultTalkgroup =
-      (call.isChosen ? undefined : ownChannels.at(0)) ??
-      call.talkgroup ??
-      roster.getZone(device.id);
-    setOptions(select, [...names.add(defaultTalkgroup)], defaultTalkgroup, describeTalkgroup);
-    if (defaultTalkgroup !== previousDefault) select.value = defaultTalkgroup;
+  /** Returns the holder's newest open emergency that was raised on this device. */
+  function findChannelEmergency() {
+    return listOwnEmergencies().findLast(({ sender }) => sender === device.id);
+  }
+
+  function updateTalkgroups() {
+    const emergency = findChannelEmergency();
+    const own = [...(emergency ? [ownChannel] : []), ...roster.getTalkgroups(device.id)];
+    const names = [...own, ...roster.listAudibleTalkgroups()];
+    const isOnChannel = emergency && emergency.id !== deselectedId.value && !call.isChosen;
+    renderTalkgroups(
+      select,
+      names,
+      isOnChannel ? ownChannel : (call.talkgroup ?? choice.talkgroup),
+    );
     const nearbyEmergencies = getNearbyEmergencies(session).slice(0, MAX_NEARBY_CHANNELS);
-    const emergencyChannels = [...ownEmergencies, ...nearbyEmergencies].map(({ sender }) =>
+    const emergencyChannels = [...listOwnEmergencies(), ...nearbyEmergencies].map(({ sender }) =>
       getEmergencyChannel(sender),
     );
-    voicePlayer.setTalkgroups([...own, ...emergencyChannels, select.value]);
+    voicePlayer.setTalkgroups([
+      ...own,
+      ...emergencyChannels,
+      ...names.filter((name) => name === select.value),
+    ]);
   }
 
   function render() {

@@ -13,6 +13,9 @@
  * silences nothing. A cue that the browser blocks is played as soon as it allows sound.
  */
 export class Alarms {
+  /** Set while the page hides every item. What is still open afterwards sounds again. */
+  isMuted = false;
+
   #cues;
   /** @type {(Alarm & {announcedIds: Set<string>, playedAtMs: number})[]} */
   #alarms = [];
@@ -30,7 +33,8 @@ export class Alarms {
   /** Sounds each alarm that has a new item or is due to repeat. Returns the titles of those with items. */
   updateAlarms() {
     return this.#alarms.flatMap((alarm) => {
-      const items = alarm.getItems();
+      if (this.isMuted) alarm.announcedIds.clear();
+      const items = this.isMuted ? [] : alarm.getItems();
       const isRepeatDue =
         performance.now() - alarm.playedAtMs > (alarm.getRepeatIntervalMs?.() ?? Infinity);
       const isDue = items.some(({ id }) => isRepeatDue || !alarm.announcedIds.has(id));

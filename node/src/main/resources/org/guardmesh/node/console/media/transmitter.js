@@ -9,6 +9,7 @@ import { captureSpeech } from "./microphone.js";
 
 const PING_INTERVAL_MS = 1000;
 const PING_TIMEOUT_MS = 1500;
+const BUSY_RETRY_INTERVAL_MS = 500;
 
 /**
  * @typedef {object} TalkRequest
@@ -62,13 +63,12 @@ export class Transmitter extends Emitter {
 
   /** Whether speech is being sent, and nothing suggests that it is not heard. */
   get isTalking() {
-    return (
-      this.#isGranted && this.#isMicrophoneOpen && this.#isListenerReached === true && !this.refusal
-    );
+    return this.isSending && this.#isListenerReached === true && !this.refusal;
   }
 
-  get isMicrophoneOpen() {
-    return this.#isMicrophoneOpen;
+  /** Whether the floor is granted and the microphone delivers. */
+  get isSending() {
+    return this.#isGranted && this.#isMicrophoneOpen;
   }
 
   /** Why the holder cannot be heard. An isolated node grants the floor, since nobody contends. */
@@ -103,9 +103,27 @@ export class Transmitter extends Emitter {
     const request =
       this.#heldRequests.find(({ emergency }) => emergency) ?? this.#heldRequests.at(0);
     if (request === this.request) return;
-    this.#stopTalking();
-    if (request) this.#startTalking(request);
+    if (request && this.#canContinueWith(request)) {
+      this.request = request;
+    } else {
+      this.#stopTalking();
+      if (request) this.#startTalking(request);
+    }
     this.emit("change");
+  }
+
+  /**
+   * Returns whether `request` can take over the floor and the microphone without a gap.
+   * @param {TalkRequest} request
+   */
+  #canContinueWith({ talkgroup, emergency, listener, findRefusal }) {
+    return (
+      this.#isGranted &&
+      talkgroup === this.request?.talkgroup &&
+      emergency === this.request.emergency &&
+      listener === this.request.listener &&
+      !findRefusal?.()
+    );
   }
 
   /** @param {TalkRequest} request */
@@ -170,9 +188,14 @@ export class Transmitter extends Emitter {
     const { request } = this;
     if (!request || this.#hasMicrophoneFailed || request.findRefusal?.()) return;
     const { talkgroup, emergency } = request;
-    this.#connection.call("talk", { talkgroup, emergency }).catch((error) => {
-      if (request !== this.request) return;
+    const { signal } = this.#press;
+    this.#connection.call("talk", { talkgroup, emergency }).catch(async (error) => {
+      if (signal.aborted) return;
       this.#setFloor(isDisconnection(error) ? "node_down" : error.reason);
+      if (error.reason !== "busy") return;
+      // Another socket, such as this page's lost one, holds the button, and the node queues no press.
+      await waitForMs(BUSY_RETRY_INTERVAL_MS);
+      if (!signal.aborted && !this.#isGranted) this.#requestFloor();
     });
   }
 

@@ -73,7 +73,7 @@ export function getQueuedSubmissions({ outbox, log, device }) {
   return outbox
     .getSubmissions()
     .filter(({ requestId }) => !log.findRequest(device.id, requestId))
-    .filter(({ isWithdrawn }) => !(isWithdrawn && log.isCurrent));
+    .filter(({ isWithdrawn, isAbsent }) => !(isWithdrawn && (isAbsent || log.isCurrent)));
 }
 
 /**
@@ -83,11 +83,13 @@ export function getQueuedSubmissions({ outbox, log, device }) {
  */
 export function describeQueuedState(
   { connection },
-  { isWithdrawn, isExpired, isTransmitted, refusal, createdAtMs, author },
+  { isWithdrawn, isExpired, isTransmitted, refusal, createdAtMs, author, draft },
 ) {
   if (isWithdrawn) return "Cancelling: the node may already have sent it";
   if (isExpired) {
-    const outcome = isTransmitted && !connection.isOpen ? "May not have been sent" : "Not sent";
+    // An old alert may have been delivered, and have expired since.
+    const isUncertain = !connection.isOpen || draft.kind === "alert";
+    const outcome = isTransmitted && isUncertain ? "May not have been sent" : "Not sent";
     return `${outcome}: written ${formatDuration(Date.now() - createdAtMs)} ago${author ? ` by ${author.name}` : ""}`;
   }
   const reason = connection.isOpen

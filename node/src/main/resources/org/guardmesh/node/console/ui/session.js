@@ -1,3 +1,4 @@
+import { cacheAcknowledgements } from "../alerts/acknowledgement-cache.js";
 import { AlertLog } from "../alerts/alert-log.js";
 import { DeliveryTracker } from "../alerts/delivery-tracker.js";
 import { Outbox } from "../alerts/outbox.js";
@@ -67,6 +68,7 @@ async function createSession(requestRender) {
   const guardLink =
     device.role === "screen" ? new GuardLink(connection, contacts, roster) : undefined;
   const log = new AlertLog(connection);
+  cacheAcknowledgements(log, localStorage);
   const outbox = new Outbox(connection, log, localStorage, device.id, () =>
     roster.findDevice(device.id),
   );

@@ -26,6 +26,9 @@ const REFUSAL_LABELS = {
   awaiting_assignments: "Not sent: restoring staff data",
   call_ringing: "Not sent: reply or decline",
   call_starting: "Not sent: hold again",
+  emergency_ended: "Not sent: the emergency has ended",
+  talkgroup_lost: "Not sent: choose another talkgroup",
+  talkgroup_public: "Not sent: the talkgroup became public",
   call_ended: "Not sent: the call has ended",
 };
 

@@ -1,15 +1,6 @@
 import { EVERYONE, getEmergencyChannel } from "../api/roster.js";
 import { StoredValue } from "../api/stored-value.js";
-import {
-  fillSlots,
-  getElement,
-  getSlot,
-  setNotice,
-  setOptions,
-  setState,
-  setText,
-} from "../ui/dom.js";
-import { describeTalkgroup } from "../ui/labels.js";
+import { fillSlots, getElement, getSlot, setNotice, setState, setText } from "../ui/dom.js";
 import { ListView } from "../ui/list-view.js";
 import {
   bindTalkButton,
@@ -17,6 +8,7 @@ import {
   describeTalkers,
   renderTalkButton,
 } from "../ui/talk-button.js";
+import { renderTalkgroups, TalkgroupChoice } from "../ui/talkgroup-choice.js";
 import { isReachable } from "./guard-health.js";
 import { getSenders } from "./tile-selection.js";
 /** @import {PrivateCall} from "../ui/private-call.js" */
@@ -38,6 +30,7 @@ export function createRadioPanel(session, state, call) {
   const { roster, device, log, contacts, sync, transmitter, voicePlayer } = session;
   const select = getElement("talkgroup", HTMLSelectElement);
   const [talkButton, callButton] = [getElement("talk"), getElement("emergency-call")];
+  const talkChoice = new TalkgroupChoice(session);
   const chosen = new StoredValue(
     localStorage,
     `listening/${device.id}`,
@@ -65,7 +58,9 @@ export function createRadioPanel(session, state, call) {
   );
   bindTalkButton(session, callButton, () => createRequest(EVERYONE, true));
   select.onchange = () => {
-    if (select.value !== call.talkgroup) call.endCall();
+    if (select.value === call.talkgroup) return;
+    talkChoice.selectTalkgroup(select.value);
+    call.endCall();
     render();
   };
   transmitter.on("change", render);
@@ -79,22 +74,28 @@ export function createRadioPanel(session, state, call) {
    * @param {boolean} emergency
    */
   function createRequest(talkgroup, emergency) {
-    const guards = roster.guards.filter(({ id }) => roster.isAddressed({ subject: talkgroup }, id));
-    const members =
-      guards.length > 0
-        ? guards
-        : roster.screens.filter(
-            ({ id, talkgroups }) => id !== device.id && talkgroups.includes(talkgroup),
-          );
     const findWarning = () => {
       if (sync.mayBeCutOff) return "out_of_sync";
-      return members.some(
+      return listMembers(talkgroup).some(
         ({ id }) => !roster.findDevice(id)?.suspended && isReachable(contacts.byId?.get(id)),
       )
         ? undefined
         : "no_guard";
     };
-    return { talkgroup, emergency, findWarning };
+    const findRefusal = () => talkChoice.findRefusal(talkgroup);
+    return { talkgroup, emergency, findRefusal, findWarning };
+  }
+
+  /**
+   * Returns the guards of `talkgroup`, or else its other screens.
+   * @param {string} talkgroup
+   */
+  function listMembers(talkgroup) {
+    const guards = roster.guards.filter(({ id }) => roster.isAddressed({ subject: talkgroup }, id));
+    if (guards.length > 0) return guards;
+    return roster.screens.filter(
+      ({ id, talkgroups }) => id !== device.id && talkgroups.includes(talkgroup),
+    );
   }
 
   function getChosen() {
@@ -117,9 +118,8 @@ export function createRadioPanel(session, state, call) {
     const selection = alerts.filter((alert) => alert === state.selectedAlert);
     const senders = [...new Set(getSenders([...selection, ...alerts]))];
     voicePlayer.setTalkgroups([
-      ...getNames().filter((name) => getChosen().includes(name)),
+      ...getNames().filter((name) => name === select.value || getChosen().includes(name)),
       ...senders.slice(0, MAX_EMERGENCY_CHANNELS).map(getEmergencyChannel),
-      select.value,
     ]);
     setNotice(
       "unheard-emergencies",
@@ -131,8 +131,7 @@ export function createRadioPanel(session, state, call) {
 
   function render() {
     const names = call.talkgroup ? [call.talkgroup, ...getNames()] : getNames();
-    setOptions(select, names, roster.getZone(device.id), describeTalkgroup);
-    if (call.talkgroup) select.value = call.talkgroup;
+    renderTalkgroups(select, names, call.talkgroup ?? talkChoice.talkgroup);
     updateListening();
     list.render(getNames());
     const talkers = describeTalkers(session);

@@ -1,0 +1,140 @@
+package org.guardmesh.system.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.guardmesh.system.console.ZoneVenue.ANA;
+import static org.guardmesh.system.console.ZoneVenue.BEN;
+import static org.guardmesh.system.console.ZoneVenue.CONTROL;
+import static org.guardmesh.system.console.ZoneVenue.DEV;
+
+import java.util.List;
+import org.guardmesh.node.testing.SocketClient;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Speech goes where the user chose, or nowhere, and a page says "Speak now" only if it is heard.
+ */
+class SpeechDestinationTest extends StaffVenueTestBase {
+  private static final String MICROPHONE = "#live [data-slot=microphone]";
+
+  @Test
+  void shouldKeepAHandheldsPrivateTalkgroupThroughACallAMoveAndASignOut() throws Exception {
+    signIn(ANA, "Priya");
+    Browser handheld = openConnectedConsole(ANA);
+    assertChoiceOutlastsCallAndReload(handheld, ANA);
+
+    venue.call(CONTROL, "move_guards", "devices", List.of(ANA), "zone", "south");
+    handheld.waitForText("#holder-name", "south");
+    assertThat(getSelection(handheld)).isEqualTo("supervisors");
+
+    venue.call(ANA, "sign_out");
+    handheld.waitForCount("#sign-in", 1);
+    handheld.press("#talk");
+    handheld.waitForText("#talk", "Not sent: choose another talkgroup");
+    handheld.release();
+    assertThat(handheld.evaluateLong("probe.tracks.length")).isZero();
+
+    signIn(ANA, "Quinn");
+    handheld.waitForText("#talk", "on north");
+  }
+
+  @Test
+  void shouldKeepTheWallsPrivateTalkgroupAndRefuseItOnceItIsPublic() throws Exception {
+    signIn(CONTROL, "Priya");
+    Browser wall = openConnectedConsole(CONTROL);
+    assertChoiceOutlastsCallAndReload(wall, CONTROL);
+
+    venue.changeRoster(authority -> authority.declareTalkgroup("supervisors", false));
+
+    wall.press("#talk");
+    wall.waitForText("#talk", "Not sent: the talkgroup became public");
+  }
+
+  @Test
+  void shouldStopSpeechOnTheChannelOfAResolvedEmergency() throws Exception {
+    Browser handheld = openConnectedConsole(ANA);
+    talkDuringOpenMicrophone(handheld);
+
+    venue.resolveAll();
+
+    handheld.waitForText("#talk", "Not sent: the emergency has ended");
+    handheld.waitForCount(MICROPHONE, 0);
+  }
+
+  @Test
+  void shouldKeepTheMicrophoneWhenTheTalkButtonTakesOver() throws Exception {
+    Browser handheld = openConnectedConsole(ANA);
+    talkDuringOpenMicrophone(handheld);
+    long trackCount = handheld.evaluateLong("probe.tracks.length");
+
+    handheld.waitForCount(MICROPHONE, 0);
+
+    handheld.waitForText("#talk", "Speak now");
+    assertThat(handheld.evaluateLong("probe.tracks.length")).isEqualTo(trackCount);
+  }
+
+  @Test
+  void shouldCountTheOpenMicrophonesTimeOnlyWithTheFloor() throws Exception {
+    Browser wall = openConnectedConsole(CONTROL);
+    Browser handheld = openConnectedConsole(ANA);
+    wall.press("#emergency-call");
+    handheld.waitForText("#talk", "Speaking: control");
+    handheld.hold("#emergency");
+    handheld.waitForText(MICROPHONE, "Busy: wait");
+
+    // Longer than the open microphone's 10 s.
+    handheld.evaluate("new Promise(resolve => setTimeout(resolve, 12000))");
+    wall.release();
+
+    wall.waitForText("#talkers", "Ana on emergency");
+  }
+
+  @Test
+  void shouldTakeTheFloorOnceAnotherSocketOfTheDeviceHasClosed() throws Exception {
+    Browser handheld = openConnectedConsole(ANA);
+    try (SocketClient staleSocket = venue.nodes.connect(ANA)) {
+      staleSocket.call("talk", "talkgroup", "north");
+      handheld.press("#talk");
+      handheld.waitForText("#talk", "Busy: wait");
+    }
+
+    handheld.waitForText("#talk", "Speak now");
+  }
+
+  @Test
+  void shouldWarnTheWallWhenTheLastGuardLeavesTheTalkgroup() throws Exception {
+    Browser wall = openConnectedConsole(CONTROL);
+    venue.nodes.connect(DEV).call("subscribe_alerts");
+    wall.type("#talkgroup", "south");
+    wall.waitForText("#roll-summary", "1 of 5 in contact");
+    wall.press("#talk");
+    wall.waitForText("#talk", "Speak now");
+
+    venue.call(CONTROL, "move_guards", "devices", List.of(DEV), "zone", "north");
+
+    wall.waitForText("#talk", "No member is in contact");
+  }
+
+  private void assertChoiceOutlastsCallAndReload(Browser page, int deviceId) throws Exception {
+    page.waitForText("#talkgroup", "supervisors");
+    page.type("#talkgroup", "supervisors");
+    venue.nodes.connect(BEN).call("subscribe_alerts");
+    venue.call(BEN, "start_call", "peer", deviceId);
+    page.click("#end-call");
+    page.waitForCount("#call", 0);
+    assertThat(getSelection(page)).isEqualTo("supervisors");
+    page.reloadPage();
+    assertThat(getSelection(page)).isEqualTo("supervisors");
+  }
+
+  private static void talkDuringOpenMicrophone(Browser handheld) {
+    handheld.hold("#emergency");
+    handheld.waitForText("#own-emergencies", "Delivered to command");
+    handheld.waitForText("#live", "LIVE");
+    handheld.press("#talk");
+    handheld.waitForText("#talk", "Speak now");
+  }
+
+  private static Object getSelection(Browser page) {
+    return page.evaluate("document.getElementById('talkgroup').value");
+  }
+}
