@@ -38,6 +38,7 @@ final class ContactTable {
             FILE_PREFIX,
             this::encodeReports,
             () -> counters.increment(PresenceCounter.PRESENCE_STORAGE_FAILURES));
+    file.setMergeListener(older -> restoreReports(new WireReader(older)));
     byte[] stored = file.load();
     if (stored.length > 0) {
       restoreReports(new WireReader(stored));
@@ -84,7 +85,7 @@ final class ContactTable {
     while (reader.getRemaining() > 0) {
       int deviceId = reader.readU16();
       long createdUs = storedUs - 1000 * reader.readVarint();
-      reportsByDevice.put(deviceId, Report.decode(deviceId, reader).shiftClock(createdUs));
+      reportsByDevice.putIfAbsent(deviceId, Report.decode(deviceId, reader).shiftClock(createdUs));
     }
   }
 }

@@ -136,6 +136,35 @@ final class CatchUpTest {
     KnownIssues.expectFailure("known-1", () -> assertThat(reader.readTexts()).isSorted());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void marksAnAlertLateAfterOneThatAFullDiskShowedBeforeARestart(boolean hasReserve)
+      throws Exception {
+    bootDevices(1);
+    sender.send("1");
+    restartOutOfReach(Map.of());
+    if (hasReserve) {
+      reader.getDisk().allocateReserve();
+      reader.restart();
+    }
+    reader.getDisk().setFull(true);
+    network.connect(sender.getDevice(), reader.getDevice());
+    sender.send("2");
+    network.runForMs(5000);
+    reader.readEntries();
+    sender.getDevice().crash();
+    reader.restart();
+    network.connect(reader.getDevice(), screen.getDevice());
+    network.runForMs(5000);
+    assertThat(reader.readTexts()).containsExactly("2", "1");
+    boolean isLate = reader.readEntries().get(1).isLate();
+    if (hasReserve) {
+      assertThat(isLate).isTrue();
+    } else {
+      KnownIssues.expectFailure("known-2", () -> assertThat(isLate).isTrue());
+    }
+  }
+
   @Test
   void makesOneAlertOfARequestThatIsRepeatedAfterALostDisk() throws Exception {
     bootDevices(1);

@@ -160,6 +160,28 @@ final class RetentionTest {
   }
 
   @Test
+  void freesAFullDiskOfExpiredAlertsAndKeepsTheOthers() throws Exception {
+    AlertClient reader = clients.get(1);
+    screen.getNode().getAlerts().setRetentionS(3 * 3600);
+    for (int index = 0; index < 100; index++) {
+      screen.send("x".repeat(700));
+    }
+    passHours(2);
+    reader.restart();
+    screen.send("on disk");
+    network.runForMs(3000);
+    reader.getDisk().setFull(true);
+    screen.send("in memory");
+    passHours(2);
+    assertThat(getDiskBytes(reader)).isLessThan(5000);
+
+    reader.getDisk().setFull(false);
+    network.runForMs(2000);
+    reader.restart();
+    assertThat(reader.listStoredTexts()).containsExactly("on disk", "in memory");
+  }
+
+  @Test
   void deletesNothingBecauseOfAWallClock() throws Exception {
     clients.get(0).send("alert");
     network.runForMs(1000);

@@ -54,6 +54,7 @@ public final class AlertLog implements LogWriter.Listener {
   private final LogWriter writer;
   private final EntryReader reader;
   private final Storage storage;
+  private final LogCompactor compactor;
   private final ReserveWriter reserve;
   private final SegmentRecovery recovery;
   private final UnreadableEntries unreadableEntries;
@@ -74,11 +75,6 @@ public final class AlertLog implements LogWriter.Listener {
   /** The last index that clients may read: it is in both files, or the disk is failing. */
   private long readableIndex;
 
-  /** The entries on disk that a compaction would remove. */
-  private int obsoleteCount;
-
-  private boolean isCopying;
-
   public AlertLog(NodeContext context, Storage storage, AlertApi.Listener listener) {
     this.context = context;
     this.counters = context.getCounters(AlertCounter.class);
@@ -87,6 +83,7 @@ public final class AlertLog implements LogWriter.Listener {
     this.writer = new LogWriter(context, directory, this);
     this.reader = new EntryReader(storage, counters);
     this.storage = storage;
+    this.compactor = new LogCompactor(context, this, directory, reader);
     this.reserve = new ReserveWriter(context, this::onReserveProgress);
     this.recovery = new SegmentRecovery(context, storage, directory, this);
     this.unreadableEntries = new UnreadableEntries(context, this, reader, listener);
@@ -125,7 +122,7 @@ public final class AlertLog implements LogWriter.Listener {
     reserve.setOfferedIndex(lastIndex);
     readableIndex = lastIndex;
     scan.otherFrames.forEach(this::notifyRestored);
-    restoreSecondCopies();
+    compactor.restoreSecondCopies();
   }
 
   public SegmentRecovery getRecovery() {
@@ -256,7 +253,7 @@ public final class AlertLog implements LogWriter.Listener {
       chains.expire(record);
       int previousSize = entries.size();
       entries.removeIf(held -> chains.findEntry(held.getId()) == null);
-      obsoleteCount += previousSize - entries.size();
+      compactor.addObsoleteCount(previousSize - entries.size());
       counters.add(AlertCounter.ALERT_EXPIRED, previousSize - entries.size());
     }
   }
@@ -306,24 +303,8 @@ public final class AlertLog implements LogWriter.Listener {
     }
   }
 
-  /**
-   * Rewrites the files if a third of their entries are obsolete, or if they are fragmented. The old
-   * files are deleted only once both new copies are durable; until then the loader merges them.
-   */
   public void compactIfNeeded() {
-    boolean isWasteful = 2 * obsoleteCount > entries.size();
-    if (isCopying || !writer.isIdle() || !(isWasteful || directory.isFragmented())) {
-      return;
-    }
-    writer.closeSegment();
-    List<SegmentFile> oldFiles = directory.listFiles();
-    int removedCount = obsoleteCount;
-    copyToNewSegment(
-        entries,
-        () -> {
-          obsoleteCount -= removedCount;
-          directory.onCompacted(oldFiles);
-        });
+    compactor.compactIfNeeded();
   }
 
   @Override
@@ -353,6 +334,7 @@ public final class AlertLog implements LogWriter.Listener {
   @Override
   public void onWriteFailed() {
     writeReserve();
+    compactor.deleteExpiredSegments();
     observers.forEach(Observer::onWriteFailed);
     showUnsyncedEntries();
   }
@@ -389,33 +371,16 @@ public final class AlertLog implements LogWriter.Listener {
     }
   }
 
-  /**
-   * Writes again each entry that corruption, or a stop between its two writes, left in one file.
-   */
-  private void restoreSecondCopies() {
-    List<LogEntry> singleCopies =
-        entries.stream()
-            .filter(entry -> entry.index <= syncedIndex && !entry.hasSecondCopy)
-            .collect(Collectors.toList());
-    if (!singleCopies.isEmpty()) {
-      copyToNewSegment(singleCopies, () -> {});
-    }
+  List<LogEntry> listSyncedEntries() {
+    return entries.subList(0, findListIndexAfter(syncedIndex));
   }
 
-  private void copyToNewSegment(List<LogEntry> selectedEntries, Runnable onSuccess) {
-    List<LogFrame> stateFrames = new ArrayList<>(cursors.createCheckpoints(getRunClockS()));
-    observers.forEach(observer -> observer.saveState(stateFrames));
-    stateFrames.addAll(recovery.getExclusions());
-    isCopying = true;
-    SegmentDirectory.WriteCompletion completion =
-        isSuccess -> {
-          isCopying = false;
-          if (isSuccess) {
-            onSuccess.run();
-          }
-        };
-    new SegmentCopy(context, directory, reader, selectedEntries, completion)
-        .writeBatch(stateFrames);
+  /** Returns the frames besides entries that must outlast the present files. */
+  List<LogFrame> listStateFrames() {
+    List<LogFrame> frames = new ArrayList<>(cursors.createCheckpoints(getRunClockS()));
+    observers.forEach(observer -> observer.saveState(frames));
+    frames.addAll(recovery.getExclusions());
+    return frames;
   }
 
   private void restoreClocks(long frameWriterId, long index, long runClockS) {
@@ -438,7 +403,7 @@ public final class AlertLog implements LogWriter.Listener {
         scan.orphanOffsetsByFile.merge(
             Objects.requireNonNull(entry.file), entry.fileOffset, Math::min);
       }
-      obsoleteCount++;
+      compactor.addObsoleteCount(1);
       return;
     }
     chains.addHeads(frame.record());

@@ -38,8 +38,14 @@ final class EntryReader {
     return hadReadError;
   }
 
-  /** Lets the frame of {@code entry} leave memory once enough later entries are synced. */
+  /**
+   * Lets the frame of {@code entry} leave memory once enough later entries are synced. Watermarks
+   * stay, since a full disk can lose their files.
+   */
   void onSynced(LogEntry entry) {
+    if (entry.isExpiry) {
+      return;
+    }
     cachedEntries.add(entry);
     if (cachedEntries.size() > MAX_CACHED_COUNT) {
       cachedEntries.remove().cachedFrame = null;

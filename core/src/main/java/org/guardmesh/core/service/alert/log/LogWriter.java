@@ -3,6 +3,7 @@ package org.guardmesh.core.service.alert.log;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.service.alert.AlertCounter;
@@ -104,6 +105,16 @@ public final class LogWriter {
       SegmentFile file = directory.allocateSegment();
       directory.append(file, bytes, isSuccess -> {});
     }
+  }
+
+  boolean isAwaitingRetry() {
+    return hasFailed && !isWriting;
+  }
+
+  /** Makes the awaited retry write {@code firstFrames}, and then all but the expired entries. */
+  void rewriteQueue(List<LogFrame> firstFrames, Predicate<LogEntry> isExpired) {
+    queue.removeIf(queued -> queued.entry() != null && isExpired.test(queued.entry()));
+    firstFrames.forEach(frame -> queue.addFirst(new QueuedFrame(frame, null)));
   }
 
   boolean isIdle() {

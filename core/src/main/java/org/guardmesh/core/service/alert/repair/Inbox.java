@@ -107,7 +107,8 @@ final class Inbox implements SegmentRecovery.Importer {
       return newRecords;
     }
     newRecords.forEach(this::previewRecord);
-    if (log.isFull()) {
+    // Watermarks free memory and disk space.
+    if (log.isFull() && !newRecords.stream().allMatch(AlertRecord::isExpiry)) {
       counters.add(AlertCounter.ALERT_DROPPED_LOG_FULL, newRecords.size());
       return List.of();
     }
