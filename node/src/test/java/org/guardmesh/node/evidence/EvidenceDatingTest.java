@@ -178,4 +178,15 @@ class EvidenceDatingTest extends ScriptedRecordingTestBase {
     assertThat(exportRows(ExportSelection.ALL, "voice"))
         .containsExactly("5000-5000 1 frames, opus");
   }
+
+  @Test
+  void earlierBootThatIsUploadedLaterBoundsNoOther() throws IOException {
+    addClip(5000, new ClipId(5, 0), 1000, 0);
+    addClip(30_000, new ClipId(6, 0), 20_000, 100);
+    addClip(31_000, new ClipId(5, 1), 4000, 100);
+    writeSegment(32_000);
+
+    assertThat(exportRows(ExportSelection.ALL, "video"))
+        .containsExactly("1000-6900 60 frames, vp8", "20100-23000 30 frames, vp8");
+  }
 }

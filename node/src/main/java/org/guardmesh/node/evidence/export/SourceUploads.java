@@ -28,6 +28,7 @@ final class SourceUploads {
    *
    * @param cameraStartsUs the times of the frames with which the camera started
    * @param uploadedUs the recording time of the record
+   * @param isFromOwnBoot whether the boot that captured the clip also uploaded it
    */
   record ClipContent(
       long startUs,
@@ -36,6 +37,7 @@ final class SourceUploads {
       List<Long> cameraStartsUs,
       @Nullable Identity holder,
       long uploadedUs,
+      boolean isFromOwnBoot,
       long address) {}
 
   /**
@@ -104,10 +106,11 @@ final class SourceUploads {
                 .toList(),
             manifest.holder(),
             timeUs,
+            record.reference() != 0,
             address);
     long offsetUs = timeUs - record.number() - manifest.startUs();
     clips.putIfAbsent(
-        manifest.id(), new Clip(manifest.id(), content, offsetUs, record.reference() != 0, run));
+        manifest.id(), new Clip(manifest.id(), content, offsetUs, content.isFromOwnBoot, run));
   }
 
   void addBacklog(EvidenceRecord record, long timeUs, RecordingClock clock) {
@@ -168,7 +171,7 @@ final class SourceUploads {
     long uploadedUs = boot.stream().mapToLong(clip -> clip.content.uploadedUs).min().orElseThrow();
     long latestUs =
         clips.values().stream()
-            .filter(clip -> clip.isTimeExact && clip.content.uploadedUs > uploadedUs)
+            .filter(clip -> clip.content.isFromOwnBoot && clip.content.uploadedUs > uploadedUs)
             .mapToLong(Clip::startUs)
             .reduce(uploadedUs, Math::min);
     long durationUs = last.content.endUs - first.content.startUs;
