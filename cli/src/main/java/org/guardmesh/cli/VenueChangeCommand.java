@@ -19,6 +19,11 @@ abstract class VenueChangeCommand extends VenueSubcommand {
   /** Changes {@code authority} and describes the change, or throws IllegalArgumentException. */
   abstract String apply(VenueAuthority authority) throws IOException;
 
+  /** Stores the changed authority. */
+  void saveVenue(VenueDirectory venue) throws IOException {
+    venue.save();
+  }
+
   @Override
   void run(VenueDirectory venue, PrintWriter out) throws IOException {
     String description;
@@ -27,13 +32,18 @@ abstract class VenueChangeCommand extends VenueSubcommand {
     } catch (IllegalArgumentException invalid) {
       throw new InputException(String.valueOf(invalid.getMessage()));
     }
-    venue.save();
+    saveVenue(venue);
     Roster roster = venue.getAuthority().getRoster();
     List<String> lines = new ArrayList<>(description.lines().toList());
     boolean isPublishing = isPublishing();
     if (isPublishing) {
-      publish(roster);
-      lines.add("The node has roster version " + roster.getVersion() + " and spreads it.");
+      boolean hadNeighbor = publish(venue);
+      lines.add(
+          "The node has roster version "
+              + roster.getVersion()
+              + (hadNeighbor
+                  ? " and spreads it."
+                  : ", but no neighbor. It spreads the version once it has one."));
     } else {
       lines.add("Not yet in force: run 'guardmesh venue publish' with --config or --url.");
     }
@@ -51,9 +61,15 @@ abstract class VenueChangeCommand extends VenueSubcommand {
     return arguments.hasMatchedOption("--config") || arguments.hasMatchedOption("--url");
   }
 
-  private void publish(Roster roster) {
+  /** Returns whether the node had a neighbor. */
+  private boolean publish(VenueDirectory venue) {
+    Roster roster = venue.getAuthority().getRoster();
     try {
-      UpdatePublisher.publish(roster, node.connect());
+      UpdatePublisher publisher = new UpdatePublisher(venue.getAuthority(), node.connect());
+      // A revocation must not wait for the lock while a long staff list is published.
+      venue.close();
+      publisher.publishUpdates();
+      return publisher.hadNeighbor();
     } catch (IOException | InputException failure) {
       throw new InputException(
           String.format(

@@ -120,7 +120,7 @@ final class VenueEnrollCommand extends VenueSubcommand {
   private List<RosterFile.Row> selectRows(
       VenueAuthority authority, BundleWriter writer, PrintWriter out) {
     List<RosterFile.Row> rows = new ArrayList<>();
-    for (RosterFile.Row row : RosterFile.read(rosterFile)) {
+    for (RosterFile.Row row : RosterFile.read(rosterFile, authority.getRoster().listMembers())) {
       if (authority.getRoster().isRevoked(row.member().id())) {
         out.printf(
             "%s:%d: skipped id %d, which is revoked; a replacement needs a new id.%n",

@@ -19,16 +19,19 @@ import org.guardmesh.core.crypto.Member;
 import org.guardmesh.core.crypto.Person;
 import org.guardmesh.core.crypto.Roster;
 import org.guardmesh.core.crypto.SignInKey;
+import org.guardmesh.core.crypto.VenueAuthority;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.Position;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.node.client.ApiClient;
 import org.guardmesh.node.config.NodeSettings;
+import org.guardmesh.node.enrollment.VenueDirectory;
 import org.guardmesh.node.input.CredentialsFile;
 import org.guardmesh.node.testing.LocalNodes;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 
 final class VenueCommandTest {
   private static final String HEADER = "id,name,role,x_m,y_m,radio,talkgroups\n";
@@ -288,6 +291,137 @@ final class VenueCommandTest {
     assertThat(setStaff("1,Steward,north,\n")).isZero();
 
     assertThat(output.toString().lines()).contains("Talkgroups: north (1).");
+  }
+
+  @Test
+  void ignoresExtraColumnsWhateverTheirTitlesAndARepeatedHeader() throws IOException {
+    for (String titles :
+        List.of("\"Shift (day, night)\",More", "\"Shift\nstart\",More", "Notes,Notes")) {
+      String header = "staff_id,name," + titles + ",talkgroups,Badge Number";
+
+      assertThat(setStaff(header, "1,A,x,y,north,204816\n" + header + "\n2,B,x,y,north,304817\n"))
+          .isZero();
+      assertThat(output.toString()).contains("Generated codes: 0", "Talkgroups: north (2).");
+    }
+  }
+
+  @Test
+  void rejectsStaffRowsThatWouldSignInTheWrongPerson() throws IOException {
+    assertRejected(
+        setStaff("1,A,north,0123456\n2,B,north,123456\n"),
+        "csv:3: code: the value is already used");
+    assertRejected(
+        setStaff("1,A,north,#VALUE!\n"), "csv:2: code: the cell holds a spreadsheet's error");
+    assertRejected(setStaff("1,A,north,\nTotal,1,\n"), "csv:3: staff_id: the row is a total");
+    assertRejected(setStaff("1.23457E+11,A,north,\n"), "has rounded the staff_id");
+    assertRejected(
+        setStaff("1,A,north,\nName,Staff ID,Talkgroups\n"), "csv:3: a second header row");
+    assertRejected(
+        setStaff("staff_id,name,talkgroups,CardID", "1,A,north,204816\n"),
+        "the column cardid may hold");
+    assertRejected(
+        setStaff("staff_id,name,talkgroups,notes", "1,A,north,\"\n2,B,north,\"\n"),
+        "csv:2: a cell of only a quotation mark");
+    assertRejected(
+        setStaff("staff_id,name,talkgroups,code,code", "1,A,north,204816,\n"),
+        "the column code is repeated");
+  }
+
+  @Test
+  void reportsKeptPeopleWhoseCodeHasChanged() throws IOException {
+    setStaff("1,A,north,0123456\n2,B,north,\n");
+
+    assertThat(setStaff("1,A,north,123456\n2,B,north,\n")).isZero();
+    assertThat(output.toString()).contains("Changed codes, whose holders are signed out: 1.");
+  }
+
+  @Test
+  void infersNoLevelFromTheHeightsOfAPartialRoster() throws IOException {
+    String header = HEADER.replace("\n", ",z_m\n");
+    String rows = "1,A,guard,0,0,true,all,0\n2,B,guard,0,0,true,all,4\n3,C,guard,0,0,true,all,8\n";
+    String addedRow = "4,D,guard,0,0,true,all,8\n";
+    enroll(header + rows);
+
+    assertRejected(enroll(header + addedRow), "csv:2: level: a value is required");
+    assertThat(enroll(header + "5,E,guard,0,0,true,all,0\n")).isZero();
+    assertThat(enroll(header + rows + addedRow)).isZero();
+    assertThat(readCredentials(4).getMember().post().level()).isEqualTo(2);
+  }
+
+  @Test
+  void refusesARestoredAuthorityWhoseCheckpointHidesTheDifference() throws Exception {
+    try (LocalNodes nodes = new LocalNodes(directory.resolve("nodes"))) {
+      String config = nodes.getConfigFile(1).toString();
+      Path authorityFile = directory.resolve("venue/authority.key");
+      Files.write(authorityFile, nodes.getAuthority().encode());
+      assertThat(run("restrict", "screen", "--config", config)).isZero();
+      byte[] current = Files.readAllBytes(authorityFile);
+
+      Files.write(authorityFile, appendCheckpoint(nodes.getAuthority().encode()));
+      assertThat(run("publish", "--config", config)).isEqualTo(2);
+      assertThat(output.toString()).contains("the node has a different venue update");
+
+      Files.write(authorityFile, appendCheckpoint(current));
+      assertThat(run("publish", "--config", config)).isZero();
+    }
+  }
+
+  @Test
+  void failsToPublishThroughANodeThatCannotStoreTheUpdate() throws Exception {
+    try (LocalNodes nodes = new LocalNodes(directory.resolve("nodes"))) {
+      Path config = nodes.getConfigFile(1);
+      Files.write(directory.resolve("venue/authority.key"), nodes.getAuthority().encode());
+      for (String name : List.of("data/store", "updates")) {
+        Files.move(config.resolveSibling(name), config.resolveSibling(name + "-moved"));
+        Files.createFile(config.resolveSibling(name));
+      }
+
+      assertThat(run("revoke", "2", "--config", config.toString())).isEqualTo(2);
+      assertThat(output.toString()).contains("cannot write the updates to its disk");
+    }
+  }
+
+  @Test
+  void keepsTheSignInCodesIfTheAuthorityCannotBeSaved() throws IOException {
+    setStaff("1,First,north,\n");
+    Path codesFile = directory.resolve("venue/sign-in-codes.csv");
+    byte[] codes = Files.readAllBytes(codesFile);
+    Path staffFile =
+        Files.writeString(
+            directory.resolve("next.csv"), "staff_id,name,talkgroups\n2,Second,north\n");
+    VenueStaffCommand command = new VenueStaffCommand();
+    new CommandLine(command)
+        .parseArgs(staffFile.toString(), "--venue", directory.resolve("venue").toString());
+
+    try (VenueDirectory venue = command.openVenue()) {
+      Files.delete(venue.getAuthorityFile());
+      Files.createDirectory(venue.getAuthorityFile());
+      assertThatThrownBy(() -> command.run(venue, new PrintWriter(output)))
+          .isInstanceOf(IOException.class);
+    }
+
+    assertThat(codesFile).hasBinaryContent(codes);
+  }
+
+  @Test
+  void savesThroughASymbolicLinkAndRewritesAnEmptyConfiguration() throws IOException {
+    enroll(ROSTER);
+    Path link = directory.resolve("venue/authority.key");
+    Files.createSymbolicLink(link, Files.move(link, directory.resolve("target.key")));
+    Path config = Files.writeString(directory.resolve("venue/bundles/1/node.conf"), "");
+
+    enroll(ROSTER);
+
+    assertThat(link).isSymbolicLink();
+    assertThat(config).isNotEmptyFile();
+  }
+
+  private static byte[] appendCheckpoint(byte[] encodedAuthority) {
+    VenueAuthority authority = VenueAuthority.decode(encodedAuthority);
+    for (int x = 0; authority.getRoster().getFirstUpdateIndex() == 0; x++) {
+      authority.enroll(List.of(new Member(9, "Moved", Role.GUARD, new Position(x, 0), List.of())));
+    }
+    return authority.encode();
   }
 
   private void assertRejected(int exitCode, String messagePart) {

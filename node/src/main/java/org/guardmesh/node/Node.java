@@ -1,9 +1,12 @@
 package org.guardmesh.node;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.guardmesh.core.api.MeshNode;
@@ -23,6 +26,7 @@ import org.guardmesh.node.loop.TimerSlack;
 import org.guardmesh.node.net.Network;
 import org.guardmesh.node.rtp.RtpGateway;
 import org.guardmesh.node.storage.DataDirectory;
+import org.guardmesh.node.storage.DataOwner;
 import org.guardmesh.node.storage.FileStorage;
 import org.guardmesh.node.storage.IoErrors;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +48,7 @@ public final class Node implements AutoCloseable {
   private final NodeEvidence evidence;
   private final AtomicLong iterationCount = new AtomicLong();
   private @Nullable Runnable idleTask;
+  private @Nullable String updatesDirectoryError;
   private boolean isStopping;
 
   /** Locks and reads the data directory, boots the protocol and opens the sockets. */
@@ -52,9 +57,11 @@ public final class Node implements AutoCloseable {
     dataDirectory = DataDirectory.open(settings.dataDirectory());
     String token =
         settings.api().token() != null ? settings.api().token() : dataDirectory.loadToken();
+    String owner = DataOwner.formatOwner(credentials);
+    DataOwner.bindDirectory(settings.dataDirectory(), settings.updatesDirectory(), owner);
     storage = dataDirectory.openStorage(loop);
     storages.add(storage);
-    openUpdatesDirectory(settings, credentials);
+    openUpdatesDirectory(settings, owner);
     ProtocolEvents events = new ProtocolEvents();
     byte[] entropy = new byte[ENTROPY_BYTES];
     new SecureRandom().nextBytes(entropy);
@@ -68,12 +75,12 @@ public final class Node implements AutoCloseable {
             events,
             entropy);
     mesh.getAlerts().setRetentionS(TimeUnit.HOURS.toSeconds(settings.retentionHours()));
-    storage.checkWrites();
+    storages.forEach(FileStorage::checkWrites);
     storages.forEach(FileStorage::finishStartup);
     counters = mesh.getContext().getCounters(NodeCounter.class);
     sessions = new Sessions(mesh, events);
     RollCallStatus rollCallStatus =
-        new RollCallStatus(sessions, settings.dataDirectory(), storage::getError);
+        new RollCallStatus(sessions, settings.dataDirectory(), this::findDiskError);
     if (settings.batteryFile() != null) {
       rollCallStatus.setBatteryFile(BatteryFile.startPolling(settings.batteryFile(), loop));
     }
@@ -93,16 +100,35 @@ public final class Node implements AutoCloseable {
   }
 
   /** Opens the second copy of the venue updates, which outlasts the loss of the data directory. */
-  private void openUpdatesDirectory(NodeSettings settings, Credentials credentials) {
-    // The key epochs of an earlier venue must not lock the device out of a new one.
-    String name = credentials.getRoster().getVenueId() + "-" + credentials.getDeviceId();
+  private void openUpdatesDirectory(NodeSettings settings, String owner) {
+    Path configured = settings.updatesDirectory().resolve(owner);
+    Path fallback = settings.getFallbackUpdatesDirectory().resolve(owner);
     try {
-      storages.add(FileStorage.open(settings.updatesDirectory().resolve(name), loop));
+      storages.add(FileStorage.open(configured, loop));
     } catch (IOException exception) {
-      Log.warn(
-          "cannot open updates_directory, so only data_directory keeps revocations: "
-              + IoErrors.describe(exception));
+      updatesDirectoryError = "cannot open updates_directory: " + IoErrors.describe(exception);
+      Log.warn(updatesDirectoryError);
     }
+    try {
+      // An earlier start may have stored updates only in the fallback.
+      boolean isNeeded =
+          Files.exists(fallback)
+              ? !Files.exists(configured) || !Files.isSameFile(configured, fallback)
+              : !Files.isWritable(configured);
+      if (isNeeded) {
+        storages.add(FileStorage.open(fallback, loop));
+      }
+    } catch (IOException exception) {
+      Log.warn("cannot open the fallback for updates_directory: " + IoErrors.describe(exception));
+    }
+  }
+
+  private @Nullable String findDiskError() {
+    return storages.stream()
+        .map(FileStorage::getError)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(updatesDirectoryError);
   }
 
   public int getApiPort() {

@@ -6,16 +6,22 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.Base64;
 import java.util.List;
+import org.guardmesh.core.crypto.Credentials;
 import org.guardmesh.core.crypto.VenueAuthority;
 import org.guardmesh.core.crypto.VenueUpdate;
 import org.guardmesh.node.testing.LocalNodes;
 import org.guardmesh.node.testing.SocketClient;
+import org.guardmesh.node.testing.Waits;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Device 1 has learned that device 2 is revoked, and restarts with only that device in reach. */
 final class LostDataDirectoryTest {
@@ -84,6 +90,79 @@ final class LostDataDirectoryTest {
     renameFile("data", "erased");
 
     assertThat(bootAndGetKeyEpoch()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void archivesTheDataOfAnotherVenueAndRestoresItWithItsBundle(boolean isOfRelease050)
+      throws Exception {
+    String owner = nodes.getAuthority().getRoster().getVenueId() + "-1";
+    if (isOfRelease050) {
+      for (String name :
+          List.of(
+              "data/owner-" + owner,
+              "updates/" + owner + "/venue-v1-membership-latest-2",
+              "updates/" + owner + "/venue-v1-membership-reached-2")) {
+        Files.deleteIfExists(nodes.getConfigFile(1).resolveSibling(name));
+      }
+    }
+    VenueAuthority venue = VenueAuthority.create(new byte[] {1});
+    venue.enroll(nodes.getAuthority().getRoster().listMembers());
+
+    installCredentials(venue.issueCredentials(1));
+    assertThat(bootAndGetKeyEpoch()).isZero();
+
+    renameFile("updates", "erased");
+    Files.copy(
+        directory.resolve("original-credentials.bin"),
+        nodes.getConfigFile(1).resolveSibling("credentials.bin"),
+        StandardCopyOption.REPLACE_EXISTING);
+    assertThat(bootAndGetKeyEpoch()).isOne();
+  }
+
+  @Test
+  void doesNotLoadTheAlertsOfAnotherDeviceId() throws Exception {
+    nodes.startNode(1);
+    try (SocketClient client = nodes.connect(1)) {
+      client.call("submit_alert", "text", "signed as device 1");
+      Waits.waitUntil(
+          "the alert is listed", () -> client.call("read_alerts").at("/result/alerts").size() == 1);
+    }
+    nodes.stopNode(1);
+    nodes.stopNode(2);
+    Path otherData = nodes.getConfigFile(LocalNodes.SCREEN_ID).resolveSibling("data");
+    Files.move(otherData, otherData.resolveSibling("unused"));
+    Files.move(nodes.getConfigFile(1).resolveSibling("data"), otherData);
+
+    nodes.startNode(LocalNodes.SCREEN_ID);
+
+    assertThat(
+            nodes.connect(LocalNodes.SCREEN_ID).call("read_alerts").at("/result/alerts").toString())
+        .isEqualTo("[]");
+    assertThat(otherData.resolve("store." + nodes.getAuthority().getRoster().getVenueId() + "-1"))
+        .isDirectoryContaining("glob:**.log");
+  }
+
+  @Test
+  void reportsAnUnusableUpdatesDirectoryAndKeepsTheSecondCopyElsewhere() throws Exception {
+    renameFile("updates", "erased");
+    Files.createFile(nodes.getConfigFile(1).resolveSibling("other-disk"));
+    Files.writeString(
+        nodes.getConfigFile(1), "\nupdates_directory = other-disk", StandardOpenOption.APPEND);
+    nodes.startNode(1);
+    assertThat(nodes.connect(1).call("get_status").at("/result/disk_error").asText())
+        .contains("updates_directory");
+    nodes.stopNode(1);
+
+    renameFile("data", "erased-data");
+
+    assertThat(bootAndGetKeyEpoch()).isOne();
+  }
+
+  private void installCredentials(Credentials credentials) throws IOException {
+    Path file = nodes.getConfigFile(1).resolveSibling("credentials.bin");
+    Files.move(file, directory.resolve("original-credentials.bin"));
+    Files.write(file, credentials.encode());
   }
 
   private int bootAndGetKeyEpoch() throws Exception {

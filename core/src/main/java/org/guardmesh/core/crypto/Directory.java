@@ -21,6 +21,8 @@ public final class Directory {
   private final AssignmentTable assignments = new AssignmentTable();
   private final List<Runnable> changeListeners = new ArrayList<>();
   private Roster roster;
+  private int minimumMembershipVersion;
+  private int minimumPolicyVersion;
   private boolean isIncomplete;
   private int presumedSuspendedId;
   private boolean isAwaitingSuspensions;
@@ -47,10 +49,38 @@ public final class Directory {
     changeListeners.forEach(Runnable::run);
   }
 
+  /** Records the versions that this node's roster had reached in an earlier boot. */
+  public void requireVersions(int membershipVersion, int policyVersion) {
+    minimumMembershipVersion = Math.max(minimumMembershipVersion, membershipVersion);
+    minimumPolicyVersion = Math.max(minimumPolicyVersion, policyVersion);
+  }
+
+  /** Returns whether this node has lost an update that may have removed a person or a member. */
+  public boolean hasLostMembership() {
+    return roster.getMembershipVersion() < minimumMembershipVersion;
+  }
+
+  /** Returns whether this node has lost an update that may have restricted a talkgroup or video. */
+  public boolean hasLostPolicy() {
+    return roster.getPolicyVersion() < minimumPolicyVersion;
+  }
+
+  /** Returns whether this node has lost assignments or updates that decide a private audience. */
+  public boolean isAudienceUnknown() {
+    return isIncomplete() || hasLostMembership() || hasLostPolicy();
+  }
+
+  /** Returns whether {@code talkgroup} is or may be private, and its audience is unknown. */
+  public boolean isAudienceUnknown(String talkgroup) {
+    return roster.isPrivate(talkgroup)
+        ? isAudienceUnknown()
+        : hasLostPolicy() && !talkgroup.equals(Talkgroups.ALL) && !Talkgroups.isReserved(talkgroup);
+  }
+
   /** Returns the person who is signed in on {@code deviceId}, if any. */
   public @Nullable Person findHolder(int deviceId) {
     SignIn signIn = assignments.findSignIn(deviceId);
-    return signIn == null ? null : roster.findPerson(signIn);
+    return signIn == null || hasLostMembership() ? null : roster.findPerson(signIn);
   }
 
   public Identity getIdentity(int deviceId) {
@@ -244,7 +274,7 @@ public final class Directory {
   /** Returns whether guards or screens may not watch video, so that sources encrypt it. */
   public boolean isVideoRestricted() {
     int viewerMask = 1 << Role.GUARD.ordinal() | 1 << Role.SCREEN.ordinal();
-    return (roster.getRoleMask(Roster.VIDEO) & viewerMask) != viewerMask;
+    return hasLostPolicy() || (roster.getRoleMask(Roster.VIDEO) & viewerMask) != viewerMask;
   }
 
   void setRoster(Roster next) {

@@ -139,8 +139,8 @@ public final class Keyring {
   }
 
   /**
-   * Stops using the venue keys before {@code epoch}, because this node once held that epoch and has
-   * lost it. Until it gets it back, only the recovery key connects it to other devices.
+   * Stops using the venue keys before {@code epoch}, which is known to be in force. Until this node
+   * has that epoch, only the recovery key connects it to other devices.
    */
   public void requireEpoch(int epoch) {
     minimumEpoch = Math.max(minimumEpoch, epoch);
@@ -148,9 +148,14 @@ public final class Keyring {
     retireOldKeys();
   }
 
-  /** Returns whether this node still lacks the epoch that it passed to {@link #requireEpoch}. */
+  /** Returns the latest epoch that is known to be in force. */
+  public int getKnownEpoch() {
+    return Math.max(minimumEpoch, roster.getEpoch());
+  }
+
+  /** Returns whether this device lacks the key of {@link #getKnownEpoch}, and is not revoked. */
   public boolean isAwaitingKey() {
-    return roster.getEpoch() < minimumEpoch;
+    return sendKey.epoch() < getKnownEpoch() && !roster.isRevoked(credentials.getDeviceId());
   }
 
   /** Sets the listener that runs for each signature that this keyring makes or verifies. */
@@ -168,7 +173,7 @@ public final class Keyring {
    * sealed with that key, and the previous keys stay accepted until {@link #retireOldKeys}.
    */
   public boolean setRoster(Roster next) {
-    boolean isNewEpoch = next.getEpoch() != roster.getEpoch();
+    boolean isNewEpoch = next.getEpoch() > sendKey.epoch();
     byte[] key = isNewEpoch ? credentials.unwrapVenueKey(next, next.getEpoch()) : null;
     roster = next;
     directory.setRoster(next);

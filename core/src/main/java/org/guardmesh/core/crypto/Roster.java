@@ -1,6 +1,7 @@
 package org.guardmesh.core.crypto;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -9,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.guardmesh.core.crypto.VenueChange.CheckpointEnd;
 import org.guardmesh.core.crypto.VenueChange.CheckpointStart;
@@ -42,21 +42,25 @@ public final class Roster {
   private final SignatureCache signatures;
   private final List<VenueUpdate> updates = new ArrayList<>();
   private final Map<Integer, Enrollment> enrollmentsById = new HashMap<>();
-  private final Set<Integer> revokedIds = new TreeSet<>();
+  private final KeyHistory keys = new KeyHistory();
+  private final Set<Integer> revokedIds = keys.getRevokedIds();
   private final Map<String, Integer> roleMasks = new TreeMap<>();
-  private final List<WrappedKey> wrappedKeys = new ArrayList<>();
   private final StaffList staff = new StaffList();
   private final Map<String, Boolean> isPrivateByDeclaredName = new TreeMap<>();
 
   /** The first spelling of each talkgroup since the checkpoint, which replaces later ones. */
   private final Map<String, String> spellings = new HashMap<>();
 
-  private int epoch;
+  private int membershipVersion;
+  private int policyVersion;
   private int firstUpdateIndex;
   private boolean isInCheckpoint;
 
   /** Computed on demand. It is immutable, so the threads of a simulator may race to set it. */
   private @Nullable TalkgroupIndex talkgroups;
+
+  /** Computed on demand, like {@link #talkgroups}. */
+  private @Nullable String digest;
 
   Roster(byte[] authorityPublicKey) {
     this(authorityPublicKey, new SignatureCache());
@@ -89,7 +93,32 @@ public final class Roster {
 
   /** Returns the number of times that the venue key has changed. */
   public int getEpoch() {
-    return epoch;
+    return keys.getEpoch();
+  }
+
+  /** Returns the version after the last update that enrolled a device or changed the staff. */
+  public int getMembershipVersion() {
+    return membershipVersion;
+  }
+
+  /** Returns the version after the last update that set a permission or a talkgroup's privacy. */
+  public int getPolicyVersion() {
+    return policyVersion;
+  }
+
+  /** Returns the updates that {@link #applyKeyUpdates} needs on a roster of {@code version}. */
+  public List<VenueUpdate> listKeyUpdates(int version) {
+    return keys.listUpdates(version);
+  }
+
+  /** Returns a hash of {@link #getUpdates}, which distinguishes two histories of one length. */
+  public String getDigest() {
+    String result = digest;
+    if (result == null) {
+      result = RosterDigests.computeDigest(updates);
+      digest = result;
+    }
+    return result;
   }
 
   /** Returns a short identifier of the venue, derived from the authority's public key. */
@@ -212,18 +241,7 @@ public final class Roster {
    * @throws MalformedException if an update is out of order or the authority did not sign it
    */
   public Roster apply(List<VenueUpdate> newUpdates) {
-    Roster next = new Roster(authorityPublicKey, signatures);
-    next.updates.addAll(updates);
-    next.enrollmentsById.putAll(enrollmentsById);
-    next.revokedIds.addAll(revokedIds);
-    next.roleMasks.putAll(roleMasks);
-    next.wrappedKeys.addAll(wrappedKeys);
-    next.staff.copyFrom(staff);
-    next.isPrivateByDeclaredName.putAll(isPrivateByDeclaredName);
-    next.spellings.putAll(spellings);
-    next.epoch = epoch;
-    next.isInCheckpoint = isInCheckpoint;
-    next.firstUpdateIndex = firstUpdateIndex;
+    Roster next = createCopy();
     for (VenueUpdate update : newUpdates) {
       if (!update.isApplicableTo(next.getVersion())) {
         throw new MalformedException(
@@ -237,9 +255,47 @@ public final class Roster {
         next.updates.clear();
         next.firstUpdateIndex = update.getIndex();
       }
-      update.decodeChanges().forEach(next::applyChange);
+      List<VenueChange> changes = update.decodeChanges();
       next.updates.add(update);
+      next.keys.applyUpdate(update, changes);
+      changes.forEach(next::applyChange);
     }
+    return next;
+  }
+
+  /**
+   * Returns a roster of the same version with the revocations and the later epoch of {@code
+   * keyUpdates}, or this roster if they lack a revocation or a wrapped key of that epoch.
+   */
+  public Roster applyKeyUpdates(Collection<VenueUpdate> keyUpdates) {
+    if (keyUpdates.stream().noneMatch(update -> update.findStartedEpoch() > getEpoch())) {
+      return this;
+    }
+    Roster next = createCopy();
+    keyUpdates.stream()
+        .filter(this::isAuthentic)
+        .forEach(update -> next.keys.applyUpdate(update, update.decodeChanges()));
+    return next.keys.isComplete() ? next : this;
+  }
+
+  /** Returns whether {@code update} starts a checkpoint of a history without a known revocation. */
+  public boolean isContradictedBy(VenueUpdate update) {
+    return update.isCheckpointStart() && keys.omitsRevocation(update);
+  }
+
+  private Roster createCopy() {
+    Roster next = new Roster(authorityPublicKey, signatures);
+    next.updates.addAll(updates);
+    next.enrollmentsById.putAll(enrollmentsById);
+    next.keys.copyFrom(keys);
+    next.roleMasks.putAll(roleMasks);
+    next.staff.copyFrom(staff);
+    next.isPrivateByDeclaredName.putAll(isPrivateByDeclaredName);
+    next.spellings.putAll(spellings);
+    next.membershipVersion = membershipVersion;
+    next.policyVersion = policyVersion;
+    next.isInCheckpoint = isInCheckpoint;
+    next.firstUpdateIndex = firstUpdateIndex;
     return next;
   }
 
@@ -290,8 +346,8 @@ public final class Roster {
     isPrivateByDeclaredName.forEach(
         (name, isPrivate) -> changes.add(new TalkgroupDeclaration(name, isPrivate)));
     roleMasks.forEach((talkgroup, roleMask) -> changes.add(new Permission(talkgroup, roleMask)));
-    wrappedKeys.stream().filter(key -> key.epoch() == epoch).forEach(changes::add);
-    changes.add(new EpochStart(epoch));
+    keys.getWrappedKeys().stream().filter(key -> key.epoch() == getEpoch()).forEach(changes::add);
+    changes.add(new EpochStart(getEpoch()));
     changes.addAll(listEnrollments());
     changes.addAll(staff.getEntries());
     changes.add(new CheckpointEnd());
@@ -305,7 +361,7 @@ public final class Roster {
 
   /** Returns the key of {@code keyEpoch} as wrapped for {@code deviceId}, unless it is excluded. */
   @Nullable WrappedKey findWrappedKey(int keyEpoch, int deviceId) {
-    for (WrappedKey key : wrappedKeys) {
+    for (WrappedKey key : keys.getWrappedKeys()) {
       if (key.epoch() == keyEpoch
           && KeyTree.getAncestor(deviceId, KeyTree.getDepth(key.treeIndex())) == key.treeIndex()) {
         return key;
@@ -351,17 +407,16 @@ public final class Roster {
   }
 
   private void applyChange(VenueChange change) {
+    if (change instanceof Permission || change instanceof TalkgroupDeclaration) {
+      policyVersion = getVersion();
+    } else if (!change.isKeyChange()) {
+      membershipVersion = getVersion();
+    }
     if (change instanceof Enrollment enrollment) {
       Member member = enrollment.member();
       member = member.withNameAndTalkgroups(member.name(), unifySpellings(member.talkgroups()));
       enrollmentsById.put(
           member.id(), new Enrollment(member, enrollment.publicKey(), enrollment.zoneVersion()));
-    } else if (change instanceof Revocation revocation) {
-      revokedIds.add(revocation.deviceId());
-    } else if (change instanceof WrappedKey key) {
-      wrappedKeys.add(key);
-    } else if (change instanceof EpochStart start) {
-      epoch = start.epoch();
     } else if (change instanceof Permission permission) {
       roleMasks.put(unifySpelling(permission.talkgroup()), permission.roleMask());
     } else if (change instanceof StaffEntry entry) {
@@ -381,11 +436,11 @@ public final class Roster {
       isPrivateByDeclaredName.put(unifySpelling(declaration.name()), declaration.isPrivate());
     } else if (change instanceof CheckpointStart) {
       spellings.clear();
-      wrappedKeys.clear();
       staff.startCheckpoint();
       isInCheckpoint = true;
     } else if (change instanceof CheckpointEnd) {
       staff.endCheckpoint();
+      keys.endCheckpoint(firstUpdateIndex);
       isInCheckpoint = false;
     }
   }

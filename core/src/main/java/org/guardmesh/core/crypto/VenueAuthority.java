@@ -20,6 +20,7 @@ import org.guardmesh.core.crypto.VenueChange.WrappedKey;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Enrolls and revokes a venue's devices. Every key derives from one secret seed, so the same seed
@@ -45,6 +46,7 @@ public final class VenueAuthority {
 
   private final byte[] seed;
   private final SigningKey authorityKey;
+  private final RosterDigests digests = new RosterDigests();
   private Roster roster;
 
   private VenueAuthority(byte[] seed) {
@@ -62,6 +64,14 @@ public final class VenueAuthority {
 
   public Roster getRoster() {
     return roster;
+  }
+
+  /**
+   * Returns the {@link Roster#getDigest digest} that the roster had at {@code version}, or null if
+   * it has not reached that version, or a release up to 0.5.0 has replaced it with a checkpoint.
+   */
+  public @Nullable String findRosterDigest(int version) {
+    return digests.findDigest(version);
   }
 
   /**
@@ -237,6 +247,7 @@ public final class VenueAuthority {
     writer.writeVarint(seed.length);
     writer.writeBytes(seed);
     roster.encode(writer);
+    digests.encode(writer);
     return KeyFile.wrap(MAGIC, writer.toByteArray());
   }
 
@@ -246,6 +257,8 @@ public final class VenueAuthority {
     VenueAuthority authority =
         new VenueAuthority(reader.readBytes(reader.readVarint(reader.getRemaining())));
     authority.roster = Roster.decode(reader);
+    authority.digests.readDigests(reader);
+    authority.digests.addUpdates(authority.roster.getUpdates());
     return authority;
   }
 
@@ -350,6 +363,7 @@ public final class VenueAuthority {
       updates.add(VenueUpdate.sign(authorityKey, index, batch.toByteArray()));
     }
     roster = roster.apply(updates);
+    digests.addUpdates(roster.getUpdates());
   }
 
   private byte[] deriveSigningSecret(int deviceId) {

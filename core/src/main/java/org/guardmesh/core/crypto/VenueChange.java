@@ -9,6 +9,11 @@ import org.guardmesh.core.wire.WireWriter;
 sealed interface VenueChange {
   void encode(WireWriter writer);
 
+  /** Returns whether this change belongs to the {@link KeyHistory}. */
+  default boolean isKeyChange() {
+    return this instanceof Revocation || this instanceof WrappedKey || this instanceof EpochStart;
+  }
+
   /**
    * Adds a device, or replaces its name, post and talkgroups.
    *

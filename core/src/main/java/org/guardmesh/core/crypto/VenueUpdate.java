@@ -51,6 +51,26 @@ public final class VenueUpdate implements Message {
     return index == version || (index > version && isCheckpointStart());
   }
 
+  /** Returns whether this verified update has a revocation, a wrapped key or an epoch start. */
+  public boolean isKeyUpdate() {
+    return decodeChanges().stream().anyMatch(VenueChange::isKeyChange);
+  }
+
+  /** Returns whether this verified update revokes {@code deviceId}. */
+  public boolean revokesDevice(int deviceId) {
+    return decodeChanges().contains(new VenueChange.Revocation(deviceId));
+  }
+
+  /** Returns the key epoch that this verified update puts in force, or -1. */
+  public int findStartedEpoch() {
+    for (VenueChange change : decodeChanges()) {
+      if (change instanceof VenueChange.EpochStart start) {
+        return start.epoch();
+      }
+    }
+    return -1;
+  }
+
   boolean isCheckpointStart() {
     WireReader reader = new WireReader(signed.getPayload());
     reader.readVarint();

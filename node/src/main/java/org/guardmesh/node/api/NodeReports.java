@@ -76,6 +76,8 @@ public final class NodeReports {
             getRoster().getVenueId(),
             "roster_version",
             getRoster().getVersion(),
+            "roster_digest",
+            getRoster().getDigest(),
             "key_epoch",
             getRoster().getEpoch(),
             "active_key_epoch",
@@ -85,7 +87,7 @@ public final class NodeReports {
             "awaiting_key",
             mesh.getKeyring().isAwaitingKey(),
             "awaiting_assignments",
-            mesh.getKeyring().getDirectory().isIncomplete(),
+            mesh.getKeyring().getDirectory().isAudienceUnknown(),
             "version",
             RollCallStatus.VERSION,
             "uptime_ms",
@@ -187,7 +189,7 @@ public final class NodeReports {
     if (mesh.getKeyring().isAwaitingKey()) {
       problems.add("awaiting_key");
     }
-    if (mesh.getKeyring().getDirectory().isIncomplete()) {
+    if (mesh.getKeyring().getDirectory().isAudienceUnknown()) {
       problems.add("awaiting_assignments");
     }
     return problems;

@@ -74,8 +74,7 @@ final class Operations {
         List.of("talkgroups"),
         toHandler(
             request -> sessions.getTalkgroups().setDefaults(request.getStrings("talkgroups"))));
-    addImmediate(
-        "publish_venue_update", "POST /venue-updates", List.of("update"), this::publishUpdate);
+    add("publish_venue_update", "POST /venue-updates", List.of("update"), this::publishUpdate);
     add("ping", "POST /ping", List.of("target", "timeout_ms"), this::sendPing);
     add(
         "start_call",
@@ -222,9 +221,15 @@ final class Operations {
         reply);
   }
 
-  private Map<String, ?> publishUpdate(Request request) throws ApiException, RefusedException {
+  private void publishUpdate(Request request, Consumer<Map<String, ?>> reply)
+      throws ApiException, RefusedException {
     mesh.getSecurity().submitUpdate(request.getBase64("update"));
-    return Json.createObject("roster_version", mesh.getKeyring().getRoster().getVersion());
+    int version = mesh.getKeyring().getRoster().getVersion();
+    mesh.getSecurity()
+        .syncUpdates(
+            failure ->
+                reply.accept(
+                    Json.createObject("roster_version", version, "durable", failure == null)));
   }
 
   private void setPinned(Request request, Consumer<Map<String, ?>> reply)

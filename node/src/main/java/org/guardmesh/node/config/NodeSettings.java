@@ -47,6 +47,11 @@ public record NodeSettings(
     return settings;
   }
 
+  /** Returns the directory that replaces {@link #updatesDirectory} if that is not writable. */
+  public Path getFallbackUpdatesDirectory() {
+    return credentialsFile.resolveSibling("updates");
+  }
+
   /** Rejects settings that belong to another role than the enrolled {@code role}. */
   public void checkRole(Role role) {
     String enrollment =

@@ -3,10 +3,12 @@ package org.guardmesh.node.doctor;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.BindException;
+import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
 import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -19,8 +21,10 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.guardmesh.core.crypto.Credentials;
 import org.guardmesh.core.crypto.Member;
+import org.guardmesh.core.crypto.VenueUpdate;
 import org.guardmesh.core.platform.Host;
 import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.service.revocation.StoredUpdates;
 import org.guardmesh.node.api.BatteryFile;
 import org.guardmesh.node.client.ApiClient;
 import org.guardmesh.node.config.NodeSettings;
@@ -29,6 +33,7 @@ import org.guardmesh.node.input.CredentialsFile;
 import org.guardmesh.node.input.InputException;
 import org.guardmesh.node.net.InterfaceBinding;
 import org.guardmesh.node.storage.DataDirectory;
+import org.guardmesh.node.storage.DataOwner;
 import org.guardmesh.node.storage.IoErrors;
 import org.guardmesh.node.wifi.InjectionSocket;
 import org.guardmesh.node.wifi.WifiDevice;
@@ -46,6 +51,13 @@ public final class Doctor {
   /** An alert waits for the sender's sync before its first transmission. */
   private static final long MAX_SYNC_MS = 100;
 
+  /** The status fields that fail /health. */
+  private static final Map<String, String> PROBLEM_DETAILS =
+      Map.of(
+          "revoked", "enroll the device under a new ID",
+          "awaiting_key", "bring it in reach of a current device, or run 'guardmesh venue publish'",
+          "awaiting_assignments", "bring it in reach of a screen");
+
   /** How a check ended. A node cannot do its job with a {@code FAIL}. */
   public enum Verdict {
     OK,
@@ -62,6 +74,8 @@ public final class Doctor {
 
   private final NodeSettings settings;
   private final List<Finding> findings = new ArrayList<>();
+  private @Nullable String owner;
+  private boolean isApiPortInUse;
   private int deviceCount;
   private @Nullable RadioChecks radioChecks;
 
@@ -71,6 +85,7 @@ public final class Doctor {
 
   public static List<Finding> examine(NodeSettings settings) {
     Doctor doctor = new Doctor(settings);
+    doctor.runCheck("api", name -> doctor.probeApiPort());
     doctor.runCheck("credentials", doctor::checkCredentials);
     for (Medium medium : settings.interfaces().getMedia()) {
       doctor.runCheck(
@@ -78,6 +93,7 @@ public final class Doctor {
     }
     doctor.runCheck("disk", doctor::checkDisk);
     doctor.runCheck("disk", doctor::checkUpdatesDirectory);
+    doctor.runCheck("disk", doctor::checkRecordDirectory);
     doctor.runCheck("api", doctor::checkApi);
     doctor.runCheck("phone", doctor::checkPhone);
     doctor.runCheck("battery", doctor::checkBattery);
@@ -109,7 +125,11 @@ public final class Doctor {
     Credentials credentials = CredentialsFile.read(file);
     Member member = credentials.getMember();
     deviceCount = credentials.getRoster().listMembers().size();
+    owner = DataOwner.formatOwner(credentials);
     settings.checkRole(member.role());
+    if (hasStoredRevocation(credentials)) {
+      throw new InputException("device " + member.id() + " is revoked; enroll it under a new ID");
+    }
     addFinding(
         Verdict.OK,
         name,
@@ -124,15 +144,37 @@ public final class Doctor {
     }
   }
 
+  private boolean hasStoredRevocation(Credentials credentials) throws IOException {
+    List<VenueUpdate> updates = new ArrayList<>();
+    for (Path directory :
+        List.of(
+            settings.dataDirectory().resolve("store"),
+            settings.updatesDirectory().resolve(DataOwner.formatOwner(credentials)))) {
+      if (Files.isDirectory(directory)) {
+        try (DirectoryStream<Path> files =
+            Files.newDirectoryStream(directory, StoredUpdates.FILE_PREFIX + "*")) {
+          for (Path file : files) {
+            StoredUpdates.parseFile(
+                Files.readAllBytes(file), credentials.getRoster(), updates::add);
+          }
+        }
+      }
+    }
+    return updates.stream().anyMatch(update -> update.revokesDevice(credentials.getDeviceId()));
+  }
+
   private void checkInterface(String name, Medium medium) throws IOException {
+    int uplinkPort = settings.interfaces().uplinkPort();
     String interfaceName = settings.interfaces().findInterfaceName(medium);
     if (interfaceName == null) {
-      int port = settings.interfaces().uplinkPort();
+      if (uplinkPort != 0 && !isApiPortInUse) {
+        PortChecks.checkPort("uplink_port", new InetSocketAddress(uplinkPort));
+      }
       addFinding(
           Verdict.OK,
           name,
-          port != 0
-              ? "receives guards on UDP port " + port
+          uplinkPort != 0
+              ? "receives guards on UDP port " + uplinkPort
               : settings.interfaces().relays().size()
                   + " relay addresses, through the default route");
       return;
@@ -148,6 +190,12 @@ public final class Doctor {
       }
     }
     InterfaceBinding binding = InterfaceBinding.lookUp(interfaceName, medium).get(0);
+    if (!isApiPortInUse && medium == Medium.UPLINK) {
+      PortChecks.checkPort("uplink_port", new InetSocketAddress(binding.address(), uplinkPort));
+    } else if (!isApiPortInUse) {
+      PortChecks.checkPort(
+          "mesh_port", new InetSocketAddress(binding.address(), settings.interfaces().meshPort()));
+    }
     addFinding(Verdict.OK, name, interfaceName + " is up at " + binding.address().getHostAddress());
     int mtu = NetworkInterface.getByName(interfaceName).getMTU();
     if (mtu < MIN_MTU_BYTES) {
@@ -159,11 +207,7 @@ public final class Doctor {
   }
 
   private void checkDisk(String name) throws IOException {
-    // The node creates a missing data directory, so its nearest existing ancestor must be writable.
-    Path directory = settings.dataDirectory().toAbsolutePath();
-    while (Files.notExists(directory)) {
-      directory = Objects.requireNonNull(directory.getParent());
-    }
+    Path directory = findExistingAncestor(settings.dataDirectory());
     long syncMs = measureSyncMs(directory);
     long freeBytes = Files.getFileStore(directory).getUsableSpace();
     addFinding(
@@ -197,18 +241,33 @@ public final class Doctor {
     }
   }
 
-  private void checkUpdatesDirectory(String name) {
-    Path directory = settings.updatesDirectory().toAbsolutePath();
-    while (Files.notExists(directory) && directory.getParent() != null) {
-      directory = directory.getParent();
+  /** The node creates a missing directory, so its nearest existing ancestor must be writable. */
+  private static Path findExistingAncestor(Path path) {
+    Path directory = path.toAbsolutePath();
+    while (Files.notExists(directory)) {
+      directory = Objects.requireNonNull(directory.getParent());
     }
-    if (!Files.isDirectory(directory) || !Files.isWritable(directory)) {
+    return directory;
+  }
+
+  private void checkUpdatesDirectory(String name) {
+    checkWritable(name, "updates_directory", settings.updatesDirectory());
+  }
+
+  private void checkRecordDirectory(String name) {
+    if (settings.recorder() != null) {
+      checkWritable(name, "record_directory", settings.recorder().directory());
+    }
+  }
+
+  private void checkWritable(String name, String setting, Path directory) {
+    try {
+      measureSyncMs(findExistingAncestor(directory));
+    } catch (IOException exception) {
       addFinding(
-          Verdict.WARN,
+          Verdict.FAIL,
           name,
-          "cannot write to "
-              + settings.updatesDirectory()
-              + ", so losing the data directory would lose revocations; set updates_directory");
+          "cannot write to " + setting + " " + directory + ": " + IoErrors.describe(exception));
     }
   }
 
@@ -220,16 +279,26 @@ public final class Doctor {
     }
   }
 
-  private void checkApi(String name) throws IOException {
-    int port =
-        settings.api().port() != 0
-            ? settings.api().port()
-            : DataDirectory.findApiPort(settings.dataDirectory());
+  private int findApiPort() throws IOException {
+    return settings.api().port() != 0
+        ? settings.api().port()
+        : DataDirectory.findApiPort(settings.dataDirectory());
+  }
+
+  private void probeApiPort() throws IOException {
     try {
-      new ServerSocket(port, 1, NetUtil.LOCALHOST4).close();
-      addFinding(Verdict.OK, name, "api_port " + port + " is free; the node is not running on it");
+      new ServerSocket(findApiPort(), 1, NetUtil.LOCALHOST4).close();
     } catch (BindException exception) {
+      isApiPortInUse = true;
+    }
+  }
+
+  private void checkApi(String name) throws IOException {
+    int port = findApiPort();
+    if (isApiPortInUse) {
       checkRunningNode(name, port);
+    } else {
+      addFinding(Verdict.OK, name, "api_port " + port + " is free; the node is not running on it");
     }
   }
 
@@ -245,6 +314,22 @@ public final class Doctor {
         Verdict.OK,
         name,
         "the node is running, with " + status.get("neighbor_count") + " neighbors");
+    String runningOwner = status.get("venue") + "-" + status.get("id");
+    if (owner != null && !owner.equals(runningOwner)) {
+      addFinding(
+          Verdict.FAIL,
+          "node",
+          "it runs as venue and device " + runningOwner + ", not " + owner + "; restart it");
+    }
+    PROBLEM_DETAILS.forEach(
+        (field, detail) -> {
+          if (Objects.equals(status.get(field), true)) {
+            addFinding(Verdict.FAIL, "node", field + ": " + detail);
+          }
+        });
+    if (status.get("recorder") instanceof String state && !state.equals("recording")) {
+      addFinding(Verdict.FAIL, "node", "not_recording: the recorder reports " + state);
+    }
     for (Object entry : (List<?>) status.getOrDefault("interfaces", List.of())) {
       if (entry instanceof Map<?, ?> state && Objects.equals(state.get("up"), false)) {
         addFinding(

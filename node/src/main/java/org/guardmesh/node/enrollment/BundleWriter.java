@@ -80,7 +80,8 @@ public record BundleWriter(
     SecretFiles.replace(directory.resolve(CREDENTIALS_FILE), credentials.encode(), false);
     Path configFile = directory.resolve(CONFIG_FILE);
     byte[] config = formatConfig(row).getBytes(StandardCharsets.UTF_8);
-    if (Files.exists(configFile)) {
+    // A power loss can leave an empty file.
+    if (Files.exists(configFile) && Files.size(configFile) > 0) {
       return !Arrays.equals(config, Files.readAllBytes(configFile));
     }
     SecretFiles.replace(configFile, config, false);

@@ -17,7 +17,9 @@ final class CodeColumns {
   /** Names that may or may not mean a code, such as {@code card_id}, but not {@code post_code}. */
   private static final Pattern AMBIGUOUS =
       Pattern.compile(
-          "(.*[^a-z])?(badges?|pins?|card|passcode|password|barcode|rfid|nfc)([^a-z].*)?"
+          "(.*[^a-z])?(access|employee|id|key|smart|staff|swipe|user)?"
+              + "(badges?|pins?|card|passcode|password|barcode|rfid|nfc)"
+              + "(code|id|no|nr|num|number|serial|tag|uid)?([^a-z].*)?"
               + "|((access|secret|security|staff|user|personal)_*)?codes?([^a-z].*)?");
 
   private CodeColumns() {}
@@ -26,6 +28,7 @@ final class CodeColumns {
   static List<String> select(Path file, List<CsvTable.Row> rows) {
     List<String> columns =
         rows.get(0).listColumns().stream()
+            .filter(VARIANT.asMatchPredicate().or(AMBIGUOUS.asMatchPredicate()))
             .filter(column -> rows.stream().anyMatch(row -> row.has(column)))
             .toList();
     if (rows.get(0).listColumns().stream().anyMatch(EXACT_NAMES::contains)) {

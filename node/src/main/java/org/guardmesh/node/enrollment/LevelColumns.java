@@ -1,10 +1,14 @@
 package org.guardmesh.node.enrollment;
 
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import org.guardmesh.core.crypto.Member;
 import org.guardmesh.core.platform.Position;
 import org.guardmesh.node.input.CsvTable;
 import org.guardmesh.node.input.Fields;
@@ -53,6 +57,33 @@ public final class LevelColumns {
           LEVEL, "the cell is empty, but z_m is not 0 and other rows have levels");
     }
     return row.has(LEVEL) ? parseLevel(row) : 0;
+  }
+
+  /**
+   * Rejects levels that only this file's heights imply, if the {@code enrolled} devices that it
+   * omits could change their numbers. {@code members} has the device of each of {@code rows}.
+   */
+  void checkNumbering(List<CsvTable.Row> rows, List<Member> members, List<Member> enrolled) {
+    Map<Integer, Integer> omittedLevelsById = new HashMap<>();
+    enrolled.forEach(member -> omittedLevelsById.put(member.id(), member.post().level()));
+    Set<Integer> unchangedLevels = new HashSet<>();
+    for (Member member : members) {
+      if (Objects.equals(omittedLevelsById.remove(member.id()), member.post().level())) {
+        unchangedLevels.add(member.post().level());
+      }
+    }
+    if (hasLevels || unchangedLevels.containsAll(omittedLevelsById.values())) {
+      return;
+    }
+    for (int index = 0; index < rows.size(); index++) {
+      CsvTable.Row row = rows.get(index);
+      if (getHeightM(row) != 0 && !unchangedLevels.contains(members.get(index).post().level())) {
+        throw row.createError(
+            LEVEL,
+            "a value is required, because z_m is not 0 and the file omits enrolled devices;"
+                + " add a level column, or list every device");
+      }
+    }
   }
 
   public static double getHeightM(CsvTable.Row row) {

@@ -24,6 +24,11 @@ public final class RosterFile {
 
   /** Returns the devices in file order, or throws an {@link InputException} that names the line. */
   public static List<Row> read(Path file) {
+    return read(file, List.of());
+  }
+
+  /** Reads a file that adds to or changes the {@code enrolled} devices. */
+  public static List<Row> read(Path file, List<Member> enrolled) {
     List<Row> rows = new ArrayList<>();
     Map<Integer, Integer> lineNumbersById = new HashMap<>();
     List<CsvTable.Row> table = CsvTable.readRows(file, COLUMNS);
@@ -55,6 +60,7 @@ public final class RosterFile {
     if (rows.isEmpty()) {
       throw new InputException(file + ": expected at least one device below the header");
     }
+    levels.checkNumbering(table, rows.stream().map(Row::member).toList(), enrolled);
     return rows;
   }
 

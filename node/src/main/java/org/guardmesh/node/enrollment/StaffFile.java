@@ -54,6 +54,9 @@ public final class StaffFile {
     Map<String, Integer> lineNumbersByCode = new HashMap<>();
     List<Row> rows = new ArrayList<>();
     for (CsvTable.Row row : table) {
+      if (row.getString("staff_id").matches("(?i)(grand |sub-?)?totals?:?|(sum|count):?")) {
+        throw row.createError("staff_id", "the row is a total, not a person; delete it");
+      }
       Person person;
       try {
         person =
@@ -65,7 +68,8 @@ public final class StaffFile {
       checkUnique(row, "staff_id", person.staffId().toUpperCase(Locale.ROOT), lineNumbersById);
       Optional<String> ownCode = readCode(row, codeColumns);
       String code = ownCode.orElseGet(() -> authority.deriveSignInCode(person.staffId()));
-      checkUnique(row, "code", SignInKey.normalizeCode(code), lineNumbersByCode);
+      // A sign-in ignores extra leading zeros.
+      checkUnique(row, "code", SignInKey.stripLeadingZeros(code), lineNumbersByCode);
       rows.add(new Row(person, code, ownCode.isEmpty()));
     }
     checkLeadingZeros(file, lineNumbersById, authority.getRoster());
@@ -137,11 +141,15 @@ public final class StaffFile {
               row.code()));
       text.append('\n');
     }
-    SecretFiles.replace(file, text.toString().getBytes(StandardCharsets.UTF_8), false);
+    SecretFiles.replace(file, text.toString().getBytes(StandardCharsets.UTF_8), true);
   }
 
   /** A spreadsheet may save the whole number 1042 as 1042.0. */
   private static String readIdentifier(CsvTable.Row row, String column) {
+    if (row.getString(column).matches("\\d([.,]\\d+)?[eE]\\+\\d+")) {
+      throw row.createError(
+          column, "the spreadsheet has rounded the " + column + "; format the column as text");
+    }
     return row.getString(column).replaceFirst("^(\\d+)[.,]0{1,2}$", "$1");
   }
 
@@ -156,10 +164,7 @@ public final class StaffFile {
     }
     String code = readIdentifier(row, columns.get(0));
     int length = SignInKey.normalizeCode(code).length();
-    if (code.matches("\\d([.,]\\d+)?[eE]\\+\\d+")) {
-      throw row.createError(
-          columns.get(0), "the spreadsheet has rounded the code; format the column as text");
-    }
+
     if (length < MIN_CODE_LENGTH || length > MAX_CODE_LENGTH) {
       throw row.createError(
           columns.get(0),

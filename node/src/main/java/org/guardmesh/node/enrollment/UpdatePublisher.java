@@ -3,51 +3,91 @@ package org.guardmesh.node.enrollment;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import org.guardmesh.core.crypto.Roster;
+import org.guardmesh.core.crypto.VenueAuthority;
 import org.guardmesh.core.crypto.VenueUpdate;
 import org.guardmesh.node.client.ApiClient;
 import org.guardmesh.node.input.InputException;
 
 /** Hands the authority's new updates to one running node, which spreads them over the mesh. */
 public final class UpdatePublisher {
-  /**
-   * The rate at which the mesh spreads updates. A node that is far ahead of its neighbors when a
-   * revocation changes its key cannot talk to them until they have caught up.
-   */
+  /** The rate at which the mesh spreads updates. */
   private static final long UPDATE_INTERVAL_NS = 150_000_000;
 
-  /** A revocation's own updates are flooded, and need no pacing. */
   private static final int BURST_UPDATE_COUNT = 16;
 
-  private UpdatePublisher() {}
+  private final Roster roster;
+  private final ApiClient client;
+  private final Map<String, Object> status;
 
-  /** Returns the number of updates of {@code roster} that the node lacked. */
-  public static int publish(Roster roster, ApiClient client) throws IOException {
-    Map<String, Object> status = client.get("/status", Map.of());
-    if (!roster.getVenueId().equals(status.get("venue"))
-        || !(status.get("roster_version") instanceof Number nodeVersion)) {
+  /** Throws an {@link InputException} unless the node's history is a prefix of the authority's. */
+  public UpdatePublisher(VenueAuthority authority, ApiClient client) throws IOException {
+    this.roster = authority.getRoster();
+    this.client = client;
+    status = client.get("/status", Map.of());
+    if (!roster.getVenueId().equals(status.get("venue"))) {
       throw new InputException(
           "the node belongs to venue " + status.get("venue") + ", not " + roster.getVenueId());
     }
-    int version = nodeVersion.intValue();
+    int version = getStatusNumber("roster_version");
+    String digest = authority.findRosterDigest(version);
+    String conflict = null;
     if (version > roster.getVersion()) {
-      throw new InputException(
-          String.format(
-              "the node has roster version %d, and this authority only %d; use the newest copy of"
-                  + " the venue directory",
-              version, roster.getVersion()));
+      conflict = "roster version " + version + ", and this authority only " + roster.getVersion();
+    } else if (digest != null
+        && status.get("roster_digest") instanceof String nodeDigest
+        && !digest.equals(nodeDigest)) {
+      conflict = "a different venue update among its first " + version;
+    } else if (getStatusNumber("key_epoch") > roster.getEpoch()) {
+      conflict =
+          "key epoch " + status.get("key_epoch") + ", and this authority only " + roster.getEpoch();
     }
-    // The node compares the last update that it has, which reveals a diverged copy of the
-    // authority.
+    if (conflict != null) {
+      throw new InputException(
+          "the node has " + conflict + "; use the newest copy of the venue directory");
+    }
+  }
+
+  /** Returns whether the node had a neighbor before the updates. */
+  public boolean hadNeighbor() {
+    return getStatusNumber("neighbor_count") > 0;
+  }
+
+  /** Sends the updates that the node lacks, and throws unless it can keep and spread them. */
+  public void publishUpdates() throws IOException {
+    // A key change overtakes the updates before it in the mesh, so it need not wait for them.
+    boolean isPaced = getStatusNumber("key_epoch") == roster.getEpoch();
+    boolean isDurable = false;
     int sentCount = 0;
-    for (VenueUpdate update : roster.getUpdatesFrom(version - 1)) {
-      if (sentCount++ > BURST_UPDATE_COUNT) {
+    // The node's last update is repeated, so that there is a reply even if it lacks none.
+    for (VenueUpdate update : roster.getUpdatesFrom(getStatusNumber("roster_version") - 1)) {
+      if (isPaced && sentCount++ > BURST_UPDATE_COUNT) {
         LockSupport.parkNanos(UPDATE_INTERVAL_NS);
       }
       String encoded = Base64.getEncoder().encodeToString(update.toByteArray());
-      client.post("/venue-updates", Map.of("update", encoded));
+      isDurable =
+          Objects.equals(
+              client.post("/venue-updates", Map.of("update", encoded)).get("durable"), true);
     }
-    return roster.getVersion() - version;
+    if (!isDurable) {
+      throw new IOException(
+          "the node cannot write the updates to its disk, so a restart would lose them;"
+              + " repair its disk, or publish through another node");
+    }
+    if (roster.isRevoked(getStatusNumber("id")) && !hadNeighbor()) {
+      throw new IOException(
+          "device "
+              + status.get("id")
+              + " is revoked and has no neighbor; publish through another node");
+    }
+  }
+
+  private int getStatusNumber(String name) {
+    if (status.get(name) instanceof Number number) {
+      return number.intValue();
+    }
+    throw new InputException("the node's status has no " + name);
   }
 }

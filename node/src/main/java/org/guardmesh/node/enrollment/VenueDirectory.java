@@ -64,9 +64,10 @@ public final class VenueDirectory implements AutoCloseable {
    * Stores the authority's changes. Call it before anything that they produced leaves the process.
    */
   public void save() throws IOException {
-    SecretFiles.replace(authorityFile, authority.encode(), true);
+    SecretFiles.replace(authorityFile.toRealPath(), authority.encode(), true);
   }
 
+  /** Releases the lock. A repeated call does nothing. */
   @Override
   public void close() throws IOException {
     lock.close();

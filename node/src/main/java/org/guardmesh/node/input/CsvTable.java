@@ -9,11 +9,15 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table as a spreadsheet saves it: separated by commas, semicolons or tabs, with the header in
@@ -23,11 +27,18 @@ public final class CsvTable {
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t');
   private static final int MAX_TITLE_LINES = 20;
 
+  /** What a spreadsheet saves for a failed formula, in any language, or for a too narrow column. */
+  private static final Pattern ERROR_VALUE =
+      Pattern.compile("#[¡¿]?\\p{Lu}+(/0)?[!?]|#N/?[ABDV]|#{3,}|Err:\\d{3}");
+
   private final Path file;
   private final char separator;
   private final Map<String, Integer> columnIndexes = new LinkedHashMap<>();
+  private final Set<String> repeatedColumns = new HashSet<>();
+  private final int headerLineNumber;
 
-  private CsvTable(Path file, char separator) {
+  private CsvTable(Path file, char separator, int headerLineNumber) {
+    this.headerLineNumber = headerLineNumber;
     this.file = file;
     this.separator = separator;
   }
@@ -61,6 +72,10 @@ public final class CsvTable {
       if (!has(column)) {
         throw createError(column, "the cell is empty");
       }
+      if (ERROR_VALUE.matcher(getCell(column)).matches()) {
+        throw createError(
+            column, "the cell holds a spreadsheet's error value; correct its formula");
+      }
       return getCell(column);
     }
 
@@ -80,6 +95,9 @@ public final class CsvTable {
     }
 
     private String getCell(String column) {
+      if (repeatedColumns.contains(column)) {
+        throw new InputException(file, headerLineNumber, "the column " + column + " is repeated");
+      }
       int index = columnIndexes.getOrDefault(column, cells.size());
       return index < cells.size() ? cells.get(index) : "";
     }
@@ -94,15 +112,14 @@ public final class CsvTable {
     List<String> lines = TextFiles.readText(file).lines().toList();
     List<String> fewestMissing = requiredColumns;
     for (int index = 0; index < Math.min(lines.size(), MAX_TITLE_LINES + 1); index++) {
+      String text = String.join("\n", lines.subList(index, lines.size()));
       for (char separator : SEPARATORS) {
-        List<String> header =
-            Arrays.stream(lines.get(index).split(String.valueOf(separator), -1))
-                .map(CsvTable::normalizeColumnName)
-                .toList();
+        CsvTable table = new CsvTable(file, separator, index + 1);
+        List<String> header = table.parseHeader(text);
         List<String> missing = new ArrayList<>(requiredColumns);
         missing.removeAll(header);
         if (missing.isEmpty()) {
-          return new CsvTable(file, separator).parseRows(header, lines, index + 1);
+          return table.parseRows(header, requiredColumns, text);
         }
         fewestMissing = missing.size() < fewestMissing.size() ? missing : fewestMissing;
       }
@@ -113,42 +130,72 @@ public final class CsvTable {
             file, String.join(",", requiredColumns), String.join(", ", fewestMissing)));
   }
 
-  private static String normalizeColumnName(String cell) {
-    return stripSpaces(cell.replace("\"", "")).toLowerCase(Locale.ROOT).replaceAll("[ -]", "_");
+  private static List<String> normalizeColumnNames(List<String> cells) {
+    return cells.stream()
+        .map(
+            cell ->
+                stripSpaces(cell.replace("\"", ""))
+                    .toLowerCase(Locale.ROOT)
+                    .replaceAll("\\s+|-", "_"))
+        .toList();
   }
 
   private static String stripSpaces(String cell) {
-    return cell.replace('\u00A0', ' ').strip();
+    // A file that was appended to another keeps its byte order mark.
+    return cell.replace(TextFiles.BYTE_ORDER_MARK, "").replace('\u00A0', ' ').strip();
   }
 
-  private List<Row> parseRows(List<String> header, List<String> lines, int headerLineNumber) {
+  private CsvParser createParser(String text) throws IOException {
+    CsvParser parser = new CsvFactory().createParser(text);
+    parser.setSchema(CsvSchema.emptySchema().withColumnSeparator(separator));
+    parser.enable(CsvParser.Feature.TRIM_SPACES);
+    return parser;
+  }
+
+  /** Returns the cells of the next row, or null at the end of the text. */
+  private static @Nullable List<String> readCells(CsvParser parser) throws IOException {
+    if (parser.nextToken() != JsonToken.START_ARRAY) {
+      return null;
+    }
+    List<String> cells = new ArrayList<>();
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      cells.add(parser.getText());
+    }
+    return cells;
+  }
+
+  /** Returns the first row's column names, or none if it is not CSV with this separator. */
+  private List<String> parseHeader(String text) {
+    try (CsvParser parser = createParser(text)) {
+      return normalizeColumnNames(Objects.requireNonNullElse(readCells(parser), List.of()));
+    } catch (IOException malformed) {
+      return List.of();
+    }
+  }
+
+  private List<Row> parseRows(List<String> header, List<String> requiredColumns, String text) {
     for (int index = 0; index < header.size(); index++) {
       String column = header.get(index);
       if (!column.isEmpty() && columnIndexes.put(column, index) != null) {
-        throw new InputException(file, headerLineNumber, "the column " + column + " is repeated");
+        repeatedColumns.add(column);
       }
     }
     List<Row> rows = new ArrayList<>();
-    String body = String.join("\n", lines.subList(headerLineNumber, lines.size()));
-    int lineNumber = headerLineNumber + 1;
-    try (CsvParser parser = new CsvFactory().createParser(body)) {
-      parser.setSchema(CsvSchema.emptySchema().withColumnSeparator(separator));
-      parser.enable(CsvParser.Feature.TRIM_SPACES);
-      while (parser.nextToken() == JsonToken.START_ARRAY) {
-        List<String> cells = new ArrayList<>();
-        int lineCount = 1;
-        while (parser.nextToken() != JsonToken.END_ARRAY) {
-          cells.add(stripSpaces(parser.getText()));
-          lineCount += (int) parser.getText().chars().filter(c -> c == '\n').count();
-        }
-        if (cells.stream().skip(header.size()).anyMatch(cell -> !cell.isEmpty())) {
+    int lineNumber = headerLineNumber;
+    try (CsvParser parser = createParser(text)) {
+      for (List<String> cells = readCells(parser); cells != null; cells = readCells(parser)) {
+        checkQuotes(cells, lineNumber);
+        List<String> names = normalizeColumnNames(cells);
+        if (names.stream().skip(header.size()).anyMatch(name -> !name.isEmpty())) {
           throw new InputException(
               file, lineNumber, cells.size() + " cells, but the header has " + header.size());
         }
-        if (cells.stream().anyMatch(cell -> !cell.isEmpty())) {
-          rows.add(new Row(lineNumber, cells));
+        if (names.containsAll(requiredColumns)) {
+          checkRepeatedHeader(names, header, lineNumber);
+        } else if (names.stream().anyMatch(name -> !name.isEmpty())) {
+          rows.add(new Row(lineNumber, cells.stream().map(CsvTable::stripSpaces).toList()));
         }
-        lineNumber += lineCount;
+        lineNumber += 1 + (int) String.join("", cells).chars().filter(c -> c == '\n').count();
       }
     } catch (JsonProcessingException e) {
       throw new InputException(file, lineNumber, "malformed CSV: " + e.getOriginalMessage());
@@ -156,5 +203,30 @@ public final class CsvTable {
       throw InputException.ofUnreadableFile(file, e);
     }
     return rows;
+  }
+
+  /** Pasted tables repeat the header, which is skipped if it has the same columns. */
+  private void checkRepeatedHeader(List<String> names, List<String> header, int lineNumber) {
+    int columnCount = Math.min(names.size(), header.size());
+    if (!names.subList(0, columnCount).equals(header.subList(0, columnCount))) {
+      throw new InputException(
+          file, lineNumber, "a second header row has other columns than line " + headerLineNumber);
+    }
+  }
+
+  /** Two cells of only a quotation mark would enclose all cells between them. */
+  private void checkQuotes(List<String> cells, int lineNumber) {
+    String boundaries = separator + "\n";
+    for (String cell : cells) {
+      if (cell.indexOf('\n') >= 0
+          && cell.indexOf(separator) >= 0
+          && boundaries.indexOf(cell.charAt(0)) >= 0
+          && boundaries.indexOf(cell.charAt(cell.length() - 1)) >= 0) {
+        throw new InputException(
+            file,
+            lineNumber,
+            "a cell of only a quotation mark joins this row to the next; replace it with the value");
+      }
+    }
   }
 }

@@ -317,9 +317,10 @@ class HttpApiTest {
     authority.setStaff(
         List.of(
             new VenueAuthority.StaffMember(new Person("S1", "Operator", List.of()), key, false)));
-    UpdatePublisher.publish(
-        authority.getRoster(),
-        ApiClient.forNode(NodeSettings.read(nodes.getConfigFile(LocalNodes.SCREEN_ID))));
+    new UpdatePublisher(
+            authority,
+            ApiClient.forNode(NodeSettings.read(nodes.getConfigFile(LocalNodes.SCREEN_ID))))
+        .publishUpdates();
     return Map.of(
         "sign_in", "{\"code\": \"123456\"}",
         "sign_out", "{}",

@@ -112,7 +112,7 @@ final class Encryptor {
   }
 
   private boolean isInAudience(int deviceId, String label) {
-    if (directory.isIncomplete() && !keyring.isCommand(deviceId)) {
+    if (directory.isAudienceUnknown() && !keyring.isCommand(deviceId)) {
       return false;
     }
     return label.equals(KeyName.VIDEO)

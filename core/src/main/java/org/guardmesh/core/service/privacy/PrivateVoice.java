@@ -210,11 +210,16 @@ public final class PrivateVoice implements VoiceApi, VoiceApi.Listener {
 
   private @Nullable String findRefusal(Press press) {
     boolean isPrivate = directory.getRoster().isPrivate(press.talkgroup());
+    boolean isAudienceUnknown = directory.isAudienceUnknown(press.talkgroup());
+    if (isAudienceUnknown && directory.hasLostMembership()) {
+      // The talker's own membership is unknown too.
+      return "awaiting_assignments";
+    }
     if (!directory.mayTalk(context.getDeviceId(), press.talkgroup())
         || (press.isPrivate() && !isPrivate)) {
       return "forbidden";
     }
-    return isPrivate && directory.isIncomplete() ? "awaiting_assignments" : null;
+    return isAudienceUnknown ? "awaiting_assignments" : null;
   }
 
   private void blockPress(Press press, String reason) {

@@ -2,6 +2,7 @@ package org.guardmesh.core.service.revocation;
 
 import java.util.List;
 import org.guardmesh.core.crypto.Keyring;
+import org.guardmesh.core.crypto.VenueUpdate;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.platform.Host;
 import org.guardmesh.core.platform.Medium;
@@ -33,6 +34,8 @@ final class BootKeyCheck {
   private final TokenBucket answerBudget = new TokenBucket(50, 50);
   private @Nullable BootCheckExtension extension;
   private int queryCount;
+  private int queryLimit = MAX_QUERY_COUNT;
+  private int highestUpdateIndex = -1;
   private int bootEpoch;
   private int announcedEpoch;
   private boolean isAnswered;
@@ -57,9 +60,17 @@ final class BootKeyCheck {
     timer.scheduleAt(context.getNowUs());
   }
 
+  /** Restarts the timeout for an authentic {@code update}, unless it can be a repetition. */
+  void onUpdateReceived(VenueUpdate update) {
+    if (update.getIndex() > highestUpdateIndex) {
+      highestUpdateIndex = update.getIndex();
+      queryLimit = queryCount + MAX_QUERY_COUNT;
+    }
+  }
+
   private void queryOrFinish() {
     int epoch = keyring.getRoster().getEpoch();
-    if (queryCount >= (announcedEpoch > epoch ? MAX_QUERY_COUNT : MIN_QUERY_COUNT)) {
+    if (queryCount >= (announcedEpoch > epoch ? queryLimit : MIN_QUERY_COUNT)) {
       keyring.retireOldKeys();
       if (extension != null) {
         extension.onKeyChecked();

@@ -1,86 +1,111 @@
 package org.guardmesh.core.service.revocation;
 
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.guardmesh.core.platform.Storage;
 
 /**
- * Remembers which key epoch this node has reached, even if the update that brought it is corrupt or
- * could not be written.
+ * Remembers which key epoch or roster version this node has reached, even if the update that
+ * brought it is corrupt or could not be written.
  *
  * <p>The markers are empty files, which have no contents to corrupt and need no data block. Each
- * epoch has two: {@code reached}, and {@code latest}, which the next key change deletes. A deletion
+ * value has two: {@code reached}, and {@code latest}, which the next change deletes. A deletion
  * succeeds on a disk that can store nothing new, and then {@code reached} alone shows that a later
- * epoch exists.
+ * value exists. That proves a loss only if no stored update is later than {@code reached}.
  */
 final class EpochMarkers {
-  private static final String PREFIX = "venue-v1-";
   private static final String REACHED = "reached-";
   private static final String LATEST = "latest-";
 
   /** Release 0.3.0 wrote {@code retired}, which has no {@code latest} beside it. */
-  private static final Pattern NAME =
-      Pattern.compile(PREFIX + "(" + REACHED + "|retired-)([0-9]{1,9})");
+  private static final Pattern SUFFIX =
+      Pattern.compile("(" + REACHED + "|" + LATEST + "|retired-)([0-9]{1,9})");
 
   private static final int NONE = -1;
 
   private final Storage storage;
+  private final String prefix;
   private final Storage.Completion failureCounter;
-  private int minimumEpoch;
-  private int markedEpoch = NONE;
+  private final NavigableSet<Integer> latestValues = new TreeSet<>();
+  private final NavigableSet<Integer> reachedValues = new TreeSet<>();
+  private int minimumValue;
 
-  EpochMarkers(Storage storage, List<String> namesAtBoot, Storage.Completion failureCounter) {
+  EpochMarkers(
+      Storage storage, String prefix, List<String> namesAtBoot, Storage.Completion failureCounter) {
     this.storage = storage;
+    this.prefix = prefix;
     this.failureCounter = failureCounter;
     for (String name : namesAtBoot) {
-      Matcher matcher = NAME.matcher(name);
-      if (matcher.matches()) {
-        int epoch = Integer.parseInt(matcher.group(2));
-        minimumEpoch = Math.max(minimumEpoch, epoch);
-        markedEpoch = Math.max(markedEpoch, REACHED.equals(matcher.group(1)) ? epoch : NONE);
+      Matcher matcher = SUFFIX.matcher(name);
+      if (name.startsWith(prefix) && matcher.region(prefix.length(), name.length()).matches()) {
+        int value = Integer.parseInt(matcher.group(2));
+        minimumValue = Math.max(minimumValue, value);
+        if (REACHED.equals(matcher.group(1))) {
+          reachedValues.add(value);
+        } else if (LATEST.equals(matcher.group(1))) {
+          latestValues.add(value);
+        }
       }
     }
-    if (!namesAtBoot.contains(PREFIX + LATEST + markedEpoch)) {
-      minimumEpoch = Math.max(minimumEpoch, markedEpoch + 1);
+    if (!latestValues.contains(getReachedValue())) {
+      minimumValue = Math.max(minimumValue, getReachedValue() + 1);
     }
   }
 
-  /** Returns an epoch that an earlier boot is known to have reached. */
-  int getMinimumEpoch() {
-    return minimumEpoch;
+  /** Returns a value that an earlier boot is known to have reached. */
+  int getMinimumValue() {
+    return minimumValue;
   }
 
-  /** Records that this node has reached {@code epoch}. */
-  void markEpoch(int epoch) {
-    if (epoch <= markedEpoch) {
+  /**
+   * Records that this node has reached {@code value}, and retries an earlier failure. {@code
+   * completion} runs at once if the markers exist.
+   */
+  void markValue(int value, Storage.Completion completion) {
+    if (value <= getReachedValue()) {
+      completion.onComplete(null);
       return;
     }
-    int previousEpoch = markedEpoch;
-    markedEpoch = epoch;
-    deleteMarker(LATEST, previousEpoch);
-    // Each step waits for the last: a "reached" without its "latest" would claim a later epoch.
+    deleteMarkers(LATEST, latestValues.headSet(value));
+    latestValues.add(value);
+    // Each step waits for the last: a "reached" without its "latest" would claim a later value.
     createMarker(
-        LATEST,
-        epoch,
-        () -> createMarker(REACHED, epoch, () -> deleteMarker(REACHED, previousEpoch)));
+        LATEST + value,
+        completion,
+        () ->
+            createMarker(
+                REACHED + value,
+                completion,
+                () -> {
+                  reachedValues.add(value);
+                  deleteMarkers(REACHED, reachedValues.headSet(value));
+                  completion.onComplete(null);
+                }));
   }
 
-  private void createMarker(String kind, int epoch, Runnable onCreated) {
+  private int getReachedValue() {
+    return reachedValues.isEmpty() ? NONE : reachedValues.last();
+  }
+
+  private void createMarker(String suffix, Storage.Completion onFailure, Runnable onCreated) {
     storage.append(
-        PREFIX + kind + epoch,
+        prefix + suffix,
         new byte[0],
         failure -> {
-          failureCounter.onComplete(failure);
           if (failure == null) {
             onCreated.run();
+          } else {
+            onFailure.onComplete(failure);
           }
         });
   }
 
-  private void deleteMarker(String kind, int epoch) {
-    if (epoch != NONE) {
-      storage.delete(PREFIX + kind + epoch, failureCounter);
-    }
+  private void deleteMarkers(String kind, Set<Integer> values) {
+    values.forEach(value -> storage.delete(prefix + kind + value, failureCounter));
+    values.clear();
   }
 }

@@ -47,17 +47,18 @@ final class RevocationPusher {
   }
 
   /** Notes one applied update. A key change begins with its revocations and ends with its key. */
-  void onApplied(Roster previous, Roster next, boolean hasNewKey) {
-    if (hasNewKey || !next.listRevokedIds().equals(previous.listRevokedIds())) {
+  void onApplied(Roster previous, Roster next) {
+    boolean isNewEpoch = next.getEpoch() > previous.getEpoch();
+    if (isNewEpoch || !next.listRevokedIds().equals(previous.listRevokedIds())) {
       firstIndex = Math.min(firstIndex, previous.getVersion());
     }
-    if (!hasNewKey) {
+    if (!isNewEpoch) {
       return;
     }
     if (!pendingUpdates.isEmpty()) {
       firstIndex = pendingUpdates.get(0).getIndex();
     }
-    List<VenueUpdate> updates = next.getUpdatesFrom(firstIndex);
+    List<VenueUpdate> updates = next.listKeyUpdates(firstIndex);
     pendingUpdates = updates.subList(0, Math.min(updates.size(), MAX_UPDATE_COUNT));
     firstIndex = NONE;
     radioCopyCount = 0;

@@ -29,7 +29,7 @@ import org.guardmesh.core.wire.WireReader;
  * holds the key too, so its content is never forwarded under an old one. No traffic is lost: {@link
  * RevocationPusher} floods the update, a neighbor that lags keeps the datagrams in its {@link
  * NewEpochBuffer}, and the old key stays accepted for datagrams in flight. A device that was away
- * hears an unknown epoch, and asks under the recovery key.
+ * hears an unknown epoch, and asks through {@link KeyRecovery}.
  */
 public final class SecurityService {
   /** Covers a peer behind a choked cell: the update, one retry, and its datagrams in flight. */
@@ -39,9 +39,7 @@ public final class SecurityService {
   private static final long ADVERTISE_US = 3_000_000;
 
   private static final int IDLE_BEACON_PERIOD = 8;
-  private static final int UPDATES_PER_REPLY = 8;
-  private static final long REQUEST_INTERVAL_US = 100_000;
-  private static final long MAX_RECOVERY_INTERVAL_US = 1_600_000;
+  static final int UPDATES_PER_REPLY = 8;
   private static final long QUEUE_LIFETIME_US = 500_000;
 
   private final NodeContext context;
@@ -50,6 +48,7 @@ public final class SecurityService {
   private final List<UpdateFiles> copies = new ArrayList<>();
   private final Counters<SecurityCounter> counters;
   private final RevocationPusher pusher;
+  private final KeyRecovery recovery;
   private final NewEpochBuffer buffer;
   private final UpdateFetcher fetcher;
   private final BootKeyCheck bootCheck;
@@ -57,13 +56,8 @@ public final class SecurityService {
   private final Timer retirementTimer;
   private final TokenBucket replyBudget = new TokenBucket(200, 200);
 
-  /** Separate and small, because a revoked device or a replay can draw on it. */
-  private final TokenBucket recoveryBudget = new TokenBucket(20, 40);
-
   private int beaconCount;
   private long advertiseUntilUs;
-  private long nextRecoveryUs;
-  private long recoveryIntervalUs = REQUEST_INTERVAL_US;
 
   /** Applies the updates in any of {@code storages} to {@code keyring}, and joins the exchange. */
   public SecurityService(
@@ -73,22 +67,23 @@ public final class SecurityService {
     this.keyring = keyring;
     this.counters = context.getCounters(SecurityCounter.class);
     this.pusher = new RevocationPusher(context, link);
-    this.buffer = new NewEpochBuffer(context, link, keyring, this::requestUpdates);
+    this.recovery = new KeyRecovery(context, link, keyring);
+    this.buffer = new NewEpochBuffer(context, link, keyring, recovery::requestUpdates);
     this.fetcher = new UpdateFetcher(context, link, keyring);
     this.retirementTimer = context.createTimer(keyring::retireOldKeys);
     this.advertiseUntilUs = context.getNowUs() + ADVERTISE_US;
     storages.forEach(storage -> copies.add(new UpdateFiles(context, storage, keyring)));
     copies.forEach(UpdateFiles::restore);
     copies.forEach(UpdateFiles::write);
-    this.bootCheck = new BootKeyCheck(context, link, keyring, this::requestUpdates);
+    this.bootCheck = new BootKeyCheck(context, link, keyring, recovery::requestUpdates);
     bootCheck.start();
+    recovery.onRosterChanged();
     link.addBeaconSource(this::appendVersion);
     link.registerReplaySafe(VenueVersion.TYPE, this::onVersion);
     link.registerReplaySafe(UpdateRequest.TYPE, this::onRequest);
     link.registerReplaySafe(
         VenueUpdate.TYPE, (sender, update) -> onUpdate(update, sender.getMedium()));
     link.setUnknownEpochListener(this::onUnknownEpoch);
-    link.registerRecovery(VenueVersion.TYPE, this::onRecoveryVersion);
     link.registerRecovery(VenueUpdate.TYPE, (medium, address, update) -> onUpdate(update, medium));
   }
 
@@ -121,6 +116,24 @@ public final class SecurityService {
     }
   }
 
+  /** Writes the updates now, and passes null to {@code completion} if a copy is durable. */
+  public void syncUpdates(Storage.Completion completion) {
+    syncCopy(0, completion);
+  }
+
+  private void syncCopy(int copyIndex, Storage.Completion completion) {
+    copies
+        .get(copyIndex)
+        .sync(
+            failure -> {
+              if (failure == null || copyIndex + 1 == copies.size()) {
+                completion.onComplete(failure);
+              } else {
+                syncCopy(copyIndex + 1, completion);
+              }
+            });
+  }
+
   /** An update before the last checkpoint cannot be compared any more. */
   private static boolean isConsistent(VenueUpdate update, Roster roster) {
     return update.getIndex() < roster.getFirstUpdateIndex()
@@ -131,34 +144,65 @@ public final class SecurityService {
   private void onUpdate(VenueUpdate update, Medium medium) {
     if (!fetcher.offerUpdate(update)) {
       counters.increment(SecurityCounter.VENUE_UPDATE_DROPPED_INVALID);
+      return;
     }
-    for (VenueUpdate next = fetcher.pollUpdate(); next != null; next = fetcher.pollUpdate()) {
-      try {
+    try {
+      for (VenueUpdate next = fetcher.pollUpdate(); next != null; next = fetcher.pollUpdate()) {
         apply(next);
-      } catch (MalformedException invalid) {
-        counters.increment(SecurityCounter.VENUE_UPDATE_DROPPED_INVALID);
-        return;
+        bootCheck.onUpdateReceived(next);
       }
+      Roster roster = keyring.getRoster();
+      if (update.getIndex() > roster.getVersion()
+          && roster.isAuthentic(update)
+          && update.isKeyUpdate()) {
+        applyEarly(update);
+      }
+    } catch (MalformedException invalid) {
+      counters.increment(SecurityCounter.VENUE_UPDATE_DROPPED_INVALID);
+      return;
     }
     pusher.onCopyReceived(update, medium);
   }
 
   private void apply(VenueUpdate update) {
+    Roster next = keyring.getRoster().apply(List.of(update));
+    if (keyring.getRoster().isContradictedBy(update)) {
+      throw new MalformedException(
+          "venue update " + update.getIndex() + " omits a revocation that the node has");
+    }
+    adoptRoster(recovery.applyEarlyUpdates(next));
+  }
+
+  /** Takes a key update whose predecessors are missing. */
+  private void applyEarly(VenueUpdate update) {
+    Roster next = recovery.addEarlyUpdate(update);
+    if (next.getEpoch() > keyring.getRoster().getEpoch()) {
+      adoptRoster(next);
+    } else if (update.findStartedEpoch() > keyring.getKnownEpoch()) {
+      keyring.requireEpoch(update.findStartedEpoch());
+      copies.forEach(UpdateFiles::write);
+    }
+    bootCheck.onUpdateReceived(update);
+  }
+
+  private void adoptRoster(Roster next) {
     long nowUs = context.getNowUs();
     Roster previous = keyring.getRoster();
-    boolean hasNewKey = keyring.setRoster(previous.apply(List.of(update)));
+    boolean hasNewKey = keyring.setRoster(next);
     counters.increment(SecurityCounter.VENUE_UPDATES_APPLIED);
-    pusher.onApplied(previous, keyring.getRoster(), hasNewKey);
+    pusher.onApplied(previous, next);
     if (hasNewKey) {
       counters.increment(SecurityCounter.VENUE_KEY_CHANGES);
       retirementTimer.scheduleAt(nowUs + RETIREMENT_DELAY_US);
       buffer.onKeyChanged();
+    }
+    if (next.getEpoch() > previous.getEpoch()) {
       // Storage keeps call order, so no restart finds a later alert on the disk without this key.
       copies.forEach(UpdateFiles::write);
     } else {
       copies.forEach(UpdateFiles::scheduleWrite);
     }
-    recoveryIntervalUs = REQUEST_INTERVAL_US;
+    recovery.onRosterChanged();
     // The later updates of a long transfer wait for the regular beacons.
     if (hasNewKey || nowUs >= advertiseUntilUs) {
       link.requestBeacon(Medium.RADIO);
@@ -171,7 +215,7 @@ public final class SecurityService {
     if (medium != Medium.RADIO
         || ++beaconCount % IDLE_BEACON_PERIOD == 0
         || context.getNowUs() < advertiseUntilUs) {
-      beacon.add(createVersion(false));
+      beacon.add(createVersion());
     }
   }
 
@@ -194,7 +238,6 @@ public final class SecurityService {
     long deadlineUs = context.getNowUs() + QUEUE_LIFETIME_US;
     sendUpdates(
         missing,
-        replyBudget,
         answer -> {
           if (sender.getMedium() == Medium.UPLINK) {
             link.unicast(sender, TrafficClass.BULK, answer, deadlineUs);
@@ -204,52 +247,28 @@ public final class SecurityService {
         });
   }
 
-  /** Either side may be the one that is behind, or the datagram may be from another venue. */
   private boolean onUnknownEpoch(Medium medium, long address, Datagram datagram) {
     if (buffer.offer(medium, address, datagram)) {
       return true;
     }
-    long nowUs = context.getNowUs();
-    // A guard that is behind hears nothing from a relay, so the relay prompts each one.
-    if ((medium == Medium.UPLINK || nowUs >= nextRecoveryUs) && recoveryBudget.tryTake(1, nowUs)) {
-      nextRecoveryUs = nowUs + recoveryIntervalUs;
-      recoveryIntervalUs = Math.min(2 * recoveryIntervalUs, MAX_RECOVERY_INTERVAL_US);
-      requestUpdates(medium, address);
-    }
+    recovery.onUnknownEpoch(medium, address);
     return false;
   }
 
-  private void requestUpdates(Medium medium, long address) {
-    counters.increment(SecurityCounter.VENUE_RECOVERY_REQUESTS);
-    link.sendRecovery(medium, address, createVersion(true));
-  }
-
-  private void onRecoveryVersion(Medium medium, long address, VenueVersion message) {
-    int version = keyring.getRoster().getVersion();
-    if (message.version() < version && message.isRequest()) {
-      sendUpdates(
-          keyring.getRoster().getUpdatesFrom(message.version()),
-          recoveryBudget,
-          answer -> link.sendRecovery(medium, address, answer));
-    } else if (message.version() > version && recoveryBudget.tryTake(1, context.getNowUs())) {
-      link.sendRecovery(medium, address, createVersion(true));
-    }
-  }
-
   /** Ends an incomplete reply with this node's version, which prompts the next request. */
-  private void sendUpdates(List<VenueUpdate> updates, TokenBucket budget, Consumer<Message> reply) {
+  private void sendUpdates(List<VenueUpdate> updates, Consumer<Message> reply) {
     int updateCount = Math.min(updates.size(), UPDATES_PER_REPLY);
-    if (!budget.tryTake(updateCount, context.getNowUs())) {
+    if (!replyBudget.tryTake(updateCount, context.getNowUs())) {
       counters.add(SecurityCounter.VENUE_UPDATE_DROPPED_RATE_LIMIT, updateCount);
       return;
     }
     updates.subList(0, updateCount).forEach(reply);
     if (updateCount < updates.size()) {
-      reply.accept(createVersion(false));
+      reply.accept(createVersion());
     }
   }
 
-  private VenueVersion createVersion(boolean isRequest) {
-    return new VenueVersion(keyring.getRoster().getVersion(), isRequest);
+  private VenueVersion createVersion() {
+    return new VenueVersion(keyring.getRoster().getVersion());
   }
 }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.crypto.Roster;
 import org.guardmesh.core.crypto.VenueUpdate;
@@ -13,8 +14,6 @@ import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Storage;
 import org.guardmesh.core.platform.Timer;
-import org.guardmesh.core.wire.MalformedException;
-import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * The files before a checkpoint are deleted once all of it is stored.
  */
 final class UpdateFiles {
-  private static final String UPDATES_PREFIX = "venue-v1-updates-";
+  private static final String UPDATES_PREFIX = StoredUpdates.FILE_PREFIX;
   private static final long BATCH_DELAY_US = 20_000;
   private static final long RETRY_US = 5_000_000;
 
@@ -34,12 +33,18 @@ final class UpdateFiles {
   private final Counters<SecurityCounter> counters;
   private final Timer timer;
   private final List<String> namesAtBoot;
-  private final EpochMarkers markers;
+  private final EpochMarkers epochMarkers;
+  private final EpochMarkers membershipMarkers;
+  private final EpochMarkers policyMarkers;
+  private final List<Storage.Completion> syncCompletions = new ArrayList<>(0);
 
   /** The version that each file reaches, or 0 if it has no valid update. */
   private final Map<String, Integer> endVersionsByName = new TreeMap<>();
 
   private int storedVersion;
+  private int storedEpoch;
+  private int pendingWriteCount;
+  private @Nullable IOException lastFailure;
 
   UpdateFiles(NodeContext context, Storage storage, Keyring keyring) {
     this.context = context;
@@ -47,13 +52,19 @@ final class UpdateFiles {
     this.keyring = keyring;
     this.counters = context.getCounters(SecurityCounter.class);
     this.timer = context.createTimer(this::write);
+    context.addShutdownTask(this::write);
     try {
       this.namesAtBoot = storage.listFiles();
     } catch (IOException failure) {
       throw new UncheckedIOException("cannot list the data directory", failure);
     }
     this.storedVersion = keyring.getRoster().getVersion();
-    this.markers = new EpochMarkers(storage, namesAtBoot, this::countFailure);
+    this.storedEpoch = keyring.getRoster().getEpoch();
+    this.epochMarkers = new EpochMarkers(storage, "venue-v1-", namesAtBoot, this::countFailure);
+    this.membershipMarkers =
+        new EpochMarkers(storage, "venue-v1-membership-", namesAtBoot, this::countFailure);
+    this.policyMarkers =
+        new EpochMarkers(storage, "venue-v1-policy-", namesAtBoot, this::countFailure);
   }
 
   /**
@@ -71,6 +82,7 @@ final class UpdateFiles {
       if (update.isApplicableTo(storedVersion)) {
         updates.add(update);
         storedVersion = update.getIndex() + 1;
+        storedEpoch = Math.max(storedEpoch, update.findStartedEpoch());
       }
     }
     // Another storage may have supplied some already.
@@ -78,8 +90,11 @@ final class UpdateFiles {
     if (!updates.isEmpty()) {
       keyring.setRoster(keyring.getRoster().apply(updates));
     }
-    keyring.requireEpoch(markers.getMinimumEpoch());
-    markers.markEpoch(keyring.getRoster().getEpoch());
+    keyring.setRoster(keyring.getRoster().applyKeyUpdates(updatesByIndex.values()));
+    keyring.requireEpoch(epochMarkers.getMinimumValue());
+    keyring
+        .getDirectory()
+        .requireVersions(membershipMarkers.getMinimumValue(), policyMarkers.getMinimumValue());
     deleteObsoleteFiles(keyring.getRoster());
   }
 
@@ -89,54 +104,112 @@ final class UpdateFiles {
   }
 
   private void loadFile(String name, Map<Integer, VenueUpdate> updatesByIndex) {
-    endVersionsByName.put(name, 0);
     try {
-      WireReader reader = new WireReader(storage.readFile(name));
-      while (reader.getRemaining() > 0) {
-        VenueUpdate update = VenueUpdate.decode(reader);
-        if (keyring.getRoster().isAuthentic(update)) {
-          // A later release may have stored a change that this one cannot parse.
-          update.decodeChanges();
-          updatesByIndex.put(update.getIndex(), update);
-          endVersionsByName.put(name, update.getIndex() + 1);
-        }
+      byte[] file = storage.readFile(name);
+      // A file that cannot be read has no entry, so it is never deleted.
+      endVersionsByName.put(name, 0);
+      Consumer<VenueUpdate> consumer =
+          update -> {
+            updatesByIndex.put(update.getIndex(), update);
+            endVersionsByName.put(name, update.getIndex() + 1);
+          };
+      if (!StoredUpdates.parseFile(file, keyring.getRoster(), consumer)) {
+        counters.increment(SecurityCounter.VENUE_STORAGE_FAILURES);
       }
-    } catch (IOException | MalformedException damaged) {
+    } catch (IOException unreadable) {
       counters.increment(SecurityCounter.VENUE_STORAGE_FAILURES);
     }
   }
 
-  /** Stores the keyring's new updates now. */
+  /** Stores the keyring's new updates now, and passes null to {@code completion} if all are. */
+  void sync(Storage.Completion completion) {
+    syncCompletions.add(completion);
+    write();
+  }
+
+  /** Stores the keyring's new updates and markers now. */
   void write() {
     timer.cancel();
-    Roster roster = keyring.getRoster();
-    if (storedVersion == roster.getVersion()) {
-      return;
+    new Write().start();
+  }
+
+  /** One file of updates with its markers. The file is kept only if the markers exist too. */
+  private final class Write implements Storage.Completion {
+    private final Roster roster = keyring.getRoster();
+    private final int previousVersion = storedVersion;
+    private final int previousEpoch = storedEpoch;
+    private @Nullable String name;
+    private @Nullable IOException firstFailure;
+
+    /** The file, and three kinds of marker. */
+    private int pendingStepCount = 4;
+
+    void start() {
+      pendingWriteCount++;
+      WireWriter writer = new WireWriter();
+      roster.getUpdatesFrom(previousVersion).forEach(update -> update.encode(writer));
+      if (roster.getEpoch() > previousEpoch) {
+        roster.listKeyUpdates(roster.getVersion()).forEach(update -> update.encode(writer));
+      }
+      storedVersion = roster.getVersion();
+      storedEpoch = roster.getEpoch();
+      if (writer.getSize() == 0) {
+        onComplete(null);
+      } else {
+        name =
+            UPDATES_PREFIX
+                + previousVersion
+                + "-"
+                + Long.toHexString(context.getRandom().nextLong());
+        storage.append(name, writer.toByteArray(), this);
+      }
+      epochMarkers.markValue(keyring.getKnownEpoch(), this);
+      membershipMarkers.markValue(roster.getMembershipVersion(), this);
+      policyMarkers.markValue(roster.getPolicyVersion(), this);
     }
-    int firstIndex = storedVersion;
-    WireWriter writer = new WireWriter();
-    roster.getUpdatesFrom(firstIndex).forEach(update -> update.encode(writer));
-    storedVersion = roster.getVersion();
-    String name =
-        UPDATES_PREFIX + firstIndex + "-" + Long.toHexString(context.getRandom().nextLong());
-    storage.append(
-        name,
-        writer.toByteArray(),
-        failure -> {
-          if (failure != null) {
-            countFailure(failure);
-            storage.delete(name, this::countFailure);
-            storedVersion = Math.min(storedVersion, firstIndex);
-            timer.scheduleAt(context.getNowUs() + RETRY_US);
-          } else {
-            endVersionsByName.put(name, roster.getVersion());
-            // An earlier write that failed has lowered storedVersion.
-            if (storedVersion >= roster.getVersion()) {
-              deleteObsoleteFiles(roster);
-            }
-          }
-        });
-    markers.markEpoch(roster.getEpoch());
+
+    @Override
+    public void onComplete(@Nullable IOException failure) {
+      firstFailure = firstFailure == null ? failure : firstFailure;
+      if (--pendingStepCount > 0) {
+        return;
+      }
+      if (firstFailure != null) {
+        discardFile();
+      } else if (name != null) {
+        // A file with later key updates outlasts the checkpoints before them.
+        List<VenueUpdate> early = roster.listKeyUpdates(roster.getVersion());
+        endVersionsByName.put(
+            name,
+            early.isEmpty() ? roster.getVersion() : early.get(early.size() - 1).getIndex() + 1);
+        // An earlier write that failed has lowered storedVersion.
+        if (storedVersion >= roster.getVersion()) {
+          deleteObsoleteFiles(roster);
+        }
+      }
+      if (--pendingWriteCount == 0) {
+        completeSyncs();
+      }
+    }
+
+    private void discardFile() {
+      countFailure(firstFailure);
+      lastFailure = firstFailure;
+      if (name != null) {
+        storage.delete(name, UpdateFiles.this::countFailure);
+      }
+      storedVersion = Math.min(storedVersion, previousVersion);
+      storedEpoch = Math.min(storedEpoch, previousEpoch);
+      timer.scheduleNoLaterThan(context.getNowUs() + RETRY_US);
+    }
+  }
+
+  private void completeSyncs() {
+    IOException failure = lastFailure;
+    List<Storage.Completion> completions = new ArrayList<>(syncCompletions);
+    lastFailure = null;
+    syncCompletions.clear();
+    completions.forEach(completion -> completion.onComplete(failure));
   }
 
   private void deleteObsoleteFiles(Roster storedRoster) {

@@ -108,6 +108,11 @@ public final class StaffService {
     if (!context.getConfig().role().isAttended()) {
       throw new RefusedException("forbidden", "only a guard's device or a screen has a holder");
     }
+    if (directory.hasLostMembership()) {
+      throw new RefusedException(
+          "unknown_code",
+          "this device has lost an update of its staff list; retry near another device");
+    }
     if (!signInBudget.tryTake(1, context.getNowUs())) {
       throw new RefusedException("rate_limit", "too many sign-in attempts; retry in 10 s");
     }

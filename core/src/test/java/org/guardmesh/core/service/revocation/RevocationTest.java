@@ -154,7 +154,7 @@ final class RevocationTest {
   @Test
   void dropsBufferedDatagramsWhoseKeyNeverArrives() throws Exception {
     byte[] datagram = new byte[DatagramCodec.OVERHEAD_BYTES];
-    datagram[0] = 0x30;
+    datagram[0] = 0x40;
     datagram[1] = 1;
     for (int count = 0; count < 1000; count++) {
       devices.get(0).receive(Medium.RADIO, 99, new Datagram(datagram));
@@ -454,7 +454,7 @@ final class RevocationTest {
     return client.getNode().getSecurity().getKeyring();
   }
 
-  private static List<Member> createGuards(IntStream ids) {
+  static List<Member> createGuards(IntStream ids) {
     return ids.mapToObj(
             id -> new Member(id, "guard " + id, Role.GUARD, new Position(0, 0), List.of()))
         .toList();

@@ -1,0 +1,125 @@
+package org.guardmesh.node.storage;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.guardmesh.core.crypto.Credentials;
+import org.guardmesh.node.loop.Log;
+
+/**
+ * Binds a data directory to one device of one venue, with an empty file {@code owner-VENUE-ID}. The
+ * subdirectories of another owner get its name as a suffix, and return with its bundle.
+ */
+public final class DataOwner {
+  private static final String MARKER_PREFIX = "owner-";
+  private static final String OWNER_PATTERN = "[0-9a-f]{16}-[0-9]{1,5}";
+
+  private DataOwner() {}
+
+  /** Returns {@code VENUE-ID}, which also names a device's subdirectory in updates_directory. */
+  public static String formatOwner(Credentials credentials) {
+    return credentials.getRoster().getVenueId() + "-" + credentials.getDeviceId();
+  }
+
+  /**
+   * Makes {@code owner} the owner of the locked {@code dataDirectory}. A repetition completes an
+   * interrupted call.
+   *
+   * @throws IOException if the data of another owner cannot be renamed
+   */
+  public static void bindDirectory(Path dataDirectory, Path updatesDirectory, String owner)
+      throws IOException {
+    List<String> owners = listOwners(dataDirectory, MARKER_PREFIX);
+    Path marker = dataDirectory.resolve(MARKER_PREFIX + owner);
+    for (String previous : owners.isEmpty() ? inferOwner(updatesDirectory, owner) : owners) {
+      if (!previous.equals(owner)) {
+        archiveData(dataDirectory, previous, owner);
+        Files.deleteIfExists(dataDirectory.resolve(MARKER_PREFIX + previous));
+      }
+    }
+    for (Map.Entry<String, String> entry : getArchiveNames(owner).entrySet()) {
+      Path archive = dataDirectory.resolve(entry.getValue());
+      Path active = dataDirectory.resolve(entry.getKey());
+      if (Files.exists(archive) && Files.notExists(active)) {
+        Files.move(archive, active);
+        DataDirectory.sync(dataDirectory);
+      }
+    }
+    if (!owners.equals(List.of(owner))) {
+      try {
+        Files.write(marker, new byte[0]);
+        DataDirectory.sync(dataDirectory);
+      } catch (IOException exception) {
+        Log.warn("cannot create " + marker + ": " + IoErrors.describe(exception));
+      }
+    }
+  }
+
+  /** A recording belongs to the venue, and stays valid under another device ID. */
+  private static Map<String, String> getArchiveNames(String owner) {
+    return Map.of(
+        "store", "store." + owner,
+        "footage", "footage." + owner,
+        "evidence", "evidence." + owner.substring(0, owner.indexOf('-')));
+  }
+
+  private static void archiveData(Path dataDirectory, String previous, String owner)
+      throws IOException {
+    for (Map.Entry<String, String> entry : getArchiveNames(previous).entrySet()) {
+      Path active = dataDirectory.resolve(entry.getKey());
+      if (Files.notExists(active) || getArchiveNames(owner).containsValue(entry.getValue())) {
+        continue;
+      }
+      Path archive = dataDirectory.resolve(entry.getValue());
+      for (int copyNumber = 2; Files.exists(archive); copyNumber++) {
+        archive = dataDirectory.resolve(entry.getValue() + "." + copyNumber);
+      }
+      String conflict = active + " belongs to venue and device " + previous + ", not " + owner;
+      try {
+        Files.move(active, archive, StandardCopyOption.ATOMIC_MOVE);
+        DataDirectory.sync(dataDirectory);
+      } catch (IOException exception) {
+        throw new IOException(
+            conflict + ", and cannot be renamed: " + IoErrors.describe(exception), exception);
+      }
+      Log.warn(conflict + "; it is kept as " + archive);
+    }
+  }
+
+  /**
+   * Releases up to 0.5.0 wrote no marker, but since 0.4.0 a subdirectory of updates_directory names
+   * each owner. One with a membership marker is of a later release, and so of another node.
+   */
+  private static List<String> inferOwner(Path updatesDirectory, String owner) {
+    List<String> owners = listOwners(updatesDirectory, "");
+    return owners.contains(owner)
+        ? List.of()
+        : owners.stream()
+            .filter(
+                name ->
+                    listNames(updatesDirectory.resolve(name))
+                        .noneMatch(file -> file.startsWith("venue-v1-membership-")))
+            .max(
+                Comparator.comparingLong(
+                    name -> updatesDirectory.resolve(name).toFile().lastModified()))
+            .stream()
+            .toList();
+  }
+
+  private static List<String> listOwners(Path directory, String prefix) {
+    return listNames(directory)
+        .filter(name -> name.matches(prefix + OWNER_PATTERN))
+        .map(name -> name.substring(prefix.length()))
+        .toList();
+  }
+
+  /** A directory that cannot be listed must not stop the start. */
+  private static Stream<String> listNames(Path directory) {
+    return Stream.ofNullable(directory.toFile().list()).flatMap(Stream::of);
+  }
+}
