@@ -176,6 +176,7 @@ final class ConcurrentRequestsTest {
 
   @Test
   void repairsTheTransfersOfADeviceThatHadManyHolders() {
+    chain.setLinkAfter(2, false);
     for (int index = 0; index < 400; index++) {
       Assignment transfer =
           Assignment.sign(
