@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setImmediate as flushPromises } from "node:timers/promises";
 import { createEntry, createLog, SCREEN } from "./fixtures.js";
 
 /** @param {{id: string}[]} entries */
@@ -87,4 +88,28 @@ test("prefers an operator's resolution to a false alarm, in any order of arrival
     deliver(ordered);
     assert.equal(log.findResolution(alert)?.id, "operator");
   }
+});
+
+test("drops the open records that the node has expired", async () => {
+  const { log, calls, deliver } = createLog();
+  const retained = createEntry("retained", { emergency: true });
+  deliver([
+    createEntry("order", { kind: "order" }),
+    createEntry("old", { emergency: true }),
+    retained,
+  ]);
+
+  log.checkExpiry();
+  calls[0].resolve({ alerts: [retained], current: false });
+  await flushPromises();
+  deliver([]);
+  assert.equal(log.entries.length, 3, "an event of the earlier subscription drops nothing");
+  calls[1].resolve({});
+  await flushPromises();
+  deliver([retained]);
+
+  assert.deepEqual(
+    [log.entries, log.getOpenEmergencies(), log.getOpenOrders()],
+    [[retained], [retained], []],
+  );
 });

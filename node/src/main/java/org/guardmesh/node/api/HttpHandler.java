@@ -107,7 +107,13 @@ final class HttpHandler extends ConnectionHandler<FullHttpRequest> {
       services.access().checkToken(request.headers(), null);
       operation.perform(
           isGet ? Request.ofQuery(uri.parameters()) : Request.parseJson(request.content()),
-          result -> sendJson(200, result));
+          result -> {
+            if (route.equals("GET /api/v1/roster") && GzipEncoding.isAccepted(request.headers())) {
+              sendCompressedJson(result);
+            } else {
+              sendJson(200, result);
+            }
+          });
     } else if (route.equals("GET " + SOCKET_PATH)) {
       List<String> tokens = uri.parameters().get("token");
       services.access().checkToken(request.headers(), tokens == null ? null : tokens.get(0));
@@ -181,6 +187,15 @@ final class HttpHandler extends ConnectionHandler<FullHttpRequest> {
 
   private void sendJson(int status, Map<String, ?> body) {
     send(createResponse(status, new StaticFiles.Content("application/json", Json.encode(body))));
+  }
+
+  /** Every page fetches the roster after each sign-in, over the link that carries its speech. */
+  private void sendCompressedJson(Map<String, ?> body) {
+    byte[] bytes = GzipEncoding.compress(Json.encode(body));
+    FullHttpResponse response =
+        createResponse(200, new StaticFiles.Content("application/json", bytes));
+    response.headers().set(HttpHeaderNames.CONTENT_ENCODING, "gzip");
+    send(response);
   }
 
   private void send(FullHttpResponse response) {

@@ -41,7 +41,8 @@ class HiddenCaptureTest extends SharedVenueTestBase {
     Browser handheld = openConsole(ANA);
     handheld.click("#toggle-camera");
     handheld.waitForText("#live", "LIVE");
-    handheld.evaluate("probe.dropRequests('get_roster')");
+    // The page never receives the changed roster.
+    handheld.evaluate("void (window.fetch = () => new Promise(() => {}))");
     setSuspended(true);
 
     handheld.evaluate("location.reload()");

@@ -47,6 +47,19 @@ class PageContinuityTest extends StaffVenueTestBase {
   }
 
   @Test
+  void shouldFetchAChangedRosterCompressedAndOutsideTheMediaSocket() throws Exception {
+    Browser handheld = openConnectedConsole(ANA);
+    handheld.evaluate("probe.dropRequests('get_roster'), performance.clearResourceTimings()");
+
+    signIn(ANA, "Priya");
+
+    handheld.waitForText("#holder-name", "Priya");
+    handheld.waitForCondition(
+        "performance.getEntriesByName(location.origin + '/api/v1/roster')"
+            + ".some(entry => entry.encodedBodySize * 2 < entry.decodedBodySize)");
+  }
+
+  @Test
   void shouldListAnOpenEmergencyInLogOrderAfterAReload() throws Exception {
     Browser handheld = openConnectedConsole(ANA);
     venue.submit(BEN, "text", "first");

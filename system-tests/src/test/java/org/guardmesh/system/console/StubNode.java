@@ -42,7 +42,7 @@ final class StubNode implements AutoCloseable {
   private final DemoClip clip = DemoClip.load();
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
   private final ScheduledFuture<?> videoTask;
-  private final StubServer server = new StubServer(this::onRequest);
+  private final StubServer server = new StubServer(this::onRequest, this::describeRoster);
   private List<?> contacts = List.of();
   private boolean isSubscribed;
   private long videoAgeUs;
@@ -239,8 +239,6 @@ final class StubNode implements AutoCloseable {
       case "get_clock" ->
           Map.of("time_us", getTimeUs(), "wall_time_ms", System.currentTimeMillis());
       case "get_status" -> status;
-      case "get_roster" ->
-          Map.of("devices", List.copyOf(devices.values()), "talkgroups", listTalkgroups());
       case "get_contacts" -> Map.of("contacts", contacts);
       case "get_evidence" ->
           Map.of(
@@ -255,6 +253,10 @@ final class StubNode implements AutoCloseable {
       case "submit_alert" -> Map.of("id", submitAlert(request), "status", "sending");
       default -> Map.of();
     };
+  }
+
+  private synchronized Map<String, ?> describeRoster() {
+    return Map.of("devices", List.copyOf(devices.values()), "talkgroups", listTalkgroups());
   }
 
   private Map<String, Object> identifyDevice(int id) {

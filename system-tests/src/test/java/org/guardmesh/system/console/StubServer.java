@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.guardmesh.node.api.Json;
 import org.guardmesh.node.api.MediaFrames;
 
@@ -41,11 +42,14 @@ final class StubServer implements AutoCloseable {
   private final EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
   private final Consumer<Map<String, Object>> requestHandler;
   private final List<MediaFrames.Still> previews = new CopyOnWriteArrayList<>();
+  private final Supplier<Map<String, ?>> rosterSupplier;
   private final int port;
   private volatile Channel socket;
   private volatile boolean isAccepting = true;
 
-  StubServer(Consumer<Map<String, Object>> requestHandler) {
+  StubServer(
+      Consumer<Map<String, Object>> requestHandler, Supplier<Map<String, ?>> rosterSupplier) {
+    this.rosterSupplier = rosterSupplier;
     this.requestHandler = requestHandler;
     ChannelInitializer<Channel> initializer =
         new ChannelInitializer<>() {
@@ -110,6 +114,9 @@ final class StubServer implements AutoCloseable {
     String name = path.equals("/") ? "/index.html" : path;
     try (InputStream file = Json.class.getResourceAsStream("/org/guardmesh/node/console" + name)) {
       byte[] body = file == null ? new byte[0] : file.readAllBytes();
+      if (name.equals("/api/v1/roster")) {
+        body = Json.encode(rosterSupplier.get());
+      }
       boolean isFound = file != null || (name.startsWith("/api/v1/") && isAccepting);
       FullHttpResponse response =
           new DefaultFullHttpResponse(

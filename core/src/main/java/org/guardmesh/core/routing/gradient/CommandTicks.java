@@ -16,6 +16,12 @@ final class CommandTicks {
 
   private static final long MIN_BREAK_TIMEOUT_US = 450_000;
 
+  /** A neighbor that got the last ticks late repeats one that is at most this far behind. */
+  private static final int MAX_REMNANT_LAG_TICKS = 32;
+
+  /** Each hop can pass those ticks on almost {@link #PATH_TIMEOUT_US} late. */
+  private static final long REMNANT_TIMEOUT_US = 5 * PATH_TIMEOUT_US;
+
   private static final int MIN_BREAK_TICKS = 4;
   private static final int MAX_SITE_COUNT = 256;
 
@@ -88,8 +94,10 @@ final class CommandTicks {
       counter = new SiteCounter();
       countersBySite.put(advert.site().id(), counter);
     }
-    if (advert.sequence() - counter.tick > 0
-        || nowUs - Math.min(newestUs, counter.heardUs) > 2 * PATH_TIMEOUT_US) {
+    int lagTicks = counter.tick - advert.sequence();
+    long restartSilenceUs =
+        lagTicks <= MAX_REMNANT_LAG_TICKS ? REMNANT_TIMEOUT_US : 2 * PATH_TIMEOUT_US;
+    if (lagTicks < 0 || nowUs - Math.min(newestUs, counter.heardUs) > restartSilenceUs) {
       counter.tick = advert.sequence();
       counter.advancedUs = nowUs;
       ownTick = counter.tick;

@@ -1,3 +1,4 @@
+import { ignoreDisconnection } from "../api/connection.js";
 import { Emitter } from "../api/emitter.js";
 import { getHolderKey } from "../api/roster.js";
 /** @import {Connection} from "../api/connection.js" */
@@ -52,11 +53,21 @@ export class AlertLog extends Emitter {
   /** @type {Set<Entry>} Urgent entries that the backlog has not reached. They are the last of `entries`. */
   #earlyEntries = new Set();
   #cursor = "";
+  /** @type {string | undefined} The ID of the oldest record in the node's log. */
+  #firstId;
+  /** @type {{ids: Set<string>, isAccepted: boolean} | undefined} What a reread has delivered so far. */
+  #reread;
+  #connection;
 
   /** @param {Connection} connection */
   constructor(connection) {
     super();
-    connection.on("open", () => connection.send("subscribe_alerts", { cursor: this.#cursor }));
+    this.#connection = connection;
+    connection.on("open", () =>
+      this.#reread
+        ? this.#rereadLog()
+        : connection.send("subscribe_alerts", { cursor: this.#cursor }),
+    );
     connection.on("close", () => (this.isCurrent = false));
     connection.on("urgent_alerts", ({ alerts }) => {
       for (const entry of alerts) {
@@ -69,9 +80,35 @@ export class AlertLog extends Emitter {
     connection.on("alerts", ({ alerts, cursor, current }) => {
       this.#appendBacklog(alerts);
       this.#cursor = cursor;
+      this.#firstId ??= alerts.at(0)?.id;
       this.isCurrent = current;
+      if (current && this.#reread?.isAccepted) {
+        const { ids } = this.#reread;
+        this.#reread = undefined;
+        this.#retainRecords((entry) => ids.has(entry.id));
+      }
       this.#onEntriesAdded();
     });
+  }
+
+  /**
+   * Drops the records that the node has expired. No event reports that, but its oldest record changes.
+   */
+  async checkExpiry() {
+    const page = await this.#connection.call("read_alerts", { limit: 1 }).catch(() => undefined);
+    if (!this.isCurrent || this.#reread || !(page?.current || page?.alerts?.length)) return;
+    const firstId = page.alerts.at(0)?.id;
+    if (this.#firstId === undefined || firstId === this.#firstId) return;
+    this.#firstId = firstId;
+    this.#rereadLog();
+  }
+
+  #rereadLog() {
+    const reread = (this.#reread = { ids: new Set(), isAccepted: /** @type {boolean} */ (false) });
+    // Events before the reply belong to the earlier subscription. A new connection starts again.
+    this.#connection
+      .call("subscribe_alerts", { cursor: "" })
+      .then(() => (reread.isAccepted = true), ignoreDisconnection);
   }
 
   /**
@@ -195,16 +232,21 @@ export class AlertLog extends Emitter {
     const retainedIds = new Set(
       [...this.#openEntries, ...unresolved, ...records.slice(-MAX_RECORDS / 2)].map(({ id }) => id),
     );
+    this.#retainRecords(({ id, subject }) => retainedIds.has(id) || retainedIds.has(subject));
+  }
+
+  /** @param {(entry: Entry) => boolean} isRetained */
+  #retainRecords(isRetained) {
+    const records = [...this.#entriesByKey.values()];
     const orderedEntries = this.entries;
+    this.#openEntries = new Set([...this.#openEntries].filter(isRetained));
     this.#entriesByKey.clear();
     this.#responsesBySubject.clear();
     this.entries = [];
     this.orders = [];
     this.#unverifiedEntries = [];
-    records
-      .filter(({ id, subject }) => retainedIds.has(id) || retainedIds.has(subject))
-      .forEach((entry) => this.#addEntry(entry));
-    this.entries = orderedEntries.filter((entry) => this.#entriesByKey.has(getEntryKey(entry)));
+    records.filter(isRetained).forEach((entry) => this.#addEntry(entry));
+    this.entries = orderedEntries.filter(isRetained);
     this.#earlyEntries = new Set(this.entries.filter((entry) => this.#earlyEntries.has(entry)));
   }
 
@@ -215,6 +257,7 @@ export class AlertLog extends Emitter {
   #addEntry(entry) {
     const key = getEntryKey(entry);
     const original = this.#entriesByKey.get(key);
+    this.#reread?.ids.add((original ?? entry).id);
     if (original) {
       if (!this.getIds(original).includes(entry.id)) {
         appendValue(this.#aliasesById, original.id, entry.id);

@@ -106,7 +106,9 @@ export class Outbox extends Emitter {
    * @param {string} [staffId] if given, the draft waits while the device has another holder
    */
   submit(draft, staffId) {
-    this.#send(this.#addSubmission(draft, { staffId }));
+    const submission = this.#addSubmission(draft, { staffId });
+    this.#send(submission);
+    return submission;
   }
 
   /**

@@ -40,6 +40,8 @@ export function createEmergencyPanel(session, livePanel, call) {
   const { log, outbox, roster, device, cues, sync, connection } = session;
   const repeatedHold = new RepeatedHold(session);
   const cache = new EmergencyCache(session);
+  /** @type {Submission | undefined} On a slow link it leaves the outbox before the log has it. */
+  let awaitedAlert;
   /** @type {ListView<OwnEmergency>} */
   const list = new ListView("own-emergencies", {
     getKey: ({ key }) => key,
@@ -66,7 +68,13 @@ export function createEmergencyPanel(session, livePanel, call) {
     const hasChannel = emergencies.some(
       ({ state, entry }) => state !== "cancelling" && (!entry || entry.sender === device.id),
     );
-    if (!hasChannel) livePanel.closeMicrophone();
+    if (
+      awaitedAlert &&
+      (awaitedAlert.isExpired || log.findRequest(device.id, awaitedAlert.requestId))
+    ) {
+      awaitedAlert = undefined;
+    }
+    if (!hasChannel && !awaitedAlert) livePanel.closeMicrophone();
   };
 
   function raiseEmergency() {
@@ -89,7 +97,7 @@ export function createEmergencyPanel(session, livePanel, call) {
     if (entry) {
       repeatedHold.deferAlert(draft, () => entry, state === "delivered");
     } else if (!submission) {
-      outbox.submit(draft);
+      awaitedAlert = outbox.submit(draft);
     } else if (submission.isTransmitted) {
       repeatedHold.deferAlert(draft, () => log.findRequest(device.id, submission.requestId), false);
     }

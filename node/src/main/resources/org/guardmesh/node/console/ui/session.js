@@ -22,6 +22,7 @@ import { connectToNode } from "./startup.js";
 const CLOCK_INTERVAL_MS = 1000;
 /** Bounds the delay of an escalation or a reminder. */
 const ALARM_INTERVAL_MS = 250;
+const EXPIRY_CHECK_INTERVAL_MS = 5000;
 
 /** @typedef {Awaited<ReturnType<typeof createSession>>} Session */
 
@@ -69,6 +70,7 @@ async function createSession(requestRender) {
     device.role === "screen" ? new GuardLink(connection, contacts, roster) : undefined;
   const log = new AlertLog(connection);
   cacheAcknowledgements(log, localStorage);
+  scheduleInterval(() => log.checkExpiry(), EXPIRY_CHECK_INTERVAL_MS);
   const outbox = new Outbox(connection, log, localStorage, device.id, () =>
     roster.findDevice(device.id),
   );

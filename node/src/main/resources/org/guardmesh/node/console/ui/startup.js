@@ -1,5 +1,6 @@
-import { Connection, ignoreDisconnection } from "../api/connection.js";
+import { Connection } from "../api/connection.js";
 import { Roster } from "../api/roster.js";
+import { followRoster } from "../api/roster-loader.js";
 import { StoredValue } from "../api/stored-value.js";
 import { getElement, setText } from "./dom.js";
 /** @import {Device} from "../api/types.d.ts" */
@@ -52,8 +53,11 @@ export async function connectToNode() {
   const snapshot = new StoredValue(localStorage, "snapshot", /** @type {Snapshot?} */ (null));
   /** @type {PromiseWithResolvers<Snapshot["device"]>} */
   const identity = Promise.withResolvers();
-  connection.on("open", loadRoster);
-  connection.on("roster_changed", loadRoster);
+  followRoster(connection, (result, { id, role }) => {
+    snapshot.value = { token, device: { id, role }, roster: result };
+    roster.update(result);
+    identity.resolve(snapshot.value.device);
+  });
   const timer = setInterval(() => {
     if (connection.isOpen) return;
     setText(getElement("startup"), describeDisconnection(connection));
@@ -69,14 +73,4 @@ export async function connectToNode() {
     if (id !== device.id || role !== device.role) location.replace("./" + location.search);
   });
   return { connection, device, roster };
-
-  function loadRoster() {
-    const { status } = connection;
-    if (!status) return;
-    connection.call("get_roster").then((result) => {
-      snapshot.value = { token, device: { id: status.id, role: status.role }, roster: result };
-      roster.update(result);
-      identity.resolve(snapshot.value.device);
-    }, ignoreDisconnection);
-  }
 }
