@@ -2,6 +2,7 @@ package org.guardmesh.core.airtime;
 
 import org.guardmesh.core.link.RoundTripStep;
 import org.guardmesh.core.link.UplinkPacer;
+import org.guardmesh.core.platform.Timer;
 
 /**
  * The capacity that one direction of an uplink has for media, and its grants.
@@ -49,6 +50,9 @@ public final class UplinkAirtime {
   /** The further burst of a base layer while its rate catches up; see {@link #setOnlyPath}. */
   private static final long STARTUP_BURST_US = 800_000;
 
+  /** A shorter queue on the only path is a keyframe's, and says nothing about the base rate. */
+  private static final long MAX_TRANSIENT_QUEUE_US = 1_200_000;
+
   private static final long LAYER_1_BURST_US = 80_000;
   private static final long LAYER_2_BURST_US = 30_000;
 
@@ -58,6 +62,7 @@ public final class UplinkAirtime {
   private boolean isOnlyPath;
   private long minRoundTripUs = Long.MAX_VALUE / 2;
   private long updatedUs;
+  private long drainedUs = Timer.DISTANT_PAST_US;
 
   /**
    * On a choked path feedback takes a second, in which a feed would queue ahead of alerts, so the
@@ -96,12 +101,17 @@ public final class UplinkAirtime {
     double enhancementRatio = getQueueRatio(roundTripUs, 1);
     boolean isStartingUp =
         isOnlyPath && enhancementRatio < 1 && roundTripUs < UplinkPacer.FAST_ROUND_TRIP_US;
+    double baseRatio = getQueueRatio(roundTripUs, BASE_TARGET_FACTOR);
+    if (baseRatio < 1 && roundTripUs < UplinkPacer.FAST_ROUND_TRIP_US) {
+      drainedUs = nowUs;
+    }
+    boolean isDraining = isOnlyPath && nowUs - drainedUs < MAX_TRANSIENT_QUEUE_US;
     // An interval that included the queue would grow faster than time passes on an overloaded cell.
     if (nowUs - updatedUs >= Math.max(UPDATE_INTERVAL_US, 2 * minRoundTripUs)) {
       if (isStartingUp) {
         base.catchUp(nowUs - updatedUs);
       }
-      base.update(getQueueRatio(roundTripUs, BASE_TARGET_FACTOR), nowUs - updatedUs);
+      base.update(isDraining ? Math.min(1, baseRatio) : baseRatio, nowUs - updatedUs);
       enhancement.update(enhancementRatio, nowUs - updatedUs);
       minRoundTripUs += BASELINE_DRIFT_US;
       updatedUs = nowUs;
@@ -110,8 +120,7 @@ public final class UplinkAirtime {
     return flowClass.compareTo(FlowClass.LAYER_1) < 0
         ? base.tryCharge(
             byteCount,
-            getBurstUs(flowClass)
-                + (isStartingUp && !FlowRank.isVoice(rank) ? STARTUP_BURST_US : 0),
+            getBurstUs(flowClass) + (isDraining && !FlowRank.isVoice(rank) ? STARTUP_BURST_US : 0),
             nowUs)
         : enhancementRatio < MAX_ENHANCEMENT_QUEUE_RATIO
             && roundTripUs < UplinkPacer.FAST_ROUND_TRIP_US

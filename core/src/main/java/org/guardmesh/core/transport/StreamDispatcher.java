@@ -27,6 +27,7 @@ import org.guardmesh.core.transport.message.StreamId;
 import org.guardmesh.core.transport.message.Symbol;
 import org.guardmesh.core.transport.message.SymbolRequest;
 import org.guardmesh.core.transport.metrics.MediaCounter;
+import org.guardmesh.core.transport.repair.LanRepairer;
 import org.guardmesh.core.transport.repair.Repairer;
 import org.guardmesh.core.transport.repair.Responder;
 import org.guardmesh.core.transport.repair.TreeDemand;
@@ -64,6 +65,7 @@ final class StreamDispatcher {
   private final AnypathForwarder.Flow anypath;
   private final CommandPolicy command;
   private final Repairer repairer;
+  private final LanRepairer lanRepairer;
   private final Responder responder;
   private final Tree tree;
 
@@ -86,6 +88,7 @@ final class StreamDispatcher {
     Subscribers subscribers = profile.equals(MediaProfile.VOICE) ? new Subscribers(sites) : null;
     TreeDemand demand = subscribers == null ? TreeDemand.NONE : subscribers;
     repairer = new Repairer(parts, upstreams, demand);
+    lanRepairer = new LanRepairer(parts);
     responder = new Responder(parts, demand, this::createAdvert);
     Router router = services.router();
     int source = StreamId.getSource(state.getId());
@@ -190,6 +193,12 @@ final class StreamDispatcher {
       }
     }
     tree.onSymbol(sender, symbol, chunk, wasMissing, nowUs);
+    if (sender.getMedium() == Medium.LAN
+        && sender.isVerified()
+        && !state.isSource()
+        && sites.isServedByPush()) {
+      lanRepairer.onAdvert(sender, burst.advert(), nowUs);
+    }
     if (frame != null && sender.isVerified() && !chunk.isEmpty()) {
       anypath.onPart(sender, frame, chunk, symbol, burstEndUs);
     }

@@ -3,6 +3,7 @@ package org.guardmesh.core.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.Role;
@@ -112,20 +113,49 @@ class MediaRecoveryTest {
     assertThat(countBranchRequests(nodes)).isPositive().isEqualTo(requestCount);
   }
 
+  @Test
+  void shouldRepairMediaThatTheLanLoses() throws Exception {
+    TestDevice lanScreen = network.addDevice(11, Role.SCREEN, Medium.LAN);
+    network.connect(guard, screen);
+    startVenue(4000, lanScreen);
+    network.connect(Medium.LAN, screen, lanScreen, new Link(0.1, 300, 0));
+    for (int index = 0; index < 10; index++) {
+      source.assertDelivery();
+    }
+  }
+
+  @Test
+  void shouldKeepAFeedWhoseKeyframesQueueBrieflyOnItsOnlyUplink() throws Exception {
+    network.connect(Medium.UPLINK, guard, relay, new Link(0, 2000, 0));
+    startVenue(4000);
+    for (int index = 0; index < 10; index++) {
+      for (long queueUs = 200_000; queueUs >= 0; queueUs -= 10_000) {
+        network.setLink(Medium.UPLINK, guard, relay, new Link(0, 2000 + queueUs, 0));
+        source.runForMs(20);
+      }
+      source.runForMs(600);
+      source.assertDelivery();
+    }
+    assertThat(viewers.get(0).getEvents()).doesNotContain("no_airtime video");
+  }
+
   private static long countBranchRequests(List<MeshNode> nodes) {
     return nodes.stream()
         .mapToLong(node -> node.getCounters().get("media_branches_requested"))
         .sum();
   }
 
-  private void startVenue(int videoFrameBytes) throws Exception {
+  private void startVenue(int videoFrameBytes, TestDevice... otherScreens) throws Exception {
     relay.bootNode();
-    viewers = List.of(new SessionClient(screen));
+    viewers =
+        Stream.concat(Stream.of(screen), Stream.of(otherScreens)).map(SessionClient::new).toList();
     source = new LiveSource(network, guard, viewers);
     source.setVideoFrameBytes(videoFrameBytes);
 
     network.runForMs(4000);
-    viewers.get(0).getSession().watch(1);
+    for (SessionClient viewer : viewers) {
+      viewer.getSession().watch(1);
+    }
     source.startMedia();
     source.runForMs(1000);
     source.assertDelivery();

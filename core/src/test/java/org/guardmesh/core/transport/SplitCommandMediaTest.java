@@ -12,6 +12,7 @@ import org.guardmesh.core.testing.SessionClient;
 import org.guardmesh.core.testing.TestDevice;
 import org.guardmesh.core.testing.TestNetwork;
 import org.guardmesh.core.testing.TestNetwork.Link;
+import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -117,6 +118,18 @@ class SplitCommandMediaTest {
       network.runForMs(100);
       assertThat(forwarderNodes).noneMatch(node -> node.getCommandGradient().hasMeshPath());
     }
+  }
+
+  @Test
+  void shouldServeScreensWithTheMediaOfALoneGuardWhoseOnlyRelayIsOffTheLan() throws Exception {
+    TestDevice relay = addRelay(20);
+    startVenue();
+    network.connect(Medium.RADIO, sourceDevice, forwarders.get(0), null);
+    network.connect(Medium.RADIO, sourceDevice, nearScreen, null);
+    network.connect(Medium.LAN, relay, farScreen, null);
+    network.connect(Medium.LAN, relay, nearScreen, null);
+    source.runForMs(12_000);
+    KnownIssues.expectFailure("relay-off-lan-media", source::assertDelivery);
   }
 
   private TestDevice addRelay(int deviceId) {

@@ -71,6 +71,9 @@ public final class AnypathForwarder {
   /** Command acknowledges early in the hold-off, before the other candidates forward. */
   private static final double COMMAND_WAIT_SHARE = 0.1;
 
+  /** A cost that this node has not had for this long must not pass on to newer parts. */
+  private static final long MAX_COST_AGE_US = 500_000;
+
   private static final long JITTER_US = 3_000;
   private static final long MAX_BACKLOG_US = 1_000;
 
@@ -206,6 +209,10 @@ public final class AnypathForwarder {
     private final int index;
     private final byte[] payload;
     private int cost;
+
+    /** When {@link #cost} was this node's own. */
+    private long costUs;
+
     private long dueUs;
 
     private double waitShare;
@@ -273,6 +280,7 @@ public final class AnypathForwarder {
     pending.removeIf(other -> other.chunk.equals(chunk) && other.index == index);
     PendingPart part = new PendingPart(flow, table, chunk, index, payload);
     part.cost = gradient.getCost();
+    part.costUs = context.getNowUs();
     part.dueUs = dueUs;
 
     part.waitShare = waitShare;
@@ -346,10 +354,12 @@ public final class AnypathForwarder {
       }
     }
     burst.sort(SEND_ORDER);
+    boolean isOutdated = hasOutdatedCost(burst.get(0), nowUs);
+    burst.removeIf(part -> hasOutdatedCost(part, nowUs) != isOutdated);
     boolean isOrigin = burst.get(0).isOrigin && burst.get(0).sendCount == 0;
     burst =
         burst.subList(0, Math.min(burst.size(), isOrigin ? SOURCE_BURST_COUNT : MAX_BURST_COUNT));
-    int cost = updateCosts(burst, nowUs);
+    int cost = updateCosts(burst, isOutdated, nowUs);
     List<PartAcknowledgement> acknowledgements = acknowledger.takeAcknowledgements(cost, nowUs);
     if (burst.stream().anyMatch(part -> part.sendCount >= PENALTY_RETRY_COUNT)) {
       gradient.onPartUnanswered();
@@ -363,20 +373,34 @@ public final class AnypathForwarder {
 
   /**
    * Returns the cost that a burst states. A part keeps the cost at which it was taken, however this
-   * node's has risen since, and follows it when it falls.
+   * node's has risen since, and follows it when it falls. A live feed always has a pending part, so
+   * an outdated cost stays among the parts that have one, or it would be inherited forever.
    */
-  private int updateCosts(List<PendingPart> burst, long nowUs) {
+  private int updateCosts(List<PendingPart> burst, boolean isOutdated, long nowUs) {
     int cost = gradient.getCost();
+    long costUs = nowUs;
     for (PendingPart part : burst) {
-      cost = part.isRescue ? cost : Math.min(cost, part.cost);
+      if (!part.isRescue && part.cost < cost) {
+        cost = part.cost;
+        costUs = part.costUs;
+      }
     }
     for (PendingPart part : pending) {
-      if (cost < part.cost && !part.hasPassed() && !part.isRescue) {
+      if (cost < part.cost
+          && !part.hasPassed()
+          && !part.isRescue
+          && (!isOutdated || hasOutdatedCost(part, nowUs))) {
         part.cost = cost;
+        part.costUs = costUs;
         part.table.onPart(part.chunk.getHeader(), part.index, cost, nowUs);
       }
     }
     return cost;
+  }
+
+  private boolean hasOutdatedCost(PendingPart part, long nowUs) {
+    return nowUs - part.costUs > MAX_COST_AGE_US
+        && gradient.getCost() - part.cost > AnypathCost.UNIT / 2;
   }
 
   private void send(

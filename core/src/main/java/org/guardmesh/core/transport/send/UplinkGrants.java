@@ -42,11 +42,13 @@ public final class UplinkGrants {
     // A keyframe is charged as one chunk, so that it is not cut in the middle.
     int byteCount =
         header.isKeyframe() && header.hasMore() ? 0 : symbolCount * header.getSymbolBytes();
-    // A guard's own estimate also counts the probes that are still overdue.
-    long roundTripUs = Math.max(port.getRoundTripUs(peer), gradient.getUplinkRoundTripUs());
+    boolean isOnlyPath = gradient.isCommand() || !gradient.hasMeshPath();
+    // A guard's own estimate includes the hold-down, which moves feeds to the mesh.
+    long roundTripUs =
+        Math.max(port.getRoundTripUs(peer), isOnlyPath ? 0 : gradient.getUplinkRoundTripUs());
     UplinkAirtime airtime =
         airtimeByPeer.computeIfAbsent(peer, unused -> new UplinkAirtime(roundTripUs));
-    airtime.setOnlyPath(gradient.isCommand() || !gradient.hasMeshPath());
+    airtime.setOnlyPath(isOnlyPath);
     return airtime.tryGrant(rank, byteCount, roundTripUs, nowUs);
   }
 }

@@ -496,6 +496,20 @@ class AnypathForwarderTest {
     assertThat(countAcknowledgementFrames()).isZero();
   }
 
+  @Test
+  void laterPartsStateARisenCostAlthoughSomePartIsAlwaysPending() {
+    int laterCost = 0;
+    for (int sequence = 0; sequence < 100; sequence++) {
+      sendPart(node.createChunk(sequence, 1), 0, 8 * UNIT, 0);
+      node.runForMs(40);
+      laterCost =
+          takeParts().stream()
+              .mapToInt(sent -> sent.message().cost())
+              .reduce(sequence < 50 ? 0 : laterCost, Math::max);
+    }
+    assertThat(laterCost).isGreaterThan(ownCost + UNIT);
+  }
+
   /** Broadcasts another message from device 1, and returns the frames that come with it. */
   private List<AnypathFrame> takePiggybackedFrames() {
     node.takeMessages(AnypathFrame.class);
