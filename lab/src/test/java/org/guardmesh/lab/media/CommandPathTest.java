@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.platform.Role;
@@ -219,18 +220,33 @@ class CommandPathTest {
           "  - {at_s: %s, action: watch, devices: 21, source: %d, duration_s: 16}\n"
               .formatted(source * 0.2, source));
     }
-    TestRun run = venue.addScreen(-10, 3).addGuardGrid(40, 2, 8).simulate(scenario.toString());
+    venue.addScreen(-10, 3).addGuardGrid(40, 2, 8);
+
+    // One seed's count ranges from 1 to 8, and any change of the core redraws it.
+    List<Long> liveFeedCounts =
+        IntStream.rangeClosed(1, 5)
+            .mapToObj(seed -> countLiveFeeds(venue.simulate("seed: " + seed + "\n" + scenario)))
+            .toList();
+    assertThat(liveFeedCounts).allMatch(count -> count < feedCount);
+    assertThat(liveFeedCounts.stream().collect(Collectors.averagingLong(count -> count)))
+        .isGreaterThanOrEqualTo(4);
+  }
+
+  /**
+   * Asserts that {@code run} has passed and has refused a feed, and counts the feeds that are live
+   * at its end.
+   */
+  private static long countLiveFeeds(TestRun run) {
 
     run.assertPassed();
     Map<Integer, Long> lateFrameCounts =
         run.getEvents(HistoryEvent.VideoShow.class).stream()
             .filter(show -> show.timeMs() > 12_000)
             .collect(Collectors.groupingBy(HistoryEvent.VideoShow::source, Collectors.counting()));
-    // Four seconds hold 30 base frames.
-    assertThat(lateFrameCounts.values().stream().filter(count -> count >= 25).count())
-        .isBetween(4L, feedCount - 1L);
     assertThat(run.getEvents(HistoryEvent.VideoRefused.class))
         .anyMatch(refusal -> refusal.reason().equals("no_airtime"));
+    // Four seconds hold 30 base frames.
+    return lateFrameCounts.values().stream().filter(count -> count >= 25).count();
   }
 
   @Test
