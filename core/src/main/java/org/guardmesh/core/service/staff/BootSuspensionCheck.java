@@ -110,20 +110,32 @@ final class BootSuspensionCheck implements BootCheckExtension {
   private final TokenBucket answerBudget = new TokenBucket(20, 20);
   private final Map<Destination, Timer> answerTimers = new HashMap<>();
   private final List<BootAnswer> bufferedAnswers = new ArrayList<>();
+  private final Timer endTimer;
   private long checkStartUs = Timer.NEVER;
   private long checkEndUs = Timer.NEVER;
 
+  /** {@code endListener} runs once {@link #isPending} is false. */
   BootSuspensionCheck(
-      NodeContext context, LinkLayer link, Keyring keyring, AssignmentReplicator replicator) {
+      NodeContext context,
+      LinkLayer link,
+      Keyring keyring,
+      AssignmentReplicator replicator,
+      Runnable endListener) {
     this.context = context;
     this.link = link;
     this.keyring = keyring;
     this.table = keyring.getDirectory().getAssignments();
     this.replicator = replicator;
+    this.endTimer = context.createTimer(endListener);
     // The check starts at the first poll, which follows the loading of the whole disk.
-    context.createTimer(() -> checkStartUs = context.getNowUs()).scheduleAt(context.getNowUs());
+    context.createTimer(this::onCheckStarted).scheduleAt(context.getNowUs());
     link.registerRecovery(BootQuery.TYPE, this::onQuery);
     link.registerRecovery(BootAnswer.TYPE, (medium, address, answer) -> onAnswer(medium, answer));
+  }
+
+  private void onCheckStarted() {
+    checkStartUs = context.getNowUs();
+    endTimer.scheduleNoLaterThan(checkStartUs + MAX_PENDING_US);
   }
 
   /** Returns whether answers to clients should wait for this check. */
@@ -144,6 +156,7 @@ final class BootSuspensionCheck implements BootCheckExtension {
   @Override
   public void onKeyChecked() {
     checkEndUs = context.getNowUs();
+    endTimer.scheduleAt(checkEndUs);
     bufferedAnswers.forEach(this::applyAnswer);
     bufferedAnswers.clear();
   }

@@ -78,7 +78,8 @@ public final class StaffService {
     AssignmentRepair repair =
         new AssignmentRepair(context, link, table, clock, this::onClockReading);
     repair.start();
-    this.bootCheck = new BootSuspensionCheck(context, link, keyring, replicator);
+    this.bootCheck =
+        new BootSuspensionCheck(context, link, keyring, replicator, alertAccessListener);
     security.extendBootCheck(bootCheck);
     LossRecovery recovery =
         new LossRecovery(context, link, routing.getRouter(), keyring, repair, store);
