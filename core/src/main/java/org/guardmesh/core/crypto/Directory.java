@@ -93,9 +93,25 @@ public final class Directory {
     return new Identity(member == null ? "Device " + deviceId : member.name(), zone, "");
   }
 
+  /**
+   * Returns the person {@code staffId} if theirs is the last sign-in on {@code deviceId}, even
+   * after they have moved to a spare. Otherwise returns {@link #getIdentity}.
+   */
+  public Identity getAuthor(int deviceId, String staffId) {
+    Assignment last = assignments.find(deviceId, Slot.HOLDER);
+    Person person =
+        last != null && last.body() instanceof SignIn signIn ? roster.findPerson(signIn) : null;
+    return person != null && person.staffId().equals(staffId)
+        ? new Identity(person.name(), roster.selectZone(getTalkgroups(deviceId, person)), staffId)
+        : getIdentity(deviceId);
+  }
+
   /** Returns the talkgroups that {@code deviceId} is a member of. */
   public List<String> getTalkgroups(int deviceId) {
-    Person holder = findHolder(deviceId);
+    return getTalkgroups(deviceId, findHolder(deviceId));
+  }
+
+  private List<String> getTalkgroups(int deviceId, @Nullable Person holder) {
     List<String> talkgroups = getRosterTalkgroups(deviceId, holder);
     ZoneChange change = getZoneChange(deviceId, holder);
     if (change.equals(ZoneChange.NONE)) {

@@ -20,6 +20,7 @@ final class AlertJson {
           "subject",
           "position",
           "request_id",
+          "author_staff_id",
           "age_ms",
           "expires_at_ms");
   private static final List<String> POSITION_FIELDS =

@@ -151,7 +151,10 @@ final class Operations {
         && mesh.getAlerts().findSubmission(draft) == null) {
       throw new RefusedException("expired", "the node's wall clock is past expires_at_ms");
     }
-    return describeAlertStatus(mesh.getAlerts().submitAlert(draft, AlertJson.readAgeMs(request)));
+    return describeAlertStatus(
+        mesh.getAlerts()
+            .submitAlert(
+                draft, AlertJson.readAgeMs(request), request.getString("author_staff_id", "")));
   }
 
   private Map<String, ?> readAlerts(Request request) throws ApiException {

@@ -5,9 +5,7 @@ import static org.guardmesh.system.console.ZoneVenue.ANA;
 import static org.guardmesh.system.console.ZoneVenue.BEN;
 import static org.guardmesh.system.console.ZoneVenue.CONTROL;
 
-import java.util.List;
 import org.guardmesh.node.testing.Waits;
-import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.Test;
 
 /** Every hold reaches command, and the guard's row says what command knows. */
@@ -136,8 +134,12 @@ class OwnEmergencyTest extends StaffVenueTestBase {
     venue.openConsole(handheld, ANA);
 
     handheld.waitForText("#alerts", "Written by Priya");
-    List<String> staffIds = venue.call(ANA, "read_alerts").findValuesAsText("sender_staff_id");
-    KnownIssues.expectFailure("staff-3", () -> assertThat(staffIds).containsExactly("Priya"));
+    venue.submit(ANA, "text", "not by the last holder", "author_staff_id", "Quinn");
+    handheld.waitForCount("#alerts li", 2);
+    Waits.waitUntil("the log has both", () -> venue.readKinds(ANA).size() == 2);
+    assertThat(venue.call(ANA, "read_alerts").findValuesAsText("sender_staff_id"))
+        .containsExactly("Priya", "");
+    openConsole(BEN).waitForText("#own-emergencies", "raised on another device");
   }
 
   /** Returns the ID of the emergency. */

@@ -133,21 +133,27 @@ export class Outbox extends Emitter {
    */
   #addSubmission(draft, conditions) {
     const [random] = crypto.getRandomValues(new BigUint64Array(1));
-    // A node that looks connected may have failed, so every alert records its author.
-    const holder = this.#connection.isOpen ? this.#connection.status : this.#getHolder();
     const submission = {
       requestId: Number(random >> 12n) + 1,
       draft,
       ...conditions,
-      author:
-        draft.kind === "alert" && holder
-          ? { staff_id: holder.staff_id, name: holder.name }
-          : undefined,
+      author: this.#findAuthor(draft),
       createdAtMs: Date.now(),
     };
     this.#submissions.set(submission.requestId, submission);
     this.#update(submission, {});
     return submission;
+  }
+
+  /**
+   * A node that looks connected may have failed, so every alert records its author.
+   * @param {Draft} draft
+   */
+  #findAuthor({ kind }) {
+    const holder = this.#connection.isOpen ? this.#connection.status : this.#getHolder();
+    return kind === "alert" && holder
+      ? { staff_id: holder.staff_id, name: holder.name }
+      : undefined;
   }
 
   /**
@@ -178,7 +184,10 @@ export class Outbox extends Emitter {
   renew(submission) {
     submission.isExpired = false;
     this.#addPreviousAuthor(submission);
-    this.#update(submission, { createdAtMs: Date.now() });
+    this.#update(submission, {
+      createdAtMs: Date.now(),
+      author: this.#findAuthor(submission.draft),
+    });
     this.#send(submission);
   }
 
@@ -272,16 +281,17 @@ export class Outbox extends Emitter {
   }
 
   /**
-   * Names the author in the text, because the node signs for its present holder.
+   * Says in the text that the author has left the device, whose position the alert has.
    * @param {Submission} submission
    */
   #addPreviousAuthor(submission) {
     const { author, draft } = submission;
     if (!author || author.staff_id === this.#connection.status?.staff_id) return;
-    const text = `Written by ${author.name}, before this device changed holder. ${draft.text ?? ""}`;
+    const prefix = `Written by ${author.name}, before this device changed holder.`;
+    if (draft.text?.startsWith(prefix)) return;
+    const text = `${prefix} ${draft.text ?? ""}`;
     const fits = new Blob([text]).size <= MAX_TEXT_BYTES;
     this.#update(submission, {
-      author: undefined,
       draft: fits ? { ...draft, text: text.trim() } : draft,
     });
   }
@@ -312,6 +322,7 @@ export class Outbox extends Emitter {
       const fields = {
         ...submission.draft,
         request_id: requestId,
+        author_staff_id: submission.author?.staff_id,
         age_ms: Math.min(ageMs, MAX_REPORTED_AGE_MS),
         // A paused node reads the request from its socket whenever it resumes.
         expires_at_ms:

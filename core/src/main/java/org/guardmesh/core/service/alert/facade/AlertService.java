@@ -146,6 +146,12 @@ public final class AlertService implements AlertApi {
 
   @Override
   public String submitAlert(Draft submitted, long ageMs) throws RefusedException {
+    return submitAlert(submitted, ageMs, "");
+  }
+
+  /** Accepts a draft that {@code authorStaffId} wrote: see {@link Directory#getAuthor}. */
+  public String submitAlert(Draft submitted, long ageMs, String authorStaffId)
+      throws RefusedException {
     String firstId = findSubmission(submitted);
     if (firstId != null) {
       return firstId;
@@ -159,7 +165,9 @@ public final class AlertService implements AlertApi {
     }
     Map<Integer, Identity> holders = OrderSubject.findHolders(draft, directory);
     admission.takeToken(draft.isEmergency());
-    RecordId id = outbox.add(draft, ageMs, holders);
+    RecordId id =
+        outbox.add(
+            draft, ageMs, holders, directory.getAuthor(context.getDeviceId(), authorStaffId));
     admission.addRequest(draft, id);
     context.getCounters(AlertCounter.class).increment(AlertCounter.ALERT_SUBMITTED);
     return id.toString();

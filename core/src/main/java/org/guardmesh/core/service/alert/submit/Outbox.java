@@ -120,9 +120,14 @@ public final class Outbox implements AlertLog.Observer {
 
   /** Queues a record that also names the guards who confirmed an order. */
   public RecordId add(AlertApi.Draft draft, long ageMs, Map<Integer, Identity> confirmers) {
+    return add(draft, ageMs, confirmers, keyring.getDirectory().getIdentity(context.getDeviceId()));
+  }
+
+  /** Queues a record in the name of {@code author}. */
+  public RecordId add(
+      AlertApi.Draft draft, long ageMs, Map<Integer, Identity> confirmers, Identity author) {
     long createdAtMs = context.getHost().getWallTimeMs() - ageMs;
     Member device = Objects.requireNonNull(keyring.getRoster().findMember(context.getDeviceId()));
-    Identity author = keyring.getDirectory().getIdentity(device.id());
     return add(new RecordBody.Content(createdAtMs, device.post(), draft, author, confirmers));
   }
 
