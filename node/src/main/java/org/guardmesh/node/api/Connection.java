@@ -23,6 +23,9 @@ final class Connection {
   /** Whether the client has subscribed, watched, published or talked. */
   boolean hasSessionState;
 
+  /** Whether an HTTP request is unanswered, so that pipelined ones must wait. */
+  boolean isResponsePending;
+
   long lastInputUs;
 
   /** When the connection's buffers last grew past {@link #HIGH_WATER_BYTES}, if they still are. */

@@ -63,6 +63,7 @@ final class HttpHandler extends ConnectionHandler<FullHttpRequest> {
     String path = new QueryStringDecoder(request.uri()).rawPath();
     if (Operations.isBulkRead(request.method() + " " + path)
         || services.reads().isDeferredByBoot(path)
+        || connection.isResponsePending
         || !connection.deferredRequests.isEmpty()) {
       FullHttpRequest copy = request.replace(Unpooled.copiedBuffer(request.content()));
       scheduleRead(
@@ -73,6 +74,7 @@ final class HttpHandler extends ConnectionHandler<FullHttpRequest> {
   }
 
   private void handleRequest(FullHttpRequest request) {
+    connection.isResponsePending = true;
     try {
       QueryStringDecoder uri = parseUri(request);
       services.access().checkOrigin(request.headers());
@@ -167,6 +169,7 @@ final class HttpHandler extends ConnectionHandler<FullHttpRequest> {
     } catch (WebSocketHandshakeException exception) {
       throw new ApiException(400, "invalid_request", null, String.valueOf(exception.getMessage()));
     }
+    connection.isResponsePending = false;
     services.connections().onUpgrade(connection);
     channel.pipeline().remove(ReadTimeoutHandler.class);
     channel.pipeline().remove(HttpServerKeepAliveHandler.class);
@@ -201,6 +204,11 @@ final class HttpHandler extends ConnectionHandler<FullHttpRequest> {
   private void send(FullHttpResponse response) {
     write(response);
     channel.flush();
+    connection.isResponsePending = false;
+    if (!connection.deferredRequests.isEmpty()) {
+      // A response can come from within the protocol, which the next request must not call.
+      channel.eventLoop().execute(() -> services.reads().resume(connection));
+    }
   }
 
   private static FullHttpResponse createResponse(int status, StaticFiles.Content content) {

@@ -159,7 +159,9 @@ final class Operations {
 
   private Map<String, ?> readAlerts(Request request) throws ApiException {
     int limit = (int) request.getLong("limit", 1, MAX_ALERTS_PER_READ, MAX_ALERTS_PER_READ / 2);
-    AlertPage page = AlertPage.read(mesh.getAlerts(), request.getString("cursor", ""), limit);
+    AlertPage page =
+        AlertPageLimit.truncatePage(
+            AlertPage.read(mesh.getAlerts(), request.getString("cursor", ""), limit));
     return AlertJson.formatPage(page.entries(), page.cursor(), page.isCurrent(), getDirectory());
   }
 

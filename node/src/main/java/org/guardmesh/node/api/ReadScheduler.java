@@ -96,6 +96,8 @@ final class ReadScheduler {
   }
 
   private static boolean isReady(Connection connection) {
-    return !connection.deferredRequests.isEmpty() && connection.channel.isWritable();
+    return !connection.deferredRequests.isEmpty()
+        && !connection.isResponsePending
+        && connection.channel.isWritable();
   }
 }

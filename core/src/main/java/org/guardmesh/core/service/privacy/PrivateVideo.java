@@ -180,7 +180,7 @@ public final class PrivateVideo implements VideoApi, VideoApi.Listener {
       return;
     }
     if (decryptor.discardFrames(source, KeyName.VIDEO)) {
-      interruptedSources.add(source);
+      interruptFeed(source, "waiting_for_keyframe");
     }
     receiver.onPlaintext(payload);
   }
@@ -203,14 +203,20 @@ public final class PrivateVideo implements VideoApi, VideoApi.Listener {
   private void onDecrypted(int source, VideoFrame frame, byte @Nullable [] plaintext) {
     if (plaintext != null) {
       deliverFrame(source, replacePayload(frame, plaintext));
-    } else if (interruptedSources.add(source)) {
-      listener.onVideoRefused(source, "no_key");
+    } else {
+      interruptFeed(source, "no_key");
+    }
+  }
+
+  private void interruptFeed(int source, String reason) {
+    if (interruptedSources.add(source)) {
+      listener.onVideoRefused(source, reason);
     }
   }
 
   private void deliverFrame(int source, VideoFrame frame) {
     if (frame.captureTimeUs() <= forbiddenUs) {
-      interruptedSources.add(source);
+      interruptFeed(source, "waiting_for_keyframe");
     } else if (frame.isKeyframe()) {
       interruptedSources.remove(source);
     }

@@ -157,6 +157,35 @@ final class PrivacyTest {
   }
 
   @Test
+  void refusesAWatchThatStartsAtAnEncryptedKeyframeAfterTheRestrictionEnds() throws Exception {
+    chain.getAuthority().restrictWatching(Set.of(Role.SCREEN));
+    chain.publishRoster();
+    SessionClient camera = chain.getClient(4);
+    SessionClient viewer = chain.getClient(3);
+    camera.getSession().startPublishing("vp8");
+    screen.getSession().watch(4);
+    chain.getAuthority().restrictWatching(Set.of(Role.SCREEN, Role.GUARD));
+
+    for (int number = 0; number < 110; number++) {
+      long reference = number <= 50 && number % 5 == 0 ? VideoFrame.NO_REFERENCE : number - 1;
+      camera
+          .getSession()
+          .publishFrame(
+              new VideoFrame(number, 0, reference, camera.getDevice().getTimeUs(), new byte[100]));
+      if (number == 50) {
+        for (var update : chain.getAuthority().getRoster().getUpdates()) {
+          screen.getNode().getSecurity().submitUpdate(update.toByteArray());
+        }
+      } else if (number == 55) {
+        viewer.getSession().watch(4);
+      }
+      chain.runForMs(40);
+    }
+
+    assertThat(viewer.getEvents()).contains("waiting_for_keyframe video");
+  }
+
+  @Test
   void deliversAPlaintextThatStartsWithTheMarkerUnchanged() throws Exception {
     byte[] picture = ByteBuffer.allocate(40).putLong(PrivateVideo.MARKER).array();
     chain.getClient(1).getSession().startPublishing("vp8");
