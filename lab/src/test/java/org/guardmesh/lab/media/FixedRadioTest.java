@@ -8,6 +8,7 @@ import org.guardmesh.core.platform.Datagram;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.lab.history.HistoryEvent;
+import org.guardmesh.lab.testing.SeedSweep;
 import org.guardmesh.lab.testing.TestRun;
 import org.guardmesh.lab.testing.TestVenue;
 import org.junit.jupiter.api.Test;
@@ -39,11 +40,11 @@ class FixedRadioTest {
 
   @Test
   void repeatersJoinAnIslandToCommand() {
-    islands
-        .addDevice(Role.REPEATER, 39, 6, true)
-        .addDevice(Role.REPEATER, 54, 6, true)
-        .simulate(WORKLOAD)
-        .assertPassed();
+    islands.addDevice(Role.REPEATER, 39, 6, true).addDevice(Role.REPEATER, 54, 6, true);
+    SeedSweep sweep = new SeedSweep(islands.parseScenario(WORKLOAD), MeshNode::new);
+
+    sweep.assertLimits(12, 4, "video_live_share", "voice_share");
+    sweep.expectMiss("row-40", 150, "video_live_share");
   }
 
   @Test

@@ -36,11 +36,16 @@ public final class TestRun {
     return this;
   }
 
-  /** Asserts that the finished run kept the promises and its {@code require} limits. */
-  public CheckResult assertPassed() {
+  /** Returns the verdict on the finished run. */
+  public CheckResult checkHistory() {
     Checker checker = new Checker(scenario);
     history.forEach(checker::accept);
-    CheckResult result = checker.finish();
+    return checker.finish();
+  }
+
+  /** Asserts that the finished run kept the promises and its {@code require} limits. */
+  public CheckResult assertPassed() {
+    CheckResult result = checkHistory();
     assertThat(result.violations()).isEmpty();
     assertThat(result.requirements()).allMatch(CheckResult.LimitOutcome::isMet);
     return result;

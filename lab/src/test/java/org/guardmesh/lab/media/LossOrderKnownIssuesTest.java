@@ -1,0 +1,54 @@
+package org.guardmesh.lab.media;
+
+import org.guardmesh.lab.testing.SeedSweep;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Expected failures: media is lost that outranks what is carried, or that should be refused. */
+class LossOrderKnownIssuesTest {
+  @ParameterizedTest
+  @CsvSource({
+    "sim-1, crowded-room, video_live_share, 40",
+    "sim-2, room-talkers, voice_worst_talker_share, 10",
+    "row-7, room-talkers, voice_emergency_share, 40",
+    "row-3, simultaneous-feeds, voice_share, 20",
+    "row-5, weak-cell-admission, video_served_feed_count, 20",
+    "row-6, wide-sense-admission, video_served_feed_count, 20",
+    "record-3, pin-beside-emergency, video_screen_live_share, 20",
+    "record-5, upload-displaces-video, video_base_share, 40",
+    "record-6, downlink-all-call, voice_emergency_share, 20",
+    "record-7, downlink-pin, video_served_feed_count, 20",
+    "record-8, uplink-talkers, voice_emergency_share, 20"
+  })
+  void missesTheLimitOnSomeSeed(String bugId, String name, String metric, int seedCount) {
+    new SeedSweep("regressions/" + name).expectMiss(bugId, seedCount, metric);
+  }
+
+  @Test
+  void losesVoiceBehindAFadingLinkWhileVideoIsLive() {
+    new SeedSweep("regressions/fading-link-voice")
+        .expectFailure(
+            "row-4",
+            60,
+            result ->
+                SeedSweep.missesLimit(result, "voice_worst_talker_share")
+                    && !SeedSweep.missesLimit(result, "video_live_share"));
+  }
+
+  @Test
+  void invertsTheLossOrderUnderAJam() {
+    new SeedSweep("overload")
+        .expectFailure(
+            "row-32", 40, result -> result.metrics().getOrDefault("shed_inversion_s", 0.0) > 0);
+  }
+
+  @Test
+  void servesNoFeedBehindASlowReceiver() {
+    ReceiverBottleneck bottleneck = new ReceiverBottleneck(64);
+    bottleneck.setRateKbps(800);
+
+    new SeedSweep(SeedSweep.readScenario("regressions/slow-receiver"), bottleneck)
+        .expectMiss("known-15", 20, "video_served_feed_count");
+  }
+}

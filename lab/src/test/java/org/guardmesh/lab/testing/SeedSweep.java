@@ -1,0 +1,90 @@
+package org.guardmesh.lab.testing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.guardmesh.core.api.MeshNode;
+import org.guardmesh.core.api.Protocol;
+import org.guardmesh.lab.check.CheckResult;
+import org.guardmesh.lab.scenario.Scenario;
+import org.guardmesh.lab.scenario.ScenarioReader;
+import org.guardmesh.testing.KnownIssues;
+
+/** Judges a scenario on the seeds from 1, because any change to the core shifts each history. */
+public final class SeedSweep {
+  private final Scenario scenario;
+  private final Protocol.Factory factory;
+  private final Map<Integer, CheckResult> resultsBySeed = new HashMap<>();
+
+  public SeedSweep(Scenario scenario, Protocol.Factory factory) {
+    this.scenario = scenario;
+    this.factory = factory;
+  }
+
+  public SeedSweep(String scenarioName) {
+    this(readScenario(scenarioName), MeshNode::new);
+  }
+
+  /** Reads the bundled scenario at {@code scenarios/NAME.yaml}. */
+  public static Scenario readScenario(String name) {
+    return ScenarioReader.readScenario(Path.of("../scenarios", name + ".yaml"));
+  }
+
+  /** Returns whether one of {@code metrics} was measured, and misses its required limit. */
+  public static boolean missesLimit(CheckResult result, String... metrics) {
+    return result.requirements().stream()
+        .filter(outcome -> List.of(metrics).contains(outcome.metric()))
+        .anyMatch(outcome -> outcome.value() != null && !outcome.isMet());
+  }
+
+  /**
+   * Asserts every promise and limit on {@code seedCount} seeds, except that {@code maxMissCount} of
+   * them may miss the limits of {@code knownMetrics}.
+   */
+  public void assertLimits(int seedCount, int maxMissCount, String... knownMetrics) {
+    List<CheckResult> results = simulateSeeds(seedCount).toList();
+    assertThat(results.size()).as("connected seeds").isGreaterThan(3 * seedCount / 4);
+    for (CheckResult result : results) {
+      assertThat(result.violations()).isEmpty();
+      assertThat(result.requirements())
+          .allMatch(
+              outcome ->
+                  outcome.isMet()
+                      || (outcome.value() != null
+                          && List.of(knownMetrics).contains(outcome.metric())));
+    }
+    assertThat(results.stream().filter(result -> !result.isPassed()).count())
+        .as("seeds that miss a limit")
+        .isLessThanOrEqualTo(maxMissCount);
+  }
+
+  /** Expects that one of up to {@code seedCount} seeds misses a limit of {@code metrics}. */
+  public void expectMiss(String bugId, int seedCount, String... metrics) {
+    expectFailure(bugId, seedCount, result -> missesLimit(result, metrics));
+  }
+
+  /** Expects that one of up to {@code seedCount} seeds satisfies {@code showsBug}. */
+  public void expectFailure(String bugId, int seedCount, Predicate<CheckResult> showsBug) {
+    Optional<List<CheckResult.LimitOutcome>> failure =
+        simulateSeeds(seedCount).filter(showsBug).findFirst().map(CheckResult::requirements);
+    KnownIssues.expectFailure(bugId, () -> assertThat(failure).isEmpty());
+  }
+
+  /** Omits the seeds whose random links disconnect the venue, which no node influences. */
+  private Stream<CheckResult> simulateSeeds(int seedCount) {
+    return IntStream.rangeClosed(1, seedCount)
+        .mapToObj(seed -> resultsBySeed.computeIfAbsent(seed, this::simulateSeed))
+        .filter(result -> !missesLimit(result, "connected_share"));
+  }
+
+  private CheckResult simulateSeed(int seed) {
+    return new TestRun(scenario.withSeed(seed), factory).finish().checkHistory();
+  }
+}
