@@ -12,4 +12,4 @@ Found by the review of recorded results (model-run). Figures are simulated. All 
 | 42 | `single-file-routes` | 3 of 5 | Outage of 1.8 s | [Shadowing and gradient loops](fading-links.md) |
 
 Row 34, late joins on 65 overloaded hosts, was not rerun, and shares row 33's test of that symptom.
-Row 43, [one gap in speech after a revocation](revocation.md), has never been reproduced, and has no test.
+Row 43, [one gap in speech after a revocation](revocation.md), did not show on 20 simulated seeds, and has no test.
