@@ -1,8 +1,10 @@
 package org.guardmesh.node.evidence;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.guardmesh.testing.KnownIssues.expectFailure;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Set;
 import org.guardmesh.core.service.footage.ClipId;
 import org.guardmesh.node.evidence.export.ExportSelection;
@@ -61,5 +63,30 @@ class EvidenceAttributionTest extends ScriptedRecordingTestBase {
 
     assertThat(exportTimeline(ExportSelection.ALL))
         .containsPattern("03.500Z.*03.900Z.,.handover.,.1.,.Bo.*5 frames");
+  }
+
+  @Test
+  void nextHoldersEmergencyDoesNotEndAnIncident() throws IOException {
+    addEmergency(1000, 1000);
+    holder = BO;
+    addSecondEmergency(5000, 5000);
+    holder = ANN;
+    addSpeech(10_000, 7, "tunnel");
+    writeSegment(11_000);
+
+    String timeline = exportTimeline(INCIDENT);
+    expectFailure("export-3", () -> assertThat(timeline).contains("tunnel"));
+  }
+
+  @Test
+  void incidentOmitsTheNextHoldersVideo() throws IOException {
+    addEmergency(1000, 1000);
+    addHolder(2000, 7);
+    holder = BO;
+    addLiveVideo(9000);
+    writeSegment(13_000);
+    List<String> videoRows = exportRows(INCIDENT, "video");
+
+    expectFailure("export-4", () -> assertThat(videoRows).isEmpty());
   }
 }

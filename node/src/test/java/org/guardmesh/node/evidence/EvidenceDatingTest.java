@@ -3,9 +3,11 @@ package org.guardmesh.node.evidence;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.guardmesh.testing.KnownIssues.expectFailure;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.List;
 import org.guardmesh.core.service.footage.ClipId;
 import org.guardmesh.node.evidence.export.EventSummary;
 import org.guardmesh.node.evidence.export.ExportSelection;
@@ -188,5 +190,30 @@ class EvidenceDatingTest extends ScriptedRecordingTestBase {
 
     assertThat(exportRows(ExportSelection.ALL, "video"))
         .containsExactly("1000-6900 60 frames, vp8", "20100-23000 30 frames, vp8");
+  }
+
+  @Test
+  void incidentOfAnEarlierDayHasNoVideoOfTheDayOfItsArrival() throws IOException {
+    addEmergency(-90_000_000, 2000);
+    addResolution(-89_990_000, 2000);
+    addLiveVideo(3000);
+    writeSegment(7000);
+    List<String> videoRows = exportRows(INCIDENT, "video");
+
+    expectFailure("export-5", () -> assertThat(videoRows).isEmpty());
+  }
+
+  @Test
+  void delayedIncidentHasNoVideoOfItsSendersNextEmergency() throws IOException {
+    addEmergency(50_000, 72_000);
+    addResolution(53_000, 72_000);
+    addSecondEmergency(61_000, 72_000);
+    addBacklog(73_000, 1, 0);
+    addBacklog(73_000, 8, 0);
+    addClip(74_000, new ClipId(5, 0), 61_000, 0);
+    writeSegment(75_000);
+    List<String> videoRows = exportRows(INCIDENT, "video");
+
+    expectFailure("export-6", () -> assertThat(videoRows).isEmpty());
   }
 }

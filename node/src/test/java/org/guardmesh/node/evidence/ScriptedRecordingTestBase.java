@@ -20,6 +20,7 @@ abstract class ScriptedRecordingTestBase extends RecordingTestBase {
   static final Identity ANN = new Identity("Ann", "north", "S1");
   static final Identity BO = new Identity("Bo", "south", "S2");
   static final String ALERT_ID = "1-a-1";
+  static final String SECOND_ALERT_ID = "1-a-2";
   static final ExportSelection INCIDENT = ExportSelection.ofAlert(ALERT_ID);
 
   /** The errors of the recorder's clocks in the records that are added next. */
@@ -96,6 +97,10 @@ abstract class ScriptedRecordingTestBase extends RecordingTestBase {
 
   void addEmergency(long senderClockMs, long timeMs) {
     addEntry(senderClockMs, timeMs, 1, ALERT_ID, "alert", "emergency", "", "", "");
+  }
+
+  void addSecondEmergency(long senderClockMs, long timeMs) {
+    addEntry(senderClockMs, timeMs, 1, SECOND_ALERT_ID, "alert", "emergency", "", "", "");
   }
 
   void addResolution(long senderClockMs, long timeMs) {

@@ -1,6 +1,7 @@
 package org.guardmesh.core.service.footage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.guardmesh.testing.KnownIssues.expectFailure;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -257,5 +258,39 @@ class FootageRetentionTest extends FootageTestBase {
     assertThat(camera.footage.getStatus().clipCount()).isPositive();
     assertThat(recorder.backlogs)
         .anyMatch(backlog -> !backlog.droppedRanges().isEmpty() && !backlog.ranges().isEmpty());
+  }
+
+  /** A full disk drops frames after 25 s. Until then, they are only in memory. */
+  @ParameterizedTest
+  @ValueSource(ints = {8, 45})
+  void framesThatWereLostOutOfContactAreReportedAfterRestarts(int durationS) {
+    setCameraLink(null);
+    camera.diskBytes = -(24 << 20);
+    captureForS(durationS);
+    for (int bootCount = 0; bootCount < 2; bootCount++) {
+      network.runForMs(2000);
+      camera.boot();
+    }
+    setCameraLink(TestNetwork.Link.CLEAN);
+    network.runForMs(240_000);
+
+    expectFailure(
+        durationS > 25 ? "export-1" : "export-2",
+        () ->
+            assertThat(recorder.backlogs).anyMatch(backlog -> backlog.droppedRanges().size() == 1));
+  }
+
+  @Test
+  void framesThatAFullDiskOnlyDelayedAreNotReportedAfterARestart() {
+    setCameraLink(null);
+    camera.diskBytes = -(24 << 20);
+    captureForS(8);
+    camera.diskBytes = Long.MAX_VALUE;
+    network.runForMs(3000);
+    camera.boot();
+    uploadEverything();
+
+    assertComplete(recorder);
+    assertThat(recorder.backlogs).allMatch(backlog -> backlog.droppedRanges().isEmpty());
   }
 }

@@ -1,0 +1,7 @@
+# Footage that was dropped before a restart left no row
+
+- **Found by:** The independent check of the fixes to exports (model-run), case `dropped-then-restart`.
+- **Symptom:** A device dropped the end of an emergency out of contact, and restarted. The export had no gap row.
+- **Cause:** The spans of dropped clips were only in memory.
+- **Fix:** Open. Proposed: Each span is an empty file until it has been reported eight times.
+- **Expected-failure test:** `FootageRetentionTest.framesThatWereLostOutOfContactAreReportedAfterRestarts`, with 45 s.
