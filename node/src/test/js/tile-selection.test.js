@@ -21,6 +21,7 @@ function createSelection({ waiting = [], acknowledged = [], reports = [], pins =
     openReports: createAlerts(reports),
     liveSources: new Set([...waiting, ...acknowledged, ...reports, ...pins]),
     pinnedSources: new Set(pins),
+    isStale: false,
   };
   return { state, selection: new TileSelection(state) };
 }
@@ -57,4 +58,17 @@ test("reopens a closed feed for a new alert, and when its camera returns", () =>
   assert.deepEqual(selection.selectSources(), [2]);
   state.emergencies.push(createEntry("second", { sender: 1 }));
   assert.deepEqual(selection.selectSources(), [1, 2]);
+});
+
+test("keeps a feed closed if it vanished just before the screen noticed its own outage", () => {
+  const { state, selection } = createSelection({ reports: [1] });
+  selection.selectSources();
+  selection.close(1);
+  state.liveSources = new Set();
+  for (const isStale of [false, true, false]) {
+    state.isStale = isStale;
+    selection.selectSources();
+  }
+  state.liveSources = new Set([1]);
+  assert.deepEqual(selection.selectSources(), []);
 });

@@ -102,7 +102,8 @@ public final class MeshNode implements Protocol {
             privacy.getVoice());
     privacy.attach(media.getVideo(), media.getVoice());
     calls = new CallService(context, routing.getRouter(), keyring.getDirectory());
-    presence = new PresenceService(context, link, commandGradient, storage);
+    presence =
+        new PresenceService(context, link, commandGradient, storage, alerts::hasOwnOpenEmergency);
   }
 
   /**

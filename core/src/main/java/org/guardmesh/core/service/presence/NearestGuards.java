@@ -4,6 +4,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import org.guardmesh.core.crypto.Assignment;
+import org.guardmesh.core.crypto.AssignmentBody;
+import org.guardmesh.core.crypto.AssignmentTable;
 import org.guardmesh.core.crypto.Directory;
 import org.guardmesh.core.crypto.Member;
 import org.guardmesh.core.platform.NodeContext;
@@ -20,8 +23,14 @@ public final class NearestGuards {
   /** The console marks older positions as stale. */
   private static final long MAX_POSITION_AGE_MS = 120_000;
 
-  /** The typical length of a radio hop, which orders hop counts among distances. */
+  /** The typical length of a radio hop. */
   private static final double HOP_LENGTH_M = 20;
+
+  /** A radio hop through a crowd is rarely longer. */
+  private static final double MAX_HOP_LENGTH_M = 2 * HOP_LENGTH_M;
+
+  /** The link state has only backbone links, so it can count this many hops between neighbors. */
+  private static final int MAX_NEIGHBOR_HOP_COUNT = 4;
 
   /** The walk that takes as long as the stairs between two levels. The console has the same. */
   private static final double LEVEL_LENGTH_M = 25;
@@ -30,9 +39,9 @@ public final class NearestGuards {
   public enum Basis {
     /** Fresh positions of both the guard and the incident. */
     POSITION,
-    /** The radio hops between the guard and the device that raised the incident. */
+    /** The radio hops to the device that raised the incident, which contradict the posts. */
     HOPS,
-    /** Neither is known, so an assigned post stands in for each missing position. */
+    /** An assigned post stands in for each missing position. */
     POST
   }
 
@@ -49,7 +58,7 @@ public final class NearestGuards {
       int levelDifference,
       @Nullable Integer hopCount) {
     private double estimateDistanceM() {
-      return (basis == Basis.HOPS && hopCount != null ? hopCount * HOP_LENGTH_M : distanceM)
+      return (basis == Basis.HOPS ? clampDistanceM(distanceM, hopCount) : distanceM)
           + Math.abs(levelDifference) * LEVEL_LENGTH_M;
     }
   }
@@ -91,20 +100,31 @@ public final class NearestGuards {
         Position position = findFreshPosition(contact);
         Position point = position != null ? position : guard.post();
         Integer hopCount = hopCounts.get(guard.id());
-        Basis fallback = hopCount != null ? Basis.HOPS : Basis.POST;
+        double distanceM = origin.getDistanceM(point);
+        Basis fallback = clampDistanceM(distanceM, hopCount) != distanceM ? Basis.HOPS : Basis.POST;
         candidates.add(
             new Candidate(
                 guard.id(),
                 position != null && incidentPosition != null ? Basis.POSITION : fallback,
-                origin.getDistanceM(point),
+                distanceM,
                 point.level() - origin.level(),
                 hopCount));
       }
     }
     candidates.sort(
         Comparator.comparingDouble(Candidate::estimateDistanceM)
-            .thenComparingDouble(Candidate::distanceM));
+            .thenComparingDouble(Candidate::distanceM)
+            .thenComparing(Candidate::hopCount, Comparator.nullsLast(Comparator.naturalOrder())));
     return candidates;
+  }
+
+  /** Limits {@code postDistanceM} to the distances that are plausible for {@code hopCount}. */
+  static double clampDistanceM(double postDistanceM, @Nullable Integer hopCount) {
+    if (hopCount == null) {
+      return postDistanceM;
+    }
+    double minDistanceM = (hopCount - MAX_NEIGHBOR_HOP_COUNT) * HOP_LENGTH_M;
+    return Math.max(minDistanceM, Math.min(postDistanceM, hopCount * MAX_HOP_LENGTH_M));
   }
 
   private boolean isAvailable(Member member, Contact contact) {
@@ -112,7 +132,20 @@ public final class NearestGuards {
         && contact.isInContact()
         && contact.isPageOpen()
         && !directory.getRoster().isRevoked(member.id())
-        && !directory.isSuspended(member.id());
+        && !directory.isSuspended(member.id())
+        && !isAbandoned(member.id());
+  }
+
+  /**
+   * Returns whether the last holder of {@code deviceId} left it by signing in on another device.
+   */
+  private boolean isAbandoned(int deviceId) {
+    AssignmentTable table = directory.getAssignments();
+    Assignment holder = table.find(deviceId, AssignmentBody.Slot.HOLDER);
+    return holder != null
+        && holder.body() instanceof AssignmentBody.SignIn signIn
+        && table.findSignIn(deviceId) == null
+        && directory.getRoster().findPerson(signIn) != null;
   }
 
   private static @Nullable Position findFreshPosition(Contact contact) {

@@ -3,6 +3,7 @@ package org.guardmesh.core.service.presence;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Position;
@@ -18,7 +19,10 @@ public final class PresenceService {
   /** Three reports fit in {@link Report#MAX_AGE_US}, with time for the longest path. */
   private static final long MEAN_INTERVAL_US = 6_000_000;
 
-  /** A position multiplies a report's size by five, so only one report in this many has it. */
+  /**
+   * A position multiplies a report's size by five, so only one report in this many has it, unless
+   * the device has an open emergency.
+   */
   private static final int POSITION_PERIOD = 3;
 
   /**
@@ -57,6 +61,7 @@ public final class PresenceService {
   private final NodeContext context;
   private final LinkLayer link;
   private final ReportForwarder forwarder;
+  private final BooleanSupplier hasOpenEmergency;
   private final Timer timer;
   private final ContactTable contactTable;
   private @Nullable StatusSource statusSource;
@@ -69,7 +74,12 @@ public final class PresenceService {
   private int reportsUntilPosition;
 
   public PresenceService(
-      NodeContext context, LinkLayer link, CommandGradient gradient, Storage storage) {
+      NodeContext context,
+      LinkLayer link,
+      CommandGradient gradient,
+      Storage storage,
+      BooleanSupplier hasOpenEmergency) {
+    this.hasOpenEmergency = hasOpenEmergency;
     this.contactTable = new ContactTable(context, storage);
     this.context = context;
     this.link = link;
@@ -134,7 +144,8 @@ public final class PresenceService {
     long jitterUs = context.getRandom().nextLong(MEAN_INTERVAL_US / 5);
     timer.scheduleAt(nowUs + MEAN_INTERVAL_US * 9 / 10 + jitterUs);
     AlertApi.ReportedPosition position = null;
-    if (positionReport != null && reportsUntilPosition-- == 0) {
+    if (positionReport != null
+        && (reportsUntilPosition-- == 0 || hasOpenEmergency.getAsBoolean())) {
       reportsUntilPosition = POSITION_PERIOD - 1;
       position = positionReport.getPositionAt(nowUs);
     }

@@ -9,6 +9,8 @@ import { StoredValue } from "../api/stored-value.js";
 const MAX_SYNC_AGE_MS = 5000;
 /** A node compares a new record with its neighbors' logs at most this long after it shows it. */
 const MAX_PUBLICATION_DELAY_MS = 500;
+/** Every device in contact reports twice within this time. */
+const ROLL_CALL_RECOVERY_MS = 15_000;
 
 /** Whether the page's lists can be complete, and whether this device's changes have left it. */
 export class SyncState {
@@ -22,6 +24,8 @@ export class SyncState {
   #sharedAtMs = -Infinity;
   /** @type {WeakMap<Entry, number>} On the same clock, so that a step of a wall clock changes nothing. */
   #receiptTimesMs = new WeakMap();
+  /** When the node was last down or cut off, on the same clock. */
+  #cutOffAtMs = -Infinity;
 
   /**
    * @param {Connection} connection
@@ -39,7 +43,11 @@ export class SyncState {
     const storedTime = new StoredValue(localStorage, `synced-at/${deviceId}`, 0);
     if (storedTime.value <= Date.now())
       this.#sharedAtMs = performance.now() - (Date.now() - storedTime.value);
+    let wasDisconnected = !connection.isOpen;
+    connection.on("close", () => (wasDisconnected = true));
     connection.on("status", ({ alerts_sync_age_ms }) => {
+      if (this.mayBeCutOff || wasDisconnected) this.#cutOffAtMs = performance.now();
+      wasDisconnected = false;
       if (alerts_sync_age_ms === null) return;
       this.#syncedAtMs = performance.now() - alerts_sync_age_ms;
       const sharedAtMs = Math.min(this.#syncedAtMs, guardLink?.heardAtMs ?? Infinity);
@@ -57,6 +65,11 @@ export class SyncState {
   /** Whether the node is out of sync, or is a screen that has just stopped hearing guards. */
   get mayBeCutOff() {
     return this.isOutOfSync || this.#guardLink?.isSilent === true;
+  }
+
+  /** Whether a guard's silence may be due to a present or recent outage of this device. */
+  get mayLackReports() {
+    return this.mayBeCutOff || performance.now() - this.#cutOffAtMs < ROLL_CALL_RECOVERY_MS;
   }
 
   /** Whether another screen may have answered an alert without this one knowing. */
@@ -94,9 +107,26 @@ export class SyncState {
    * @param {Entry} entry
    */
   isShared(entry) {
+    return this.#sharedAtMs > this.#getReceiptTimeMs(entry) + MAX_PUBLICATION_DELAY_MS;
+  }
+
+  /**
+   * Returns how long this device has had `entry`. The wall clock can step back, and the monotonic
+   * clock can stop during suspend, so the greater age counts.
+   * @param {Entry} entry
+   */
+  getAgeMs(entry) {
+    return Math.max(
+      this.#connection.getAgeMs(entry),
+      performance.now() - this.#getReceiptTimeMs(entry),
+    );
+  }
+
+  /** @param {Entry} entry */
+  #getReceiptTimeMs(entry) {
     const receivedAtMs =
       this.#receiptTimesMs.get(entry) ?? performance.now() - this.#connection.getAgeMs(entry);
     this.#receiptTimesMs.set(entry, receivedAtMs);
-    return this.#sharedAtMs > receivedAtMs + MAX_PUBLICATION_DELAY_MS;
+    return receivedAtMs;
   }
 }

@@ -9,13 +9,22 @@ const NAL_TYPE_SPS = 7;
  */
 export function getCodecString(label, keyframe) {
   if (label !== "h264") return label;
-  const headerIndex = keyframe.findIndex(
-    (byte, index) =>
-      (byte & NAL_TYPE_MASK) === NAL_TYPE_SPS &&
-      keyframe[index - 1] === 1 &&
-      keyframe[index - 2] === 0 &&
-      keyframe[index - 3] === 0,
-  );
+  const headerIndex = findNalHeader(keyframe, NAL_TYPE_SPS);
   const fields = [...keyframe.subarray(headerIndex + 1, headerIndex + 4)];
   return `avc1.${fields.map((byte) => byte.toString(16).padStart(2, "0")).join("")}`;
+}
+
+/**
+ * Returns the index of the header of the first H.264 unit of `nalType`, or -1.
+ * @param {Uint8Array} picture in Annex B form
+ * @param {number} nalType
+ */
+export function findNalHeader(picture, nalType) {
+  return picture.findIndex(
+    (byte, index) =>
+      (byte & NAL_TYPE_MASK) === nalType &&
+      picture[index - 1] === 1 &&
+      picture[index - 2] === 0 &&
+      picture[index - 3] === 0,
+  );
 }

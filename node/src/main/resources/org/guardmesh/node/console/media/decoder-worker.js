@@ -1,10 +1,14 @@
 // Decodes one feed and scales its pictures, which would stall the page's thread on a full wall.
 import { NO_REFERENCE } from "../api/frames.js";
-import { getCodecString } from "./codec-string.js";
+import { findNalHeader, getCodecString } from "./codec-string.js";
 /** @import {VideoFields} from "../api/types.d.ts" */
 
 /** @typedef {{frame: VideoFields, codec: string, width: number, height: number}} DecodeRequest */
 /** @typedef {{number: number, bitmap: ImageBitmap} | null} DecodeResult null after an error */
+
+const NAL_TYPE_NON_IDR_SLICE = 1;
+/** An H.264 recovery point message (section D.1.8) with a `recovery_frame_cnt` of 0. */
+const IMMEDIATE_RECOVERY_POINT = [0, 0, 1, 6, 6, 1, 0xc4, 0x80];
 
 /** @type {VideoDecoder | undefined} */
 let decoder;
@@ -19,11 +23,24 @@ self.onmessage = ({ data: { frame, codec, width, height } }) => {
   try {
     if (isKeyframe) configureDecoder(getCodecString(codec, payload));
     const type = isKeyframe ? "key" : "delta";
-    decoder?.decode(new EncodedVideoChunk({ type, timestamp: number, data: payload }));
+    const data =
+      isKeyframe && configuredCodec.startsWith("avc") ? markRecoveryPoint(payload) : payload;
+    decoder?.decode(new EncodedVideoChunk({ type, timestamp: number, data }));
   } catch {
     postFailure();
   }
 };
+
+/**
+ * Chromium starts H.264 only at an IDR picture or an immediate recovery point. A keyframe of a camera
+ * with intra refresh is neither, so it is marked as the latter. Its picture fills in over one cycle.
+ * @param {Uint8Array} keyframe
+ */
+function markRecoveryPoint(keyframe) {
+  const startCodeIndex = findNalHeader(keyframe, NAL_TYPE_NON_IDR_SLICE) - 3;
+  if (startCodeIndex < 0) return keyframe;
+  return Uint8Array.from([...keyframe].toSpliced(startCodeIndex, 0, ...IMMEDIATE_RECOVERY_POINT));
+}
 
 /** @param {string} codec */
 function configureDecoder(codec) {

@@ -44,8 +44,12 @@ export function formatTime(wallTimeMs) {
  */
 export function describeTime({ received_at_ms, created_at_ms, late }) {
   const time = formatTime(received_at_ms) + (late ? " (arrived late)" : "");
-  return Math.abs(received_at_ms - created_at_ms) > MAX_TIME_DIFFERENCE_MS
-    ? `received ${time}, dated ${formatTime(created_at_ms)} by its sender`
+  const delayMs = received_at_ms - created_at_ms;
+  if (Math.abs(delayMs) > MAX_TIME_DIFFERENCE_MS) {
+    return `received ${time}, dated ${formatTime(created_at_ms)} by its sender`;
+  }
+  return delayMs > MAX_UNSTATED_DELAY_MS
+    ? `received ${time}, dated ${formatDuration(delayMs)} earlier`
     : time;
 }
 

@@ -85,8 +85,8 @@ export function createAlertDetail(session, state, tiles, call) {
     const alert = state.selectedAlert;
     setVisible(detail, alert !== undefined);
     if (!alert) return;
-    const progress = renderAlert(session, detail, alert);
     const position = state.findPosition(alert);
+    const progress = renderAlert(session, detail, alert, position);
     fillSlots(detail, {
       position: position ? describePosition(position) : "no position: assigned post",
     });

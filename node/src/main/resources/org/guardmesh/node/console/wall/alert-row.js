@@ -1,5 +1,4 @@
 import { isHeard } from "../api/contacts.js";
-import { findAlertPosition } from "../api/positions.js";
 import { fillSlots, getSlot, setState } from "../ui/dom.js";
 import {
   PENDING_CHANGE_NOTICE,
@@ -9,8 +8,9 @@ import {
   formatTitle,
 } from "../ui/labels.js";
 import { describeProgress } from "../ui/progress.js";
+import { describeAlertLocation } from "./alert-location.js";
 import { ESCALATION_DELAY_MS } from "./escalation.js";
-/** @import {Entry} from "../api/types.d.ts" */
+/** @import {Entry, Point} from "../api/types.d.ts" */
 /** @import {Session} from "../ui/session.js" */
 
 /**
@@ -18,13 +18,14 @@ import { ESCALATION_DELAY_MS } from "./escalation.js";
  * @param {Session} session
  * @param {HTMLElement} root has the slots `title`, `text`, `origin` and `progress`
  * @param {Entry} alert
+ * @param {Point | undefined} position the latest reported position of `alert`
  */
-export function renderAlert(session, root, alert) {
+export function renderAlert(session, root, alert, position) {
   const { state, label, caveat } = describeProgress(session, alert);
   const warning = caveat || describeAbsence(session, alert, state);
-  const level = formatLevelSuffix(session.roster, findAlertPosition(alert, 0) ?? alert.post);
+  const level = formatLevelSuffix(session.roster, position ?? alert.post);
   const isWaiting = alert.emergency && state === "open";
-  const waitMs = session.connection.getAgeMs(alert);
+  const waitMs = session.sync.getAgeMs(alert);
   const isEscalated = isWaiting && waitMs >= ESCALATION_DELAY_MS;
   const qualifier = state === "open" && session.sync.mayLackResponses ? ", as far as known" : "";
   root.dataset.sender = String(alert.sender);
@@ -33,7 +34,7 @@ export function renderAlert(session, root, alert) {
   fillSlots(root, {
     title: `${formatTitle(alert)} · ${alert.sender_name}`,
     text: alert.text,
-    origin: `${alert.sender_zone}${level} · ${describeTime(alert)}`,
+    origin: `${describeAlertLocation(alert, position, "")}${level} · ${describeTime(alert)}`,
     progress: isEscalated
       ? `Unanswered for ${describeWait(alert, waitMs)}${qualifier}`
       : [label || `Not acknowledged${qualifier}`, warning].filter(Boolean).join(". "),

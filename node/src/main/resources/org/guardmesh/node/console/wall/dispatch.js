@@ -9,6 +9,7 @@ import {
   formatTitle,
 } from "../ui/labels.js";
 import { ListView } from "../ui/list-view.js";
+import { describeAlertLocation } from "./alert-location.js";
 /** @import {Entry, NearbyGuard} from "../api/types.d.ts" */
 /** @import {Session} from "../ui/session.js" */
 /** @import {OrderForm} from "./order-form.js" */
@@ -96,7 +97,7 @@ export function createDispatch(session, state, orderForm) {
     const { alert } = result;
     if (!alert) return;
     const position = state.findPosition(alert) ?? { ...alert.post, source: "post", age_ms: 0 };
-    const summary = `Go to ${alert.sender_name} in ${alert.sender_zone}${formatLevelSuffix(roster, position)}. ${formatTitle(alert)}.`;
+    const summary = `Go to ${alert.sender_name} ${describeAlertLocation(alert, position)}${formatLevelSuffix(roster, position)}. ${formatTitle(alert)}.`;
     orderForm.addressDevices(
       guards.map(({ id }) => id),
       {

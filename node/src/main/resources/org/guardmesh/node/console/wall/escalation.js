@@ -1,5 +1,6 @@
 import { getElement, setNotice, setState } from "../ui/dom.js";
 import { describeWait } from "../ui/labels.js";
+import { describeAlertLocation } from "./alert-location.js";
 import { shrinkEnlarged } from "./enlargement.js";
 /** @import {Entry} from "../api/types.d.ts" */
 /** @import {Session} from "../ui/session.js" */
@@ -15,7 +16,7 @@ const ALARM_INTERVAL_MS = 5000;
  * @param {WallState} state
  * @returns {() => void} the render function
  */
-export function createEscalation({ connection, log, sync, alarms }, state) {
+export function createEscalation({ log, sync, alarms }, state) {
   const getUnacknowledged = () =>
     log.getOpenEmergencies().filter((alert) => !log.findAcknowledgement(alert));
   alarms.addAlarm({
@@ -23,7 +24,7 @@ export function createEscalation({ connection, log, sync, alarms }, state) {
     title: "EMERGENCY",
     getItems: getUnacknowledged,
     getRepeatIntervalMs: () =>
-      getUnacknowledged().some((alert) => connection.getAgeMs(alert) >= ESCALATION_DELAY_MS)
+      getUnacknowledged().some((alert) => sync.getAgeMs(alert) >= ESCALATION_DELAY_MS)
         ? ALARM_INTERVAL_MS
         : Infinity,
   });
@@ -39,10 +40,12 @@ export function createEscalation({ connection, log, sync, alarms }, state) {
     announced = new Set(alerts);
     if (alerts.length === 0) return setNotice("escalation", "");
     const [oldest] = alerts;
-    const waitMs = connection.getAgeMs(oldest);
+    const waitMs = Math.max(...alerts.map((alert) => sync.getAgeMs(alert)));
     const isEscalated = waitMs >= ESCALATION_DELAY_MS;
     const subject =
-      alerts.length > 1 ? `${alerts.length} emergencies` : `Emergency in ${oldest.sender_zone}`;
+      alerts.length > 1
+        ? `${alerts.length} emergencies`
+        : `Emergency ${describeAlertLocation(oldest, state.findPosition(oldest))}`;
     setNotice(
       "escalation",
       `${subject} not acknowledged for ${alerts.length > 1 ? "up to " : ""}${describeWait(oldest, waitMs)}${sync.mayLackResponses ? ", as far as known" : ""}`,

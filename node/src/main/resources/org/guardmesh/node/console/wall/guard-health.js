@@ -36,13 +36,14 @@ export function getHealth(contact) {
 
 /**
  * @param {Contact | undefined} contact
- * @param {boolean} [isStale] whether the screen itself may be cut off
+ * @param {{mayBeCutOff?: boolean, mayLackReports?: boolean}} [sync] the state of the screen itself
  */
-export function describeContact(contact, isStale = false) {
+export function describeContact(contact, { mayBeCutOff, mayLackReports } = {}) {
   if (!contact) return "not heard from";
-  if (!contact.in_contact) return `out of contact for ${formatDuration(contact.silence_ms)}`;
+  if (!contact.in_contact && !mayLackReports)
+    return `out of contact for ${formatDuration(contact.silence_ms)}`;
   const age = `${formatDuration(contact.silence_ms)} ago`;
-  if (isStale || !isHeard(contact)) return `last heard ${age}`;
+  if (mayBeCutOff || !isHeard(contact)) return `last heard ${age}`;
   return `${isReachable(contact) ? "in contact" : "no page open"} ${age}`;
 }
 

@@ -48,7 +48,8 @@ export function createIncidentPanel(session, state) {
       getKey: (/** @type {Entry} */ { id }) => id,
       updateRow: (row, alert) => {
         row.ariaCurrent = String(alert === state.selectedAlert);
-        fillSlots(row, { acknowledge: renderAlert(session, row, alert) === "open" });
+        const progress = renderAlert(session, row, alert, state.findPosition(alert));
+        fillSlots(row, { acknowledge: progress === "open" });
       },
       actions: {
         select: (alert) => state.selectAlert(alert),

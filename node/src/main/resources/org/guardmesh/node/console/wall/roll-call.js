@@ -57,11 +57,12 @@ export function createRollCall(
     const reachableCount = roster.guards.filter(
       ({ id, suspended }) => !suspended && isReachable(getContact(id)),
     ).length;
+    const qualifier = sync.mayLackReports && contacts.countSilentGuards() > 0 ? " so far" : "";
     setText(
       getElement("roll-summary"),
       sync.staleReason
         ? "not up to date"
-        : `${reachableCount} of ${roster.guards.length} in contact`,
+        : `${reachableCount} of ${roster.guards.length} in contact${qualifier}`,
     );
     list.render(rowLimit.apply(contacts.byId ? sortWorstFirst(guards) : []));
     setNotice("no-guards", guards.length > 0 ? "" : "No guard matches");
@@ -73,13 +74,18 @@ export function createRollCall(
   }
 
   /**
-   * Of the missing guards, the most recently lost come first.
+   * Of the missing guards, the most recently lost come first, and of those heard, the lowest batteries.
    * @param {Device[]} guards
    */
   function sortWorstFirst(guards) {
     const groups = Map.groupBy(guards, ({ id }) => String(getHealth(getContact(id))));
     const getSilenceMs = (/** @type {Device} */ { id }) => Number(getContact(id)?.silence_ms);
     groups.get("missing")?.sort((a, b) => getSilenceMs(a) - getSilenceMs(b));
+    const getBatteryPercent = (/** @type {Device} */ { id }) =>
+      hasLowBattery(getContact(id)) ? Number(getContact(id)?.battery_percent) : 100;
+    for (const health of ["no-page", "degraded"]) {
+      groups.get(health)?.sort((a, b) => getBatteryPercent(a) - getBatteryPercent(b));
+    }
     return HEALTH_STATES.flatMap((health) => groups.get(health) ?? []);
   }
 
@@ -99,7 +105,7 @@ export function createRollCall(
     getSlot(row, "version").classList.toggle("warning", isOtherVersion);
     fillSlots(row, {
       name: `${name} · ${roster.getZone(id)}${formatLevelSuffix(roster, contact?.position ?? post)}`,
-      contact: (suspended ? "suspended, " : "") + describeContact(contact, sync.mayBeCutOff),
+      contact: (suspended ? "suspended, " : "") + describeContact(contact, sync),
       change: contacts.hasPendingChange(id) ? PENDING_CHANGE_NOTICE : "",
       position: describeLocation(contact),
       battery: `battery ${batteryPercent === undefined ? "unknown" : `${batteryPercent}%`}`,

@@ -20,9 +20,13 @@ export class TileSelection extends Emitter {
   #closedSources = new Map();
   /** @type {Map<number, number>} When each source was last live or opened. */
   #activeAtMs = new Map();
+  /** @type {Set<number>} The live sources at the previous selection. */
+  #previousLiveSources = new Set();
+  /** @type {Set<number>} The sources that have not been live since this screen's last outage. */
+  #interruptedSources = new Set();
   #state;
 
-  /** @param {Pick<WallState, "emergencies" | "unacknowledgedEmergencies" | "openReports" | "liveSources" | "pinnedSources">} state */
+  /** @param {Pick<WallState, "emergencies" | "unacknowledgedEmergencies" | "openReports" | "liveSources" | "pinnedSources" | "isStale">} state */
   constructor(state) {
     super();
     this.#state = state;
@@ -41,6 +45,7 @@ export class TileSelection extends Emitter {
    * @param {number} source
    */
   close(source) {
+    this.#expireChoices();
     this.#openedSources = this.#openedSources.filter((opened) => opened !== source);
     this.#closedSources.set(source, this.#getOpenAlerts(source));
     this.emit("change");
@@ -77,18 +82,27 @@ export class TileSelection extends Emitter {
     );
   }
 
+  /** A camera that is missing during this screen's own outage does not count as off. */
   #expireChoices() {
     const nowMs = performance.now();
-    const { liveSources } = this.#state;
+    const { liveSources, isStale } = this.#state;
+    if (isStale) this.#interruptedSources = new Set(this.#activeAtMs.keys());
     liveSources.forEach((source) => this.#activeAtMs.set(source, nowMs));
+    for (const [source, activeAtMs] of this.#activeAtMs) {
+      if (isStale) this.#activeAtMs.set(source, nowMs);
+      else if (nowMs - activeAtMs > CAMERA_OFF_TIMEOUT_MS) this.#activeAtMs.delete(source);
+    }
     for (const [source, knownAlerts] of this.#closedSources) {
       const hasNewAlert = this.#getOpenAlerts(source).some((alert) => !knownAlerts.includes(alert));
-      if (hasNewAlert || !liveSources.has(source)) this.#closedSources.delete(source);
-      if (!liveSources.has(source)) this.#activeAtMs.delete(source);
+      const hasRestarted =
+        liveSources.has(source) &&
+        !this.#previousLiveSources.has(source) &&
+        !this.#interruptedSources.has(source);
+      if (hasNewAlert || hasRestarted || !this.#activeAtMs.has(source))
+        this.#closedSources.delete(source);
     }
-    for (const [source, activeAtMs] of this.#activeAtMs) {
-      if (nowMs - activeAtMs > CAMERA_OFF_TIMEOUT_MS) this.#activeAtMs.delete(source);
-    }
+    if (!isStale) liveSources.forEach((source) => this.#interruptedSources.delete(source));
+    this.#previousLiveSources = liveSources;
     this.#openedSources = this.#openedSources.filter((source) => this.#activeAtMs.has(source));
   }
 

@@ -47,6 +47,11 @@ export class WallState {
     );
   }
 
+  /** Whether {@link liveSources} may lack cameras because of this screen's own outage. */
+  get isStale() {
+    return this.#session.sync.staleReason !== "";
+  }
+
   updateAlerts() {
     if (!this.#isLogChanged) return;
     this.#isLogChanged = false;
@@ -80,13 +85,13 @@ export class WallState {
    * @param {Entry} alert
    */
   findPosition(alert) {
-    const { connection, contacts, roster, log } = this.#session;
+    const { sync, contacts, roster, log } = this.#session;
     const followsGuard = alert.emergency && !log.findResolution(alert);
     const contact = followsGuard
       ? contacts.findAgedContact(roster.findAuthorDeviceId(alert) ?? 0)
       : undefined;
     // A slow clock counts as a delay, so that an old position never looks fresh.
     const delayMs = Math.max(0, alert.received_at_ms - alert.created_at_ms);
-    return findAlertPosition(alert, connection.getAgeMs(alert) + delayMs, contact);
+    return findAlertPosition(alert, sync.getAgeMs(alert) + delayMs, contact);
   }
 }

@@ -45,6 +45,8 @@ export class VenueMap {
   #guardMarks = [];
   #levelSelect = getElement("map-level", HTMLSelectElement);
   #renderMarkers;
+  /** @type {{x: number, y: number} | undefined} Where the pointer is on the canvas. */
+  #pointer;
 
   /**
    * @param {Session} session
@@ -90,6 +92,7 @@ export class VenueMap {
       state.openReports.map((alert) => viewport.project(state.findPosition(alert) ?? alert.post)),
     );
     this.#renderMarkers();
+    this.#renderCaption();
   }
 
   #updateContent() {
@@ -142,11 +145,15 @@ export class VenueMap {
     };
     canvas.onpointerdown = ({ pointerId }) => canvas.setPointerCapture(pointerId);
     canvas.onpointermove = (event) => {
-      if (!canvas.hasPointerCapture(event.pointerId)) return this.#describeGuardAt(event);
+      this.#pointer = { x: event.offsetX, y: event.offsetY };
+      if (!canvas.hasPointerCapture(event.pointerId)) return this.#renderCaption();
       viewport.panBy(event.movementX, event.movementY);
       this.render();
     };
-    canvas.onpointerleave = () => setText(getElement("map-caption"), "");
+    canvas.onpointerleave = () => {
+      this.#pointer = undefined;
+      this.#renderCaption();
+    };
   }
 
   #drawBackground() {
@@ -209,15 +216,14 @@ export class VenueMap {
     );
   }
 
-  /** @param {PointerEvent} event */
-  #describeGuardAt({ offsetX, offsetY }) {
-    const mark = findNearest(this.#guardMarks, { x: offsetX, y: offsetY }, HOVER_RADIUS_PX);
+  #renderCaption() {
+    const mark = this.#pointer && findNearest(this.#guardMarks, this.#pointer, HOVER_RADIUS_PX);
     const parts = mark
       ? [
           mark.guard.name,
           this.#session.roster.getZone(mark.guard.id) +
             formatLevelSuffix(this.#session.roster, mark.contact?.position ?? mark.guard.post),
-          describeContact(mark.contact),
+          describeContact(mark.contact, this.#session.sync),
           describeLocation(mark.contact),
         ]
       : [];

@@ -1,0 +1,124 @@
+package org.guardmesh.system.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.guardmesh.system.console.ZoneVenue.ANA;
+import static org.guardmesh.system.console.ZoneVenue.BACKUP;
+import static org.guardmesh.system.console.ZoneVenue.BEN;
+import static org.guardmesh.system.console.ZoneVenue.CONTROL;
+import static org.guardmesh.system.console.ZoneVenue.EVE;
+import static org.guardmesh.system.console.ZoneVenue.JOSE;
+
+import java.time.Duration;
+import java.util.List;
+import org.guardmesh.node.testing.Waits;
+import org.junit.jupiter.api.Test;
+
+/** The wall's claims and the operator's choices through outages and clock steps. */
+class WallFaultTest extends VenueTestBase {
+  @Test
+  void shouldEscalateAfterTheScreensClockStepsBack() throws Exception {
+    Browser wall = openConsole(CONTROL);
+    venue.raiseEmergency(ANA, "fight");
+    wall.waitForText("#escalation", "not acknowledged");
+
+    venue.nodes.getNetwork().setWallClockOffset(CONTROL, Duration.ofHours(-1));
+
+    wall.waitForCount("#escalation[data-state=escalated]", 1);
+    wall.waitForText("#emergencies", "Unanswered for");
+    long toneCount = wall.evaluateLong("probe.toneFrequenciesHz.length");
+    wall.waitForCondition("probe.toneFrequenciesHz.length > " + toneCount);
+  }
+
+  @Test
+  void shouldMarkRecordsThatOnlyTheOtherScreenHas() throws Exception {
+    Browser wall = openConsole(CONTROL);
+    String alertId = venue.raiseEmergency(ANA, "fight");
+    venue.giveOrder("north", "Evacuate");
+    wall.waitForCount("#emergencies li, #orders li", 2);
+    venue.nodes.getNetwork().setRadioBlocked(CONTROL, true);
+    venue.nodes.getNetwork().setRadioBlocked(BACKUP, true);
+
+    wall.hold("#orders [data-action=end]");
+    venue.resolve(CONTROL, alertId);
+    venue.giveOrder("south", "Close the gates");
+
+    wall.waitForCount("#orders li", 2);
+    wall.waitForText("#orders li:first-child", "Not delivered");
+    wall.waitForText("#orders li:last-child", "Ended here. Not delivered");
+    wall.waitForText("#incidents", "Resolved by control. Not delivered");
+  }
+
+  @Test
+  void shouldKeepOpenedAndClosedFeedsThroughAnOutage() throws Exception {
+    Browser wall = openConsole(CONTROL);
+    for (int deviceId : List.of(ANA, BEN, JOSE)) {
+      venue.startCamera(deviceId);
+    }
+    venue.submit(BEN, "text", "queue");
+    wall.click(selectTile(BEN) + " [data-slot=close]");
+    wall.waitForCount("#cameras li", 3);
+    wall.click("#cameras button");
+    wall.waitForCount(selectTile(ANA), 1);
+
+    stopNode(CONTROL, wall);
+    wall.evaluate("probe.advanceClock(60000)");
+    wall.evaluate("probe.collectTexts('#tiles', 1500)"); // Spans a render.
+    venue.nodes.startNode(CONTROL);
+
+    wall.waitForText("#cameras", "Ben");
+    wall.waitForCount(selectTile(ANA) + "[data-state=live]", 1);
+    assertThat(wall.getTexts(".feed")).hasSize(1);
+  }
+
+  @Test
+  void shouldQualifyWaitsAndSilencesAfterItsOwnOutage() throws Exception {
+    Browser wall = openConsole(CONTROL);
+    String contact = "#roll-call [data-guard='5'] [data-slot=contact]";
+    wall.waitForText(contact, "ago");
+    // A contact is stored within a second of its report.
+    Waits.waitUntil(
+        "the report is 2 s old", () -> wall.getTexts(contact).toString().matches(".*[2-9].*"));
+    stopNode(CONTROL, wall);
+    venue.nodes.stopNode(EVE);
+    venue.raiseEmergency(ANA, "fight");
+    Waits.waitUntil(
+        "the outage exceeds the roll call's timeout",
+        () -> venue.call(BACKUP, "get_contacts").findValuesAsText("in_contact").contains("false"));
+    wall.evaluate(
+        """
+        new MutationObserver(() => {
+          const text = document.querySelector(arguments[0])?.textContent;
+          if (/\\d/.test(text)) window.firstSilenceText ??= text;
+        }).observe(document.body, {subtree: true, childList: true})""",
+        contact);
+
+    venue.nodes.startNode(CONTROL);
+
+    wall.waitForText("#escalation", "since receipt");
+    wall.waitForText("#emergencies [data-slot=origin]", "dated");
+    wall.waitForText(contact, "out of contact for");
+    assertThat(wall.evaluate("window.firstSilenceText")).asString().startsWith("last heard");
+  }
+
+  @Test
+  void shouldUpdateTheMapCaptionUnderARestingPointer() throws Exception {
+    Browser wall = openConsole(CONTROL);
+    wall.waitForText("#roll-call [data-guard='5']", "ago");
+    wall.waitForCondition(
+        """
+        (map => {
+          const {x, y, width, height} = map.getBoundingClientRect();
+          return Array.from({length: width}).some((_, offset) => {
+            map.dispatchEvent(
+              new PointerEvent('pointermove', {clientX: x + offset, clientY: y + height / 2}));
+            const isOverGuard = document.querySelector('#map-caption').textContent.includes('Eve');
+            window.hoverCount = isOverGuard ? window.hoverCount + 1 : 0;
+            return window.hoverCount > 8;
+          });
+        })(document.querySelector('#map'))""");
+
+    venue.nodes.stopNode(EVE);
+
+    wall.waitForText("#map-caption", "Eve · car-park · out of contact for");
+  }
+}
