@@ -336,7 +336,7 @@ final class Browser implements AutoCloseable {
     return driver.findElements(By.cssSelector(selector)).stream()
         .filter(WebElement::isDisplayed)
         .findFirst()
-        .orElseThrow();
+        .orElseThrow(() -> new AssertionError(selector + " is not displayed"));
   }
 
   /** Uncaught exceptions and Content Security Policy violations fail every test. */

@@ -26,10 +26,11 @@ final class StaffPagesTest extends VenueTestBase {
     wall = openConsole(CONTROL);
     venue.changeRoster(
         authority -> {
+          // First, so that no roster version has the talkgroup as a public one.
+          authority.declareTalkgroup("supervisors", true);
           Person person = new Person("S1", "<b>Supervisor", List.of("supervisors", "south"));
           SignInKey key = new SignInKey(CODE, authority.getRoster().getVenueId());
           authority.setStaff(List.of(new VenueAuthority.StaffMember(person, key, true)));
-          authority.declareTalkgroup("supervisors", true);
         });
   }
 

@@ -85,6 +85,21 @@ class PresenceServiceTest {
   }
 
   @Test
+  void shouldSendThePositionInEveryReportDuringAnEmergency() throws Exception {
+    bootChain(TestNetwork.Link.CLEAN);
+    guardNodes
+        .get(GUARD_COUNT - 1)
+        .getAlerts()
+        .submitAlert(new AlertApi.Draft(AlertApi.Kind.ALERT, "", true, "fall", "", null, 0), 0);
+    for (int xM = 0; xM < 4; xM++) {
+      Position expected = new Position(xM, 0);
+      farthestGuard.setPosition(new AlertApi.ReportedPosition(expected, "gps", 0));
+      network.runForMs(11_000);
+      assertThat(wall.getContacts().get(GUARD_COUNT - 1).position().position()).isEqualTo(expected);
+    }
+  }
+
+  @Test
   void shouldRefillARestartedScreen() {
     bootChain(TestNetwork.Link.CLEAN);
     farthestGuard.setPosition(POSITION);
