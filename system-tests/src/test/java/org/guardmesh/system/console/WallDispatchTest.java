@@ -1,5 +1,6 @@
 package org.guardmesh.system.console;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.guardmesh.system.console.ZoneVenue.ANA;
 import static org.guardmesh.system.console.ZoneVenue.BEN;
 import static org.guardmesh.system.console.ZoneVenue.CONTROL;
@@ -9,58 +10,77 @@ import static org.guardmesh.system.console.ZoneVenue.JOSE;
 
 import java.util.List;
 import java.util.Map;
-import org.guardmesh.core.crypto.Person;
-import org.guardmesh.core.crypto.SignInKey;
-import org.guardmesh.core.crypto.VenueAuthority;
 import org.guardmesh.node.testing.Waits;
+import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.Test;
 
 /** Whom the wall sends or moves, and which location it names. */
-class WallDispatchTest extends VenueTestBase {
-  private static final String FIRST_CODE = "2468-1357-9753";
-  private static final String SECOND_CODE = "1357-2468-8642";
-
+class WallDispatchTest extends StaffVenueTestBase {
   @Test
   void shouldRankByPostAndOmitAnAbandonedHandheld() throws Exception {
-    Browser wall = openConsole(CONTROL);
-    publishStaff();
+    Browser wall = openConnectedConsole(CONTROL);
     for (int deviceId : List.of(ANA, JOSE, DEV)) {
       venue.nodes.connect(deviceId).call("subscribe_alerts");
     }
-    signIn(JOSE, FIRST_CODE);
+    signIn(JOSE, "Priya");
     // Dev is two hops from the sender, but has the post nearest to the reported position.
     venue.submit(BEN, "emergency", true, "position", Map.of("x_m", 75, "y_m", 0));
     wall.click("#emergencies [data-action=select]");
-    wall.waitForTexts("#nearest [data-slot=name]", "Dev", "Holder S1", "Ana");
+    wall.waitForTexts("#nearest [data-slot=name]", "Dev", "Priya", "Ana");
     wall.waitForText("#nearest", "15 m by post");
 
-    signIn(ANA, FIRST_CODE);
+    signIn(ANA, "Priya");
 
-    wall.waitForTexts("#nearest [data-slot=name]", "Dev", "Holder S1");
+    wall.waitForTexts("#nearest [data-slot=name]", "Dev", "Priya");
   }
 
   @Test
   void shouldMoveThePersonButSuspendTheDeviceAfterASignInOnASpare() throws Exception {
-    Browser wall = openConsole(CONTROL);
-    publishStaff();
-    signIn(ANA, FIRST_CODE);
-    wall.type("#guard-search", "Holder");
+    Browser wall = openConnectedConsole(CONTROL);
+    signIn(ANA, "Priya");
+    wall.type("#guard-search", "Priya");
     wall.click("#roll-call [data-guard='1'] [data-action=manage]");
-    wall.waitForText("#guard-title", "Holder S1");
+    wall.waitForText("#guard-title", "Priya");
     wall.type("#guard-zone", "car-park");
-    signIn(BEN, FIRST_CODE);
+    signIn(BEN, "Priya");
     wall.waitForText("#guard-device", "nobody signed in");
-    wall.waitForText("#roll-call [data-guard='2']", "Holder S1");
+    wall.waitForText("#roll-call [data-guard='2']", "Priya");
 
     wall.hold("#move-guard");
-    wall.waitForText("#roll-call [data-guard='2']", "Holder S1 · car-park");
+    wall.waitForText("#roll-call [data-guard='2']", "Priya · car-park");
     wall.hold("#suspend-guard");
     wall.waitForTexts("#guard-device", "Ana · nobody signed in · suspended");
   }
 
   @Test
+  void shouldAddressAQueuedOrderToThePersonThatTheOperatorChose() throws Exception {
+    Browser wall = openConnectedConsole(CONTROL);
+    signIn(ANA, "Priya");
+    wall.type("#guard-search", "Priya");
+    wall.waitForCount("#roll-call li", 1);
+    wall.click("#roll-call [data-action=order]");
+    wall.type("#order-text", "Go to gate 4");
+    // Delays the request, as the socket of a paused node does.
+    wall.evaluate(
+        """
+        void (send => WebSocket.prototype.send = function (message) {
+          if (/submit_alert/.test(message)) window.sendDelayed = () => send.call(this, message);
+          else send.call(this, message);
+        })(WebSocket.prototype.send)""");
+    wall.hold("#send-order");
+    signIn(BEN, "Priya");
+    signIn(ANA, "Quinn");
+
+    wall.evaluate("sendDelayed()");
+
+    wall.waitForText("#orders", "Go to gate 4");
+    var staffIds = venue.call(CONTROL, "read_alerts").findValuesAsText("staff_id");
+    KnownIssues.expectFailure("connect-4", () -> assertThat(staffIds).contains("Priya"));
+  }
+
+  @Test
   void shouldNameTheLatestReportedLocation() throws Exception {
-    Browser wall = openConsole(CONTROL);
+    Browser wall = openConnectedConsole(CONTROL);
     venue.nodes.connect(DEV).call("subscribe_alerts");
     venue.submit(BEN, "emergency", true, "position", Map.of("x_m", 10, "y_m", 0, "level", 1));
     wall.waitForText("#emergencies", "north, level 1");
@@ -82,7 +102,7 @@ class WallDispatchTest extends VenueTestBase {
 
   @Test
   void shouldSearchLetteredGatesAndListTheLowestBatteryFirst() throws Exception {
-    Browser wall = openConsole(CONTROL);
+    Browser wall = openConnectedConsole(CONTROL);
     for (int deviceId = ANA; deviceId <= EVE; deviceId++) {
       venue.nodes.connect(deviceId).call("subscribe_alerts");
     }
@@ -98,28 +118,5 @@ class WallDispatchTest extends VenueTestBase {
     wall.waitForTexts("#incidents [data-slot=text]", "Lost child at Gate A");
     wall.waitForText("#roll-summary", "5 of 5");
     wall.waitForTexts("#roll-call [data-slot=battery].warning", "battery 7%", "battery 20%");
-  }
-
-  private void publishStaff() throws Exception {
-    venue.changeRoster(
-        authority ->
-            authority.setStaff(
-                List.of(
-                    createStaffMember(authority, "S1", FIRST_CODE),
-                    createStaffMember(authority, "S2", SECOND_CODE))));
-  }
-
-  private static VenueAuthority.StaffMember createStaffMember(
-      VenueAuthority authority, String staffId, String code) {
-    Person person = new Person(staffId, "Holder " + staffId, List.of("south"));
-    return new VenueAuthority.StaffMember(
-        person, new SignInKey(code, authority.getRoster().getVenueId()), true);
-  }
-
-  private void signIn(int deviceId, String code) throws Exception {
-    Waits.waitUntil(
-        "device " + deviceId + " has the staff list",
-        () -> venue.call(deviceId, "get_roster").path("staff_count").asInt() == 2);
-    venue.call(deviceId, "sign_in", "code", code);
   }
 }

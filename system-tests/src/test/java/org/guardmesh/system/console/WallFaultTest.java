@@ -88,7 +88,8 @@ class WallFaultTest extends VenueTestBase {
         """
         new MutationObserver(() => {
           const text = document.querySelector(arguments[0])?.textContent;
-          if (/\\d/.test(text)) window.firstSilenceText ??= text;
+          const isConnected = document.querySelector('#link-status').textContent === 'Connected';
+          if (isConnected) window.firstSilenceText ??= text;
         }).observe(document.body, {subtree: true, childList: true})""",
         contact);
 
@@ -98,6 +99,53 @@ class WallFaultTest extends VenueTestBase {
     wall.waitForText("#emergencies [data-slot=origin]", "dated");
     wall.waitForText(contact, "out of contact for");
     assertThat(wall.evaluate("window.firstSilenceText")).asString().startsWith("last heard");
+  }
+
+  @Test
+  void shouldNotLetAQueuedResolutionReplaceThePublishedOne() throws Exception {
+    Browser wall = openConsole(CONTROL);
+    String alertId = venue.submit(ANA, "text", "queue");
+    wall.click("#incidents [data-action=select]");
+    stopNode(CONTROL, wall);
+    wall.click("#resolve");
+    wall.waitForText("#unsent", "Resolution");
+    wall.waitForHold();
+    venue.resolve(BACKUP, alertId);
+
+    venue.nodes.startNode(CONTROL);
+
+    Waits.waitUntil("the screen has both resolutions", () -> venue.readKinds(CONTROL).size() == 3);
+    venue.submit(ANA, "text", "later report");
+    wall.waitForText("#incidents", "later report");
+    wall.waitForText("#incidents", "Resolved by backup");
+  }
+
+  @Test
+  void shouldShowTheEndOfAnOrderThatSoundedBetweenTwoRenders() throws Exception {
+    Browser handheld = openConsole(BEN);
+    handheld.waitForText("#link-status", "Command connected");
+    // Holds back the order until its end arrives, and then delivers both events in one task.
+    handheld.addStartupScript(
+        """
+        const {set} = Object.getOwnPropertyDescriptor(WebSocket.prototype, 'onmessage');
+        const heldEvents = [];
+        Object.defineProperty(WebSocket.prototype, 'onmessage', {
+          set(listener) {
+            set.call(this, listener && (event => {
+              if (/"kind":"order"/.test(event.data)) return window.heldCount = heldEvents.push(event);
+              if (/"kind":"resolve"/.test(event.data)) heldEvents.splice(0).forEach(listener);
+              listener(event);
+            }));
+          }
+        });""");
+    handheld.reloadPage();
+    handheld.waitForText("#link-status", "Command connected");
+
+    String orderId = venue.giveOrder("north", "Evacuate");
+    handheld.waitForCondition("window.heldCount > 0");
+    venue.resolve(CONTROL, orderId);
+
+    handheld.waitForText("#orders", "ORDER ENDED");
   }
 
   @Test

@@ -323,7 +323,7 @@ export class Outbox extends Emitter {
         ...submission.draft,
         request_id: requestId,
         author_staff_id: submission.author?.staff_id,
-        age_ms: Math.min(ageMs, MAX_REPORTED_AGE_MS),
+        age_ms: draft.age_ms ?? Math.min(ageMs, MAX_REPORTED_AGE_MS),
         // A paused node reads the request from its socket whenever it resumes.
         expires_at_ms:
           draft.kind === "order"

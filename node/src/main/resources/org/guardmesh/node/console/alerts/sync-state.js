@@ -67,9 +67,9 @@ export class SyncState {
     return this.isOutOfSync || this.#guardLink?.isSilent === true;
   }
 
-  /** Whether a guard's silence may be due to a present or recent outage of this device. */
+  /** Whether this device's own outage has ended too recently for every guard to have reported. */
   get mayLackReports() {
-    return this.mayBeCutOff || performance.now() - this.#cutOffAtMs < ROLL_CALL_RECOVERY_MS;
+    return !this.mayBeCutOff && performance.now() - this.#cutOffAtMs < ROLL_CALL_RECOVERY_MS;
   }
 
   /** Whether another screen may have answered an alert without this one knowing. */

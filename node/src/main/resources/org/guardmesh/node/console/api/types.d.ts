@@ -62,9 +62,11 @@ export interface Draft {
   text?: string;
   subject?: string;
   position?: ReportedPosition;
+  /** Replaces the time that the draft has waited in the outbox. */
+  age_ms?: number;
 }
 
-export interface Entry extends Required<Omit<Draft, "kind" | "position">> {
+export interface Entry extends Required<Omit<Draft, "kind" | "position" | "age_ms">> {
   kind: Draft["kind"] | "confirmed";
   id: string;
   request_id: number;

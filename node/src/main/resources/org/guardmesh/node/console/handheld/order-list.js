@@ -23,7 +23,12 @@ export function createOrderList(session, orderStates) {
   alarms.addAlarm({
     cueName: "order",
     title: "ORDER",
-    getItems: () => orderStates.getUnconfirmedOrders(),
+    getItems: () => {
+      // An order that sounds can end before the next render, which must then show its end.
+      const unconfirmed = orderStates.getUnconfirmedOrders();
+      unconfirmed.forEach((order) => orderStates.markShown(order));
+      return unconfirmed;
+    },
     getRepeatIntervalMs: () => REMINDER_INTERVAL_MS,
   });
   alarms.addAlarm({

@@ -1,18 +1,35 @@
-// An alert names its sender's assigned zone, which is its location only near the sender's post.
+// An alert names its sender's assigned zone, which its reported position can contradict.
 import { getDistanceM } from "../api/positions.js";
+/** @import {Roster} from "../api/roster.js" */
 /** @import {Entry, Point} from "../api/types.d.ts" */
 
-const MAX_POST_DISTANCE_M = 15;
+/** A position is outside a zone if another zone has a post that is nearer by more than this. */
+const ZONE_MARGIN_M = 10;
 
 /**
  * Returns a phrase such as "in stand-a", or "44 m from post (assigned to stand-a)".
+ * @param {Roster} roster
  * @param {Entry} alert
  * @param {Point} [position] the reported position of `alert`, if any
  * @param {string} [zonePrefix] precedes a zone that is the location
  */
-export function describeAlertLocation({ post, sender_zone }, position = post, zonePrefix = "in ") {
+export function describeAlertLocation(
+  { guards },
+  { post, sender_zone },
+  position = post,
+  zonePrefix = "in ",
+) {
   const distanceM = getDistanceM(post, position);
-  return distanceM > MAX_POST_DISTANCE_M
+  const getMinDistanceM = (/** @type {{post: Point}[]} */ devices) =>
+    devices.reduce(
+      (minM, device) => Math.min(minM, getDistanceM(device.post, position)),
+      distanceM,
+    );
+  const isOutsideZone =
+    distanceM > ZONE_MARGIN_M &&
+    getMinDistanceM(guards.filter(({ zone }) => zone === sender_zone)) >
+      getMinDistanceM(guards) + ZONE_MARGIN_M;
+  return isOutsideZone
     ? `${Math.round(distanceM)} m from post (assigned to ${sender_zone})`
     : zonePrefix + sender_zone;
 }

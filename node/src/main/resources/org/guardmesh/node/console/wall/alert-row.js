@@ -34,7 +34,7 @@ export function renderAlert(session, root, alert, position) {
   fillSlots(root, {
     title: `${formatTitle(alert)} · ${alert.sender_name}`,
     text: alert.text,
-    origin: `${describeAlertLocation(alert, position, "")}${level} · ${describeTime(alert)}`,
+    origin: `${describeAlertLocation(session.roster, alert, position, "")}${level} · ${describeTime(alert)}`,
     progress: isEscalated
       ? `Unanswered for ${describeWait(alert, waitMs)}${qualifier}`
       : [label || `Not acknowledged${qualifier}`, warning].filter(Boolean).join(". "),

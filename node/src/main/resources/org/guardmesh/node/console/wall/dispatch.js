@@ -97,7 +97,7 @@ export function createDispatch(session, state, orderForm) {
     const { alert } = result;
     if (!alert) return;
     const position = state.findPosition(alert) ?? { ...alert.post, source: "post", age_ms: 0 };
-    const summary = `Go to ${alert.sender_name} ${describeAlertLocation(alert, position)}${formatLevelSuffix(roster, position)}. ${formatTitle(alert)}.`;
+    const summary = `Go to ${alert.sender_name} ${describeAlertLocation(roster, alert, position)}${formatLevelSuffix(roster, position)}. ${formatTitle(alert)}.`;
     orderForm.addressDevices(
       guards.map(({ id }) => id),
       {

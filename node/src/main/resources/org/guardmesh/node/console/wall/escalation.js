@@ -16,7 +16,7 @@ const ALARM_INTERVAL_MS = 5000;
  * @param {WallState} state
  * @returns {() => void} the render function
  */
-export function createEscalation({ log, sync, alarms }, state) {
+export function createEscalation({ roster, log, sync, alarms }, state) {
   const getUnacknowledged = () =>
     log.getOpenEmergencies().filter((alert) => !log.findAcknowledgement(alert));
   alarms.addAlarm({
@@ -45,7 +45,7 @@ export function createEscalation({ log, sync, alarms }, state) {
     const subject =
       alerts.length > 1
         ? `${alerts.length} emergencies`
-        : `Emergency ${describeAlertLocation(oldest, state.findPosition(oldest))}`;
+        : `Emergency ${describeAlertLocation(roster, oldest, state.findPosition(oldest))}`;
     setNotice(
       "escalation",
       `${subject} not acknowledged for ${alerts.length > 1 ? "up to " : ""}${describeWait(oldest, waitMs)}${sync.mayLackResponses ? ", as far as known" : ""}`,

@@ -23,6 +23,7 @@ export function submitResponses({ log, outbox }, kind, entries) {
     const response =
       kind === "resolve" ? log.findResolution(entry) : log.findAcknowledgement(entry);
     if (response || outbox.hasResponse(kind, entry)) continue;
-    log.getIds(entry).forEach((subject) => outbox.submit({ kind, subject, text }));
+    // The earliest response counts, so a queued one must not predate one that is already shown.
+    log.getIds(entry).forEach((subject) => outbox.submit({ kind, subject, text, age_ms: 0 }));
   }
 }
