@@ -82,8 +82,8 @@ final class StaffProcessTest {
             new StaffFile.Row(new Person("A2", "Night guard", List.of("south")), "246801", false));
     authority.setStaff(StaffFile.deriveKeys(staff, authority.getRoster().getVenueId()));
     Endpoint endpoint = cluster.getEndpoint(SCREEN);
-    UpdatePublisher.publish(
-        authority.getRoster(), new ApiClient(endpoint.getUri("").toString(), endpoint.token()));
+    new UpdatePublisher(authority, new ApiClient(endpoint.getUri("").toString(), endpoint.token()))
+        .publishUpdates();
 
     for (StaffFile.Row row : staff) {
       workShift(row.person(), row.code());
