@@ -38,7 +38,9 @@ class WallDispatchTest extends StaffVenueTestBase {
   void shouldMoveThePersonButSuspendTheDeviceAfterASignInOnASpare() throws Exception {
     Browser wall = openConnectedConsole(CONTROL);
     signIn(ANA, "Priya");
+    wall.waitForText("#roll-call", "Priya");
     wall.type("#guard-search", "Priya");
+    wall.waitForCount("#roll-call li", 1);
     wall.click("#roll-call [data-guard='1'] [data-action=manage]");
     wall.waitForText("#guard-title", "Priya");
     wall.type("#guard-zone", "car-park");
@@ -56,6 +58,7 @@ class WallDispatchTest extends StaffVenueTestBase {
   void shouldAddressAQueuedOrderToThePersonThatTheOperatorChose() throws Exception {
     Browser wall = openConnectedConsole(CONTROL);
     signIn(ANA, "Priya");
+    wall.waitForText("#roll-call", "Priya");
     wall.type("#guard-search", "Priya");
     wall.waitForCount("#roll-call li", 1);
     wall.click("#roll-call [data-action=order]");

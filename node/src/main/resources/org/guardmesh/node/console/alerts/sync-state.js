@@ -111,14 +111,14 @@ export class SyncState {
   }
 
   /**
-   * Returns how long this device has had `entry`. The wall clock can step back, and the monotonic
-   * clock can stop during suspend, so the greater age counts.
+   * Returns how long this device has had `entry`, as an integer. The wall clock can step back, and
+   * the monotonic clock can stop during suspend, so the greater age counts.
    * @param {Entry} entry
    */
   getAgeMs(entry) {
     return Math.max(
       this.#connection.getAgeMs(entry),
-      performance.now() - this.#getReceiptTimeMs(entry),
+      Math.floor(performance.now() - this.#getReceiptTimeMs(entry)),
     );
   }
 
