@@ -106,5 +106,5 @@ a record for its present holder, and holding the emergency back, as the page doe
 A reworded uplink text and an author's name in the alert's text did not satisfy a repeated check: the first was still green, and the title still named the next holder. The text is now a warning.
 An alert queued before another person's sign-in now waits for that person, like one that a closed page left long ago. It would have summoned help to the wrong guard. After a mere sign-out it is sent at once.
 
-A check of fb5b789 found two more false claims, which are open. "Command connected" returned for 2 s in 1 of 10 outages. An alert whose node fails before the page notices has no recorded author, and takes the next holder's name.
+A check of fb5b789 found two more false claims ([pages-2](pages-2-remnant-tick.md), [pages-1](pages-1-next-holders-name.md)). "Command connected" returned for 2 s in 1 of 10 outages. An alert whose node fails before the page notices has no recorded author, and takes the next holder's name.
 It also found that a reload resumed the camera for the next holder, which is fixed.
