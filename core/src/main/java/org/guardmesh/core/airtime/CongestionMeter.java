@@ -72,8 +72,11 @@ public final class CongestionMeter {
    * Returns how much of the reserve above the limit a feed of {@code rank} may use. Later feeds
    * leave it free, so that a fault or a keyframe does not break the first ones.
    */
-  public double getAllowance(long rank) { // The whole reserve belongs to a pinned feed.
-    if (FlowRank.getFlowClass(rank) != FlowClass.PINNED_BASE
+  public double getAllowance(long rank) {
+    // Beside a pin, routine feeds leave the whole reserve to pins and emergencies.
+    FlowClass flowClass = FlowRank.getFlowClass(rank);
+    if (flowClass != FlowClass.PINNED_BASE
+        && flowClass != FlowClass.EMERGENCY_BASE
         && feeds.countFeedsBefore(FlowRank.getFirst(FlowClass.EMERGENCY_BASE)) > 0) {
       return 0;
     }

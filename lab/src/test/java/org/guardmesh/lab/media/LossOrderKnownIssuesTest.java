@@ -15,7 +15,6 @@ class LossOrderKnownIssuesTest {
     "row-3, simultaneous-feeds, voice_share, 20",
     "row-5, weak-cell-admission, video_served_feed_count, 20",
     "row-6, wide-sense-admission, video_served_feed_count, 20",
-    "record-3, pin-beside-emergency, video_screen_live_share, 20",
     "record-5, upload-displaces-video, video_base_share, 40",
     "record-6, downlink-all-call, voice_emergency_share, 20",
     "record-7, downlink-pin, video_served_feed_count, 20",

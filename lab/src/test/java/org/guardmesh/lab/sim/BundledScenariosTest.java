@@ -19,6 +19,12 @@ class BundledScenariosTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"pin-beside-emergency"})
+  void meetsTheLimitsOfARegressionOnEverySeed(String name) {
+    new SeedSweep("regressions/" + name).assertLimits(4, 0);
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "overload, 4, video_base_share video_enhancement_share shed_inversion_s talk_grant_share",
     "overload-no-signals, 6, video_base_share video_enhancement_share shed_inversion_s",
