@@ -74,8 +74,7 @@ class EvidenceAttributionTest extends ScriptedRecordingTestBase {
     addSpeech(10_000, 7, "tunnel");
     writeSegment(11_000);
 
-    String timeline = exportTimeline(INCIDENT);
-    expectFailure("export-3", () -> assertThat(timeline).contains("tunnel"));
+    assertThat(exportTimeline(INCIDENT)).contains("tunnel");
   }
 
   @Test

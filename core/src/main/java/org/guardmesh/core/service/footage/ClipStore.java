@@ -30,7 +30,7 @@ final class ClipStore {
 
   private final NodeContext context;
   private final long bootId;
-  private final DroppedClips droppedClips = new DroppedClips();
+  private final DroppedClips droppedClips;
   private final FootageStorage storage;
   private final long capacityBytes;
   private final Counters<FootageCounter> counters;
@@ -50,6 +50,7 @@ final class ClipStore {
     this.context = context;
     bootId = new WireReader(context.getBootId()).readUnsigned(7);
     this.storage = storage;
+    droppedClips = new DroppedClips(storage, context.getNowUs());
     this.capacityBytes = capacityBytes;
     counters = context.getCounters(FootageCounter.class);
     Map<String, Long> fileSizes = storage.listFileSizes();

@@ -138,6 +138,21 @@ final class ClipWriter {
     return diskFull == null ? 0 : pendingBytes;
   }
 
+  /** Returns the ID of the clip whose frames wait in memory for free space, or null. */
+  @Nullable ClipId findBlockedClipId() {
+    if (diskFull == null) {
+      return null;
+    }
+    if (open != null) {
+      return open.clip.isPhoto ? null : open.clip.id; // A retry is in progress.
+    }
+    return pending.stream().allMatch(PendingFrame::isPhoto) ? null : getNextClipId();
+  }
+
+  private ClipId getNextClipId() {
+    return new ClipId(bootId, nextIndex + (hasDropped ? 1 : 0));
+  }
+
   boolean hasPendingFrames() {
     return !pending.isEmpty();
   }
@@ -149,7 +164,7 @@ final class ClipWriter {
     }
     long nowUs = context.getNowUs();
     return new Backlog.Range(
-        new ClipId(bootId, nextIndex + (hasDropped ? 1 : 0)),
+        getNextClipId(),
         1,
         nowUs - pending.getFirst().frame.captureUs(),
         nowUs - pending.getLast().frame.captureUs());

@@ -165,6 +165,7 @@ final class Uploader {
     recorders.updateMarkers(!store.getClips().isEmpty() || writer.hasPendingFrames());
     targets.forEach(recorder -> offerNextClip(recorder, nowUs));
     boolean hasUnreportedDrops = reportDrops(targets, nowUs);
+    store.getDroppedClips().updateMarkers(hasUnreportedDrops, writer.findBlockedClipId());
     if (!store.getClips().isEmpty() || writer.hasPendingFrames() || hasUnreportedDrops) {
       startPolling();
     }

@@ -1,7 +1,6 @@
 package org.guardmesh.core.service.footage;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.guardmesh.testing.KnownIssues.expectFailure;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -274,10 +273,8 @@ class FootageRetentionTest extends FootageTestBase {
     setCameraLink(TestNetwork.Link.CLEAN);
     network.runForMs(240_000);
 
-    expectFailure(
-        durationS > 25 ? "export-1" : "export-2",
-        () ->
-            assertThat(recorder.backlogs).anyMatch(backlog -> backlog.droppedRanges().size() == 1));
+    assertThat(recorder.backlogs).anyMatch(backlog -> backlog.droppedRanges().size() == 1);
+    assertThat(camera.device.getFiles().keySet()).noneMatch(name -> name.startsWith("dropped"));
   }
 
   @Test

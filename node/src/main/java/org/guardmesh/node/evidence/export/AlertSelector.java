@@ -135,6 +135,7 @@ final class AlertSelector {
         } else if (resolvedMs != null && other.latestMs > resolvedMs) {
           toMs = Math.min(toMs, (resolvedMs + other.latestMs) / 2);
         } else if (resolvedMs == null
+            && !hasAnotherAuthor(alert, other.alert)
             && other.latestMs > incident.latestMs
             && other.receivedMs >= incident.receivedMs) {
           toMs = Math.min(toMs, other.latestMs);
@@ -148,6 +149,12 @@ final class AlertSelector {
         selection.toMs() == Long.MAX_VALUE ? toMs : selection.toMs(),
         devices,
         alert.id());
+  }
+
+  /** Returns whether {@code alert} has a signed-in author who did not raise {@code other}. */
+  private static boolean hasAnotherAuthor(RecordedAlert alert, RecordedAlert other) {
+    String staffId = MediaFilter.getStaffId(alert.author());
+    return !staffId.isEmpty() && !staffId.equals(MediaFilter.getStaffId(other.author()));
   }
 
   private @Nullable Long findResolutionMs(RecordedAlert alert) {

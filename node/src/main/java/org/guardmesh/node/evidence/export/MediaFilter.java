@@ -37,7 +37,7 @@ final class MediaFilter {
         new ExportSelection(incident.fromMs(), incident.toMs(), devices, incident.alertId());
   }
 
-  private static String getStaffId(@Nullable Identity holder) {
+  static String getStaffId(@Nullable Identity holder) {
     return holder == null ? "" : holder.staffId();
   }
 
