@@ -328,6 +328,52 @@ final class VenueCommandTest {
   }
 
   @Test
+  void readsAQuotedCellAfterSpaces() throws IOException {
+    for (String separator : List.of(", ", ",\t", ",\u00A0", " ; ", "\t ")) {
+      String header = "staff_id|name|\"Shift (day, night; \t)\"|talkgroups|code";
+      String row = "1|\"Berg, Anna\"|\"day, late; \t\"|north|204816\n";
+
+      assertThat(setStaff(header.replace("|", separator), row.replace("|", separator))).isZero();
+      assertThat(output.toString()).contains("Generated codes: 0", "Talkgroups: north (1).");
+    }
+    assertRejected(
+        setStaff("staff_id, name, talkgroups, notes", "1, A, north, \" \n2, B, north, \"\n"),
+        "csv:2: a cell of only a quotation mark");
+  }
+
+  @Test
+  void distinguishesNotesWithLineBreaksFromDittoMarks() throws IOException {
+    for (String note :
+        List.of("\nFirst aid, driver\n", "\r\na, b, c, d\r\n\r\n", "\nFirst aid,", "a,\nb,c,")) {
+      String rows = "1,A,\"" + note + "\",north\n2,B,,north\n";
+
+      assertThat(setStaff("staff_id,name,notes,talkgroups", rows)).isZero();
+      assertThat(output.toString()).contains("Talkgroups: north (2).");
+    }
+    for (String rows :
+        List.of(
+            "\",1,A,north,\n\",2,B,north,\n",
+            "x,1,A,\",\ny,2,B,\",\n",
+            "x,1,A,north,\"\ny,2,B,north,\n\",,,,\n")) {
+      assertRejected(
+          setStaff("team,staff_id,name,talkgroups,notes", rows),
+          "csv:2: a cell of only a quotation mark");
+    }
+  }
+
+  @Test
+  void rejectsATotalRowWhicheverColumnHasItsLabel() throws IOException {
+    String header = "agency,name,staff_id,talkgroups";
+    for (String row :
+        List.of(
+            ",Total,2,", ",Grand Total,2,north", ",Count,2,2", "Total,2,2,", "Acme Total,2,2,")) {
+      assertRejected(
+          setStaff(header, "x,A,1041,north\n" + row + "\n"), "csv:3: staff_id: the row is a total");
+    }
+    assertThat(setStaff(header, "Total,Anna,1,\nx,Sum,2,north\n")).isZero();
+  }
+
+  @Test
   void reportsKeptPeopleWhoseCodeHasChanged() throws IOException {
     setStaff("1,A,north,0123456\n2,B,north,\n");
 

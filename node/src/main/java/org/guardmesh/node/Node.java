@@ -29,6 +29,7 @@ import org.guardmesh.node.storage.DataDirectory;
 import org.guardmesh.node.storage.DataOwner;
 import org.guardmesh.node.storage.FileStorage;
 import org.guardmesh.node.storage.IoErrors;
+import org.guardmesh.node.storage.UpdateArchive;
 import org.jspecify.annotations.Nullable;
 
 /** One running device: the protocol with its interfaces, disk and API, on the calling thread. */
@@ -72,6 +73,7 @@ public final class Node implements AutoCloseable {
             network,
             storage,
             List.copyOf(storages),
+            DataOwner.listUpdateArchives(settings, owner).stream().map(UpdateArchive::new).toList(),
             events,
             entropy);
     mesh.getAlerts().setRetentionS(TimeUnit.HOURS.toSeconds(settings.retentionHours()));

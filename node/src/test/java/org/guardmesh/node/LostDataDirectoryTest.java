@@ -13,6 +13,7 @@ import java.util.List;
 import org.guardmesh.core.crypto.Credentials;
 import org.guardmesh.core.crypto.VenueAuthority;
 import org.guardmesh.core.crypto.VenueUpdate;
+import org.guardmesh.node.input.CredentialsFile;
 import org.guardmesh.node.testing.LocalNodes;
 import org.guardmesh.node.testing.SocketClient;
 import org.guardmesh.node.testing.Waits;
@@ -117,6 +118,17 @@ final class LostDataDirectoryTest {
         directory.resolve("original-credentials.bin"),
         nodes.getConfigFile(1).resolveSibling("credentials.bin"),
         StandardCopyOption.REPLACE_EXISTING);
+    assertThat(bootAndGetKeyEpoch()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"data", "updates"})
+  void keepsTheRevocationWithAnEarlierBundleOfAnotherId(String erasedName) throws Exception {
+    renameFile(erasedName, "erased");
+    installCredentials(
+        CredentialsFile.read(
+            nodes.getConfigFile(LocalNodes.SCREEN_ID).resolveSibling("credentials.bin")));
+
     assertThat(bootAndGetKeyEpoch()).isOne();
   }
 

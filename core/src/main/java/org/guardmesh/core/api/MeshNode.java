@@ -52,11 +52,12 @@ public final class MeshNode implements Protocol {
       Storage storage,
       ClientListener listener,
       byte[] entropy) {
-    this(config, credentials, host, storage, List.of(storage), listener, entropy);
+    this(config, credentials, host, storage, List.of(storage), List.of(), listener, entropy);
   }
 
   /**
-   * Boots a node that keeps its venue updates and assignments in each of {@code updateStorages}.
+   * Boots a node that keeps its venue updates and assignments in each of {@code updateStorages}. It
+   * also applies the venue updates in {@code updateArchives}, which it only reads.
    */
   public MeshNode(
       NodeConfig config,
@@ -64,6 +65,7 @@ public final class MeshNode implements Protocol {
       Host host,
       Storage storage,
       List<Storage> updateStorages,
+      List<? extends Storage> updateArchives,
       ClientListener listener,
       byte[] entropy) {
     this.listener = listener;
@@ -75,7 +77,7 @@ public final class MeshNode implements Protocol {
     RadioAirtime airtime = new RadioAirtime(context, link);
     commandGradient = new CommandGradient(context, link, airtime);
     UplinkService uplink = new UplinkService(context, link, commandGradient);
-    security = new SecurityService(context, link, keyring, updateStorages);
+    security = new SecurityService(context, link, keyring, updateStorages, updateArchives);
     staff =
         new StaffService(
             context,

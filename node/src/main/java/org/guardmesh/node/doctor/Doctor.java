@@ -146,10 +146,11 @@ public final class Doctor {
 
   private boolean hasStoredRevocation(Credentials credentials) throws IOException {
     List<VenueUpdate> updates = new ArrayList<>();
-    for (Path directory :
-        List.of(
-            settings.dataDirectory().resolve("store"),
-            settings.updatesDirectory().resolve(DataOwner.formatOwner(credentials)))) {
+    String ownerName = DataOwner.formatOwner(credentials);
+    List<Path> directories = new ArrayList<>(DataOwner.listUpdateArchives(settings, ownerName));
+    directories.add(settings.dataDirectory().resolve("store"));
+    directories.add(settings.updatesDirectory().resolve(ownerName));
+    for (Path directory : directories) {
       if (Files.isDirectory(directory)) {
         try (DirectoryStream<Path> files =
             Files.newDirectoryStream(directory, StoredUpdates.FILE_PREFIX + "*")) {

@@ -11,7 +11,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.guardmesh.core.crypto.Person;
 import org.guardmesh.core.crypto.Roster;
 import org.guardmesh.core.crypto.SignInKey;
@@ -31,6 +33,13 @@ public final class StaffFile {
   private static final int MIN_CODE_LENGTH = 6;
   private static final int MAX_CODE_LENGTH = 64;
   private static final int MAX_ROW_COUNT = 20_000;
+
+  private static final Pattern TOTAL_NAME =
+      Pattern.compile("(?i)(grand |sub[- ]?)?totals?([ :].*)?");
+  private static final Pattern TOTAL_LABEL =
+      Pattern.compile(
+          TOTAL_NAME
+              + "|.* total|(grand )?(sum|(head ?)?count|totale|totaal|summe|somme|(gesamt)?ergebnis|gesamt):?");
 
   /** One person of the file. {@code isGenerated} says that the file gave no code. */
   public record Row(Person person, String code, boolean isGenerated) {}
@@ -54,7 +63,7 @@ public final class StaffFile {
     Map<String, Integer> lineNumbersByCode = new HashMap<>();
     List<Row> rows = new ArrayList<>();
     for (CsvTable.Row row : table) {
-      if (row.getString("staff_id").matches("(?i)(grand |sub-?)?totals?:?|(sum|count):?")) {
+      if (isTotal(row)) {
         throw row.createError("staff_id", "the row is a total, not a person; delete it");
       }
       Person person;
@@ -74,6 +83,24 @@ public final class StaffFile {
     }
     checkLeadingZeros(file, lineNumbersById, authority.getRoster());
     return rows;
+  }
+
+  /**
+   * A spreadsheet puts the label of a total in the table's first column. Outside staff_id, a label
+   * such as Sum can also be a name or a note, so the row must then lack a person's other text.
+   */
+  private static boolean isTotal(CsvTable.Row row) {
+    String name = row.getString("name", "");
+    if (TOTAL_LABEL.matcher(row.getString("staff_id", "")).matches()
+        || TOTAL_NAME.matcher(name).matches()) {
+      return true;
+    }
+    return row.listCells().stream().anyMatch(TOTAL_LABEL.asMatchPredicate())
+        && Stream.of(name, row.getString(TalkgroupColumn.NAME, ""))
+            .allMatch(
+                text ->
+                    TOTAL_LABEL.matcher(text).matches()
+                        || text.chars().noneMatch(Character::isLetter));
   }
 
   /** Omits a word of a longer name that no device has by itself: an earlier import split it off. */

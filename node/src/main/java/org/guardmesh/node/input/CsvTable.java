@@ -57,6 +57,11 @@ public final class CsvTable {
       return lineNumber;
     }
 
+    /** Returns the text of every cell, including error values. */
+    public List<String> listCells() {
+      return cells;
+    }
+
     /** Returns the table's normalized column names, in file order. */
     public List<String> listColumns() {
       return List.copyOf(columnIndexes.keySet());
@@ -109,7 +114,13 @@ public final class CsvTable {
    * @param requiredColumns lower-case names, with underscores for spaces
    */
   public static List<Row> readRows(Path file, List<String> requiredColumns) {
-    List<String> lines = TextFiles.readText(file).lines().toList();
+    // A file that was appended to another keeps its byte order mark.
+    List<String> lines =
+        TextFiles.readText(file)
+            .replace(TextFiles.BYTE_ORDER_MARK, "")
+            .replace('\u00A0', ' ')
+            .lines()
+            .toList();
     List<String> fewestMissing = requiredColumns;
     for (int index = 0; index < Math.min(lines.size(), MAX_TITLE_LINES + 1); index++) {
       String text = String.join("\n", lines.subList(index, lines.size()));
@@ -134,21 +145,14 @@ public final class CsvTable {
     return cells.stream()
         .map(
             cell ->
-                stripSpaces(cell.replace("\"", ""))
-                    .toLowerCase(Locale.ROOT)
-                    .replaceAll("\\s+|-", "_"))
+                cell.replace("\"", "").strip().toLowerCase(Locale.ROOT).replaceAll("\\s+|-", "_"))
         .toList();
   }
 
-  private static String stripSpaces(String cell) {
-    // A file that was appended to another keeps its byte order mark.
-    return cell.replace(TextFiles.BYTE_ORDER_MARK, "").replace('\u00A0', ' ').strip();
-  }
-
   private CsvParser createParser(String text) throws IOException {
-    CsvParser parser = new CsvFactory().createParser(text);
+    // A parser reads this feature only when it is created.
+    CsvParser parser = new CsvFactory().enable(CsvParser.Feature.TRIM_SPACES).createParser(text);
     parser.setSchema(CsvSchema.emptySchema().withColumnSeparator(separator));
-    parser.enable(CsvParser.Feature.TRIM_SPACES);
     return parser;
   }
 
@@ -184,7 +188,7 @@ public final class CsvTable {
     int lineNumber = headerLineNumber;
     try (CsvParser parser = createParser(text)) {
       for (List<String> cells = readCells(parser); cells != null; cells = readCells(parser)) {
-        checkQuotes(cells, lineNumber);
+        checkQuotes(cells, header.size(), requiredColumns.size(), lineNumber);
         List<String> names = normalizeColumnNames(cells);
         if (names.stream().skip(header.size()).anyMatch(name -> !name.isEmpty())) {
           throw new InputException(
@@ -193,7 +197,7 @@ public final class CsvTable {
         if (names.containsAll(requiredColumns)) {
           checkRepeatedHeader(names, header, lineNumber);
         } else if (names.stream().anyMatch(name -> !name.isEmpty())) {
-          rows.add(new Row(lineNumber, cells.stream().map(CsvTable::stripSpaces).toList()));
+          rows.add(new Row(lineNumber, cells.stream().map(String::strip).toList()));
         }
         lineNumber += 1 + (int) String.join("", cells).chars().filter(c -> c == '\n').count();
       }
@@ -214,14 +218,23 @@ public final class CsvTable {
     }
   }
 
-  /** Two cells of only a quotation mark would enclose all cells between them. */
-  private void checkQuotes(List<String> cells, int lineNumber) {
-    String boundaries = separator + "\n";
+  /**
+   * Two cells of only a quotation mark would enclose all cells between them. The result starts and
+   * ends at a cell boundary, and has the separators of a row. A note can do so too, by starting and
+   * ending with a line break, but then it leaves its row no longer than the header.
+   */
+  private void checkQuotes(List<String> cells, int columnCount, int requiredCount, int lineNumber) {
     for (String cell : cells) {
-      if (cell.indexOf('\n') >= 0
-          && cell.indexOf(separator) >= 0
-          && boundaries.indexOf(cell.charAt(0)) >= 0
-          && boundaries.indexOf(cell.charAt(cell.length() - 1)) >= 0) {
+      String text = cell.replace(" ", "");
+      boolean startsWithSeparator = text.startsWith("" + separator);
+      boolean hasBoundaries =
+          (startsWithSeparator || text.startsWith("\n"))
+              && (text.endsWith("" + separator)
+                  || (text.endsWith("\n") && (startsWithSeparator || cells.size() > columnCount)));
+      if (hasBoundaries
+          && text.contains("\n")
+          && text.chars().filter(character -> character == separator).count()
+              >= requiredCount - 1) {
         throw new InputException(
             file,
             lineNumber,

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.guardmesh.core.crypto.Credentials;
+import org.guardmesh.node.config.NodeSettings;
 import org.guardmesh.node.loop.Log;
 
 /**
@@ -60,12 +61,36 @@ public final class DataOwner {
     }
   }
 
+  /**
+   * Returns the directories with the venue updates of the other IDs that this device has had in the
+   * venue of {@code owner}. A revocation that it stored under one ID holds under every ID.
+   */
+  public static List<Path> listUpdateArchives(NodeSettings settings, String owner) {
+    String pattern = "(store\\.)?" + getVenueId(owner) + "-[0-9.]+";
+    return Stream.of(
+            settings.dataDirectory(),
+            settings.updatesDirectory(),
+            settings.getFallbackUpdatesDirectory())
+        .distinct()
+        .flatMap(
+            parent ->
+                listNames(parent)
+                    .filter(name -> name.matches(pattern) && !name.equals(owner))
+                    .sorted()
+                    .map(parent::resolve))
+        .toList();
+  }
+
+  private static String getVenueId(String owner) {
+    return owner.substring(0, owner.indexOf('-'));
+  }
+
   /** A recording belongs to the venue, and stays valid under another device ID. */
   private static Map<String, String> getArchiveNames(String owner) {
     return Map.of(
         "store", "store." + owner,
         "footage", "footage." + owner,
-        "evidence", "evidence." + owner.substring(0, owner.indexOf('-')));
+        "evidence", "evidence." + getVenueId(owner));
   }
 
   private static void archiveData(Path dataDirectory, String previous, String owner)
@@ -119,7 +144,7 @@ public final class DataOwner {
   }
 
   /** A directory that cannot be listed must not stop the start. */
-  private static Stream<String> listNames(Path directory) {
+  static Stream<String> listNames(Path directory) {
     return Stream.ofNullable(directory.toFile().list()).flatMap(Stream::of);
   }
 }

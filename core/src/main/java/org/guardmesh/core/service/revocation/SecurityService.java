@@ -59,9 +59,16 @@ public final class SecurityService {
   private int beaconCount;
   private long advertiseUntilUs;
 
-  /** Applies the updates in any of {@code storages} to {@code keyring}, and joins the exchange. */
+  /**
+   * Applies the updates in any of {@code storages} and the read-only {@code archives} to {@code
+   * keyring}, and joins the exchange.
+   */
   public SecurityService(
-      NodeContext context, LinkLayer link, Keyring keyring, List<Storage> storages) {
+      NodeContext context,
+      LinkLayer link,
+      Keyring keyring,
+      List<Storage> storages,
+      List<? extends Storage> archives) {
     this.context = context;
     this.link = link;
     this.keyring = keyring;
@@ -73,8 +80,10 @@ public final class SecurityService {
     this.retirementTimer = context.createTimer(keyring::retireOldKeys);
     this.advertiseUntilUs = context.getNowUs() + ADVERTISE_US;
     storages.forEach(storage -> copies.add(new UpdateFiles(context, storage, keyring)));
-    copies.forEach(UpdateFiles::restore);
-    copies.forEach(UpdateFiles::write);
+    List<UpdateFiles> sources = new ArrayList<>(copies);
+    archives.forEach(archive -> sources.add(new UpdateFiles(context, archive, keyring)));
+    sources.forEach(UpdateFiles::restore);
+    copies.forEach(UpdateFiles::start);
     this.bootCheck = new BootKeyCheck(context, link, keyring, recovery::requestUpdates);
     bootCheck.start();
     recovery.onRosterChanged();

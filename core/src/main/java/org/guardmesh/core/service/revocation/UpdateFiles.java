@@ -41,6 +41,7 @@ final class UpdateFiles {
   /** The version that each file reaches, or 0 if it has no valid update. */
   private final Map<String, Integer> endVersionsByName = new TreeMap<>();
 
+  private Roster restoredRoster;
   private int storedVersion;
   private int storedEpoch;
   private int pendingWriteCount;
@@ -52,12 +53,12 @@ final class UpdateFiles {
     this.keyring = keyring;
     this.counters = context.getCounters(SecurityCounter.class);
     this.timer = context.createTimer(this::write);
-    context.addShutdownTask(this::write);
     try {
       this.namesAtBoot = storage.listFiles();
     } catch (IOException failure) {
       throw new UncheckedIOException("cannot list the data directory", failure);
     }
+    this.restoredRoster = keyring.getRoster();
     this.storedVersion = keyring.getRoster().getVersion();
     this.storedEpoch = keyring.getRoster().getEpoch();
     this.epochMarkers = new EpochMarkers(storage, "venue-v1-", namesAtBoot, this::countFailure);
@@ -95,7 +96,14 @@ final class UpdateFiles {
     keyring
         .getDirectory()
         .requireVersions(membershipMarkers.getMinimumValue(), policyMarkers.getMinimumValue());
-    deleteObsoleteFiles(keyring.getRoster());
+    restoredRoster = keyring.getRoster();
+  }
+
+  /** Brings the storage up to the restored roster. Nothing is written or deleted before this. */
+  void start() {
+    context.addShutdownTask(this::write);
+    deleteObsoleteFiles(restoredRoster);
+    write();
   }
 
   /** Stores the keyring's new updates shortly. */
