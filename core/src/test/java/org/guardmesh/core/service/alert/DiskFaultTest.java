@@ -249,6 +249,29 @@ final class DiskFaultTest {
   }
 
   @Test
+  void keepsARecoveredSegmentUntilItsImportsAreSynced() throws Exception {
+    screen.getDevice().crash();
+    guard.send("1");
+    network.runForMs(100);
+    guard.restart();
+    guard.send("2");
+    network.runForMs(100);
+    guard.getDisk().setUnreadable(name -> name.startsWith("alerts-v1-00000001"));
+    guard.restart();
+    network.runForMs(100);
+    guard.getDisk().setUnreadable(name -> false);
+    guard.getDisk().setStalled(true);
+    network.runForMs(2000);
+    guard.getDisk().setFull(true);
+    guard.getDisk().setStalled(false);
+    network.runForMs(2000);
+    guard.getDisk().setFull(false);
+    guard.restart();
+    network.runForMs(2000);
+    assertThat(guard.listStoredTexts()).containsExactly("1", "2");
+  }
+
+  @Test
   void givesNoReceiptForABatchThatStartupCouldNotSync() {
     LogBuilder log = new LogBuilder(network);
     String id = log.addRecord(1, Draft.ofText("in the page cache", false));

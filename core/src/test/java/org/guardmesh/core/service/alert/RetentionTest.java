@@ -17,6 +17,8 @@ import org.guardmesh.core.testing.TestNetwork.Link;
 import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Expiry and compaction over several days. Processes are paused between events, for speed. */
 final class RetentionTest {
@@ -179,6 +181,64 @@ final class RetentionTest {
     network.runForMs(2000);
     reader.restart();
     assertThat(reader.listStoredTexts()).containsExactly("on disk", "in memory");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsConfirmationsAndWatermarksAcrossRestartsOnAFullDisk(boolean hasReserve)
+      throws Exception {
+    AlertClient guard = clients.get(1);
+    if (hasReserve) {
+      guard.getDisk().allocateReserve();
+    }
+    screen.getNode().getAlerts().setRetentionS(3 * 3600);
+    screen.send("expired");
+    passHours(2);
+    String orderId = screen.send(Kind.ORDER, "all");
+    screen.send("unexpired");
+    network.runForMs(3000);
+    guard.restart();
+    passHours(2);
+    clients.forEach(
+        client -> network.connect(Medium.RADIO, guard.getDevice(), client.getDevice(), null));
+    guard.send(Kind.ACKNOWLEDGE, orderId);
+    network.runForMs(2000);
+    guard.getDisk().setFull(true);
+    for (int index = 0; index < 2; index++) {
+      guard.send("unsynced");
+      network.runForMs(2000);
+      guard.restart();
+      assertThat(guard.listStoredTexts()).doesNotContain("expired");
+    }
+    assertThat(guard.getDevice().getFiles().containsKey("alerts-v1-00000002.log"))
+        .isEqualTo(!hasReserve);
+    guard.getDisk().setFull(false);
+    network.connect(guard.getDevice(), screen.getDevice());
+    network.runForMs(20_000);
+    assertThat(screen.readEntries()).anyMatch(entry -> entry.content().kind() == Kind.CONFIRMED);
+  }
+
+  @Test
+  void keepsTheCursorIfOnlyTheReserveHasTheWatermarkOfADeletedSegment() throws Exception {
+    AlertClient reader = clients.get(1);
+    reader.getDisk().allocateReserve();
+    screen.getNode().getAlerts().setRetentionS(3 * 3600);
+    screen.send("expired");
+    passHours(2);
+    reader.restart();
+    screen.send("on disk");
+    network.runForMs(3000);
+    reader.readEntries();
+    reader.getDisk().setFull(true);
+    screen.send("in the reserve");
+    passHours(2);
+    assertThat(reader.getDevice().getFiles()).doesNotContainKey("alerts-v1-00000001.log");
+    for (int index = 0; index < 2; index++) {
+      reader.readEntries();
+      reader.restart();
+      network.runForMs(3000);
+    }
+    assertThat(reader.readTexts()).containsExactly("expired", "on disk", "in the reserve");
   }
 
   @Test

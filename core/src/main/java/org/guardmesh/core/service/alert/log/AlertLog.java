@@ -100,6 +100,8 @@ public final class AlertLog implements LogWriter.Listener {
   public void load() {
     LogScan scan = directory.scanFiles(context.getRandom());
     List<LogFrame.Entry> unsyncedFrames = removeUnsyncedTail(scan);
+    List<LogFrame> reserveFrames = reserve.loadFrames(storage);
+    reserveFrames.forEach(frame -> restoreReserveState(frame, scan));
     unsyncedMarker.restore(scan.hasUnsyncedAlertMarker);
     for (LogFrame frame : scan.otherFrames) {
       if (frame instanceof Checkpoint checkpoint) {
@@ -114,11 +116,21 @@ public final class AlertLog implements LogWriter.Listener {
         chains.expire(record);
       }
     }
+    List<LogFrame.Entry> reserveEntries = new ArrayList<>();
+    for (LogFrame frame : reserveFrames) {
+      if (frame instanceof LogFrame.Entry entry) {
+        reserveEntries.add(entry);
+        if (entry.record().isExpiry()) {
+          restoreReserveWatermark(entry, scan);
+        }
+      }
+    }
     scan.entriesByIndex.values().forEach(entry -> restoreEntry(entry, scan));
     syncedIndex = lastIndex;
     recovery.startRecovery(scan);
-    unsyncedFrames.addAll(reserve.loadFrames(storage));
     restoreUnsyncedFrames(unsyncedFrames);
+    recovery.setImportedIndex(lastIndex);
+    restoreUnsyncedFrames(reserveEntries);
     reserve.setOfferedIndex(lastIndex);
     readableIndex = lastIndex;
     scan.otherFrames.forEach(this::notifyRestored);
@@ -323,6 +335,9 @@ public final class AlertLog implements LogWriter.Listener {
 
   @Override
   public void onMirrored() {
+    if (writer.isIdle()) {
+      reserve.onLogSynced();
+    }
     advanceReadableIndex(syncedIndex);
   }
 
@@ -334,7 +349,7 @@ public final class AlertLog implements LogWriter.Listener {
   @Override
   public void onWriteFailed() {
     writeReserve();
-    compactor.deleteExpiredSegments();
+    compactor.deleteExpiredSegments(reserve);
     observers.forEach(Observer::onWriteFailed);
     showUnsyncedEntries();
   }
@@ -371,6 +386,10 @@ public final class AlertLog implements LogWriter.Listener {
     }
   }
 
+  List<LogEntry> listUnsyncedEntries() {
+    return listEntriesAfter(syncedIndex);
+  }
+
   List<LogEntry> listSyncedEntries() {
     return entries.subList(0, findListIndexAfter(syncedIndex));
   }
@@ -389,6 +408,26 @@ public final class AlertLog implements LogWriter.Listener {
     }
     lastIndex = Math.max(lastIndex, index);
     runClockAtBootS = Math.max(runClockAtBootS, runClockS);
+  }
+
+  /** Queues a frame other than an entry, if the segment that had it is deleted. */
+  private void restoreReserveState(LogFrame frame, LogScan scan) {
+    if (!(frame instanceof LogFrame.Entry) && scan.otherFrames.add(frame)) {
+      writer.append(frame);
+    }
+  }
+
+  /** Applies {@code frame}, and queues it under its index if its segment is deleted. */
+  private void restoreReserveWatermark(LogFrame.Entry frame, LogScan scan) {
+    chains.expire(frame.record());
+    if (frame.index() <= lastIndex && !scan.entriesByIndex.containsKey(frame.index())) {
+      LogEntry entry = new LogEntry(frame, frame.record().getId().chain());
+      entry.cachedFrame = frame;
+      entry.file = SegmentFile.DELETED;
+      entry.hasSecondCopy = true;
+      scan.entriesByIndex.put(entry.index, entry);
+      writer.append(frame);
+    }
   }
 
   /** Skips an entry that has expired, or whose predecessor is corrupt in both copies. */
@@ -439,6 +478,10 @@ public final class AlertLog implements LogWriter.Listener {
       if (chains.contains(record.getId())) {
         LogEntry entry = chains.findEntry(record.getId());
         isContiguous &= entry == null || entry.index == stored.index();
+        if (isContiguous && stored.index() == lastIndex + 1) {
+          // A watermark later in the reserve has expired the entry.
+          cursors.onReadable(stored.writerId(), ++lastIndex);
+        }
       } else if (chains.findMissingPredecessor(record) != null) {
         recovery.addOrphan(record);
         reserve.retainFrames();

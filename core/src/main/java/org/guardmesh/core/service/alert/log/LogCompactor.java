@@ -55,10 +55,15 @@ final class LogCompactor {
 
   /**
    * After a failed write, deletes the segments whose alerts have all expired, since a full disk has
-   * no space for a compaction. The next write starts with their other frames.
+   * no space for a compaction. Their other frames go to {@code reserve} first, and then to the next
+   * write.
    */
-  void deleteExpiredSegments() {
-    if (!hasNewObsoleteEntries || isCopying || !log.getWriter().isAwaitingRetry()) {
+  void deleteExpiredSegments(ReserveWriter reserve) {
+    if (!hasNewObsoleteEntries
+        || isCopying
+        || !log.getWriter().isAwaitingRetry()
+        || reserve.isWriting()
+        || log.getRecovery().isImporting()) {
       return;
     }
     hasNewObsoleteEntries = false;
@@ -70,19 +75,46 @@ final class LogCompactor {
         watermarks.add(entry);
       }
       if (!entry.isExpiry || entry.cachedFrame == null) {
-        liveSegments.add(Objects.requireNonNull(entry.file).segment());
+        liveSegments.add(getSegment(entry));
       }
     }
+    watermarks.removeIf(entry -> liveSegments.contains(getSegment(entry)));
     List<LogFrame> frames = log.listStateFrames();
-    for (LogEntry entry : watermarks) {
-      if (!liveSegments.contains(Objects.requireNonNull(entry.file).segment())) {
-        frames.add(Objects.requireNonNull(entry.cachedFrame));
-      }
+    // The import is complete, and a later boot may reuse the numbers of deleted segments.
+    frames.removeIf(frame -> frame instanceof LogFrame.Exclusion);
+    watermarks.forEach(entry -> frames.add(Objects.requireNonNull(entry.cachedFrame)));
+    List<SegmentFile> files = directory.listFiles();
+    files.removeIf(file -> liveSegments.contains(file.segment()));
+    List<LogFrame> queuedFrames = new ArrayList<>(frames);
+    queuedFrames.addAll(log.getRecovery().getExclusions());
+    log.getWriter()
+        .rewriteQueue(queuedFrames, entry -> log.getChains().findEntry(entry.getId()) == null);
+    reserve.writeState(
+        frames,
+        isSuccess -> {
+          if (isSuccess) {
+            files.forEach(directory::delete);
+          } else if (frames.stream().noneMatch(frame -> frame instanceof LogFrame.Confirmation)) {
+            deleteFilesWithout(watermarks, files);
+          }
+        });
+  }
+
+  /** Deletes those of {@code files} that cannot have one of {@code watermarks}. */
+  private void deleteFilesWithout(List<LogEntry> watermarks, List<SegmentFile> files) {
+    Set<Integer> keptSegments =
+        watermarks.stream().map(LogCompactor::getSegment).collect(Collectors.toSet());
+    Set<Integer> segments = files.stream().map(SegmentFile::segment).collect(Collectors.toSet());
+    // A watermark whose first segment is deleted can be in any other.
+    if (segments.containsAll(keptSegments)) {
+      files.stream()
+          .filter(file -> !keptSegments.contains(file.segment()))
+          .forEach(directory::delete);
     }
-    log.getWriter().rewriteQueue(frames, entry -> log.getChains().findEntry(entry.getId()) == null);
-    directory.listFiles().stream()
-        .filter(file -> !liveSegments.contains(file.segment()))
-        .forEach(directory::delete);
+  }
+
+  private static int getSegment(LogEntry entry) {
+    return Objects.requireNonNull(entry.file).segment();
   }
 
   /**

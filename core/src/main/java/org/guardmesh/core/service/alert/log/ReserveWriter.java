@@ -2,6 +2,7 @@ package org.guardmesh.core.service.alert.log;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.guardmesh.core.platform.NodeContext;
@@ -30,11 +31,16 @@ final class ReserveWriter {
   private final Timer timeoutTimer;
   private Storage.@Nullable Reserve reserve;
   private int length;
+
+  /** The frames after {@link #length}. Each write repeats those of failed writes before it. */
+  private WireWriter unsyncedBytes = new WireWriter();
+
   private int retainedLength;
   private long offeredIndex;
   private long awaitedIndex = NO_INDEX;
   private boolean isWriting;
   private boolean lacksOwnRecords;
+  private boolean hasUnsyncedState;
 
   ReserveWriter(NodeContext context, Runnable progressListener) {
     this.context = context;
@@ -42,23 +48,20 @@ final class ReserveWriter {
     this.timeoutTimer = context.createTimer(() -> endWait(false));
   }
 
-  /** Returns the stored entries. An unreadable reserve is left as it is, for a later boot. */
-  List<LogFrame.Entry> loadFrames(Storage storage) {
-    List<LogFrame.Entry> frames = new ArrayList<>();
+  /** Returns the stored frames. An unreadable reserve is left as it is, for a later boot. */
+  List<LogFrame> loadFrames(Storage storage) {
+    List<LogFrame> frames = new ArrayList<>();
     reserve = storage.openReserve();
     try {
       length =
           LogFrame.decodeAll(
               reserve == null ? new byte[0] : reserve.readContents(),
-              (frame, offset) -> {
-                if (frame instanceof LogFrame.Entry entry) {
-                  frames.add(entry);
-                }
-              });
+              (frame, offset) -> frames.add(frame));
     } catch (IOException unreadable) {
       reserve = null;
       context.getCounters(AlertCounter.class).increment(AlertCounter.ALERT_DAMAGED_FILES);
     }
+    hasUnsyncedState = frames.stream().anyMatch(frame -> !(frame instanceof LogFrame.Entry));
     return frames;
   }
 
@@ -90,39 +93,72 @@ final class ReserveWriter {
     if (reserve == null || isWriting || entries.isEmpty()) {
       return;
     }
-    if (syncedIndex >= offeredIndex) {
+    if (syncedIndex >= offeredIndex && !hasUnsyncedState) {
       length = retainedLength;
+      unsyncedBytes = new WireWriter();
       lacksOwnRecords = false;
     }
-    WireWriter batch = new WireWriter();
+    int previousSize = unsyncedBytes.getSize();
     for (LogEntry entry : entries) {
-      WireWriter frame = new WireWriter();
-      Objects.requireNonNull(entry.cachedFrame).encode(frame);
       boolean isOwn = entry.getId().getSender() == context.getDeviceId();
-      int endOffset = length + batch.getSize() + frame.getSize() + TERMINATOR_BYTES;
-      if (endOffset <= (isOwn ? Storage.Reserve.CAPACITY_BYTES : SHARED_BYTES)) {
-        batch.writeBytes(frame.toByteArray());
-      } else {
+      if (!tryAddFrames(List.of(Objects.requireNonNull(entry.cachedFrame)), isOwn)) {
         lacksOwnRecords |= isOwn;
       }
       offeredIndex = entry.index;
     }
-    int byteCount = batch.getSize();
-    if (byteCount > 0) {
-      batch.writeBytes(new byte[TERMINATOR_BYTES]);
-      isWriting = true;
-      awaitedIndex = entries.get(0).index;
-      timeoutTimer.scheduleAt(context.getNowUs() + TIMEOUT_US);
-      reserve.writeRange(
-          length,
-          batch.toByteArray(),
-          failure -> {
-            timeoutTimer.cancel();
-            isWriting = false;
-            length += failure == null ? byteCount : 0;
-            endWait(failure == null);
-          });
+    if (unsyncedBytes.getSize() > previousSize) {
+      writeUnsyncedBytes(entries.get(0).index, isSuccess -> {});
     }
+  }
+
+  boolean isWriting() {
+    return isWriting;
+  }
+
+  /** Writes all {@code frames} or none, and keeps them until {@link #onLogSynced}. */
+  void writeState(List<LogFrame> frames, SegmentDirectory.WriteCompletion completion) {
+    if (reserve != null && tryAddFrames(frames, false)) {
+      hasUnsyncedState = true;
+      writeUnsyncedBytes(offeredIndex + 1, completion);
+    } else {
+      completion.onComplete(false);
+    }
+  }
+
+  /** Notes that the segments have every frame that was queued. */
+  void onLogSynced() {
+    hasUnsyncedState = false;
+  }
+
+  private boolean tryAddFrames(List<LogFrame> frames, boolean isOwn) {
+    WireWriter encoded = new WireWriter();
+    frames.forEach(frame -> frame.encode(encoded));
+    int endOffset = length + unsyncedBytes.getSize() + encoded.getSize() + TERMINATOR_BYTES;
+    boolean hasSpace = endOffset <= (isOwn ? Storage.Reserve.CAPACITY_BYTES : SHARED_BYTES);
+    if (hasSpace) {
+      unsyncedBytes.writeBytes(encoded.toByteArray());
+    }
+    return hasSpace;
+  }
+
+  private void writeUnsyncedBytes(long firstIndex, SegmentDirectory.WriteCompletion completion) {
+    isWriting = true;
+    awaitedIndex = firstIndex;
+    timeoutTimer.scheduleAt(context.getNowUs() + TIMEOUT_US);
+    Objects.requireNonNull(reserve)
+        .writeRange(
+            length,
+            Arrays.copyOf(unsyncedBytes.toByteArray(), unsyncedBytes.getSize() + TERMINATOR_BYTES),
+            failure -> {
+              timeoutTimer.cancel();
+              isWriting = false;
+              if (failure == null) {
+                length += unsyncedBytes.getSize();
+                unsyncedBytes = new WireWriter();
+              }
+              completion.onComplete(failure == null);
+              endWait(failure == null);
+            });
   }
 
   private void endWait(boolean isWritten) {

@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One of the two files of a log segment. Both hold the same frames at the same offsets. */
 record SegmentFile(int segment, boolean isMirror) {
+  /** Stands for a file that a previous boot deleted. Segments are numbered from 1. */
+  static final SegmentFile DELETED = new SegmentFile(0, false);
+
   private static final String PREFIX = "alerts-v";
   private static final Pattern NAME = Pattern.compile(PREFIX + "1-([0-9]{8})\\.(log|mirror)");
 

@@ -55,6 +55,7 @@ public final class SegmentRecovery {
   private final Set<LogFrame> exclusions = new LinkedHashSet<>();
   private final List<AlertRecord> orphans = new ArrayList<>();
   private @Nullable Importer importer;
+  private long importedIndex;
 
   SegmentRecovery(NodeContext context, Storage storage, SegmentDirectory directory, AlertLog log) {
     this.context = context;
@@ -97,6 +98,18 @@ public final class SegmentRecovery {
     timer.scheduleAt(context.getNowUs());
   }
 
+  /** Notes that entries through {@code index} may come from files that no entry refers to. */
+  void setImportedIndex(long index) {
+    importedIndex = index;
+  }
+
+  /** Returns whether such a file may have the only copy on disk of an unexpired record. */
+  boolean isImporting() {
+    List<LogEntry> unsyncedEntries = log.listUnsyncedEntries();
+    return !tasks.isEmpty()
+        || (!unsyncedEntries.isEmpty() && unsyncedEntries.get(0).index <= importedIndex);
+  }
+
   /** Returns the frames that a compaction must keep. */
   Set<LogFrame> getExclusions() {
     return exclusions;
@@ -131,6 +144,7 @@ public final class SegmentRecovery {
       task.offset = task.startOffset;
     } else if (byteCount == 0) {
       tasks.remove(task);
+      importedIndex = log.getLastIndex();
       if (!task.hasMissingRecords) {
         directory.addRecoveredFile(task.file);
       }
