@@ -28,7 +28,7 @@ final class Fleet {
           "state",
           "problems");
 
-  /** A device reports its health twice in a row each minute, with a jitter of 10%. */
+  /** A report follows health by at most 33 s, and counts as contact for 30 s. */
   private static final long MAX_HEALTH_AGE_MS = 66_000;
 
   private static final String NOT_READY = "not_ready";

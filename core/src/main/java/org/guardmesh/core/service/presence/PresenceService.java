@@ -27,9 +27,10 @@ public final class PresenceService {
 
   /**
    * Health goes in two consecutive reports of this many, so that one may be lost, and in the next
-   * report after a change of state.
+   * report after a change of state. Any report then follows health by at most 33 s, so a device
+   * that is in contact has health under 63 s old.
    */
-  private static final int HEALTH_PERIOD = 10;
+  private static final int HEALTH_PERIOD = 7;
 
   /** The state of this device that only its driver knows. */
   public interface StatusSource {

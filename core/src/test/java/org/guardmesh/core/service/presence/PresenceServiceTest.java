@@ -185,6 +185,9 @@ class PresenceServiceTest {
     assertThat(before.health()).isEqualTo(status.getHealth());
     assertThat(before.healthAgeMs()).isBetween(23_000L, 30_500L);
 
+    // The change restarts the period, so that no health is due in the 15 s after the restart.
+    status.details = new DeviceHealth.Details(3, 40, false);
+    network.runForMs(15_000);
     wiredScreen.crash();
     wall = wiredScreen.bootNode().getPresence();
     network.runForMs(15_000);
@@ -195,6 +198,38 @@ class PresenceServiceTest {
 
     network.runForMs(40_000);
     assertThat(wall.getContacts().get(GUARD_COUNT - 1).healthAgeMs()).isLessThan(40_000L);
+  }
+
+  /** The fleet command fails a device whose health is over 66 s old. */
+  @Test
+  void shouldKeepTheHealthOfADeviceInContactRecentDespiteShortOutages() {
+    bootChain(TestNetwork.Link.CLEAN);
+    farthestGuard.setStatusSource(
+        new PresenceService.StatusSource() {
+          @Override
+          public boolean isPageOpen() {
+            return true;
+          }
+
+          @Override
+          public DeviceHealth getHealth() {
+            return new DeviceHealth(57, "0.5.0", DeviceHealth.Disk.OK, null);
+          }
+        });
+    network.runForMs(15_000);
+
+    for (int second = 0; second < 600; second++) {
+      network.connect(
+          Medium.RADIO,
+          guards.get(8),
+          guards.get(9),
+          second % 37 < 15 ? null : TestNetwork.Link.CLEAN);
+      network.runForMs(1000);
+
+      PresenceService.Contact contact = wall.getContacts().get(GUARD_COUNT - 1);
+      assertThat(contact.isInContact()).isTrue();
+      assertThat(contact.healthAgeMs()).isLessThanOrEqualTo(66_000L);
+    }
   }
 
   @Test
