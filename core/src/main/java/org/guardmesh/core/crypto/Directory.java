@@ -106,6 +106,30 @@ public final class Directory {
         : getIdentity(deviceId);
   }
 
+  /**
+   * Returns the person {@code staffId}, who holds or held {@code deviceId}, or an identity without
+   * a person if {@code staffId} is empty.
+   *
+   * @throws RefusedException with the reason {@code invalid} if the staff list lacks {@code
+   *     staffId}
+   */
+  public Identity resolveIdentity(int deviceId, String staffId) throws RefusedException {
+    Identity present = getIdentity(deviceId);
+    if (present.staffId().equals(staffId)) {
+      return present;
+    }
+    if (staffId.isEmpty()) {
+      return new Identity("", "", "");
+    }
+    VenueChange.StaffEntry entry = roster.getStaff().findById(staffId);
+    if (entry == null) {
+      throw new RefusedException("invalid", "staff ID '" + staffId + "' is not on the staff list");
+    }
+    Person person = entry.person();
+    return new Identity(
+        person.name(), roster.selectZone(getRosterTalkgroups(deviceId, person)), staffId);
+  }
+
   /** Returns the talkgroups that {@code deviceId} is a member of. */
   public List<String> getTalkgroups(int deviceId) {
     return getTalkgroups(deviceId, findHolder(deviceId));

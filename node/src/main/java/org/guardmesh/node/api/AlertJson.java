@@ -21,6 +21,7 @@ final class AlertJson {
           "position",
           "request_id",
           "author_staff_id",
+          "staff_ids",
           "age_ms",
           "expires_at_ms");
   private static final List<String> POSITION_FIELDS =

@@ -74,7 +74,11 @@ final class Operations {
         List.of("talkgroups"),
         toHandler(
             request -> sessions.getTalkgroups().setDefaults(request.getStrings("talkgroups"))));
-    add("publish_venue_update", "POST /venue-updates", List.of("update"), this::publishUpdate);
+    add(
+        "publish_venue_update",
+        "POST /venue-updates",
+        List.of("update", "sync"),
+        this::publishUpdate);
     add("ping", "POST /ping", List.of("target", "timeout_ms"), this::sendPing);
     add(
         "start_call",
@@ -154,7 +158,10 @@ final class Operations {
     return describeAlertStatus(
         mesh.getAlerts()
             .submitAlert(
-                draft, AlertJson.readAgeMs(request), request.getString("author_staff_id", "")));
+                draft,
+                AlertJson.readAgeMs(request),
+                request.getString("author_staff_id", ""),
+                request.has("staff_ids") ? request.getStrings("staff_ids") : List.of()));
   }
 
   private Map<String, ?> readAlerts(Request request) throws ApiException {
@@ -228,8 +235,13 @@ final class Operations {
 
   private void publishUpdate(Request request, Consumer<Map<String, ?>> reply)
       throws ApiException, RefusedException {
+    boolean needsSync = request.getBoolean("sync", true);
     mesh.getSecurity().submitUpdate(request.getBase64("update"));
     int version = mesh.getKeyring().getRoster().getVersion();
+    if (!needsSync) {
+      reply.accept(Json.createObject("roster_version", version, "durable", false));
+      return;
+    }
     mesh.getSecurity()
         .syncUpdates(
             failure ->

@@ -59,17 +59,22 @@ public final class UpdatePublisher {
   public void publishUpdates() throws IOException {
     // A key change overtakes the updates before it in the mesh, so it need not wait for them.
     boolean isPaced = getStatusNumber("key_epoch") == roster.getEpoch();
-    boolean isDurable = false;
+    // A node of release 0.5.0 or earlier has no roster_digest, sync or durable, and replies at
+    // once.
+    boolean supportsSync = status.containsKey("roster_digest");
+    boolean isDurable = true;
     int sentCount = 0;
     // The node's last update is repeated, so that there is a reply even if it lacks none.
     for (VenueUpdate update : roster.getUpdatesFrom(getStatusNumber("roster_version") - 1)) {
       if (isPaced && sentCount++ > BURST_UPDATE_COUNT) {
         LockSupport.parkNanos(UPDATE_INTERVAL_NS);
       }
+      // A slow disk sets the rate of a long list. A stalled one must not delay the other updates.
+      boolean needsSync = update.getIndex() + 1 == roster.getVersion() || (isPaced && isDurable);
       String encoded = Base64.getEncoder().encodeToString(update.toByteArray());
-      isDurable =
-          Objects.equals(
-              client.post("/venue-updates", Map.of("update", encoded)).get("durable"), true);
+      Map<String, ?> request =
+          supportsSync ? Map.of("update", encoded, "sync", needsSync) : Map.of("update", encoded);
+      isDurable = !Objects.equals(client.post("/venue-updates", request).get("durable"), false);
     }
     if (!isDurable) {
       throw new IOException(

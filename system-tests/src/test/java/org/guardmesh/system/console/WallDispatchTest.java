@@ -11,7 +11,6 @@ import static org.guardmesh.system.console.ZoneVenue.JOSE;
 import java.util.List;
 import java.util.Map;
 import org.guardmesh.node.testing.Waits;
-import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.Test;
 
 /** Whom the wall sends or moves, and which location it names. */
@@ -78,7 +77,7 @@ class WallDispatchTest extends StaffVenueTestBase {
 
     wall.waitForText("#orders", "Go to gate 4");
     var staffIds = venue.call(CONTROL, "read_alerts").findValuesAsText("staff_id");
-    KnownIssues.expectFailure("connect-4", () -> assertThat(staffIds).contains("Priya"));
+    assertThat(staffIds).containsExactly("Priya");
   }
 
   @Test

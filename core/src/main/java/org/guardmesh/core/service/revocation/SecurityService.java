@@ -1,5 +1,6 @@
 package org.guardmesh.core.service.revocation;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -21,6 +22,7 @@ import org.guardmesh.core.platform.TokenBucket;
 import org.guardmesh.core.wire.MalformedException;
 import org.guardmesh.core.wire.Message;
 import org.guardmesh.core.wire.WireReader;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Spreads the venue authority's updates from neighbor to neighbor, and applies them to the keyring.
@@ -37,6 +39,9 @@ public final class SecurityService {
 
   /** The version is in every beacon for this long after a difference, and in few otherwise. */
   private static final long ADVERTISE_US = 3_000_000;
+
+  /** Shorter than the 15 s that the command-line tools wait for a reply. */
+  private static final long SYNC_TIMEOUT_US = 10_000_000;
 
   private static final int IDLE_BEACON_PERIOD = 8;
   static final int UPDATES_PER_REPLY = 8;
@@ -125,22 +130,43 @@ public final class SecurityService {
     }
   }
 
-  /** Writes the updates now, and passes null to {@code completion} if a copy is durable. */
+  /**
+   * Writes the updates now, and passes null to {@code completion} once a copy is durable. It fails
+   * if every copy does, or after {@link #SYNC_TIMEOUT_US}.
+   */
   public void syncUpdates(Storage.Completion completion) {
-    syncCopy(0, completion);
+    Sync sync = new Sync(completion);
+    copies.forEach(copy -> copy.sync(sync));
   }
 
-  private void syncCopy(int copyIndex, Storage.Completion completion) {
-    copies
-        .get(copyIndex)
-        .sync(
-            failure -> {
-              if (failure == null || copyIndex + 1 == copies.size()) {
-                completion.onComplete(failure);
-              } else {
-                syncCopy(copyIndex + 1, completion);
-              }
-            });
+  /** Waits for all copies concurrently, so that a stalled disk cannot delay a working one. */
+  private final class Sync implements Storage.Completion {
+    private final Storage.Completion completion;
+    private final Timer timeoutTimer =
+        context.createTimer(
+            () -> finish(new IOException("the sync of the venue updates timed out")));
+    private int pendingCopyCount = copies.size();
+    private boolean isFinished;
+
+    Sync(Storage.Completion completion) {
+      this.completion = completion;
+      timeoutTimer.scheduleAt(context.getNowUs() + SYNC_TIMEOUT_US);
+    }
+
+    @Override
+    public void onComplete(@Nullable IOException failure) {
+      if (failure == null || --pendingCopyCount == 0) {
+        finish(failure);
+      }
+    }
+
+    private void finish(@Nullable IOException failure) {
+      if (!isFinished) {
+        isFinished = true;
+        timeoutTimer.cancel();
+        completion.onComplete(failure);
+      }
+    }
   }
 
   /** An update before the last checkpoint cannot be compared any more. */

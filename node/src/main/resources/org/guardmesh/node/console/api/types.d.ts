@@ -64,9 +64,11 @@ export interface Draft {
   position?: ReportedPosition;
   /** Replaces the time that the draft has waited in the outbox. */
   age_ms?: number;
+  /** Who held each device in an order's subject when it was written. */
+  staff_ids?: string[];
 }
 
-export interface Entry extends Required<Omit<Draft, "kind" | "position" | "age_ms">> {
+export interface Entry extends Required<Omit<Draft, "kind" | "position" | "age_ms" | "staff_ids">> {
   kind: Draft["kind"] | "confirmed";
   id: string;
   request_id: number;

@@ -1,3 +1,4 @@
+import { parseDeviceList } from "../api/roster.js";
 import { fillSlots } from "./dom.js";
 import { describeAudience, formatCount, formatTitle } from "./labels.js";
 import { ListView } from "./list-view.js";
@@ -70,8 +71,13 @@ function isResponse({ draft }) {
  * @param {Submission} submission
  */
 function describeDraft(roster, { draft }) {
-  if (draft.kind === "order")
-    return `Order to ${describeAudience(roster, { subject: String(draft.subject) })}: ${draft.text}`;
+  if (draft.kind === "order") {
+    const subject = String(draft.subject);
+    const guards = parseDeviceList(subject)
+      ?.map((id, index) => ({ id, staff_id: draft.staff_ids?.[index] ?? "", name: "", zone: "" }))
+      .filter(({ staff_id }) => staff_id);
+    return `Order to ${describeAudience(roster, { subject, guards })}: ${draft.text}`;
+  }
   const title = draft.kind === "alert" ? formatTitle(draft) : KIND_LABELS[draft.kind];
   return draft.text ? `${title}: ${draft.text}` : title;
 }

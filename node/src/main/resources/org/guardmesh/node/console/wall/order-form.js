@@ -1,4 +1,4 @@
-import { EVERYONE, formatDeviceList } from "../api/roster.js";
+import { EVERYONE, formatDeviceList, parseDeviceList } from "../api/roster.js";
 import { getElement, setOptions, setText } from "../ui/dom.js";
 import { bindHold } from "../ui/hold-button.js";
 import { describeAudience, formatCount } from "../ui/labels.js";
@@ -79,7 +79,10 @@ export class OrderForm {
     if (subject === NO_SUBJECT) return this.#subject.focus();
     const position =
       subject === this.#deviceChoice?.subject ? this.#deviceChoice.position : undefined;
-    this.#session.outbox.submit({ kind: "order", emergency: true, subject, text, position });
+    const { roster, outbox } = this.#session;
+    // A device can change its holder before the node accepts the order.
+    const staff_ids = parseDeviceList(subject)?.map((id) => roster.findDevice(id)?.staff_id ?? "");
+    outbox.submit({ kind: "order", emergency: true, subject, staff_ids, text, position });
     this.#text.value = "";
     this.#subject.value = NO_SUBJECT;
     this.#deviceChoice = undefined;

@@ -146,11 +146,15 @@ public final class AlertService implements AlertApi {
 
   @Override
   public String submitAlert(Draft submitted, long ageMs) throws RefusedException {
-    return submitAlert(submitted, ageMs, "");
+    return submitAlert(submitted, ageMs, "", List.of());
   }
 
-  /** Accepts a draft that {@code authorStaffId} wrote: see {@link Directory#getAuthor}. */
-  public String submitAlert(Draft submitted, long ageMs, String authorStaffId)
+  /**
+   * Accepts a draft that {@code authorStaffId} wrote: see {@link Directory#getAuthor}. For {@code
+   * staffIds}, see {@link OrderSubject#findHolders}.
+   */
+  public String submitAlert(
+      Draft submitted, long ageMs, String authorStaffId, List<String> staffIds)
       throws RefusedException {
     String firstId = findSubmission(submitted);
     if (firstId != null) {
@@ -163,7 +167,7 @@ public final class AlertService implements AlertApi {
     if (isConfirmation(draft)) {
       return confirmations.confirm(draft.subject());
     }
-    Map<Integer, Identity> holders = OrderSubject.findHolders(draft, directory);
+    Map<Integer, Identity> holders = OrderSubject.findHolders(draft, staffIds, directory);
     admission.takeToken(draft.isEmergency());
     RecordId id =
         outbox.add(

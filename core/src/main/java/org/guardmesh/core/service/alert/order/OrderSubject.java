@@ -23,12 +23,31 @@ public final class OrderSubject {
    * Returns who is signed in on the devices that an order lists, by device ID. The order then
    * follows these people. They share the text's room in the record, and keep only their staff IDs
    * if their names do not fit.
+   *
+   * @param staffIds who held each listed device when the order was written, with an empty string
+   *     for nobody, or an empty list for the present holders
    */
-  public static Map<Integer, Identity> findHolders(AlertApi.Draft draft, Directory directory)
-      throws RefusedException {
+  public static Map<Integer, Identity> findHolders(
+      AlertApi.Draft draft, List<String> staffIds, Directory directory) throws RefusedException {
     Map<Integer, Identity> holders = new LinkedHashMap<>();
-    parseDeviceIds(draft)
-        .forEach(deviceId -> holders.put(deviceId, directory.getIdentity(deviceId)));
+    List<Integer> deviceIds = parseDeviceIds(draft);
+    if (!staffIds.isEmpty() && staffIds.size() != deviceIds.size()) {
+      throw new RefusedException(
+          "invalid",
+          "staff_ids has "
+              + staffIds.size()
+              + " items, but subject lists "
+              + deviceIds.size()
+              + " devices");
+    }
+    for (int index = 0; index < deviceIds.size(); index++) {
+      int deviceId = deviceIds.get(index);
+      holders.put(
+          deviceId,
+          staffIds.isEmpty()
+              ? directory.getIdentity(deviceId)
+              : directory.resolveIdentity(deviceId, staffIds.get(index)));
+    }
     holders.values().removeIf(holder -> holder.staffId().isEmpty());
     int freeBytes = AlertApi.MAX_TEXT_BYTES - draft.text().getBytes(StandardCharsets.UTF_8).length;
     if (countBytes(holders) > freeBytes) {
