@@ -24,6 +24,9 @@ public final class FaultyDisk implements Storage {
   private boolean isOutOfInodes;
   private boolean isStalled;
   private boolean isDeleteFailing;
+  private boolean isSyncFailing;
+  private boolean isReserveFailing;
+  private int readCount;
   private Predicate<String> unreadableNames = name -> false;
   private Predicate<String> unsyncedNames = name -> false;
   private boolean hasReserve;
@@ -43,6 +46,20 @@ public final class FaultyDisk implements Storage {
   /** Makes each append fail without creating its file. */
   public void setOutOfInodes(boolean isOutOfInodes) {
     this.isOutOfInodes = isOutOfInodes;
+  }
+
+  /** Makes each append and reserve write fail, and leave its bytes in the page cache. */
+  public void setSyncFailing(boolean isSyncFailing) {
+    this.isSyncFailing = isSyncFailing;
+  }
+
+  /** Makes each write to the reserve fail without effect. */
+  public void setReserveFailing(boolean isReserveFailing) {
+    this.isReserveFailing = isReserveFailing;
+  }
+
+  public int getReadCount() {
+    return readCount;
   }
 
   /** Makes each read of a file whose name matches fail. */
@@ -72,7 +89,7 @@ public final class FaultyDisk implements Storage {
 
   @Override
   public boolean isSyncedAtStartup(String name) {
-    return !unsyncedNames.test(name);
+    return !isSyncFailing && !unsyncedNames.test(name);
   }
 
   /** Holds appends back, or lets the held ones proceed. */
@@ -104,6 +121,7 @@ public final class FaultyDisk implements Storage {
 
   @Override
   public byte[] readFile(String name) throws IOException {
+    readCount++;
     if (unreadableNames.test(name)) {
       throw new IOException("Input/output error");
     }
@@ -124,6 +142,11 @@ public final class FaultyDisk implements Storage {
           name,
           Arrays.copyOf(bytes, bytes.length / 2),
           failure -> completion.onComplete(new IOException("No space left on device")));
+    } else if (isSyncFailing) {
+      device.append(
+          name,
+          bytes.clone(),
+          failure -> completion.onComplete(new IOException("Input/output error")));
     } else {
       // The copy lets a test corrupt one of two files that got the same array.
       device.append(name, bytes.clone(), completion);
@@ -170,12 +193,16 @@ public final class FaultyDisk implements Storage {
       device.delete(
           "",
           failure -> {
+            if (isReserveFailing) {
+              completion.onComplete(new IOException("Read-only file system"));
+              return;
+            }
             byte[] previous = device.getFiles().getOrDefault("reserve", new byte[0]);
             byte[] contents =
                 Arrays.copyOf(previous, Math.max(previous.length, offset + bytes.length));
             System.arraycopy(bytes, 0, contents, offset, bytes.length);
             device.getFiles().put("reserve", contents);
-            completion.onComplete(null);
+            completion.onComplete(isSyncFailing ? new IOException("Input/output error") : null);
           });
     }
   }

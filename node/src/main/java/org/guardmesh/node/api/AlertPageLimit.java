@@ -28,6 +28,9 @@ final class AlertPageLimit {
     // An escaped character takes 6 bytes, and a quote or a backslash 2.
     int textBytes =
         entry.content().text().chars().map(unit -> unit < ' ' || unit > '~' ? 6 : 2).sum();
-    return ENTRY_BYTES + textBytes + GUARD_BYTES * entry.confirmers().size();
+    return ENTRY_BYTES
+        + entry.cursor().length()
+        + textBytes
+        + GUARD_BYTES * entry.confirmers().size();
   }
 }

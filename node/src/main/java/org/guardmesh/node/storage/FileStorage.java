@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -142,7 +143,7 @@ public final class FileStorage implements Storage, AutoCloseable {
 
   @Override
   public Reserve openReserve() {
-    ReserveFile file = new ReserveFile(directory, this, completionExecutor);
+    ReserveFile file = new ReserveFile(directory, this, completionExecutor, DataDirectory::sync);
     file.allocateSpace();
     reserve = file;
     return file;
@@ -202,8 +203,13 @@ public final class FileStorage implements Storage, AutoCloseable {
         request.name(),
         () -> {
           try (FileChannel file = FileChannel.open(directory.resolve(request.name()))) {
-            return Channels.newInputStream(file.position(request.offset()))
-                .readNBytes(request.maxLength());
+            long remainingBytes = Math.max(0, file.size() - request.offset());
+            byte[] bytes = new byte[(int) Math.min(request.maxLength(), remainingBytes)];
+            // Unlike readNBytes(int), which reads 8 KiB at a time, this needs one system call.
+            int byteCount =
+                Channels.newInputStream(file.position(request.offset()))
+                    .readNBytes(bytes, 0, bytes.length);
+            return byteCount == bytes.length ? bytes : Arrays.copyOf(bytes, byteCount);
           }
         });
   }

@@ -46,6 +46,22 @@ class StorageFaultTest {
   }
 
   @Test
+  void writesTheReserveWhileItsSyncStalls() throws Exception {
+    CompletableFuture<Boolean> stallEnd = new CompletableFuture<>();
+    try (FileStorage storage = FileStorage.open(directory, Runnable::run);
+        ReserveFile reserve =
+            new ReserveFile(directory, storage, Runnable::run, path -> stallEnd.join())) {
+      for (byte offset = 0; offset < 3; offset++) {
+        CompletableFuture<IOException> failure = new CompletableFuture<>();
+        reserve.writeRange(offset, new byte[] {offset}, failure::complete);
+        assertThat(failure.get()).isNotNull();
+      }
+      assertThat(reserve.readContents()).containsExactly(0, 1, 2);
+      stallEnd.complete(true);
+    }
+  }
+
+  @Test
   void stallIsAnErrorWhileItLasts() throws IOException {
     AtomicLong clockNs = new AtomicLong();
     DiskHealth health = new DiskHealth(directory, clockNs::get);

@@ -157,12 +157,7 @@ final class CatchUpTest {
     network.connect(reader.getDevice(), screen.getDevice());
     network.runForMs(5000);
     assertThat(reader.readTexts()).containsExactly("2", "1");
-    boolean isLate = reader.readEntries().get(1).isLate();
-    if (hasReserve) {
-      assertThat(isLate).isTrue();
-    } else {
-      KnownIssues.expectFailure("known-2", () -> assertThat(isLate).isTrue());
-    }
+    assertThat(reader.readEntries().get(1).isLate()).isTrue();
   }
 
   @Test

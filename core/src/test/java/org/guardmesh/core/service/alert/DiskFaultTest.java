@@ -58,18 +58,80 @@ final class DiskFaultTest {
   }
 
   @Test
-  void repeatsOnlyTheEntriesThatWereNotDurableAfterARestart() throws Exception {
+  void repeatsNoEntryThatARestartRemovedFromMemory() throws Exception {
     guard.send("durable");
     network.runForMs(1000);
     screen.getDisk().setFull(true);
-    guard.send("in memory");
+    guard.getAlerts().submitAlert(Draft.ofText("in memory", true));
     network.runForMs(1000);
-    screen.readEntries();
+    String cursor = screen.readEntries().get(1).cursor();
+    screen.getDisk().setFull(false);
     screen.restart();
+    screen.send("at the same index");
+    network.runForMs(50);
+    screen.readEntries();
     network.runForMs(3000);
-    assertThat(screen.readTexts()).containsExactly("durable", "in memory", "in memory");
-    assertThat(screen.readEntries().get(2).id()).isEqualTo(screen.readEntries().get(1).id());
+    guard.send("next");
+    network.runForMs(1000);
+    assertThat(screen.readTexts())
+        .containsExactly("durable", "in memory", "at the same index", "next");
+    assertThat(screen.listStoredTexts())
+        .containsExactly("durable", "at the same index", "in memory", "next");
+    assertThat(screen.readEntries().get(3).cursor()).doesNotContain(".");
+    assertThat(screen.getAlerts().readUrgentAlerts(cursor, 0, 10).entries()).isEmpty();
     assertThat(screen.getAlerts().isCurrent()).isTrue();
+  }
+
+  @Test
+  void readsALongLogInFewBlocks() {
+    LogBuilder log = new LogBuilder(network);
+    IntStream.range(0, 3000)
+        .forEach(index -> log.addRecord(1, Draft.ofText("x".repeat(300), false)));
+    screen.restartWithDisk(log.createFiles());
+    int startupReadCount = screen.getDisk().getReadCount();
+    assertThat(screen.readEntries()).hasSize(3000);
+    assertThat(screen.getDisk().getReadCount() - startupReadCount).isLessThan(15);
+  }
+
+  @Test
+  void keepsTheTimeOfArrivalOfARecordThatANeighborSupplies() throws Exception {
+    for (String text : List.of("unreadable", "in the last block")) {
+      guard.send(text);
+      network.runForMs(3000);
+      screen.readEntries();
+      screen.restart();
+    }
+    network.runForMs(3000);
+    screen.getDisk().setUnreadable(name -> true);
+    assertThat(screen.listStoredTexts()).isEmpty();
+    network.runForMs(1000);
+    assertThat(screen.getAlerts().readAlerts("", 10)).isEqualTo(screen.readEntries());
+  }
+
+  @Test
+  void givesNoReceiptForFramesThatSeveralFailedWritesLeft() throws Exception {
+    screen.getDisk().setSyncFailing(true);
+    screen.getDisk().setDeleteFailing(true);
+    String id = guard.send("in the page cache");
+    network.runForMs(5000);
+    screen.restart();
+    network.runForMs(10_000);
+    assertThat(guard.getAlerts().getAlertStatus(id)).isEqualTo(Status.SENDING);
+  }
+
+  @Test
+  void keepsItsOwnAlertsInAReserveWhoseSyncFails() throws Exception {
+    screen.getDevice().crash();
+    guard.getDisk().allocateReserve();
+    guard.getDisk().setFull(true);
+    guard.getDisk().setSyncFailing(true);
+    guard.restart();
+    for (String text : List.of("1", "2", "3")) {
+      guard.send(text);
+      network.runForMs(500);
+    }
+    guard.restart();
+    assertThat(guard.listStoredTexts()).containsExactly("1", "2", "3");
   }
 
   @ParameterizedTest

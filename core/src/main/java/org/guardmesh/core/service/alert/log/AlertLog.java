@@ -99,7 +99,6 @@ public final class AlertLog implements LogWriter.Listener {
   /** Restores the log from disk. Call it once, after adding the observers. */
   public void load() {
     LogScan scan = directory.scanFiles(context.getRandom());
-    List<LogFrame.Entry> unsyncedFrames = removeUnsyncedTail(scan);
     List<LogFrame> reserveFrames = reserve.loadFrames(storage);
     reserveFrames.forEach(frame -> restoreReserveState(frame, scan));
     unsyncedMarker.restore(scan.hasUnsyncedAlertMarker);
@@ -108,6 +107,7 @@ public final class AlertLog implements LogWriter.Listener {
         restoreClocks(checkpoint.writerId(), checkpoint.lastIndex(), checkpoint.runClockS());
       }
     }
+    List<LogFrame.Entry> unsyncedFrames = removeUnsyncedTail(scan);
     // Watermarks come first, because they replace predecessors that a compaction removed.
     for (LogEntry entry : scan.entriesByIndex.values()) {
       restoreClocks(entry.writerId, entry.index, entry.storedAtS);
@@ -279,29 +279,33 @@ public final class AlertLog implements LogWriter.Listener {
     observers.forEach(observer -> observer.onRestored(frame));
   }
 
-  /** Returns the index of the last entry that the client with {@code cursor} has read. */
-  long parseCursor(String cursor) {
-    return cursors.parseIndex(cursor);
+  ReadPosition parseCursor(String cursor) {
+    return cursors.parseCursor(cursor, chains);
   }
 
   /** Implements {@link AlertApi#readAlerts}. */
   public List<AlertApi.Entry> readEntries(String cursor, int limit) {
     List<AlertApi.Entry> result = new ArrayList<>();
-    int listIndex = findListIndexAfter(cursors.parseIndex(cursor));
+    ReadPosition position = parseCursor(cursor);
+    int listIndex = findListIndexAfter(position.getIndex());
     for (; listIndex < entries.size() && result.size() < limit; listIndex++) {
       LogEntry entry = entries.get(listIndex);
       if (entry.index > readableIndex) {
         break;
       }
-      LogFrame.Entry frame = entry.kind == null ? null : reader.readFrame(entry);
+      if (entry.kind == null || position.hasRead(entry.getId())) {
+        continue;
+      }
+      LogFrame.Entry frame = reader.readFrame(entry);
       if (frame != null) {
-        boolean isDurable = entry.index <= syncedIndex;
+        boolean isLate = frame.isLate() || position.isLate(entry);
+        String nextCursor = position.advanceCursor(entry, cursors.getDurableLocation());
         result.add(
             frame
                 .record()
                 .toClientEntry(
-                    cursors.format(entry), frame.receivedAtMs(), frame.isLate(), isDurable));
-      } else if (entry.kind != null && !unreadableEntries.trySkipEntry(entry)) {
+                    nextCursor, frame.receivedAtMs(), isLate, entry.index <= syncedIndex));
+      } else if (!unreadableEntries.trySkipEntry(entry)) {
         break;
       }
     }
@@ -453,12 +457,16 @@ public final class AlertLog implements LogWriter.Listener {
     notifyRestored(frame);
   }
 
-  /** Returns the last batch if it may be only in the page cache. A mirrored frame was synced. */
+  /**
+   * Returns the last batch if it may be only in the page cache. A frame was synced if it is
+   * mirrored, or if a checkpoint has set {@link #lastIndex} to its index or beyond.
+   */
   private List<LogFrame.Entry> removeUnsyncedTail(LogScan scan) {
     ArrayDeque<LogFrame.Entry> frames = new ArrayDeque<>();
     for (LogEntry entry : scan.entriesByIndex.descendingMap().values()) {
       boolean isSynced =
           entry.hasSecondCopy
+              || entry.index <= lastIndex
               || storage.isSyncedAtStartup(Objects.requireNonNull(entry.file).getName());
       LogFrame.Entry frame = isSynced ? null : reader.readFrame(entry);
       if (frame == null || frames.size() == MAX_BATCH_COUNT) {

@@ -1,11 +1,14 @@
 package org.guardmesh.core.service.alert.log;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.guardmesh.core.service.alert.log.ReadPosition.Location;
+import org.guardmesh.core.service.alert.record.RecordId;
 
 /**
  * Issues and checks read cursors. A cursor names an index and the boot that assigned it. A disk
@@ -13,7 +16,8 @@ import java.util.stream.Collectors;
  * lost part.
  *
  * <p>The cursor of an entry that is not durable is followed by a dot and the last durable entry's
- * cursor. If a restart loses the entry, the client continues from there and not from the start.
+ * cursor. If a restart loses the entry, the client continues from there and not from the start. The
+ * heads of a {@link ReadPosition} follow, each after a dot.
  */
 final class Cursors {
   /** A cursor of an older boot, all of whose entries have expired, reads from the start. */
@@ -24,25 +28,16 @@ final class Cursors {
   private final Map<Long, Long> lastIndexByWriter = new HashMap<>();
   private final Map<Long, Long> readableIndexByWriter = new HashMap<>();
 
-  private long durableWriterId;
-  private long durableIndex;
+  private Location durableLocation = Location.START;
 
-  String format(LogEntry entry) {
-    String cursor = format(entry.writerId, entry.index);
-    return entry.index <= durableIndex
-        ? cursor
-        : cursor + "." + format(durableWriterId, durableIndex);
-  }
-
-  private static String format(long writerId, long index) {
-    return Long.toHexString(writerId) + "-" + index;
+  Location getDurableLocation() {
+    return durableLocation;
   }
 
   void onDurable(long writerId, long index) {
     lastIndexByWriter.merge(writerId, index, Math::max);
-    if (index > durableIndex) {
-      durableWriterId = writerId;
-      durableIndex = index;
+    if (index > durableLocation.index()) {
+      durableLocation = new Location(writerId, index);
     }
   }
 
@@ -51,21 +46,30 @@ final class Cursors {
     readableIndexByWriter.put(writerId, index);
   }
 
-  /** Returns the index that {@code cursor} names, or 0 if this disk did not issue it. */
-  long parseIndex(String cursor) {
-    for (String part : cursor.split("\\.", 2)) {
+  /** Returns the position of {@code cursor}, or the start if this disk did not issue it. */
+  ReadPosition parseCursor(String cursor, ChainTable chains) {
+    List<Location> locations = new ArrayList<>();
+    List<RecordId> heads = new ArrayList<>();
+    for (String part : cursor.split("\\.", 2 + ReadPosition.MAX_HEAD_COUNT)) {
       Matcher matcher = TEXT.matcher(part);
-      if (!matcher.matches()) {
+      RecordId head = RecordId.parse(part);
+      if (head != null) {
+        heads.add(head);
+      } else if (matcher.matches()) {
+        long writerId = Long.parseUnsignedLong(matcher.group(1), 16);
+        locations.add(new Location(writerId, Long.parseLong(matcher.group(2))));
+      } else {
         break;
       }
-      long index = Long.parseLong(matcher.group(2));
-      long writerId = Long.parseUnsignedLong(matcher.group(1), 16);
-      if (index <= lastIndexByWriter.getOrDefault(writerId, 0L)
-          || index <= readableIndexByWriter.getOrDefault(writerId, 0L)) {
-        return index;
-      }
     }
-    return 0;
+    locations.removeIf(
+        location ->
+            location.index() > lastIndexByWriter.getOrDefault(location.writerId(), 0L)
+                && location.index() > readableIndexByWriter.getOrDefault(location.writerId(), 0L));
+    return locations.isEmpty()
+        ? new ReadPosition(chains, 0, Location.START, List.of())
+        : new ReadPosition(
+            chains, locations.get(0).index(), locations.get(locations.size() - 1), heads);
   }
 
   /** Returns the frames that keep the most recent boots' cursors valid across a compaction. */

@@ -20,6 +20,9 @@ final class EntryReader {
   /** Readers go in log order or nearly so, and one block serves their next frames. */
   private static final int BLOCK_BYTES = 16 << 10;
 
+  /** The block after one that was read to its end. A slow disk's latency is paid for each block. */
+  private static final int SEQUENTIAL_BLOCK_BYTES = 128 << 10;
+
   private final Storage storage;
   private final Counters<AlertCounter> counters;
   private final ArrayDeque<LogEntry> cachedEntries = new ArrayDeque<>(0);
@@ -59,7 +62,10 @@ final class EntryReader {
     }
     hadReadError = false;
     SegmentFile file = Objects.requireNonNull(entry.file);
-    LogFrame.Entry frame = readCopy(file, entry);
+    LogFrame.Entry frame = file.getOtherCopy().equals(blockFile) ? decodeFromBlock(entry) : null;
+    if (frame == null) {
+      frame = readCopy(file, entry);
+    }
     if (frame == null) {
       frame = readCopy(file.getOtherCopy(), entry);
     }
@@ -70,7 +76,6 @@ final class EntryReader {
       }
     }
     if (frame == null) {
-
       counters.increment(AlertCounter.ALERT_READ_FAILURES);
     }
     return frame;
@@ -81,8 +86,16 @@ final class EntryReader {
     if (frame != null) {
       return frame;
     }
+    boolean isSequential =
+        blockFile != null
+            && file.segment() == blockFile.segment()
+            && Math.abs(blockOffset + block.length - entry.fileOffset) < LogFrame.MAX_BYTES;
     try {
-      block = storage.readRange(file.getName(), entry.fileOffset, BLOCK_BYTES);
+      block =
+          storage.readRange(
+              file.getName(),
+              entry.fileOffset,
+              isSequential ? SEQUENTIAL_BLOCK_BYTES : BLOCK_BYTES);
     } catch (IOException unreadable) {
       hadReadError = true;
       return null;

@@ -11,6 +11,7 @@ public final class LogEntry {
   final long index;
   final long writerId;
   final long storedAtS;
+  final long receivedAtMs;
   final AlertApi.@Nullable Kind kind;
   final boolean isExpiry;
 
@@ -24,7 +25,7 @@ public final class LogEntry {
 
   long fileOffset;
 
-  /** Whether start-up found a second intact copy of the frame. */
+  /** Whether start-up found two intact copies of the frame, one of them in a mirror. */
   boolean hasSecondCopy;
 
   /** The record that resolves this one, if there is one. */
@@ -43,6 +44,7 @@ public final class LogEntry {
     this.index = frame.index();
     this.writerId = frame.writerId();
     this.storedAtS = frame.storedAtS();
+    this.receivedAtMs = frame.receivedAtMs();
     this.kind = frame.record().getKind();
     this.isExpiry = frame.record().isExpiry();
 

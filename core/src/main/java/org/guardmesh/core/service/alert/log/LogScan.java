@@ -179,7 +179,8 @@ final class LogScan {
     ChainId chain = sharedChainIds.computeIfAbsent(entryFrame.record().getId().chain(), id -> id);
     LogEntry entry = entriesByIndex.get(entryFrame.index());
     if (entry != null && entry.writerId == entryFrame.writerId()) {
-      entry.hasSecondCopy = true;
+      // Failed writes can leave a frame in several segments, but only a synced one is mirrored.
+      entry.hasSecondCopy |= file.isMirror() || Objects.requireNonNull(entry.file).isMirror();
     } else {
       if (entry != null && entry.file != null && entry.file.segment() != file.segment()) {
         // The index was assigned again, by a boot that wrote no exclusion.

@@ -57,7 +57,13 @@ public final class UnreadableEntries {
     LogEntry entry = log.getChains().findEntry(record.getId());
     if (entry != null && entry.cachedFrame == null && record.getKind() == entry.kind) {
       entry.cachedFrame =
-          new LogFrame.Entry(entry.index, entry.writerId, entry.storedAtS, entry.isLate, record, 0);
+          new LogFrame.Entry(
+              entry.index,
+              entry.writerId,
+              entry.storedAtS,
+              entry.isLate,
+              record,
+              entry.receivedAtMs);
       reader.onSynced(entry);
     }
   }

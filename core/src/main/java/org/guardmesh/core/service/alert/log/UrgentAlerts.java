@@ -136,11 +136,11 @@ public final class UrgentAlerts implements AlertLog.Observer {
     if (afterSerial >= lastSerial) {
       return new AlertApi.UrgentPage(List.of(), lastSerial);
     }
-    long readIndex = log.parseCursor(cursor);
+    ReadPosition position = log.parseCursor(cursor);
     List<AlertApi.Entry> entries = new ArrayList<>();
     for (OpenRecord open : openRecords.values()) {
       RecordId id = open.record().getId();
-      if (open.serial() > afterSerial && !isAtOrBefore(id, readIndex)) {
+      if (open.serial() > afterSerial && !position.hasRead(id)) {
         entries.add(
             open.record().toClientEntry("", open.receivedAtMs(), false, chains.isSynced(id)));
         if (entries.size() == limit) {
@@ -196,11 +196,6 @@ public final class UrgentAlerts implements AlertLog.Observer {
 
   private boolean isExpired(RecordId id) {
     return chains.contains(id) && chains.findEntry(id) == null;
-  }
-
-  private boolean isAtOrBefore(RecordId id, long index) {
-    LogEntry entry = chains.findEntry(id);
-    return entry != null && entry.index <= index;
   }
 
   private void addIfOpen(AlertRecord record, long receivedAtMs) {
