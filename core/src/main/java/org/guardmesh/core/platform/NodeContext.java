@@ -15,6 +15,7 @@ public final class NodeContext {
 
   private final NodeConfig config;
   private final Host host;
+  private final WallClock wallClock;
   private final int deviceId;
   private final byte[] bootId;
   private final SplittableRandom random;
@@ -26,6 +27,7 @@ public final class NodeContext {
   public NodeContext(NodeConfig config, Host host, byte[] entropy) {
     this.config = config;
     this.host = host;
+    wallClock = new WallClock(host);
     this.deviceId = config.deviceId();
     this.bootId = Arrays.copyOf(entropy, BOOT_ID_BYTES);
     this.random = new SplittableRandom(ByteBuffer.wrap(entropy).getLong(BOOT_ID_BYTES));
@@ -37,6 +39,10 @@ public final class NodeContext {
 
   public Host getHost() {
     return host;
+  }
+
+  public WallClock getWallClock() {
+    return wallClock;
   }
 
   public int getDeviceId() {

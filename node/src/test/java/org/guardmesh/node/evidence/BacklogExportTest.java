@@ -18,7 +18,8 @@ class BacklogExportTest extends ScriptedRecordingTestBase {
       throws IOException {
     addEmergency(1000, 1000);
     addResolution(9000, 9000);
-    addBacklog(90_000, device, new Backlog(ORIGIN_MS, false, pending, null, 6, dropped, false));
+    addBacklog(
+        90_000, device, new Backlog(ORIGIN_MS, false, pending, null, 6, dropped, false, null));
     writeSegment(91_000);
   }
 

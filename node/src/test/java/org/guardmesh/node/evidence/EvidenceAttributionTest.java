@@ -1,10 +1,8 @@
 package org.guardmesh.node.evidence;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.guardmesh.testing.KnownIssues.expectFailure;
 
 import java.io.IOException;
-import java.util.List;
 import java.util.Set;
 import org.guardmesh.core.service.footage.ClipId;
 import org.guardmesh.node.evidence.export.ExportSelection;
@@ -84,8 +82,11 @@ class EvidenceAttributionTest extends ScriptedRecordingTestBase {
     holder = BO;
     addLiveVideo(9000);
     writeSegment(13_000);
-    List<String> videoRows = exportRows(INCIDENT, "video");
 
-    expectFailure("export-4", () -> assertThat(videoRows).isEmpty());
+    assertThat(exportRows(INCIDENT, "video")).isEmpty();
+    assertThat(exportRows(INCIDENT, "omitted")).singleElement().asString().startsWith("9000-11900");
+    ExportSelection withDevice =
+        new ExportSelection(Long.MIN_VALUE, Long.MAX_VALUE, Set.of(1), ALERT_ID);
+    assertThat(exportRows(withDevice, "video")).containsExactly("9000-11900 30 frames, vp8");
   }
 }

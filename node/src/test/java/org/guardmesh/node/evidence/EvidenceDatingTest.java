@@ -3,11 +3,9 @@ package org.guardmesh.node.evidence;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
-import static org.guardmesh.testing.KnownIssues.expectFailure;
 
 import java.io.IOException;
 import java.nio.file.Files;
-import java.util.List;
 import org.guardmesh.core.service.footage.ClipId;
 import org.guardmesh.node.evidence.export.EventSummary;
 import org.guardmesh.node.evidence.export.ExportSelection;
@@ -192,28 +190,47 @@ class EvidenceDatingTest extends ScriptedRecordingTestBase {
         .containsExactly("1000-6900 60 frames, vp8", "20100-23000 30 frames, vp8");
   }
 
-  @Test
-  void incidentOfAnEarlierDayHasNoVideoOfTheDayOfItsArrival() throws IOException {
+  @ParameterizedTest
+  @ValueSource(longs = {ALERT_BOOT_ID, ALERT_BOOT_ID + 1})
+  void incidentOfAnEarlierDayHasNoVideoOfTheDayOfItsArrival(long resolverBootId)
+      throws IOException {
     addEmergency(-90_000_000, 2000);
     addResolution(-89_990_000, 2000);
     addLiveVideo(3000);
+    addClockReport(6500, 8, resolverBootId, 0, 0);
     writeSegment(7000);
-    List<String> videoRows = exportRows(INCIDENT, "video");
 
-    expectFailure("export-5", () -> assertThat(videoRows).isEmpty());
+    assertThat(exportRows(INCIDENT, "video")).isEmpty();
   }
 
-  @Test
-  void delayedIncidentHasNoVideoOfItsSendersNextEmergency() throws IOException {
-    addEmergency(50_000, 72_000);
+  @ParameterizedTest
+  @ValueSource(longs = {0, -3_600_000, 45_000})
+  void delayedIncidentHasNoVideoOfItsSendersNextEmergency(long errorMs) throws IOException {
+    addEmergency(50_000 + errorMs, 72_000);
     addResolution(53_000, 72_000);
-    addSecondEmergency(61_000, 72_000);
-    addBacklog(73_000, 1, 0);
-    addBacklog(73_000, 8, 0);
-    addClip(74_000, new ClipId(5, 0), 61_000, 0);
+    addSecondEmergency(61_000 + errorMs, 72_000);
+    addClockReport(73_000, 1, ALERT_BOOT_ID, errorMs, 0);
+    addClockReport(73_000, 8, ALERT_BOOT_ID, 0, 0);
+    addClip(74_000, new ClipId(5, 0), 50_000, 0);
+    addClip(74_000, new ClipId(6, 0), 61_000, 0);
     writeSegment(75_000);
-    List<String> videoRows = exportRows(INCIDENT, "video");
 
-    expectFailure("export-6", () -> assertThat(videoRows).isEmpty());
+    assertThat(exportRows(INCIDENT, "video")).containsExactly("50000-52900 30 frames, vp8");
+    assertThat(exportRows(ExportSelection.ofAlert(SECOND_ALERT_ID), "video"))
+        .containsExactly("61000-63900 30 frames, vp8");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-50_000, 50_000})
+  void reportedClockStepCutsNoVideo(long stepMs) throws IOException {
+    addOutage(42_000, 1, 10_000);
+    addEmergency(12_000, 170_000);
+    addResolution(15_000, 170_000);
+    addClockReport(171_000, 1, ALERT_BOOT_ID, stepMs, Math.abs(stepMs));
+    addClockReport(171_000, 8, ALERT_BOOT_ID, stepMs, Math.abs(stepMs));
+    addClip(172_000, new ClipId(5, 0), 12_000, 0);
+    writeSegment(173_000);
+
+    assertThat(exportRows(INCIDENT, "video")).containsExactly("12000-14900 30 frames, vp8");
   }
 }

@@ -19,8 +19,12 @@ import org.junit.jupiter.api.BeforeEach;
 abstract class ScriptedRecordingTestBase extends RecordingTestBase {
   static final Identity ANN = new Identity("Ann", "north", "S1");
   static final Identity BO = new Identity("Bo", "south", "S2");
-  static final String ALERT_ID = "1-a-1";
-  static final String SECOND_ALERT_ID = "1-a-2";
+
+  /** The boot that the alerts' IDs name. */
+  static final long ALERT_BOOT_ID = 5;
+
+  static final String ALERT_ID = "1-0000000000000500-1";
+  static final String SECOND_ALERT_ID = "1-0000000000000500-2";
   static final ExportSelection INCIDENT = ExportSelection.ofAlert(ALERT_ID);
 
   /** The errors of the recorder's clocks in the records that are added next. */
@@ -104,7 +108,7 @@ abstract class ScriptedRecordingTestBase extends RecordingTestBase {
   }
 
   void addResolution(long senderClockMs, long timeMs) {
-    addEntry(senderClockMs, timeMs, 8, "8-a-1", "resolve", "", "", ALERT_ID, "");
+    addEntry(senderClockMs, timeMs, 8, "8-0000000000000500-1", "resolve", "", "", ALERT_ID, "");
   }
 
   void addOutage(long timeMs, int device, long startMs) {
@@ -167,6 +171,15 @@ abstract class ScriptedRecordingTestBase extends RecordingTestBase {
         timeMs,
         device,
         new Backlog(ORIGIN_MS + timeMs + clockErrorMs, false, List.of(ranges), null));
+  }
+
+  void addClockReport(long timeMs, int device, long bootId, long clockErrorMs, long stepMs) {
+    Backlog.ClockReport clock = new Backlog.ClockReport(timeMs, stepMs);
+    long wallTimeMs = ORIGIN_MS + timeMs + clockErrorMs;
+    addBacklog(
+        timeMs,
+        device,
+        new Backlog(wallTimeMs, false, List.of(), null, bootId, List.of(), false, clock));
   }
 
   void addBacklog(long timeMs, int device, Backlog backlog) {

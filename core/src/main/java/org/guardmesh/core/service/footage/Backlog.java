@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param droppedRanges for each boot, the span from the first to the last clip that was dropped
  * @param mayHaveEmergencySpeech false if no listed or dropped clip has speech on an emergency
  *     channel
+ * @param clock null in a recording of release 0.5.0 or earlier
  */
 public record Backlog(
     long wallTimeMs,
@@ -26,7 +27,8 @@ public record Backlog(
     @Nullable Offer offer,
     long bootId,
     List<Range> droppedRanges,
-    boolean mayHaveEmergencySpeech)
+    boolean mayHaveEmergencySpeech,
+    @Nullable ClockReport clock)
     implements Message {
   static final MessageType<Backlog> TYPE = new MessageType<>(1, Backlog::decode);
   static final int MAX_RANGE_COUNT = 24;
@@ -34,6 +36,7 @@ public record Backlog(
   private static final int NO_OFFER_FLAG = 16;
   private static final int BOOT_FLAG = 32;
   private static final int NO_EMERGENCY_SPEECH_FLAG = 64;
+  private static final int CLOCK_FLAG = 128;
 
   /** The {@code bootId} of a backlog that release 0.5.0 or earlier recorded. */
   public static final long UNKNOWN_BOOT_ID = -2;
@@ -43,8 +46,15 @@ public record Backlog(
 
   /** Creates a backlog with only the fields of release 0.5.0. */
   public Backlog(long wallTimeMs, boolean isCapturing, List<Range> ranges, @Nullable Offer offer) {
-    this(wallTimeMs, isCapturing, ranges, offer, UNKNOWN_BOOT_ID, List.of(), true);
+    this(wallTimeMs, isCapturing, ranges, offer, UNKNOWN_BOOT_ID, List.of(), true, null);
   }
+
+  /**
+   * What relates the times in the source's alerts to {@code wallTimeMs}.
+   *
+   * @param stepMs the most by which the wall clock's error differed in an alert of this boot
+   */
+  public record ClockReport(long uptimeMs, long stepMs) {}
 
   /** {@code clipCount} consecutive clips without a pause, and how long ago they began and ended. */
   public record Range(ClipId first, int clipCount, long startAgeUs, long endAgeUs) {
@@ -80,6 +90,7 @@ public record Backlog(
         (isCapturing ? 1 : 0)
             | (offer == null ? NO_OFFER_FLAG : offer.getFlags())
             | BOOT_FLAG
+            | (clock == null ? 0 : CLOCK_FLAG)
             | (mayHaveEmergencySpeech ? 0 : NO_EMERGENCY_SPEECH_FLAG));
     encodeRanges(ranges, writer);
     if (offer != null) {
@@ -89,6 +100,10 @@ public record Backlog(
     writer.writeLong(wallTimeMs);
     writer.writeLong(bootId);
     encodeRanges(droppedRanges, writer);
+    if (clock != null) {
+      writer.writeLong(clock.uptimeMs);
+      writer.writeLong(clock.stepMs);
+    }
   }
 
   private static void encodeRanges(List<Range> ranges, WireWriter writer) {
@@ -130,6 +145,7 @@ public record Backlog(
         offer,
         hasBoot ? reader.readLong() : UNKNOWN_BOOT_ID,
         hasBoot ? decodeRanges(reader, DroppedClips.MAX_BOOT_COUNT) : List.of(),
-        (flags & NO_EMERGENCY_SPEECH_FLAG) == 0);
+        (flags & NO_EMERGENCY_SPEECH_FLAG) == 0,
+        (flags & CLOCK_FLAG) == 0 ? null : new ClockReport(reader.readLong(), reader.readLong()));
   }
 }

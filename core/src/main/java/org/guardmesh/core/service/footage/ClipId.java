@@ -9,6 +9,11 @@ import org.guardmesh.core.wire.WireWriter;
  * @param index counts from 0 in each boot; a skipped value means that footage was dropped
  */
 public record ClipId(long bootId, int index) {
+  /** Returns a clip's {@code bootId} for the first eight bytes of a boot's ID. */
+  public static long truncateBootId(long bootId) {
+    return bootId >>> Byte.SIZE;
+  }
+
   private static final int MAX_INDEX = 999_999_999;
 
   void encode(WireWriter writer) {

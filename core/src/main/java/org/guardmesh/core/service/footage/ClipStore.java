@@ -48,7 +48,7 @@ final class ClipStore {
 
   ClipStore(NodeContext context, FootageStorage storage, long capacityBytes) throws IOException {
     this.context = context;
-    bootId = new WireReader(context.getBootId()).readUnsigned(7);
+    bootId = ClipId.truncateBootId(new WireReader(context.getBootId()).readLong());
     this.storage = storage;
     droppedClips = new DroppedClips(storage, context.getNowUs());
     this.capacityBytes = capacityBytes;

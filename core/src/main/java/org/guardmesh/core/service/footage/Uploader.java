@@ -10,6 +10,7 @@ import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.platform.WallClock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +58,7 @@ final class Uploader {
   private final ClipWriter writer;
   private final Counters<FootageCounter> counters;
   private final Timer timer;
+  private final long bootUs;
   private final Map<Integer, Schedule> schedules = new HashMap<>();
   private int remainingDropReportCount;
   private long dropReportDueUs = Long.MIN_VALUE;
@@ -75,6 +77,7 @@ final class Uploader {
     this.store = store;
     this.writer = writer;
     counters = context.getCounters(FootageCounter.class);
+    bootUs = context.getNowUs();
     timer = context.createTimer(this::onTimer);
     channel.register(ClipReceipt.TYPE, this::onReceipt);
     channel.register(ClipRejection.TYPE, this::onRejection);
@@ -229,10 +232,12 @@ final class Uploader {
     if (unwritten != null && ranges.size() < Backlog.MAX_RANGE_COUNT) {
       ranges.add(unwritten);
     }
+    WallClock clock = context.getWallClock();
+    long wallTimeMs = clock.readTimeMs();
     channel.send(
         recorder,
         new Backlog(
-            context.getHost().getWallTimeMs(),
+            wallTimeMs,
             !unsigned.isEmpty() && writer.isOpen(unsigned.get(unsigned.size() - 1)),
             ranges,
             next == null ? null : createOffer(next),
@@ -240,7 +245,8 @@ final class Uploader {
             store.getDroppedClips().listRanges(context.getNowUs()),
             writer.hasPendingEmergencySpeech()
                 || unsigned.stream().anyMatch(clip -> clip.mayHaveEmergencySpeech)
-                || store.getDroppedClips().mayHaveEmergencySpeech()),
+                || store.getDroppedClips().mayHaveEmergencySpeech(),
+            new Backlog.ClockReport((context.getNowUs() - bootUs) / 1000, clock.getStepMs())),
         hasPriority);
   }
 

@@ -1,6 +1,7 @@
 package org.guardmesh.core.service.footage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -33,6 +34,25 @@ class FootageRetentionTest extends FootageTestBase {
     assertThat(camera.getCount(FootageCounter.FOOTAGE_CLIPS_EVICTED)).isZero();
     assertThat(recorder.archivedPayloads.keySet()).containsAll(stored).containsAll(delayed);
     assertThat(recorder.archivedPayloads.values()).contains(createPhoto());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, -50_000, 50_000})
+  void backlogReportsAClockStepSinceAnAlert(long stepMs) throws RefusedException {
+    setCameraLink(null);
+    raiseEmergency();
+    captureForS(3);
+    camera.device.stepWallClock(stepMs);
+    uploadEverything();
+
+    assertThat(recorder.backlogs)
+        .isNotEmpty()
+        .extracting(Backlog::clock)
+        .allSatisfy(
+            clock -> {
+              assertThat(clock.stepMs()).isCloseTo(Math.abs(stepMs), within(100L));
+              assertThat(clock.uptimeMs()).isBetween(3000L, network.getNowUs() / 1000 + 100);
+            });
   }
 
   @Test

@@ -264,6 +264,8 @@ class FootageServiceTest extends FootageTestBase {
                 List.of(new Backlog.Range(id, 2, 9, -1)),
                 new Backlog.Offer(id, 9, true, false, true)),
             new Backlog(5, false, List.of(), null),
+            new Backlog(
+                5, false, List.of(), null, 7, List.of(), false, new Backlog.ClockReport(8, 9)),
             new FootageRequest(9, 2),
             new BlockRequest(
                 1, new ObjectKey.Payloads(id, BitSet.valueOf(new long[] {5})), List.of(0, 9), true),

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -36,7 +37,11 @@ final class AlertSelector {
   static final long PROMPT_DELIVERY_MS = 1000;
 
   /** An alert with the bounds of its creation, and its arrival, in recording time. */
-  record DatedAlert(RecordedAlert alert, long earliestMs, long latestMs, long receivedMs) {}
+  record DatedAlert(RecordedAlert alert, long earliestMs, long latestMs, long receivedMs) {
+    boolean isPrecise() {
+      return latestMs - earliestMs <= PROMPT_DELIVERY_MS;
+    }
+  }
 
   private final RecordingIndex index;
   private final List<DatedAlert> alerts;
@@ -50,8 +55,24 @@ final class AlertSelector {
     return alerts;
   }
 
-  /** Unless the sender's clock was measured on both sides, the earliest plausible time counts. */
   private DatedAlert dateAlert(RecordedAlert alert) {
+    DatedAlert estimate = estimateDate(alert);
+    BootClocks.Bounds bounds =
+        index.getUploads(alert.sender()).bootClocks.findBounds(alert, estimate.receivedMs);
+    if (bounds == null || estimate.isPrecise()) {
+      return estimate;
+    }
+    long latestMs = Math.min(estimate.latestMs, bounds.latestMs());
+    long earliestMs = Math.min(estimate.earliestMs, latestMs - MAX_UNNOTICED_DELAY_MS);
+    return new DatedAlert(
+        alert,
+        Math.min(latestMs, Math.max(earliestMs, bounds.earliestMs())),
+        latestMs,
+        estimate.receivedMs);
+  }
+
+  /** Unless the sender's clock was measured on both sides, the earliest plausible time counts. */
+  private DatedAlert estimateDate(RecordedAlert alert) {
     long receivedMs = Objects.requireNonNull(index.arrivalsMs.get(alert.id()));
     // Nothing bounds the age of what waited for a new recorder, or for its sender's first contact.
     boolean isAgeUnbounded =
@@ -120,7 +141,7 @@ final class AlertSelector {
     DatedAlert incident = dateAlert(alert);
     long fromMs = incident.earliestMs - MARGIN_MS;
     Long resolvedMs = findResolutionMs(alert);
-    long toMs = resolvedMs == null ? Long.MAX_VALUE : resolvedMs + MARGIN_MS;
+    long toMs = findResolution(alert.id()).map(AlertSelector::addMargin).orElse(Long.MAX_VALUE);
     if (!alert.isEmergency()) {
       toMs = Math.min(toMs, incident.latestMs + MAX_ROUTINE_DURATION_MS);
     }
@@ -157,14 +178,29 @@ final class AlertSelector {
     return !staffId.isEmpty() && !staffId.equals(MediaFilter.getStaffId(other.author()));
   }
 
+  /** A bound before the arrival is a restart or a clock step, and so has no margin of its own. */
+  private static long addMargin(DatedAlert resolution) {
+    return resolution.latestMs < resolution.receivedMs
+        ? Math.max(resolution.latestMs, resolution.earliestMs + MARGIN_MS)
+        : resolution.latestMs + MARGIN_MS;
+  }
+
   private @Nullable Long findResolutionMs(RecordedAlert alert) {
+    return findResolution(alert.id()).map(DatedAlert::latestMs).orElse(null);
+  }
+
+  private Optional<DatedAlert> findResolution(@Nullable String alertId) {
     return alerts.stream()
         .filter(
-            other ->
-                other.alert.kind().equals("resolve") && other.alert.subject().equals(alert.id()))
-        .map(DatedAlert::latestMs)
-        .min(Comparator.naturalOrder())
-        .orElse(null);
+            other -> other.alert.kind().equals("resolve") && other.alert.subject().equals(alertId))
+        .min(Comparator.comparingLong(DatedAlert::latestMs));
+  }
+
+  /** Returns the resolver of {@code alertId} if a report of its clock could date the resolution. */
+  Optional<Integer> findUnmeasuredResolver(@Nullable String alertId) {
+    return findResolution(alertId)
+        .filter(resolution -> !resolution.isPrecise())
+        .map(resolution -> resolution.alert.sender());
   }
 
   /** Returns the selected alerts and orders, and every record that refers to one of them. */

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -92,10 +93,15 @@ public final class IncidentExport {
     Set<Integer> devices = selection.listNamedDevices();
     boolean isCurrent = RequestFiles.waitForReports(recording, devices);
     IncidentExport export = new IncidentExport(source);
-    // Only the recording tells which other devices the alert's author has held.
-    if (devices.addAll(new MediaFilter(export.index, export.alerts, selection).selection.devices())
-        && isCurrent) {
-      isCurrent = RequestFiles.waitForReports(recording, devices);
+    // Only the recording tells which other devices the alert's author has held, and who resolved
+    // it.
+    ExportSelection incident = new MediaFilter(export.index, export.alerts, selection).selection;
+    int askedCount = devices.size();
+    devices.addAll(incident.devices());
+    Set<Integer> reporters = new LinkedHashSet<>(devices);
+    export.alerts.findUnmeasuredResolver(incident.alertId()).ifPresent(reporters::add);
+    if (reporters.size() > askedCount && isCurrent) {
+      isCurrent = RequestFiles.waitForReports(recording, reporters);
       export = new IncidentExport(source);
     }
     export.isCurrent = isCurrent;

@@ -64,7 +64,7 @@ final class MediaFilter {
         || (!emergencyChannel.isEmpty() && frame.label().equals(emergencyChannel));
   }
 
-  /** Returns why an incident leaves out a voice {@code frame}, or null if it does not. */
+  /** Returns why an incident leaves out {@code frame}, or null if it does not. */
   @Nullable String findOmissionReason(int device, Frame frame) {
     if (alert == null || frame.label().equals(emergencyChannel)) {
       return null;
@@ -80,6 +80,6 @@ final class MediaFilter {
             || speakerId.isEmpty()
             || speakerId.equals(staffId)
         ? null
-        : "speech of another holder of the sender's device; --device includes it";
+        : "media of another holder of the sender's device; --device includes it";
   }
 }

@@ -35,6 +35,7 @@ final class SourceExport {
             uploads.getBacklogUs(),
             index.endUs,
             this::addGap)) {
+      markOmission(sequence);
       List<Frame> selected = selectVideo(sequence);
       if (!selected.isEmpty()) {
         writer.writeVideo(source.device, selected, selectVoice(speech));
@@ -51,20 +52,17 @@ final class SourceExport {
   }
 
   private List<Frame> selectVoice(List<Frame> frames) {
-    return frames.stream()
-        .filter(
-            frame -> isSelected(frame) && filter.findOmissionReason(source.device, frame) == null)
-        .toList();
+    return frames.stream().filter(this::isSelected).toList();
   }
 
-  private void markOmission(List<Frame> transmission) {
-    Frame first = transmission.get(0);
+  private void markOmission(List<Frame> frames) {
+    Frame first = frames.get(0);
     String reason = filter.findOmissionReason(source.device, first);
     if (reason != null && filter.isRelated(source.device, first)) {
       addGap(
           "omitted",
           first.timeUs(),
-          transmission.get(transmission.size() - 1).timeUs(),
+          frames.get(frames.size() - 1).timeUs(),
           first.holder(),
           reason);
     }
@@ -88,6 +86,7 @@ final class SourceExport {
   private boolean isSelected(Frame frame) {
     SourceUploads.Period undated = source.undatedPeriodsByBoot.get(frame.bootId());
     return filter.isRelated(source.device, frame)
+        && filter.findOmissionReason(source.device, frame) == null
         && (selection.overlaps(frame.timeUs() / 1000, frame.timeUs() / 1000)
             || (undated != null
                 && selection.overlaps(undated.startUs() / 1000, undated.endUs() / 1000)));

@@ -86,6 +86,7 @@ final class SourceUploads {
 
   final SourceBacklogs backlogs = new SourceBacklogs();
   final ClockErrors clockErrors = new ClockErrors();
+  final BootClocks bootClocks = new BootClocks();
 
   private final TreeMap<ClipId, Clip> clips =
       new TreeMap<>(Comparator.comparingLong(ClipId::bootId).thenComparingInt(ClipId::index));
@@ -117,6 +118,7 @@ final class SourceUploads {
     Backlog backlog = Backlog.decode(new WireReader(record.payload()));
     backlogs.addBacklog(backlog, timeUs, clock.getRunStartUs(0));
     clockErrors.addMeasurement(timeUs / 1000, timeUs / 1000 - backlog.wallTimeMs());
+    bootClocks.addBacklog(backlog, timeUs / 1000);
     Backlog.Offer offer = backlog.offer();
     if (offer != null && offer.isAgeExact()) {
       exactOffersByBoot.put(

@@ -126,7 +126,7 @@ public final class Outbox implements AlertLog.Observer {
   /** Queues a record in the name of {@code author}. */
   public RecordId add(
       AlertApi.Draft draft, long ageMs, Map<Integer, Identity> confirmers, Identity author) {
-    long createdAtMs = context.getHost().getWallTimeMs() - ageMs;
+    long createdAtMs = context.getWallClock().readTimeMs() - ageMs;
     Member device = Objects.requireNonNull(keyring.getRoster().findMember(context.getDeviceId()));
     return add(new RecordBody.Content(createdAtMs, device.post(), draft, author, confirmers));
   }
