@@ -81,7 +81,7 @@ final class VideoInput implements SessionListener {
     mediaSender = sender;
     if (assembler.isWaitingForKeyframe() && nowUs >= nextRetryUs) {
       nextRetryUs = nowUs + KEYFRAME_RETRY_US;
-      onKeyframeRequest();
+      sendPictureLoss();
     }
   }
 
@@ -118,6 +118,13 @@ final class VideoInput implements SessionListener {
 
   @Override
   public void onKeyframeRequest() {
+    // An input that waits for a keyframe already repeats its own request.
+    if (!assembler.isWaitingForKeyframe()) {
+      sendPictureLoss();
+    }
+  }
+
+  private void sendPictureLoss() {
     if (mediaSender != null) {
       InetSocketAddress learned =
           controlSender != null && controlSsrc == assembler.getStream().getSsrc()

@@ -7,10 +7,13 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import org.guardmesh.core.api.MeshNode;
+import org.guardmesh.core.api.session.ClientSession;
 import org.guardmesh.core.api.session.ProtocolEvents;
+import org.guardmesh.core.api.session.SessionListener;
 import org.guardmesh.core.api.session.Sessions;
 import org.guardmesh.node.codec.VideoCodec;
 import org.guardmesh.node.config.RtpSettings;
@@ -107,13 +110,7 @@ class RtpGatewayTest {
 
   @Test
   void rejectedSenderDoesNotTakeTheKeyframeRequests() throws IOException {
-    RtpSettings.VideoSource source =
-        new RtpSettings.VideoSource(INPUT, VideoCodec.VP8, List.of(0), List.of(), null);
-    RtpGateway.start(
-        new RtpSettings(source, null, Set.of(), List.of(), List.of()),
-        sessions,
-        mesh.getContext(),
-        loop);
+    startVideoInput();
     sendPackets(5, new byte[] {0x10, 1});
 
     try (DatagramChannel feedback = openChannel(17_001);
@@ -126,6 +123,39 @@ class RtpGatewayTest {
       feedback.configureBlocking(false);
       assertThat(feedback.receive(ByteBuffer.allocate(100))).isNotNull();
     }
+  }
+
+  @Test
+  void cameraThatOwesAKeyframeGetsOneRequestASecond() throws Exception {
+    startVideoInput();
+    sendPackets(1, HexFormat.of().parseHex("101000009d012a10001000"));
+    ClientSession viewer = sessions.open(new SessionListener() {});
+    sequence++; // A lost packet makes the input wait for a keyframe.
+    sendPackets(25, new byte[] {0x10, 1});
+
+    try (DatagramChannel feedback = openChannel(17_001)) {
+      for (int index = 0; index < 20; index++) {
+        viewer.watch(1);
+        sendPackets(25, new byte[] {0x10, 1});
+      }
+
+      feedback.configureBlocking(false);
+      int requestCount = 0;
+      while (feedback.receive(ByteBuffer.allocate(100)) != null) {
+        requestCount++;
+      }
+      assertThat(requestCount).isBetween(9, 11);
+    }
+  }
+
+  private void startVideoInput() throws IOException {
+    RtpSettings.VideoSource source =
+        new RtpSettings.VideoSource(INPUT, VideoCodec.VP8, List.of(0), List.of(), null);
+    RtpGateway.start(
+        new RtpSettings(source, null, Set.of(), List.of(), List.of()),
+        sessions,
+        mesh.getContext(),
+        loop);
   }
 
   private void startVoiceInput() throws IOException {
