@@ -3,6 +3,7 @@ package org.guardmesh.core.routing;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
@@ -50,6 +51,7 @@ public final class Flooder {
   private final DuplicateFilter duplicates = new DuplicateFilter();
   private final Map<Integer, LinkLayer.Handler<Message>> replaySafeHandlers = new HashMap<>();
   private final Map<Integer, BooleanSupplier> radioGates = new HashMap<>();
+  private final Map<Integer, Predicate<Message>> radioFilters = new HashMap<>();
   private final boolean hasRadio;
   private final boolean hasLan;
   private int nextSequence;
@@ -89,6 +91,15 @@ public final class Flooder {
     radioGates.put(payloadType.code(), gate);
   }
 
+  /**
+   * Sends a flood of {@code payloadType} on the radio only if {@code filter} accepts it, whatever
+   * its origin and medium. The filter sees each flood at most once.
+   */
+  @SuppressWarnings("unchecked") // The filter is looked up by the code of its type.
+  public <M extends Message> void setRadioFilter(MessageType<M> payloadType, Predicate<M> filter) {
+    radioFilters.put(payloadType.code(), (Predicate<Message>) filter);
+  }
+
   /** Floods {@code message} once, best effort, for at most {@code hopLimit} hops. */
   public void flood(TrafficClass trafficClass, Message message, int hopLimit) {
     if (hopLimit < 1 || hopLimit > UNLIMITED_HOPS) {
@@ -121,7 +132,7 @@ public final class Flooder {
     broadcast(Medium.UPLINK, flood);
     if (hasRadio && flood.isPiggybacked()) {
       piggybackFloods.originate(flood);
-    } else if (hasRadio) {
+    } else if (hasRadio && passesFilter(flood)) {
       scheduler.originate(flood);
     }
   }
@@ -196,9 +207,15 @@ public final class Flooder {
     }
     if (hasRadio && copy.isPiggybacked()) {
       piggybackFloods.onFirstCopy(sender, copy, linkCost);
-    } else if (hasRadio && isGateOpen(sender, copy)) {
+    } else if (hasRadio && isGateOpen(sender, copy) && passesFilter(copy)) {
       scheduler.onFirstCopy(sender, copy, linkCost);
     }
+  }
+
+  private boolean passesFilter(Flood flood) {
+    Predicate<Message> filter = radioFilters.get(flood.payload().code());
+    Message message = flood.payload().message();
+    return filter == null || message == null || filter.test(message);
   }
 
   private boolean isGateOpen(Neighbor sender, Flood copy) {

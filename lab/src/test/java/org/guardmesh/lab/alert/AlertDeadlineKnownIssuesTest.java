@@ -9,12 +9,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Expected failures: an alert or its receipts take over 5 s. */
 class AlertDeadlineKnownIssuesTest {
   @ParameterizedTest
-  @CsvSource({
-    "known-16, large-alert-load, 5",
-    "row-1, chaos-940034, 20",
-    "row-21, chaos-2003830, 5",
-    "row-24, chaos-2001667, 20"
-  })
+  @CsvSource({"row-1, chaos-940034, 20", "row-21, chaos-2003830, 5", "row-24, chaos-2001667, 20"})
   void missesTheDeadlineOnSomeSeed(String bugId, String name, int seedCount) {
     new SeedSweep("regressions/" + name)
         .expectFailure(bugId, seedCount, AlertDeadlineKnownIssuesTest::missesDeadline);

@@ -122,7 +122,8 @@ final class FilterBroadcaster implements LinkLayer.BeaconSource {
 
   /** Returns whether a datagram that is sent anyway should carry a filter. */
   boolean isFilterUseful() {
-    return context.getNowUs() < evidenceEndUs || link.isCongested();
+    long nowUs = context.getNowUs();
+    return (nowUs < evidenceEndUs && nowUs >= lagStartUs + MIN_LAG_US) || link.isCongested();
   }
 
   /** Creates a filter that the caller sends in place of the next separate one. */

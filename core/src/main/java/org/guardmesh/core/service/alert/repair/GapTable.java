@@ -61,9 +61,10 @@ final class GapTable {
       this.needsTwoWaySource = needsTwoWaySource;
     }
 
-    private void offerRange(Gap gap, Fetch.Range range, long nowUs) {
+    /** Returns whether {@code range} was selected. */
+    private boolean offerRange(Gap gap, Fetch.Range range, long nowUs) {
       if (source == null && needsTwoWaySource && gap.source.getCost() == Neighbor.UNUSABLE_COST) {
-        return;
+        return false;
       }
       if (source == null && gap.dueUs > nowUs) {
         nextDueUs = Math.min(nextDueUs, gap.dueUs);
@@ -75,7 +76,9 @@ final class GapTable {
         if (source.equals(gap.source)) {
           advertisedChains.add(gap.chain);
         }
+        return true;
       }
+      return false;
     }
 
     private boolean hasCapacity(int maxRecordCount) {
@@ -112,6 +115,14 @@ final class GapTable {
     }
     gaps.put(gap.chain, gap);
     return true;
+  }
+
+  /** Moves the gap of {@code chain} behind the others, so that a growing chain starves none. */
+  void moveToEnd(ChainId chain) {
+    Gap gap = gaps.remove(chain);
+    if (gap != null) {
+      gaps.put(chain, gap);
+    }
   }
 
   void remove(ChainId chain) {
@@ -178,18 +189,34 @@ final class GapTable {
       if (prioritySenders.contains(gap.chain.sender()) != hasPriority) {
         continue;
       }
-      Fetch.Range range = findMissingRange(gap, maxRecordCount);
+      Fetch.Range range =
+          findMissingRange(gap, log.getChains().getCount(gap.chain) + 1, maxRecordCount);
       if (range == null || gap.source.isRemoved()) {
         iterator.remove();
       } else {
         hasGap = true;
         if (!isBlocked(gap.chain)) {
           selection.hasUnblockedGap = true;
-          selection.offerRange(gap, range, nowUs);
+          offerRanges(selection, gap, range, maxRecordCount, nowUs);
         }
       }
     }
     return hasGap;
+  }
+
+  /** Offers {@code first} and the later ranges, since a lossy flood leaves many short ones. */
+  private void offerRanges(
+      Selection selection, Gap gap, Fetch.Range first, int maxRecordCount, long nowUs) {
+    Fetch.Range range = first;
+    while (range != null
+        && selection.offerRange(gap, range, nowUs)
+        && selection.hasCapacity(maxRecordCount)) {
+      range =
+          findMissingRange(
+              gap,
+              range.first().sequence() + range.length(),
+              maxRecordCount - selection.recordCount);
+    }
   }
 
   private boolean isBlocked(ChainId id) {
@@ -207,8 +234,8 @@ final class GapTable {
         && !chains.isEarlier(id, id);
   }
 
-  private Fetch.@Nullable Range findMissingRange(Gap gap, int maxLength) {
-    int first = log.getChains().getCount(gap.chain) + 1;
+  private Fetch.@Nullable Range findMissingRange(Gap gap, int minSequence, int maxLength) {
+    int first = minSequence;
     while (first <= gap.lastSequence && inbox.isKnown(new RecordId(gap.chain, first))) {
       first++;
     }

@@ -61,6 +61,8 @@ final class RepairClient {
   /** How long {@link #SATURATED_TIMEOUT_US} applies after a spurious timeout. */
   private static final long SLOW_PERIOD_US = 2_000_000;
 
+  private static final long UNRESPONSIVE_PERIOD_US = 5_000_000;
+
   private static final long MIN_SUMMARY_INTERVAL_US = 100_000;
   private static final long MAX_SUMMARY_INTERVAL_US = 300_000;
   private static final long INVENTORY_LIFETIME_US = 1_500_000;
@@ -78,6 +80,7 @@ final class RepairClient {
   private final FilterBroadcaster broadcaster;
   private final RequestSlot fetchSlot;
   private final RequestSlot summarySlot;
+  private final CatchUpTimeout catchUpTimeout = new CatchUpTimeout();
   private List<ChainId> requestedChains = List.of();
   private @Nullable Neighbor peer;
   private int round;
@@ -98,6 +101,7 @@ final class RepairClient {
   private long inventoryExpiryUs;
   private long nextFetchUs;
   private long slowUntilUs;
+  private long unresponsiveUntilUs = Long.MIN_VALUE;
   private @Nullable Neighbor summaryPeer;
   private @Nullable Digest summaryPeerDigest;
   private boolean wasSummarySkipped;
@@ -127,6 +131,11 @@ final class RepairClient {
     this.summaryTimer = context.createTimer(this::sendSummary);
     // A cell loses datagrams without retrying them, and its round trip can take seconds.
     this.timeoutUs = medium == Medium.UPLINK ? 900_000 : 100_000;
+  }
+
+  /** Returns whether every recent fetch was answered with records. */
+  boolean isResponsive() {
+    return context.getNowUs() >= unresponsiveUntilUs;
   }
 
   boolean hasGaps() {
@@ -206,7 +215,9 @@ final class RepairClient {
     if (reply.requester() != context.getDeviceId()) {
       return;
     }
-    if (medium == Medium.RADIO && reply.round() != round) {
+    if (medium == Medium.RADIO
+        && reply.round() != round
+        && !catchUpTimeout.tryAcceptLateReply(reply.round())) {
       onSpuriousTimeout();
     }
     if (!sender.equals(peer) || reply.round() != round) {
@@ -214,6 +225,9 @@ final class RepairClient {
     }
     replyCount++;
     hasProgress |= newCount > 0 || (isShared && !reply.bundle().records().isEmpty());
+    if (newCount > 0 && reply.replyCount() > 1) {
+      catchUpTimeout.onProgress();
+    }
     if (replyCount < reply.replyCount()) {
       timer.scheduleAt(nowUs + getTimeoutUs());
       return;
@@ -221,12 +235,16 @@ final class RepairClient {
     if (!hasProgress) {
       requestedChains.forEach(gaps::remove);
     }
+    if (reply.bundle().records().isEmpty()) {
+      unresponsiveUntilUs = nowUs + UNRESPONSIVE_PERIOD_US;
+    }
     if (replyCount >= window) {
       window = Math.min(2 * window, Fetch.MAX_WINDOW);
     }
     peer = null;
     unansweredCount = 0;
     recordLimit = Math.min(RECORDS_PER_REPLY, 2 * recordLimit);
+    catchUpTimeout.onRoundComplete();
     round = (round + 1) & 0xff;
     nextFetchUs = nowUs + replyCount * PAUSE_PER_REPLY_US;
     timer.scheduleAt(nextFetchUs);
@@ -262,6 +280,9 @@ final class RepairClient {
     if (isCongested()) {
       return link.getContention().getBackoffUs();
     }
+    if (isUncontended()) {
+      return 0;
+    }
     long spreadUs = link.getRequestSpreadUs();
     return link.getContention().getBackoffUs()
         + (unansweredCount == 0 ? spreadUs / FIRST_SPREAD_DIVISOR : spreadUs);
@@ -280,6 +301,15 @@ final class RepairClient {
     return medium == Medium.RADIO && link.getContention().isCrowdStorm();
   }
 
+  /** The digests of a few neighbors differ while records flow, although none of them contends. */
+  private boolean isUncontended() {
+    return link.isSparse() && !link.isSaturated() && !link.isCongested();
+  }
+
+  private boolean isCatchingUp() {
+    return medium == Medium.RADIO && catchUpTimeout.isActive() && !isShared && !link.isSaturated();
+  }
+
   private boolean isContended() {
     return link.isSaturated() && !link.isSparse();
   }
@@ -290,6 +320,9 @@ final class RepairClient {
   }
 
   private long getTimeoutUs() {
+    if (isCatchingUp()) {
+      return catchUpTimeout.getTimeoutUs() + link.getExtraLatencyUs(2);
+    }
     boolean isSlow = isContended() || context.getNowUs() < slowUntilUs;
     return Math.max(timeoutUs, isSlow ? SATURATED_TIMEOUT_US : 0);
   }
@@ -301,7 +334,11 @@ final class RepairClient {
   }
 
   private void onTimer() {
-    if (peer != null) {
+    if (peer != null && isCatchingUp()) {
+      peer = null;
+      catchUpTimeout.onTimeout(round);
+      round = (round + 1) & 0xff;
+    } else if (peer != null) {
       onTimeout();
     }
     sendFetch();
@@ -310,6 +347,7 @@ final class RepairClient {
   /** Keeps the round number, so that a late reply still completes the round. */
   private void onTimeout() {
     counters.increment(AlertCounter.ALERT_FETCH_TIMEOUTS);
+    unresponsiveUntilUs = context.getNowUs() + UNRESPONSIVE_PERIOD_US;
     Neighbor failedPeer = Objects.requireNonNull(peer);
     peer = null;
     unansweredCount = hasProgress ? 0 : unansweredCount + 1;
@@ -336,7 +374,11 @@ final class RepairClient {
     long nowUs = context.getNowUs();
 
     // After an unanswered round, the reply needs the retries of a unicast.
-    isShared = medium == Medium.RADIO && unansweredCount == 0 && link.getContention().isHigh();
+    isShared =
+        medium == Medium.RADIO
+            && unansweredCount == 0
+            && link.getContention().isHigh()
+            && !isUncontended();
     if (isShared || isCrowdStorm()) {
       window = SHARED_WINDOW;
     }
@@ -347,6 +389,7 @@ final class RepairClient {
     Neighbor source = selection.source;
     if (source == null) {
       fetchSlot.cancel();
+      catchUpTimeout.onIdle();
       unansweredCount = hasGaps() ? unansweredCount : 0;
       if (selection.nextDueUs != Long.MAX_VALUE) {
         schedule(selection.nextDueUs);
@@ -364,6 +407,7 @@ final class RepairClient {
     }
     hasNewInventory = false;
     transmitFetch(source, selection.ranges);
+    gaps.moveToEnd(selection.ranges.get(0).first().chain());
     peer = source;
     requestedCount = selection.recordCount;
     replyCount = 0;

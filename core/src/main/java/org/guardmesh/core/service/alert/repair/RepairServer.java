@@ -127,16 +127,29 @@ final class RepairServer {
     boolean isShared =
         requester.getMedium() == Medium.RADIO
             && (recordDemand(requester, fetch) || fetch.isShared());
+    boolean isBulk = isBulkTransfer(requester, bundles);
     for (int index = 0; index < bundles.size(); index++) {
       FetchReply reply =
           new FetchReply(requester.getId(), fetch.round(), bundles.size(), bundles.get(index));
       if (isShared) {
         link.broadcast(Medium.RADIO, selectClass(requester, index), reply);
       } else {
-        link.unicast(requester, selectClass(requester, index), reply);
+        link.unicast(requester, isBulk ? TrafficClass.BULK : selectClass(requester, index), reply);
       }
     }
     repeater.onSent(requester, bundles);
+  }
+
+  /**
+   * Returns whether all of a reply belongs in the bulk class, whose backoff outlasts a hidden
+   * terminal's burst. The alert class would spend its attempts within that burst, and destroy it. A
+   * requester asks for this many datagrams only while they arrive, so it cannot starve.
+   */
+  private boolean isBulkTransfer(Neighbor requester, List<Bundle> bundles) {
+    return requester.getMedium() == Medium.RADIO
+        && bundles.size() > Fetch.MAX_WINDOW / 2
+        && !link.isSaturated()
+        && bundles.get(0).records().stream().noneMatch(AlertRecord::isUrgent);
   }
 
   /** Returns whether another neighbor has just requested the first record of {@code fetch}. */

@@ -10,8 +10,10 @@ import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.routing.Flooder;
 import org.guardmesh.core.service.alert.AlertCounter;
 import org.guardmesh.core.service.alert.channel.AlertLink;
+import org.guardmesh.core.service.alert.channel.FloodBudget;
 import org.guardmesh.core.service.alert.log.BundlePacker;
 import org.guardmesh.core.service.alert.record.AlertRecord;
+import org.guardmesh.core.service.alert.record.Bundle;
 
 /**
  * Restarts a flood that stopped. A member of the backbone broadcasts the records that it obtained
@@ -33,6 +35,7 @@ final class RepairSpreader {
   private final NodeContext context;
   private final AlertLink link;
   private final Flooder flooder;
+  private final FloodBudget budget;
   private final BundlePacker packer;
   private final Counters<AlertCounter> counters;
   private final Timer timer;
@@ -40,7 +43,13 @@ final class RepairSpreader {
   private long demandUntilUs;
   private long discardAtUs;
 
-  RepairSpreader(NodeContext context, AlertLink link, Flooder flooder, BundlePacker packer) {
+  RepairSpreader(
+      NodeContext context,
+      AlertLink link,
+      Flooder flooder,
+      FloodBudget budget,
+      BundlePacker packer) {
+    this.budget = budget;
     this.context = context;
     this.link = link;
     this.flooder = flooder;
@@ -57,7 +66,8 @@ final class RepairSpreader {
   void spreadRecords(List<AlertRecord> records) {
     if (records.isEmpty()
         || !flooder.isBackbone()
-        || (link.isCongested() && !flooder.servesPassage())) {
+        || (link.isCongested() && !flooder.servesPassage())
+        || !budget.tryAdmit(new Bundle(records), context.getNowUs())) {
       return;
     }
     if (queue.size() >= MAX_QUEUE_SIZE) {

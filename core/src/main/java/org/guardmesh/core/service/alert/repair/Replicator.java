@@ -15,6 +15,7 @@ import org.guardmesh.core.routing.Flooder;
 import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.core.service.alert.AlertCounter;
 import org.guardmesh.core.service.alert.channel.AlertLink;
+import org.guardmesh.core.service.alert.channel.FloodBudget;
 import org.guardmesh.core.service.alert.channel.MediaPreemption;
 import org.guardmesh.core.service.alert.log.AlertLog;
 import org.guardmesh.core.service.alert.log.BundlePacker;
@@ -92,7 +93,8 @@ public final class Replicator {
     this.refetcher = new RecordRefetcher(context, link, keyring, log);
     log.getRecovery().setImporter(inbox);
     this.announcer = new DigestAnnouncer(context, linkLayer, link, log, urgentAlerts, preemption);
-    this.spreader = new RepairSpreader(context, link, flooder, new BundlePacker(log));
+    FloodBudget floodBudget = new FloodBudget();
+    this.spreader = new RepairSpreader(context, link, flooder, floodBudget, new BundlePacker(log));
     UplinkRepeater repeater = new UplinkRepeater(context, uplinkPort, link);
     this.uplinkPusher = new UplinkPusher(context, uplinkPort, link, log, repeater);
     this.server = new RepairServer(context, link, log, urgentAlerts, repeater);
@@ -101,6 +103,7 @@ public final class Replicator {
     log.addObserver(responder);
     linkLayer.addBeaconSource(broadcaster);
     flooder.setRadioGate(Bundle.TYPE, () -> !link.isCongested());
+    flooder.setRadioFilter(Bundle.TYPE, bundle -> floodBudget.tryAdmit(bundle, context.getNowUs()));
     link.registerRequest(RecordFilter.TYPE, this::onFilter);
     log.addObserver(announcer);
     log.addObserver(uplinkPusher);
@@ -140,9 +143,10 @@ public final class Replicator {
     return matchCount;
   }
 
-  /** Fetches the chain of {@code head} from {@code source}, unless it arrives otherwise. */
-  public void request(RecordId head, Neighbor source, boolean isUrgent) {
+  /** Fetches the chain of {@code head} from {@code holder}, unless it arrives otherwise. */
+  public void request(RecordId head, Neighbor holder, boolean isUrgent) {
     if (!chains.contains(head)) {
+      Neighbor source = selectLink(holder);
       getOrCreateClient(source)
           .request(head, source, uplinkPusher.getTimeoutUs(source) / REORDERING_DIVISOR);
       if (isUrgent) {
@@ -248,7 +252,8 @@ public final class Replicator {
     long pushWaitUs = uplinkPusher.getTimeoutUs(sender);
     for (RecordId head : digest.recentHeads()) {
       if (head.sequence() > chains.getCount(head.chain())) {
-        getOrCreateClient(sender).request(head, sender, pushWaitUs);
+        Neighbor source = selectLink(sender);
+        getOrCreateClient(source).request(head, source, pushWaitUs);
       }
       // Also where this node leads: two neighbors that each lead on a busy chain would otherwise
       // both count the other as behind, and neither would ask for its older records.
@@ -305,6 +310,17 @@ public final class Replicator {
 
   private void onInventory(Neighbor sender, Inventory inventory) {
     getOrCreateClient(sender).onInventory(sender, inventory);
+  }
+
+  /** Returns the LAN link to a radio neighbor, which costs no airtime, while fetches there work. */
+  private Neighbor selectLink(Neighbor holder) {
+    Neighbor wired =
+        holder.getMedium() == Medium.RADIO ? link.findNeighbor(Medium.LAN, holder.getId()) : null;
+    return wired != null
+            && wired.getCost() < holder.getCost()
+            && getOrCreateClient(wired).isResponsive()
+        ? wired
+        : holder;
   }
 
   private RepairClient getOrCreateClient(Neighbor neighbor) {
