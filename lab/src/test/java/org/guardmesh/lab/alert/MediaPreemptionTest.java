@@ -2,9 +2,12 @@ package org.guardmesh.lab.alert;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.guardmesh.lab.history.HistoryEvent;
 import org.guardmesh.lab.testing.TestRun;
 import org.guardmesh.lab.testing.TestVenue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MediaPreemptionTest {
   @Test
@@ -25,6 +28,30 @@ class MediaPreemptionTest {
                 """);
 
     assertThat(run.assertPassed().metrics().get("video_freeze_max_ms")).isLessThan(500);
+    assertThat(run.getCounter("alert_media_suspensions")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.2, 0.35, 0.55})
+  void neighborThatHasJustStoppedHearingDoesNotSuspendVideo(double jamShare) {
+    TestRun run =
+        new TestVenue()
+            .addGuardGrid(3, 3, 3)
+            .simulate(
+                """
+                warmup_s: 8
+                duration_s: 10
+                events:
+                  - {at_s: 0, action: jam, x_m: 0, y_m: 0, radius_m: 100, share: %s, duration_s: 10}
+                  - {at_s: 0, action: publish, devices: 1, duration_s: 10}
+                  - {at_s: 0, action: watch, devices: 2-5, source: 1, duration_s: 10}
+                  - {at_s: 3, action: partition, devices: 1-8, one_way: true, duration_s: 7}
+                  - {at_s: 3, action: alert, devices: 2, text: Missed by 9, count: 12, interval_s: 0.5}
+                """
+                    .formatted(jamShare));
+
+    run.assertPassed();
+    assertThat(run.getEvents(HistoryEvent.VideoRefused.class)).isEmpty();
     assertThat(run.getCounter("alert_media_suspensions")).isZero();
   }
 

@@ -33,7 +33,7 @@ final class LagTracker {
   private static final long MAX_REMAINING_US = 1_500_000;
 
   private static final double MIN_BUSY_SHARE = 0.25;
-  private static final double LIGHT_LOAD_SHARE = 0.4;
+  static final double LIGHT_LOAD_SHARE = 0.4;
 
   /** On a quieter channel, a poor link loses more frames by itself than to collisions. */
   private static final double POOR_LINK_BUSY_SHARE = 0.6;

@@ -90,8 +90,12 @@ public final class MediaPreemption {
   public void onNeighborOverdue(Neighbor neighbor, long lagCount) {
     boolean isSaturated = link.getLoadMonitor().isSaturated();
     // A neighbor that cannot hear this node lags whatever the media does, unless the cause of both
-    // is a saturated channel.
-    if (isSaturated || neighbor.getOutboundDelivery() > 0) {
+    // is a saturated channel. Its link report shows that only after several beacon intervals, but
+    // its utilization falls at once. Under a light load, one that hears a digest sends a notice.
+    boolean isLoaded =
+        link.getLoadMonitor().isCollapsed()
+            || neighbor.getUtilization() > LagTracker.LIGHT_LOAD_SHARE;
+    if (isSaturated || (isLoaded && neighbor.getOutboundDelivery() > 0)) {
       LinkState linkState = getLinkState(neighbor);
       onOverdue(neighbor.getId(), lagCount, linkState, isSaturated);
     }
