@@ -1,10 +1,10 @@
-# What a refused viewer is told and shown (known-13, rows 19 and 41)
+# A refusal's reason outlived its source
 
-Found by the reproduction on node processes (`stale-no-airtime-reason`, `stale-not-publishing-reason`) and by the audit, both model-run. All are open, and no fix was tried.
-
-- **known-13.** `no_airtime` stays for about 12 s after the camera's device dies, because `Grant.announcedRefusal` lasts until the stream expires, and a refused viewer sends no probes.
-  `not_publishing` stays for up to 5 s (`Viewer.REPLY_LIFETIME_US`). A probe that an overload loses would give a false `unreachable` instead.
-- **Row 41.** A distant viewer gets no preview during a long refusal, [probably](media-misses.md) because some hop has stopped them for voice.
-- **Row 19.** One second of `no_airtime` on an unlimited link was seen once, [probably](media-misses.md) caused by a pin on a loaded host. It has no test. A similar simulation gave `no_airtime` on 1 of 20 seeds, but on a finite radio, where it may be true.
-
-`RefusalKnownIssuesTest` shows the stale `no_airtime` and row 41.
+- **Found by:** The reproduction on node processes (`stale-no-airtime-reason`, `stale-not-publishing-reason`), model-run.
+- **Symptom:** `no_airtime` stayed for 12 s after the camera's device died, and `not_publishing` for 4.4 s after the link was cut.
+- **Cause:** A reason that the source had stated lasted until its stream or reply expired, and a refused viewer sent no probes. The end of a stream lasted 12 s in the same way.
+- **Fix:** `RefusalProbe` confirms every such reason. After three unanswered probes, or four for `no_airtime`, the reason is `unreachable`. Only the reported reason changes, so an overloaded path gets no keyframe requests.
+- **Other attempts:** Not built: more frequent announcements, each of which floods the venue. Announcements do not count as contact, because a piggybacked one can arrive seconds after its source has died.
+- **Result:** In `regressions/stale-refusal`, `no_airtime` ends 2.1 to 3.3 s after the crash, where it took 11 to 14 s (simulated, seeds 1 to 3).
+- **Cost:** One routed probe and reply a second for each neighborhood of refused viewers, unless previews arrive.
+- **Tests:** `RefusalTest.notPublishingEndsWithinTwoSecondsOfACut`, `RefusalKnownIssuesTest.endsTheReasonNoAirtimeAfterTheCameraCrashes`.

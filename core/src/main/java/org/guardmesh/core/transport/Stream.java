@@ -2,6 +2,7 @@ package org.guardmesh.core.transport;
 
 import org.guardmesh.core.airtime.FlowClass;
 import org.guardmesh.core.airtime.FlowRank;
+import org.guardmesh.core.link.LoadMonitor;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.transport.cache.Chunk;
@@ -23,6 +24,7 @@ public final class Stream {
 
   private final NodeContext context;
   private final CommandSites sites;
+  private final LoadMonitor load;
   private final StreamState state;
   private final ChunkStore store;
   private final Grant grant;
@@ -32,6 +34,7 @@ public final class Stream {
   Stream(long id, boolean isSource, StreamServices services) {
     context = services.context();
     sites = services.sites();
+    load = services.link().getLoadMonitor();
     store = new ChunkStore(context, StreamId.getProfile(id));
     state = new StreamState(id, isSource, store, context.getNowUs());
     grant = new Grant(context, id, services.airtime(), services.router());
@@ -65,9 +68,21 @@ public final class Stream {
 
   /** Returns whether the stream has no airtime at this node or upstream of it. */
   public boolean isRefused() {
-    return (sites.isServedByPush() && !state.isSource())
+    return (sites.isServedByPush(state) && !state.isSource())
         ? grant.getAnnouncedRefusal() != Announcement.Refusal.NONE
         : grant.wasRefusedRecently(context.getNowUs());
+  }
+
+  /** Returns whether the source has announced a refusal that applies to this node. */
+  public boolean isRefusedAtSource() {
+    return grant.getAnnouncedRefusal() == Announcement.Refusal.ALL
+        || (grant.getAnnouncedRefusal() == Announcement.Refusal.COMMAND
+            && sites.isServedByPush(state));
+  }
+
+  /** Returns whether this node has stopped the stream, or its channel is jammed. */
+  public boolean lacksAirtimeLocally() {
+    return isRefusedLocally() || load.isJammed();
   }
 
   /** Returns whether this node itself has no airtime for the stream now. */

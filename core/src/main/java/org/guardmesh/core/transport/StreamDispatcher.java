@@ -85,7 +85,8 @@ final class StreamDispatcher {
     Signaler signaler = new Signaler(context, services.link(), timing, profile);
     StreamParts parts = new StreamParts(context, state, store, grant, signaler, timing, queue);
     command = new CommandPolicy(parts, services.gradient(), services.candidates(), anypath);
-    Subscribers subscribers = profile.equals(MediaProfile.VOICE) ? new Subscribers(sites) : null;
+    Subscribers subscribers =
+        profile.equals(MediaProfile.VOICE) ? new Subscribers(sites, state) : null;
     TreeDemand demand = subscribers == null ? TreeDemand.NONE : subscribers;
     repairer = new Repairer(parts, upstreams, demand);
     lanRepairer = new LanRepairer(parts);
@@ -196,7 +197,7 @@ final class StreamDispatcher {
     if (sender.getMedium() == Medium.LAN
         && sender.isVerified()
         && !state.isSource()
-        && sites.isServedByPush()) {
+        && sites.isServedByPush(state)) {
       lanRepairer.onAdvert(sender, burst.advert(), nowUs);
     }
     if (frame != null && sender.isVerified() && !chunk.isEmpty()) {
@@ -288,7 +289,7 @@ final class StreamDispatcher {
   private void onComplete(Chunk chunk, long nowUs) {
     boolean isNewest = store.onComplete(chunk, nowUs);
     if (isNewest) {
-      grant.onProgress(chunk, sites.isServedByPush());
+      grant.onProgress(chunk, sites.isServedByPush(state));
     }
     repairer.onComplete(chunk);
     command.onComplete(chunk, nowUs);

@@ -99,6 +99,13 @@ public final class StreamWriter {
     return airtime.getMeter().isJammed();
   }
 
+  /** Returns the value of {@link Announcement#isCutOff}. */
+  public boolean isCutOff() {
+    return !gradient.isCommand()
+        && !gradient.hasMeshPath()
+        && gradient.getCost(CommandPath.UPLINK) == CommandGradient.NO_PATH;
+  }
+
   /** Returns the value of {@link Announcement#refusal}. */
   public Announcement.Refusal getRefusal() {
     return admission.getRefusal();
@@ -137,7 +144,8 @@ public final class StreamWriter {
             getRank(),
             intervalUs,
             getRefusal(),
-            isStarting || admission.hasPathReservation());
+            isStarting || admission.hasPathReservation(),
+            isCutOff());
     stream.onAnnouncement(announcement);
     return announcement;
   }

@@ -12,7 +12,6 @@ import org.guardmesh.core.testing.SessionClient;
 import org.guardmesh.core.testing.TestDevice;
 import org.guardmesh.core.testing.TestNetwork;
 import org.guardmesh.core.testing.TestNetwork.Link;
-import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -129,7 +128,7 @@ class SplitCommandMediaTest {
     network.connect(Medium.LAN, relay, farScreen, null);
     network.connect(Medium.LAN, relay, nearScreen, null);
     source.runForMs(12_000);
-    KnownIssues.expectFailure("relay-off-lan-media", source::assertDelivery);
+    source.assertDelivery();
   }
 
   private TestDevice addRelay(int deviceId) {

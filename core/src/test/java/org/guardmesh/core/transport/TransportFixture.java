@@ -228,7 +228,8 @@ public final class TransportFixture {
               getRank(stream),
               60_000_000,
               Announcement.Refusal.NONE,
-              isCommandBound));
+              isCommandBound,
+              false));
     }
   }
 
@@ -249,7 +250,8 @@ public final class TransportFixture {
             getRank(stream),
             60_000_000,
             refusal,
-            true));
+            true,
+            false));
     return streams.get(stream);
   }
 

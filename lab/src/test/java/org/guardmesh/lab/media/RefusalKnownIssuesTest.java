@@ -13,17 +13,17 @@ import org.guardmesh.lab.testing.TestRun;
 import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.Test;
 
-/** Expected failures: what a viewer gets while it is refused. */
+/** What a viewer gets while it is refused. */
 class RefusalKnownIssuesTest {
 
   @Test
-  void keepsTheReasonNoAirtimeAfterTheCameraCrashes() {
+  void endsTheReasonNoAirtimeAfterTheCameraCrashes() {
     Scenario scenario = SeedSweep.readScenario("regressions/stale-refusal");
 
     OptionalInt failingSeed =
-        findSeed(scenario, (run, source) -> isRefused(run, 6, source, 10_000, 15_000));
+        findSeed(scenario, (run, source) -> isRefused(run, 6, source, 10_000, 14_000));
 
-    KnownIssues.expectFailure("known-13", () -> assertThat(failingSeed).isEmpty());
+    assertThat(failingSeed).isEmpty();
   }
 
   @Test

@@ -142,7 +142,9 @@ final class Camera {
       return;
     }
     Refusal refusal = getRefusal(origin);
-    if (publisher != null && !(refusal == Refusal.NO_AIRTIME && keyring.isCommand(origin))) {
+    // A refused viewer's sporadic probes would make the feed's rank alternate.
+    if (publisher != null
+        && !(refusal == Refusal.NO_AIRTIME && (keyring.isCommand(origin) || request.isProbe()))) {
       publisher.onRequest(request, keyring.isCommand(origin));
     }
     Announcement announcement =

@@ -136,7 +136,10 @@ final class CommandPost {
     // The screens of a split command join the feeds' trees, which a push would only duplicate.
     Map<Integer, Demand> demands = new TreeMap<>();
     for (int source : interestUsBySource.keySet()) {
-      demands.put(source, new Demand(sites.isServedByPush(), pins.contains(source)));
+      Stream stream = directory.find(source);
+      boolean isPushed =
+          stream == null ? sites.isServedByPush() : sites.isServedByPush(stream.getState());
+      demands.put(source, new Demand(isPushed, pins.contains(source)));
     }
     demands.values().removeIf(Demand.NONE::equals);
     demandSender.update(demands, nowUs);
@@ -174,6 +177,7 @@ final class CommandPost {
       int source = stream.getSource();
       if (stream.getState().isEnded()
           || stream.isRefused()
+          || !sites.isServedByPush(stream.getState())
           || !interestUsBySource.containsKey(source)
           || chunks.getKnownSequence() < 0) {
         continue;

@@ -47,6 +47,11 @@ final class PreviewViewer implements ChunkConsumer {
     }
   }
 
+  /** Returns when data of the followed previews last arrived. */
+  long getLastSymbolUs() {
+    return stream == null ? Timer.DISTANT_PAST_US : stream.getChunks().getLastSymbolUs();
+  }
+
   @Override
   public void onChunk(Chunk chunk) {
     long nowUs = context.getNowUs();

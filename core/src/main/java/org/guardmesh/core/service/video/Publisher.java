@@ -88,6 +88,7 @@ final class Publisher {
   private boolean hasOversizedFrame;
   private boolean wasRefused;
   private boolean isAnnouncedIdle;
+  private boolean isAnnouncedCutOff;
   private boolean isCommandDecodable;
 
   Publisher(
@@ -291,6 +292,7 @@ final class Publisher {
     writer.reserve(isWanted(nowUs));
     previews.update(demand.isPushed() && writer.isRefused(), nowUs);
     if ((writer.getRefusal() != announcedRefusal
+            || writer.isCutOff() != isAnnouncedCutOff
             || ((flowClass == FlowClass.UNREQUESTED_BASE) != isAnnouncedIdle
                 && directory.getStreams().size() > 1))
         && isWatched(nowUs)
@@ -377,6 +379,7 @@ final class Publisher {
   private void announce() {
     floodedUs = context.getNowUs();
     announcedRefusal = writer.getRefusal();
+    isAnnouncedCutOff = writer.isCutOff();
     isAnnouncedIdle = getFlowClass(floodedUs) == FlowClass.UNREQUESTED_BASE;
     long intervalUs = getAnnouncementIntervalUs();
     writer.announce(

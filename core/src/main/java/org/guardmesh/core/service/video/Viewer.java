@@ -64,6 +64,7 @@ final class Viewer implements ChunkConsumer {
   private final NodeContext context;
   private final Transport transport;
   private final PreviewViewer previews;
+  private final RefusalProbe refusalProbe;
   private final FeedDirectory directory;
   private final VideoApi.Listener listener;
   private final Consumer<FeedRequest> requestSender;
@@ -115,6 +116,7 @@ final class Viewer implements ChunkConsumer {
     this.source = source;
     this.transport = transport;
     previews = new PreviewViewer(context, preview -> listener.onPreview(source, preview));
+    refusalProbe = new RefusalProbe(context);
     timer = context.createTimer(this::check);
     prefetchTimer = context.createTimer(this::sendPrefetchRequest);
     startUs = context.getNowUs();
@@ -178,20 +180,26 @@ final class Viewer implements ChunkConsumer {
 
   void onStreamRemoved(Stream removed) {
     if (removed.equals(stream)) {
-      if (removed.getState().isEnded()) {
-        onReply(Refusal.NOT_PUBLISHING);
-      }
       detach();
     }
   }
 
   void onReply(Refusal refusal) {
-    replied = refusal;
     repliedUs = context.getNowUs();
+    boolean wasOff =
+        stream == null ? replied == Refusal.NOT_PUBLISHING : stream.getState().isEnded();
+    replied = refusal;
+    if (wasOff && refusal != Refusal.NOT_PUBLISHING) {
+      // The camera is on, and its announcement has not arrived.
+      detach();
+      requestAllowedUs = repliedUs;
+    }
   }
 
   void onRequestOverheard(FeedRequest request) {
-    probeUs = request.isProbe() ? context.getNowUs() : probeUs;
+    if (request.isProbe()) {
+      onProbe(context.getNowUs());
+    }
     if (request.needsKeyframe()) {
       prefetchTimer.cancel();
     }
@@ -292,7 +300,9 @@ final class Viewer implements ChunkConsumer {
               && (shownStream < 0 || nowUs - frameUs > PROBE_TIMEOUT_US);
       previews.follow(needsPreviews ? transport.findPreviews(stream) : null);
     }
-    if (refusal == Refusal.UNREACHABLE && isReplyPending(nowUs)) {
+    if (!confirmRefusal(refusal, nowUs)) {
+      refusal = Refusal.UNREACHABLE;
+    } else if (refusal == Refusal.UNREACHABLE && isReplyPending(nowUs)) {
       return;
     }
     if (refusal != reported
@@ -302,6 +312,46 @@ final class Viewer implements ChunkConsumer {
       reported = refusal;
       listener.onVideoRefused(source, refusal.getReason());
     }
+  }
+
+  /**
+   * Probes the source while {@code refusal} rests on its statement, and returns false once it has
+   * stopped answering.
+   */
+  private boolean confirmRefusal(Refusal refusal, long nowUs) {
+    if (!isStatedBySource(refusal)) {
+      refusalProbe.reset();
+      return true;
+    }
+    refusalProbe.update(
+        refusal,
+        Math.max(
+            getContactUs(),
+            refusal == Refusal.NO_AIRTIME ? previews.getLastSymbolUs() : Timer.DISTANT_PAST_US));
+    if (nowUs >= refusalProbe.getDueUs()) {
+      sendProbe(nowUs);
+    }
+    timer.scheduleNoLaterThan(refusalProbe.getDueUs());
+    return !refusalProbe.hasTimedOut();
+  }
+
+  /** A lack of airtime at this node is a true reason whatever has become of the source. */
+  private boolean isStatedBySource(Refusal refusal) {
+    if (refusal != Refusal.NO_AIRTIME) {
+      return refusal == Refusal.NOT_PUBLISHING || refusal == Refusal.FRAME_TOO_LARGE;
+    }
+    return stream == null
+        || (!stream.lacksAirtimeLocally() && (replied == refusal || stream.isRefusedAtSource()));
+  }
+
+  private void sendProbe(long nowUs) {
+    onProbe(nowUs);
+    requestSender.accept(FeedRequest.createProbe(source));
+  }
+
+  private void onProbe(long nowUs) {
+    probeUs = nowUs;
+    refusalProbe.onProbe(nowUs);
   }
 
   /** Returns whether it is too early to report that the source does not answer. */
@@ -338,9 +388,7 @@ final class Viewer implements ChunkConsumer {
 
   private void sendRequestIfStuck(long nowUs) {
     if (needsProbe(nowUs)) {
-
-      probeUs = nowUs;
-      requestSender.accept(FeedRequest.createProbe(source));
+      sendProbe(nowUs);
     } else if (nowUs < requestAllowedUs) {
       timer.scheduleNoLaterThan(
           requestAllowedUs + context.getRandom().nextLong(CHECK_INTERVAL_US / 2));
@@ -401,20 +449,11 @@ final class Viewer implements ChunkConsumer {
     return intervalUs + context.getRandom().nextLong(intervalUs / 2);
   }
 
-  /**
-   * Only the source can tell a stalled camera from a broken path. It is asked twice, and again
-   * before its reply lapses.
-   */
+  /** Only the source can tell a stalled camera from a broken path. It is asked twice. */
   private boolean needsProbe(long nowUs) {
-    long replyAgeUs = nowUs - repliedUs;
-    return (replied != Refusal.NONE && replyAgeUs < REPLY_LIFETIME_US)
-        ? replyAgeUs > REPLY_LIFETIME_US - 2 * OUTAGE_US
-            && nowUs - probeUs > 2 * PROBE_TIMEOUT_US
-            && stream != null
-            && !stream.getState().isEnded()
-        : chunkUs != Timer.DISTANT_PAST_US
-            && probeUs < getContactUs() + OUTAGE_US + PROBE_TIMEOUT_US
-            && nowUs - probeUs > PROBE_TIMEOUT_US
-            && findRefusal(nowUs) == Refusal.UNREACHABLE;
+    return chunkUs != Timer.DISTANT_PAST_US
+        && probeUs < getContactUs() + OUTAGE_US + PROBE_TIMEOUT_US
+        && nowUs - probeUs > PROBE_TIMEOUT_US
+        && findRefusal(nowUs) == Refusal.UNREACHABLE;
   }
 }

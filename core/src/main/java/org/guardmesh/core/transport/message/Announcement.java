@@ -18,6 +18,7 @@ import org.guardmesh.core.wire.WireWriter;
  * @param baseRank see {@link FlowRank}
  * @param refusal where the source withholds the stream for lack of airtime
  * @param isCommandBound whether the source sends the stream to command, or is about to
+ * @param isCutOff whether the source has no path to push along, so that screens join the tree
  * @param intervalUs the longest time until the source's next announcement
  */
 public record Announcement(
@@ -30,7 +31,8 @@ public record Announcement(
     long baseRank,
     long intervalUs,
     Refusal refusal,
-    boolean isCommandBound)
+    boolean isCommandBound,
+    boolean isCutOff)
     implements Message {
   public static final int MAX_LABEL_BYTES = 32;
   public static final int MAX_PRECEDENCE = (1 << 21) - 1;
@@ -75,6 +77,7 @@ public record Announcement(
         reader.readUnsigned(FlowRank.BYTES),
         readDurationUs(reader),
         Refusal.values()[reader.readVarint(Refusal.ALL.ordinal())],
+        reader.readVarint(1) == 1,
         reader.readVarint(1) == 1);
   }
 
@@ -99,5 +102,6 @@ public record Announcement(
     writer.writeVarint(intervalUs / INTERVAL_UNIT_US);
     writer.writeVarint(refusal.ordinal());
     writer.writeVarint(isCommandBound ? 1 : 0);
+    writer.writeVarint(isCutOff ? 1 : 0);
   }
 }

@@ -15,6 +15,8 @@ import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.routing.Flooder;
 import org.guardmesh.core.routing.gradient.CommandGradient;
 import org.guardmesh.core.routing.gradient.LanMembers;
+import org.guardmesh.core.transport.cache.StreamState;
+import org.guardmesh.core.transport.message.Announcement;
 
 /**
  * Tells a screen whether command is split: whether some screen does not hear another running one on
@@ -81,6 +83,12 @@ public final class CommandSites {
   /** Returns whether streams reach this node by push, so that it need not join their trees. */
   public boolean isServedByPush() {
     return gradient.isCommand() && !isSplit;
+  }
+
+  /** Returns the same for one stream, whose source may have no path to push along. */
+  public boolean isServedByPush(StreamState stream) {
+    Announcement announcement = stream.getAnnouncement();
+    return isServedByPush() && (announcement == null || !announcement.isCutOff());
   }
 
   private void onAnnouncement(int origin, SiteAnnouncement announcement, boolean isFirstCopy) {

@@ -84,6 +84,26 @@ class RefusalTest {
     assertVideoResumes();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void notPublishingEndsWithinTwoSecondsOfACut(boolean isStopped) throws RefusedException {
+    startWatching();
+    if (isStopped) {
+      camera.stopPublishing();
+    }
+    runForMs(3_000);
+    assertThat(viewer.getEvents()).containsExactly("not_publishing video");
+
+    network.connect(Medium.RADIO, devices.get(0), devices.get(1), null);
+    runForMs(2_000);
+    assertThat(viewer.getEvents()).containsExactly("not_publishing video", "unreachable video");
+
+    network.connect(devices.get(0), devices.get(1));
+    runForMs(20_000);
+    assertThat(viewer.getEvents())
+        .containsExactly("not_publishing video", "unreachable video", "not_publishing video");
+  }
+
   @Test
   void sourceWhoseAnswerIsSlowIsNotUnreachable() throws RefusedException {
     publishDeltaFrames(3_000);

@@ -69,6 +69,7 @@ class MediaMessagesTest {
             RANK,
             2_000_000,
             Announcement.Refusal.ALL,
+            true,
             true),
         new OverloadNotice(RANK));
   }

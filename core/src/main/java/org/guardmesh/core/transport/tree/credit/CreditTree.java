@@ -308,7 +308,7 @@ public final class CreditTree implements Tree, Requester.Member {
   }
 
   private boolean isViewer() {
-    return consumer != null && !sites.isServedByPush();
+    return consumer != null && !sites.isServedByPush(state);
   }
 
   private boolean isPreview() {

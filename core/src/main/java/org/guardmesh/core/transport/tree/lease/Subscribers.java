@@ -1,6 +1,7 @@
 package org.guardmesh.core.transport.tree.lease;
 
 import org.guardmesh.core.transport.cache.Chunk;
+import org.guardmesh.core.transport.cache.StreamState;
 import org.guardmesh.core.transport.repair.TreeDemand;
 import org.guardmesh.core.transport.site.CommandSites;
 import org.guardmesh.core.transport.tree.ChunkConsumer;
@@ -10,10 +11,12 @@ import org.jspecify.annotations.Nullable;
 public final class Subscribers implements TreeDemand {
   private final Leases leases = new Leases();
   private final CommandSites sites;
+  private final StreamState state;
   private @Nullable ChunkConsumer consumer;
 
-  public Subscribers(CommandSites sites) {
+  public Subscribers(CommandSites sites, StreamState state) {
     this.sites = sites;
+    this.state = state;
   }
 
   Leases getLeases() {
@@ -36,7 +39,7 @@ public final class Subscribers implements TreeDemand {
 
   @Override
   public boolean needsParent(long nowUs) {
-    return (consumer != null && !sites.isServedByPush()) || hasChildren(nowUs);
+    return (consumer != null && !sites.isServedByPush(state)) || hasChildren(nowUs);
   }
 
   void onChunk(Chunk chunk) {
