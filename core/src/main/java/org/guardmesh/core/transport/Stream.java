@@ -80,9 +80,9 @@ public final class Stream {
             && sites.isServedByPush(state));
   }
 
-  /** Returns whether this node has stopped the stream, or its channel is jammed. */
-  public boolean lacksAirtimeLocally() {
-    return isRefusedLocally() || load.isJammed();
+  /** See {@link LoadMonitor#isJammed}. */
+  public boolean isChannelJammed() {
+    return load.isJammed();
   }
 
   /** Returns whether this node itself has no airtime for the stream now. */

@@ -335,13 +335,13 @@ final class Viewer implements ChunkConsumer {
     return !refusalProbe.hasTimedOut();
   }
 
-  /** A lack of airtime at this node is a true reason whatever has become of the source. */
+  /** A jam loses probes, and makes no_airtime true whatever has become of the source. */
   private boolean isStatedBySource(Refusal refusal) {
     if (refusal != Refusal.NO_AIRTIME) {
       return refusal == Refusal.NOT_PUBLISHING || refusal == Refusal.FRAME_TOO_LARGE;
     }
     return stream == null
-        || (!stream.lacksAirtimeLocally() && (replied == refusal || stream.isRefusedAtSource()));
+        || (!stream.isChannelJammed() && (replied == refusal || stream.isRefusedAtSource()));
   }
 
   private void sendProbe(long nowUs) {
