@@ -5,5 +5,5 @@
 - **Cause:** The guard has no gradient to push along, and the screens rely on push.
 - **Fix:** A source without a path announces that it is cut off, and the screens join the tree of that stream.
 - **Other attempts:** Not built: treating command as split, which would take push from the whole venue.
-- **Cost:** One byte in each announcement, and one flood when a watched camera loses or regains its path.
+- **Cost:** One flood when a watched camera loses or regains its path.
 - **Test:** `SplitCommandMediaTest.shouldServeScreensWithTheMediaOfALoneGuardWhoseOnlyRelayIsOffTheLan`.

@@ -21,7 +21,7 @@ class RefusalKnownIssuesTest {
     Scenario scenario = SeedSweep.readScenario("regressions/stale-refusal");
 
     OptionalInt failingSeed =
-        findSeed(scenario, (run, source) -> isRefused(run, 6, source, 10_000, 14_000));
+        findSeed(scenario, (run, source) -> isRefused(run, 6, source, 10_000, 15_000));
 
     assertThat(failingSeed).isEmpty();
   }

@@ -67,9 +67,12 @@ public record Announcement(
 
   private static Announcement decode(WireReader reader) {
     Phase[] phases = Phase.values();
+    long stream = reader.readUnsigned(StreamId.BYTES);
+    int version = reader.readVarint(Integer.MAX_VALUE);
+    int flags = reader.readVarint(3);
     return new Announcement(
-        reader.readUnsigned(StreamId.BYTES),
-        reader.readVarint(Integer.MAX_VALUE),
+        stream,
+        version,
         phases[reader.readVarint(phases.length - 1)],
         reader.readString(MAX_LABEL_BYTES),
         reader.readVarint(MAX_PRECEDENCE),
@@ -77,8 +80,8 @@ public record Announcement(
         reader.readUnsigned(FlowRank.BYTES),
         readDurationUs(reader),
         Refusal.values()[reader.readVarint(Refusal.ALL.ordinal())],
-        reader.readVarint(1) == 1,
-        reader.readVarint(1) == 1);
+        (flags & 1) != 0,
+        (flags & 2) != 0);
   }
 
   private static long readDurationUs(WireReader reader) {
@@ -94,6 +97,7 @@ public record Announcement(
   public void encode(WireWriter writer) {
     writer.writeUnsigned(stream, StreamId.BYTES);
     writer.writeVarint(version);
+    writer.writeVarint((isCommandBound ? 1 : 0) | (isCutOff ? 2 : 0));
     writer.writeVarint(phase.ordinal());
     writer.writeString(label);
     writer.writeVarint(precedence);
@@ -101,7 +105,5 @@ public record Announcement(
     writer.writeUnsigned(baseRank, FlowRank.BYTES);
     writer.writeVarint(intervalUs / INTERVAL_UNIT_US);
     writer.writeVarint(refusal.ordinal());
-    writer.writeVarint(isCommandBound ? 1 : 0);
-    writer.writeVarint(isCutOff ? 1 : 0);
   }
 }
