@@ -1,35 +1,32 @@
 #!/usr/bin/python3
 """A reference client of a node's API (docs/api.md). It needs Linux and websocket-client.
+LINK is the output of 'guardmesh status --link'. Every command reconnects if the node restarts.
 
   client.py LINK alert TEXT      sends an alert, and prints its ID once it is saved
   client.py LINK watch DEVICE    prints each video frame: number, layer, reference, base64 payload
   client.py LINK talk TALKGROUP  speaks standard input: one base64 20 ms Opus packet on each line
-
-LINK is the output of 'guardmesh status --link'. Every command reconnects if the node restarts.
 """
 
-import argparse
 import base64
-import binascii
 import json
 import math
 import re
 import secrets
+import select
+import signal
 import struct
 import sys
 import time
-from collections.abc import Callable, Iterator
-from typing import Any
+from collections.abc import Iterator
+from typing import Any, BinaryIO
 
 import websocket
 
 VIDEO, VOICE, NO_REFERENCE = 1, 2, -1
-VIDEO_HEADER = struct.Struct(">BBHqqqq")
-VOICE_HEADER = struct.Struct(">BBHqqq")
-CLOCK_DRIFT = 200e-6
+VIDEO_HEADER, VOICE_HEADER = struct.Struct(">BBHqqqq"), struct.Struct(">BBHqqq")
+CLOCK_DRIFT, MAX_VOICE_WAIT_US = 200e-6, 300_000
 CLOCK_INTERVAL_US, NODE_TIMEOUT_US, VOICE_INTERVAL_US = 1_000_000, 5_000_000, 20_000
-MAX_VOICE_WAIT_US, MIN_BLOCKED_READ_US = 300_000, 2_000
-RETRY_INTERVAL_S = 0.3
+RETRY_INTERVAL_S, INPUT_POLL_INTERVAL_S = 0.3, 0.005
 
 
 def read_clock_us() -> int:
@@ -49,19 +46,25 @@ class Connection:
 
     def __init__(self, socket: websocket.WebSocket) -> None:
         self.socket = socket
-        self.upper_offset_us, self.lower_offset_us = math.inf, -math.inf
+        self.upper_us, self.lower_us = math.inf, -math.inf  # Offsets from this process's clock.
         self.clock_sent_us: int | None = None
         self.clock_received_us = -CLOCK_INTERVAL_US
-        while self.upper_offset_us == math.inf:
+        while self.upper_us == math.inf:
             self.receive_message()
 
     def get_time_bounds_us(self) -> tuple[int, int]:
         now_us = read_clock_us()
-        lower_us = now_us * (1 - CLOCK_DRIFT) + self.lower_offset_us
-        return math.floor(lower_us), math.ceil(now_us * (1 + CLOCK_DRIFT) + self.upper_offset_us)
+        lower_us = now_us * (1 - CLOCK_DRIFT) + self.lower_us
+        return math.floor(lower_us), math.ceil(now_us * (1 + CLOCK_DRIFT) + self.upper_us)
 
     def send_request(self, operation: str, **fields: object) -> None:
         self.socket.send(json.dumps({"op": operation, **fields}))
+
+    def call_operation(self, operation: str, **fields: object) -> Any:
+        self.send_request(operation, call=1, **fields)
+        while (reply := self.receive_message()).get("call") != 1:
+            pass
+        return reply["result"]
 
     def receive_message(self, timeout_s: float = 0.1) -> Any:
         """Returns a media frame's bytes or a JSON object, which is empty after a timeout."""
@@ -84,31 +87,22 @@ class Connection:
         if "error" in message and message["error"]["reason"] != "not_talking":
             sys.exit(f"{message['error']['reason']}: {message['error']['message']}")
         if message.get("call") == 0 and self.clock_sent_us is not None:
-            self.add_clock_sample(message["result"]["time_us"], self.clock_sent_us)
+            self.clock_received_us, time_us = read_clock_us(), message["result"]["time_us"]
+            self.upper_us = min(self.upper_us, time_us - self.clock_sent_us * (1 + CLOCK_DRIFT))
+            self.lower_us = max(self.lower_us, time_us - self.clock_received_us * (1 - CLOCK_DRIFT))
+            self.clock_sent_us = None
         if "reason" in message:
             print(f"{message['event']}: {message['reason']}", file=sys.stderr)
         return message
 
-    def add_clock_sample(self, time_us: int, sent_us: int) -> None:
-        self.clock_sent_us, self.clock_received_us = None, read_clock_us()
-        upper_offset_us = time_us - sent_us * (1 + CLOCK_DRIFT)
-        lower_offset_us = time_us - self.clock_received_us * (1 - CLOCK_DRIFT)
-        self.upper_offset_us = min(self.upper_offset_us, upper_offset_us)
-        self.lower_offset_us = max(self.lower_offset_us, lower_offset_us)
 
-
-def send_alert(connection: Connection, text: str, request_id: int, created_us: int) -> None:
+def send_alert(node: Connection, text: str, request_id: int, created_us: int) -> None:
     """Repeating `request_id` makes no second alert, and returns the first one's status."""
     while True:
         age_ms = (read_clock_us() - created_us) // 1000
-        connection.send_request(
-            "submit_alert", call=1, text=text, request_id=request_id, age_ms=age_ms
-        )
-        while (reply := connection.receive_message()).get("call") != 1:
-            pass
-        if reply["result"]["status"] != "sending":
-            print_line(reply["result"]["id"])
-            return
+        alert = node.call_operation("submit_alert", text=text, request_id=request_id, age_ms=age_ms)
+        if alert["status"] != "sending":
+            return print_line(alert["id"])
         time.sleep(RETRY_INTERVAL_S)
 
 
@@ -116,8 +110,7 @@ def watch_feed(connection: Connection, source: int) -> None:
     connection.send_request("watch", source=source)
     shown_numbers: set[int] = set()
     while True:
-        frame = connection.receive_message()
-        if not isinstance(frame, bytes):
+        if not isinstance(frame := connection.receive_message(), bytes):
             continue
         _, layer, _, number, _, deadline_us, reference = VIDEO_HEADER.unpack_from(frame)
         is_decodable = reference == NO_REFERENCE or reference in shown_numbers
@@ -130,24 +123,24 @@ def watch_feed(connection: Connection, source: int) -> None:
             connection.send_request("watch", source=source)  # Restarts at a keyframe.
 
 
-def read_packets(capture_us: int) -> Iterator[tuple[int, bytes]]:
+def read_packets(stdin: BinaryIO, capture_us: int) -> Iterator[tuple[int, bytes]]:
     """Yields each packet with its capture time: 20 ms after the last, unless the input paused."""
     while True:
         start_us = read_clock_us()
-        if not (line := sys.stdin.readline()):
-            return
-        if sys.stdin.seekable() or read_clock_us() - start_us > MIN_BLOCKED_READ_US:
-            capture_us = max(capture_us, read_clock_us())
-        yield capture_us, base64.b64decode(line.strip(), validate=True)
-        capture_us += VOICE_INTERVAL_US
+        is_ready = select.select([stdin], [], [], INPUT_POLL_INTERVAL_S)[0]
+        if stdin.seekable() or not is_ready:  # A slow read may be this process's own pause.
+            capture_us = max(capture_us, start_us)
+        if is_ready:
+            if not (line := stdin.readline()):
+                return
+            yield capture_us, base64.b64decode(line.strip(), validate=True)
+            capture_us += VOICE_INTERVAL_US
 
 
 def send_speech(connection: Connection, group: str, packets: Iterator[tuple[int, bytes]]) -> None:
     """A file waits for the floor. A pipe is live, so what it delivers meanwhile is dropped."""
-    connection.send_request("talk", call=1, talkgroup=group)
-    while connection.receive_message().get("call") != 1:
-        pass
-    name, has_floor, is_live = group.encode(), False, not sys.stdin.seekable()
+    connection.call_operation("talk", talkgroup=group)
+    name, has_floor, is_live, dropped_count = group.encode(), False, not sys.stdin.seekable(), 0
     max_wait_us = MAX_VOICE_WAIT_US if is_live else math.inf
     for number, (capture_us, packet) in enumerate(packets):
         wait_us = 1.0
@@ -159,55 +152,48 @@ def send_speech(connection: Connection, group: str, packets: Iterator[tuple[int,
                 connection.send_request("talk", talkgroup=group)
             wait_us = capture_us + (0 if has_floor else max_wait_us) - read_clock_us()
         age_us = read_clock_us() - capture_us if is_live else 0
-        if has_floor and age_us <= MAX_VOICE_WAIT_US:
-            device_capture_us = max(0, connection.get_time_bounds_us()[0] - age_us)
-            header = VOICE_HEADER.pack(VOICE, len(name), 0, number, device_capture_us, 0)
-            connection.socket.send_binary(header + name + packet)
+        if not has_floor or age_us > MAX_VOICE_WAIT_US:
+            dropped_count += 1
+            continue
+        device_capture_us = max(0, connection.get_time_bounds_us()[0] - age_us)
+        header = VOICE_HEADER.pack(VOICE, len(name), 0, number, device_capture_us, 0)
+        connection.socket.send_binary(header + name + packet)
+    if dropped_count > 0:
+        sys.exit(f"dropped {dropped_count} late packets of a pipe; only a file waits for the floor")
 
 
-def run_with_reconnection(url: str, command: Callable[[Connection], None]) -> None:
+def run_command(url: str, command: str, subject: str) -> None:
+    request_id, created_us = 1 + secrets.randbelow(2**53 - 1), read_clock_us()
+    packets = read_packets(open(0, "rb", buffering=0), created_us)
     while True:
         socket = websocket.WebSocket()
         try:
             socket.connect(url, timeout=NODE_TIMEOUT_US / 1e6, http_no_proxy=["*"])
-            command(Connection(socket))
-            socket.close()
+            if command == "alert":
+                send_alert(Connection(socket), subject, request_id, created_us)
+            elif command == "watch":
+                watch_feed(Connection(socket), int(subject))
+            else:
+                send_speech(Connection(socket), subject, packets)
             return
         except websocket.WebSocketBadStatusException as error:
             sys.exit(f"the node refused LINK with HTTP status {error.status_code}")
         except (OSError, websocket.WebSocketException) as error:
             print(f"reconnecting: {error}", file=sys.stderr, flush=True)
             time.sleep(RETRY_INTERVAL_S)
+        except ValueError as error:
+            sys.exit(f"standard input: expected one base64 packet on each line: {error}")
         finally:
-            socket.shutdown()
-
-
-def main() -> None:
-    parser = argparse.ArgumentParser(usage=__doc__)
-    parser.add_argument("link")
-    parser.add_argument("command", choices=["alert", "watch", "talk"])
-    parser.add_argument("subject")
-    arguments = parser.parse_args()
-    link = re.fullmatch(r"http://(127\.0\.0\.1:\d{1,5})/#token=([\w.~-]+)", arguments.link.strip())
-    if link is None:
-        sys.exit("LINK: expected http://127.0.0.1:PORT/#token=TOKEN")
-    if arguments.command == "watch" and not arguments.subject.isdecimal():
-        sys.exit(f"DEVICE: expected a device ID, found {arguments.subject!r}")
-    request_id, created_us = 1 + secrets.randbelow(2**53 - 1), read_clock_us()
-    packets = read_packets(created_us)
-    commands: dict[str, Callable[[Connection], None]] = {
-        "alert": lambda node: send_alert(node, arguments.subject, request_id, created_us),
-        "watch": lambda node: watch_feed(node, int(arguments.subject)),
-        "talk": lambda node: send_speech(node, arguments.subject, packets),
-    }
-    try:
-        url = f"ws://{link[1]}/api/v1/socket?token={link[2]}"
-        run_with_reconnection(url, commands[arguments.command])
-    except KeyboardInterrupt:
-        sys.exit(130)
-    except binascii.Error as error:
-        sys.exit(f"standard input: expected one base64 packet on each line: {error}")
+            socket.close(timeout=1)
 
 
 if __name__ == "__main__":
-    main()
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
+    if len(sys.argv) != 4 or sys.argv[2] not in ("alert", "watch", "talk"):
+        sys.exit(__doc__)
+    link = re.fullmatch(r"http://(127\.0\.0\.1:\d{1,5})/#token=([\w.~-]+)", sys.argv[1].strip())
+    if link is None:
+        sys.exit("LINK: expected http://127.0.0.1:PORT/#token=TOKEN")
+    if sys.argv[2] == "watch" and not sys.argv[3].isdecimal():
+        sys.exit(f"DEVICE: expected a device ID, found {sys.argv[3]!r}")
+    run_command(f"ws://{link[1]}/api/v1/socket?token={link[2]}", *sys.argv[2:])

@@ -8,6 +8,6 @@
 
 **Fix.** A pipe has a capture clock of 20 ms a packet, which survives reconnections. A packet that waited 300 ms is dropped. A file still waits.
 
-**Cost.** A file that is piped in counts as live. The script outgrew its test's limit of 200 lines, which is now 220.
+**Cost.** A file that is piped in counts as live. The script outgrew its test's limit of 200 lines, which was raised to 220, and restored with [browser-4](browser-4-paused-reference-client.md).
 
 **Test.** `ReferenceClientTest.talkDropsLiveSpeechThatWaitedForTheFloor`.

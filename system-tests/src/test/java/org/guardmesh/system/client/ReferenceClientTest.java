@@ -76,7 +76,7 @@ class ReferenceClientTest {
       assertThat(alerts.findValuesAsText("text")).containsExactly("Fight at gate 4");
       assertThat(alerts.findValuesAsText("id")).isEqualTo(readOutput("stdout"));
     }
-    assertThat(Files.readAllLines(SCRIPT)).hasSizeLessThan(220);
+    assertThat(Files.readAllLines(SCRIPT)).hasSizeLessThan(200);
   }
 
   @Test
@@ -141,8 +141,7 @@ class ReferenceClientTest {
       peer.takeEvent("talk_granted");
       List<String> packets = createPackets(700);
       startClient("talk", "north");
-      client.outputWriter().write(String.join("\n", packets) + "\n");
-      client.outputWriter().flush();
+      writePackets(packets);
       Waits.waitUntil(
           "the floor is refused", () -> readOutput("stderr").toString().contains("talk_refused"));
       Thread.sleep(PAUSE_MS);
@@ -155,6 +154,53 @@ class ReferenceClientTest {
           Base64.getEncoder().encodeToString(peer.getVoiceFrames().get(earlierCount).payload());
       assertThat(packets.indexOf(first)).isGreaterThan(earlierCount + 50);
     }
+  }
+
+  @Test
+  void talkDropsLiveSpeechThatWaitedThroughItsOwnPause() throws Exception {
+    try (SocketClient peer = connect(PEER_ID)) {
+      peer.call("listen");
+      List<String> packets = createPackets(700);
+      startClient("talk", "north");
+      Waits.waitUntil(
+          "speech arrives",
+          () -> {
+            writePackets(packets.subList(0, 1));
+            return !peer.getVoiceFrames().isEmpty();
+          });
+      // The client waits for input when it is paused.
+      Thread.sleep(PAUSE_MS);
+      Programs.runProgram("kill", "-STOP", String.valueOf(client.pid()));
+      writePackets(packets.subList(1, packets.size()));
+      Thread.sleep(PAUSE_MS);
+      int earlierCount = peer.getVoiceFrames().size();
+
+      Programs.runProgram("kill", "-CONT", String.valueOf(client.pid()));
+      Waits.waitUntil("speech resumes", () -> peer.getVoiceFrames().size() > earlierCount);
+
+      String first =
+          Base64.getEncoder().encodeToString(peer.getVoiceFrames().get(earlierCount).payload());
+      assertThat(packets.indexOf(first)).isGreaterThan(50);
+    }
+  }
+
+  @Test
+  void talkFailsIfItDroppedSpeech() throws Exception {
+    try (SocketClient peer = connect(PEER_ID)) {
+      peer.call("talk", "talkgroup", "north", "emergency", true);
+      peer.takeEvent("talk_granted");
+      startClient("talk", "north");
+      writePackets(createPackets(50));
+      client.outputWriter().close();
+
+      assertThat(waitForExit()).isEqualTo(1);
+      assertThat(directory.resolve("stderr")).content().contains("late packets of a pipe");
+    }
+  }
+
+  private void writePackets(List<String> packets) throws IOException {
+    client.outputWriter().write(String.join("\n", packets) + "\n");
+    client.outputWriter().flush();
   }
 
   @Test
