@@ -4,18 +4,14 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
-import org.guardmesh.core.api.session.ClientSession;
 import org.guardmesh.core.api.session.Sessions;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.NodeContext;
-import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.wire.MalformedException;
 import org.guardmesh.node.config.RtpSettings;
 import org.guardmesh.node.loop.EventLoop;
-import org.guardmesh.node.loop.Log;
 
 /**
  * Connects RTP senders and receivers to the mesh. Each stream is a client session of its own, so it
@@ -50,14 +46,7 @@ public final class RtpGateway {
       new VideoOutput(gateway, output).watchSource();
     }
     for (RtpSettings.Output<String> output : settings.voiceOutputs()) {
-      ClientSession session = sessions.open(new VoiceOutput(gateway, output));
-      // If the talkgroup is refused now, the session still hears it once the device joins it.
-      session.setListening(true);
-      try {
-        session.setTalkgroups(List.of(output.subject()));
-      } catch (RefusedException refusal) {
-        Log.warn("rtp_voice_outputs: " + refusal.getMessage());
-      }
+      new VoiceOutput(gateway, output).selectTalkgroup();
     }
   }
 

@@ -1,10 +1,14 @@
 package org.guardmesh.node.rtp;
 
+import java.util.List;
+import org.guardmesh.core.api.session.ClientSession;
 import org.guardmesh.core.api.session.SessionListener;
 import org.guardmesh.core.crypto.Talkgroups;
+import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.service.voice.VoiceFrame;
 import org.guardmesh.node.codec.OpusPackets;
 import org.guardmesh.node.config.RtpSettings;
+import org.guardmesh.node.loop.Log;
 
 /**
  * Sends one talkgroup's speech and command's all-call as a single Opus RTP stream, whoever talks
@@ -19,6 +23,9 @@ final class VoiceOutput implements SessionListener {
   private final RtpGateway gateway;
   private final String talkgroup;
   private final OutboundStream stream;
+  private final ClientSession session;
+  private boolean isSelected;
+  private String refusalMessage = "";
   private int previousSource;
   private long previousNumber;
   private long previousEndUs = Long.MIN_VALUE / 2;
@@ -27,6 +34,29 @@ final class VoiceOutput implements SessionListener {
     this.gateway = gateway;
     talkgroup = Talkgroups.normalizeName(output.subject());
     stream = new OutboundStream(gateway, output, OpusPackets.SAMPLE_RATE_HZ, () -> {});
+    session = gateway.sessions.open(this);
+    session.setListening(true);
+  }
+
+  /** A selection outlasts every roster change, but a refused one must be repeated. */
+  void selectTalkgroup() {
+    try {
+      session.setTalkgroups(List.of(talkgroup));
+      isSelected = true;
+    } catch (RefusedException refusal) {
+      String message = String.valueOf(refusal.getMessage());
+      if (!message.equals(refusalMessage)) {
+        refusalMessage = message;
+        Log.warn("rtp_voice_outputs: " + message + "; retrying at each roster change");
+      }
+    }
+  }
+
+  @Override
+  public void onRosterChanged(int rosterVersion) {
+    if (!isSelected) {
+      selectTalkgroup();
+    }
   }
 
   @Override
