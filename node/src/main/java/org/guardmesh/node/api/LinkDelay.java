@@ -6,7 +6,8 @@ import org.guardmesh.core.platform.Timer;
 /**
  * Sheds a remote client's video before it delays speech and alerts on the same TCP connection. The
  * kernel's and the link's queues are invisible here, so a WebSocket ping behind the video measures
- * them. A client that has never answered a ping loses nothing.
+ * them. A client that has never answered a ping loses nothing. A backlog of alerts is paced by
+ * pings too, so that one batch at a time is in those queues.
  */
 final class LinkDelay {
   private static final long PING_INTERVAL_US = 50_000;
@@ -22,8 +23,15 @@ final class LinkDelay {
 
   private static final int MAX_PENDING_PING_COUNT = 32;
 
+  /** About 100 ms of short alerts at 400 kbps. */
+  private static final int MAX_ALERT_COUNT_DURING_SPEECH = 10;
+
+  /** A client that ignores pings still gets its backlog. */
+  private static final long BACKLOG_PING_TIMEOUT_US = 500_000;
+
   private final ArrayDeque<Long> pendingPingTimesUs = new ArrayDeque<>();
   private long pingSentUs = Timer.DISTANT_PAST_US;
+  private long backlogPingSentUs = Timer.DISTANT_PAST_US;
   private boolean hasReceivedPong;
   private long speechEndUs = Timer.DISTANT_PAST_US;
   private long enhancementShedUs = Timer.DISTANT_PAST_US;
@@ -40,7 +48,23 @@ final class LinkDelay {
     return true;
   }
 
+  /** Records a ping with {@code nowUs} as its payload, behind a batch that more alerts follow. */
+  void startBacklogPing(long nowUs) {
+    backlogPingSentUs = nowUs;
+  }
+
+  /** Returns 0 while the previous batch of a backlog is in the link. */
+  int getAlertBatchSize(int maxCount, long nowUs) {
+    if (nowUs - backlogPingSentUs < BACKLOG_PING_TIMEOUT_US) {
+      return 0;
+    }
+    return nowUs < speechEndUs ? Math.min(maxCount, MAX_ALERT_COUNT_DURING_SPEECH) : maxCount;
+  }
+
   void onPong(long sentUs, long nowUs) {
+    if (sentUs >= backlogPingSentUs) {
+      backlogPingSentUs = Timer.DISTANT_PAST_US;
+    }
     updateHolds(nowUs);
     pendingPingTimesUs.removeIf(timeUs -> timeUs <= sentUs);
     hasReceivedPong = true;

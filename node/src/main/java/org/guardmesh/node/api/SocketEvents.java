@@ -99,10 +99,23 @@ final class SocketEvents implements SessionListener {
   }
 
   @Override
+  public int getAlertBatchSize(int maxCount) {
+    if (!isWritable()) {
+      return 0;
+    }
+    return isRemote ? linkDelay.getAlertBatchSize(maxCount, getTimeUs()) : maxCount;
+  }
+
+  @Override
   public void onAlerts(List<AlertApi.Entry> entries, String cursor, boolean isCurrent) {
     Map<String, @Nullable Object> event = Json.createObject("event", "alerts");
     event.putAll(AlertJson.formatPage(entries, cursor, isCurrent, directory));
     sendJson(event);
+    if (isRemote && !isCurrent && !entries.isEmpty()) {
+      long nowUs = getTimeUs();
+      linkDelay.startBacklogPing(nowUs);
+      send(new PingWebSocketFrame(Unpooled.copyLong(nowUs)));
+    }
   }
 
   @Override

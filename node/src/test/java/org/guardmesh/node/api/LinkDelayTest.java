@@ -45,6 +45,26 @@ final class LinkDelayTest {
     assertThat(baseFrameCount + enhancementFrameCount).isEqualTo(625);
   }
 
+  @Test
+  void sendsOneBatchOfABacklogAtATimeAndASmallOneDuringSpeech() {
+    linkDelay.startBacklogPing(1000);
+    linkDelay.onPong(999, 2000);
+    assertThat(linkDelay.getAlertBatchSize(50, 2000)).isZero();
+
+    linkDelay.onPong(1000, 3000);
+    assertThat(linkDelay.getAlertBatchSize(50, 3000)).isEqualTo(50);
+
+    linkDelay.onVoiceSent(4000);
+    assertThat(linkDelay.getAlertBatchSize(50, 4000)).isEqualTo(10);
+  }
+
+  @Test
+  void continuesTheBacklogOfAClientThatIgnoresPings() {
+    linkDelay.startBacklogPing(0);
+
+    assertThat(linkDelay.getAlertBatchSize(50, 500_000)).isEqualTo(50);
+  }
+
   private void runLink(long rateKbps, boolean isAnsweringPings) {
     long idleUs = 0;
     ArrayDeque<Ping> pings = new ArrayDeque<>();

@@ -167,12 +167,14 @@ public final class ClientSession {
     if (deliverUrgentAlerts(alerts, alertCursor)) {
       return true;
     }
-    if ((!isAlertEventDue && alerts.isCurrent() == wasNodeCurrent) || !listener.isWritable()) {
+    boolean isDue = isAlertEventDue || alerts.isCurrent() != wasNodeCurrent;
+    int batchSize = isDue ? listener.getAlertBatchSize(ALERTS_PER_EVENT) : 0;
+    if (batchSize == 0) {
       return false;
     }
-    AlertPage page = AlertPage.read(alerts, alertCursor, ALERTS_PER_EVENT);
+    AlertPage page = AlertPage.read(alerts, alertCursor, batchSize);
     alertCursor = page.cursor();
-    isAlertEventDue = page.entries().size() == ALERTS_PER_EVENT;
+    isAlertEventDue = page.entries().size() == batchSize;
     wasNodeCurrent = alerts.isCurrent();
     listener.onAlerts(page.entries(), page.cursor(), page.isCurrent());
     return true;

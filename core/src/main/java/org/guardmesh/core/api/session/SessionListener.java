@@ -30,6 +30,11 @@ public interface SessionListener {
     return true;
   }
 
+  /** Returns how many alerts, up to {@code maxCount}, the next event may have, or 0 to defer it. */
+  default int getAlertBatchSize(int maxCount) {
+    return isWritable() ? maxCount : 0;
+  }
+
   /**
    * Delivers the next alerts. {@code isCurrent} is false while the node or the client catches up.
    */
