@@ -132,3 +132,17 @@ test("drops a draft that another page of the browser has discarded", async () =>
   mock.timers.tick(2000);
   assert.equal(calls.length, 1);
 });
+
+test("adds a renewed draft's wait to the age of its position", () => {
+  const previous = loadPage();
+  const position = { x_m: 1, y_m: 2, source: "gps", age_ms: 5000 };
+  Object.assign(previous.connection, { isOpen: false });
+  previous.outbox.submit({ kind: "alert", emergency: true, position });
+  mock.timers.tick(1_200_000);
+  const { outbox, calls } = loadPage();
+
+  outbox.renew(outbox.getSubmissions()[0]);
+
+  assert.equal(calls[0].fields.age_ms, 0);
+  assert.deepEqual(calls[0].fields.position, { ...position, age_ms: 1_205_000 });
+});

@@ -142,6 +142,20 @@ class OwnEmergencyTest extends StaffVenueTestBase {
     openConsole(BEN).waitForText("#own-emergencies", "raised on another device");
   }
 
+  @Test
+  void shouldResumeAnEmergencysCameraThatWasOnBeforeTheSignIn() throws Exception {
+    Browser handheld = openConnectedConsole(ANA);
+    handheld.click("#toggle-camera");
+    handheld.waitForText("#live", "LIVE");
+    signIn(ANA, "Priya");
+    handheld.waitForText("#holder-name", "Priya");
+    deliverEmergency(handheld);
+
+    handheld.reloadPage();
+
+    handheld.waitForText("#live", "LIVE");
+  }
+
   /** Returns the ID of the emergency. */
   private String deliverEmergency(Browser handheld) throws Exception {
     handheld.hold("#emergency");

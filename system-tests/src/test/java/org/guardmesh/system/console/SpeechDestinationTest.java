@@ -89,6 +89,30 @@ class SpeechDestinationTest extends StaffVenueTestBase {
   }
 
   @Test
+  void shouldReopenTheMicrophoneAtTheTimeLimit() throws Exception {
+    Browser handheld = openConnectedConsole(ANA);
+    handheld.evaluate(
+        """
+        void (send => WebSocket.prototype.send = function (message) {
+          if (/"op":"talk"/.test(message)) (window.talkSockets ??= []).push(this);
+          send.call(this, message);
+        })(WebSocket.prototype.send)""");
+    handheld.hold("#emergency");
+
+    handheld.waitForCondition("window.talkSockets?.length === 1");
+
+    // The node reports this once repeated holds have kept the microphone open for 60 s.
+    handheld.evaluate(
+        """
+        void talkSockets[0].onmessage({data: JSON.stringify(
+          {event: 'talk_refused', talkgroup: 'emergency-%d', reason: 'time_limit'})})"""
+            .formatted(ANA));
+
+    handheld.waitForCondition("talkSockets.length === 2");
+    handheld.waitForCount(MICROPHONE, 0);
+  }
+
+  @Test
   void shouldTakeTheFloorOnceAnotherSocketOfTheDeviceHasClosed() throws Exception {
     Browser handheld = openConnectedConsole(ANA);
     try (SocketClient staleSocket = venue.nodes.connect(ANA)) {

@@ -103,6 +103,16 @@ class WallDispatchTest extends StaffVenueTestBase {
   }
 
   @Test
+  void shouldGiveTheDistanceToAnOrdersDestinationAtAnyAge() throws Exception {
+    Browser handheld = openConnectedConsole(ANA);
+    Map<String, Integer> position = Map.of("x_m", 200, "y_m", 0, "age_ms", 300_000);
+
+    venue.submit(CONTROL, "kind", "order", "subject", "@" + ANA, "position", position);
+
+    handheld.waitForText("#orders", "about 230");
+  }
+
+  @Test
   void shouldSearchLetteredGatesAndListTheLowestBatteryFirst() throws Exception {
     Browser wall = openConnectedConsole(CONTROL);
     for (int deviceId = ANA; deviceId <= EVE; deviceId++) {

@@ -178,15 +178,21 @@ export class Outbox extends Emitter {
   }
 
   /**
-   * Sends an expired draft, which is then dated now.
+   * Sends an expired draft, which is then dated now. Its position keeps its true age.
    * @param {Submission} submission
    */
   renew(submission) {
     submission.isExpired = false;
     this.#addPreviousAuthor(submission);
+    const { draft } = submission;
+    const position = draft.position && {
+      ...draft.position,
+      age_ms: Math.min(draft.position.age_ms + getAgeMs(submission), MAX_REPORTED_AGE_MS),
+    };
     this.#update(submission, {
+      draft: { ...draft, position },
       createdAtMs: Date.now(),
-      author: this.#findAuthor(submission.draft),
+      author: this.#findAuthor(draft),
     });
     this.#send(submission);
   }

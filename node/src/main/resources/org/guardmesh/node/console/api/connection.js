@@ -32,6 +32,11 @@ export function ignoreDisconnection(error) {
   if (!isDisconnection(error)) throw error;
 }
 
+/** Returns whether this is a paired phone, which a node serves in this subnet, and not on loopback. */
+export function isPhone() {
+  return location.hostname.startsWith("10.46.");
+}
+
 /**
  * The WebSocket to the device's node. It reconnects forever. The node forgets a closed socket's
  * requests, so each user of the connection repeats its own on `open`.

@@ -72,9 +72,15 @@ export class LivePanel {
     if (this.#isSuspended) return;
     const { transmitter, device } = this.#session;
     this.#camera.start();
+    // The camera may have been on since before this holder signed in.
+    this.#storedHolderId.value = this.#holderId;
     this.#microphoneRemainingMs = OPEN_MICROPHONE_MS;
     if (this.#microphoneRequest) return;
-    this.#microphoneRequest = { talkgroup: getEmergencyChannel(device.id), emergency: true };
+    this.#microphoneRequest = {
+      talkgroup: getEmergencyChannel(device.id),
+      emergency: true,
+      isTimed: true,
+    };
     transmitter.press(this.#microphoneRequest);
     this.#countDown(this.#microphoneRequest);
   }

@@ -23,7 +23,8 @@ export function findOwnPosition({ connection }) {
  */
 function measureOffset(session, entry) {
   const ownPosition = findOwnPosition(session);
-  const entryPosition = findAlertPosition(entry, 0);
+  // An order's position is its destination at any age, and its post is that of the screen.
+  const entryPosition = entry.kind === "order" ? entry.position : findAlertPosition(entry, 0);
   const origin = ownPosition ?? session.roster.findDevice(session.device.id)?.post;
   const target = entryPosition ?? entry.post;
   return {

@@ -1,7 +1,8 @@
-import { isDisconnection } from "../api/connection.js";
+import { isDisconnection, isPhone } from "../api/connection.js";
 import { Emitter } from "../api/emitter.js";
 import { encodePreview, encodeVideoFrame } from "../api/frames.js";
 import { waitForRetry } from "./capture-retry.js";
+import { FrameWindow } from "./frame-window.js";
 import { CODECS, LayeredEncoder } from "./layered-encoder.js";
 import { PreviewEncoder } from "./preview-encoder.js";
 import { readTrack } from "./track-reader.js";
@@ -32,6 +33,8 @@ export class Camera extends Emitter {
 
   #connection;
   #codecName;
+  /** On loopback only a stalled node makes frames queue, and it still stores them as footage. */
+  #frameWindow;
   /** @type {AbortController | undefined} */
   #attempt;
   /** @type {LayeredEncoder | undefined} */
@@ -52,6 +55,7 @@ export class Camera extends Emitter {
     super();
     this.#connection = connection;
     this.#codecName = codecName;
+    this.#frameWindow = isPhone() ? new FrameWindow(connection) : undefined;
     connection.on("keyframe_request", () => this.#encoder?.requestKeyframe());
     connection.on("preview_request", () => (this.#isPreviewDue = true));
     connection.on("open", () => this.#publish());
@@ -144,8 +148,9 @@ export class Camera extends Emitter {
     const pictures = readTrack(track, 1);
     try {
       for await (const [picture, captureTimeMs] of pictures) {
-        if (this.#isPublishing) await this.#sendPicture(encoder, picture, captureTimeMs);
-        else picture.close();
+        // A picture that is skipped before the encoder costs no keyframe.
+        if (!this.#isPublishing || this.#frameWindow?.isFull) picture.close();
+        else await this.#sendPicture(encoder, picture, captureTimeMs);
       }
     } finally {
       encoder.close();
@@ -169,6 +174,7 @@ export class Camera extends Emitter {
     // The camera can stop, or the node restart, while the picture is being encoded.
     const isCurrent = frame && this.#isPublishing && encoder === this.#encoder;
     if (isCurrent && this.#connection.sendFrame(encodeVideoFrame({ ...frame, captureTimeUs }))) {
+      this.#frameWindow?.trackFrame();
       this.#setSending(true);
     } else {
       encoder.requestKeyframe();

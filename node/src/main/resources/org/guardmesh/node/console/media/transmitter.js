@@ -15,6 +15,7 @@ const BUSY_RETRY_INTERVAL_MS = 500;
  * @typedef {object} TalkRequest
  * @property {string} talkgroup
  * @property {boolean} emergency
+ * @property {boolean} [isTimed] whether it ends by itself, so that it is repeated at the node's time limit
  * @property {number} [listener] the device that the speech is meant for, which is pinged
  * @property {() => string | undefined} [findRefusal] why no speech may be sent
  * @property {() => string | undefined} [findWarning] why the speech that is sent may not be heard
@@ -55,7 +56,13 @@ export class Transmitter extends Emitter {
       if (talkgroup === this.request?.talkgroup) this.#setFloor(undefined);
     });
     connection.on("talk_refused", ({ talkgroup, reason }) => {
-      if (talkgroup === this.request?.talkgroup) this.#setFloor(reason);
+      if (talkgroup !== this.request?.talkgroup) return;
+      if (reason === "time_limit" && this.request.isTimed) {
+        this.#isGranted = false;
+        this.#requestFloor();
+      } else {
+        this.#setFloor(reason);
+      }
     });
     connection.on("open", () => this.#requestFloor());
     connection.on("close", () => this.request && this.#setFloor("node_down"));

@@ -1,4 +1,4 @@
-import { Connection } from "../api/connection.js";
+import { Connection, isPhone } from "../api/connection.js";
 import { Roster } from "../api/roster.js";
 import { followRoster } from "../api/roster-loader.js";
 import { StoredValue } from "../api/stored-value.js";
@@ -30,8 +30,8 @@ function readToken() {
  * @param {Connection} connection
  */
 export function describeDisconnection(connection) {
-  // A node serves its paired phone in this subnet. That phone has a cable, and no api-token.
-  if (location.hostname.startsWith("10.46.")) {
+  // A phone has a cable, and no api-token.
+  if (isPhone()) {
     return connection.isUnauthorized
       ? "Token refused. Pair this phone again with a new QR code."
       : "Radio not connected: check its cable and power. Nothing is sent or received.";

@@ -1,0 +1,56 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setImmediate as flushPromises } from "node:timers/promises";
+import { ApiError } from "#console/api/connection.js";
+import { FrameWindow } from "#console/media/frame-window.js";
+import { createLog } from "./fixtures.js";
+/** @import {TestContext} from "node:test" */
+
+/**
+ * Offers 300 frames of 5,000 bytes at 30 a second to a FIFO link.
+ * @param {TestContext} context
+ * @param {number} rateKbps
+ */
+async function runLink(context, rateKbps) {
+  const { connection, calls } = createLog();
+  const frameWindow = new FrameWindow(connection);
+  /** @type {number[]} */
+  const arrivalTimesMs = [];
+  let [nowMs, replyCount, maxDelayMs] = [0, 0, 0];
+  context.mock.method(performance, "now", () => nowMs);
+  for (; nowMs < 300 * 33; nowMs += 33) {
+    while (arrivalTimesMs[replyCount] <= nowMs) calls[replyCount++].resolve({});
+    await flushPromises();
+    if (frameWindow.isFull) continue;
+    const arrivalMs = Math.max(nowMs, ...arrivalTimesMs) + 40_000 / rateKbps;
+    arrivalTimesMs.push(arrivalMs);
+    // The first round trip has not been measured yet.
+    if (nowMs > 1000) maxDelayMs = Math.max(maxDelayMs, arrivalMs - nowMs);
+    frameWindow.trackFrame();
+  }
+  return { frameCount: arrivalTimesMs.length, maxDelayMs };
+}
+
+test("skips no frame on a fast link", async (context) => {
+  assert.equal((await runLink(context, 5000)).frameCount, 300);
+});
+
+for (const rateKbps of [800, 250]) {
+  test(`keeps video moving, and its queue under 200 ms, at ${rateKbps} kbps`, async (context) => {
+    const { frameCount, maxDelayMs } = await runLink(context, rateKbps);
+    assert.ok(maxDelayMs < 200, `${maxDelayMs} ms`);
+    assert.ok(frameCount * 4 > rateKbps * 0.8, `${frameCount} frames`);
+  });
+}
+
+test("forgets the frames of a closed connection", async () => {
+  const { connection, calls } = createLog();
+  const frameWindow = new FrameWindow(connection);
+  const frames = [frameWindow.trackFrame(), frameWindow.trackFrame()];
+  assert.ok(frameWindow.isFull);
+
+  calls.forEach(({ reject }) => reject(new ApiError({ reason: "disconnected", message: "" })));
+  await Promise.all(frames);
+
+  assert.ok(!frameWindow.isFull);
+});
