@@ -50,6 +50,7 @@ public final class RadioAirtime {
   private final LinkLayer link;
   private final CongestionMeter meter;
   private final Terminator terminator;
+  private final SlowReceiver slowReceiver;
   private long updatedUs;
   private long keyframeEndUs = Timer.DISTANT_PAST_US;
   private int level = FlowRank.MAX_LEVEL;
@@ -63,6 +64,7 @@ public final class RadioAirtime {
     this.link = link;
     meter = new CongestionMeter(link.getLoadMonitor());
     terminator = new Terminator(meter);
+    slowReceiver = new SlowReceiver(meter);
     updatedUs = context.getNowUs();
     link.register(
         OverloadNotice.TYPE,
@@ -73,6 +75,10 @@ public final class RadioAirtime {
 
   public CongestionMeter getMeter() {
     return meter;
+  }
+
+  public SlowReceiver getSlowReceiver() {
+    return slowReceiver;
   }
 
   /** Returns how long symbols queue on one hop, beyond what access to a busy channel explains. */

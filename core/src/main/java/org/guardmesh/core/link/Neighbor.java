@@ -240,6 +240,11 @@ public final class Neighbor {
     return datagramAgeUs;
   }
 
+  /** Returns by how much the datagram that arrived last was slower than the fastest recent one. */
+  public long getQueueingDelayUs() {
+    return clock.getAccessDelayUs();
+  }
+
   int countSkipped(OpenedDatagram datagram) {
     return replayWindow.countSkipped(datagram.getTimestampUs(), datagram.getSequence());
   }

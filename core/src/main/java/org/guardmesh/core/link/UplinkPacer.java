@@ -46,6 +46,15 @@ public final class UplinkPacer implements Pacer {
 
   private static final long VIDEO_ACTIVITY_US = 1_000_000;
 
+  /** Video stays within its window for this long after the last voice. */
+  private static final long SPEECH_ACTIVITY_US = 1_000_000;
+
+  /** So does a relay's after a queue, because its subscribers would request the queued chunks. */
+  private static final long CONGESTION_MEMORY_US = 60_000_000;
+
+  private static final long WINDOW_RETRY_US = 10_000;
+  private static final long SHORT_QUEUE_US = 20_000;
+
   /**
    * What all of a node's choked paths share, because their bottleneck may be its own connection.
    */
@@ -72,10 +81,12 @@ public final class UplinkPacer implements Pacer {
   }
 
   private final RatePacer total = new RatePacer(MAX_RATE_KBPS, BURST_US);
+  private final VideoWindow window = new VideoWindow();
   private final SharedState sharedState;
   private boolean isCongested;
   private boolean isFast;
   private long lastRoundTripUs;
+  private long minRoundTripUs = Integer.MAX_VALUE;
 
   private long adjustedUs;
   private long totalBytes;
@@ -83,6 +94,7 @@ public final class UplinkPacer implements Pacer {
   private long nextAlertUs;
   private long videoResumeUs;
   private long videoActiveUntilUs;
+  private long windowEndUs;
 
   /**
    * When video stops unless feedback arrives. A full queue drops the probes that would report it.
@@ -109,8 +121,11 @@ public final class UplinkPacer implements Pacer {
     if (!isKnownFast(nowUs) && nowUs < resumeUs) {
       return resumeUs - nowUs;
     }
-    return isVideoHeld(nowUs) && isVideo(trafficClass)
-        ? ADJUSTMENT_INTERVAL_US
+    if (isVideo(trafficClass) && isVideoHeld(nowUs)) {
+      return ADJUSTMENT_INTERVAL_US;
+    }
+    return isVideo(trafficClass) && isWindowed(nowUs) && window.isFull()
+        ? WINDOW_RETRY_US
         : total.getWaitUs(trafficClass, nowUs);
   }
 
@@ -122,7 +137,8 @@ public final class UplinkPacer implements Pacer {
   public int reserveCopies(TrafficClass trafficClass, int datagramBytes, long nowUs) {
     boolean carriesAlerts =
         trafficClass == TrafficClass.ALERT || trafficClass == TrafficClass.BEACON;
-    boolean isRepeated = isFast ? trafficClass == TrafficClass.VOICE : carriesAlerts;
+    boolean isRepeated =
+        isFast ? trafficClass == TrafficClass.VOICE && !hasShortQueue() : carriesAlerts;
     return isRepeated
             && !isCongested
             && datagramBytes <= MAX_REPEATED_BYTES
@@ -135,7 +151,11 @@ public final class UplinkPacer implements Pacer {
   public void onSent(TrafficClass trafficClass, int datagramBytes, long nowUs) {
     total.onSent(trafficClass, datagramBytes, nowUs);
     totalBytes += datagramBytes;
+    if (trafficClass == TrafficClass.VOICE) {
+      windowEndUs = Math.max(windowEndUs, nowUs + SPEECH_ACTIVITY_US);
+    }
     if (isVideo(trafficClass)) {
+      window.onVideoSent(datagramBytes);
       videoActiveUntilUs = nowUs + VIDEO_ACTIVITY_US;
       videoTimeoutUs =
           Math.min(
@@ -152,7 +172,9 @@ public final class UplinkPacer implements Pacer {
 
   @Override
   public long getBacklogUs(TrafficClass trafficClass, int queuedBytes, long nowUs) {
-    return total.getBacklogUs(trafficClass, queuedBytes, nowUs);
+    return Math.max(
+        total.getBacklogUs(trafficClass, queuedBytes, nowUs),
+        isVideo(trafficClass) && isWindowed(nowUs) ? window.getBacklogUs(queuedBytes) : 0);
   }
 
   /** On a choked path, holds media and control traffic for one round trip. */
@@ -171,9 +193,15 @@ public final class UplinkPacer implements Pacer {
   /** Adjusts the rate, at most once in the round trip that a change takes to show. */
   public void onFeedback(boolean showsQueue, long roundTripUs, long nowUs) {
     isCongested = showsQueue;
+    if (showsQueue && sharedState.isRelay) {
+      windowEndUs = nowUs + CONGESTION_MEMORY_US;
+    }
     feedbackUs = nowUs;
     videoTimeoutUs = Timer.NEVER;
     lastRoundTripUs = roundTripUs;
+    if (roundTripUs > 0) {
+      minRoundTripUs = Math.min(minRoundTripUs + VideoWindow.BASELINE_DRIFT_US, roundTripUs);
+    }
     isFast = roundTripUs < FAST_ROUND_TRIP_US;
 
     long elapsedUs = nowUs - adjustedUs;
@@ -199,6 +227,10 @@ public final class UplinkPacer implements Pacer {
     videoResumeUs = untilUs;
   }
 
+  VideoWindow getWindow() {
+    return window;
+  }
+
   boolean isCongested() {
     return isCongested;
   }
@@ -213,6 +245,15 @@ public final class UplinkPacer implements Pacer {
 
   boolean isMediaHeld(long nowUs) {
     return nowUs < sharedState.mediaResumeUs && !isKnownFast(nowUs);
+  }
+
+  /** Returns whether a queue is building, which copies of voice would only lengthen. */
+  private boolean hasShortQueue() {
+    return lastRoundTripUs > 2 * minRoundTripUs + SHORT_QUEUE_US;
+  }
+
+  private boolean isWindowed(long nowUs) {
+    return nowUs < windowEndUs && window.isUsable();
   }
 
   private boolean isKnownFast(long nowUs) {

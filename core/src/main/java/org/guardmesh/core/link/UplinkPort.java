@@ -111,6 +111,16 @@ public final class UplinkPort {
     updatePacer(peer, pacer -> pacer.onFeedback(isCongested, roundTripUs, context.getNowUs()));
   }
 
+  /** Records that the probe {@code sequence}, or the reply to it, has left for {@code peer}. */
+  public void onProbeSent(Neighbor peer, int sequence) {
+    updatePacer(peer, pacer -> pacer.getWindow().onProbeSent(sequence, context.getNowUs()));
+  }
+
+  /** Records that {@code peer} has received the probe {@code sequence}, or the reply to it. */
+  public void onProbeAcknowledged(Neighbor peer, int sequence) {
+    updatePacer(peer, pacer -> pacer.getWindow().onProbeAcknowledged(sequence, context.getNowUs()));
+  }
+
   /** Returns the round trip that the probes measure to {@code peer}, or 0 before the first. */
   public long getRoundTripUs(Neighbor peer) {
     UplinkPacer pacer = scheduler.findUplinkPacer(peer);
@@ -153,6 +163,11 @@ public final class UplinkPort {
   /** Holds video for {@code peer} until {@code untilUs}, however fast the path. */
   public void holdVideoUntil(Neighbor peer, long untilUs) {
     updatePacer(peer, pacer -> pacer.holdVideoUntil(untilUs));
+  }
+
+  /** Returns how long a base chunk for {@code peer} would wait behind those that are queued. */
+  public long getVideoBacklogUs(Neighbor peer) {
+    return scheduler.getBacklogUs(Medium.UPLINK, peer, TrafficClass.BASE_VIDEO);
   }
 
   /** Returns whether video for {@code peer} would wait in this node's queue. */

@@ -70,7 +70,7 @@ public final class Stream {
   public boolean isRefused() {
     return (sites.isServedByPush(state) && !state.isSource())
         ? grant.getAnnouncedRefusal() != Announcement.Refusal.NONE
-        : grant.wasRefusedRecently(context.getNowUs());
+        : grant.wasRefusedRecently(context.getNowUs()) || grant.isRefusedByReceiver();
   }
 
   /** Returns whether the source has announced a refusal that applies to this node. */

@@ -68,6 +68,7 @@ public final class Transport {
   private final ChannelTiming timing;
 
   private final AnypathForwarder anypath;
+  private final UplinkIngress uplinkIngress;
   private final StreamTable streams;
   private final Map<MediaProfile, Listener> listeners = new HashMap<>();
   private final Map<Long, StreamWriter> writers = new HashMap<>();
@@ -89,6 +90,7 @@ public final class Transport {
     flooder = routing.getFlooder();
     timing = new ChannelTiming(context, link);
     Router router = routing.getRouter();
+    uplinkIngress = new UplinkIngress(router, uplink);
     UplinkGrants uplinkGrants = new UplinkGrants(link, gradient);
     anypath = new AnypathForwarder(context, link, gradient, timing);
     ForwardingEngine engine = new ForwardingEngine(context, link, timing, uplinkGrants);
@@ -275,7 +277,11 @@ public final class Transport {
       deferToBurst(symbol);
       if (symbol.getBurst().chunk().getLayer() == 0) {
         airtime.onSymbolDelay(sender.getDatagramAgeUs());
+        airtime.getSlowReceiver().onSymbol(sender.getQueueingDelayUs(), context.getNowUs());
       }
+    }
+    if (sender.getMedium() == Medium.UPLINK && sender.isVerified()) {
+      uplinkIngress.onSymbol(sender, id, symbol.getBurst().chunk().baseRank(), context.getNowUs());
     }
     boolean wasEmpty = stream.getChunks().getKnownSequence() < 0;
     stream.getDispatcher().onSymbol(sender, symbol, frame);

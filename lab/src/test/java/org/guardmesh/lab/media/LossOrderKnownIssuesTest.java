@@ -15,10 +15,7 @@ class LossOrderKnownIssuesTest {
     "row-3, simultaneous-feeds, voice_share, 20",
     "row-5, weak-cell-admission, video_served_feed_count, 20",
     "row-6, wide-sense-admission, video_served_feed_count, 20",
-    "record-5, upload-displaces-video, video_base_share, 40",
-    "record-6, downlink-all-call, voice_emergency_share, 20",
-    "record-7, downlink-pin, video_served_feed_count, 20",
-    "record-8, uplink-talkers, voice_emergency_share, 20"
+    "record-5, upload-displaces-video, video_base_share, 40"
   })
   void missesTheLimitOnSomeSeed(String bugId, String name, String metric, int seedCount) {
     new SeedSweep("regressions/" + name).expectMiss(bugId, seedCount, metric);

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.WeakHashMap;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.guardmesh.core.api.ClientListener;
 import org.guardmesh.core.api.MeshNode;
@@ -33,9 +34,15 @@ final class ReceiverBottleneck implements Protocol.Factory {
   private final Map<byte[], AccessClass> accessClasses =
       Collections.synchronizedMap(new WeakHashMap<>());
   private final int queueCapacity;
+  private final IntPredicate isLimited;
   private int rateKbps = Integer.MAX_VALUE;
 
   ReceiverBottleneck(int queueCapacity) {
+    this(queueCapacity, deviceId -> true);
+  }
+
+  ReceiverBottleneck(int queueCapacity, IntPredicate isLimited) {
+    this.isLimited = isLimited;
     this.queueCapacity = queueCapacity;
   }
 
@@ -61,8 +68,9 @@ final class ReceiverBottleneck implements Protocol.Factory {
               }
               return method.invoke(host, arguments);
             });
-    return new LimitedNode(
-        new MeshNode(config, credentials, (Host) recordingHost, storage, listener, entropy), host);
+    Protocol node =
+        new MeshNode(config, credentials, (Host) recordingHost, storage, listener, entropy);
+    return isLimited.test(config.deviceId()) ? new LimitedNode(node, host) : node;
   }
 
   private final class LimitedNode extends ForwardingProtocol {

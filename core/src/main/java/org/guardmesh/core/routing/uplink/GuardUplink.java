@@ -157,6 +157,7 @@ final class GuardUplink implements LinkLayer.BeaconSource {
       if (sender.getMedium() == Medium.UPLINK && path.getAddress() == sender.getAddress()) {
         boolean isNewPeer = paths.stream().noneMatch(other -> other.leadsTo(sender));
         path.onReply(sender, reply, context.getNowUs());
+        port.onProbeAcknowledged(sender, reply.sequence());
         port.adaptRate(sender, path.isCongested(), path.getRoundTripUs());
         if (reply.holdsVideo()) {
           port.holdVideoUntil(sender, context.getNowUs() + ProbeReply.VIDEO_HOLD_US);
@@ -396,6 +397,7 @@ final class GuardUplink implements LinkLayer.BeaconSource {
       return;
     }
     port.sendKeepalive(relay, probe);
+    port.onProbeSent(relay, probe.sequence());
     if (probe.isBridge() && nowUs >= path.beaconContentDueUs) {
       path.beaconContentDueUs = nowUs + UplinkService.BEACON_CONTENT_SPACING_US;
       port.sendBeaconContent(relay);

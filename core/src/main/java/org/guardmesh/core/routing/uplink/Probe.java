@@ -10,8 +10,10 @@ import org.guardmesh.core.wire.WireWriter;
  *
  * @param isBridge whether this link carries broadcasts
  * @param isCongested whether the round trip shows a queue, so that the relay slows down too
+ * @param answeredSequence the probe whose reply has arrived last
  */
-record Probe(int sequence, boolean isBridge, boolean isCongested, int roundTripMs)
+record Probe(
+    int sequence, boolean isBridge, boolean isCongested, int roundTripMs, int answeredSequence)
     implements Message {
   static final MessageType<Probe> TYPE = new MessageType<>(72, Probe::decode);
   static final int MAX_ROUND_TRIP_MS = 10_000;
@@ -20,7 +22,11 @@ record Probe(int sequence, boolean isBridge, boolean isCongested, int roundTripM
     int sequence = reader.readU16();
     int flags = reader.readU8();
     return new Probe(
-        sequence, (flags & 1) != 0, (flags & 2) != 0, reader.readVarint(MAX_ROUND_TRIP_MS));
+        sequence,
+        (flags & 1) != 0,
+        (flags & 2) != 0,
+        reader.readVarint(MAX_ROUND_TRIP_MS),
+        reader.readU16());
   }
 
   @Override
@@ -33,5 +39,6 @@ record Probe(int sequence, boolean isBridge, boolean isCongested, int roundTripM
     writer.writeU16(sequence);
     writer.writeU8((isBridge ? 1 : 0) | (isCongested ? 2 : 0));
     writer.writeVarint(roundTripMs);
+    writer.writeU16(answeredSequence);
   }
 }

@@ -49,6 +49,7 @@ final class RelayPath {
   /** Bit {@code i} is set when the probe {@code i} before the newest has been answered. */
   private long answeredBits;
 
+  private int answeredSequence;
   private int replyCount;
   private long repliedUs;
   private long roundTripUs;
@@ -140,7 +141,7 @@ final class RelayPath {
     sentUs[++sentCount & (HISTORY_SIZE - 1)] = nowUs;
     answeredBits <<= 1;
     int roundTripMs = (int) Math.min(Probe.MAX_ROUND_TRIP_MS, roundTripUs / 1000);
-    return new Probe(sentCount & 0xffff, isBridge, isCongested(), roundTripMs);
+    return new Probe(sentCount & 0xffff, isBridge, isCongested(), roundTripMs, answeredSequence);
   }
 
   void onReply(Neighbor sender, ProbeReply reply, long nowUs) {
@@ -153,6 +154,7 @@ final class RelayPath {
       answeredBits |= -1L << age;
     }
     answeredBits |= 1L << age;
+    answeredSequence = reply.sequence();
     relay = sender;
     reachesCommand = reply.reachesCommand();
     addSample(nowUs - getSentUs(age), nowUs);

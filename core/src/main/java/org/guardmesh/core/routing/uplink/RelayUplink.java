@@ -60,6 +60,8 @@ final class RelayUplink {
     if (!guard.isVerified()) {
       return;
     }
+    port.onProbeAcknowledged(guard, probe.answeredSequence());
+    port.onProbeSent(guard, probe.sequence());
     if (holdsVideo) {
       port.holdVideoUntil(guard, nowUs + ProbeReply.VIDEO_HOLD_US);
     }

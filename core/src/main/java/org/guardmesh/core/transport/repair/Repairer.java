@@ -299,7 +299,9 @@ public final class Repairer {
     if (state.getProfile().hasMultiSymbolChunks() && nowUs < timing.getQuietUs()) {
       return timing.getQuietUs() + 200 + timing.drawBackoffUs() / 2;
     }
-    if (asked.size() == MAX_REQUESTS_PER_ROUND || !(chunk.isOffered() || grant.admits(chunk))) {
+    if (asked.size() == MAX_REQUESTS_PER_ROUND
+        || !(chunk.isOffered() || grant.admits(chunk))
+        || (state.getProfile().hasMultiSymbolChunks() && grant.isReceiverBacklogged(nowUs))) {
       return nowUs + timing.scaleByLoad(30_000);
     }
 

@@ -86,6 +86,13 @@ public final class ForwardingEngine {
       return sentUs;
     }
 
+    /** Returns for how long {@code subscriber} should not ask for the stream, or 0. */
+    public long getRefusalUs(Neighbor subscriber, long nowUs) {
+      return uplinkGrants.isRefused(subscriber, grant.getStream(), grant.getBaseRank(), nowUs)
+          ? Grant.REFUSAL_US
+          : 0;
+    }
+
     /** Returns whether base chunk {@code sequence} waits for its first radio burst. */
     public boolean isQueued(int sequence) {
       for (Burst burst : bursts) {
@@ -241,10 +248,21 @@ public final class ForwardingEngine {
     }
     Neighbor peer = Objects.requireNonNull(burst.egress.peer());
     long rank = burst.queue.grant.getRank(chunk);
-    if (burst.policies.isEmpty() && uplinkGrants.isHeld(peer, rank)) {
+    if (burst.policies.isEmpty() && uplinkGrants.isBacklogged(peer, rank)) {
       return false;
     }
-    return chunk.isHeld() || uplinkGrants.tryGrant(peer, chunk.getHeader(), count, rank, nowUs);
+    if (chunk.isHeld()) {
+      return true;
+    }
+    if (burst.queue.getRefusalUs(peer, nowUs) > 0) {
+      return false;
+    }
+    return burst.queue.profile.equals(MediaProfile.VIDEO)
+            && chunk.getLayer() == 0
+            && !burst.policies.isEmpty()
+        ? uplinkGrants.tryGrantBaseLayer(
+            peer, burst.queue.grant.getStream(), chunk.getHeader(), count, rank, nowUs)
+        : uplinkGrants.tryGrant(peer, chunk.getHeader(), count, rank, nowUs);
   }
 
   private boolean dropIfObsolete(Burst burst, long nowUs) {

@@ -5,6 +5,7 @@ import org.guardmesh.core.airtime.FlowClass;
 import org.guardmesh.core.airtime.FlowMeter;
 import org.guardmesh.core.airtime.FlowRank;
 import org.guardmesh.core.airtime.RadioAirtime;
+import org.guardmesh.core.airtime.SlowReceiver;
 import org.guardmesh.core.link.Airtime;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
@@ -73,6 +74,25 @@ public final class Grant {
   /** Sets the test of whether most of the tree depends on this node's neighborhood. */
   public void setNearSourceTest(BooleanSupplier test) {
     isNearSource = test;
+  }
+
+  long getStream() {
+    return stream;
+  }
+
+  /** Returns whether this node has stopped watching the feed, because it receives too slowly. */
+  public boolean isRefusedByReceiver() {
+    return airtime.getSlowReceiver().isRefused(stream, meter.getRank(), context.getNowUs());
+  }
+
+  /** See {@link SlowReceiver#isBacklogged}. */
+  public boolean isReceiverBacklogged(long nowUs) {
+    return airtime.getSlowReceiver().isBacklogged(nowUs);
+  }
+
+  /** See {@link SlowReceiver#onWatchedSymbol}. */
+  public void onWatchedSymbol(long nowUs) {
+    airtime.getSlowReceiver().onWatchedSymbol(stream, meter.getRank(), nowUs);
   }
 
   public long getBaseRank() {

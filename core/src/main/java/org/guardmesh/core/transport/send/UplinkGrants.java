@@ -2,6 +2,7 @@ package org.guardmesh.core.transport.send;
 
 import java.util.HashMap;
 import java.util.Map;
+import org.guardmesh.core.airtime.FeedShedder;
 import org.guardmesh.core.airtime.FlowRank;
 import org.guardmesh.core.airtime.UplinkAirtime;
 import org.guardmesh.core.link.LinkLayer;
@@ -15,14 +16,21 @@ import org.guardmesh.core.transport.message.ChunkHeader;
  * guard.
  */
 public final class UplinkGrants {
+  /** Longer than a keyframe takes on a path that its feed fits. */
+  private static final long MAX_FEED_BACKLOG_US = 600_000;
+
+  private static final long MAX_REPAIR_BACKLOG_US = 30_000;
+
   private final UplinkPort port;
   private final CommandGradient gradient;
   private final Map<Neighbor, UplinkAirtime> airtimeByPeer = new HashMap<>();
+  private final Map<Neighbor, FeedShedder> sheddersByPeer = new HashMap<>();
 
   public UplinkGrants(LinkLayer link, CommandGradient gradient) {
     this.gradient = gradient;
     port = link.getUplinkPort();
     link.addRemovalListener(airtimeByPeer::remove);
+    link.addRemovalListener(sheddersByPeer::remove);
   }
 
   /**
@@ -50,5 +58,36 @@ public final class UplinkGrants {
         airtimeByPeer.computeIfAbsent(peer, unused -> new UplinkAirtime(roundTripUs));
     airtime.setOnlyPath(isOnlyPath);
     return airtime.tryGrant(rank, byteCount, roundTripUs, nowUs);
+  }
+
+  /** Returns whether the feed {@code stream} with {@code baseRank} is refused to {@code peer}. */
+  boolean isRefused(Neighbor peer, long stream, long baseRank, long nowUs) {
+    FeedShedder shedder = sheddersByPeer.get(peer);
+    return shedder != null && shedder.isRefused(stream, baseRank, nowUs);
+  }
+
+  /**
+   * Grants the first burst of a base chunk to a subscriber. A dropped chunk would break its feed
+   * and free little, so a shortage costs the last feed as a whole instead.
+   */
+  boolean tryGrantBaseLayer(
+      Neighbor peer, long stream, ChunkHeader header, int symbolCount, long rank, long nowUs) {
+    FeedShedder shedder = sheddersByPeer.computeIfAbsent(peer, unused -> new FeedShedder());
+    shedder.onChunk(stream, rank, nowUs);
+    if (shedder.isRefused(stream, rank, nowUs)) {
+      return false;
+    }
+    boolean isGranted = tryGrant(peer, header, symbolCount, rank, nowUs);
+    if ((!isGranted || port.getVideoBacklogUs(peer) > MAX_FEED_BACKLOG_US)
+        && shedder.refuseLastFeed(nowUs)) {
+      return !shedder.isRefused(stream, rank, nowUs);
+    }
+    return isGranted;
+  }
+
+  /** Returns whether a chunk of {@code rank} that {@code peer} lacks may still be queued here. */
+  boolean isBacklogged(Neighbor peer, long rank) {
+    return isHeld(peer, rank)
+        || (!FlowRank.isVoice(rank) && port.getVideoBacklogUs(peer) > MAX_REPAIR_BACKLOG_US);
   }
 }

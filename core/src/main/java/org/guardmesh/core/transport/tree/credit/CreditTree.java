@@ -199,6 +199,13 @@ public final class CreditTree implements Tree, Requester.Member {
   public void onSymbol(
       Neighbor sender, Symbol symbol, Chunk chunk, boolean wasMissing, long nowUs) {
     route.onHeard(sender);
+    if (sender.getMedium() == Medium.RADIO
+        && chunk.getLayer() == 0
+        && isViewer()
+        && !isPreview()
+        && !state.isSource()) {
+      grant.onWatchedSymbol(nowUs);
+    }
     if (wasMissing) {
       depth.onSymbol(symbol.getBurst().advert().cost(), nowUs);
       requester.onSymbol(sender, chunk, nowUs);
@@ -220,7 +227,8 @@ public final class CreditTree implements Tree, Requester.Member {
   public void onSymbolRequest(Neighbor sender, SymbolRequest request, long nowUs) {
     route.onHeard(sender);
     boolean isNamed = request.supplier() == context.getDeviceId();
-    if (sender.getMedium() == Medium.RADIO && grant.getRefusalUs(nowUs) > 0) {
+    if ((sender.getMedium() == Medium.RADIO && grant.getRefusalUs(nowUs) > 0)
+        || queue.getRefusalUs(sender, nowUs) > 0) {
       if (isNamed) {
         sendStatus(sender, nowUs);
       }
@@ -308,7 +316,7 @@ public final class CreditTree implements Tree, Requester.Member {
   }
 
   private boolean isViewer() {
-    return consumer != null && !sites.isServedByPush(state);
+    return consumer != null && !sites.isServedByPush(state) && !grant.isRefusedByReceiver();
   }
 
   private boolean isPreview() {
@@ -419,7 +427,9 @@ public final class CreditTree implements Tree, Requester.Member {
       signaler.send(
           Egress.toward(neighbor),
           MediaCounter.MEDIA_STATUSES_SENT,
-          new Status(createAdvert(Egress.toward(neighbor), nowUs), grant.getRefusalUs(nowUs)));
+          new Status(
+              createAdvert(Egress.toward(neighbor), nowUs),
+              Math.max(grant.getRefusalUs(nowUs), queue.getRefusalUs(neighbor, nowUs))));
     }
   }
 
@@ -429,7 +439,7 @@ public final class CreditTree implements Tree, Requester.Member {
       signaler.send(
           supplier == null ? Egress.RADIO : Egress.toward(supplier),
           MediaCounter.MEDIA_PRUNES_SENT,
-          new Prune(state.getId(), finalUs >= askedUs));
+          new Prune(state.getId(), finalUs >= askedUs || grant.isRefusedByReceiver()));
     }
   }
 }

@@ -292,7 +292,7 @@ final class Requester {
       member.leaveIfUnneeded(nowUs);
       return;
     }
-    if (grant.getRefusalUs(nowUs) > 0) {
+    if (grant.getRefusalUs(nowUs) > 0 || grant.isReceiverBacklogged(nowUs)) {
       attemptCount = 0;
       checkedUs = nowUs;
       timer.scheduleAt(nowUs + OVERDUE_US + timing.drawUs(2 * OVERDUE_US));

@@ -1,0 +1,57 @@
+package org.guardmesh.core.airtime;
+
+import org.guardmesh.core.platform.Timer;
+
+/**
+ * Detects a standing queue in front of this node's receiver, as CoDel does, and sheds the feeds
+ * that it watches. The channel has room, so no sender would. See journal/receiver-bottleneck.md.
+ */
+public final class SlowReceiver {
+  /** Access to a channel with room takes less. */
+  private static final long MIN_DELAY_US = 60_000;
+
+  private static final long MAX_DELAY_US = 150_000;
+
+  /** A keyframe, or the backlog after a host's stall, passes sooner. */
+  private static final long PERSISTENCE_US = 300_000;
+
+  private final CongestionMeter meter;
+  private final FeedShedder shedder = new FeedShedder();
+  private long queueStartUs = Timer.NEVER;
+  private long symbolUs;
+  private long backlogEndUs;
+
+  SlowReceiver(CongestionMeter meter) {
+    this.meter = meter;
+  }
+
+  /** Records that this node receives {@code stream} for a viewer of its own. */
+  public void onWatchedSymbol(long stream, long rank, long nowUs) {
+    shedder.onChunk(stream, rank, nowUs);
+  }
+
+  /** Records a base symbol of any feed that was {@code delayUs} late on its last hop. */
+  public void onSymbol(long delayUs, long nowUs) {
+    // On a loaded channel the queues are the senders', which the terminator drains.
+    boolean hasQueue =
+        delayUs > MIN_DELAY_US && !meter.isJammed() && meter.getBaseLoad() < Terminator.OVERLOAD;
+    backlogEndUs = hasQueue ? nowUs + delayUs : nowUs;
+    boolean isQueued = hasQueue && delayUs > MAX_DELAY_US;
+    queueStartUs =
+        isQueued && nowUs - symbolUs < PERSISTENCE_US ? Math.min(queueStartUs, nowUs) : Timer.NEVER;
+    symbolUs = nowUs;
+    if (queueStartUs <= nowUs - PERSISTENCE_US) {
+      shedder.refuseLastFeed(nowUs);
+    }
+  }
+
+  /** Returns whether missing chunks are probably in the queue, which a repair would only fill. */
+  public boolean isBacklogged(long nowUs) {
+    return nowUs < backlogEndUs;
+  }
+
+  /** See {@link FeedShedder#isRefused}. */
+  public boolean isRefused(long stream, long rank, long nowUs) {
+    return shedder.isRefused(stream, rank, nowUs);
+  }
+}

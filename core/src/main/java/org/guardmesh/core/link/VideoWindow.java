@@ -1,0 +1,84 @@
+package org.guardmesh.core.link;
+
+/**
+ * Bounds the video in flight on an uplink by what the path has been seen to deliver, so that a
+ * keyframe cannot build a queue that outlasts voice. The cell's queue is first in, first out, so an
+ * answered probe acknowledges everything that was sent before it.
+ */
+final class VideoWindow {
+  /** The queue that a full window adds. With a chunk's own delay, voice is still in time. */
+  private static final long TARGET_QUEUE_US = 130_000;
+
+  /** What the narrowest usable path, which has 256 kbps, delivers in {@link #TARGET_QUEUE_US}. */
+  private static final long MIN_WINDOW_BYTES = 4_000;
+
+  /** The least delay rises by this much with each probe, so that it follows a change of cell. */
+  static final long BASELINE_DRIFT_US = 100;
+
+  private static final int HISTORY_SIZE = 32;
+
+  private final int[] probeSequences = new int[HISTORY_SIZE];
+  private final long[] probeTimesUs = new long[HISTORY_SIZE];
+  private final long[] probeSentBytes = new long[HISTORY_SIZE];
+  private final RoundTripStep step = new RoundTripStep();
+  private long sentBytes;
+  private long acknowledgedBytes;
+  private long windowBytes = MIN_WINDOW_BYTES;
+  private long minDelayUs = Integer.MAX_VALUE;
+  private long sampleStartUs;
+  private long sampleStartBytes;
+
+  /** Returns whether the idle path is fast enough for voice, and so for frequent probes. */
+  boolean isUsable() {
+    return minDelayUs < UplinkPacer.FAST_ROUND_TRIP_US;
+  }
+
+  boolean isFull() {
+    return sentBytes - acknowledgedBytes >= windowBytes;
+  }
+
+  /** Returns the time that {@code queuedBytes} take at the rate that the window allows. */
+  long getBacklogUs(int queuedBytes) {
+    return queuedBytes * (minDelayUs + TARGET_QUEUE_US) / windowBytes;
+  }
+
+  void onVideoSent(int byteCount) {
+    sentBytes += byteCount;
+  }
+
+  /** Records that the probe {@code sequence}, or the reply to it, has left. */
+  void onProbeSent(int sequence, long nowUs) {
+    probeSequences[sequence % HISTORY_SIZE] = sequence;
+    probeTimesUs[sequence % HISTORY_SIZE] = nowUs;
+    probeSentBytes[sequence % HISTORY_SIZE] = sentBytes;
+  }
+
+  /** Records that the peer has received what {@link #onProbeSent} recorded. */
+  void onProbeAcknowledged(int sequence, long nowUs) {
+    int index = sequence % HISTORY_SIZE;
+    if (probeSequences[index] != sequence || probeTimesUs[index] == 0) {
+      return;
+    }
+    long delayUs = nowUs - probeTimesUs[index];
+    probeTimesUs[index] = 0;
+    minDelayUs = Math.min(minDelayUs + BASELINE_DRIFT_US, delayUs);
+    if (step.addSample(
+        delayUs,
+        delayUs > minDelayUs + TARGET_QUEUE_US / 2 && windowBytes == MIN_WINDOW_BYTES,
+        nowUs)) {
+      minDelayUs = step.getMinimumUs();
+    }
+    acknowledgedBytes = Math.max(acknowledgedBytes, probeSentBytes[index]);
+
+    long targetDelayUs = minDelayUs + TARGET_QUEUE_US;
+    if (nowUs - sampleStartUs >= targetDelayUs) {
+      long deliveredBytes =
+          (acknowledgedBytes - sampleStartBytes) * targetDelayUs / (nowUs - sampleStartUs);
+      // Without a queue, the sample shows only what was offered.
+      windowBytes =
+          Math.max(delayUs > targetDelayUs ? MIN_WINDOW_BYTES : windowBytes, deliveredBytes);
+      sampleStartUs = nowUs;
+      sampleStartBytes = acknowledgedBytes;
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package org.guardmesh.lab.media;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.guardmesh.core.api.MeshNode;
+import org.guardmesh.lab.history.HistoryEvent;
+import org.guardmesh.lab.testing.SeedSweep;
+import org.guardmesh.lab.testing.TestRun;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The loss order at bottlenecks that the radio's load does not show. */
+class LossOrderTest {
+  private static final int SEED_COUNT = 5;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"slow-uplink-speech", "downlink-all-call", "downlink-pin", "uplink-talkers"})
+  void keepsTheBestFlowOnASlowCell(String name) {
+    new SeedSweep("regressions/" + name).assertLimits(SEED_COUNT, 0);
+  }
+
+  @Test
+  void reportsTheFeedsThatADownlinkRefuses() {
+    TestRun run =
+        new TestRun(SeedSweep.readScenario("regressions/downlink-pin"), MeshNode::new).finish();
+
+    assertThat(run.getEvents(HistoryEvent.VideoRefused.class))
+        .filteredOn(refusal -> refusal.reason().equals("no_airtime"))
+        .extracting(HistoryEvent.VideoRefused::source)
+        .contains(4)
+        .doesNotContain(2);
+    assertThat(run.getEvents(HistoryEvent.PreviewShow.class)).isNotEmpty();
+  }
+
+  /** One feed has 7.5 base frames a second, so 45 in the last 6 s. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5})
+  void refusesFeedsBehindASlowViewerUntilOneIsServed(int seed) {
+    ReceiverBottleneck bottleneck = new ReceiverBottleneck(64, deviceId -> deviceId == 4);
+    bottleneck.setRateKbps(800);
+
+    TestRun run =
+        new TestRun(SeedSweep.readScenario("regressions/slow-receiver").withSeed(seed), bottleneck)
+            .finish();
+
+    assertThat(run.getEvents(HistoryEvent.VideoRefused.class))
+        .anyMatch(refusal -> refusal.source() == 3 && refusal.reason().equals("no_airtime"));
+    assertThat(run.getEvents(HistoryEvent.VideoShow.class))
+        .filteredOn(show -> show.source() == 1 && show.timeMs() >= 8_000)
+        .hasSizeGreaterThan(25);
+  }
+}
