@@ -6,3 +6,11 @@
 - **Fix.** Both ignore them.
 - **Cost.** A list with both codes is refused.
 - **Test.** `VenueCommandTest.rejectsStaffRowsThatWouldSignInTheWrongPerson`.
+
+## Lists of release 0.5.0
+
+- **Cause.** A stored list could already have both codes. Removing or changing the longer one passed the check for duplicates.
+- **Fix.** When such a list loses a code, `RetiredCodes` pads each remaining number with zeros, and refuses the list if that gives the retired key.
+- **Cost.** Four to six key derivations for each remaining numeric code of that release, in such a command only. A code that 0.5.0 itself retired is
+  not in the roster, and is not found.
+- **Test.** `VenueCommandTest.refusesToRetireACodeOfRelease050ThatWouldSignInAnotherPerson`.

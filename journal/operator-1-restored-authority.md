@@ -4,7 +4,16 @@
 - **Symptom.** Its checkpoint took every node back to epoch 0, and a restart locked them out.
 - **Cause.** `publish` compared only an update that the checkpoint had dropped, and nodes took a lower epoch.
 - **Fix.** The authority keeps a digest of every version and compares the node's. Nodes never lower the epoch, and refuse a checkpoint that omits a
-  revocation. Other differences in a bundle of a second history are not detected.
+  revocation.
 - **Cost.** About 10 bytes of authority.key for each update.
 - **Test.** `VenueCommandTest.refusesARestoredAuthorityWhoseCheckpointHidesTheDifference`,
   `KeyRecoveryTest.refusesTheCheckpointOfAnAuthorityThatLacksARevocation`.
+
+## A checkpoint undid a staff removal
+
+- **Fix.** A checkpoint's first update names the digests of the last 32 commands, and each later one that of its predecessor. A node with another digest
+  refuses it, and asks for that version again only after 5 s. Digests in every update were rejected: nodes of 0.5.0 could not take a revocation.
+- **Cost.** Up to about 220 bytes in a checkpoint, and 7 in each of its updates. Release 0.5.0 cannot read such a checkpoint.
+- **Test.** `SecondHistoryTest.refusesACheckpointThatWouldUndoAStaffRemoval`.
+- **Open.** The device with the restored authority's bundle keeps the removed person. Both histories have the same signature key and no common order, so it
+  cannot tell which is the newer. `SecondHistoryTest.learnsOfAStaffRemovalThatItsHistoryOmits` is an expected failure.

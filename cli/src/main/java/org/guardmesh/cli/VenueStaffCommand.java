@@ -11,6 +11,7 @@ import org.guardmesh.core.crypto.Person;
 import org.guardmesh.core.crypto.Roster;
 import org.guardmesh.core.crypto.VenueAuthority;
 import org.guardmesh.core.crypto.VenueAuthority.StaffMember;
+import org.guardmesh.node.enrollment.RetiredCodes;
 import org.guardmesh.node.enrollment.StaffFile;
 import org.guardmesh.node.enrollment.VenueDirectory;
 import org.guardmesh.node.storage.DataDirectory;
@@ -33,6 +34,7 @@ final class VenueStaffCommand extends VenueChangeCommand {
     List<StaffFile.Row> rows = StaffFile.read(staffFile, authority);
     List<StaffMember> members = StaffFile.deriveKeys(rows, previous.getVenueId());
     authority.setStaff(members, System.currentTimeMillis());
+    RetiredCodes.checkRows(rows, previous, authority.getRoster());
     List<StaffFile.Row> generated = rows.stream().filter(StaffFile.Row::isGenerated).toList();
     Path codesFile = directory.resolve(CODES_FILE);
     StaffFile.writeCodes(directory.resolve(PENDING_CODES_FILE), generated);

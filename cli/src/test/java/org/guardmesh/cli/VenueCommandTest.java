@@ -328,6 +328,28 @@ final class VenueCommandTest {
   }
 
   @Test
+  void refusesToRetireACodeOfRelease050ThatWouldSignInAnotherPerson() throws IOException {
+    VenueAuthority authority = VenueAuthority.create(new byte[32]);
+    String venueId = authority.getRoster().getVenueId();
+    authority.setStaff(
+        Map.of("1", "000123456", "2", "123456").entrySet().stream()
+            .map(
+                entry ->
+                    new VenueAuthority.StaffMember(
+                        new Person(entry.getKey(), "A", List.of("north")),
+                        new SignInKey(entry.getValue(), venueId),
+                        false))
+            .toList());
+    Files.write(directory.resolve("venue/authority.key"), authority.encode());
+
+    for (String firstRow : List.of("", "1,A,north,654321\n")) {
+      assertRejected(
+          setStaff(firstRow + "2,A,north,123456\n"), "staff_id 1 would sign in staff_id 2");
+    }
+    assertThat(setStaff("2,A,north,654321\n")).isZero();
+  }
+
+  @Test
   void readsAQuotedCellAfterSpaces() throws IOException {
     for (String separator : List.of(", ", ",\t", ",\u00A0", " ; ", "\t ")) {
       String header = "staff_id|name|\"Shift (day, night; \t)\"|talkgroups|code";

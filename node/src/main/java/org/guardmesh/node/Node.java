@@ -59,7 +59,7 @@ public final class Node implements AutoCloseable {
     String token =
         settings.api().token() != null ? settings.api().token() : dataDirectory.loadToken();
     String owner = DataOwner.formatOwner(credentials);
-    DataOwner.bindDirectory(settings.dataDirectory(), settings.updatesDirectory(), owner);
+    DataOwner.bindDirectory(settings, credentials);
     storage = dataDirectory.openStorage(loop);
     storages.add(storage);
     openUpdatesDirectory(settings, owner);

@@ -17,6 +17,7 @@ import org.guardmesh.node.input.CredentialsFile;
 import org.guardmesh.node.testing.LocalNodes;
 import org.guardmesh.node.testing.SocketClient;
 import org.guardmesh.node.testing.Waits;
+import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -156,6 +157,52 @@ final class LostDataDirectoryTest {
   }
 
   @Test
+  void recognizesAnotherVenuesLogWithoutAMarkerOrAnUpdatesDirectory() throws Exception {
+    storeAlertAndChangeVenueWithoutAMarker();
+
+    assertThat(bootAndGetKeyEpoch()).isZero();
+    assertThat(bootAndReadAlerts()).isEqualTo("[]");
+    assertThat(nodes.getConfigFile(1).resolveSibling("data/store.unknown-0"))
+        .isDirectoryContaining("glob:**.log");
+  }
+
+  @Test
+  void omitsAnotherVenuesAlertsThatRelease050HasAlreadyAdopted() throws Exception {
+    String venueId = storeAlertAndChangeVenueWithoutAMarker();
+    Files.createDirectories(nodes.getConfigFile(1).resolveSibling("updates/" + venueId + "-1"));
+
+    String alerts = bootAndReadAlerts();
+
+    KnownIssues.expectFailure("core-17", () -> assertThat(alerts).isEqualTo("[]"));
+  }
+
+  @Test
+  void archivesAnotherVenuesRecordingInAnExternalDirectory() throws Exception {
+    nodes.stopNode(2);
+    Path configFile = nodes.getConfigFile(LocalNodes.SCREEN_ID);
+    Path recording = Files.createDirectory(directory.resolve("recording"));
+    Files.writeString(recording.resolve("notes.txt"), "not a recording");
+    Files.writeString(
+        configFile, "\nrecord = true\nrecord_directory = " + recording, StandardOpenOption.APPEND);
+    nodes.startNode(LocalNodes.SCREEN_ID);
+    Path segment = recording.resolve("00000001.gmev");
+    Waits.waitUntil("the recorder has a segment", () -> Files.exists(segment));
+    nodes.stopNode(LocalNodes.SCREEN_ID);
+    byte[] contents = Files.readAllBytes(segment);
+    VenueAuthority venue = VenueAuthority.create(new byte[] {1});
+    venue.enroll(nodes.getAuthority().getRoster().listMembers());
+    Files.write(
+        configFile.resolveSibling("credentials.bin"),
+        venue.issueCredentials(LocalNodes.SCREEN_ID).encode());
+
+    nodes.startNode(LocalNodes.SCREEN_ID);
+
+    Path archive = recording.resolve("evidence." + nodes.getAuthority().getRoster().getVenueId());
+    assertThat(archive.resolve(segment.getFileName())).hasBinaryContent(contents);
+    assertThat(recording.resolve("notes.txt")).exists();
+  }
+
+  @Test
   void reportsAnUnusableUpdatesDirectoryAndKeepsTheSecondCopyElsewhere() throws Exception {
     renameFile("updates", "erased");
     Files.createFile(nodes.getConfigFile(1).resolveSibling("other-disk"));
@@ -169,6 +216,29 @@ final class LostDataDirectoryTest {
     renameFile("data", "erased-data");
 
     assertThat(bootAndGetKeyEpoch()).isOne();
+  }
+
+  /** Leaves the files as release 0.3.0 would, and returns the ID of the new venue. */
+  private String storeAlertAndChangeVenueWithoutAMarker() throws Exception {
+    nodes.startNode(1);
+    try (SocketClient client = nodes.connect(1)) {
+      client.call("submit_alert", "text", "of the old venue");
+      Waits.waitUntil(
+          "the alert is listed", () -> client.call("read_alerts").at("/result/alerts").size() == 1);
+    }
+    nodes.stopNode(1);
+    renameFile(
+        "data/owner-" + nodes.getAuthority().getRoster().getVenueId() + "-1", "erased-marker");
+    renameFile("updates", "erased");
+    VenueAuthority venue = VenueAuthority.create(new byte[] {1});
+    venue.enroll(nodes.getAuthority().getRoster().listMembers());
+    installCredentials(venue.issueCredentials(1));
+    return venue.getRoster().getVenueId();
+  }
+
+  private String bootAndReadAlerts() throws Exception {
+    nodes.startNode(1);
+    return nodes.connect(1).call("read_alerts").at("/result/alerts").toString();
   }
 
   private void installCredentials(Credentials credentials) throws IOException {

@@ -100,6 +100,31 @@ final class KeyHistory {
         .collect(Collectors.toList());
   }
 
+  /** Returns the updates of {@link #listUpdates} that follow the start of {@code earlierEpoch}. */
+  List<VenueUpdate> listUpdatesAfterEpoch(int earlierEpoch) {
+    int firstIndex = 0;
+    for (KeyUpdate entry : updatesByIndex.values()) {
+      if (entry.epoch() != NO_EPOCH && entry.epoch() <= earlierEpoch) {
+        firstIndex = entry.update().getIndex() + 1;
+      }
+    }
+    return listUpdates(firstIndex);
+  }
+
+  /** Returns whether {@code update} has an unknown revocation, or a new part of a later epoch. */
+  boolean lacksChange(VenueUpdate update) {
+    return update.decodeChanges().stream()
+        .anyMatch(
+            change ->
+                (change instanceof Revocation revocation
+                        && !getRevokedIds().contains(revocation.deviceId()))
+                    || (change instanceof EpochStart start && start.epoch() > epoch)
+                    || (change instanceof WrappedKey key
+                        && key.epoch() > epoch
+                        && !keysByEpochAndTreeIndex.containsKey(
+                            List.of(key.epoch(), key.treeIndex()))));
+  }
+
   /** Returns whether the first update of a checkpoint leaves out an earlier revocation. */
   boolean omitsRevocation(VenueUpdate checkpointStart) {
     List<VenueChange> changes = checkpointStart.decodeChanges();

@@ -11,6 +11,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.guardmesh.core.crypto.VenueChange.Ancestor;
 import org.guardmesh.core.crypto.VenueChange.CheckpointEnd;
 import org.guardmesh.core.crypto.VenueChange.CheckpointStart;
 import org.guardmesh.core.crypto.VenueChange.Enrollment;
@@ -55,6 +57,7 @@ public final class Roster {
   private int policyVersion;
   private int firstUpdateIndex;
   private boolean isInCheckpoint;
+  private boolean isSecondHistory;
 
   /** Computed on demand. It is immutable, so the threads of a simulator may race to set it. */
   private @Nullable TalkgroupIndex talkgroups;
@@ -111,6 +114,24 @@ public final class Roster {
     return keys.listUpdates(version);
   }
 
+  /** Returns the key updates that follow the start of {@code epoch}, whatever their indexes. */
+  public List<VenueUpdate> listKeyUpdatesAfterEpoch(int epoch) {
+    return keys.listUpdatesAfterEpoch(epoch);
+  }
+
+  /** Returns whether this roster lacks a part of the key change in the verified {@code update}. */
+  public boolean lacksKeyChange(VenueUpdate update) {
+    return keys.lacksChange(update);
+  }
+
+  /**
+   * Returns whether {@link #getUpdates} omit the current key change, although its index is below
+   * {@link #getVersion}. Two copies of the authority have then signed different histories.
+   */
+  public boolean isSecondHistory() {
+    return isSecondHistory;
+  }
+
   /** Returns a hash of {@link #getUpdates}, which distinguishes two histories of one length. */
   public String getDigest() {
     String result = digest;
@@ -146,6 +167,14 @@ public final class Roster {
   /** Returns the staff list, in order of staff ID. */
   public List<Person> listStaff() {
     return staff.getEntries().stream().map(StaffEntry::person).collect(Collectors.toList());
+  }
+
+  /** Returns the staff IDs whose codes have no listing time, as those of releases up to 0.5.0. */
+  public Set<String> listUndatedStaffIds() {
+    return staff.getEntries().stream()
+        .filter(entry -> entry.listingTimeMs() == 0)
+        .map(entry -> entry.person().staffId())
+        .collect(Collectors.toSet());
   }
 
   /** Returns the person whose code made {@code proof}, if they are on the staff list. */
@@ -272,15 +301,37 @@ public final class Roster {
       return this;
     }
     Roster next = createCopy();
-    keyUpdates.stream()
-        .filter(this::isAuthentic)
-        .forEach(update -> next.keys.applyUpdate(update, update.decodeChanges()));
+    for (VenueUpdate update : keyUpdates) {
+      if (isAuthentic(update)) {
+        next.isSecondHistory |=
+            !isInCheckpoint && update.getIndex() < getVersion() && lacksKeyChange(update);
+        next.keys.applyUpdate(update, update.decodeChanges());
+      }
+    }
     return next.keys.isComplete() ? next : this;
   }
 
   /** Returns whether {@code update} starts a checkpoint of a history without a known revocation. */
   public boolean isContradictedBy(VenueUpdate update) {
     return update.isCheckpointStart() && keys.omitsRevocation(update);
+  }
+
+  /** Returns whether the verified {@code update} names an ancestor that this history lacks. */
+  public boolean isOfOtherHistory(VenueUpdate update) {
+    List<Ancestor> ancestors = update.listAncestors();
+    if (ancestors.isEmpty()) {
+      return false;
+    }
+    RosterDigests digests = new RosterDigests();
+    digests.addUpdates(updates);
+    List<Ancestor> ownAncestors = updates.get(0).listAncestors();
+    return ancestors.stream()
+        .anyMatch(
+            ancestor ->
+                Stream.concat(
+                        ownAncestors.stream(),
+                        digests.listAncestors(List.of(ancestor.version())).stream())
+                    .anyMatch(own -> own.version() == ancestor.version() && !own.equals(ancestor)));
   }
 
   private Roster createCopy() {
@@ -295,6 +346,7 @@ public final class Roster {
     next.membershipVersion = membershipVersion;
     next.policyVersion = policyVersion;
     next.isInCheckpoint = isInCheckpoint;
+    next.isSecondHistory = isSecondHistory;
     next.firstUpdateIndex = firstUpdateIndex;
     return next;
   }
@@ -409,7 +461,7 @@ public final class Roster {
   private void applyChange(VenueChange change) {
     if (change instanceof Permission || change instanceof TalkgroupDeclaration) {
       policyVersion = getVersion();
-    } else if (!change.isKeyChange()) {
+    } else if (!change.isKeyChange() && !(change instanceof Ancestor)) {
       membershipVersion = getVersion();
     }
     if (change instanceof Enrollment enrollment) {
@@ -434,6 +486,8 @@ public final class Roster {
       staff.remove(removal.staffId());
     } else if (change instanceof TalkgroupDeclaration declaration) {
       isPrivateByDeclaredName.put(unifySpelling(declaration.name()), declaration.isPrivate());
+    } else if (change instanceof EpochStart start) {
+      isSecondHistory &= start.epoch() < getEpoch();
     } else if (change instanceof CheckpointStart) {
       spellings.clear();
       staff.startCheckpoint();

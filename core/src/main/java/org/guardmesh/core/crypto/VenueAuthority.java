@@ -320,6 +320,7 @@ public final class VenueAuthority {
     int updateBytes =
         roster.getUpdates().stream().mapToInt(update -> update.toByteArray().length).sum();
     if (updateBytes > CHECKPOINT_RATIO * Math.max(writer.getSize(), VenueUpdate.MAX_CHANGE_BYTES)) {
+      checkpoint.addAll(1, digests.listCommandAncestors());
       publish(checkpoint);
     }
   }
@@ -350,7 +351,13 @@ public final class VenueAuthority {
     List<VenueUpdate> updates = new ArrayList<>();
     int nextIndex = 0;
     while (nextIndex < changes.size()) {
+      int index = roster.getVersion() + updates.size();
       WireWriter batch = new WireWriter();
+      // A node of another history can be at any index of a checkpoint.
+      if (!updates.isEmpty() && updates.get(0).isCheckpointStart()) {
+        digests.addUpdates(updates);
+        digests.listAncestors(List.of(index)).forEach(ancestor -> ancestor.encode(batch));
+      }
       for (; nextIndex < changes.size(); nextIndex++) {
         int previousSize = batch.getSize();
         changes.get(nextIndex).encode(batch);
@@ -359,9 +366,9 @@ public final class VenueAuthority {
           break;
         }
       }
-      int index = roster.getVersion() + updates.size();
       updates.add(VenueUpdate.sign(authorityKey, index, batch.toByteArray()));
     }
+    digests.addCommand(roster.getVersion());
     roster = roster.apply(updates);
     digests.addUpdates(roster.getUpdates());
   }

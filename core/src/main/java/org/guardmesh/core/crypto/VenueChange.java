@@ -168,6 +168,21 @@ sealed interface VenueChange {
     }
   }
 
+  /**
+   * States that the history of this update had the {@link Roster#getDigest digest} {@code digest}
+   * at {@code version}. It changes nothing, and lets a node refuse a checkpoint of another history.
+   */
+  record Ancestor(int version, int digest) implements VenueChange {
+    private static final int CODE = 22;
+
+    @Override
+    public void encode(WireWriter writer) {
+      writer.writeU8(CODE);
+      writer.writeVarint(version);
+      writer.writeInt(digest);
+    }
+  }
+
   static VenueChange decode(WireReader reader) {
     int code = reader.readU8();
     return switch (code) {
@@ -199,6 +214,7 @@ sealed interface VenueChange {
               reader.readString(Member.MAX_TALKGROUP_BYTES), reader.readU8() != 0);
       case CheckpointStart.CODE -> new CheckpointStart();
       case CheckpointEnd.CODE -> new CheckpointEnd();
+      case Ancestor.CODE -> new Ancestor(reader.readVarint(Integer.MAX_VALUE), reader.readInt());
       default -> throw new MalformedException("unknown venue change " + code);
     };
   }

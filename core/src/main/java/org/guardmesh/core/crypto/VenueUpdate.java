@@ -3,6 +3,7 @@ package org.guardmesh.core.crypto;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.guardmesh.core.wire.Message;
 import org.guardmesh.core.wire.MessageType;
 import org.guardmesh.core.wire.WireReader;
@@ -69,6 +70,13 @@ public final class VenueUpdate implements Message {
       }
     }
     return -1;
+  }
+
+  List<VenueChange.Ancestor> listAncestors() {
+    return decodeChanges().stream()
+        .filter(VenueChange.Ancestor.class::isInstance)
+        .map(VenueChange.Ancestor.class::cast)
+        .collect(Collectors.toList());
   }
 
   boolean isCheckpointStart() {

@@ -192,6 +192,9 @@ public final class NodeReports {
     if (mesh.getKeyring().getDirectory().isAudienceUnknown()) {
       problems.add("awaiting_assignments");
     }
+    if (getRoster().isSecondHistory()) {
+      problems.add("second_history");
+    }
     return problems;
   }
 

@@ -7,9 +7,11 @@ import java.nio.file.StandardCopyOption;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.guardmesh.core.crypto.Credentials;
 import org.guardmesh.node.config.NodeSettings;
+import org.guardmesh.node.config.RecorderSettings;
 import org.guardmesh.node.loop.Log;
 
 /**
@@ -19,6 +21,11 @@ import org.guardmesh.node.loop.Log;
 public final class DataOwner {
   private static final String MARKER_PREFIX = "owner-";
   private static final String OWNER_PATTERN = "[0-9a-f]{16}-[0-9]{1,5}";
+  private static final String UNKNOWN_OWNER = "unknown-0";
+
+  /** The entries of a recording directory. */
+  private static final String RECORDING_PATTERN =
+      "[0-9]+\\.gmev|alert-cursor|credentials-path|last-api-export|last-segment|requests";
 
   private DataOwner() {}
 
@@ -28,18 +35,24 @@ public final class DataOwner {
   }
 
   /**
-   * Makes {@code owner} the owner of the locked {@code dataDirectory}. A repetition completes an
-   * interrupted call.
+   * Makes the device of {@code credentials} the owner of the locked data directory. A repetition
+   * completes an interrupted call.
    *
    * @throws IOException if the data of another owner cannot be renamed
    */
-  public static void bindDirectory(Path dataDirectory, Path updatesDirectory, String owner)
+  public static void bindDirectory(NodeSettings settings, Credentials credentials)
       throws IOException {
+    Path dataDirectory = settings.dataDirectory();
+    String owner = formatOwner(credentials);
     List<String> owners = listOwners(dataDirectory, MARKER_PREFIX);
     Path marker = dataDirectory.resolve(MARKER_PREFIX + owner);
-    for (String previous : owners.isEmpty() ? inferOwner(updatesDirectory, owner) : owners) {
+    for (String previous : owners.isEmpty() ? inferOwner(settings, credentials) : owners) {
       if (!previous.equals(owner)) {
         archiveData(dataDirectory, previous, owner);
+        RecorderSettings recorder = settings.recorder();
+        if (recorder != null && !getVenueId(previous).equals(getVenueId(owner))) {
+          archiveRecording(recorder.directory(), getVenueId(previous));
+        }
         Files.deleteIfExists(dataDirectory.resolve(MARKER_PREFIX + previous));
       }
     }
@@ -116,24 +129,52 @@ public final class DataOwner {
     }
   }
 
+  /** A record_directory can be a mount point with other files, so it is not renamed itself. */
+  private static void archiveRecording(Path directory, String venueId) throws IOException {
+    List<String> names =
+        listNames(directory).filter(name -> name.matches(RECORDING_PATTERN)).toList();
+    if (names.isEmpty()) {
+      return;
+    }
+    Path archive = directory.resolve("evidence." + venueId);
+    for (int copyNumber = 2; listNames(archive).anyMatch(names::contains); copyNumber++) {
+      archive = directory.resolve("evidence." + venueId + "." + copyNumber);
+    }
+    DataDirectory.createDirectory(archive.toAbsolutePath());
+    for (String name : names) {
+      Files.move(directory.resolve(name), archive.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+    }
+    DataDirectory.sync(archive);
+    DataDirectory.sync(directory);
+    Log.warn(directory + " has a recording of venue " + venueId + "; it is kept in " + archive);
+  }
+
   /**
    * Releases up to 0.5.0 wrote no marker, but since 0.4.0 a subdirectory of updates_directory names
-   * each owner. One with a membership marker is of a later release, and so of another node.
+   * each owner. One with a membership marker is of a later release, and so of another node. Without
+   * any, the alert log's signatures can show another venue.
    */
-  private static List<String> inferOwner(Path updatesDirectory, String owner) {
+  private static List<String> inferOwner(NodeSettings settings, Credentials credentials) {
+    Path updatesDirectory = settings.updatesDirectory();
     List<String> owners = listOwners(updatesDirectory, "");
-    return owners.contains(owner)
-        ? List.of()
-        : owners.stream()
-            .filter(
-                name ->
-                    listNames(updatesDirectory.resolve(name))
-                        .noneMatch(file -> file.startsWith("venue-v1-membership-")))
-            .max(
-                Comparator.comparingLong(
-                    name -> updatesDirectory.resolve(name).toFile().lastModified()))
-            .stream()
-            .toList();
+    if (owners.contains(formatOwner(credentials))) {
+      return List.of();
+    }
+    return owners.stream()
+        .filter(
+            name ->
+                listNames(updatesDirectory.resolve(name))
+                    .noneMatch(file -> file.startsWith("venue-v1-membership-")))
+        .max(
+            Comparator.comparingLong(
+                name -> updatesDirectory.resolve(name).toFile().lastModified()))
+        .or(
+            () ->
+                ForeignLog.isOfOtherVenue(settings.dataDirectory().resolve("store"), credentials)
+                    ? Optional.of(UNKNOWN_OWNER)
+                    : Optional.empty())
+        .stream()
+        .toList();
   }
 
   private static List<String> listOwners(Path directory, String prefix) {

@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.guardmesh.core.platform.Storage;
 
-/** A read-only view of the files that this device stored under another ID of its venue. */
+/** A read-only view of the files that this device stored under another ID or venue. */
 public final class UpdateArchive implements Storage {
   private final Path directory;
   private final TimedReader reader;

@@ -32,7 +32,9 @@ final class KeyRecovery {
   private final RecoveryBudget requestBudget = new RecoveryBudget(10);
   private final RecoveryBudget updateBudget = new RecoveryBudget(20);
 
-  /** Authentic key updates that arrived ahead of the roster's version. */
+  /**
+   * Authentic key updates that arrived ahead of the roster's version, or that its history omits.
+   */
   private final NavigableMap<Integer, VenueUpdate> earlyUpdates = new TreeMap<>();
 
   private long nextPromptUs;
@@ -61,7 +63,10 @@ final class KeyRecovery {
 
   /** Returns {@code roster} with the key change that the held updates complete, if any. */
   Roster applyEarlyUpdates(Roster roster) {
-    earlyUpdates.headMap(roster.getVersion()).clear();
+    earlyUpdates
+        .headMap(roster.getVersion())
+        .values()
+        .removeIf(update -> !roster.lacksKeyChange(update));
     return roster.applyKeyUpdates(earlyUpdates.values());
   }
 
@@ -140,13 +145,23 @@ final class KeyRecovery {
     Roster roster = keyring.getRoster();
     boolean lacksKey = request.epoch() < roster.getEpoch();
     if (lacksKey && request.heldIndexes().size() < RecoveryRequest.MAX_HELD_COUNT) {
-      List<VenueUpdate> missing = new ArrayList<>(roster.listKeyUpdates(request.version()));
-      missing.removeIf(update -> request.heldIndexes().contains(update.getIndex()));
-      return missing;
+      List<VenueUpdate> missing = omitHeld(roster.listKeyUpdates(request.version()), request);
+      // The version of a peer with a second history says nothing about its key updates.
+      return missing.isEmpty()
+          ? omitHeld(roster.listKeyUpdatesAfterEpoch(request.epoch()), request)
+          : missing;
     }
-    return (lacksKey || isRevoked()) && request.version() < roster.getVersion()
+    return (lacksKey || isRevoked())
+            && !roster.isSecondHistory()
+            && request.version() < roster.getVersion()
         ? roster.getUpdatesFrom(request.version())
         : List.of();
+  }
+
+  private static List<VenueUpdate> omitHeld(List<VenueUpdate> updates, RecoveryRequest request) {
+    List<VenueUpdate> missing = new ArrayList<>(updates);
+    missing.removeIf(update -> request.heldIndexes().contains(update.getIndex()));
+    return missing;
   }
 
   private boolean isRevoked() {

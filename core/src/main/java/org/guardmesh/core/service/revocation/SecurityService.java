@@ -187,13 +187,15 @@ public final class SecurityService {
         bootCheck.onUpdateReceived(next);
       }
       Roster roster = keyring.getRoster();
-      if (update.getIndex() > roster.getVersion()
-          && roster.isAuthentic(update)
-          && update.isKeyUpdate()) {
+      if (roster.isAuthentic(update)
+          && (update.getIndex() > roster.getVersion()
+              ? update.isKeyUpdate()
+              : roster.lacksKeyChange(update))) {
         applyEarly(update);
       }
     } catch (MalformedException invalid) {
       counters.increment(SecurityCounter.VENUE_UPDATE_DROPPED_INVALID);
+      fetcher.onUpdateRefused();
       return;
     }
     pusher.onCopyReceived(update, medium);
@@ -205,10 +207,14 @@ public final class SecurityService {
       throw new MalformedException(
           "venue update " + update.getIndex() + " omits a revocation that the node has");
     }
+    if (keyring.getRoster().isOfOtherHistory(update)) {
+      throw new MalformedException(
+          "venue update " + update.getIndex() + " continues another history than the node's");
+    }
     adoptRoster(recovery.applyEarlyUpdates(next));
   }
 
-  /** Takes a key update whose predecessors are missing. */
+  /** Takes a key update whose predecessors are missing, or are of another history. */
   private void applyEarly(VenueUpdate update) {
     Roster next = recovery.addEarlyUpdate(update);
     if (next.getEpoch() > keyring.getRoster().getEpoch()) {
@@ -264,7 +270,7 @@ public final class SecurityService {
   }
 
   private void onRequest(Neighbor sender, UpdateRequest request) {
-    if (request.version() >= keyring.getRoster().getVersion()) {
+    if (request.version() >= createVersion().version()) {
       return;
     }
     List<VenueUpdate> missing =
@@ -303,7 +309,9 @@ public final class SecurityService {
     }
   }
 
+  /** A node that knows its updates to be of a second history offers none. */
   private VenueVersion createVersion() {
-    return new VenueVersion(keyring.getRoster().getVersion());
+    Roster roster = keyring.getRoster();
+    return new VenueVersion(roster.isSecondHistory() ? 0 : roster.getVersion());
   }
 }

@@ -24,6 +24,7 @@ final class UpdateFetcher {
   private static final long CONTENTION_PER_NEIGHBOR_US = 4_000;
   private static final long RETRY_US = 200_000;
   private static final long UPLINK_RETRY_US = 2_000_000;
+  private static final long REFUSAL_BACKOFF_US = 5_000_000;
   private static final int MAX_UNANSWERED_REQUESTS = 3;
 
   private final NodeContext context;
@@ -38,6 +39,8 @@ final class UpdateFetcher {
   private int peerVersion;
   private int unansweredCount;
   private long quietUntilUs;
+  private int refusedVersion;
+  private long refusedUntilUs;
 
   UpdateFetcher(NodeContext context, LinkLayer link, Keyring keyring) {
     this.context = context;
@@ -49,6 +52,9 @@ final class UpdateFetcher {
 
   /** Notes that {@code sender} has {@code version}, which is ahead of this node's. */
   void onAdvertised(Neighbor sender, int version) {
+    if (version == refusedVersion && context.getNowUs() < refusedUntilUs) {
+      return;
+    }
     if (peer == null
         || unansweredCount > 0
         || peerVersion <= keyring.getRoster().getVersion()
@@ -94,6 +100,14 @@ final class UpdateFetcher {
       }
     }
     return null;
+  }
+
+  /** Pauses the download of a version whose update was refused, and drops its other updates. */
+  void onUpdateRefused() {
+    bufferedUpdates.clear();
+    refusedVersion = peerVersion;
+    refusedUntilUs = context.getNowUs() + REFUSAL_BACKOFF_US;
+    peer = null;
   }
 
   private void onNeighborRemoved(Neighbor neighbor) {

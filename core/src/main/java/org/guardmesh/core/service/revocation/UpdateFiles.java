@@ -3,6 +3,7 @@ package org.guardmesh.core.service.revocation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -72,14 +73,17 @@ final class UpdateFiles {
    * Applies the stored updates to the keyring, and makes it distrust the keys that they replaced.
    */
   void restore() {
-    Map<Integer, VenueUpdate> updatesByIndex = new TreeMap<>();
+    List<VenueUpdate> storedUpdates = new ArrayList<>();
     for (String name : namesAtBoot) {
       if (name.startsWith(UPDATES_PREFIX)) {
-        loadFile(name, updatesByIndex);
+        loadFile(name, storedUpdates);
       }
     }
+    // A key update of another history can share its index with one of this node's own.
+    storedUpdates.sort(
+        Comparator.comparingInt(VenueUpdate::getIndex).thenComparing(VenueUpdate::isKeyUpdate));
     List<VenueUpdate> updates = new ArrayList<>();
-    for (VenueUpdate update : updatesByIndex.values()) {
+    for (VenueUpdate update : storedUpdates) {
       if (update.isApplicableTo(storedVersion)) {
         updates.add(update);
         storedVersion = update.getIndex() + 1;
@@ -91,7 +95,7 @@ final class UpdateFiles {
     if (!updates.isEmpty()) {
       keyring.setRoster(keyring.getRoster().apply(updates));
     }
-    keyring.setRoster(keyring.getRoster().applyKeyUpdates(updatesByIndex.values()));
+    keyring.setRoster(keyring.getRoster().applyKeyUpdates(storedUpdates));
     keyring.requireEpoch(epochMarkers.getMinimumValue());
     keyring
         .getDirectory()
@@ -111,15 +115,15 @@ final class UpdateFiles {
     timer.scheduleNoLaterThan(context.getNowUs() + BATCH_DELAY_US);
   }
 
-  private void loadFile(String name, Map<Integer, VenueUpdate> updatesByIndex) {
+  private void loadFile(String name, List<VenueUpdate> storedUpdates) {
     try {
       byte[] file = storage.readFile(name);
       // A file that cannot be read has no entry, so it is never deleted.
       endVersionsByName.put(name, 0);
       Consumer<VenueUpdate> consumer =
           update -> {
-            updatesByIndex.put(update.getIndex(), update);
-            endVersionsByName.put(name, update.getIndex() + 1);
+            storedUpdates.add(update);
+            endVersionsByName.merge(name, update.getIndex() + 1, Math::max);
           };
       if (!StoredUpdates.parseFile(file, keyring.getRoster(), consumer)) {
         counters.increment(SecurityCounter.VENUE_STORAGE_FAILURES);
@@ -157,7 +161,9 @@ final class UpdateFiles {
       WireWriter writer = new WireWriter();
       roster.getUpdatesFrom(previousVersion).forEach(update -> update.encode(writer));
       if (roster.getEpoch() > previousEpoch) {
-        roster.listKeyUpdates(roster.getVersion()).forEach(update -> update.encode(writer));
+        roster
+            .listKeyUpdates(roster.isSecondHistory() ? 0 : roster.getVersion())
+            .forEach(update -> update.encode(writer));
       }
       storedVersion = roster.getVersion();
       storedEpoch = roster.getEpoch();
