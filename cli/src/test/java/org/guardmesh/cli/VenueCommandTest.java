@@ -350,6 +350,20 @@ final class VenueCommandTest {
   }
 
   @Test
+  void readsLocalizedNumbersAndBooleansAndRefusesThousandsSeparators() throws IOException {
+    String rows = "1,A,guard,\"1,50\",\"-2,125\",WAHR,all\n2,B,screen,0,0,FAUX,all\n";
+    assertThat(enroll(HEADER + rows)).isZero();
+    assertThat(readCredentials(1).getMember().post()).isEqualTo(new Position(1.5, -2.125));
+    assertThat(readSettings(2).interfaces().getMedia()).containsExactly(Medium.LAN);
+
+    assertRejected(enroll(HEADER + rows + "3,C,guard,1.200,0,true,all\n"), "thousands separator");
+    assertRejected(enroll(HEADER + "3,C,guard,\"1,200\",0,true,all\n"), "thousands separator");
+    assertRejected(enroll(HEADER + "3.000,C,guard,0,0,true,all\n"), "thousands separator");
+    assertRejected(setStaff("1,A,all,\"204,816\"\n"), "csv:2: code: the number has a thousands");
+    assertThat(enroll(HEADER + "3,C,guard,1.200,0,true,all\n")).isZero();
+  }
+
+  @Test
   void readsAQuotedCellAfterSpaces() throws IOException {
     for (String separator : List.of(", ", ",\t", ",\u00A0", " ; ", "\t ")) {
       String header = "staff_id|name|\"Shift (day, night; \t)\"|talkgroups|code";

@@ -189,6 +189,7 @@ public final class StaffFile {
     if (columns.size() > 1) {
       throw row.createError(String.join(", ", columns), "a person has only one code");
     }
+    row.rejectGroupedDigits(columns.get(0));
     String code = readIdentifier(row, columns.get(0));
     int length = SignInKey.normalizeCode(code).length();
 

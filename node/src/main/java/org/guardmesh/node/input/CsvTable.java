@@ -31,11 +31,31 @@ public final class CsvTable {
   private static final Pattern ERROR_VALUE =
       Pattern.compile("#[¡¿]?\\p{Lu}+(/0)?[!?]|#N/?[ABDV]|#{3,}|Err:\\d{3}");
 
+  private static final Pattern GROUPED_NUMBER = Pattern.compile("-?[1-9]\\d{0,2}([.,'’]\\d{3})+");
+  private static final Set<String> TRUE_NAMES =
+      Set.of(
+          "wahr",
+          "vrai",
+          "verdadero",
+          "vero",
+          "waar",
+          "verdadeiro",
+          "prawda",
+          "sant",
+          "sand",
+          "sann",
+          "tosi");
+  private static final Set<String> FALSE_NAMES =
+      Set.of("falsch", "faux", "falso", "onwaar", "fałsz", "falskt", "falsk", "usann", "epätosi");
+
   private final Path file;
   private final char separator;
   private final Map<String, Integer> columnIndexes = new LinkedHashMap<>();
   private final Set<String> repeatedColumns = new HashSet<>();
   private final int headerLineNumber;
+
+  /** Whether a length in meters has a comma that cannot be a thousands separator. */
+  private boolean hasDecimalComma;
 
   private CsvTable(Path file, char separator, int headerLineNumber) {
     this.headerLineNumber = headerLineNumber;
@@ -84,14 +104,45 @@ public final class CsvTable {
       return getCell(column);
     }
 
-    /** Accepts the decimal comma of the locales whose spreadsheets separate with semicolons. */
+    /**
+     * Accepts a decimal comma, which LibreOffice and Google Sheets also save between commas. Before
+     * exactly three digits, either sign can be a thousands separator.
+     */
     @Override
     public BigDecimal getDecimal(String column) {
       String text = getString(column);
-      boolean hasDecimalComma = separator == ';' && text.matches("-?\\d{1,30},\\d{1,30}");
-      return hasDecimalComma
+      boolean isAmbiguous =
+          text.contains(",") ? !hasDecimalComma && separator != ';' : hasDecimalComma;
+      if (isAmbiguous && GROUPED_NUMBER.matcher(text).matches()) {
+        throw createValueError(column, "a number without a thousands separator");
+      }
+      return text.matches("-?\\d{1,30},\\d{1,30}")
           ? new BigDecimal(text.replace(',', '.'))
           : Fields.super.getDecimal(column);
+    }
+
+    @Override
+    public long getLong(String column, long min, long max) {
+      rejectGroupedDigits(column);
+      return Fields.super.getLong(column, min, max);
+    }
+
+    /**
+     * Throws if the cell is a whole number with thousands separators. It does not quote the cell.
+     */
+    public void rejectGroupedDigits(String column) {
+      if (GROUPED_NUMBER.matcher(getString(column)).matches()) {
+        throw createError(
+            column, "the number has a thousands separator; format the column without it");
+      }
+    }
+
+    /** A spreadsheet saves TRUE and FALSE in its own language. */
+    @Override
+    public boolean getBoolean(String column) {
+      String text = getString(column).toLowerCase(Locale.ROOT);
+      return TRUE_NAMES.contains(text)
+          || (!FALSE_NAMES.contains(text) && Fields.super.getBoolean(column));
     }
 
     @Override
@@ -206,6 +257,12 @@ public final class CsvTable {
     } catch (IOException e) {
       throw InputException.ofUnreadableFile(file, e);
     }
+    hasDecimalComma =
+        header.stream()
+            .filter(column -> column.endsWith("_m") && !repeatedColumns.contains(column))
+            .flatMap(column -> rows.stream().map(row -> row.getCell(column)))
+            .anyMatch(
+                cell -> cell.matches("-?\\d+,\\d+") && !GROUPED_NUMBER.matcher(cell).matches());
     return rows;
   }
 
