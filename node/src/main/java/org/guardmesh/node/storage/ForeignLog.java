@@ -15,6 +15,9 @@ import org.guardmesh.core.service.alert.record.AlertRecord;
  * Recognizes another venue's alert log by its signatures, in a directory without an owner marker.
  */
 final class ForeignLog {
+  /** A log can be larger than the heap. */
+  private static final int BLOCK_BYTES = 256 << 10;
+
   private ForeignLog() {}
 
   /**
@@ -27,11 +30,19 @@ final class ForeignLog {
     boolean hasForeignRecord = false;
     try {
       for (String name : storage.listFiles()) {
-        for (Signed signed : readRecords(storage, name)) {
-          if (keyring.verify(AlertRecord.PURPOSE, signed)) {
-            return false;
+        long offset = 0;
+        boolean hasMoreFrames = name.startsWith("alerts-v1-");
+        while (hasMoreFrames) {
+          List<Signed> records = new ArrayList<>();
+          int byteCount = decodeRecords(storage.readRange(name, offset, BLOCK_BYTES), records);
+          for (Signed signed : records) {
+            if (keyring.verify(AlertRecord.PURPOSE, signed)) {
+              return false;
+            }
+            hasForeignRecord |= credentials.getRoster().findMember(signed.getSigner()) != null;
           }
-          hasForeignRecord |= credentials.getRoster().findMember(signed.getSigner()) != null;
+          offset += byteCount;
+          hasMoreFrames = byteCount > 0;
         }
       }
     } catch (IOException unreadable) {
@@ -40,17 +51,14 @@ final class ForeignLog {
     return hasForeignRecord;
   }
 
-  private static List<Signed> readRecords(Storage storage, String name) throws IOException {
-    List<Signed> records = new ArrayList<>();
-    if (name.startsWith("alerts-v1-")) {
-      LogFrame.decodeAll(
-          storage.readFile(name),
-          (frame, offset) -> {
-            if (frame instanceof LogFrame.Entry entry) {
-              records.add(entry.record().getSigned());
-            }
-          });
-    }
-    return records;
+  /** Adds the records of {@code block}, and returns the bytes of its whole frames. */
+  private static int decodeRecords(byte[] block, List<Signed> records) {
+    return LogFrame.decodeAll(
+        block,
+        (frame, offset) -> {
+          if (frame instanceof LogFrame.Entry entry) {
+            records.add(entry.record().getSigned());
+          }
+        });
   }
 }

@@ -1,7 +1,8 @@
 package org.guardmesh.node.storage;
 
 import java.io.IOException;
-import java.nio.file.Files;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.List;
 import org.guardmesh.core.platform.Storage;
@@ -13,7 +14,14 @@ public final class UpdateArchive implements Storage {
 
   public UpdateArchive(Path directory) {
     this.directory = directory;
-    this.reader = new TimedReader(request -> Files.readAllBytes(directory.resolve(request.name())));
+    this.reader =
+        new TimedReader(
+            request -> {
+              try (FileChannel file = FileChannel.open(directory.resolve(request.name()))) {
+                return Channels.newInputStream(file.position(request.offset()))
+                    .readNBytes(request.maxLength());
+              }
+            });
   }
 
   @Override
@@ -23,7 +31,12 @@ public final class UpdateArchive implements Storage {
 
   @Override
   public byte[] readFile(String name) throws IOException {
-    return reader.readBytes(new TimedReader.Request(name, 0, Integer.MAX_VALUE));
+    return readRange(name, 0, Integer.MAX_VALUE);
+  }
+
+  @Override
+  public byte[] readRange(String name, long offset, int maxLength) throws IOException {
+    return reader.readBytes(new TimedReader.Request(name, offset, maxLength));
   }
 
   @Override
