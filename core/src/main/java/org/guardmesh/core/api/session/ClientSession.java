@@ -164,6 +164,9 @@ public final class ClientSession {
       return false;
     }
     AlertApi alerts = sessions.getProtocol().getAlerts();
+    if (alerts.isAwaitingResolutions()) {
+      return false;
+    }
     if (deliverUrgentAlerts(alerts, alertCursor)) {
       return true;
     }

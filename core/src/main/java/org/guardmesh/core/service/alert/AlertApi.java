@@ -179,4 +179,12 @@ public interface AlertApi {
 
   /** Returns whether the node has caught up with a peer since it booted. */
   boolean isCurrent();
+
+  /**
+   * Returns whether subscriptions wait, for under a second after a boot, to learn which stored
+   * emergencies and orders were resolved while the node was off.
+   */
+  default boolean isAwaitingResolutions() {
+    return false;
+  }
 }

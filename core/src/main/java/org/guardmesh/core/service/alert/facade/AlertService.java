@@ -216,6 +216,11 @@ public final class AlertService implements AlertApi {
     return !isLocked() && replicator.isCurrent();
   }
 
+  @Override
+  public boolean isAwaitingResolutions() {
+    return replicator.getMatchCount() == 0 && !urgentAlerts.getRestoredIds().isEmpty();
+  }
+
   /** A suspended device still stores and forwards records, but shows its finder none. */
   private boolean isLocked() {
     return !directory.mayReadAlerts(context.getDeviceId());

@@ -1,15 +1,18 @@
 package org.guardmesh.core.service.alert.log;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.core.service.alert.record.AlertRecord;
 import org.guardmesh.core.service.alert.record.RecordId;
@@ -30,6 +33,9 @@ public final class UrgentAlerts implements AlertLog.Observer {
   /** Precedes every reader's position, so that no page has the record. */
   private static final long UNLISTED_SERIAL = 0;
 
+  /** Leaves the rest of a second for the delivery of an urgent record. */
+  private static final long RESTORED_TIMEOUT_US = 700_000;
+
   private record OpenRecord(long serial, AlertRecord record, long receivedAtMs) {}
 
   private final NodeContext context;
@@ -44,12 +50,29 @@ public final class UrgentAlerts implements AlertLog.Observer {
   private final Map<RecordId, AlertRecord> earlyResolutionBySubject = new HashMap<>();
 
   private final Set<RecordId> ownOpenEmergencyIds = new HashSet<>();
+
+  /** The open records from the disk, until {@link #RESTORED_TIMEOUT_US} after the boot. */
+  private final Set<RecordId> restoredIds = new LinkedHashSet<>();
+
+  private final Timer firstPollTimer;
   private long lastSerial;
 
   public UrgentAlerts(NodeContext context, AlertLog log) {
     this.context = context;
     this.log = log;
     this.chains = log.getChains();
+    // The timeout starts at the first poll, which can follow the load by seconds.
+    Timer timeoutTimer = context.createTimer(restoredIds::clear);
+    this.firstPollTimer =
+        context.createTimer(
+            () -> timeoutTimer.scheduleAt(context.getNowUs() + RESTORED_TIMEOUT_US));
+  }
+
+  /**
+   * Returns, early in a boot, the open records that may have been resolved while the node was off.
+   */
+  public Collection<RecordId> getRestoredIds() {
+    return restoredIds;
   }
 
   /** Notes an authentic record that is not in the log yet. */
@@ -158,6 +181,10 @@ public final class UrgentAlerts implements AlertLog.Observer {
         resolveSubject(entry.record());
       } else if (entry.record().isUrgent()) {
         addIfOpen(entry.record(), entry.receivedAtMs());
+        if (openRecords.containsKey(entry.record().getId())) {
+          restoredIds.add(entry.record().getId());
+          firstPollTimer.scheduleAt(context.getNowUs());
+        }
       }
       onAppended(entry.record());
     }
@@ -236,6 +263,7 @@ public final class UrgentAlerts implements AlertLog.Observer {
       return;
     }
     openRecords.remove(subject);
+    restoredIds.remove(subject);
     ownOpenEmergencyIds.remove(subject);
     LogEntry entry = chains.findEntry(subject);
     if (entry != null) {

@@ -1,5 +1,6 @@
 package org.guardmesh.core.service.alert.repair;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.guardmesh.core.crypto.Keyring;
@@ -8,11 +9,16 @@ import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.service.alert.channel.AlertLink;
 import org.guardmesh.core.service.alert.log.AlertLog;
 import org.guardmesh.core.service.alert.log.UnreadableEntries;
+import org.guardmesh.core.service.alert.log.UrgentAlerts;
 import org.guardmesh.core.service.alert.record.AlertRecord;
+import org.guardmesh.core.service.alert.record.Digest;
 import org.guardmesh.core.service.alert.record.RecordId;
 import org.jspecify.annotations.Nullable;
 
-/** Fetches records that the log holds but cannot read, from the neighbor of the latest digest. */
+/**
+ * Fetches records that the log holds, from the neighbor of the latest digest: those that it cannot
+ * read, and after a boot the open ones, whose resolutions then overtake a backlog.
+ */
 final class RecordRefetcher {
   private static final int WINDOW = 8;
   private static final long TIMEOUT_US = 500_000;
@@ -20,21 +26,35 @@ final class RecordRefetcher {
   private final NodeContext context;
   private final AlertLink link;
   private final Keyring keyring;
+  private final AlertLog log;
+  private final UrgentAlerts urgentAlerts;
   private final UnreadableEntries unreadableEntries;
   private @Nullable Neighbor source;
   private long nextFetchUs;
 
-  RecordRefetcher(NodeContext context, AlertLink link, Keyring keyring, AlertLog log) {
+  RecordRefetcher(
+      NodeContext context,
+      AlertLink link,
+      Keyring keyring,
+      AlertLog log,
+      UrgentAlerts urgentAlerts) {
     this.context = context;
     this.link = link;
     this.keyring = keyring;
+    this.log = log;
+    this.urgentAlerts = urgentAlerts;
     this.unreadableEntries = log.getUnreadableEntries();
     unreadableEntries.setFetcher(this::sendFetch);
   }
 
-  void onDigest(Neighbor sender) {
-    if (sender.isVerified()) {
-      source = sender;
+  void onDigest(Neighbor sender, Digest digest) {
+    if (!sender.isVerified()) {
+      return;
+    }
+    source = sender;
+    if (!urgentAlerts.getRestoredIds().isEmpty()
+        && digest.count() - log.getChains().getDigestCount() > UrgentAlerts.BACKLOG_COUNT) {
+      sendFetch(RecordId.partition(new ArrayList<>(urgentAlerts.getRestoredIds())).get(0));
     }
   }
 

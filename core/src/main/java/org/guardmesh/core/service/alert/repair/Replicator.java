@@ -90,7 +90,7 @@ public final class Replicator {
     this.urgentAlerts = urgentAlerts;
     this.preemption = new MediaPreemption(context, linkLayer);
     this.inbox = new Inbox(context, keyring, log, urgentAlerts, this::request);
-    this.refetcher = new RecordRefetcher(context, link, keyring, log);
+    this.refetcher = new RecordRefetcher(context, link, keyring, log, urgentAlerts);
     log.getRecovery().setImporter(inbox);
     this.announcer = new DigestAnnouncer(context, linkLayer, link, log, urgentAlerts, preemption);
     FloodBudget floodBudget = new FloodBudget();
@@ -208,7 +208,7 @@ public final class Replicator {
     boolean hasUnnamedRecords = false;
     boolean isEqual = chains.matches(digest);
     digestListener.accept(sender, digest);
-    refetcher.onDigest(sender);
+    refetcher.onDigest(sender, digest);
     if (sender.getMedium() == Medium.UPLINK) {
       uplinkPusher.onDigest(sender, digest);
     } else if (sender.getMedium() == Medium.RADIO) {

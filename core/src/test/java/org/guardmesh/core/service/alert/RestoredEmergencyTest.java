@@ -1,0 +1,78 @@
+package org.guardmesh.core.service.alert;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.guardmesh.core.api.session.SessionListener;
+import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.Role;
+import org.guardmesh.core.service.alert.AlertApi.Draft;
+import org.guardmesh.core.testing.AlertClient;
+import org.guardmesh.core.testing.SessionClient;
+import org.guardmesh.core.testing.TestDevice;
+import org.guardmesh.core.testing.TestNetwork;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a subscription gets of the emergencies that were open when its node stopped. */
+final class RestoredEmergencyTest {
+  private final TestNetwork network = new TestNetwork(1);
+  private final List<TestDevice> devices =
+      List.of(network.addGuards(1).get(0), network.addDevice(2, Role.SCREEN, Medium.RADIO));
+  private final SessionClient guard = new SessionClient(devices.get(0));
+  private final AlertClient screen = new AlertClient(devices.get(1));
+  private final List<String> urgentTexts = new ArrayList<>();
+  private String firstId;
+
+  @BeforeEach
+  void stopTheGuardWithTwoOpenEmergencies() throws Exception {
+    network.connect(guard.getDevice(), screen.getDevice());
+    network.runForMs(2000);
+    firstId = screen.getAlerts().submitAlert(Draft.ofText("first", true));
+    screen.getAlerts().submitAlert(Draft.ofText("second", true));
+    network.runForMs(2000);
+    guard.getDevice().crash();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3000})
+  void omitsAnEmergencyThatWasResolvedWhileTheNodeWasOff(int backlogCount) throws Exception {
+    for (int index = 0; index < backlogCount; index++) {
+      screen.send("x".repeat(700));
+    }
+    screen.send(AlertApi.Kind.RESOLVE, firstId);
+    network.runForMs(60_000);
+    restartAndSubscribeForOneSecond();
+    assertThat(urgentTexts).containsExactly("second");
+  }
+
+  @Test
+  void deliversOpenEmergenciesWithoutANeighbor() {
+    screen.getDevice().crash();
+    restartAndSubscribeForOneSecond();
+    assertThat(urgentTexts).containsExactly("first", "second");
+  }
+
+  private void restartAndSubscribeForOneSecond() {
+    guard.restart();
+    // A process loads its log before it opens its sockets.
+    guard.getDevice().pause();
+    network.runForMs(2000);
+    guard.getDevice().resume();
+    SessionListener listener =
+        new SessionListener() {
+          @Override
+          public void onUrgentAlerts(List<AlertApi.Entry> entries) {
+            entries.forEach(entry -> urgentTexts.add(entry.content().text()));
+          }
+        };
+    guard.getSessions().open(listener).subscribeAlerts("");
+    for (int elapsedMs = 0; elapsedMs < 1000; elapsedMs += 10) {
+      guard.getSessions().dispatchEvents();
+      network.runForMs(10);
+    }
+  }
+}
