@@ -10,12 +10,22 @@ flipped bit in both copies.
 **Fix:** The reserve keeps both on a full disk. The checksum corrects one flipped bit, and the scan alternates between the copies as often
 as needed.
 
-Two parts stay open. A retry on an isolated, empty disk gets a second ID: hiding that record would leave its sender with an ID that no
-acknowledgement refers to, so IDs would have to derive from `request_id`. Wider corruption of both copies, or an exhausted reserve, repeats
-entries: a cursor would have to list every chain, about 30 kB at 2,400 devices. Neither was built.
+Copies that are corrupt in different parts of one frame are joined. Without a usable reserve, a cursor lists the records that its client read
+from memory, for up to 64 chains, and reads skip them. A first version let the cursor's durable part go back after a start whose sync failed,
+which `RandomWriteFaultTest` found.
+
+Two parts stay open. Neither is proven impossible, and neither design below was built.
+
+- **A retry on an isolated, empty disk gets a second ID.** The sender cannot know the first, which holds a random boot ID. Hiding the second
+  record would leave its sender with a saved ID that nobody shows or acknowledges. A boot ID derived from `request_id` would give two different
+  signed records one ID, and add a chain and a permanent watermark for each request.
+- **Corruption of the same bytes in both copies repeats the rest of the segment.** The disk has lost which records the cursor covers. A cursor
+  that lists every chain takes about 30 kB at 2,400 devices. Putting fetched records back at their old indexes would stop all reads until a
+  neighbor supplies them, or else let a cursor pass a record that it never got.
 
 **Cost:** A damaged frame takes up to 12,000 checksums.
 
-**Tests:** `RecoveryTest.keepsTheCursorWhicheverBitIsFlippedInBothCopies`, `RandomDiskFaultTest`; expected failures:
+**Tests:** `RecoveryTest.keepsTheCursorWhicheverBitIsFlippedInBothCopies`, `RecoveryTest.joinsTheIntactPartsOfAFrameThatIsCorruptInBothCopies`,
+`DiskFaultTest.repeatsNoEntryThatARestartRemovedFromMemory`, `RandomDiskFaultTest`, `RandomWriteFaultTest`; expected failures:
 `CatchUpTest.makesOneAlertOfARequestThatIsRepeatedAfterALostDisk`,
 `RecoveryTest.repeatsNothingAfterSeveralBitsOfAFrameAreCorruptInBothCopies`.

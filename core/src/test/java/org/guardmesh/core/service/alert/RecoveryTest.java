@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -130,6 +131,27 @@ final class RecoveryTest {
     }
     reader.restart();
     assertThat(reader.listStoredTexts()).containsExactly("a", "b", "c", "d");
+  }
+
+  @Test
+  void joinsTheIntactPartsOfAFrameThatIsCorruptInBothCopies() throws Exception {
+    sendAll(clients.get(0), "a", "b");
+    AlertClient reader = clients.get(1);
+    List<AlertApi.Entry> expected = List.copyOf(reader.readEntries());
+    Map<String, byte[]> files = reader.getDevice().getFiles();
+    byte[] intact = files.get("alerts-v1-00000001.log");
+    for (int offset = 0; offset + 16 <= intact.length; offset++) {
+      int start = offset;
+      for (String suffix : offset % 2 == 0 ? List.of("log", "mirror") : List.of("mirror", "log")) {
+        byte[] file = intact.clone();
+        Arrays.fill(file, start, start + 8, (byte) 0xff);
+        files.put("alerts-v1-00000001." + suffix, file);
+        start += 8;
+      }
+      reader.restart();
+      assertThat(reader.getAlerts().readAlerts("", 10)).as("at %d", offset).isEqualTo(expected);
+      assertThat(reader.readEntries()).isEqualTo(expected);
+    }
   }
 
   @Test

@@ -70,8 +70,9 @@ final class EntryReader {
       frame = readCopy(file.getOtherCopy(), entry);
     }
     for (SegmentFile copy : List.of(file, file.getOtherCopy())) {
+      byte[] otherCopy = block;
       if (frame == null && !hadReadError && readCopy(copy, entry) == null) {
-        block = LogFrame.correctFirstFrame(block);
+        block = LogFrame.correctFirstFrame(block, otherCopy);
         frame = decodeFromBlock(entry);
       }
     }

@@ -141,10 +141,23 @@ public sealed interface LogFrame {
   }
 
   /**
-   * Returns {@code block}, with its first frame corrected if exactly one of its bits is flipped. At
-   * a frame's length, CRC-32 distinguishes that from any two flipped bits.
+   * Returns {@code block}, with its first frame corrected if one bit is flipped, or if {@code
+   * otherCopy} is intact through the last of the frame's corrupt bytes.
    */
-  static byte[] correctFirstFrame(byte[] block) {
+  static byte[] correctFirstFrame(byte[] block, byte[] otherCopy) {
+    byte[] spliced = block.clone();
+    int commonLength = Math.min(MAX_BYTES, Math.min(block.length, otherCopy.length));
+    for (int index = 0; index < commonLength; index++) {
+      spliced[index] = otherCopy[index];
+      if (block[index] != otherCopy[index] && decodeAt(spliced, 0) != null) {
+        return spliced;
+      }
+    }
+    return correctFlippedBit(block);
+  }
+
+  /** At a frame's length, CRC-32 distinguishes one flipped bit from any two. */
+  private static byte[] correctFlippedBit(byte[] block) {
     byte[] frame = Arrays.copyOf(block, Math.min(block.length, MAX_BYTES));
     if (frame.length < Short.BYTES) {
       return block;

@@ -116,11 +116,11 @@ final class LogScan {
     }
   }
 
-  private boolean tryScanFurther(Storage storage, List<SegmentFile> copies, boolean correctsBit) {
+  private boolean tryScanFurther(Storage storage, List<SegmentFile> copies, boolean correctsFrame) {
     long endOffset = getEndOffset(copies.get(0));
     for (SegmentFile copy : copies) {
       if (files.contains(copy)) {
-        scanFile(storage, copy, endOffset, correctsBit);
+        scanFile(storage, copy, endOffset, correctsFrame);
       }
       if (getEndOffset(copy) > endOffset) {
         return true;
@@ -140,20 +140,20 @@ final class LogScan {
    * Adds the frames from {@code startOffset} to a damaged one, and returns whether there is none.
    */
   private boolean scanFile(
-      Storage storage, SegmentFile file, long startOffset, boolean correctsBit) {
+      Storage storage, SegmentFile file, long startOffset, boolean correctsFrame) {
     long nextOffset = startOffset;
     while (true) {
       long blockOffset = nextOffset;
       byte[] block;
       try {
         block = storage.readRange(file.getName(), blockOffset, BLOCK_BYTES);
+        if (correctsFrame && blockOffset == startOffset && block.length > 0) {
+          block = LogFrame.correctFirstFrame(block, readOtherCopy(storage, file, blockOffset));
+        }
       } catch (IOException unreadable) {
         files.remove(file);
         endOffsetsByFile.put(file, blockOffset);
         return false;
-      }
-      if (correctsBit && blockOffset == startOffset) {
-        block = LogFrame.correctFirstFrame(block);
       }
       nextOffset +=
           LogFrame.decodeAll(block, (frame, offset) -> addFrame(frame, file, blockOffset + offset));
@@ -163,6 +163,13 @@ final class LogScan {
         return block.length == 0;
       }
     }
+  }
+
+  private byte[] readOtherCopy(Storage storage, SegmentFile file, long offset) throws IOException {
+    SegmentFile copy = file.getOtherCopy();
+    return files.contains(copy)
+        ? storage.readRange(copy.getName(), offset, LogFrame.MAX_BYTES)
+        : new byte[0];
   }
 
   private void addFrame(LogFrame frame, SegmentFile file, long offset) {
