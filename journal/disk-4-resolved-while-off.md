@@ -10,6 +10,7 @@ not needed: it showed in 4 of 4 plain restarts.
 **Fix:** Subscriptions wait until a neighbor has the same log, or 0.7 s. Behind a backlog the node fetches its open records again, since a
 record is sent behind its resolution. A node that no neighbor answers cannot tell a resolved emergency from an open one, and reports it.
 A first version counted the 0.7 s from the load. It passed in virtual time, but on node processes it ended before the sockets were open.
+The second woke no subscription when the wait ended, which `ChaosTest` found.
 
 **Cost:** Up to 0.7 s for the first events of a boot whose log has open records.
 

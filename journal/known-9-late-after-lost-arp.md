@@ -1,4 +1,4 @@
-# One lost ARP request caused a false `late` mark
+# One lost ARP request caused a false `late` mark (partly open)
 
 **Found by:** independent reproduction of the known issues (model-run).
 
@@ -9,6 +9,12 @@ reply.
 
 **Fix:** Every third query is a broadcast with an addressee.
 
-**Cost:** Two bytes for each query.
+The case failed once more, in four runs on a loaded machine. The logs show a routine record that left before its merge, but not which of two
+timeouts released it, so both changed: a lost neighbor restarts the queries, and a slow channel gets 2 s.
 
-**Tests:** `CatchUpTest.marksNothingLateIfTheUnicastsOfASenderWithALostDiskAreDelayed`.
+An urgent record cannot wait for a reply, so its mark stays possible. A receiver that trusted the sender's wall clock would omit true marks.
+
+**Cost:** Two bytes for each query. A boot's first routine alert can wait 2 s on a slow channel, instead of 0.3 s or 1.2 s.
+
+**Tests:** `CatchUpTest.marksNothingLateIfTheUnicastsOfASenderWithALostDiskAreDelayed`, `CatchUpTest.marksNothingLateIfASaturatedChannelDelaysTheQueriesOfASenderWithALostDisk`,
+`CatchUpTest.marksNothingLateIfASenderWithALostDiskFirstHearsItsPeerOneWay` (an expected failure for an emergency).

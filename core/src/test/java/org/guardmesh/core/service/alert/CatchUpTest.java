@@ -99,6 +99,46 @@ final class CatchUpTest {
     assertThat(screen.readEntries()).noneMatch(AlertApi.Entry::isLate);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void marksNothingLateIfASenderWithALostDiskFirstHearsItsPeerOneWay(boolean isEmergency)
+      throws Exception {
+    bootDevices(1);
+    sender.send("1");
+    restartOutOfReach(Map.of());
+    sender.getAlerts().submitAlert(Draft.ofText("2", isEmergency));
+    network.setLink(Medium.RADIO, screen.getDevice(), sender.getDevice(), TestNetwork.Link.CLEAN);
+    network.runForMs(1000);
+    network.connect(Medium.RADIO, sender.getDevice(), screen.getDevice(), null);
+    network.runForMs(20_000);
+    network.connect(sender.getDevice(), screen.getDevice());
+    network.runForMs(5000);
+    assertThat(screen.readTexts()).containsExactly("1", "2");
+    boolean isLate = screen.readEntries().get(1).isLate();
+    if (isEmergency) {
+      KnownIssues.expectFailure("known-9", () -> assertThat(isLate).isFalse());
+    } else {
+      assertThat(isLate).isFalse();
+    }
+  }
+
+  @Test
+  void marksNothingLateIfASaturatedChannelDelaysTheQueriesOfASenderWithALostDisk()
+      throws Exception {
+    bootDevices(1);
+    sender.send("1");
+    sender.getDevice().reportBusyPercent(90);
+    restartOutOfReach(Map.of());
+    sender.send("2");
+    network.runForMs(5000);
+    network.setLink(Medium.RADIO, screen.getDevice(), sender.getDevice(), TestNetwork.Link.CLEAN);
+    network.runForMs(1200);
+    network.connect(sender.getDevice(), screen.getDevice());
+    network.runForMs(5000);
+    assertThat(screen.readTexts()).containsExactly("1", "2");
+    assertThat(screen.readEntries()).noneMatch(AlertApi.Entry::isLate);
+  }
+
   @Test
   void confirmsAnOrderThatIsAheadOfTheBacklogAcrossARestart() throws Exception {
     bootDevices(1);

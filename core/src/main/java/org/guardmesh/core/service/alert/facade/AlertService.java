@@ -218,7 +218,7 @@ public final class AlertService implements AlertApi {
 
   @Override
   public boolean isAwaitingResolutions() {
-    return replicator.getMatchCount() == 0 && !urgentAlerts.getRestoredIds().isEmpty();
+    return !urgentAlerts.getRestoredIds().isEmpty();
   }
 
   /** A suspended device still stores and forwards records, but shows its finder none. */

@@ -275,6 +275,10 @@ public final class AlertLog implements LogWriter.Listener {
     return entries.subList(findListIndexAfter(index), entries.size());
   }
 
+  void notifyReaders() {
+    listener.onAlertsAvailable();
+  }
+
   void notifyRestored(LogFrame frame) {
     observers.forEach(observer -> observer.onRestored(frame));
   }

@@ -62,7 +62,7 @@ public final class UrgentAlerts implements AlertLog.Observer {
     this.log = log;
     this.chains = log.getChains();
     // The timeout starts at the first poll, which can follow the load by seconds.
-    Timer timeoutTimer = context.createTimer(restoredIds::clear);
+    Timer timeoutTimer = context.createTimer(this::clearRestoredIds);
     this.firstPollTimer =
         context.createTimer(
             () -> timeoutTimer.scheduleAt(context.getNowUs() + RESTORED_TIMEOUT_US));
@@ -73,6 +73,12 @@ public final class UrgentAlerts implements AlertLog.Observer {
    */
   public Collection<RecordId> getRestoredIds() {
     return restoredIds;
+  }
+
+  /** Ends the wait for the resolutions of restored records. */
+  public void clearRestoredIds() {
+    restoredIds.clear();
+    log.notifyReaders();
   }
 
   /** Notes an authentic record that is not in the log yet. */

@@ -52,8 +52,12 @@ final class RecordRefetcher {
       return;
     }
     source = sender;
-    if (!urgentAlerts.getRestoredIds().isEmpty()
-        && digest.count() - log.getChains().getDigestCount() > UrgentAlerts.BACKLOG_COUNT) {
+    if (urgentAlerts.getRestoredIds().isEmpty()) {
+      return;
+    }
+    if (log.getChains().matches(digest)) {
+      urgentAlerts.clearRestoredIds();
+    } else if (digest.count() - log.getChains().getDigestCount() > UrgentAlerts.BACKLOG_COUNT) {
       sendFetch(RecordId.partition(new ArrayList<>(urgentAlerts.getRestoredIds())).get(0));
     }
   }

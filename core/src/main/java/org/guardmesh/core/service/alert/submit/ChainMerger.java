@@ -36,6 +36,9 @@ public final class ChainMerger implements AlertLog.Observer {
   private static final long UPLINK_QUERY_INTERVAL_US = 200_000;
   private static final int MAX_QUERY_COUNT = 6;
 
+  /** How long a routine record waits for a reply on a channel with long round trips. */
+  private static final long SLOW_REPLY_TIMEOUT_US = 2_000_000;
+
   /** Every third query is a broadcast, since one lost ARP request blocks unicasts for a second. */
   private static final int BROADCAST_INTERVAL = 3;
 
@@ -130,9 +133,16 @@ public final class ChainMerger implements AlertLog.Observer {
     if (!outbox.isHeld()) {
       return;
     }
+    if (peer != null && peer.isRemoved() && !isPeerEqual) {
+      peer = null;
+      queryCount = 0;
+    }
     if (replicator.isCurrent() || isPeerEqual || (queryCount >= MAX_QUERY_COUNT && !needsReply())) {
       releaseRecords();
     } else if (peer != null) {
+      if (queryCount == 0) {
+        firstQueryUs = context.getNowUs();
+      }
       // On a congested radio, the first query is still queued when the others would be due.
       if (queryCount++ == 0 || peer.getMedium() != Medium.RADIO || !link.isCongested()) {
         HeadsQuery query = new HeadsQuery(peer.getId());
@@ -149,18 +159,17 @@ public final class ChainMerger implements AlertLog.Observer {
   }
 
   /**
-   * Returns whether the queries have no timeout. A radio or LAN peer with a longer log may hold
-   * earlier records, and would mark the new ones late without a merge. An urgent record does not
-   * wait for that, nor does any on a channel where a round trip can take seconds.
+   * Returns whether the queries go on. A peer with a longer log may hold earlier records, and would
+   * mark the new ones late without a merge. An urgent record does not wait for that, and others
+   * wait only briefly on a channel where a round trip can take seconds.
    */
   private boolean needsReply() {
-    return peer != null
-        && !peer.isRemoved()
-        && peer.getMedium() != Medium.UPLINK
-        && peerRecordCount > chains.getDigestCount()
-        && !outbox.hasUnpublishedUrgent()
-        && !link.isCongested()
-        && !link.isSaturated();
+    if (peer == null || peerRecordCount <= chains.getDigestCount()) {
+      return false;
+    }
+    boolean isSlow = peer.getMedium() == Medium.UPLINK || link.isCongested() || link.isSaturated();
+    return !outbox.hasUnpublishedUrgent()
+        && (!isSlow || context.getNowUs() - firstQueryUs < SLOW_REPLY_TIMEOUT_US);
   }
 
   private void onReply(Neighbor sender, HeadsReply reply) {
