@@ -40,6 +40,28 @@ class EvidenceAttributionTest extends ScriptedRecordingTestBase {
   }
 
   @Test
+  void emergencyHasThePictureOfItsAuthorsSpare() throws IOException {
+    addEmergency(1000, 1000);
+    addSpareVideo(6000, 7);
+    writeSegment(10_000);
+
+    assertThat(summarizeAll().incidents().get(0).pictureAfterMs()).isEqualTo(5000);
+    assertThat(exportRows(INCIDENT, "gap")).noneMatch(row -> row.contains("no video or voice"));
+  }
+
+  @Test
+  void emergencyHasNoPictureOfTheSparesNextHolder() throws IOException {
+    addEmergency(1000, 1000);
+    addHolder(2000, 7);
+    holder = BO;
+    addSpareVideo(6000, 7);
+    writeSegment(10_000);
+
+    assertThat(summarizeAll().incidents().get(0).pictureAfterMs()).isNull();
+    assertThat(exportRows(INCIDENT, "gap")).anyMatch(row -> row.contains("no video or voice"));
+  }
+
+  @Test
   void missingFootageNamesTheHolderOfTheClipsBeforeIt() throws IOException {
     addSpeech(1000, 1, "north");
     holder = BO;

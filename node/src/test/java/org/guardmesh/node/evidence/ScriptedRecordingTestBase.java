@@ -140,6 +140,14 @@ abstract class ScriptedRecordingTestBase extends RecordingTestBase {
     }
   }
 
+  /** Adds the same frames as the live feed of another {@code device}. */
+  void addSpareVideo(int startMs, int device) {
+    addHolder(startMs, device);
+    for (EvidenceRecord frame : createClipFrames(startMs)) {
+      addLiveFrame(frame.clockUs() / 1000, device, frame);
+    }
+  }
+
   /**
    * Uploads those frames. With a {@code timeErrorMs}, device 1 has restarted since their capture.
    */
@@ -204,10 +212,14 @@ abstract class ScriptedRecordingTestBase extends RecordingTestBase {
   }
 
   void addLiveFrame(long timeMs, EvidenceRecord frame) {
+    addLiveFrame(timeMs, 1, frame);
+  }
+
+  private void addLiveFrame(long timeMs, int device, EvidenceRecord frame) {
     addRecord(
         frame.type(),
         timeMs,
-        1,
+        device,
         frame.number(),
         frame.reference(),
         frame.payload(),

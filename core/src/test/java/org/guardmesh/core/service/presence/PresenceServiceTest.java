@@ -15,6 +15,7 @@ import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.core.testing.MessageAssertions;
 import org.guardmesh.core.testing.TestDevice;
 import org.guardmesh.core.testing.TestNetwork;
+import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.Test;
 
 class PresenceServiceTest {
@@ -49,6 +50,18 @@ class PresenceServiceTest {
     network.connect(guards.get(6), guards.get(7));
     network.runForMs(12_000);
     assertThat(listOutOfContact()).isEmpty();
+  }
+
+  /** The event report and {@code fleet} read one screen's roll call. */
+  @Test
+  void shouldKeepGuardsInContactThatAreNearerToAnotherCommandPost() {
+    TestDevice secondPost = network.addDevice(103, Role.SCREEN, Medium.RADIO);
+    bootChain(TestNetwork.Link.CLEAN);
+    network.connect(secondPost, guards.get(GUARD_COUNT - 1));
+    secondPost.bootNode();
+    network.runForMs(45_000);
+
+    KnownIssues.expectFailure("shift-9", () -> assertThat(listOutOfContact()).isEmpty());
   }
 
   @Test

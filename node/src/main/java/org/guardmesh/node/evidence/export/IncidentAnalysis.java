@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.guardmesh.node.evidence.RecordedAlert;
 import org.guardmesh.node.evidence.export.AlertSelector.DatedAlert;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Relates each alert of a recording to its replies and to its sender's live video. */
 final class IncidentAnalysis {
+  /** The recorder looks for changes of holder every 2 s. */
+  private static final long HOLDER_DELAY_MS = 2500;
+
   private final RecordingIndex index;
   private final List<RecorderGap> gaps;
 
@@ -58,8 +62,10 @@ final class IncidentAnalysis {
     List<Incident> incidents = new ArrayList<>();
     Map<Integer, Long> nextAlertsMs = new HashMap<>();
     Map<Integer, Long> nextEmergenciesMs = new HashMap<>();
+    Map<String, Long> nextEmergenciesMsByStaffId = new HashMap<>();
     for (DatedAlert dated : alerts) {
       RecordedAlert alert = dated.alert();
+      String staffId = MediaFilter.getStaffId(alert.author());
       if (period.overlaps(dated.earliestMs(), dated.receivedMs())) {
         DatedAlert resolution = replies.get(List.of("resolve", alert.id()));
         long endMs =
@@ -71,12 +77,15 @@ final class IncidentAnalysis {
                         .getOrDefault(alert.sender(), index.getEndMs()));
         if (!alert.isEmergency()) {
           endMs = Math.min(endMs, dated.latestMs() + AlertSelector.MAX_ROUTINE_DURATION_MS);
+        } else if (resolution == null && !staffId.isEmpty()) {
+          endMs = Math.min(endMs, nextEmergenciesMsByStaffId.getOrDefault(staffId, endMs));
         }
         incidents.add(createIncident(dated, endMs, index.clock.getWallOffsetMs(period.toMs())));
       }
       nextAlertsMs.put(alert.sender(), dated.earliestMs());
       if (alert.isEmergency()) {
         nextEmergenciesMs.put(alert.sender(), dated.earliestMs());
+        nextEmergenciesMsByStaffId.put(staffId, dated.earliestMs());
       }
     }
     Collections.reverse(incidents);
@@ -86,7 +95,8 @@ final class IncidentAnalysis {
   private Incident createIncident(DatedAlert dated, long endMs, long wallOffsetMs) {
     RecordedAlert alert = dated.alert();
     long raisedMs = dated.earliestMs();
-    FeedHistory feed = index.feedsBySource.getOrDefault(alert.sender(), new FeedHistory());
+    int camera = selectCamera(dated, endMs);
+    FeedHistory feed = getFeed(camera);
     Long pictureMs = findPictureMs(feed, dated, endMs);
     List<FeedHistory.Wait> waits =
         feed.getWaits().stream()
@@ -116,11 +126,47 @@ final class IncidentAnalysis {
             .mapToLong(Reply::uncertaintyMs)
             .reduce(raisedUncertaintyMs, Math::max),
         dated.receivedMs() - raisedMs,
-        pictureMs != null ? PictureState.SHOWN : explainMissingPicture(dated, endMs, waits),
+        pictureMs != null ? PictureState.SHOWN : explainMissingPicture(dated, camera, endMs, waits),
         pictureMs == null ? null : pictureMs - raisedMs,
         frozenMs,
         acknowledgement,
         resolution);
+  }
+
+  private FeedHistory getFeed(int device) {
+    return index.feedsBySource.getOrDefault(device, new FeedHistory());
+  }
+
+  /** Returns the sender, or without its picture a spare on which an emergency's author filmed. */
+  private int selectCamera(DatedAlert dated, long endMs) {
+    RecordedAlert alert = dated.alert();
+    String staffId = MediaFilter.getStaffId(alert.author());
+    if (!alert.isEmergency()
+        || staffId.isEmpty()
+        || findPictureMs(getFeed(alert.sender()), dated, endMs) != null) {
+      return alert.sender();
+    }
+    ExportSelection period = new ExportSelection(dated.latestMs(), endMs, Set.of(), null);
+    return index.listHeldDevices(staffId, period).stream()
+        .filter(device -> device != alert.sender() && hasFilmed(device, dated, endMs))
+        .findFirst()
+        .orElse(alert.sender());
+  }
+
+  /** Returns whether the alert's author has a live picture or footage on {@code device}. */
+  private boolean hasFilmed(int device, DatedAlert dated, long endMs) {
+    String staffId = MediaFilter.getStaffId(dated.alert().author());
+    Long pictureMs = findPictureMs(getFeed(device), dated, endMs);
+    if (pictureMs != null) {
+      return staffId.equals(
+          MediaFilter.getStaffId(index.findHolder(device, pictureMs + HOLDER_DELAY_MS)));
+    }
+    return index.getUploads(device).getClips().stream()
+        .anyMatch(
+            clip ->
+                clip.hasVideo()
+                    && staffId.equals(MediaFilter.getStaffId(clip.content().holder()))
+                    && getOverlapMs(clip.startUs(), clip.endUs(), dated.latestMs(), endMs) > 0);
   }
 
   /** A picture from before the latest time at which the alert may have been raised is not its. */
@@ -139,7 +185,7 @@ final class IncidentAnalysis {
   }
 
   private PictureState explainMissingPicture(
-      DatedAlert dated, long endMs, List<FeedHistory.Wait> waits) {
+      DatedAlert dated, int camera, long endMs, List<FeedHistory.Wait> waits) {
     long raisedMs = dated.earliestMs();
     if (!waits.isEmpty()) {
       return waits.stream().allMatch(wait -> wait.kind() == WaitKind.NOT_WATCHED)
@@ -148,7 +194,7 @@ final class IncidentAnalysis {
     } else if (gaps.stream().anyMatch(gap -> gap.startMs() < endMs && gap.endMs() > raisedMs)) {
       return PictureState.UNKNOWN;
     }
-    SourceUploads uploads = index.getUploads(dated.alert().sender());
+    SourceUploads uploads = index.getUploads(camera);
     boolean hasFootage =
         Stream.concat(
                 uploads.getClips().stream()

@@ -258,7 +258,8 @@ public final class IncidentExport {
     timeline.addRow(row);
     if (dated.alert().isEmergency()
         && row.event().equals("alert")
-        && !timeline.hasMediaAfter(row.device(), row.startMs())) {
+        && !timeline.hasMediaAfter(
+            row.device(), MediaFilter.getStaffId(row.holder()), row.startMs())) {
       timeline.addRow(
           Timeline.Row.createNote(
               row.startMs(),

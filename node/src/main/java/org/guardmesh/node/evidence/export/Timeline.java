@@ -77,10 +77,17 @@ final class Timeline {
   }
 
   boolean hasMediaAfter(int device, long timeMs) {
+    return hasMediaAfter(device, "", timeMs);
+  }
+
+  /** Also counts the media of a non-empty {@code staffId} on other devices. */
+  boolean hasMediaAfter(int device, String staffId, long timeMs) {
     return rows.stream()
         .anyMatch(
             row ->
-                row.device == device
+                (row.device == device
+                        || (!staffId.isEmpty()
+                            && staffId.equals(MediaFilter.getStaffId(row.holder))))
                     && row.endMs >= timeMs
                     && (row.event.equals(VIDEO) || row.event.equals(VOICE)));
   }
