@@ -10,6 +10,6 @@ Found by the independent reproduction of recorded limits (model-run), on node pr
 
 I first corrected only at the first reading. The model test failed 16 of 300 seeds, mostly because that reading came from a screen with an old date. Every advance counts, for requests of the last 10 minutes.
 
-Still open: a request has no monotonic age after a restart. An old date with a recent request then looks the same as a clock that stopped after an old request, so no rule orders both correctly. Only a suspension is repeated there. A handheld whose clock is ahead is not corrected.
+Still open: a request has no monotonic age after a restart. An old date with a recent request then looks the same as a clock that stopped after an old request, so no rule orders both correctly. Only a suspension is repeated there. A handheld whose clock is ahead is not corrected: it cannot tell its own fast clock from screens with an old date, and a version can only rise.
 
-**Test.** `AssignmentModelTest`, `PinsTest.laterChangesWinWhenOneScreenHasAnOldDate`; the expected failure `ConcurrentRequestsTest.keepsTheSignInOfASpareThatRestartedWithAnOldDate`.
+**Test.** `AssignmentModelTest`, `PinsTest.laterChangesWinWhenOneScreenHasAnOldDate`; the expected failures `ConcurrentRequestsTest.keepsTheSignInOfASpareThatRestartedWithAnOldDate` and `keepsTheSignInOfASpareThatFollowedOneWithAFastClock`.

@@ -9,3 +9,5 @@ Found by the independent reproduction of recorded limits (model-run), on node pr
 **Fix.** An empty file names the kind and version of the last change. The boot repeats a lost sign-out at its version, or signs out one below a lost sign-in: earlier holders stay out, and the true sign-in wins when a peer supplies it. Intact assignments of a corrupt file are recovered by their signatures. It costs one more file creation and deletion for each copy and change.
 
 **Test.** `AssignmentDurabilityTest.recoversASignInAndItsMoveFromOtherDevices` and `restoresNoEarlierHolderWhenALaterSignInIsLost`.
+
+**Still open.** A disk that cannot create an empty file records only that the holder changed. Waiting for a peer's sign-in could then restore an earlier holder, so the boot signs out. A move that only one screen has is lost if a flipped bit hits it in every copy. The expected failures are `recoversASignInThatNotEvenAnEmptyFileRecorded` and `keepsACorruptMoveThatOnlyAnIsolatedScreenKnows`.

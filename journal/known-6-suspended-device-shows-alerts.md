@@ -9,3 +9,5 @@ Found by the independent reproduction of recorded limits (model-run), on node pr
 **Fix.** The watermark gives the version of each listed suspension, and a listed device waits until it has it or a screen confirms its table. My first exit was a route to a screen, but the test showed the alert without any screen in reach. Nodes that send alerts broadcast the signed suspensions, about ten a second in a neighborhood at most. Putting them in each alert datagram would cost 80 bytes for each device. A device beyond the four listed still has only the 2 s wait.
 
 **Test.** `SuspensionCatchUpTest.learnsOfItsSuspensionOverAOneWayLink` and `showsNoAlertAfterItsNeighborsHaveTimedOut`.
+
+**Still open.** A device beyond the four listed cannot tell whose suspension it lacks. Waiting without a timeout would withhold alerts from every guard on a one-way link. The expected failure is `showsNoAlertAfterItsNeighborsHaveTimedOutAndFourLaterSuspensions`.

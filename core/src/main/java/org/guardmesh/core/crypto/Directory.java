@@ -188,12 +188,19 @@ public final class Directory {
   /** Returns {@code change}, unless the roster has given the guard another zone since. */
   private ZoneChange discardIfLapsed(ZoneChange change, int deviceId, @Nullable Person holder) {
     int zoneVersion = holder == null ? 0 : roster.getStaff().getZoneVersion(holder.staffId());
-    if (holder == null || holder.talkgroups().stream().noneMatch(this::isZone)) {
+    boolean hasDeviceZone = holder == null || holder.talkgroups().stream().noneMatch(this::isZone);
+    if (hasDeviceZone) {
       zoneVersion = Math.max(zoneVersion, roster.getZoneVersion(deviceId));
     }
-    return zoneVersion <= change.rosterVersion()
-            && change.rosterZone().equals(roster.selectZone(getRosterTalkgroups(deviceId, holder)))
-        ? change
+    if (zoneVersion > change.rosterVersion()) {
+      return ZoneChange.NONE;
+    }
+    String rosterZone = roster.selectZone(getRosterTalkgroups(deviceId, holder));
+    // A spare may have another zone than the device that was moved. A move of release 0.5.0 has no
+    // rosterVersion, so only its rosterZone shows that it has lapsed.
+    boolean followsHolder = holder != null && hasDeviceZone && change.rosterVersion() > 0;
+    return followsHolder || change.rosterZone().equals(rosterZone)
+        ? new ZoneChange(rosterZone, change.zone(), change.rosterVersion())
         : ZoneChange.NONE;
   }
 

@@ -122,6 +122,9 @@ final class AssignmentStore {
     return assignment.deviceId() == context.getDeviceId()
         || assignment.signed().getSigner() == context.getDeviceId()
         || assignment.body() instanceof AssignmentBody.Suspension
+        || (assignment.body() instanceof AssignmentBody.Transfer transfer
+            && !transfer.staffId().isEmpty()
+            && transfer.staffId().equals(directory.getIdentity(context.getDeviceId()).staffId()))
         || directory.getTalkgroups(assignment.deviceId()).stream()
             .anyMatch(directory.getRoster()::isPrivate);
   }

@@ -35,6 +35,9 @@ final class HolderService {
   /** Ends the exchange between two devices that were given the same bundle. */
   private static final int MAX_REPUBLICATION_COUNT = 4;
 
+  /** Exceeds the pauses between the updates of one catch-up, which may restore a removed person. */
+  private static final long REMOVAL_TIMEOUT_US = 10_000_000;
+
   private static final int MAX_REQUEST_COUNT = 64;
   private static final long MIN_SIGN_OUT_INTERVAL_US = 1_000_000;
 
@@ -54,6 +57,10 @@ final class HolderService {
   /** What to publish if a peer has a sign-in or sign-out of this device above the known one. */
   private @Nullable AssignmentBody intendedHolder;
 
+  /** The staff ID for which a later listing may renew the sign-in, or empty. */
+  private String renewableStaffId = "";
+
+  private int rosterVersion;
   private int republicationCount;
   private long signOutUs = Timer.DISTANT_PAST_US;
 
@@ -92,12 +99,37 @@ final class HolderService {
       intendedHolder = new SignOut();
     }
     Timer listingTimer = context.createTimer(this::renewListing);
+    Timer removalTimer = context.createTimer(this::finalizeRemoval);
+    trackHolder(removalTimer);
     directory.addChangeListener(
         () -> {
+          trackHolder(removalTimer);
           if (findOutdatedSignIn() != null) {
             listingTimer.scheduleNoLaterThan(context.getNowUs());
           }
         });
+  }
+
+  private void trackHolder(Timer removalTimer) {
+    Person holder = directory.findHolder(deviceId);
+    if (holder != null) {
+      renewableStaffId = holder.staffId();
+    } else if (rosterVersion != keyring.getRoster().getVersion() && isHolderUnlisted()) {
+      removalTimer.scheduleAt(context.getNowUs() + REMOVAL_TIMEOUT_US);
+    }
+    rosterVersion = keyring.getRoster().getVersion();
+  }
+
+  /** A list that follows a removal which has settled is later than the sign-in, by any clock. */
+  private void finalizeRemoval() {
+    if (isHolderUnlisted()) {
+      renewableStaffId = "";
+    }
+  }
+
+  private boolean isHolderUnlisted() {
+    SignIn own = table.findSignIn(deviceId);
+    return own != null && keyring.getRoster().findPerson(own.proof()) == null;
   }
 
   /** A person who changes device during a shift keeps the zone that command moved them to. */
@@ -209,8 +241,31 @@ final class HolderService {
       // This device lost its disk, and its clock is behind its own earlier assignment.
       publish(0, intendedHolder);
     }
+    received.forEach(this::dropEndedMove);
     if (received.stream().anyMatch(this::mayConflict)) {
       resolveConflicts();
+    }
+  }
+
+  /**
+   * Starts a new shift if {@code received} shows that the sign-in which this device's holder
+   * continued had already ended.
+   */
+  private void dropEndedMove(Assignment received) {
+    SignIn own = table.findSignIn(deviceId);
+    Assignment release = table.find(received.deviceId(), Slot.RELEASE);
+    if (own != null
+        && received.body().getSlot() == Slot.HOLDER
+        && !(received.body() instanceof SignIn other && other.isOfSamePerson(own))
+        && release != null
+        && release.signed().getSigner() == deviceId
+        && release.body() instanceof Release body
+        && body.proof().isOfSamePerson(own.proof())
+        && received.version() > release.version()
+        && received.version() < body.endVersion()
+        && own.transferVersion() < body.endVersion() - 1) {
+      publish(0, own.withMove(ZoneChange.NONE, body.endVersion() - 1));
+      continueShift();
     }
   }
 
@@ -290,8 +345,8 @@ final class HolderService {
   }
 
   /**
-   * Keeps a sign-in that followed the new listing by both this device's clock and command's. Any
-   * other is released, so that no later clock step can revive it.
+   * Keeps a sign-in that followed the new listing of the same person by both this device's clock
+   * and command's. Any other is released, so that no later clock step can revive it.
    */
   private void renewListing() {
     SignIn own = findOutdatedSignIn();
@@ -302,7 +357,9 @@ final class HolderService {
     long version = table.getVersion(deviceId, Slot.HOLDER);
     long ageMs = context.getHost().getWallTimeMs() - own.wallTimeMs();
     Roster roster = keyring.getRoster();
-    if (ageMs >= 0
+    Person listed = Objects.requireNonNull(roster.findPerson(own.proof()));
+    if (listed.staffId().equals(renewableStaffId)
+        && ageMs >= 0
         && Math.min(own.wallTimeMs(), commandTimeMs - ageMs)
             > roster.getListingTimeMs(own.proof())) {
       SignIn renewed = own.withListingVersion(roster.getListingVersion(own.proof()));

@@ -32,7 +32,11 @@ final class Pins {
   /** Screens that pin concurrently can exceed this, because a merge keeps the pins of both. */
   private static final int MAX_PIN_COUNT = 16;
 
-  private record Request(Change change, long timeUs) {}
+  /** Limits how far a fast clock that joins later can move a change past those of other screens. */
+  private static final long MAX_CORRECTION_AGE_US = 600_000_000;
+
+  /** A change of this boot. {@code isDated} tells whether another screen's time was known. */
+  private record Request(Change change, long timeUs, boolean isDated) {}
 
   private final NodeContext context;
   private final LinkLayer link;
@@ -44,8 +48,8 @@ final class Pins {
   private final Timer timer;
   private final CommandClock clock;
 
-  /** The changes from before this boot's first list of another screen, by source. */
-  private final Map<Integer, Request> undatedRequests = new HashMap<>();
+  /** The changes whose date command's time may still correct, by source. */
+  private final Map<Integer, Request> requests = new HashMap<>();
 
   /** The unpinned sources that another screen still lists as pinned. */
   private final Set<Integer> staleSources = new HashSet<>();
@@ -97,10 +101,8 @@ final class Pins {
       throw new RefusedException("too_large", "at most " + MAX_PIN_COUNT + " feeds can be pinned");
     }
     setTable(table.withChange(source, isPinned, clock.getTimeMs()));
-    if (!clock.hasReading()) {
-      Change change = Objects.requireNonNull(table.changesBySource().get(source));
-      undatedRequests.put(source, new Request(change, context.getNowUs()));
-    }
+    Change change = Objects.requireNonNull(table.changesBySource().get(source));
+    requests.put(source, new Request(change, context.getNowUs(), clock.hasReading()));
     file.writeNow(completion);
     sendList();
   }
@@ -110,6 +112,8 @@ final class Pins {
         && clock.isNewReading(copy.commandTimeMs())
         && copy.isAuthentic(keyring)) {
       clock.addReading(copy.commandTimeMs());
+    }
+    if (clock.hasReading()) {
       correctDates();
     }
     PinTable merged = table.merge(copy.table());
@@ -134,15 +138,27 @@ final class Pins {
 
   /** Raises the versions of the changes that this screen's clock dated too early. */
   private void correctDates() {
-    undatedRequests.forEach(
+    requests.entrySet().removeIf(entry -> isFinal(entry.getKey(), entry.getValue()));
+    requests.replaceAll(
         (source, request) -> {
+          Change change = request.change();
           long version = clock.toTimeMs(request.timeUs());
-          if (version > request.change().version() + CommandClock.TOLERANCE_MS) {
-            setTable(table.merge(source, new Change(version, request.change().isPinned())));
+          if (version > change.version() + CommandClock.TOLERANCE_MS) {
+            change = new Change(version, change.isPinned());
+            setTable(table.merge(source, change));
             file.scheduleWrite(0);
           }
+          return new Request(change, request.timeUs(), true);
         });
-    undatedRequests.clear();
+  }
+
+  /**
+   * A replaced change must not overtake its successor, whose screen may be unable to correct it.
+   */
+  private boolean isFinal(int source, Request request) {
+    return request.isDated()
+        && (context.getNowUs() - request.timeUs() > MAX_CORRECTION_AGE_US
+            || !request.change().equals(table.changesBySource().get(source)));
   }
 
   private void setTable(PinTable newTable) {

@@ -195,6 +195,17 @@ final class AssignmentDurabilityTest {
         .containsOnly(new Identity("Supervisor", "south", "S1"));
   }
 
+  @Test
+  void recoversASignInThatNotEvenAnEmptyFileRecorded() throws Exception {
+    startFault(handheld, DiskFault.OUT_OF_INODES);
+    chain.signIn(1, "S1");
+    restartAfterFault(handheld, DiskFault.OUT_OF_INODES);
+    chain.runForMs(12_000);
+
+    KnownIssues.expectFailure(
+        "known-5", () -> assertThat(screen.getDirectory().findHolder(1)).isNotNull());
+  }
+
   @ParameterizedTest
   @EnumSource
   void restoresNoEarlierHolderWhenALaterSignInIsLost(DiskFault fault) throws Exception {
@@ -241,6 +252,27 @@ final class AssignmentDurabilityTest {
     assertThat(guardIds)
         .filteredOn(id -> screen.getDirectory().getTalkgroups(id).contains("south"))
         .hasSizeGreaterThanOrEqualTo(2);
+  }
+
+  @Test
+  void keepsACorruptMoveThatOnlyAnIsolatedScreenKnows() throws Exception {
+    chain.getAuthority().declareTalkgroup("south", false);
+    chain.publishRoster();
+    chain.setLinkAfter(4, false);
+    screen.getStaff().moveGuards(Set.of(1), "south");
+    chain.runForMs(200);
+    screen.getDevice().crash();
+    // A person's move is the snapshot's last assignment, and ends in its signature.
+    screen.getDevice().getFiles().entrySet().stream()
+        .filter(file -> file.getKey().startsWith("assignments-v1-"))
+        .forEach(file -> file.getValue()[file.getValue().length - 10] ^= 1);
+
+    screen.restart();
+    chain.setLinkAfter(4, true);
+    chain.runForMs(20_000);
+
+    KnownIssues.expectFailure(
+        "known-5", () -> assertThat(screen.getDirectory().getTalkgroups(1)).contains("south"));
   }
 
   @Test

@@ -112,6 +112,169 @@ final class ConcurrentRequestsTest {
   }
 
   @Test
+  void endsASignInWhoseCodeAPreparedListGivesToAnotherPerson() throws Exception {
+    String code = chain.getAuthority().deriveSignInCode("A1");
+    chain.setStaff(List.of(SECOND), person -> code);
+    chain.runForMs(2000);
+    chain.signIn(1, "A1");
+
+    chain.publishRoster();
+    chain.runForMs(12_000);
+
+    assertIdentity(1, "", "all");
+  }
+
+  @Test
+  void revivesNoEndedSignInWhenTheAuthorityHasASlowClock() throws Exception {
+    chain.signIn(1, "A1");
+    publishStaff(SECOND);
+    chain.runForMs(12_000);
+
+    restoreFirstPersonWithASlowClock();
+    chain.runForMs(12_000);
+
+    assertIdentity(1, "", "all");
+  }
+
+  /** The handheld gets the same lists and dates as one whose sign-in followed both lists. */
+  @Test
+  void revivesNoIsolatedSignInWhenTheAuthorityHasASlowClock() throws Exception {
+    chain.signIn(1, "A1");
+    chain.setLinkAfter(1, false);
+    publishStaff(SECOND);
+    restoreFirstPersonWithASlowClock();
+
+    reconnectSpare();
+
+    KnownIssues.expectFailure("shift-6", () -> assertIdentity(1, "", "all"));
+  }
+
+  @Test
+  void keepsTheSignInOfASpareThatFollowedOneWithAFastClock() throws Exception {
+    chain.setLinkAfter(1, false);
+    chain.getClient(3).getDevice().stepWallClock(120_000);
+    chain.signIn(3, "A1");
+    chain.runForMs(5000);
+    chain.signIn(1, "A1");
+
+    reconnectSpare();
+
+    KnownIssues.expectFailure("known-11", () -> assertIdentity(1, "A1", "north"));
+  }
+
+  @Test
+  void carriesAMoveToASpareAfterAScreenBrieflyHadAFutureDate() throws Exception {
+    chain.signIn(3, "A1");
+    screen.getStaff().moveGuards(Set.of(3), "south");
+    chain.runForMs(2000);
+    chain.getClient(3).getDevice().pause();
+    chain.setLinkAfter(2, false);
+    chain.getNetwork().connect(chain.getClient(2).getDevice(), screen.getDevice());
+    screen.getDevice().stepWallClock(WEEK_MS);
+    chain.runForMs(12_000);
+    screen.getDevice().stepWallClock(-WEEK_MS);
+
+    chain.signIn(1, "A1");
+    chain.runForMs(12_000);
+
+    KnownIssues.expectFailure("shift-4", () -> assertIdentity(1, "A1", "south"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void carriesTheMoveOfAPersonWithoutAZoneToASpareOfAnotherZone(boolean isSpareIsolated)
+      throws Exception {
+    chain.enrollDevice(1, "device-1", "east", "all");
+    chain.enrollDevice(3, "device-3", "north", "all");
+    publishStaff(new Person("A1", FIRST.name(), List.of("all")), SECOND);
+    chain.setLinkAfter(1, !isSpareIsolated);
+    chain.signIn(3, "A1");
+    screen.getStaff().moveGuards(Set.of(3), "south");
+    chain.runForMs(2000);
+    chain.signIn(1, "A1");
+
+    reconnectSpare();
+
+    assertIdentity(1, "A1", "south");
+    assertThat(spare.getDirectory().getTalkgroups(1)).containsExactly("south", "all");
+    chain.enrollDevice(1, "device-1", "north", "all");
+    chain.publishRoster();
+    assertIdentity(1, "A1", "north");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void endsAMoveOnlyIfAnIsolatedSignOutPrecededTheNextSignIn(boolean isSignOutFirst)
+      throws Exception {
+    chain.signIn(1, "A1");
+    screen.getStaff().moveGuards(Set.of(1), "south");
+    chain.runForMs(2000);
+    chain.setLinkAfter(1, false);
+    for (boolean isSignOut : List.of(isSignOutFirst, !isSignOutFirst)) {
+      if (isSignOut) {
+        spare.getStaff().signOut();
+      } else {
+        chain.signIn(3, "A1");
+      }
+      chain.runForMs(2000);
+    }
+
+    reconnectSpare();
+
+    assertIdentity(3, "A1", isSignOutFirst ? "north" : "south");
+  }
+
+  @Test
+  void endsAMoveWhenTheGuardReturnsToAnIsolatedHandheldAfterASignOut() throws Exception {
+    chain.signIn(1, "A1");
+    screen.getStaff().moveGuards(Set.of(1), "south");
+    chain.runForMs(2000);
+    chain.setLinkAfter(1, false);
+    chain.signIn(3, "A1");
+    chain.getClient(3).getStaff().signOut();
+    chain.runForMs(2000);
+    chain.signIn(1, "A1");
+
+    reconnectSpare();
+
+    KnownIssues.expectFailure("shift-2", () -> assertIdentity(1, "A1", "north"));
+  }
+
+  @Test
+  void keepsAMoveThatFollowedTheSignInAfterAnIsolatedSignOut() throws Exception {
+    chain.signIn(1, "A1");
+    chain.setLinkAfter(1, false);
+    spare.getStaff().signOut();
+    chain.runForMs(2000);
+    chain.signIn(3, "A1");
+    screen.getStaff().moveGuards(Set.of(3), "south");
+
+    reconnectSpare();
+
+    assertIdentity(3, "A1", "south");
+  }
+
+  @Test
+  void storesAMoveThatNamesTheHoldersPreviousDeviceAtOnce() throws Exception {
+    chain.signIn(3, "A1");
+    chain.setLinkAfter(1, false);
+    chain.signIn(1, "A1");
+    screen.getStaff().moveGuards(Set.of(3), "south");
+    chain.setLinkAfter(1, true);
+    for (int step = 0;
+        step < 600 && !spare.getDirectory().getTalkgroups(1).contains("south");
+        step++) {
+      chain.runForMs(20);
+    }
+    chain.runForMs(200);
+
+    chain.setLinkAfter(1, false);
+    spare.restart();
+
+    assertThat(spare.getDirectory().getIdentity(1).zone()).isEqualTo("south");
+  }
+
+  @Test
   void restoresNoMoveWhenTheRosterReturnsToTheEarlierZone() throws Exception {
     publishZone("north");
     chain.signIn(3, "A1");
@@ -202,6 +365,14 @@ final class ConcurrentRequestsTest {
     chain.runForMs(2000);
     spare.getDevice().stepWallClock(clockOffsetMs);
     chain.signIn(1, "A1");
+  }
+
+  private void restoreFirstPersonWithASlowClock() throws Exception {
+    // The list takes its date from the screen's device, whose node does not run in between.
+    screen.getDevice().stepWallClock(-300_000);
+    chain.setStaff(List.of(FIRST, SECOND));
+    screen.getDevice().stepWallClock(300_000);
+    chain.publishRoster();
   }
 
   private void publishZone(String zone) throws Exception {

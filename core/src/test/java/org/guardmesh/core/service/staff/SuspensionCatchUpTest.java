@@ -8,14 +8,18 @@ import java.util.List;
 import java.util.Map;
 import org.guardmesh.core.api.session.SessionListener;
 import org.guardmesh.core.crypto.AssignmentTable;
+import org.guardmesh.core.crypto.Member;
 import org.guardmesh.core.crypto.Person;
 import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.Position;
 import org.guardmesh.core.platform.RefusedException;
+import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.core.service.staff.SuspensionCatchUp.Watermark;
 import org.guardmesh.core.testing.SessionClient;
 import org.guardmesh.core.testing.StaffedChain;
 import org.guardmesh.core.testing.TestNetwork;
+import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -172,18 +176,7 @@ final class SuspensionCatchUpTest {
   void showsNoAlertAfterItsNeighborsHaveTimedOut() throws Exception {
     chain.setLinkAfter(4, false);
     screen.getStaff().setSuspended(1, true);
-    chain.runForMs(10_000);
-    chain
-        .getNetwork()
-        .setLink(
-            Medium.RADIO,
-            screen.getDevice(),
-            chain.getClient(4).getDevice(),
-            TestNetwork.Link.CLEAN);
-    screen.getNode().getAlerts().submitAlert(AlertApi.Draft.ofText("First", false));
-    chain.runForMs(100);
-    chain.setLinkAfter(4, false);
-    chain.runForMs(30_000);
+    sendAlertOverABriefOneWayLink();
 
     assertThat(handheld.getDirectory().isSuspended(1)).isFalse();
     assertThat(readAlerts(chain.getClient(2))).hasSize(1);
@@ -195,6 +188,30 @@ final class SuspensionCatchUpTest {
     chain.setLinkAfter(4, true);
     chain.runForMs(80_000);
     assertThat(readAlerts(handheld)).hasSize(1);
+  }
+
+  /** The watermark lists only the devices that were suspended last. */
+  @Test
+  void showsNoAlertAfterItsNeighborsHaveTimedOutAndFourLaterSuspensions() throws Exception {
+    List<Integer> laterIds = List.of(11, 12, 13, 14);
+    Position post = handheld.getDevice().getMember().post();
+    chain
+        .getAuthority()
+        .enroll(
+            laterIds.stream()
+                .map(id -> new Member(id, "spare", Role.GUARD, post, List.of("all")))
+                .toList());
+    chain.publishRoster();
+    chain.setLinkAfter(4, false);
+    screen.getStaff().setSuspended(1, true);
+    for (int guardId : laterIds) {
+      chain.runForMs(100);
+      screen.getStaff().setSuspended(guardId, true);
+    }
+    sendAlertOverABriefOneWayLink();
+
+    assertThat(readAlerts(chain.getClient(2))).hasSize(1);
+    KnownIssues.expectFailure("known-6", () -> assertThat(readAlerts(handheld)).isEmpty());
   }
 
   @Test
@@ -329,6 +346,21 @@ final class SuspensionCatchUpTest {
     screen.getStaff().setSuspended(1, false);
     chain.runForMs(3000);
     assertThat(delivered).hasSize(ALERT_COUNT);
+  }
+
+  private void sendAlertOverABriefOneWayLink() throws RefusedException {
+    chain.runForMs(10_000);
+    chain
+        .getNetwork()
+        .setLink(
+            Medium.RADIO,
+            screen.getDevice(),
+            chain.getClient(4).getDevice(),
+            TestNetwork.Link.CLEAN);
+    screen.getNode().getAlerts().submitAlert(AlertApi.Draft.ofText("First", false));
+    chain.runForMs(100);
+    chain.setLinkAfter(4, false);
+    chain.runForMs(30_000);
   }
 
   private void sendAlerts() throws RefusedException {

@@ -15,11 +15,12 @@ import org.guardmesh.core.testing.TestNetwork;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The pins of two screens on a LAN. */
+/** The pins of two screens on a LAN, and of a third that most tests leave off. */
 class PinsTest {
   private final TestNetwork network = new TestNetwork(1);
   private final TestDevice firstDevice = network.addDevice(1, Role.SCREEN, Medium.LAN);
   private final TestDevice secondDevice = network.addDevice(2, Role.SCREEN, Medium.LAN);
+  private final TestDevice thirdDevice = network.addDevice(3, Role.SCREEN, Medium.LAN);
   private VideoApi first;
   private VideoApi second;
 
@@ -118,6 +119,34 @@ class PinsTest {
     setConnected(true);
 
     assertPinsConvergeTo(10);
+  }
+
+  @Test
+  void laterChangeWinsWhenTwoScreensWithAnOldDateWereCutOffTogether() throws RefusedException {
+    List<TestDevice> slowDevices = List.of(firstDevice, secondDevice);
+    for (TestDevice device : slowDevices) {
+      device.crash();
+      device.stepWallClock(-7 * 86_400_000L);
+      network.connect(Medium.LAN, device, thirdDevice, null);
+    }
+    first = firstDevice.bootNode().getVideo();
+    second = secondDevice.bootNode().getVideo();
+    VideoApi third = thirdDevice.bootNode().getVideo();
+    setPinned(third, 10, false);
+    setPinned(first, 11, true);
+    network.runForMs(12_000);
+    setPinned(first, 10, true);
+    setPinned(first, 12, true);
+    network.runForMs(5_000);
+    setPinned(second, 12, false);
+    setPinned(third, 11, false);
+    network.runForMs(5_000);
+
+    slowDevices.forEach(
+        device -> network.connect(Medium.LAN, device, thirdDevice, TestNetwork.Link.CLEAN));
+
+    assertPinsConvergeTo(10);
+    assertThat(third.getPinnedSources()).containsExactly(10);
   }
 
   @Test
