@@ -113,6 +113,12 @@ final class Browser implements AutoCloseable {
     enableSound();
   }
 
+  /** Suspends or resumes the page, as a phone does while its screen is locked. */
+  void setFrozen(boolean isFrozen) {
+    driver.executeCdpCommand(
+        "Page.setWebLifecycleState", Map.of("state", isFrozen ? "frozen" : "active"));
+  }
+
   /** Leaves the console, which closes its connection and devices. */
   void closePage() {
     driver.get("about:blank");
@@ -226,6 +232,21 @@ final class Browser implements AutoCloseable {
 
   /** Drags a finger upwards from an element, and rests it there for as long as a hold takes. */
   void swipeUpFrom(String selector) {
+    // On a slow machine the driver's moves can outlast a hold, so its timer waits for them.
+    evaluate(
+        """
+        void (original => {
+          window.restoreTimers = () => { window.setTimeout = original; };
+          window.setTimeout = (callback, delayMs) => {
+            if (delayMs !== 700) return original(callback, delayMs);
+            const id = setInterval(() => {
+              if (window.setTimeout !== original) return;
+              clearInterval(id);
+              callback();
+            }, delayMs);
+            return id;
+          };
+        })(window.setTimeout)""");
     touch(selector);
     Rectangle bounds = findElement(selector).getRect();
     for (int offsetPx = 10; offsetPx <= 40; offsetPx += 10) {
@@ -240,6 +261,7 @@ final class Browser implements AutoCloseable {
                   "y",
                   bounds.y + bounds.height / 2 - offsetPx)));
     }
+    evaluate("restoreTimers()");
     waitForHold();
     liftFingers();
   }

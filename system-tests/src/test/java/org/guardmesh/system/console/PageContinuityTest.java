@@ -30,6 +30,28 @@ class PageContinuityTest extends StaffVenueTestBase {
   }
 
   @Test
+  void shouldNotCountAFrozenPageAsOpen() throws Exception {
+    Browser handheld = openConnectedConsole(ANA);
+    waitForPageState(true);
+
+    handheld.setFrozen(true);
+    venue.giveOrder("north", "Evacuate");
+    waitForPageState(false);
+
+    handheld.setFrozen(false);
+    handheld.waitForCondition("document.title.includes('ORDER')");
+  }
+
+  private void waitForPageState(boolean isOpen) throws Exception {
+    Waits.waitUntil(
+        "roll call has page_open " + isOpen,
+        () ->
+            venue.call(CONTROL, "get_contacts").findParents("page_open").stream()
+                .filter(contact -> contact.get("id").asInt() == ANA)
+                .anyMatch(contact -> contact.get("page_open").asBoolean() == isOpen));
+  }
+
+  @Test
   void shouldEmptyTheReportFormOnCancelAndOnAHandover() throws Exception {
     signIn(ANA, "Priya");
     Browser handheld = openConnectedConsole(ANA);

@@ -67,6 +67,8 @@ export class Connection extends Emitter {
       if (++this.#silentHeartbeats > MAX_SILENT_HEARTBEATS) this.#disconnect();
       else this.refreshStatus();
     }, HEARTBEAT_INTERVAL_MS);
+    // A frozen page sounds nothing, but its socket would stay open, and roll call would count it.
+    document.addEventListener("freeze", () => this.#disconnect());
   }
 
   get isOpen() {
