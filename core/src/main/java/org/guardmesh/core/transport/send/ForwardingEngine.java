@@ -257,9 +257,9 @@ public final class ForwardingEngine {
     if (burst.queue.getRefusalUs(peer, nowUs) > 0) {
       return false;
     }
-    return burst.queue.profile.equals(MediaProfile.VIDEO)
+    return (burst.queue.profile.equals(MediaProfile.VIDEO)
             && chunk.getLayer() == 0
-            && !burst.policies.isEmpty()
+            && !burst.policies.isEmpty())
         ? uplinkGrants.tryGrantBaseLayer(
             peer, burst.queue.grant.getStream(), chunk.getHeader(), count, rank, nowUs)
         : uplinkGrants.tryGrant(peer, chunk.getHeader(), count, rank, nowUs);
