@@ -6,4 +6,4 @@
 - **Fix:** `BootClock` calls `clock_gettime(CLOCK_BOOTTIME)`. No real suspend was tested.
 - **Other attempts:** JNA's handle of libc bypassed preloaded clock libraries, so the symbol is looked up in the process.
 - **Cost:** A JNA call for each reading, not measured.
-- **Test:** `BootClockTest`.
+- **Test:** `BootClockTest`. Its `countsSuspend` runs in a time namespace, and fails with CLOCK_MONOTONIC.

@@ -26,7 +26,7 @@ final class StationScript {
   /**
    * Writes the script, and returns its path. Neighbor entries are static, because the kernel's
    * limit on dynamic ones is shared by all namespaces. That also spares the daemons the airtime of
-   * ARP.
+   * ARP. They replace the incomplete entry of a probe that is sent while the script runs.
    */
   static Path writeScript(Path directory, int stationCount, String daemonCommand)
       throws IOException {
@@ -36,7 +36,7 @@ final class StationScript {
           List.of("10.44." + host / 256 + "." + host % 256, "fe80::" + Integer.toHexString(host))) {
         neighbors.append(
             String.format(
-                "neighbor add %s lladdr 02:00:00:00:%02x:%02x dev radio0\n",
+                "neighbor replace %s lladdr 02:00:00:00:%02x:%02x dev radio0\n",
                 address, host / 256, host % 256));
       }
     }

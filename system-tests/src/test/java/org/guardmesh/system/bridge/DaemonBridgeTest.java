@@ -64,6 +64,25 @@ class DaemonBridgeTest {
         .isEmptyFile();
   }
 
+  /** A probe that precedes the script's last line leaves an incomplete neighbor entry. */
+  @Test
+  void staticNeighborsReplaceAnIncompleteEntry() throws Exception {
+    runProbes("sleep 600", 1);
+
+    Programs.runProgram(
+        "unshare",
+        "--net",
+        "sh",
+        "-ec",
+        """
+        ip tuntap add radio0 mode tap
+        ip link set radio0 up
+        ip neighbor add 10.44.0.4 dev radio0 nud incomplete
+        ip -batch "$0"
+        """,
+        directory.resolve("neighbors.txt").toString());
+  }
+
   @Test
   void exitingDaemonEndsTheRunWithTheLogsName() {
     assertThatThrownBy(() -> runProbes("true", 60)).hasMessageContaining("daemons.log");

@@ -1,6 +1,7 @@
 package org.guardmesh.system.console;
 
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Previews cross three radio hops of real node processes, to the wall and to a handheld. */
@@ -13,11 +14,12 @@ class RefusedFeedTest extends ChainTestBase {
         Browser forwarder = new Browser(Browser.PHONE, media.getBrowserArguments())) {
       venue.openConsole(responder, ChainVenue.RESPONDER);
       venue.openConsole(forwarder, ChainVenue.FORWARDER);
+      List.of(handheld, forwarder).forEach(camera -> camera.evaluate("probe.padBaseLayer(300)"));
       reportFightOnCamera();
       responder.click("#alerts [data-slot=watch]");
       responder.waitForText("#feed [data-slot=quality]", "layer");
 
-      // The remaining airtime carries the base layer of one feed.
+      // The remaining airtime carries the base layer of one feed, at 300 kbps.
       venue.startJamming(0.85);
       forwarder.press("#emergency");
       forwarder.waitForText("#live", "LIVE");

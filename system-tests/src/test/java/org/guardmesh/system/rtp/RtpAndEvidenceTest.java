@@ -108,7 +108,7 @@ class RtpAndEvidenceTest {
         "-c:v libx264 -tune zerolatency -x264-params repeat-headers=1 -g 30 -b:v 500k ",
         "clip.mkv",
         "97 H264/90000");
-    waitForFrameRun(1, UNSHED_RUN_LENGTH);
+    waitForFrameRun(1, 60);
 
     cluster.scheduleAction(
         new Action.Crash(cluster.getTimeS(), DeviceIds.of(RecordedChain.SCREEN), 1.0, Disk.KEEP));

@@ -6,6 +6,8 @@
   /** TestMedia draws each frame's index along the top edge, in this many black or white cells. */
   const BARCODE_BITS = 8;
   const RECORDING_RATE_HZ = 4000;
+  /** The longest interval between two base frames that `padBaseLayer` fills. */
+  const MAX_PADDING_MS = 1000;
 
   /** @typedef {{timeMs: number, index: number, label?: string}} Sighting */
   /** @typedef {{samples: number[], timesMs: number[]}} Recording */
@@ -44,6 +46,7 @@
     rotateCamera,
     dropRepliesAfter,
     dropRequests,
+    padBaseLayer,
     collectTexts,
     stopTimers,
     /** @type {string[]} The kinds of device, `audio` or `video`, that cannot be opened. */
@@ -201,6 +204,29 @@
     WebSocket.prototype.send = function (/** @type {string | Uint8Array<ArrayBuffer>} */ message) {
       if (typeof message !== "string" || JSON.parse(message).op !== op)
         sendMessage.call(this, message);
+    };
+  }
+
+  /**
+   * Appends zeros, which a VP9 decoder skips, to base frames until that layer has `rateKbps`. The
+   * encoder targets a size for each frame, so its bitrate falls with a busy machine's frame rate.
+   * @param {number} rateKbps
+   */
+  function padBaseLayer(rateKbps) {
+    const { send: sendMessage } = WebSocket.prototype;
+    const bytesPerMs = rateKbps / 8;
+    let sentUntilMs = 0;
+    WebSocket.prototype.send = function (/** @type {string | Uint8Array<ArrayBuffer>} */ message) {
+      if (typeof message === "string" || message[0] !== 1 || message[1] !== 0) {
+        sendMessage.call(this, message);
+        return;
+      }
+      const nowMs = performance.now();
+      sentUntilMs = Math.max(sentUntilMs || nowMs, nowMs - MAX_PADDING_MS);
+      const padded = new Uint8Array(Math.max(message.length, (nowMs - sentUntilMs) * bytesPerMs));
+      padded.set(message);
+      sentUntilMs += padded.length / bytesPerMs;
+      sendMessage.call(this, padded);
     };
   }
 

@@ -178,6 +178,29 @@ class FootageServiceTest extends FootageTestBase {
     assertThat(camera.keyframeRequestCount).isEqualTo(1);
   }
 
+  /** The bound is the flush interval of 500 ms and two frames. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 5, 9})
+  void storesEveryFrameAndRequestsAKeyframeAtTheFirstFlushAfterTheDiskRecovers(int phase) {
+    camera.diskBytes = 0;
+    captureForS(45);
+    for (int index = 0; index < phase; index++) {
+      camera.captureFrame();
+      network.runForMs(50);
+    }
+
+    camera.diskBytes = Long.MAX_VALUE;
+    List<Long> hashes = new ArrayList<>();
+    while (hashes.size() < 12) {
+      hashes.add(camera.captureFrame());
+      network.runForMs(50);
+    }
+
+    assertThat(camera.keyframeRequestCount).isEqualTo(1);
+    uploadEverything();
+    assertThat(recorder.archivedPayloads).containsKeys(hashes.toArray(Long[]::new));
+  }
+
   @Test
   void storeThatIsFullOfEmergencyFootageDropsRoutineFootageAndSaysSo() throws RefusedException {
     camera.capacityBytes = 1_020_000;

@@ -117,6 +117,9 @@ final class AssignmentDurabilityTest {
     assertThat(handheld.getDirectory().isSuspended(1)).isTrue();
     chain.sendTalkSpurt(SCREEN_ID, GROUP, "secret");
     assertThat(talker.getSpeech()).hasSize(50);
+    assertThat(screen.getDevice().getFiles().keySet())
+        .filteredOn(name -> name.contains("suspension"))
+        .hasSize(1);
     screen.getStaff().setSuspended(1, false);
     chain.runForMs(200);
     assertThat(screen.getDevice().getFiles().keySet())
@@ -177,6 +180,22 @@ final class AssignmentDurabilityTest {
 
     assertThat(handheld.getDirectory().findHolder(1)).isEqualTo(hasNewHolder ? newHolder : null);
     assertThat(screen.getDirectory().findHolder(1)).isEqualTo(hasNewHolder ? newHolder : null);
+  }
+
+  @Test
+  void keepsACorruptSignInAfterABackwardClockStepAndASecondRestart() {
+    chain.setLinkAfter(1, false);
+    handheld.getDevice().stepWallClock(-60_000);
+    restartAfterFault(handheld, DiskFault.FLIPPED_BIT);
+    chain.runForMs(1000);
+    handheld.restart();
+
+    chain.setLinkAfter(1, true);
+    chain.runForMs(15_000);
+
+    assertThat(List.of(handheld, screen))
+        .extracting(client -> client.getDirectory().getIdentity(1).staffId())
+        .containsOnly("S1");
   }
 
   @ParameterizedTest

@@ -10,6 +10,8 @@ import org.guardmesh.core.testing.TestDevice;
 import org.guardmesh.core.testing.TestNetwork;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client's request for a keyframe of a feed that its node is playing. */
 class KeyframeRequestTest {
@@ -53,6 +55,28 @@ class KeyframeRequestTest {
     assertThat(cameraRequestCount).isEqualTo(1);
   }
 
+  /** The viewer has that keyframe, so it cannot be the answer. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 8, 13})
+  void requestAfterACamerasOwnKeyframeReachesTheCamera(int frameCount) throws RefusedException {
+    publishFrame(true);
+    publishForMs(frameCount * BASE_INTERVAL_MS);
+
+    viewer.requestKeyframe(1);
+    publishForMs(2 * BASE_INTERVAL_MS);
+
+    assertThat(cameraRequestCount).isEqualTo(1);
+  }
+
+  @Test
+  void camerasOwnKeyframeAnswersARequestThatIsInFlight() throws RefusedException {
+    viewer.requestKeyframe(1);
+    publishFrame(true);
+    publishForMs(4_000);
+
+    assertThat(cameraRequestCount).isZero();
+  }
+
   @Test
   void lostRequestIsRepeated() throws RefusedException {
     // The camera's client loses the first request, which the mesh cannot tell from its own loss.
@@ -88,10 +112,14 @@ class KeyframeRequestTest {
       boolean isKeyframe =
           nextNumber == 0 || (isCameraAnswering && cameraRequestCount > answeredCount);
       answeredCount = Math.max(answeredCount, cameraRequestCount);
-      long reference = isKeyframe ? VideoFrame.NO_REFERENCE : nextNumber - 1;
-      camera.publishFrame(
-          new VideoFrame(nextNumber++, 0, reference, devices.get(0).getTimeUs(), new byte[2_000]));
-      network.runForMs(BASE_INTERVAL_MS);
+      publishFrame(isKeyframe);
     }
+  }
+
+  private void publishFrame(boolean isKeyframe) throws RefusedException {
+    long reference = isKeyframe ? VideoFrame.NO_REFERENCE : nextNumber - 1;
+    camera.publishFrame(
+        new VideoFrame(nextNumber++, 0, reference, devices.get(0).getTimeUs(), new byte[2_000]));
+    network.runForMs(BASE_INTERVAL_MS);
   }
 }

@@ -475,6 +475,21 @@ class RequesterTest {
     assertThat(chain.takeMessages(SymbolRequest.class)).first().matches(SymbolRequest::isUrgent);
   }
 
+  /** The bound for 10 s is that of an unanswered viewer in a crowd. */
+  @Test
+  void starvedViewerOnAThinChainBacksOffButNeverGivesUp() {
+    TransportFixture chain = new TransportFixture(1, Role.GUARD, 0);
+    chain.announce(FEED).subscribe(chunk -> {});
+    chain.sendChunks(0, 3);
+
+    chain.runForMs(1_000);
+    assertThat(chain.takeMessages(SymbolRequest.class)).hasSizeBetween(7, 30);
+    for (int period = 0; period < 3; period++) {
+      chain.runForMs(10_000);
+      assertThat(chain.takeMessages(SymbolRequest.class)).hasSizeBetween(7, 100);
+    }
+  }
+
   @Test
   void viewerThatLacksMoreAsksSooner() {
     assertThat(measureSilenceUs(0, false, false, 0))
