@@ -6,6 +6,8 @@ Found by the independent test of shifts and the operator's tools (model-run), on
 
 **Cause.** Roll call goes only to the nearest command post.
 
-**Fix.** Open. Posts would have to forward their roll call to each other over the radio, which needs a route to each post and an airtime budget.
+**Fix.** While command is split, the lowest screen of each site floods the reports that it receives (`SiteReporter`). Routing them to each site was rejected: 60 screens without a LAN would need 3,540 routes.
 
-**Test.** The expected failure `PresenceServiceTest.shouldKeepGuardsInContactThatAreNearerToAnotherCommandPost`.
+**Cost.** Only while command is split: floods of about 2 kB a second for 2,400 devices (calculated), and 2 s more until the other site has a report.
+
+**Test.** `PresenceServiceTest.shouldKeepGuardsInContactThatAreNearerToAnotherCommandPost`.

@@ -19,6 +19,7 @@ import org.guardmesh.core.transport.site.CommandSites;
 
 /** Video and voice of one node, over one stream transport. */
 public final class MediaService {
+  private final CommandSites sites;
   private final VideoService video;
   private final VoiceService voice;
 
@@ -34,7 +35,7 @@ public final class MediaService {
       BooleanSupplier hasEmergency,
       VideoApi.Listener videoListener,
       VoiceApi.Listener voiceListener) {
-    CommandSites sites = new CommandSites(context, routing.getFlooder(), gradient, keyring);
+    sites = new CommandSites(context, routing.getFlooder(), gradient, keyring);
     Transport transport = new Transport(context, link, airtime, routing, gradient, uplink, sites);
     video =
         new VideoService(
@@ -59,5 +60,9 @@ public final class MediaService {
 
   public VoiceApi getVoice() {
     return voice;
+  }
+
+  CommandSites getSites() {
+    return sites;
   }
 }

@@ -105,7 +105,14 @@ public final class MeshNode implements Protocol {
     privacy.attach(media.getVideo(), media.getVoice());
     calls = new CallService(context, routing.getRouter(), keyring.getDirectory());
     presence =
-        new PresenceService(context, link, commandGradient, storage, alerts::hasOwnOpenEmergency);
+        new PresenceService(
+            context,
+            link,
+            commandGradient,
+            routing.getFlooder(),
+            media.getSites(),
+            storage,
+            alerts::hasOwnOpenEmergency);
   }
 
   /**

@@ -10,8 +10,10 @@ import org.guardmesh.core.platform.Position;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.platform.Storage;
 import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.routing.Flooder;
 import org.guardmesh.core.routing.gradient.CommandGradient;
 import org.guardmesh.core.service.alert.AlertApi;
+import org.guardmesh.core.transport.site.CommandSites;
 import org.jspecify.annotations.Nullable;
 
 /** Roll call: reports this device to command, and on a screen collects the reports. */
@@ -62,6 +64,7 @@ public final class PresenceService {
   private final NodeContext context;
   private final LinkLayer link;
   private final ReportForwarder forwarder;
+  private final SiteReporter siteReporter;
   private final BooleanSupplier hasOpenEmergency;
   private final Timer timer;
   private final ContactTable contactTable;
@@ -78,6 +81,8 @@ public final class PresenceService {
       NodeContext context,
       LinkLayer link,
       CommandGradient gradient,
+      Flooder flooder,
+      CommandSites sites,
       Storage storage,
       BooleanSupplier hasOpenEmergency) {
     this.hasOpenEmergency = hasOpenEmergency;
@@ -85,6 +90,8 @@ public final class PresenceService {
     this.context = context;
     this.link = link;
     this.forwarder = new ReportForwarder(context, link, gradient, this::collect);
+    this.siteReporter =
+        new SiteReporter(context, flooder, sites, gradient.getLanMembers(), this::storeReport);
     this.timer = context.createTimer(this::submitOwnReport);
     timer.scheduleAt(context.getNowUs() + context.getRandom().nextLong(MEAN_INTERVAL_US));
   }
@@ -168,6 +175,11 @@ public final class PresenceService {
   }
 
   private void collect(Report report) {
+    storeReport(report);
+    siteReporter.submitReport(report);
+  }
+
+  private void storeReport(Report report) {
     if (context.getConfig().role() == Role.SCREEN) {
       contactTable.addReport(report);
     }

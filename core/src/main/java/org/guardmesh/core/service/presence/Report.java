@@ -60,6 +60,10 @@ record Report(
         newer.health != null ? newer.health : older.health);
   }
 
+  boolean isExpiredAt(long timeUs) {
+    return timeUs - createdUs >= MAX_AGE_US;
+  }
+
   AlertApi.@Nullable ReportedPosition getPositionAt(long timeUs) {
     if (position == null) {
       return null;

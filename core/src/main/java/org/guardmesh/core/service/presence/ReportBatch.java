@@ -1,6 +1,9 @@
 package org.guardmesh.core.service.presence;
 
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import org.guardmesh.core.wire.IdList;
 import org.guardmesh.core.wire.Message;
@@ -11,7 +14,7 @@ import org.guardmesh.core.wire.WireWriter;
 /**
  * Reports on one hop towards command.
  *
- * @param receiverId the next hop, or {@link #ALL_SCREENS} on the LAN
+ * @param receiverId the next hop, or {@link #ALL_SCREENS} on the LAN or in a flood
  * @param sequence 8 bits that the acknowledgement repeats
  * @param reports in ascending order of device ID
  */
@@ -21,6 +24,30 @@ record ReportBatch(int receiverId, int sequence, List<Report> reports) implement
 
   /** Leaves room for the header in a datagram. */
   static final int MAX_REPORT_BYTES = 1400;
+
+  /** Removes the first reports of {@code queued} that fit in one batch, and sorts them by ID. */
+  static List<Report> takeReports(Collection<Report> queued) {
+    List<Report> reports = new ArrayList<>();
+    int byteCount = 0;
+    for (Iterator<Report> iterator = queued.iterator(); iterator.hasNext(); ) {
+      Report report = iterator.next();
+      byteCount += report.getMaxEncodedBytes();
+      if (byteCount > MAX_REPORT_BYTES) {
+        break;
+      }
+      reports.add(report);
+      iterator.remove();
+    }
+    reports.sort(Comparator.comparingInt(Report::deviceId));
+    return reports;
+  }
+
+  /** Creates a batch whose times are relative to {@code nowUs}. */
+  static ReportBatch create(int receiverId, int sequence, List<Report> reports, long nowUs) {
+    List<Report> relativeReports = new ArrayList<>(reports);
+    relativeReports.replaceAll(report -> report.shiftClock(-nowUs));
+    return new ReportBatch(receiverId, sequence, relativeReports);
+  }
 
   @Override
   public MessageType<?> getType() {

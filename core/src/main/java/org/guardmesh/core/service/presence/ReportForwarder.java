@@ -2,7 +2,6 @@ package org.guardmesh.core.service.presence;
 
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -210,9 +209,9 @@ final class ReportForwarder implements LinkLayer.BeaconSource {
   private void shareOnLan(long nowUs) {
     removeExpired();
     while (!queued.isEmpty()) {
-      List<Report> reports = takeReports();
+      List<Report> reports = ReportBatch.takeReports(queued.values());
       reports.forEach(collector);
-      ReportBatch batch = createBatch(ReportBatch.ALL_SCREENS, 0, reports);
+      ReportBatch batch = ReportBatch.create(ReportBatch.ALL_SCREENS, 0, reports, nowUs);
       link.broadcast(Medium.LAN, TrafficClass.CONTROL, batch, nowUs + QUEUE_LIFETIME_US);
     }
   }
@@ -224,7 +223,8 @@ final class ReportForwarder implements LinkLayer.BeaconSource {
       return false;
     }
     nextSequence = (nextSequence + 1) & 0xff;
-    Transmission transmission = createTransmission(nextHop, nextSequence, takeReports());
+    Transmission transmission =
+        createTransmission(nextHop, nextSequence, ReportBatch.takeReports(queued.values()));
     unacknowledged.add(transmission);
     transmit(transmission, sender);
     return true;
@@ -236,7 +236,11 @@ final class ReportForwarder implements LinkLayer.BeaconSource {
 
   private void transmit(Transmission transmission, Consumer<Message> sender) {
     ReportBatch batch =
-        createBatch(transmission.nextHopId(), transmission.sequence(), transmission.reports());
+        ReportBatch.create(
+            transmission.nextHopId(),
+            transmission.sequence(),
+            transmission.reports(),
+            context.getNowUs());
     WireWriter writer = new WireWriter();
     batch.encode(writer);
     budget.take(writer.getSize(), context.getNowUs());
@@ -256,36 +260,12 @@ final class ReportForwarder implements LinkLayer.BeaconSource {
   }
 
   private boolean isExpired(Report report) {
-    return context.getNowUs() - report.createdUs() >= Report.MAX_AGE_US;
+    return report.isExpiredAt(context.getNowUs());
   }
 
   private void removeExpired() {
     int countBefore = queued.size();
     queued.values().removeIf(this::isExpired);
     counters.add(PresenceCounter.PRESENCE_DROPPED_EXPIRED, countBefore - queued.size());
-  }
-
-  /** Removes the oldest reports that fit in one batch, and sorts them by device ID. */
-  private List<Report> takeReports() {
-    List<Report> reports = new ArrayList<>();
-    int byteCount = 0;
-    for (Iterator<Report> iterator = queued.values().iterator(); iterator.hasNext(); ) {
-      Report report = iterator.next();
-      byteCount += report.getMaxEncodedBytes();
-      if (byteCount > ReportBatch.MAX_REPORT_BYTES) {
-        break;
-      }
-      reports.add(report);
-      iterator.remove();
-    }
-    reports.sort(Comparator.comparingInt(Report::deviceId));
-    return reports;
-  }
-
-  private ReportBatch createBatch(int receiverId, int sequence, List<Report> reports) {
-    long nowUs = context.getNowUs();
-    List<Report> relativeReports = new ArrayList<>(reports);
-    relativeReports.replaceAll(report -> report.shiftClock(-nowUs));
-    return new ReportBatch(receiverId, sequence, relativeReports);
   }
 }

@@ -91,6 +91,11 @@ public final class CommandSites {
     return isServedByPush() && (announcement == null || !announcement.isCutOff());
   }
 
+  /** Returns how many other sites this screen knows; 0 on any other node. */
+  public int countRemoteSites() {
+    return Math.max(remoteIds.size(), isSplit ? 1 : 0);
+  }
+
   private void onAnnouncement(int origin, SiteAnnouncement announcement, boolean isFirstCopy) {
     if (!isFirstCopy || !keyring.isCommand(origin) || context.getConfig().role() != Role.SCREEN) {
       return;

@@ -15,7 +15,6 @@ import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.core.testing.MessageAssertions;
 import org.guardmesh.core.testing.TestDevice;
 import org.guardmesh.core.testing.TestNetwork;
-import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.Test;
 
 class PresenceServiceTest {
@@ -61,7 +60,10 @@ class PresenceServiceTest {
     secondPost.bootNode();
     network.runForMs(45_000);
 
-    KnownIssues.expectFailure("shift-9", () -> assertThat(listOutOfContact()).isEmpty());
+    assertThat(listOutOfContact()).isEmpty();
+    network.connect(Medium.RADIO, guards.get(6), guards.get(7), null);
+    network.runForMs(31_000);
+    assertThat(listOutOfContact()).containsExactly(8, 9, 10, 103);
   }
 
   @Test
