@@ -35,6 +35,15 @@ final class Backbone implements LinkLayer.BeaconSource {
 
   private static final int FEW_LINKS = 6;
 
+  /**
+   * More members than this share one neighborhood only where reports lag, as in a crowd that
+   * overfills the neighbor table.
+   */
+  private static final int MAX_MEMBER_NEIGHBOR_COUNT = 48;
+
+  /** The number of members that forward a flood in such a neighborhood, on average. */
+  private static final int SAMPLED_FORWARDER_COUNT = 12;
+
   /** A neighbor with its cost and status sampled once for an evaluation. */
   private record Sample(Neighbor neighbor, int cost, boolean isBackbone)
       implements BackboneElection.Link {
@@ -104,6 +113,17 @@ final class Backbone implements LinkLayer.BeaconSource {
 
   boolean isBackbone() {
     return status.isBackbone();
+  }
+
+  /**
+   * Decides whether this node forwards a new flood. Among too many members, whose copies would
+   * collide, a random sample does, and those that lead out of the crowd.
+   */
+  boolean drawForwarding() {
+    return isBackbone()
+        && (memberNeighborCount <= MAX_MEMBER_NEIGHBOR_COUNT
+            || !dependents.isEmpty()
+            || context.getRandom().nextInt(memberNeighborCount) < SAMPLED_FORWARDER_COUNT);
   }
 
   /** Returns the member that advertises this node, or 0 if it is a member itself or hears none. */
@@ -228,6 +248,15 @@ final class Backbone implements LinkLayer.BeaconSource {
         dependents.add(sample.neighbor());
       }
     }
+    if (memberNeighborCount > MAX_MEMBER_NEIGHBOR_COUNT) {
+      dependents.removeIf(Backbone::isInsideCrowd);
+    }
+  }
+
+  /** A neighbor that has sent no report yet counts as inside, as most do in a new crowd. */
+  private static boolean isInsideCrowd(Neighbor neighbor) {
+    int linkCount = neighbor.getNeighborIds().length;
+    return neighbor.isBypassed() && (linkCount == 0 || linkCount > MAX_MEMBER_NEIGHBOR_COUNT);
   }
 
   private void updateStatus(boolean isBackbone, boolean isSparse, List<Sample> links) {

@@ -107,7 +107,7 @@ final class FloodScheduler {
   void onFirstCopy(Neighbor sender, Flood copy, int linkCost) {
     boolean isFromRadio = sender.getMedium() == Medium.RADIO;
     boolean isForwarding =
-        !isFromRadio || (mprs == null ? backbone.isBackbone() : mprs.isSelectedBy(sender));
+        !isFromRadio || (mprs == null ? backbone.drawForwarding() : mprs.isSelectedBy(sender));
     if (!isForwarding && copy.remainingHops() < MIN_BACKUP_HOPS) {
       return;
     }

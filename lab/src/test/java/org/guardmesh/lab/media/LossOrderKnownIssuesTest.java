@@ -9,7 +9,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 class LossOrderKnownIssuesTest {
   @ParameterizedTest
   @CsvSource({
-    "sim-1, crowded-room, video_live_share, 40",
     "sim-2, room-talkers, voice_worst_talker_share, 10",
     "row-7, room-talkers, voice_emergency_share, 40",
     "row-3, simultaneous-feeds, voice_share, 20",

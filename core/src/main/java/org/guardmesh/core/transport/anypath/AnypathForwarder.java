@@ -74,6 +74,9 @@ public final class AnypathForwarder {
   /** A cost that this node has not had for this long must not pass on to newer parts. */
   private static final long MAX_COST_AGE_US = 500_000;
 
+  /** Separates the many candidates of a crowd that have the same cost. */
+  private static final long CROWD_JITTER_US = 5_000;
+
   private static final long JITTER_US = 3_000;
   private static final long MAX_BACKLOG_US = 1_000;
 
@@ -153,7 +156,9 @@ public final class AnypathForwarder {
             chunk,
             part.getIndex(),
             part.getPayload(),
-            endUs + (long) (share * limitUs),
+            endUs
+                + (long) (share * limitUs)
+                + timing.drawUs((long) (CROWD_JITTER_US * (timing.getCrowdFactor() - 1))),
             share);
       } else if (progress > 0 && frame.retryCount() > 0) {
         acknowledger.schedule(

@@ -27,6 +27,8 @@ public final class ChannelTiming {
   private static final double MAX_RECEIVER_SLOWDOWN = 2;
 
   private static final int MAX_SPARSE_CONTENDER_COUNT = 6;
+  private static final int MIN_CROWD_CONTENDER_COUNT = 100;
+  private static final double CONTENDERS_PER_WINDOW = 64;
   private static final long IDLE_BACKOFF_US = 600;
   private static final long SATURATED_BACKOFF_US = 8_000;
 
@@ -43,8 +45,19 @@ public final class ChannelTiming {
     load = link.getLoadMonitor();
   }
 
+  /** Returns a random delay below {@code boundUs} times {@link #getCrowdFactor}. */
   public long drawUs(long boundUs) {
-    return boundUs <= 0 ? 0 : context.getRandom().nextLong(boundUs);
+    return boundUs <= 0 ? 0 : context.getRandom().nextLong((long) (boundUs * getCrowdFactor()));
+  }
+
+  /**
+   * Returns by how much a dense crowd widens random delays, from 1 on. Too many contenders in one
+   * window collide, so that none hears another in time to stay silent.
+   */
+  public double getCrowdFactor() {
+    return load.getContenderCount() > MIN_CROWD_CONTENDER_COUNT
+        ? load.getContenderCount() / CONTENDERS_PER_WINDOW
+        : 1;
   }
 
   /** Stretches a timeout by the queueing delay that the channel's speed and load imply. */

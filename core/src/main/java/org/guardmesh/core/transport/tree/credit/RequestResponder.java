@@ -112,6 +112,14 @@ final class RequestResponder {
       }
       return false;
     }
+    // In a crowd, only a sample of the handicapped holders answers, and few of them early.
+    double crowdFactor = timing.getCrowdFactor();
+    if (!isNamed
+        && crowdFactor > 1
+        && handicap > 0
+        && context.getRandom().nextDouble() * crowdFactor * crowdFactor > 1) {
+      return false;
+    }
     // A holder of the oldest chunk goes first, because playback waits for that one.
     boolean hasOldest =
         request.deficits().isEmpty()
@@ -121,7 +129,9 @@ final class RequestResponder {
             + Math.max(0, GOOD_DELIVERY - delivery)
             + (hasOldest ? 0 : LATER_CHUNK_HANDICAP)
             + (request.supplier() == 0 ? 0 : UNNAMED_HANDICAP)
-            + RANDOM_SHARE * context.getRandom().nextDouble();
+            + RANDOM_SHARE
+                * crowdFactor
+                * StrictMath.pow(context.getRandom().nextDouble(), 1 / crowdFactor);
     long dueUs = nowUs + (isNamed ? 0 : (long) (share * getElectionUs(request.isUrgent())));
     answers.add(new Answer(requester, request, parts, dueUs, isNamed));
     timer.scheduleNoLaterThan(dueUs);
