@@ -195,13 +195,13 @@ public final class CommandGradient {
   }
 
   /**
-   * Penalizes a candidate until its next beacon, after {@code retryCount} unanswered retries. In a
-   * chain, the only other way leads back, so a penalty would only raise every cost behind this
-   * node.
+   * Penalizes a candidate until its next beacon, after {@code retryCount} unanswered retries. If no
+   * other links lead to it, as in a chain, a penalty would only turn chunks back.
    */
   public void onUnanswered(Neighbor neighbor, int retryCount) {
-    if (link.getNeighbors().stream().filter(other -> other.getMedium() != Medium.UPLINK).count()
-        <= 2) {
+    if (!neighbor.isBypassed()
+        || link.getNeighbors().stream().filter(other -> other.getMedium() != Medium.UPLINK).count()
+            <= 2) {
       return;
     }
     int penalty = UNANSWERED_PENALTY * Math.min(retryCount, 4);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.guardmesh.core.airtime.RadioAirtime;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.Medium;
@@ -29,10 +30,7 @@ class CommandGradientTest {
         network.connect(
             Medium.RADIO, devices.get(index), other, new TestNetwork.Link(0.05, 300, 0));
       }
-      TestDevice.LinkStack stack = devices.get(index).bootLinkStack();
-      gradients.add(
-          new CommandGradient(
-              stack.context(), stack.link(), new RadioAirtime(stack.context(), stack.link())));
+      bootGradient(devices.get(index));
     }
     network.runForMs(10_000);
     assertThat(countHops(13)).isBetween(4, 6);
@@ -40,6 +38,29 @@ class CommandGradientTest {
     devices.subList(4, 4 + RANGE).forEach(TestDevice::crash);
     network.runForMs(3000);
     assertThat(countHops(13)).isBetween(27, 40);
+  }
+
+  @Test
+  void shouldNotRaiseTheCostOfTheOnlyWayOnAfterUnansweredOffers() {
+    // Guard 1 has three dead ends, and the only link to the screen.
+    List<TestDevice> devices = new ArrayList<>(network.addGuards(4));
+    devices.add(network.addDevice(5, Role.SCREEN, Medium.RADIO));
+    devices.subList(1, 5).forEach(device -> network.connect(devices.get(0), device));
+    devices.forEach(this::bootGradient);
+    network.runForMs(10_000);
+    CommandGradient gradient = gradients.get(0);
+    Neighbor screen = Objects.requireNonNull(gradient.getNextHop());
+
+    gradient.onUnanswered(screen, 4);
+
+    assertThat(gradient.getAdvertisedCost(CommandPath.MESH, screen)).isZero();
+  }
+
+  private void bootGradient(TestDevice device) {
+    TestDevice.LinkStack stack = device.bootLinkStack();
+    gradients.add(
+        new CommandGradient(
+            stack.context(), stack.link(), new RadioAirtime(stack.context(), stack.link())));
   }
 
   /** Returns the length of the path to command, or {@link #RING_SIZE} if it loops or ends. */
