@@ -141,6 +141,12 @@ final class Camera {
     if (!keyring.mayWatch(origin)) {
       return;
     }
+    if (publisher != null) {
+      publisher.setViewerLeft(request.isLeaving());
+    }
+    if (request.isLeaving()) {
+      return;
+    }
     Refusal refusal = getRefusal(origin);
     // A refused viewer's sporadic probes would make the feed's rank alternate.
     if (publisher != null

@@ -12,6 +12,7 @@ import org.guardmesh.core.wire.WireWriter;
  * @param needsKeyframe whether the viewer cannot continue from the keyframes that it knows
  * @param needsAnnouncement whether the viewer knows no stream of the source
  * @param hasLostPicture whether the viewer has already shown the feed, unlike one that joins
+ * @param isLeaving whether a viewer that was refused for lack of airtime has ended its watch
  * @param keySequence the newest keyframe that the viewer knows, or -1
  */
 record FeedRequest(
@@ -19,17 +20,22 @@ record FeedRequest(
     boolean needsKeyframe,
     boolean needsAnnouncement,
     boolean hasLostPicture,
+    boolean isLeaving,
     int keySequence)
     implements Message {
   static final MessageType<FeedRequest> TYPE = new MessageType<>(56, FeedRequest::decode);
 
   /** Returns a request for nothing but a reply. */
   static FeedRequest createProbe(int source) {
-    return new FeedRequest(source, false, false, false, -1);
+    return new FeedRequest(source, false, false, false, false, -1);
+  }
+
+  static FeedRequest createLeave(int source) {
+    return new FeedRequest(source, false, false, false, true, -1);
   }
 
   boolean isProbe() {
-    return !needsKeyframe && !needsAnnouncement;
+    return !needsKeyframe && !needsAnnouncement && !isLeaving;
   }
 
   private static FeedRequest decode(WireReader reader) {
@@ -40,6 +46,7 @@ record FeedRequest(
         (flags & 1) != 0,
         (flags & 2) != 0,
         (flags & 4) != 0,
+        (flags & 8) != 0,
         reader.readVarint(Integer.MAX_VALUE) - 1);
   }
 
@@ -52,7 +59,10 @@ record FeedRequest(
   public void encode(WireWriter writer) {
     writer.writeU16(source);
     writer.writeU8(
-        (needsKeyframe ? 1 : 0) | (needsAnnouncement ? 2 : 0) | (hasLostPicture ? 4 : 0));
+        (needsKeyframe ? 1 : 0)
+            | (needsAnnouncement ? 2 : 0)
+            | (hasLostPicture ? 4 : 0)
+            | (isLeaving ? 8 : 0));
     writer.writeVarint(keySequence + 1L);
   }
 }

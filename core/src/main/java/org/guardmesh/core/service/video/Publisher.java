@@ -87,6 +87,7 @@ final class Publisher {
   private boolean needsKeyframe = true;
   private boolean hasOversizedFrame;
   private boolean wasRefused;
+  private boolean hasViewerLeft;
   private boolean isAnnouncedIdle;
   private boolean isAnnouncedCutOff;
   private boolean isCommandDecodable;
@@ -196,6 +197,15 @@ final class Publisher {
     writer.resend(sequence);
   }
 
+  /**
+   * Sets whether the latest request was a viewer's leave. The forwarders of previews keep asking
+   * for seconds after that, so they prove no viewer until one sends a request. Each announcement
+   * that the feed is unwatched makes any remaining viewer do so.
+   */
+  void setViewerLeft(boolean hasLeft) {
+    hasViewerLeft = hasLeft && writer.isSuspended();
+  }
+
   void onRequest(FeedRequest request, boolean isFromCommand) {
     isCommandWaiting |= isFromCommand && request.needsKeyframe();
     long nowUs = context.getNowUs();
@@ -283,7 +293,7 @@ final class Publisher {
     if (writer.isSuspended() && writer.hasJamEnded() && watchedUs != Timer.DISTANT_PAST_US) {
       // The jam has stopped the previews too, so the viewers that wait for the feed are silent.
       watchedUs = nowUs;
-    } else if (stream.hasChildren() || previews.hasSubscribers()) {
+    } else if (stream.hasChildren() || (previews.hasSubscribers() && !hasViewerLeft)) {
       markWatched(nowUs);
     }
     demand = nowUs - demandUs < Demand.LIFETIME_US ? demand : Demand.NONE;

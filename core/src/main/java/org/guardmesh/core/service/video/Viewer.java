@@ -3,6 +3,7 @@ package org.guardmesh.core.service.video;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.guardmesh.core.airtime.FlowClass;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.transport.Stream;
@@ -93,6 +94,9 @@ final class Viewer implements ChunkConsumer {
   /** When this node last sent or overheard a probe. */
   private long probeUs = Timer.DISTANT_PAST_US;
 
+  /** When a neighbor last told the source that it has left. */
+  private long leaveUs = Timer.DISTANT_PAST_US;
+
   private int requestCount;
 
   private boolean hasCaughtUp;
@@ -129,6 +133,9 @@ final class Viewer implements ChunkConsumer {
   void close() {
     timer.cancel();
     prefetchTimer.cancel();
+    if (noAirtimeUs > frameUs && context.getNowUs() - leaveUs > PROBE_TIMEOUT_US) {
+      requestSender.accept(FeedRequest.createLeave(source));
+    }
     detach();
   }
 
@@ -197,6 +204,7 @@ final class Viewer implements ChunkConsumer {
   }
 
   void onRequestOverheard(FeedRequest request) {
+    leaveUs = request.isLeaving() ? context.getNowUs() : leaveUs;
     if (request.isProbe()) {
       onProbe(context.getNowUs());
     }
@@ -263,7 +271,7 @@ final class Viewer implements ChunkConsumer {
         && stream.getChunks().getStartSequence(nowUs + PREFETCH_LEAD_US) < 0) {
       // The tree already reaches this node, so the keyframe needs no path of its own.
       requestSender.accept(
-          new FeedRequest(source, true, false, true, stream.getChunks().getKeySequence()));
+          new FeedRequest(source, true, false, true, false, stream.getChunks().getKeySequence()));
     }
   }
 
@@ -328,11 +336,19 @@ final class Viewer implements ChunkConsumer {
         Math.max(
             getContactUs(),
             refusal == Refusal.NO_AIRTIME ? previews.getLastSymbolUs() : Timer.DISTANT_PAST_US));
-    if (nowUs >= refusalProbe.getDueUs()) {
+    if (nowUs >= refusalProbe.getDueUs()
+        || (refusal == Refusal.NO_AIRTIME && isAnnouncedUnwatched())) {
       sendProbe(nowUs);
     }
     timer.scheduleNoLaterThan(refusalProbe.getDueUs());
     return !refusalProbe.hasTimedOut();
+  }
+
+  /** Returns whether the source has announced, since the last probe, that nobody watches it. */
+  private boolean isAnnouncedUnwatched() {
+    return stream != null
+        && stream.getFlowClass() == FlowClass.UNREQUESTED_BASE
+        && stream.getState().getAnnouncedUs() > probeUs;
   }
 
   /** A jam loses probes, and makes no_airtime true whatever has become of the source. */
@@ -393,7 +409,7 @@ final class Viewer implements ChunkConsumer {
       timer.scheduleNoLaterThan(
           requestAllowedUs + context.getRandom().nextLong(CHECK_INTERVAL_US / 2));
     } else if (stream == null || playout == null) {
-      sendRequest(new FeedRequest(source, true, true, false, -1), nowUs);
+      sendRequest(new FeedRequest(source, true, true, false, false, -1), nowUs);
     } else if (!stream.getState().isEnded()) {
       ChunkStore chunks = stream.getChunks();
       long stuckUs = nowUs - Math.max(Math.max(frameUs, keyframeChunkUs), chunks.getKeyKnownUs());
@@ -408,6 +424,7 @@ final class Viewer implements ChunkConsumer {
                 true,
                 false,
                 hasCaughtUp && clientAttemptCount == 0,
+                false,
                 chunks.getKeySequence()),
             nowUs);
       }

@@ -1,0 +1,56 @@
+package org.guardmesh.lab.media;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.guardmesh.core.api.MeshNode;
+import org.guardmesh.lab.history.HistoryEvent;
+import org.guardmesh.lab.scenario.ScenarioReader;
+import org.guardmesh.lab.testing.SeedSweep;
+import org.guardmesh.lab.testing.TestRun;
+import org.junit.jupiter.api.Test;
+
+/** The viewers of 16 feeds, of which the newest are refused, leave at 20 s. */
+class RefusedViewerLeaveTest {
+  private static final String SCENARIO_NAME = "regressions/refused-feed-resumes";
+
+  @Test
+  void refusedFeedResumesOnlyIfAViewerRemains() throws IOException {
+    String yaml =
+        Files.readString(Path.of("../scenarios", SCENARIO_NAME + ".yaml"))
+            .replace("devices: refused-feed-resumes.csv\n", "")
+            .replace(
+                "require:",
+                "  - {at_s: 6, action: watch, devices: 13, source: 32, duration_s: 24}\nrequire:");
+    TestRun run =
+        new TestRun(
+            ScenarioReader.parseScenario(
+                yaml, SeedSweep.readScenario(SCENARIO_NAME).devices(), List.of()),
+            MeshNode::new);
+
+    run.runUntil(20);
+    List<Integer> refusedSources =
+        IntStream.rangeClosed(1, 15)
+            .mapToObj(index -> 2 * index)
+            .filter(source -> !isSending(run, source))
+            .toList();
+    assertThat(refusedSources).hasSizeGreaterThan(3);
+    assertThat(isSending(run, 32)).isFalse();
+    run.runUntil(23);
+    // A leave is best effort, and crosses an overloaded channel.
+    assertThat(refusedSources).filteredOn(source -> isSending(run, source)).hasSizeLessThan(2);
+
+    run.runUntil(30);
+    assertThat(run.getEvents(HistoryEvent.VideoShow.class))
+        .anyMatch(show -> show.device() == 13 && show.source() == 32 && show.timeMs() > 20_000);
+  }
+
+  private static boolean isSending(TestRun run, int source) {
+    return run.getNode(source).getVideo().getFeeds().stream()
+        .anyMatch(feed -> feed.source() == source && feed.isForwarding());
+  }
+}
