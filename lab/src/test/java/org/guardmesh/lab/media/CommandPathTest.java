@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.platform.Role;
@@ -14,6 +17,7 @@ import org.guardmesh.core.service.video.VideoApi;
 import org.guardmesh.lab.history.HistoryEvent;
 import org.guardmesh.lab.testing.TestRun;
 import org.guardmesh.lab.testing.TestVenue;
+import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.Test;
 
 /** Media on its way to command: custody transfer, the gradient and command's demand. */
@@ -222,14 +226,19 @@ class CommandPathTest {
     }
     venue.addScreen(-10, 3).addGuardGrid(40, 2, 8);
 
-    // One seed's count ranges from 1 to 8, and any change of the core redraws it.
-    List<Long> liveFeedCounts =
-        IntStream.rangeClosed(1, 5)
-            .mapToObj(seed -> countLiveFeeds(venue.simulate("seed: " + seed + "\n" + scenario)))
-            .toList();
+    IntFunction<Long> simulateSeed =
+        seed -> countLiveFeeds(venue.simulate("seed: " + seed + "\n" + scenario));
+    List<Long> liveFeedCounts = IntStream.rangeClosed(1, 5).mapToObj(simulateSeed).toList();
     assertThat(liveFeedCounts).allMatch(count -> count < feedCount);
     assertThat(liveFeedCounts.stream().collect(Collectors.averagingLong(count -> count)))
         .isGreaterThanOrEqualTo(4);
+
+    // Each seed must keep four feeds live. About one in ten does not.
+    Optional<Long> lowCount =
+        Stream.concat(liveFeedCounts.stream(), IntStream.rangeClosed(6, 80).mapToObj(simulateSeed))
+            .filter(count -> count < 4)
+            .findFirst();
+    KnownIssues.expectFailure("command-overload", () -> assertThat(lowCount).isEmpty());
   }
 
   /**
