@@ -14,3 +14,6 @@
 - **Cost.** Four to six key derivations for each remaining numeric code of that release, in such a command only. A code that 0.5.0 itself retired is
   not in the roster, and is not found.
 - **Test.** `VenueCommandTest.refusesToRetireACodeOfRelease050ThatWouldSignInAnotherPerson`.
+- **Open.** Such a code still signs in the person whose code lacks its zeros. The roster has no key of a removed person after a checkpoint, so that code
+  cannot be told from a badge whose zeros a spreadsheet dropped, which must sign in. Changing the remaining code ends it.
+  `StaffServiceTest.refusesARemovedCodeThatDiffersFromAListedOneOnlyInLeadingZeros` is an expected failure.

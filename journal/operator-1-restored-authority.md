@@ -17,3 +17,10 @@
 - **Test.** `SecondHistoryTest.refusesACheckpointThatWouldUndoAStaffRemoval`.
 - **Open.** The device with the restored authority's bundle keeps the removed person. Both histories have the same signature key and no common order, so it
   cannot tell which is the newer. `SecondHistoryTest.learnsOfAStaffRemovalThatItsHistoryOmits` is an expected failure.
+
+## Nodes append ordinary updates of the older copy
+
+- **Open.** Only a checkpoint names its ancestors. A node takes the older copy's other updates from its own version on, and `publish` then refuses it.
+  `SecondHistoryTest.keepsTheHistoryThatTheNewestAuthorityCanPublishTo` is an expected failure.
+- **Considered, not built.** Naming the predecessor in every update. Release 0.5.0 could then take no revocation or restriction. Naming it only in
+  enrollments and staff lists would make the device with the older copy's bundle refuse every later staff removal too.

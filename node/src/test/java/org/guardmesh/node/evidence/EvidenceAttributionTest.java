@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.Set;
+import org.guardmesh.core.crypto.Identity;
 import org.guardmesh.core.service.footage.ClipId;
 import org.guardmesh.node.evidence.export.ExportSelection;
 import org.junit.jupiter.api.Test;
@@ -110,5 +111,65 @@ class EvidenceAttributionTest extends ScriptedRecordingTestBase {
     ExportSelection withDevice =
         new ExportSelection(Long.MIN_VALUE, Long.MAX_VALUE, Set.of(1), ALERT_ID);
     assertThat(exportRows(withDevice, "video")).containsExactly("9000-11900 30 frames, vp8");
+  }
+
+  @Test
+  void incidentOmitsEachOtherHoldersPartOfARunningCamera() throws IOException {
+    holder = BO;
+    addLiveVideo(1000);
+    holder = ANN;
+    addEmergency(4000, 4000);
+    addLiveVideo(4000);
+    holder = BO;
+    addLiveVideo(7000);
+    holder = ANN;
+    addLiveVideo(10_000);
+    writeSegment(14_000);
+
+    assertThat(exportRows(INCIDENT, "video"))
+        .containsExactly("4000-6900 30 frames, vp8", "10000-12900 30 frames, vp8");
+    assertThat(exportRows(INCIDENT, "omitted"))
+        .extracting(row -> row.substring(0, row.indexOf(' ')))
+        .containsExactly("1000-3900", "7000-9900");
+  }
+
+  @Test
+  void incidentOmitsTheMediaOfTheNextHoldersEmergency() throws IOException {
+    addEmergency(1000, 1000);
+    holder = new Identity("Handheld 1", "north", "");
+    addSpeech(2000, 6, "emergency-1");
+    addSecondEmergency(5000, 5000);
+    addLiveVideo(6000);
+    addSpeech(9000, 6, "emergency-1");
+    holder = ANN;
+    addSpeech(10_000, 7, "emergency-1");
+    writeSegment(11_000);
+
+    assertThat(exportRows(INCIDENT, "video")).isEmpty();
+    assertThat(exportRows(INCIDENT, "voice"))
+        .extracting(row -> row.substring(0, row.indexOf('-')))
+        .containsExactly("2000", "10000");
+    assertThat(exportRows(INCIDENT, "omitted")).hasSize(2);
+  }
+
+  @Test
+  void authorsNextEmergencyOnASpareEndsAnIncident() throws IOException {
+    addEmergency(1000, 1000);
+    addSpareVideo(2000, 7);
+    addSpareEmergency(6000, 6000);
+    addSpareVideo(7000, 7);
+    writeSegment(11_000);
+
+    assertThat(exportRows(INCIDENT, "video")).containsExactly("2000-4900 30 frames, vp8");
+  }
+
+  @Test
+  void authorsDelayedEarlierEmergencyOnAnotherDeviceEndsNoIncident() throws IOException {
+    addEmergency(10_000, 10_000);
+    addSpareEmergency(1000, 12_000);
+    addLiveVideo(13_000);
+    writeSegment(17_000);
+
+    assertThat(exportRows(INCIDENT, "video")).containsExactly("13000-15900 30 frames, vp8");
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import org.guardmesh.core.service.footage.Backlog;
 import org.guardmesh.core.service.footage.ClipId;
 import org.guardmesh.node.evidence.export.EventSummary;
 import org.guardmesh.node.evidence.export.ExportSelection;
@@ -232,5 +233,59 @@ class EvidenceDatingTest extends ScriptedRecordingTestBase {
     writeSegment(173_000);
 
     assertThat(exportRows(INCIDENT, "video")).containsExactly("12000-14900 30 frames, vp8");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-3_600_000, 3_600_000})
+  void recordersClockChangeAcrossARestartMovesNoEarlierAlert(long errorMs) throws IOException {
+    addOutage(42_000, 1, 10_000);
+    addEmergency(12_000, 70_000);
+    addResolution(15_000, 70_000);
+    addClip(72_000, new ClipId(5, 0), 12_000, 0);
+    writeSegment(73_000);
+    wallErrorMs = errorMs;
+    startRun(400_000);
+    addClockReport(401_000, 1, ALERT_BOOT_ID, 0, 0);
+    addClockReport(401_000, 8, ALERT_BOOT_ID, 0, 0);
+    writeSegment(402_000);
+
+    assertThat(exportRows(INCIDENT, "video")).containsExactly("12000-14900 30 frames, vp8");
+  }
+
+  @Test
+  void resolutionInAnUnmeasuredDowntimeCutsNoEarlierVideo() throws IOException {
+    addEmergency(1000, 1000);
+    addLiveVideo(60_000);
+    writeSegment(70_000);
+    wallErrorMs = -3_600_000;
+    startRun(400_000);
+    addResolution(80_000, 401_000);
+    addClockReport(402_000, 8, ALERT_BOOT_ID, 0, 0);
+    writeSegment(403_000);
+
+    assertThat(exportRows(INCIDENT, "video")).containsExactly("60000-62900 30 frames, vp8");
+  }
+
+  @Test
+  void resolversRestartKeepsTheMargin() throws IOException {
+    addEmergency(1000, 1000);
+    addLiveVideo(70_000);
+    addLiveVideo(85_000);
+    addResolution(50_000, 100_000);
+    addClockReport(101_000, 8, ALERT_BOOT_ID + 1, 0, new Backlog.ClockReport(46_000, 0));
+    writeSegment(102_000);
+
+    assertThat(exportRows(INCIDENT, "video")).containsExactly("70000-72900 30 frames, vp8");
+  }
+
+  @Test
+  void resolversClockStepKeepsTheMargin() throws IOException {
+    addEmergency(1000, 1000);
+    addLiveVideo(70_000);
+    addResolution(50_000 - 40_000, 100_000);
+    addClockReport(101_000, 8, ALERT_BOOT_ID, 0, 40_000);
+    writeSegment(102_000);
+
+    assertThat(exportRows(INCIDENT, "video")).containsExactly("70000-72900 30 frames, vp8");
   }
 }

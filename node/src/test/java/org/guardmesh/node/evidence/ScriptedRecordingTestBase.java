@@ -88,7 +88,7 @@ abstract class ScriptedRecordingTestBase extends RecordingTestBase {
   private void addEntry(long senderClockMs, long timeMs, int sender, String... texts) {
     WireWriter payload = new WireWriter();
     payload.writeString("");
-    (sender == 1 ? holder : new Identity("Control", "", "")).encode(payload);
+    (sender == 8 ? new Identity("Control", "", "") : holder).encode(payload);
     addRecord(
         RecordType.ALERT,
         timeMs,
@@ -105,6 +105,10 @@ abstract class ScriptedRecordingTestBase extends RecordingTestBase {
 
   void addSecondEmergency(long senderClockMs, long timeMs) {
     addEntry(senderClockMs, timeMs, 1, SECOND_ALERT_ID, "alert", "emergency", "", "", "");
+  }
+
+  void addSpareEmergency(long senderClockMs, long timeMs) {
+    addEntry(senderClockMs, timeMs, 7, "7-0000000000000500-1", "alert", "emergency", "", "", "");
   }
 
   void addResolution(long senderClockMs, long timeMs) {
@@ -182,7 +186,11 @@ abstract class ScriptedRecordingTestBase extends RecordingTestBase {
   }
 
   void addClockReport(long timeMs, int device, long bootId, long clockErrorMs, long stepMs) {
-    Backlog.ClockReport clock = new Backlog.ClockReport(timeMs, stepMs);
+    addClockReport(timeMs, device, bootId, clockErrorMs, new Backlog.ClockReport(timeMs, stepMs));
+  }
+
+  void addClockReport(
+      long timeMs, int device, long bootId, long clockErrorMs, Backlog.ClockReport clock) {
     long wallTimeMs = ORIGIN_MS + timeMs + clockErrorMs;
     addBacklog(
         timeMs,

@@ -116,6 +116,24 @@ final class SecondHistoryTest {
                 .containsExactly("kept"));
   }
 
+  /** {@code venue publish} refuses a node whose digest the authority does not have. */
+  @Test
+  void keepsTheHistoryThatTheNewestAuthorityCanPublishTo() throws Exception {
+    current.setStaff(List.of(createStaffMember("kept")), 2);
+    restored.enroll(RevocationTest.createGuards(IntStream.of(100)));
+    restored.enroll(RevocationTest.createGuards(IntStream.of(101)));
+
+    connectDevices();
+
+    Roster roster = getRoster(informed);
+    assertThat(roster.listStaff()).extracting(Person::staffId).containsExactly("kept");
+    KnownIssues.expectFailure(
+        "operator-1",
+        () ->
+            assertThat(roster.getDigest())
+                .isEqualTo(current.findRosterDigest(roster.getVersion())));
+  }
+
   private void connectDevices() throws RefusedException {
     publishUpdates(current, informed);
     publishUpdates(restored, added);

@@ -1,6 +1,7 @@
 package org.guardmesh.core.service.staff;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.guardmesh.core.testing.StaffedChain.SCREEN_ID;
 import static org.guardmesh.core.testing.StaffedChain.assertRefused;
 
@@ -21,9 +22,11 @@ import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.Position;
+import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.testing.SessionClient;
 import org.guardmesh.core.testing.StaffedChain;
+import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -243,6 +246,20 @@ final class StaffServiceTest {
     assertThat(handheld.getDirectory().findHolder(1)).isEqualTo(FIRST);
     handheld.getStaff().signIn("0012345679");
     assertThat(handheld.getDirectory().findHolder(1)).isEqualTo(SECOND);
+  }
+
+  /** Release 0.5.0 published such lists, which {@code venue staff} refuses. */
+  @Test
+  void refusesARemovedCodeThatDiffersFromAListedOneOnlyInLeadingZeros() throws Exception {
+    chain.setStaff(
+        List.of(FIRST, SECOND), person -> person.equals(FIRST) ? "12345678" : "012345678");
+    chain.setStaff(List.of(FIRST), person -> "12345678");
+    chain.publishRoster();
+
+    Throwable refusal = catchThrowable(() -> handheld.getStaff().signIn("012345678"));
+
+    KnownIssues.expectFailure(
+        "authority-8", () -> assertThat(refusal).isInstanceOf(RefusedException.class));
   }
 
   @Test

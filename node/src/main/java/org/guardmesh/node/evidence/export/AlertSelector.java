@@ -57,8 +57,7 @@ final class AlertSelector {
 
   private DatedAlert dateAlert(RecordedAlert alert) {
     DatedAlert estimate = estimateDate(alert);
-    BootClocks.Bounds bounds =
-        index.getUploads(alert.sender()).bootClocks.findBounds(alert, estimate.receivedMs);
+    BootClocks.Bounds bounds = findBounds(estimate);
     if (bounds == null || estimate.isPrecise()) {
       return estimate;
     }
@@ -69,6 +68,13 @@ final class AlertSelector {
         Math.min(latestMs, Math.max(earliestMs, bounds.earliestMs())),
         latestMs,
         estimate.receivedMs);
+  }
+
+  private BootClocks.@Nullable Bounds findBounds(DatedAlert dated) {
+    return index
+        .getUploads(dated.alert.sender())
+        .bootClocks
+        .findBounds(dated.alert, dated.receivedMs);
   }
 
   /** Unless the sender's clock was measured on both sides, the earliest plausible time counts. */
@@ -141,15 +147,16 @@ final class AlertSelector {
     DatedAlert incident = dateAlert(alert);
     long fromMs = incident.earliestMs - MARGIN_MS;
     Long resolvedMs = findResolutionMs(alert);
-    long toMs = findResolution(alert.id()).map(AlertSelector::addMargin).orElse(Long.MAX_VALUE);
+    long toMs = findResolution(alert.id()).map(this::addMargin).orElse(Long.MAX_VALUE);
     if (!alert.isEmergency()) {
       toMs = Math.min(toMs, incident.latestMs + MAX_ROUTINE_DURATION_MS);
     }
     // The margins must not reach into another emergency of the same guard.
     for (DatedAlert other : alerts) {
-      if (other.alert.sender() == alert.sender()
-          && other.alert.isEmergency()
-          && !other.alert.equals(alert)) {
+      if (other.alert.isEmergency()
+          && !other.alert.equals(alert)
+          && (other.alert.sender() == alert.sender()
+              || (other.isPrecise() && hasSameAuthor(alert, other.alert)))) {
         Long otherResolvedMs = findResolutionMs(other.alert);
         if (otherResolvedMs != null && otherResolvedMs < incident.earliestMs) {
           fromMs = Math.max(fromMs, (otherResolvedMs + incident.earliestMs) / 2);
@@ -157,8 +164,7 @@ final class AlertSelector {
           toMs = Math.min(toMs, (resolvedMs + other.latestMs) / 2);
         } else if (resolvedMs == null
             && !hasAnotherAuthor(alert, other.alert)
-            && other.latestMs > incident.latestMs
-            && other.receivedMs >= incident.receivedMs) {
+            && isLater(other, incident)) {
           toMs = Math.min(toMs, other.latestMs);
         }
       }
@@ -172,17 +178,44 @@ final class AlertSelector {
         alert.id());
   }
 
-  /** Returns whether {@code alert} has a signed-in author who did not raise {@code other}. */
-  private static boolean hasAnotherAuthor(RecordedAlert alert, RecordedAlert other) {
-    String staffId = MediaFilter.getStaffId(alert.author());
-    return !staffId.isEmpty() && !staffId.equals(MediaFilter.getStaffId(other.author()));
+  /**
+   * Returns the time of the next emergency on the device of {@code alert}, which has the same
+   * camera and channel, or {@link Long#MAX_VALUE} if there is none or {@code alert} is resolved.
+   */
+  long findNextDeviceEmergencyMs(RecordedAlert alert) {
+    if (findResolutionMs(alert) != null) {
+      return Long.MAX_VALUE;
+    }
+    DatedAlert incident = dateAlert(alert);
+    return alerts.stream()
+        .filter(other -> other.alert.sender() == alert.sender() && other.alert.isEmergency())
+        .filter(other -> isLater(other, incident))
+        .mapToLong(DatedAlert::latestMs)
+        .reduce(Long.MAX_VALUE, Math::min);
   }
 
-  /** A bound before the arrival is a restart or a clock step, and so has no margin of its own. */
-  private static long addMargin(DatedAlert resolution) {
-    return resolution.latestMs < resolution.receivedMs
-        ? Math.max(resolution.latestMs, resolution.earliestMs + MARGIN_MS)
-        : resolution.latestMs + MARGIN_MS;
+  private static boolean isLater(DatedAlert other, DatedAlert incident) {
+    return other.latestMs > incident.latestMs && other.receivedMs >= incident.receivedMs;
+  }
+
+  private static boolean hasSameAuthor(RecordedAlert alert, RecordedAlert other) {
+    String staffId = MediaFilter.getStaffId(alert.author());
+    return !staffId.isEmpty() && staffId.equals(MediaFilter.getStaffId(other.author()));
+  }
+
+  /** Returns whether {@code alert} has a signed-in author who did not raise {@code other}. */
+  private static boolean hasAnotherAuthor(RecordedAlert alert, RecordedAlert other) {
+    return !MediaFilter.getStaffId(alert.author()).isEmpty() && !hasSameAuthor(alert, other);
+  }
+
+  /** The resolver's restart can be days after the resolution, and so has no margin of its own. */
+  private long addMargin(DatedAlert resolution) {
+    BootClocks.Bounds bounds = findBounds(resolution);
+    long resolvedMs =
+        bounds == null || bounds.latestMs() > resolution.latestMs
+            ? resolution.latestMs
+            : Math.max(resolution.earliestMs, bounds.plausibleLatestMs());
+    return Math.max(resolution.latestMs, Math.min(resolvedMs, resolution.latestMs) + MARGIN_MS);
   }
 
   private @Nullable Long findResolutionMs(RecordedAlert alert) {

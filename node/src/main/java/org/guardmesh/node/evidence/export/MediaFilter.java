@@ -21,6 +21,9 @@ final class MediaFilter {
   /** Empty unless the selection is an alert of a person who was signed in. */
   private final String staffId;
 
+  /** From this time on, the sender's camera and channel belong to another holder's emergency. */
+  private final long nextEmergencyMs;
+
   /** The period of {@code requested} is on the wall clock. */
   MediaFilter(RecordingIndex index, AlertSelector alerts, ExportSelection requested) {
     ExportSelection incident = alerts.resolveIncident(index.clock.toRecordingPeriod(requested));
@@ -29,6 +32,10 @@ final class MediaFilter {
     emergencyChannel =
         alert != null && alert.isEmergency() ? Talkgroups.getEmergencyName(alert.sender()) : "";
     staffId = getStaffId(alert == null ? null : alert.author());
+    nextEmergencyMs =
+        alert == null || staffId.isEmpty() || requested.toMs() != Long.MAX_VALUE
+            ? Long.MAX_VALUE
+            : alerts.findNextDeviceEmergencyMs(alert);
     Set<Integer> devices = new TreeSet<>(incident.devices());
     if (!staffId.isEmpty()) {
       devices.addAll(index.listHeldDevices(staffId, incident));
@@ -66,7 +73,7 @@ final class MediaFilter {
 
   /** Returns why an incident leaves out {@code frame}, or null if it does not. */
   @Nullable String findOmissionReason(int device, Frame frame) {
-    if (alert == null || frame.label().equals(emergencyChannel)) {
+    if (alert == null) {
       return null;
     }
     if (frame.runId() == Frame.LIVE_FINAL
@@ -75,11 +82,14 @@ final class MediaFilter {
       return "a private call is no part of an incident; export both parties with --device alone";
     }
     String speakerId = getStaffId(frame.holder());
-    return isRequested(device, frame)
-            || staffId.isEmpty()
-            || speakerId.isEmpty()
-            || speakerId.equals(staffId)
+    if (staffId.isEmpty() || speakerId.equals(staffId) || requestedDevices.contains(device)) {
+      return null;
+    }
+    if (frame.timeUs() / 1000 > nextEmergencyMs) {
+      return "media of a later emergency of the sender's device; export that alert";
+    }
+    return isRequested(device, frame) || speakerId.isEmpty()
         ? null
-        : "media of another holder of the sender's device; --device includes it";
+        : "media of another holder of the sender's device; the option --device includes it";
   }
 }

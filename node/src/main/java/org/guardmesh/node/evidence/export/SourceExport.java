@@ -3,7 +3,9 @@ package org.guardmesh.node.evidence.export;
 import static org.guardmesh.node.evidence.export.SourceUploads.TOLERANCE_US;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.guardmesh.core.crypto.Identity;
 import org.jspecify.annotations.Nullable;
 
@@ -35,14 +37,13 @@ final class SourceExport {
             uploads.getBacklogUs(),
             index.endUs,
             this::addGap)) {
-      markOmission(sequence);
-      List<Frame> selected = selectVideo(sequence);
-      if (!selected.isEmpty()) {
+      markOmissions(sequence);
+      for (List<Frame> selected : selectVideo(sequence)) {
         writer.writeVideo(source.device, selected, selectVoice(speech));
       }
     }
     for (List<Frame> transmission : VoiceSplitter.splitFrames(speech, this::addGap)) {
-      markOmission(transmission);
+      markOmissions(transmission);
       List<Frame> selected = selectVoice(transmission);
       if (!selected.isEmpty()) {
         writer.writeVoice(source.device, selected);
@@ -53,6 +54,24 @@ final class SourceExport {
 
   private List<Frame> selectVoice(List<Frame> frames) {
     return frames.stream().filter(this::isSelected).toList();
+  }
+
+  /** A camera can stay on while its holder changes. */
+  private void markOmissions(List<Frame> frames) {
+    int startIndex = 0;
+    for (int index = 1; index <= frames.size(); index++) {
+      if (index == frames.size() || !isSameOmission(frames.get(startIndex), frames.get(index))) {
+        markOmission(frames.subList(startIndex, index));
+        startIndex = index;
+      }
+    }
+  }
+
+  private boolean isSameOmission(Frame first, Frame second) {
+    return Objects.equals(first.holder(), second.holder())
+        && Objects.equals(
+            filter.findOmissionReason(source.device, first),
+            filter.findOmissionReason(source.device, second));
   }
 
   private void markOmission(List<Frame> frames) {
@@ -68,19 +87,25 @@ final class SourceExport {
     }
   }
 
-  /** Returns the selected frames, from the keyframe that the first of them needs. */
-  private List<Frame> selectVideo(List<Frame> frames) {
-    int startIndex = 0;
+  /** Returns each run of selected frames, from the keyframe that the first of them needs. */
+  private List<List<Frame>> selectVideo(List<Frame> frames) {
+    List<List<Frame>> runs = new ArrayList<>();
+    int keyframeIndex = 0;
     int endIndex = 0;
     for (int frameIndex = 0; frameIndex < frames.size(); frameIndex++) {
-      if (endIndex == 0 && frames.get(frameIndex).isKeyframe()) {
-        startIndex = frameIndex;
+      if (frames.get(frameIndex).isKeyframe()) {
+        keyframeIndex = frameIndex;
       }
       if (isSelected(frames.get(frameIndex))) {
+        if (runs.isEmpty() || keyframeIndex > endIndex) {
+          runs.add(new ArrayList<>());
+          endIndex = keyframeIndex;
+        }
+        runs.get(runs.size() - 1).addAll(frames.subList(endIndex, frameIndex + 1));
         endIndex = frameIndex + 1;
       }
     }
-    return endIndex == 0 ? List.of() : frames.subList(startIndex, endIndex);
+    return runs;
   }
 
   private boolean isSelected(Frame frame) {

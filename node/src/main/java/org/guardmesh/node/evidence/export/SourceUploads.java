@@ -118,7 +118,7 @@ final class SourceUploads {
     Backlog backlog = Backlog.decode(new WireReader(record.payload()));
     backlogs.addBacklog(backlog, timeUs, clock.getRunStartUs(0));
     clockErrors.addMeasurement(timeUs / 1000, timeUs / 1000 - backlog.wallTimeMs());
-    bootClocks.addBacklog(backlog, timeUs / 1000);
+    bootClocks.addBacklog(backlog, timeUs / 1000, clock);
     Backlog.Offer offer = backlog.offer();
     if (offer != null && offer.isAgeExact()) {
       exactOffersByBoot.put(
