@@ -24,6 +24,7 @@ public final class UplinkPort {
   private BiConsumer<Neighbor, List<Message>> bridgeContentSource = (bridge, content) -> {};
   private Consumer<Neighbor> bridgeEndListener = peer -> {};
   private boolean isRoutable = true;
+  private boolean isSpanningSites;
   private long alertsOverdueUntilUs;
   private long bottleneckUntilUs;
 
@@ -99,6 +100,15 @@ public final class UplinkPort {
 
   public void setRoutable(boolean isRoutable) {
     this.isRoutable = isRoutable;
+  }
+
+  /** Returns whether this guard is a bridge to relays on the LANs of different screens. */
+  public boolean isSpanningSites() {
+    return isSpanningSites;
+  }
+
+  public void setSpanningSites(boolean isSpanningSites) {
+    this.isSpanningSites = isSpanningSites;
   }
 
   /** Returns the live list of bridging peers. Callers do not modify it. */

@@ -201,8 +201,11 @@ public final class Flooder {
     if (hasLan && sender.getMedium() != Medium.LAN) {
       broadcast(Medium.LAN, copy.advance(linkCost));
     }
-    // A relay passes an uplink's copy to the other bridges; no guard returns it.
-    if (!hasRadio || !copy.isRelayed()) {
+    // A relay passes an uplink's copy to the other bridges. A guard returns it only if its relays
+    // share no LAN, and no alert, which repair carries once instead of once for each bridge.
+    if (!hasRadio
+        || !copy.isRelayed()
+        || (link.getUplinkPort().isSpanningSites() && copy.trafficClass() != TrafficClass.ALERT)) {
       broadcast(Medium.UPLINK, copy.advance(linkCost));
     }
     if (hasRadio && copy.isPiggybacked()) {

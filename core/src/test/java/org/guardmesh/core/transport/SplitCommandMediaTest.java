@@ -82,6 +82,32 @@ class SplitCommandMediaTest {
   }
 
   @Test
+  void shouldServeTwoPostsThatOnlyTheSourcesUplinksJoin() throws Exception {
+    List<TestDevice> nearPost = List.of(nearScreen, addRelay(20));
+    List<TestDevice> farPost = List.of(farScreen, addRelay(21));
+    startVenue();
+    network.connect(Medium.RADIO, sourceDevice, nearScreen, null);
+    network.connect(Medium.RADIO, sourceDevice, forwarders.get(0), null);
+    forwarders.forEach(TestDevice::crash);
+    nearPost.forEach(near -> farPost.forEach(far -> network.connect(Medium.LAN, near, far, null)));
+    source.runForMs(10_000);
+    source.assertDelivery();
+  }
+
+  @Test
+  void shouldBypassAWiredRadioThatOnlyReceivesOnItsLan() throws Exception {
+    TestDevice wiredRadio = network.addDevice(30, Role.WIRED_RADIO, Medium.RADIO, Medium.LAN);
+    network.connect(sourceDevice, wiredRadio);
+    relays.add(wiredRadio);
+    startVenue();
+    network.connect(Medium.RADIO, sourceDevice, nearScreen, null);
+    network.setLink(Medium.LAN, wiredRadio, nearScreen, null);
+    network.setLink(Medium.LAN, wiredRadio, farScreen, null);
+    source.runForMs(8000);
+    source.assertDelivery();
+  }
+
+  @Test
   void shouldServeARestartedScreenOfASplitCommand() throws Exception {
     network.connect(Medium.LAN, nearScreen, farScreen, null);
     startVenue();

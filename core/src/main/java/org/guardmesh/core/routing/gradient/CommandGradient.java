@@ -104,7 +104,7 @@ public final class CommandGradient {
     link.addBeaconSource(this::appendAdvert);
   }
 
-  /** Returns whether this node is a screen, or a relay or wired radio that hears one. */
+  /** Returns whether this node is a screen, or a relay or wired radio with a LAN link to one. */
   public boolean isCommand() {
     return context.getConfig().role() == Role.SCREEN || context.getNowUs() < screenExpiryUs;
   }
@@ -116,6 +116,11 @@ public final class CommandGradient {
   /** Returns whether the mesh path ends at a LAN on which relay {@code relayId} is not heard. */
   public boolean isRelayMissing(int relayId) {
     return ticks.getPathSite().missingRelayIds().contains(relayId);
+  }
+
+  /** Returns whether {@link #isRelayMissing} holds for some relay. */
+  public boolean isAnyRelayMissing() {
+    return !ticks.getPathSite().missingRelayIds().isEmpty();
   }
 
   /** Returns whether {@link #isRelayMissing} holds for all enrolled relays, and there is one. */
@@ -396,6 +401,7 @@ public final class CommandGradient {
     if (advert.meshCost() == 0
         && sender.getMedium() == Medium.LAN
         && isGateway()
+        && lanMembers.hasTwoWayLink(sender.getId())
         && !advert.site().missingRelayIds().contains(context.getDeviceId())) {
       screenExpiryUs = context.getNowUs() + LanMembers.TIMEOUT_US;
     }

@@ -37,6 +37,22 @@ public final class LanMembers {
         || (neighbor != null && context.getNowUs() - neighbor.getLastHeardUs() < TIMEOUT_US);
   }
 
+  /** Returns whether another device is on the LAN, and hears this node there. */
+  boolean hasTwoWayLink(int deviceId) {
+    Neighbor neighbor = link.findNeighbor(Medium.LAN, deviceId);
+    return neighbor != null
+        && contains(deviceId)
+        && neighbor.getStableCost() != Neighbor.UNUSABLE_COST;
+  }
+
+  /** Returns the {@link Site#id} of this node's LAN. */
+  public int getSiteId() {
+    List<Integer> screenIds = listScreenIds();
+    return screenIds.isEmpty() || screenIds.equals(listEnrolledIds(Role.SCREEN))
+        ? 0
+        : screenIds.get(0);
+  }
+
   /** Returns the IDs of the screens on the LAN, ascending. */
   public List<Integer> listScreenIds() {
     return listEnrolledIds(Role.SCREEN).stream()
@@ -66,13 +82,10 @@ public final class LanMembers {
     if (context.getNowUs() - bootUs < TIMEOUT_US) {
       return Site.COMPLETE;
     }
-    List<Integer> screenIds = listScreenIds();
     return new Site(
-        screenIds.isEmpty() || screenIds.equals(listEnrolledIds(Role.SCREEN))
-            ? 0
-            : screenIds.get(0),
+        getSiteId(),
         listEnrolledIds(Role.RELAY).stream()
-            .filter(id -> !contains(id))
+            .filter(id -> !hasTwoWayLink(id))
             .limit(Site.MAX_RELAY_COUNT)
             .collect(Collectors.toList()));
   }

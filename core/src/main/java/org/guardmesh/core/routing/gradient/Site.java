@@ -10,7 +10,8 @@ import org.guardmesh.core.wire.WireWriter;
  *
  * @param id its lowest screen ID, or 0 if it has every enrolled screen. Each site has its own
  *     counter
- * @param missingRelayIds the enrolled relays that are not on it, which are down or need a bridge
+ * @param missingRelayIds the enrolled relays without a two-way link to it, which are down or need a
+ *     bridge
  */
 record Site(int id, List<Integer> missingRelayIds) {
   /** The site that has every screen and relay. Its encoding is empty. */

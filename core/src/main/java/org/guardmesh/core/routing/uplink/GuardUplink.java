@@ -1,7 +1,9 @@
 package org.guardmesh.core.routing.uplink;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.UplinkPort;
@@ -22,7 +24,7 @@ final class GuardUplink implements LinkLayer.BeaconSource {
     SEARCH,
     /** It has media for command. */
     ACTIVE,
-    /** It keeps a path ready for its neighborhood. */
+    /** It keeps a path ready for its neighborhood, or looks for a relay that its site lacks. */
     STANDBY,
     OFF
   }
@@ -124,8 +126,13 @@ final class GuardUplink implements LinkLayer.BeaconSource {
 
   @Override
   public boolean needsEveryBeacon() {
-    // All guards search for as long as all relays are down.
-    return mode != Mode.OFF && (mode != Mode.SEARCH || isIsolated || proberElection.isProber());
+    // Other guards than the prober look for a missing relay for as long as it is down.
+    return switch (mode) {
+      case BRIDGE, ACTIVE -> true;
+      case SEARCH -> isIsolated || proberElection.isProber();
+      case STANDBY -> proberElection.isProber();
+      case OFF -> false;
+    };
   }
 
   @Override
@@ -261,7 +268,13 @@ final class GuardUplink implements LinkLayer.BeaconSource {
     if (nowUs >= searchStartUs) {
       return Mode.SEARCH;
     }
-    return proberElection.isProber() ? Mode.STANDBY : Mode.OFF;
+    // Only a probe tells a relay on another LAN from one that is down.
+    return proberElection.isProber()
+            || (!isIsolated
+                && gradient.isAnyRelayMissing()
+                && !proberElection.hearsWorkingProber(nowUs))
+        ? Mode.STANDBY
+        : Mode.OFF;
   }
 
   /** Keeps the selected relay unless it has failed or another is clearly better. */
@@ -289,7 +302,10 @@ final class GuardUplink implements LinkLayer.BeaconSource {
             < other.getEffectiveRoundTripUs(nowUs);
   }
 
-  /** A bridge uses a second relay too, because a failover on a choked cell takes seconds. */
+  /**
+   * A bridge uses a second relay too, because a failover on a choked cell takes seconds, and a
+   * relay of each further site.
+   */
   private void updateBridgePeers() {
     for (Neighbor bridge : List.copyOf(port.getBridges())) {
       if (paths.stream().noneMatch(path -> bridge.equals(path.getRelay()))) {
@@ -297,18 +313,23 @@ final class GuardUplink implements LinkLayer.BeaconSource {
       }
     }
     int spareCount = 1;
+    Set<Integer> siteIds = new HashSet<>();
+    if (mode == Mode.BRIDGE && selected != null && selected.reachesCommand()) {
+      siteIds.add(selected.getSiteId());
+    }
     for (RelayPath path : paths) {
       Neighbor relay = path.getRelay();
+      boolean isUsable = mode == Mode.BRIDGE && path.getGrade() != PathGrade.DOWN;
+      boolean isFurtherSite = isUsable && path.reachesCommand() && siteIds.add(path.getSiteId());
       boolean isBridge =
-          mode == Mode.BRIDGE
-              && path.getGrade() != PathGrade.DOWN
-              && (path == selected || spareCount-- > 0 || leadsOffSite(path));
+          isUsable && (path == selected || spareCount-- > 0 || isFurtherSite || leadsOffSite(path));
       if (relay != null && isBridge != port.getBridges().contains(relay)) {
         port.setBridge(relay, isBridge);
         // The probe's flag tells the relay.
         sendProbe(path);
       }
     }
+    port.setSpanningSites(siteIds.size() > 1);
   }
 
   private void updateOffer(long nowUs) {

@@ -4,8 +4,13 @@ import org.guardmesh.core.wire.Message;
 import org.guardmesh.core.wire.MessageType;
 import org.guardmesh.core.wire.WireWriter;
 
-/** A relay's answer to a {@link Probe}, which says whether the relay hears a screen. */
-record ProbeReply(int sequence, boolean reachesCommand, boolean holdsVideo) implements Message {
+/**
+ * A relay's answer to a {@link Probe}, which says whether the relay hears a screen.
+ *
+ * @param siteId the lowest screen that the relay hears, or 0 if it hears all or none
+ */
+record ProbeReply(int sequence, boolean reachesCommand, boolean holdsVideo, int siteId)
+    implements Message {
   /**
    * How long both ends send no video after a reply with {@code holdsVideo}, as alerts are overdue.
    */
@@ -14,7 +19,12 @@ record ProbeReply(int sequence, boolean reachesCommand, boolean holdsVideo) impl
   static final MessageType<ProbeReply> TYPE =
       new MessageType<>(
           73,
-          reader -> new ProbeReply(reader.readU16(), reader.readU8() != 0, reader.readU8() != 0));
+          reader ->
+              new ProbeReply(
+                  reader.readU16(),
+                  reader.readU8() != 0,
+                  reader.readU8() != 0,
+                  reader.getRemaining() == 0 ? 0 : reader.readU16()));
 
   @Override
   public MessageType<?> getType() {
@@ -26,5 +36,8 @@ record ProbeReply(int sequence, boolean reachesCommand, boolean holdsVideo) impl
     writer.writeU16(sequence);
     writer.writeU8(reachesCommand ? 1 : 0);
     writer.writeU8(holdsVideo ? 1 : 0);
+    if (siteId != 0) {
+      writer.writeU16(siteId);
+    }
   }
 }

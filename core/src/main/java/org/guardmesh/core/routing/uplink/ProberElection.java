@@ -2,6 +2,7 @@ package org.guardmesh.core.routing.uplink;
 
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Timer;
 
 /**
  * Elects about one attached guard in each neighborhood to keep an uplink measured: a guard that
@@ -17,6 +18,7 @@ final class ProberElection {
   private final int deviceId;
   private final long delayUs;
   private long electionUs;
+  private long workingProberHeardUs = Timer.DISTANT_PAST_US;
   private boolean isProber;
 
   ProberElection(NodeContext context) {
@@ -29,12 +31,20 @@ final class ProberElection {
     return isProber;
   }
 
+  /** Returns whether a neighbor is a prober that reaches a relay. */
+  boolean hearsWorkingProber(long nowUs) {
+    return nowUs - workingProberHeardUs < ANNOUNCEMENT_TIMEOUT_US;
+  }
+
   void update(boolean isAttached, long nowUs) {
     isProber = isAttached && (isProber || nowUs >= electionUs);
   }
 
   void onAnnouncement(Neighbor sender, PathGrade grade, PathGrade ownGrade, long nowUs) {
     electionUs = nowUs + delayUs;
+    if (grade != PathGrade.DOWN) {
+      workingProberHeardUs = nowUs;
+    }
     if (isProber
         && grade.getRank(sender.getId()) < ownGrade.getRank(deviceId)
         && sender.getCost() <= MAX_CONFLICT_COST) {

@@ -44,6 +44,7 @@ final class RelayPath {
   private final RoundTripStep step = new RoundTripStep();
   private @Nullable Neighbor relay;
   private boolean reachesCommand;
+  private int siteId;
   private int sentCount;
 
   /** Bit {@code i} is set when the probe {@code i} before the newest has been answered. */
@@ -88,6 +89,11 @@ final class RelayPath {
 
   boolean reachesCommand() {
     return reachesCommand;
+  }
+
+  /** See {@link ProbeReply#siteId}. */
+  int getSiteId() {
+    return siteId;
   }
 
   PathGrade getGrade() {
@@ -157,6 +163,7 @@ final class RelayPath {
     answeredSequence = reply.sequence();
     relay = sender;
     reachesCommand = reply.reachesCommand();
+    siteId = reply.siteId();
     addSample(nowUs - getSentUs(age), nowUs);
     repliedUs = nowUs;
   }

@@ -56,7 +56,9 @@ final class RelayUplink {
     long nowUs = context.getNowUs();
     boolean isFast = isFast(1000L * probe.roundTripMs());
     boolean holdsVideo = port.hasOverdueAlerts() && (!isFast || port.isBottleneck());
-    port.sendKeepalive(guard, new ProbeReply(probe.sequence(), gradient.isCommand(), holdsVideo));
+    port.sendKeepalive(
+        guard,
+        new ProbeReply(probe.sequence(), gradient.isCommand(), holdsVideo, gradient.getSiteId()));
     if (!guard.isVerified()) {
       return;
     }

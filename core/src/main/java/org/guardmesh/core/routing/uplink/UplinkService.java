@@ -17,7 +17,11 @@ public final class UplinkService {
 
     boolean isRelayMissing(int relayId);
 
+    boolean isAnyRelayMissing();
+
     boolean areAllRelaysMissing();
+
+    int getSiteId();
 
     void setUplink(@Nullable Neighbor relay, long roundTripUs);
   }
@@ -45,6 +49,16 @@ public final class UplinkService {
           @Override
           public boolean isRelayMissing(int relayId) {
             return gradient.isRelayMissing(relayId);
+          }
+
+          @Override
+          public boolean isAnyRelayMissing() {
+            return gradient.isAnyRelayMissing();
+          }
+
+          @Override
+          public int getSiteId() {
+            return gradient.getLanMembers().getSiteId();
           }
 
           @Override

@@ -76,6 +76,46 @@ class SplitLanTest {
   }
 
   @Test
+  void shouldBridgeTwoPostsAlthoughTheProberHasNoCoverage() throws Exception {
+    List<TestDevice> guards = addChain(2);
+    network.connect(Medium.UPLINK, guards.get(0), relay, null);
+    List<TestDevice> otherPost = addPost(guards.get(1), List.of(screen, relay));
+    relay.bootNode();
+    List<AlertClient> clients =
+        new ArrayList<>(AlertClient.bootAll(List.of(guards.get(0), screen, otherPost.get(0))));
+    network.runForMs(6000);
+    clients.addAll(AlertClient.bootAll(List.of(guards.get(1))));
+    network.runForMs(10_000);
+    assertAlertsCross(clients);
+  }
+
+  @Test
+  void shouldBridgeAnIslandToAThirdRelayOnAnotherLan() throws Exception {
+    TestDevice secondRelay = network.addDevice(121, Role.RELAY, Medium.LAN, Medium.UPLINK);
+    network.connect(Medium.UPLINK, loneGuard, secondRelay, CELL);
+    List<TestDevice> otherPost = addPost(loneGuard, List.of(screen, relay, secondRelay));
+    network.connect(Medium.UPLINK, loneGuard, otherPost.get(1), new Link(0, 80_000, 0));
+    relay.bootNode();
+    secondRelay.bootNode();
+    List<AlertClient> clients = AlertClient.bootAll(List.of(loneGuard, screen, otherPost.get(0)));
+    network.runForMs(10_000);
+    assertAlertsCross(clients);
+  }
+
+  @Test
+  void shouldBridgeTheGuardsOfAScreenThatOnlyReceivesOnItsLan() throws Exception {
+    TestDevice lanScreen = network.addDevice(111, Role.SCREEN, Medium.LAN);
+    List<AlertClient> clients =
+        AlertClient.bootAll(List.of(addChain(1).get(0), loneGuard, screen, lanScreen));
+    relay.bootNode();
+    network.runForMs(8000);
+    network.setLink(Medium.LAN, screen, relay, null);
+    network.setLink(Medium.LAN, screen, lanScreen, null);
+    network.runForMs(3000);
+    assertAlertsCross(clients);
+  }
+
+  @Test
   void shouldUseOneAddressOfARelayAndFailOverToItsOther() throws Exception {
     // This device stays off, and the observer forwards its address to the relay.
     TestDevice forwarder = network.addDevice(121, Role.RELAY, Medium.UPLINK);
@@ -123,6 +163,22 @@ class SplitLanTest {
             client ->
                 assertThat(client.getReportedStatuses().values())
                     .containsExactly(AlertApi.Status.DELIVERED));
+  }
+
+  /**
+   * Returns a screen and a running relay that {@code guard} reaches, on a LAN without {@code
+   * others}.
+   */
+  private List<TestDevice> addPost(TestDevice guard, List<TestDevice> others) {
+    List<TestDevice> post =
+        List.of(
+            network.addDevice(112, Role.SCREEN, Medium.LAN),
+            network.addDevice(122, Role.RELAY, Medium.LAN, Medium.UPLINK));
+    post.forEach(
+        device -> others.forEach(other -> network.connect(Medium.LAN, device, other, null)));
+    network.connect(Medium.UPLINK, guard, post.get(1), CELL);
+    post.get(1).bootNode();
+    return post;
   }
 
   private static long countBridges(List<AlertClient> guards) {

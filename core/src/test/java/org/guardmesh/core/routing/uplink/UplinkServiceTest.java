@@ -81,6 +81,16 @@ class UplinkServiceTest {
     }
 
     @Override
+    public boolean isAnyRelayMissing() {
+      return false;
+    }
+
+    @Override
+    public int getSiteId() {
+      return 0;
+    }
+
+    @Override
     public boolean areAllRelaysMissing() {
       return false;
     }
