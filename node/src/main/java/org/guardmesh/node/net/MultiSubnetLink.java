@@ -8,6 +8,7 @@ import org.guardmesh.core.platform.AccessClass;
 import org.guardmesh.core.platform.Host;
 import org.guardmesh.core.wire.DatagramCodec;
 import org.guardmesh.node.loop.DatagramReceiver;
+import org.guardmesh.node.loop.Log;
 
 /** UDP on an interface with several IPv4 subnets, any of which may be the mesh's. */
 final class MultiSubnetLink implements Link {
@@ -28,8 +29,9 @@ final class MultiSubnetLink implements Link {
       throws IOException {
     this.clockUs = clockUs;
     selector = new SubnetSelector(bindings.size());
-    try {
-      for (InterfaceBinding binding : bindings) {
+    IOException failure = null;
+    for (InterfaceBinding binding : bindings) {
+      try {
         int index = links.size();
         links.add(
             factory.openLink(
@@ -41,10 +43,16 @@ final class MultiSubnetLink implements Link {
                   }
                   receiver.onDatagram(address, bytes, signalDbm);
                 }));
+      } catch (IOException exception) {
+        failure = exception;
       }
-    } catch (IOException exception) {
-      close();
-      throw exception;
+    }
+    if (failure != null) {
+      if (links.isEmpty()) {
+        throw failure;
+      }
+      // A /31 or point-to-point address has no broadcast address to bind.
+      Log.warn("ignoring a subnet: " + failure.getMessage());
     }
   }
 

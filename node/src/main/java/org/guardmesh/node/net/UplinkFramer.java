@@ -30,6 +30,9 @@ final class UplinkFramer {
   private static final long TIMEOUT_US = 1_000_000;
   private static final long ACKNOWLEDGEMENT_INTERVAL_US = 250_000;
 
+  /** Longer than a bridge's probe interval. */
+  private static final long OUTAGE_US = 2_000_000;
+
   /** A datagram whose fragments are arriving. */
   static final class Partial {
     private final byte[] bytes;
@@ -54,6 +57,13 @@ final class UplinkFramer {
   private long confirmedUs = Timer.DISTANT_PAST_US;
   private int acknowledgedBytes;
   private long acknowledgedUs = Timer.DISTANT_PAST_US;
+
+  // When the last packet arrived, and maxBytes at that time.
+  private long heardUs = Timer.DISTANT_PAST_US;
+  private int heardMaxBytes = Host.MAX_DATAGRAM_BYTES;
+
+  /** At most one timeout is undone for each acknowledgement, as a peer may just send rarely. */
+  private boolean mayUndoTimeout = true;
 
   /** All peers share the bounded table {@code partials}. */
   UplinkFramer(Map<Long, Partial> partials) {
@@ -85,6 +95,7 @@ final class UplinkFramer {
 
   /** Returns the datagram that {@code packet} is or completes, or null. */
   byte @Nullable [] receivePacket(byte[] packet, Consumer<byte[]> replySender, long nowUs) {
+    undoTimeoutOfOutage(nowUs);
     if (packet.length > FRAGMENT_HEADER_BYTES && packet[0] == FRAGMENT) {
       return addFragment(packet);
     }
@@ -92,6 +103,8 @@ final class UplinkFramer {
       confirmedBytes = ByteBuffer.wrap(packet).getChar(1);
       confirmedUs = nowUs;
       maxBytes = Math.max(maxBytes, confirmedBytes);
+      heardMaxBytes = maxBytes;
+      mayUndoTimeout = true;
       if (confirmedBytes >= pendingBytes) {
         clearPending();
       }
@@ -109,6 +122,19 @@ final class UplinkFramer {
               .array());
     }
     return packet;
+  }
+
+  /** An outage drops packets of every size, and fragments would slow the catch-up after it. */
+  private void undoTimeoutOfOutage(long nowUs) {
+    if (nowUs - heardUs >= OUTAGE_US
+        && mayUndoTimeout
+        && (maxBytes < heardMaxBytes || timeoutUs != Timer.NEVER)) {
+      maxBytes = heardMaxBytes;
+      mayUndoTimeout = false;
+      clearPending();
+    }
+    heardUs = nowUs;
+    heardMaxBytes = maxBytes;
   }
 
   private void clearPending() {

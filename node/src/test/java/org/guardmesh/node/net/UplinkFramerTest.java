@@ -32,6 +32,27 @@ class UplinkFramerTest {
   }
 
   @Test
+  void doesNotFragmentAfterAnOutage() {
+    for (int index = 0; index < 3; index++) {
+      countLosses(50, 1472);
+      countLosses(150, 0);
+      sender.receivePacket(new byte[] {0x42}, reply -> {}, nowUs);
+      assertThat(countLosses(100, 1472)).isZero();
+      assertThat(packetCount).isEqualTo(100);
+    }
+  }
+
+  @Test
+  void fragmentsForAPeerThatSendsRarely() {
+    for (int index = 0; index < 5; index++) {
+      sender.receivePacket(new byte[] {0x42}, reply -> {}, nowUs);
+      int lossCount = countLosses(10, 548);
+      assertThat(lossCount == 0).isEqualTo(index >= 2);
+      nowUs += 3_000_000;
+    }
+  }
+
+  @Test
   void deliversAfterMalformedPackets() {
     for (int index = 0; index < 20_000; index++) {
       byte[] packet = new byte[random.nextInt(12)];

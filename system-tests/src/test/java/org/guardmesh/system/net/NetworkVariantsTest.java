@@ -7,6 +7,8 @@ import static org.guardmesh.system.net.NamespaceVenue.RELAY;
 import static org.guardmesh.system.net.NamespaceVenue.SCREEN;
 
 import java.nio.file.Path;
+import java.util.List;
+import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -49,6 +51,33 @@ class NetworkVariantsTest {
         "ip address flush dev wan0; for host in 6 7 8; do ip address add 198.51.100.$host/24 dev wan0; done");
     venue.startNodes(SCREEN, RELAY, CELL_GUARD);
     exchangeAlerts(CELL_GUARD);
+  }
+
+  @Test
+  void screenIgnoresAnAddressWithoutBroadcast() throws Exception {
+    runScript(SCREEN, "ip address add 192.168.7.0/31 dev eth0");
+    venue.startNodes(SCREEN, RELAY, CELL_GUARD);
+    exchangeAlerts(CELL_GUARD);
+  }
+
+  @Test
+  void screenCatchesUpOverALanWithASmallMtu() throws Exception {
+    runScript(
+        SCREEN,
+        "nft 'table ip lan { chain in { type filter hook input priority 0; iif eth0 ip length > 576 drop; }; }'");
+    venue.startNodes(RELAY, CELL_GUARD);
+    venue.call(CELL_GUARD, "submit_alert", "text", "x".repeat(700));
+    waitUntil(
+        "the relay has the alert",
+        () -> venue.call(RELAY, "get_counters").get("counters").get("alert_stored").asInt() == 1);
+    venue.startNodes(SCREEN);
+    waitUntil(
+        "the screen hears the relay",
+        () -> venue.call(SCREEN, "get_neighbors").findValuesAsText("verified").contains("true"));
+    // The deadline of a saved alert.
+    Thread.sleep(5000);
+    List<String> texts = venue.call(SCREEN, "read_alerts").findValuesAsText("text");
+    KnownIssues.expectFailure("ledger-6", () -> assertThat(texts).hasSize(1));
   }
 
   @Test
