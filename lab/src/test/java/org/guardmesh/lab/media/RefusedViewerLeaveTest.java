@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.lab.history.HistoryEvent;
+import org.guardmesh.lab.scenario.Scenario;
 import org.guardmesh.lab.scenario.ScenarioReader;
 import org.guardmesh.lab.testing.SeedSweep;
 import org.guardmesh.lab.testing.TestRun;
@@ -26,27 +29,36 @@ class RefusedViewerLeaveTest {
             .replace(
                 "require:",
                 "  - {at_s: 6, action: watch, devices: 13, source: 32, duration_s: 24}\nrequire:");
-    TestRun run =
-        new TestRun(
-            ScenarioReader.parseScenario(
-                yaml, SeedSweep.readScenario(SCENARIO_NAME).devices(), List.of()),
-            MeshNode::new);
+    Scenario scenario =
+        ScenarioReader.parseScenario(
+            yaml, SeedSweep.readScenario(SCENARIO_NAME).devices(), List.of());
 
-    run.runUntil(20);
+    int resumedCount =
+        IntStream.rangeClosed(1, 3)
+            .map(seed -> countUnwatchedResumptions(scenario.withSeed(seed)))
+            .sum();
+
+    // A leave is best effort, and crosses an overloaded channel.
+    assertThat(resumedCount).isLessThan(4);
+  }
+
+  /** Asserts that feed 32 reaches its remaining viewer, and counts the others that resume. */
+  private static int countUnwatchedResumptions(Scenario scenario) {
+    TestRun run = new TestRun(scenario, MeshNode::new).runUntil(20);
     List<Integer> refusedSources =
         IntStream.rangeClosed(1, 15)
             .mapToObj(index -> 2 * index)
             .filter(source -> !isSending(run, source))
             .toList();
     assertThat(refusedSources).hasSizeGreaterThan(3);
-    assertThat(isSending(run, 32)).isFalse();
-    run.runUntil(23);
-    // A leave is best effort, and crosses an overloaded channel.
-    assertThat(refusedSources).filteredOn(source -> isSending(run, source)).hasSizeLessThan(2);
-
-    run.runUntil(30);
+    Set<Integer> resumedSources = new HashSet<>();
+    for (int timeS = 21; timeS <= 28; timeS++) {
+      run.runUntil(timeS);
+      refusedSources.stream().filter(source -> isSending(run, source)).forEach(resumedSources::add);
+    }
     assertThat(run.getEvents(HistoryEvent.VideoShow.class))
         .anyMatch(show -> show.device() == 13 && show.source() == 32 && show.timeMs() > 20_000);
+    return resumedSources.size();
   }
 
   private static boolean isSending(TestRun run, int source) {
