@@ -27,6 +27,7 @@ public final class UplinkPort {
   private boolean isSpanningSites;
   private long alertsOverdueUntilUs;
   private long bottleneckUntilUs;
+  private long unsavedAlertUntilUs;
 
   UplinkPort(
       NodeContext context,
@@ -192,6 +193,15 @@ public final class UplinkPort {
   /** Returns whether this node's alert log has differed from its bridges' for too long. */
   public boolean hasOverdueAlerts() {
     return context.getNowUs() < alertsOverdueUntilUs;
+  }
+
+  public void setUnsavedAlertUntil(long untilUs) {
+    unsavedAlertUntilUs = untilUs;
+  }
+
+  /** Returns whether this node's neighbors have left its requests for a receipt unanswered. */
+  public boolean hasUnsavedAlert() {
+    return context.getNowUs() < unsavedAlertUntilUs;
   }
 
   public void removeSilentPeers() {

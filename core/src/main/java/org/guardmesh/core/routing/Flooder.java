@@ -2,8 +2,8 @@ package org.guardmesh.core.routing;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
@@ -51,7 +51,7 @@ public final class Flooder {
   private final DuplicateFilter duplicates = new DuplicateFilter();
   private final Map<Integer, LinkLayer.Handler<Message>> replaySafeHandlers = new HashMap<>();
   private final Map<Integer, BooleanSupplier> radioGates = new HashMap<>();
-  private final Map<Integer, Predicate<Message>> radioFilters = new HashMap<>();
+  private final Map<Integer, BiPredicate<Medium, Message>> filters = new HashMap<>();
   private final boolean hasRadio;
   private final boolean hasLan;
   private int nextSequence;
@@ -92,12 +92,13 @@ public final class Flooder {
   }
 
   /**
-   * Sends a flood of {@code payloadType} on the radio only if {@code filter} accepts it, whatever
-   * its origin and medium. The filter sees each flood at most once.
+   * Sends a flood of {@code payloadType} on a medium only if {@code filter} accepts it there. The
+   * filter sees each flood at most once for each medium, before the type's handler does.
    */
   @SuppressWarnings("unchecked") // The filter is looked up by the code of its type.
-  public <M extends Message> void setRadioFilter(MessageType<M> payloadType, Predicate<M> filter) {
-    radioFilters.put(payloadType.code(), (Predicate<Message>) filter);
+  public <M extends Message> void setFilter(
+      MessageType<M> payloadType, BiPredicate<Medium, M> filter) {
+    filters.put(payloadType.code(), (BiPredicate<Medium, Message>) filter);
   }
 
   /** Floods {@code message} once, best effort, for at most {@code hopLimit} hops. */
@@ -132,7 +133,7 @@ public final class Flooder {
     broadcast(Medium.UPLINK, flood);
     if (hasRadio && flood.isPiggybacked()) {
       piggybackFloods.originate(flood);
-    } else if (hasRadio && passesFilter(flood)) {
+    } else if (hasRadio && passesFilter(Medium.RADIO, flood)) {
       scheduler.originate(flood);
     }
   }
@@ -210,15 +211,15 @@ public final class Flooder {
     }
     if (hasRadio && copy.isPiggybacked()) {
       piggybackFloods.onFirstCopy(sender, copy, linkCost);
-    } else if (hasRadio && isGateOpen(sender, copy) && passesFilter(copy)) {
+    } else if (hasRadio && isGateOpen(sender, copy) && passesFilter(Medium.RADIO, copy)) {
       scheduler.onFirstCopy(sender, copy, linkCost);
     }
   }
 
-  private boolean passesFilter(Flood flood) {
-    Predicate<Message> filter = radioFilters.get(flood.payload().code());
+  private boolean passesFilter(Medium medium, Flood flood) {
+    BiPredicate<Medium, Message> filter = filters.get(flood.payload().code());
     Message message = flood.payload().message();
-    return filter == null || message == null || filter.test(message);
+    return filter == null || message == null || filter.test(medium, message);
   }
 
   private boolean isGateOpen(Neighbor sender, Flood copy) {
@@ -231,6 +232,8 @@ public final class Flooder {
 
   private void broadcast(Medium medium, Flood flood) {
     long deadlineUs = context.getNowUs() + FloodScheduler.QUEUE_LIFETIME_US;
-    link.broadcast(medium, flood.trafficClass(), flood, deadlineUs);
+    if (passesFilter(medium, flood)) {
+      link.broadcast(medium, flood.trafficClass(), flood, deadlineUs);
+    }
   }
 }

@@ -29,6 +29,9 @@ final class BridgeElection {
 
   private static final long MAX_BACKOFF_US = 300_000;
 
+  /** The same in a jammed crowd on a slow cell, without a limit: a few elections a second. */
+  private static final long SPREAD_PER_NEIGHBOR_US = 200_000;
+
   /** Without a reply for this long a path counts as poor, so the others go on searching. */
   private static final long CONFIRMATION_TIMEOUT_US = 800_000;
 
@@ -45,6 +48,7 @@ final class BridgeElection {
   private long electionUs = Timer.NEVER;
   private PathGrade ownGrade = PathGrade.DOWN;
   private boolean isBridge;
+  private boolean isSpread;
   private boolean hasMeshPath;
 
   BridgeElection(NodeContext context, LinkLayer link) {
@@ -76,8 +80,10 @@ final class BridgeElection {
     return count;
   }
 
-  void onReply(long nowUs) {
-    confirmedUntilUs = Math.max(confirmedUntilUs, nowUs + CONFIRMATION_TIMEOUT_US);
+  /** A bridge probes half as often while its path {@code hasQueue}. */
+  void onReply(boolean hasQueue, long nowUs) {
+    long timeoutUs = (hasQueue && isBridge ? 2 : 1) * CONFIRMATION_TIMEOUT_US;
+    confirmedUntilUs = Math.max(confirmedUntilUs, nowUs + timeoutUs);
   }
 
   void update(boolean isIsolated, boolean needsBridge, @Nullable RelayPath path, long nowUs) {
@@ -99,20 +105,36 @@ final class BridgeElection {
       electionUs = Timer.NEVER;
       return;
     }
-    if (electionUs == Timer.NEVER) {
-      long backoffUs = BACKOFF_PER_NEIGHBOR_US * countCandidates();
-      electionUs = nowUs + context.getRandom().nextLong(1 + Math.min(MAX_BACKOFF_US, backoffUs));
+    boolean needsSpread = needsSpread(path);
+    if (electionUs == Timer.NEVER || needsSpread != isSpread) {
+      isSpread = needsSpread;
+      long backoffUs =
+          isSpread
+              ? SPREAD_PER_NEIGHBOR_US * link.getNeighbors(Medium.RADIO).size()
+              : Math.min(MAX_BACKOFF_US, BACKOFF_PER_NEIGHBOR_US * countCandidates());
+      electionUs = nowUs + context.getRandom().nextLong(1 + backoffUs);
     }
     if (nowUs >= electionUs) {
       electionUs = Timer.NEVER;
       isBridge = true;
       if (path != null && nowUs < confirmedUntilUs) {
         // The replies to a bridge's more frequent probes begin one round trip from now.
-        onReply(nowUs + path.getRoundTripUs());
+        onReply(path.isCongested(), nowUs + path.getRoundTripUs());
       }
       context.getCounters(UplinkCounter.class).increment(UplinkCounter.UPLINK_BRIDGE_ELECTIONS);
       link.requestBeacon(Medium.RADIO);
     }
+  }
+
+  /**
+   * Returns whether the whole crowd would elect itself before any announcement arrives, and fill a
+   * slow cell. A guard whose own alert is unsaved does not wait.
+   */
+  private boolean needsSpread(@Nullable RelayPath path) {
+    return link.isCrowded()
+        && path != null
+        && path.getGrade() != PathGrade.FAST
+        && !link.getUplinkPort().hasUnsavedAlert();
   }
 
   void onAnnouncement(Neighbor sender, BridgeAnnouncement announcement, long nowUs) {

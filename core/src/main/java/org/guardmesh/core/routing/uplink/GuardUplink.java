@@ -49,6 +49,9 @@ final class GuardUplink implements LinkLayer.BeaconSource {
   private static final long MIN_SEARCH_INTERVAL_US = 200_000;
   private static final long MAX_SEARCH_INTERVAL_US = 1_500_000;
 
+  /** The guards of a long file have few neighbors each, and their probes together fill a cell. */
+  private static final long CONGESTED_SEARCH_INTERVAL_US = 1_000_000;
+
   /** After a boot, the time in which a mesh path normally appears. */
   private static final long BOOT_GRACE_US = 400_000;
 
@@ -170,7 +173,7 @@ final class GuardUplink implements LinkLayer.BeaconSource {
           port.holdVideoUntil(sender, context.getNowUs() + ProbeReply.VIDEO_HOLD_US);
         }
         if (selected == null || selected == path || isBridged(path)) {
-          bridgeElection.onReply(context.getNowUs());
+          bridgeElection.onReply(path.isCongested(), context.getNowUs());
         }
         if (isNewPeer) {
 
@@ -391,7 +394,10 @@ final class GuardUplink implements LinkLayer.BeaconSource {
       intervalUs =
           switch (mode) {
             case BRIDGE -> (path.isCongested() ? 2 : 1) * BRIDGE_PROBE_INTERVAL_US;
-            case SEARCH -> (isIsolated ? 1 : 2) * getSearchIntervalUs();
+            case SEARCH ->
+                Math.max(
+                    (isIsolated ? 1 : 2) * getSearchIntervalUs(),
+                    path.isCongested() ? CONGESTED_SEARCH_INTERVAL_US : 0);
             // Hundreds of guards may go live at once in one choked cell.
             case ACTIVE -> Math.max(STANDBY_PROBE_INTERVAL_US / 2, 2 * path.getRoundTripUs());
             case STANDBY, OFF -> isFast ? STANDBY_PROBE_INTERVAL_US : MAX_PROBE_INTERVAL_US;

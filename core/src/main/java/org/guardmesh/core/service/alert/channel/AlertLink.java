@@ -160,6 +160,11 @@ public final class AlertLink {
     return hopCount * link.getExtraLatencyUs();
   }
 
+  /** Notes that a receipt request is repeated, and the next one is due at {@code retryUs}. */
+  public void onReceiptsOverdue(long retryUs) {
+    link.getUplinkPort().setUnsavedAlertUntil(retryUs);
+  }
+
   public void unicast(Neighbor neighbor, Message message) {
     unicast(neighbor, TrafficClass.ALERT, message);
   }

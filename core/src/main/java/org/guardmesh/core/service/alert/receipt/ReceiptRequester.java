@@ -90,6 +90,9 @@ final class ReceiptRequester {
     }
     context.getCounters(AlertCounter.class).increment(AlertCounter.ALERT_WITNESS_ROUNDS);
     scheduleRetry(retry);
+    if (attempt > 0) {
+      link.onReceiptsOverdue(retry.getDueUs());
+    }
   }
 
   /**

@@ -57,6 +57,7 @@ public final class Replicator {
   private final RecordRefetcher refetcher;
   private final MediaPreemption preemption;
   private final DigestAnnouncer announcer;
+  private final FloodBudget floodBudget = new FloodBudget();
   private final RepairSpreader spreader;
   private final UplinkPusher uplinkPusher;
   private final RepairServer server;
@@ -93,7 +94,6 @@ public final class Replicator {
     this.refetcher = new RecordRefetcher(context, link, keyring, log, urgentAlerts);
     log.getRecovery().setImporter(inbox);
     this.announcer = new DigestAnnouncer(context, linkLayer, link, log, urgentAlerts, preemption);
-    FloodBudget floodBudget = new FloodBudget();
     this.spreader = new RepairSpreader(context, link, flooder, floodBudget, new BundlePacker(log));
     UplinkRepeater repeater = new UplinkRepeater(context, uplinkPort, link);
     this.uplinkPusher = new UplinkPusher(context, uplinkPort, link, log, repeater);
@@ -103,7 +103,7 @@ public final class Replicator {
     log.addObserver(responder);
     linkLayer.addBeaconSource(broadcaster);
     flooder.setRadioGate(Bundle.TYPE, () -> !link.isCongested());
-    flooder.setRadioFilter(Bundle.TYPE, bundle -> floodBudget.tryAdmit(bundle, context.getNowUs()));
+    flooder.setFilter(Bundle.TYPE, this::tryAdmitFlood);
     link.registerRequest(RecordFilter.TYPE, this::onFilter);
     log.addObserver(announcer);
     log.addObserver(uplinkPusher);
@@ -155,9 +155,19 @@ public final class Replicator {
     }
   }
 
+  private boolean tryAdmitFlood(Medium medium, Bundle bundle) {
+    return switch (medium) {
+      case RADIO -> floodBudget.tryAdmit(bundle, context.getNowUs());
+      case UPLINK -> uplinkPusher.needsFlood(bundle.records());
+      case LAN -> true;
+    };
+  }
+
   private void onFlood(int origin, Bundle bundle, Neighbor sender, int cost, boolean isFirstCopy) {
     if (isFirstCopy) {
-      uplinkPusher.onFlooded(bundle.records());
+      if (uplinkPusher.needsFlood(bundle.records())) {
+        uplinkPusher.onFlooded(bundle.records());
+      }
       if (!link.isCongested()) {
         responder.onFlooded(bundle.records());
       }

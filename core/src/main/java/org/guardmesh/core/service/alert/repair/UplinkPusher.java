@@ -149,9 +149,23 @@ final class UplinkPusher implements AlertLog.Observer {
   public void onAppended(AlertRecord record) {
     if (record.getId().getSender() == context.getDeviceId()) {
       onFlooded(List.of(record));
+    } else if (!isRelay() && port.getBridges().stream().anyMatch(port::isCongested)) {
+      // The queue is probably that of other bridges, which push the same records. A later summary
+      // shows whether one of them did.
+      onFlooded(List.of(record));
     } else if (!port.getBridges().isEmpty()) {
       timer.scheduleNoLaterThan(context.getNowUs() + BATCH_DELAY_US);
     }
+  }
+
+  /**
+   * Returns whether to forward a flood to the bridges. Records that arrived ahead of their flood
+   * have been pushed to them already.
+   */
+  boolean needsFlood(List<AlertRecord> records) {
+    return records.stream()
+        .map(AlertRecord::getId)
+        .anyMatch(id -> id.getSender() == context.getDeviceId() || !chains.contains(id));
   }
 
   /** Notes records that a flood carries to every bridge. */

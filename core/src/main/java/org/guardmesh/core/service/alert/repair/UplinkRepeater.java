@@ -8,6 +8,7 @@ import org.guardmesh.core.link.UplinkPort;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.platform.TokenBucket;
 import org.guardmesh.core.service.alert.channel.AlertLink;
 import org.guardmesh.core.service.alert.record.Bundle;
 
@@ -28,6 +29,10 @@ final class UplinkRepeater {
   private final UplinkPort port;
   private final AlertLink link;
   private final Timer timer;
+
+  /** In bytes, for all peers: a relay's bridges may share one cell. */
+  private final TokenBucket budget = new TokenBucket(4_000, 20_000);
+
   private final ArrayDeque<Repeat> repeats = new ArrayDeque<>(0);
 
   UplinkRepeater(NodeContext context, UplinkPort port, AlertLink link) {
@@ -39,14 +44,15 @@ final class UplinkRepeater {
 
   /** Notes that {@code bundles} were just queued for {@code peer}, on any medium. */
   void onSent(Neighbor peer, List<Bundle> bundles) {
-    if (peer.getMedium() == Medium.UPLINK
-        && !bundles.isEmpty()
-        && bundles.size()
-            <= (port.isBottleneck() || port.isCongested(peer)
-                ? MAX_CONGESTED_BUNDLE_COUNT
-                : MAX_BUNDLE_COUNT)
-        && port.getRoundTripUs(peer) >= UplinkPacer.FAST_ROUND_TRIP_US) {
-      port.yieldToAlertRepair();
+    if (peer.getMedium() != Medium.UPLINK
+        || bundles.isEmpty()
+        || port.getRoundTripUs(peer) < UplinkPacer.FAST_ROUND_TRIP_US) {
+      return;
+    }
+    port.yieldToAlertRepair();
+    boolean hasQueue = port.isBottleneck() || port.isCongested(peer);
+    if (bundles.size() <= (hasQueue ? MAX_CONGESTED_BUNDLE_COUNT : MAX_BUNDLE_COUNT)
+        && budget.tryTake(bundles.stream().mapToInt(Bundle::getSize).sum(), context.getNowUs())) {
       repeats.add(new Repeat(peer, bundles, context.getNowUs() + DELAY_US));
       timer.scheduleAt(repeats.element().dueUs());
     }
