@@ -1,23 +1,61 @@
 package org.guardmesh.lab.alert;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.lab.check.CheckResult;
+import org.guardmesh.lab.check.Checker;
 import org.guardmesh.lab.check.Promise;
+import org.guardmesh.lab.scenario.Scenario;
+import org.guardmesh.lab.sim.Simulation;
 import org.guardmesh.lab.testing.SeedSweep;
+import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Expected failures: an alert or its receipts take over 5 s. */
 class AlertDeadlineKnownIssuesTest {
+  /** Each row has enough seeds to find a miss at half of its measured rate. */
   @ParameterizedTest
-  @CsvSource({"row-1, chaos-940034, 20", "row-21, chaos-2003830, 5", "row-24, chaos-2001667, 20"})
-  void missesTheDeadlineOnSomeSeed(String bugId, String name, int seedCount) {
-    new SeedSweep("regressions/" + name)
-        .expectFailure(bugId, seedCount, AlertDeadlineKnownIssuesTest::missesDeadline);
+  @CsvSource({
+    "row-1, chaos-940034, 100, 4",
+    "row-21, chaos-2003830, 5, 1",
+    "row-23, chaos-2004024, 30, 3",
+    "row-24, chaos-2001667, 60, 4"
+  })
+  void missesTheDeadlineOnSomeSeed(String bugId, String name, int seedCount, int threadCount) {
+    Scenario scenario = SeedSweep.readScenario("regressions/" + name);
+
+    List<CheckResult.Violation> misses = findFirstMisses(scenario, seedCount, threadCount);
+
+    KnownIssues.expectFailure(bugId, () -> assertThat(misses).isEmpty());
   }
 
-  private static boolean missesDeadline(CheckResult result) {
-    return result.violations().stream()
-        .map(CheckResult.Violation::promise)
-        .anyMatch(promise -> promise == Promise.ALERT_MISSED || promise == Promise.ALERT_NOT_SAVED);
+  private static List<CheckResult.Violation> findFirstMisses(
+      Scenario scenario, int seedCount, int threadCount) {
+    List<CheckResult.Violation> misses = List.of();
+    for (int first = 1; first <= seedCount && misses.isEmpty(); first += threadCount) {
+      misses =
+          IntStream.range(first, first + threadCount)
+              .parallel()
+              .mapToObj(seed -> listViolations(scenario.withSeed(seed)))
+              .flatMap(List::stream)
+              .filter(AlertDeadlineKnownIssuesTest::isMiss)
+              .toList();
+    }
+    return misses;
+  }
+
+  private static List<CheckResult.Violation> listViolations(Scenario scenario) {
+    Checker checker = new Checker(scenario);
+    new Simulation(scenario, MeshNode::new, checker::accept).run();
+    return checker.finish().violations();
+  }
+
+  private static boolean isMiss(CheckResult.Violation violation) {
+    return violation.promise() == Promise.ALERT_MISSED
+        || violation.promise() == Promise.ALERT_NOT_SAVED;
   }
 }

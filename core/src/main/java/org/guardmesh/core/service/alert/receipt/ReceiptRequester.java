@@ -1,5 +1,6 @@
 package org.guardmesh.core.service.alert.receipt;
 
+import org.guardmesh.core.platform.Timer;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.guardmesh.core.link.Neighbor;
@@ -35,11 +36,20 @@ final class ReceiptRequester {
   private static final long MAX_RETRY_US = 500_000;
   private static final long MAX_RETRY_SPREAD_US = 1_000_000;
 
+  /** By this age, most senders of a burst have their receipts, so the rest can ask more often. */
+  private static final long OVERDUE_US = 2_000_000;
+
+  private static final long OVERDUE_RETRY_US = 200_000;
+
   private final NodeContext context;
   private final AlertLink link;
   private final PeerSelector peers;
   private final AlertLog log;
   private final DigestAnnouncer announcer;
+  private long firstRequestUs;
+
+  /** When the next request is due if a receipt for other senders is heard first. */
+  private long earlyRetryUs = Timer.NEVER;
 
   ReceiptRequester(
       NodeContext context,
@@ -90,8 +100,25 @@ final class ReceiptRequester {
     }
     context.getCounters(AlertCounter.class).increment(AlertCounter.ALERT_WITNESS_ROUNDS);
     scheduleRetry(retry);
+    long nowUs = context.getNowUs();
+    firstRequestUs = attempt == 0 ? nowUs : firstRequestUs;
+    earlyRetryUs =
+        link.isCongested()
+            ? Math.max(nowUs + OVERDUE_RETRY_US, firstRequestUs + OVERDUE_US)
+                + context.getRandom().nextLong(OVERDUE_RETRY_US)
+            : Timer.NEVER;
     if (attempt > 0) {
       link.onReceiptsOverdue(retry.getDueUs());
+    }
+  }
+
+  /**
+   * Brings an overdue request forward. A receipt that is heard shows that witnesses answer, so the
+   * last request was lost, and the wait that suits a collapsed channel would only miss the deadline.
+   */
+  void onReceiptHeard(Backoff retry) {
+    if (retry.getAttemptCount() > 0 && retry.getDueUs() != Timer.NEVER) {
+      retry.advanceTo(earlyRetryUs);
     }
   }
 

@@ -154,6 +154,12 @@ public final class SaveTracker implements AlertLog.Observer {
 
   public void onReceipt(Receipt receipt) {
     int signer = receipt.signed().getSigner();
+    for (Progress progress : progressByChain.values()) {
+      requester.onReceiptHeard(progress.witnessRetry);
+      if (progress.witnessRetry.getDueUs() != Timer.NEVER) {
+        timer.scheduleNoLaterThan(progress.witnessRetry.getDueUs());
+      }
+    }
     for (RecordId head : receipt.heads()) {
       Progress progress = progressByChain.get(head.chain());
       if (progress == null || !isUseful(progress, signer, head.sequence())) {

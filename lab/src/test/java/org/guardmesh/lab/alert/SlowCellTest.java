@@ -1,0 +1,23 @@
+package org.guardmesh.lab.alert;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.guardmesh.core.api.MeshNode;
+import org.guardmesh.lab.testing.SeedSweep;
+import org.guardmesh.lab.testing.TestRun;
+import org.junit.jupiter.api.Test;
+
+/** A crowd of 63 guards restarts in a jam, and shares a slow cell with one isolated guard. */
+class SlowCellTest {
+  private static final int GUARD_COUNT = 64;
+
+  @Test
+  void electsUnderHalfOfAJammedCrowdAsBridges() {
+    TestRun run = new TestRun(SeedSweep.readScenario("regressions/chaos-940034"), MeshNode::new);
+    long earlierCount = run.runUntil(11).getCounter("uplink_bridge_elections");
+
+    long electionCount = run.runUntil(14).getCounter("uplink_bridge_elections") - earlierCount;
+
+    assertThat(electionCount).isBetween(1L, GUARD_COUNT / 2L);
+  }
+}
