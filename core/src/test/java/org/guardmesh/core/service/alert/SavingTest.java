@@ -51,6 +51,29 @@ final class SavingTest {
   }
 
   @Test
+  void repeatsAnOverdueRequestSoonerWhileAJammedCrowdSendsReceipts() throws Exception {
+    List<TestDevice> guards = network.addGuards(16);
+    network.connectAll(guards, Link.CLEAN);
+    guards.forEach(TestDevice::reportJamming);
+    List<AlertClient> clients = AlertClient.bootAll(guards);
+    network.runForMs(5000);
+    AlertClient sender = clients.get(0);
+    for (TestDevice other : guards.subList(1, guards.size())) {
+      network.setLink(Medium.RADIO, sender.getDevice(), other, new Link(1, 300, 0));
+    }
+    sender.send("fight");
+    network.runForMs(2000);
+    long earlierCount = sender.getCounter("alert_witness_rounds");
+
+    for (int index = 0; index < 30; index++) {
+      clients.get(1 + index % 15).send("present");
+      network.runForMs(100);
+    }
+
+    assertThat(sender.getCounter("alert_witness_rounds") - earlierCount).isBetween(8L, 15L);
+  }
+
+  @Test
   void findsTheSecondWitnessTwoHopsAway() throws Exception {
     List<TestDevice> guards = network.addGuards(3);
     network.connect(guards.get(0), guards.get(1));

@@ -1,12 +1,12 @@
 package org.guardmesh.core.service.alert.receipt;
 
-import org.guardmesh.core.platform.Timer;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.service.alert.AlertCounter;
 import org.guardmesh.core.service.alert.channel.AlertLink;
 import org.guardmesh.core.service.alert.log.AlertLog;
@@ -114,7 +114,8 @@ final class ReceiptRequester {
 
   /**
    * Brings an overdue request forward. A receipt that is heard shows that witnesses answer, so the
-   * last request was lost, and the wait that suits a collapsed channel would only miss the deadline.
+   * last request was lost, and the wait that suits a collapsed channel would only miss the
+   * deadline.
    */
   void onReceiptHeard(Backoff retry) {
     if (retry.getAttemptCount() > 0 && retry.getDueUs() != Timer.NEVER) {

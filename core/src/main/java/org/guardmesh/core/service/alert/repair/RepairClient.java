@@ -80,6 +80,7 @@ final class RepairClient {
   private final FilterBroadcaster broadcaster;
   private final RequestSlot fetchSlot;
   private final RequestSlot summarySlot;
+  private final SummaryRetry summaryRetry;
   private final CatchUpTimeout catchUpTimeout = new CatchUpTimeout();
   private List<ChainId> requestedChains = List.of();
   private @Nullable Neighbor peer;
@@ -126,6 +127,7 @@ final class RepairClient {
     this.broadcaster = broadcaster;
     this.fetchSlot = new RequestSlot(context);
     this.summarySlot = new RequestSlot(context);
+    this.summaryRetry = new SummaryRetry(context, link, chains, this::transmitSummary);
     this.counters = context.getCounters(AlertCounter.class);
     this.timer = context.createTimer(this::onTimer);
     this.summaryTimer = context.createTimer(this::sendSummary);
@@ -182,6 +184,7 @@ final class RepairClient {
       }
     }
     if (!inventory.isUrgent()) {
+      summaryRetry.onInventory();
       hasNewInventory = true;
       inventoryExpiryUs = context.getNowUs() + INVENTORY_LIFETIME_US;
     }
@@ -198,6 +201,9 @@ final class RepairClient {
    * @param digest the digest that shows this, or null if a summary did
    */
   void scheduleSummary(Neighbor source, @Nullable Digest digest, long pushWaitUs) {
+    if (digest != null) {
+      summaryRetry.onUnnamedRecords(source, digest);
+    }
     if (summaryPeer == null || source.getCost() < summaryPeer.getCost()) {
       summaryPeer = source;
       summaryPeerDigest = digest;
@@ -315,8 +321,9 @@ final class RepairClient {
   }
 
   /** A node persists wherever the next digest may take seconds to arrive. */
-  private int getMaxTimeoutCount() {
-    return medium == Medium.UPLINK || link.isSparse() || link.isSaturated() ? 8 : 3;
+  private int getMaxTimeoutCount(Neighbor source) {
+    boolean isPoor = AlertLink.isPoor(source) && !link.getContention().isHigh();
+    return medium == Medium.UPLINK || link.isSparse() || link.isSaturated() || isPoor ? 8 : 3;
   }
 
   private long getTimeoutUs() {
@@ -363,7 +370,7 @@ final class RepairClient {
       Gap gap = iterator.next();
       if (gap.source.equals(failedPeer)) {
         gap.timeoutCount = hasProgress ? 0 : gap.timeoutCount + 1;
-        if (gap.timeoutCount >= getMaxTimeoutCount()) {
+        if (gap.timeoutCount >= getMaxTimeoutCount(failedPeer)) {
           iterator.remove();
         }
       }
@@ -464,9 +471,14 @@ final class RepairClient {
     if (trySkipSummary()) {
       return;
     }
-    counters.increment(AlertCounter.ALERT_SUMMARIES);
-    link.unicast(source, Summary.compute(chains));
+    transmitSummary(source);
+    summaryRetry.onSummarySent(source);
     nextSummaryUs = nowUs + summaryIntervalUs;
     summaryIntervalUs = Math.min(2 * summaryIntervalUs, MAX_SUMMARY_INTERVAL_US);
+  }
+
+  private void transmitSummary(Neighbor source) {
+    counters.increment(AlertCounter.ALERT_SUMMARIES);
+    link.unicast(source, Summary.compute(chains));
   }
 }
