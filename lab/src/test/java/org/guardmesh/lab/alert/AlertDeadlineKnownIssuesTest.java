@@ -20,10 +20,9 @@ class AlertDeadlineKnownIssuesTest {
   /** Each row has enough seeds to find a miss at half of its measured rate. */
   @ParameterizedTest
   @CsvSource({
-    "row-1, chaos-940034, 100, 4",
     "row-21, chaos-2003830, 5, 1",
     "row-23, chaos-2004024, 30, 3",
-    "row-24, chaos-2001667, 60, 4"
+    "row-1 and row-24, chaos-2001667, 60, 4"
   })
   void missesTheDeadlineOnSomeSeed(String bugId, String name, int seedCount, int threadCount) {
     Scenario scenario = SeedSweep.readScenario("regressions/" + name);

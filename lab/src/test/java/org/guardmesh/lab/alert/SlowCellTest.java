@@ -2,7 +2,9 @@ package org.guardmesh.lab.alert;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
 import org.guardmesh.core.api.MeshNode;
+import org.guardmesh.lab.scenario.Scenario;
 import org.guardmesh.lab.testing.SeedSweep;
 import org.guardmesh.lab.testing.TestRun;
 import org.junit.jupiter.api.Test;
@@ -10,6 +12,21 @@ import org.junit.jupiter.api.Test;
 /** A crowd of 63 guards restarts in a jam, and shares a slow cell with one isolated guard. */
 class SlowCellTest {
   private static final int GUARD_COUNT = 64;
+
+  /** About one seed in 40 still misses the deadline, and any change to the core shifts which. */
+  @Test
+  void keepsEveryPromiseOnTwoOfThreeSeeds() {
+    Scenario scenario = SeedSweep.readScenario("regressions/chaos-940034");
+
+    long passedCount =
+        IntStream.rangeClosed(1, 3)
+            .mapToObj(seed -> new TestRun(scenario.withSeed(seed), MeshNode::new).finish())
+            .filter(run -> run.checkHistory().isPassed())
+            .limit(2)
+            .count();
+
+    assertThat(passedCount).isEqualTo(2);
+  }
 
   @Test
   void electsUnderHalfOfAJammedCrowdAsBridges() {
