@@ -17,7 +17,18 @@ for which a connected device lacked a saved alert, or a sender its receipts. The
 
 Failed simulation seeds, and the mean wait in seconds.
 
-RESULTS
+| Scenario | Before | After |
+|---|---|---|
+| 940034 | 12 of 12; 7.9 | 0 of 20; 4.0 (1 of 20 on a build shortly before) |
+| 8001312 | 4 of 12; 4.3 | 2 of 20; 4.0 |
+| 7004008 | 1 of 8; 4.4 | 2 of 20; 4.4 |
+| 941100 | 0 of 8; 3.9 | 1 of 20; 3.8 * |
+| 7002735 | 1 of 8; 3.4 | 0 of 20; 3.4 * |
+| 920579 | 1 of 12; 4.1 | 0 of 20; 4.2 * |
+| 2001667 | 6 of 12; 5.5 | 9 of 20; 4.9 * |
+| 2004024 | 3 of 6; 5.4 | 8 of 10; 5.6 (6 of 9 without `SummaryRetry`) |
+
+\* Before the last two fixes. The runs of 2001667 and 2004024 ended after 22 and 25 s. **Only 940034 differs by more than the noise.** The faster receipt requests lowered the slowest save by 0.35 s on average over 16 runs of 7002735 and 7004008.
 
 ## Rejected
 
@@ -30,7 +41,7 @@ RESULTS
 
 ## What is left
 
-None of these is proven impossible. `AlertDeadlineKnownIssuesTest` expects a miss in the first four.
+None of these is proven impossible. `AlertDeadlineKnownIssuesTest` expects a miss in 2001667, 2003830 and 2004024.
 
 - **940034:** the first push starts 2 s after the boot, and the remaining bridges still raise the round trip to 1.4 s.
 - **2001667:** one-way links split a file into about 13 islands that each need a bridge. A feed has already filled their 378 kbps cell when 63 emergencies start.

@@ -49,7 +49,7 @@ class AlertDeadlineKnownIssuesTest {
 
   private static List<CheckResult.Violation> listViolations(Scenario scenario) {
     Checker checker = new Checker(scenario);
-    new Simulation(scenario, MeshNode::new, checker::accept).run();
+    new Simulation(scenario, MeshNode::new, checker).run();
     return checker.finish().violations();
   }
 
