@@ -10,4 +10,4 @@ Found by the review of recorded results (model-run). Figures are simulated.
 | Two repeaters in a chain | 3 of 38 connected | Live share (0.93) and voice share (0.82) |
 
 The misses are open and not traced. `BundledScenariosTest` and `FixedRadioTest` keep the limits, and run 8 and 12 seeds. They assert every promise and every other limit,
-bound the number of seeds that miss, and expect some seed to miss. `LossOrderKnownIssuesTest` expects the inverted loss order (row 32).
+bound the number of seeds that miss and the size of each miss, report each miss as an expected failure, and expect some seed to miss. `LossOrderKnownIssuesTest` expects the inverted loss order (row 32).

@@ -4,12 +4,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import org.guardmesh.lab.check.AlertLog.Alert;
 import org.guardmesh.lab.check.AlertLog.Disk;
 import org.guardmesh.lab.check.Connectivity.Timeline;
@@ -108,7 +106,7 @@ final class AlertCheck {
     if (getShowCutoffMs(alert) > connectivity.getEndMs()) {
       return;
     }
-    Set<Integer> holders = findStoringPeers(alert, disk -> true);
+    Set<Integer> holders = findStoringPeers(alert);
     if (!roster.isQuorum(holders)) {
       findings.addViolation(
           Promise.ALERT_SAVED_EARLY,
@@ -120,17 +118,16 @@ final class AlertCheck {
   }
 
   /**
-   * Returns peers that may have stored {@code alert} on an eligible disk before its saved report.
-   * The search ends at a quorum.
+   * Returns peers that may have stored {@code alert} before its saved report. The search ends at a
+   * quorum.
    */
-  private Set<Integer> findStoringPeers(Alert alert, Predicate<Disk> isEligible) {
+  private Set<Integer> findStoringPeers(Alert alert) {
     double cutoffMs = getShowCutoffMs(alert);
-    Predicate<Disk> isCandidate = isEligible.and(disk -> isWritablePeer(alert, disk.device));
     Set<Integer> peers = new TreeSet<>();
     for (Replica replica : replicas) {
       Disk disk = replica.disk;
       if ((alert.getShowMs(disk) <= cutoffMs || mayHaveStoredWhileSuspended(alert, disk.device))
-          && isCandidate.test(disk)) {
+          && isWritablePeer(alert, disk.device)) {
         peers.add(disk.device);
         if (roster.isQuorum(peers)) {
           return peers;
@@ -138,7 +135,7 @@ final class AlertCheck {
       }
     }
     for (AlertLog.Stop stop : log.getStops()) {
-      if (isCandidate.test(stop.disk()) && mayHaveStored(alert, stop)) {
+      if (isWritablePeer(alert, stop.disk().device) && mayHaveStored(alert, stop)) {
         peers.add(stop.disk().device);
       }
     }
@@ -240,46 +237,11 @@ final class AlertCheck {
   /** Returns, for each timeline, when some device that follows it holds {@code alert}. */
   private Map<Timeline, Spans> findHolders(Alert alert) {
     Map<Timeline, Spans> holders = new HashMap<>();
-    Map<Replica, Spans> lostCopies = new LinkedHashMap<>();
-    boolean mayLoseCopies = isMemoryLossPermitted(alert);
     for (Replica replica : replicas) {
       Disk disk = replica.disk;
-      double endMs =
-          mayLoseCopies ? Math.min(disk.endMs, log.findMemoryLossMs(alert, disk)) : disk.endMs;
-      holders.merge(replica.timeline, Spans.of(alert.getShowMs(disk), endMs), Spans::union);
-      if (endMs < disk.endMs) {
-        lostCopies.put(replica, Spans.of(endMs, disk.endMs));
-      }
-    }
-    // A client is not shown an alert twice, so a lost copy counts again once it is due.
-    for (int round = 0; round < lostCopies.size(); round++) {
-      lostCopies.forEach(
-          (replica, lost) -> {
-            Spans contact = findContact(replica.timeline, holders).intersect(lost);
-            holders.merge(
-                replica.timeline, Spans.of(findDueMs(contact), replica.disk.endMs), Spans::union);
-          });
+      holders.merge(replica.timeline, Spans.of(alert.getShowMs(disk), disk.endMs), Spans::union);
     }
     return holders;
-  }
-
-  /** A saved report promises a quorum of copies that no crash erases. */
-  private boolean isMemoryLossPermitted(Alert alert) {
-    return Double.isInfinite(alert.savedMs)
-        || roster.isQuorum(
-            findStoringPeers(alert, disk -> Double.isInfinite(log.findMemoryLossMs(alert, disk))));
-  }
-
-  /**
-   * Returns when {@code contact} first reaches {@link #DELIVERY_MS} without a break, or infinity.
-   */
-  private static double findDueMs(Spans contact) {
-    for (int index = 0; index < contact.getCount(); index++) {
-      if (contact.getEndMs(index) - contact.getStartMs(index) >= DELIVERY_MS) {
-        return contact.getStartMs(index) + DELIVERY_MS;
-      }
-    }
-    return Double.POSITIVE_INFINITY;
   }
 
   private static Spans findContact(Timeline timeline, Map<Timeline, Spans> holders) {

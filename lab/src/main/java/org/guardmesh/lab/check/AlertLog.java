@@ -26,13 +26,11 @@ final class AlertLog {
   private final Map<Integer, Disk> currentDisks = new HashMap<>();
   private final Set<Integer> erasedDevices = new HashSet<>();
   private final List<Disk> disks = new ArrayList<>();
-  private final FullDisks fullDisks;
   private final List<Stop> stops = new ArrayList<>();
 
   /** One device's storage, from its boot on an empty or old disk to the next such boot. */
   static final class Disk extends Request {
     private final int index;
-    private final List<Double> crashTimesMs = new ArrayList<>(0);
 
     private Disk(int index, int device, double startMs) {
       super(device, startMs);
@@ -84,8 +82,7 @@ final class AlertLog {
     private int[] latestIndexByDisk = new int[0];
   }
 
-  AlertLog(Roster roster, FullDisks fullDisks, Findings findings) {
-    this.fullDisks = fullDisks;
+  AlertLog(Roster roster, Findings findings) {
     this.findings = findings;
     roster.clients().forEach(this::getDisk);
   }
@@ -139,7 +136,6 @@ final class AlertLog {
 
   void onCrash(int device, boolean isDiskLost, double timeMs) {
     onPause(device, timeMs);
-    getDisk(device).crashTimesMs.add(timeMs);
     if (isDiskLost) {
       erasedDevices.add(device);
     }
@@ -173,21 +169,6 @@ final class AlertLog {
         || !keysById.computeIfAbsent(id, unused -> key).equals(key)) {
       findings.addViolation(Promise.ALERT_ID, "device %d gives %s the ID %s", device, key, id);
     }
-  }
-
-  /**
-   * Returns the time of the crash that erased the copy of {@code alert} in memory, because {@code
-   * disk} was full from the show until that crash, or else infinity.
-   */
-  double findMemoryLossMs(Alert alert, Disk disk) {
-    double showMs = alert.getShowMs(disk);
-    for (double crashMs : disk.crashTimesMs) {
-      if (crashMs > showMs
-          && fullDisks.selectWritable(Spans.of(showMs, crashMs), disk.device).isEmpty()) {
-        return crashMs;
-      }
-    }
-    return Double.POSITIVE_INFINITY;
   }
 
   private void checkOrder(Alert alert, Disk disk, boolean isLate) {

@@ -76,6 +76,34 @@ final class AssignmentCheck {
           String holder = view.holders().getOrDefault(device, "");
           return holder.equals(staffId) || (holder.isEmpty() && mayEnd);
         });
+    if (countSignIns(staffId) == 1
+        && Double.isInfinite(findDiskLossMs(device, Double.NEGATIVE_INFINITY))) {
+      log.getViewerIds().stream()
+          .filter(viewer -> viewer != device)
+          .forEach(viewer -> checkKnownHolder(request, staffId, nextMs, viewer));
+    }
+  }
+
+  /** A handheld that has lost a sign-in must not end it on {@code viewer}, which has run since. */
+  private void checkKnownHolder(Request request, String staffId, double nextMs, int viewer) {
+    StaffView previous = null;
+    for (StaffView view : log.getViews(viewer)) {
+      if (previous != null
+          && view.timeMs() < nextMs
+          && staffId.equals(previous.holders().get(request.device))
+          && !staffId.equals(view.holders().get(request.device))
+          && !hasCrashed(viewer, previous.timeMs(), view.timeMs())) {
+        findings.addViolation(Promise.ASSIGNMENT_UNDONE, "%s is ended in %s", request.action, view);
+      }
+      previous = view;
+    }
+  }
+
+  private boolean hasCrashed(int device, double startMs, double endMs) {
+    return log.getCrashes().stream()
+        .anyMatch(
+            crash ->
+                crash.device() == device && startMs <= crash.timeMs() && crash.timeMs() <= endMs);
   }
 
   private void checkSuspension(Request request, Action.SetSuspended suspension) {
@@ -100,7 +128,6 @@ final class AssignmentCheck {
     boolean isUnambiguous =
         holder.isEmpty()
             ? accepted.stream().noneMatch(other -> other.device == guard && isHolderChange(other))
-                && !hasCorruption(guard)
             : countSignIns(holder) == 1;
     if (request.isDurable()
         && isUnambiguous
@@ -138,14 +165,13 @@ final class AssignmentCheck {
     }
   }
 
-  /** A device that forgets a suspension must report {@code awaiting_assignments}. */
+  /** Only the loss of its disk makes a device forget a suspension. */
   private void checkKnownSuspensions(int device) {
     Map<Integer, Double> learnedMsByGuard = new HashMap<>();
     for (StaffView view : log.getViews(device)) {
       learnedMsByGuard.forEach(
           (guard, learnedMs) -> {
             if (!view.suspended().contains(guard)
-                && (!view.awaitingAssignments() || guard == device)
                 && connectivity.getRunning(device).covers(learnedMs, learnedMs + SYNC_MS)
                 && findDiskLossMs(device, learnedMs) > view.timeMs()
                 && !isReinstated(guard)) {

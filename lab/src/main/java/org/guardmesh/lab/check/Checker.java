@@ -50,7 +50,7 @@ public final class Checker implements HistorySink {
     }
     staff = new StaffLog(scenario, findings);
     fullDisks = new FullDisks(scenario.events());
-    alerts = new AlertLog(roster, fullDisks, findings);
+    alerts = new AlertLog(roster, findings);
     video = new VideoCheck(roster, connectivity, findings, shedOrder);
     voice = new VoiceCheck(roster, staff, connectivity, findings, shedOrder);
     workload = new WorkloadCheck(roster, connectivity, findings, video, voice);

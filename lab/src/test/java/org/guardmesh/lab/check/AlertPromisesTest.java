@@ -73,15 +73,11 @@ class AlertPromisesTest {
   }
 
   @Test
-  void deviceHoldsNoAlertThatItsFullDiskRefusedBeforeACrash() {
-    assertThat(restartHolderAndJoinDevice4(0, 2, 1000).listBrokenPromises()).isEmpty();
-    assertThat(restartHolderAndJoinDevice4(0, 2, 2100).listBrokenPromises()).isEmpty();
-  }
-
-  @Test
-  void crashedDeviceHoldsAnAlertThatItCouldHaveStoredOrFetchedAgain() {
+  void crashedDeviceHoldsAnAlertEvenIfItsDiskWasFull() {
     assertThat(
             List.of(
+                restartHolderAndJoinDevice4(0, 2, 1000),
+                restartHolderAndJoinDevice4(0, 2, 2100),
                 restartHolderAndJoinDevice4(0.16, 2, 1000),
                 restartHolderAndJoinDevice4(0, 0.9, 1000),
                 restartHolderAndJoinDevice4(0, 2, 7100)))

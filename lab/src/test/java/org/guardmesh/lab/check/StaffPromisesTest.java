@@ -24,6 +24,15 @@ class StaffPromisesTest {
   }
 
   @Test
+  void lostSignInMustLastOnOtherDevices() {
+    TestHistory history =
+        createLostSignIn(StaffReply.NOT_DURABLE)
+            .add(createHolderView(1100, 2, "A"), createHolderView(3100, 2, ""));
+
+    assertThat(history.listBrokenPromises()).containsExactly(Promise.ASSIGNMENT_UNDONE);
+  }
+
+  @Test
   void holderMustNotReturnAfterASignOutThatWasNotDurable() {
     TestHistory history =
         createRequest(
@@ -50,7 +59,7 @@ class StaffPromisesTest {
   }
 
   @Test
-  void deviceThatForgetsASuspensionMustAwaitAssignments() {
+  void deviceMustKeepASuspensionEvenWhileItAwaitsAssignments() {
     for (boolean isAwaiting : List.of(true, false)) {
       TestHistory history =
           createSuspension()
@@ -59,8 +68,7 @@ class StaffPromisesTest {
                   new StaffView(3000, 2, Map.of(), Map.of(), List.of(), isAwaiting),
                   createSuspensionView(4000, 2));
 
-      assertThat(history.listBrokenPromises())
-          .isEqualTo(isAwaiting ? List.of() : List.of(Promise.ASSIGNMENT_UNDONE));
+      assertThat(history.listBrokenPromises()).containsExactly(Promise.ASSIGNMENT_UNDONE);
     }
   }
 

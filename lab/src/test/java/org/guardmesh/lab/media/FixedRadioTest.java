@@ -9,6 +9,7 @@ import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.lab.history.HistoryEvent;
 import org.guardmesh.lab.testing.SeedSweep;
+import org.guardmesh.lab.testing.SeedSweep.KnownMiss;
 import org.guardmesh.lab.testing.TestRun;
 import org.guardmesh.lab.testing.TestVenue;
 import org.junit.jupiter.api.Test;
@@ -43,8 +44,13 @@ class FixedRadioTest {
     islands.addDevice(Role.REPEATER, 39, 6, true).addDevice(Role.REPEATER, 54, 6, true);
     SeedSweep sweep = new SeedSweep(islands.parseScenario(WORKLOAD), MeshNode::new);
 
-    sweep.assertLimits(12, 4, "video_live_share", "voice_share");
+    sweep.assertLimits(
+        12,
+        4,
+        new KnownMiss("row-40", "video_live_share", 0.8, 1),
+        new KnownMiss("row-40", "voice_share", 0.8, 1));
     sweep.expectMiss("row-40", 150, "video_live_share");
+    sweep.expectMiss("row-40", 150, "voice_share");
   }
 
   @Test

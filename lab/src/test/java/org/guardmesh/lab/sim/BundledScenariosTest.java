@@ -3,7 +3,9 @@ package org.guardmesh.lab.sim;
 import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.lab.scenario.Scenario;
 import org.guardmesh.lab.testing.SeedSweep;
+import org.guardmesh.lab.testing.SeedSweep.KnownMiss;
 import org.guardmesh.lab.testing.TestRun;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,16 +27,28 @@ class BundledScenariosTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "overload, 4, video_base_share video_enhancement_share shed_inversion_s talk_grant_share",
-    "overload-no-signals, 6, video_base_share video_enhancement_share shed_inversion_s",
-    "pinned, 4, video_screen_live_share video_screen_join_max_ms"
-  })
-  void missesOnlyTheKnownLimitsUnderAJam(String name, int maxMissCount, String metricNames) {
+  @CsvSource({"overload, 4", "overload-no-signals, 6"})
+  void missesOnlyTheKnownLimitsUnderAJam(String name, int maxMissCount) {
     SeedSweep sweep = new SeedSweep(name);
-    String[] metrics = metricNames.split(" ", -1);
 
-    sweep.assertLimits(8, maxMissCount, metrics);
-    sweep.expectMiss("row-31", 50, metrics);
+    sweep.assertLimits(
+        8,
+        maxMissCount,
+        new KnownMiss("row-31", "video_base_share", 0.42, 1),
+        new KnownMiss("row-31", "video_enhancement_share", 0.14, 1),
+        new KnownMiss("row-32", "shed_inversion_s", 0, 8));
+    sweep.expectMiss("row-31", 50, "video_base_share", "video_enhancement_share");
+  }
+
+  @Test
+  void pinnedFeedMissesOnlyTheKnownLimits() {
+    SeedSweep sweep = new SeedSweep("pinned");
+
+    sweep.assertLimits(
+        8,
+        4,
+        new KnownMiss("row-31", "video_screen_live_share", 0.75, 1),
+        new KnownMiss("row-31", "video_screen_join_max_ms", 0, 2500));
+    sweep.expectMiss("row-31", 50, "video_screen_live_share", "video_screen_join_max_ms");
   }
 }

@@ -1,6 +1,7 @@
 package org.guardmesh.lab.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -16,12 +17,25 @@ import org.guardmesh.lab.check.CheckResult;
 import org.guardmesh.lab.scenario.Scenario;
 import org.guardmesh.lab.scenario.ScenarioReader;
 import org.guardmesh.testing.KnownIssues;
+import org.junit.jupiter.api.function.Executable;
 
 /** Judges a scenario on the seeds from 1, because any change to the core shifts each history. */
 public final class SeedSweep {
   private final Scenario scenario;
   private final Protocol.Factory factory;
   private final Map<Integer, CheckResult> resultsBySeed = new HashMap<>();
+
+  /** An open bug by which {@code metric} misses its limit, but stays in {@code [min, max]}. */
+  public record KnownMiss(String bugId, String metric, double min, double max) {
+    private boolean covers(CheckResult.LimitOutcome outcome) {
+      Double value = outcome.value();
+      return !outcome.isMet()
+          && outcome.metric().equals(metric)
+          && value != null
+          && min <= value
+          && value <= max;
+    }
+  }
 
   public SeedSweep(Scenario scenario, Protocol.Factory factory) {
     this.scenario = scenario;
@@ -46,23 +60,27 @@ public final class SeedSweep {
 
   /**
    * Asserts every promise and limit on {@code seedCount} seeds, except that {@code maxMissCount} of
-   * them may miss the limits of {@code knownMetrics}.
+   * them may have {@code knownMisses}. Each of those is reported as an expected failure.
    */
-  public void assertLimits(int seedCount, int maxMissCount, String... knownMetrics) {
+  public void assertLimits(int seedCount, int maxMissCount, KnownMiss... knownMisses) {
     List<CheckResult> results = simulateSeeds(seedCount).toList();
     assertThat(results.size()).as("connected seeds").isGreaterThan(3 * seedCount / 4);
     for (CheckResult result : results) {
       assertThat(result.violations()).isEmpty();
-      assertThat(result.requirements())
-          .allMatch(
-              outcome ->
-                  outcome.isMet()
-                      || (outcome.value() != null
-                          && List.of(knownMetrics).contains(outcome.metric())));
+      result.requirements().forEach(outcome -> assertLimit(outcome, knownMisses));
     }
     assertThat(results.stream().filter(result -> !result.isPassed()).count())
         .as("seeds that miss a limit")
         .isLessThanOrEqualTo(maxMissCount);
+  }
+
+  private static void assertLimit(CheckResult.LimitOutcome outcome, KnownMiss... knownMisses) {
+    Executable assertion = () -> assertThat(outcome).matches(CheckResult.LimitOutcome::isMet);
+    Stream.of(knownMisses)
+        .filter(miss -> miss.covers(outcome))
+        .findFirst()
+        .ifPresentOrElse(
+            miss -> KnownIssues.expectFailure(miss.bugId(), assertion), () -> assertAll(assertion));
   }
 
   /** Expects that one of up to {@code seedCount} seeds misses a limit of {@code metrics}. */
