@@ -22,11 +22,10 @@ from typing import Any, BinaryIO
 
 import websocket
 
-VIDEO, VOICE, NO_REFERENCE = 1, 2, -1
+VIDEO, VOICE, NO_REFERENCE, CLOCK_DRIFT = 1, 2, -1, 200e-6
 VIDEO_HEADER, VOICE_HEADER = struct.Struct(">BBHqqqq"), struct.Struct(">BBHqqq")
-CLOCK_DRIFT, MAX_VOICE_WAIT_US = 200e-6, 300_000
+MAX_VOICE_WAIT_US, RETRY_INTERVAL_S, INPUT_POLL_INTERVAL_S = 300_000, 0.3, 0.005
 CLOCK_INTERVAL_US, NODE_TIMEOUT_US, VOICE_INTERVAL_US = 1_000_000, 5_000_000, 20_000
-RETRY_INTERVAL_S, INPUT_POLL_INTERVAL_S = 0.3, 0.005
 
 
 def read_clock_us() -> int:
@@ -45,10 +44,9 @@ class Connection:
     """One WebSocket, with bounds on the device clock. The node forgets a closed one's requests."""
 
     def __init__(self, socket: websocket.WebSocket) -> None:
-        self.socket = socket
+        self.socket, self.clock_received_us = socket, -CLOCK_INTERVAL_US
         self.upper_us, self.lower_us = math.inf, -math.inf  # Offsets from this process's clock.
         self.clock_sent_us: int | None = None
-        self.clock_received_us = -CLOCK_INTERVAL_US
         while self.upper_us == math.inf:
             self.receive_message()
 
@@ -150,6 +148,8 @@ def send_speech(connection: Connection, group: str, packets: Iterator[tuple[int,
                 has_floor = message["event"] == "talk_granted"
             if message.get("reason") == "time_limit":
                 connection.send_request("talk", talkgroup=group)
+            elif message.get("reason") == "forbidden" and not is_live:
+                sys.exit(f"this device may not talk on {group!r}")
             wait_us = capture_us + (0 if has_floor else max_wait_us) - read_clock_us()
         age_us = read_clock_us() - capture_us if is_live else 0
         if not has_floor or age_us > MAX_VOICE_WAIT_US:

@@ -7,7 +7,7 @@ import org.guardmesh.core.platform.Timer;
  * Sheds a remote client's video before it delays speech and alerts on the same TCP connection. The
  * kernel's and the link's queues are invisible here, so a WebSocket ping behind the video measures
  * them. A client that has never answered a ping loses nothing. A backlog of alerts is paced by
- * pings too, so that one batch at a time is in those queues.
+ * pings too, so that those queues hold one batch, or several while their pongs are prompt.
  */
 final class LinkDelay {
   private static final long PING_INTERVAL_US = 50_000;
@@ -27,11 +27,22 @@ final class LinkDelay {
   private static final int MAX_ALERT_COUNT_DURING_SPEECH = 10;
 
   /** A client that ignores pings still gets its backlog. */
-  private static final long BACKLOG_PING_TIMEOUT_US = 500_000;
+  private static final long IGNORED_PING_TIMEOUT_US = 500_000;
+
+  /** For a client that answers pings. A batch that is sent on a timeout lengthens the queue. */
+  private static final long BACKLOG_PING_TIMEOUT_US = 5_000_000;
+
+  private static final int MAX_BATCH_WINDOW = 8;
+  private static final long MAX_WINDOW_GROWTH_DELAY_US = 60_000;
+  private static final long MAX_BACKLOG_DELAY_US = 100_000;
 
   private final ArrayDeque<Long> pendingPingTimesUs = new ArrayDeque<>();
   private long pingSentUs = Timer.DISTANT_PAST_US;
-  private long backlogPingSentUs = Timer.DISTANT_PAST_US;
+  private final ArrayDeque<Long> pendingBatchTimesUs = new ArrayDeque<>();
+
+  /** How many batches of a backlog may be in the link. */
+  private int batchWindow = 1;
+
   private boolean hasReceivedPong;
   private long speechEndUs = Timer.DISTANT_PAST_US;
   private long enhancementShedUs = Timer.DISTANT_PAST_US;
@@ -50,20 +61,24 @@ final class LinkDelay {
 
   /** Records a ping with {@code nowUs} as its payload, behind a batch that more alerts follow. */
   void startBacklogPing(long nowUs) {
-    backlogPingSentUs = nowUs;
+    pendingBatchTimesUs.add(nowUs);
   }
 
-  /** Returns 0 while the previous batch of a backlog is in the link. */
+  /** Returns 0 while {@link #batchWindow} batches of a backlog are in the link. */
   int getAlertBatchSize(int maxCount, long nowUs) {
-    if (nowUs - backlogPingSentUs < BACKLOG_PING_TIMEOUT_US) {
+    long timeoutUs = hasReceivedPong ? BACKLOG_PING_TIMEOUT_US : IGNORED_PING_TIMEOUT_US;
+    pendingBatchTimesUs.removeIf(timeUs -> nowUs - timeUs >= timeoutUs);
+    if (pendingBatchTimesUs.size() >= batchWindow) {
       return 0;
     }
     return nowUs < speechEndUs ? Math.min(maxCount, MAX_ALERT_COUNT_DURING_SPEECH) : maxCount;
   }
 
   void onPong(long sentUs, long nowUs) {
-    if (sentUs >= backlogPingSentUs) {
-      backlogPingSentUs = Timer.DISTANT_PAST_US;
+    // A client may answer only its latest ping, and several batches can have the same time.
+    pendingBatchTimesUs.removeIf(timeUs -> timeUs < sentUs);
+    if (pendingBatchTimesUs.remove(sentUs)) {
+      updateBatchWindow(nowUs - sentUs);
     }
     updateHolds(nowUs);
     pendingPingTimesUs.removeIf(timeUs -> timeUs <= sentUs);
@@ -78,6 +93,14 @@ final class LinkDelay {
     updateHolds(nowUs);
     long shedUs = layer == 0 ? baseShedUs : enhancementShedUs;
     return nowUs - shedUs >= (nowUs < speechEndUs ? HOLD_DURING_SPEECH_US : HOLD_US);
+  }
+
+  private void updateBatchWindow(long delayUs) {
+    if (delayUs <= MAX_WINDOW_GROWTH_DELAY_US) {
+      batchWindow = Math.min(MAX_BATCH_WINDOW, batchWindow + 1);
+    } else if (delayUs > MAX_BACKLOG_DELAY_US) {
+      batchWindow = Math.max(1, batchWindow / 2);
+    }
   }
 
   private void updateHolds(long nowUs) {

@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A 1.2 Mbps feed with a 300 kbps base layer, and speech, on a modelled FIFO link for 20 s. */
 final class LinkDelayTest {
   private record Ping(long sentUs, long answeredUs) {}
+
+  private static final int ALERT_BYTES = 600;
 
   private final LinkDelay linkDelay = new LinkDelay();
   private int baseFrameCount;
@@ -63,6 +67,50 @@ final class LinkDelayTest {
     linkDelay.startBacklogPing(0);
 
     assertThat(linkDelay.getAlertBatchSize(50, 500_000)).isEqualTo(50);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 10, 30})
+  void deliversTenThousandAlertsInFiveSecondsDuringSpeechOnAFastLink(int roundTripMs) {
+    assertThat(runBacklog(100_000, roundTripMs, 0, 5_000_000)).isGreaterThan(10_000);
+    assertThat(lateVoiceFrameCount).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300, 400, 800, 2000, 10_000})
+  void keepsABacklogFromDelayingSpeechThatStartsLater(int rateKbps) {
+    int alertCount = runBacklog(rateKbps, 5, 10_000_000, 20_000_000);
+
+    assertThat(8L * ALERT_BYTES * alertCount).isGreaterThan(10_000L * rateKbps);
+    // The batch that is in the link when the speech starts takes up to 0.8 s.
+    assertThat(lateVoiceFrameCount).isLessThan(30);
+  }
+
+  /** Returns how many alerts of an endless backlog were acknowledged by {@code endUs}. */
+  private int runBacklog(long rateKbps, long roundTripMs, long speechStartUs, long endUs) {
+    ArrayDeque<Ping> pings = new ArrayDeque<>();
+    ArrayDeque<Integer> batchSizes = new ArrayDeque<>();
+    long idleUs = 0;
+    int alertCount = 0;
+    for (long nowUs = 0; nowUs < endUs; nowUs += 1000) {
+      while (!pings.isEmpty() && pings.getFirst().answeredUs() <= nowUs) {
+        linkDelay.onPong(pings.remove().sentUs(), nowUs);
+        alertCount += batchSizes.remove();
+      }
+      if (nowUs >= speechStartUs && nowUs % 20_000 == 0) {
+        linkDelay.onVoiceSent(nowUs);
+        idleUs = Math.max(idleUs, nowUs) + 8000 * 120 / rateKbps;
+        lateVoiceFrameCount += idleUs - nowUs > 300_000 ? 1 : 0;
+      }
+      int batchSize = linkDelay.getAlertBatchSize(50, nowUs);
+      if (batchSize > 0) {
+        idleUs = Math.max(idleUs, nowUs) + 8000L * ALERT_BYTES * batchSize / rateKbps;
+        linkDelay.startBacklogPing(nowUs);
+        pings.add(new Ping(nowUs, idleUs + 1000 * roundTripMs));
+        batchSizes.add(batchSize);
+      }
+    }
+    return alertCount;
   }
 
   private void runLink(long rateKbps, boolean isAnsweringPings) {

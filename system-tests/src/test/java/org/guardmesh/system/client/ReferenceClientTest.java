@@ -198,6 +198,15 @@ class ReferenceClientTest {
     }
   }
 
+  @Test
+  void talkOfAFileEndsIfTheTalkgroupIsForbidden() throws Exception {
+    Files.write(directory.resolve("stdin"), createPackets(50));
+    startClient("talk", "call-" + CLIENT_ID);
+
+    assertThat(waitForExit()).isEqualTo(1);
+    assertThat(directory.resolve("stderr")).content().contains("may not talk on 'call-1'");
+  }
+
   private void writePackets(List<String> packets) throws IOException {
     client.outputWriter().write(String.join("\n", packets) + "\n");
     client.outputWriter().flush();
