@@ -15,6 +15,6 @@ Found by simulating `regressions/muster-room` (400 guards; model-run). On seeds 
 | **The delays, and among over 48 members only a sample forwards a flood** | 1.00 | 1.00 | 5.4 |
 
 - **Wrong guess:** that the suspension was a false alarm. Removing it also passed, but it protects the alerts' deadline, and the collapse was real. It is unchanged.
-- **Result:** Seeds 1 to 6 meet every limit. Seed 1's forwards fell from 8,680 to 1,015, and its backups from 4,816 to 156. No bisection was run.
+- **Result:** Seeds 1 to 17 meet every limit, as do 20 of `crowded-room`. Seed 1's forwards fell from 8,680 to 1,015, and its backups from 4,816 to 156. No bisection was run.
 - **Cost:** In such a crowd, a device that misses about 12 copies relies on alert repair instead of a backup.
 - **Test:** `CrowdedRoomTest`.
