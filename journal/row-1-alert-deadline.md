@@ -22,13 +22,15 @@ Failed simulation seeds, and the mean wait in seconds.
 | 940034 | 12 of 12; 7.9 | 0 of 20; 4.0 (1 of 20 on a build shortly before) |
 | 8001312 | 4 of 12; 4.3 | 2 of 20; 4.0 |
 | 7004008 | 1 of 8; 4.4 | 2 of 20; 4.4 |
-| 941100 | 0 of 8; 3.9 | 1 of 20; 3.8 * |
+| 941100 | 0 of 8; 3.9 | 3 of 10; 4.1 (1 of 20 before the last two fixes and other changes to uplinks) |
 | 7002735 | 1 of 8; 3.4 | 0 of 20; 3.4 * |
 | 920579 | 1 of 12; 4.1 | 0 of 20; 4.2 * |
-| 2001667 | 6 of 12; 5.5 | 9 of 20; 4.9 * |
+| 2001667 | 6 of 12; 5.5 | 6 of 20; 4.8 |
 | 2004024 | 3 of 6; 5.4 | 8 of 10; 5.6 (6 of 9 without `SummaryRetry`) |
 
-\* Before the last two fixes. The runs of 2001667 and 2004024 ended after 22 and 25 s. **Only 940034 differs by more than the noise.** The faster receipt requests lowered the slowest save by 0.35 s on average over 16 runs of 7002735 and 7004008.
+\* Before the last two fixes. The runs of 2004024 ended after 25 s. **Only 940034 differs by more than the noise.** The faster receipt requests lowered the slowest save by 0.35 s on average over 16 runs of 7002735 and 7004008.
+
+A regression of 941100 is not excluded. Of the first 100 fresh fault seeds from 11000000, none failed, which is too few to show a change from one in 600.
 
 ## Rejected
 
