@@ -1,10 +1,26 @@
 # Added video costs voice and the served feeds (rows 3 to 6)
 
-Found by the review of recorded results (model-run). Figures are simulated. All are open, and no further fix was tried. `LossOrderKnownIssuesTest` shows each in a small venue; that its cause there is the whole venue's is an inference.
+Found by the review of recorded results (model-run). Figures are simulated.
 
-| Row | Scenario in `regressions/` | Result | Recorded cause |
+**Cause of the lost voice.** In `simultaneous-feeds`, each hop's delay stayed under 20 ms while half the speech was lost. Its frames collided with hidden senders' video, and repairs took 200 to 300 ms.
+Nothing counted that as lateness, the meters needed 0.6 s to show the load, and the best feed ran for another 1.3 s.
+
+**Fix.** `VoiceLossDetector` pauses a device's video while voice goes missing around it on a busy channel. `LossOrderTest` shows it.
+
+| Attempt | Voice | Seeds under 0.9 |
+|---|---|---|
+| None | 0.875 | 8 of 12 |
+| Lost voice makes the terminator stop feeds at once, and ends their allowance for 8 s | 0.907 | 6 of 12 |
+| ... and a smaller allowance on a slow channel | 0.899 | 6 of 12 |
+| A pause of 100 ms at any repair request | 0.972 | 0 of 15, but `overload` misses its video limits on 6 of 12 instead of 1 |
+| **A pause of 60 ms once a chunk is 130 ms overdue** | 0.944 | 2 of 20 |
+| ... and the terminator's rule too | No gain | |
+
+**Open.** `LossOrderKnownIssuesTest` shows each in a small venue.
+
+| Row | Scenario in `regressions/` | Result | Cause |
 |---|---|---|---|
-| 3 | `simultaneous-feeds` | Voice 0.84 to 0.93 on seeds 1 to 4; 1.00 without the feeds | [Simultaneous starts, and unreported lost voice](reservation.md#load-sweeps-still-fail) |
-| 4 | `fading-link-voice` | Voice 0.73 beside a whole feed, on 1 of 5 seeds | [Speech expires before a fading link](media-misses.md) |
-| 5 | `weak-cell-admission` | 0 to 2 of 12 feeds served, voice down to 0.94 | Over-admission |
-| 6 | `wide-sense-admission` | 0 to 3 of 12 served, freezes of 6 to 8 s | [Over-admission without busy time](capacity-estimate.md) |
+| 3 | `simultaneous-feeds` | 2 of 20 seeds | The first second of a burst of starts still costs words. |
+| 4 | `fading-link-voice` | The talker is under 0.8 on 20 of 30 seeds | Not the loss order: 19 of 30 miss without any video. [Speech expires before a fading link](media-misses.md), and nobody is told. |
+| 5 | `weak-cell-admission` | Under 2 feeds served on 6 of 6 seeds; voice is 0.999 | Nine feeds that start within 2 s are admitted before the load shows. Not fixed. |
+| 6 | `wide-sense-admission` | Under 2 served on 9 of 12 seeds before the fix; voice is 0.99 | The same, [without busy time](capacity-estimate.md). Not fixed. |

@@ -1,7 +1,7 @@
-# Routine footage waits on a busy channel (open)
+# Routine footage waits on a busy channel
 
 - **Found by:** the audit (seeds 22, 31 and 32 of 0.4.0) and the soak test, both model-run.
 - **Symptom:** A camera uploaded nothing for 17 minutes. Elsewhere 20 to 30 MB were pending after 180 s. Footage that waits is lost with its handheld.
-- **Cause:** A hop drops every routine upload while its channel is 25% busy or more. In the test network, 2 s of footage do not arrive in 10 minutes at 30%. The slow uploads on idle links were not isolated.
-- **Not fixed.** Two options were considered, and neither was built. Raising a waiting clip's class would let every guard's backlog displace live enhancement layers and emergency uploads. A minimum share at each hop changes the loss order, and needs the load sweeps.
-- **Test:** `UploadPriorityTest.routineFootageIsUploadedWithinTenMinutesOnAModeratelyBusyChannel`, an expected failure.
+- **Cause:** A hop dropped every routine upload while its utilization was 25% or more, even with nothing to yield to. The slow uploads on idle links were not isolated.
+- **Fix:** After 30 s of that, a hop passes 30 datagrams a second, unless a feed loses enhancement there. `StarvedUploadTest` and `RadioAirtimeTest` show it.
+- **Open:** A feed to command loses enhancement from 20% on, so beside one the rank still leaves uploads nothing. `RadioAirtimeTest` expects that. The earlier expected failure was wrong: it replaced the hop's gate with one that always refused.

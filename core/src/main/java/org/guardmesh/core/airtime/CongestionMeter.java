@@ -18,6 +18,14 @@ public final class CongestionMeter {
   /** Short frames are less exposed to hidden senders. */
   static final double VOICE_LIMIT = 0.47;
 
+  /** From this many talkers on, admission also projects the busy time, up to this limit. */
+  private static final int MANY_TALKER_COUNT = 5;
+
+  private static final double BUSY_VOICE_LIMIT = 0.42;
+
+  /** As many talkers again have been granted the floor, or claim it, and have sent nothing yet. */
+  private static final double UNMEASURED_FACTOR = 2;
+
   /** The load that one feed's path or tree adds at the nominal radio rate. */
   public static final double FEED_LOAD = 0.06;
 
@@ -53,6 +61,10 @@ public final class CongestionMeter {
   private long sampledAirtimeUs;
   private double observedShare;
   private double utilization;
+
+  /** The foreign traffic's share of time, which rises only while there is at most one talker. */
+  private double foreignShare;
+
   private VenueFeeds feeds = VenueFeeds.NONE;
 
   CongestionMeter(LoadMonitor monitor) {
@@ -97,6 +109,11 @@ public final class CongestionMeter {
     return utilization;
   }
 
+  /** Returns the load of all traffic in about the last 100 ms. */
+  public double getRecentUtilization() {
+    return monitor.getSharedUtilization();
+  }
+
   /** See {@link LoadMonitor#isJammed}. */
   public boolean isJammed() {
     return monitor.isJammed();
@@ -111,10 +128,12 @@ public final class CongestionMeter {
   public double getHeadroom(long rank) {
     boolean isVoice = FlowRank.isVoice(rank);
     double peerShare = 0;
+    double unmeasuredShare = 0;
     int peerCount = 0;
     for (FlowMeter flow : flows) {
       if (flow.getRank() < rank && FlowRank.isVoice(flow.getRank()) == isVoice) {
         peerShare += flow.getBaseShare();
+        unmeasuredShare += flow.getUnmeasuredShare();
         peerCount++;
       }
     }
@@ -123,8 +142,24 @@ public final class CongestionMeter {
       return VIDEO_LIMIT;
     }
     return isVoice
-        ? VOICE_LIMIT - getLoadBefore(rank) - toLoad(peerShare) / Math.max(1, peerCount)
+        ? getVoiceHeadroom(
+            getLoadBefore(rank) + toLoad(peerShare) / Math.max(1, peerCount),
+            unmeasuredShare,
+            peerCount)
         : VIDEO_LIMIT - getLoadBefore(rank) - getFeedLoad() / (peerCount == 0 ? 3 : 1);
+  }
+
+  /** Returns the headroom at {@code load}, which includes one more talker. */
+  private double getVoiceHeadroom(double load, double unmeasuredShare, int talkerCount) {
+    if (talkerCount < MANY_TALKER_COUNT) {
+      return VOICE_LIMIT - load;
+    }
+    // A radio below the nominal rate looks like foreign traffic that rises with the talkers.
+    double busyLoad = (monitor.getBusyShare() - foreignShare) / (1 - foreignShare);
+    double projectedLoad = load + UNMEASURED_FACTOR * toLoad(unmeasuredShare);
+    return Math.min(
+        VOICE_LIMIT - load,
+        BUSY_VOICE_LIMIT - projectedLoad * busyLoad / Math.max(0.01, utilization));
   }
 
   /** Returns the load by which admitted flows are stopped. */
@@ -164,6 +199,11 @@ public final class CongestionMeter {
     utilization += weight * (monitor.getSharedUtilization() - utilization);
 
     flows.removeIf(flow -> !flow.update(elapsedUs, weight, nowUs));
+    double foreignChange = weight * (1 - monitor.getAvailableShare() - foreignShare);
+    if (foreignChange < 0
+        || flows.stream().filter(flow -> FlowRank.isVoice(flow.getRank())).count() <= 1) {
+      foreignShare += foreignChange;
+    }
   }
 
   /**

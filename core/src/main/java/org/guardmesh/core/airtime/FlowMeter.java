@@ -26,6 +26,10 @@ public final class FlowMeter {
   private long chargedUs = Timer.DISTANT_PAST_US;
   private long terminatedUs = Timer.DISTANT_PAST_US;
   private double lateCount;
+
+  /** The weight that the averages have gathered since the flow started, from 0 to 1. */
+  private double totalWeight;
+
   private boolean isActive;
   private boolean isTerminated;
   private boolean isOwnDecision;
@@ -51,6 +55,11 @@ public final class FlowMeter {
   /** Returns the share without enhancement. */
   public double getBaseShare() {
     return getShare(Usage.TREE) + getShare(Usage.TRANSIT);
+  }
+
+  /** Returns the base share that the flow takes, but that is too recent to show in the average. */
+  double getUnmeasuredShare() {
+    return totalWeight == 0 || isTerminated ? 0 : getBaseShare() * (1 / totalWeight - 1);
   }
 
   /** Records a chunk that has waited too long at this node. */
@@ -92,6 +101,7 @@ public final class FlowMeter {
   boolean charge(Usage usage, long airtimeUs, long nowUs) {
     boolean isStarting = !isActive;
     isActive = true;
+    totalWeight = isStarting ? 0 : totalWeight;
     chargesUs[usage.ordinal()] += (double) airtimeUs;
     chargedUs = nowUs;
     return isStarting;
@@ -105,6 +115,7 @@ public final class FlowMeter {
       shares[index] += weight * (chargesUs[index] / elapsedUs - shares[index]);
       chargesUs[index] = 0;
     }
+    totalWeight += weight * (1 - totalWeight);
     lateCount *= LATE_TIME_CONSTANT_US / (elapsedUs + LATE_TIME_CONSTANT_US);
     isActive = isTerminated || nowUs - chargedUs < IDLE_TIMEOUT_US;
     return isActive;

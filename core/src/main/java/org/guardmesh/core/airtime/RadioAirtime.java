@@ -5,6 +5,7 @@ import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.platform.TokenBucket;
 
 /**
  * Allocates this node's radio airtime. Admitted voice and base layers have all that they need until
@@ -41,6 +42,14 @@ public final class RadioAirtime {
   /** Uploads are not metered at the neighbors, so they stay far below the capacity. */
   private static final double MAX_UPLOAD_UTILIZATION = 0.25;
 
+  /** After this long above it, they get a minimum rate, unless a feed loses enhancement here. */
+  private static final long UPLOAD_STARVATION_US = 30_000_000;
+
+  private static final int STARVED_DATAGRAMS_PER_SECOND = 30;
+
+  /** A feed with this share goes to command, and loses enhancement at that utilization. */
+  private static final double MIN_TRANSIT_SHARE = 0.001;
+
   /** The message code of media data, by which the link layer tells what a suspension covers. */
   private static final int SYMBOL_CODE = 49;
 
@@ -51,6 +60,12 @@ public final class RadioAirtime {
   private final CongestionMeter meter;
   private final Terminator terminator;
   private final SlowReceiver slowReceiver;
+  private final TokenBucket starvedUploadBudget =
+      new TokenBucket(STARVED_DATAGRAMS_PER_SECOND, STARVED_DATAGRAMS_PER_SECOND / 2.0);
+
+  /** When the utilization was last below {@link #MAX_UPLOAD_UTILIZATION}. */
+  private long quietUs;
+
   private long updatedUs;
   private long keyframeEndUs = Timer.DISTANT_PAST_US;
   private int level = FlowRank.MAX_LEVEL;
@@ -156,6 +171,7 @@ public final class RadioAirtime {
           nowUs + NOTICE_LIFETIME_US);
     }
     baseLoad = meter.getBaseLoad();
+    quietUs = meter.getUtilization() < MAX_UPLOAD_UTILIZATION ? nowUs : quietUs;
     queueingDelayUs *= 1 - DELAY_GAIN;
     feedHeadroom = meter.getHeadroom(LAST_FEED_RANK);
     level = computeLevel(FULL_ENHANCEMENT_UTILIZATION, NO_ENHANCEMENT_UTILIZATION, nowUs);
@@ -180,12 +196,22 @@ public final class RadioAirtime {
   /** A priority upload displaces enhancement layers, and any other upload uses spare airtime. */
   private boolean isUploadAdmitted(TrafficClass trafficClass) {
     updateIfDue();
-    if (meter.getFlows().isEmpty()) {
-      return meter.getUtilization() < MAX_UPLOAD_UTILIZATION
-          || trafficClass == TrafficClass.PRIORITY_UPLOAD;
+    if (trafficClass == TrafficClass.PRIORITY_UPLOAD) {
+      return meter.getFlows().isEmpty() || baseLoad < CongestionMeter.VIDEO_LIMIT;
     }
-    return trafficClass == TrafficClass.PRIORITY_UPLOAD
-        ? baseLoad < CongestionMeter.VIDEO_LIMIT
-        : level == FlowRank.MAX_LEVEL && meter.getUtilization() < MAX_UPLOAD_UTILIZATION;
+    long nowUs = context.getNowUs();
+    return shedsNothing()
+        && (meter.getUtilization() < MAX_UPLOAD_UTILIZATION
+            || (nowUs - quietUs > UPLOAD_STARVATION_US
+                && meter.getFlows().stream()
+                    .allMatch(
+                        flow ->
+                            FlowRank.isVoice(flow.getRank())
+                                || flow.getShare(FlowMeter.Usage.TRANSIT) < MIN_TRANSIT_SHARE)
+                && starvedUploadBudget.tryTake(1, nowUs)));
+  }
+
+  private boolean shedsNothing() {
+    return meter.getFlows().isEmpty() || level == FlowRank.MAX_LEVEL;
   }
 }

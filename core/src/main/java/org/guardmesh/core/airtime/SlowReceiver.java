@@ -1,5 +1,6 @@
 package org.guardmesh.core.airtime;
 
+import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.Timer;
 
 /**
@@ -30,11 +31,15 @@ public final class SlowReceiver {
     shedder.onChunk(stream, rank, nowUs);
   }
 
-  /** Records a base symbol of any feed that was {@code delayUs} late on its last hop. */
-  public void onSymbol(long delayUs, long nowUs) {
-    // On a loaded channel the queues are the senders', which the terminator drains.
-    boolean hasQueue =
-        delayUs > MIN_DELAY_US && !meter.isJammed() && meter.getBaseLoad() < Terminator.OVERLOAD;
+  /** Records a base symbol of any feed that has just arrived from {@code sender}. */
+  public void onSymbol(Neighbor sender, long nowUs) {
+    long delayUs = sender.getQueueingDelayUs();
+    // On a loaded channel the queues are the senders', which the terminator drains. Without
+    // a busy time, a slow receiver takes its own queue for a jam, so the sender's view counts too.
+    boolean hasRoom =
+        (!meter.isJammed() && meter.getBaseLoad() < Terminator.OVERLOAD)
+            || sender.getUtilization() < CongestionMeter.VIDEO_LIMIT;
+    boolean hasQueue = delayUs > MIN_DELAY_US && hasRoom;
     backlogEndUs = hasQueue ? nowUs + delayUs : nowUs;
     boolean isQueued = hasQueue && delayUs > MAX_DELAY_US;
     queueStartUs =

@@ -17,6 +17,12 @@ final class DispersionMeter {
   private static final long MAX_GAP_US = 40_000;
 
   private static final int WINDOW_COUNT = 28;
+
+  /**
+   * Samples also fade with time, or the few pairs after a jam would keep showing it for seconds.
+   */
+  private static final double TIME_CONSTANT_US = 200_000;
+
   private static final int MIN_SAMPLE_COUNT = 8;
   private static final long LIFETIME_US = 1_000_000;
   private static final int SENDER_COUNT = 8;
@@ -68,7 +74,9 @@ final class DispersionMeter {
 
   private void addSample(long gapUs, long channelUs, long nowUs) {
     boolean isContinued = nowUs < expiryUs;
-    double retainedShare = isContinued ? 1 - 1.0 / WINDOW_COUNT : 0;
+    double ageUs = (double) (nowUs - (expiryUs - LIFETIME_US));
+    double retainedShare =
+        isContinued ? Math.min(1 - 1.0 / WINDOW_COUNT, 1 / (1 + ageUs / TIME_CONSTANT_US)) : 0;
     sampleCount = isContinued ? Math.min(MIN_SAMPLE_COUNT, sampleCount + 1) : 1;
     gapSumUs = gapSumUs * retainedShare + Math.min(gapUs, MAX_GAP_US);
     channelSumUs = channelSumUs * retainedShare + Math.min(channelUs, MAX_GAP_US);

@@ -46,13 +46,14 @@ public final class UplinkPacer implements Pacer {
 
   private static final long VIDEO_ACTIVITY_US = 1_000_000;
 
-  /** Video stays within its window for this long after the last voice. */
-  private static final long SPEECH_ACTIVITY_US = 1_000_000;
+  /** Video stays within its window for this long after voice or an upload has shared the path. */
+  private static final long SHARING_TIMEOUT_US = 1_000_000;
 
-  /** So does a relay's after a queue, because its subscribers would request the queued chunks. */
+  /** It also does after a queue, which makes probes time out and viewers request queued chunks. */
   private static final long CONGESTION_MEMORY_US = 60_000_000;
 
   private static final long WINDOW_RETRY_US = 10_000;
+  private static final long UPLOAD_QUEUE_US = 12_000;
   private static final long SHORT_QUEUE_US = 20_000;
 
   /**
@@ -94,6 +95,7 @@ public final class UplinkPacer implements Pacer {
   private long nextAlertUs;
   private long videoResumeUs;
   private long videoActiveUntilUs;
+  private long liveVideoEndUs;
   private long windowEndUs;
 
   /**
@@ -124,7 +126,10 @@ public final class UplinkPacer implements Pacer {
     if (isVideo(trafficClass) && isVideoHeld(nowUs)) {
       return ADJUSTMENT_INTERVAL_US;
     }
-    return isVideo(trafficClass) && isWindowed(nowUs) && window.isFull()
+    if (trafficClass.isUpload() && nowUs < liveVideoEndUs && exceedsUploadQueue()) {
+      return WINDOW_RETRY_US;
+    }
+    return isWindowed(trafficClass, nowUs) && window.isFull()
         ? WINDOW_RETRY_US
         : total.getWaitUs(trafficClass, nowUs);
   }
@@ -151,8 +156,10 @@ public final class UplinkPacer implements Pacer {
   public void onSent(TrafficClass trafficClass, int datagramBytes, long nowUs) {
     total.onSent(trafficClass, datagramBytes, nowUs);
     totalBytes += datagramBytes;
-    if (trafficClass == TrafficClass.VOICE) {
-      windowEndUs = Math.max(windowEndUs, nowUs + SPEECH_ACTIVITY_US);
+    if (trafficClass == TrafficClass.VOICE || trafficClass.isUpload()) {
+      windowEndUs = Math.max(windowEndUs, nowUs + SHARING_TIMEOUT_US);
+    } else if (isVideo(trafficClass)) {
+      liveVideoEndUs = nowUs + VIDEO_ACTIVITY_US;
     }
     if (isVideo(trafficClass)) {
       window.onVideoSent(datagramBytes);
@@ -174,7 +181,7 @@ public final class UplinkPacer implements Pacer {
   public long getBacklogUs(TrafficClass trafficClass, int queuedBytes, long nowUs) {
     return Math.max(
         total.getBacklogUs(trafficClass, queuedBytes, nowUs),
-        isVideo(trafficClass) && isWindowed(nowUs) ? window.getBacklogUs(queuedBytes) : 0);
+        isWindowed(trafficClass, nowUs) ? window.getBacklogUs(queuedBytes) : 0);
   }
 
   /** On a choked path, holds media and control traffic for one round trip. */
@@ -193,7 +200,7 @@ public final class UplinkPacer implements Pacer {
   /** Adjusts the rate, at most once in the round trip that a change takes to show. */
   public void onFeedback(boolean showsQueue, long roundTripUs, long nowUs) {
     isCongested = showsQueue;
-    if (showsQueue && sharedState.isRelay) {
+    if (showsQueue) {
       windowEndUs = nowUs + CONGESTION_MEMORY_US;
     }
     feedbackUs = nowUs;
@@ -252,8 +259,16 @@ public final class UplinkPacer implements Pacer {
     return lastRoundTripUs > 2 * minRoundTripUs + SHORT_QUEUE_US;
   }
 
-  private boolean isWindowed(long nowUs) {
-    return nowUs < windowEndUs && window.isUsable();
+  /** An upload's own delay target is longer than the one at which live video lowers its rate. */
+  private boolean exceedsUploadQueue() {
+    return lastRoundTripUs - minRoundTripUs > Math.max(UPLOAD_QUEUE_US, minRoundTripUs / 2);
+  }
+
+  /** Without live video, probes are too rare to acknowledge an upload, which paces itself. */
+  private boolean isWindowed(TrafficClass trafficClass, long nowUs) {
+    return (trafficClass.isUpload() ? nowUs < liveVideoEndUs : isVideo(trafficClass))
+        && nowUs < windowEndUs
+        && window.isUsable();
   }
 
   private boolean isKnownFast(long nowUs) {

@@ -67,6 +67,7 @@ final class StreamDispatcher {
   private final Repairer repairer;
   private final LanRepairer lanRepairer;
   private final Responder responder;
+  private final VoiceLossDetector voiceLoss;
   private final Tree tree;
 
   StreamDispatcher(StreamServices services, StreamState state, ChunkStore store, Grant grant) {
@@ -89,6 +90,7 @@ final class StreamDispatcher {
         profile.equals(MediaProfile.VOICE) ? new Subscribers(sites, state) : null;
     TreeDemand demand = subscribers == null ? TreeDemand.NONE : subscribers;
     repairer = new Repairer(parts, upstreams, demand);
+    voiceLoss = new VoiceLossDetector(parts);
     lanRepairer = new LanRepairer(parts);
     responder = new Responder(parts, demand, this::createAdvert);
     Router router = services.router();
@@ -182,6 +184,7 @@ final class StreamDispatcher {
       }
     }
     if (wasMissing) {
+      voiceLoss.onNewSymbol(sender, chunk.getSequence(), nowUs);
       chunk.addSymbol(
           frame == null || sender.getId() == StreamId.getSource(state.getId()) ? sender : null,
           symbol,
@@ -226,6 +229,7 @@ final class StreamDispatcher {
   void onRepairRequest(Neighbor sender, RepairRequest request) {
     long nowUs = context.getNowUs();
     grant.chargeSignal(sender, request.layer());
+    voiceLoss.onChunkMissing(sender, request.sequence(), nowUs);
 
     if (request.holder() != context.getDeviceId()) {
       repairer.onRequestOverheard(sender, request, nowUs);
@@ -246,6 +250,7 @@ final class StreamDispatcher {
     long nowUs = context.getNowUs();
     grant.chargeSignal(sender, 0);
 
+    voiceLoss.onChunkMissing(sender, solicit.sequence(), nowUs);
     responder.onSolicit(sender, solicit, nowUs);
     repairer.onSolicitOverheard(nowUs);
     tree.onSolicit(solicit, nowUs);

@@ -277,7 +277,7 @@ public final class Transport {
       deferToBurst(symbol);
       if (symbol.getBurst().chunk().getLayer() == 0) {
         airtime.onSymbolDelay(sender.getDatagramAgeUs());
-        airtime.getSlowReceiver().onSymbol(sender.getQueueingDelayUs(), context.getNowUs());
+        airtime.getSlowReceiver().onSymbol(sender, context.getNowUs());
       }
     }
     if (sender.getMedium() == Medium.UPLINK && sender.isVerified()) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.guardmesh.core.link.TrafficClass;
+import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.Test;
 
 class RadioAirtimeTest {
@@ -88,6 +89,25 @@ class RadioAirtimeTest {
     node.settle();
 
     assertThat(listAdmittedUploads()).isEmpty();
+  }
+
+  @Test
+  void starvedUploadGetsAMinimumRateBesideWholeFeeds() {
+    node.addTraffic(feed, FlowMeter.Usage.ENHANCEMENT, 25);
+    node.runForMs(40_000);
+
+    assertThat(node.airtime.getLevel(feed)).isEqualTo(FlowRank.MAX_LEVEL);
+    assertThat(Stream.generate(() -> TrafficClass.UPLOAD).limit(100).filter(node::isAdmitted))
+        .hasSizeBetween(1, 15);
+  }
+
+  @Test
+  void starvedUploadPassesBesideAFeedToCommandWithinTenMinutes() {
+    node.addTraffic(feed, FlowMeter.Usage.TRANSIT, 25);
+    node.runForMs(600_000);
+
+    KnownIssues.expectFailure(
+        "row-44", () -> assertThat(listAdmittedUploads()).contains(TrafficClass.UPLOAD));
   }
 
   @Test

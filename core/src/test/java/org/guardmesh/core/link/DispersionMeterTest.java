@@ -42,6 +42,20 @@ class DispersionMeterTest {
   }
 
   @Test
+  void forgetsAJamWithinASecondOfSparsePairs() {
+    DispersionMeter meter = new DispersionMeter();
+    long channelUs = (long) AIRTIME_US + Airtime.ACCESS_US;
+    for (int pair = 0; pair < 45; pair++) {
+      long sentUs = 200_000L * pair;
+      int slowdown = pair < 40 ? 25 : 1;
+      meter.onFrame(1, 2 * pair, sentUs, AIRTIME_US, sentUs);
+      meter.onFrame(1, 2 * pair + 1, sentUs, AIRTIME_US, sentUs + slowdown * channelUs);
+    }
+
+    assertThat(meter.getSlowdown(9_000_000)).isBetween(1.0, 2.0);
+  }
+
+  @Test
   void ignoresFramesThatTheirSenderHasSpaced() {
     assertThat(measureSlowdown(1, 0, 5_000, 1)).isZero();
   }

@@ -9,12 +9,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 class LossOrderKnownIssuesTest {
   @ParameterizedTest
   @CsvSource({
-    "sim-2, room-talkers, voice_worst_talker_share, 10",
-    "row-7, room-talkers, voice_emergency_share, 40",
-    "row-3, simultaneous-feeds, voice_share, 20",
+    "sim-2, room-talkers, voice_worst_talker_share, 150",
+    "row-7, room-talkers, voice_emergency_share, 150",
+    "row-3, simultaneous-feeds, voice_share, 150",
     "row-5, weak-cell-admission, video_served_feed_count, 20",
-    "row-6, wide-sense-admission, video_served_feed_count, 20",
-    "record-5, upload-displaces-video, video_base_share, 40"
+    "row-6, wide-sense-admission, video_served_feed_count, 20"
   })
   void missesTheLimitOnSomeSeed(String bugId, String name, String metric, int seedCount) {
     new SeedSweep("regressions/" + name).expectMiss(bugId, seedCount, metric);

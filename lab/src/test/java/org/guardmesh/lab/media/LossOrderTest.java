@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The loss order at bottlenecks that the radio's load does not show. */
+/** The loss order at bottlenecks that the radio's average load does not show. */
 class LossOrderTest {
   private static final int SEED_COUNT = 5;
 
@@ -19,6 +19,23 @@ class LossOrderTest {
       strings = {"slow-uplink-speech", "downlink-all-call", "downlink-pin", "uplink-talkers"})
   void keepsTheBestFlowOnASlowCell(String name) {
     new SeedSweep("regressions/" + name).assertLimits(SEED_COUNT, 0);
+  }
+
+  @Test
+  void holdsAnUploadForLiveVideo() {
+    new SeedSweep("regressions/upload-displaces-video").assertLimits(10, 1, "video_base_share");
+  }
+
+  /** Two thirds of the seeds miss if video does not pause, and a tenth if it does. */
+  @Test
+  void pausesVideoWhileVoiceGoesMissing() {
+    new SeedSweep("regressions/simultaneous-feeds").assertLimits(12, 5, "voice_share");
+  }
+
+  @Test
+  void refusesTalkersBeforeASlowRadioCollapses() {
+    new SeedSweep("regressions/room-talkers")
+        .assertLimits(7, 4, "voice_worst_talker_share", "voice_emergency_share");
   }
 
   @Test

@@ -21,6 +21,9 @@ final class LinkDelay {
   /** Longer, because each attempt to resume a layer that does not fit can cost a word. */
   private static final long HOLD_DURING_SPEECH_US = 10_000_000;
 
+  /** The least round trip of the last two such windows is the path's own, and no backlog. */
+  private static final long MINIMUM_WINDOW_US = 15_000_000;
+
   private static final int MAX_PENDING_PING_COUNT = 32;
 
   /** About 100 ms of short alerts at 400 kbps. */
@@ -43,7 +46,11 @@ final class LinkDelay {
   /** How many batches of a backlog may be in the link. */
   private int batchWindow = 1;
 
+  private long idlePingSentUs = Timer.DISTANT_PAST_US;
   private boolean hasReceivedPong;
+  private long minRoundTripUs = Long.MAX_VALUE;
+  private long previousMinRoundTripUs = Long.MAX_VALUE;
+  private long minimumWindowEndUs = Timer.DISTANT_PAST_US;
   private long speechEndUs = Timer.DISTANT_PAST_US;
   private long enhancementShedUs = Timer.DISTANT_PAST_US;
   private long baseShedUs = Timer.DISTANT_PAST_US;
@@ -56,6 +63,18 @@ final class LinkDelay {
     }
     pingSentUs = nowUs;
     pendingPingTimesUs.add(nowUs);
+    return true;
+  }
+
+  /**
+   * Returns whether the caller must send a ping ahead of its next frame, with {@code nowUs - 1} as
+   * its payload, to measure the idle link.
+   */
+  boolean startIdlePingIfDue(long nowUs) {
+    if (!pendingPingTimesUs.isEmpty() || nowUs - idlePingSentUs < MINIMUM_WINDOW_US / 2) {
+      return false;
+    }
+    idlePingSentUs = nowUs;
     return true;
   }
 
@@ -80,6 +99,12 @@ final class LinkDelay {
     if (pendingBatchTimesUs.remove(sentUs)) {
       updateBatchWindow(nowUs - sentUs);
     }
+    if (nowUs >= minimumWindowEndUs) {
+      minimumWindowEndUs = nowUs + MINIMUM_WINDOW_US;
+      previousMinRoundTripUs = minRoundTripUs;
+      minRoundTripUs = Long.MAX_VALUE;
+    }
+    minRoundTripUs = Math.min(minRoundTripUs, Math.max(0, nowUs - sentUs));
     updateHolds(nowUs);
     pendingPingTimesUs.removeIf(timeUs -> timeUs <= sentUs);
     hasReceivedPong = true;
@@ -104,14 +129,17 @@ final class LinkDelay {
   }
 
   private void updateHolds(long nowUs) {
+    long idleRoundTripUs = Math.min(minRoundTripUs, previousMinRoundTripUs);
+    long speechLimitUs =
+        Math.max(MAX_ENHANCEMENT_DELAY_US, MAX_DELAY_DURING_SPEECH_US - idleRoundTripUs / 2);
     long delayUs =
         hasReceivedPong && !pendingPingTimesUs.isEmpty()
-            ? nowUs - pendingPingTimesUs.getFirst()
+            ? nowUs - pendingPingTimesUs.getFirst() - idleRoundTripUs
             : 0;
     if (delayUs > MAX_ENHANCEMENT_DELAY_US) {
       enhancementShedUs = nowUs;
     }
-    if (delayUs > (nowUs < speechEndUs ? MAX_DELAY_DURING_SPEECH_US : MAX_BASE_DELAY_US)) {
+    if (delayUs > (nowUs < speechEndUs ? speechLimitUs : MAX_BASE_DELAY_US)) {
       baseShedUs = nowUs;
     }
   }

@@ -137,10 +137,13 @@ final class SocketEvents implements SessionListener {
 
   @Override
   public void onVideoFrame(int source, VideoFrame frame) {
+    long nowUs = getTimeUs();
+    if (isRemote && linkDelay.startIdlePingIfDue(nowUs)) {
+      send(new PingWebSocketFrame(Unpooled.copyLong(nowUs - 1)));
+    }
     send(
         new BinaryWebSocketFrame(
             Unpooled.wrappedBuffer(MediaFrames.encodeVideoHeader(source, frame), frame.payload())));
-    long nowUs = getTimeUs();
     if (isRemote && linkDelay.startPingIfDue(nowUs)) {
       send(new PingWebSocketFrame(Unpooled.copyLong(nowUs)));
     }

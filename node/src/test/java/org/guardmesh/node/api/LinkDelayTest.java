@@ -14,12 +14,22 @@ final class LinkDelayTest {
   private static final int ALERT_BYTES = 600;
 
   private final LinkDelay linkDelay = new LinkDelay();
+  private long roundTripUs;
   private int baseFrameCount;
   private int enhancementFrameCount;
   private int lateVoiceFrameCount;
 
   @Test
   void shedsNothingOnAFastLink() {
+    runLink(5000, true);
+
+    assertThat(baseFrameCount + enhancementFrameCount).isEqualTo(625);
+  }
+
+  @Test
+  void shedsNothingForASteadyRoundTrip() {
+    roundTripUs = 300_000;
+
     runLink(5000, true);
 
     assertThat(baseFrameCount + enhancementFrameCount).isEqualTo(625);
@@ -125,9 +135,12 @@ final class LinkDelayTest {
       if (nowUs % 32_000 == 0 && linkDelay.canSendVideo(layer, nowUs)) {
         baseFrameCount += 1 - layer;
         enhancementFrameCount += layer;
+        if (linkDelay.startIdlePingIfDue(nowUs)) {
+          pings.add(new Ping(nowUs - 1, idleUs + roundTripUs));
+        }
         idleUs += 5000 * 8000L / rateKbps;
         if (linkDelay.startPingIfDue(nowUs)) {
-          pings.add(new Ping(nowUs, idleUs));
+          pings.add(new Ping(nowUs, idleUs + roundTripUs));
         }
       }
       if (nowUs % 20_000 == 0) {

@@ -332,6 +332,11 @@ public final class AnypathForwarder {
       if (part.sendCount == 0 && part.flow.outstandingCount >= WINDOW_COUNT) {
         part.dueUs = Math.max(part.dueUs, nowUs + 2 * BATCH_US);
       }
+      if (part.flow.profile.hasMultiSymbolChunks() && nowUs < timing.getVideoPauseEndUs()) {
+        part.dueUs =
+            Math.max(
+                part.dueUs, timing.getVideoPauseEndUs() + (long) (CONTENTION_US * part.waitShare));
+      }
       dueUs = Math.min(dueUs, part.dueUs);
       waitShare = part.dueUs <= nowUs ? Math.min(waitShare, part.waitShare) : waitShare;
     }
@@ -342,9 +347,9 @@ public final class AnypathForwarder {
       }
     } else if (pausedUntilUs > nowUs || backlogUs > MAX_BACKLOG_US) {
       timer.scheduleAt(Math.max(pausedUntilUs, nowUs + backlogUs - MAX_BACKLOG_US / 2));
-    } else if (timing.getQuietUs() > nowUs) {
+    } else if (timing.getBurstEndUs() > nowUs) {
       timer.scheduleAt(
-          timing.getQuietUs() + (long) (CONTENTION_US * waitShare) + timing.drawUs(300));
+          timing.getBurstEndUs() + (long) (CONTENTION_US * waitShare) + timing.drawUs(300));
     } else {
       sendBurst(nowUs);
       timer.scheduleAt(pausedUntilUs);

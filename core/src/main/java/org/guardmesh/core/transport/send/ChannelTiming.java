@@ -36,6 +36,7 @@ public final class ChannelTiming {
   private final LinkLayer link;
   private final LoadMonitor load;
 
+  private long videoPauseEndUs;
   private long quietUs;
   private long clearAheadUs;
 
@@ -105,7 +106,21 @@ public final class ChannelTiming {
 
   /** Returns when the last burst that this node has overheard ends. */
   public long getQuietUs() {
+    return Math.max(quietUs, videoPauseEndUs);
+  }
+
+  /** Returns {@link #getQuietUs} for voice, which no pause of video delays. */
+  public long getBurstEndUs() {
     return quietUs;
+  }
+
+  public long getVideoPauseEndUs() {
+    return videoPauseEndUs;
+  }
+
+  /** Keeps this node's video and its requests off the radio until {@code endUs}. */
+  public void pauseVideoUntil(long endUs) {
+    videoPauseEndUs = Math.max(videoPauseEndUs, endUs);
   }
 
   /**

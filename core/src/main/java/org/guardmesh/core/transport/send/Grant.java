@@ -1,6 +1,7 @@
 package org.guardmesh.core.transport.send;
 
 import java.util.function.BooleanSupplier;
+import org.guardmesh.core.airtime.CongestionMeter;
 import org.guardmesh.core.airtime.FlowClass;
 import org.guardmesh.core.airtime.FlowMeter;
 import org.guardmesh.core.airtime.FlowRank;
@@ -264,6 +265,11 @@ public final class Grant {
    */
   public void onRetry(double weight) {
     meter.onLateChunk(weight);
+  }
+
+  /** See {@link CongestionMeter#getRecentUtilization}. */
+  public double getRecentUtilization() {
+    return airtime.getMeter().getRecentUtilization();
   }
 
   public int countFeeds() {

@@ -7,7 +7,6 @@ import java.util.List;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.testing.TestNetwork;
-import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -66,16 +65,5 @@ class UploadPriorityTest extends FootageTestBase {
     recorder.requester.requestBacklog(1, answers::add);
     network.runForMs(3000);
     assertThat(answers).containsExactly(true, false);
-  }
-
-  @Test
-  void routineFootageIsUploadedWithinTenMinutesOnAModeratelyBusyChannel() {
-    guards.forEach(guard -> guard.device.reportBusyPercent(30));
-    network.runForMs(10_000);
-    captureForS(2);
-    network.runForMs(600_000);
-
-    KnownIssues.expectFailure(
-        "row-44", () -> assertThat(recorder.archivedPayloads.keySet()).hasSize(40));
   }
 }
