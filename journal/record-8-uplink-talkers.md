@@ -14,4 +14,5 @@ Found by the independent test of a recorded load (model-run), on node processes.
 | ... or all later ones from 150 ms on | 0.96 |
 | ... and no copies into a queue | 0.985 |
 
+The first version also refused talkers for jitter, so the threshold grows with the idle round trip.
 Routine talkers hold the floor for about a quarter of the time there. Each retry can cost a word. `LossOrderTest` shows it.

@@ -72,13 +72,16 @@ final class UplinkIngress {
     Talker talker = talkersByStream.computeIfAbsent(stream, unused -> new Talker());
     talker.rank = rank;
     talker.arrivedUs = nowUs;
-    talker.queueStartUs =
-        delayUs > MAX_DELAY_US ? Math.min(talker.queueStartUs, nowUs) : Timer.NEVER;
+    // Jitter grows with the idle round trip, and no refusal helps a path that is too slow anyway.
+    long idleRoundTripUs = peer.getDatagramAgeUs() - delayUs;
+    long maxDelayUs = Math.max(MAX_DELAY_US, idleRoundTripUs);
+    boolean isQueued = delayUs > maxDelayUs && idleRoundTripUs < UplinkPacer.FAST_ROUND_TRIP_US;
+    talker.queueStartUs = isQueued ? Math.min(talker.queueStartUs, nowUs) : Timer.NEVER;
     // A guard that joins a standing queue has never seen the path without it.
     talker.isDelayed =
         delayUs > MAX_DELAY_US / 2 || peer.getDatagramAgeUs() > UplinkPacer.FAST_ROUND_TRIP_US;
 
-    talker.peakDelayUs = delayUs > MAX_DELAY_US ? Math.max(talker.peakDelayUs, delayUs) : 0;
+    talker.peakDelayUs = isQueued ? Math.max(talker.peakDelayUs, delayUs) : 0;
     boolean isDraining = delayUs < talker.peakDelayUs - DRAIN_MARGIN_US;
     if (talker.queueStartUs <= nowUs - PERSISTENCE_US
         && nowUs - delayedVideoUs > VIDEO_DRAIN_US

@@ -26,6 +26,11 @@ class LossOrderTest {
     new SeedSweep("regressions/upload-displaces-video").assertLimits(10, 1, "video_base_share");
   }
 
+  @Test
+  void refusesNoTalkerForJitter() {
+    new SeedSweep("regressions/jittery-uplink-talkers").assertLimits(SEED_COUNT, 0);
+  }
+
   /** Two thirds of the seeds miss if video does not pause, and a tenth if it does. */
   @Test
   void pausesVideoWhileVoiceGoesMissing() {
