@@ -9,6 +9,7 @@ Found by the review of recorded results (model-run). Figures are simulated. In `
 3. Refused buttons polled every 200 ms, so 22 were granted within 0.4 s of one dip.
 
 **Fix.** From five talkers on, admission projects the busy time that has appeared since there was one, with the new talkers at their full rate. Refused buttons wait for a random time.
+Both apply only where the busy time is 1.6 times the utilization. At the nominal rate they let a newer talker pass older ones, which `VoiceAdmissionTest` caught.
 
 **Failed.** The first guess was that listeners report late voice but not lost voice. Stopping talkers on lost voice raised the worst talker only to 0.36, because the collapse had already happened.
 

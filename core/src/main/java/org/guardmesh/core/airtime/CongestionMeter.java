@@ -22,6 +22,7 @@ public final class CongestionMeter {
   private static final int MANY_TALKER_COUNT = 5;
 
   private static final double BUSY_VOICE_LIMIT = 0.42;
+  private static final double UNDERESTIMATE_FACTOR = 1.6;
 
   /** As many talkers again have been granted the floor, or claim it, and have sent nothing yet. */
   private static final double UNMEASURED_FACTOR = 2;
@@ -149,17 +150,24 @@ public final class CongestionMeter {
         : VIDEO_LIMIT - getLoadBefore(rank) - getFeedLoad() / (peerCount == 0 ? 3 : 1);
   }
 
+  /** Returns whether the radio is below the nominal rate, which looks like foreign traffic. */
+  public boolean isLoadUnderestimated() {
+    return getBusyLoad() > UNDERESTIMATE_FACTOR * Math.max(utilization, getRecentUtilization());
+  }
+
+  private double getBusyLoad() {
+    return (monitor.getBusyShare() - foreignShare) / (1 - foreignShare);
+  }
+
   /** Returns the headroom at {@code load}, which includes one more talker. */
   private double getVoiceHeadroom(double load, double unmeasuredShare, int talkerCount) {
-    if (talkerCount < MANY_TALKER_COUNT) {
+    if (talkerCount < MANY_TALKER_COUNT || !isLoadUnderestimated()) {
       return VOICE_LIMIT - load;
     }
-    // A radio below the nominal rate looks like foreign traffic that rises with the talkers.
-    double busyLoad = (monitor.getBusyShare() - foreignShare) / (1 - foreignShare);
     double projectedLoad = load + UNMEASURED_FACTOR * toLoad(unmeasuredShare);
     return Math.min(
         VOICE_LIMIT - load,
-        BUSY_VOICE_LIMIT - projectedLoad * busyLoad / Math.max(0.01, utilization));
+        BUSY_VOICE_LIMIT - projectedLoad * getBusyLoad() / Math.max(0.01, utilization));
   }
 
   /** Returns the load by which admitted flows are stopped. */

@@ -186,6 +186,11 @@ public final class Transport {
             >= 0;
   }
 
+  /** Returns whether {@link #admits} judges by a load that is too low for a slow radio. */
+  public boolean isLoadUnderestimated() {
+    return airtime.getMeter().isLoadUnderestimated();
+  }
+
   /** Returns whether hosts are so slow that a hop costs far more time than airtime. */
   public boolean isLatencyBound() {
     return timing.isLatencyBound();

@@ -145,13 +145,14 @@ final class Talker {
 
   private void claim(long nowUs) {
     FlowClass flowClass = level == Precedence.NORMAL ? FlowClass.VOICE : FlowClass.EMERGENCY_VOICE;
-    if (nowUs >= claimAllowedUs && !transport.admits(flowClass)) {
+    boolean isAdmitted = nowUs >= claimAllowedUs && transport.admits(flowClass);
+    if (!isAdmitted && nowUs >= claimAllowedUs && transport.isLoadUnderestimated()) {
       // Without a random wait, all refused buttons would take the same headroom at once.
       long maxWaitUs = RETRY_INTERVAL_US * Math.max(1, claims.countAlive());
       claimAllowedUs =
           nowUs + 1 + context.getRandom().nextLong(Math.min(MAX_AIRTIME_WAIT_US, maxWaitUs));
     }
-    if (nowUs < claimAllowedUs) {
+    if (!isAdmitted) {
       refuse(NO_AIRTIME);
       return;
     }
