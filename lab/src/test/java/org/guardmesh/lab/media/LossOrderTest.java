@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.lab.history.HistoryEvent;
 import org.guardmesh.lab.testing.SeedSweep;
+import org.guardmesh.lab.testing.SeedSweep.KnownMiss;
 import org.guardmesh.lab.testing.TestRun;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,7 +24,7 @@ class LossOrderTest {
 
   @Test
   void holdsAnUploadForLiveVideo() {
-    new SeedSweep("regressions/upload-displaces-video").assertLimits(10, 1, "video_base_share");
+    new SeedSweep("regressions/upload-displaces-video").assertLimits(10, 0);
   }
 
   @Test
@@ -34,13 +35,18 @@ class LossOrderTest {
   /** Two thirds of the seeds miss if video does not pause, and a tenth if it does. */
   @Test
   void pausesVideoWhileVoiceGoesMissing() {
-    new SeedSweep("regressions/simultaneous-feeds").assertLimits(12, 5, "voice_share");
+    new SeedSweep("regressions/simultaneous-feeds")
+        .assertLimits(12, 5, new KnownMiss("row-3", "voice_share", 0.75, 1));
   }
 
   @Test
   void refusesTalkersBeforeASlowRadioCollapses() {
     new SeedSweep("regressions/room-talkers")
-        .assertLimits(7, 4, "voice_worst_talker_share", "voice_emergency_share");
+        .assertLimits(
+            7,
+            4,
+            new KnownMiss("sim-2", "voice_worst_talker_share", 0.3, 1),
+            new KnownMiss("row-7", "voice_emergency_share", 0.85, 1));
   }
 
   @Test
