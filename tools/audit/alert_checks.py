@@ -8,6 +8,8 @@ from record import Event, Record
 from timeline import Timeline
 
 DEADLINE_S = 5
+# Twice the documented interval between retries of a failed write.
+WRITE_RETRY_MARGIN_S = 2
 
 
 class AlertChecks:
@@ -34,7 +36,7 @@ class AlertChecks:
         self.losses = list(record.select_events("disk_lost", "writes_lost"))
 
     def count_losses(self, device: int, time: float) -> int:
-        """Counts lost disks and restarts with a full disk, which count as a rollback."""
+        """Counts lost disks and restarts with a disk that refuses writes to the reserve too."""
         return sum(loss["device"] == device and loss["t"] <= time for loss in self.losses)
 
     def check_alert_saved_early(self) -> Iterator[str]:
@@ -99,7 +101,7 @@ class AlertChecks:
         }
         for device in self.timeline.devices:
             keys = [entry["key"] for entry in logs.get(device, [])]
-            if keys != self.list_expected_keys(device, set(keys)):
+            if not self.is_log_as_shown(device, keys):
                 yield f"the final log of device {device} differs from what its client was given"
             for key in self.saves.keys() - keys:
                 if any(
@@ -109,18 +111,25 @@ class AlertChecks:
                 ):
                     yield f"saved alert {key} is not in the final log of device {device}"
 
-    def list_expected_keys(self, device: int, final_keys: set[int]) -> list[int]:
-        """A restart can move an entry that was not durable, or remove it if it was not saved."""
-        disk = self.timeline.get_final_disk(device)
-        entries: dict[int, Event] = {}
-        for event in self.record.select_events("alert_show", "alert_repeat"):
-            if event["device"] == device and self.timeline.get_disk(device, event["t"]) == disk:
-                entries.pop(event["key"], None)
-                entries[event["key"]] = event
-        return [key for key, entry in entries.items() if entry["durable"] or key in final_keys]
+    def is_log_as_shown(self, device: int, keys: list[int]) -> bool:
+        """A restart can move an entry that was never written, or remove it if it was not saved."""
+        shows = self.shows[self.timeline.get_final_disk(device)]
+        unwritten_keys = {show["key"] for show in shows if self.is_unwritten_at_kill(show)}
+        shown_keys = [show["key"] for show in shows if show["key"] not in unwritten_keys]
+        written_keys = [key for key in keys if key not in unwritten_keys]
+        return written_keys == shown_keys and len(set(keys)) == len(keys)
+
+    def is_unwritten_at_kill(self, show: Event) -> bool:
+        if show["durable"]:
+            return False
+        device = show["device"]
+        kills = self.record.select_events("kill")
+        kill_time = next(e["t"] for e in kills if e["device"] == device and e["t"] >= show["t"])
+        retry_time = kill_time - WRITE_RETRY_MARGIN_S
+        return show["t"] > retry_time or self.timeline.is_disk_full(device, retry_time, kill_time)
 
     def check_alert_durable(self) -> Iterator[str]:
-        for event in self.record.select_events("alert_show", "alert_repeat"):
+        for event in self.record.select_events("alert_show"):
             if event["durable"] and not event["stored"]:
                 yield f"marked durable, but not in the log files: {event}"
 
@@ -129,7 +138,7 @@ class AlertChecks:
         holders: dict[int, set[str | None]] = defaultdict(set)
         for submit in self.record.select_events("alert_submit"):
             holders[submit["key"]].add(submit["holder"])
-        entries = list(self.record.select_events("alert_show", "alert_repeat", "alert_urgent"))
+        entries = list(self.record.select_events("alert_show", "alert_urgent"))
         entries += [e for log in self.record.select_events("final_log") for e in log["entries"]]
         names: dict[str, str] = {}
         for entry in entries:
@@ -155,7 +164,7 @@ class AlertChecks:
                 yield f"alert {key} has ID {alert_id} at device {event['device']}; first {ids[key]}"
 
     def check_alert_content(self) -> Iterator[str]:
-        for show in self.record.select_events("alert_show", "alert_repeat", "alert_urgent"):
+        for show in self.record.select_events("alert_show", "alert_urgent"):
             submit = self.submits.get(show["key"], {})
             expected = [submit.get(name) for name in ("device", "text", "emergency")]
             if [show["sender"], show["text"], show["emergency"]] != expected:

@@ -49,9 +49,6 @@ class AlertClient:
         self.last_saved: Message | None = None
         self.keys_by_id: dict[str, int] = {}
         self.saved_signal = asyncio.Event()
-        # The IDs of entries that were not durable, in this session and in earlier ones.
-        self.volatile_ids: set[str] = set()
-        self.repeatable_ids: set[str] = set()
         # None while the client cannot know who is signed in.
         self.holder_name: str | None = None
 
@@ -98,7 +95,6 @@ class AlertClient:
     def handle_disk_loss(self, is_cursor_lost: bool) -> None:
         """Keeps a cursor from the lost part of the log, which must then read from the start."""
         self.handle_lost_writes()
-        self.repeatable_ids.clear()
         self.newest_shown_key = 0
         if not is_cursor_lost:
             self.cursor = ""
@@ -125,8 +121,6 @@ class AlertClient:
                 self.handle_message(message)
         finally:
             self.connection = None
-            self.repeatable_ids |= self.volatile_ids
-            self.volatile_ids.clear()
             if any(request["op"] == "sign_in" for request in connection.requests.values()):
                 self.holder_name = None
 
@@ -167,12 +161,8 @@ class AlertClient:
     def handle_entries(self, entries: list[Message]) -> None:
         log_bytes = self.node.read_files(LOG_PATTERN)
         for entry in map(summarize_entry, entries):
-            kind = "alert_repeat" if entry["id"] in self.repeatable_ids else "alert_show"
-            self.repeatable_ids.discard(entry["id"])
-            if not entry["durable"]:
-                self.volatile_ids.add(entry["id"])
             is_stored = get_marker(entry["key"]).encode() in log_bytes
-            self.record.add_event(kind, device=self.node.id, stored=is_stored, **entry)
+            self.record.add_event("alert_show", device=self.node.id, stored=is_stored, **entry)
             self.newest_shown_key = max(self.newest_shown_key, entry["key"])
 
     def handle_status(self, status: Message) -> None:

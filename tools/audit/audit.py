@@ -87,8 +87,8 @@ SHARED_CHECKS = """
     alert_saved_early alert_not_saved alert_missed alert_lost alert_durable alert_holder
     alert_duplicate alert_id alert_content alert_order video_stale voice_stale media_corrupt
     video_undecodable media_order media_leak video_silent_refusal talk_silent_refusal
-    viewer_progress request_refusal private_stored footage_lost footage_corrupt export_incomplete
-    node_error clock_step
+    video_outage viewer_progress request_refusal private_stored footage_lost footage_corrupt
+    export_incomplete node_error clock_step
 """.split()
 
 

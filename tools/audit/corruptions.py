@@ -93,6 +93,12 @@ def report_no_airtime(events: list[Event]) -> list[Event]:
     return [e | refusal if index in indexes else e for index, e in enumerate(events)]
 
 
+def freeze_screen(events: list[Event]) -> list[Event]:
+    """Removes one screen's video for 7 s of every 20 s, which leaves it over half of the frames."""
+    indexes = set(find_indexes(events, "frame", {"device": RECORDER_ID, "type": VIDEO}))
+    return [e for index, e in enumerate(events) if index not in indexes or e["t"] % 20 > 7]
+
+
 def remove_first_entry(log: Event) -> Event:
     return {"entries": log["entries"][1:]}
 
@@ -149,6 +155,7 @@ CORRUPTIONS: dict[str, Corruption] = {
     "video_silent_refusal": remove_events("video_refused"),
     "media_progress": remove_events("frame"),
     "viewer_progress": remove_events("frame", device=SCREEN_IDS[1], type=VIDEO),
+    "video_outage": freeze_screen,
     "talk_silent_refusal": remove_events("talk_granted"),
     "shed_order": lose_voice_in_shortage,
     "alert_durable": change_event("alert_show", lambda e: {"stored": False}, durable=True),

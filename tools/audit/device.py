@@ -47,6 +47,8 @@ class Device:
     def stop_clients(self) -> None:
         """Ends the interval in which the timeline counts the device as running."""
         self.node.record.add_event("kill", device=self.node.id)
+        # A cancelled session ends only at its next turn, and no alert may be submitted until then.
+        self.alerts.connection = None
         while self.tasks:
             self.tasks.pop().cancel()
 

@@ -28,12 +28,16 @@ class EvidenceChecks:
     def list_due_captures(self, media_type: int = VIDEO) -> list[Event]:
         """Lists the frames that a running source's node could sync, to a disk that was kept."""
         timeline, captures = self.timeline, []
+        keyframe_times: dict[int, float] = defaultdict(float)
         for capture in (e for e in self.earlier_captures if e["type"] == media_type):
             source, start, end = capture["device"], capture["t"], capture["t"] + SYNC_MARGIN_S
+            if capture.get("is_keyframe") or media_type != VIDEO:
+                keyframe_times[source] = start
+            # A picture needs its keyframe, which the node must request at its first sync.
+            decodable_time = max(keyframe_times[source], start - SYNC_MARGIN_S)
             if (
                 timeline.is_connected(source, source, start, end)
-                # Only a successful sync shows the node that it must request a keyframe.
-                and not timeline.is_disk_full(source, start - SYNC_MARGIN_S, end)
+                and not timeline.is_disk_full(source, decodable_time, end)
                 and timeline.get_disk(source, start) == timeline.get_final_disk(source)
             ):
                 captures.append(capture)

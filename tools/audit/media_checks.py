@@ -197,6 +197,20 @@ class MediaChecks:
             if times and times[0] < end["t"]:
                 yield start["t"] < shortage["t"] and end["t"] > shortage["start_time"]
 
+    def check_video_outage(self) -> Iterator[str]:
+        """Outside the shortage, no refusal excuses a connected viewer's wait of LONG_OUTAGE_S."""
+        shortage = next(self.record.select_events("shortage_end"))
+        for start, end in self.find_waits(is_refusal_sufficient=False):
+            for first, last in (
+                (start["t"], min(end["t"], shortage["start_time"])),
+                (max(start["t"], shortage["t"]), end["t"]),
+            ):
+                pair = start["device"], start["source"]
+                if any(
+                    t < last for t in self.timeline.find_window_ends(*pair, first, LONG_OUTAGE_S)
+                ):
+                    yield f"no frame from {first:.2f} to {last:.2f} s after {start}"
+
     def check_talk_silent_refusal(self) -> Iterator[str]:
         presses: dict[str, Event] = {}
         waits = []

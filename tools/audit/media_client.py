@@ -139,7 +139,8 @@ class MediaSession:
                 size = LAYER_BYTES[layer]
             payload = random.randbytes(int(size * random.uniform(0.3, 1.7)))
             body = struct.pack(">q", reference) + payload
-            self.send_frame(VIDEO, layer, number, body, payload_hash=hash_payload(payload))
+            fields = {"payload_hash": hash_payload(payload), "is_keyframe": reference == -1}
+            self.send_frame(VIDEO, layer, number, body, **fields)
             index, previous_frame = index + 1, number
             if layer == 0:
                 previous_base = number

@@ -114,7 +114,7 @@ class StaffChecks:
     def check_suspension_leak(self) -> Iterator[str]:
         """It shows no alert whose sender knew, and nothing at all once it knows itself."""
         submits = {e["key"]: e for e in reversed([*self.record.select_events("alert_submit")])}
-        kinds = ("alert_show", "alert_repeat", "alert_urgent", "frame", "preview")
+        kinds = ("alert_show", "alert_urgent", "frame", "preview")
         for suspension in self.suspensions:
             for event in self.record.select_events(*kinds):
                 if event["device"] != suspension.device or event["t"] > suspension.end_time:
