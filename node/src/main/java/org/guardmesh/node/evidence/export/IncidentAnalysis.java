@@ -19,10 +19,10 @@ import org.guardmesh.node.evidence.export.EventSummary.Reply;
 import org.guardmesh.node.evidence.export.EventSummary.WaitKind;
 import org.jspecify.annotations.Nullable;
 
-/** Relates each alert of a recording to its replies and to its sender's live video. */
+/** Relates each alert of a recording to its replies and to its author's live video. */
 final class IncidentAnalysis {
-  /** The recorder looks for changes of holder every 2 s. */
-  private static final long HOLDER_DELAY_MS = 2500;
+  /** The first live frame of a camera during an incident. */
+  private record Picture(HolderPeriod camera, long timeMs) {}
 
   private final RecordingIndex index;
   private final List<RecorderGap> gaps;
@@ -56,7 +56,7 @@ final class IncidentAnalysis {
 
   /**
    * Returns the incidents that were raised in {@code period}. One ends at its resolution, or at its
-   * sender's next alert of at least its urgency.
+   * author's next alert of at least its urgency.
    */
   List<Incident> listIncidents(ExportSelection period) {
     List<Incident> incidents = new ArrayList<>();
@@ -68,17 +68,15 @@ final class IncidentAnalysis {
       String staffId = MediaFilter.getStaffId(alert.author());
       if (period.overlaps(dated.earliestMs(), dated.receivedMs())) {
         DatedAlert resolution = replies.get(List.of("resolve", alert.id()));
-        long endMs =
-            resolution != null && alert.isEmergency()
-                ? resolution.latestMs()
-                : Math.min(
-                    resolution == null ? Long.MAX_VALUE : resolution.latestMs(),
-                    (alert.isEmergency() ? nextEmergenciesMs : nextAlertsMs)
-                        .getOrDefault(alert.sender(), index.getEndMs()));
+        long endMs = resolution == null ? index.getEndMs() : resolution.latestMs();
         if (!alert.isEmergency()) {
+          endMs = Math.min(endMs, nextAlertsMs.getOrDefault(alert.sender(), index.getEndMs()));
           endMs = Math.min(endMs, dated.latestMs() + AlertSelector.MAX_ROUTINE_DURATION_MS);
-        } else if (resolution == null && !staffId.isEmpty()) {
-          endMs = Math.min(endMs, nextEmergenciesMsByStaffId.getOrDefault(staffId, endMs));
+        } else if (resolution == null) {
+          endMs =
+              staffId.isEmpty()
+                  ? nextEmergenciesMs.getOrDefault(alert.sender(), endMs)
+                  : nextEmergenciesMsByStaffId.getOrDefault(staffId, endMs);
         }
         incidents.add(createIncident(dated, endMs, index.clock.getWallOffsetMs(period.toMs())));
       }
@@ -95,20 +93,8 @@ final class IncidentAnalysis {
   private Incident createIncident(DatedAlert dated, long endMs, long wallOffsetMs) {
     RecordedAlert alert = dated.alert();
     long raisedMs = dated.earliestMs();
-    int camera = selectCamera(dated, endMs);
-    FeedHistory feed = getFeed(camera);
-    Long pictureMs = findPictureMs(feed, dated, endMs);
-    List<FeedHistory.Wait> waits =
-        feed.getWaits().stream()
-            .filter(wait -> getOverlapMs(wait.startUs(), wait.endUs(), raisedMs, endMs) > 0)
-            .toList();
-    long frozenMs =
-        pictureMs == null
-            ? 0
-            : waits.stream()
-                .filter(wait -> wait.kind() != WaitKind.NOT_WATCHED)
-                .mapToLong(wait -> getOverlapMs(wait.startUs(), wait.endUs(), pictureMs, endMs))
-                .sum();
+    List<HolderPeriod> cameras = listCameras(dated, endMs);
+    Picture picture = findPicture(cameras, dated, endMs);
     Reply acknowledgement = findReply("acknowledge", dated);
     Reply resolution = findReply("resolve", dated);
     long raisedUncertaintyMs = dated.latestMs() - raisedMs;
@@ -126,9 +112,9 @@ final class IncidentAnalysis {
             .mapToLong(Reply::uncertaintyMs)
             .reduce(raisedUncertaintyMs, Math::max),
         dated.receivedMs() - raisedMs,
-        pictureMs != null ? PictureState.SHOWN : explainMissingPicture(dated, camera, endMs, waits),
-        pictureMs == null ? null : pictureMs - raisedMs,
-        frozenMs,
+        picture != null ? PictureState.SHOWN : explainMissingPicture(dated, cameras, endMs),
+        picture == null ? null : picture.timeMs() - raisedMs,
+        picture == null ? 0 : measureFrozenMs(picture, endMs),
         acknowledgement,
         resolution);
   }
@@ -137,47 +123,55 @@ final class IncidentAnalysis {
     return index.feedsBySource.getOrDefault(device, new FeedHistory());
   }
 
-  /** Returns the sender, or without its picture a spare on which an emergency's author filmed. */
-  private int selectCamera(DatedAlert dated, long endMs) {
-    RecordedAlert alert = dated.alert();
-    String staffId = MediaFilter.getStaffId(alert.author());
-    if (!alert.isEmergency()
-        || staffId.isEmpty()
-        || findPictureMs(getFeed(alert.sender()), dated, endMs) != null) {
-      return alert.sender();
-    }
-    ExportSelection period = new ExportSelection(dated.latestMs(), endMs, Set.of(), null);
-    return index.listHeldDevices(staffId, period).stream()
-        .filter(device -> device != alert.sender() && hasFilmed(device, dated, endMs))
-        .findFirst()
-        .orElse(alert.sender());
-  }
-
-  /** Returns whether the alert's author has a live picture or footage on {@code device}. */
-  private boolean hasFilmed(int device, DatedAlert dated, long endMs) {
+  /**
+   * Returns the sender until its next holder, and for an emergency each later period of its author
+   * on any device.
+   */
+  private List<HolderPeriod> listCameras(DatedAlert dated, long endMs) {
+    int sender = dated.alert().sender();
     String staffId = MediaFilter.getStaffId(dated.alert().author());
-    Long pictureMs = findPictureMs(getFeed(device), dated, endMs);
-    if (pictureMs != null) {
-      return staffId.equals(
-          MediaFilter.getStaffId(index.findHolder(device, pictureMs + HOLDER_DELAY_MS)));
+    long handoverMs =
+        staffId.isEmpty()
+            ? Long.MAX_VALUE
+            : index.findNextHolderMs(sender, staffId, dated.receivedMs());
+    List<HolderPeriod> cameras = new ArrayList<>();
+    cameras.add(new HolderPeriod(sender, dated.earliestMs(), handoverMs));
+    if (dated.alert().isEmergency() && !staffId.isEmpty()) {
+      ExportSelection period = new ExportSelection(dated.latestMs(), endMs, Set.of(), null);
+      for (int device : index.listHeldDevices(staffId, period)) {
+        cameras.addAll(
+            index.listHolderPeriods(
+                device, staffId, device == sender ? handoverMs : dated.latestMs()));
+      }
     }
-    return index.getUploads(device).getClips().stream()
-        .anyMatch(
-            clip ->
-                clip.hasVideo()
-                    && staffId.equals(MediaFilter.getStaffId(clip.content().holder()))
-                    && getOverlapMs(clip.startUs(), clip.endUs(), dated.latestMs(), endMs) > 0);
+    return cameras;
   }
 
   /** A picture from before the latest time at which the alert may have been raised is not its. */
-  private @Nullable Long findPictureMs(FeedHistory feed, DatedAlert dated, long endMs) {
-    for (Map.Entry<Long, Long> picture : feed.getPicturesUs().entrySet()) {
-      long startMs = picture.getKey() / 1000;
-      if (startMs <= endMs && picture.getValue() / 1000 >= dated.latestMs()) {
-        return Math.max(startMs, dated.earliestMs());
+  private @Nullable Picture findPicture(List<HolderPeriod> cameras, DatedAlert dated, long endMs) {
+    Picture first = null;
+    for (HolderPeriod camera : cameras) {
+      for (Map.Entry<Long, Long> picture : getFeed(camera.device()).getPicturesUs().entrySet()) {
+        long startMs = picture.getKey() / 1000;
+        long lastMs = picture.getValue() / 1000;
+        long timeMs = Math.max(camera.getStartMs(startMs), dated.earliestMs());
+        if (camera.getStartMs(startMs) <= endMs
+            && lastMs >= dated.latestMs()
+            && camera.overlaps(startMs, lastMs)
+            && (first == null || timeMs < first.timeMs())) {
+          first = new Picture(camera, timeMs);
+        }
       }
     }
-    return null;
+    return first;
+  }
+
+  private long measureFrozenMs(Picture picture, long endMs) {
+    long toMs = Math.min(endMs, picture.camera().toMs());
+    return getFeed(picture.camera().device()).getWaits().stream()
+        .filter(wait -> wait.kind() != WaitKind.NOT_WATCHED)
+        .mapToLong(wait -> getOverlapMs(wait.startUs(), wait.endUs(), picture.timeMs(), toMs))
+        .sum();
   }
 
   private long getOverlapMs(long startUs, long endUs, long fromMs, long toMs) {
@@ -185,8 +179,15 @@ final class IncidentAnalysis {
   }
 
   private PictureState explainMissingPicture(
-      DatedAlert dated, int camera, long endMs, List<FeedHistory.Wait> waits) {
+      DatedAlert dated, List<HolderPeriod> cameras, long endMs) {
     long raisedMs = dated.earliestMs();
+    List<FeedHistory.Wait> waits = new ArrayList<>();
+    for (HolderPeriod camera : cameras) {
+      getFeed(camera.device()).getWaits().stream()
+          .filter(wait -> getOverlapMs(wait.startUs(), wait.endUs(), raisedMs, endMs) > 0)
+          .filter(wait -> camera.overlaps(wait.startUs() / 1000, wait.endUs() / 1000))
+          .forEach(waits::add);
+    }
     if (!waits.isEmpty()) {
       return waits.stream().allMatch(wait -> wait.kind() == WaitKind.NOT_WATCHED)
           ? PictureState.NOT_WATCHED
@@ -194,16 +195,29 @@ final class IncidentAnalysis {
     } else if (gaps.stream().anyMatch(gap -> gap.startMs() < endMs && gap.endMs() > raisedMs)) {
       return PictureState.UNKNOWN;
     }
-    SourceUploads uploads = index.getUploads(camera);
-    boolean hasFootage =
-        Stream.concat(
-                uploads.getClips().stream()
-                    .filter(SourceUploads.Clip::hasVideo)
-                    .map(clip -> getOverlapMs(clip.startUs(), clip.endUs(), raisedMs, endMs)),
-                uploads.listMissingFootage(index).stream()
-                    .map(clips -> getOverlapMs(clips.startUs(), clips.endUs(), raisedMs, endMs)))
-            .anyMatch(overlapMs -> overlapMs > 0);
-    return hasFootage ? PictureState.FOOTAGE_ONLY : PictureState.NONE;
+    return cameras.stream().anyMatch(camera -> hasFootage(camera, dated, endMs))
+        ? PictureState.FOOTAGE_ONLY
+        : PictureState.NONE;
+  }
+
+  /** A clip names its holder, while missing footage has only its time. */
+  private boolean hasFootage(HolderPeriod camera, DatedAlert dated, long endMs) {
+    String staffId = MediaFilter.getStaffId(dated.alert().author());
+    SourceUploads uploads = index.getUploads(camera.device());
+    for (SourceUploads.Clip clip : uploads.getClips()) {
+      String holderId = MediaFilter.getStaffId(clip.content().holder());
+      boolean isUnattributed =
+          camera.device() == dated.alert().sender() && (staffId.isEmpty() || holderId.isEmpty());
+      if (clip.hasVideo()
+          && (isUnattributed || holderId.equals(staffId))
+          && getOverlapMs(clip.startUs(), clip.endUs(), dated.earliestMs(), endMs) > 0) {
+        return true;
+      }
+    }
+    long fromMs = Math.max(dated.earliestMs(), camera.fromMs());
+    long toMs = Math.min(endMs, camera.toMs());
+    return uploads.listMissingFootage(index).stream()
+        .anyMatch(clips -> getOverlapMs(clips.startUs(), clips.endUs(), fromMs, toMs) > 0);
   }
 
   private @Nullable Reply findReply(String kind, DatedAlert dated) {

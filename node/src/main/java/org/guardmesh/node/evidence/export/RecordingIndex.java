@@ -117,6 +117,41 @@ final class RecordingIndex implements Segments.Visitor {
     return devices;
   }
 
+  /** Returns the periods of {@code staffId} on {@code device} that last beyond {@code fromMs}. */
+  List<HolderPeriod> listHolderPeriods(int device, String staffId, long fromMs) {
+    List<HolderPeriod> periods = new ArrayList<>();
+    TreeMap<Long, Identity> holders = holdersByDevice.getOrDefault(device, new TreeMap<>());
+    long firstMs = Objects.requireNonNullElse(holders.floorKey(fromMs), fromMs);
+    Long startMs = null;
+    for (Map.Entry<Long, Identity> entry : holders.tailMap(firstMs).entrySet()) {
+      if (entry.getValue().staffId().equals(staffId)) {
+        startMs = Objects.requireNonNullElse(startMs, entry.getKey());
+      } else if (startMs != null) {
+        periods.add(new HolderPeriod(device, startMs, entry.getKey()));
+        startMs = null;
+      }
+    }
+    if (startMs != null) {
+      periods.add(new HolderPeriod(device, startMs, Long.MAX_VALUE));
+    }
+    return periods;
+  }
+
+  /**
+   * Returns the first time after {@code timeMs} at which a person other than {@code staffId} is
+   * signed in on {@code device}, or {@link Long#MAX_VALUE}.
+   */
+  long findNextHolderMs(int device, String staffId, long timeMs) {
+    TreeMap<Long, Identity> holders = holdersByDevice.getOrDefault(device, new TreeMap<>());
+    for (Map.Entry<Long, Identity> entry : holders.tailMap(timeMs, false).entrySet()) {
+      String otherId = entry.getValue().staffId();
+      if (!otherId.isEmpty() && !otherId.equals(staffId)) {
+        return entry.getKey();
+      }
+    }
+    return Long.MAX_VALUE;
+  }
+
   /** Returns {@code source}, or the recording in it if it is a data directory. */
   static Path resolveRecording(Path source) throws IOException {
     Path nested = source.resolve(RecorderSettings.DIRECTORY_NAME);
