@@ -6,6 +6,8 @@ Found by the independent test of shifts and the operator's tools (model-run), on
 
 **Cause.** Command's time is the latest of any screen, and never falls while a node runs. The earlier sign-in looked over 16 hours old.
 
-**Fix.** Open. Comparing the two handhelds' own wall clocks instead would give last week's move to a spare with an old date. A forward step to a wrong date looks the same as the correction of an old one.
+**Fix.** A device that saw the earlier sign-in being made also measures its age, on both its monotonic and its wall clock. Comparing only the two handhelds' wall clocks would give last week's move to a spare with an old date.
 
-**Test.** The expected failure `ConcurrentRequestsTest.carriesAMoveToASpareAfterAScreenBrieflyHadAFutureDate`.
+**Still open.** A spare that booted after that sign-in has its own date, the sign-in's, and a later one from command. A spare whose clock stopped after last week's match has the same three, and must start a new shift. No rule on those inputs serves both.
+
+**Test.** `ConcurrentRequestsTest.carriesAMoveToASpareAfterAScreenBrieflyHadAFutureDate`; the expected failure `carriesAMoveToARestartedSpareAfterAScreenBrieflyHadAFutureDate`.

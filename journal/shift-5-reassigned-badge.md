@@ -6,6 +6,6 @@ Found by the independent test of shifts and the operator's tools (model-run), on
 
 **Cause.** The fix of core-11 renews a sign-in that follows its code's new listing, and did not compare staff IDs.
 
-**Fix.** Only the person whom the device has shown as its holder in this boot is renewed. A device that restarts during that catch-up signs its holder out instead.
+**Fix.** Only the person whom the device has shown as its holder in this boot is renewed. For a restart during that catch-up, see [holder-2](holder-2-renewal-after-restart.md).
 
 **Test.** `ConcurrentRequestsTest.endsASignInWhoseCodeAPreparedListGivesToAnotherPerson`.

@@ -6,6 +6,6 @@ Found by the independent test of shifts and the operator's tools (model-run), on
 
 **Cause.** Pins were dated again only at the first reading of command's time, which came from the other slow screen.
 
-**Fix.** Every advance corrects the changes of the last 10 minutes that no other has replaced, as for assignments.
+**Fix.** Every advance corrects the changes of the last 10 minutes that no other has replaced, as for assignments. [holder-3](holder-3-fast-screen-revives-pin.md) narrows that.
 
 **Test.** `PinsTest.laterChangeWinsWhenTwoScreensWithAnOldDateWereCutOffTogether`.

@@ -20,6 +20,7 @@ import org.guardmesh.core.crypto.Roster;
 import org.guardmesh.core.crypto.SignInKey;
 import org.guardmesh.core.platform.CommandClock;
 import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Storage;
 import org.guardmesh.core.platform.Timer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,9 +30,6 @@ import org.jspecify.annotations.Nullable;
  * move, or a later staff list.
  */
 final class HolderService {
-  /** A person whose last sign-in is older starts a new shift, in the zone of the staff list. */
-  private static final long MAX_SHIFT_MS = 16 * 3_600_000L;
-
   /** Ends the exchange between two devices that were given the same bundle. */
   private static final int MAX_REPUBLICATION_COUNT = 4;
 
@@ -50,6 +48,10 @@ final class HolderService {
   private final AssignmentSigner signer;
   private final AssignmentStore store;
   private final AssignmentReplicator replicator;
+  private final ShiftAges shiftAges;
+
+  /** The listing version that may renew the sign-in, while the renewal awaits command's time. */
+  private final WatermarkFile renewalFile;
 
   /** This boot's sign-ins and sign-outs, newest first. */
   private final List<DatedRequest> requests = new ArrayList<>();
@@ -68,6 +70,7 @@ final class HolderService {
       NodeContext context,
       Keyring keyring,
       CommandClock clock,
+      Storage storage,
       AssignmentStore store,
       AssignmentReplicator replicator) {
     this.context = context;
@@ -79,6 +82,8 @@ final class HolderService {
     this.signer = new AssignmentSigner(keyring, clock);
     this.store = store;
     this.replicator = replicator;
+    this.shiftAges = new ShiftAges(context, clock);
+    this.renewalFile = new WatermarkFile(storage, "staff-v1-renewable-");
   }
 
   /** Ensures that no earlier holder returns if the disk has lost the last sign-in or sign-out. */
@@ -100,6 +105,11 @@ final class HolderService {
     }
     Timer listingTimer = context.createTimer(this::renewListing);
     Timer removalTimer = context.createTimer(this::finalizeRemoval);
+    SignIn outdated = findOutdatedSignIn();
+    if (outdated != null
+        && renewalFile.getVersionSum() == keyring.getRoster().getListingVersion(outdated.proof())) {
+      renewableStaffId = getListedStaffId(outdated);
+    }
     trackHolder(removalTimer);
     directory.addChangeListener(
         () -> {
@@ -114,6 +124,7 @@ final class HolderService {
     Person holder = directory.findHolder(deviceId);
     if (holder != null) {
       renewableStaffId = holder.staffId();
+      renewalFile.setVersionSum(0);
     } else if (rosterVersion != keyring.getRoster().getVersion() && isHolderUnlisted()) {
       removalTimer.scheduleAt(context.getNowUs() + REMOVAL_TIMEOUT_US);
     }
@@ -159,7 +170,7 @@ final class HolderService {
     previousSignIns.removeIf(previous -> !isInForce(previous));
     boolean isNewShift =
         previousSignIns.isEmpty()
-            || clock.getTimeMs() - previousSignIns.get(0).version() >= MAX_SHIFT_MS;
+            || !shiftAges.isSameShift(previousSignIns.get(0), clock.getTimeMs());
     body = body.withMove(ZoneChange.NONE, version - 1);
     List<Assignment> assignments = new ArrayList<>();
     assignments.add(
@@ -241,6 +252,7 @@ final class HolderService {
       // This device lost its disk, and its clock is behind its own earlier assignment.
       publish(0, intendedHolder);
     }
+    received.forEach(shiftAges::recordArrival);
     received.forEach(this::dropEndedMove);
     if (received.stream().anyMatch(this::mayConflict)) {
       resolveConflicts();
@@ -261,12 +273,26 @@ final class HolderService {
         && release.signed().getSigner() == deviceId
         && release.body() instanceof Release body
         && body.proof().isOfSamePerson(own.proof())
-        && received.version() > release.version()
+        && isDatedAfter(received, release.version())
         && received.version() < body.endVersion()
         && own.transferVersion() < body.endVersion() - 1) {
       publish(0, own.withMove(ZoneChange.NONE, body.endVersion() - 1));
       continueShift();
     }
+  }
+
+  /**
+   * Returns whether the clock that dated {@code change} was past {@code signInVersion}. A version
+   * that was only raised above its predecessor does not tell when the request was made.
+   */
+  private boolean isDatedAfter(Assignment change, long signInVersion) {
+    long timeMs = change.version();
+    if (change.body() instanceof SignIn signIn) {
+      timeMs = Math.min(timeMs, signIn.wallTimeMs());
+    }
+    long sinceTransferMs = timeMs - table.getVersion(change.deviceId(), Slot.TRANSFER);
+    return timeMs - signInVersion > CommandClock.TOLERANCE_MS
+        && (sinceTransferMs < 0 || sinceTransferMs > CommandClock.TOLERANCE_MS);
   }
 
   private boolean mayConflict(Assignment received) {
@@ -312,7 +338,7 @@ final class HolderService {
     for (Assignment previous : listSignIns(own)) {
       if (previous.deviceId() != deviceId
           && table.getHolderVersion(previous.deviceId()) > amended.transferVersion()
-          && amended.transferVersion() - previous.version() < MAX_SHIFT_MS) {
+          && shiftAges.isSameShift(previous, amended.transferVersion())) {
         amended = inheritMove(amended, person, previous);
       }
     }
@@ -326,11 +352,14 @@ final class HolderService {
         Math.max(
             table.getTransferVersion(person.staffId()),
             ((SignIn) previous.body()).transferVersion());
-    return signIn.withMove(
-        signIn.zoneChange().equals(ZoneChange.NONE)
-            ? directory.getZoneChange(previous.deviceId(), person)
-            : signIn.zoneChange(),
-        Math.min(signIn.transferVersion(), transferVersion));
+    ZoneChange change = signIn.zoneChange();
+    ZoneChange inherited = directory.getZoneChange(previous.deviceId(), person);
+    if (change.equals(ZoneChange.NONE) && !inherited.equals(ZoneChange.NONE)) {
+      // The move is in force in this roster, so no earlier change of this device's zone ends it.
+      int version = Math.max(inherited.rosterVersion(), keyring.getRoster().getVersion());
+      change = new ZoneChange(inherited.rosterZone(), inherited.zone(), version);
+    }
+    return signIn.withMove(change, Math.min(signIn.transferVersion(), transferVersion));
   }
 
   /** Returns this device's sign-in if a dated staff list has listed its code anew. */
@@ -350,15 +379,19 @@ final class HolderService {
    */
   private void renewListing() {
     SignIn own = findOutdatedSignIn();
+    if (own == null) {
+      return;
+    }
+    Roster roster = keyring.getRoster();
+    boolean isSamePerson = getListedStaffId(own).equals(renewableStaffId);
     long commandTimeMs = clock.getCommandTimeMs();
-    if (own == null || commandTimeMs == 0) {
+    if (commandTimeMs == 0) {
+      renewalFile.setVersionSum(isSamePerson ? roster.getListingVersion(own.proof()) : 0);
       return;
     }
     long version = table.getVersion(deviceId, Slot.HOLDER);
     long ageMs = context.getHost().getWallTimeMs() - own.wallTimeMs();
-    Roster roster = keyring.getRoster();
-    Person listed = Objects.requireNonNull(roster.findPerson(own.proof()));
-    if (listed.staffId().equals(renewableStaffId)
+    if (isSamePerson
         && ageMs >= 0
         && Math.min(own.wallTimeMs(), commandTimeMs - ageMs)
             > roster.getListingTimeMs(own.proof())) {
@@ -368,6 +401,10 @@ final class HolderService {
     } else {
       publish(version, new Release(own.proof(), version));
     }
+  }
+
+  private String getListedStaffId(SignIn outdated) {
+    return Objects.requireNonNull(keyring.getRoster().findPerson(outdated.proof())).staffId();
   }
 
   /** Returns the last sign-ins of devices by the person of {@code reference}, newest first. */
@@ -398,6 +435,7 @@ final class HolderService {
   private void publishRequest(List<Assignment> assignments) {
     intendedHolder = assignments.get(0).body();
     republicationCount = 0;
+    shiftAges.recordArrival(assignments.get(0));
     requests.add(0, DatedRequest.create(assignments.get(0), context.getNowUs(), clock));
     if (requests.size() > MAX_REQUEST_COUNT) {
       requests.remove(MAX_REQUEST_COUNT);

@@ -74,7 +74,7 @@ public final class StaffService {
     CommandClock clock = new CommandClock(context);
     this.signer = new AssignmentSigner(keyring, clock);
     this.commands = new CommandHistory(context, keyring, clock, replicator);
-    this.holder = new HolderService(context, keyring, clock, store, replicator);
+    this.holder = new HolderService(context, keyring, clock, storages.get(0), store, replicator);
     AssignmentRepair repair =
         new AssignmentRepair(context, link, table, clock, this::onClockReading);
     repair.start();

@@ -35,8 +35,13 @@ final class Pins {
   /** Limits how far a fast clock that joins later can move a change past those of other screens. */
   private static final long MAX_CORRECTION_AGE_US = 600_000_000;
 
-  /** A change of this boot. {@code isDated} tells whether another screen's time was known. */
-  private record Request(Change change, long timeUs, boolean isDated) {}
+  /**
+   * A change of this boot.
+   *
+   * @param timeMs the instant {@code timeUs} on the clock that dated the change
+   * @param isDated whether another screen's time was known
+   */
+  private record Request(Change change, long timeUs, long timeMs, boolean isDated) {}
 
   private final NodeContext context;
   private final LinkLayer link;
@@ -100,9 +105,10 @@ final class Pins {
     if (isPinned && !contains(source) && getSources().length >= MAX_PIN_COUNT) {
       throw new RefusedException("too_large", "at most " + MAX_PIN_COUNT + " feeds can be pinned");
     }
-    setTable(table.withChange(source, isPinned, clock.getTimeMs()));
+    long timeMs = clock.getTimeMs();
+    setTable(table.withChange(source, isPinned, timeMs));
     Change change = Objects.requireNonNull(table.changesBySource().get(source));
-    requests.put(source, new Request(change, context.getNowUs(), clock.hasReading()));
+    requests.put(source, new Request(change, context.getNowUs(), timeMs, clock.hasReading()));
     file.writeNow(completion);
     sendList();
   }
@@ -114,7 +120,7 @@ final class Pins {
       clock.addReading(copy.commandTimeMs());
     }
     if (clock.hasReading()) {
-      correctDates();
+      correctDates(copy.table());
     }
     PinTable merged = table.merge(copy.table());
     if (!merged.equals(table)) {
@@ -137,10 +143,13 @@ final class Pins {
   }
 
   /** Raises the versions of the changes that this screen's clock dated too early. */
-  private void correctDates() {
+  private void correctDates(PinTable received) {
     requests.entrySet().removeIf(entry -> isFinal(entry.getKey(), entry.getValue()));
     requests.replaceAll(
         (source, request) -> {
+          if (request.isDated() && !isAheadOfClock(received, source, request)) {
+            return request;
+          }
           Change change = request.change();
           long version = clock.toTimeMs(request.timeUs());
           if (version > change.version() + CommandClock.TOLERANCE_MS) {
@@ -148,8 +157,20 @@ final class Pins {
             setTable(table.merge(source, change));
             file.scheduleWrite(0);
           }
-          return new Request(change, request.timeUs(), true);
+          return new Request(change, request.timeUs(), version, true);
         });
+  }
+
+  /**
+   * Returns whether {@code received} has a change of {@code source} that the clock of {@code
+   * request} cannot have dated. Any other may be a later one that its screen can no longer correct.
+   */
+  private boolean isAheadOfClock(PinTable received, int source, Request request) {
+    Change other = received.changesBySource().get(source);
+    long nowMs = request.timeMs() + (context.getNowUs() - request.timeUs()) / 1000;
+    return other != null
+        && other.version()
+            > Math.max(nowMs, request.change().version()) + CommandClock.TOLERANCE_MS;
   }
 
   /**

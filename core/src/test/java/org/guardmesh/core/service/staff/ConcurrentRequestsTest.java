@@ -98,6 +98,30 @@ final class ConcurrentRequestsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void renewsOnlyTheSamePersonAfterARestartBetweenTheListsAndCommandsTime(boolean isSamePerson)
+      throws Exception {
+    String code = chain.getAuthority().deriveSignInCode("A1");
+    chain.setLinkAfter(1, false);
+    publishStaff(SECOND);
+    chain.setStaff(List.of(isSamePerson ? FIRST : SECOND), person -> code);
+    chain.publishRoster();
+    chain.setLinkAfter(2, false);
+    chain.getClient(2).restart();
+    spare.restart();
+    chain.signIn(1, "A1");
+    reconnectSpare();
+    assertThat(spare.getDirectory().getRoster().getVersion())
+        .isEqualTo(screen.getDirectory().getRoster().getVersion());
+
+    spare.restart();
+    chain.setLinkAfter(2, true);
+    chain.runForMs(12_000);
+
+    assertIdentity(1, isSamePerson ? "A1" : "", isSamePerson ? "north" : "all");
+  }
+
+  @ParameterizedTest
   @ValueSource(longs = {0, WEEK_MS, -WEEK_MS})
   void endsAnIsolatedSignInThatPrecededItsPersonsRemoval(long clockOffsetMs) throws Exception {
     chain.setLinkAfter(1, false);
@@ -164,15 +188,20 @@ final class ConcurrentRequestsTest {
 
   @Test
   void carriesAMoveToASpareAfterAScreenBrieflyHadAFutureDate() throws Exception {
-    chain.signIn(3, "A1");
-    screen.getStaff().moveGuards(Set.of(3), "south");
-    chain.runForMs(2000);
-    chain.getClient(3).getDevice().pause();
-    chain.setLinkAfter(2, false);
-    chain.getNetwork().connect(chain.getClient(2).getDevice(), screen.getDevice());
-    screen.getDevice().stepWallClock(WEEK_MS);
+    moveGuardBeforeAFutureDate();
+
+    chain.signIn(1, "A1");
     chain.runForMs(12_000);
-    screen.getDevice().stepWallClock(-WEEK_MS);
+
+    assertIdentity(1, "A1", "south");
+  }
+
+  /** The spare has the same inputs as one whose own date is a week behind. */
+  @Test
+  void carriesAMoveToARestartedSpareAfterAScreenBrieflyHadAFutureDate() throws Exception {
+    moveGuardBeforeAFutureDate();
+    spare.restart();
+    chain.runForMs(12_000);
 
     chain.signIn(1, "A1");
     chain.runForMs(12_000);
@@ -222,6 +251,43 @@ final class ConcurrentRequestsTest {
     reconnectSpare();
 
     assertIdentity(3, "A1", isSignOutFirst ? "north" : "south");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsAMoveWhenTheOldHandheldLaterChangesHolderWithAnOldDate(boolean hasNextHolder)
+      throws Exception {
+    chain.signIn(1, "A1");
+    screen.getStaff().moveGuards(Set.of(1), "south");
+    chain.runForMs(2000);
+    chain.setLinkAfter(1, false);
+    chain.signIn(3, "A1");
+    spare.getDevice().stepWallClock(-WEEK_MS);
+    spare.restart();
+    if (hasNextHolder) {
+      chain.signIn(1, "A2");
+    } else {
+      spare.getStaff().signOut();
+    }
+    chain.runForMs(200);
+    spare.restart();
+
+    reconnectSpare();
+
+    assertIdentity(3, "A1", "south");
+  }
+
+  @Test
+  void carriesTheMoveOfAPersonWithoutAZoneToASpareThatChangedZoneSince() throws Exception {
+    publishStaff(new Person("A1", FIRST.name(), List.of("all")), SECOND);
+    chain.signIn(3, "A1");
+    screen.getStaff().moveGuards(Set.of(3), "south");
+    chain.enrollDevice(1, "device-1", "east", "all");
+    chain.publishRoster();
+
+    chain.signIn(1, "A1");
+
+    assertIdentity(1, "A1", "south");
   }
 
   @Test
@@ -365,6 +431,18 @@ final class ConcurrentRequestsTest {
     chain.runForMs(2000);
     spare.getDevice().stepWallClock(clockOffsetMs);
     chain.signIn(1, "A1");
+  }
+
+  private void moveGuardBeforeAFutureDate() throws Exception {
+    chain.signIn(3, "A1");
+    screen.getStaff().moveGuards(Set.of(3), "south");
+    chain.runForMs(2000);
+    chain.getClient(3).getDevice().pause();
+    chain.setLinkAfter(2, false);
+    chain.getNetwork().connect(chain.getClient(2).getDevice(), screen.getDevice());
+    screen.getDevice().stepWallClock(WEEK_MS);
+    chain.runForMs(12_000);
+    screen.getDevice().stepWallClock(-WEEK_MS);
   }
 
   private void restoreFirstPersonWithASlowClock() throws Exception {

@@ -150,6 +150,26 @@ class PinsTest {
   }
 
   @Test
+  void fastClockOfAThirdScreenDoesNotUndoTheLaterChangeOfARestartedScreen()
+      throws RefusedException {
+    setPinned(first, 10, true);
+    assertPinsConvergeTo(10);
+    setConnected(false);
+    network.connect(Medium.LAN, secondDevice, thirdDevice, null);
+    setPinned(second, 10, false);
+    network.runForMs(1_000);
+    secondDevice.crash();
+    second = secondDevice.bootNode().getVideo();
+    thirdDevice.stepWallClock(300_000);
+    thirdDevice.bootNode();
+    network.runForMs(12_000);
+
+    setConnected(true);
+
+    assertPinsConvergeTo();
+  }
+
+  @Test
   void eachCompletionFollowsTheWriteOfItsChange() throws RefusedException {
     setConnected(false);
     List<Map<String, byte[]>> disks = new ArrayList<>();

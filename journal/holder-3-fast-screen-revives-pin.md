@@ -1,0 +1,11 @@
+# A fast clock revived a pin that another screen had removed
+
+Found by the independent check of the fixes to sign-ins, moves and pins (model-run), on node processes (`pin-fast-screen`).
+
+**Symptom.** A cut-off screen removed a pin and restarted. A screen whose clock was 5 minutes ahead started beside the one that had pinned, and the pin returned.
+
+**Cause.** The fix of shift-7 raised every recent change at each advance of command's time. The restarted screen could no longer raise its later one.
+
+**Fix.** After the first reading, a change is raised only against one that its own clock cannot have dated. Two screens whose clocks are behind by less than a change's age therefore do not correct it.
+
+**Test.** `PinsTest.fastClockOfAThirdScreenDoesNotUndoTheLaterChangeOfARestartedScreen`.
