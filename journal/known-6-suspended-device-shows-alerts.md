@@ -10,4 +10,4 @@ Found by the independent reproduction of recorded limits (model-run), on node pr
 
 **Test.** `SuspensionCatchUpTest.learnsOfItsSuspensionOverAOneWayLink` and `showsNoAlertAfterItsNeighborsHaveTimedOut`.
 
-**Still open.** A device beyond the four listed cannot tell whose suspension it lacks. Waiting without a timeout would withhold alerts from every guard on a one-way link. The expected failure is `showsNoAlertAfterItsNeighborsHaveTimedOutAndFourLaterSuspensions`.
+**Still open.** A device beyond the four listed cannot tell whose suspension it lacks. Waiting without a timeout would withhold alerts from every guard on a one-way link. No watermark of bounded size solves that: there are more sets of suspended devices than watermarks, so two sets share one, and a guard in only one of them must both show and withhold the alert. A longer list or a Bloom filter only moves the threshold, and costs bytes in every alert datagram. The expected failure is `showsNoAlertAfterItsNeighborsHaveTimedOutAndFourLaterSuspensions`.
