@@ -10,4 +10,6 @@ Found by the independent reproduction of recorded limits (model-run), on node pr
 
 **Test.** `AssignmentDurabilityTest.recoversASignInAndItsMoveFromOtherDevices` and `restoresNoEarlierHolderWhenALaterSignInIsLost`.
 
-**Still open.** A disk that cannot create an empty file records only that the holder changed. Waiting for a peer's sign-in could then restore an earlier holder, so the boot signs out. A move that only one screen has is lost if a flipped bit hits it in every copy. The expected failures are `recoversASignInThatNotEvenAnEmptyFileRecorded` and `keepsACorruptMoveThatOnlyAnIsolatedScreenKnows`.
+A disk that cannot create an empty file can still delete one. A further flag tells one lost sign-in from any other loss, and the boot then signs out just above the stored holder. After two changes it signs out, since a peer may have only the first. The tests are `recoversASignInThatNotEvenAnEmptyFileRecorded` and `restoresNoHolderWhoseUnrecordedSignInAnIsolatedRequestEnded`.
+
+**Still open.** A move that only one screen has is lost if corruption hits it in every copy. Once its bytes are overwritten, the disks are the same whichever zone it named, so no boot can restore it. More copies or error correction would only raise the amount of corruption that it takes. The expected failure is `keepsACorruptMoveThatOnlyAnIsolatedScreenKnows`.

@@ -52,6 +52,9 @@ final class AssignmentCopy {
   private final HolderMarker bootHolderMarker;
   private boolean hasSnapshotFailed;
 
+  /** Whether the changes of holder since the last stored one are more than one sign-in. */
+  private boolean hasHolderEnded;
+
   /** Whether the snapshot is still one that the boot found incomplete. */
   private boolean isSnapshotOutdated;
 
@@ -133,6 +136,11 @@ final class AssignmentCopy {
         || flags.wasSetAtBoot(Flag.HOLDER_CHANGED);
   }
 
+  /** Returns whether the only change of holder that the snapshot lacked is one sign-in. */
+  boolean hadLostOnlyASignIn() {
+    return !isBlank && flags.wasClearAtBoot(Flag.HOLDER_ENDED);
+  }
+
   HolderMarker getBootHolderMarker() {
     return bootHolderMarker;
   }
@@ -143,6 +151,11 @@ final class AssignmentCopy {
 
   /** Notes an assignment that the next {@link #write} must store. */
   void addCritical(Assignment assignment) {
+    if (isHolderChange(assignment)) {
+      hasHolderEnded =
+          !(assignment.body() instanceof AssignmentBody.SignIn)
+              || unstored.stream().anyMatch(this::isHolderChange);
+    }
     unstored.removeIf(
         earlier ->
             earlier.deviceId() == assignment.deviceId()
@@ -206,7 +219,8 @@ final class AssignmentCopy {
   private Set<Flag> getBaseFlags() {
     Set<Flag> result = EnumSet.noneOf(Flag.class);
     if (directory.isIncomplete()) {
-      result.add(Flag.INCOMPLETE);
+      // An earlier loss may include the end of a sign-in that other devices still have.
+      result.addAll(List.of(Flag.INCOMPLETE, Flag.HOLDER_ENDED));
     }
     if (hadUnknownHolder() || directory.getAssignments().find(deviceId, Slot.HOLDER) != null) {
       result.add(Flag.HOLDER_ASSIGNED);
@@ -223,14 +237,18 @@ final class AssignmentCopy {
     if (!unstored.isEmpty() || isSnapshotOutdated) {
       result.add(Flag.INCOMPLETE);
     }
-    for (Assignment assignment : unstored) {
-      if (assignment.deviceId() == deviceId
-          && !(assignment.body() instanceof AssignmentBody.Suspension)
-          && !(assignment.body() instanceof AssignmentBody.Transfer)) {
-        result.add(Flag.HOLDER_CHANGED);
+    if (unstored.stream().anyMatch(this::isHolderChange)) {
+      result.add(Flag.HOLDER_CHANGED);
+      if (hasHolderEnded) {
+        result.add(Flag.HOLDER_ENDED);
       }
     }
     return result;
+  }
+
+  private boolean isHolderChange(Assignment assignment) {
+    Slot slot = assignment.body().getSlot();
+    return assignment.deviceId() == deviceId && (slot == Slot.HOLDER || slot == Slot.RELEASE);
   }
 
   private void loadSuspension(String hex) {

@@ -65,6 +65,11 @@ final class AssignmentStore {
             .anyMatch(copy -> copy.hadUnknownHolder() && copy.getBootHolderMarker().version() == 0);
   }
 
+  /** Returns whether no copy has lost more than one sign-in of this device. */
+  boolean hasLostOnlyASignIn() {
+    return copies.stream().allMatch(AssignmentCopy::hadLostOnlyASignIn);
+  }
+
   /** Returns the last change of holder before this boot. */
   HolderMarker getBootHolderMarker() {
     return copies.stream()

@@ -89,7 +89,11 @@ final class HolderService {
   /** Ensures that no earlier holder returns if the disk has lost the last sign-in or sign-out. */
   void start() {
     HolderMarker marker = store.getBootHolderMarker();
-    if (store.isHolderUnknown()) {
+    boolean awaitsSignIn = store.isHolderUnknown() && store.hasLostOnlyASignIn();
+    if (awaitsSignIn) {
+      // This ends the stored holder, and the lost sign-in replaces it.
+      publish(0, new SignOut());
+    } else if (store.isHolderUnknown()) {
       signOut();
     } else if (marker.version() > table.getHolderVersion(deviceId)) {
       // The lost sign-in replaces this sign-out when another device supplies it.
@@ -98,7 +102,7 @@ final class HolderService {
         publish(version, new SignOut());
       }
     }
-    if (directory.isIncomplete() && table.find(deviceId, Slot.HOLDER) != null) {
+    if (!awaitsSignIn && directory.isIncomplete() && table.find(deviceId, Slot.HOLDER) != null) {
       // A lost sign-in can have a higher version than the marker. Repeating a stored sign-in could
       // undo a later sign-out after a rollback, so a conflict always signs out.
       intendedHolder = new SignOut();

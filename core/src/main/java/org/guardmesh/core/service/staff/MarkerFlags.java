@@ -18,6 +18,8 @@ final class MarkerFlags {
   enum Flag {
     /** The snapshot lacks a critical assignment. */
     INCOMPLETE,
+    /** The snapshot may lack more than one sign-in. It is set before {@link #HOLDER_CHANGED}. */
+    HOLDER_ENDED,
     /** The snapshot lacks a change of this device's holder. */
     HOLDER_CHANGED,
     /** This device has had a sign-in or a sign-out, which a corrupt snapshot loses. */

@@ -221,8 +221,7 @@ final class AssignmentDurabilityTest {
     restartAfterFault(handheld, DiskFault.OUT_OF_INODES);
     chain.runForMs(12_000);
 
-    KnownIssues.expectFailure(
-        "known-5", () -> assertThat(screen.getDirectory().findHolder(1)).isNotNull());
+    assertThat(screen.getDirectory().findHolder(1)).isNotNull();
   }
 
   @ParameterizedTest
@@ -243,6 +242,29 @@ final class AssignmentDurabilityTest {
       chain.runForMs(20);
     }
     assertThat(screen.getDirectory().getIdentity(1).staffId()).isNotEqualTo("S1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoresNoHolderWhoseUnrecordedSignInAnIsolatedRequestEnded(boolean hasNextHolder)
+      throws Exception {
+    chain.setStaff(
+        List.of(handheld.getDirectory().findHolder(1), new Person("S2", "Guard", List.of("all"))));
+    chain.publishRoster();
+    startFault(handheld, DiskFault.OUT_OF_INODES);
+    chain.signIn(1, "S2");
+    chain.setLinkAfter(1, false);
+    if (hasNextHolder) {
+      chain.signIn(1, "S1");
+    } else {
+      handheld.getStaff().signOut();
+    }
+    restartAfterFault(handheld, DiskFault.OUT_OF_INODES);
+    chain.setLinkAfter(1, true);
+    chain.runForMs(12_000);
+
+    assertThat(screen.getDirectory().findHolder(1)).isNull();
+    assertThat(handheld.getDirectory().findHolder(1)).isNull();
   }
 
   @Test
