@@ -8,4 +8,6 @@ Found by the independent check of the fixes to sign-ins, moves and pins (model-r
 
 **Fix.** After the first reading, a change is raised only against one that its own clock cannot have dated. Two screens whose clocks are behind by less than a change's age therefore do not correct it.
 
-**Test.** `PinsTest.fastClockOfAThirdScreenDoesNotUndoTheLaterChangeOfARestartedScreen`.
+**Still open.** A boot's first reading raises every change, as it did before shift-7, so the pin still returns if that reading comes from the fast screen. The pinning screen cannot tell this from its own old date, which is the likelier fault.
+
+**Test.** `PinsTest.fastClockOfAThirdScreenDoesNotUndoTheLaterChangeOfARestartedScreen`; the expected failure `fastFirstReadingDoesNotUndoTheLaterChangeOfARestartedScreen`.

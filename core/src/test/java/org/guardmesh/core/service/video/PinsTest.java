@@ -12,6 +12,7 @@ import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.testing.TestDevice;
 import org.guardmesh.core.testing.TestNetwork;
+import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -154,19 +155,22 @@ class PinsTest {
       throws RefusedException {
     setPinned(first, 10, true);
     assertPinsConvergeTo(10);
-    setConnected(false);
-    network.connect(Medium.LAN, secondDevice, thirdDevice, null);
-    setPinned(second, 10, false);
-    network.runForMs(1_000);
-    secondDevice.crash();
-    second = secondDevice.bootNode().getVideo();
-    thirdDevice.stepWallClock(300_000);
-    thirdDevice.bootNode();
-    network.runForMs(12_000);
 
-    setConnected(true);
+    unpinAndRestartWhileAFastScreenJoins();
 
     assertPinsConvergeTo();
+  }
+
+  /** The first screen has the same inputs as one whose own clock is behind. */
+  @Test
+  void fastFirstReadingDoesNotUndoTheLaterChangeOfARestartedScreen() throws RefusedException {
+    setPinned(first, 10, true);
+    network.runForMs(200);
+    assertThat(second.getPinnedSources()).containsExactly(10);
+
+    unpinAndRestartWhileAFastScreenJoins();
+
+    KnownIssues.expectFailure("holder-3", () -> assertPinsConvergeTo());
   }
 
   @Test
@@ -190,6 +194,20 @@ class PinsTest {
   private static void setPinned(VideoApi screen, int source, boolean isPinned)
       throws RefusedException {
     screen.setPinned(source, isPinned, failure -> {});
+  }
+
+  private void unpinAndRestartWhileAFastScreenJoins() throws RefusedException {
+    setConnected(false);
+    network.connect(Medium.LAN, secondDevice, thirdDevice, null);
+    setPinned(second, 10, false);
+    network.runForMs(1_000);
+    secondDevice.crash();
+    second = secondDevice.bootNode().getVideo();
+    thirdDevice.stepWallClock(300_000);
+    thirdDevice.bootNode();
+    network.runForMs(12_000);
+
+    setConnected(true);
   }
 
   private void setConnected(boolean isConnected) {
