@@ -14,4 +14,4 @@ The second woke no subscription when the wait ended, which `ChaosTest` found.
 
 **Cost:** Up to 0.7 s for the first events of a boot whose log has open records.
 
-**Tests:** `RestoredEmergencyTest`.
+**Tests:** `RestoredEmergencyTest`, with an expected failure for the node that no neighbor answers.

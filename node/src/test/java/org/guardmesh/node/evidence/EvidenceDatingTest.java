@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.List;
 import org.guardmesh.core.service.footage.Backlog;
 import org.guardmesh.core.service.footage.ClipId;
 import org.guardmesh.node.evidence.export.EventSummary;
 import org.guardmesh.node.evidence.export.ExportSelection;
+import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -287,5 +289,16 @@ class EvidenceDatingTest extends ScriptedRecordingTestBase {
     writeSegment(102_000);
 
     assertThat(exportRows(INCIDENT, "video")).containsExactly("70000-72900 30 frames, vp8");
+  }
+
+  @Test
+  void incidentOfAnEarlierDayHasNoLaterVideoIfItsResolverIsUnreachable() throws IOException {
+    addEmergency(-90_000_000, 2000);
+    addResolution(-89_990_000, 2000);
+    addLiveVideo(3000);
+    writeSegment(7000);
+    List<String> videoRows = exportRows(INCIDENT, "video");
+
+    KnownIssues.expectFailure("export-5", () -> assertThat(videoRows).isEmpty());
   }
 }

@@ -12,6 +12,7 @@ import org.guardmesh.core.testing.AlertClient;
 import org.guardmesh.core.testing.SessionClient;
 import org.guardmesh.core.testing.TestDevice;
 import org.guardmesh.core.testing.TestNetwork;
+import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,6 +55,15 @@ final class RestoredEmergencyTest {
     screen.getDevice().crash();
     restartAndSubscribeForOneSecond();
     assertThat(urgentTexts).containsExactly("first", "second");
+  }
+
+  @Test
+  void omitsAResolvedEmergencyIfNoNeighborAnswersAtTheStart() throws Exception {
+    screen.send(AlertApi.Kind.RESOLVE, firstId);
+    network.runForMs(2000);
+    screen.getDevice().pause();
+    restartAndSubscribeForOneSecond();
+    KnownIssues.expectFailure("disk-4", () -> assertThat(urgentTexts).doesNotContain("first"));
   }
 
   private void restartAndSubscribeForOneSecond() {
