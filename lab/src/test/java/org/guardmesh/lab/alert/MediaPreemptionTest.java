@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.guardmesh.lab.history.HistoryEvent;
 import org.guardmesh.lab.testing.TestRun;
 import org.guardmesh.lab.testing.TestVenue;
+import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -53,6 +54,27 @@ class MediaPreemptionTest {
     run.assertPassed();
     assertThat(run.getEvents(HistoryEvent.VideoRefused.class)).isEmpty();
     assertThat(run.getCounter("alert_media_suspensions")).isZero();
+  }
+
+  @Test
+  void cameraThatLeavesAGroupOnAnIdleChannelKeepsItsVideo() {
+    TestRun run =
+        new TestVenue()
+            .addGuardGrid(4, 4, 2)
+            .simulate(
+                """
+                warmup_s: 8
+                duration_s: 10
+                radio: {signals: false}
+                events:
+                  - {at_s: 0, action: publish, devices: 1, duration_s: 10}
+                  - {at_s: 0, action: watch, devices: 2, source: 1, duration_s: 10}
+                  - {at_s: 3, action: move, devices: 1-2, by_m: [-60, 0], duration_s: 2}
+                """);
+
+    Double freezeMs = run.assertPassed().metrics().get("video_freeze_max_ms");
+
+    KnownIssues.expectFailure("burst-1", () -> assertThat(freezeMs).isLessThan(1000));
   }
 
   @Test

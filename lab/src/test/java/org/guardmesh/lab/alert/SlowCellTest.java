@@ -2,11 +2,15 @@ package org.guardmesh.lab.alert;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import org.guardmesh.core.api.MeshNode;
+import org.guardmesh.lab.check.CheckResult;
+import org.guardmesh.lab.check.Promise;
 import org.guardmesh.lab.scenario.Scenario;
 import org.guardmesh.lab.testing.SeedSweep;
 import org.guardmesh.lab.testing.TestRun;
+import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.Test;
 
 /** A crowd of 63 guards restarts in a jam, and shares a slow cell with one isolated guard. */
@@ -15,13 +19,12 @@ class SlowCellTest {
 
   /** About one seed in 40 still misses the deadline, and any change to the core shifts which. */
   @Test
-  void keepsEveryPromiseOnTwoOfThreeSeeds() {
+  void keepsTheDeadlineOnTwoOfThreeSeeds() {
     Scenario scenario = SeedSweep.readScenario("regressions/chaos-940034");
 
     long passedCount =
         IntStream.rangeClosed(1, 3)
-            .mapToObj(seed -> new TestRun(scenario.withSeed(seed), MeshNode::new).finish())
-            .filter(run -> run.checkHistory().isPassed())
+            .filter(seed -> keepsDeadline(scenario.withSeed(seed)))
             .limit(2)
             .count();
 
@@ -36,5 +39,18 @@ class SlowCellTest {
     long electionCount = run.runUntil(14).getCounter("uplink_bridge_elections") - earlierCount;
 
     assertThat(electionCount).isBetween(1L, GUARD_COUNT / 2L);
+  }
+
+  /** Asserts every other promise, and reports a missed deadline as an expected failure. */
+  private static boolean keepsDeadline(Scenario scenario) {
+    List<CheckResult.Violation> violations =
+        new TestRun(scenario, MeshNode::new).finish().checkHistory().violations();
+    assertThat(violations)
+        .extracting(CheckResult.Violation::promise)
+        .isSubsetOf(Promise.ALERT_MISSED, Promise.ALERT_NOT_SAVED);
+    if (!violations.isEmpty()) {
+      KnownIssues.expectFailure("row-1", () -> assertThat(violations).isEmpty());
+    }
+    return violations.isEmpty();
   }
 }
