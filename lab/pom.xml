@@ -51,8 +51,8 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- Most simulations use one core, so one class runs on each 8 cores, and at least one. -->
-          <forkCount>0.125C</forkCount>
+          <!-- Most simulations use one core, so one class runs on each 4 cores, and at least one. -->
+          <forkCount>0.25C</forkCount>
         </configuration>
       </plugin>
     </plugins>

@@ -20,4 +20,14 @@ public final class KnownIssues {
             "known issue " + bugId + " did not fail; if it is fixed, remove it from the README");
     System.out.println("expected failure " + bugId + ": " + failure.getMessage());
   }
+
+  /** The same for a bug that shows only on some runs, so that a pass does not fail the test. */
+  public static void expectIntermittentFailure(String bugId, Runnable assertion) {
+    try {
+      assertion.run();
+      System.out.println("known issue " + bugId + " did not show in this run");
+    } catch (AssertionError failure) {
+      System.out.println("expected failure " + bugId + ": " + failure.getMessage());
+    }
+  }
 }

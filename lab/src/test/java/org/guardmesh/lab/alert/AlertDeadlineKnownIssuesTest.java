@@ -20,6 +20,7 @@ class AlertDeadlineKnownIssuesTest {
   /** Each row has enough seeds to find a miss at half of its measured rate. */
   @ParameterizedTest
   @CsvSource({
+    "known-16, large-alert-load-gate, 3, 1",
     "row-21, chaos-2003830, 5, 1",
     "row-23, chaos-2004024, 30, 3",
     "row-1 and row-24, chaos-2001667, 60, 4"
@@ -47,7 +48,7 @@ class AlertDeadlineKnownIssuesTest {
     return misses;
   }
 
-  private static List<CheckResult.Violation> listViolations(Scenario scenario) {
+  static List<CheckResult.Violation> listViolations(Scenario scenario) {
     Checker checker = new Checker(scenario);
     new Simulation(scenario, MeshNode::new, checker).run();
     return checker.finish().violations();
