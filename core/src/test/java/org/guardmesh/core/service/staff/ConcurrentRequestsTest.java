@@ -387,6 +387,19 @@ final class ConcurrentRequestsTest {
   }
 
   @Test
+  void keepsTheMoveOfAnUnknownHolderWhoSignsInAgainOutOfReach() throws Exception {
+    chain.setLinkAfter(1, false);
+    chain.signIn(1, "A1");
+    screen.getStaff().moveGuards(Set.of(1), "south");
+    chain.runForMs(2000);
+    chain.signIn(1, "A1");
+
+    reconnectSpare();
+
+    KnownIssues.expectFailure("holder-6", () -> assertIdentity(1, "A1", "south"));
+  }
+
+  @Test
   void refusesASignOutOnASuspendedDevice() throws Exception {
     chain.signIn(1, "A1");
     screen.getStaff().setSuspended(1, true);
