@@ -146,6 +146,9 @@ final class ManagedInterface {
     if (device != null) {
       udpLink.startSignals(device);
     }
+    if (medium == Medium.LAN) {
+      udpLink.startFraming(new LanFramer(clockUs));
+    }
     return udpLink;
   }
 

@@ -52,6 +52,7 @@ final class UdpLink implements Link {
   private @Nullable UdpSocket beaconSocket;
   private @Nullable SocketBacklog broadcastBacklog;
   private @Nullable DriverSampler sampler;
+  private @Nullable LanFramer framer;
 
   UdpLink(
       EventLoop loop,
@@ -103,6 +104,11 @@ final class UdpLink implements Link {
   void startSignals(WifiDevice device) {
     broadcastBacklog = SocketBacklog.forChannel(broadcastSocket.getChannel());
     sampler = DriverSampler.start(device);
+  }
+
+  /** Passes every packet through {@code framer}. */
+  void startFraming(LanFramer framer) {
+    this.framer = framer;
   }
 
   /** Packs an IPv4 address and a port into the protocol's opaque address. */
@@ -162,11 +168,38 @@ final class UdpLink implements Link {
         sampler == null
             ? Host.SIGNAL_UNAVAILABLE
             : sampler.getSignalDbm(RadioAddresses.findMacAddress(unpackHost(address)));
-    receiver.onDatagram(address, bytes, signalDbm);
+    byte[] complete =
+        framer == null
+            ? bytes
+            : framer.receivePacket(address, bytes, reply -> sendFramerPacket(address, reply));
+    if (complete != null) {
+      receiver.onDatagram(address, complete, signalDbm);
+    }
+  }
+
+  private void sendFramerPacket(long address, byte[] packet) {
+    try {
+      sendPacket(address, AccessClass.BE, packet);
+    } catch (IOException exception) {
+      counters.increment(NodeCounter.SEND_DROPPED_ERROR);
+    }
   }
 
   @Override
   public boolean send(long address, AccessClass accessClass, byte[] bytes) throws IOException {
+    if (framer == null) {
+      return sendPacket(address, accessClass, bytes);
+    }
+    boolean isSent = true;
+    for (byte[] packet : framer.createPackets(bytes)) {
+      isSent &= sendPacket(address, accessClass, packet);
+    }
+    framer.createProbes(bytes).forEach(probe -> sendFramerPacket(Host.BROADCAST, probe));
+    return isSent;
+  }
+
+  private boolean sendPacket(long address, AccessClass accessClass, byte[] bytes)
+      throws IOException {
     sendBuffer.clear().put(bytes).flip();
     if (address != Host.BROADCAST) {
       unicastSocket.setTypeOfService(getTypeOfService(accessClass));

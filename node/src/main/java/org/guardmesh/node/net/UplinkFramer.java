@@ -1,9 +1,7 @@
 package org.guardmesh.node.net;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.guardmesh.core.platform.Host;
 import org.guardmesh.core.platform.Timer;
@@ -17,34 +15,16 @@ import org.jspecify.annotations.Nullable;
  * 8899. docs/links.md has the packets.
  */
 final class UplinkFramer {
-  /** The UDP payload of a 576-byte IPv4 packet. */
-  static final int SAFE_BYTES = 548;
-
-  // The high four bits of a datagram's first byte are its version, which is never 0.
-  private static final byte FRAGMENT = 1;
   private static final byte ACKNOWLEDGEMENT = 2;
 
   private static final int ACKNOWLEDGEMENT_BYTES = 3;
-  private static final int FRAGMENT_HEADER_BYTES = 8;
-  private static final int FRAGMENT_BYTES = SAFE_BYTES - FRAGMENT_HEADER_BYTES;
   private static final long TIMEOUT_US = 1_000_000;
   private static final long ACKNOWLEDGEMENT_INTERVAL_US = 250_000;
 
   /** Longer than a bridge's probe interval. */
   private static final long OUTAGE_US = 2_000_000;
 
-  /** A datagram whose fragments are arriving. */
-  static final class Partial {
-    private final byte[] bytes;
-    private int missingMask;
-
-    private Partial(int length) {
-      bytes = new byte[length];
-      missingMask = (2 << ((length - 1) / FRAGMENT_BYTES)) - 1;
-    }
-  }
-
-  private final Map<Long, Partial> partials;
+  private final Fragments fragments;
   private int maxBytes = Host.MAX_DATAGRAM_BYTES;
   private long probedUs = Timer.DISTANT_PAST_US;
 
@@ -65,26 +45,26 @@ final class UplinkFramer {
   /** At most one timeout is undone for each acknowledgement, as a peer may just send rarely. */
   private boolean mayUndoTimeout = true;
 
-  /** All peers share the bounded table {@code partials}. */
-  UplinkFramer(Map<Long, Partial> partials) {
-    this.partials = partials;
+  /** All peers share the bounded table of {@code fragments}. */
+  UplinkFramer(Fragments fragments) {
+    this.fragments = fragments;
   }
 
   /** Returns the UDP payloads that carry {@code datagram}. */
   List<byte[]> createPackets(byte[] datagram, long nowUs) {
     if (nowUs >= timeoutUs) {
-      maxBytes = SAFE_BYTES;
+      maxBytes = Fragments.SAFE_BYTES;
       clearPending();
     }
     if (datagram.length > maxBytes) {
-      List<byte[]> packets = createFragments(datagram);
+      List<byte[]> packets = Fragments.createFragments(datagram);
       if (nowUs - probedUs >= TIMEOUT_US) {
         probedUs = nowUs;
         packets.add(datagram);
       }
       return packets;
     }
-    if (datagram.length > SAFE_BYTES
+    if (datagram.length > Fragments.SAFE_BYTES
         && (datagram.length > confirmedBytes
             || nowUs - confirmedUs >= 2 * ACKNOWLEDGEMENT_INTERVAL_US)) {
       pendingBytes = Math.max(pendingBytes, datagram.length);
@@ -96,8 +76,8 @@ final class UplinkFramer {
   /** Returns the datagram that {@code packet} is or completes, or null. */
   byte @Nullable [] receivePacket(byte[] packet, Consumer<byte[]> replySender, long nowUs) {
     undoTimeoutOfOutage(nowUs);
-    if (packet.length > FRAGMENT_HEADER_BYTES && packet[0] == FRAGMENT) {
-      return addFragment(packet);
+    if (Fragments.isFragment(packet)) {
+      return fragments.addFragment(packet);
     }
     if (packet.length == ACKNOWLEDGEMENT_BYTES && packet[0] == ACKNOWLEDGEMENT) {
       confirmedBytes = ByteBuffer.wrap(packet).getChar(1);
@@ -110,7 +90,7 @@ final class UplinkFramer {
       }
       return null;
     }
-    if (packet.length > SAFE_BYTES
+    if (packet.length > Fragments.SAFE_BYTES
         && (packet.length > acknowledgedBytes
             || nowUs - acknowledgedUs >= ACKNOWLEDGEMENT_INTERVAL_US)) {
       acknowledgedBytes = packet.length;
@@ -140,44 +120,5 @@ final class UplinkFramer {
   private void clearPending() {
     pendingBytes = 0;
     timeoutUs = Timer.NEVER;
-  }
-
-  private static List<byte[]> createFragments(byte[] datagram) {
-    List<byte[]> fragments = new ArrayList<>();
-    for (int offset = 0; offset < datagram.length; offset += FRAGMENT_BYTES) {
-      int length = Math.min(FRAGMENT_BYTES, datagram.length - offset);
-      fragments.add(
-          ByteBuffer.allocate(FRAGMENT_HEADER_BYTES + length)
-              .put(FRAGMENT)
-              // The end of the authentication tag is an ID that no outsider can predict.
-              .put(datagram, datagram.length - Integer.BYTES, Integer.BYTES)
-              .putChar((char) datagram.length)
-              .put((byte) fragments.size())
-              .put(datagram, offset, length)
-              .array());
-    }
-    return fragments;
-  }
-
-  /** Returns a malformed fragment unchanged, so that the protocol counts and drops it. */
-  private byte @Nullable [] addFragment(byte[] packet) {
-    ByteBuffer fragment = ByteBuffer.wrap(packet).position(1);
-    long datagramId = fragment.getInt();
-    int length = fragment.getChar();
-    int index = Byte.toUnsignedInt(fragment.get());
-    int offset = index * FRAGMENT_BYTES;
-    if (length > Host.MAX_DATAGRAM_BYTES
-        || fragment.remaining() != Math.min(FRAGMENT_BYTES, length - offset)) {
-      return packet;
-    }
-    long key = datagramId << Character.SIZE | length;
-    Partial partial = partials.computeIfAbsent(key, unused -> new Partial(length));
-    fragment.get(partial.bytes, offset, fragment.remaining());
-    partial.missingMask &= ~(1 << index);
-    if (partial.missingMask != 0) {
-      return null;
-    }
-    partials.remove(key);
-    return partial.bytes;
   }
 }

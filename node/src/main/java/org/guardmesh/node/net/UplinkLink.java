@@ -28,7 +28,7 @@ final class UplinkLink implements Link {
   private static final long REPLY_TIMEOUT_US = 1_000_000;
 
   private final class Peer {
-    final UplinkFramer framer = new UplinkFramer(partials);
+    final UplinkFramer framer = new UplinkFramer(fragments);
     int socketIndex;
     long replyDueUs = Timer.NEVER;
   }
@@ -41,7 +41,7 @@ final class UplinkLink implements Link {
   private final ByteBuffer sendBuffer = ByteBuffer.allocateDirect(Host.MAX_DATAGRAM_BYTES);
   private final List<UdpSocket> sockets = new ArrayList<>();
   private final Map<Long, Peer> peers = new PeerTable<>();
-  private final Map<Long, UplinkFramer.Partial> partials = new PeerTable<>();
+  private final Fragments fragments = new Fragments();
 
   /**
    * A {@code port} of 0 binds any free port. Only the first of {@code bindings} may be the

@@ -11,8 +11,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class UplinkFramerTest {
-  private final UplinkFramer sender = new UplinkFramer(new PeerTable<>());
-  private final UplinkFramer receiver = new UplinkFramer(new PeerTable<>());
+  private final UplinkFramer sender = new UplinkFramer(new Fragments());
+  private final UplinkFramer receiver = new UplinkFramer(new Fragments());
   private final Random random = new Random(1);
   private long nowUs;
   private int packetCount;

@@ -8,7 +8,6 @@ import static org.guardmesh.system.net.NamespaceVenue.SCREEN;
 
 import java.nio.file.Path;
 import java.util.List;
-import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -77,7 +76,7 @@ class NetworkVariantsTest {
     // The deadline of a saved alert.
     Thread.sleep(5000);
     List<String> texts = venue.call(SCREEN, "read_alerts").findValuesAsText("text");
-    KnownIssues.expectFailure("ledger-6", () -> assertThat(texts).hasSize(1));
+    assertThat(texts).hasSize(1);
   }
 
   @Test
