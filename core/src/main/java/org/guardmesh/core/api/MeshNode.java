@@ -109,7 +109,7 @@ public final class MeshNode implements Protocol {
             context,
             link,
             commandGradient,
-            routing.getFlooder(),
+            routing,
             media.getSites(),
             storage,
             alerts::hasOwnOpenEmergency);

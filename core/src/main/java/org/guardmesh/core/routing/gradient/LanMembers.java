@@ -38,7 +38,7 @@ public final class LanMembers {
   }
 
   /** Returns whether another device is on the LAN, and hears this node there. */
-  boolean hasTwoWayLink(int deviceId) {
+  public boolean hasTwoWayLink(int deviceId) {
     Neighbor neighbor = link.findNeighbor(Medium.LAN, deviceId);
     return neighbor != null
         && contains(deviceId)

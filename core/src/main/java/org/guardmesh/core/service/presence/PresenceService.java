@@ -10,7 +10,7 @@ import org.guardmesh.core.platform.Position;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.platform.Storage;
 import org.guardmesh.core.platform.Timer;
-import org.guardmesh.core.routing.Flooder;
+import org.guardmesh.core.routing.RoutingService;
 import org.guardmesh.core.routing.gradient.CommandGradient;
 import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.core.transport.site.CommandSites;
@@ -65,6 +65,7 @@ public final class PresenceService {
   private final LinkLayer link;
   private final ReportForwarder forwarder;
   private final SiteReporter siteReporter;
+  private final ReportRouter reportRouter;
   private final BooleanSupplier hasOpenEmergency;
   private final Timer timer;
   private final ContactTable contactTable;
@@ -81,7 +82,7 @@ public final class PresenceService {
       NodeContext context,
       LinkLayer link,
       CommandGradient gradient,
-      Flooder flooder,
+      RoutingService routing,
       CommandSites sites,
       Storage storage,
       BooleanSupplier hasOpenEmergency) {
@@ -91,7 +92,9 @@ public final class PresenceService {
     this.link = link;
     this.forwarder = new ReportForwarder(context, link, gradient, this::collect);
     this.siteReporter =
-        new SiteReporter(context, flooder, sites, gradient.getLanMembers(), this::storeReport);
+        new SiteReporter(
+            context, routing.getFlooder(), sites, gradient.getLanMembers(), this::storeReport);
+    this.reportRouter = new ReportRouter(context, routing.getRouter(), gradient, forwarder::submit);
     this.timer = context.createTimer(this::submitOwnReport);
     timer.scheduleAt(context.getNowUs() + context.getRandom().nextLong(MEAN_INTERVAL_US));
   }
@@ -160,8 +163,9 @@ public final class PresenceService {
     int percent = (int) Math.round(100 * Math.min(1, link.getLoadMonitor().getUtilization()));
     boolean isPageOpen = statusSource != null && statusSource.isPageOpen();
     DeviceHealth health = statusSource == null ? null : selectHealth(statusSource.getHealth());
-    forwarder.submit(
-        new Report(context.getDeviceId(), nowUs, percent, position, isPageOpen, health));
+    Report report = new Report(context.getDeviceId(), nowUs, percent, position, isPageOpen, health);
+    forwarder.submit(report);
+    reportRouter.submitOwnReport(report);
   }
 
   /** Returns {@code health} if the next report is to carry it. */

@@ -14,7 +14,8 @@ import org.guardmesh.core.wire.WireWriter;
 /**
  * Reports on one hop towards command.
  *
- * @param receiverId the next hop, or {@link #ALL_SCREENS} on the LAN or in a flood
+ * @param receiverId the next hop, or {@link #ALL_SCREENS} on the LAN, in a flood or in a routed
+ *     packet
  * @param sequence 8 bits that the acknowledgement repeats
  * @param reports in ascending order of device ID
  */

@@ -51,11 +51,16 @@ final class SiteReporter {
   /** Takes a report that has reached this screen's site. */
   void submitReport(Report report) {
     int siteCount = sites.countRemoteSites();
-    if (siteCount > 0 && lan.listScreenIds().indexOf(context.getDeviceId()) == 0) {
+    if (siteCount > 0 && !isHeardByLowerScreen()) {
       queued.merge(report.deviceId(), report, Report::merge);
       timer.scheduleNoLaterThan(
           context.getNowUs() + Math.max(MIN_HOLD_US, HOLD_PER_SITE_US * siteCount));
     }
+  }
+
+  private boolean isHeardByLowerScreen() {
+    return lan.listScreenIds().stream()
+        .anyMatch(id -> id < context.getDeviceId() && lan.hasTwoWayLink(id));
   }
 
   private void floodReports() {

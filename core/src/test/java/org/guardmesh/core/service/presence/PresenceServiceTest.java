@@ -67,6 +67,45 @@ class PresenceServiceTest {
   }
 
   @Test
+  void shouldShowTheGuardsOfAScreenThatALowerScreenDoesNotHear() {
+    TestDevice secondScreen = network.addDevice(103, Role.SCREEN, Medium.RADIO, Medium.LAN);
+    bootChain(TestNetwork.Link.CLEAN);
+    network.connect(secondScreen, guards.get(GUARD_COUNT - 1));
+    secondScreen.bootNode();
+    network.runForMs(10_000);
+    network.setLink(Medium.LAN, secondScreen, radioScreen, null);
+    network.setLink(Medium.LAN, secondScreen, wiredScreen, null);
+    network.runForMs(45_000);
+
+    assertThat(wall.getContacts()).hasSize(GUARD_COUNT + 3);
+    assertThat(listOutOfContact()).isEmpty();
+  }
+
+  @Test
+  void shouldShowAGuardWhoseOnlyRelayIsOffTheLan() {
+    TestDevice relay = network.addDevice(120, Role.RELAY, Medium.LAN, Medium.UPLINK);
+    TestDevice bridge = network.addDevice(50, Role.GUARD, Medium.RADIO, Medium.UPLINK);
+    TestDevice loneGuard = network.addDevice(51, Role.GUARD, Medium.RADIO, Medium.UPLINK);
+    network.connect(Medium.UPLINK, bridge, relay, TestNetwork.Link.CLEAN);
+    network.connect(Medium.UPLINK, loneGuard, relay, TestNetwork.Link.CLEAN);
+    network.connect(bridge, radioScreen);
+    bootChain(TestNetwork.Link.CLEAN);
+    List.of(relay, bridge, loneGuard).forEach(TestDevice::bootNode);
+    network.runForMs(10_000);
+    assertThat(wall.getContacts()).anyMatch(contact -> contact.deviceId() == 51);
+
+    network.connect(Medium.LAN, relay, radioScreen, null);
+    network.connect(Medium.LAN, relay, wiredScreen, null);
+    for (int second = 0; second < 45; second++) {
+      network.runForMs(1000);
+      assertThat(listOutOfContact()).isEmpty();
+    }
+    network.connect(Medium.UPLINK, loneGuard, relay, null);
+    network.runForMs(31_000);
+    assertThat(listOutOfContact()).containsExactly(51);
+  }
+
+  @Test
   void shouldKeepEveryoneInContactOverLossyLinks() {
     bootChain(new TestNetwork.Link(0.2, 300, 0));
     for (int count = 0; count < 100; count++) {
