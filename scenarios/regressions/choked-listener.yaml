@@ -1,0 +1,12 @@
+# One listener on a 64 kbps downlink must not cost a talker on an idle radio the floor.
+name: choked-listener
+warmup_s: 8
+duration_s: 18
+devices: cell-listener.csv
+cells:
+  - {name: cell, x_m: 0, y_m: 0, radius_m: 400, up_kbps: 5000, down_kbps: 64, delay_ms: 20, jitter_ms: 0, buffer_ms: 600, loss: 0}
+events:
+  - {at_s: 1, action: talk, devices: 2, talkgroup: group-1, duration_s: 16}
+  - {at_s: 2, action: talk, devices: 3, talkgroup: group-2, duration_s: 15}
+require:
+  talk_floor_share: {min: 0.99}
