@@ -3,6 +3,7 @@ name: choked-cell-beside-mesh
 warmup_s: 8
 duration_s: 18
 devices: cell-chain.csv
+radio: {one_way_share: 0}
 cells:
   - {name: cell, x_m: 0, y_m: 0, radius_m: 400, up_kbps: 5000, down_kbps: 5000, delay_ms: 20, jitter_ms: 0, buffer_ms: 600, loss: 0}
 events:

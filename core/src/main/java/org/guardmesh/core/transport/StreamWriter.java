@@ -198,11 +198,12 @@ public final class StreamWriter {
     }
   }
 
-  void onLimit(LimitReport report) {
+  /** A relay knows only the uplink, which a talker with a mesh path can leave instead. */
+  void onLimit(LimitReport report, boolean isFromRelay) {
     long nowUs = context.getNowUs();
     if (report.level() != FlowRank.REFUSED_LEVEL) {
       uplinkLimit.onReport(report.level(), nowUs);
-    } else {
+    } else if (!(isFromRelay && FlowRank.isVoice(getRank()) && gradient.hasMeshPath())) {
       admission.terminate(report.isTree(), nowUs);
     }
   }

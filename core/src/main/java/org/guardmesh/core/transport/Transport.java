@@ -12,6 +12,7 @@ import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.RefusedException;
+import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.routing.Flooder;
 import org.guardmesh.core.routing.Router;
@@ -90,7 +91,7 @@ public final class Transport {
     flooder = routing.getFlooder();
     timing = new ChannelTiming(context, link);
     Router router = routing.getRouter();
-    uplinkIngress = new UplinkIngress(router, uplink);
+    uplinkIngress = new UplinkIngress(router, uplink, context.getConfig().role() == Role.RELAY);
     UplinkGrants uplinkGrants = new UplinkGrants(link, gradient);
     anypath = new AnypathForwarder(context, link, gradient, timing);
     ForwardingEngine engine = new ForwardingEngine(context, link, timing, uplinkGrants);
@@ -126,7 +127,7 @@ public final class Transport {
         Announcement.TYPE,
         (origin, copy, sender, senderCost, isFirstCopy) ->
             onFloodCopy(origin, copy, sender, senderCost));
-    router.register(LimitReport.TYPE, (origin, report, hopCount) -> onLimitReport(report));
+    router.register(LimitReport.TYPE, (origin, report, hopCount) -> onLimitReport(origin, report));
   }
 
   public void setListener(MediaProfile profile, Listener listener) {
@@ -379,11 +380,11 @@ public final class Transport {
     dispatch(handoff.stream(), dispatcher -> dispatcher.onHandoff(sender, handoff));
   }
 
-  private void onLimitReport(LimitReport report) {
+  private void onLimitReport(int origin, LimitReport report) {
     StreamWriter writer = writers.get(report.stream());
     if (writer != null) {
       context.getCounters(MediaCounter.class).increment(MediaCounter.MEDIA_LIMITS_RECEIVED);
-      writer.onLimit(report);
+      writer.onLimit(report, gradient.getLanMembers().listEnrolledIds(Role.RELAY).contains(origin));
     }
   }
 

@@ -16,7 +16,8 @@ import org.guardmesh.core.transport.message.StreamId;
 
 /**
  * Refuses talkers while voice arrives through a standing queue on an uplink, the last in rank
- * first. Guards in one cell cannot see each other's flows, but the receiving end sees them all.
+ * first. Guards in one cell cannot see each other's flows, but the relay sees them all. A guard
+ * refuses nobody, since its downlink concerns only its own listeners.
  */
 final class UplinkIngress {
   private static final long MAX_DELAY_US = 70_000;
@@ -49,12 +50,14 @@ final class UplinkIngress {
   }
 
   private final Router router;
+  private final boolean isRelay;
   private final UplinkService uplink;
   private final Map<Long, Talker> talkersByStream = new LinkedHashMap<>(0);
   private long delayedVideoUs = Timer.DISTANT_PAST_US;
   private long reportedUs = Timer.DISTANT_PAST_US;
 
-  UplinkIngress(Router router, UplinkService uplink) {
+  UplinkIngress(Router router, UplinkService uplink, boolean isRelay) {
+    this.isRelay = isRelay;
     this.router = router;
     this.uplink = uplink;
   }
@@ -67,6 +70,9 @@ final class UplinkIngress {
       delayedVideoUs = delayUs > MAX_DELAY_US ? nowUs : delayedVideoUs;
       // Frequent probes acknowledge the relay's window of video.
       uplink.activate();
+      return;
+    }
+    if (!isRelay) {
       return;
     }
     Talker talker = talkersByStream.computeIfAbsent(stream, unused -> new Talker());

@@ -300,7 +300,7 @@ class StreamWriterTest {
   }
 
   private void report(int level, boolean isTree) {
-    writer.onLimit(new LimitReport(writer.getStream().getId(), level, isTree));
+    writer.onLimit(new LimitReport(writer.getStream().getId(), level, isTree), false);
   }
 
   private Announcement announce() {
