@@ -9,7 +9,7 @@ for which a connected device lacked a saved alert, or a sender its receipts. The
 |---|---|---|---|
 | 940034 | A crowd restarted in a jam. No announcement arrived, so all 63 guards became bridges, and offered a slow cell three to four times its capacity. The one guard that needed the cell waited in its queue. | A jammed crowd spreads its elections on a slow cell. A guard with an unsaved alert does not wait. | `SlowCellTest` |
 | 940034, 2001667 | A record crossed each bridge as a push, a repeat and a flood. Link state yielded only to small repairs. Every bridge pushed the same records up, and searches went on at five probes a second. | No flood follows a push. Repeats have a budget. Link state yields to every repair. On a path with a queue, a guard defers others' records, searches once a second, and stays bridge through a lost probe. | The sweeps below only |
-| 8001312 | Without a busy time, nodes in a jam heard nothing and estimated an idle channel for 2 s. Their video kept it so. | Video pauses at the onset of a severe silence. | `SilenceDetectorTest` |
+| 8001312 | Without a busy time, nodes in a jam heard nothing and estimated an idle channel for 2 s. Their video kept it so. | None. A pause of video at the onset of a severe silence [was withdrawn](burst-1-video-pause-after-leaving-a-group.md). | None |
 | 7002735, 7004008 | The last unsaved senders of a burst still waited about 1 s between requests. | After 2 s, a sender that hears others' receipts asks every 200 to 400 ms. | `SavingTest` |
 | 2004024 | A summary that a poor link lost was repeated only at the holder's next digest, 2.5 s later. | `SummaryRetry`. **It did not lower this scenario's rate.** | `PoorLinkRepairTest` |
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.lab.testing.TestRun;
 import org.guardmesh.lab.testing.TestVenue;
-import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.Test;
 
 /** An island on a lossy radio has one bridge, whose cell has a round trip of 1.5 s. */
@@ -32,6 +31,6 @@ class CongestedBridgeTest {
 
     Double reachMs = run.assertPassed().metrics().get("alert_reach_max_ms");
 
-    KnownIssues.expectFailure("burst-4", () -> assertThat(reachMs).isNotNull().isLessThan(1500));
+    assertThat(reachMs).isNotNull().isLessThan(1500);
   }
 }

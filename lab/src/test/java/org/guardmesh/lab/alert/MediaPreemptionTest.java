@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.guardmesh.lab.history.HistoryEvent;
 import org.guardmesh.lab.testing.TestRun;
 import org.guardmesh.lab.testing.TestVenue;
-import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,7 +73,7 @@ class MediaPreemptionTest {
 
     Double freezeMs = run.assertPassed().metrics().get("video_freeze_max_ms");
 
-    KnownIssues.expectFailure("burst-1", () -> assertThat(freezeMs).isLessThan(1000));
+    assertThat(freezeMs).isLessThan(1000);
   }
 
   @Test

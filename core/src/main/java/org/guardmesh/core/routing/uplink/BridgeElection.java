@@ -29,8 +29,13 @@ final class BridgeElection {
 
   private static final long MAX_BACKOFF_US = 300_000;
 
-  /** The same in a jammed crowd on a slow cell, without a limit: a few elections a second. */
+  /** The same in a jammed crowd on a slow cell: a few elections a second. */
   private static final long SPREAD_PER_NEIGHBOR_US = 200_000;
+
+  /**
+   * The longest wait in a jammed crowd on a slow cell, where one guard may be the only candidate.
+   */
+  private static final long MAX_SPREAD_US = 3_000_000;
 
   /** Without a reply for this long a path counts as poor, so the others go on searching. */
   private static final long CONFIRMATION_TIMEOUT_US = 800_000;
@@ -112,7 +117,7 @@ final class BridgeElection {
           isSpread
               ? SPREAD_PER_NEIGHBOR_US * link.getNeighbors(Medium.RADIO).size()
               : Math.min(MAX_BACKOFF_US, BACKOFF_PER_NEIGHBOR_US * countCandidates());
-      electionUs = nowUs + context.getRandom().nextLong(1 + backoffUs);
+      electionUs = nowUs + Math.min(MAX_SPREAD_US, context.getRandom().nextLong(1 + backoffUs));
     }
     if (nowUs >= electionUs) {
       electionUs = Timer.NEVER;

@@ -5,7 +5,6 @@ import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.LoadMonitor;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
-import org.guardmesh.core.platform.Host;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.TokenBucket;
@@ -110,16 +109,6 @@ public final class MediaPreemption {
   /** Notes a burst of records on a crowded channel, of which some are certain to be overdue. */
   public void onCrowdBurst() {
     onOverdue(context.getDeviceId(), BURST_RECORD_COUNT, LinkState.GOOD, true);
-  }
-
-  /**
-   * Notes that almost no neighbor is heard. Unless the driver reports the busy time, video then
-   * keeps out the very beacons that would reveal a jam, and any overdue record.
-   */
-  public void onUnmeasuredJam() {
-    if (context.getHost().getRadioBusyUs() == Host.UNAVAILABLE) {
-      trySuspend(false);
-    }
   }
 
   /** Notes that {@code deviceId} lacks {@code lagCount} records, some of them overdue. */

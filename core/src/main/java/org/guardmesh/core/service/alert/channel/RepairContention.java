@@ -177,11 +177,6 @@ public final class RepairContention {
     return silence.isSilent(context.getNowUs());
   }
 
-  /** Returns {@link SilenceDetector#isSevereOnset}. */
-  public boolean isSilenceOnset() {
-    return silence.isSevereOnset();
-  }
-
   boolean isCrowded() {
     return link.isCrowded() || isSilent();
   }

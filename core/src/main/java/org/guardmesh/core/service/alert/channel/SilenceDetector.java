@@ -18,10 +18,6 @@ final class SilenceDetector {
   /** Outlasts the recovery that the lower load itself causes. */
   private static final long HOLD_US = 2_000_000;
 
-  private static final double SEVERE_HEARD_SHARE = 0.25;
-  private static final long ONSET_US = 1_000_000;
-
-  private long severeSinceUs = Long.MAX_VALUE;
   private double recentCount;
   private long sampledUs;
   private long silentUntilUs = Long.MIN_VALUE;
@@ -34,16 +30,6 @@ final class SilenceDetector {
     if (recentCount >= MIN_NEIGHBOR_COUNT && heardCount < MAX_HEARD_SHARE * recentCount) {
       silentUntilUs = nowUs + HOLD_US;
     }
-    boolean isSevere = isSilent(nowUs) && heardCount < SEVERE_HEARD_SHARE * recentCount;
-    severeSinceUs = isSevere ? Math.min(severeSinceUs, nowUs) : Long.MAX_VALUE;
-  }
-
-  /**
-   * Returns whether so few were heard in the last sample that a power loss or a partition is an
-   * unlikely cause, and whether that began so recently that the load estimates may still miss it.
-   */
-  boolean isSevereOnset() {
-    return sampledUs - severeSinceUs < ONSET_US && severeSinceUs != Long.MAX_VALUE;
   }
 
   boolean isSilent(long nowUs) {

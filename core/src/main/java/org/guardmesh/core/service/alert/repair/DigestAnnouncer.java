@@ -166,9 +166,6 @@ public final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.Beaco
   public void appendTo(Medium medium, List<Message> beacon) {
     if (medium == Medium.RADIO) {
       lastRadioDigestUs = context.getNowUs();
-      if (link.getContention().isSilenceOnset()) {
-        preemption.onUnmeasuredJam();
-      }
     }
     if (context.getNowUs() < backlogUntilUs || urgentAlerts.hasRecordAheadOfBacklog()) {
       List<RecordId> urgentIds = urgentAlerts.listPublishedIds(MAX_URGENT_IDS);

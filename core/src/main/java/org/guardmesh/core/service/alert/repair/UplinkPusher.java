@@ -149,9 +149,11 @@ final class UplinkPusher implements AlertLog.Observer {
   public void onAppended(AlertRecord record) {
     if (record.getId().getSender() == context.getDeviceId()) {
       onFlooded(List.of(record));
-    } else if (!isRelay() && port.getBridges().stream().anyMatch(port::isCongested)) {
+    } else if (!isRelay()
+        && !record.isUrgent()
+        && port.getBridges().stream().anyMatch(port::isCongested)) {
       // The queue is probably that of other bridges, which push the same records. A later summary
-      // shows whether one of them did.
+      // shows whether one of them did. That takes a round trip, too long for an urgent record.
       onFlooded(List.of(record));
     } else if (!port.getBridges().isEmpty()) {
       timer.scheduleNoLaterThan(context.getNowUs() + BATCH_DELAY_US);

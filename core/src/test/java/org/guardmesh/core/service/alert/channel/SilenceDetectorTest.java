@@ -18,19 +18,6 @@ final class SilenceDetectorTest {
   }
 
   @Test
-  void reportsASevereSilenceOnlyForItsFirstSecond() {
-    detector.addSample(20, 20, 0);
-    detector.addSample(20, 7, 250_000);
-    assertThat(detector.isSevereOnset()).isFalse();
-
-    detector.addSample(20, 2, 500_000);
-    assertThat(detector.isSevereOnset()).isTrue();
-
-    detector.addSample(20, 2, 1_500_000);
-    assertThat(detector.isSevereOnset()).isFalse();
-  }
-
-  @Test
   void endsAfterAMoveToASparseArea() {
     detector.addSample(50, 50, 0);
     for (long timeUs = 0; timeUs <= 20_000_000; timeUs += 250_000) {
