@@ -12,6 +12,7 @@ import org.guardmesh.core.testing.SessionClient;
 import org.guardmesh.core.testing.TestDevice;
 import org.guardmesh.core.testing.TestNetwork;
 import org.guardmesh.core.testing.TestNetwork.Link;
+import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -155,6 +156,89 @@ class SplitCommandMediaTest {
     network.connect(Medium.LAN, relay, nearScreen, null);
     source.runForMs(12_000);
     source.assertDelivery();
+  }
+
+  @Test
+  void shouldServeAScreenThatOnlyTheSourcesRelayDoesNotReach() throws Exception {
+    TestDevice relay = addRelay(20);
+    startVenue();
+    network.connect(Medium.RADIO, sourceDevice, forwarders.get(0), null);
+    network.connect(Medium.RADIO, sourceDevice, nearScreen, null);
+    source.runForMs(5000);
+    source.assertDelivery();
+    network.connect(Medium.LAN, relay, nearScreen, null);
+    source.runForMs(12_000);
+    KnownIssues.expectFailure("lan-3", source::assertDelivery);
+  }
+
+  /** The outage depends on when the fault starts. */
+  @Test
+  void shouldNotRouteThroughARelayThatOnlySendsOnItsLan() throws Exception {
+    List<LiveSource> sources = new ArrayList<>();
+    for (int delayMs : new int[] {0, 100, 400, 900, 1500}) {
+      sources.add(new SplitCommandMediaTest().startOneWayRelays(delayMs));
+    }
+    KnownIssues.expectFailure(
+        "lan-4",
+        () -> {
+          for (LiveSource each : sources) {
+            each.assertDelivery();
+          }
+        });
+  }
+
+  private LiveSource startOneWayRelays(int delayMs) throws Exception {
+    TestDevice receivingRelay = addRelay(20);
+    TestDevice sendingRelay = addRelay(21);
+    startVenue();
+    source.runForMs(delayMs);
+    network.connect(Medium.RADIO, sourceDevice, forwarders.get(0), null);
+    network.connect(Medium.RADIO, sourceDevice, nearScreen, null);
+    for (TestDevice screen : List.of(nearScreen, farScreen)) {
+      network.setLink(Medium.LAN, receivingRelay, screen, null);
+      network.setLink(Medium.LAN, screen, sendingRelay, null);
+    }
+    network.setLink(Medium.LAN, receivingRelay, sendingRelay, null);
+    source.runForMs(6000);
+    return source;
+  }
+
+  /** The outage depends on when the split ends. */
+  @Test
+  void shouldServeBothScreensWhenASplitEndsWithOneWayRelays() throws Exception {
+    List<LiveSource> sources = new ArrayList<>();
+    for (int delayMs : new int[] {0, 100, 400, 900, 1500}) {
+      sources.add(new SplitCommandMediaTest().endSplitWithOneWayRelays(delayMs));
+    }
+    KnownIssues.expectFailure(
+        "lan-5",
+        () -> {
+          for (LiveSource each : sources) {
+            each.assertDelivery();
+          }
+        });
+  }
+
+  private LiveSource endSplitWithOneWayRelays(int delayMs) throws Exception {
+    TestDevice receivingRelay = addRelay(20);
+    TestDevice sendingRelay = addRelay(21);
+    startVenue();
+    network.connect(Medium.RADIO, sourceDevice, forwarders.get(0), null);
+    network.connect(Medium.RADIO, sourceDevice, nearScreen, null);
+    for (TestDevice near : List.of(nearScreen, receivingRelay)) {
+      List.of(farScreen, sendingRelay).forEach(far -> network.connect(Medium.LAN, near, far, null));
+    }
+    source.runForMs(19_000 + delayMs);
+    network.connect(Medium.LAN, nearScreen, farScreen, Link.CLEAN);
+    for (TestDevice screen : List.of(nearScreen, farScreen)) {
+      network.setLink(Medium.LAN, receivingRelay, screen, null);
+      network.setLink(Medium.LAN, screen, receivingRelay, Link.CLEAN);
+      network.setLink(Medium.LAN, screen, sendingRelay, null);
+      network.setLink(Medium.LAN, sendingRelay, screen, Link.CLEAN);
+    }
+    network.setLink(Medium.LAN, sendingRelay, receivingRelay, Link.CLEAN);
+    source.runForMs(5000);
+    return source;
   }
 
   private TestDevice addRelay(int deviceId) {
