@@ -20,7 +20,8 @@ class RareMissKnownIssuesTest {
   @CsvSource({
     "row-1, chaos-941100, 5, ALERT_MISSED",
     "row-25, chaos-7004008, 7, ALERT_NOT_SAVED",
-    "row-27, chaos-7002090, 5, ASSIGNMENT_DIVERGED"
+    "row-26, chaos-7002090, 32, ALERT_NOT_SAVED",
+    "row-27, chaos-7002090, 32, ASSIGNMENT_DIVERGED"
   })
   void missesADeadline(String bugId, String name, int seed, Promise promise) {
     Scenario scenario = SeedSweep.readScenario("regressions/" + name).withSeed(seed);
