@@ -97,8 +97,9 @@ class WallFaultTest extends VenueTestBase {
 
     wall.waitForText("#escalation", "since receipt");
     wall.waitForText("#emergencies [data-slot=origin]", "dated");
-    wall.waitForText(contact, "out of contact for");
+    wall.waitForCondition("window.firstSilenceText !== undefined");
     assertThat(wall.evaluate("window.firstSilenceText")).asString().startsWith("last heard");
+    wall.waitForText(contact, "out of contact for");
   }
 
   @Test
