@@ -11,6 +11,7 @@ import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.platform.TokenBucket;
 import org.guardmesh.core.routing.Flooder;
 
@@ -23,6 +24,9 @@ final class AssignmentReplicator {
 
   private static final long QUEUE_LIFETIME_US = 1_000_000;
 
+  /** How long a stalled disk can delay the flood of this node's own assignment. */
+  private static final long WRITE_TIMEOUT_US = 250_000;
+
   private final NodeContext context;
   private final LinkLayer link;
   private final Flooder flooder;
@@ -31,6 +35,10 @@ final class AssignmentReplicator {
   private final Consumer<List<Assignment>> receiptListener;
   private final Counters<StaffCounter> counters;
   private final AssignmentStore store;
+  private final Timer writeTimeoutTimer;
+
+  /** The published batches whose flood awaits their write. */
+  private final List<List<Assignment>> unwrittenBatches = new ArrayList<>();
 
   /** Keeps a node with an empty disk from repeating its whole catch-up. */
   private final TokenBucket forwardingBudget = new TokenBucket(0.5, 4);
@@ -51,6 +59,8 @@ final class AssignmentReplicator {
     this.receiptListener = receiptListener;
     this.counters = context.getCounters(StaffCounter.class);
     this.store = store;
+    this.writeTimeoutTimer =
+        context.createTimer(() -> List.copyOf(unwrittenBatches).forEach(this::floodOnce));
     store.setMergeListener(this::onBatch);
     link.registerReplaySafe(AssignmentBatch.TYPE, (sender, batch) -> forward(onBatch(batch)));
     // Alerts from an unverified neighbor are accepted, and wait for these suspensions.
@@ -64,11 +74,25 @@ final class AssignmentReplicator {
         });
   }
 
-  /** Applies and floods assignments that this node has signed. */
+  /**
+   * Applies assignments that this node has signed, and floods them after their write. Otherwise a
+   * crash could leave other nodes with a version above those that the next boot selects.
+   */
   void publish(List<Assignment> assignments) {
     assignments.forEach(this::applyAssignment);
     directory.notifyListeners();
-    flood(assignments, TrafficClass.CONTROL);
+    unwrittenBatches.add(assignments);
+    writeTimeoutTimer.scheduleNoLaterThan(context.getNowUs() + WRITE_TIMEOUT_US);
+    store.sync(failure -> floodOnce(assignments));
+  }
+
+  private void floodOnce(List<Assignment> assignments) {
+    if (unwrittenBatches.remove(assignments)) {
+      flood(assignments, TrafficClass.CONTROL);
+    }
+    if (unwrittenBatches.isEmpty()) {
+      writeTimeoutTimer.cancel();
+    }
   }
 
   /**
