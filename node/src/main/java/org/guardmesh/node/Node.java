@@ -93,12 +93,13 @@ public final class Node implements AutoCloseable {
     if (settings.api().port() == 0) {
       dataDirectory.writeApiPort(api.getPort());
     }
-    RtpGateway.start(settings.rtp(), sessions, mesh.getContext(), loop);
     evidence = new NodeEvidence(settings, mesh, sessions, loop);
     api.addOperations(evidence.createOperations());
     reports.setRecorderState(evidence::findRecorderState);
     rollCallStatus.setDetailsSource(() -> reports.getHealthDetails(evidence.getFootageStatus()));
     network.start(loop, mesh::onDatagram, counters);
+    // A video output's watch can send a datagram at once.
+    RtpGateway.start(settings.rtp(), sessions, mesh.getContext(), loop);
   }
 
   /** Opens the second copy of the venue updates, which outlasts the loss of the data directory. */

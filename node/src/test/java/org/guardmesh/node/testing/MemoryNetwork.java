@@ -72,6 +72,7 @@ public final class MemoryNetwork {
     private final Member member;
     private final Set<Medium> media;
     private final long originNs = System.nanoTime();
+    private boolean isStarted;
 
     Attachment(Member member, Set<Medium> media) {
       this.member = member;
@@ -80,11 +81,15 @@ public final class MemoryNetwork {
 
     @Override
     public void start(EventLoop loop, Receiver receiver, Counters<NodeCounter> counters) {
+      isStarted = true;
       stations.put(member.id(), new Station(member, media, loop, receiver));
     }
 
     @Override
     public void send(Medium medium, long address, AccessClass accessClass, byte[] bytes) {
+      if (!isStarted) {
+        throw new IllegalStateException("send precedes start, which a real network cannot do");
+      }
       stations.forEach(
           (id, station) -> {
             if ((id == address || (address == BROADCAST && id != member.id()))
