@@ -13,6 +13,7 @@ import org.guardmesh.core.wire.MalformedException;
 import org.guardmesh.node.codec.OpusPackets;
 import org.guardmesh.node.config.RtpSettings;
 import org.guardmesh.node.loop.Log;
+import org.guardmesh.node.loop.RateLimitedLog;
 
 /** Holds the talk button for as long as Opus packets arrive (RFC 7587). */
 final class VoiceInput implements SessionListener {
@@ -25,11 +26,15 @@ final class VoiceInput implements SessionListener {
   /** After the talk time limit, a talker who waits for the floor gets it within this time. */
   private static final long YIELD_US = 200_000;
 
+  /** Older speech would not share a clip with live video, and each frame would start a new one. */
+  private static final long MAX_STORED_AGE_US = 2_000_000;
+
   private final RtpGateway gateway;
   private final String talkgroup;
   private final ClientSession session;
   private final InboundStream stream;
   private final ArrayDeque<VoiceFrame> pendingFrames = new ArrayDeque<>();
+  private final RateLimitedLog log = new RateLimitedLog();
   private boolean isPressed;
   private boolean isGranted;
   private String refusalReason = "";
@@ -74,7 +79,13 @@ final class VoiceInput implements SessionListener {
     }
     lastFrameUs = gateway.sessions.getTimeUs();
     if (pendingFrames.size() == MAX_PENDING_FRAMES) {
-      dropFrame();
+      storeFrame(pendingFrames.remove(), RtpCounter.RTP_DROPPED_REFUSED);
+    }
+    if (lastFrameUs - captureTimeUs > VoiceFrame.MAX_AGE_US) {
+      log.warn(
+          "not sending RTP speech that is "
+              + (lastFrameUs - captureTimeUs) / 1000
+              + " ms old by its timestamps; the sender or its link is behind real time");
     }
     pendingFrames.add(new VoiceFrame(nextNumber++, captureTimeUs, packet.payload()));
     sendPendingFrames();
@@ -88,15 +99,16 @@ final class VoiceInput implements SessionListener {
         nextPressUs = Timer.NEVER;
       }
       while (isGranted && !pendingFrames.isEmpty()) {
-        VoiceFrame frame = pendingFrames.remove();
-        boolean isLate = gateway.sessions.getTimeUs() > frame.getDeadlineUs();
-        if (!isLate) {
+        VoiceFrame frame = pendingFrames.element();
+        if (gateway.sessions.getTimeUs() > frame.getDeadlineUs()) {
+          storeFrame(frame, RtpCounter.RTP_DROPPED_LATE);
+        } else {
           session.sendVoice(talkgroup, frame);
+          gateway.counters.increment(RtpCounter.RTP_FRAMES_IN);
         }
-        gateway.counters.increment(isLate ? RtpCounter.RTP_DROPPED_LATE : RtpCounter.RTP_FRAMES_IN);
+        pendingFrames.remove();
       }
     } catch (RefusedException exception) {
-      gateway.counters.increment(RtpCounter.RTP_DROPPED_REFUSED);
       releaseButton();
     }
   }
@@ -131,19 +143,21 @@ final class VoiceInput implements SessionListener {
     }
   }
 
-  /** Sends the oldest pending frame without the floor, so that only the footage store keeps it. */
-  private void dropFrame() {
-    gateway.counters.increment(RtpCounter.RTP_DROPPED_REFUSED);
+  /** Keeps a frame that is not sent as evidence, and counts it as {@code dropReason}. */
+  private void storeFrame(VoiceFrame frame, RtpCounter dropReason) {
+    gateway.counters.increment(dropReason);
+    long captureTimeUs =
+        Math.max(frame.captureTimeUs(), gateway.sessions.getTimeUs() - MAX_STORED_AGE_US);
     try {
-      session.sendVoice(talkgroup, pendingFrames.remove());
+      session.storeVoice(talkgroup, new VoiceFrame(frame.number(), captureTimeUs, frame.payload()));
     } catch (RefusedException exception) {
-      // Another client holds the talk button.
+      log.warn("the RTP voice input is refused: " + exception.getMessage());
     }
   }
 
   private void releaseButton() {
     while (!pendingFrames.isEmpty()) {
-      dropFrame();
+      storeFrame(pendingFrames.remove(), RtpCounter.RTP_DROPPED_REFUSED);
     }
     session.releaseTalk(talkgroup);
     nextPressUs = 0;

@@ -7,14 +7,17 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.core.api.session.ClientSession;
 import org.guardmesh.core.api.session.ProtocolEvents;
 import org.guardmesh.core.api.session.SessionListener;
 import org.guardmesh.core.api.session.Sessions;
+import org.guardmesh.core.service.voice.VoiceFrame;
 import org.guardmesh.node.codec.VideoCodec;
 import org.guardmesh.node.config.RtpSettings;
 import org.guardmesh.node.loop.EventLoop;
@@ -93,6 +96,33 @@ class RtpGatewayTest {
   }
 
   @Test
+  void storesSpeechWhileAnotherClientHoldsTheButton() throws Exception {
+    List<VoiceFrame> frames = captureSpeech();
+    sessions.open(new SessionListener() {}).pressTalk("north", false);
+
+    sendPackets(50, new byte[2]);
+
+    assertThat(frames.stream().map(frame -> frame.number() - VoiceFrame.CONCURRENT_NUMBER_OFFSET))
+        .containsExactlyElementsOf(LongStream.range(0, 50).boxed().toList());
+  }
+
+  @Test
+  void storesSpeechThatIsTooLateToSend() throws IOException {
+    List<VoiceFrame> frames = captureSpeech();
+    sendPackets(50, new byte[2]);
+
+    for (int index = 0; index < 50; index++) {
+      nowUs += 200_000;
+      sendPackets(1, new byte[2]);
+    }
+
+    assertThat(getFrameCount()).isLessThan(55);
+    assertThat(frames.stream().map(VoiceFrame::number))
+        .containsExactlyElementsOf(LongStream.range(0, 100).boxed().toList());
+    assertThat(nowUs - frames.get(99).captureTimeUs()).isEqualTo(2_000_000);
+  }
+
+  @Test
   void voiceInputTakesSenderReportsOnTheNextPort() throws IOException {
     startVoiceInput();
 
@@ -165,6 +195,13 @@ class RtpGatewayTest {
         sessions,
         mesh.getContext(),
         loop);
+  }
+
+  private List<VoiceFrame> captureSpeech() throws IOException {
+    List<VoiceFrame> frames = new ArrayList<>();
+    sessions.addCaptureListener((talkgroup, frame) -> frames.add(frame));
+    startVoiceInput();
+    return frames;
   }
 
   private void sendPackets(int count, byte[] payload) throws IOException {

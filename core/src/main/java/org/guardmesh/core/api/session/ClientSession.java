@@ -92,6 +92,20 @@ public final class ClientSession {
 
   public void sendVoice(String talkgroup, VoiceFrame frame) throws RefusedException {
     sessions.getTalkButtons().sendVoice(listener, talkgroup, frame);
+    notifyCaptureListeners(talkgroup, frame);
+  }
+
+  /** Passes speech that cannot be sent to the capture listeners. It needs no talk button. */
+  public void storeVoice(String talkgroup, VoiceFrame frame) throws RefusedException {
+    long offset =
+        sessions.getTalkButtons().isHeldByOther(listener, talkgroup)
+            ? VoiceFrame.CONCURRENT_NUMBER_OFFSET
+            : 0;
+    notifyCaptureListeners(
+        talkgroup, new VoiceFrame(frame.number() + offset, frame.captureTimeUs(), frame.payload()));
+  }
+
+  private void notifyCaptureListeners(String talkgroup, VoiceFrame frame) throws RefusedException {
     if (sessions.getProtocol().isSuspended()) {
       return;
     }

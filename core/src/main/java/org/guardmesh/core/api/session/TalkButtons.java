@@ -25,6 +25,9 @@ final class TalkButtons {
 
     boolean isGranted;
 
+    /** Whether the talkgroup was private at the press or at a grant. */
+    boolean wasPrivate;
+
     Press(SessionListener client, String talkgroup, boolean isEmergency) {
       this.talkgroup = talkgroup;
       this.client = client;
@@ -66,6 +69,7 @@ final class TalkButtons {
     Press press = new Press(client, talkgroup, isEmergency);
     events.add(sessions -> press.isReceivingEvents = true);
     voice.pressTalk(talkgroup, isEmergency);
+    press.wasPrivate = voice.isPrivate(talkgroup);
     presses.put(key, press);
   }
 
@@ -103,6 +107,9 @@ final class TalkButtons {
       return;
     }
     try {
+      if (preempted.wasPrivate && !voice.isPrivate(preempted.talkgroup)) {
+        throw new RefusedException("forbidden", preempted.talkgroup + " has become public");
+      }
       press(preempted.client, preempted.talkgroup, preempted.isEmergency);
     } catch (RefusedException unavailable) {
       events.add(sessions -> preempted.client.onTalkRefused(preempted.talkgroup, "forbidden"));
@@ -118,6 +125,7 @@ final class TalkButtons {
     Press press = presses.get(Talkgroups.normalizeName(talkgroup));
     if (press != null && press.isReceivingEvents) {
       press.isGranted = true;
+      press.wasPrivate |= voice.isPrivate(talkgroup);
       press.client.onTalkGranted(press.talkgroup);
     }
   }
@@ -128,6 +136,10 @@ final class TalkButtons {
       press.isGranted = false;
       press.client.onTalkRefused(press.talkgroup, reason);
     }
+  }
+
+  boolean isHeldByOther(SessionListener client, String talkgroup) {
+    return presses.containsKey(Talkgroups.normalizeName(talkgroup)) && !isHeldBy(client, talkgroup);
   }
 
   private boolean isHeldBy(SessionListener client, String talkgroup) {

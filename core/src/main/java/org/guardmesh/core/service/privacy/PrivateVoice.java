@@ -66,6 +66,12 @@ public final class PrivateVoice implements VoiceApi, VoiceApi.Listener {
   }
 
   @Override
+  public boolean isPrivate(String name) {
+    String talkgroup = directory.getRoster().findTalkgroup(name);
+    return talkgroup != null && directory.getRoster().isPrivate(talkgroup);
+  }
+
+  @Override
   public void checkMembership(String talkgroup) throws RefusedException {
     int deviceId = context.getDeviceId();
     if (!directory.mayListen(deviceId, talkgroup) && !directory.isSuspended(deviceId)) {

@@ -35,6 +35,11 @@ public interface VoiceApi {
     return name;
   }
 
+  /** Returns whether only members can hear {@code name}, in any spelling. */
+  default boolean isPrivate(String name) {
+    return false;
+  }
+
   /** Refuses a private talkgroup that this device is not a member of. */
   default void checkMembership(String talkgroup) throws RefusedException {}
 

@@ -2,6 +2,7 @@ package org.guardmesh.node.evidence.export;
 
 import org.guardmesh.core.crypto.Identity;
 import org.guardmesh.core.service.video.VideoFrame;
+import org.guardmesh.core.service.voice.VoiceFrame;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,11 @@ record Frame(
 
   boolean isKeyframe() {
     return reference == VideoFrame.NO_REFERENCE;
+  }
+
+  /** Returns whether this is speech that overlaps another client's on the same talkgroup. */
+  boolean isConcurrentSpeech() {
+    return number >= VoiceFrame.CONCURRENT_NUMBER_OFFSET;
   }
 
   boolean isUploaded() {

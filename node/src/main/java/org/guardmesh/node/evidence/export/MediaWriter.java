@@ -75,6 +75,7 @@ final class MediaWriter {
     }
     List<Frame> sound =
         speech.stream()
+            .filter(frame -> !frame.isConcurrentSpeech())
             .filter(
                 frame ->
                     frame.timeUs() >= startUs - VoiceSplitter.MAX_SILENCE_US

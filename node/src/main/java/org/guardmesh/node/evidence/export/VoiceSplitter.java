@@ -14,18 +14,21 @@ final class VoiceSplitter {
   /** The longest Opus packet. A longer time for each missing frame is a pause, not a loss. */
   private static final long MAX_FRAME_DURATION_US = 120_000;
 
+  private record Talker(String talkgroup, boolean isConcurrent) {}
+
   private VoiceSplitter() {}
 
   static List<List<Frame>> splitFrames(List<Frame> frames, GapListener listener) {
     List<List<Frame>> transmissions = new ArrayList<>();
-    Map<String, List<Frame>> openByTalkgroup = new HashMap<>();
+    Map<Talker, List<Frame>> openByTalker = new HashMap<>();
     for (Frame frame : frames) {
-      List<Frame> transmission = openByTalkgroup.get(frame.label());
+      Talker talker = new Talker(frame.label(), frame.isConcurrentSpeech());
+      List<Frame> transmission = openByTalker.get(talker);
       if (transmission == null
           || !continueTransmission(transmission.get(transmission.size() - 1), frame, listener)) {
         transmission = new ArrayList<>();
         transmissions.add(transmission);
-        openByTalkgroup.put(frame.label(), transmission);
+        openByTalker.put(talker, transmission);
       }
       transmission.add(frame);
     }
