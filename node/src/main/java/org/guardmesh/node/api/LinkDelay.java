@@ -39,6 +39,9 @@ final class LinkDelay {
   private static final long MAX_WINDOW_GROWTH_DELAY_US = 60_000;
   private static final long MAX_BACKLOG_DELAY_US = 100_000;
 
+  /** Limits the error of an idle ping that waited behind a large reply. */
+  private static final long MAX_IDLE_ROUND_TRIP_US = 200_000;
+
   private final ArrayDeque<Long> pendingPingTimesUs = new ArrayDeque<>();
   private long pingSentUs = Timer.DISTANT_PAST_US;
   private final ArrayDeque<Long> pendingBatchTimesUs = new ArrayDeque<>();
@@ -47,6 +50,10 @@ final class LinkDelay {
   private int batchWindow = 1;
 
   private long idlePingSentUs = Timer.DISTANT_PAST_US;
+
+  /** The round trip of the last idle ping, or of a faster ping since. */
+  private long idlePingRoundTripUs;
+
   private boolean hasReceivedPong;
   private long minRoundTripUs = Long.MAX_VALUE;
   private long previousMinRoundTripUs = Long.MAX_VALUE;
@@ -67,11 +74,13 @@ final class LinkDelay {
   }
 
   /**
-   * Returns whether the caller must send a ping ahead of its next frame, with {@code nowUs - 1} as
-   * its payload, to measure the idle link.
+   * Returns whether the caller must send a ping ahead of its next frame or batch, with {@code nowUs
+   * - 1} as its payload, to measure the idle link.
    */
   boolean startIdlePingIfDue(long nowUs) {
-    if (!pendingPingTimesUs.isEmpty() || nowUs - idlePingSentUs < MINIMUM_WINDOW_US / 2) {
+    if (!pendingPingTimesUs.isEmpty()
+        || !pendingBatchTimesUs.isEmpty()
+        || nowUs - idlePingSentUs < MINIMUM_WINDOW_US / 2) {
       return false;
     }
     idlePingSentUs = nowUs;
@@ -94,10 +103,16 @@ final class LinkDelay {
   }
 
   void onPong(long sentUs, long nowUs) {
+    idlePingRoundTripUs =
+        Math.min(
+            Math.max(0, nowUs - sentUs),
+            sentUs == idlePingSentUs - 1 ? MAX_IDLE_ROUND_TRIP_US : idlePingRoundTripUs);
     // A client may answer only its latest ping, and several batches can have the same time.
     pendingBatchTimesUs.removeIf(timeUs -> timeUs < sentUs);
     if (pendingBatchTimesUs.remove(sentUs)) {
-      updateBatchWindow(nowUs - sentUs);
+      // TCP paces a full batch over up to half a round trip, until its own window has grown.
+      long pacingUs = nowUs < speechEndUs ? 0 : idlePingRoundTripUs / 2;
+      updateBatchWindow(nowUs - sentUs - idlePingRoundTripUs - pacingUs);
     }
     if (nowUs >= minimumWindowEndUs) {
       minimumWindowEndUs = nowUs + MINIMUM_WINDOW_US;

@@ -110,9 +110,13 @@ final class SocketEvents implements SessionListener {
   public void onAlerts(List<AlertApi.Entry> entries, String cursor, boolean isCurrent) {
     Map<String, @Nullable Object> event = Json.createObject("event", "alerts");
     event.putAll(AlertJson.formatPage(entries, cursor, isCurrent, directory));
+    boolean isPaced = isRemote && !isCurrent && !entries.isEmpty();
+    long nowUs = getTimeUs();
+    if (isPaced && linkDelay.startIdlePingIfDue(nowUs)) {
+      send(new PingWebSocketFrame(Unpooled.copyLong(nowUs - 1)));
+    }
     sendJson(event);
-    if (isRemote && !isCurrent && !entries.isEmpty()) {
-      long nowUs = getTimeUs();
+    if (isPaced) {
       linkDelay.startBacklogPing(nowUs);
       send(new PingWebSocketFrame(Unpooled.copyLong(nowUs)));
     }

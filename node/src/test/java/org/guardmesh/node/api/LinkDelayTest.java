@@ -3,6 +3,7 @@ package org.guardmesh.node.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
+import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -87,6 +88,31 @@ final class LinkDelayTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {60, 120, 200})
+  void roundTripOfAnIdleLinkIsNoBacklog(int roundTripMs) {
+    assertThat(runBacklog(100_000, roundTripMs, Long.MAX_VALUE, 5_000_000)).isGreaterThan(8000);
+  }
+
+  @Test
+  void deliversFiveThousandAlertsInFiveSecondsDuringSpeechAtALongRoundTrip() {
+    int alertCount = runBacklog(100_000, 200, 0, 5_000_000);
+
+    assertThat(alertCount).isGreaterThan(1500);
+    KnownIssues.expectFailure("gateway-6", () -> assertThat(alertCount).isGreaterThan(5000));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300, 400, 800, 2000, 10_000})
+  void keepsABacklogFromDelayingSpeechAfterAnIdlePingThatWaited(int rateKbps) {
+    linkDelay.startIdlePingIfDue(-5_000_000);
+    linkDelay.onPong(-5_000_001, 0);
+
+    runBacklog(rateKbps, 5, 10_000_000, 20_000_000);
+
+    assertThat(lateVoiceFrameCount).isLessThan(30);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {300, 400, 800, 2000, 10_000})
   void keepsABacklogFromDelayingSpeechThatStartsLater(int rateKbps) {
     int alertCount = runBacklog(rateKbps, 5, 10_000_000, 20_000_000);
@@ -114,6 +140,10 @@ final class LinkDelayTest {
       }
       int batchSize = linkDelay.getAlertBatchSize(50, nowUs);
       if (batchSize > 0) {
+        if (linkDelay.startIdlePingIfDue(nowUs)) {
+          pings.add(new Ping(nowUs - 1, Math.max(idleUs, nowUs) + 1000 * roundTripMs));
+          batchSizes.add(0);
+        }
         idleUs = Math.max(idleUs, nowUs) + 8000L * ALERT_BYTES * batchSize / rateKbps;
         linkDelay.startBacklogPing(nowUs);
         pings.add(new Ping(nowUs, idleUs + 1000 * roundTripMs));
