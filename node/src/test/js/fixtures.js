@@ -25,6 +25,17 @@ function createConnection() {
   return { connection: /** @type {Connection} */ (connection), calls };
 }
 
+/** Returns an empty stand-in for a browser's storage. */
+export function createStorage() {
+  /** @type {Storage} */
+  const storage = Object.create({
+    getItem: (/** @type {string} */ key) => storage[key] ?? null,
+    setItem: (/** @type {string} */ key, /** @type {string} */ value) => (storage[key] = value),
+    removeItem: (/** @type {string} */ key) => delete storage[key],
+  });
+  return storage;
+}
+
 /** Returns a log, and a function that delivers entries to it. */
 export function createLog() {
   const { connection, calls } = createConnection();

@@ -3,7 +3,7 @@ import { beforeEach, mock, test } from "node:test";
 import { setImmediate as flushPromises } from "node:timers/promises";
 import { Outbox } from "#console/alerts/outbox.js";
 import { ApiError } from "#console/api/connection.js";
-import { createEntry, createLog, GUARD } from "./fixtures.js";
+import { createEntry, createLog, createStorage, GUARD } from "./fixtures.js";
 
 /** @type {Storage} */
 let storage;
@@ -12,10 +12,7 @@ const HOLDER = { staff_id: "1", name: "Priya" };
 beforeEach(() => {
   mock.timers.reset();
   mock.timers.enable({ apis: ["setInterval", "Date"] });
-  storage = Object.create({
-    setItem: (/** @type {string} */ key, /** @type {string} */ value) => (storage[key] = value),
-    removeItem: (/** @type {string} */ key) => delete storage[key],
-  });
+  storage = createStorage();
 });
 
 function loadPage() {

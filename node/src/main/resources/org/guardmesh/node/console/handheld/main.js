@@ -38,6 +38,7 @@ await startPage(RENDER_INTERVAL_MS, (session) => {
   const viewer = new Viewer(session);
   const livePanel = new LivePanel(session);
   const orderStates = new OrderStates(session);
+  addEventListener("storage", (event) => orderStates.onStorageChanged(event));
   bindReportForm(session);
   reportPositions(session);
   return [

@@ -26,7 +26,7 @@ export function createOrderList(session, orderStates) {
     getItems: () => {
       // An order that sounds can end before the next render, which must then show its end.
       const unconfirmed = orderStates.getUnconfirmedOrders();
-      unconfirmed.forEach((order) => orderStates.markShown(order));
+      orderStates.markShown(unconfirmed);
       return unconfirmed;
     },
     getRepeatIntervalMs: () => REMINDER_INTERVAL_MS,
@@ -54,7 +54,7 @@ export function createOrderList(session, orderStates) {
     revealsFirstRow: true,
   });
   return () => {
-    orderStates.getOpenOrders().forEach((order) => orderStates.markShown(order));
+    orderStates.markShown(orderStates.getOpenOrders());
     const [unconfirmed, ended] = [orderStates.getUnconfirmedOrders(), orderStates.getEndedOrders()];
     orders = [...unconfirmed, ...ended];
     list.render(orders);

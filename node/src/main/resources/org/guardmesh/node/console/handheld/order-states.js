@@ -3,7 +3,9 @@ import { StoredValue } from "../api/stored-value.js";
 /** @import {Entry} from "../api/types.d.ts" */
 /** @import {Session} from "../ui/session.js" */
 
-const MAX_STORED_ORDERS = 200;
+/** This many of the newest states are kept even if the log lacks their orders, as after a lost disk. */
+const MIN_STORED_ORDERS = 200;
+const KEY_PREFIX = "order-states/";
 /** A spare cannot know which ends its holder has seen, so it announces those that are this recent. */
 const RECENT_END_MS = 15 * 60_000;
 
@@ -20,6 +22,14 @@ export class OrderStates {
     this.#session = session;
   }
 
+  /**
+   * Rereads the states after another page of this browser has changed them.
+   * @param {{key: string | null}} event
+   */
+  onStorageChanged({ key }) {
+    if (key?.startsWith(KEY_PREFIX)) this.#statesByHolder.clear();
+  }
+
   get #holder() {
     const { roster, device } = this.#session;
     return { id: device.id, staff_id: roster.findDevice(device.id)?.staff_id ?? "" };
@@ -29,7 +39,7 @@ export class OrderStates {
   get #states() {
     const key = getHolderKey(this.#holder);
     const states =
-      this.#statesByHolder.get(key) ?? new StoredValue(localStorage, `order-states/${key}`, {});
+      this.#statesByHolder.get(key) ?? new StoredValue(localStorage, KEY_PREFIX + key, {});
     this.#statesByHolder.set(key, states);
     return states;
   }
@@ -106,9 +116,11 @@ export class OrderStates {
     this.setState(order, "confirmed");
   }
 
-  /** @param {Entry} order */
-  markShown(order) {
-    if (!(order.id in this.#states.value)) this.setState(order, "shown");
+  /** @param {Entry[]} orders */
+  markShown(orders) {
+    const states = this.#states.value;
+    const newOrders = orders.filter(({ id }) => !(id in states));
+    if (newOrders.length > 0) this.#storeStates(newOrders.map(({ id }) => [id, "shown"]));
   }
 
   /**
@@ -116,7 +128,22 @@ export class OrderStates {
    * @param {OrderState} state
    */
   setState({ id }, state) {
-    const entries = Object.entries({ ...this.#states.value, [id]: state });
-    this.#states.value = Object.fromEntries(entries.slice(-MAX_STORED_ORDERS));
+    this.#storeStates([[id, state]]);
+  }
+
+  /**
+   * Applies `changes`, and deletes the old states of expired orders.
+   * @param {[string, OrderState][]} changes
+   */
+  #storeStates(changes) {
+    const { log } = this.#session;
+    const loggedIds = new Set(log.orders.map(({ id }) => id));
+    const entries = Object.entries({ ...this.#states.value, ...Object.fromEntries(changes) });
+    this.#states.value = Object.fromEntries(
+      entries.filter(
+        ([id], index) =>
+          !log.isCurrent || loggedIds.has(id) || index >= entries.length - MIN_STORED_ORDERS,
+      ),
+    );
   }
 }

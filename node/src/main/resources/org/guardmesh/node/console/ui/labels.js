@@ -127,7 +127,11 @@ export function formatCount(count, noun, plural = `${noun}s`) {
 
 /** @param {{type?: string, emergency?: boolean}} alert */
 export function formatTitle({ type = "", emergency }) {
-  const name = type.replaceAll("_", " ").replace(/^./, (letter) => letter.toUpperCase());
+  // A direction override in `type` would also reverse the sender's name that follows the title.
+  const name = type
+    .replace(/\p{Bidi_Control}/gu, "")
+    .replaceAll("_", " ")
+    .replace(/^./, (letter) => letter.toUpperCase());
   if (!emergency) return name || "Alert";
   return name && type !== "emergency" ? `Emergency: ${name}` : "Emergency";
 }

@@ -13,14 +13,17 @@ import { describeTalkgroup } from "./labels.js";
 export class TalkgroupChoice {
   #session;
   #stored;
+  /** The zone at the last change of the roster, which a user without a choice talks on. */
+  #lastZone;
 
   /** @param {Session} session */
   constructor(session) {
     this.#session = session;
     const key = `talkgroup/${session.device.id}`;
     this.#stored = new StoredValue(sessionStorage, key, /** @type {Choice?} */ (null));
-    session.roster.on("change", () => this.#followHolder());
-    this.#followHolder();
+    this.#lastZone = new StoredValue(sessionStorage, `${key}/zone`, /** @type {Choice?} */ (null));
+    session.roster.on("change", () => this.#followRoster());
+    this.#followRoster();
   }
 
   get talkgroup() {
@@ -61,7 +64,12 @@ export class TalkgroupChoice {
     return this.#session.roster.talkgroups.some((group) => group.name === name && group.private);
   }
 
-  #followHolder() {
+  #followRoster() {
+    // A zone that becomes private is no longer the zone, and that is no move.
+    const current = this.#stored.value ?? this.#lastZone.value;
+    if (current && this.#isPrivate(current.name))
+      this.#stored.value = { ...current, isPrivate: true };
+    this.#lastZone.value = { name: this.#zone, isPrivate: false, staffId: this.#staffId };
     if (this.#staffId && this.#staffId !== this.#stored.value?.staffId) this.#stored.value = null;
   }
 }
