@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.guardmesh.core.platform.Medium;
 
 /** One IPv4 address of a network interface, and its subnet. */
@@ -43,6 +44,18 @@ public record InterfaceBinding(Inet4Address address, int prefixLength) {
       throw new IOException(name + " has a /32 address, which allows no broadcast");
     }
     return bindings;
+  }
+
+  /**
+   * Returns the {@link #getBroadcastHost} of each subnet of interface {@code name}, if it exists.
+   */
+  static Set<Integer> listBroadcastHosts(String name) throws IOException {
+    NetworkInterface networkInterface = NetworkInterface.getByName(name);
+    return networkInterface == null
+        ? Set.of()
+        : listBindings(networkInterface).stream()
+            .map(InterfaceBinding::getBroadcastHost)
+            .collect(Collectors.toSet());
   }
 
   /** Returns the bindings of all interfaces. */

@@ -18,5 +18,8 @@ interface Link {
   /** See {@link Host#getRadioBusyUs}. */
   long getBusyUs();
 
+  /** Retries the sockets that could not be opened. */
+  default void openMissingSockets() {}
+
   void close();
 }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.guardmesh.core.platform.AccessClass;
@@ -88,6 +89,8 @@ final class ManagedInterface {
         link = openLink(current);
         configuration = current;
         logState("up at " + link.getAddress(), Log::info);
+      } else {
+        link.openMissingSockets();
       }
     } catch (IOException exception) {
       closeLink();
@@ -105,7 +108,23 @@ final class ManagedInterface {
     }
     WifiDevice device = medium == Medium.RADIO ? WifiDevice.find(name) : null;
     boolean isMonitor = device != null && device.isMonitor();
-    return new Configuration(device, isMonitor ? List.of() : InterfaceBinding.lookUp(name, medium));
+    return new Configuration(device, isMonitor ? List.of() : listUsableBindings(name));
+  }
+
+  /**
+   * Omits the subnets that the radio and the LAN both have, such as the link-local one, unless no
+   * other remains. A socket cannot tell on which interface a broadcast to such a subnet arrived.
+   */
+  private List<InterfaceBinding> listUsableBindings(String interfaceName) throws IOException {
+    List<InterfaceBinding> bindings = InterfaceBinding.lookUp(interfaceName, medium);
+    String otherName = settings.findInterfaceName(medium == Medium.LAN ? Medium.RADIO : Medium.LAN);
+    if (medium == Medium.UPLINK || otherName == null || bindings.size() == 1) {
+      return bindings;
+    }
+    Set<Integer> otherHosts = InterfaceBinding.listBroadcastHosts(otherName);
+    List<InterfaceBinding> exclusiveBindings =
+        bindings.stream().filter(each -> !otherHosts.contains(each.getBroadcastHost())).toList();
+    return exclusiveBindings.isEmpty() ? bindings : exclusiveBindings;
   }
 
   private Link openLink(Configuration current) throws IOException {

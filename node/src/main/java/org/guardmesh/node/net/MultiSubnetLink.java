@@ -9,6 +9,7 @@ import org.guardmesh.core.platform.Host;
 import org.guardmesh.core.wire.DatagramCodec;
 import org.guardmesh.node.loop.DatagramReceiver;
 import org.guardmesh.node.loop.Log;
+import org.jspecify.annotations.Nullable;
 
 /** UDP on an interface with several IPv4 subnets, any of which may be the mesh's. */
 final class MultiSubnetLink implements Link {
@@ -18,6 +19,9 @@ final class MultiSubnetLink implements Link {
   }
 
   private final List<UdpLink> links = new ArrayList<>();
+  private final List<InterfaceBinding> missingBindings;
+  private final Factory factory;
+  private final DatagramReceiver receiver;
   private final SubnetSelector selector;
   private final LongSupplier clockUs;
 
@@ -27,10 +31,34 @@ final class MultiSubnetLink implements Link {
       DatagramReceiver receiver,
       LongSupplier clockUs)
       throws IOException {
+    this.factory = factory;
+    this.receiver = receiver;
     this.clockUs = clockUs;
     selector = new SubnetSelector(bindings.size());
+    missingBindings = new ArrayList<>(bindings);
+    IOException failure = openMissingSubnets();
+    if (failure != null) {
+      if (links.isEmpty()) {
+        throw failure;
+      }
+      // A /31 or point-to-point address has no broadcast address to bind.
+      Log.warn("ignoring a subnet until it can be bound: " + failure.getMessage());
+    }
+  }
+
+  @Override
+  public void openMissingSockets() {
+    int previousCount = links.size();
+    openMissingSubnets();
+    links
+        .subList(previousCount, links.size())
+        .forEach(link -> Log.info("using the subnet of " + link.getAddress()));
+  }
+
+  /** Returns the last failure, or null if every subnet is open. */
+  private @Nullable IOException openMissingSubnets() {
     IOException failure = null;
-    for (InterfaceBinding binding : bindings) {
+    for (InterfaceBinding binding : List.copyOf(missingBindings)) {
       try {
         int index = links.size();
         links.add(
@@ -43,17 +71,12 @@ final class MultiSubnetLink implements Link {
                   }
                   receiver.onDatagram(address, bytes, signalDbm);
                 }));
+        missingBindings.remove(binding);
       } catch (IOException exception) {
         failure = exception;
       }
     }
-    if (failure != null) {
-      if (links.isEmpty()) {
-        throw failure;
-      }
-      // A /31 or point-to-point address has no broadcast address to bind.
-      Log.warn("ignoring a subnet: " + failure.getMessage());
-    }
+    return failure;
   }
 
   @Override

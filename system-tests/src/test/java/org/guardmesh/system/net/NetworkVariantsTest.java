@@ -59,6 +59,29 @@ class NetworkVariantsTest {
     exchangeAlerts(CELL_GUARD);
   }
 
+  /** Without its broadcast route, a subnet cannot be bound. */
+  @Test
+  void screenUsesASubnetThatItCouldNotBindAtFirst() throws Exception {
+    String route = "broadcast 10.45.0.255 dev eth0 table local";
+    runScript(SCREEN, "ip address add 192.168.7.4/24 dev eth0; ip route delete " + route);
+    venue.startNodes(SCREEN, RELAY, CELL_GUARD);
+    assertThat(venue.getFile(SCREEN, "log")).content().contains("ignoring a subnet");
+    runScript(SCREEN, "ip route add " + route);
+    exchangeAlerts(CELL_GUARD);
+  }
+
+  @Test
+  void screenIgnoresASubnetThatBothItsRadioAndItsLanHave() throws Exception {
+    runScript(
+        SCREEN, "ip address add 169.254.1.4/16 dev eth0; ip address add 169.254.2.4/16 dev wlan0");
+    runScript(3, "ip address add 169.254.2.3/16 dev wlan0");
+    venue.startNodes(3, SCREEN);
+    exchangeAlerts(3);
+    assertThat(venue.call(SCREEN, "get_neighbors").findValuesAsText("medium"))
+        .containsExactly("radio");
+    assertThat(runScript(SCREEN, "ss -uan")).doesNotContain("169.254.");
+  }
+
   @Test
   void screenCatchesUpOverALanWithASmallMtu() throws Exception {
     runScript(
