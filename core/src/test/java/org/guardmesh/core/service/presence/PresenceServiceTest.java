@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.guardmesh.core.api.MeshNode;
@@ -16,6 +17,8 @@ import org.guardmesh.core.testing.MessageAssertions;
 import org.guardmesh.core.testing.TestDevice;
 import org.guardmesh.core.testing.TestNetwork;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PresenceServiceTest {
   private static final int GUARD_COUNT = 10;
@@ -103,6 +106,40 @@ class PresenceServiceTest {
     network.connect(Medium.UPLINK, loneGuard, relay, null);
     network.runForMs(31_000);
     assertThat(listOutOfContact()).containsExactly(51);
+  }
+
+  /** Routes to the stopped screens last for minutes. Relay 120 is off the LAN. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void shouldShowAGuardWithoutAGradientAfterOtherScreensStop(boolean isSecondPost) {
+    TestDevice relay = network.addDevice(120, Role.RELAY, Medium.UPLINK);
+    TestDevice bridge = network.addDevice(50, Role.GUARD, Medium.RADIO, Medium.UPLINK);
+    TestDevice remoteGuard = network.addDevice(51, Role.GUARD, Medium.RADIO, Medium.UPLINK);
+    List<TestDevice> screens =
+        isSecondPost
+            ? List.of(network.addDevice(60, Role.SCREEN, Medium.RADIO))
+            : IntStream.range(60, 72)
+                .mapToObj(id -> network.addDevice(id, Role.SCREEN, Medium.LAN))
+                .toList();
+    network.connect(Medium.UPLINK, bridge, relay, TestNetwork.Link.CLEAN);
+    network.connect(Medium.UPLINK, remoteGuard, relay, TestNetwork.Link.CLEAN);
+    network.connect(bridge, radioScreen);
+    if (isSecondPost) {
+      network.connect(remoteGuard, guards.get(GUARD_COUNT - 1));
+      network.connect(guards.get(GUARD_COUNT - 1), screens.get(0));
+    }
+    bootChain(TestNetwork.Link.CLEAN);
+    network.connect(Medium.RADIO, guards.get(GUARD_COUNT - 2), guards.get(GUARD_COUNT - 1), null);
+    screens.forEach(TestDevice::bootNode);
+    List.of(relay, bridge, remoteGuard).forEach(TestDevice::bootNode);
+    network.runForMs(20_000);
+
+    screens.forEach(TestDevice::crash);
+    for (int second = 0; second < 90; second++) {
+      network.runForMs(1000);
+      assertThat(wall.getContacts())
+          .anyMatch(contact -> contact.deviceId() == 51 && contact.isInContact());
+    }
   }
 
   @Test
