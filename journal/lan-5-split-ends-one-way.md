@@ -1,8 +1,9 @@
-# Open: a screen loses media when a split ends and both relays work one way
+# A screen lost media when a split ended and both relays worked one way
 
 - **Found by:** The independent test of the LAN fixes on node processes (model-run), case `survey`.
-- **Symptom:** The screens regain their LAN while one relay only sends on it and the other only receives. The screen without a radio lost a guard's speech for at least 7 s, and video for 9 to 12 s.
-- **Cause:** Not traced. It also shows with the fix for the [routing loop](lan-4-one-way-lan-loop.md), when both screens have a right next hop.
-- **Fix:** None yet.
-- **Cost:** None.
-- **Test:** `SplitCommandMediaTest.shouldServeBothScreensWhenASplitEndsWithOneWayRelays`, expected to fail.
+- **Symptom:** The screen without a radio lost a guard's speech for the rest of the talk spurt, and video for 9 to 12 s.
+- **Cause:** The relay that only sent was verified at one screen, but could not verify itself to the other. The first screen took its floods for the LAN's copy, so the second never learned that the source was cut off.
+- **Fix:** The [LAN's repeater](lan-3-relay-screen-pair.md) also serves a sender that it receives one way.
+- **Other attempts:** Repeating only for members known for 4 s left 3 s without video.
+- **Cost:** None beyond the repeater's. Speech can pause for 3 s while the relays notice the fault.
+- **Test:** `SplitCommandMediaTest.shouldServeBothScreensWhenASplitEndsWithOneWayRelays`.

@@ -68,6 +68,7 @@ public final class LinkLayer {
   private final List<BeaconSource> beaconSources = new ArrayList<>();
   private final @Nullable BeaconSender[] beaconSenders = new BeaconSender[Medium.values().length];
   private final UplinkPort uplinkPort;
+  private final LanRepeaterElection lanRepeaterElection;
   private Supplier<@Nullable Message> alertPreamble = () -> null;
   private long videoSuspendedUntilUs;
   private long mediaSuspendedUntilUs;
@@ -78,6 +79,7 @@ public final class LinkLayer {
     DatagramCodec codec = new DatagramCodec(context.getDeviceId(), context.getBootId());
     load = new LoadMonitor(context.getHost());
     table = new NeighborTable(context);
+    lanRepeaterElection = new LanRepeaterElection(context, table);
     sender = new DatagramSender(context, keyring, codec);
     scheduler = new Scheduler(context, sender, load);
     uplinkPort = new UplinkPort(context, table, sender, scheduler, beaconSources);
@@ -394,6 +396,14 @@ public final class LinkLayer {
   /** Returns a device's neighbor entry; of several boots, the verified one that was heard last. */
   public @Nullable Neighbor findNeighbor(Medium medium, int deviceId) {
     return table.find(medium, deviceId);
+  }
+
+  /**
+   * Returns whether {@code neighbor} is on the LAN, and this node must repeat its broadcasts there
+   * because another member does not receive them.
+   */
+  public boolean isLanRepeaterFor(Neighbor neighbor) {
+    return lanRepeaterElection.isRepeaterFor(neighbor);
   }
 
   /**

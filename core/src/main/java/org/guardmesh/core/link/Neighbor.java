@@ -199,7 +199,9 @@ public final class Neighbor {
 
   /** Returns the neighbor's reported cost to element {@code index} of {@link #getNeighborIds}. */
   public int getCostAt(int index) {
-    return toCost(report.getCostLevel(index));
+    int level = report.getCostLevel(index);
+    // A LAN link that is lost or works one way is as expensive as such a radio link.
+    return level == LinkQuality.MAX_LEVEL ? LinkQuality.toCost(level) : toCost(level);
   }
 
   /** Returns the neighbor's own two-way neighbors, ascending. Callers do not modify the array. */

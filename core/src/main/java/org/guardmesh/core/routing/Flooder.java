@@ -198,8 +198,8 @@ public final class Flooder {
   }
 
   private void forward(Neighbor sender, Flood copy, int linkCost) {
-    // The LAN loses nothing, so the first gateway's copy serves all of it.
-    if (hasLan && sender.getMedium() != Medium.LAN) {
+    // The first gateway's copy serves the whole LAN, unless a member has no link to that gateway.
+    if (hasLan && (sender.getMedium() != Medium.LAN || link.isLanRepeaterFor(sender))) {
       broadcast(Medium.LAN, copy.advance(linkCost));
     }
     // A relay passes an uplink's copy to the other bridges. A guard returns it only if its relays

@@ -66,6 +66,7 @@ final class StreamDispatcher {
   private final CommandPolicy command;
   private final Repairer repairer;
   private final LanRepairer lanRepairer;
+  private final LanRepeater lanRepeater;
   private final Responder responder;
   private final VoiceLossDetector voiceLoss;
   private final Tree tree;
@@ -92,6 +93,7 @@ final class StreamDispatcher {
     repairer = new Repairer(parts, upstreams, demand);
     voiceLoss = new VoiceLossDetector(parts);
     lanRepairer = new LanRepairer(parts);
+    lanRepeater = new LanRepeater(services.link(), queue);
     responder = new Responder(parts, demand, this::createAdvert);
     Router router = services.router();
     int source = StreamId.getSource(state.getId());
@@ -197,6 +199,7 @@ final class StreamDispatcher {
       }
     }
     tree.onSymbol(sender, symbol, chunk, wasMissing, nowUs);
+    lanRepeater.onSymbol(sender, chunk, nowUs);
     if (sender.getMedium() == Medium.LAN
         && sender.isVerified()
         && !state.isSource()

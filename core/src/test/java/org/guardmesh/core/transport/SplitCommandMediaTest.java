@@ -6,16 +6,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.guardmesh.core.api.MeshNode;
+import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.Role;
+import org.guardmesh.core.service.presence.PresenceService;
 import org.guardmesh.core.testing.SessionClient;
 import org.guardmesh.core.testing.TestDevice;
 import org.guardmesh.core.testing.TestNetwork;
 import org.guardmesh.core.testing.TestNetwork.Link;
-import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A radio chain: screen 10, guards 1 to 4, screen 11. Guard 1 is the source. */
 class SplitCommandMediaTest {
@@ -109,6 +111,19 @@ class SplitCommandMediaTest {
   }
 
   @Test
+  void shouldNotLeaveDemandsToALowerScreenThatOnlySendsOnItsLan() throws Exception {
+    TestDevice lowerScreen = network.addDevice(9, Role.SCREEN, Medium.LAN);
+    SessionClient lowerViewer = new SessionClient(lowerScreen);
+    startVenue();
+    lowerViewer.getSession().watch(2);
+    source.runForMs(2000);
+    network.setLink(Medium.LAN, nearScreen, lowerScreen, null);
+    network.setLink(Medium.LAN, farScreen, lowerScreen, null);
+    source.runForMs(15_000);
+    source.assertDelivery();
+  }
+
+  @Test
   void shouldServeARestartedScreenOfASplitCommand() throws Exception {
     network.connect(Medium.LAN, nearScreen, farScreen, null);
     startVenue();
@@ -167,27 +182,23 @@ class SplitCommandMediaTest {
     source.runForMs(5000);
     source.assertDelivery();
     network.connect(Medium.LAN, relay, nearScreen, null);
-    source.runForMs(12_000);
-    KnownIssues.expectFailure("lan-3", source::assertDelivery);
+    source.runForMs(5000);
+    source.assertDelivery();
+
+    // The next talk spurt also needs its announcement.
+    source.getNode().getVoice().releaseTalk(LiveSource.TALKGROUP);
+    network.runForMs(30_000);
+    source.getNode().getVoice().pressTalk(LiveSource.TALKGROUP, true);
+    source.runForMs(1000);
+    source.assertDelivery();
+    assertThat(viewers.get(0).getNode().getPresence().getContacts())
+        .allMatch(PresenceService.Contact::isInContact);
   }
 
   /** The outage depends on when the fault starts. */
-  @Test
-  void shouldNotRouteThroughARelayThatOnlySendsOnItsLan() throws Exception {
-    List<LiveSource> sources = new ArrayList<>();
-    for (int delayMs : new int[] {0, 100, 400, 900, 1500}) {
-      sources.add(new SplitCommandMediaTest().startOneWayRelays(delayMs));
-    }
-    KnownIssues.expectFailure(
-        "lan-4",
-        () -> {
-          for (LiveSource each : sources) {
-            each.assertDelivery();
-          }
-        });
-  }
-
-  private LiveSource startOneWayRelays(int delayMs) throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 400, 900, 1500})
+  void shouldNotRouteThroughARelayThatOnlySendsOnItsLan(int delayMs) throws Exception {
     TestDevice receivingRelay = addRelay(20);
     TestDevice sendingRelay = addRelay(21);
     startVenue();
@@ -200,26 +211,17 @@ class SplitCommandMediaTest {
     }
     network.setLink(Medium.LAN, receivingRelay, sendingRelay, null);
     source.runForMs(6000);
-    return source;
+    source.assertDelivery();
+    for (SessionClient viewer : viewers) {
+      assertThat(viewer.getNode().getRouting().getRouter().findRoute(1).cost())
+          .isGreaterThan(2 * Neighbor.UPLINK_COST);
+    }
   }
 
   /** The outage depends on when the split ends. */
-  @Test
-  void shouldServeBothScreensWhenASplitEndsWithOneWayRelays() throws Exception {
-    List<LiveSource> sources = new ArrayList<>();
-    for (int delayMs : new int[] {0, 100, 400, 900, 1500}) {
-      sources.add(new SplitCommandMediaTest().endSplitWithOneWayRelays(delayMs));
-    }
-    KnownIssues.expectFailure(
-        "lan-5",
-        () -> {
-          for (LiveSource each : sources) {
-            each.assertDelivery();
-          }
-        });
-  }
-
-  private LiveSource endSplitWithOneWayRelays(int delayMs) throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 400, 900, 1500})
+  void shouldServeBothScreensWhenASplitEndsWithOneWayRelays(int delayMs) throws Exception {
     TestDevice receivingRelay = addRelay(20);
     TestDevice sendingRelay = addRelay(21);
     startVenue();
@@ -238,7 +240,7 @@ class SplitCommandMediaTest {
     }
     network.setLink(Medium.LAN, sendingRelay, receivingRelay, Link.CLEAN);
     source.runForMs(5000);
-    return source;
+    source.assertDelivery();
   }
 
   private TestDevice addRelay(int deviceId) {

@@ -23,6 +23,9 @@ record ReportBatch(int receiverId, int sequence, List<Report> reports) implement
   static final MessageType<ReportBatch> TYPE = new MessageType<>(88, ReportBatch::decode);
   static final int ALL_SCREENS = 0;
 
+  /** The sequence of a batch for {@link #ALL_SCREENS} that a node has repeated on the LAN. */
+  static final int REPEATED = 1;
+
   /** Leaves room for the header in a datagram. */
   static final int MAX_REPORT_BYTES = 1400;
 

@@ -116,6 +116,11 @@ final class ReportForwarder implements LinkLayer.BeaconSource {
       return;
     }
     long nowUs = context.getNowUs();
+    if (isShared && batch.sequence() != ReportBatch.REPEATED && link.isLanRepeaterFor(sender)) {
+      ReportBatch copy =
+          new ReportBatch(ReportBatch.ALL_SCREENS, ReportBatch.REPEATED, batch.reports());
+      link.broadcast(Medium.LAN, TrafficClass.CONTROL, copy, nowUs + QUEUE_LIFETIME_US);
+    }
     Consumer<Report> receiver = isShared ? collector : this::submit;
     batch.reports().forEach(report -> receiver.accept(report.shiftClock(nowUs)));
   }

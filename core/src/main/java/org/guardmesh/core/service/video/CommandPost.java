@@ -113,7 +113,11 @@ final class CommandPost {
   private void onInterest(Neighbor sender, Interest interest) {
     if (keyring.isCommand(sender.getId())) {
       long nowUs = context.getNowUs();
-      lowerScreenUs = sender.getId() < context.getDeviceId() ? nowUs : lowerScreenUs;
+      // A screen that does not hear this one lacks its interests, and may have no route.
+      if (sender.getId() < context.getDeviceId()
+          && gradient.getLanMembers().hasTwoWayLink(sender.getId())) {
+        lowerScreenUs = nowUs;
+      }
       addInterests(interest.sources(), nowUs);
     }
   }

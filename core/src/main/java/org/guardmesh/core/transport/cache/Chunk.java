@@ -26,6 +26,8 @@ public final class Chunk {
   private byte @Nullable [] data;
   private boolean isComplete;
   private boolean isOnLan;
+  private boolean needsLanRepeat;
+  private boolean hasLanRepeatStarted;
   private boolean isAnypathOrigin;
   private long sentUntilUs = Timer.DISTANT_PAST_US;
   private int sentCount;
@@ -153,6 +155,18 @@ public final class Chunk {
 
   public void clearOnLan() {
     isOnLan = false;
+  }
+
+  /** Records that some member of the LAN has missed a symbol that this node received there. */
+  public void requestLanRepeat() {
+    needsLanRepeat = true;
+  }
+
+  /** Returns true once, if the chunk is complete and {@link #requestLanRepeat} was called. */
+  public boolean tryStartLanRepeat() {
+    boolean isDue = needsLanRepeat && isComplete && !hasLanRepeatStarted;
+    hasLanRepeatStarted |= isDue;
+    return isDue;
   }
 
   /** Returns whether this node has put the chunk on the anypath, which sends all of its parts. */

@@ -92,6 +92,10 @@ public final class JoinRoute {
         // A silent link may be the only one, and after a move the path may lead through a child.
         route = findRoute(entry -> false);
       }
+      if (route == null) {
+        // The join may have come from a routing loop. A child that remains repeats its hops.
+        downstreamIds = List.of();
+      }
       nextHop = route == null ? null : upstreams.findOrAdd(route.nextHop(), nowUs);
     }
     isFollowed = nextHop != null;
