@@ -39,7 +39,12 @@ final class LinkDelay {
   private static final long MAX_WINDOW_GROWTH_DELAY_US = 60_000;
   private static final long MAX_BACKLOG_DELAY_US = 100_000;
 
-  /** Limits the error of an idle ping that waited behind a large reply. */
+  /** The first pings of a page that is starting wait behind its files and its scripts. */
+  private static final int MIN_IDLE_SAMPLE_COUNT = 4;
+
+  /** A shorter round trip can be the phone's own load, and leaves the window room to grow. */
+  private static final long MIN_IDLE_ROUND_TRIP_US = 50_000;
+
   private static final long MAX_IDLE_ROUND_TRIP_US = 200_000;
 
   private final ArrayDeque<Long> pendingPingTimesUs = new ArrayDeque<>();
@@ -51,8 +56,11 @@ final class LinkDelay {
 
   private long idlePingSentUs = Timer.DISTANT_PAST_US;
 
-  /** The round trip of the last idle ping, or of a faster ping since. */
-  private long idlePingRoundTripUs;
+  /** The least round trip of this connection, whose windows a standing backlog would raise. */
+  private long pathRoundTripUs = MAX_IDLE_ROUND_TRIP_US;
+
+  private long idleBatchPingUs = Timer.DISTANT_PAST_US;
+  private int idleSampleCount;
 
   private boolean hasReceivedPong;
   private long minRoundTripUs = Long.MAX_VALUE;
@@ -74,16 +82,23 @@ final class LinkDelay {
   }
 
   /**
-   * Returns whether the caller must send a ping ahead of its next frame or batch, with {@code nowUs
-   * - 1} as its payload, to measure the idle link.
+   * Returns whether the caller must send a ping ahead of its next frame, with {@code nowUs - 1} as
+   * its payload, to measure the idle link.
    */
   boolean startIdlePingIfDue(long nowUs) {
-    if (!pendingPingTimesUs.isEmpty()
-        || !pendingBatchTimesUs.isEmpty()
-        || nowUs - idlePingSentUs < MINIMUM_WINDOW_US / 2) {
+    if (!pendingPingTimesUs.isEmpty() || nowUs - idlePingSentUs < MINIMUM_WINDOW_US / 2) {
       return false;
     }
     idlePingSentUs = nowUs;
+    return true;
+  }
+
+  /** As {@link #startIdlePingIfDue}, ahead of each batch that no other precedes in the link. */
+  boolean startIdleBatchPing(long nowUs) {
+    if (!pendingBatchTimesUs.isEmpty()) {
+      return false;
+    }
+    idleBatchPingUs = nowUs - 1;
     return true;
   }
 
@@ -103,16 +118,19 @@ final class LinkDelay {
   }
 
   void onPong(long sentUs, long nowUs) {
-    idlePingRoundTripUs =
-        Math.min(
-            Math.max(0, nowUs - sentUs),
-            sentUs == idlePingSentUs - 1 ? MAX_IDLE_ROUND_TRIP_US : idlePingRoundTripUs);
+    pathRoundTripUs = Math.min(pathRoundTripUs, Math.max(0, nowUs - sentUs));
+    if (sentUs == idleBatchPingUs && idleSampleCount < MIN_IDLE_SAMPLE_COUNT) {
+      idleSampleCount++;
+    }
     // A client may answer only its latest ping, and several batches can have the same time.
     pendingBatchTimesUs.removeIf(timeUs -> timeUs < sentUs);
     if (pendingBatchTimesUs.remove(sentUs)) {
+      boolean isLongPath =
+          idleSampleCount == MIN_IDLE_SAMPLE_COUNT && pathRoundTripUs >= MIN_IDLE_ROUND_TRIP_US;
+      long idleUs = isLongPath ? pathRoundTripUs : 0;
       // TCP paces a full batch over up to half a round trip, until its own window has grown.
-      long pacingUs = nowUs < speechEndUs ? 0 : idlePingRoundTripUs / 2;
-      updateBatchWindow(nowUs - sentUs - idlePingRoundTripUs - pacingUs);
+      long pacingUs = nowUs < speechEndUs ? 0 : idleUs / 2;
+      updateBatchWindow(nowUs - sentUs - idleUs - pacingUs);
     }
     if (nowUs >= minimumWindowEndUs) {
       minimumWindowEndUs = nowUs + MINIMUM_WINDOW_US;

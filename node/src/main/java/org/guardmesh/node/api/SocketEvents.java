@@ -112,8 +112,10 @@ final class SocketEvents implements SessionListener {
     event.putAll(AlertJson.formatPage(entries, cursor, isCurrent, directory));
     boolean isPaced = isRemote && !isCurrent && !entries.isEmpty();
     long nowUs = getTimeUs();
-    if (isPaced && linkDelay.startIdlePingIfDue(nowUs)) {
+    if (isPaced && linkDelay.startIdleBatchPing(nowUs)) {
       send(new PingWebSocketFrame(Unpooled.copyLong(nowUs - 1)));
+      // In one TLS record with the batch, the ping would wait for up to 16 kB of it.
+      flush();
     }
     sendJson(event);
     if (isPaced) {
