@@ -82,6 +82,54 @@ final class DiskFaultTest {
     assertThat(screen.getAlerts().isCurrent()).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsASegmentThatWasUnreadableWhileTheDiskWasFull(boolean hasReserve) throws Exception {
+    if (hasReserve) {
+      screen.getDisk().allocateReserve();
+    }
+    guard.send("unreadable");
+    network.runForMs(1000);
+    screen.restart();
+    screen.send("readable");
+    network.runForMs(3000);
+    guard.getDevice().crash();
+    screen.getDisk().setFull(true);
+    screen.getDisk().setUnreadable(name -> name.startsWith("alerts-v1-00000001"));
+    screen.restart();
+    screen.send("in memory");
+    network.runForMs(2000);
+    assertThat(screen.readTexts()).containsExactly("readable", "in memory");
+
+    screen.getDisk().setFull(false);
+    screen.getDisk().setUnreadable(name -> false);
+    screen.restart();
+    network.runForMs(2000);
+
+    assertThat(screen.readTexts()).containsExactly("readable", "in memory", "unreadable");
+  }
+
+  @Test
+  void keepsTheConfirmationOfAnOrderInTheReserve() throws Exception {
+    guard.getDisk().allocateReserve();
+    guard.restart();
+    String orderId = screen.send(AlertApi.Kind.ORDER, "all");
+    network.runForMs(3000);
+    screen.getDevice().crash();
+    guard.getDisk().setFull(true);
+    String id = guard.send(AlertApi.Kind.ACKNOWLEDGE, orderId);
+    network.runForMs(100);
+    guard.restart();
+    guard.send("a later write to the reserve");
+    network.runForMs(2000);
+
+    guard.restart();
+    screen.restart();
+    network.runForMs(20_000);
+
+    assertThat(guard.getAlerts().getAlertStatus(id)).isEqualTo(Status.DELIVERED);
+  }
+
   @Test
   void readsALongLogInFewBlocks() {
     LogBuilder log = new LogBuilder(network);

@@ -127,7 +127,9 @@ public final class AlertLog implements LogWriter.Listener {
     }
     scan.entriesByIndex.values().forEach(entry -> restoreEntry(entry, scan));
     syncedIndex = lastIndex;
-    recovery.startRecovery(scan);
+    if (recovery.startRecovery(scan)) {
+      cursors.markFirstGap(entries, lastIndex, ~writerId);
+    }
     restoreUnsyncedFrames(unsyncedFrames);
     recovery.setImportedIndex(lastIndex);
     restoreUnsyncedFrames(reserveEntries);
@@ -253,6 +255,15 @@ public final class AlertLog implements LogWriter.Listener {
     }
   }
 
+  /** Appends a frame other than an entry, which the reserve keeps if the segments cannot. */
+  public void appendState(LogFrame frame) {
+    writer.append(frame);
+    reserve.offerState(frame);
+    if (writer.isFailing()) {
+      writeReserve();
+    }
+  }
+
   private void addUnsyncedEntry(LogFrame.Entry frame) {
     AlertRecord record = frame.record();
     LogEntry entry = new LogEntry(frame, chains.addHeads(record).id);
@@ -303,7 +314,7 @@ public final class AlertLog implements LogWriter.Listener {
       LogFrame.Entry frame = reader.readFrame(entry);
       if (frame != null) {
         boolean isLate = frame.isLate() || position.isLate(entry);
-        String nextCursor = position.advanceCursor(entry, cursors.getDurableLocation());
+        String nextCursor = cursors.advanceCursor(position, entry);
         result.add(
             frame
                 .record()
@@ -329,6 +340,8 @@ public final class AlertLog implements LogWriter.Listener {
 
   @Override
   public void onSynced(List<LogEntry> syncedEntries) {
+    // The exclusions are in the boot's first batch.
+    cursors.clearGap();
     for (LogEntry entry : syncedEntries) {
       AlertRecord record = Objects.requireNonNull(entry.cachedFrame).record();
       syncedIndex = entry.index;

@@ -9,6 +9,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.guardmesh.core.service.alert.log.ReadPosition.Location;
 import org.guardmesh.core.service.alert.record.RecordId;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Issues and checks read cursors. A cursor names an index and the boot that assigned it. A disk
@@ -30,8 +31,43 @@ final class Cursors {
 
   private Location durableLocation = Location.START;
 
-  Location getDurableLocation() {
-    return durableLocation;
+  /** The last entry before a gap that a later boot may fill, or null if there is no such gap. */
+  private @Nullable Location gapLocation;
+
+  /** Stands for the writer of the entries behind {@link #gapLocation}, in this boot only. */
+  private long gapWriterId;
+
+  /**
+   * Makes a later boot resume at the first gap in {@code entries}, if there is one. Until the
+   * exclusion of an unreadable segment is synced, its entries can return to their indexes.
+   *
+   * @param unusedWriterId an ID that no frame has
+   */
+  void markFirstGap(List<LogEntry> entries, long lastIndex, long unusedWriterId) {
+    Location location = Location.START;
+    for (LogEntry entry : entries) {
+      if (entry.index != location.index() + 1) {
+        break;
+      }
+      location = new Location(entry.writerId, entry.index);
+    }
+    if (location.index() < lastIndex) {
+      gapLocation = location;
+      gapWriterId = unusedWriterId;
+      onReadable(unusedWriterId, Long.MAX_VALUE);
+    }
+  }
+
+  /** Notes that the exclusions are synced, so that no boot fills the gap. */
+  void clearGap() {
+    gapLocation = null;
+  }
+
+  /** Notes that the client at {@code position} reads {@code entry}, and returns its cursor. */
+  String advanceCursor(ReadPosition position, LogEntry entry) {
+    return gapLocation != null && entry.index > gapLocation.index()
+        ? position.advanceCursor(entry, gapWriterId, gapLocation)
+        : position.advanceCursor(entry, entry.writerId, durableLocation);
   }
 
   void onDurable(long writerId, long index) {

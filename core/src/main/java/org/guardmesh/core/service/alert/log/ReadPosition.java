@@ -69,16 +69,17 @@ final class ReadPosition {
   /**
    * Notes that the client reads {@code entry}, and returns its cursor.
    *
+   * @param writerId the boot that the cursor names
    * @param syncedLocation the last durable entry. It goes back after a start-up whose sync fails.
    */
-  String advanceCursor(LogEntry entry, Location syncedLocation) {
+  String advanceCursor(LogEntry entry, long writerId, Location syncedLocation) {
     Location durable =
         syncedLocation.index() < durableLocation.index() ? durableLocation : syncedLocation;
     headsByChain
         .values()
         .removeIf(head -> isHeldThrough(head, Math.min(entry.index, durable.index())));
     StringJoiner cursor = new StringJoiner(".");
-    cursor.add(new Location(entry.writerId, entry.index).toString());
+    cursor.add(new Location(writerId, entry.index).toString());
     if (entry.index > durable.index()) {
       cursor.add(durable.toString());
       addHead(entry.getId());

@@ -35,6 +35,9 @@ final class ReserveWriter {
   /** The frames after {@link #length}. Each write repeats those of failed writes before it. */
   private WireWriter unsyncedBytes = new WireWriter();
 
+  /** This device's frames other than entries that neither the segments nor the reserve have. */
+  private final List<LogFrame> offeredState = new ArrayList<>(0);
+
   private int retainedLength;
   private long offeredIndex;
   private long awaitedIndex = NO_INDEX;
@@ -88,9 +91,17 @@ final class ReserveWriter {
     return reserve == null || lacksOwnRecords;
   }
 
-  /** Writes those of the unsynced {@code entries} that fit, unless a write is in flight. */
+  /** Adds {@code frame} to the next {@link #writeEntries}, unless the segments take it first. */
+  void offerState(LogFrame frame) {
+    offeredState.add(frame);
+  }
+
+  /**
+   * Writes the offered frames and those of the unsynced {@code entries} that fit, unless a write is
+   * in flight.
+   */
   void writeEntries(List<LogEntry> entries, long syncedIndex) {
-    if (reserve == null || isWriting || entries.isEmpty()) {
+    if (reserve == null || isWriting || (entries.isEmpty() && offeredState.isEmpty())) {
       return;
     }
     if (syncedIndex >= offeredIndex && !hasUnsyncedState) {
@@ -99,6 +110,9 @@ final class ReserveWriter {
       lacksOwnRecords = false;
     }
     int previousSize = unsyncedBytes.getSize();
+    long firstIndex = entries.isEmpty() ? NO_INDEX : entries.get(0).index;
+    hasUnsyncedState |= !offeredState.isEmpty() && tryAddFrames(offeredState, true);
+    offeredState.clear();
     for (LogEntry entry : entries) {
       boolean isOwn = entry.getId().getSender() == context.getDeviceId();
       if (!tryAddFrames(List.of(Objects.requireNonNull(entry.cachedFrame)), isOwn)) {
@@ -107,7 +121,7 @@ final class ReserveWriter {
       offeredIndex = entry.index;
     }
     if (unsyncedBytes.getSize() > previousSize) {
-      writeUnsyncedBytes(entries.get(0).index, isSuccess -> {});
+      writeUnsyncedBytes(firstIndex, isSuccess -> {});
     }
   }
 
@@ -127,6 +141,7 @@ final class ReserveWriter {
 
   /** Notes that the segments have every frame that was queued. */
   void onLogSynced() {
+    offeredState.clear();
     hasUnsyncedState = false;
   }
 

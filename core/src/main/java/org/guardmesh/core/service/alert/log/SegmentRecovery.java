@@ -71,8 +71,10 @@ public final class SegmentRecovery {
 
   /**
    * Stores the exclusions of {@code scan}, ahead of any new entry, and starts to read their files.
+   *
+   * @return whether the disk lacked one of the exclusions
    */
-  void startRecovery(LogScan scan) {
+  boolean startRecovery(LogScan scan) {
     scan.orphanOffsetsByFile.forEach(this::addTask);
     scan.excludedOffsetsByFile.forEach(
         (file, offset) -> {
@@ -84,6 +86,7 @@ public final class SegmentRecovery {
             log.getWriter().append(exclusion);
           }
         });
+    return !scan.otherFrames.containsAll(exclusions);
   }
 
   /** Imports {@code record}, which is from the reserve, once its predecessors are in the log. */

@@ -74,7 +74,7 @@ public final class ConfirmationSender implements AlertLog.Observer {
     }
     Identity author = getHolder();
     if (addPending(order, author, context.getNowUs())) {
-      log.getWriter().append(new LogFrame.Confirmation(order, author));
+      log.appendState(new LogFrame.Confirmation(order, author));
     }
     return ID_PREFIX + order;
   }
