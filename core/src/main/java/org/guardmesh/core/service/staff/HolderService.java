@@ -1,9 +1,11 @@
 package org.guardmesh.core.service.staff;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.zip.CRC32;
 import org.guardmesh.core.crypto.Assignment;
 import org.guardmesh.core.crypto.AssignmentBody;
 import org.guardmesh.core.crypto.AssignmentBody.Release;
@@ -50,7 +52,7 @@ final class HolderService {
   private final AssignmentReplicator replicator;
   private final ShiftAges shiftAges;
 
-  /** The listing version that may renew the sign-in, while the renewal awaits command's time. */
+  /** The hash of the staff ID for which a later listing may renew the sign-in, or 0. */
   private final WatermarkFile renewalFile;
 
   /** This boot's sign-ins and sign-outs, newest first. */
@@ -58,9 +60,6 @@ final class HolderService {
 
   /** What to publish if a peer has a sign-in or sign-out of this device above the known one. */
   private @Nullable AssignmentBody intendedHolder;
-
-  /** The staff ID for which a later listing may renew the sign-in, or empty. */
-  private String renewableStaffId = "";
 
   private int rosterVersion;
   private int republicationCount;
@@ -109,11 +108,6 @@ final class HolderService {
     }
     Timer listingTimer = context.createTimer(this::renewListing);
     Timer removalTimer = context.createTimer(this::finalizeRemoval);
-    SignIn outdated = findOutdatedSignIn();
-    if (outdated != null
-        && renewalFile.getVersionSum() == keyring.getRoster().getListingVersion(outdated.proof())) {
-      renewableStaffId = getListedStaffId(outdated);
-    }
     trackHolder(removalTimer);
     directory.addChangeListener(
         () -> {
@@ -127,8 +121,7 @@ final class HolderService {
   private void trackHolder(Timer removalTimer) {
     Person holder = directory.findHolder(deviceId);
     if (holder != null) {
-      renewableStaffId = holder.staffId();
-      renewalFile.setVersionSum(0);
+      renewalFile.setVersionSum(hashStaffId(holder.staffId()));
     } else if (rosterVersion != keyring.getRoster().getVersion() && isHolderUnlisted()) {
       removalTimer.scheduleAt(context.getNowUs() + REMOVAL_TIMEOUT_US);
     }
@@ -138,7 +131,7 @@ final class HolderService {
   /** A list that follows a removal which has settled is later than the sign-in, by any clock. */
   private void finalizeRemoval() {
     if (isHolderUnlisted()) {
-      renewableStaffId = "";
+      renewalFile.setVersionSum(0);
     }
   }
 
@@ -387,10 +380,9 @@ final class HolderService {
       return;
     }
     Roster roster = keyring.getRoster();
-    boolean isSamePerson = getListedStaffId(own).equals(renewableStaffId);
+    boolean isSamePerson = hashStaffId(getListedStaffId(own)) == renewalFile.getVersionSum();
     long commandTimeMs = clock.getCommandTimeMs();
     if (commandTimeMs == 0) {
-      renewalFile.setVersionSum(isSamePerson ? roster.getListingVersion(own.proof()) : 0);
       return;
     }
     long version = table.getVersion(deviceId, Slot.HOLDER);
@@ -405,6 +397,15 @@ final class HolderService {
     } else {
       publish(version, new Release(own.proof(), version));
     }
+  }
+
+  /**
+   * Returns a positive hash. It differs for any two IDs that differ in at most 4 adjacent bytes.
+   */
+  private static long hashStaffId(String staffId) {
+    CRC32 checksum = new CRC32();
+    checksum.update(staffId.getBytes(StandardCharsets.UTF_8));
+    return checksum.getValue() + 1;
   }
 
   private String getListedStaffId(SignIn outdated) {

@@ -11,6 +11,7 @@ import org.guardmesh.core.crypto.AssignmentBody.Transfer;
 import org.guardmesh.core.crypto.AssignmentBody.ZoneChange;
 import org.guardmesh.core.crypto.Identity;
 import org.guardmesh.core.crypto.Person;
+import org.guardmesh.core.crypto.VenueUpdate;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.testing.SessionClient;
@@ -119,6 +120,24 @@ final class ConcurrentRequestsTest {
     chain.runForMs(12_000);
 
     assertIdentity(1, isSamePerson ? "A1" : "", isSamePerson ? "north" : "all");
+  }
+
+  @Test
+  void renewsASignInAfterARestartBetweenTheRemovalAndTheRestoration() throws Exception {
+    chain.setLinkAfter(1, false);
+    publishStaff(SECOND);
+    List<VenueUpdate> removal = List.copyOf(chain.getAuthority().getRoster().getUpdates());
+    publishStaff(FIRST, SECOND);
+    chain.signIn(1, "A1");
+    for (VenueUpdate update : removal) {
+      spare.getNode().getSecurity().submitUpdate(update.toByteArray());
+    }
+    chain.runForMs(200);
+
+    spare.restart();
+    reconnectSpare();
+
+    assertIdentity(1, "A1", "north");
   }
 
   @ParameterizedTest
