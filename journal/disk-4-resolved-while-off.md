@@ -12,6 +12,8 @@ record is sent behind its resolution. A node that no neighbor answers cannot tel
 A first version counted the 0.7 s from the load. It passed in virtual time, but on node processes it ended before the sockets were open.
 The second woke no subscription when the wait ended, which `ChaosTest` found.
 
+[stores-1](stores-1-resolved-behind-open-orders.md) and [stores-2](stores-2-resolved-two-starts.md) replaced that fetch and the early end of the wait.
+
 **Cost:** Up to 0.7 s for the first events of a boot whose log has open records.
 
 **Tests:** `RestoredEmergencyTest`, with an expected failure for the node that no neighbor answers.

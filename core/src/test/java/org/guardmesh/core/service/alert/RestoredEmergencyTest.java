@@ -22,7 +22,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class RestoredEmergencyTest {
   private final TestNetwork network = new TestNetwork(1);
   private final List<TestDevice> devices =
-      List.of(network.addGuards(1).get(0), network.addDevice(2, Role.SCREEN, Medium.RADIO));
+      List.of(
+          network.addGuards(1).get(0),
+          network.addDevice(2, Role.SCREEN, Medium.RADIO),
+          network.addDevice(3, Role.GUARD, Medium.RADIO));
   private final SessionClient guard = new SessionClient(devices.get(0));
   private final AlertClient screen = new AlertClient(devices.get(1));
   private final List<String> urgentTexts = new ArrayList<>();
@@ -51,6 +54,41 @@ final class RestoredEmergencyTest {
   }
 
   @Test
+  void omitsAResolvedEmergencyAmongManyOpenOrders() throws Exception {
+    guard.restart();
+    submitOrders(100);
+    String id = screen.getAlerts().submitAlert(Draft.ofText("resolved", true));
+    submitOrders(100);
+    network.runForMs(5000);
+    guard.getDevice().crash();
+    for (int index = 0; index < 4500; index++) {
+      screen.send("x".repeat(700));
+    }
+    screen.send(AlertApi.Kind.RESOLVE, id);
+    screen.send("after the resolution");
+    network.runForMs(60_000);
+    restartAndSubscribeForOneSecond();
+    assertThat(urgentTexts).hasSize(202).doesNotContain("resolved");
+  }
+
+  @Test
+  void omitsAResolvedEmergencyIfTheFirstNeighborWasOffToo() throws Exception {
+    AlertClient neighbor = new AlertClient(devices.get(2));
+    network.connect(neighbor.getDevice(), screen.getDevice());
+    network.runForMs(3000);
+    network.connect(Medium.RADIO, neighbor.getDevice(), screen.getDevice(), null);
+    network.connect(neighbor.getDevice(), guard.getDevice());
+    screen.send(AlertApi.Kind.RESOLVE, firstId);
+    network.runForMs(2000);
+    screen.getDevice().pause();
+    restartAndSubscribe();
+    dispatchEventsForMs(400);
+    screen.getDevice().resume();
+    dispatchEventsForMs(600);
+    assertThat(urgentTexts).containsExactly("second");
+  }
+
+  @Test
   void deliversOpenEmergenciesWithoutANeighbor() {
     screen.getDevice().crash();
     restartAndSubscribeForOneSecond();
@@ -66,7 +104,18 @@ final class RestoredEmergencyTest {
     KnownIssues.expectFailure("disk-4", () -> assertThat(urgentTexts).doesNotContain("first"));
   }
 
+  private void submitOrders(int count) throws Exception {
+    for (int index = 0; index < count; index++) {
+      screen.send(AlertApi.Kind.ORDER, "all");
+    }
+  }
+
   private void restartAndSubscribeForOneSecond() {
+    restartAndSubscribe();
+    dispatchEventsForMs(1000);
+  }
+
+  private void restartAndSubscribe() {
     guard.restart();
     // A process loads its log before it opens its sockets.
     guard.getDevice().pause();
@@ -80,7 +129,10 @@ final class RestoredEmergencyTest {
           }
         };
     guard.getSessions().open(listener).subscribeAlerts("");
-    for (int elapsedMs = 0; elapsedMs < 1000; elapsedMs += 10) {
+  }
+
+  private void dispatchEventsForMs(int durationMs) {
+    for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 10) {
       guard.getSessions().dispatchEvents();
       network.runForMs(10);
     }

@@ -216,6 +216,17 @@ public final class AlertLog implements LogWriter.Listener {
     return frame == null ? null : frame.record();
   }
 
+  /** Returns the resolution of {@code subject}, if there is one that peers may get. */
+  public @Nullable AlertRecord readResolution(RecordId subject) {
+    LogEntry entry = chains.findEntry(subject);
+    if (entry == null || entry.resolutionId == null) {
+      return null;
+    }
+    return entry.pendingResolution != null
+        ? entry.pendingResolution
+        : readPublishedRecords(List.of(entry.resolutionId)).peek();
+  }
+
   /** Returns those of the records {@code ids} that are published and readable. */
   public ArrayDeque<AlertRecord> readPublishedRecords(Collection<RecordId> ids) {
     ArrayDeque<AlertRecord> records = new ArrayDeque<>();

@@ -75,8 +75,11 @@ public final class UrgentAlerts implements AlertLog.Observer {
     return restoredIds;
   }
 
-  /** Ends the wait for the resolutions of restored records. */
-  public void clearRestoredIds() {
+  /**
+   * Ends the wait for the resolutions of restored records. A neighbor with the same log does not
+   * end it, since that neighbor may have been off too.
+   */
+  private void clearRestoredIds() {
     restoredIds.clear();
     log.notifyReaders();
   }

@@ -1,6 +1,7 @@
 package org.guardmesh.core.service.alert.repair;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.guardmesh.core.crypto.Keyring;
@@ -16,12 +17,13 @@ import org.guardmesh.core.service.alert.record.RecordId;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fetches records that the log holds, from the neighbor of the latest digest: those that it cannot
- * read, and after a boot the open ones, whose resolutions then overtake a backlog.
+ * Fetches from the neighbor of the latest digest the records that the log holds but cannot read,
+ * and after a boot the resolutions of its open records, which then overtake a backlog.
  */
 final class RecordRefetcher {
   private static final int WINDOW = 8;
   private static final long TIMEOUT_US = 500_000;
+  private static final long QUERY_INTERVAL_US = 250_000;
 
   private final NodeContext context;
   private final AlertLink link;
@@ -31,6 +33,7 @@ final class RecordRefetcher {
   private final UnreadableEntries unreadableEntries;
   private @Nullable Neighbor source;
   private long nextFetchUs;
+  private long nextQueryUs;
 
   RecordRefetcher(
       NodeContext context,
@@ -48,17 +51,17 @@ final class RecordRefetcher {
   }
 
   void onDigest(Neighbor sender, Digest digest) {
-    if (!sender.isVerified()) {
-      return;
+    if (sender.isVerified()) {
+      source = sender;
     }
-    source = sender;
-    if (urgentAlerts.getRestoredIds().isEmpty()) {
-      return;
-    }
-    if (log.getChains().matches(digest)) {
-      urgentAlerts.clearRestoredIds();
-    } else if (digest.count() - log.getChains().getDigestCount() > UrgentAlerts.BACKLOG_COUNT) {
-      sendFetch(RecordId.partition(new ArrayList<>(urgentAlerts.getRestoredIds())).get(0));
+    if (!urgentAlerts.getRestoredIds().isEmpty()
+        && digest.count() > log.getChains().getDigestCount()
+        && context.getNowUs() >= nextQueryUs) {
+      nextQueryUs = context.getNowUs() + QUERY_INTERVAL_US;
+      List<RecordId> openIds = new ArrayList<>(urgentAlerts.getRestoredIds());
+      // The newest are the likeliest to have been resolved.
+      Collections.reverse(openIds);
+      RecordId.partition(openIds).forEach(page -> link.unicast(sender, new ResolutionQuery(page)));
     }
   }
 

@@ -59,6 +59,7 @@ final class RepairServer {
     this.chains = log.getChains();
     this.urgentAlerts = urgentAlerts;
     this.packer = new BundlePacker(log);
+    link.registerRequest(ResolutionQuery.TYPE, this::answerResolutionQuery);
   }
 
   /** Replies to {@code summary}, and returns whether the requester has records that this lacks. */
@@ -138,6 +139,21 @@ final class RepairServer {
       }
     }
     repeater.onSent(requester, bundles);
+  }
+
+  private void answerResolutionQuery(Neighbor requester, ResolutionQuery query) {
+    ArrayDeque<AlertRecord> records = new ArrayDeque<>();
+    for (RecordId subject : query.subjects()) {
+      AlertRecord resolution = log.readResolution(subject);
+      if (resolution != null) {
+        records.add(resolution);
+      }
+    }
+    for (int index = 0;
+        !records.isEmpty() && (index < Fetch.MAX_WINDOW || packer.isSplitting());
+        index++) {
+      link.unicast(requester, selectClass(requester, index), packer.takeForRepair(records));
+    }
   }
 
   /**
