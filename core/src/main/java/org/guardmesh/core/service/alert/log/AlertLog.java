@@ -85,7 +85,7 @@ public final class AlertLog implements LogWriter.Listener {
     this.storage = storage;
     this.compactor = new LogCompactor(context, this, directory, reader);
     this.reserve = new ReserveWriter(context, this::onReserveProgress);
-    this.recovery = new SegmentRecovery(context, storage, directory, this);
+    this.recovery = new SegmentRecovery(context, storage, directory, this, reserve);
     this.unreadableEntries = new UnreadableEntries(context, this, reader, listener);
     this.unsyncedMarker = new UnsyncedAlertMarker(storage);
     this.writerId = new WireReader(context.getBootId()).readLong();

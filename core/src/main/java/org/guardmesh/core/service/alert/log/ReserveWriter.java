@@ -30,6 +30,10 @@ final class ReserveWriter {
   private final Runnable progressListener;
   private final Timer timeoutTimer;
   private Storage.@Nullable Reserve reserve;
+
+  /** The reserve until a read succeeds. A write before that would destroy its frames. */
+  private Storage.@Nullable Reserve unreadReserve;
+
   private int length;
 
   /** The frames after {@link #length}. Each write repeats those of failed writes before it. */
@@ -51,19 +55,34 @@ final class ReserveWriter {
     this.timeoutTimer = context.createTimer(() -> endWait(false));
   }
 
-  /** Returns the stored frames. An unreadable reserve is left as it is, for a later boot. */
+  /** Opens the reserve, and returns {@link #readFrames}. */
   List<LogFrame> loadFrames(Storage storage) {
-    List<LogFrame> frames = new ArrayList<>();
-    reserve = storage.openReserve();
-    try {
-      length =
-          LogFrame.decodeAll(
-              reserve == null ? new byte[0] : reserve.readContents(),
-              (frame, offset) -> frames.add(frame));
-    } catch (IOException unreadable) {
-      reserve = null;
+    unreadReserve = storage.openReserve();
+    List<LogFrame> frames = readFrames();
+    if (isUnread()) {
       context.getCounters(AlertCounter.class).increment(AlertCounter.ALERT_DAMAGED_FILES);
     }
+    return frames;
+  }
+
+  boolean isUnread() {
+    return unreadReserve != null;
+  }
+
+  /** Returns the stored frames at the first successful read, and otherwise none. */
+  List<LogFrame> readFrames() {
+    List<LogFrame> frames = new ArrayList<>();
+    if (unreadReserve == null) {
+      return frames;
+    }
+    try {
+      length =
+          LogFrame.decodeAll(unreadReserve.readContents(), (frame, offset) -> frames.add(frame));
+    } catch (IOException unreadable) {
+      return frames;
+    }
+    reserve = unreadReserve;
+    unreadReserve = null;
     hasUnsyncedState = frames.stream().anyMatch(frame -> !(frame instanceof LogFrame.Entry));
     return frames;
   }

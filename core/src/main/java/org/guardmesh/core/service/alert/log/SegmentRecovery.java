@@ -50,6 +50,7 @@ public final class SegmentRecovery {
   private final Storage storage;
   private final SegmentDirectory directory;
   private final AlertLog log;
+  private final ReserveWriter reserve;
   private final Timer timer;
   private final List<Task> tasks = new ArrayList<>();
   private final Set<LogFrame> exclusions = new LinkedHashSet<>();
@@ -57,11 +58,17 @@ public final class SegmentRecovery {
   private @Nullable Importer importer;
   private long importedIndex;
 
-  SegmentRecovery(NodeContext context, Storage storage, SegmentDirectory directory, AlertLog log) {
+  SegmentRecovery(
+      NodeContext context,
+      Storage storage,
+      SegmentDirectory directory,
+      AlertLog log,
+      ReserveWriter reserve) {
     this.context = context;
     this.storage = storage;
     this.directory = directory;
     this.log = log;
+    this.reserve = reserve;
     this.timer = context.createTimer(this::readNextBlock);
   }
 
@@ -75,6 +82,9 @@ public final class SegmentRecovery {
    * @return whether the disk lacked one of the exclusions
    */
   boolean startRecovery(LogScan scan) {
+    if (reserve.isUnread()) {
+      timer.scheduleAt(context.getNowUs());
+    }
     scan.orphanOffsetsByFile.forEach(this::addTask);
     scan.excludedOffsetsByFile.forEach(
         (file, offset) -> {
@@ -131,6 +141,18 @@ public final class SegmentRecovery {
       }
       timer.scheduleAt(context.getNowUs() + RETRY_US);
     }
+    if (reserve.isUnread()) {
+      timer.scheduleAt(context.getNowUs() + RETRY_US);
+      importReserve();
+    }
+  }
+
+  /** Follows the readable segments, which can have resolved or expired the reserve's records. */
+  private void importReserve() {
+    List<LogFrame> frames = reserve.readFrames();
+    reserve.retainFrames();
+    frames.forEach(frame -> importFrame(frame, true));
+    frames.forEach(frame -> importFrame(frame, false));
   }
 
   private boolean tryReadBlock(Task task) {
@@ -140,7 +162,10 @@ public final class SegmentRecovery {
     } catch (IOException unreadable) {
       return false;
     }
-    int byteCount = LogFrame.decodeAll(block, (frame, offset) -> importFrame(frame, task));
+    int byteCount =
+        LogFrame.decodeAll(
+            block,
+            (frame, offset) -> task.hasMissingRecords |= !importFrame(frame, task.isPreview));
     task.offset += byteCount;
     if (byteCount == 0 && task.isPreview) {
       task.isPreview = false;
@@ -155,19 +180,22 @@ public final class SegmentRecovery {
     return true;
   }
 
-  private void importFrame(LogFrame frame, Task task) {
+  /** Returns false if the log still lacks the record that it was to import from {@code frame}. */
+  private boolean importFrame(LogFrame frame, boolean isPreview) {
     if (!(frame instanceof LogFrame.Entry entry)) {
-      if (!task.isPreview) {
+      if (!isPreview) {
         log.notifyRestored(frame);
       }
-      return;
+      return true;
     }
     AlertRecord record = entry.record();
-    if (!task.isPreview || record.isExpiry()) {
+    if (!isPreview || record.isExpiry()) {
       Objects.requireNonNull(importer).importRecord(record);
-      task.hasMissingRecords |= !log.getChains().contains(record.getId());
-    } else if (!record.isUrgent() && !log.getChains().contains(record.getId())) {
+      return log.getChains().contains(record.getId());
+    }
+    if (!record.isUrgent() && !log.getChains().contains(record.getId())) {
       Objects.requireNonNull(importer).previewRecord(record);
     }
+    return true;
   }
 }
