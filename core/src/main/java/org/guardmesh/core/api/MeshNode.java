@@ -35,6 +35,7 @@ public final class MeshNode implements Protocol {
   private final LinkLayer link;
   private final RoutingService routing;
   private final CommandGradient commandGradient;
+  private final UplinkService uplink;
   private final SecurityService security;
   private final AlertService alerts;
   private final MediaService media;
@@ -76,7 +77,7 @@ public final class MeshNode implements Protocol {
     routing = new RoutingService(context, link, listener);
     RadioAirtime airtime = new RadioAirtime(context, link);
     commandGradient = new CommandGradient(context, link, airtime);
-    UplinkService uplink = new UplinkService(context, link, commandGradient);
+    uplink = new UplinkService(context, link, commandGradient);
     security = new SecurityService(context, link, keyring, updateStorages, updateArchives);
     staff =
         new StaffService(
@@ -198,6 +199,13 @@ public final class MeshNode implements Protocol {
 
   public CommandGradient getCommandGradient() {
     return commandGradient;
+  }
+
+  /** Returns whether this node is command, or has a path to a screen. */
+  public boolean isCommandReachable() {
+    return commandGradient.isCommand()
+        || commandGradient.getNextHop() != null
+        || uplink.reachesMeshBridge();
   }
 
   public SecurityService getSecurity() {

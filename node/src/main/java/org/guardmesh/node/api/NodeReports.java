@@ -95,7 +95,7 @@ public final class NodeReports {
             "neighbor_count",
             mesh.getLink().getNeighbors().stream().filter(Neighbor::isVerified).count(),
             "command_reachable",
-            mesh.getCommandGradient().isCommand() || mesh.getCommandGradient().getNextHop() != null,
+            mesh.isCommandReachable(),
             "mesh_path",
             mesh.getCommandGradient().hasMeshPath(),
             "utilization",

@@ -12,22 +12,34 @@ import org.guardmesh.core.wire.WireWriter;
  *     copy which loops back never looks newer
  * @param hasMeshPath whether the bridge has a mesh path to a screen, and serves a relay that is not
  *     on its LAN
+ * @param reachesMeshBridge whether the bridge is isolated, and its relay reaches a screen only
+ *     through another bridge
  */
 record BridgeAnnouncement(
-    int bridgeId, PathGrade grade, int hopCount, long ageUs, boolean hasMeshPath)
+    int bridgeId,
+    PathGrade grade,
+    int hopCount,
+    long ageUs,
+    boolean hasMeshPath,
+    boolean reachesMeshBridge)
     implements Message {
   static final MessageType<BridgeAnnouncement> TYPE =
       new MessageType<>(75, BridgeAnnouncement::decode);
 
   private static final long AGE_UNIT_US = 16_000;
+  private static final int MESH_BRIDGE_FLAG = 128;
 
   private static BridgeAnnouncement decode(WireReader reader) {
+    int bridgeId = reader.readU16();
+    PathGrade grade = PathGrade.decode(reader);
+    int hopField = reader.readU8();
     return new BridgeAnnouncement(
-        reader.readU16(),
-        PathGrade.decode(reader),
-        reader.readU8(),
+        bridgeId,
+        grade,
+        hopField & ~MESH_BRIDGE_FLAG,
         reader.readU8() * AGE_UNIT_US,
-        reader.getRemaining() > 0 && reader.readU8() != 0);
+        reader.getRemaining() > 0 && reader.readU8() != 0,
+        (hopField & MESH_BRIDGE_FLAG) != 0);
   }
 
   @Override
@@ -39,7 +51,7 @@ record BridgeAnnouncement(
   public void encode(WireWriter writer) {
     writer.writeU16(bridgeId);
     grade.encode(writer);
-    writer.writeU8(hopCount);
+    writer.writeU8(hopCount | (reachesMeshBridge ? MESH_BRIDGE_FLAG : 0));
     writer.writeU8((int) Math.min(0xff, ageUs / AGE_UNIT_US + 2));
     if (hasMeshPath) {
       writer.writeU8(1);

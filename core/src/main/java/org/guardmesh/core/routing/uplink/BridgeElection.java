@@ -55,6 +55,7 @@ final class BridgeElection {
   private boolean isBridge;
   private boolean isSpread;
   private boolean hasMeshPath;
+  private boolean reachesMeshBridge;
 
   BridgeElection(NodeContext context, LinkLayer link) {
     this.context = context;
@@ -76,6 +77,12 @@ final class BridgeElection {
     return current == null ? PathGrade.DOWN : current.grade();
   }
 
+  /** Returns {@link BridgeAnnouncement#reachesMeshBridge} of this guard or its bridge. */
+  boolean reachesMeshBridge(long nowUs) {
+    BridgeAnnouncement current = createAnnouncement(nowUs);
+    return current != null && current.reachesMeshBridge();
+  }
+
   /** Returns the number of two-way radio neighbors, which share this guard's component. */
   int countCandidates() {
     int count = 0;
@@ -95,6 +102,8 @@ final class BridgeElection {
     PathGrade grade =
         path == null ? PathGrade.DOWN : nowUs < confirmedUntilUs ? path.getGrade() : PathGrade.POOR;
     ownGrade = grade;
+    reachesMeshBridge =
+        isIsolated && path != null && !path.reachesCommand() && path.hasMeshBridge();
     if (isIsolated) {
       isolatedUs = nowUs;
     }
@@ -164,7 +173,8 @@ final class BridgeElection {
   /** Returns what this guard's beacon says, or null. */
   @Nullable BridgeAnnouncement createAnnouncement(long nowUs) {
     if (isBridge) {
-      return new BridgeAnnouncement(context.getDeviceId(), ownGrade, 0, 0, hasMeshPath);
+      return new BridgeAnnouncement(
+          context.getDeviceId(), ownGrade, 0, 0, hasMeshPath, reachesMeshBridge);
     }
     BridgeAnnouncement current = findLeader(nowUs);
     if (current == null
@@ -177,7 +187,8 @@ final class BridgeElection {
         current.grade(),
         current.hopCount() + 1,
         nowUs - leaderOriginUs,
-        current.hasMeshPath());
+        current.hasMeshPath(),
+        current.reachesMeshBridge());
   }
 
   /**
@@ -186,7 +197,8 @@ final class BridgeElection {
   private void resign(long nowUs) {
     isBridge = false;
     if (findLeader(nowUs) == null) {
-      leader = new BridgeAnnouncement(context.getDeviceId(), PathGrade.DOWN, 0, 0, hasMeshPath);
+      leader =
+          new BridgeAnnouncement(context.getDeviceId(), PathGrade.DOWN, 0, 0, hasMeshPath, false);
       leaderOriginUs = nowUs;
       link.requestBeacon(Medium.RADIO);
     }

@@ -127,6 +127,10 @@ final class GuardUplink implements LinkLayer.BeaconSource {
     return bridgeElection.isBridge();
   }
 
+  boolean reachesMeshBridge() {
+    return bridgeElection.reachesMeshBridge(context.getNowUs());
+  }
+
   @Override
   public boolean needsEveryBeacon() {
     // Other guards than the prober look for a missing relay for as long as it is down.
@@ -417,7 +421,7 @@ final class GuardUplink implements LinkLayer.BeaconSource {
   private void sendProbe(RelayPath path) {
     long nowUs = context.getNowUs();
     Neighbor relay = path.getRelay();
-    Probe probe = path.createProbe(isBridged(path), nowUs);
+    Probe probe = path.createProbe(isBridged(path), !isIsolated, nowUs);
     counters.increment(UplinkCounter.UPLINK_PROBES_SENT);
     if (relay == null) {
       port.sendFirstContact(path.getAddress(), probe);

@@ -10,10 +10,16 @@ import org.guardmesh.core.wire.WireWriter;
  *
  * @param isBridge whether this link carries broadcasts
  * @param isCongested whether the round trip shows a queue, so that the relay slows down too
+ * @param hasMeshPath whether radio links lead from the guard to a screen
  * @param answeredSequence the probe whose reply has arrived last
  */
 record Probe(
-    int sequence, boolean isBridge, boolean isCongested, int roundTripMs, int answeredSequence)
+    int sequence,
+    boolean isBridge,
+    boolean isCongested,
+    boolean hasMeshPath,
+    int roundTripMs,
+    int answeredSequence)
     implements Message {
   static final MessageType<Probe> TYPE = new MessageType<>(72, Probe::decode);
   static final int MAX_ROUND_TRIP_MS = 10_000;
@@ -25,6 +31,7 @@ record Probe(
         sequence,
         (flags & 1) != 0,
         (flags & 2) != 0,
+        (flags & 4) != 0,
         reader.readVarint(MAX_ROUND_TRIP_MS),
         reader.readU16());
   }
@@ -37,7 +44,7 @@ record Probe(
   @Override
   public void encode(WireWriter writer) {
     writer.writeU16(sequence);
-    writer.writeU8((isBridge ? 1 : 0) | (isCongested ? 2 : 0));
+    writer.writeU8((isBridge ? 1 : 0) | (isCongested ? 2 : 0) | (hasMeshPath ? 4 : 0));
     writer.writeVarint(roundTripMs);
     writer.writeU16(answeredSequence);
   }

@@ -44,6 +44,7 @@ final class RelayPath {
   private final RoundTripStep step = new RoundTripStep();
   private @Nullable Neighbor relay;
   private boolean reachesCommand;
+  private boolean hasMeshBridge;
   private int siteId;
   private int sentCount;
 
@@ -89,6 +90,11 @@ final class RelayPath {
 
   boolean reachesCommand() {
     return reachesCommand;
+  }
+
+  /** See {@link ProbeReply#hasMeshBridge}. */
+  boolean hasMeshBridge() {
+    return hasMeshBridge;
   }
 
   /** See {@link ProbeReply#siteId}. */
@@ -143,11 +149,12 @@ final class RelayPath {
     return true;
   }
 
-  Probe createProbe(boolean isBridge, long nowUs) {
+  Probe createProbe(boolean isBridge, boolean hasMeshPath, long nowUs) {
     sentUs[++sentCount & (HISTORY_SIZE - 1)] = nowUs;
     answeredBits <<= 1;
     int roundTripMs = (int) Math.min(Probe.MAX_ROUND_TRIP_MS, roundTripUs / 1000);
-    return new Probe(sentCount & 0xffff, isBridge, isCongested(), roundTripMs, answeredSequence);
+    return new Probe(
+        sentCount & 0xffff, isBridge, isCongested(), hasMeshPath, roundTripMs, answeredSequence);
   }
 
   void onReply(Neighbor sender, ProbeReply reply, long nowUs) {
@@ -163,6 +170,7 @@ final class RelayPath {
     answeredSequence = reply.sequence();
     relay = sender;
     reachesCommand = reply.reachesCommand();
+    hasMeshBridge = reply.hasMeshBridge();
     siteId = reply.siteId();
     addSample(nowUs - getSentUs(age), nowUs);
     repliedUs = nowUs;

@@ -18,6 +18,9 @@ final class RelayUplink {
   private static final long SWEEP_INTERVAL_US = 1_000_000;
   private static final long BRIDGE_TIMEOUT_US = 4_000_000;
 
+  /** Exceeds the longest interval between a bridge's probes. */
+  private static final long MESH_BRIDGE_TIMEOUT_US = 2_000_000;
+
   /**
    * For this long after a fast path has slowed, the bottleneck may be the relay's own connection,
    * which all paths share.
@@ -36,6 +39,7 @@ final class RelayUplink {
   private final Counters<UplinkCounter> counters;
   private final Map<Neighbor, Bridge> bridges = new LinkedHashMap<>();
   private final Timer sweepTimer;
+  private long meshBridgeUs = Timer.DISTANT_PAST_US;
 
   RelayUplink(NodeContext context, LinkLayer link, UplinkService.Gradient gradient) {
     this.context = context;
@@ -58,7 +62,12 @@ final class RelayUplink {
     boolean holdsVideo = port.hasOverdueAlerts() && (!isFast || port.isBottleneck());
     port.sendKeepalive(
         guard,
-        new ProbeReply(probe.sequence(), gradient.isCommand(), holdsVideo, gradient.getSiteId()));
+        new ProbeReply(
+            probe.sequence(),
+            gradient.isCommand(),
+            nowUs - meshBridgeUs < MESH_BRIDGE_TIMEOUT_US,
+            holdsVideo,
+            gradient.getSiteId()));
     if (!guard.isVerified()) {
       return;
     }
@@ -78,6 +87,7 @@ final class RelayUplink {
     }
     Bridge bridge = bridges.computeIfAbsent(guard, unused -> new Bridge());
     bridge.requestedUs = nowUs;
+    meshBridgeUs = probe.hasMeshPath() ? nowUs : meshBridgeUs;
     if (nowUs >= bridge.beaconContentDueUs) {
       bridge.beaconContentDueUs = nowUs + UplinkService.BEACON_CONTENT_SPACING_US;
       port.sendBeaconContent(guard);

@@ -102,4 +102,11 @@ public final class UplinkService {
   public boolean isBridge() {
     return guard != null && guard.isBridge();
   }
+
+  /**
+   * Returns whether a relay that hears no screen joins this radio component to one with a screen.
+   */
+  public boolean reachesMeshBridge() {
+    return guard != null && guard.reachesMeshBridge();
+  }
 }

@@ -151,6 +151,29 @@ class SplitLanTest {
     assertThat(clients.get(1).readTexts()).containsExactly("help");
   }
 
+  @ParameterizedTest
+  @CsvSource({"RADIO", "UPLINK"})
+  void shouldReportCommandReachableWhileABridgeJoinsARelayToAScreen(Medium cutMedium) {
+    TestDevice bridge = addChain(1).get(0);
+    TestDevice member = network.addDevice(101, Role.GUARD, Medium.RADIO);
+    network.connect(member, loneGuard);
+    network.connect(Medium.LAN, screen, relay, null);
+    List<AlertClient> island = AlertClient.bootAll(List.of(loneGuard, member));
+    List.of(bridge, screen, relay).forEach(TestDevice::bootNode);
+    network.runForMs(5000);
+    for (int index = 0; index < 50; index++) {
+      network.runForMs(200);
+      assertThat(island).allMatch(client -> client.getNode().isCommandReachable());
+    }
+
+    network.connect(cutMedium, bridge, cutMedium == Medium.RADIO ? screen : relay, null);
+    network.runForMs(3500);
+    for (int index = 0; index < 50; index++) {
+      network.runForMs(200);
+      assertThat(island).noneMatch(client -> client.getNode().isCommandReachable());
+    }
+  }
+
   private void assertAlertsCross(List<AlertClient> clients) throws Exception {
     for (AlertClient client : clients) {
       client.send("help");
