@@ -364,6 +364,21 @@ final class VenueCommandTest {
   }
 
   @Test
+  void refusesFormattedCodesAndStaffIdsThatGainedASeparator() throws IOException {
+    assertThat(enroll(HEADER + "1,A,guard,0,0,true,all\n")).isZero();
+    assertThat(setStaff("1041,A,all,204816\n12.345.678,B,all,\n")).isZero();
+
+    for (String code : List.of(" 204,816.00 ", "204.816,00", "2,04,816")) {
+      assertRejected(setStaff("1041,A,all,\"" + code + "\"\n"), "code: the number has a thousands");
+    }
+    for (String staffId : List.of("1,041", "1.041,00", "1\u202F041")) {
+      assertRejected(setStaff("\"" + staffId + "\",A,all,\n"), "was 1041 in the previous list");
+    }
+    assertRejected(setStaff("1,A,all,204816\n2,B,all,\"204 816,00\"\n"), "already used");
+    assertThat(setStaff("1041,A,all,204816\n12.345.678,B,all,\n")).isZero();
+  }
+
+  @Test
   void readsAQuotedCellAfterSpaces() throws IOException {
     for (String separator : List.of(", ", ",\t", ",\u00A0", " ; ", "\t ")) {
       String header = "staff_id|name|\"Shift (day, night; \t)\"|talkgroups|code";

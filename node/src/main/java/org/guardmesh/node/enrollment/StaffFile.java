@@ -82,6 +82,7 @@ public final class StaffFile {
       rows.add(new Row(person, code, ownCode.isEmpty()));
     }
     checkLeadingZeros(file, lineNumbersById, authority.getRoster());
+    checkSeparators(file, lineNumbersById, authority.getRoster());
     return rows;
   }
 
@@ -142,6 +143,29 @@ public final class StaffFile {
     }
   }
 
+  /** A staff ID can have separators of its own, so only one that has gained them is refused. */
+  private static void checkSeparators(
+      Path file, Map<String, Integer> lineNumbersById, Roster roster) {
+    Set<String> previousIds =
+        roster.listStaff().stream().map(Person::staffId).collect(Collectors.toSet());
+    lineNumbersById.forEach(
+        (staffId, lineNumber) -> {
+          String plainId = staffId.replaceFirst("[.,]0{1,2}$", "").replaceAll("[.,'’\\h]", "");
+          if (plainId.matches("[1-9]\\d{3,}")
+              && previousIds.contains(plainId)
+              && !previousIds.contains(staffId)
+              && !lineNumbersById.containsKey(plainId)) {
+            throw new InputException(
+                file,
+                lineNumber,
+                String.format(
+                    "staff_id: %s was %s in the previous list, so a spreadsheet may have added a"
+                        + " thousands separator; format the column without it",
+                    staffId, plainId));
+          }
+        });
+  }
+
   /** Derives each row's key, on all cores because that is deliberately slow. */
   public static List<StaffMember> deriveKeys(List<Row> rows, String venueId) {
     return rows.parallelStream()
@@ -177,7 +201,7 @@ public final class StaffFile {
       throw row.createError(
           column, "the spreadsheet has rounded the " + column + "; format the column as text");
     }
-    return row.getString(column).replaceFirst("^(\\d+)[.,]0{1,2}$", "$1");
+    return row.getString(column).replaceFirst("^(\\d+|\\d{1,3}(?:\\h\\d{3})+)[.,]0{1,2}$", "$1");
   }
 
   /** Errors never quote a code, which is a secret. */

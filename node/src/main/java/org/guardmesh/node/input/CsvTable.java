@@ -32,6 +32,11 @@ public final class CsvTable {
       Pattern.compile("#[¡¿]?\\p{Lu}+(/0)?[!?]|#N/?[ABDV]|#{3,}|Err:\\d{3}");
 
   private static final Pattern GROUPED_NUMBER = Pattern.compile("-?[1-9]\\d{0,2}([.,'’]\\d{3})+");
+
+  /** A whole number with Western or Indian grouping, and optionally zero decimals. */
+  private static final Pattern GROUPED_INTEGER =
+      Pattern.compile("(" + GROUPED_NUMBER + "|[1-9]\\d?(,\\d\\d)+,\\d{3})([.,]0{1,2})?");
+
   private static final Set<String> TRUE_NAMES =
       Set.of(
           "wahr",
@@ -131,7 +136,7 @@ public final class CsvTable {
      * Throws if the cell is a whole number with thousands separators. It does not quote the cell.
      */
     public void rejectGroupedDigits(String column) {
-      if (GROUPED_NUMBER.matcher(getString(column)).matches()) {
+      if (GROUPED_INTEGER.matcher(getString(column)).matches()) {
         throw createError(
             column, "the number has a thousands separator; format the column without it");
       }
