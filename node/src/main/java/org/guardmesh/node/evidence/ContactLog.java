@@ -36,6 +36,7 @@ final class ContactLog {
     this.directory = directory;
     this.recording = recording;
     presence.getContacts().forEach(contact -> knownDevices.add(contact.deviceId()));
+    recording.setSegmentListener(this::repeatOutages);
   }
 
   void recordChanges() {
@@ -77,6 +78,13 @@ final class ContactLog {
             .filter(contact -> contact.deviceId() == device)
             .findAny()
             .orElse(null));
+  }
+
+  /** Records each open outage again, so that it outlasts the removal of earlier segments. */
+  private void repeatOutages() {
+    outages.forEach(
+        (device, outage) ->
+            recording.addOutage(device, outage.startMs, 0, outage.holder, outage.position));
   }
 
   /** Records every present outage again, after records were dropped. */

@@ -39,6 +39,7 @@ final class RecordQueue {
   private long freeBytes;
   private String alertCursor = "";
   private Runnable removalListener = () -> {};
+  private Runnable segmentListener = () -> {};
 
   /** The flushes that have found the write in progress unfinished. */
   private int skippedFlushCount;
@@ -71,6 +72,11 @@ final class RecordQueue {
   /** {@code listener} runs after the open segment has left the directory. */
   void setRemovalListener(Runnable listener) {
     removalListener = listener;
+  }
+
+  /** {@code listener} runs after the first batch of each segment is synced. */
+  void setSegmentListener(Runnable listener) {
+    segmentListener = listener;
   }
 
   /**
@@ -157,7 +163,9 @@ final class RecordQueue {
     diskThread.execute(
         () -> {
           try {
+            int previousIndex = writer.getSegmentIndex();
             long newFreeBytes = writer.appendRecords(batch);
+            boolean isNewSegment = writer.getSegmentIndex() != previousIndex;
             SegmentWriter.Removal removal = writer.pollRemoval();
             if (removal == SegmentWriter.Removal.NONE) {
               writer.storeAlertCursor(cursor);
@@ -178,6 +186,9 @@ final class RecordQueue {
                   batchCompletions.forEach(completion -> completion.onComplete(null));
                   if (removal == SegmentWriter.Removal.OPEN_SEGMENT) {
                     removalListener.run();
+                  }
+                  if (isNewSegment) {
+                    segmentListener.run();
                   }
                 });
           } catch (IOException | RuntimeException failure) {

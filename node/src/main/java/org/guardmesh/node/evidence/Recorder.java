@@ -15,6 +15,7 @@ import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.service.alert.AlertApi;
+import org.guardmesh.core.service.footage.FootageRequester;
 import org.guardmesh.core.service.footage.FootageService;
 import org.guardmesh.core.service.footage.RecorderStatus;
 import org.guardmesh.core.service.presence.PresenceService;
@@ -99,9 +100,9 @@ public final class Recorder implements SessionListener, AutoCloseable {
     session.subscribeAlerts(alerts.restartSubscription());
     sessions.addCaptureListener(
         (talkgroup, frame) -> recording.addVoice(context.getDeviceId(), talkgroup, frame));
-    requests =
-        new RequestServer(
-            settings.directory(), recording, footage.startRecorder(recording), contacts, loop);
+    FootageRequester requester = footage.startRecorder(recording);
+    recording.setBacklogRequester(source -> requester.requestBacklog(source, isAnswered -> {}));
+    requests = new RequestServer(settings.directory(), recording, requester, contacts, loop);
     requests.pollRequests();
     loop.repeat(REQUEST_POLL_INTERVAL_MS, requests::pollRequests);
     loop.repeat(CONTACT_POLL_INTERVAL_MS, contacts::recordChanges);

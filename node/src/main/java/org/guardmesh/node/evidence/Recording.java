@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
 import org.guardmesh.core.crypto.Directory;
 import org.guardmesh.core.crypto.Identity;
 import org.guardmesh.core.crypto.Member;
@@ -22,12 +23,22 @@ import org.guardmesh.node.evidence.EvidenceRecord.RecordType;
 
 /** The recording that this node appends to: turns media, alerts and uploads into records. */
 final class Recording implements Archive {
+  /** Two clocks drift apart by 0.15 s at most in this time. */
+  private static final long CLOCK_REQUEST_INTERVAL_US = 600_000_000;
+
+  private record ClockRequest(long bootId, long timeUs) {}
+
   private final NodeContext context;
   private final Directory directory;
   private final RecordQueue queue;
 
   /** The holder of each device, as the current batch of records last named it. */
   private final Map<Integer, Identity> holders = new HashMap<>();
+
+  /** The last request to each source. */
+  private final Map<Integer, ClockRequest> clockRequests = new HashMap<>();
+
+  private IntConsumer backlogRequester = source -> {};
 
   Recording(NodeContext context, Directory directory, RecordQueue queue) {
     this.context = context;
@@ -50,6 +61,16 @@ final class Recording implements Archive {
   /** Passes the result of the next sync to {@code completion}. */
   void confirmSync(Storage.Completion completion) {
     queue.addRecords(List.of(createNote(RecordType.HEARTBEAT, 0)), completion);
+  }
+
+  /** {@code listener} runs once a new segment has begun. */
+  void setSegmentListener(Runnable listener) {
+    queue.setSegmentListener(listener);
+  }
+
+  /** {@code requester} asks the device with the given ID for its backlog. */
+  void setBacklogRequester(IntConsumer requester) {
+    backlogRequester = requester;
   }
 
   void close() throws IOException {
@@ -154,7 +175,25 @@ final class Recording implements Archive {
             context.getNowUs() - upload.startUs(),
             upload.isTimeExact() ? 1 : 0,
             upload.manifest().encode()));
-    queue.addClip(upload.manifest(), records, completion);
+    queue.addClip(
+        upload.manifest(),
+        records,
+        failure -> {
+          completion.onComplete(failure);
+          if (failure == null && upload.isTimeExact()) {
+            requestClock(upload.source(), upload.manifest().id().bootId());
+          }
+        });
+  }
+
+  /** A clip's offer can be seconds late, which only another backlog of its boot shows. */
+  private void requestClock(int source, long bootId) {
+    ClockRequest last = clockRequests.get(source);
+    long nowUs = context.getNowUs();
+    if (last == null || last.bootId != bootId || nowUs - last.timeUs > CLOCK_REQUEST_INTERVAL_US) {
+      clockRequests.put(source, new ClockRequest(bootId, nowUs));
+      backlogRequester.accept(source);
+    }
   }
 
   private void addMedia(

@@ -94,6 +94,10 @@ final class SegmentWriter implements AutoCloseable {
     return isAnyRemoved ? Removal.CLOSED_SEGMENT : Removal.NONE;
   }
 
+  int getSegmentIndex() {
+    return segmentIndex;
+  }
+
   private Path getSegmentFile() {
     return Segments.resolveSegment(settings.directory(), segmentIndex);
   }

@@ -156,6 +156,15 @@ abstract class ScriptedRecordingTestBase extends RecordingTestBase {
    * Uploads those frames. With a {@code timeErrorMs}, device 1 has restarted since their capture.
    */
   void addClip(long timeMs, ClipId id, int startMs, long timeErrorMs) {
+    addClip(timeMs, id, startMs, timeErrorMs, timeErrorMs == 0);
+  }
+
+  /** Uploads them after an offer of their own boot that was {@code delayMs} in transit. */
+  void addLateClip(long timeMs, ClipId id, int startMs, long delayMs) {
+    addClip(timeMs, id, startMs, delayMs, true);
+  }
+
+  private void addClip(long timeMs, ClipId id, int startMs, long timeErrorMs, boolean isExact) {
     List<ClipFrame> frames = new ArrayList<>();
     for (EvidenceRecord frame : createClipFrames(startMs)) {
       ClipFrame.Kind kind =
@@ -168,7 +177,7 @@ abstract class ScriptedRecordingTestBase extends RecordingTestBase {
         timeMs,
         1,
         1000 * (timeMs - startMs - timeErrorMs),
-        timeErrorMs == 0 ? 1 : 0,
+        isExact ? 1 : 0,
         new ClipManifest(id, 1000L * startMs, holder, false, frames).encode());
   }
 

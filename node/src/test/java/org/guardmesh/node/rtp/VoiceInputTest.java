@@ -34,7 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A lone node with a virtual clock receives a camera's continuous audio on a loopback socket. */
-class VoiceInputTest {
+public class VoiceInputTest {
   private static final int FRAME_US = 20_000;
   private static final int FRAME_COUNT = 70 * 50;
 
@@ -85,7 +85,7 @@ class VoiceInputTest {
     }
   }
 
-  static MeshNode bootNode(Storage storage, ProtocolEvents events, LongSupplier clockUs) {
+  public static MeshNode bootNode(Storage storage, ProtocolEvents events, LongSupplier clockUs) {
     Member member = new Member(1, "camera", Role.GUARD, new Position(0, 0), List.of("north"));
     VenueAuthority authority = VenueAuthority.create(new byte[32]);
     authority.enroll(List.of(member));

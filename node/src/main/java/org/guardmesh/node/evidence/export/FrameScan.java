@@ -43,7 +43,9 @@ final class FrameScan implements Segments.Visitor {
       throws IOException {
     FrameScan scan = new FrameScan(index, filter);
     for (Map.Entry<Integer, SourceUploads> uploads : index.uploadsBySource.entrySet()) {
-      if (filter.coversAllDevices() || filter.selection.includesDevice(uploads.getKey())) {
+      if (filter.coversAllDevices()
+          || !filter.staffId.isEmpty()
+          || filter.selection.includesDevice(uploads.getKey())) {
         // A source without any frame can still have footage pending.
         scan.getSource(uploads.getKey());
       }

@@ -19,7 +19,7 @@ final class MediaFilter {
   private final String emergencyChannel;
 
   /** Empty unless the selection is an alert of a person who was signed in. */
-  private final String staffId;
+  final String staffId;
 
   /** From this time on, the sender's camera and channel belong to another holder's emergency. */
   private final long nextEmergencyMs;

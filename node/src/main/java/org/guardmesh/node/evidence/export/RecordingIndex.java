@@ -63,14 +63,20 @@ final class RecordingIndex implements Segments.Visitor {
 
   /** Reads the recording once, or twice if the recorder's clock changed across a restart. */
   static RecordingIndex read(Path recording) throws IOException {
-    RecordingIndex index = new RecordingIndex(Map.of());
-    Segments.readRecording(recording, index);
+    RecordingIndex index = readOnce(recording, Map.of());
     Map<Integer, Long> correctionsUs = DowntimeMeasurement.computeCorrectionsUs(index);
     if (!correctionsUs.isEmpty()) {
-      index = new RecordingIndex(correctionsUs);
-      Segments.readRecording(recording, index);
+      index = readOnce(recording, correctionsUs);
     }
     index.finishReading();
+    return index;
+  }
+
+  private static RecordingIndex readOnce(Path recording, Map<Integer, Long> downtimeCorrectionsUs)
+      throws IOException {
+    RecordingIndex index = new RecordingIndex(downtimeCorrectionsUs);
+    Segments.readRecording(recording, index);
+    index.uploadsBySource.values().forEach(SourceUploads::subtractOfferDelays);
     return index;
   }
 
@@ -115,6 +121,22 @@ final class RecordingIndex implements Segments.Visitor {
           }
         });
     return devices;
+  }
+
+  /**
+   * Returns whether {@code staffId} may have held {@code device} from {@code fromMs} to {@code
+   * toMs}. A sign-in can arrive late, and one that ended during an outage never arrives.
+   */
+  boolean mayHaveHeld(int device, String staffId, long fromMs, long toMs) {
+    return !listHolderPeriods(device, staffId, fromMs).isEmpty()
+        || contacts.listOutages(device).stream()
+            .anyMatch(outage -> outage.startMs() <= toMs && outage.endMs() >= fromMs)
+        || history.getRows().stream()
+            .anyMatch(
+                row ->
+                    row.event().equals(Timeline.GAP)
+                        && row.startMs() <= toMs
+                        && row.endMs() >= fromMs);
   }
 
   /** Returns the periods of {@code staffId} on {@code device} that last beyond {@code fromMs}. */

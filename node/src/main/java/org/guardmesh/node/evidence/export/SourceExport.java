@@ -118,20 +118,18 @@ final class SourceExport {
   }
 
   private void markMissingFootage() {
-    boolean isNamed = selection.includesDevice(source.device);
-    List<SourceUploads.MissingFootage> missing =
-        uploads.listMissingFootage(index).stream()
-            .filter(
-                footage -> isNamed || uploads.backlogs.mayHaveEmergencySpeech(footage.isPending()))
-            .toList();
-    for (SourceUploads.MissingFootage footage : missing) {
-      addGap(
-          footage.isPending() ? Timeline.PENDING : Timeline.GAP,
-          footage.startUs(),
-          footage.endUs(),
-          index.findHolder(source.device, footage.endUs() / 1000),
-          footage.formatDetail()
-              + (isNamed ? "" : "; they may have speech on the emergency channel"));
+    List<SourceUploads.MissingFootage> missing = new ArrayList<>();
+    for (SourceUploads.MissingFootage footage : uploads.listMissingFootage(index)) {
+      String relevance = describeRelevance(footage);
+      if (relevance != null) {
+        missing.add(footage);
+        addGap(
+            footage.isPending() ? Timeline.PENDING : Timeline.GAP,
+            footage.startUs(),
+            footage.endUs(),
+            index.findHolder(source.device, footage.endUs() / 1000),
+            footage.formatDetail() + relevance);
+      }
     }
     for (Track track : List.of(source.video, source.voice)) {
       for (List<Frame> block : track.listLiveBlocks()) {
@@ -148,6 +146,22 @@ final class SourceExport {
                 .toList());
       }
     }
+  }
+
+  /** Returns the suffix of the row for {@code footage}, or null if it has no selected media. */
+  private @Nullable String describeRelevance(SourceUploads.MissingFootage footage) {
+    if (selection.includesDevice(source.device)) {
+      return "";
+    }
+    if (filter.coversAllDevices() && uploads.backlogs.mayHaveEmergencySpeech(footage.isPending())) {
+      return "; they may have speech on the emergency channel";
+    }
+    return footage.isPending()
+            && !filter.staffId.isEmpty()
+            && index.mayHaveHeld(
+                source.device, filter.staffId, footage.startUs() / 1000, footage.endUs() / 1000)
+        ? "; the alert's author may have held the device"
+        : null;
   }
 
   /** Marks live frames whose clip the source has neither uploaded nor reported. */

@@ -23,8 +23,11 @@ final class SourceMedia {
   /** A live frame is the same as a clip's if their hashes are equal and their times this close. */
   private static final long MATCH_TOLERANCE_US = 1_000_000;
 
-  /** The most by which an offer's transit makes its clip's time late. */
+  /** The most by which an offer's transit usually makes its clip's time late. */
   private static final long MAX_TRANSIT_US = 5_000_000;
+
+  /** The same on a congested path: 8 s on an uplink, and 1 s on each of several radio hops. */
+  private static final long MAX_CONGESTED_TRANSIT_US = 15_000_000;
 
   /** Two clocks drift apart by about 0.1 s at most in this time, so one offset serves its clips. */
   private static final long ALIGNMENT_PERIOD_US = 600_000_000;
@@ -213,9 +216,13 @@ final class SourceMedia {
           && live.timeUs() <= period.endUs();
     }
     long estimateUs = frame.captureUs() + best.offsetUs();
+    boolean isBeforeDowntime =
+        index.clock.findRun(live.address()) < best.run()
+            && estimateUs < index.clock.getRunStartUs(best.run());
+    boolean mayBeLateOffer =
+        live.timeUs() < estimateUs && estimateUs - live.timeUs() < MAX_CONGESTED_TRANSIT_US;
     return isDistinct
-        && index.clock.findRun(live.address()) < best.run()
-        && estimateUs < index.clock.getRunStartUs(best.run())
+        && (isBeforeDowntime || mayBeLateOffer)
         && !repeatedHashes.contains(frame.hash());
   }
 

@@ -87,6 +87,7 @@ final class SourceUploads {
   final SourceBacklogs backlogs = new SourceBacklogs();
   final ClockErrors clockErrors = new ClockErrors();
   final BootClocks bootClocks = new BootClocks();
+  private final OfferTimes offerTimes = new OfferTimes();
 
   private final TreeMap<ClipId, Clip> clips =
       new TreeMap<>(Comparator.comparingLong(ClipId::bootId).thenComparingInt(ClipId::index));
@@ -119,12 +120,32 @@ final class SourceUploads {
     backlogs.addBacklog(backlog, timeUs, clock.getRunStartUs(0));
     clockErrors.addMeasurement(timeUs / 1000, timeUs / 1000 - backlog.wallTimeMs());
     bootClocks.addBacklog(backlog, timeUs / 1000, clock);
+    offerTimes.addBacklog(backlog, timeUs, clock.getRunCount() - 1);
     Backlog.Offer offer = backlog.offer();
     if (offer != null && offer.isAgeExact()) {
       exactOffersByBoot.put(
           offer.id().bootId(),
           new ExactOffer(offer.id(), timeUs - offer.ageUs(), clock.getRunCount() - 1));
     }
+  }
+
+  /** Subtracts the measured transit time of each offer, once the whole recording is read. */
+  void subtractOfferDelays() {
+    Map<OfferTimes.OfferedClip, Long> startsUs = offerTimes.computeStartsUs();
+    clips.replaceAll(
+        (id, clip) -> {
+          Long startUs = startsUs.get(new OfferTimes.OfferedClip(id, clip.run));
+          return clip.isTimeExact && startUs != null && startUs < clip.startUs()
+              ? new Clip(id, clip.content, startUs - clip.content.startUs, true, clip.run)
+              : clip;
+        });
+    exactOffersByBoot.replaceAll(
+        (bootId, offer) ->
+            new ExactOffer(
+                offer.id,
+                startsUs.getOrDefault(
+                    new OfferTimes.OfferedClip(offer.id, offer.run), offer.startUs),
+                offer.run));
   }
 
   /** Dates the clips that were uploaded after a restart, once the whole recording is read. */

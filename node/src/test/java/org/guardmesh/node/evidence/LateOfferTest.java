@@ -1,0 +1,72 @@
+package org.guardmesh.node.evidence;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import org.guardmesh.core.service.footage.Backlog;
+import org.guardmesh.core.service.footage.ClipId;
+import org.guardmesh.node.evidence.export.ExportSelection;
+import org.junit.jupiter.api.Test;
+
+/** The dates of a clip whose first offer took 7 s to reach the recorder. */
+class LateOfferTest extends ScriptedRecordingTestBase {
+  private static final ClipId FIRST_CLIP = new ClipId(5, 0);
+
+  @Test
+  void promptBacklogCorrectsTheClipsTime() throws IOException {
+    addOffer(13_000, 7000, FIRST_CLIP, 1000);
+    addLateClip(14_000, FIRST_CLIP, 1000, 7000);
+    addClockReport(15_000, 1, 5, 0, 0);
+    writeSegment(20_000);
+
+    assertThat(exportRows(ExportSelection.ALL, "video"))
+        .singleElement()
+        .asString()
+        .startsWith("1000-");
+  }
+
+  @Test
+  void delayIsNotTakenForAClockStepAcrossARestart() throws IOException {
+    addLiveVideo(1000);
+    addOffer(13_000, 7000, FIRST_CLIP, 1000);
+    addOffer(13_100, 0, FIRST_CLIP, 1000);
+    addLateClip(14_000, FIRST_CLIP, 1000, 7000);
+    writeSegment(20_000);
+    startRun(40_000);
+    addOffer(46_000, 0, new ClipId(5, 1), 41_000);
+    addClip(47_000, new ClipId(5, 1), 41_000, 0);
+    writeSegment(50_000);
+
+    assertThat(exportRows(ExportSelection.ALL, "clock_step")).isEmpty();
+    assertThat(exportRows(selectPeriod(0, 20_000), "video"))
+        .containsExactly("1000-3900 30 frames, vp8");
+  }
+
+  @Test
+  void liveCopyCorrectsTheClipsTimeWithoutAPromptBacklog() throws IOException {
+    addLiveVideo(1000);
+    addOffer(13_000, 7000, FIRST_CLIP, 1000);
+    addLateClip(14_000, FIRST_CLIP, 1000, 7000);
+    writeSegment(20_000);
+
+    assertThat(exportRows(ExportSelection.ALL, "video"))
+        .containsExactly("1000-3900 30 frames, vp8");
+  }
+
+  private void addOffer(long timeMs, long delayMs, ClipId id, long startMs) {
+    long sentMs = timeMs - delayMs;
+    addBacklog(
+        timeMs,
+        1,
+        new Backlog(
+            ORIGIN_MS + sentMs,
+            false,
+            List.of(),
+            new Backlog.Offer(id, 1000 * (sentMs - startMs), true, false, false),
+            id.bootId(),
+            List.of(),
+            false,
+            new Backlog.ClockReport(sentMs, 0)));
+  }
+}
