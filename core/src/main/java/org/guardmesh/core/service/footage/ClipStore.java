@@ -69,7 +69,14 @@ final class ClipStore {
           }
         });
     found.sort(Comparator.comparingLong(clip -> clip.sequence));
-    found.forEach(this::addClip);
+    for (StoredClip clip : found) {
+      // A failed write whose file could not be deleted has the ID of its retry.
+      StoredClip superseded = clips.get(clip.id);
+      if (superseded != null) {
+        deleteClip(superseded);
+      }
+      addClip(clip);
+    }
     fileSizes.keySet().forEach(this::restoreReceipt);
   }
 

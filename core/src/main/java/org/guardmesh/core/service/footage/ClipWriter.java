@@ -23,7 +23,7 @@ final class ClipWriter {
 
   private static final long IDLE_TIMEOUT_US = 1_500_000;
 
-  /** Bounds the memory that a stalled or full disk can hold: about 25 s of video. */
+  /** Bounds the memory that a stalled, failing or full disk can hold: about 25 s of video. */
   private static final int MAX_PENDING_BYTES = 4 << 20;
 
   /** How long frames wait for free space before clips are evicted and photos refused. */
@@ -99,10 +99,12 @@ final class ClipWriter {
 
   private long lastFrameUs;
 
-  /** The last write's failure, if that was for lack of space, and when such failures began. */
-  private FootageStorage.@Nullable DiskFullException diskFull;
+  /** The last write's failure. Its frames wait in memory for a retry. */
+  private @Nullable IOException writeFailure;
 
+  /** When the present series of failures for lack of space began. */
   private long diskFullSinceUs;
+
   private long immediateEvictionUntilUs = Long.MIN_VALUE;
   private @Nullable String error;
 
@@ -133,20 +135,24 @@ final class ClipWriter {
     return pending.stream().anyMatch(PendingFrame::isEmergencySpeech);
   }
 
-  /** Returns the size of the frames that wait in memory for free space. */
+  /** Returns the size of the frames that wait in memory after a failed write. */
   int getBlockedBytes() {
-    return diskFull == null ? 0 : pendingBytes;
+    return writeFailure == null ? 0 : pendingBytes;
   }
 
-  /** Returns the ID of the clip whose frames wait in memory for free space, or null. */
+  /** Returns the ID of the clip whose frames wait in memory after a failed write, or null. */
   @Nullable ClipId findBlockedClipId() {
-    if (diskFull == null) {
+    if (writeFailure == null) {
       return null;
     }
-    if (open != null) {
-      return open.clip.isPhoto ? null : open.clip.id; // A retry is in progress.
+    if (open != null ? open.clip.isPhoto : pending.stream().allMatch(PendingFrame::isPhoto)) {
+      return null;
     }
-    return pending.stream().allMatch(PendingFrame::isPhoto) ? null : getNextClipId();
+    ClipId id = open != null ? open.clip.id : getNextClipId(); // Open while a retry is in progress.
+    // Other failures can leave a file with that ID, which would hide the loss of the later frames.
+    return writeFailure instanceof FootageStorage.DiskFullException
+        ? id
+        : new ClipId(bootId, id.index() + 1);
   }
 
   private ClipId getNextClipId() {
@@ -193,7 +199,7 @@ final class ClipWriter {
     while (pendingBytes > MAX_PENDING_BYTES) {
       dropFrames(
           List.of(takeFrame()),
-          diskFull != null ? diskFull : new IOException("the disk is too slow"));
+          writeFailure != null ? writeFailure : new IOException("the disk is too slow"));
     }
     lastFrameUs = context.getNowUs();
     updateEmergencyPeriod();
@@ -307,7 +313,7 @@ final class ClipWriter {
 
   private void onWritten(StoredClip clip, List<PendingFrame> batch) {
     error = null;
-    diskFull = null;
+    writeFailure = null;
     if (batch.stream().anyMatch(PendingFrame::isKeyframe)) {
       store.onKeyframeStored(clip);
     }
@@ -319,14 +325,16 @@ final class ClipWriter {
 
   /** No failure but a lasting lack of space may cost stored footage. */
   private void onWriteFailed(StoredClip clip, List<PendingFrame> batch, IOException failure) {
+    boolean wasDiskFull = writeFailure instanceof FootageStorage.DiskFullException;
+    writeFailure = failure;
     if (!(failure instanceof FootageStorage.DiskFullException cause)) {
-      dropFrames(batch, failure);
-      flush();
+      error = String.valueOf(failure.getMessage());
+      requeueFrames(batch);
+      refusePhotos(failure);
       return;
     }
     long nowUs = context.getNowUs();
-    diskFullSinceUs = diskFull == null ? nowUs : diskFullSinceUs;
-    diskFull = cause;
+    diskFullSinceUs = wasDiskFull ? diskFullSinceUs : nowUs;
     boolean isLasting =
         nowUs - diskFullSinceUs >= DISK_FULL_TIMEOUT_US || nowUs < immediateEvictionUntilUs;
     if (isLasting && store.evictClips(clip, cause.getMissingBytes(), getEvictionLimit(clip))) {

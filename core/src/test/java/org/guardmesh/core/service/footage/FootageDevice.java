@@ -34,6 +34,12 @@ final class FootageDevice implements FootageStorage, Archive {
   long capacityBytes = 1L << 30;
   long diskBytes = Long.MAX_VALUE;
   boolean isArchiveFailing;
+
+  /** Whether each append reports a failure after its bytes have reached the file. */
+  boolean isSyncFailing;
+
+  boolean isDeleteFailing;
+
   int keyframeRequestCount;
 
   /** Whether the camera answers a keyframe request. */
@@ -132,6 +138,8 @@ final class FootageDevice implements FootageStorage, Archive {
           long missingBytes = measureClipBytes() + bytes.length - diskBytes;
           if (bytes.length > 0 && missingBytes > 0) {
             completion.onComplete(new FootageStorage.DiskFullException("disk full", missingBytes));
+          } else if (isSyncFailing) {
+            device.append(name, bytes, failure -> completion.onComplete(new IOException("EIO")));
           } else {
             device.append(name, bytes, completion);
           }
@@ -140,7 +148,9 @@ final class FootageDevice implements FootageStorage, Archive {
 
   @Override
   public void delete(String name) {
-    device.delete(name, failure -> {});
+    if (!isDeleteFailing) {
+      device.delete(name, failure -> {});
+    }
   }
 
   @Override

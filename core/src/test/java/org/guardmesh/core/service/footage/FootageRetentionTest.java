@@ -68,6 +68,51 @@ class FootageRetentionTest extends FootageTestBase {
     assertComplete(recorder);
   }
 
+  /** The failure outlasts the capture by {@code idleS}. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60})
+  void framesOfFailedSyncsAreWrittenAgain(int idleS) {
+    setCameraLink(null);
+    captureForS(3);
+    camera.isSyncFailing = true;
+    captureForS(8);
+    network.runForMs(1000L * idleS);
+    camera.isSyncFailing = false;
+    network.runForMs(1000);
+    uploadEverything();
+
+    assertComplete(recorder);
+    assertThat(camera.getCount(FootageCounter.FOOTAGE_FRAMES_DROPPED)).isZero();
+  }
+
+  @Test
+  void filesOfFailedRetriesNeitherStayNorHideTheLossInACrash() {
+    setCameraLink(null);
+    camera.isSyncFailing = true;
+    camera.isDeleteFailing = true;
+    captureForS(8);
+    camera.device.crash();
+    camera.isSyncFailing = false;
+    camera.isDeleteFailing = false;
+    camera.boot();
+    uploadEverything();
+
+    assertThat(recorder.uploads).hasSize(1);
+    assertThat(recorder.backlogs)
+        .flatMap(Backlog::droppedRanges)
+        .anyMatch(range -> range.first().index() + range.clipCount() > 1);
+  }
+
+  @Test
+  void photoIsRefusedAtOnceIfItsSyncFails() throws RefusedException {
+    camera.isSyncFailing = true;
+    List<IOException> failures = new ArrayList<>();
+    camera.footage.addPhoto(createPhoto(), failures::add);
+    network.runForMs(400);
+
+    assertThat(failures).singleElement().isNotNull();
+  }
+
   @Test
   void photoIsRefusedWhileTheDiskStaysFull() throws RefusedException {
     camera.diskBytes = 0;
