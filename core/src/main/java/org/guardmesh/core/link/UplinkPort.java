@@ -25,6 +25,7 @@ public final class UplinkPort {
   private Consumer<Neighbor> bridgeEndListener = peer -> {};
   private boolean isRoutable = true;
   private boolean isSpanningSites;
+  private boolean isReturningLinkState;
   private long alertsOverdueUntilUs;
   private long bottleneckUntilUs;
   private long unsavedAlertUntilUs;
@@ -103,13 +104,22 @@ public final class UplinkPort {
     this.isRoutable = isRoutable;
   }
 
-  /** Returns whether this guard is a bridge to relays on the LANs of different screens. */
+  /** Returns whether this guard is a bridge between relays that share no LAN. */
   public boolean isSpanningSites() {
     return isSpanningSites;
   }
 
   public void setSpanningSites(boolean isSpanningSites) {
     this.isSpanningSites = isSpanningSites;
+  }
+
+  /** Returns whether {@link #isSpanningSites} has lasted, so that routes should cross too. */
+  public boolean isReturningLinkState() {
+    return isReturningLinkState;
+  }
+
+  public void setReturningLinkState(boolean isReturningLinkState) {
+    this.isReturningLinkState = isReturningLinkState;
   }
 
   /** Returns the live list of bridging peers. Callers do not modify it. */

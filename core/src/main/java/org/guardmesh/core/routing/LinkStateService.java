@@ -261,7 +261,7 @@ final class LinkStateService {
 
   private void sendOverBridges(LinkStateUpdate update, long nowUs) {
     List<LinkStateUpdate.Entry> entries = new ArrayList<>(update.entries());
-    if (!isRelay()) {
+    if (!isRelay() && !link.getUplinkPort().isReturningLinkState()) {
       entries.removeIf(LinkStateUpdate.Entry::isFromDownlink);
     }
     if (entries.isEmpty()) {

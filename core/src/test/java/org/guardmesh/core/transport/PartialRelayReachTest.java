@@ -38,13 +38,9 @@ class PartialRelayReachTest {
     viewer.getSession().watch(1);
     source.startMedia();
     source.runForMs(2000);
-    KnownIssues.expectFailure(
-        "relays-5",
-        () -> {
-          source.assertDelivery();
-          assertThat(viewer.getNode().getPresence().getContacts())
-              .anyMatch(contact -> contact.deviceId() == 1 && contact.isInContact());
-        });
+    source.assertDelivery();
+    assertThat(viewer.getNode().getPresence().getContacts())
+        .anyMatch(contact -> contact.deviceId() == 1 && contact.isInContact());
   }
 
   @Test
@@ -61,13 +57,17 @@ class PartialRelayReachTest {
     guards.subList(1, 3).forEach(TestDevice::bootNode);
     network.runForMs(8000);
     bridge.bootNode();
-    network.runForMs(30_000);
+    network.runForMs(5000);
     for (SessionClient viewer : viewers) {
       viewer.getSession().watch(1);
     }
     source.startMedia();
     source.runForMs(2000);
     KnownIssues.expectFailure("relays-6", source::assertDelivery);
+
+    // The search starts after 10 s, and a guard with four neighbors probes within 30 s.
+    source.runForMs(35_000);
+    source.assertDelivery();
   }
 
   private void bootRelays(List<TestDevice> farLan) {

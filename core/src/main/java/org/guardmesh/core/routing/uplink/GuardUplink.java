@@ -70,6 +70,9 @@ final class GuardUplink implements LinkLayer.BeaconSource {
   /** A neighbor that is unverified this long after a boot is behind a permanent one-way link. */
   private static final long BOOT_HANDSHAKE_US = 10_000_000;
 
+  /** Longer than a screen's restart, and than a relay off the LAN takes to get a mesh bridge. */
+  private static final long LASTING_SPLIT_US = 5_000_000;
+
   private static final long MAX_SEARCH_DELAY_US = 400_000;
   private static final long SWITCH_MARGIN_US = 20_000;
 
@@ -80,6 +83,7 @@ final class GuardUplink implements LinkLayer.BeaconSource {
   private final Counters<UplinkCounter> counters;
   private final ProberElection proberElection;
   private final BridgeElection bridgeElection;
+  private final MissingRelaySearch missingRelaySearch;
   private final Timer timer;
   private final long handshakeEndUs;
 
@@ -94,6 +98,7 @@ final class GuardUplink implements LinkLayer.BeaconSource {
   private long activeEndUs;
   private long isolationStartUs = Timer.NEVER;
   private long searchStartUs = Timer.NEVER;
+  private long joiningLansUs = Timer.NEVER;
 
   GuardUplink(NodeContext context, LinkLayer link, UplinkService.Gradient gradient) {
     this.context = context;
@@ -103,6 +108,7 @@ final class GuardUplink implements LinkLayer.BeaconSource {
     counters = context.getCounters(UplinkCounter.class);
     proberElection = new ProberElection(context);
     bridgeElection = new BridgeElection(context, link);
+    missingRelaySearch = new MissingRelaySearch(context);
     handshakeEndUs = context.getNowUs() + BOOT_HANDSHAKE_US;
     timer = context.createTimer(this::update);
     timer.scheduleAt(context.getNowUs() + BOOT_GRACE_US);
@@ -228,6 +234,7 @@ final class GuardUplink implements LinkLayer.BeaconSource {
     if (mode != Mode.OFF) {
       sendDueProbes(nowUs);
     }
+    searchMissingRelays(isAttached, nowUs);
   }
 
   /** Returns whether {@code path} works, and its relay is not on the LAN at the mesh path's end. */
@@ -336,7 +343,35 @@ final class GuardUplink implements LinkLayer.BeaconSource {
         sendProbe(path);
       }
     }
-    port.setSpanningSites(siteIds.size() > 1);
+    updateSpan(siteIds.size());
+  }
+
+  /** Tells the port whether this bridge joins two LANs; {@code siteCount} of them have screens. */
+  private void updateSpan(int siteCount) {
+    boolean isJoiningLans =
+        siteCount > 1
+            || (siteCount == 1 && isIsolated && paths.stream().anyMatch(this::isStranded));
+    joiningLansUs = isJoiningLans ? Math.min(joiningLansUs, context.getNowUs()) : Timer.NEVER;
+    boolean isLasting = joiningLansUs <= context.getNowUs() - LASTING_SPLIT_US;
+    port.setSpanningSites(siteCount > 1 || isLasting);
+    port.setReturningLinkState(isLasting);
+  }
+
+  /** Returns whether the relay of {@code path} reaches a screen only through isolated bridges. */
+  private boolean isStranded(RelayPath path) {
+    return isBridged(path) && !path.reachesCommand() && !path.hasMeshBridge();
+  }
+
+  private void searchMissingRelays(boolean isAttached, long nowUs) {
+    missingRelaySearch.setNeeded(
+        isAttached
+            && gradient.isAnyRelayMissing()
+            && bridgeElection.getLeaderGrade(nowUs) == PathGrade.DOWN);
+    if (mode == Mode.OFF
+        && missingRelaySearch.isRunning()
+        && missingRelaySearch.tryProbe(bridgeElection.countCandidates())) {
+      sendDueProbes(nowUs);
+    }
   }
 
   private void updateOffer(long nowUs) {
