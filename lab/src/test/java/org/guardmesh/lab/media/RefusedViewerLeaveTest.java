@@ -33,18 +33,22 @@ class RefusedViewerLeaveTest {
         ScenarioReader.parseScenario(
             yaml, SeedSweep.readScenario(SCENARIO_NAME).devices(), List.of());
 
-    int resumedCount =
-        IntStream.rangeClosed(1, 3)
-            .map(seed -> countUnwatchedResumptions(scenario.withSeed(seed)))
-            .sum();
+    // On a third of the seeds, feed 32 has room in its own neighborhood and needs no resumption.
+    List<Integer> resumedCounts =
+        IntStream.rangeClosed(1, 15)
+            .mapToObj(seed -> new TestRun(scenario.withSeed(seed), MeshNode::new).runUntil(20))
+            .filter(run -> !isSending(run, 32))
+            .limit(3)
+            .map(RefusedViewerLeaveTest::countUnwatchedResumptions)
+            .toList();
 
+    assertThat(resumedCounts).as("runs in which feed 32 is suspended at 20 s").hasSize(3);
     // A leave is best effort, and crosses an overloaded channel.
-    assertThat(resumedCount).isLessThan(4);
+    assertThat(resumedCounts.stream().mapToInt(Integer::intValue).sum()).isLessThan(4);
   }
 
   /** Asserts that feed 32 reaches its remaining viewer, and counts the others that resume. */
-  private static int countUnwatchedResumptions(Scenario scenario) {
-    TestRun run = new TestRun(scenario, MeshNode::new).runUntil(20);
+  private static int countUnwatchedResumptions(TestRun run) {
     List<Integer> refusedSources =
         IntStream.rangeClosed(1, 15)
             .mapToObj(index -> 2 * index)
