@@ -20,11 +20,9 @@ Nothing counted that as lateness, the meters needed 0.6 s to show the load, and 
 
 | Row | Scenario in `regressions/` | Result | Cause |
 |---|---|---|---|
-| 3 | `simultaneous-feeds` | 2 of 20 seeds | The first second of a burst of starts still costs words. |
+| 3 | `jammed-cameras-voice` | Voice is 0.91 to 0.99, and 1.00 without video | The pause starts only after a loss. |
 | 4 | `fading-link-voice` | The talker is under 0.8 on 20 of 30 seeds | Not the loss order: 19 of 30 miss without any video. [Speech expires before a fading link](media-misses.md), and nobody is told. |
 | 5 | `weak-cell-admission` | Under 2 feeds served on 6 of 6 seeds; voice is 0.999 | Nine feeds that start within 2 s are admitted before the load shows. Not fixed. |
 | 6 | `wide-sense-admission` | Under 2 served on 9 of 12 seeds before the fix; voice is 0.99 | The same, [without busy time](capacity-estimate.md). Not fixed. |
 
-On its first run, `chaos --kind load --seed 12000000 --seeds 50` failed 10 sweeps, 6 of them for voice. 0.5.0 lost voice on 40 of 250 other seeds, so this sample shows no clear gain.
-Three were examined, and suggest two causes that were not confirmed. Voice is lost while 20 cameras start with the talker, before its tree has formed; a device that has no recent chunk does not pause.
-And in 12000013, the previews of 18 refused feeds fill the channel, but are stopped only under a jam. `match-night-harsh` (seed 1) still has a talker at 0.33.
+`match-night-harsh` (seed 1) had a talker at 0.33. The load sweeps that still lost voice had [three more causes](row-3-voice-in-load-sweeps.md).

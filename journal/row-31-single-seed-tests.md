@@ -15,4 +15,4 @@ Found by the review of recorded results (model-run). Figures are simulated.
 The chain was not traced. In `refused-feed-resumes` (row 35; 4 of 6 seeds), feeds whose viewers have left still count as watched through their previews. They resume and reserve room while the load is 0.08.
 
 `BundledScenariosTest` and `FixedRadioTest` keep the limits, and run 8 and 12 seeds. They assert every promise and every other limit,
-bound the number of seeds that miss and the size of each miss, report each miss as an expected failure, and expect some seed to miss. `LossOrderKnownIssuesTest` expects the inverted loss order (row 32).
+bound the number of seeds that miss and the size of each miss, report each miss as an expected failure, and expect some seed to miss. `LossOrderKnownIssuesTest` expects the inverted loss order (row 32) in `jam-inversion`, which shows it for 1 to 2 s on 7 of 8 seeds.

@@ -62,6 +62,7 @@ public final class CongestionMeter {
   private long sampledAirtimeUs;
   private double observedShare;
   private double utilization;
+  private double voiceFraction = 1;
 
   /** The foreign traffic's share of time, which rises only while there is at most one talker. */
   private double foreignShare;
@@ -113,6 +114,11 @@ public final class CongestionMeter {
   /** Returns the load of all traffic in about the last 100 ms. */
   public double getRecentUtilization() {
     return monitor.getSharedUtilization();
+  }
+
+  /** Returns the part of the media's airtime that voice takes, which is 1 without video. */
+  public double getVoiceFraction() {
+    return voiceFraction;
   }
 
   /** See {@link LoadMonitor#isJammed}. */
@@ -207,11 +213,22 @@ public final class CongestionMeter {
     utilization += weight * (monitor.getSharedUtilization() - utilization);
 
     flows.removeIf(flow -> !flow.update(elapsedUs, weight, nowUs));
+    voiceFraction = computeVoiceFraction();
     double foreignChange = weight * (1 - monitor.getAvailableShare() - foreignShare);
     if (foreignChange < 0
         || flows.stream().filter(flow -> FlowRank.isVoice(flow.getRank())).count() <= 1) {
       foreignShare += foreignChange;
     }
+  }
+
+  private double computeVoiceFraction() {
+    double voiceShare = 0;
+    double totalShare = 0;
+    for (FlowMeter flow : flows) {
+      voiceShare += FlowRank.isVoice(flow.getRank()) ? flow.getBaseShare() : 0;
+      totalShare += flow.getBaseShare() + flow.getShare(FlowMeter.Usage.ENHANCEMENT);
+    }
+    return totalShare == 0 ? 1 : voiceShare / totalShare;
   }
 
   /**
@@ -238,6 +255,12 @@ public final class CongestionMeter {
    */
   public boolean isMeshBusy() {
     return observedShare > BUSY_MESH_SHARE;
+  }
+
+  /** Returns whether this node sends or overhears a pinned feed. */
+  public boolean hasPinnedFeed() {
+    return flows.stream()
+        .anyMatch(flow -> FlowRank.getFlowClass(flow.getRank()) == FlowClass.PINNED_BASE);
   }
 
   /** Returns whether a feed is stopped here, or is refused and has previews that pass here. */

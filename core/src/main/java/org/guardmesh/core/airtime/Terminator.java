@@ -166,8 +166,7 @@ final class Terminator {
   private boolean isBetterFlowAtRisk() {
     return lateRank < FlowRank.getFirst(FlowClass.PREVIEW)
         || isVoiceOverloaded()
-        || meter.getFlows().stream()
-            .anyMatch(flow -> FlowRank.getFlowClass(flow.getRank()) == FlowClass.PINNED_BASE);
+        || meter.hasPinnedFeed();
   }
 
   /** A keyframe on a jammed channel delays a few chunks of voice, which still arrive in time. */

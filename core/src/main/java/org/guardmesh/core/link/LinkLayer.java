@@ -14,6 +14,7 @@ import org.guardmesh.core.platform.Host;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Role;
+import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.wire.DatagramCodec;
 import org.guardmesh.core.wire.Message;
 import org.guardmesh.core.wire.MessageType;
@@ -72,6 +73,7 @@ public final class LinkLayer {
   private Supplier<@Nullable Message> alertPreamble = () -> null;
   private long videoSuspendedUntilUs;
   private long mediaSuspendedUntilUs;
+  private long videoPauseEndUs = Timer.DISTANT_PAST_US;
 
   public LinkLayer(NodeContext context, Keyring keyring) {
     this.context = context;
@@ -277,6 +279,19 @@ public final class LinkLayer {
   /** Drops video on the radio until {@code untilUs}. */
   public void suspendVideoUntil(long untilUs) {
     videoSuspendedUntilUs = untilUs;
+  }
+
+  /**
+   * Makes room for voice on the radio until {@code endUs}: the transport holds video back, and the
+   * router drops its signals.
+   */
+  public void pauseVideoUntil(long endUs) {
+    videoPauseEndUs = Math.max(videoPauseEndUs, endUs);
+  }
+
+  /** Returns the end of the latest {@link #pauseVideoUntil}. */
+  public long getVideoPauseEndUs() {
+    return videoPauseEndUs;
   }
 
   /** Returns whether a radio message of type {@code code} now yields to alerts. */

@@ -229,8 +229,7 @@ public final class Router {
       nextHop = routes.findDefaultHop(received.recentIds());
       packet = received.addDetour(NO_ROUTE_WEIGHT);
     }
-    if ((nextHop == null || nextHop.getMedium() == Medium.RADIO)
-        && link.isSuspended(packet.trafficClass(), packet.payload().code())) {
+    if ((nextHop == null || nextHop.getMedium() == Medium.RADIO) && isSuspended(packet)) {
       counters.increment(RoutingCounter.PACKET_DROPPED_SUSPENDED);
     } else if (nextHop != null && packet.detourWeight() < MAX_DETOUR_WEIGHT) {
       hopSender.send(packet, nextHop);
@@ -241,6 +240,16 @@ public final class Router {
     } else {
       packetFlooder.floodGlobally(packet);
     }
+  }
+
+  /**
+   * Returns whether {@code packet} yields to alerts or voice. With its retries and acknowledgements
+   * on a loaded radio, a video signal takes several frames for each hop. Its origin repeats it.
+   */
+  private boolean isSuspended(Packet packet) {
+    return link.isSuspended(packet.trafficClass(), packet.payload().code())
+        || (packet.trafficClass() == TrafficClass.VIDEO_SIGNAL
+            && context.getNowUs() < link.getVideoPauseEndUs());
   }
 
   private boolean isFloodable(Packet packet) {

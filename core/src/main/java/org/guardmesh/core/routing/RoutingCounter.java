@@ -26,7 +26,7 @@ public enum RoutingCounter implements Counter {
   FLOOD_DROPPED_UNVERIFIED,
   /** Floods of media signals or pings that this node did not send, as alerts were overdue. */
   FLOOD_DROPPED_SUSPENDED,
-  /** Routed media signals or pings that this node did not send, as alerts were overdue. */
+  /** Routed media signals or pings that this node did not send, as alerts or voice were overdue. */
   PACKET_DROPPED_SUSPENDED,
   /** Versions of this node's link-state record. */
   LINK_STATE_ORIGINATED,

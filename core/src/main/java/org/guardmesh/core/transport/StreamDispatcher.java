@@ -73,7 +73,8 @@ final class StreamDispatcher {
 
   StreamDispatcher(StreamServices services, StreamState state, ChunkStore store, Grant grant) {
     context = services.context();
-    timing = services.timing();
+    timing =
+        state.getProfile().equals(MediaProfile.VOICE) ? services.voiceTiming() : services.timing();
     sites = services.sites();
     this.state = state;
     this.store = store;

@@ -18,6 +18,7 @@ record StreamServices(
     Router router,
     RadioAirtime airtime,
     ChannelTiming timing,
+    ChannelTiming voiceTiming,
     ForwardingEngine engine,
     CommandGradient gradient,
     CandidateSelector candidates,

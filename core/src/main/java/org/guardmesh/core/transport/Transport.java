@@ -52,6 +52,9 @@ public final class Transport {
   /** The usual time from the end of a custodian's burst to the start of its successor's. */
   private static final long HANDOVER_US = 1_500;
 
+  /** A pause that ended this recently explains why a source has not answered. */
+  private static final long RECENT_PAUSE_US = 1_500_000;
+
   /** Observes the streams of one profile. */
   public interface Listener {
     /** Reports a stream that is new, or that has a new announcement. */
@@ -98,9 +101,22 @@ public final class Transport {
     CandidateSelector candidates =
         new CandidateSelector(
             gradient, uplink, uplinkGrants, timing, context.getCounters(MediaCounter.class));
+    // Voice overtakes video at every sender, and would expire during timeouts that video stretches.
+    ChannelTiming voiceTiming =
+        new ChannelTiming(context, link, airtime.getMeter()::getVoiceFraction);
     StreamServices services =
         new StreamServices(
-            context, link, router, airtime, timing, engine, gradient, candidates, sites, anypath);
+            context,
+            link,
+            router,
+            airtime,
+            timing,
+            voiceTiming,
+            engine,
+            gradient,
+            candidates,
+            sites,
+            anypath);
     streams =
         new StreamTable(
             context, (id, isSource) -> new Stream(id, isSource, services), this::onRemoved);
@@ -190,6 +206,11 @@ public final class Transport {
   /** Returns whether {@link #admits} judges by a load that is too low for a slow radio. */
   public boolean isLoadUnderestimated() {
     return airtime.getMeter().isLoadUnderestimated();
+  }
+
+  /** Returns whether this node has lately held video back, and dropped its signals, for voice. */
+  public boolean hasPausedVideoRecently() {
+    return context.getNowUs() - timing.getVideoPauseEndUs() < RECENT_PAUSE_US;
   }
 
   /** Returns whether hosts are so slow that a hop costs far more time than airtime. */

@@ -2,6 +2,7 @@ package org.guardmesh.core.transport;
 
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.Medium;
+import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.transport.cache.ArrivalClock;
 import org.guardmesh.core.transport.cache.ChunkStore;
 import org.guardmesh.core.transport.message.MediaProfile;
@@ -19,15 +20,26 @@ final class VoiceLossDetector {
   private static final long MIN_OVERDUE_US = 130_000;
 
   /** On a quieter channel the cause is a poor link, and a pause is no help. */
-  private static final double MIN_UTILIZATION = 0.55;
+  private static final double MIN_UTILIZATION = 0.3;
 
   /** The repairs and the next chunk pass in this time. */
-  private static final long PAUSE_US = 60_000;
+  private static final long MIN_PAUSE_US = 60_000;
+
+  /** A third of a video chunk's lifetime, so that one pause alone expires none. */
+  private static final long MAX_PAUSE_US = 480_000;
+
+  /** A loss this soon after a pause shows that the pause was too short. */
+  private static final long RECURRENCE_US = 500_000;
 
   private final boolean isVoice;
   private final ChunkStore store;
   private final Grant grant;
   private final ChannelTiming timing;
+
+  private long pauseUs = MIN_PAUSE_US;
+
+  /** Losses until this time extend the pause, and do not yet show whether it helps. */
+  private long stepEndUs = Timer.DISTANT_PAST_US;
 
   VoiceLossDetector(StreamParts parts) {
     isVoice = parts.state().getProfile().equals(MediaProfile.VOICE);
@@ -57,7 +69,23 @@ final class VoiceLossDetector {
     if (overdueUs >= MIN_OVERDUE_US
         && silenceUs < MediaProfile.VOICE.maxAgeUs()
         && grant.getRecentUtilization() > MIN_UTILIZATION) {
-      timing.pauseVideoUntil(nowUs + PAUSE_US);
+      pauseVideo(nowUs);
     }
+  }
+
+  /**
+   * Doubles the pause while the loss recurs, because the held video collides again after each. An
+   * overdue chunk often still arrives in time, so a pinned feed gets only the shortest pause.
+   */
+  private void pauseVideo(long nowUs) {
+    if (nowUs >= stepEndUs) {
+      boolean isRecurring = nowUs - timing.getVideoPauseEndUs() < RECURRENCE_US;
+      pauseUs =
+          isRecurring && !grant.isBesidePinnedFeed()
+              ? Math.min(MAX_PAUSE_US, 2 * pauseUs)
+              : MIN_PAUSE_US;
+      stepEndUs = nowUs + pauseUs;
+    }
+    timing.pauseVideoUntil(nowUs + pauseUs);
   }
 }

@@ -11,9 +11,10 @@ class LossOrderKnownIssuesTest {
   @CsvSource({
     "sim-2, room-talkers, voice_worst_talker_share, 150",
     "row-7, room-talkers, voice_emergency_share, 150",
-    "row-3, simultaneous-feeds, voice_share, 150",
+    "row-3, jammed-cameras-voice, voice_share, 10",
     "row-5, weak-cell-admission, video_served_feed_count, 20",
-    "row-6, wide-sense-admission, video_served_feed_count, 20"
+    "row-6, wide-sense-admission, video_served_feed_count, 20",
+    "row-32, jam-inversion, shed_inversion_s, 20"
   })
   void missesTheLimitOnSomeSeed(String bugId, String name, String metric, int seedCount) {
     new SeedSweep("regressions/" + name).expectMiss(bugId, seedCount, metric);
@@ -28,13 +29,6 @@ class LossOrderKnownIssuesTest {
             result ->
                 SeedSweep.missesLimit(result, "voice_worst_talker_share")
                     && !SeedSweep.missesLimit(result, "video_live_share"));
-  }
-
-  @Test
-  void invertsTheLossOrderUnderAJam() {
-    new SeedSweep("overload")
-        .expectFailure(
-            "row-32", 40, result -> result.metrics().getOrDefault("shed_inversion_s", 0.0) > 0);
   }
 
   @Test

@@ -2,8 +2,10 @@ package org.guardmesh.lab.media;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
 import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.lab.history.HistoryEvent;
+import org.guardmesh.lab.scenario.Scenario;
 import org.guardmesh.lab.testing.SeedSweep;
 import org.guardmesh.lab.testing.SeedSweep.KnownMiss;
 import org.guardmesh.lab.testing.TestRun;
@@ -32,11 +34,25 @@ class LossOrderTest {
     new SeedSweep("regressions/jittery-uplink-talkers").assertLimits(SEED_COUNT, 0);
   }
 
-  /** Two thirds of the seeds miss if video does not pause, and a tenth if it does. */
+  /** Two thirds of the seeds miss if video does not pause. */
   @Test
   void pausesVideoWhileVoiceGoesMissing() {
-    new SeedSweep("regressions/simultaneous-feeds")
-        .assertLimits(12, 5, new KnownMiss("row-3", "voice_share", 0.75, 1));
+    new SeedSweep("regressions/simultaneous-feeds").assertLimits(12, 0);
+  }
+
+  /** The mean is about 0.81 if the pause does not grow while the loss recurs. */
+  @Test
+  void keepsMostSpeechBesideTheViewersOfManyCameras() {
+    Scenario scenario = SeedSweep.readScenario("regressions/jammed-cameras-voice");
+
+    double meanVoiceShare =
+        IntStream.rangeClosed(1, SEED_COUNT)
+            .mapToObj(seed -> new TestRun(scenario.withSeed(seed), MeshNode::new).finish())
+            .mapToDouble(run -> run.checkHistory().metrics().getOrDefault("voice_share", 0.0))
+            .average()
+            .orElseThrow();
+
+    assertThat(meanVoiceShare).isGreaterThan(0.89);
   }
 
   @Test

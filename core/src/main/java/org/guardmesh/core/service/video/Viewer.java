@@ -313,6 +313,9 @@ final class Viewer implements ChunkConsumer {
     } else if (refusal == Refusal.UNREACHABLE && isReplyPending(nowUs)) {
       return;
     }
+    if (refusal == Refusal.UNREACHABLE && transport.hasPausedVideoRecently()) {
+      refusal = Refusal.NO_AIRTIME;
+    }
     if (refusal != reported
         && nowUs - resumeUs > START_GRACE_US
         && nowUs - frameUs

@@ -124,8 +124,8 @@ final class Acknowledger {
     if (debts.isEmpty()) {
       return;
     }
-    if (nowUs < timing.getQuietUs()) {
-      timer.scheduleAt(timing.getQuietUs() + timing.drawUs(QUIET_BACKOFF_US));
+    if (nowUs < timing.getBurstEndUs()) {
+      timer.scheduleAt(timing.getBurstEndUs() + timing.drawUs(QUIET_BACKOFF_US));
       return;
     }
     context.getCounters(MediaCounter.class).increment(MediaCounter.MEDIA_ACKNOWLEDGEMENTS_SENT);

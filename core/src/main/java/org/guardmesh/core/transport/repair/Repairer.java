@@ -154,7 +154,7 @@ public final class Repairer {
         sequence++) {
       Chunk chunk = store.findOrAdd(0, sequence, nowUs);
       if (chunk != null && !chunk.isComplete() && findFetch(chunk) == null) {
-        schedule(chunk, Math.max(nowUs, timing.getQuietUs()) + drawDelayUs(chunk, nowUs, nowUs));
+        schedule(chunk, Math.max(nowUs, getQuietUs()) + drawDelayUs(chunk, nowUs, nowUs));
       }
     }
     scannedSequence = Math.max(scannedSequence, knownSequence + 1);
@@ -215,6 +215,11 @@ public final class Repairer {
       solicitAllowedUs = nowUs + timing.getAnswerTimeoutUs(10_000);
       signaler.sendRequest(Egress.RADIO, MediaCounter.MEDIA_SOLICITS_SENT, solicit);
     }
+  }
+
+  /** Returns when a request may be sent. Voice waits for neither a burst nor a pause of video. */
+  private long getQuietUs() {
+    return state.getProfile().hasMultiSymbolChunks() ? timing.getQuietUs() : Timer.DISTANT_PAST_US;
   }
 
   private void lowerFirstSequence(int sequence) {
@@ -296,7 +301,7 @@ public final class Repairer {
   private long advance(Fetch fetch, List<Upstream> asked, long nowUs) {
     Chunk chunk = fetch.chunk;
     grant.checkDelay(chunk, fetch.firstRequestUs, nowUs);
-    if (state.getProfile().hasMultiSymbolChunks() && nowUs < timing.getQuietUs()) {
+    if (nowUs < getQuietUs()) {
       return timing.getQuietUs() + 200 + timing.drawBackoffUs() / 2;
     }
     if (asked.size() == MAX_REQUESTS_PER_ROUND

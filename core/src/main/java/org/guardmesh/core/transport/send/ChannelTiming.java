@@ -1,5 +1,6 @@
 package org.guardmesh.core.transport.send;
 
+import java.util.function.DoubleSupplier;
 import org.guardmesh.core.link.Airtime;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.LoadMonitor;
@@ -35,12 +36,22 @@ public final class ChannelTiming {
   private final NodeContext context;
   private final LinkLayer link;
   private final LoadMonitor load;
+  private final DoubleSupplier loadWeight;
 
-  private long videoPauseEndUs;
   private long quietUs;
   private long clearAheadUs;
 
   public ChannelTiming(NodeContext context, LinkLayer link) {
+    this(context, link, () -> 1);
+  }
+
+  /**
+   * Creates the timing of traffic that has priority over a part of the load.
+   *
+   * @param loadWeight supplies the share of the load that delays this traffic, from 0 to 1
+   */
+  public ChannelTiming(NodeContext context, LinkLayer link, DoubleSupplier loadWeight) {
+    this.loadWeight = loadWeight;
     this.context = context;
     this.link = link;
     load = link.getLoadMonitor();
@@ -65,10 +76,9 @@ public final class ChannelTiming {
   public long scaleByLoad(long timeoutUs) {
     double slowdown =
         Math.min(load.getSlowdown(), MAX_RECEIVER_SLOWDOWN / load.getAvailableShare());
-    return (long)
-        (timeoutUs
-            * slowdown
-            / (1 - Math.min(MAX_UTILIZATION_FOR_TIMEOUTS, load.getUtilization())));
+    return applyLoadWeight(
+        timeoutUs,
+        timeoutUs * slowdown / (1 - Math.min(MAX_UTILIZATION_FOR_TIMEOUTS, load.getUtilization())));
   }
 
   /** Returns whether so few devices contend here that early requests and retries cost little. */
@@ -106,7 +116,7 @@ public final class ChannelTiming {
 
   /** Returns when the last burst that this node has overheard ends. */
   public long getQuietUs() {
-    return Math.max(quietUs, videoPauseEndUs);
+    return Math.max(quietUs, getVideoPauseEndUs());
   }
 
   /** Returns {@link #getQuietUs} for voice, which no pause of video delays. */
@@ -115,12 +125,12 @@ public final class ChannelTiming {
   }
 
   public long getVideoPauseEndUs() {
-    return videoPauseEndUs;
+    return link.getVideoPauseEndUs();
   }
 
   /** Keeps this node's video and its requests off the radio until {@code endUs}. */
   public void pauseVideoUntil(long endUs) {
-    videoPauseEndUs = Math.max(videoPauseEndUs, endUs);
+    link.pauseVideoUntil(endUs);
   }
 
   /**
@@ -142,12 +152,20 @@ public final class ChannelTiming {
   /** Returns a delay for a burst that has deferred to another, as its neighbors' have. */
   public long drawBackoffUs() {
     return drawUs(
-        (long)
-            ((IDLE_BACKOFF_US + SATURATED_BACKOFF_US * load.getUtilization())
-                * load.getSlowdown()));
+        applyLoadWeight(
+            IDLE_BACKOFF_US,
+            (IDLE_BACKOFF_US + SATURATED_BACKOFF_US * load.getUtilization()) * load.getSlowdown()));
   }
 
   private long getFramesUs(int airtimeUs, int count) {
-    return count == 0 ? 0 : (long) (load.getSlowdown() * count * (airtimeUs + Airtime.ACCESS_US));
+    int frameUs = airtimeUs + Airtime.ACCESS_US;
+    return count == 0
+        ? 0
+        : applyLoadWeight((long) count * frameUs, load.getSlowdown() * count * frameUs);
+  }
+
+  /** Interpolates between a time on an idle channel and the same time under the whole load. */
+  private long applyLoadWeight(long idleUs, double loadedUs) {
+    return (long) (loadedUs - (loadedUs - (double) idleUs) * (1 - loadWeight.getAsDouble()));
   }
 }

@@ -272,6 +272,11 @@ public final class Grant {
     return airtime.getMeter().getRecentUtilization();
   }
 
+  /** See {@link CongestionMeter#hasPinnedFeed}. */
+  public boolean isBesidePinnedFeed() {
+    return airtime.getMeter().hasPinnedFeed();
+  }
+
   public int countFeeds() {
     return airtime.getMeter().countFeeds();
   }
