@@ -99,6 +99,9 @@ final class Pins {
 
   void setPinned(int source, boolean isPinned, Storage.Completion completion)
       throws RefusedException {
+    if (!keyring.isCommand(context.getDeviceId())) {
+      throw new RefusedException("forbidden", "a revoked screen cannot pin a feed");
+    }
     if (source < 1 || source > 0xffff) {
       throw new RefusedException("invalid", "source is " + source + "; it must be 1 to 65535");
     }
