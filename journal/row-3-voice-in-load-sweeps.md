@@ -19,6 +19,17 @@ Found by `chaos --kind load --seed 12000000` (model-run): 6 of the first 50 swee
 
 The growing pause raised ten harder runs from 0.75 to 0.86.
 
+| 100 other sweeps, from seed 12000100 | Before | After |
+|---|---|---|
+| Fail for voice | 9 | 3 |
+| Fail for any limit, mostly the served feeds | 25 | 30 |
+| Voice at the most feeds | 0.953 | 0.982 |
+| Served feeds there | 5.8 | 5.3 |
+| Reports of `unreachable` there | 851 | 1,010 |
+
+The first run of these seeds, without the growing pause, also failed 3 for voice, and 25 in all. Those three (12000133, 12000145 and 12000187) were then among the harder runs.
+They still fail, with voice at 0.44, 0.66 and 0.89, where it was 0.04, 0.42 and 0.48. They were not traced.
+
 **Not kept.** A second copy of each voice chunk, custody transfer for all voice, and dropping feed requests only at their origin gained little.
 A pause that grows only for chunks that are 280 ms overdue lost most of its gain. One that grows beside a pin made `pinned` miss on 8 of 12 seeds, with voice at 0.998 either way.
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.List;
 import org.guardmesh.core.api.MeshNode;
+import org.guardmesh.lab.check.CheckResult;
 import org.guardmesh.lab.history.HistoryEvent;
 import org.guardmesh.lab.scenario.ScenarioReader;
 import org.guardmesh.lab.testing.TestRun;
@@ -26,15 +27,18 @@ class VoiceAdmissionTest {
                 MeshNode::new)
             .finish();
 
-    run.assertPassed();
+    CheckResult result = run.assertPassed();
     List<HistoryEvent.TalkRefused> refusals = run.getEvents(HistoryEvent.TalkRefused.class);
     assertThat(refusals).extracting(HistoryEvent.TalkRefused::reason).containsOnly("no_airtime");
     List<Integer> refusedIds =
         refusals.stream().map(HistoryEvent.TalkRefused::device).distinct().toList();
-    assertThat(refusedIds)
-        .hasSizeGreaterThanOrEqualTo(COLUMN_SIZE)
-        .allMatch(id -> id > COLUMN_SIZE && id <= 32);
-    assertThat(refusedIds).contains(26, 27, 28, 29, 30, 31, 32);
+    assertThat(refusedIds).allMatch(id -> id > COLUMN_SIZE && id <= 32);
+    assertThat(refusedIds).contains(27, 28, 29, 30, 31, 32);
+    if (refusedIds.size() < COLUMN_SIZE || !refusedIds.contains(26)) {
+      assertThat(result.metrics().get("voice_share"))
+          .as("voice_share, which must show that the spared talkers fit")
+          .isGreaterThan(0.95);
+    }
     // Rank applies at each bottleneck, so a mild overload can spare talker 25 at the corner.
     if (refusedIds.stream().anyMatch(id -> id <= 22)) {
       assertThat(refusedIds).contains(25);
