@@ -1,8 +1,10 @@
 package org.guardmesh.core.service.staff;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.guardmesh.core.crypto.Assignment;
+import org.guardmesh.core.crypto.AssignmentTable;
 import org.guardmesh.core.routing.Flooder;
 import org.guardmesh.core.wire.Message;
 import org.guardmesh.core.wire.MessageType;
@@ -29,6 +31,13 @@ record AssignmentBatch(List<Assignment> assignments) implements Message {
       batches.add(new AssignmentBatch(List.copyOf(assignments.subList(start, end))));
     }
     return batches;
+  }
+
+  /** Returns the newest assignments of a non-empty {@code table} that one datagram holds. */
+  static AssignmentBatch packNewest(AssignmentTable table) {
+    List<Assignment> assignments = table.getAssignments();
+    assignments.sort(Comparator.comparingLong(Assignment::version).reversed());
+    return pack(assignments, 1).get(0);
   }
 
   @Override

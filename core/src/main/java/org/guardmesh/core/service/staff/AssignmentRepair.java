@@ -65,6 +65,7 @@ final class AssignmentRepair {
 
   private final Timer roundTimer;
   private final UplinkAssignmentPusher uplinkPusher;
+  private final CrowdAssignmentPusher crowdPusher;
   private final PeerSelector selector = new PeerSelector();
 
   /** The last digest of each neighbor that was ahead of this node's table. */
@@ -94,6 +95,7 @@ final class AssignmentRepair {
     this.counters = context.getCounters(StaffCounter.class);
     this.roundTimer = context.createTimer(this::startRound);
     this.uplinkPusher = new UplinkAssignmentPusher(context, link, table);
+    this.crowdPusher = new CrowdAssignmentPusher(context, link, table);
   }
 
   void start() {
@@ -114,7 +116,8 @@ final class AssignmentRepair {
         && context.getConfig().role() == Role.SCREEN) {
       notifyClockListener();
     }
-    if (table.getVersionSum() > 0 && (medium != Medium.RADIO || isRadioDigestDue())) {
+    if ((table.getVersionSum() > 0 || isBehind())
+        && (medium != Medium.RADIO || isRadioDigestDue())) {
       beacon.add(AssignmentDigest.create(table, false, clock.getCommandTimeMs()));
     }
   }
@@ -145,6 +148,7 @@ final class AssignmentRepair {
       send(sender, BucketSummary.create(table));
     }
     uplinkPusher.onDigest(sender, digest);
+    crowdPusher.onDigest(sender, digest);
     hasDifferentNeighbor |= sender.getMedium() == Medium.RADIO && !digest.matches(table);
     if (digest.isAheadOf(table)) {
       digestsAhead.put(sender, digest);

@@ -20,7 +20,7 @@ final class AssignmentReplicator {
   private static final int REPEATED_SUSPENSION_COUNT = 3;
 
   /** Where nodes have more neighbors, few hops span the venue and one reply serves many nodes. */
-  private static final int MAX_FORWARDING_NEIGHBOR_COUNT = 12;
+  static final int MAX_FORWARDING_NEIGHBOR_COUNT = 12;
 
   private static final long QUEUE_LIFETIME_US = 1_000_000;
 

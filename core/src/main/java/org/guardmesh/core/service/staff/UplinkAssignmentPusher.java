@@ -1,11 +1,8 @@
 package org.guardmesh.core.service.staff;
 
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
-import org.guardmesh.core.crypto.Assignment;
 import org.guardmesh.core.crypto.AssignmentTable;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
@@ -53,12 +50,12 @@ final class UplinkAssignmentPusher {
     } else if (nowUs >= progress.dueUs() && progress.pushCount() < MAX_PUSH_COUNT) {
       progressByPeer.put(
           sender, new Progress(progress.hashSum(), progress.pushCount() + 1, nextDueUs));
-      List<Assignment> newestFirst =
-          table.getAssignments().stream()
-              .sorted(Comparator.comparingLong(Assignment::version).reversed())
-              .collect(Collectors.toList());
       BatchReplies.sendBatches(
-          link, sender, TrafficClass.CONTROL, AssignmentBatch.pack(newestFirst, 1), nextDueUs);
+          link,
+          sender,
+          TrafficClass.CONTROL,
+          List.of(AssignmentBatch.packNewest(table)),
+          nextDueUs);
     }
   }
 }

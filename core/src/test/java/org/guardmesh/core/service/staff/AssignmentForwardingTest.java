@@ -33,15 +33,57 @@ final class AssignmentForwardingTest {
     assertThat(clients.get(0).getDirectory().isSuspended(1)).isFalse();
 
     network.setObserver(
-        sent ->
-            network.setLink(
-                Medium.UPLINK,
-                relay,
-                guard,
-                sent.bytes().length < 1000 ? TestNetwork.Link.CLEAN : null));
+        sent -> network.setLink(Medium.UPLINK, relay, guard, selectLinkWithoutSummaries(sent)));
     network.runForMs(5000);
 
     assertThat(clients.get(0).getDirectory().isSuspended(1)).isTrue();
+  }
+
+  @Test
+  void reachesAnEmptyTableOverAnUplinkThatLosesEverySummary() throws Exception {
+    TestNetwork network = new TestNetwork(1);
+    TestDevice guard = network.addDevice(1, Role.GUARD, Medium.RADIO, Medium.UPLINK);
+    TestDevice relay = network.addDevice(2, Role.RELAY, Medium.LAN, Medium.UPLINK);
+    TestDevice screen = network.addDevice(3, Role.SCREEN, Medium.LAN);
+    List<SessionClient> clients = Stream.of(guard, relay, screen).map(SessionClient::new).toList();
+    network.runForMs(3000);
+    clients.get(2).getStaff().setSuspended(1, true);
+    network.runForMs(1000);
+
+    network.connect(Medium.UPLINK, guard, relay, TestNetwork.Link.CLEAN);
+    network.setObserver(
+        sent -> network.setLink(Medium.UPLINK, relay, guard, selectLinkWithoutSummaries(sent)));
+    network.runForMs(5000);
+
+    assertThat(clients.get(0).getDirectory().isSuspended(1)).isTrue();
+  }
+
+  @Test
+  void reachesACrowdFromOneHolderWhoseSummariesAreLost() throws Exception {
+    TestNetwork network = new TestNetwork(1);
+    List<TestDevice> guards = network.addGuards(GUARD_COUNT);
+    network.connectAll(guards, TestNetwork.Link.CLEAN);
+    TestDevice screen = network.addDevice(GUARD_COUNT + 1, Role.SCREEN, Medium.RADIO);
+    List<SessionClient> clients = guards.stream().map(SessionClient::new).toList();
+    StaffService command = new SessionClient(screen).getStaff();
+    network.runForMs(3000);
+    command.setSuspended(1, false);
+    network.runForMs(3000);
+
+    guards.forEach(guard -> network.connect(guard, screen));
+    network.setObserver(
+        sent ->
+            guards.forEach(
+                guard ->
+                    network.setLink(
+                        Medium.RADIO, screen, guard, selectLinkWithoutSummaries(sent))));
+    network.runForMs(6000);
+
+    assertThat(clients).allMatch(client -> client.getDirectory().getAssignments().getSize() == 1);
+  }
+
+  private static TestNetwork.Link selectLinkWithoutSummaries(TestNetwork.Transmission sent) {
+    return sent.bytes().length < 1000 ? TestNetwork.Link.CLEAN : null;
   }
 
   @Test
