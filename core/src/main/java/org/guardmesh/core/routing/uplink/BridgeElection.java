@@ -40,6 +40,22 @@ final class BridgeElection {
   /** Without a reply for this long a path counts as poor, so the others go on searching. */
   private static final long CONFIRMATION_TIMEOUT_US = 800_000;
 
+  /**
+   * On a slow cell, a bridge that follows another carries nothing for this long, in which most
+   * rivals resign. Each one's first exchange would repeat all that is queued in the cell, and the
+   * relay would serve it until its resignation had passed that queue.
+   */
+  private static final long PROBATION_US = 300_000;
+
+  /**
+   * After its probation, a group's bridge resigns only to a neighbor for this long, which covers an
+   * exchange of alerts. A marginal link to another group passes some announcements, but no alerts.
+   */
+  private static final long MIN_TERM_US = 2_500_000;
+
+  /** A long file has so many bridges that their terms would fill the cell. */
+  private static final int MIN_GROUP_SIZE = 7;
+
   private final NodeContext context;
   private final LinkLayer link;
 
@@ -47,6 +63,8 @@ final class BridgeElection {
   private @Nullable BridgeAnnouncement leader;
 
   private long leaderOriginUs;
+  private long probationEndUs;
+  private long termStartUs = Timer.NEVER;
   private long confirmedUntilUs;
   private long isolatedUs = -LINGER_US;
   private long neededUs = -LINGER_US;
@@ -64,6 +82,11 @@ final class BridgeElection {
 
   boolean isBridge() {
     return isBridge;
+  }
+
+  /** Returns from when this guard carries traffic, if it is still a bridge then. */
+  long getProbationEndUs() {
+    return probationEndUs;
   }
 
   /** Returns when this guard becomes the bridge unless it hears of one, or {@code NEVER}. */
@@ -131,6 +154,7 @@ final class BridgeElection {
     if (nowUs >= electionUs) {
       electionUs = Timer.NEVER;
       isBridge = true;
+      startProbation(path, nowUs);
       if (path != null && nowUs < confirmedUntilUs) {
         // The replies to a bridge's more frequent probes begin one round trip from now.
         onReply(path.isCongested(), nowUs + path.getRoundTripUs());
@@ -138,6 +162,15 @@ final class BridgeElection {
       context.getCounters(UplinkCounter.class).increment(UplinkCounter.UPLINK_BRIDGE_ELECTIONS);
       link.requestBeacon(Medium.RADIO);
     }
+  }
+
+  private void startProbation(@Nullable RelayPath path, long nowUs) {
+    boolean isSlow = path != null && path.getGrade() != PathGrade.FAST;
+    int candidateCount = countCandidates();
+    boolean needsProbation =
+        isSlow && leader != null && candidateCount > 0 && !link.getUplinkPort().hasUnsavedAlert();
+    probationEndUs = nowUs + (needsProbation ? PROBATION_US : 0);
+    termStartUs = isSlow && candidateCount >= MIN_GROUP_SIZE ? nowUs + PROBATION_US : Timer.NEVER;
   }
 
   /**
@@ -155,6 +188,7 @@ final class BridgeElection {
     long originUs = nowUs - announcement.ageUs();
     if (announcement.bridgeId() == context.getDeviceId()
         || isExpired(announcement, originUs, nowUs)
+        || (isInTerm(nowUs) && announcement.hopCount() > 0)
         || !isImprovement(announcement, originUs, nowUs)
         || sender.getStableCost() == Neighbor.UNUSABLE_COST) {
       return;
@@ -168,6 +202,10 @@ final class BridgeElection {
     if (getRank(announcement) < ownGrade.getRank(context.getDeviceId())) {
       isBridge = false;
     }
+  }
+
+  private boolean isInTerm(long nowUs) {
+    return isBridge && nowUs >= termStartUs && nowUs - termStartUs < MIN_TERM_US;
   }
 
   /** Returns what this guard's beacon says, or null. */

@@ -230,6 +230,9 @@ final class GuardUplink implements LinkLayer.BeaconSource {
     if (searchStartUs > nowUs) {
       timer.scheduleNoLaterThan(searchStartUs);
     }
+    if (bridgeElection.getProbationEndUs() > nowUs) {
+      timer.scheduleNoLaterThan(bridgeElection.getProbationEndUs());
+    }
     timer.scheduleNoLaterThan(bridgeElection.getElectionUs());
     if (mode != Mode.OFF) {
       sendDueProbes(nowUs);
@@ -333,7 +336,10 @@ final class GuardUplink implements LinkLayer.BeaconSource {
     }
     for (RelayPath path : paths) {
       Neighbor relay = path.getRelay();
-      boolean isUsable = mode == Mode.BRIDGE && path.getGrade() != PathGrade.DOWN;
+      boolean isUsable =
+          mode == Mode.BRIDGE
+              && context.getNowUs() >= bridgeElection.getProbationEndUs()
+              && path.getGrade() != PathGrade.DOWN;
       boolean isFurtherSite = isUsable && path.reachesCommand() && siteIds.add(path.getSiteId());
       boolean isBridge =
           isUsable && (path == selected || spareCount-- > 0 || isFurtherSite || leadsOffSite(path));

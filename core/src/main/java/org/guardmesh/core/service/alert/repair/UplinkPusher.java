@@ -272,9 +272,13 @@ final class UplinkPusher implements AlertLog.Observer {
     return context.getNowUs() < differentUntilUs || context.getNowUs() >= equalUntilUs;
   }
 
-  /** Returns false if {@code sender} is no bridge, or the cell reordered its summaries. */
+  /**
+   * Returns false if the cell reordered the summaries of {@code sender}, or it is no bridge. A
+   * guard that has resigned still answers its relay over a path without a queue: its successor
+   * needs another round trip, and may be replaced as well.
+   */
   private boolean setSummary(Neighbor sender, Summary summary) {
-    if (!port.getBridges().contains(sender)) {
+    if (!port.getBridges().contains(sender) && (isRelay() || port.isCongested(sender))) {
       return false;
     }
     Peer peer = getOrCreatePeer(sender);
