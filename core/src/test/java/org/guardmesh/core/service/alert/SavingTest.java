@@ -51,7 +51,17 @@ final class SavingTest {
   }
 
   @Test
-  void repeatsAnOverdueRequestSoonerWhileAJammedCrowdSendsReceipts() throws Exception {
+  void repeatsAnOverdueRequestSoonerAsTheOnlySenderOfAJammedCrowd() throws Exception {
+    AlertClient sender = sendUnheardAlertInJammedCrowd().get(0);
+    long earlierCount = sender.getCounter("alert_witness_rounds");
+
+    network.runForMs(3000);
+
+    assertThat(sender.getCounter("alert_witness_rounds") - earlierCount).isBetween(8L, 15L);
+  }
+
+  /** Returns the guards, of which the first has waited 2 s for its receipts. */
+  private List<AlertClient> sendUnheardAlertInJammedCrowd() throws Exception {
     List<TestDevice> guards = network.addGuards(16);
     network.connectAll(guards, Link.CLEAN);
     guards.forEach(TestDevice::reportJamming);
@@ -63,6 +73,13 @@ final class SavingTest {
     }
     sender.send("fight");
     network.runForMs(2000);
+    return clients;
+  }
+
+  @Test
+  void repeatsAnOverdueRequestSoonerWhileAJammedCrowdSendsReceipts() throws Exception {
+    List<AlertClient> clients = sendUnheardAlertInJammedCrowd();
+    AlertClient sender = clients.get(0);
     long earlierCount = sender.getCounter("alert_witness_rounds");
 
     for (int index = 0; index < 30; index++) {

@@ -107,6 +107,10 @@ final class ReceiptRequester {
             ? Math.max(nowUs + OVERDUE_RETRY_US, firstRequestUs + OVERDUE_US)
                 + context.getRandom().nextLong(OVERDUE_RETRY_US)
             : Timer.NEVER;
+    if (!announcer.isCrowdBurst() && !link.getContention().isCrowdStorm()) {
+      // The long wait suits hundreds of senders, and a lone one hears no receipts that end it.
+      retry.advanceTo(earlyRetryUs);
+    }
     if (attempt > 0) {
       link.onReceiptsOverdue(retry.getDueUs());
     }
