@@ -44,6 +44,9 @@ final class Backbone implements LinkLayer.BeaconSource {
   /** The number of members that forward a flood in such a neighborhood, on average. */
   private static final int SAMPLED_FORWARDER_COUNT = 12;
 
+  /** With more radio neighbors than this, most handshakes take tens of seconds after a boot. */
+  private static final int MAX_VERIFIABLE_NEIGHBOR_COUNT = 100;
+
   /** A neighbor with its cost and status sampled once for an evaluation. */
   private record Sample(Neighbor neighbor, int cost, boolean isBackbone)
       implements BackboneElection.Link {
@@ -70,11 +73,16 @@ final class Backbone implements LinkLayer.BeaconSource {
   private final Counters<RoutingCounter> counters;
   private final Timer timer;
   private final List<Neighbor> dependents = new ArrayList<>();
+  private final List<Neighbor> floodDependents = new ArrayList<>();
   private BackboneStatus status = BackboneStatus.INITIAL;
   private BackboneStatus announcedStatus = BackboneStatus.INITIAL;
   private int contraryCount;
   private int bridgeCount;
   private int memberNeighborCount;
+
+  /** Includes the members among the neighbors whose status is unknown, in a large crowd. */
+  private int estimatedMemberCount;
+
   private Runnable changeListener = () -> {};
 
   Backbone(
@@ -121,9 +129,9 @@ final class Backbone implements LinkLayer.BeaconSource {
    */
   boolean drawForwarding() {
     return isBackbone()
-        && (memberNeighborCount <= MAX_MEMBER_NEIGHBOR_COUNT
-            || !dependents.isEmpty()
-            || context.getRandom().nextInt(memberNeighborCount) < SAMPLED_FORWARDER_COUNT);
+        && (estimatedMemberCount <= MAX_MEMBER_NEIGHBOR_COUNT
+            || !floodDependents.isEmpty()
+            || context.getRandom().nextInt(estimatedMemberCount) < SAMPLED_FORWARDER_COUNT);
   }
 
   /** Returns the member that advertises this node, or 0 if it is a member itself or hears none. */
@@ -137,6 +145,11 @@ final class Backbone implements LinkLayer.BeaconSource {
    */
   List<Neighbor> getDependents() {
     return dependents;
+  }
+
+  /** Returns {@link #getDependents} without those that any sample of a large crowd reaches. */
+  List<Neighbor> getFloodDependents() {
+    return floodDependents;
   }
 
   /** Returns the number of members in radio range at the last evaluation. */
@@ -186,6 +199,11 @@ final class Backbone implements LinkLayer.BeaconSource {
     }
     List<Sample> essentialLinks = BackboneElection.findEssentialLinks(radioLinks);
     memberNeighborCount = (int) radioLinks.stream().filter(Sample::isBackbone).count();
+    int listedCount = link.getNeighbors(Medium.RADIO).size();
+    estimatedMemberCount =
+        listedCount > MAX_VERIFIABLE_NEIGHBOR_COUNT && !radioLinks.isEmpty()
+            ? memberNeighborCount * listedCount / radioLinks.size()
+            : memberNeighborCount;
     boolean isGateway = bridgeCount > 0 || (!radioLinks.isEmpty() && !lanLinks.isEmpty());
     if (radioLinks.isEmpty()) {
       updateStatus(isGateway || isNeededOnLan(lanLinks), false, lanLinks);
@@ -250,6 +268,14 @@ final class Backbone implements LinkLayer.BeaconSource {
     }
     if (memberNeighborCount > MAX_MEMBER_NEIGHBOR_COUNT) {
       dependents.removeIf(Backbone::isInsideCrowd);
+    }
+    floodDependents.clear();
+    floodDependents.addAll(dependents);
+    if (memberNeighborCount <= MAX_MEMBER_NEIGHBOR_COUNT
+        && estimatedMemberCount > MAX_MEMBER_NEIGHBOR_COUNT) {
+      // Too few links are known to show any bypass, but a beacon interval grows with the crowd.
+      floodDependents.removeIf(
+          neighbor -> 2 * neighbor.getBeaconIntervalUs() > link.getBeaconIntervalUs());
     }
   }
 

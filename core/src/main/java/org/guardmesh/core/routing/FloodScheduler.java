@@ -184,7 +184,7 @@ final class FloodScheduler {
 
     if (pending.isForwardDue) {
       counters.increment(RoutingCounter.FLOOD_FORWARDED);
-    } else if (pending.isBackupNeeded(backbone.getDependents(), backbone::isPassage)
+    } else if (pending.isBackupNeeded(backbone.getFloodDependents(), backbone::isPassage)
         && takeBackupBudget(pending, nowUs)) {
       counters.increment(RoutingCounter.FLOOD_BACKUP_SENT);
     } else {

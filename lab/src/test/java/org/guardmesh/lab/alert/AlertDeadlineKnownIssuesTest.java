@@ -23,6 +23,7 @@ class AlertDeadlineKnownIssuesTest {
     "known-16, large-alert-load-gate, 3, 1",
     "row-21, chaos-2003830, 5, 1",
     "row-23, chaos-2004024, 30, 3",
+    "row-25, chaos-7004008, 100, 4",
     "row-1 and row-24, chaos-2001667, 60, 4"
   })
   void missesTheDeadlineOnSomeSeed(String bugId, String name, int seedCount, int threadCount) {
@@ -40,22 +41,24 @@ class AlertDeadlineKnownIssuesTest {
       misses =
           IntStream.range(first, first + threadCount)
               .parallel()
-              .mapToObj(seed -> listViolations(scenario.withSeed(seed)))
+              .mapToObj(seed -> listMisses(scenario.withSeed(seed)))
               .flatMap(List::stream)
-              .filter(AlertDeadlineKnownIssuesTest::isMiss)
               .toList();
     }
     return misses;
   }
 
-  static List<CheckResult.Violation> listViolations(Scenario scenario) {
+  private static List<CheckResult.Violation> listMisses(Scenario scenario) {
     Checker checker = new Checker(scenario);
     new Simulation(scenario, MeshNode::new, checker).run();
-    return checker.finish().violations();
+    return assertOnlyMisses(checker.finish());
   }
 
-  private static boolean isMiss(CheckResult.Violation violation) {
-    return violation.promise() == Promise.ALERT_MISSED
-        || violation.promise() == Promise.ALERT_NOT_SAVED;
+  /** Asserts every promise but the deadline, and returns the misses of the deadline. */
+  static List<CheckResult.Violation> assertOnlyMisses(CheckResult result) {
+    assertThat(result.violations())
+        .extracting(CheckResult.Violation::promise)
+        .isSubsetOf(Promise.ALERT_MISSED, Promise.ALERT_NOT_SAVED);
+    return result.violations();
   }
 }

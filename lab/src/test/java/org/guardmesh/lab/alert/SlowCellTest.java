@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.lab.check.CheckResult;
-import org.guardmesh.lab.check.Promise;
 import org.guardmesh.lab.scenario.Scenario;
 import org.guardmesh.lab.testing.SeedSweep;
 import org.guardmesh.lab.testing.TestRun;
@@ -44,10 +43,8 @@ class SlowCellTest {
   /** Asserts every other promise, and reports a missed deadline as an expected failure. */
   private static boolean keepsDeadline(Scenario scenario) {
     List<CheckResult.Violation> violations =
-        new TestRun(scenario, MeshNode::new).finish().checkHistory().violations();
-    assertThat(violations)
-        .extracting(CheckResult.Violation::promise)
-        .isSubsetOf(Promise.ALERT_MISSED, Promise.ALERT_NOT_SAVED);
+        AlertDeadlineKnownIssuesTest.assertOnlyMisses(
+            new TestRun(scenario, MeshNode::new).finish().checkHistory());
     if (!violations.isEmpty()) {
       KnownIssues.expectFailure("row-1", () -> assertThat(violations).isEmpty());
     }
