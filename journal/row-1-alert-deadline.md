@@ -30,7 +30,7 @@ Failed simulation seeds, and the mean wait in seconds.
 
 \* Before the last two fixes. The runs of 2004024 ended after 25 s. **Only 940034 differs by more than the noise.** The faster receipt requests lowered the slowest save by 0.35 s on average over 16 runs of 7002735 and 7004008.
 
-A regression of 941100 is not excluded. Of the first 100 fresh fault seeds from 11000000, none failed, which is too few to show a change from one in 600.
+941100 was later traced to [short-lived bridges](row-1-short-lived-bridges.md). Of the first 100 fresh fault seeds from 11000000, none failed, which is too few to show a change from one in 600.
 
 ## Rejected
 
@@ -43,7 +43,7 @@ A regression of 941100 is not excluded. Of the first 100 fresh fault seeds from 
 
 ## What is left
 
-None of these is proven impossible. `AlertDeadlineKnownIssuesTest` expects a miss in 2001667, 2003830 and 2004024.
+None of these is proven impossible. `AlertDeadlineKnownIssuesTest` expects a miss in 2001667, 2003830, 2004024 and 7004008.
 
 - **940034:** the first push starts 2 s after the boot, and the remaining bridges still raise the round trip to 1.4 s.
 - **2001667:** one-way links split a file into about 13 islands that each need a bridge. A feed has already filled their 378 kbps cell when 63 emergencies start.
