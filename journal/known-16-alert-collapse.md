@@ -25,6 +25,6 @@
 
 - **Wrong guesses:** I first blamed the one-hole fetch, and then idle time. Shorter timeouts only added duplicates and collisions. Windows of 4, 8, 32 and 64, and pauses of 0 and 1.2 ms, gave 4 to 12 s with no trend that held on a second seed.
 - **Cost:** Above the budget, each receiver costs a unicast copy. When 240 guards each send two alerts of 480 bytes in 2 s, the slowest took 1.8 s instead of 1.3 (one run). `backlog` is unchanged.
-- **On node processes the case still fails.** Two runs gave a p99 of 10.2 and 8.3 s (it was 33 to 36), on a host whose cores were saturated by other work. The control passed. One run also had 43 late saves, and the other 14 `alert_saved_early`, which a client that reads over 500 ms late would cause too. Neither is traced, and an idle host was not available.
+- **On node processes,** the result follows the host's load. On 32 shared cores, two runs at a load average near 45 passed, with a p99 of 3.7 and 4.1 s (it was 33 to 36). Four runs at 70 to 120 failed, with 8 to 40 s. In the one that was read, the harness's own sends stalled for 2 s, and each node got under 10% of a core. An idle host was not available.
 - **What is left:** The same rate for 5.4 s, from three guards of `gate`'s 16 devices, takes 11 s (it was over 15 s). Its channel is full of unicast copies, and I did not show whether broadcast repair could meet 5 s there.
 - **Tests:** `LargeAlertLoadTest`, `CatchUpTimeoutTest`.

@@ -10,13 +10,14 @@
 
 | Scenario | Failed seeds before | After |
 |---|---|---|
-| 941100 | 3 of 40 | 1 of 30 (0 of 60 with the probation at every election) |
+| 941100 | 3 of 40 | 1 of 60 |
 | 2001667 | 9 of 20 | 4 of 20 |
 | 7499 | 7 of 150 | 2 of 100 |
-| 903101 | 0 of 40 | 2 of 20 (0 of 40 with the probation at every election) |
+| 903101 | 2 of 100 | 3 of 100 |
+| 940034 | 0 of 20 | 1 of 20 |
 | 13000256 | 1 of 2 | 0 of 4 |
 
-No single row exceeds the noise, and the scenarios guided the changes. A regression of 903101 is not excluded.
+No single row exceeds the noise, and the scenarios guided the changes.
 
 | Rejected | Result |
 |---|---|

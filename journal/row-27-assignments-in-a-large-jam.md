@@ -8,7 +8,7 @@
   3. Floods kept the channel collapsed. Few handshakes complete after such a boot, so each device counted about 15 backbone members among 220 neighbors. The [sample of forwarders](sim-1-crowded-room.md) never applied, and one routed receipt took 1,000 frames.
   4. In one run of `chaos-941100`, a relay with an empty table sent no digest, so its bridges pushed nothing. It lost four rounds of the pull in a row.
 - **Fix:** `CrowdAssignmentPusher` broadcasts the newest assignments while digests stay behind. `Backbone` extrapolates the number of members. An empty table sends its digest while it is behind.
-- **Result:** The four seeds agree. In the one that was traced, the sign-ins and moves had spread 5 s after the last request. The other 36 seeds were not rerun.
+- **Result:** The four seeds and six others agree. In three traces, the sign-ins and moves had spread 5 to 6 s after the last request, except to one device after 11 s.
 - **Failed attempts:** At a fixed rate for each neighbor, a lone holder hardly ever broadcast. In the bulk class, its broadcasts waited behind its replies.
 - **Cost:** About five datagrams a second in a neighborhood that disagrees. Only the newest datagram of assignments is pushed, so older ones still need the pull.
 - **Tests:** `AssignmentForwardingTest`, `BootingCrowdTest`.
