@@ -50,6 +50,7 @@ public final class Neighbor {
   final NeighborLoad load = new NeighborLoad();
   private final Handshake handshake = new Handshake();
   final LinkQuality quality = new LinkQuality();
+  private final @Nullable UplinkDelay uplinkDelay;
 
   private long address;
   private long confirmedUs;
@@ -88,6 +89,7 @@ public final class Neighbor {
     this.environment = environment;
     this.createdUs = nowUs;
     this.medium = medium;
+    this.uplinkDelay = medium == Medium.UPLINK ? new UplinkDelay() : null;
     this.slot = slot;
     this.address = address;
     this.id = first.getSenderId();
@@ -244,7 +246,12 @@ public final class Neighbor {
 
   /** Returns by how much the datagram that arrived last was slower than the fastest recent one. */
   public long getQueueingDelayUs() {
-    return clock.getAccessDelayUs();
+    return uplinkDelay == null ? clock.getAccessDelayUs() : uplinkDelay.getQueueingDelayUs();
+  }
+
+  /** Returns whether that delay is on an uplink, and has grown or comes with loss. */
+  public boolean isUplinkOverloaded() {
+    return uplinkDelay != null && uplinkDelay.isOverloaded();
   }
 
   int countSkipped(OpenedDatagram datagram) {
@@ -267,6 +274,9 @@ public final class Neighbor {
     long timestampUs = datagram.getTimestampUs();
     if (clock.onDatagram(timestampUs, airtimeUs, nowUs)) {
       handshake.onStaleDatagram();
+    }
+    if (uplinkDelay != null) {
+      uplinkDelay.addSample(clock.getAccessDelayUs(), datagram.getSequence(), nowUs);
     }
     load.onFrame(airtimeUs);
     datagramAgeUs = isVerified ? nowUs - toLocalTimeUs(timestampUs) : 0;

@@ -7,6 +7,7 @@ import org.guardmesh.core.airtime.FlowClass;
 import org.guardmesh.core.airtime.FlowRank;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
+import org.guardmesh.core.link.UplinkDelay;
 import org.guardmesh.core.link.UplinkPacer;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.routing.Router;
@@ -20,12 +21,10 @@ import org.guardmesh.core.transport.message.StreamId;
  * refuses nobody, since its downlink concerns only its own listeners.
  */
 final class UplinkIngress {
-  private static final long MAX_DELAY_US = 70_000;
+  private static final long MAX_DELAY_US = UplinkDelay.MAX_HARMLESS_QUEUE_US;
 
   /** Refusing one talker at a time would take longer than voice can wait. */
   private static final long CRITICAL_DELAY_US = 150_000;
-
-  private static final long DRAIN_MARGIN_US = 30_000;
 
   /** Jitter rarely delays every chunk for this long. */
   private static final long PERSISTENCE_US = 130_000;
@@ -35,6 +34,9 @@ final class UplinkIngress {
 
   /** Video yields to a queue by itself within this time, and no talker is refused for it. */
   private static final long VIDEO_DRAIN_US = 1_000_000;
+
+  /** Refused talkers retry within this time, and their queue then needs no further evidence. */
+  private static final long OVERLOAD_MEMORY_US = 3_000_000;
 
   private static final class Talker {
     private long rank;
@@ -54,6 +56,7 @@ final class UplinkIngress {
   private final UplinkService uplink;
   private final Map<Long, Talker> talkersByStream = new LinkedHashMap<>(0);
   private long delayedVideoUs = Timer.DISTANT_PAST_US;
+  private long overloadedUs = Timer.DISTANT_PAST_US;
   private long reportedUs = Timer.DISTANT_PAST_US;
 
   UplinkIngress(Router router, UplinkService uplink, boolean isRelay) {
@@ -87,11 +90,13 @@ final class UplinkIngress {
     talker.isDelayed =
         delayUs > MAX_DELAY_US / 2 || peer.getDatagramAgeUs() > UplinkPacer.FAST_ROUND_TRIP_US;
 
+    overloadedUs = isQueued && peer.isUplinkOverloaded() ? nowUs : overloadedUs;
     talker.peakDelayUs = isQueued ? Math.max(talker.peakDelayUs, delayUs) : 0;
-    boolean isDraining = delayUs < talker.peakDelayUs - DRAIN_MARGIN_US;
+    boolean isDraining = delayUs < talker.peakDelayUs - UplinkDelay.JITTER_MARGIN_US;
     if (talker.queueStartUs <= nowUs - PERSISTENCE_US
         && nowUs - delayedVideoUs > VIDEO_DRAIN_US
-        && !isDraining) {
+        && !isDraining
+        && nowUs - overloadedUs < OVERLOAD_MEMORY_US) {
       refuseTalkers(rank, delayUs > CRITICAL_DELAY_US, nowUs);
     }
   }

@@ -15,6 +15,6 @@ class UplinkRefusalTest {
 
   @Test
   void refusesNoTalkerForItsOwnHandover() {
-    new SeedSweep("regressions/handover-talkers").expectMiss("media-3", 5, "talk_floor_share");
+    new SeedSweep("regressions/handover-talkers").assertLimits(5, 0);
   }
 }
