@@ -54,6 +54,7 @@ final class Viewer implements ChunkConsumer {
   private static final int MAX_BACKOFF = 3;
   private static final long OUTAGE_US = 1_000_000;
   private static final long PROBE_TIMEOUT_US = 250_000;
+  private static final long PROBE_INTERVAL_US = 2_000_000;
   private static final long STREAM_SWITCH_SILENCE_US = 400_000;
 
   /** Outlasts the longest interval between requests, with one of them lost. */
@@ -299,6 +300,10 @@ final class Viewer implements ChunkConsumer {
     if (refusal != Refusal.NO_AIRTIME || nowUs - chunkUs < GAP_TIMEOUT_US) {
       sendRequestIfStuck(nowUs);
     }
+    if (refusal == Refusal.WAITING_FOR_KEYFRAME && isStillRefused()) {
+      // The source answers, so only the renewal from the refusing hop is missing.
+      refusal = Refusal.NO_AIRTIME;
+    }
     noAirtimeUs = refusal == Refusal.NO_AIRTIME ? nowUs : noAirtimeUs;
     if (stream != null) {
       stream.refreshSubscription();
@@ -469,11 +474,27 @@ final class Viewer implements ChunkConsumer {
     return intervalUs + context.getRandom().nextLong(intervalUs / 2);
   }
 
-  /** Only the source can tell a stalled camera from a broken path. It is asked twice. */
+  /**
+   * Only a probe tells a broken path from a feed that does not arrive, since the source answers no
+   * request for a keyframe. It is asked twice, and then rarely while its stream is known.
+   */
   private boolean needsProbe(long nowUs) {
-    return chunkUs != Timer.DISTANT_PAST_US
-        && probeUs < getContactUs() + OUTAGE_US + PROBE_TIMEOUT_US
+    long firstProbeUs =
+        Math.max(
+                Math.max(getContactUs(), startUs), noAirtimeUs + RENEWAL_TIMEOUT_US - 2 * OUTAGE_US)
+            + OUTAGE_US;
+    return (stream != null || chunkUs != Timer.DISTANT_PAST_US)
+        && nowUs >= firstProbeUs
         && nowUs - probeUs > PROBE_TIMEOUT_US
+        && (probeUs < firstProbeUs + PROBE_TIMEOUT_US
+            || (stream != null && nowUs - probeUs > PROBE_INTERVAL_US))
         && findRefusal(nowUs) == Refusal.UNREACHABLE;
+  }
+
+  /** Returns whether a jam persists here, and nothing of the feed has passed since its refusal. */
+  private boolean isStillRefused() {
+    return stream != null
+        && stream.isChannelJammed()
+        && noAirtimeUs > Math.max(frameUs, stream.getChunks().getLastSymbolUs());
   }
 }

@@ -168,7 +168,8 @@ class RefusalTest {
   void pauseDoesNotDelayARefusalThatWasAlreadyDue() throws RefusedException {
     startWatching();
     network.connect(Medium.RADIO, devices.get(2), devices.get(3), null);
-    publishDeltaFrames(1_400);
+    // The silence reaches 1,463 ms: a check has found the refusal due, and awaits a probe's answer.
+    publishDeltaFrames(1_300);
     devices.get(3).pause();
     publishDeltaFrames(2_000);
     assertThat(viewer.getEvents()).isEmpty();
