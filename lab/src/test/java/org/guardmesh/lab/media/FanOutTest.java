@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.lab.history.HistoryEvent;
+import org.guardmesh.lab.scenario.Scenario;
+import org.guardmesh.lab.testing.SeedSweep;
 import org.guardmesh.lab.testing.TestRun;
 import org.guardmesh.lab.testing.TestVenue;
 import org.junit.jupiter.api.Test;
@@ -148,6 +150,25 @@ class FanOutTest {
 
     run.assertPassed();
     assertThat(run.getEvents(HistoryEvent.VideoShow.class)).anyMatch(show -> show.timeMs() > 7_000);
+  }
+
+  /** On a few seeds, the flood that announces the new stream misses the viewer. */
+  @Test
+  void viewerThatMissesTheAnnouncementAfterARestartLearnsItFromAProbe() {
+    Scenario scenario =
+        new TestVenue()
+            .addGuardGrid(4, 1, 12)
+            .parseScenario(
+                PUBLISH
+                    + """
+          - {at_s: 0, action: watch, devices: 4, source: 1, duration_s: 8}
+          - {at_s: 3, action: crash, devices: 1, down_s: 0.3}
+        radio: {one_way_share: 0}
+        require:
+          video_freeze_max_ms: {max: 3000}
+        """);
+
+    new SeedSweep(scenario, MeshNode::new).assertLimits(40, 0);
   }
 
   @Test

@@ -153,8 +153,11 @@ final class Camera {
         && !(refusal == Refusal.NO_AIRTIME && (keyring.isCommand(origin) || request.isProbe()))) {
       publisher.onRequest(request, keyring.isCommand(origin));
     }
+    // A viewer that probes a live feed may be following the stream from before a restart.
+    boolean needsAnnouncement =
+        request.needsAnnouncement() || (request.isProbe() && refusal == Refusal.NONE);
     Announcement announcement =
-        publisher != null && request.needsAnnouncement() ? publisher.createAnnouncement() : null;
+        publisher != null && needsAnnouncement ? publisher.createAnnouncement() : null;
     // A viewer that has had the feed learns of a lack of airtime from the announcements.
     boolean isAnnounced = refusal == Refusal.NO_AIRTIME && request.hasLostPicture();
     if ((refusal != Refusal.NONE && !isAnnounced) || announcement != null || request.isProbe()) {

@@ -494,7 +494,7 @@ final class Viewer implements ChunkConsumer {
   /** Returns whether a jam persists here, and nothing of the feed has passed since its refusal. */
   private boolean isStillRefused() {
     return stream != null
-        && stream.isChannelJammed()
-        && noAirtimeUs > Math.max(frameUs, stream.getChunks().getLastSymbolUs());
+        && noAirtimeUs > Math.max(frameUs, stream.getChunks().getLastSymbolUs())
+        && stream.isChannelJammed();
   }
 }
