@@ -88,6 +88,8 @@ public final class NodeReports {
             mesh.getKeyring().isAwaitingKey(),
             "awaiting_assignments",
             mesh.getKeyring().getDirectory().isAudienceUnknown(),
+            "second_history",
+            getRoster().isSecondHistory(),
             "version",
             RollCallStatus.VERSION,
             "uptime_ms",

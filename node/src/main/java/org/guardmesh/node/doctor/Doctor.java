@@ -29,6 +29,7 @@ import org.guardmesh.node.api.BatteryFile;
 import org.guardmesh.node.client.ApiClient;
 import org.guardmesh.node.config.NodeSettings;
 import org.guardmesh.node.config.PhoneSettings;
+import org.guardmesh.node.config.RecorderSettings;
 import org.guardmesh.node.input.CredentialsFile;
 import org.guardmesh.node.input.InputException;
 import org.guardmesh.node.net.InterfaceBinding;
@@ -56,7 +57,9 @@ public final class Doctor {
       Map.of(
           "revoked", "enroll the device under a new ID",
           "awaiting_key", "bring it in reach of a current device, or run 'guardmesh venue publish'",
-          "awaiting_assignments", "bring it in reach of a screen");
+          "awaiting_assignments", "bring it in reach of a screen",
+          "second_history",
+              "its bundle is from an older authority.key; see docs/security.md#restored-authorities");
 
   /** How a check ended. A node cannot do its job with a {@code FAIL}. */
   public enum Verdict {
@@ -256,8 +259,18 @@ public final class Doctor {
   }
 
   private void checkRecordDirectory(String name) {
-    if (settings.recorder() != null) {
-      checkWritable(name, "record_directory", settings.recorder().directory());
+    RecorderSettings recorder = settings.recorder();
+    if (recorder == null) {
+      return;
+    }
+    checkWritable(name, "record_directory", recorder.directory());
+    long freeBytes = findExistingAncestor(recorder.directory()).toFile().getUsableSpace();
+    if (freeBytes <= recorder.reserveBytes()) {
+      addFinding(
+          Verdict.FAIL,
+          name,
+          "record_directory %s has %d MiB free; recording needs more than record_reserve_mib (%d)"
+              .formatted(recorder.directory(), freeBytes >> 20, recorder.reserveBytes() >> 20));
     }
   }
 
