@@ -379,6 +379,19 @@ final class VenueCommandTest {
   }
 
   @Test
+  void refusesAStaffIdWhoseSeparatorsChanged() throws IOException {
+    assertThat(enroll(HEADER + "1,A,guard,0,0,true,all\n")).isZero();
+    assertThat(setStaff("\"2,042\",A,all,\n1041,B,all,\n")).isZero();
+
+    for (String staffId : List.of("2042", "2.042", "2,042.00")) {
+      assertRejected(setStaff("\"" + staffId + "\",A,all,\n"), "was 2,042 in the previous list");
+    }
+    assertRejected(setStaff("1,A,all,204816\n2,B,all,204816.000\n"), "already used");
+    assertRejected(setStaff("1041.000,B,all,\n"), "was 1041 in the previous list");
+    assertThat(setStaff("\"2,042\",A,all,\n2042,B,all,\n")).isZero();
+  }
+
+  @Test
   void readsAQuotedCellAfterSpaces() throws IOException {
     for (String separator : List.of(", ", ",\t", ",\u00A0", " ; ", "\t ")) {
       String header = "staff_id|name|\"Shift (day, night; \t)\"|talkgroups|code";

@@ -34,6 +34,9 @@ public final class StaffFile {
   private static final int MAX_CODE_LENGTH = 64;
   private static final int MAX_ROW_COUNT = 20_000;
 
+  private static final Pattern ZERO_DECIMALS =
+      Pattern.compile("^(\\d+|\\d{1,3}(?:\\h\\d{3})+)[.,]0{1,2}$");
+
   private static final Pattern TOTAL_NAME =
       Pattern.compile("(?i)(grand |sub[- ]?)?totals?([ :].*)?");
   private static final Pattern TOTAL_LABEL =
@@ -143,27 +146,36 @@ public final class StaffFile {
     }
   }
 
-  /** A staff ID can have separators of its own, so only one that has gained them is refused. */
+  /** A staff ID can have separators of its own, so only one whose separators changed is refused. */
   private static void checkSeparators(
       Path file, Map<String, Integer> lineNumbersById, Roster roster) {
     Set<String> previousIds =
         roster.listStaff().stream().map(Person::staffId).collect(Collectors.toSet());
+    Map<String, String> removedIdsByDigits = new HashMap<>();
+    previousIds.stream()
+        .filter(staffId -> !lineNumbersById.containsKey(staffId))
+        .filter(ZERO_DECIMALS.asMatchPredicate().negate()) // No file can give such an ID.
+        .forEach(staffId -> removedIdsByDigits.put(stripSeparators(staffId), staffId));
     lineNumbersById.forEach(
         (staffId, lineNumber) -> {
-          String plainId = staffId.replaceFirst("[.,]0{1,2}$", "").replaceAll("[.,'’\\h]", "");
-          if (plainId.matches("[1-9]\\d{3,}")
-              && previousIds.contains(plainId)
-              && !previousIds.contains(staffId)
-              && !lineNumbersById.containsKey(plainId)) {
+          String digits = stripSeparators(staffId);
+          String previousId = removedIdsByDigits.get(digits);
+          if (previousId != null
+              && digits.matches("[1-9]\\d{3,}")
+              && !previousIds.contains(staffId)) {
             throw new InputException(
                 file,
                 lineNumber,
                 String.format(
-                    "staff_id: %s was %s in the previous list, so a spreadsheet may have added a"
-                        + " thousands separator; format the column without it",
-                    staffId, plainId));
+                    "staff_id: %s was %s in the previous list, so a spreadsheet may have changed its"
+                        + " thousands separators or decimals; write it as in that list",
+                    staffId, previousId));
           }
         });
+  }
+
+  private static String stripSeparators(String staffId) {
+    return staffId.replaceFirst("[.,]0{1,2}$|(?<=\\d{4})[.,]0+$", "").replaceAll("[.,'’\\h]", "");
   }
 
   /** Derives each row's key, on all cores because that is deliberately slow. */
@@ -201,7 +213,7 @@ public final class StaffFile {
       throw row.createError(
           column, "the spreadsheet has rounded the " + column + "; format the column as text");
     }
-    return row.getString(column).replaceFirst("^(\\d+|\\d{1,3}(?:\\h\\d{3})+)[.,]0{1,2}$", "$1");
+    return ZERO_DECIMALS.matcher(row.getString(column)).replaceFirst("$1");
   }
 
   /** Errors never quote a code, which is a secret. */
@@ -214,7 +226,7 @@ public final class StaffFile {
       throw row.createError(String.join(", ", columns), "a person has only one code");
     }
     row.rejectGroupedDigits(columns.get(0));
-    String code = readIdentifier(row, columns.get(0));
+    String code = readIdentifier(row, columns.get(0)).replaceFirst("^(\\d{4,})[.,]0+$", "$1");
     int length = SignInKey.normalizeCode(code).length();
 
     if (length < MIN_CODE_LENGTH || length > MAX_CODE_LENGTH) {
