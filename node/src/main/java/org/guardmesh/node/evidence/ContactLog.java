@@ -93,7 +93,7 @@ final class ContactLog {
     holders.clear();
   }
 
-  private void openOutage(int device, PresenceService.@Nullable Contact contact) {
+  void openOutage(int device, PresenceService.@Nullable Contact contact) {
     Member member = directory.getRoster().findMember(device);
     if (member != null && !outages.containsKey(device)) {
       Outage outage =

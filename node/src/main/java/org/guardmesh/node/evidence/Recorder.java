@@ -101,7 +101,7 @@ public final class Recorder implements SessionListener, AutoCloseable {
     sessions.addCaptureListener(
         (talkgroup, frame) -> recording.addVoice(context.getDeviceId(), talkgroup, frame));
     FootageRequester requester = footage.startRecorder(recording);
-    recording.setBacklogRequester(source -> requester.requestBacklog(source, isAnswered -> {}));
+    recording.setBacklogRequester(requester::requestBacklog);
     requests = new RequestServer(settings.directory(), recording, requester, contacts, loop);
     requests.pollRequests();
     loop.repeat(REQUEST_POLL_INTERVAL_MS, requests::pollRequests);

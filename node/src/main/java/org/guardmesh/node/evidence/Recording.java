@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntConsumer;
 import org.guardmesh.core.crypto.Directory;
 import org.guardmesh.core.crypto.Identity;
 import org.guardmesh.core.crypto.Member;
@@ -23,11 +22,6 @@ import org.guardmesh.node.evidence.EvidenceRecord.RecordType;
 
 /** The recording that this node appends to: turns media, alerts and uploads into records. */
 final class Recording implements Archive {
-  /** Two clocks drift apart by 0.15 s at most in this time. */
-  private static final long CLOCK_REQUEST_INTERVAL_US = 600_000_000;
-
-  private record ClockRequest(long bootId, long timeUs) {}
-
   private final NodeContext context;
   private final Directory directory;
   private final RecordQueue queue;
@@ -35,15 +29,13 @@ final class Recording implements Archive {
   /** The holder of each device, as the current batch of records last named it. */
   private final Map<Integer, Identity> holders = new HashMap<>();
 
-  /** The last request to each source. */
-  private final Map<Integer, ClockRequest> clockRequests = new HashMap<>();
-
-  private IntConsumer backlogRequester = source -> {};
+  private final ClockRequests clockRequests;
 
   Recording(NodeContext context, Directory directory, RecordQueue queue) {
     this.context = context;
     this.directory = directory;
     this.queue = queue;
+    clockRequests = new ClockRequests(context);
     queue.addRecord(createNote(RecordType.START, context.getDeviceId()));
   }
 
@@ -51,6 +43,7 @@ final class Recording implements Archive {
   void flush() {
     queue.flush(createNote(RecordType.HEARTBEAT, 0));
     holders.clear();
+    clockRequests.repeatDueRequests();
   }
 
   /** Runs {@code task} once all that has been added is synced, or has failed to be. */
@@ -68,9 +61,8 @@ final class Recording implements Archive {
     queue.setSegmentListener(listener);
   }
 
-  /** {@code requester} asks the device with the given ID for its backlog. */
-  void setBacklogRequester(IntConsumer requester) {
-    backlogRequester = requester;
+  void setBacklogRequester(ClockRequests.BacklogRequester requester) {
+    clockRequests.setRequester(requester);
   }
 
   void close() throws IOException {
@@ -181,19 +173,9 @@ final class Recording implements Archive {
         failure -> {
           completion.onComplete(failure);
           if (failure == null && upload.isTimeExact()) {
-            requestClock(upload.source(), upload.manifest().id().bootId());
+            clockRequests.onClipStored(upload.source(), upload.manifest().id().bootId());
           }
         });
-  }
-
-  /** A clip's offer can be seconds late, which only another backlog of its boot shows. */
-  private void requestClock(int source, long bootId) {
-    ClockRequest last = clockRequests.get(source);
-    long nowUs = context.getNowUs();
-    if (last == null || last.bootId != bootId || nowUs - last.timeUs > CLOCK_REQUEST_INTERVAL_US) {
-      clockRequests.put(source, new ClockRequest(bootId, nowUs));
-      backlogRequester.accept(source);
-    }
   }
 
   private void addMedia(

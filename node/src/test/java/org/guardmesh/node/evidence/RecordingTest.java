@@ -10,12 +10,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
 import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.core.api.session.ProtocolEvents;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.service.footage.Archive;
 import org.guardmesh.core.service.footage.ClipId;
 import org.guardmesh.core.service.footage.ClipManifest;
+import org.guardmesh.core.service.presence.PresenceService;
 import org.guardmesh.node.config.RecorderSettings;
 import org.guardmesh.node.evidence.EvidenceRecord.RecordType;
 import org.guardmesh.node.rtp.VoiceInputTest;
@@ -56,7 +58,7 @@ class RecordingTest extends RecordingTestBase {
   void openOutageOutlastsTheRemovalOfItsSegment() throws Exception {
     new ContactLog(
             mesh.getContext(), mesh.getPresence(), mesh.getKeyring().getDirectory(), recording)
-        .onUnanswered(1);
+        .openOutage(1, new PresenceService.Contact(1, 0, false, null, 0, false, null, null));
     EvidenceRecord frame =
         new EvidenceRecord(RecordType.FRAME, nowUs, nowUs, 2, 0, 0, List.of(), new byte[256 << 10]);
     while (!Files.exists(Segments.resolveSegment(getRecording(), 2))) {
@@ -76,7 +78,7 @@ class RecordingTest extends RecordingTestBase {
   @Test
   void requestsABacklogOnceForEachBootAndInterval() throws InterruptedException {
     List<Integer> sources = new ArrayList<>();
-    recording.setBacklogRequester(sources::add);
+    recording.setBacklogRequester((source, callback) -> sources.add(source));
 
     storeClip(2, new ClipId(5, 0));
     storeClip(2, new ClipId(5, 1));
@@ -86,6 +88,21 @@ class RecordingTest extends RecordingTestBase {
     storeClip(2, new ClipId(5, 2));
 
     assertThat(sources).containsExactly(2, 3, 3, 2);
+  }
+
+  @Test
+  void repeatsTheRequestUntilAnAnswerIsPrompt() throws InterruptedException {
+    List<Consumer<Boolean>> callbacks = new ArrayList<>();
+    recording.setBacklogRequester((source, callback) -> callbacks.add(callback));
+    storeClip(2, new ClipId(5, 0));
+
+    for (long answerDelayUs : List.of(1_300_000L, 1_300_000L, 20_000L)) {
+      nowUs += answerDelayUs;
+      callbacks.remove(0).accept(true);
+      nowUs += 1_000_000_000;
+      flushRecording();
+      assertThat(callbacks).hasSize(answerDelayUs > 1_000_000 ? 1 : 0);
+    }
   }
 
   private void storeClip(int source, ClipId id) throws InterruptedException {

@@ -103,6 +103,10 @@ abstract class ScriptedRecordingTestBase extends RecordingTestBase {
     addEntry(senderClockMs, timeMs, 1, ALERT_ID, "alert", "emergency", "", "", "");
   }
 
+  void addRoutineAlert(long timeMs, int sender) {
+    addEntry(timeMs, timeMs, sender, sender + "-0000000000000500-1", "alert", "", "", "", "");
+  }
+
   void addSecondEmergency(long senderClockMs, long timeMs) {
     addEntry(senderClockMs, timeMs, 1, SECOND_ALERT_ID, "alert", "emergency", "", "", "");
   }

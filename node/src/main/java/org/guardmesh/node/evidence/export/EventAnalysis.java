@@ -168,6 +168,9 @@ public final class EventAnalysis {
   private List<Outage> listOutages(long recordingStartMs, long recordingEndMs) {
     List<Outage> outages = new ArrayList<>();
     for (ContactHistory.Outage outage : index.contacts.listOutages()) {
+      if (outage.startMs() == 0) {
+        continue; // An export asked a device that had never reported.
+      }
       long startMs = Math.max(outage.startMs(), recordingStartMs);
       long endMs = Math.min(outage.endMs(), recordingEndMs);
       for (RecorderGap gap : gaps) {

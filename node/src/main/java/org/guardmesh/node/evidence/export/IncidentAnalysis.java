@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.guardmesh.node.evidence.RecordedAlert;
 import org.guardmesh.node.evidence.export.AlertSelector.DatedAlert;
@@ -62,6 +63,7 @@ final class IncidentAnalysis {
     List<Incident> incidents = new ArrayList<>();
     Map<Integer, Long> nextAlertsMs = new HashMap<>();
     Map<Integer, Long> nextEmergenciesMs = new HashMap<>();
+    Map<String, Long> nextAlertsMsByStaffId = new HashMap<>();
     Map<String, Long> nextEmergenciesMsByStaffId = new HashMap<>();
     for (DatedAlert dated : alerts) {
       RecordedAlert alert = dated.alert();
@@ -71,6 +73,7 @@ final class IncidentAnalysis {
         long endMs = resolution == null ? index.getEndMs() : resolution.latestMs();
         if (!alert.isEmergency()) {
           endMs = Math.min(endMs, nextAlertsMs.getOrDefault(alert.sender(), index.getEndMs()));
+          endMs = Math.min(endMs, nextAlertsMsByStaffId.getOrDefault(staffId, endMs));
           endMs = Math.min(endMs, dated.latestMs() + AlertSelector.MAX_ROUTINE_DURATION_MS);
         } else if (resolution == null) {
           endMs =
@@ -81,6 +84,9 @@ final class IncidentAnalysis {
         incidents.add(createIncident(dated, endMs, index.clock.getWallOffsetMs(period.toMs())));
       }
       nextAlertsMs.put(alert.sender(), dated.earliestMs());
+      if (!staffId.isEmpty()) {
+        nextAlertsMsByStaffId.put(staffId, dated.earliestMs());
+      }
       if (alert.isEmergency()) {
         nextEmergenciesMs.put(alert.sender(), dated.earliestMs());
         nextEmergenciesMsByStaffId.put(staffId, dated.earliestMs());
@@ -114,7 +120,7 @@ final class IncidentAnalysis {
         dated.receivedMs() - raisedMs,
         picture != null ? PictureState.SHOWN : explainMissingPicture(dated, cameras, endMs),
         picture == null ? null : picture.timeMs() - raisedMs,
-        picture == null ? 0 : measureFrozenMs(picture, endMs),
+        picture == null ? 0 : measureFrozenMs(cameras, picture.timeMs(), endMs),
         acknowledgement,
         resolution);
   }
@@ -123,10 +129,7 @@ final class IncidentAnalysis {
     return index.feedsBySource.getOrDefault(device, new FeedHistory());
   }
 
-  /**
-   * Returns the sender until its next holder, and for an emergency each later period of its author
-   * on any device.
-   */
+  /** Returns the sender until its next holder, and each later period of its author anywhere. */
   private List<HolderPeriod> listCameras(DatedAlert dated, long endMs) {
     int sender = dated.alert().sender();
     String staffId = MediaFilter.getStaffId(dated.alert().author());
@@ -136,7 +139,7 @@ final class IncidentAnalysis {
             : index.findNextHolderMs(sender, staffId, dated.receivedMs());
     List<HolderPeriod> cameras = new ArrayList<>();
     cameras.add(new HolderPeriod(sender, dated.earliestMs(), handoverMs));
-    if (dated.alert().isEmergency() && !staffId.isEmpty()) {
+    if (!staffId.isEmpty()) {
       ExportSelection period = new ExportSelection(dated.latestMs(), endMs, Set.of(), null);
       for (int device : index.listHeldDevices(staffId, period)) {
         cameras.addAll(
@@ -166,12 +169,26 @@ final class IncidentAnalysis {
     return first;
   }
 
-  private long measureFrozenMs(Picture picture, long endMs) {
-    long toMs = Math.min(endMs, picture.camera().toMs());
-    return getFeed(picture.camera().device()).getWaits().stream()
-        .filter(wait -> wait.kind() != WaitKind.NOT_WATCHED)
-        .mapToLong(wait -> getOverlapMs(wait.startUs(), wait.endUs(), picture.timeMs(), toMs))
-        .sum();
+  /** Returns the time from {@code fromMs} to {@code toMs} in which any of the cameras froze. */
+  private long measureFrozenMs(List<HolderPeriod> cameras, long fromMs, long toMs) {
+    TreeMap<Long, Long> endsByStartMs = new TreeMap<>();
+    for (HolderPeriod camera : cameras) {
+      for (FeedHistory.Wait wait : getFeed(camera.device()).getWaits()) {
+        if (wait.kind() != WaitKind.NOT_WATCHED) {
+          endsByStartMs.merge(
+              Math.max(camera.fromMs(), wait.startUs() / 1000),
+              Math.min(Math.min(toMs, camera.toMs()), wait.endUs() / 1000),
+              Math::max);
+        }
+      }
+    }
+    long frozenMs = 0;
+    long countedUntilMs = fromMs;
+    for (Map.Entry<Long, Long> wait : endsByStartMs.entrySet()) {
+      frozenMs += Math.max(0, wait.getValue() - Math.max(countedUntilMs, wait.getKey()));
+      countedUntilMs = Math.max(countedUntilMs, wait.getValue());
+    }
+    return frozenMs;
   }
 
   private long getOverlapMs(long startUs, long endUs, long fromMs, long toMs) {

@@ -210,7 +210,7 @@ public final class IncidentExport {
       Timeline timeline) {
     ExportSelection selection = filter.selection;
     Set<Integer> devices = new TreeSet<>(selection.devices());
-    if (filter.coversAllDevices()) {
+    if (filter.coversAllDevices() || !filter.staffId.isEmpty()) {
       devices.addAll(UnreportedFootage.listSilencedDevices(index, selection));
     }
     selectedAlerts.stream()

@@ -35,15 +35,25 @@ final class UnreportedFootage {
     return null;
   }
 
-  /** Returns the devices that were last heard during the period, or shortly before it. */
+  /** Returns the other devices that may have fallen silent in the period, or shortly before it. */
   static List<Integer> listSilencedDevices(RecordingIndex index, ExportSelection selection) {
     return index.contacts.listOutages().stream()
+        .filter(outage -> outage.device() != index.recorder)
         .filter(
             outage ->
                 outage.startMs() + OFFER_TIMEOUT_MS > index.getStartMs()
-                    && selection.overlaps(outage.startMs(), outage.startMs() + OFFER_TIMEOUT_MS))
+                    && selection.overlaps(outage.startMs(), findRelevanceEndMs(index, outage)))
         .map(ContactHistory.Outage::device)
         .toList();
+  }
+
+  /** A device that was in contact when a recorder's gap began may have been so until its end. */
+  private static long findRelevanceEndMs(RecordingIndex index, ContactHistory.Outage outage) {
+    return index.history.getRows().stream()
+        .filter(row -> row.event().equals(Timeline.GAP))
+        .filter(row -> row.startMs() <= outage.startMs() + AlertSelector.MAX_UNNOTICED_DELAY_MS)
+        .mapToLong(Timeline.Row::endMs)
+        .reduce(outage.startMs() + OFFER_TIMEOUT_MS, Math::max);
   }
 
   /**
