@@ -41,6 +41,10 @@ final class VoiceInput implements SessionListener {
   private long lastFrameUs;
   private long nextNumber;
   private long nextPressUs;
+  private boolean wasPrivate;
+
+  /** Speech that was captured until this time is private, also once the talkgroup is public. */
+  private long privateUntilUs = Timer.DISTANT_PAST_US;
 
   VoiceInput(
       RtpGateway gateway, RtpSettings.VoiceSource settings, Predicate<InetAddress> isSender) {
@@ -78,6 +82,7 @@ final class VoiceInput implements SessionListener {
       return;
     }
     lastFrameUs = gateway.sessions.getTimeUs();
+    updatePrivacy();
     if (pendingFrames.size() == MAX_PENDING_FRAMES) {
       storeFrame(pendingFrames.remove(), RtpCounter.RTP_DROPPED_REFUSED);
     }
@@ -102,6 +107,8 @@ final class VoiceInput implements SessionListener {
         VoiceFrame frame = pendingFrames.element();
         if (gateway.sessions.getTimeUs() > frame.getDeadlineUs()) {
           storeFrame(frame, RtpCounter.RTP_DROPPED_LATE);
+        } else if (hasLostPrivacy(frame)) {
+          gateway.counters.increment(RtpCounter.RTP_DROPPED_REFUSED);
         } else {
           session.sendVoice(talkgroup, frame);
           gateway.counters.increment(RtpCounter.RTP_FRAMES_IN);
@@ -137,15 +144,33 @@ final class VoiceInput implements SessionListener {
   }
 
   void onTick() {
+    updatePrivacy();
     stream.releasePackets(gateway.sessions.getTimeUs());
     if (isPressed && gateway.sessions.getTimeUs() - lastFrameUs > RELEASE_TIMEOUT_US) {
       releaseButton();
     }
   }
 
+  private void updatePrivacy() {
+    boolean isPrivate = gateway.sessions.getProtocol().getVoice().isPrivate(talkgroup);
+    if (isPrivate || wasPrivate) {
+      privateUntilUs = gateway.sessions.getTimeUs();
+    }
+    wasPrivate = isPrivate;
+  }
+
+  /** Returns whether the talkgroup has become public since the capture of {@code frame}. */
+  private boolean hasLostPrivacy(VoiceFrame frame) {
+    updatePrivacy();
+    return !wasPrivate && frame.captureTimeUs() <= privateUntilUs;
+  }
+
   /** Keeps a frame that is not sent as evidence, and counts it as {@code dropReason}. */
   private void storeFrame(VoiceFrame frame, RtpCounter dropReason) {
     gateway.counters.increment(dropReason);
+    if (hasLostPrivacy(frame)) {
+      return;
+    }
     long captureTimeUs =
         Math.max(frame.captureTimeUs(), gateway.sessions.getTimeUs() - MAX_STORED_AGE_US);
     try {

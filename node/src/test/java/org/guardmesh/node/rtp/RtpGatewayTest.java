@@ -17,6 +17,8 @@ import org.guardmesh.core.api.session.ClientSession;
 import org.guardmesh.core.api.session.ProtocolEvents;
 import org.guardmesh.core.api.session.SessionListener;
 import org.guardmesh.core.api.session.Sessions;
+import org.guardmesh.core.crypto.VenueAuthority;
+import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.service.voice.VoiceFrame;
 import org.guardmesh.node.codec.VideoCodec;
 import org.guardmesh.node.config.RtpSettings;
@@ -43,6 +45,7 @@ class RtpGatewayTest {
   private static final InetSocketAddress INPUT = new InetSocketAddress(HOST, 15_004);
 
   private final EventLoop loop = new EventLoop();
+  private final VenueAuthority authority = VenueAuthority.create(new byte[32]);
   private long nowUs;
   private DataDirectory data;
   private FileStorage storage;
@@ -56,7 +59,7 @@ class RtpGatewayTest {
     data = DataDirectory.open(directory);
     storage = data.openStorage(loop);
     ProtocolEvents events = new ProtocolEvents();
-    mesh = VoiceInputTest.bootNode(storage, events, () -> nowUs);
+    mesh = VoiceInputTest.bootNode(authority, storage, events, () -> nowUs);
     sessions = new Sessions(mesh, events);
     sender = openChannel(17_000);
   }
@@ -120,6 +123,39 @@ class RtpGatewayTest {
     assertThat(frames.stream().map(VoiceFrame::number))
         .containsExactlyElementsOf(LongStream.range(0, 100).boxed().toList());
     assertThat(nowUs - frames.get(99).captureTimeUs()).isEqualTo(2_000_000);
+  }
+
+  @Test
+  void discardsPrivateSpeechThatWaitedUntilItsTalkgroupBecamePublic() throws Exception {
+    List<VoiceFrame> frames = captureSpeech();
+    publishPrivacy(true);
+    sendPackets(50, new byte[2]);
+    ClientSession emergency = sessions.open(new SessionListener() {});
+    emergency.pressTalk("north", true);
+    sessions.dispatchEvents();
+    sendPackets(50, new byte[2]);
+    frames.clear();
+
+    publishPrivacy(false);
+    emergency.releaseTalk("north");
+    sendPackets(50, new byte[3]);
+
+    assertThat(frames).hasSizeGreaterThan(45).allMatch(frame -> frame.payload().length == 3);
+  }
+
+  @Test
+  void storesNoSpeechOfAPrivatePressOnATalkgroupThatBecamePublic() throws Exception {
+    List<VoiceFrame> frames = captureSpeech();
+    ClientSession talker = sessions.open(new SessionListener() {});
+    publishPrivacy(true);
+    talker.pressTalk("north", false);
+    publishPrivacy(false);
+
+    talker.sendVoice("north", new VoiceFrame(0, nowUs, new byte[2]));
+    talker.pressTalk("north", false);
+    talker.sendVoice("north", new VoiceFrame(1, nowUs, new byte[2]));
+
+    assertThat(frames).extracting(VoiceFrame::number).containsExactly(1L);
   }
 
   @Test
@@ -195,6 +231,12 @@ class RtpGatewayTest {
         sessions,
         mesh.getContext(),
         loop);
+  }
+
+  private void publishPrivacy(boolean isPrivate) throws RefusedException {
+    int index = authority.getRoster().getVersion();
+    authority.declareTalkgroup("north", isPrivate);
+    mesh.getSecurity().submitUpdate(authority.getRoster().getUpdates().get(index).toByteArray());
   }
 
   private List<VoiceFrame> captureSpeech() throws IOException {

@@ -86,8 +86,12 @@ public class VoiceInputTest {
   }
 
   public static MeshNode bootNode(Storage storage, ProtocolEvents events, LongSupplier clockUs) {
+    return bootNode(VenueAuthority.create(new byte[32]), storage, events, clockUs);
+  }
+
+  static MeshNode bootNode(
+      VenueAuthority authority, Storage storage, ProtocolEvents events, LongSupplier clockUs) {
     Member member = new Member(1, "camera", Role.GUARD, new Position(0, 0), List.of("north"));
-    VenueAuthority authority = VenueAuthority.create(new byte[32]);
     authority.enroll(List.of(member));
     Host host =
         (Host)

@@ -3,9 +3,9 @@ package org.guardmesh.core.api.session;
 import java.util.Collection;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.service.alert.AlertApi;
-import org.guardmesh.core.service.footage.CaptureListener;
 import org.guardmesh.core.service.video.Preview;
 import org.guardmesh.core.service.video.VideoFrame;
+import org.guardmesh.core.service.voice.VoiceApi;
 import org.guardmesh.core.service.voice.VoiceFrame;
 import org.jspecify.annotations.Nullable;
 
@@ -92,7 +92,9 @@ public final class ClientSession {
 
   public void sendVoice(String talkgroup, VoiceFrame frame) throws RefusedException {
     sessions.getTalkButtons().sendVoice(listener, talkgroup, frame);
-    notifyCaptureListeners(talkgroup, frame);
+    if (!sessions.getTalkButtons().hasBecomePublic(talkgroup)) {
+      notifyCaptureListeners(talkgroup, frame);
+    }
   }
 
   /** Passes speech that cannot be sent to the capture listeners. It needs no talk button. */
@@ -109,8 +111,11 @@ public final class ClientSession {
     if (sessions.getProtocol().isSuspended()) {
       return;
     }
-    for (CaptureListener capture : sessions.getCaptureListeners()) {
-      capture.onVoiceCaptured(sessions.getProtocol().getVoice().resolveTalkgroup(talkgroup), frame);
+    VoiceApi voice = sessions.getProtocol().getVoice();
+    String name = voice.resolveTalkgroup(talkgroup);
+    // The footage store would take a talkgroup whose `private` update is lost for a public one.
+    if (!voice.isAudienceUnknown(name)) {
+      sessions.getCaptureListeners().forEach(capture -> capture.onVoiceCaptured(name, frame));
     }
   }
 

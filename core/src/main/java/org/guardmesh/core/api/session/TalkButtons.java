@@ -107,7 +107,7 @@ final class TalkButtons {
       return;
     }
     try {
-      if (preempted.wasPrivate && !voice.isPrivate(preempted.talkgroup)) {
+      if (hasBecomePublic(preempted)) {
         throw new RefusedException("forbidden", preempted.talkgroup + " has become public");
       }
       press(preempted.client, preempted.talkgroup, preempted.isEmergency);
@@ -136,6 +136,16 @@ final class TalkButtons {
       press.isGranted = false;
       press.client.onTalkRefused(press.talkgroup, reason);
     }
+  }
+
+  /** Returns whether the press on {@code talkgroup} was private, and the talkgroup is public. */
+  boolean hasBecomePublic(String talkgroup) {
+    Press press = presses.get(Talkgroups.normalizeName(talkgroup));
+    return press != null && hasBecomePublic(press);
+  }
+
+  private boolean hasBecomePublic(Press press) {
+    return press.wasPrivate && !voice.isPrivate(press.talkgroup);
   }
 
   boolean isHeldByOther(SessionListener client, String talkgroup) {

@@ -72,6 +72,11 @@ public final class PrivateVoice implements VoiceApi, VoiceApi.Listener {
   }
 
   @Override
+  public boolean isAudienceUnknown(String talkgroup) {
+    return directory.isAudienceUnknown(talkgroup);
+  }
+
+  @Override
   public void checkMembership(String talkgroup) throws RefusedException {
     int deviceId = context.getDeviceId();
     if (!directory.mayListen(deviceId, talkgroup) && !directory.isSuspended(deviceId)) {

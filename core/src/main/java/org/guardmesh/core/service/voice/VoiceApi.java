@@ -40,6 +40,11 @@ public interface VoiceApi {
     return false;
   }
 
+  /** Returns whether {@code talkgroup} is or may be private, and its members are unknown. */
+  default boolean isAudienceUnknown(String talkgroup) {
+    return false;
+  }
+
   /** Refuses a private talkgroup that this device is not a member of. */
   default void checkMembership(String talkgroup) throws RefusedException {}
 

@@ -2,6 +2,7 @@ package org.guardmesh.core.service.revocation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.guardmesh.core.crypto.Directory;
@@ -10,6 +11,7 @@ import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.testing.StaffedChain;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -61,6 +63,19 @@ final class LostUpdateTest {
     assertThat(getDirectory().isVideoRestricted()).isTrue();
     assertThat(chain.getClient(2).getEvents())
         .anyMatch(event -> event.contains("awaiting_assignments"));
+  }
+
+  @Test
+  void storesNoSpeechOfATalkgroupThatMayBePrivate() throws Exception {
+    chain.getAuthority().declareTalkgroup("north", true);
+    loseUpdates(false);
+    Set<String> talkgroups = new HashSet<>();
+    chain.getClient(2).getSessions().addCaptureListener((name, frame) -> talkgroups.add(name));
+
+    chain.sendTalkSpurt(2, "north", "private");
+    chain.sendTalkSpurt(2, "all", "public");
+
+    assertThat(talkgroups).containsExactly("all");
   }
 
   private void loseUpdates(boolean isOutOfInodes) throws RefusedException {
