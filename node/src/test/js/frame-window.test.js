@@ -6,20 +6,28 @@ import { FrameWindow } from "#console/media/frame-window.js";
 import { createLog } from "./fixtures.js";
 /** @import {TestContext} from "node:test" */
 
+/** @param {number} roundTripMs */
+function createLink(roundTripMs) {
+  const { connection, calls } = createLog();
+  const clock = { getLowerBoundUs: () => 0, getUpperBoundUs: () => 1000 * roundTripMs };
+  return { connection: Object.assign(connection, { clock }), calls };
+}
+
 /**
  * Offers 300 frames of 5,000 bytes at 30 a second to a FIFO link.
  * @param {TestContext} context
  * @param {number} rateKbps
+ * @param {number} [roundTripMs] of the idle link
  */
-async function runLink(context, rateKbps) {
-  const { connection, calls } = createLog();
+async function runLink(context, rateKbps, roundTripMs = 0) {
+  const { connection, calls } = createLink(roundTripMs);
   const frameWindow = new FrameWindow(connection);
   /** @type {number[]} */
   const arrivalTimesMs = [];
   let [nowMs, replyCount, maxDelayMs] = [0, 0, 0];
   context.mock.method(performance, "now", () => nowMs);
   for (; nowMs < 300 * 33; nowMs += 33) {
-    while (arrivalTimesMs[replyCount] <= nowMs) calls[replyCount++].resolve({});
+    while (arrivalTimesMs[replyCount] + roundTripMs <= nowMs) calls[replyCount++].resolve({});
     await flushPromises();
     if (frameWindow.isFull) continue;
     const arrivalMs = Math.max(nowMs, ...arrivalTimesMs) + 40_000 / rateKbps;
@@ -43,8 +51,22 @@ for (const rateKbps of [800, 250]) {
   });
 }
 
+for (const roundTripMs of [120, 200]) {
+  test(`sends most frames on a fast link with a round trip of ${roundTripMs} ms`, async (context) => {
+    const { frameCount } = await runLink(context, 5000, roundTripMs);
+    assert.ok(frameCount > 225, `${frameCount} frames`);
+  });
+
+  for (const rateKbps of [1250, 800, 250]) {
+    test(`queues under 200 ms at ${rateKbps} kbps and ${roundTripMs} ms`, async (context) => {
+      const { maxDelayMs } = await runLink(context, rateKbps, roundTripMs);
+      assert.ok(maxDelayMs < 200, `${maxDelayMs} ms`);
+    });
+  }
+}
+
 test("forgets the frames of a closed connection", async () => {
-  const { connection, calls } = createLog();
+  const { connection, calls } = createLink(0);
   const frameWindow = new FrameWindow(connection);
   const frames = [frameWindow.trackFrame(), frameWindow.trackFrame()];
   assert.ok(frameWindow.isFull);

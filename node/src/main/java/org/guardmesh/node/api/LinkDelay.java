@@ -39,6 +39,14 @@ final class LinkDelay {
   private static final long MAX_WINDOW_GROWTH_DELAY_US = 60_000;
   private static final long MAX_BACKLOG_DELAY_US = 100_000;
 
+  /** During speech on a long path. It holds as many entries as eight full batches. */
+  private static final int MAX_LONG_PATH_BATCH_WINDOW = 40;
+
+  /** A large window that doubled each round trip would outgrow TCP's, and speech would wait. */
+  private static final double LARGE_WINDOW_INCREMENT = 0.25;
+
+  private static final long MAX_LARGE_WINDOW_GROWTH_DELAY_US = 20_000;
+
   /** The first pings of a page that is starting wait behind its files and its scripts. */
   private static final int MIN_IDLE_SAMPLE_COUNT = 4;
 
@@ -52,7 +60,7 @@ final class LinkDelay {
   private final ArrayDeque<Long> pendingBatchTimesUs = new ArrayDeque<>();
 
   /** How many batches of a backlog may be in the link. */
-  private int batchWindow = 1;
+  private double batchWindow = 1;
 
   private long idlePingSentUs = Timer.DISTANT_PAST_US;
 
@@ -111,7 +119,8 @@ final class LinkDelay {
   int getAlertBatchSize(int maxCount, long nowUs) {
     long timeoutUs = hasReceivedPong ? BACKLOG_PING_TIMEOUT_US : IGNORED_PING_TIMEOUT_US;
     pendingBatchTimesUs.removeIf(timeUs -> nowUs - timeUs >= timeoutUs);
-    if (pendingBatchTimesUs.size() >= batchWindow) {
+    batchWindow = Math.min(batchWindow, getMaxBatchWindow(nowUs));
+    if (pendingBatchTimesUs.size() >= (int) batchWindow) {
       return 0;
     }
     return nowUs < speechEndUs ? Math.min(maxCount, MAX_ALERT_COUNT_DURING_SPEECH) : maxCount;
@@ -125,12 +134,10 @@ final class LinkDelay {
     // A client may answer only its latest ping, and several batches can have the same time.
     pendingBatchTimesUs.removeIf(timeUs -> timeUs < sentUs);
     if (pendingBatchTimesUs.remove(sentUs)) {
-      boolean isLongPath =
-          idleSampleCount == MIN_IDLE_SAMPLE_COUNT && pathRoundTripUs >= MIN_IDLE_ROUND_TRIP_US;
-      long idleUs = isLongPath ? pathRoundTripUs : 0;
+      long idleUs = isLongPath() ? pathRoundTripUs : 0;
       // TCP paces a full batch over up to half a round trip, until its own window has grown.
       long pacingUs = nowUs < speechEndUs ? 0 : idleUs / 2;
-      updateBatchWindow(nowUs - sentUs - idleUs - pacingUs);
+      updateBatchWindow(nowUs - sentUs - idleUs - pacingUs, nowUs);
     }
     if (nowUs >= minimumWindowEndUs) {
       minimumWindowEndUs = nowUs + MINIMUM_WINDOW_US;
@@ -153,11 +160,23 @@ final class LinkDelay {
     return nowUs - shedUs >= (nowUs < speechEndUs ? HOLD_DURING_SPEECH_US : HOLD_US);
   }
 
-  private void updateBatchWindow(long delayUs) {
-    if (delayUs <= MAX_WINDOW_GROWTH_DELAY_US) {
-      batchWindow = Math.min(MAX_BATCH_WINDOW, batchWindow + 1);
+  private boolean isLongPath() {
+    return idleSampleCount == MIN_IDLE_SAMPLE_COUNT && pathRoundTripUs >= MIN_IDLE_ROUND_TRIP_US;
+  }
+
+  private int getMaxBatchWindow(long nowUs) {
+    return isLongPath() && nowUs < speechEndUs ? MAX_LONG_PATH_BATCH_WINDOW : MAX_BATCH_WINDOW;
+  }
+
+  private void updateBatchWindow(long delayUs, long nowUs) {
+    boolean isLarge = batchWindow >= MAX_BATCH_WINDOW;
+    if (delayUs <= (isLarge ? MAX_LARGE_WINDOW_GROWTH_DELAY_US : MAX_WINDOW_GROWTH_DELAY_US)) {
+      double increment = isLarge ? LARGE_WINDOW_INCREMENT : 1;
+      batchWindow = Math.min(getMaxBatchWindow(nowUs), batchWindow + increment);
     } else if (delayUs > MAX_BACKLOG_DELAY_US) {
-      batchWindow = Math.max(1, batchWindow / 2);
+      batchWindow = Math.max(1, Math.floor(batchWindow / 2));
+    } else if (delayUs > MAX_WINDOW_GROWTH_DELAY_US && batchWindow > MAX_BATCH_WINDOW) {
+      batchWindow--;
     }
   }
 

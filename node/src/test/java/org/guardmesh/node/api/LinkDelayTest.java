@@ -3,7 +3,6 @@ package org.guardmesh.node.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
-import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,6 +18,7 @@ final class LinkDelayTest {
   private int baseFrameCount;
   private int enhancementFrameCount;
   private int lateVoiceFrameCount;
+  private long maxVoiceDelayUs;
 
   @Test
   void shedsNothingOnAFastLink() {
@@ -95,10 +95,28 @@ final class LinkDelayTest {
 
   @Test
   void deliversFiveThousandAlertsInFiveSecondsDuringSpeechAtALongRoundTrip() {
-    int alertCount = runBacklog(100_000, 200, 0, 5_000_000);
+    assertThat(runBacklog(100_000, 200, 0, 5_000_000)).isGreaterThan(5000);
+  }
 
-    assertThat(alertCount).isGreaterThan(1400);
-    KnownIssues.expectFailure("gateway-6", () -> assertThat(alertCount).isGreaterThan(5000));
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 2000, 3000, 5000, 10_000})
+  void keepsABacklogFromDelayingSpeechOnASlowLinkWithALongRoundTrip(int rateKbps) {
+    runBacklog(rateKbps, 200, 0, 20_000_000);
+
+    // With 100 ms on the path, this leaves 150 ms of a frame's 400 ms for the mesh.
+    assertThat(maxVoiceDelayUs).isLessThan(150_000);
+  }
+
+  @Test
+  void sendsAtMostEightFullBatchesAfterSpeechHasEnlargedTheWindow() {
+    runBacklog(100_000, 200, 0, 5_000_000);
+
+    int entryCount = 0;
+    for (int size; (size = linkDelay.getAlertBatchSize(50, 20_000_000)) > 0; entryCount += size) {
+      linkDelay.startBacklogPing(20_000_000);
+    }
+
+    assertThat(entryCount).isEqualTo(400);
   }
 
   @Test
@@ -139,6 +157,7 @@ final class LinkDelayTest {
       if (nowUs >= speechStartUs && nowUs % 20_000 == 0) {
         linkDelay.onVoiceSent(nowUs);
         idleUs = Math.max(idleUs, nowUs) + 8000 * 120 / rateKbps;
+        maxVoiceDelayUs = Math.max(maxVoiceDelayUs, idleUs - nowUs);
         lateVoiceFrameCount += idleUs - nowUs > 300_000 ? 1 : 0;
       }
       int batchSize = linkDelay.getAlertBatchSize(50, nowUs);
