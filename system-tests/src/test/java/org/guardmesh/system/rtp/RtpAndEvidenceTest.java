@@ -48,6 +48,9 @@ class RtpAndEvidenceTest {
   /** Less than the keyframe interval, because enhancement layers pause after each keyframe. */
   private static final int UNSHED_RUN_LENGTH = 48;
 
+  /** The distance of the recovery points in the clip with intra refresh. */
+  private static final int REFRESH_FRAME_COUNT = 30;
+
   private static final int TONE_HZ = 500;
   private static final int SAMPLE_RATE_HZ = 8000;
   private static final String PICTURES =
@@ -141,19 +144,29 @@ class RtpAndEvidenceTest {
     startCluster();
     ffmpeg.start("-re -i clip.mkv -c copy " + formatRtpOutput());
     Endpoint guard = cluster.getEndpoint(2);
-    ByteArrayOutputStream received = new ByteArrayOutputStream();
+    List<List<VideoFrame>> runs;
 
     try (SocketClient viewer = new SocketClient(guard.port(), guard.token())) {
       Waits.waitUntil(
           "the feed is live", () -> !viewer.call("get_feeds").at("/result/feeds").isEmpty());
       Thread.sleep(VideoFrame.MAX_AGE_US / 1000); // The only IDR picture expires.
       viewer.call("watch", "source", 1);
-      Waits.waitUntil("video arrives", () -> viewer.getVideoFrames().size() >= 90);
-      viewer.getVideoFrames().forEach(frame -> received.writeBytes(frame.payload()));
+      Waits.waitUntil(
+          "90 consecutive frames arrive",
+          () -> splitAtLosses(viewer.getVideoFrames()).stream().anyMatch(run -> run.size() >= 90));
+      runs = splitAtLosses(viewer.getVideoFrames());
     }
 
-    Path file = Files.write(directory.resolve("late.h264"), received.toByteArray());
-    assertThat(ffmpeg.hashFrames(file)).hasSizeGreaterThan(30).isSubsetOf(clipHashes);
+    for (List<VideoFrame> run : runs) {
+      if (run.size() >= REFRESH_FRAME_COUNT) {
+        ByteArrayOutputStream received = new ByteArrayOutputStream();
+        run.forEach(frame -> received.writeBytes(frame.payload()));
+        Path file = Files.write(directory.resolve("late.h264"), received.toByteArray());
+        assertThat(ffmpeg.hashFrames(file))
+            .hasSizeGreaterThan(run.size() - REFRESH_FRAME_COUNT)
+            .isSubsetOf(clipHashes);
+      }
+    }
   }
 
   @Test
@@ -238,6 +251,26 @@ class RtpAndEvidenceTest {
       Polling.waitUntil(() -> assertThat(tryReceive(socket, received)).isTrue());
       assertThat(HexFormat.of().formatHex(received.getData())).contains("81ce0002");
     }
+  }
+
+  /**
+   * After a loss on the radio or at the input, video resumes at a recovery point, as for a new
+   * viewer. The input numbers only the frames that it keeps, so its loss shows as a short cycle.
+   */
+  private static List<List<VideoFrame>> splitAtLosses(List<VideoFrame> frames) {
+    List<List<VideoFrame>> runs = new ArrayList<>();
+    List<VideoFrame> run = new ArrayList<>();
+    for (VideoFrame frame : frames) {
+      if (run.isEmpty()
+          || frame.number() != run.get(0).number() + run.size()
+          || (frame.isKeyframe() && run.size() % REFRESH_FRAME_COUNT != 0)) {
+        assertThat(frame.isKeyframe()).as("frame %d starts a run", frame.number()).isTrue();
+        run = new ArrayList<>();
+        runs.add(run);
+      }
+      run.add(frame);
+    }
+    return runs;
   }
 
   private static boolean tryReceive(DatagramSocket socket, DatagramPacket packet) {
