@@ -5,4 +5,4 @@
 - **Cause:** The recorder asked once for a backlog, which had the same delay.
 - **Fix:** It repeats a request that takes over 0.5 s, after 15 s, and then 1, 4 and 16 minutes.
 - **Cost:** Up to four more requests for such a device, at most two a second in all. If the device restarts before any prompt backlog and no frame arrived live, the delay remains: no record measures it.
-- **Test:** `RecordingTest.repeatsTheRequestUntilAnAnswerIsPrompt`.
+- **Test:** `RecordingTest.repeatsTheRequestUntilAnAnswerIsPrompt`. That remainder is the expected failure `LateOfferTest.datesAClipWhoseBootSentNoPromptBacklog`.

@@ -7,6 +7,7 @@ import java.util.List;
 import org.guardmesh.core.service.footage.Backlog;
 import org.guardmesh.core.service.footage.ClipId;
 import org.guardmesh.node.evidence.export.ExportSelection;
+import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.Test;
 
 /** The dates of a clip whose first offer took 7 s to reach the recorder. */
@@ -52,6 +53,18 @@ class LateOfferTest extends ScriptedRecordingTestBase {
 
     assertThat(exportRows(ExportSelection.ALL, "video"))
         .containsExactly("1000-3900 30 frames, vp8");
+  }
+
+  @Test
+  void datesAClipWhoseBootSentNoPromptBacklog() throws IOException {
+    addOffer(7300, 1300, FIRST_CLIP, 1000);
+    addLateClip(14_000, FIRST_CLIP, 1000, 1300);
+    writeSegment(20_000);
+
+    List<String> rows = exportRows(ExportSelection.ALL, "video");
+
+    assertThat(rows).hasSize(1);
+    KnownIssues.expectFailure("archive-5", () -> assertThat(rows.get(0)).startsWith("1000-"));
   }
 
   private void addOffer(long timeMs, long delayMs, ClipId id, long startMs) {
