@@ -3,6 +3,7 @@ package org.guardmesh.node.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
+import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -96,6 +97,13 @@ final class LinkDelayTest {
   @Test
   void deliversFiveThousandAlertsInFiveSecondsDuringSpeechAtALongRoundTrip() {
     assertThat(runBacklog(100_000, 200, 0, 5_000_000)).isGreaterThan(5000);
+  }
+
+  @Test
+  void deliversTenThousandAlertsInFiveSecondsDuringSpeechAtALongRoundTrip() {
+    int alertCount = runBacklog(100_000, 200, 0, 5_000_000);
+
+    KnownIssues.expectFailure("gateway-6", () -> assertThat(alertCount).isGreaterThan(10_000));
   }
 
   @ParameterizedTest
