@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.guardmesh.core.api.session.SessionListener;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.Role;
@@ -26,6 +28,10 @@ final class RestoredEmergencyTest {
           network.addGuards(1).get(0),
           network.addDevice(2, Role.SCREEN, Medium.RADIO),
           network.addDevice(3, Role.GUARD, Medium.RADIO));
+  private final List<TestDevice> neighbors =
+      IntStream.range(4, 10)
+          .mapToObj(deviceId -> network.addDevice(deviceId, Role.GUARD, Medium.RADIO))
+          .collect(Collectors.toList());
   private final SessionClient guard = new SessionClient(devices.get(0));
   private final AlertClient screen = new AlertClient(devices.get(1));
   private final List<String> urgentTexts = new ArrayList<>();
@@ -88,6 +94,62 @@ final class RestoredEmergencyTest {
     assertThat(urgentTexts).containsExactly("second");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 200})
+  void omitsAResolvedEmergencyAmongNeighborsThatLackTheResolution(int screenDelayMs)
+      throws Exception {
+    AlertClient.bootAll(neighbors);
+    neighbors.forEach(neighbor -> network.connect(neighbor, screen.getDevice()));
+    sendBacklog(screen, 1500);
+    network.runForMs(20_000);
+    for (TestDevice neighbor : neighbors) {
+      network.connect(Medium.RADIO, neighbor, screen.getDevice(), null);
+      network.connect(neighbor, guard.getDevice());
+    }
+    sendBacklog(screen, 1500);
+    screen.send(AlertApi.Kind.RESOLVE, firstId);
+    screen.send("after the resolution");
+    network.runForMs(60_000);
+    network.connect(Medium.RADIO, guard.getDevice(), screen.getDevice(), null);
+    restartAndSubscribe();
+    dispatchEventsForMs(screenDelayMs);
+    network.connect(guard.getDevice(), screen.getDevice());
+    dispatchEventsForMs(1000 - screenDelayMs);
+    assertThat(urgentTexts).containsExactly("second");
+  }
+
+  @Test
+  void omitsEmergenciesThatExpiredWhileTheNodeWasOff() throws Exception {
+    AlertClient sender = new AlertClient(devices.get(2));
+    network.connect(sender.getDevice(), screen.getDevice());
+    // The second round's watermark has a predecessor that the guard lacks.
+    for (int round = 0; round < 2; round++) {
+      screen.send("expires");
+      passHours(28);
+    }
+    assertThat(screen.listStoredTexts()).isEmpty();
+    sendBacklog(sender, 990);
+    sender.getAlerts().submitAlert(Draft.ofText("current", true));
+    network.runForMs(60_000);
+    restartAndSubscribeForOneSecond();
+    assertThat(urgentTexts).containsExactly("current");
+  }
+
+  @Test
+  void omitsAResolvedEmergencyIfTheEventLoopBlocksAfterItsFirstPoll() throws Exception {
+    screen.send(AlertApi.Kind.RESOLVE, firstId);
+    network.runForMs(2000);
+    network.connect(Medium.RADIO, guard.getDevice(), screen.getDevice(), null);
+    restartAndSubscribe();
+    dispatchEventsForMs(10);
+    guard.getDevice().pause();
+    network.runForMs(900);
+    guard.getDevice().resume();
+    network.connect(guard.getDevice(), screen.getDevice());
+    dispatchEventsForMs(700);
+    assertThat(urgentTexts).containsExactly("second");
+  }
+
   @Test
   void deliversOpenEmergenciesWithoutANeighbor() {
     screen.getDevice().crash();
@@ -102,6 +164,22 @@ final class RestoredEmergencyTest {
     screen.getDevice().pause();
     restartAndSubscribeForOneSecond();
     KnownIssues.expectFailure("disk-4", () -> assertThat(urgentTexts).doesNotContain("first"));
+  }
+
+  private static void sendBacklog(AlertClient sender, int count) throws Exception {
+    for (int index = 0; index < count; index++) {
+      sender.send("x".repeat(700));
+    }
+  }
+
+  private void passHours(int hourCount) {
+    List<TestDevice> running = devices.subList(1, devices.size());
+    for (int hour = 0; hour < hourCount; hour++) {
+      network.runForMs(5000);
+      running.forEach(TestDevice::pause);
+      network.runForMs(3_600_000);
+      running.forEach(TestDevice::resume);
+    }
   }
 
   private void submitOrders(int count) throws Exception {

@@ -216,8 +216,12 @@ public final class AlertLog implements LogWriter.Listener {
     return frame == null ? null : frame.record();
   }
 
-  /** Returns the resolution of {@code subject}, if there is one that peers may get. */
+  /** Returns the record that resolved or expired {@code subject}, if peers may get one. */
   public @Nullable AlertRecord readResolution(RecordId subject) {
+    Chain chain = chains.findChain(subject.chain());
+    if (chain != null && chain.expiryId != null && subject.sequence() <= chain.expiredCount) {
+      return readPublishedRecords(List.of(chain.expiryId)).peek();
+    }
     LogEntry entry = chains.findEntry(subject);
     if (entry == null || entry.resolutionId == null) {
       return null;

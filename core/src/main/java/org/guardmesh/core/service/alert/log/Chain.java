@@ -15,6 +15,9 @@ public final class Chain {
   /** The records that have expired. */
   int expiredCount;
 
+  /** The record whose watermark set {@link #expiredCount}. */
+  @Nullable RecordId expiryId;
+
   /** The records that are on disk. */
   int syncedCount;
 
@@ -80,10 +83,11 @@ public final class Chain {
     entries.add(entry);
   }
 
-  void expireThrough(int sequence) {
+  void expireThrough(int sequence, RecordId newExpiryId) {
     if (sequence > expiredCount) {
       entries.subList(0, Math.min(entries.size(), sequence - expiredCount)).clear();
       expiredCount = sequence;
+      expiryId = newExpiryId;
     }
   }
 }

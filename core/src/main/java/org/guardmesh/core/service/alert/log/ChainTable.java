@@ -222,7 +222,7 @@ public final class ChainTable {
   void expire(AlertRecord expiry) {
     for (RecordId watermark : ((RecordBody.Expiry) expiry.decodeBody()).watermarks()) {
       Chain chain = chains.computeIfAbsent(watermark.chain(), Chain::new);
-      chain.expireThrough(watermark.sequence());
+      chain.expireThrough(watermark.sequence(), expiry.getId());
       List<Chain> expired =
           expiredChainsBySender.computeIfAbsent(chain.id.sender(), sender -> new ArrayList<>(1));
       expired.remove(chain);

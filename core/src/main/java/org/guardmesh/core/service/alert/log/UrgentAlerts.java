@@ -15,6 +15,7 @@ import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.core.service.alert.record.AlertRecord;
+import org.guardmesh.core.service.alert.record.RecordBody;
 import org.guardmesh.core.service.alert.record.RecordId;
 import org.jspecify.annotations.Nullable;
 
@@ -33,8 +34,10 @@ public final class UrgentAlerts implements AlertLog.Observer {
   /** Precedes every reader's position, so that no page has the record. */
   private static final long UNLISTED_SERIAL = 0;
 
-  /** Leaves the rest of a second for the delivery of an urgent record. */
-  private static final long RESTORED_TIMEOUT_US = 700_000;
+  /** The steps of the wait leave the rest of a second for the delivery of an urgent record. */
+  private static final int WAIT_STEP_COUNT = 7;
+
+  private static final long WAIT_STEP_US = 100_000;
 
   private record OpenRecord(long serial, AlertRecord record, long receivedAtMs) {}
 
@@ -51,21 +54,18 @@ public final class UrgentAlerts implements AlertLog.Observer {
 
   private final Set<RecordId> ownOpenEmergencyIds = new HashSet<>();
 
-  /** The open records from the disk, until {@link #RESTORED_TIMEOUT_US} after the boot. */
+  /** The open records from the disk, until the wait for their resolutions ends. */
   private final Set<RecordId> restoredIds = new LinkedHashSet<>();
 
-  private final Timer firstPollTimer;
+  private final Timer waitTimer;
+  private int waitStepCount;
   private long lastSerial;
 
   public UrgentAlerts(NodeContext context, AlertLog log) {
     this.context = context;
     this.log = log;
     this.chains = log.getChains();
-    // The timeout starts at the first poll, which can follow the load by seconds.
-    Timer timeoutTimer = context.createTimer(this::clearRestoredIds);
-    this.firstPollTimer =
-        context.createTimer(
-            () -> timeoutTimer.scheduleAt(context.getNowUs() + RESTORED_TIMEOUT_US));
+    this.waitTimer = context.createTimer(this::advanceWait);
   }
 
   /**
@@ -76,18 +76,25 @@ public final class UrgentAlerts implements AlertLog.Observer {
   }
 
   /**
-   * Ends the wait for the resolutions of restored records. A neighbor with the same log does not
-   * end it, since that neighbor may have been off too.
+   * Runs at the first poll and after each step. A blocked event loop hears no neighbor, and loading
+   * classes can block it for the whole wait, so a late step counts as one. A neighbor with the same
+   * log does not end the wait, since that neighbor may have been off too.
    */
-  private void clearRestoredIds() {
-    restoredIds.clear();
-    log.notifyReaders();
+  private void advanceWait() {
+    if (waitStepCount++ < WAIT_STEP_COUNT) {
+      waitTimer.scheduleAt(context.getNowUs() + WAIT_STEP_US);
+    } else {
+      restoredIds.clear();
+      log.notifyReaders();
+    }
   }
 
   /** Notes an authentic record that is not in the log yet. */
   public void onVerified(AlertRecord record) {
     if (record.getKind() == AlertApi.Kind.RESOLVE) {
       resolveSubject(record);
+    } else if (record.isExpiry()) {
+      removeExpiredRestoredRecords(record);
     } else if (record.isUrgent() && !earlyArrivalMsById.containsKey(record.getId())) {
       long nowMs = context.getHost().getWallTimeMs();
       earlyArrivalMsById.put(record.getId(), nowMs);
@@ -192,7 +199,7 @@ public final class UrgentAlerts implements AlertLog.Observer {
         addIfOpen(entry.record(), entry.receivedAtMs());
         if (openRecords.containsKey(entry.record().getId())) {
           restoredIds.add(entry.record().getId());
-          firstPollTimer.scheduleAt(context.getNowUs());
+          waitTimer.scheduleAt(context.getNowUs());
         }
       }
       onAppended(entry.record());
@@ -228,6 +235,18 @@ public final class UrgentAlerts implements AlertLog.Observer {
   @Override
   public void onWriteFailed() {
     new ArrayList<>(openRecords.keySet()).forEach(this::listIfUnlisted);
+  }
+
+  /** Applies {@code expiry} to the restored records, without waiting for its predecessors. */
+  private void removeExpiredRestoredRecords(AlertRecord expiry) {
+    for (RecordId watermark : ((RecordBody.Expiry) expiry.decodeBody()).watermarks()) {
+      for (RecordId id : List.copyOf(restoredIds)) {
+        if (id.chain().equals(watermark.chain()) && id.sequence() <= watermark.sequence()) {
+          restoredIds.remove(id);
+          openRecords.remove(id);
+        }
+      }
+    }
   }
 
   private boolean isExpired(RecordId id) {

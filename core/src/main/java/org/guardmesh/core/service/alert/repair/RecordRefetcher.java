@@ -25,6 +25,9 @@ final class RecordRefetcher {
   private static final long TIMEOUT_US = 500_000;
   private static final long QUERY_INTERVAL_US = 250_000;
 
+  /** Bounds a boot's queries while a storm makes each digest longer than the last. */
+  private static final int MAX_EARLY_QUERY_COUNT = 8;
+
   private final NodeContext context;
   private final AlertLink link;
   private final Keyring keyring;
@@ -34,6 +37,8 @@ final class RecordRefetcher {
   private @Nullable Neighbor source;
   private long nextFetchUs;
   private long nextQueryUs;
+  private long maxQueriedDigestCount;
+  private int earlyQueryCount;
 
   RecordRefetcher(
       NodeContext context,
@@ -54,15 +59,26 @@ final class RecordRefetcher {
     if (sender.isVerified()) {
       source = sender;
     }
-    if (!urgentAlerts.getRestoredIds().isEmpty()
-        && digest.count() > log.getChains().getDigestCount()
-        && context.getNowUs() >= nextQueryUs) {
-      nextQueryUs = context.getNowUs() + QUERY_INTERVAL_US;
-      List<RecordId> openIds = new ArrayList<>(urgentAlerts.getRestoredIds());
-      // The newest are the likeliest to have been resolved.
-      Collections.reverse(openIds);
-      RecordId.partition(openIds).forEach(page -> link.unicast(sender, new ResolutionQuery(page)));
+    if (urgentAlerts.getRestoredIds().isEmpty()
+        || digest.count() <= log.getChains().getDigestCount()) {
+      return;
     }
+    if (context.getNowUs() >= nextQueryUs) {
+      nextQueryUs = context.getNowUs() + QUERY_INTERVAL_US;
+      sendQuery(sender, digest);
+    } else if (digest.count() > maxQueriedDigestCount && earlyQueryCount < MAX_EARLY_QUERY_COUNT) {
+      // The neighbors that were asked before can lack the resolutions too.
+      earlyQueryCount++;
+      sendQuery(sender, digest);
+    }
+  }
+
+  private void sendQuery(Neighbor neighbor, Digest digest) {
+    maxQueriedDigestCount = Math.max(maxQueriedDigestCount, digest.count());
+    List<RecordId> openIds = new ArrayList<>(urgentAlerts.getRestoredIds());
+    // The newest are the likeliest to have been resolved.
+    Collections.reverse(openIds);
+    RecordId.partition(openIds).forEach(page -> link.unicast(neighbor, new ResolutionQuery(page)));
   }
 
   void onRecords(List<AlertRecord> records) {

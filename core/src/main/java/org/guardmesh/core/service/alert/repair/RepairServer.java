@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Medium;
@@ -143,9 +144,11 @@ final class RepairServer {
 
   private void answerResolutionQuery(Neighbor requester, ResolutionQuery query) {
     ArrayDeque<AlertRecord> records = new ArrayDeque<>();
+    Set<RecordId> recordIds = new HashSet<>();
     for (RecordId subject : query.subjects()) {
       AlertRecord resolution = log.readResolution(subject);
-      if (resolution != null) {
+      // One watermark record can cover many subjects.
+      if (resolution != null && recordIds.add(resolution.getId())) {
         records.add(resolution);
       }
     }
