@@ -13,7 +13,6 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.guardmesh.core.platform.Medium;
 
 /** One IPv4 address of a network interface, and its subnet. */
@@ -47,15 +46,14 @@ public record InterfaceBinding(Inet4Address address, int prefixLength) {
   }
 
   /**
-   * Returns the {@link #getBroadcastHost} of each subnet of interface {@code name}, if it exists.
+   * Returns the {@link #getBroadcastHost} of each address of interface {@code name}, if it exists,
+   * in the order of {@link #lookUp}.
    */
-  static Set<Integer> listBroadcastHosts(String name) throws IOException {
+  static List<Integer> listBroadcastHosts(String name) throws IOException {
     NetworkInterface networkInterface = NetworkInterface.getByName(name);
     return networkInterface == null
-        ? Set.of()
-        : listBindings(networkInterface).stream()
-            .map(InterfaceBinding::getBroadcastHost)
-            .collect(Collectors.toSet());
+        ? List.of()
+        : listBindings(networkInterface).stream().map(InterfaceBinding::getBroadcastHost).toList();
   }
 
   /** Returns the bindings of all interfaces. */

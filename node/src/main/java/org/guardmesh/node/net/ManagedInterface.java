@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.guardmesh.core.platform.AccessClass;
@@ -112,8 +111,9 @@ final class ManagedInterface {
   }
 
   /**
-   * Omits the subnets that the radio and the LAN both have, such as the link-local one, unless no
-   * other remains. A socket cannot tell on which interface a broadcast to such a subnet arrived.
+   * Omits a further subnet that is the other interface's oldest, or that is link-local and on both
+   * the radio and the LAN. A socket cannot tell on which interface a broadcast to such a subnet
+   * arrived.
    */
   private List<InterfaceBinding> listUsableBindings(String interfaceName) throws IOException {
     List<InterfaceBinding> bindings = InterfaceBinding.lookUp(interfaceName, medium);
@@ -121,10 +121,16 @@ final class ManagedInterface {
     if (medium == Medium.UPLINK || otherName == null || bindings.size() == 1) {
       return bindings;
     }
-    Set<Integer> otherHosts = InterfaceBinding.listBroadcastHosts(otherName);
-    List<InterfaceBinding> exclusiveBindings =
-        bindings.stream().filter(each -> !otherHosts.contains(each.getBroadcastHost())).toList();
-    return exclusiveBindings.isEmpty() ? bindings : exclusiveBindings;
+    List<Integer> otherHosts = InterfaceBinding.listBroadcastHosts(otherName);
+    List<InterfaceBinding> usableBindings = new ArrayList<>(bindings);
+    usableBindings
+        .subList(1, bindings.size())
+        .removeIf(
+            binding -> {
+              int otherIndex = otherHosts.indexOf(binding.getBroadcastHost());
+              return otherIndex == 0 || (otherIndex > 0 && binding.address().isLinkLocalAddress());
+            });
+    return usableBindings;
   }
 
   private Link openLink(Configuration current) throws IOException {

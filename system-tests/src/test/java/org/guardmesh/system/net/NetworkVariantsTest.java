@@ -83,6 +83,16 @@ class NetworkVariantsTest {
   }
 
   @Test
+  void screenKeepsItsLanSubnetAlthoughItsRadioAlsoHasIt() throws Exception {
+    runScript(
+        SCREEN,
+        "ip address add 192.168.7.4/24 dev eth0; ip address add 10.45.0.99/24 dev wlan0 metric 600");
+    venue.startNodes(SCREEN, RELAY, CELL_GUARD);
+    exchangeAlerts(CELL_GUARD);
+    assertThat(runScript(SCREEN, "ss -uan")).doesNotContain("10.45.0.99");
+  }
+
+  @Test
   void screenCatchesUpOverALanWithASmallMtu() throws Exception {
     runScript(
         SCREEN,
