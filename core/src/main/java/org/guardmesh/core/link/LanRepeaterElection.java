@@ -15,6 +15,9 @@ final class LanRepeaterElection {
   /** Longer than a handshake and the next link report take, so that a boot causes no repeats. */
   private static final long MIN_NEIGHBOR_AGE_US = 4_000_000;
 
+  /** Two members first hear a third within this time of each other. */
+  private static final long DISCOVERY_SPREAD_US = 1_000_000;
+
   private static final long CACHE_LIFETIME_US = 250_000;
 
   private final NodeContext context;
@@ -59,7 +62,14 @@ final class LanRepeaterElection {
     return other.getId() < context.getDeviceId()
         && receivesFrom(other, sender)
         && reportsTwoWayLink(member, other.getId())
-        && !other.isLost();
+        && !other.isLost()
+        && !isStartingAfter(other, sender);
+  }
+
+  /** Returns whether {@code other} has known {@code sender} too briefly to repeat it yet. */
+  private boolean isStartingAfter(Neighbor other, Neighbor sender) {
+    return other.createdUs - sender.createdUs > DISCOVERY_SPREAD_US
+        && context.getNowUs() - other.createdUs < MIN_NEIGHBOR_AGE_US + DISCOVERY_SPREAD_US;
   }
 
   private boolean isEstablished(Neighbor neighbor) {

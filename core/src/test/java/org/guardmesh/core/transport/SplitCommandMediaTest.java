@@ -195,6 +195,24 @@ class SplitCommandMediaTest {
         .allMatch(PresenceService.Contact::isInContact);
   }
 
+  @Test
+  void shouldRepeatOnTheLanWhileALowerRepeaterStarts() throws Exception {
+    TestDevice lowerScreen = network.addDevice(9, Role.SCREEN, Medium.LAN);
+    TestDevice relay = addRelay(20);
+    startVenue();
+    network.connect(Medium.RADIO, sourceDevice, forwarders.get(0), null);
+    network.connect(Medium.RADIO, sourceDevice, nearScreen, null);
+    network.connect(Medium.RADIO, forwarders.get(0), nearScreen, null);
+    network.connect(Medium.RADIO, forwarders.get(0), forwarders.get(1), null);
+    network.connect(Medium.LAN, relay, nearScreen, null);
+    source.runForMs(10_000);
+    source.assertDelivery();
+    lowerScreen.bootNode();
+    for (int index = 0; index < 3; index++) {
+      source.assertDelivery();
+    }
+  }
+
   /** The outage depends on when the fault starts. */
   @ParameterizedTest
   @ValueSource(ints = {0, 100, 400, 900, 1500})
