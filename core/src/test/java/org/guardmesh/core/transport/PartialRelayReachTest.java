@@ -2,8 +2,12 @@ package org.guardmesh.core.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
+import org.guardmesh.core.api.MeshNode;
+import org.guardmesh.core.link.UplinkPort;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.testing.SessionClient;
@@ -12,6 +16,8 @@ import org.guardmesh.core.testing.TestNetwork;
 import org.guardmesh.core.testing.TestNetwork.Link;
 import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The two relays share no LAN, and only one guard reaches both. */
 class PartialRelayReachTest {
@@ -44,6 +50,94 @@ class PartialRelayReachTest {
   }
 
   @Test
+  void shouldReturnTrafficToARelayOffTheLanOnlyWhileAGuardDependsOnIt() throws Exception {
+    bootRelays(List.of(farRelay));
+    UplinkPort port = bridge.bootNode().getLink().getUplinkPort();
+    SessionClient viewer = new SessionClient(screen);
+    network.runForMs(300_000);
+    assertThat(port.getBridges()).hasSize(2);
+    assertThat(port.isSpanningSites() || port.isReturningLinkState()).isFalse();
+
+    network.connect(Medium.UPLINK, guards.get(0), farRelay, CELL);
+    LiveSource source = new LiveSource(network, guards.get(0), List.of(viewer));
+    network.runForMs(3000);
+    viewer.getSession().watch(1);
+    source.startMedia();
+    source.runForMs(2000);
+    source.assertDelivery();
+
+    guards.get(0).crash();
+    network.runForMs(3000);
+    assertThat(port.isSpanningSites() || port.isReturningLinkState()).isFalse();
+  }
+
+  @Test
+  void shouldReturnLinkStateBetweenTwoPostsThroughOneGuardForEachRelay() {
+    TestDevice farScreen = network.addDevice(11, Role.SCREEN, Medium.LAN);
+    Map<TestDevice, UplinkPort> ports = new HashMap<>();
+    bootRelays(List.of(farRelay, farScreen));
+    List.of(screen, farScreen).forEach(TestDevice::bootNode);
+    for (TestDevice guard : guards) {
+      network.connect(Medium.UPLINK, guard, nearRelay, CELL);
+      network.connect(Medium.UPLINK, guard, farRelay, CELL);
+      ports.put(guard, guard.bootNode().getLink().getUplinkPort());
+    }
+    network.runForMs(6000);
+    for (int round = 0; round < 2; round++) {
+      network.runForMs(3000);
+      List<TestDevice> returning =
+          ports.keySet().stream().filter(guard -> ports.get(guard).isReturningLinkState()).toList();
+      assertThat(returning).hasSizeBetween(1, 2);
+      returning.forEach(TestDevice::crash);
+      returning.forEach(ports::remove);
+    }
+  }
+
+  @Test
+  void shouldJoinTheWiredRadioOfARelayOffTheLan() throws Exception {
+    TestDevice wiredRadio = network.addDevice(30, Role.WIRED_RADIO, Medium.RADIO, Medium.LAN);
+    network.connect(guards.get(0), wiredRadio);
+    bootRelays(List.of(farRelay, wiredRadio));
+    List.of(bridge, wiredRadio).forEach(TestDevice::bootNode);
+    SessionClient viewer = new SessionClient(screen);
+    LiveSource source = new LiveSource(network, guards.get(0), List.of(viewer));
+    network.runForMs(20_000);
+    viewer.getSession().watch(1);
+    source.startMedia();
+    source.runForMs(2000);
+    source.assertDelivery();
+  }
+
+  @Test
+  void shouldReportCommandReachableWhileAnIsolatedGuardJoinsTheRelays() {
+    network.connect(Medium.UPLINK, guards.get(0), farRelay, CELL);
+    bootRelays(List.of(farRelay));
+    List.of(bridge, screen).forEach(TestDevice::bootNode);
+    MeshNode node = guards.get(0).bootNode();
+    network.runForMs(8000);
+    assertCommandReachable(node, true);
+
+    screen.crash();
+    network.runForMs(4000);
+    assertCommandReachable(node, false);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void shouldReportCommandReachableThroughEitherRelayOffTheLan(boolean bridgesNearRelay) {
+    network.connect(Medium.LAN, nearRelay, screen, null);
+    network.connect(bridge, screen);
+    network.connect(Medium.UPLINK, guards.get(0), nearRelay, CELL);
+    network.connect(Medium.UPLINK, guards.get(0), farRelay, new Link(0, 50_000, 0));
+    bootRelays(List.of(farRelay));
+    network.connect(Medium.UPLINK, bridge, bridgesNearRelay ? farRelay : nearRelay, null);
+    List.of(bridge, screen).forEach(TestDevice::bootNode);
+    MeshNode node = guards.get(0).bootNode();
+    network.runForMs(8000);
+    assertCommandReachable(node, true);
+  }
+
+  @Test
   void shouldBridgeTwoPostsAlthoughTheProberReachesOnlyTheNearRelay() throws Exception {
     TestDevice farScreen = network.addDevice(11, Role.SCREEN, Medium.LAN);
     network.connectAll(guards, Link.CLEAN);
@@ -68,6 +162,13 @@ class PartialRelayReachTest {
     // The search starts after 10 s, and a guard with four neighbors probes within 30 s.
     source.runForMs(35_000);
     source.assertDelivery();
+  }
+
+  private void assertCommandReachable(MeshNode node, boolean isExpected) {
+    for (int index = 0; index < 50; index++) {
+      network.runForMs(200);
+      assertThat(node.isCommandReachable()).isEqualTo(isExpected);
+    }
   }
 
   private void bootRelays(List<TestDevice> farLan) {

@@ -106,6 +106,10 @@ final class BridgeElection {
     return current != null && current.reachesMeshBridge();
   }
 
+  void setReachesMeshBridge(boolean reachesMeshBridge) {
+    this.reachesMeshBridge = reachesMeshBridge;
+  }
+
   /** Returns the number of two-way radio neighbors, which share this guard's component. */
   int countCandidates() {
     int count = 0;
@@ -125,8 +129,6 @@ final class BridgeElection {
     PathGrade grade =
         path == null ? PathGrade.DOWN : nowUs < confirmedUntilUs ? path.getGrade() : PathGrade.POOR;
     ownGrade = grade;
-    reachesMeshBridge =
-        isIsolated && path != null && !path.reachesCommand() && path.hasMeshBridge();
     if (isIsolated) {
       isolatedUs = nowUs;
     }

@@ -219,6 +219,8 @@ final class GuardUplink implements LinkLayer.BeaconSource {
     bridgeElection.update(isIsolated, needsBridge, selected, nowUs);
     mode = isAttached ? chooseMode(needsBridge, nowUs) : Mode.OFF;
     updateBridgePeers();
+    bridgeElection.setReachesMeshBridge(
+        getAccess() == CommandAccess.NONE && paths.stream().anyMatch(this::leadsToOtherBridge));
     updateOffer(nowUs);
 
     // An idle guard sleeps until its mesh path could time out.
@@ -358,9 +360,35 @@ final class GuardUplink implements LinkLayer.BeaconSource {
         siteCount > 1
             || (siteCount == 1 && isIsolated && paths.stream().anyMatch(this::isStranded));
     joiningLansUs = isJoiningLans ? Math.min(joiningLansUs, context.getNowUs()) : Timer.NEVER;
-    boolean isLasting = joiningLansUs <= context.getNowUs() - LASTING_SPLIT_US;
-    port.setSpanningSites(siteCount > 1 || isLasting);
-    port.setReturningLinkState(isLasting);
+    // Returned traffic doubles a bridge's load on the cell.
+    boolean isReturning =
+        isSplitLasting()
+            && (siteCount > 1
+                || paths.stream().anyMatch(path -> isStranded(path) && path.hasDependents()));
+    port.setSpanningSites(siteCount > 1 || isReturning);
+    port.setReturningLinkState(
+        isReturning
+            && (!isIsolated
+                || paths.stream().anyMatch(path -> isBridged(path) && path.requestsLinkState())));
+  }
+
+  private boolean isSplitLasting() {
+    return joiningLansUs <= context.getNowUs() - LASTING_SPLIT_US;
+  }
+
+  private CommandAccess getAccess() {
+    if (!isIsolated) {
+      return CommandAccess.MESH;
+    }
+    if (selected == null || !selected.reachesCommand()) {
+      return CommandAccess.NONE;
+    }
+    return isSplitLasting() ? CommandAccess.JOINING_RELAYS : CommandAccess.RELAY;
+  }
+
+  /** Returns whether another bridge joins the relay of {@code path} to a screen. */
+  private boolean leadsToOtherBridge(RelayPath path) {
+    return isBridged(path) && (path.hasMeshBridge() || path.hasJoiningBridge());
   }
 
   /** Returns whether the relay of {@code path} reaches a screen only through isolated bridges. */
@@ -462,7 +490,7 @@ final class GuardUplink implements LinkLayer.BeaconSource {
   private void sendProbe(RelayPath path) {
     long nowUs = context.getNowUs();
     Neighbor relay = path.getRelay();
-    Probe probe = path.createProbe(isBridged(path), !isIsolated, nowUs);
+    Probe probe = path.createProbe(isBridged(path), getAccess(), nowUs);
     counters.increment(UplinkCounter.UPLINK_PROBES_SENT);
     if (relay == null) {
       port.sendFirstContact(path.getAddress(), probe);

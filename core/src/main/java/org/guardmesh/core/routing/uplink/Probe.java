@@ -10,14 +10,13 @@ import org.guardmesh.core.wire.WireWriter;
  *
  * @param isBridge whether this link carries broadcasts
  * @param isCongested whether the round trip shows a queue, so that the relay slows down too
- * @param hasMeshPath whether radio links lead from the guard to a screen
  * @param answeredSequence the probe whose reply has arrived last
  */
 record Probe(
     int sequence,
     boolean isBridge,
     boolean isCongested,
-    boolean hasMeshPath,
+    CommandAccess access,
     int roundTripMs,
     int answeredSequence)
     implements Message {
@@ -31,7 +30,7 @@ record Probe(
         sequence,
         (flags & 1) != 0,
         (flags & 2) != 0,
-        (flags & 4) != 0,
+        CommandAccess.values()[flags >> 2 & 3],
         reader.readVarint(MAX_ROUND_TRIP_MS),
         reader.readU16());
   }
@@ -44,7 +43,7 @@ record Probe(
   @Override
   public void encode(WireWriter writer) {
     writer.writeU16(sequence);
-    writer.writeU8((isBridge ? 1 : 0) | (isCongested ? 2 : 0) | (hasMeshPath ? 4 : 0));
+    writer.writeU8((isBridge ? 1 : 0) | (isCongested ? 2 : 0) | access.ordinal() << 2);
     writer.writeVarint(roundTripMs);
     writer.writeU16(answeredSequence);
   }

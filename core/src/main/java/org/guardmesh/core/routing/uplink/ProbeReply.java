@@ -9,10 +9,22 @@ import org.guardmesh.core.wire.WireWriter;
  * A relay's answer to a {@link Probe}, which says whether the relay hears a screen.
  *
  * @param hasMeshBridge whether one of the relay's bridges has a mesh path to a screen
+ * @param hasJoiningBridge whether one of them has {@link CommandAccess#JOINING_RELAYS}
+ * @param hasDependents whether one of them has {@link CommandAccess#NONE}, or the relay has a LAN
+ *     neighbor
+ * @param requestsLinkState whether the relay has chosen this guard, of its joining bridges, to
+ *     return link state
  * @param siteId the lowest screen that the relay hears, or 0 if it hears all or none
  */
 record ProbeReply(
-    int sequence, boolean reachesCommand, boolean hasMeshBridge, boolean holdsVideo, int siteId)
+    int sequence,
+    boolean reachesCommand,
+    boolean hasMeshBridge,
+    boolean hasJoiningBridge,
+    boolean hasDependents,
+    boolean requestsLinkState,
+    boolean holdsVideo,
+    int siteId)
     implements Message {
   /**
    * How long both ends send no video after a reply with {@code holdsVideo}, as alerts are overdue.
@@ -28,6 +40,9 @@ record ProbeReply(
         sequence,
         (flags & 1) != 0,
         (flags & 2) != 0,
+        (flags & 4) != 0,
+        (flags & 8) != 0,
+        (flags & 16) != 0,
         reader.readU8() != 0,
         reader.getRemaining() == 0 ? 0 : reader.readU16());
   }
@@ -40,7 +55,12 @@ record ProbeReply(
   @Override
   public void encode(WireWriter writer) {
     writer.writeU16(sequence);
-    writer.writeU8((reachesCommand ? 1 : 0) | (hasMeshBridge ? 2 : 0));
+    writer.writeU8(
+        (reachesCommand ? 1 : 0)
+            | (hasMeshBridge ? 2 : 0)
+            | (hasJoiningBridge ? 4 : 0)
+            | (hasDependents ? 8 : 0)
+            | (requestsLinkState ? 16 : 0));
     writer.writeU8(holdsVideo ? 1 : 0);
     if (siteId != 0) {
       writer.writeU16(siteId);

@@ -45,6 +45,9 @@ final class RelayPath {
   private @Nullable Neighbor relay;
   private boolean reachesCommand;
   private boolean hasMeshBridge;
+  private boolean hasJoiningBridge;
+  private boolean hasDependents;
+  private boolean requestsLinkState;
   private int siteId;
   private int sentCount;
 
@@ -95,6 +98,21 @@ final class RelayPath {
   /** See {@link ProbeReply#hasMeshBridge}. */
   boolean hasMeshBridge() {
     return hasMeshBridge;
+  }
+
+  /** See {@link ProbeReply#hasJoiningBridge}. */
+  boolean hasJoiningBridge() {
+    return hasJoiningBridge;
+  }
+
+  /** See {@link ProbeReply#hasDependents}. */
+  boolean hasDependents() {
+    return hasDependents;
+  }
+
+  /** See {@link ProbeReply#requestsLinkState}. */
+  boolean requestsLinkState() {
+    return requestsLinkState;
   }
 
   /** See {@link ProbeReply#siteId}. */
@@ -149,12 +167,12 @@ final class RelayPath {
     return true;
   }
 
-  Probe createProbe(boolean isBridge, boolean hasMeshPath, long nowUs) {
+  Probe createProbe(boolean isBridge, CommandAccess access, long nowUs) {
     sentUs[++sentCount & (HISTORY_SIZE - 1)] = nowUs;
     answeredBits <<= 1;
     int roundTripMs = (int) Math.min(Probe.MAX_ROUND_TRIP_MS, roundTripUs / 1000);
     return new Probe(
-        sentCount & 0xffff, isBridge, isCongested(), hasMeshPath, roundTripMs, answeredSequence);
+        sentCount & 0xffff, isBridge, isCongested(), access, roundTripMs, answeredSequence);
   }
 
   void onReply(Neighbor sender, ProbeReply reply, long nowUs) {
@@ -171,6 +189,9 @@ final class RelayPath {
     relay = sender;
     reachesCommand = reply.reachesCommand();
     hasMeshBridge = reply.hasMeshBridge();
+    hasJoiningBridge = reply.hasJoiningBridge();
+    hasDependents = reply.hasDependents();
+    requestsLinkState = reply.requestsLinkState();
     siteId = reply.siteId();
     addSample(nowUs - getSentUs(age), nowUs);
     repliedUs = nowUs;

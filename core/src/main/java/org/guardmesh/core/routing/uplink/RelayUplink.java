@@ -1,5 +1,6 @@
 package org.guardmesh.core.routing.uplink;
 
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +20,7 @@ final class RelayUplink {
   private static final long BRIDGE_TIMEOUT_US = 4_000_000;
 
   /** Exceeds the longest interval between a bridge's probes. */
-  private static final long MESH_BRIDGE_TIMEOUT_US = 2_000_000;
+  private static final long ACCESS_TIMEOUT_US = 2_000_000;
 
   /**
    * For this long after a fast path has slowed, the bottleneck may be the relay's own connection,
@@ -34,15 +35,22 @@ final class RelayUplink {
   }
 
   private final NodeContext context;
+  private final LinkLayer link;
   private final UplinkPort port;
   private final UplinkService.Gradient gradient;
   private final Counters<UplinkCounter> counters;
   private final Map<Neighbor, Bridge> bridges = new LinkedHashMap<>();
   private final Timer sweepTimer;
-  private long meshBridgeUs = Timer.DISTANT_PAST_US;
+
+  /** When a bridge last reported each kind of access. */
+  private final Map<CommandAccess, Long> accessReportedUs = new EnumMap<>(CommandAccess.class);
+
+  private int linkStateBridgeId;
+  private long linkStateBridgeUs = Timer.DISTANT_PAST_US;
 
   RelayUplink(NodeContext context, LinkLayer link, UplinkService.Gradient gradient) {
     this.context = context;
+    this.link = link;
     this.port = link.getUplinkPort();
     this.gradient = gradient;
     counters = context.getCounters(UplinkCounter.class);
@@ -65,7 +73,10 @@ final class RelayUplink {
         new ProbeReply(
             probe.sequence(),
             gradient.isCommand(),
-            nowUs - meshBridgeUs < MESH_BRIDGE_TIMEOUT_US,
+            hasBridgeWith(CommandAccess.MESH),
+            hasBridgeWith(CommandAccess.JOINING_RELAYS),
+            hasBridgeWith(CommandAccess.NONE) || hasLanNeighbor(),
+            guard.getId() == linkStateBridgeId,
             holdsVideo,
             gradient.getSiteId()));
     if (!guard.isVerified()) {
@@ -87,11 +98,26 @@ final class RelayUplink {
     }
     Bridge bridge = bridges.computeIfAbsent(guard, unused -> new Bridge());
     bridge.requestedUs = nowUs;
-    meshBridgeUs = probe.hasMeshPath() ? nowUs : meshBridgeUs;
+    accessReportedUs.put(probe.access(), nowUs);
+    if (probe.access() == CommandAccess.JOINING_RELAYS
+        && (guard.getId() == linkStateBridgeId || nowUs - linkStateBridgeUs >= ACCESS_TIMEOUT_US)) {
+      linkStateBridgeId = guard.getId();
+      linkStateBridgeUs = nowUs;
+    }
     if (nowUs >= bridge.beaconContentDueUs) {
       bridge.beaconContentDueUs = nowUs + UplinkService.BEACON_CONTENT_SPACING_US;
       port.sendBeaconContent(guard);
     }
+  }
+
+  private boolean hasBridgeWith(CommandAccess access) {
+    return context.getNowUs() - accessReportedUs.getOrDefault(access, Timer.DISTANT_PAST_US)
+        < ACCESS_TIMEOUT_US;
+  }
+
+  private boolean hasLanNeighbor() {
+    return link.getNeighbors(Medium.LAN).stream()
+        .anyMatch(neighbor -> neighbor.getStableCost() != Neighbor.UNUSABLE_COST);
   }
 
   private static boolean isFast(long roundTripUs) {
