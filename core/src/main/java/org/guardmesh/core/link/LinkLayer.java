@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends and receives authenticated messages over one hop, and senses the neighbors. */
 public final class LinkLayer {
+  /** A shorter pause cannot drop both a viewer's probe and its retry. */
+  private static final long LONG_VIDEO_PAUSE_US = 240_000;
+
   /** Receives one type of message. */
   public interface Handler<M> {
     void onMessage(Neighbor sender, M message);
@@ -73,6 +76,8 @@ public final class LinkLayer {
   private Supplier<@Nullable Message> alertPreamble = () -> null;
   private long videoSuspendedUntilUs;
   private long mediaSuspendedUntilUs;
+  private long videoPauseStartUs = Timer.DISTANT_PAST_US;
+  private long longVideoPauseEndUs = Timer.DISTANT_PAST_US;
   private long videoPauseEndUs = Timer.DISTANT_PAST_US;
 
   public LinkLayer(NodeContext context, Keyring keyring) {
@@ -286,7 +291,17 @@ public final class LinkLayer {
    * router drops its signals.
    */
   public void pauseVideoUntil(long endUs) {
+    long nowUs = context.getNowUs();
+    videoPauseStartUs = nowUs > videoPauseEndUs ? nowUs : videoPauseStartUs;
     videoPauseEndUs = Math.max(videoPauseEndUs, endUs);
+    if (videoPauseEndUs - videoPauseStartUs >= LONG_VIDEO_PAUSE_US) {
+      longVideoPauseEndUs = videoPauseEndUs;
+    }
+  }
+
+  /** Returns the end of the latest pause that was long enough to interrupt a feed. */
+  public long getLongVideoPauseEndUs() {
+    return longVideoPauseEndUs;
   }
 
   /** Returns the end of the latest {@link #pauseVideoUntil}. */

@@ -52,8 +52,8 @@ public final class Transport {
   /** The usual time from the end of a custodian's burst to the start of its successor's. */
   private static final long HANDOVER_US = 1_500;
 
-  /** A pause that ended this recently explains why a source has not answered. */
-  private static final long RECENT_PAUSE_US = 1_500_000;
+  /** Outlasts the interval between probes, of which a pause may have dropped the last. */
+  private static final long RECENT_PAUSE_US = 2_500_000;
 
   /** Observes the streams of one profile. */
   public interface Listener {
@@ -208,9 +208,9 @@ public final class Transport {
     return airtime.getMeter().isLoadUnderestimated();
   }
 
-  /** Returns whether this node has lately held video back, and dropped its signals, for voice. */
+  /** Returns whether this node has lately paused video for long enough to interrupt a feed. */
   public boolean hasPausedVideoRecently() {
-    return context.getNowUs() - timing.getVideoPauseEndUs() < RECENT_PAUSE_US;
+    return context.getNowUs() - timing.getLongVideoPauseEndUs() < RECENT_PAUSE_US;
   }
 
   /** Returns whether hosts are so slow that a hop costs far more time than airtime. */

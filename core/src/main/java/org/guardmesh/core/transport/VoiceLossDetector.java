@@ -31,6 +31,14 @@ final class VoiceLossDetector {
   /** A loss this soon after a pause shows that the pause was too short. */
   private static final long RECURRENCE_US = 500_000;
 
+  /** A link of this cost loses voice whether or not video pauses. */
+  private static final int POOR_LINK_COST = 8 * Neighbor.UNIT_COST;
+
+  /** Below both limits, the video that a pause has held drains without many collisions. */
+  private static final double HIGH_UTILIZATION = 0.55;
+
+  private static final int MANY_FEEDS_COUNT = 4;
+
   private final boolean isVoice;
   private final ChunkStore store;
   private final Grant grant;
@@ -69,15 +77,23 @@ final class VoiceLossDetector {
     if (overdueUs >= MIN_OVERDUE_US
         && silenceUs < MediaProfile.VOICE.maxAgeUs()
         && grant.getRecentUtilization() > MIN_UTILIZATION) {
-      pauseVideo(nowUs);
+      timing.pauseVideoUntil(
+          nowUs + (canLongPauseHelp(sender) ? updatePauseUs(nowUs) : MIN_PAUSE_US));
     }
+  }
+
+  /** Returns whether video may be the cause. Any other loss would renew a long pause forever. */
+  private boolean canLongPauseHelp(Neighbor sender) {
+    return sender.getStableCost() < POOR_LINK_COST
+        && (grant.getRecentUtilization() > HIGH_UTILIZATION
+            || grant.countFeeds() >= MANY_FEEDS_COUNT);
   }
 
   /**
    * Doubles the pause while the loss recurs, because the held video collides again after each. An
    * overdue chunk often still arrives in time, so a pinned feed gets only the shortest pause.
    */
-  private void pauseVideo(long nowUs) {
+  private long updatePauseUs(long nowUs) {
     if (nowUs >= stepEndUs) {
       boolean isRecurring = nowUs - timing.getVideoPauseEndUs() < RECURRENCE_US;
       pauseUs =
@@ -86,6 +102,6 @@ final class VoiceLossDetector {
               : MIN_PAUSE_US;
       stepEndUs = nowUs + pauseUs;
     }
-    timing.pauseVideoUntil(nowUs + pauseUs);
+    return pauseUs;
   }
 }

@@ -318,7 +318,7 @@ final class Viewer implements ChunkConsumer {
     } else if (refusal == Refusal.UNREACHABLE && isReplyPending(nowUs)) {
       return;
     }
-    if (refusal == Refusal.UNREACHABLE && transport.hasPausedVideoRecently()) {
+    if (isCausedByPause(refusal, nowUs)) {
       refusal = Refusal.NO_AIRTIME;
     }
     if (refusal != reported
@@ -328,6 +328,14 @@ final class Viewer implements ChunkConsumer {
       reported = refusal;
       listener.onVideoRefused(source, refusal.getReason());
     }
+  }
+
+  /** Returns whether a pause for voice explains a stall. It does not make a lost source return. */
+  private boolean isCausedByPause(Refusal refusal, long nowUs) {
+    return (refusal == Refusal.WAITING_FOR_KEYFRAME
+            || (refusal == Refusal.UNREACHABLE && reported != Refusal.UNREACHABLE))
+        && nowUs - frameUs > REFUSAL_DELAY_US
+        && transport.hasPausedVideoRecently();
   }
 
   /**

@@ -128,6 +128,11 @@ public final class ChannelTiming {
     return link.getVideoPauseEndUs();
   }
 
+  /** See {@link LinkLayer#getLongVideoPauseEndUs}. */
+  public long getLongVideoPauseEndUs() {
+    return link.getLongVideoPauseEndUs();
+  }
+
   /** Keeps this node's video and its requests off the radio until {@code endUs}. */
   public void pauseVideoUntil(long endUs) {
     link.pauseVideoUntil(endUs);

@@ -1,0 +1,15 @@
+# Wrong reasons during the pause for voice (speech-2)
+
+Found by an independent test of the growing pause for voice (model-run), and a regression of it.
+
+**How it showed.** On node processes, a crashed camera was reported as `no_airtime` beside a listener with a poor link, and a feed that the pause had stopped as `waiting_for_keyframe`.
+
+**Cause.** Any pause of 60 ms replaced `unreachable` for 1.5 s, and none replaced `waiting_for_keyframe`.
+
+**Fix.** Only 240 ms of continuous pause counts. For 2.5 s it replaces both reasons, but not an `unreachable` that was already reported.
+
+**Not kept.** Letting probes and their replies pass the pause gave exact reasons, but voice in `jammed-cameras-voice` fell from 0.94 to 0.62 (simulated).
+
+**Limit.** A camera that fails during long pauses is `no_airtime` until they end. A probe that a distant hop drops can still cause a false `unreachable`: about 12 reports among 250 watches in `jammed-cameras-voice`, and 80 before the pause grew.
+
+**Tests.** `VideoPauseTest.crashedCameraIsReportedUnreachableDespiteShortPauses` and `feedThatPausesForVoiceIsReportedAsNoAirtime`.
