@@ -16,3 +16,4 @@ events:
   - {at_s: 9, action: cell, name: cell, delay_ms: 100}
 require:
   video_live_share: {min: 0.8}
+  video_base_share: {min: 0.97}

@@ -90,6 +90,11 @@ public final class UplinkAirtime {
     this.isOnlyPath = isOnlyPath;
   }
 
+  /** Forgets the least round trip. */
+  public void onPathChange() {
+    minRoundTripUs = Long.MAX_VALUE / 2;
+  }
+
   /** Returns whether {@code byteCount} bytes of {@code rank} fit, and if so charges them. */
   public boolean tryGrant(long rank, int byteCount, long roundTripUs, long nowUs) {
     minRoundTripUs = Math.min(minRoundTripUs, roundTripUs);

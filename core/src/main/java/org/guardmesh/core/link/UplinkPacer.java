@@ -52,6 +52,9 @@ public final class UplinkPacer implements Pacer {
   /** It also does after a queue, which makes probes time out and viewers request queued chunks. */
   private static final long CONGESTION_MEMORY_US = 60_000_000;
 
+  /** The guard tells a new path from a queue within this time of a pause of the video. */
+  private static final long PATH_TEST_US = 800_000;
+
   private static final long WINDOW_RETRY_US = 10_000;
   private static final long UPLOAD_QUEUE_US = 12_000;
   private static final long SHORT_QUEUE_US = 20_000;
@@ -86,6 +89,9 @@ public final class UplinkPacer implements Pacer {
   private final SharedState sharedState;
   private boolean isCongested;
   private boolean isFast;
+  private boolean isTestingPath;
+  private int pathIndex;
+  private long pauseStartUs = Timer.NEVER;
   private long lastRoundTripUs;
   private long minRoundTripUs = Integer.MAX_VALUE;
 
@@ -124,7 +130,7 @@ public final class UplinkPacer implements Pacer {
       return resumeUs - nowUs;
     }
     if (isVideo(trafficClass) && isVideoHeld(nowUs)) {
-      return ADJUSTMENT_INTERVAL_US;
+      return isPathInDoubt(nowUs) ? WINDOW_RETRY_US : ADJUSTMENT_INTERVAL_US;
     }
     if (trafficClass.isUpload() && nowUs < liveVideoEndUs && exceedsUploadQueue()) {
       return WINDOW_RETRY_US;
@@ -200,6 +206,7 @@ public final class UplinkPacer implements Pacer {
   /** Adjusts the rate, at most once in the round trip that a change takes to show. */
   public void onFeedback(boolean showsQueue, long roundTripUs, long nowUs) {
     isCongested = showsQueue;
+    pauseStartUs = showsQueue || isTestingPath ? Math.min(pauseStartUs, nowUs) : Timer.NEVER;
     if (showsQueue) {
       windowEndUs = nowUs + CONGESTION_MEMORY_US;
     }
@@ -226,6 +233,29 @@ public final class UplinkPacer implements Pacer {
     totalBytes = 0;
   }
 
+  /**
+   * Pauses video while {@code isTestingPath}. A new {@code pathIndex} shows that the recent delay
+   * was no queue, and undoes the response to it. Copies of voice stay off, since on a long path
+   * they would stop too late for a narrow cell.
+   */
+  void setPathState(int pathIndex, boolean isTestingPath) {
+    this.isTestingPath = isTestingPath;
+    if (pathIndex != this.pathIndex) {
+      this.pathIndex = pathIndex;
+      videoResumeUs = 0;
+      total.setRateKbps(MAX_RATE_KBPS);
+      window.onPathChange();
+    }
+  }
+
+  int getPathIndex() {
+    return pathIndex;
+  }
+
+  boolean isPathInDoubt(long nowUs) {
+    return isFast && pauseStartUs <= nowUs && nowUs - pauseStartUs < PATH_TEST_US;
+  }
+
   boolean tryTakeRedundancy(int byteCount, long nowUs) {
     return !isCongested && sharedState.redundancyBytes.tryTake(byteCount, nowUs);
   }
@@ -247,7 +277,7 @@ public final class UplinkPacer implements Pacer {
   }
 
   boolean isVideoHeld(long nowUs) {
-    return isCongested || nowUs < videoResumeUs || nowUs >= videoTimeoutUs;
+    return isCongested || isTestingPath || nowUs < videoResumeUs || nowUs >= videoTimeoutUs;
   }
 
   boolean isMediaHeld(long nowUs) {

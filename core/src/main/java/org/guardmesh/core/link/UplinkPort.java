@@ -132,6 +132,22 @@ public final class UplinkPort {
     updatePacer(peer, pacer -> pacer.onFeedback(isCongested, roundTripUs, context.getNowUs()));
   }
 
+  /** See {@link UplinkPacer#setPathState}. */
+  public void setPathState(Neighbor peer, int pathIndex, boolean isTestingPath) {
+    updatePacer(peer, pacer -> pacer.setPathState(pathIndex, isTestingPath));
+  }
+
+  /** Returns a number that changes whenever the idle round trip to {@code peer} has risen. */
+  public int getPathIndex(Neighbor peer) {
+    UplinkPacer pacer = scheduler.findUplinkPacer(peer);
+    return pacer == null ? 0 : pacer.getPathIndex();
+  }
+
+  /** Returns whether video for {@code peer} has just paused for a delay that may be no queue. */
+  public boolean isPathInDoubt(Neighbor peer) {
+    return testPacer(peer, pacer -> pacer.isPathInDoubt(context.getNowUs()));
+  }
+
   /** Records that the probe {@code sequence}, or the reply to it, has left for {@code peer}. */
   public void onProbeSent(Neighbor peer, int sequence) {
     updatePacer(peer, pacer -> pacer.getWindow().onProbeSent(sequence, context.getNowUs()));

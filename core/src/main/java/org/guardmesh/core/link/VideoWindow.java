@@ -24,7 +24,10 @@ final class VideoWindow {
   private long sentBytes;
   private long acknowledgedBytes;
   private long windowBytes = MIN_WINDOW_BYTES;
+  private long unqueuedWindowBytes = MIN_WINDOW_BYTES;
   private long minDelayUs = Integer.MAX_VALUE;
+  private boolean wasFull;
+  private long maxDelayUs;
   private long sampleStartUs;
   private long sampleStartBytes;
 
@@ -42,8 +45,15 @@ final class VideoWindow {
     return queuedBytes * (minDelayUs + TARGET_QUEUE_US) / windowBytes;
   }
 
+  /** Forgets the least delay, and restores the window from before the delay rose. */
+  void onPathChange() {
+    minDelayUs = Integer.MAX_VALUE;
+    windowBytes = Math.max(windowBytes, unqueuedWindowBytes);
+  }
+
   void onVideoSent(int byteCount) {
     sentBytes += byteCount;
+    wasFull |= isFull();
   }
 
   /** Records that the probe {@code sequence}, or the reply to it, has left. */
@@ -70,13 +80,21 @@ final class VideoWindow {
     }
     acknowledgedBytes = Math.max(acknowledgedBytes, probeSentBytes[index]);
 
+    maxDelayUs = Math.max(maxDelayUs, delayUs);
     long targetDelayUs = minDelayUs + TARGET_QUEUE_US;
     if (nowUs - sampleStartUs >= targetDelayUs) {
       long deliveredBytes =
           (acknowledgedBytes - sampleStartBytes) * targetDelayUs / (nowUs - sampleStartUs);
+      if (wasFull && maxDelayUs < minDelayUs + TARGET_QUEUE_US / 4) {
+        // As in TCP's slow start. On a long path, the target queue alone allows little growth.
+        deliveredBytes = 2 * deliveredBytes;
+      }
       // Without a queue, the sample shows only what was offered.
       windowBytes =
           Math.max(delayUs > targetDelayUs ? MIN_WINDOW_BYTES : windowBytes, deliveredBytes);
+      unqueuedWindowBytes = delayUs > targetDelayUs ? unqueuedWindowBytes : windowBytes;
+      wasFull = isFull();
+      maxDelayUs = 0;
       sampleStartUs = nowUs;
       sampleStartBytes = acknowledgedBytes;
     }

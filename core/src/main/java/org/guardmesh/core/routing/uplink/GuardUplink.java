@@ -177,6 +177,7 @@ final class GuardUplink implements LinkLayer.BeaconSource {
       if (sender.getMedium() == Medium.UPLINK && path.getAddress() == sender.getAddress()) {
         boolean isNewPeer = paths.stream().noneMatch(other -> other.leadsTo(sender));
         path.onReply(sender, reply, context.getNowUs());
+        port.setPathState(sender, path.getPathIndex(), path.isTestingPath());
         port.onProbeAcknowledged(sender, reply.sequence());
         port.adaptRate(sender, path.isCongested(), path.getRoundTripUs());
         if (reply.holdsVideo()) {

@@ -11,17 +11,22 @@ import org.guardmesh.core.wire.WireWriter;
  * @param isBridge whether this link carries broadcasts
  * @param isCongested whether the round trip shows a queue, so that the relay slows down too
  * @param answeredSequence the probe whose reply has arrived last
+ * @param isTestingPath whether video must pause, to show if a jump in the round trip is a queue
+ * @param pathIndex how often the idle round trip has risen, modulo {@link #PATH_INDEX_COUNT}
  */
 record Probe(
     int sequence,
     boolean isBridge,
     boolean isCongested,
     CommandAccess access,
+    boolean isTestingPath,
+    int pathIndex,
     int roundTripMs,
     int answeredSequence)
     implements Message {
   static final MessageType<Probe> TYPE = new MessageType<>(72, Probe::decode);
   static final int MAX_ROUND_TRIP_MS = 10_000;
+  static final int PATH_INDEX_COUNT = 8;
 
   private static Probe decode(WireReader reader) {
     int sequence = reader.readU16();
@@ -31,6 +36,8 @@ record Probe(
         (flags & 1) != 0,
         (flags & 2) != 0,
         CommandAccess.values()[flags >> 2 & 3],
+        (flags & 16) != 0,
+        flags >> 5,
         reader.readVarint(MAX_ROUND_TRIP_MS),
         reader.readU16());
   }
@@ -43,7 +50,12 @@ record Probe(
   @Override
   public void encode(WireWriter writer) {
     writer.writeU16(sequence);
-    writer.writeU8((isBridge ? 1 : 0) | (isCongested ? 2 : 0) | access.ordinal() << 2);
+    writer.writeU8(
+        (isBridge ? 1 : 0)
+            | (isCongested ? 2 : 0)
+            | access.ordinal() << 2
+            | (isTestingPath ? 16 : 0)
+            | pathIndex << 5);
     writer.writeVarint(roundTripMs);
     writer.writeU16(answeredSequence);
   }

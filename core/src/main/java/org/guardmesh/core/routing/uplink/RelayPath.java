@@ -4,6 +4,7 @@ import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.RoundTripStep;
 import org.guardmesh.core.link.UplinkPacer;
 import org.guardmesh.core.platform.Counters;
+import org.guardmesh.core.platform.Timer;
 import org.jspecify.annotations.Nullable;
 
 /** What the probes show of the path between this guard and one relay, in both directions. */
@@ -27,6 +28,12 @@ final class RelayPath {
   /** A round trip that changes by this factor is not jitter. */
   private static final int STEP_FACTOR = 3;
 
+  /** A keyframe's queue rarely stays level for this many filtered samples. */
+  private static final int MIN_LEVEL_COUNT = 3;
+
+  /** Without video, a fast path's queue shrinks visibly in this time. */
+  private static final long DRAIN_US = 200_000;
+
   /** The hold-down doubles with each failure, and resets after a stable period. */
   private static final long MIN_HOLD_DOWN_US = 1_000_000;
 
@@ -42,6 +49,9 @@ final class RelayPath {
   private final long[] recentRoundTripsUs = new long[RECENT_SAMPLE_COUNT];
 
   private final RoundTripStep step = new RoundTripStep();
+  private final RoundTripJump jump = new RoundTripJump();
+  private long videoPauseStartUs = Timer.NEVER;
+  private int pathIndex;
   private @Nullable Neighbor relay;
   private boolean reachesCommand;
   private boolean hasMeshBridge;
@@ -155,7 +165,7 @@ final class RelayPath {
     if (replyCount < RECENT_SAMPLE_COUNT) {
       return false;
     }
-    long baseUs = Math.min(minimumUs, previousMinimumUs);
+    long baseUs = getBaselineUs();
     if (lastSampleUs > STEP_FACTOR * baseUs + QUEUE_THRESHOLD_US) {
       return true;
     }
@@ -167,12 +177,31 @@ final class RelayPath {
     return true;
   }
 
+  /** See {@link Probe#isTestingPath}. */
+  boolean isTestingPath() {
+    return jump.getLevelCount() >= MIN_LEVEL_COUNT
+        && jump.getLevelUs() < UplinkPacer.FAST_ROUND_TRIP_US
+        && jump.getLevelUs() > getBaselineUs();
+  }
+
+  /** See {@link Probe#pathIndex}. */
+  int getPathIndex() {
+    return pathIndex;
+  }
+
   Probe createProbe(boolean isBridge, CommandAccess access, long nowUs) {
     sentUs[++sentCount & (HISTORY_SIZE - 1)] = nowUs;
     answeredBits <<= 1;
     int roundTripMs = (int) Math.min(Probe.MAX_ROUND_TRIP_MS, roundTripUs / 1000);
     return new Probe(
-        sentCount & 0xffff, isBridge, isCongested(), access, roundTripMs, answeredSequence);
+        sentCount & 0xffff,
+        isBridge,
+        isCongested(),
+        access,
+        isTestingPath(),
+        pathIndex,
+        roundTripMs,
+        answeredSequence);
   }
 
   void onReply(Neighbor sender, ProbeReply reply, long nowUs) {
@@ -185,6 +214,9 @@ final class RelayPath {
       answeredBits |= -1L << age;
     }
     answeredBits |= 1L << age;
+    if (reply.sequence() != ((answeredSequence + 1) & 0xffff)) {
+      jump.onLoss();
+    }
     answeredSequence = reply.sequence();
     relay = sender;
     reachesCommand = reply.reachesCommand();
@@ -267,10 +299,31 @@ final class RelayPath {
       minimumUs = sampleUs;
     }
     minimumUs = Math.min(minimumUs, sampleUs);
-    if (step.addSample(sampleUs, isCongested(), nowUs)) {
-      minimumUs = step.getMinimumUs();
-      previousMinimumUs = minimumUs;
+    detectPathChange(sampleUs, nowUs);
+  }
+
+  /** A round trip that does not respond to a pause of the video is the path's own. */
+  private void detectPathChange(long sampleUs, long nowUs) {
+    jump.addSample(sampleUs, getBaselineUs());
+    if (isTestingPath() && videoPauseStartUs <= nowUs - sampleUs - DRAIN_US) {
+      setBaseline(jump.getLevelUs());
+    } else if (step.addSample(sampleUs, isCongested(), nowUs)) {
+      setBaseline(step.getMinimumUs());
     }
+    videoPauseStartUs =
+        isCongested() || isTestingPath() ? Math.min(videoPauseStartUs, nowUs) : Timer.NEVER;
+  }
+
+  private void setBaseline(long baselineUs) {
+    minimumUs = baselineUs;
+    previousMinimumUs = baselineUs;
+    if (baselineUs < UplinkPacer.FAST_ROUND_TRIP_US) {
+      pathIndex = (pathIndex + 1) % Probe.PATH_INDEX_COUNT;
+    }
+  }
+
+  private long getBaselineUs() {
+    return Math.min(minimumUs, previousMinimumUs);
   }
 
   private long getSentUs(int age) {

@@ -82,6 +82,7 @@ final class RelayUplink {
     if (!guard.isVerified()) {
       return;
     }
+    port.setPathState(guard, probe.pathIndex(), probe.isTestingPath());
     port.onProbeAcknowledged(guard, probe.answeredSequence());
     port.onProbeSent(guard, probe.sequence());
     if (holdsVideo) {

@@ -25,12 +25,14 @@ public final class UplinkGrants {
   private final CommandGradient gradient;
   private final Map<Neighbor, UplinkAirtime> airtimeByPeer = new HashMap<>();
   private final Map<Neighbor, FeedShedder> sheddersByPeer = new HashMap<>();
+  private final Map<Neighbor, Integer> pathIndexByPeer = new HashMap<>();
 
   public UplinkGrants(LinkLayer link, CommandGradient gradient) {
     this.gradient = gradient;
     port = link.getUplinkPort();
     link.addRemovalListener(airtimeByPeer::remove);
     link.addRemovalListener(sheddersByPeer::remove);
+    link.addRemovalListener(pathIndexByPeer::remove);
   }
 
   /**
@@ -47,6 +49,7 @@ public final class UplinkGrants {
    */
   public boolean tryGrant(
       Neighbor peer, ChunkHeader header, int symbolCount, long rank, long nowUs) {
+    followPathChange(peer);
     // A keyframe is charged as one chunk, so that it is not cut in the middle.
     int byteCount =
         header.isKeyframe() && header.hasMore() ? 0 : symbolCount * header.getSymbolBytes();
@@ -62,6 +65,7 @@ public final class UplinkGrants {
 
   /** Returns whether the feed {@code stream} with {@code baseRank} is refused to {@code peer}. */
   boolean isRefused(Neighbor peer, long stream, long baseRank, long nowUs) {
+    followPathChange(peer);
     FeedShedder shedder = sheddersByPeer.get(peer);
     return shedder != null && shedder.isRefused(stream, baseRank, nowUs);
   }
@@ -72,6 +76,7 @@ public final class UplinkGrants {
    */
   boolean tryGrantBaseLayer(
       Neighbor peer, long stream, ChunkHeader header, int symbolCount, long rank, long nowUs) {
+    followPathChange(peer);
     FeedShedder shedder = sheddersByPeer.computeIfAbsent(peer, unused -> new FeedShedder());
     shedder.onChunk(stream, rank, nowUs);
     if (shedder.isRefused(stream, rank, nowUs)) {
@@ -79,6 +84,7 @@ public final class UplinkGrants {
     }
     boolean isGranted = tryGrant(peer, header, symbolCount, rank, nowUs);
     if ((!isGranted || port.getVideoBacklogUs(peer) > MAX_FEED_BACKLOG_US)
+        && !port.isPathInDoubt(peer)
         && shedder.refuseLastFeed(nowUs)) {
       return !shedder.isRefused(stream, rank, nowUs);
     }
@@ -89,5 +95,16 @@ public final class UplinkGrants {
   boolean isBacklogged(Neighbor peer, long rank) {
     return isHeld(peer, rank)
         || (!FlowRank.isVoice(rank) && port.getVideoBacklogUs(peer) > MAX_REPAIR_BACKLOG_US);
+  }
+
+  /** Ends the refusals to {@code peer} once the delay that caused them is known to be no queue. */
+  private void followPathChange(Neighbor peer) {
+    int pathIndex = port.getPathIndex(peer);
+    Integer previousIndex = pathIndexByPeer.put(peer, pathIndex);
+    UplinkAirtime airtime = airtimeByPeer.get(peer);
+    if (airtime != null && previousIndex != null && previousIndex != pathIndex) {
+      airtime.onPathChange();
+      sheddersByPeer.remove(peer);
+    }
   }
 }
