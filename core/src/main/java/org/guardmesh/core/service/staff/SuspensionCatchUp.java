@@ -145,12 +145,17 @@ final class SuspensionCatchUp {
   private final Runnable alertAccessListener;
   private final Counters<StaffCounter> counters;
   private final TokenBucket replyBudget = new TokenBucket(10, 10);
+
+  /** Bounds the fetches after a timeout, whose replies may never arrive or be valid. */
+  private final TokenBucket lateFetchBudget = new TokenBucket(0.2, 10);
+
   private final Timer fetchTimer;
   private final Timer timeoutTimer;
 
   private final WatermarkFile watermarkFile;
   private final ListedSuspension listedSuspension;
   private final SuspensionBroadcaster broadcaster;
+  private final UplinkSuspensionPusher uplinkPusher;
 
   /** The neighbors that have announced {@link #awaitedSum}. They may be waiting too. */
   private final PeerSelector selector = new PeerSelector();
@@ -198,6 +203,7 @@ final class SuspensionCatchUp {
     this.listedSuspension =
         new ListedSuspension(context, table, storage, confirmationPoller, this::updateState);
     this.broadcaster = new SuspensionBroadcaster(context, link, directory);
+    this.uplinkPusher = new UplinkSuspensionPusher(context, link, table);
     this.couldReadAlerts = directory.mayReadAlerts(context.getDeviceId());
   }
 
@@ -207,6 +213,7 @@ final class SuspensionCatchUp {
     link.registerReplaySafe(Watermark.TYPE, this::onWatermark);
     link.registerReplaySafe(SuspensionFetch.TYPE, this::onFetch);
     directory.addChangeListener(this::updateState);
+    directory.addChangeListener(uplinkPusher::onTableChange);
     updateListedIds();
     if (watermarkFile.getVersionSum() > table.getSuspensionVersionSum()) {
       startWait(watermarkFile.getVersionSum());
@@ -223,6 +230,7 @@ final class SuspensionCatchUp {
       updateListedIds();
     }
     broadcaster.onAlertMessage();
+    uplinkPusher.onAlertMessage();
     Assignment latest = table.findLatestSuspension();
     if (latest != null) {
       return new Watermark(versionSum, latest.deviceId(), latest.version(), listedIds);
@@ -244,6 +252,7 @@ final class SuspensionCatchUp {
       updateState();
     }
     if (versionSum == timedOutSum && !listsThisDevice) {
+      fetchAfterTimeout(sender, watermark);
       return;
     }
     if (versionSum > awaitedSum) {
@@ -259,6 +268,22 @@ final class SuspensionCatchUp {
     selector.addPeer(sender);
     if (!fetchTimer.isPending()) {
       scheduleFetch(FIRST_FETCH_DELAY_US);
+    }
+  }
+
+  /**
+   * Asks a {@code sender} that has a missing suspension, without holding alerts back again. The
+   * suspended device may depend on this node for it.
+   */
+  private void fetchAfterTimeout(Neighbor sender, Watermark watermark) {
+    if (watermark.latestVersion() > table.getVersion(watermark.latestDeviceId(), Slot.SUSPENSION)
+        && sender.isVerified()
+        && awaitedSum == 0
+        && !fetchTimer.isPending()
+        && lateFetchBudget.tryTake(1, context.getNowUs())) {
+      selector.getPeers().clear();
+      selector.addPeer(sender);
+      scheduleFetch(RETRY_US);
     }
   }
 
@@ -354,7 +379,9 @@ final class SuspensionCatchUp {
             .map(Assignment::getHash)
             .collect(Collectors.toCollection(LinkedHashSet::new));
     link.unicast(peer, TrafficClass.ALERT, new SuspensionFetch(knownHashes), getDeadlineUs());
-    scheduleFetch(RETRY_US);
+    if (awaitedSum != 0) {
+      scheduleFetch(RETRY_US);
+    }
   }
 
   private void onFetch(Neighbor sender, SuspensionFetch fetch) {

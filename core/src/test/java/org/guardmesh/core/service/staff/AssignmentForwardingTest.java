@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.Role;
+import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.core.testing.SessionClient;
 import org.guardmesh.core.testing.TestDevice;
 import org.guardmesh.core.testing.TestNetwork;
@@ -35,6 +36,26 @@ final class AssignmentForwardingTest {
     network.setObserver(
         sent -> network.setLink(Medium.UPLINK, relay, guard, selectLinkWithoutSummaries(sent)));
     network.runForMs(5000);
+
+    assertThat(clients.get(0).getDirectory().isSuspended(1)).isTrue();
+  }
+
+  @Test
+  void accompaniesAnAlertOverAnUplinkThatLosesEveryFetch() throws Exception {
+    TestNetwork network = new TestNetwork(1);
+    TestDevice guard = network.addDevice(1, Role.GUARD, Medium.RADIO, Medium.UPLINK);
+    TestDevice relay = network.addDevice(2, Role.RELAY, Medium.LAN, Medium.UPLINK);
+    TestDevice screen = network.addDevice(3, Role.SCREEN, Medium.LAN);
+    network.connect(Medium.UPLINK, guard, relay, TestNetwork.Link.CLEAN);
+    List<SessionClient> clients = Stream.of(guard, relay, screen).map(SessionClient::new).toList();
+    network.runForMs(5000);
+    network.connect(Medium.UPLINK, guard, relay, null);
+    clients.get(2).getStaff().setSuspended(1, true);
+    network.runForMs(300);
+    network.setLink(Medium.UPLINK, relay, guard, TestNetwork.Link.CLEAN);
+
+    clients.get(2).getNode().getAlerts().submitAlert(AlertApi.Draft.ofText("Missing", false));
+    network.runForMs(100);
 
     assertThat(clients.get(0).getDirectory().isSuspended(1)).isTrue();
   }

@@ -10,6 +10,7 @@ import org.guardmesh.core.api.session.SessionListener;
 import org.guardmesh.core.crypto.AssignmentTable;
 import org.guardmesh.core.crypto.Member;
 import org.guardmesh.core.crypto.Person;
+import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.Position;
 import org.guardmesh.core.platform.RefusedException;
@@ -188,6 +189,31 @@ final class SuspensionCatchUpTest {
     chain.setLinkAfter(4, true);
     chain.runForMs(80_000);
     assertThat(readAlerts(handheld)).hasSize(1);
+  }
+
+  @Test
+  void getsItsSuspensionWithTheNextAlertAfterItsNeighborsHaveTimedOut() throws Exception {
+    SessionClient first = chain.getClient(4);
+    chain.setLinkAfter(4, false);
+    screen.getStaff().setSuspended(1, true);
+    sendAlertOverABriefOneWayLink();
+    assertThat(first.getNode().getCounters()).containsEntry("suspension_catch_up_timeouts", 1L);
+
+    chain.setLinkAfter(4, true);
+    while (!isVerifiedBy(first, SCREEN_ID)) {
+      chain.getNetwork().runForMs(1);
+    }
+    screen.getNode().getAlerts().submitAlert(AlertApi.Draft.ofText("Second", false));
+    chain.runForMs(20);
+    assertThat(readAlerts(first)).hasSize(2);
+    chain.runForMs(120);
+
+    assertThat(handheld.getDirectory().isSuspended(1)).isTrue();
+  }
+
+  private static boolean isVerifiedBy(SessionClient client, int neighborId) {
+    Neighbor neighbor = client.getNode().getLink().findNeighbor(Medium.RADIO, neighborId);
+    return neighbor != null && neighbor.isVerified();
   }
 
   /** The watermark lists only the devices that were suspended last. */
