@@ -9,11 +9,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Scenarios, found by chaos, in which alerts were late: a choked cell, a capped relay and a jam.
+ * Scenarios, found by chaos, in which alerts were late: a choked cell, a capped relay, a jam and a
+ * late suspension.
  */
 class ChaosRegressionsTest {
   @ParameterizedTest
-  @ValueSource(strings = {"chaos-7499", "chaos-903101", "chaos-920579"})
+  @ValueSource(strings = {"chaos-7499", "chaos-903101", "chaos-920579", "chaos-13000245"})
   void keepsEveryPromise(String name) {
     Scenario scenario =
         ScenarioReader.readScenario(Path.of("../scenarios/regressions", name + ".yaml"));
