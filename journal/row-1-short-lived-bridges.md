@@ -30,3 +30,5 @@ No single row exceeds the noise, and the scenarios guided the changes.
 - **Cost:** A change of bridge on a slow cell takes 300 ms longer. Groups can have more than one bridge for 2.5 s.
 - **What is left:** Several bridges still push the same records. In 2001667, 15 kB of records took 250 kB of the cell.
 - **Test:** `BridgeChangeTest`.
+
+`BridgeChangeTest.keepsTheDeadlineBehindAMarginalLinkAfterItsTerm` shows what remains of 941100, as an expected failure: once its term is over, a bridge resigns to announcements over a link that passes no alerts.

@@ -11,6 +11,7 @@ import org.guardmesh.core.testing.AlertClient;
 import org.guardmesh.core.testing.TestDevice;
 import org.guardmesh.core.testing.TestNetwork;
 import org.guardmesh.core.testing.TestNetwork.Link;
+import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -80,6 +81,21 @@ final class BridgeChangeTest {
     network.runForMs(1000);
 
     assertThat(groupBridge.listStoredTexts()).containsExactly(LONG_TEXT);
+  }
+
+  @Test
+  void keepsTheDeadlineBehindAMarginalLinkAfterItsTerm() throws RefusedException {
+    cutLink();
+    waitForElection();
+    restoreMarginalLink();
+    network.runForMs(5000);
+
+    screen.send(LONG_TEXT);
+    network.runForMs(5000);
+
+    assertThat(relay.listStoredTexts()).containsExactly(LONG_TEXT);
+    KnownIssues.expectFailure(
+        "row-1", () -> assertThat(groupBridge.listStoredTexts()).containsExactly(LONG_TEXT));
   }
 
   @Test
