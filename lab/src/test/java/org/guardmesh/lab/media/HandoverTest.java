@@ -19,6 +19,11 @@ class HandoverTest {
   }
 
   @Test
+  void losesSpeechAfterAHandoverToANarrowCell() {
+    new SeedSweep("regressions/narrow-handover-speech").expectMiss("speech-3", 10, "voice_share");
+  }
+
+  @Test
   void startsFeedsOnALongRoundTrip() {
     new SeedSweep("regressions/long-round-trip-joins").assertLimits(10, 0);
   }
