@@ -98,8 +98,7 @@ public final class Recorder implements SessionListener, AutoCloseable {
     session = sessions.open(this);
     session.setMonitoring(true);
     session.subscribeAlerts(alerts.restartSubscription());
-    sessions.addCaptureListener(
-        (talkgroup, frame) -> recording.addVoice(context.getDeviceId(), talkgroup, frame));
+    sessions.addCaptureListener(recording::addOwnVoice);
     FootageRequester requester = footage.startRecorder(recording);
     recording.setBacklogRequester(requester::requestBacklog);
     requests = new RequestServer(settings.directory(), recording, requester, contacts, loop);

@@ -8,6 +8,7 @@ import java.util.Map;
 import org.guardmesh.core.crypto.Directory;
 import org.guardmesh.core.crypto.Identity;
 import org.guardmesh.core.crypto.Member;
+import org.guardmesh.core.crypto.Talkgroups;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Storage;
 import org.guardmesh.core.service.alert.AlertApi;
@@ -78,6 +79,16 @@ final class Recording implements Archive {
         frame.reference(),
         frame.isKeyframe() ? codec : "",
         frame.payload());
+  }
+
+  /** Adds this device's speech, sent or refused, unless it is outside a private talkgroup. */
+  void addOwnVoice(String talkgroup, VoiceFrame frame) {
+    int deviceId = context.getDeviceId();
+    if (!directory.getRoster().isPrivate(talkgroup)
+        || Talkgroups.isReserved(talkgroup)
+        || directory.mayListen(deviceId, talkgroup)) {
+      addVoice(deviceId, talkgroup, frame);
+    }
   }
 
   void addVoice(int source, String talkgroup, VoiceFrame frame) {

@@ -8,18 +8,23 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.core.api.session.ProtocolEvents;
+import org.guardmesh.core.crypto.VenueAuthority;
+import org.guardmesh.core.crypto.VenueUpdate;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.service.footage.Archive;
 import org.guardmesh.core.service.footage.ClipId;
 import org.guardmesh.core.service.footage.ClipManifest;
 import org.guardmesh.core.service.presence.PresenceService;
+import org.guardmesh.core.service.voice.VoiceFrame;
 import org.guardmesh.node.config.RecorderSettings;
 import org.guardmesh.node.evidence.EvidenceRecord.RecordType;
+import org.guardmesh.node.evidence.export.ExportSelection;
 import org.guardmesh.node.rtp.VoiceInputTest;
 import org.guardmesh.node.storage.DataDirectory;
 import org.guardmesh.node.storage.FileStorage;
@@ -30,6 +35,7 @@ import org.junit.jupiter.api.Test;
 /** What a running recorder stores and requests, on a virtual clock. */
 class RecordingTest extends RecordingTestBase {
   private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
+  private final VenueAuthority authority = VenueAuthority.create(new byte[32]);
   private long nowUs = 1_000_000;
   private DataDirectory data;
   private FileStorage storage;
@@ -41,7 +47,7 @@ class RecordingTest extends RecordingTestBase {
   void startRecording() throws IOException {
     data = DataDirectory.open(directory.resolve("data"));
     storage = data.openStorage(task -> {});
-    mesh = VoiceInputTest.bootNode(storage, new ProtocolEvents(), () -> nowUs);
+    mesh = VoiceInputTest.bootNode(authority, storage, new ProtocolEvents(), () -> nowUs);
     SegmentWriter writer = new SegmentWriter(new RecorderSettings(getRecording(), 1, 0, directory));
     queue = new RecordQueue(writer, tasks::add, new Counters<>(EvidenceCounter.class), () -> {});
     recording = new Recording(mesh.getContext(), mesh.getKeyring().getDirectory(), queue);
@@ -103,6 +109,26 @@ class RecordingTest extends RecordingTestBase {
       flushRecording();
       assertThat(callbacks).hasSize(answerDelayUs > 1_000_000 ? 1 : 0);
     }
+  }
+
+  @Test
+  void storesItsOwnPrivateSpeechOnlyAsAMemberOrInACall() throws Exception {
+    int version = authority.getRoster().getVersion();
+    authority.declareTalkgroup("north", true);
+    authority.declareTalkgroup("medics", true);
+    for (VenueUpdate update : authority.getRoster().getUpdates().stream().skip(version).toList()) {
+      mesh.getSecurity().submitUpdate(update.toByteArray());
+    }
+
+    for (String talkgroup : List.of("all", "north", "medics", "call-2")) {
+      nowUs += 5_000_000;
+      recording.addOwnVoice(talkgroup, new VoiceFrame(nowUs, nowUs, new byte[] {8, 1}));
+      flushRecording();
+    }
+
+    assertThat(exportTimeline(new ExportSelection(Long.MIN_VALUE, Long.MAX_VALUE, Set.of(), null)))
+        .contains("\"all\"", "\"north\",\"1 frames", "\"call-2\"")
+        .doesNotContain("medics");
   }
 
   private void storeClip(int source, ClipId id) throws InterruptedException {

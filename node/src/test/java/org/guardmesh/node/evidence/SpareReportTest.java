@@ -25,6 +25,18 @@ class SpareReportTest extends ScriptedRecordingTestBase {
   }
 
   @Test
+  void countsNoFreezeWhileAnotherDeviceOfTheAuthorHasAPicture() throws IOException {
+    addEmergency(1000, 1000);
+    addLiveVideo(2000);
+    addSpareVideo(7000, 7);
+    addLiveVideo(12_000);
+    writeSegment(20_000);
+
+    // Device 1 has no picture from 4900 to 12000, and the spare has one from 7000 to 9900.
+    assertThat(summarizeAll().incidents().get(0).frozenMs()).isEqualTo(2100 + 2100);
+  }
+
+  @Test
   void routineAlertHasThePictureOfItsAuthorsSpare() throws IOException {
     addRoutineAlert(1000, 1);
     addSpareVideo(6000, 7);

@@ -1,6 +1,7 @@
 package org.guardmesh.node.rtp;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -141,6 +142,37 @@ class RtpGatewayTest {
     sendPackets(50, new byte[3]);
 
     assertThat(frames).hasSizeGreaterThan(45).allMatch(frame -> frame.payload().length == 3);
+  }
+
+  @Test
+  void storesNoSpeechOfAWaitingPressThatBecamePrivateAndThenPublic() throws Exception {
+    List<VoiceFrame> frames = captureSpeech();
+    ClientSession talker = sessions.open(new SessionListener() {});
+    talker.pressTalk("north", false);
+    publishPrivacy(true);
+    publishPrivacy(false);
+
+    talker.sendVoice("north", new VoiceFrame(0, nowUs, new byte[2]));
+    talker.pressTalk("north", false);
+    talker.sendVoice("north", new VoiceFrame(1, nowUs, new byte[2]));
+
+    assertThat(frames).extracting(VoiceFrame::number).containsExactly(1L);
+  }
+
+  @Test
+  void resumesNoWaitingPressThatWasPreemptedWhilePrivate() throws Exception {
+    ClientSession talker = sessions.open(new SessionListener() {});
+    ClientSession emergency = sessions.open(new SessionListener() {});
+    talker.pressTalk("north", false);
+    publishPrivacy(true);
+    emergency.pressTalk("north", true);
+    publishPrivacy(false);
+
+    emergency.releaseTalk("north");
+
+    assertThatThrownBy(() -> talker.sendVoice("north", new VoiceFrame(0, nowUs, new byte[2])))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("needs a talk request");
   }
 
   @Test

@@ -89,7 +89,7 @@ public class VoiceInputTest {
     return bootNode(VenueAuthority.create(new byte[32]), storage, events, clockUs);
   }
 
-  static MeshNode bootNode(
+  public static MeshNode bootNode(
       VenueAuthority authority, Storage storage, ProtocolEvents events, LongSupplier clockUs) {
     Member member = new Member(1, "camera", Role.GUARD, new Position(0, 0), List.of("north"));
     authority.enroll(List.of(member));

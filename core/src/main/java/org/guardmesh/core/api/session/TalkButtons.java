@@ -25,7 +25,7 @@ final class TalkButtons {
 
     boolean isGranted;
 
-    /** Whether the talkgroup was private at the press or at a grant. */
+    /** Whether the talkgroup was private at the press, a grant or a preemption. */
     boolean wasPrivate;
 
     Press(SessionListener client, String talkgroup, boolean isEmergency) {
@@ -59,6 +59,7 @@ final class TalkButtons {
       if (!isSameClient && (previous.isEmergency || !isEmergency)) {
         throw new RefusedException("busy", "another client of this device talks on " + talkgroup);
       }
+      previous.wasPrivate |= voice.isPrivate(talkgroup) || voice.hasBecomePublic(talkgroup);
       presses.remove(key);
       voice.releaseTalk(talkgroup);
       if (!isSameClient) {
@@ -141,7 +142,7 @@ final class TalkButtons {
   /** Returns whether the press on {@code talkgroup} was private, and the talkgroup is public. */
   boolean hasBecomePublic(String talkgroup) {
     Press press = presses.get(Talkgroups.normalizeName(talkgroup));
-    return press != null && hasBecomePublic(press);
+    return press != null && (hasBecomePublic(press) || voice.hasBecomePublic(talkgroup));
   }
 
   private boolean hasBecomePublic(Press press) {

@@ -77,6 +77,12 @@ public final class PrivateVoice implements VoiceApi, VoiceApi.Listener {
   }
 
   @Override
+  public boolean hasBecomePublic(String name) {
+    Press press = blockedPresses.get(Talkgroups.normalizeName(name));
+    return press != null && press.isPrivate() && !isPrivate(name);
+  }
+
+  @Override
   public void checkMembership(String talkgroup) throws RefusedException {
     int deviceId = context.getDeviceId();
     if (!directory.mayListen(deviceId, talkgroup) && !directory.isSuspended(deviceId)) {

@@ -45,6 +45,11 @@ public interface VoiceApi {
     return false;
   }
 
+  /** Returns whether the press on {@code talkgroup} is refused because that has become public. */
+  default boolean hasBecomePublic(String talkgroup) {
+    return false;
+  }
+
   /** Refuses a private talkgroup that this device is not a member of. */
   default void checkMembership(String talkgroup) throws RefusedException {}
 

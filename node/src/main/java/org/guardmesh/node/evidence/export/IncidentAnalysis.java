@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.guardmesh.node.evidence.RecordedAlert;
@@ -169,26 +170,43 @@ final class IncidentAnalysis {
     return first;
   }
 
-  /** Returns the time from {@code fromMs} to {@code toMs} in which any of the cameras froze. */
+  /** Returns the time from {@code fromMs} to {@code toMs} with a frozen camera and no live one. */
   private long measureFrozenMs(List<HolderPeriod> cameras, long fromMs, long toMs) {
     TreeMap<Long, Long> endsByStartMs = new TreeMap<>();
     for (HolderPeriod camera : cameras) {
+      getFeed(camera.device())
+          .getPicturesUs()
+          .forEach((startUs, endUs) -> addInterval(endsByStartMs, camera, startUs, endUs));
+    }
+    long liveMs = measureUnionMs(endsByStartMs, fromMs, toMs);
+    for (HolderPeriod camera : cameras) {
       for (FeedHistory.Wait wait : getFeed(camera.device()).getWaits()) {
         if (wait.kind() != WaitKind.NOT_WATCHED) {
-          endsByStartMs.merge(
-              Math.max(camera.fromMs(), wait.startUs() / 1000),
-              Math.min(Math.min(toMs, camera.toMs()), wait.endUs() / 1000),
-              Math::max);
+          addInterval(endsByStartMs, camera, wait.startUs(), wait.endUs());
         }
       }
     }
-    long frozenMs = 0;
+    return measureUnionMs(endsByStartMs, fromMs, toMs) - liveMs;
+  }
+
+  /** Adds the part from {@code startUs} to {@code endUs} that lies in {@code camera}'s period. */
+  private static void addInterval(
+      SortedMap<Long, Long> endsByStartMs, HolderPeriod camera, long startUs, long endUs) {
+    endsByStartMs.merge(
+        Math.max(camera.fromMs(), startUs / 1000),
+        Math.min(camera.toMs(), endUs / 1000),
+        Math::max);
+  }
+
+  private static long measureUnionMs(SortedMap<Long, Long> endsByStartMs, long fromMs, long toMs) {
+    long totalMs = 0;
     long countedUntilMs = fromMs;
-    for (Map.Entry<Long, Long> wait : endsByStartMs.entrySet()) {
-      frozenMs += Math.max(0, wait.getValue() - Math.max(countedUntilMs, wait.getKey()));
-      countedUntilMs = Math.max(countedUntilMs, wait.getValue());
+    for (Map.Entry<Long, Long> interval : endsByStartMs.entrySet()) {
+      long endMs = Math.min(toMs, interval.getValue());
+      totalMs += Math.max(0, endMs - Math.max(countedUntilMs, interval.getKey()));
+      countedUntilMs = Math.max(countedUntilMs, endMs);
     }
-    return frozenMs;
+    return totalMs;
   }
 
   private long getOverlapMs(long startUs, long endUs, long fromMs, long toMs) {
