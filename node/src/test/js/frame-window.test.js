@@ -18,8 +18,9 @@ function createLink(roundTripMs) {
  * @param {TestContext} context
  * @param {number} rateKbps
  * @param {number} [roundTripMs] of the idle link
+ * @param {number} [laterRateKbps] from the fifth second on
  */
-async function runLink(context, rateKbps, roundTripMs = 0) {
+async function runLink(context, rateKbps, roundTripMs = 0, laterRateKbps = rateKbps) {
   const { connection, calls } = createLink(roundTripMs);
   const frameWindow = new FrameWindow(connection);
   /** @type {number[]} */
@@ -30,7 +31,8 @@ async function runLink(context, rateKbps, roundTripMs = 0) {
     while (arrivalTimesMs[replyCount] + roundTripMs <= nowMs) calls[replyCount++].resolve({});
     await flushPromises();
     if (frameWindow.isFull) continue;
-    const arrivalMs = Math.max(nowMs, ...arrivalTimesMs) + 40_000 / rateKbps;
+    const transferMs = 40_000 / (nowMs < 5000 ? rateKbps : laterRateKbps);
+    const arrivalMs = Math.max(nowMs, ...arrivalTimesMs) + transferMs;
     arrivalTimesMs.push(arrivalMs);
     // The first round trip has not been measured yet.
     if (nowMs > 1000) maxDelayMs = Math.max(maxDelayMs, arrivalMs - nowMs);
@@ -64,6 +66,15 @@ for (const roundTripMs of [120, 200]) {
     });
   }
 }
+
+test("known issue exports-4: queues past the voice deadline when a long path slows", async (context) => {
+  const { maxDelayMs } = await runLink(context, 5000, 120, 300);
+  assert.throws(
+    () => assert.ok(maxDelayMs < 400, `${maxDelayMs} ms`),
+    assert.AssertionError,
+    "exports-4 is fixed; make this a plain assertion",
+  );
+});
 
 test("forgets the frames of a closed connection", async () => {
   const { connection, calls } = createLink(0);
