@@ -13,3 +13,5 @@ Found by an independent test of the growing pause for voice (model-run), and a r
 **Limit.** A camera that fails during long pauses is `no_airtime` until they end. A probe that a distant hop drops can still cause a false `unreachable`: about 12 reports among 250 watches in `jammed-cameras-voice`, and 80 before the pause grew.
 
 **Tests.** `VideoPauseTest.crashedCameraIsReportedUnreachableDespiteShortPauses` and `feedThatPausesForVoiceIsReportedAsNoAirtime`.
+
+**Expected failures.** Both are in `VideoPauseKnownIssuesTest`, and search up to 20 seeds. `reportsACameraThatCrashesDuringALongPauseAsUnreachable`: `no_airtime` still stands 6 s after the crash on 5 of 10 seeds; without the talker, all 10 report `unreachable` within 2 s. `reportsNoConnectedCameraAsUnreachable`: 9 to 15 false reports on each of 3 seeds. It does not trace where the probes are lost.

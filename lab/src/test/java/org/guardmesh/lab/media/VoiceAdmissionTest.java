@@ -8,7 +8,10 @@ import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.lab.check.CheckResult;
 import org.guardmesh.lab.history.HistoryEvent;
 import org.guardmesh.lab.scenario.ScenarioReader;
+import org.guardmesh.lab.testing.SeedSweep;
 import org.guardmesh.lab.testing.TestRun;
+import org.guardmesh.testing.KnownIssues;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -49,5 +52,21 @@ class VoiceAdmissionTest {
     assertThat(run.getEvents(HistoryEvent.TalkGrant.class))
         .extracting(HistoryEvent.TalkGrant::device)
         .containsOnlyOnce(33);
+  }
+
+  /** The test above shows that the 32 talkers do not fit. */
+  @Test
+  void grantsNoFloorToTalkersThatOverloadThePathToCommand() {
+    TestRun run = new TestRun(SeedSweep.readScenario("regressions/emergency-call"), MeshNode::new);
+
+    // The last routine press is at 4.1 s, and the emergency is at 5 s.
+    run.runUntil(4.9);
+    long grantedTalkerCount =
+        run.getEvents(HistoryEvent.TalkGrant.class).stream()
+            .map(HistoryEvent.TalkGrant::device)
+            .distinct()
+            .count();
+
+    KnownIssues.expectFailure("talkers-1", () -> assertThat(grantedTalkerCount).isLessThan(32));
   }
 }
