@@ -26,8 +26,13 @@ final class VideoWindow {
   private long windowBytes = MIN_WINDOW_BYTES;
   private long unqueuedWindowBytes = MIN_WINDOW_BYTES;
   private long minDelayUs = Integer.MAX_VALUE;
+  private boolean isInSlowStart = true;
   private boolean wasFull;
   private long maxDelayUs;
+
+  /** The longest that a probe of this sample stayed unacknowledged, also a lost or skipped one. */
+  private long maxWaitUs;
+
   private long sampleStartUs;
   private long sampleStartBytes;
 
@@ -48,6 +53,7 @@ final class VideoWindow {
   /** Forgets the least delay, and restores the window from before the delay rose. */
   void onPathChange() {
     minDelayUs = Integer.MAX_VALUE;
+    isInSlowStart = false;
     windowBytes = Math.max(windowBytes, unqueuedWindowBytes);
   }
 
@@ -70,7 +76,7 @@ final class VideoWindow {
       return;
     }
     long delayUs = nowUs - probeTimesUs[index];
-    probeTimesUs[index] = 0;
+    maxWaitUs = Math.max(maxWaitUs, nowUs - removeProbesUntil(probeTimesUs[index]));
     minDelayUs = Math.min(minDelayUs + BASELINE_DRIFT_US, delayUs);
     if (step.addSample(
         delayUs,
@@ -85,18 +91,32 @@ final class VideoWindow {
     if (nowUs - sampleStartUs >= targetDelayUs) {
       long deliveredBytes =
           (acknowledgedBytes - sampleStartBytes) * targetDelayUs / (nowUs - sampleStartUs);
-      if (wasFull && maxDelayUs < minDelayUs + TARGET_QUEUE_US / 4) {
+      if (isInSlowStart && wasFull && maxDelayUs < minDelayUs + TARGET_QUEUE_US / 4) {
         // As in TCP's slow start. On a long path, the target queue alone allows little growth.
         deliveredBytes = 2 * deliveredBytes;
       }
+      // A full window's queue can drop or bunch the probes, so that only prompt ones are reported.
+      boolean hasQueue = delayUs > targetDelayUs || (wasFull && maxWaitUs > targetDelayUs);
       // Without a queue, the sample shows only what was offered.
-      windowBytes =
-          Math.max(delayUs > targetDelayUs ? MIN_WINDOW_BYTES : windowBytes, deliveredBytes);
-      unqueuedWindowBytes = delayUs > targetDelayUs ? unqueuedWindowBytes : windowBytes;
+      windowBytes = Math.max(hasQueue ? MIN_WINDOW_BYTES : windowBytes, deliveredBytes);
+      unqueuedWindowBytes = hasQueue ? unqueuedWindowBytes : windowBytes;
+      maxWaitUs = 0;
       wasFull = isFull();
       maxDelayUs = 0;
       sampleStartUs = nowUs;
       sampleStartBytes = acknowledgedBytes;
     }
+  }
+
+  /** Forgets the probes that left until {@code timeUs}, and returns when the oldest of them did. */
+  private long removeProbesUntil(long timeUs) {
+    long oldestUs = timeUs;
+    for (int index = 0; index < HISTORY_SIZE; index++) {
+      if (probeTimesUs[index] != 0 && probeTimesUs[index] <= timeUs) {
+        oldestUs = Math.min(oldestUs, probeTimesUs[index]);
+        probeTimesUs[index] = 0;
+      }
+    }
+    return oldestUs;
   }
 }

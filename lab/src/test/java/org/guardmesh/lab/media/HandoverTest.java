@@ -19,8 +19,8 @@ class HandoverTest {
   }
 
   @Test
-  void losesSpeechAfterAHandoverToANarrowCell() {
-    new SeedSweep("regressions/narrow-handover-speech").expectMiss("speech-3", 10, "voice_share");
+  void keepsSpeechAfterAHandoverToANarrowCell() {
+    new SeedSweep("regressions/narrow-handover-speech").assertLimits(10, 0);
   }
 
   @Test
