@@ -8,7 +8,6 @@ import org.guardmesh.lab.check.CheckResult;
 import org.guardmesh.lab.scenario.Scenario;
 import org.guardmesh.lab.testing.SeedSweep;
 import org.guardmesh.lab.testing.TestRun;
-import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.Test;
 
 /** 280 guards in one room restart in a jam, and then know the status of few neighbors. */
@@ -27,7 +26,7 @@ class BootingCrowdTest {
 
     long floodCount = run.getCounter("flood_originated") - earlierFloodCount;
     assertThat((countCopies(run) - earlierCopyCount) / floodCount).isLessThan(GUARD_COUNT / 2);
-    KnownIssues.expectIntermittentFailure("row-26", () -> assertThat(misses).isEmpty());
+    assertThat(misses).isEmpty();
   }
 
   private static long countCopies(TestRun run) {
