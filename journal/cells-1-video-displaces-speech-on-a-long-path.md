@@ -1,4 +1,4 @@
-# Video displaces speech on a narrow cell with a long round trip (cells-1, open)
+# Video displaces speech on a narrow cell with a long round trip (cells-1)
 
 - **Found by:** An independent test of [the handover fix](media-4-handover-interrupts-feeds.md) (model-run), on node processes behind a proxy.
 - **Symptom:** A guard watches two feeds and hears speech, and an alert arrives every 2.3 s. Its round trip rises from 30 to 150 ms, and 8 s later its downlink falls to 400 kbps with a buffer of 2 s. It then loses over a third of the speech for as long as the cell stays narrow, and sees almost no video. Unlike [speech-3](speech-3-narrow-handover-loses-speech.md), the loss does not end.
@@ -11,5 +11,5 @@
 | Without alerts, mostly in the first 3 s | | 0.82 |
 | Without video | | 1.00 |
 
-- **Proposed fix:** Limit the target queue to three fifths of what the idle round trip leaves of 250 ms, and to at least 43 ms. A trial build lost the first 3 s of speech, and little afterwards (0.85 and 0.87 over 20 s). The simulated share rose from 0.96 to 0.99.
-- **Test:** `NarrowCellKnownIssuesTest.losesSpeechToVideoOnALongRoundTrip`, an expected failure.
+- **Fix:** Limit the target queue to three fifths of what the idle round trip leaves of 250 ms, and to at least 43 ms. A trial build lost the first 3 s of speech, and little afterwards (0.85 and 0.87 over 20 s). The simulated share rose from 0.96 to 0.99.
+- **Test:** `NarrowCellTest.keepsSpeechBesideVideoOnALongRoundTrip`.

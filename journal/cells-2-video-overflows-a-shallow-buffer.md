@@ -12,4 +12,4 @@
 | The same without video | | 1.00 |
 
 - **Attempt:** Halving the window when a probe is lost and the delay is 30 ms above its minimum gave 0.90, together with [cells-1's change](cells-1-video-displaces-speech-on-a-long-path.md). The guard still sent twice the cell's rate. Its cost on a cell with random loss was not measured.
-- **Test:** `NarrowCellKnownIssuesTest.losesSpeechToVideoInAShallowBuffer`, an expected failure.
+- **Test:** `NarrowCellTest.losesSpeechToVideoInAShallowBuffer`, an expected failure.

@@ -276,7 +276,9 @@ public final class Neighbor {
       handshake.onStaleDatagram();
     }
     if (uplinkDelay != null) {
-      uplinkDelay.addSample(clock.getAccessDelayUs(), datagram.getSequence(), nowUs);
+      // The access delay's upper limit would make a long queue look level, and part of the path.
+      long delayUs = clock.getInboundOffsetUs(nowUs) - (timestampUs - nowUs);
+      uplinkDelay.addSample(delayUs, datagram.getSequence(), nowUs);
     }
     load.onFrame(airtimeUs);
     datagramAgeUs = isVerified ? nowUs - toLocalTimeUs(timestampUs) : 0;

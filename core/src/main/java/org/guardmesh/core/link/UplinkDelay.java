@@ -53,6 +53,11 @@ public final class UplinkDelay {
       minDelayUs = Math.min(minDelayUs, delayUs);
     }
 
+    /** A queue shrinks once talkers are refused, and a path's own delay does not. */
+    boolean hasDrained() {
+      return minDelayUs < firstDelayUs - JITTER_MARGIN_US;
+    }
+
     boolean showsOverload(long recentDelayUs) {
       return startUs != Timer.NEVER
           && (recentDelayUs > firstDelayUs + JITTER_MARGIN_US
@@ -84,7 +89,7 @@ public final class UplinkDelay {
     overloadedUs = isOverloaded ? nowUs : overloadedUs;
     boolean wasOverloaded = overloadedUs >= delayedPeriod.startUs;
     if (levelPeriod.startUs <= nowUs - (wasOverloaded ? DRAIN_DURATION_US : LEVEL_DURATION_US)) {
-      if (!levelPeriod.showsOverload(recentDelayUs)) {
+      if (!levelPeriod.showsOverload(recentDelayUs) && !levelPeriod.hasDrained()) {
         pathDelayUs += levelPeriod.minDelayUs;
         queueingDelayUs -= levelPeriod.minDelayUs;
       }

@@ -47,7 +47,13 @@ final class VideoWindow {
 
   /** Returns the time that {@code queuedBytes} take at the rate that the window allows. */
   long getBacklogUs(int queuedBytes) {
-    return queuedBytes * (minDelayUs + TARGET_QUEUE_US) / windowBytes;
+    return queuedBytes * getTargetDelayUs() / windowBytes;
+  }
+
+  /** A round trip that counts as choked would make voice wait for each alert. */
+  private long getTargetDelayUs() {
+    long headroomUs = (UplinkPacer.FAST_ROUND_TRIP_US - minDelayUs) * 3 / 5;
+    return minDelayUs + Math.max(TARGET_QUEUE_US / 3, Math.min(TARGET_QUEUE_US, headroomUs));
   }
 
   /** Forgets the least delay, and restores the window from before the delay rose. */
@@ -87,7 +93,7 @@ final class VideoWindow {
     acknowledgedBytes = Math.max(acknowledgedBytes, probeSentBytes[index]);
 
     maxDelayUs = Math.max(maxDelayUs, delayUs);
-    long targetDelayUs = minDelayUs + TARGET_QUEUE_US;
+    long targetDelayUs = getTargetDelayUs();
     if (nowUs - sampleStartUs >= targetDelayUs) {
       long deliveredBytes =
           (acknowledgedBytes - sampleStartBytes) * targetDelayUs / (nowUs - sampleStartUs);

@@ -80,6 +80,8 @@ final class UplinkIngress {
     }
     Talker talker = talkersByStream.computeIfAbsent(stream, unused -> new Talker());
     talker.rank = rank;
+    // A queue that drains more slowly than this counts as standing.
+    talker.peakDelayUs -= (nowUs - talker.arrivedUs) / 4;
     talker.arrivedUs = nowUs;
     // Jitter grows with the idle round trip, and no refusal helps a path that is too slow anyway.
     long idleRoundTripUs = peer.getDatagramAgeUs() - delayUs;

@@ -4,10 +4,10 @@ import org.guardmesh.lab.testing.SeedSweep;
 import org.junit.jupiter.api.Test;
 
 /** A narrow cell must carry the speech that fits, and refuse the rest. */
-class NarrowCellKnownIssuesTest {
+class NarrowCellTest {
   @Test
-  void losesSpeechToVideoOnALongRoundTrip() {
-    new SeedSweep("regressions/narrow-cell-after-handover").expectMiss("cells-1", 5, "voice_share");
+  void keepsSpeechBesideVideoOnALongRoundTrip() {
+    new SeedSweep("regressions/narrow-cell-after-handover").assertLimits(5, 0);
   }
 
   @Test
@@ -16,8 +16,7 @@ class NarrowCellKnownIssuesTest {
   }
 
   @Test
-  void refusesNoTalkerBehindADeepBuffer() {
-    new SeedSweep("regressions/deep-cell-buffer-talkers")
-        .expectMiss("cells-3", 5, "talk_floor_share");
+  void refusesTalkersBehindADeepBuffer() {
+    new SeedSweep("regressions/deep-cell-buffer-talkers").assertLimits(5, 0);
   }
 }
