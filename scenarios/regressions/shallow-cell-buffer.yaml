@@ -11,4 +11,4 @@ events:
   - {at_s: 1, action: watch, devices: 1001, source: 1, duration_s: 25}
   - {at_s: 7, action: cell, name: cell, up_kbps: 400, delay_ms: 70, buffer_ms: 60}
 require:
-  voice_share: {min: 0.9}
+  voice_share: {min: 0.98}
