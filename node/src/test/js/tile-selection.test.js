@@ -15,11 +15,13 @@ const createAlerts = (senders) => senders.map((sender) => createEntry(String(sen
 /** @param {Partial<Record<"waiting" | "acknowledged" | "reports" | "pins", number[]>>} sources all live */
 function createSelection({ waiting = [], acknowledged = [], reports = [], pins = [] }) {
   const unacknowledgedEmergencies = createAlerts(waiting);
+  const liveSources = [...waiting, ...acknowledged, ...reports, ...pins];
   const state = {
     emergencies: [...createAlerts(acknowledged), ...unacknowledgedEmergencies],
     unacknowledgedEmergencies,
     openReports: createAlerts(reports),
-    liveSources: new Set([...waiting, ...acknowledged, ...reports, ...pins]),
+    liveSources: new Set(liveSources),
+    streamIds: new Map(liveSources.map((source) => [source, 1])),
     pinnedSources: new Set(pins),
     isStale: false,
   };
@@ -55,6 +57,7 @@ test("reopens a closed feed for a new alert, and when its camera returns", () =>
   assert.deepEqual(selection.selectSources(), []);
 
   state.liveSources = new Set([1, 2]);
+  state.streamIds.set(2, 2);
   assert.deepEqual(selection.selectSources(), [2]);
   state.emergencies.push(createEntry("second", { sender: 1 }));
   assert.deepEqual(selection.selectSources(), [1, 2]);
@@ -71,4 +74,28 @@ test("keeps a feed closed if it vanished just before the screen noticed its own 
   }
   state.liveSources = new Set([1]);
   assert.deepEqual(selection.selectSources(), []);
+});
+
+for (const isStale of [false, true]) {
+  test(`reopens a closed feed whose camera restarts between two polls, isStale=${isStale}`, () => {
+    const { state, selection } = createSelection({ acknowledged: [1] });
+    state.isStale = isStale;
+    selection.close(1);
+    assert.deepEqual(selection.selectSources(), []);
+
+    state.streamIds.set(1, 2);
+    assert.deepEqual(selection.selectSources(), [1]);
+  });
+}
+
+test("reopens a closed feed whose camera goes off and returns while the screen is stale", () => {
+  const { state, selection } = createSelection({ acknowledged: [1] });
+  selection.close(1);
+  state.isStale = true;
+  state.liveSources = new Set();
+  selection.selectSources();
+
+  state.liveSources = new Set([1]);
+  state.streamIds.set(1, 2);
+  assert.deepEqual(selection.selectSources(), [1]);
 });

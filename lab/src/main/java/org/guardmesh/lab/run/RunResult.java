@@ -109,7 +109,7 @@ public record RunResult(
       shard.counters().forEach((name, value) -> counters.merge(name, value, Long::sum));
       for (ShardResult.Forwarding feed : shard.feeds()) {
         survey.recordFeeds(
-            feed.device(), List.of(new VideoApi.Feed(feed.source(), "", false, true)));
+            feed.device(), List.of(new VideoApi.Feed(feed.source(), 0, "", false, true)));
       }
     }
     return new RunResult(

@@ -30,7 +30,7 @@ class RunReportTest {
                 new HistoryEvent.Airtime(1000, 0.1, 0.3, 50));
     VenueSurvey survey = new VenueSurvey();
     survey.recordLoad(2, 0.5);
-    survey.recordFeeds(2, List.of(new VideoApi.Feed(1, "vp8", false, true)));
+    survey.recordFeeds(2, List.of(new VideoApi.Feed(1, 0, "vp8", false, true)));
     StringWriter table = new StringWriter();
 
     RunReport.publish(history.scenario, history.check(), survey, directory, new PrintWriter(table));

@@ -267,6 +267,7 @@ public final class NodeReports {
                 feed ->
                     Json.createObject(
                         "source", feed.source(),
+                        "stream_id", feed.streamId(),
                         "codec", feed.codec(),
                         "pinned", feed.isPinned(),
                         "forwarding", feed.isForwarding()))

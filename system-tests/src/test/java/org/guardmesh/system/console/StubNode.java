@@ -282,7 +282,10 @@ final class StubNode implements AutoCloseable {
 
   private Map<String, ?> describeFeeds() {
     return Map.of(
-        "feeds", pinsBySource.keySet().stream().map(source -> Map.of("source", source)).toList(),
+        "feeds",
+            pinsBySource.keySet().stream()
+                .map(source -> Map.of("source", source, "stream_id", 1))
+                .toList(),
         "pinned_sources", pinsBySource.keySet().stream().filter(pinsBySource::get).toList());
   }
 

@@ -10,6 +10,7 @@ import static org.guardmesh.system.console.ZoneVenue.JOSE;
 
 import java.time.Duration;
 import java.util.List;
+import org.guardmesh.node.testing.SocketClient;
 import org.guardmesh.node.testing.Waits;
 import org.junit.jupiter.api.Test;
 
@@ -68,6 +69,23 @@ class WallFaultTest extends VenueTestBase {
     wall.waitForText("#cameras", "Ben");
     wall.waitForCount(selectTile(ANA) + "[data-state=live]", 1);
     assertThat(wall.getTexts(".feed")).hasSize(1);
+  }
+
+  @Test
+  void shouldReopenAClosedFeedWhoseCameraRestartsDuringAnOutage() throws Exception {
+    Browser wall = openConsole(CONTROL);
+    SocketClient camera = venue.startCamera(BEN);
+    venue.submit(BEN, "text", "queue");
+    wall.click(selectTile(BEN) + "[data-state=live] [data-slot=close]");
+    wall.waitForText("#cameras", "Ben");
+
+    stopNode(CONTROL, wall);
+    camera.close();
+    Waits.waitUntil("the camera is off", () -> venue.call(BEN, "get_feeds").get("feeds").isEmpty());
+    venue.startCamera(BEN);
+    venue.nodes.startNode(CONTROL);
+
+    wall.waitForCount(selectTile(BEN) + "[data-state=live]", 1);
   }
 
   @Test

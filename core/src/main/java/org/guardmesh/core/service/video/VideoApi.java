@@ -35,10 +35,11 @@ public interface VideoApi {
   /**
    * A live camera that this device knows of.
    *
+   * @param streamId changes with each start of the camera
    * @param codec the publisher's label for the payload format, such as {@code vp8}
    * @param isForwarding whether this device transmits the feed
    */
-  record Feed(int source, String codec, boolean isPinned, boolean isForwarding) {}
+  record Feed(int source, long streamId, String codec, boolean isPinned, boolean isForwarding) {}
 
   /** Turns the camera on. {@code codec} has at most 32 bytes. The first frame is a keyframe. */
   void startPublishing(String codec) throws RefusedException;

@@ -194,7 +194,12 @@ public final class VideoService implements VideoApi, Transport.Listener {
       if (!stream.getState().isEnded()) {
         feeds.put(
             source,
-            new Feed(source, stream.getState().getLabel(), isPinned, stream.isForwarding()));
+            new Feed(
+                source,
+                stream.getId(),
+                stream.getState().getLabel(),
+                isPinned,
+                stream.isForwarding()));
       }
     }
     return new ArrayList<>(feeds.values());

@@ -121,7 +121,7 @@ export interface MapDescription {
 }
 
 export interface FeedList {
-  feeds: { source: number }[];
+  feeds: { source: number; stream_id: number }[];
   pinned_sources: number[];
 }
 

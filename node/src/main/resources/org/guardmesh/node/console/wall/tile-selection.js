@@ -16,17 +16,13 @@ const CAMERA_OFF_TIMEOUT_MS = 30_000;
 export class TileSelection extends Emitter {
   /** @type {number[]} The sources that the operator opened, newest first. */
   #openedSources = [];
-  /** @type {Map<number, Entry[]>} Each source that the operator closed, with its open alerts then. */
+  /** @type {Map<number, {alerts: Entry[], streamId?: number}>} Each source as the operator closed it. */
   #closedSources = new Map();
   /** @type {Map<number, number>} When each source was last live or opened. */
   #activeAtMs = new Map();
-  /** @type {Set<number>} The live sources at the previous selection. */
-  #previousLiveSources = new Set();
-  /** @type {Set<number>} The sources that have not been live since this screen's last outage. */
-  #interruptedSources = new Set();
   #state;
 
-  /** @param {Pick<WallState, "emergencies" | "unacknowledgedEmergencies" | "openReports" | "liveSources" | "pinnedSources" | "isStale">} state */
+  /** @param {Pick<WallState, "emergencies" | "unacknowledgedEmergencies" | "openReports" | "liveSources" | "streamIds" | "pinnedSources" | "isStale">} state */
   constructor(state) {
     super();
     this.#state = state;
@@ -47,7 +43,10 @@ export class TileSelection extends Emitter {
   close(source) {
     this.#expireChoices();
     this.#openedSources = this.#openedSources.filter((opened) => opened !== source);
-    this.#closedSources.set(source, this.#getOpenAlerts(source));
+    this.#closedSources.set(source, {
+      alerts: this.#getOpenAlerts(source),
+      streamId: this.#state.streamIds.get(source),
+    });
     this.emit("change");
   }
 
@@ -85,24 +84,18 @@ export class TileSelection extends Emitter {
   /** A camera that is missing during this screen's own outage does not count as off. */
   #expireChoices() {
     const nowMs = performance.now();
-    const { liveSources, isStale } = this.#state;
-    if (isStale) this.#interruptedSources = new Set(this.#activeAtMs.keys());
+    const { liveSources, streamIds, isStale } = this.#state;
     liveSources.forEach((source) => this.#activeAtMs.set(source, nowMs));
     for (const [source, activeAtMs] of this.#activeAtMs) {
       if (isStale) this.#activeAtMs.set(source, nowMs);
       else if (nowMs - activeAtMs > CAMERA_OFF_TIMEOUT_MS) this.#activeAtMs.delete(source);
     }
-    for (const [source, knownAlerts] of this.#closedSources) {
-      const hasNewAlert = this.#getOpenAlerts(source).some((alert) => !knownAlerts.includes(alert));
-      const hasRestarted =
-        liveSources.has(source) &&
-        !this.#previousLiveSources.has(source) &&
-        !this.#interruptedSources.has(source);
+    for (const [source, { alerts, streamId }] of this.#closedSources) {
+      const hasNewAlert = this.#getOpenAlerts(source).some((alert) => !alerts.includes(alert));
+      const hasRestarted = streamIds.get(source) !== streamId;
       if (hasNewAlert || hasRestarted || !this.#activeAtMs.has(source))
         this.#closedSources.delete(source);
     }
-    if (!isStale) liveSources.forEach((source) => this.#interruptedSources.delete(source));
-    this.#previousLiveSources = liveSources;
     this.#openedSources = this.#openedSources.filter((source) => this.#activeAtMs.has(source));
   }
 

@@ -20,6 +20,8 @@ export class WallState {
   resolvedAlerts = [];
   /** @type {Set<number>} */
   liveSources = new Set();
+  /** @type {Map<number, number>} The last stream ID of each source, kept while it is not live. */
+  streamIds = new Map();
   /** @type {Set<number>} */
   pinnedSources = new Set();
   /** @type {Entry | undefined} */
@@ -41,6 +43,8 @@ export class WallState {
       FEED_POLL_INTERVAL_MS,
       (/** @type {FeedList} */ { feeds, pinned_sources }) => {
         this.liveSources = new Set(feeds.map(({ source }) => source));
+        this.streamIds = new Map(this.streamIds);
+        feeds.forEach(({ source, stream_id }) => this.streamIds.set(source, stream_id));
         this.pinnedSources = new Set(pinned_sources);
         session.requestRender();
       },
