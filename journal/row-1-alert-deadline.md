@@ -43,7 +43,7 @@ Failed simulation seeds, and the mean wait in seconds.
 
 ## What is left
 
-None of these is proven impossible. `AlertDeadlineKnownIssuesTest` expects a miss in 2001667, 2003830, 2004024 and 7004008.
+None of these is proven impossible. `AlertDeadlineKnownIssuesTest` expects a miss in 2001667, 2003830, 2004024, 7004008, 8001312 (6 of 24 seeds in a later review) and 13000415.
 
 - **940034:** the first push starts 2 s after the boot, and the remaining bridges still raise the round trip to 1.4 s.
 - **2001667:** one-way links split a file into about 13 islands that each need a bridge. A feed has already filled their 378 kbps cell when 63 emergencies start.

@@ -16,3 +16,15 @@ The chain was not traced. In `refused-feed-resumes` (row 35; 4 of 6 seeds), feed
 
 `BundledScenariosTest` and `FixedRadioTest` keep the limits, and run 8 and 12 seeds. They assert every promise and every other limit,
 bound the number of seeds that miss and the size of each miss, report each miss as an expected failure, and expect some seed to miss. `LossOrderKnownIssuesTest` expects the inverted loss order (row 32) in `jam-inversion`, which shows it for 1 to 2 s on 7 of 8 seeds.
+
+## A later review (model-run)
+
+| Scenario | Seeds that miss in 0.5.0 | At the review | Misses that the test allows |
+|---|---|---|---|
+| `overload` | 3 of 16 | 12 of 80, of which 3 invert the loss order for 3 or 4 s | 3 of 8, down from 4 |
+| `overload-no-signals` | 6 of 16 | 12 of 80, of which 2 invert it for 3 or 5 s, and one has a `talk_grant_share` of 0.67 (seed 46, not traced) | 3 of 8, down from 6 |
+| `pinned` | 9 of 16 | 8 of 16 | 4 of 8 |
+| Two repeaters in a chain | 1 of 16 | 1 of 16 | 3 of 12, down from 4 |
+
+None is worse than in 0.5.0, whose tests passed by their choice of seed. `pinned` misses far more often than the first table says, so a change that only shifts the histories can exceed its bound.
+`jam-inversion` stayed within the documented 2 s on all of 24 seeds, so `BundledScenariosTest` also expects a longer inversion in `overload`.

@@ -9,7 +9,7 @@ Rows [35](row-35-refused-feed-resumes.md), [38, 42](row-38-chain-freezes.md) and
 | 37 | `surge-poor-radio` | 6 of 50 | Outage of 1.6 s |
 | 39 | `slow-radio-joins` | 8 of 20 | Join of 1.5 s |
 
-Row 34, late joins on 65 overloaded hosts, was not rerun, and shares row 33's test of that symptom.
+Row 34, late joins on 65 overloaded hosts, was not rerun, and no test reproduces it.
 
 ## Joins: the keyframe's airtime
 

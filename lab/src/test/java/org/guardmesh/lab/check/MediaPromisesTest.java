@@ -122,6 +122,17 @@ class MediaPromisesTest {
   }
 
   @Test
+  void reportsVoiceFramesThatAreReorderedWithinATalkgroup() {
+    TestHistory history =
+        new TestHistory()
+            .speak(1, 100)
+            .add(new VoicePlay(200, 2, 1, 1))
+            .add(new VoicePlay(210, 2, 1, 0));
+
+    assertThat(history.listBrokenPromises()).containsExactly(Promise.MEDIA_ORDER);
+  }
+
+  @Test
   void reportsStaleAndLeakedVoice() {
     assertThat(
             new TestHistory().speak(1, 100).add(new VoicePlay(501, 2, 1, 0)).listBrokenPromises())

@@ -8,7 +8,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class DeadlineKnownIssuesTest {
   @ParameterizedTest
   @CsvSource({
-    "row-33 and row-34, restart-keyframes, video_join_max_ms, 20",
+    "row-33, restart-keyframes, video_join_max_ms, 20",
     "row-35, refused-feed-resumes, video_screen_join_max_ms, 40",
     "row-37, surge-poor-radio, route_outage_max_ms, 40",
     "row-38, break-freeze, video_freeze_max_ms, 30",

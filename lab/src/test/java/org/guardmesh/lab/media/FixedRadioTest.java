@@ -46,7 +46,7 @@ class FixedRadioTest {
 
     sweep.assertLimits(
         12,
-        4,
+        3,
         new KnownMiss("row-40", "video_live_share", 0.8, 1),
         new KnownMiss("row-40", "voice_share", 0.8, 1));
     sweep.expectMiss("row-40", 150, "video_live_share");

@@ -2,39 +2,62 @@ package org.guardmesh.lab.media;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.lab.check.CheckResult;
 import org.guardmesh.lab.history.HistoryEvent;
-import org.guardmesh.lab.scenario.ScenarioReader;
+import org.guardmesh.lab.scenario.Scenario;
 import org.guardmesh.lab.testing.SeedSweep;
 import org.guardmesh.lab.testing.TestRun;
 import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Devices 1 to 32 start to talk in that order and overload the mesh; then 33 has an emergency. */
 class VoiceAdmissionTest {
   /** Talkers stand in columns, and each column is 10 m closer to command than the one before. */
   private static final int COLUMN_SIZE = 8;
 
-  @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3})
-  void newestTalkersAreRefusedAndAnEmergencyIsNot(long seed) {
-    TestRun run =
-        new TestRun(
-                ScenarioReader.readScenario(Path.of("../scenarios/regressions/emergency-call.yaml"))
-                    .withSeed(seed),
-                MeshNode::new)
-            .finish();
+  private static final List<Integer> NEWEST_IDS = List.of(25, 26, 27, 28, 29, 30, 31, 32);
 
+  @Test
+  void newestTalkersAreRefusedAndAnEmergencyIsNot() {
+    List<TestRun> runs = IntStream.rangeClosed(1, 3).mapToObj(this::simulateSeed).toList();
+
+    runs.forEach(VoiceAdmissionTest::assertRefusals);
+    assertThat(runs.stream().map(VoiceAdmissionTest::listRefusedIds))
+        .filteredOn(ids -> ids.containsAll(NEWEST_IDS))
+        .as("seeds that refuse all of the eight newest talkers")
+        .hasSizeGreaterThanOrEqualTo(2);
+
+    // Each seed must refuse them all. About one in six does not.
+    Optional<List<Integer>> refusedIds =
+        Stream.concat(runs.stream(), IntStream.rangeClosed(4, 60).mapToObj(this::simulateSeed))
+            .map(VoiceAdmissionTest::listRefusedIds)
+            .filter(ids -> !ids.containsAll(NEWEST_IDS))
+            .findFirst();
+    KnownIssues.expectFailure("talkers-2", () -> assertThat(refusedIds).isEmpty());
+  }
+
+  private TestRun simulateSeed(int seed) {
+    Scenario scenario = SeedSweep.readScenario("regressions/emergency-call").withSeed(seed);
+    return new TestRun(scenario, MeshNode::new).finish();
+  }
+
+  private static List<Integer> listRefusedIds(TestRun run) {
+    return run.getEvents(HistoryEvent.TalkRefused.class).stream()
+        .map(HistoryEvent.TalkRefused::device)
+        .distinct()
+        .toList();
+  }
+
+  private static void assertRefusals(TestRun run) {
     CheckResult result = run.assertPassed();
     List<HistoryEvent.TalkRefused> refusals = run.getEvents(HistoryEvent.TalkRefused.class);
     assertThat(refusals).extracting(HistoryEvent.TalkRefused::reason).containsOnly("no_airtime");
-    List<Integer> refusedIds =
-        refusals.stream().map(HistoryEvent.TalkRefused::device).distinct().toList();
+    List<Integer> refusedIds = listRefusedIds(run);
     assertThat(refusedIds).allMatch(id -> id > COLUMN_SIZE && id <= 32);
     assertThat(refusedIds).contains(27, 28, 29, 30, 31, 32);
     if (refusedIds.size() < COLUMN_SIZE || !refusedIds.contains(26)) {

@@ -7,7 +7,6 @@ import org.guardmesh.lab.testing.SeedSweep.KnownMiss;
 import org.guardmesh.lab.testing.TestRun;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The bundled scenarios that are small enough for the test suite. */
@@ -27,17 +26,23 @@ class BundledScenariosTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"overload, 4", "overload-no-signals, 6"})
-  void missesOnlyTheKnownLimitsUnderAJam(String name, int maxMissCount) {
+  @ValueSource(strings = {"overload", "overload-no-signals"})
+  void missesOnlyTheKnownLimitsUnderAJam(String name) {
     SeedSweep sweep = new SeedSweep(name);
 
     sweep.assertLimits(
         8,
-        maxMissCount,
+        3,
         new KnownMiss("row-31", "video_base_share", 0.42, 1),
         new KnownMiss("row-31", "video_enhancement_share", 0.14, 1),
         new KnownMiss("row-32", "shed_inversion_s", 0, 8));
     sweep.expectMiss("row-31", 150, "video_base_share", "video_enhancement_share");
+  }
+
+  /** About one seed in 30 exceeds the documented 2 s. */
+  @Test
+  void invertsTheLossOrderForAtMostTwoSeconds() {
+    new SeedSweep("overload").expectMiss("row-32", 200, "shed_inversion_s");
   }
 
   @Test
