@@ -6,12 +6,10 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import java.io.IOException;
 import java.nio.file.Files;
-import java.util.List;
 import org.guardmesh.core.service.footage.Backlog;
 import org.guardmesh.core.service.footage.ClipId;
 import org.guardmesh.node.evidence.export.EventSummary;
 import org.guardmesh.node.evidence.export.ExportSelection;
-import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -297,8 +295,8 @@ class EvidenceDatingTest extends ScriptedRecordingTestBase {
     addResolution(-89_990_000, 2000);
     addLiveVideo(3000);
     writeSegment(7000);
-    List<String> videoRows = exportRows(INCIDENT, "video");
 
-    KnownIssues.expectFailure("export-5", () -> assertThat(videoRows).isEmpty());
+    assertThat(exportRows(INCIDENT, "video")).isEmpty();
+    assertThat(exportRows(INCIDENT, "omitted")).singleElement().asString().startsWith("3000-5900");
   }
 }

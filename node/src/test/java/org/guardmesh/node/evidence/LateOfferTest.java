@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.List;
-import org.guardmesh.core.service.footage.Backlog;
 import org.guardmesh.core.service.footage.ClipId;
 import org.guardmesh.node.evidence.export.ExportSelection;
 import org.guardmesh.testing.KnownIssues;
@@ -65,21 +64,5 @@ class LateOfferTest extends ScriptedRecordingTestBase {
 
     assertThat(rows).hasSize(1);
     KnownIssues.expectFailure("archive-5", () -> assertThat(rows.get(0)).startsWith("1000-"));
-  }
-
-  private void addOffer(long timeMs, long delayMs, ClipId id, long startMs) {
-    long sentMs = timeMs - delayMs;
-    addBacklog(
-        timeMs,
-        1,
-        new Backlog(
-            ORIGIN_MS + sentMs,
-            false,
-            List.of(),
-            new Backlog.Offer(id, 1000 * (sentMs - startMs), true, false, false),
-            id.bootId(),
-            List.of(),
-            false,
-            new Backlog.ClockReport(sentMs, 0)));
   }
 }

@@ -211,6 +211,28 @@ abstract class ScriptedRecordingTestBase extends RecordingTestBase {
         new Backlog(wallTimeMs, false, List.of(), null, bootId, List.of(), false, clock));
   }
 
+  /** Adds device 1's offer of a routine clip, which was {@code delayMs} in transit. */
+  void addOffer(long timeMs, long delayMs, ClipId id, long startMs) {
+    addOffer(timeMs, delayMs, id, startMs, 0, false);
+  }
+
+  void addOffer(
+      long timeMs, long delayMs, ClipId id, long startMs, long clockErrorMs, boolean isEmergency) {
+    long sentMs = timeMs - delayMs;
+    addBacklog(
+        timeMs,
+        1,
+        new Backlog(
+            ORIGIN_MS + sentMs + clockErrorMs,
+            false,
+            List.of(),
+            new Backlog.Offer(id, 1000 * (sentMs - startMs), true, isEmergency, isEmergency),
+            id.bootId(),
+            List.of(),
+            false,
+            new Backlog.ClockReport(sentMs, 0)));
+  }
+
   void addBacklog(long timeMs, int device, Backlog backlog) {
     WireWriter payload = new WireWriter();
     backlog.encode(payload);

@@ -69,7 +69,7 @@ public record Backlog(
    * The clip to upload next.
    *
    * @param isAgeExact false for a clip of an earlier boot, whose age only the wall clock tells
-   * @param isUrgent whether it is a photo or an emergency's footage, or an export awaits it
+   * @param isUrgent whether it is a photo or an emergency's footage
    * @param hasPriority whether it is an emergency's footage, or an export awaits it
    */
   public record Offer(

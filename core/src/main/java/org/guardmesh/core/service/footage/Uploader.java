@@ -251,13 +251,12 @@ final class Uploader {
   }
 
   private Backlog.Offer createOffer(StoredClip clip) {
-    boolean hasPriority = clip.hasUploadPriority();
     return new Backlog.Offer(
         clip.id,
         store.getAgeUs(clip),
         isOfThisBoot(clip),
-        clip.isPhoto || hasPriority,
-        hasPriority);
+        clip.isPhoto || clip.isEmergency,
+        clip.hasUploadPriority());
   }
 
   private List<Backlog.Range> listRanges(List<StoredClip> clips) {

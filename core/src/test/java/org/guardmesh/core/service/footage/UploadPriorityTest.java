@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.testing.TestNetwork;
@@ -49,6 +50,9 @@ class UploadPriorityTest extends FootageTestBase {
     network.runForMs(60_000);
 
     assertThat(recorder.archivedPayloads).containsOnlyKeys(awaited);
+    assertThat(recorder.backlogs.stream().map(Backlog::offer).filter(Objects::nonNull))
+        .anyMatch(Backlog.Offer::hasPriority)
+        .noneMatch(Backlog.Offer::isUrgent);
     int backlogCount = recorder.backlogs.size();
     network.runForMs(60_000);
     assertThat(recorder.backlogs).hasSize(backlogCount);

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Dates the alerts of a recording, and finds those and the period that a selection covers. */
 final class AlertSelector {
   /** An incident starts this long before its alert, and ends this long after its resolution. */
-  private static final long MARGIN_MS = 30_000;
+  static final long MARGIN_MS = 30_000;
 
   /** The longest incident of a routine alert or an order, which often stay unresolved. */
   static final long MAX_ROUTINE_DURATION_MS = 600_000;
@@ -123,7 +123,7 @@ final class AlertSelector {
   }
 
   /** Returns the recording time of the alert's creation if its sender's clock was right. */
-  private static long getUncorrectedMs(RecordedAlert alert, long receivedMs) {
+  static long getUncorrectedMs(RecordedAlert alert, long receivedMs) {
     return receivedMs + alert.createdAtMs() - alert.receivedAtMs();
   }
 
@@ -216,6 +216,13 @@ final class AlertSelector {
             ? resolution.latestMs
             : Math.max(resolution.earliestMs, bounds.plausibleLatestMs());
     return Math.max(resolution.latestMs, Math.min(resolvedMs, resolution.latestMs) + MARGIN_MS);
+  }
+
+  /** See {@link DelayedResolution#estimateEndMs}. */
+  long estimateEndMs(RecordedAlert alert) {
+    return findResolution(alert.id())
+        .map(resolution -> DelayedResolution.estimateEndMs(index, dateAlert(alert), resolution))
+        .orElse(Long.MAX_VALUE);
   }
 
   private @Nullable Long findResolutionMs(RecordedAlert alert) {

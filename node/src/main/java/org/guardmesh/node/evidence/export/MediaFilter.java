@@ -24,9 +24,15 @@ final class MediaFilter {
   /** From this time on, the sender's camera and channel belong to another holder's emergency. */
   private final long nextEmergencyMs;
 
+  /** Later media precedes a delayed resolution's upper bound or margin, but not its estimate. */
+  private final long estimatedEndMs;
+
+  private final RecordingIndex index;
+
   /** The period of {@code requested} is on the wall clock. */
   MediaFilter(RecordingIndex index, AlertSelector alerts, ExportSelection requested) {
     ExportSelection incident = alerts.resolveIncident(index.clock.toRecordingPeriod(requested));
+    this.index = index;
     requestedDevices = requested.devices();
     alert = index.alertsById.get(incident.alertId());
     emergencyChannel =
@@ -36,6 +42,10 @@ final class MediaFilter {
         alert == null || staffId.isEmpty() || requested.toMs() != Long.MAX_VALUE
             ? Long.MAX_VALUE
             : alerts.findNextDeviceEmergencyMs(alert);
+    estimatedEndMs =
+        alert == null || requested.toMs() != Long.MAX_VALUE
+            ? Long.MAX_VALUE
+            : alerts.estimateEndMs(alert);
     Set<Integer> devices = new TreeSet<>(incident.devices());
     if (!staffId.isEmpty()) {
       devices.addAll(index.listHeldDevices(staffId, incident));
@@ -80,6 +90,11 @@ final class MediaFilter {
         && frame.label().startsWith("call-")
         && Talkgroups.isReserved(frame.label())) {
       return "a private call is no part of an incident; export both parties with --device alone";
+    }
+    if (frame.timeUs() / 1000 > estimatedEndMs
+        && !(frame.isUploaded() && index.getUploads(device).isInexactBoot(frame.bootId()))) {
+      return "the resolution arrived late, and by its sender's clock this media is after the"
+          + " incident; the option --to includes it";
     }
     String speakerId = getStaffId(frame.holder());
     if (staffId.isEmpty() || speakerId.equals(staffId) || requestedDevices.contains(device)) {

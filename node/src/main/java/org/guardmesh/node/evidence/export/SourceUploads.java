@@ -4,9 +4,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.guardmesh.core.crypto.Identity;
@@ -94,6 +96,9 @@ final class SourceUploads {
   private final Map<Long, ExactOffer> exactOffersByBoot = new HashMap<>();
   private final Map<Long, Period> inexactPeriodsByBoot = new HashMap<>();
 
+  /** The clips that the source captured without an open emergency of its own. */
+  private final Set<ClipId> routineClipIds = new HashSet<>();
+
   /** A clip is uploaded again if its receipt is lost; the first copy has the better time. */
   void addClip(EvidenceRecord record, long timeUs, long address, int run) {
     ClipManifest manifest = ClipManifest.decode(record.payload());
@@ -123,6 +128,9 @@ final class SourceUploads {
     offerTimes.addBacklog(backlog, timeUs, clock.getRunCount() - 1);
     Backlog.Offer offer = backlog.offer();
     if (offer != null && offer.isAgeExact()) {
+      if (!offer.isUrgent()) {
+        routineClipIds.add(offer.id());
+      }
       exactOffersByBoot.put(
           offer.id().bootId(),
           new ExactOffer(offer.id(), timeUs - offer.ageUs(), clock.getRunCount() - 1));
@@ -218,6 +226,22 @@ final class SourceUploads {
   /** Returns the period in which the boot of an inexact {@code clip} captured its footage. */
   Period getPossiblePeriod(Clip clip) {
     return Objects.requireNonNull(inexactPeriodsByBoot.get(clip.id.bootId()));
+  }
+
+  boolean isInexactBoot(long bootId) {
+    return inexactPeriodsByBoot.containsKey(bootId);
+  }
+
+  /**
+   * Returns a time just before the first routine clip after {@code afterMs}, or {@link
+   * Long#MAX_VALUE}.
+   */
+  long findRoutineFootageMs(long afterMs) {
+    return clips.values().stream()
+        .filter(clip -> clip.isTimeExact && routineClipIds.contains(clip.id))
+        .filter(clip -> clip.startUs() / 1000 > afterMs)
+        .mapToLong(clip -> (clip.startUs() - TOLERANCE_US) / 1000)
+        .reduce(Long.MAX_VALUE, Math::min);
   }
 
   /** Returns the clips by boot, and within a boot in order of capture. */
