@@ -4,5 +4,8 @@
 - **Symptom:** A cell delayed the uplink by 1.3 s during an upload, and then recovered. The whole recording's export had the clip 1.3 s late, and one with `--device` had it right.
 - **Cause:** The recorder asked once for a backlog, which had the same delay.
 - **Fix:** It repeats a request that takes over 0.5 s, after 15 s, and then 1, 4 and 16 minutes.
-- **Cost:** Up to four more requests for such a device, at most two a second in all. If the device restarts before any prompt backlog and no frame arrived live, the delay remains: no record measures it.
-- **Test:** `RecordingTest.repeatsTheRequestUntilAnAnswerIsPrompt`. That remainder is the expected failure `LateOfferTest.datesAClipWhoseBootSentNoPromptBacklog`.
+- **Cost:** Up to four more requests for such a device, at most two a second in all.
+- **Second fix:** If the device restarted before any prompt backlog and no frame arrived live, the late time was still presented as exact. The earlier belief that no record measures this delay was wrong: a backlog that no longer lists a clip was sent after that clip's receipt, so the recording already has a round trip. Such footage now has an interval, an `inexact_time` row, and every frame that may lie in a selection. Within the interval, the device's wall clock gives the time.
+- **Limit of any fix:** A round trip cannot tell a slow uplink from a slow downlink, so with a wrong wall clock only the interval is certain.
+- **Cost of the second fix:** Such an export can have up to a round trip of further frames, or 15 s if no backlog followed a receipt.
+- **Test:** `RecordingTest.repeatsTheRequestUntilAnAnswerIsPrompt`. `LateOfferTest.datesAClipWhoseBootSentNoPromptBacklog` and `sharedDelayIsAnIntervalThatEverySelectionCovers` cover the second fix.

@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.List;
+import org.guardmesh.core.service.footage.Backlog;
 import org.guardmesh.core.service.footage.ClipId;
 import org.guardmesh.node.evidence.export.ExportSelection;
-import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The dates of a clip whose first offer took 7 s to reach the recorder. */
 class LateOfferTest extends ScriptedRecordingTestBase {
@@ -63,6 +66,49 @@ class LateOfferTest extends ScriptedRecordingTestBase {
     List<String> rows = exportRows(ExportSelection.ALL, "video");
 
     assertThat(rows).hasSize(1);
-    KnownIssues.expectFailure("archive-5", () -> assertThat(rows.get(0)).startsWith("1000-"));
+    assertThat(rows.get(0)).startsWith("1000-");
+  }
+
+  /** The receipt takes 100 ms, and every backlog {@code delayMs}. */
+  private void recordUpload(long delayMs, long clockErrorMs) throws IOException {
+    addOffer(26_000 + delayMs, delayMs, FIRST_CLIP, 20_000, clockErrorMs, false);
+    addLateClip(40_000, FIRST_CLIP, 20_000, delayMs);
+    addClockReport(
+        40_100 + delayMs, 1, 5, clockErrorMs - delayMs, new Backlog.ClockReport(40_100, 0));
+    writeSegment(50_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 20000", "-3600000, 24000", "3600000, 24000", "-2000, 24000", "2000, 22000"})
+  void sharedDelayIsAnIntervalThatEverySelectionCovers(long clockErrorMs, long startMs)
+      throws IOException {
+    recordUpload(4000, clockErrorMs);
+
+    assertThat(exportRows(ExportSelection.ALL, "inexact_time"))
+        .singleElement()
+        .asString()
+        .startsWith("19900-26900");
+    assertThat(exportRows(selectPeriod(20_000, 22_900), "video"))
+        .containsExactly(startMs + "-" + (startMs + 2900) + " 30 frames, vp8");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, -1300, -10_000, 3_600_000})
+  void promptRoundTripOverridesTheWallClock(long clockErrorMs) throws IOException {
+    recordUpload(0, clockErrorMs);
+
+    assertThat(exportRows(ExportSelection.ALL, "inexact_time")).isEmpty();
+    assertThat(exportRows(ExportSelection.ALL, "video"))
+        .containsExactly("20000-22900 30 frames, vp8");
+  }
+
+  @Test
+  void slowClockMovesNoClipThatWasDownloadedPromptly() throws IOException {
+    addOffer(26_000, 0, FIRST_CLIP, 20_000, -5000, false);
+    addClip(26_500, FIRST_CLIP, 20_000, 0);
+    writeSegment(30_000);
+
+    assertThat(exportRows(ExportSelection.ALL, "video"))
+        .containsExactly("20000-22900 30 frames, vp8");
   }
 }

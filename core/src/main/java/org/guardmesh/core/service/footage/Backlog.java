@@ -58,7 +58,7 @@ public record Backlog(
 
   /** {@code clipCount} consecutive clips without a pause, and how long ago they began and ended. */
   public record Range(ClipId first, int clipCount, long startAgeUs, long endAgeUs) {
-    boolean contains(ClipId id) {
+    public boolean contains(ClipId id) {
       return id.bootId() == first.bootId()
           && id.index() >= first.index()
           && id.index() - first.index() < clipCount;

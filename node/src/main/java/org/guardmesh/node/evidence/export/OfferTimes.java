@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import org.guardmesh.core.service.footage.Backlog;
 import org.guardmesh.core.service.footage.ClipId;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Dates one device's clips by all its backlogs. A backlog's transit time makes its offer late, by
@@ -20,18 +19,34 @@ final class OfferTimes {
   private record Session(long bootId, int run) {}
 
   /** {@code bootStartUs} is the recording time of the boot, plus the backlog's transit time. */
-  private record Report(long timeUs, long bootStartUs, Backlog.@Nullable Offer offer) {}
+  private record Report(long timeUs, long bootStartUs, long wallDelayUs, Backlog backlog) {}
 
   /** A clip, as one run of the recorder observed it. */
   record OfferedClip(ClipId id, int run) {}
 
   private final Map<Session, List<Report>> reportsBySession = new HashMap<>();
 
-  void addBacklog(Backlog backlog, long timeUs, int run) {
+  private final Map<Integer, Map<ClipId, Long>> storedTimesUsByRun = new HashMap<>();
+
+  void addClip(ClipId id, long timeUs, int run) {
+    getStoredTimesUs(run).putIfAbsent(id, timeUs);
+  }
+
+  private Map<ClipId, Long> getStoredTimesUs(int run) {
+    return storedTimesUsByRun.computeIfAbsent(run, unused -> new HashMap<>());
+  }
+
+  /** {@code wallTimeMs} is the arrival on the recorder's wall clock. */
+  void addBacklog(Backlog backlog, long timeUs, long wallTimeMs, int run) {
     if (backlog.clock() != null) {
       reportsBySession
           .computeIfAbsent(new Session(backlog.bootId(), run), unused -> new ArrayList<>())
-          .add(new Report(timeUs, timeUs - 1000 * backlog.clock().uptimeMs(), backlog.offer()));
+          .add(
+              new Report(
+                  timeUs,
+                  timeUs - 1000 * backlog.clock().uptimeMs(),
+                  1000 * (wallTimeMs - backlog.wallTimeMs()),
+                  backlog));
     }
   }
 
@@ -43,16 +58,38 @@ final class OfferTimes {
           long[] bootStartsUs = computeBootStartsUs(reports);
           for (int index = 0; index < reports.size(); index++) {
             Report report = reports.get(index);
-            if (report.offer != null && report.offer.isAgeExact()) {
+            Backlog.Offer offer = report.backlog.offer();
+            if (offer != null && offer.isAgeExact()) {
               long delayUs = report.bootStartUs - bootStartsUs[index];
               startsUs.merge(
-                  new OfferedClip(report.offer.id(), session.run),
-                  report.timeUs - delayUs - report.offer.ageUs(),
+                  new OfferedClip(offer.id(), session.run),
+                  report.timeUs - delayUs - offer.ageUs(),
                   Math::min);
             }
           }
         });
     return startsUs;
+  }
+
+  /**
+   * Returns {@link SharedDelay#NONE} if a backlog of the boot was prompt in {@code run}, or none
+   * has an uptime.
+   */
+  SharedDelay findSharedDelay(long bootId, int run) {
+    List<Report> reports = reportsBySession.get(new Session(bootId, run));
+    if (reports == null) {
+      return SharedDelay.NONE;
+    }
+    long[] bootStartsUs = computeBootStartsUs(reports);
+    List<SharedDelay.Arrival> arrivals = new ArrayList<>();
+    for (int index = 0; index < reports.size(); index++) {
+      Report report = reports.get(index);
+      long delayUs = report.bootStartUs - bootStartsUs[index];
+      arrivals.add(
+          new SharedDelay.Arrival(
+              report.backlog, report.timeUs, delayUs, report.wallDelayUs - delayUs));
+    }
+    return SharedDelay.compute(arrivals, getStoredTimesUs(run));
   }
 
   /** Lowers each report's {@code bootStartUs} to that of any other, plus the drift between them. */

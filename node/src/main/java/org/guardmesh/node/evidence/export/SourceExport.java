@@ -110,9 +110,11 @@ final class SourceExport {
 
   private boolean isSelected(Frame frame) {
     SourceUploads.Period undated = source.undatedPeriodsByBoot.get(frame.bootId());
+    SharedDelay delay = source.delaysByBoot.getOrDefault(frame.bootId(), SharedDelay.NONE);
+    long latestUs = frame.timeUs() + delay.estimateUs();
     return filter.isRelated(source.device, frame)
         && filter.findOmissionReason(source.device, frame) == null
-        && (selection.overlaps(frame.timeUs() / 1000, frame.timeUs() / 1000)
+        && (selection.overlaps((latestUs - delay.maxUs()) / 1000, latestUs / 1000)
             || (undated != null
                 && selection.overlaps(undated.startUs() / 1000, undated.endUs() / 1000)));
   }

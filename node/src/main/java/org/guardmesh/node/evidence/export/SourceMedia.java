@@ -26,9 +26,6 @@ final class SourceMedia {
   /** The most by which an offer's transit usually makes its clip's time late. */
   private static final long MAX_TRANSIT_US = 5_000_000;
 
-  /** The same on a congested path: 8 s on an uplink, and 1 s on each of several radio hops. */
-  private static final long MAX_CONGESTED_TRANSIT_US = 15_000_000;
-
   /** Two clocks drift apart by about 0.1 s at most in this time, so one offset serves its clips. */
   private static final long ALIGNMENT_PERIOD_US = 600_000_000;
 
@@ -48,6 +45,9 @@ final class SourceMedia {
 
   /** The period in which each boot whose clips have no measured time may have captured them. */
   final Map<Long, SourceUploads.Period> undatedPeriodsByBoot = new HashMap<>();
+
+  /** The boots whose clips are timed only by offers that may all have been delayed. */
+  final Map<Long, SharedDelay> delaysByBoot = new HashMap<>();
 
   private final RecordingIndex index;
 
@@ -121,10 +121,7 @@ final class SourceMedia {
       long offsetUs =
           offsetsByRun.values().stream()
               .min(compareByDistance(best.offsetUs()))
-              .orElse(best.offsetUs());
-      if (offsetsByRun.isEmpty() && !best.isTimeExact()) {
-        markUndated(best, listener);
-      }
+              .orElseGet(() -> estimateOffsetUs(group, best, listener));
       for (LoadedClip loaded : group) {
         // A downtime that nothing measured must not move a clip out of the run that saw it live.
         long clipOffsetUs =
@@ -142,11 +139,37 @@ final class SourceMedia {
     }
   }
 
+  /** Returns the offset of clips without a live copy, and marks it if it is not measured. */
+  private long estimateOffsetUs(
+      List<LoadedClip> group, SourceUploads.Clip best, GapListener listener) {
+    if (!best.isTimeExact()) {
+      markUndated(best, listener);
+      return best.offsetUs();
+    }
+    long bootId = best.id().bootId();
+    SharedDelay delay = index.getUploads(device).offerTimes.findSharedDelay(bootId, best.run());
+    if (delay.equals(SharedDelay.NONE)) {
+      return best.offsetUs();
+    }
+    delaysByBoot.put(bootId, delay);
+    listener.onGap(
+        Timeline.INEXACT_TIME,
+        group.get(0).clip.content().startUs() + best.offsetUs() - delay.maxUs(),
+        group.get(group.size() - 1).clip.content().endUs() + best.offsetUs(),
+        best.content().holder(),
+        "no report of the device is known to have been prompt; this footage may be up to "
+            + (delay.maxUs() - delay.estimateUs()) / 1000
+            + " ms earlier or "
+            + delay.estimateUs() / 1000
+            + " ms later than its times");
+    return best.offsetUs() - delay.estimateUs();
+  }
+
   private void markUndated(SourceUploads.Clip clip, GapListener listener) {
     SourceUploads.Period period = index.getUploads(device).getPossiblePeriod(clip);
     if (undatedPeriodsByBoot.put(clip.id().bootId(), period) == null) {
       listener.onGap(
-          "inexact_time",
+          Timeline.INEXACT_TIME,
           Math.min(period.startUs(), clip.startUs()),
           period.endUs(),
           clip.content().holder(),
@@ -220,7 +243,8 @@ final class SourceMedia {
         index.clock.findRun(live.address()) < best.run()
             && estimateUs < index.clock.getRunStartUs(best.run());
     boolean mayBeLateOffer =
-        live.timeUs() < estimateUs && estimateUs - live.timeUs() < MAX_CONGESTED_TRANSIT_US;
+        live.timeUs() < estimateUs
+            && estimateUs - live.timeUs() < SharedDelay.MAX_CONGESTED_TRANSIT_US;
     return isDistinct
         && (isBeforeDowntime || mayBeLateOffer)
         && !repeatedHashes.contains(frame.hash());

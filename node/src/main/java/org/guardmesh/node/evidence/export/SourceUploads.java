@@ -89,7 +89,7 @@ final class SourceUploads {
   final SourceBacklogs backlogs = new SourceBacklogs();
   final ClockErrors clockErrors = new ClockErrors();
   final BootClocks bootClocks = new BootClocks();
-  private final OfferTimes offerTimes = new OfferTimes();
+  final OfferTimes offerTimes = new OfferTimes();
 
   private final TreeMap<ClipId, Clip> clips =
       new TreeMap<>(Comparator.comparingLong(ClipId::bootId).thenComparingInt(ClipId::index));
@@ -115,6 +115,7 @@ final class SourceUploads {
             timeUs,
             record.reference() != 0,
             address);
+    offerTimes.addClip(manifest.id(), timeUs, run);
     long offsetUs = timeUs - record.number() - manifest.startUs();
     clips.putIfAbsent(
         manifest.id(), new Clip(manifest.id(), content, offsetUs, content.isFromOwnBoot, run));
@@ -125,7 +126,7 @@ final class SourceUploads {
     backlogs.addBacklog(backlog, timeUs, clock.getRunStartUs(0));
     clockErrors.addMeasurement(timeUs / 1000, timeUs / 1000 - backlog.wallTimeMs());
     bootClocks.addBacklog(backlog, timeUs / 1000, clock);
-    offerTimes.addBacklog(backlog, timeUs, clock.getRunCount() - 1);
+    offerTimes.addBacklog(backlog, timeUs, record.wallTimeMs(), clock.getRunCount() - 1);
     Backlog.Offer offer = backlog.offer();
     if (offer != null && offer.isAgeExact()) {
       if (!offer.isUrgent()) {

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An export's list of media files, alerts and gaps, and the names of its files. */
 final class Timeline {
+  static final String INEXACT_TIME = "inexact_time";
   static final String GAP = "gap";
   static final String PENDING = "pending";
   static final String VIDEO = "video";
