@@ -19,8 +19,15 @@ function createLink(roundTripMs) {
  * @param {number} rateKbps
  * @param {number} [roundTripMs] of the idle link
  * @param {number} [laterRateKbps] from the fifth second on
+ * @param {boolean} [isSendingSpeech] whether the frames have the size that speech allows
  */
-async function runLink(context, rateKbps, roundTripMs = 0, laterRateKbps = rateKbps) {
+async function runLink(
+  context,
+  rateKbps,
+  roundTripMs = 0,
+  laterRateKbps = rateKbps,
+  isSendingSpeech = false,
+) {
   const { connection, calls } = createLink(roundTripMs);
   const frameWindow = new FrameWindow(connection);
   /** @type {number[]} */
@@ -31,7 +38,8 @@ async function runLink(context, rateKbps, roundTripMs = 0, laterRateKbps = rateK
     while (arrivalTimesMs[replyCount] + roundTripMs <= nowMs) calls[replyCount++].resolve({});
     await flushPromises();
     if (frameWindow.isFull) continue;
-    const transferMs = 40_000 / (nowMs < 5000 ? rateKbps : laterRateKbps);
+    const rateShare = isSendingSpeech ? frameWindow.getSpeechRateShare() : 1;
+    const transferMs = (40_000 * rateShare) / (nowMs < 5000 ? rateKbps : laterRateKbps);
     const arrivalMs = Math.max(nowMs, ...arrivalTimesMs) + transferMs;
     arrivalTimesMs.push(arrivalMs);
     // The first round trip has not been measured yet.
@@ -67,13 +75,22 @@ for (const roundTripMs of [120, 200]) {
   }
 }
 
-test("known issue exports-4: queues past the voice deadline when a long path slows", async (context) => {
-  const { maxDelayMs } = await runLink(context, 5000, 120, 300);
-  assert.throws(
-    () => assert.ok(maxDelayMs < 400, `${maxDelayMs} ms`),
-    assert.AssertionError,
-    "exports-4 is fixed; make this a plain assertion",
-  );
+for (const roundTripMs of [60, 120, 200]) {
+  test(`delays speech under 200 ms when a path of ${roundTripMs} ms slows`, async (context) => {
+    const { maxDelayMs } = await runLink(context, 5000, roundTripMs, 300, true);
+    assert.ok(maxDelayMs < 200, `${maxDelayMs} ms`);
+  });
+
+  test(`sends most frames during speech on a fast path of ${roundTripMs} ms`, async (context) => {
+    const { frameCount } = await runLink(context, 5000, roundTripMs, 5000, true);
+    assert.ok(frameCount > 225, `${frameCount} frames`);
+  });
+}
+
+test("keeps the full bitrate during speech on a short or unmeasured path", () => {
+  for (const roundTripMs of [0, 30, Infinity]) {
+    assert.equal(new FrameWindow(createLink(roundTripMs).connection).getSpeechRateShare(), 1);
+  }
 });
 
 test("forgets the frames of a closed connection", async () => {

@@ -52,7 +52,12 @@ test("shortens the buffer in pauses, and keeps every frame of bundled speech", (
 });
 
 test("holds each layer's bitrate in simple and complex scenes, keyframes included", () => {
-  for (const complexity of [0.1, 1, 3]) {
+  for (const [complexity, rateShare] of [
+    [0.1, 1],
+    [1, 1],
+    [3, 1],
+    [1, 0.4],
+  ]) {
     const controller = new RateController();
     const layerBytes = [0, 0, 0];
     for (let index = 0; index < 900; index++) {
@@ -60,12 +65,15 @@ test("holds each layer's bitrate in simple and complex scenes, keyframes include
       const scale = complexity * (isKeyframe ? 6 : [2, 1.2, 0.8][layer]);
       const byteCount =
         scale * 400_000 * Math.exp(-controller.getQuantizer(layer, isKeyframe) / 36);
-      controller.onFrameEncoded(layer, isKeyframe, byteCount);
+      controller.onFrameEncoded(layer, isKeyframe, byteCount, rateShare);
       layerBytes[layer] += byteCount;
     }
     [300, 300, 600].forEach((expectedKbps, layer) => {
       const kbps = (layerBytes[layer] * 8) / 30_000;
-      assert.ok(Math.abs(kbps / expectedKbps - 1) < 0.1, `layer ${layer}: ${kbps} kbps`);
+      assert.ok(
+        Math.abs(kbps / (rateShare * expectedKbps) - 1) < 0.1,
+        `layer ${layer}: ${kbps} kbps`,
+      );
     });
   }
 });

@@ -33,6 +33,7 @@ export class Camera extends Emitter {
 
   #connection;
   #codecName;
+  #isSendingSpeech;
   /** On loopback only a stalled node makes frames queue, and it still stores them as footage. */
   #frameWindow;
   /** @type {AbortController | undefined} */
@@ -50,11 +51,13 @@ export class Camera extends Emitter {
   /**
    * @param {Connection} connection
    * @param {keyof typeof CODECS} codecName
+   * @param {() => boolean} isSendingSpeech
    */
-  constructor(connection, codecName) {
+  constructor(connection, codecName, isSendingSpeech) {
     super();
     this.#connection = connection;
     this.#codecName = codecName;
+    this.#isSendingSpeech = isSendingSpeech;
     this.#frameWindow = isPhone() ? new FrameWindow(connection) : undefined;
     connection.on("keyframe_request", () => this.#encoder?.requestKeyframe());
     connection.on("preview_request", () => (this.#isPreviewDue = true));
@@ -170,7 +173,8 @@ export class Camera extends Emitter {
     if (this.#isPreviewDue && !this.#isEncodingPreview) {
       this.#sendPreview(uprightPicture, captureTimeUs);
     }
-    const frame = await encoder.encodePicture(uprightPicture);
+    const rateShare = this.#isSendingSpeech() ? this.#frameWindow?.getSpeechRateShare() : undefined;
+    const frame = await encoder.encodePicture(uprightPicture, rateShare ?? 1);
     // The camera can stop, or the node restart, while the picture is being encoded.
     const isCurrent = frame && this.#isPublishing && encoder === this.#encoder;
     if (isCurrent && this.#connection.sendFrame(encodeVideoFrame({ ...frame, captureTimeUs }))) {

@@ -8,6 +8,11 @@ const FRAME_INTERVAL_MS = 33;
 /** For each reply that shows no queue. A faster growth would outrun TCP's own window. */
 const PATH_FRAME_INCREMENT = 0.25;
 const MAX_QUEUE_DELAY_MS = 80;
+/** Speech must survive a sudden fall of the link to this share of the video's rate: 300 kbps. */
+const MIN_LINK_RATE_SHARE = 0.25;
+/** The part of a voice frame's 400 ms for its queue and the path, whose whole round trip counts. */
+const MAX_SPEECH_DELAY_MS = 250;
+const MAX_SPEECH_QUEUE_DELAY_MS = 150;
 
 /**
  * Limits the video frames in a phone's link to its node, where speech and alerts queue behind them.
@@ -30,6 +35,22 @@ export class FrameWindow {
     return queuedFrameCount >= (this.#roundTripMs > MAX_ROUND_TRIP_MS ? 1 : MAX_FRAME_COUNT);
   }
 
+  /**
+   * Returns the share of the video's bitrate that is safe during speech. No reply shows that a long
+   * path has slowed until its whole window is in the link, so those frames must be small.
+   */
+  getSpeechRateShare() {
+    const idleRoundTripMs = this.#getIdleRoundTripMs();
+    const pathFrameCount = Math.floor(idleRoundTripMs / FRAME_INTERVAL_MS);
+    if (!Number.isFinite(pathFrameCount) || pathFrameCount < 1) return 1;
+    const windowMs = (MAX_FRAME_COUNT + pathFrameCount) * FRAME_INTERVAL_MS;
+    const queueDelayMs = Math.min(
+      MAX_SPEECH_QUEUE_DELAY_MS,
+      Math.max(0, MAX_SPEECH_DELAY_MS - idleRoundTripMs),
+    );
+    return MIN_LINK_RATE_SHARE * (1 + queueDelayMs / windowMs);
+  }
+
   /** Counts the frame that was just sent, until the node has read it or the connection closes. */
   async trackFrame() {
     const sentAtMs = performance.now();
@@ -40,10 +61,14 @@ export class FrameWindow {
     this.#updatePathFrameCount();
   }
 
-  #updatePathFrameCount() {
+  /** The bounds are one least round trip apart, or infinite until a new connection has a sample. */
+  #getIdleRoundTripMs() {
     const { clock } = this.#connection;
-    // The bounds are one least round trip apart, or infinite until a new connection has a sample.
-    const idleRoundTripMs = (clock.getUpperBoundUs() - clock.getLowerBoundUs()) / 1000;
+    return (clock.getUpperBoundUs() - clock.getLowerBoundUs()) / 1000;
+  }
+
+  #updatePathFrameCount() {
+    const idleRoundTripMs = this.#getIdleRoundTripMs();
     const delayMs = this.#roundTripMs - idleRoundTripMs;
     if (!Number.isFinite(delayMs) || delayMs > MAX_QUEUE_DELAY_MS) {
       this.#pathFrameCount = Math.floor(this.#pathFrameCount / 2);

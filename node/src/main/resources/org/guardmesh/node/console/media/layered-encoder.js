@@ -45,9 +45,10 @@ export class LayeredEncoder {
   /**
    * Encodes and closes `picture`. The previous call must have finished.
    * @param {VideoFrame} picture
+   * @param {number} rateShare of the full bitrate
    * @returns {Promise<Omit<VideoFields, "captureTimeUs"> | undefined>} undefined if it is dropped
    */
-  async encodePicture(picture) {
+  async encodePicture(picture, rateShare) {
     const output = (this.#pendingOutput = Promise.withResolvers());
     this.#pendingTimestamp = picture.timestamp;
     try {
@@ -65,7 +66,7 @@ export class LayeredEncoder {
     clearTimeout(timer);
     if (!chunk) return undefined;
     const isKeyframe = chunk.type === "key";
-    this.#rateController.onFrameEncoded(layer, isKeyframe, chunk.byteLength);
+    this.#rateController.onFrameEncoded(layer, isKeyframe, chunk.byteLength, rateShare);
     this.#patternIndex = isKeyframe ? 1 : this.#patternIndex + 1;
 
     const deltaReference = layer === 2 ? this.#lastNumber : this.#lastBaseNumber;

@@ -34,13 +34,15 @@ export class RateController {
    * @param {number} layer
    * @param {boolean} isKeyframe
    * @param {number} byteCount
+   * @param {number} [rateShare] of the full bitrate, for the following frames
    */
-  onFrameEncoded(layer, isKeyframe, byteCount) {
+  onFrameEncoded(layer, isKeyframe, byteCount, rateShare = 1) {
+    const frameBytes = rateShare * TARGET_FRAME_BYTES;
     const frameRate = FRAMES_PER_SECOND[layer];
     const excessBytes = clampValue(
-      this.#excessBytes[layer] + byteCount - TARGET_FRAME_BYTES,
-      -2 * TARGET_FRAME_BYTES,
-      frameRate * TARGET_FRAME_BYTES,
+      this.#excessBytes[layer] + byteCount - frameBytes,
+      -2 * frameBytes,
+      frameRate * frameBytes,
     );
     this.#excessBytes[layer] = excessBytes;
     if (isKeyframe) {
@@ -48,10 +50,7 @@ export class RateController {
       this.#keyframeQuantizer = adjustQuantizer(this.#keyframeQuantizer, step);
       return;
     }
-    const targetBytes = Math.max(
-      TARGET_FRAME_BYTES / 3,
-      TARGET_FRAME_BYTES - excessBytes / frameRate,
-    );
+    const targetBytes = Math.max(frameBytes / 3, frameBytes - excessBytes / frameRate);
     const step = clampValue(
       DELTA_GAIN * Math.log(byteCount / targetBytes),
       -MAX_DECREASE,
