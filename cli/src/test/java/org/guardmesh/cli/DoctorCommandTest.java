@@ -60,6 +60,19 @@ final class DoctorCommandTest {
   }
 
   @Test
+  void failsARecorderUntilItsNodeRestartsWithTheSetting() throws Exception {
+    try (LocalNodes nodes = new LocalNodes(directory)) {
+      Path config = nodes.getConfigFile(LocalNodes.SCREEN_ID);
+      Files.writeString(config, Files.readString(config) + "\nrecord = true\n");
+      assertThat(runDoctor(config)).containsPattern("fail +node +not_recording.*restart it");
+
+      nodes.stopNode(LocalNodes.SCREEN_ID);
+      nodes.startNode(LocalNodes.SCREEN_ID);
+      assertThat(runDoctor(config)).contains("the node is running").doesNotContain("restart it");
+    }
+  }
+
+  @Test
   void failsADeviceWithABundleOfAnOlderAuthority() throws Exception {
     try (LocalNodes nodes = new LocalNodes(directory)) {
       VenueAuthority restored = VenueAuthority.decode(nodes.getAuthority().encode());

@@ -344,6 +344,9 @@ public final class Doctor {
     if (status.get("recorder") instanceof String state && !state.equals("recording")) {
       addFinding(Verdict.FAIL, "node", "not_recording: the recorder reports " + state);
     }
+    if (settings.recorder() != null && status.get("recorder") == null) {
+      addFinding(Verdict.FAIL, "node", "not_recording: it runs without record = true; restart it");
+    }
     for (Object entry : (List<?>) status.getOrDefault("interfaces", List.of())) {
       if (entry instanceof Map<?, ?> state && Objects.equals(state.get("up"), false)) {
         addFinding(
