@@ -156,6 +156,10 @@ final class VoiceInput implements SessionListener {
     if (isPrivate || wasPrivate) {
       privateUntilUs = gateway.sessions.getTimeUs();
     }
+    if (wasPrivate && !isPrivate && !isGranted) {
+      // A refused press on a private talkgroup is never granted now, and gets no further event.
+      nextPressUs = 0;
+    }
     wasPrivate = isPrivate;
   }
 

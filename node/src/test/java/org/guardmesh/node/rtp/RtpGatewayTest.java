@@ -145,6 +145,23 @@ class RtpGatewayTest {
   }
 
   @Test
+  void refusedVoiceInputTalksOnceItsTalkgroupIsPublic() throws Exception {
+    List<VoiceFrame> frames = new ArrayList<>();
+    sessions.addCaptureListener((talkgroup, frame) -> frames.add(frame));
+    publishPrivacy("south", true);
+    startVoiceInput("south");
+    sendPackets(50, new byte[2]);
+    assertThat(getFrameCount()).isZero();
+    frames.clear();
+
+    publishPrivacy("south", false);
+    sendPackets(50, new byte[3]);
+
+    assertThat(getFrameCount()).isGreaterThan(45);
+    assertThat(frames).hasSizeGreaterThan(45).allMatch(frame -> frame.payload().length == 3);
+  }
+
+  @Test
   void storesNoSpeechOfAWaitingPressThatBecamePrivateAndThenPublic() throws Exception {
     List<VoiceFrame> frames = captureSpeech();
     ClientSession talker = sessions.open(new SessionListener() {});
@@ -257,7 +274,11 @@ class RtpGatewayTest {
   }
 
   private void startVoiceInput() throws IOException {
-    RtpSettings.VoiceSource source = new RtpSettings.VoiceSource(INPUT, "north");
+    startVoiceInput("north");
+  }
+
+  private void startVoiceInput(String talkgroup) throws IOException {
+    RtpSettings.VoiceSource source = new RtpSettings.VoiceSource(INPUT, talkgroup);
     RtpGateway.start(
         new RtpSettings(null, source, Set.of(), List.of(), List.of()),
         sessions,
@@ -266,8 +287,12 @@ class RtpGatewayTest {
   }
 
   private void publishPrivacy(boolean isPrivate) throws RefusedException {
+    publishPrivacy("north", isPrivate);
+  }
+
+  private void publishPrivacy(String talkgroup, boolean isPrivate) throws RefusedException {
     int index = authority.getRoster().getVersion();
-    authority.declareTalkgroup("north", isPrivate);
+    authority.declareTalkgroup(talkgroup, isPrivate);
     mesh.getSecurity().submitUpdate(authority.getRoster().getUpdates().get(index).toByteArray());
   }
 
