@@ -16,6 +16,7 @@ import org.guardmesh.node.evidence.export.EventSummary.MissingFootage;
 import org.guardmesh.node.evidence.export.EventSummary.Outage;
 import org.guardmesh.node.evidence.export.EventSummary.RecorderGap;
 import org.guardmesh.node.evidence.export.EventSummary.VideoWait;
+import org.guardmesh.node.evidence.export.IncidentAnalysis.IncidentScope;
 import org.guardmesh.node.input.InputException;
 
 /** Summarizes an event in one reading of its recording. It sends nothing on the network. */
@@ -98,15 +99,17 @@ public final class EventAnalysis {
     if (period.fromMs() < recordingStartMs) {
       allGaps.add(0, new RecorderGap(period.fromMs(), recordingStartMs, "before the recording"));
     }
+    IncidentAnalysis analysis = new IncidentAnalysis(index, alerts, allGaps);
+    List<IncidentScope> incidents = analysis.listIncidents(period);
     return new EventSummary(
         period.fromMs() + wallOffsetMs,
         period.toMs() + wallOffsetMs,
         index.recorder,
         sumLiveVideoMs(),
-        new IncidentAnalysis(index, alerts, allGaps).listIncidents(period),
+        incidents.stream().map(scope -> analysis.createIncident(scope, wallOffsetMs)).toList(),
         listVideoWaits(),
         listOutages(recordingStartMs, recordingEndMs),
-        listMissingFootage().stream()
+        listMissingFootage(incidents).stream()
             .map(
                 footage ->
                     new MissingFootage(
@@ -203,7 +206,7 @@ public final class EventAnalysis {
     }
   }
 
-  private List<MissingFootage> listMissingFootage() {
+  private List<MissingFootage> listMissingFootage(List<IncidentScope> incidents) {
     List<MissingFootage> missing = new ArrayList<>();
     Set<Integer> cameras = new TreeSet<>(index.feedsBySource.keySet());
     cameras.addAll(index.uploadsBySource.keySet());
@@ -221,7 +224,7 @@ public final class EventAnalysis {
       }
     }
     missing.removeIf(footage -> !period.overlaps(footage.startMs(), footage.endMs()));
-    addUnreportedFootage(missing);
+    addUnreportedFootage(incidents, missing);
     missing.sort(Comparator.comparingLong(MissingFootage::startMs));
     return missing;
   }
@@ -265,23 +268,28 @@ public final class EventAnalysis {
   }
 
   /** Warns of each device that fell silent during or soon after one of its incidents. */
-  private void addUnreportedFootage(List<MissingFootage> missing) {
+  private void addUnreportedFootage(List<IncidentScope> incidents, List<MissingFootage> missing) {
     Set<Integer> warnedDevices = new TreeSet<>();
-    for (DatedAlert dated : alerts) {
-      int sender = dated.alert().sender();
-      if (dated.alert().kind().equals("alert")
-          && period.overlaps(dated.earliestMs(), dated.latestMs())
-          && !warnedDevices.contains(sender)) {
+    for (IncidentScope incident : incidents) {
+      long endMs = Math.max(incident.endMs(), incident.dated().latestMs());
+      for (HolderPeriod camera : incident.cameras()) {
+        long fromMs = Math.max(camera.fromMs(), incident.dated().earliestMs());
+        long toMs = Math.min(camera.toMs(), endMs + AlertSelector.MARGIN_MS);
+        if (fromMs > toMs
+            || !period.overlaps(fromMs, toMs)
+            || warnedDevices.contains(camera.device())) {
+          continue;
+        }
         Timeline.Row warning =
             UnreportedFootage.findWarning(
                 index,
-                sender,
-                new ExportSelection(dated.earliestMs(), dated.latestMs() + 1, Set.of(), null));
+                camera.device(),
+                new ExportSelection(fromMs, Math.min(toMs, period.toMs()), Set.of(), null));
         if (warning != null) {
-          warnedDevices.add(sender);
+          warnedDevices.add(camera.device());
           missing.add(
               new MissingFootage(
-                  new Device(sender, warning.holder()),
+                  new Device(camera.device(), warning.holder()),
                   warning.startMs(),
                   period.toMs(),
                   true,

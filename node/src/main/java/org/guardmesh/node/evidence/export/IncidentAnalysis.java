@@ -26,6 +26,9 @@ final class IncidentAnalysis {
   /** The first live frame of a camera during an incident. */
   private record Picture(HolderPeriod camera, long timeMs) {}
 
+  /** An incident's alert and end, with the periods in which its author held each device. */
+  record IncidentScope(DatedAlert dated, long endMs, List<HolderPeriod> cameras) {}
+
   private final RecordingIndex index;
   private final List<RecorderGap> gaps;
 
@@ -60,8 +63,8 @@ final class IncidentAnalysis {
    * Returns the incidents that were raised in {@code period}. One ends at its resolution, or at its
    * author's next alert of at least its urgency.
    */
-  List<Incident> listIncidents(ExportSelection period) {
-    List<Incident> incidents = new ArrayList<>();
+  List<IncidentScope> listIncidents(ExportSelection period) {
+    List<IncidentScope> incidents = new ArrayList<>();
     Map<Integer, Long> nextAlertsMs = new HashMap<>();
     Map<Integer, Long> nextEmergenciesMs = new HashMap<>();
     Map<String, Long> nextAlertsMsByStaffId = new HashMap<>();
@@ -82,7 +85,7 @@ final class IncidentAnalysis {
                   ? nextEmergenciesMs.getOrDefault(alert.sender(), endMs)
                   : nextEmergenciesMsByStaffId.getOrDefault(staffId, endMs);
         }
-        incidents.add(createIncident(dated, endMs, index.clock.getWallOffsetMs(period.toMs())));
+        incidents.add(new IncidentScope(dated, endMs, listCameras(dated, endMs)));
       }
       nextAlertsMs.put(alert.sender(), dated.earliestMs());
       if (!staffId.isEmpty()) {
@@ -97,10 +100,12 @@ final class IncidentAnalysis {
     return incidents;
   }
 
-  private Incident createIncident(DatedAlert dated, long endMs, long wallOffsetMs) {
+  Incident createIncident(IncidentScope scope, long wallOffsetMs) {
+    DatedAlert dated = scope.dated();
+    long endMs = scope.endMs();
     RecordedAlert alert = dated.alert();
     long raisedMs = dated.earliestMs();
-    List<HolderPeriod> cameras = listCameras(dated, endMs);
+    List<HolderPeriod> cameras = scope.cameras();
     Picture picture = findPicture(cameras, dated, endMs);
     Reply acknowledgement = findReply("acknowledge", dated);
     Reply resolution = findReply("resolve", dated);
