@@ -53,6 +53,57 @@ class ExportCompletenessTest extends ScriptedRecordingTestBase {
   }
 
   @Test
+  void reportListsAGuardWhoReportedAndThenFellSilentInAnOpenEmergency() throws IOException {
+    addEmergency(1000, 1000);
+    addBacklog(50_000, 1, 0);
+    addOutage(92_000, 1, 60_000);
+    writeSegment(100_000);
+
+    assertThat(exportRows(INCIDENT, "pending")).hasSize(1);
+    assertThat(summarizeAll().missingFootage())
+        .extracting(footage -> footage.isPending() + " " + (footage.startMs() - ORIGIN_MS))
+        .containsExactly("true 50000");
+  }
+
+  @Test
+  void reportListsTheSilentSpareOfAGuardWithAnOpenEmergency() throws IOException {
+    addEmergency(1000, 1000);
+    addHolder(20_000, 7);
+    addOutage(92_000, 7, 60_000);
+    writeSegment(100_000);
+
+    assertThat(summarizeAll().missingFootage())
+        .extracting(footage -> footage.device().id())
+        .containsExactly(7);
+  }
+
+  @Test
+  void reportOmitsAGuardWhoReportedAfterTheIncidentAndThenFellSilent() throws IOException {
+    addEmergency(1000, 1000);
+    addResolution(5000, 5000);
+    addBacklog(50_000, 1, 0);
+    addOutage(92_000, 1, 60_000);
+    writeSegment(100_000);
+
+    assertThat(summarizeAll().missingFootage()).isEmpty();
+  }
+
+  @Test
+  void respondersSpeechOnAnotherTalkgroupIsNoGapInTheEmergency() throws IOException {
+    addEmergency(1000, 1000);
+    addLiveVideo(1000);
+    addVoiceClip(20_000, 0, "emergency-1");
+    addVoiceClip(20_000, 1, "north");
+    addVoiceClip(20_000, 2, "emergency-1");
+    addVoiceClip(20_000, 4, "emergency-1");
+    writeSegment(21_000);
+
+    assertThat(exportRows(INCIDENT, "gap"))
+        .filteredOn(row -> row.contains("no voice"))
+        .containsExactly("8980-12000 no voice: 150 frames are missing");
+  }
+
+  @Test
   void reportedClipsThatVanishAreLost() throws IOException {
     addEmergency(1000, 1000);
     addBacklog(20_000, 1, 0, createRange(20_000, new ClipId(5, 0), 4, 2000));

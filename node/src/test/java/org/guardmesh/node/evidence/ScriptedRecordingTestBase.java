@@ -243,6 +243,21 @@ abstract class ScriptedRecordingTestBase extends RecordingTestBase {
     return listRows(exportTimeline(selection), event);
   }
 
+  /** Uploads the 3 s of device 3's continuous speech that its clip {@code index} has. */
+  void addVoiceClip(long timeMs, int index, String talkgroup) {
+    List<ClipFrame> frames = new ArrayList<>();
+    byte[] payload = {8, 1};
+    for (long number = 150L * index; number < 150L * (index + 1); number++) {
+      long hash = Hashes.hashFrame(3, number, payload);
+      frames.add(
+          new ClipFrame(ClipFrame.Kind.VOICE, number, -1, 20_000 * number, talkgroup, 2, hash));
+      addRecord(RecordType.FRAME, timeMs, 3, number, 0, payload);
+    }
+    long startUs = frames.get(0).captureUs();
+    ClipManifest manifest = new ClipManifest(new ClipId(7, index), startUs, BO, false, frames);
+    addRecord(RecordType.CLIP, timeMs, 3, 1000 * timeMs - startUs, 1, manifest.encode());
+  }
+
   void addFirstContact(long timeMs, int device) {
     addRecord(
         RecordType.CONTACT,

@@ -90,6 +90,8 @@ final class FrameScan implements Segments.Visitor {
                   manifest.holder(),
                   manifest.isDamaged(),
                   frames));
+    } else if (!manifest.isDamaged() && sources.containsKey(source)) {
+      getSource(source).skipClip(manifest.id());
     }
   }
 

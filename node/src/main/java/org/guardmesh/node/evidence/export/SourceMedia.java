@@ -61,6 +61,7 @@ final class SourceMedia {
   /** The hashes that clips list more than once, as when a client replays a file. */
   private final Set<Long> repeatedHashes = new HashSet<>();
 
+  private final Set<ClipId> skippedClipIds = new HashSet<>();
   private @Nullable ClipId previousClipId;
   private Set<ClipFrame> previousClipFrames = Set.of();
   private int runId;
@@ -88,6 +89,11 @@ final class SourceMedia {
         repeatedHashes.add(frame.hash());
       }
     }
+  }
+
+  /** Records that the clip {@code id} was uploaded whole, and has no frame of the selection. */
+  void skipClip(ClipId id) {
+    skippedClipIds.add(id);
   }
 
   void locatePayload(long hash, long address) {
@@ -253,7 +259,11 @@ final class SourceMedia {
   private void mergeClip(
       ClipManifest manifest, long offsetUs, Map<Integer, Long> offsetsByRun, GapListener listener) {
     ClipId id = manifest.id();
-    runId += new ClipId(id.bootId(), id.index() - 1).equals(previousClipId) ? 0 : 1;
+    ClipId precedingId = id;
+    do {
+      precedingId = new ClipId(id.bootId(), precedingId.index() - 1);
+    } while (skippedClipIds.contains(precedingId));
+    runId += precedingId.equals(previousClipId) ? 0 : 1;
     previousClipId = id;
     int unreadableCount = 0;
     video.startClip();
