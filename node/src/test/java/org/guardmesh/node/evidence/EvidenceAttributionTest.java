@@ -114,6 +114,30 @@ class EvidenceAttributionTest extends ScriptedRecordingTestBase {
   }
 
   @Test
+  void incidentHasNoOtherHoldersFramesAsReferencesOfItsOwn() throws IOException {
+    holder = BO;
+    addHolder(1000, 1);
+    createVideo(10, 38).forEach(frame -> addLiveFrame(100 * frame.number(), frame));
+    holder = ANN;
+    addEmergency(3800, 3800);
+    addHolder(3800, 1);
+    createVideo(38, 52).forEach(frame -> addLiveFrame(100 * frame.number(), frame));
+    holder = BO;
+    addHolder(5200, 1);
+    createVideo(52, 55).forEach(frame -> addLiveFrame(100 * frame.number(), frame));
+    holder = ANN;
+    addHolder(5500, 1);
+    createVideo(55, 70).forEach(frame -> addLiveFrame(100 * frame.number(), frame));
+    writeSegment(8000);
+
+    assertThat(exportRows(INCIDENT, "video"))
+        .containsExactly("4000-5100 12 frames, vp8", "6000-6900 10 frames, vp8");
+    assertThat(exportRows(INCIDENT, "omitted"))
+        .extracting(row -> row.substring(0, row.indexOf(' ')))
+        .containsExactly("1000-3700", "3800-3900", "5200-5400", "5500-5900");
+  }
+
+  @Test
   void incidentOmitsEachOtherHoldersPartOfARunningCamera() throws IOException {
     holder = BO;
     addLiveVideo(1000);

@@ -38,8 +38,10 @@ final class SourceExport {
             index.endUs,
             this::addGap)) {
       markOmissions(sequence);
-      for (List<Frame> selected : selectVideo(sequence)) {
-        writer.writeVideo(source.device, selected, selectVoice(speech));
+      for (List<Frame> part : splitAtExclusions(sequence)) {
+        for (List<Frame> selected : selectVideo(part)) {
+          writer.writeVideo(source.device, selected, selectVoice(speech));
+        }
       }
     }
     for (List<Frame> transmission : VoiceSplitter.splitFrames(speech, this::addGap)) {
@@ -87,6 +89,40 @@ final class SourceExport {
     }
   }
 
+  /**
+   * Returns the parts of {@code sequence} that decode without an excluded frame. The frames between
+   * an excluded one and the next keyframe get an {@code omitted} row.
+   */
+  private List<List<Frame>> splitAtExclusions(List<Frame> sequence) {
+    List<List<Frame>> parts = new ArrayList<>();
+    int startIndex = 0;
+    for (int index = 0; index <= sequence.size(); index++) {
+      if (index == sequence.size() || isExcluded(sequence.get(index))) {
+        List<Frame> part = sequence.subList(startIndex, index);
+        int keyframeIndex = (int) part.stream().takeWhile(frame -> !frame.isKeyframe()).count();
+        if (keyframeIndex > 0) {
+          addGap(
+              "omitted",
+              part.get(0).timeUs(),
+              part.get(keyframeIndex - 1).timeUs(),
+              part.get(0).holder(),
+              "video that depends on another holder's frames; the option --device includes it");
+        }
+        if (keyframeIndex < part.size()) {
+          parts.add(part.subList(keyframeIndex, part.size()));
+        }
+        startIndex = index + 1;
+      }
+    }
+    return parts;
+  }
+
+  /** Returns whether {@code frame} is no part of the export, whatever its time. */
+  private boolean isExcluded(Frame frame) {
+    return !filter.isRelated(source.device, frame)
+        || filter.findOmissionReason(source.device, frame) != null;
+  }
+
   /** Returns each run of selected frames, from the keyframe that the first of them needs. */
   private List<List<Frame>> selectVideo(List<Frame> frames) {
     List<List<Frame>> runs = new ArrayList<>();
@@ -112,8 +148,7 @@ final class SourceExport {
     SourceUploads.Period undated = source.undatedPeriodsByBoot.get(frame.bootId());
     SharedDelay delay = source.delaysByBoot.getOrDefault(frame.bootId(), SharedDelay.NONE);
     long latestUs = frame.timeUs() + delay.estimateUs();
-    return filter.isRelated(source.device, frame)
-        && filter.findOmissionReason(source.device, frame) == null
+    return !isExcluded(frame)
         && (selection.overlaps((latestUs - delay.maxUs()) / 1000, latestUs / 1000)
             || (undated != null
                 && selection.overlaps(undated.startUs() / 1000, undated.endUs() / 1000)));
