@@ -99,6 +99,18 @@ class EvidenceAttributionTest extends ScriptedRecordingTestBase {
   }
 
   @Test
+  void incidentHasItsAuthorsUndatedVideoFromAnotherDevice() throws IOException {
+    addSpareEmergency(1000, 1000);
+    addClip(100_000, new ClipId(5, 0), 5000, 60_000);
+    writeSegment(101_000);
+    ExportSelection incident =
+        new ExportSelection(ORIGIN_MS, ORIGIN_MS + 40_000, Set.of(), "7-0000000000000500-1");
+
+    assertThat(exportRows(incident, "video")).containsExactly("65000-67900 30 frames, vp8");
+    assertThat(exportRows(incident, "inexact_time")).hasSize(1);
+  }
+
+  @Test
   void incidentOmitsTheNextHoldersVideo() throws IOException {
     addEmergency(1000, 1000);
     addHolder(2000, 7);

@@ -6,9 +6,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.guardmesh.core.crypto.Identity;
 import org.guardmesh.core.service.footage.PhotoId;
@@ -45,6 +47,9 @@ final class RecordingIndex implements Segments.Visitor {
 
   /** Each device's holders, by the recording times at which they are named. */
   private final Map<Integer, TreeMap<Long, Identity>> holdersByDevice = new HashMap<>();
+
+  /** The periods in which clips without a measured time may lie, by their holder's staff ID. */
+  private final Map<String, Set<HolderPeriod>> undatedPeriodsByStaffId = new HashMap<>();
 
   /** The device that recorded, or 0 if the segments with its starts are gone. */
   int recorder;
@@ -86,14 +91,23 @@ final class RecordingIndex implements Segments.Visitor {
     uploadsBySource.forEach(
         (source, uploads) -> {
           uploads.dateInexactClips(clock.getRunStartUs(0));
-          uploads
-              .getClips()
-              .forEach(clip -> addHolder(source, clip.startUs() / 1000, clip.content().holder()));
+          uploads.getClips().forEach(clip -> addClipHolder(source, clip));
           FeedHistory feed = feedsBySource.get(source);
           if (feed != null) {
             feed.markStalls(uploads);
           }
         });
+  }
+
+  private void addClipHolder(int source, SourceUploads.Clip clip) {
+    Identity holder = clip.content().holder();
+    addHolder(source, clip.startUs() / 1000, holder);
+    if (!clip.isTimeExact()) {
+      SourceUploads.Period period = getUploads(source).getPossiblePeriod(clip);
+      undatedPeriodsByStaffId
+          .computeIfAbsent(MediaFilter.getStaffId(holder), unused -> new LinkedHashSet<>())
+          .add(new HolderPeriod(source, period.startUs() / 1000, period.endUs() / 1000));
+    }
   }
 
   String formatPeriod() {
@@ -107,7 +121,10 @@ final class RecordingIndex implements Segments.Visitor {
     return endAddress == 0 ? 0 : clock.getRunStartUs(0) / 1000;
   }
 
-  /** Returns the devices on which {@code staffId} was signed in during {@code period}. */
+  /**
+   * Returns the devices on which {@code staffId} was, or may have been, signed in during {@code
+   * period}.
+   */
   List<Integer> listHeldDevices(String staffId, ExportSelection period) {
     List<Integer> devices = new ArrayList<>();
     holdersByDevice.forEach(
@@ -120,6 +137,12 @@ final class RecordingIndex implements Segments.Visitor {
             devices.add(device);
           }
         });
+    for (HolderPeriod undated : undatedPeriodsByStaffId.getOrDefault(staffId, Set.of())) {
+      if (period.overlaps(undated.fromMs(), undated.toMs())
+          && !devices.contains(undated.device())) {
+        devices.add(undated.device());
+      }
+    }
     return devices;
   }
 
