@@ -27,6 +27,9 @@ public record EvidenceRecord(
   /** The {@code reference} of a live voice frame that its source does not upload. */
   public static final long NOT_UPLOADED = 0;
 
+  /** The {@code number} of a heartbeat of a recorder that gets no uploads. */
+  public static final long EXCLUDED_FROM_UPLOADS = 1;
+
   static final int MAX_BYTES = VideoFrame.MAX_PAYLOAD_BYTES + 4096;
 
   /** The kinds of record. Their order is the file format's type code, so new ones go last. */

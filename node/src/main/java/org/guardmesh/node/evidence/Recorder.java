@@ -101,6 +101,7 @@ public final class Recorder implements SessionListener, AutoCloseable {
     sessions.addCaptureListener(recording::addOwnVoice);
     FootageRequester requester = footage.startRecorder(recording);
     recording.setBacklogRequester(requester::requestBacklog);
+    recording.setUploadExclusionSource(footage::isExcludedFromUploads);
     requests = new RequestServer(settings.directory(), recording, requester, contacts, loop);
     requests.pollRequests();
     loop.repeat(REQUEST_POLL_INTERVAL_MS, requests::pollRequests);

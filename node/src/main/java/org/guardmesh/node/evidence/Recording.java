@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.guardmesh.core.crypto.Directory;
 import org.guardmesh.core.crypto.Identity;
 import org.guardmesh.core.crypto.Member;
@@ -31,6 +32,7 @@ final class Recording implements Archive {
   private final Map<Integer, Identity> holders = new HashMap<>();
 
   private final ClockRequests clockRequests;
+  private BooleanSupplier isExcludedFromUploads = () -> false;
 
   Recording(NodeContext context, Directory directory, RecordQueue queue) {
     this.context = context;
@@ -42,7 +44,7 @@ final class Recording implements Archive {
 
   /** Each batch repeats its holders, so that no deleted segment or failed write loses a name. */
   void flush() {
-    queue.flush(createNote(RecordType.HEARTBEAT, 0));
+    queue.flush(createHeartbeat());
     holders.clear();
     clockRequests.repeatDueRequests();
   }
@@ -54,7 +56,7 @@ final class Recording implements Archive {
 
   /** Passes the result of the next sync to {@code completion}. */
   void confirmSync(Storage.Completion completion) {
-    queue.addRecords(List.of(createNote(RecordType.HEARTBEAT, 0)), completion);
+    queue.addRecords(List.of(createHeartbeat()), completion);
   }
 
   /** {@code listener} runs once a new segment has begun. */
@@ -64,6 +66,10 @@ final class Recording implements Archive {
 
   void setBacklogRequester(ClockRequests.BacklogRequester requester) {
     clockRequests.setRequester(requester);
+  }
+
+  void setUploadExclusionSource(BooleanSupplier source) {
+    isExcludedFromUploads = source;
   }
 
   void close() throws IOException {
@@ -217,6 +223,12 @@ final class Recording implements Archive {
       RecordType type, int device, long number, long reference, byte[] payload) {
     return new EvidenceRecord(
         type, getWallTimeMs(), context.getNowUs(), device, number, reference, List.of(), payload);
+  }
+
+  private EvidenceRecord createHeartbeat() {
+    long number = isExcludedFromUploads.getAsBoolean() ? EvidenceRecord.EXCLUDED_FROM_UPLOADS : 0;
+    return EvidenceRecord.createNote(
+        RecordType.HEARTBEAT, getWallTimeMs(), context.getNowUs(), 0, number);
   }
 
   private EvidenceRecord createNote(RecordType type, int device, String... texts) {

@@ -104,6 +104,20 @@ class ExportCompletenessTest extends ScriptedRecordingTestBase {
   }
 
   @Test
+  void incidentFromBeforeTheRecordingHasAGap() throws IOException {
+    addEmergency(-100_000, 1000);
+    addLiveVideo(2000);
+    addRoutineAlert(6000, 3);
+    writeSegment(10_000);
+
+    assertThat(exportRows(INCIDENT, "gap")).anyMatch(row -> row.endsWith("0 before the recording"));
+    assertThat(exportRows(selectPeriod(-5000, 4000), "gap"))
+        .containsExactly("-5000-0 before the recording");
+    assertThat(exportRows(ExportSelection.ofAlert("3-0000000000000500-1"), "gap"))
+        .noneMatch(row -> row.contains("before the recording"));
+  }
+
+  @Test
   void reportedClipsThatVanishAreLost() throws IOException {
     addEmergency(1000, 1000);
     addBacklog(20_000, 1, 0, createRange(20_000, new ClipId(5, 0), 4, 2000));

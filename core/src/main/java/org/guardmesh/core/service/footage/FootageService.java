@@ -124,6 +124,12 @@ public final class FootageService implements CaptureListener {
     return recorders.getStatuses();
   }
 
+  /** Returns whether all uploads go to recorders with lower IDs than this device's. */
+  public boolean isExcludedFromUploads() {
+    return recorders.listUploadTargets().stream().filter(id -> id < context.getDeviceId()).count()
+        == RecorderTable.MAX_UPLOAD_TARGET_COUNT;
+  }
+
   public Status getStatus() {
     List<StoredClip> awaiting = uploader.listAwaitingUpload();
     return new Status(

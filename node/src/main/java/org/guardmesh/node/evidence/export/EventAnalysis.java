@@ -96,8 +96,16 @@ public final class EventAnalysis {
 
   private EventSummary createSummary(long recordingStartMs, long recordingEndMs) {
     List<RecorderGap> allGaps = new ArrayList<>(gaps);
+    index
+        .history
+        .findUploadGap(recordingStartMs)
+        .ifPresent(
+            row -> allGaps.add(0, new RecorderGap(row.startMs(), row.endMs(), row.detail())));
     if (period.fromMs() < recordingStartMs) {
-      allGaps.add(0, new RecorderGap(period.fromMs(), recordingStartMs, "before the recording"));
+      allGaps.add(
+          0,
+          new RecorderGap(
+              period.fromMs(), recordingStartMs, RecorderHistory.BEFORE_RECORDING_DETAIL));
     }
     IncidentAnalysis analysis = new IncidentAnalysis(index, alerts, allGaps);
     List<IncidentScope> incidents = analysis.listIncidents(period);

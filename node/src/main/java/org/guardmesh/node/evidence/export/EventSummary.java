@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * What a recording shows of one period. Times are Unix milliseconds on the recorder's wall clock,
  * and each list is in order of time.
  *
- * @param recorderGaps the times in which the recorder did not run or could not store
+ * @param recorderGaps the times in which the recorder did not run, could not store or got no
+ *     uploads
  * @param liveVideoMs the total time with a picture, over all feeds
  */
 public record EventSummary(

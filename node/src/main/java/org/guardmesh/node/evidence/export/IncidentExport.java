@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.guardmesh.core.crypto.Credentials;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.service.footage.PhotoId;
@@ -145,8 +146,10 @@ public final class IncidentExport {
     MediaFilter filter = new MediaFilter(index, alerts, requested);
     ExportSelection selection = filter.selection;
     Timeline timeline = new Timeline(index.clock);
-    markRecordingBounds(selection, timeline);
-    index.history.getRows().stream()
+    markRecordingBounds(requested, selection, timeline);
+    Stream.concat(
+            index.history.getRows().stream(),
+            index.history.findUploadGap(index.getStartMs()).stream())
         .filter(row -> selection.overlaps(row.startMs(), row.endMs()))
         .forEach(timeline::addRow);
     List<AlertSelector.DatedAlert> selectedAlerts = alerts.selectAlerts(selection);
@@ -180,10 +183,15 @@ public final class IncidentExport {
   }
 
   /** Marks the parts of the period that lie outside the recording's segments. */
-  private void markRecordingBounds(ExportSelection selection, Timeline timeline) {
-    if (index.lacksFirstSegments
-        && selection.fromMs() != Long.MIN_VALUE
-        && selection.fromMs() < index.getStartMs()) {
+  private void markRecordingBounds(
+      ExportSelection requested, ExportSelection selection, Timeline timeline) {
+    // The recording_start row suffices if only an incident's margin precedes it.
+    long marginMs =
+        index.lacksFirstSegments || requested.fromMs() != Long.MIN_VALUE
+            ? 0
+            : AlertSelector.MARGIN_MS;
+    if (selection.fromMs() != Long.MIN_VALUE
+        && selection.fromMs() + marginMs < index.getStartMs()) {
       timeline.addRow(
           Timeline.Row.createNote(
               selection.fromMs(),
@@ -191,7 +199,9 @@ public final class IncidentExport {
               Timeline.GAP,
               0,
               null,
-              "the recording's earlier segments were moved or deleted"));
+              index.lacksFirstSegments
+                  ? "the recording's earlier segments were moved or deleted"
+                  : RecorderHistory.BEFORE_RECORDING_DETAIL));
     }
     boolean endsWithRecording =
         index.history.isStopped()

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.guardmesh.node.evidence.EvidenceRecord;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * steps and damage.
  */
 final class RecorderHistory {
+  static final String BEFORE_RECORDING_DETAIL = "before the recording";
+
   /** Four missed heartbeats: the node was paused or its disk stalled. */
   private static final long MAX_HEARTBEAT_INTERVAL_MS = 2000;
 
@@ -31,6 +34,9 @@ final class RecorderHistory {
   private @Nullable EvidenceRecord marker;
 
   private long markerMs;
+
+  /** The last time at which uploads went only to other recorders. */
+  private long excludedUntilMs = Long.MIN_VALUE;
 
   List<Timeline.Row> getRows() {
     return rows;
@@ -66,6 +72,24 @@ final class RecorderHistory {
             + (isStopped() ? "was stopped" : "crashed, cannot store, or could not be asked"));
   }
 
+  /**
+   * Returns the gap in which uploads may have gone only to other recorders, if any. It starts at
+   * {@code recordingStartMs}, because footage can be uploaded at any time after its capture.
+   */
+  Optional<Timeline.Row> findUploadGap(long recordingStartMs) {
+    if (excludedUntilMs == Long.MIN_VALUE) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        Timeline.Row.createNote(
+            recordingStartMs,
+            excludedUntilMs,
+            Timeline.GAP,
+            0,
+            null,
+            "footage may be missing: uploads went to two recorders with lower IDs; export there"));
+  }
+
   void addLoss(EvidenceRecord record, long startMs, long endMs) {
     addGap(startMs, endMs, "not stored: " + record.texts().get(0));
   }
@@ -84,6 +108,9 @@ final class RecorderHistory {
       } else if (timeMs - markerMs > MAX_HEARTBEAT_INTERVAL_MS) {
         addOutage(timeMs, "the recorder stored no heartbeat");
       }
+    }
+    if (record.number() == EvidenceRecord.EXCLUDED_FROM_UPLOADS) {
+      excludedUntilMs = timeMs;
     }
     marker = record;
     markerMs = timeMs;
