@@ -36,6 +36,7 @@ public final class MediaService {
       VideoApi.Listener videoListener,
       VoiceApi.Listener voiceListener) {
     sites = new CommandSites(context, routing.getFlooder(), gradient, keyring);
+    link.getUplinkPort().setSpanStartListener(sites::requestAnnouncements);
     Transport transport = new Transport(context, link, airtime, routing, gradient, uplink, sites);
     video =
         new VideoService(

@@ -23,6 +23,7 @@ public final class UplinkPort {
   private final List<Neighbor> bridges = new ArrayList<>();
   private BiConsumer<Neighbor, List<Message>> bridgeContentSource = (bridge, content) -> {};
   private Consumer<Neighbor> bridgeEndListener = peer -> {};
+  private Runnable spanStartListener = () -> {};
   private boolean isRoutable = true;
   private boolean isSpanningSites;
   private boolean isReturningLinkState;
@@ -110,7 +111,16 @@ public final class UplinkPort {
   }
 
   public void setSpanningSites(boolean isSpanningSites) {
+    boolean isStart = isSpanningSites && !this.isSpanningSites;
     this.isSpanningSites = isSpanningSites;
+    if (isStart) {
+      spanStartListener.run();
+    }
+  }
+
+  /** Sets the listener that runs whenever {@link #isSpanningSites} becomes true. */
+  public void setSpanStartListener(Runnable listener) {
+    spanStartListener = listener;
   }
 
   /** Returns whether {@link #isSpanningSites} has lasted, so that routes should cross too. */

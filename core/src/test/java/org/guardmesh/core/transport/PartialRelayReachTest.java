@@ -14,7 +14,6 @@ import org.guardmesh.core.testing.SessionClient;
 import org.guardmesh.core.testing.TestDevice;
 import org.guardmesh.core.testing.TestNetwork;
 import org.guardmesh.core.testing.TestNetwork.Link;
-import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -157,9 +156,8 @@ class PartialRelayReachTest {
     }
     source.startMedia();
     source.runForMs(2000);
-    KnownIssues.expectFailure("relays-6", source::assertDelivery);
+    source.assertDelivery();
 
-    // The search starts after 10 s, and a guard with four neighbors probes within 30 s.
     source.runForMs(35_000);
     source.assertDelivery();
   }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.UplinkPort;
@@ -113,10 +114,7 @@ final class GuardUplink implements LinkLayer.BeaconSource {
     timer = context.createTimer(this::update);
     timer.scheduleAt(context.getNowUs() + BOOT_GRACE_US);
     link.register(ProbeReply.TYPE, this::onReply);
-    link.register(
-        ProberAnnouncement.TYPE,
-        (sender, message) ->
-            proberElection.onAnnouncement(sender, message.grade(), getGrade(), context.getNowUs()));
+    link.register(ProberAnnouncement.TYPE, this::onProberAnnouncement);
     link.register(BridgeAnnouncement.TYPE, this::onBridgeAnnouncement);
     link.addBeaconSource(this);
   }
@@ -157,12 +155,37 @@ final class GuardUplink implements LinkLayer.BeaconSource {
       timer.scheduleNoLaterThan(context.getNowUs());
     }
     if (proberElection.isProber()) {
-      beacon.add(new ProberAnnouncement(getGrade()));
+      beacon.add(new ProberAnnouncement(getGrade(), listSearchAddresses()));
     }
     BridgeAnnouncement announcement = bridgeElection.createAnnouncement(context.getNowUs());
     if (announcement != null) {
       beacon.add(announcement);
     }
+  }
+
+  /** Returns the addresses at which a missing relay may answer, unless the cell has a queue. */
+  private List<Long> listSearchAddresses() {
+    if (!missingRelaySearch.isNeeded()
+        || isBridge()
+        || selected == null
+        || selected.isCongested()) {
+      return List.of();
+    }
+    return paths.stream()
+        .filter(
+            path -> {
+              Integer relayId = path.findLastRelayId();
+              return relayId == null || gradient.isRelayMissing(relayId);
+            })
+        .map(RelayPath::getAddress)
+        .limit(ProberAnnouncement.MAX_ADDRESS_COUNT)
+        .collect(Collectors.toList());
+  }
+
+  private void onProberAnnouncement(Neighbor sender, ProberAnnouncement announcement) {
+    proberElection.onAnnouncement(sender, announcement.grade(), getGrade(), context.getNowUs());
+    missingRelaySearch.onRequest(announcement.searchAddresses());
+    timer.scheduleNoLaterThan(missingRelaySearch.getRequestDueUs());
   }
 
   private void onBridgeAnnouncement(Neighbor sender, BridgeAnnouncement announcement) {
@@ -407,6 +430,15 @@ final class GuardUplink implements LinkLayer.BeaconSource {
         && missingRelaySearch.tryProbe(bridgeElection.countCandidates())) {
       sendDueProbes(nowUs);
     }
+    List<Long> addresses = missingRelaySearch.takeDueAddresses();
+    if (mode == Mode.OFF && !addresses.isEmpty()) {
+      for (RelayPath path : getOrCreatePaths()) {
+        if (addresses.contains(path.getAddress()) && !isSpareAddress(path)) {
+          sendProbe(path);
+        }
+      }
+    }
+    timer.scheduleNoLaterThan(missingRelaySearch.getRequestDueUs());
   }
 
   private void updateOffer(long nowUs) {
@@ -420,13 +452,17 @@ final class GuardUplink implements LinkLayer.BeaconSource {
     }
   }
 
-  private void sendDueProbes(long nowUs) {
+  private List<RelayPath> getOrCreatePaths() {
     if (paths.isEmpty()) {
       for (long address : context.getConfig().relayAddresses()) {
         paths.add(new RelayPath(address, counters));
       }
     }
-    for (RelayPath path : paths) {
+    return paths;
+  }
+
+  private void sendDueProbes(long nowUs) {
+    for (RelayPath path : getOrCreatePaths()) {
       if (isSpareAddress(path)) {
         continue;
       }

@@ -9,7 +9,7 @@ import org.guardmesh.core.platform.Timer;
  * hears no prober becomes one, and of two close probers the worse one resigns.
  */
 final class ProberElection {
-  private static final long ANNOUNCEMENT_TIMEOUT_US = 2_000_000;
+  static final long ANNOUNCEMENT_TIMEOUT_US = 2_000_000;
   private static final long MAX_BACKOFF_US = 3_000_000;
 
   /** Probers that are further apart than this cost both stay, so that patrols cause no churn. */

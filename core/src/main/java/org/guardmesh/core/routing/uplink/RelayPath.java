@@ -101,6 +101,11 @@ final class RelayPath {
     return relay != null && relay.equals(peer);
   }
 
+  /** Returns the ID of the relay that sent the last reply, or null before the first. */
+  @Nullable Integer findLastRelayId() {
+    return relay == null ? null : relay.getId();
+  }
+
   boolean reachesCommand() {
     return reachesCommand;
   }

@@ -41,6 +41,9 @@ public final class CommandSites {
   /** The time in which a lower screen notices the same change of the LAN, and announces it. */
   private static final long DEFERRAL_US = 1_000_000;
 
+  /** From a bridge to its relays, and on to their LANs. */
+  private static final int REQUEST_HOP_LIMIT = 2;
+
   private record Received(SiteAnnouncement announcement, long timeUs) {}
 
   private final NodeContext context;
@@ -96,8 +99,22 @@ public final class CommandSites {
     return Math.max(remoteIds.size(), isSplit ? 1 : 0);
   }
 
+  /** Asks the sites that this bridge has just joined to announce themselves without a backoff. */
+  public void requestAnnouncements() {
+    flooder.flood(TrafficClass.SIGNAL, SiteAnnouncement.REQUEST, REQUEST_HOP_LIMIT);
+  }
+
   private void onAnnouncement(int origin, SiteAnnouncement announcement, boolean isFirstCopy) {
-    if (!isFirstCopy || !keyring.isCommand(origin) || context.getConfig().role() != Role.SCREEN) {
+    if (!isFirstCopy || context.getConfig().role() != Role.SCREEN) {
+      return;
+    }
+    if (announcement.equals(SiteAnnouncement.REQUEST)) {
+      if (!isSplit) {
+        resetInterval();
+      }
+      return;
+    }
+    if (!keyring.isCommand(origin)) {
       return;
     }
     receivedByOrigin.put(origin, new Received(announcement, context.getNowUs()));

@@ -27,6 +27,9 @@ record SiteAnnouncement(boolean hasRemoteScreen, List<Integer> screenIds) implem
                       .boxed()
                       .collect(Collectors.toList())));
 
+  /** Lists no screen, and asks for the announcements of the screens that receive it. */
+  static final SiteAnnouncement REQUEST = new SiteAnnouncement(false, List.of());
+
   @Override
   public MessageType<?> getType() {
     return TYPE;

@@ -3,6 +3,7 @@ package org.guardmesh.core.routing.uplink;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.IntConsumer;
 import org.guardmesh.core.platform.Datagram;
@@ -13,6 +14,7 @@ import org.guardmesh.core.testing.AlertClient;
 import org.guardmesh.core.testing.TestDevice;
 import org.guardmesh.core.testing.TestNetwork;
 import org.guardmesh.core.testing.TestNetwork.Link;
+import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -87,6 +89,67 @@ class SplitLanTest {
     clients.addAll(AlertClient.bootAll(List.of(guards.get(1))));
     network.runForMs(10_000);
     assertAlertsCross(clients);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"25000, 0", "250000, 0", "25000, 60000", "250000, 60000"})
+  void shouldBridgeTwoPostsInTimeThroughOneGuardOfACrowd(long delayUs, long outageMs)
+      throws Exception {
+    Link cell = new Link(0, delayUs, 10_000);
+    List<TestDevice> crowd = addCrowd(cell);
+    TestDevice lastGuard = crowd.get(crowd.size() - 1);
+    List<TestDevice> otherPost = addPost(lastGuard, List.of(screen, relay));
+    network.connect(Medium.UPLINK, lastGuard, otherPost.get(1), null);
+    relay.bootNode();
+    crowd.subList(1, crowd.size() - 1).forEach(TestDevice::bootNode);
+    List<AlertClient> clients =
+        AlertClient.bootAll(List.of(crowd.get(0), screen, otherPost.get(0)));
+    network.runForMs(8000);
+    lastGuard.bootNode();
+    network.runForMs(outageMs);
+    network.connect(Medium.UPLINK, lastGuard, otherPost.get(1), cell);
+    assertAlertsCross(clients);
+  }
+
+  @Test
+  void shouldBridgeTwoPostsInTimeAlthoughTheProbersCellHasAQueue() throws Exception {
+    List<TestDevice> crowd = addCrowd(new Link(0, 750_000, 0));
+    TestDevice lastGuard = crowd.get(crowd.size() - 1);
+    TestDevice otherScreen = addPost(lastGuard, List.of(screen, relay)).get(0);
+    relay.bootNode();
+    crowd.subList(0, crowd.size() - 1).forEach(TestDevice::bootNode);
+    List<AlertClient> clients = AlertClient.bootAll(List.of(screen, otherScreen));
+    network.runForMs(8000);
+    lastGuard.bootNode();
+    clients.get(0).send("help");
+    network.runForMs(5000);
+    KnownIssues.expectFailure(
+        "relays-6", () -> assertThat(clients.get(1).readTexts()).containsExactly("help"));
+
+    network.runForMs(130_000);
+    assertThat(clients.get(1).readTexts()).containsExactly("help");
+  }
+
+  @Test
+  void shouldSearchForAStoppedRelayWithoutLoadingTheOther() {
+    List<TestDevice> crowd = addCrowd(CELL);
+    TestDevice stoppedRelay = network.addDevice(121, Role.RELAY, Medium.LAN, Medium.UPLINK);
+    List.of(relay, screen).forEach(TestDevice::bootNode);
+    crowd.forEach(TestDevice::bootNode);
+    network.runForMs(30_000);
+
+    List<Long> addresses = new ArrayList<>();
+    network.setObserver(
+        transmission -> {
+          if (transmission.medium() == Medium.UPLINK) {
+            addresses.add(transmission.address());
+          }
+        });
+    network.runForMs(30_000);
+    // The prober sends one probe a second, and the rare probes of the others are fewer.
+    assertThat(Collections.frequency(addresses, relay.getAddress())).isBetween(30, 60);
+    assertThat(Collections.frequency(addresses, stoppedRelay.getAddress()))
+        .isBetween(15 * crowd.size(), 22 * crowd.size());
   }
 
   @Test
@@ -223,5 +286,18 @@ class SplitLanTest {
     TestDevice guard = network.addDevice(deviceId, Role.GUARD, Medium.RADIO, Medium.UPLINK);
     network.connect(Medium.UPLINK, guard, relay, CELL);
     return guard;
+  }
+
+  /** Adds 20 guards that hear each other and the screen, and reach the relay over {@code cell}. */
+  private List<TestDevice> addCrowd(Link cell) {
+    List<TestDevice> crowd = new ArrayList<>();
+    for (int id = 1; id <= 20; id++) {
+      TestDevice guard = addGuard(id);
+      network.connect(guard, screen);
+      network.connect(Medium.UPLINK, guard, relay, cell);
+      crowd.add(guard);
+    }
+    network.connectAll(crowd, Link.CLEAN);
+    return crowd;
   }
 }
