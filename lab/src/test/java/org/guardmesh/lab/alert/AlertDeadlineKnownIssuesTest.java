@@ -22,6 +22,8 @@ class AlertDeadlineKnownIssuesTest {
   @CsvSource({
     "known-16, large-alert-load-gate, 3, 1",
     "row-21, chaos-2003830, 5, 1",
+    "row-21, chaos-13001015, 5, 1",
+    "row-21, chaos-13001086, 5, 1",
     "row-23, chaos-2004024, 30, 3",
     "row-25, chaos-7004008, 100, 4",
     "row-1, chaos-8001312, 40, 2",
