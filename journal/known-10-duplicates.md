@@ -19,6 +19,8 @@ Two parts stay open. Neither is proven impossible, and neither design below was 
 - **A retry on an isolated, empty disk gets a second ID.** The sender cannot know the first, which holds a random boot ID. Hiding the second
   record would leave its sender with a saved ID that nobody shows or acknowledges. A boot ID derived from `request_id` would give two different
   signed records one ID, and add a chain and a permanent watermark for each request.
+  With the present IDs no fix exists: the retry is indistinguishable from a first request, so it gets a new ID, and neighbors without the first record must show it within 5 s.
+  Devices that have the first must then show both, or else one alert has different IDs on different devices.
 - **Corruption of the same bytes in both copies repeats the rest of the segment.** The disk has lost which records the cursor covers. A cursor
   that lists every chain takes about 30 kB at 2,400 devices. Putting fetched records back at their old indexes would stop all reads until a
   neighbor supplies them, or else let a cursor pass a record that it never got.

@@ -14,6 +14,10 @@ timeouts released it, so both changed: a lost neighbor restarts the queries, and
 
 An urgent record cannot wait for a reply, so its mark stays possible. A receiver that trusted the sender's wall clock would omit true marks.
 
+No rule at the receiver removes it in general. A device that has shown alert 1 gets alert 2 from a third device, and neither record names the other's chain. It gets the same
+bytes if alert 2 was sent first and alert 1 followed the lost disk. It must show alert 2 within 5 s, and mark it in that second history, so it marks it in both.
+Only a direct neighbor of the running sender could know better, which was not built.
+
 **Cost:** Two bytes for each query. A boot's first routine alert can wait 2 s on a slow channel, instead of 0.3 s or 1.2 s.
 
 **Tests:** `CatchUpTest.marksNothingLateIfTheUnicastsOfASenderWithALostDiskAreDelayed`, `CatchUpTest.marksNothingLateIfASaturatedChannelDelaysTheQueriesOfASenderWithALostDisk`,
