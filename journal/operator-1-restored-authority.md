@@ -22,5 +22,9 @@
 
 - **Open.** Only a checkpoint names its ancestors. A node takes the older copy's other updates from its own version on, and `publish` then refuses it.
   `SecondHistoryTest.keepsTheHistoryThatTheNewestAuthorityCanPublishTo` is an expected failure.
-- **Considered, not built.** Naming the predecessor in every update. Release 0.5.0 could then take no revocation or restriction. Naming it only in
-  enrollments and staff lists would make the device with the older copy's bundle refuse every later staff removal too.
+- **Failed attempt.** I named the predecessor in every update. That test then passed, but `takesALaterStaffRemovalOfTheNewestAuthority` failed: the device
+  with the older copy's bundle refused every later update of the newest copy, and kept a removed person. Release 0.5.0 could also take no revocation.
+- **Why no rule serves both.** The two copies have the same bytes when they part, and sign deterministically. Swap their roles, with the same commands at
+  the same times, and a node gets the same updates. It must refuse the other history's update in one run, and take it in the other. This also covers the
+  bundle that keeps a removed person: applying the removals of both histories would let an older copy remove people whom the newest lists.
+  Only the administrator knows which copy is the newest.

@@ -134,6 +134,18 @@ final class SecondHistoryTest {
                 .isEqualTo(current.findRosterDigest(roster.getVersion())));
   }
 
+  /** The node's inputs are those of the previous test, but its own history is the older copy's. */
+  @Test
+  void takesALaterStaffRemovalOfTheNewestAuthority() throws Exception {
+    restored.enroll(RevocationTest.createGuards(IntStream.of(100)));
+    current.enroll(RevocationTest.createGuards(IntStream.of(101)));
+    current.setStaff(List.of(createStaffMember("kept")), 2);
+
+    connectDevices();
+
+    assertThat(getRoster(added).listStaff()).extracting(Person::staffId).containsExactly("kept");
+  }
+
   private void connectDevices() throws RefusedException {
     publishUpdates(current, informed);
     publishUpdates(restored, added);
