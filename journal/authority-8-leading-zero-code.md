@@ -11,9 +11,18 @@
 
 - **Cause.** A stored list could already have both codes. Removing or changing the longer one passed the check for duplicates.
 - **Fix.** When such a list loses a code, `RetiredCodes` pads each remaining number with zeros, and refuses the list if that gives the retired key.
-- **Cost.** Four to six key derivations for each remaining numeric code of that release, in such a command only. A code that 0.5.0 itself retired is
-  not in the roster, and is not found.
+- **Cost.** Four to six key derivations for each remaining numeric code of that release, in such a command only.
 - **Test.** `VenueCommandTest.refusesToRetireACodeOfRelease050ThatWouldSignInAnotherPerson`.
-- **Open.** Such a code still signs in the person whose code lacks its zeros. The roster has no key of a removed person after a checkpoint, so that code
-  cannot be told from a badge whose zeros a spreadsheet dropped, which must sign in. Changing the remaining code ends it.
-  `StaffServiceTest.refusesARemovedCodeThatDiffersFromAListedOneOnlyInLeadingZeros` is an expected failure.
+
+## A code that release 0.5.0 has already retired
+
+- **Fix.** The roster keeps the keys that were retired since its last checkpoint. A sign-in does not strip the zeros of such a code if it was listed beside
+  the shorter one, for another person. A badge that merely lost its zeros in a later list, or went to another person with that list, still signs in.
+  `venue staff` refuses the next list until the shorter code changes, because its checkpoint would drop the key.
+- **Cost.** The key derivations above, in each `venue staff` from the retirement of a code of that release to the next checkpoint.
+- **Test.** `StaffServiceTest.refusesARemovedCodeThatDiffersFromAListedOneOnlyInLeadingZeros`, `acceptsABadgeThatALaterListHasWithoutItsLeadingZeros`,
+  `VenueCommandTest.refusesAListWhileACodeThatRelease050RetiredWouldSignInAnotherPerson`.
+- **Open.** After a checkpoint of 0.5.0, no bundle or authority.key has the retired key. They list the same as in a venue whose spreadsheet dropped the
+  badge's zero, where that code must sign in, so no fix exists. A checkpoint of `venue enroll` drops the key too, if it precedes the first `venue staff`.
+  Restating retired keys would prevent that, but a removal does not tell which release made it, and bundles would grow by every person of that release.
+  `StaffServiceTest.refusesSuchARemovedCodeAfterACheckpoint` is an expected failure.

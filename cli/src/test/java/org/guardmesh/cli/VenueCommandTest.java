@@ -328,19 +328,33 @@ final class VenueCommandTest {
   }
 
   @Test
-  void refusesToRetireACodeOfRelease050ThatWouldSignInAnotherPerson() throws IOException {
+  void refusesAListWhileACodeThatRelease050RetiredWouldSignInAnotherPerson() throws IOException {
+    writeUndatedStaffLists(List.of(Map.of("1", "000123456", "2", "123456"), Map.of("2", "123456")));
+
+    assertRejected(setStaff("2,A,north,123456\n"), "staff_id 1 would sign in staff_id 2");
+    assertThat(setStaff("2,A,north,654321\n")).isZero();
+  }
+
+  private void writeUndatedStaffLists(List<Map<String, String>> codeLists) throws IOException {
     VenueAuthority authority = VenueAuthority.create(new byte[32]);
     String venueId = authority.getRoster().getVenueId();
-    authority.setStaff(
-        Map.of("1", "000123456", "2", "123456").entrySet().stream()
-            .map(
-                entry ->
-                    new VenueAuthority.StaffMember(
-                        new Person(entry.getKey(), "A", List.of("north")),
-                        new SignInKey(entry.getValue(), venueId),
-                        false))
-            .toList());
+    for (Map<String, String> codesByStaffId : codeLists) {
+      authority.setStaff(
+          codesByStaffId.entrySet().stream()
+              .map(
+                  entry ->
+                      new VenueAuthority.StaffMember(
+                          new Person(entry.getKey(), "A", List.of("north")),
+                          new SignInKey(entry.getValue(), venueId),
+                          false))
+              .toList());
+    }
     Files.write(directory.resolve("venue/authority.key"), authority.encode());
+  }
+
+  @Test
+  void refusesToRetireACodeOfRelease050ThatWouldSignInAnotherPerson() throws IOException {
+    writeUndatedStaffLists(List.of(Map.of("1", "000123456", "2", "123456")));
 
     for (String firstRow : List.of("", "1,A,north,654321\n")) {
       assertRejected(

@@ -41,6 +41,11 @@ public sealed interface AssignmentBody {
     }
   }
 
+  /** A {@link ZoneChange} with the version of its {@link Transfer}. */
+  record Move(ZoneChange zoneChange, long version) {
+    public static final Move NONE = new Move(ZoneChange.NONE, 0);
+  }
+
   /**
    * A person holds the signing device.
    *
@@ -49,6 +54,8 @@ public sealed interface AssignmentBody {
    * @param listingVersion the value of {@link Roster#getListingVersion} on the signing device
    * @param knownVersion the highest version of any sign-in or sign-out that the signing device had
    * @param wallTimeMs the signing device's own wall clock at the request
+   * @param moveVersion the version of the {@link Transfer} that made {@code zoneChange}, or 0
+   * @param startVersion since when the person has held this device if the sign-in is repeated, or 0
    */
   record SignIn(
       SignInKey.Proof proof,
@@ -56,7 +63,9 @@ public sealed interface AssignmentBody {
       long transferVersion,
       int listingVersion,
       long knownVersion,
-      long wallTimeMs)
+      long wallTimeMs,
+      long moveVersion,
+      long startVersion)
       implements AssignmentBody {
     private static final int CODE = 8;
 
@@ -66,14 +75,44 @@ public sealed interface AssignmentBody {
     /** The format that release 0.4.0 stored, whose {@code listingVersion} is 0. */
     private static final int UNVERSIONED_CODE = 1;
 
-    public SignIn withMove(ZoneChange newZoneChange, long newTransferVersion) {
+    public SignIn withMove(Move move, long newTransferVersion) {
       return new SignIn(
-          proof, newZoneChange, newTransferVersion, listingVersion, knownVersion, wallTimeMs);
+          proof,
+          move.zoneChange(),
+          newTransferVersion,
+          listingVersion,
+          knownVersion,
+          wallTimeMs,
+          move.version(),
+          startVersion);
+    }
+
+    public SignIn withStartVersion(long newStartVersion) {
+      return new SignIn(
+          proof,
+          zoneChange,
+          transferVersion,
+          listingVersion,
+          knownVersion,
+          wallTimeMs,
+          moveVersion,
+          newStartVersion);
+    }
+
+    public Move getMove() {
+      return new Move(zoneChange, moveVersion);
     }
 
     public SignIn withListingVersion(int newListingVersion) {
       return new SignIn(
-          proof, zoneChange, transferVersion, newListingVersion, knownVersion, wallTimeMs);
+          proof,
+          zoneChange,
+          transferVersion,
+          newListingVersion,
+          knownVersion,
+          wallTimeMs,
+          moveVersion,
+          startVersion);
     }
 
     /** A code that was withdrawn and issued again identifies another person. */
@@ -95,6 +134,8 @@ public sealed interface AssignmentBody {
       writer.writeVarint(listingVersion);
       writer.writeVarint(knownVersion);
       writer.writeVarint(wallTimeMs);
+      writer.writeVarint(moveVersion);
+      writer.writeVarint(startVersion);
     }
   }
 
@@ -137,11 +178,20 @@ public sealed interface AssignmentBody {
     }
   }
 
-  /** A screen moves the device's holder {@code staffId}, or the device itself if that is empty. */
-  record Transfer(String staffId, ZoneChange zoneChange) implements AssignmentBody {
+  /**
+   * A screen moves the device's holder {@code staffId}, or the device itself if that is empty.
+   *
+   * @param endedVersion the device's last sign-in or sign-out if the screen had no sign-in in force
+   *     there, or else 0
+   */
+  record Transfer(String staffId, ZoneChange zoneChange, long endedVersion)
+      implements AssignmentBody {
     private static final int CODE = 9;
 
-    /** The format that release 0.5.0 stored, whose {@code rosterVersion} is 0. */
+    /**
+     * The format that release 0.5.0 stored, whose {@code rosterVersion} and {@code endedVersion}
+     * are 0.
+     */
     private static final int UNVERSIONED_CODE = 4;
 
     @Override
@@ -154,6 +204,7 @@ public sealed interface AssignmentBody {
       writer.writeU8(CODE);
       writer.writeString(staffId);
       zoneChange.encode(writer);
+      writer.writeVarint(endedVersion);
     }
   }
 
@@ -193,6 +244,8 @@ public sealed interface AssignmentBody {
               reader.readVarint(),
               code == SignIn.UNVERSIONED_CODE ? 0 : reader.readVarint(Integer.MAX_VALUE),
               code == SignIn.CODE ? reader.readVarint() : 0,
+              code == SignIn.CODE ? reader.readVarint() : 0,
+              code == SignIn.CODE ? reader.readVarint() : 0,
               code == SignIn.CODE ? reader.readVarint() : 0);
       case SignOut.CODE -> new SignOut();
       case Release.CODE, Release.UNDATED_CODE ->
@@ -202,7 +255,8 @@ public sealed interface AssignmentBody {
       case Transfer.CODE, Transfer.UNVERSIONED_CODE ->
           new Transfer(
               reader.readString(Person.MAX_STAFF_ID_BYTES),
-              ZoneChange.decode(reader, code == Transfer.CODE));
+              ZoneChange.decode(reader, code == Transfer.CODE),
+              code == Transfer.CODE ? reader.readVarint() : 0);
       case Suspension.CODE, Suspension.REPLACING_CODE ->
           new Suspension(reader.readU8() != 0, code == Suspension.CODE ? 0 : reader.readVarint());
       default -> throw new MalformedException("unknown assignment " + code);

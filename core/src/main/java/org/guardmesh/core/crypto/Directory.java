@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.guardmesh.core.crypto.AssignmentBody.Move;
 import org.guardmesh.core.crypto.AssignmentBody.SignIn;
 import org.guardmesh.core.crypto.AssignmentBody.Slot;
 import org.guardmesh.core.crypto.AssignmentBody.Transfer;
@@ -137,7 +138,7 @@ public final class Directory {
 
   private List<String> getTalkgroups(int deviceId, @Nullable Person holder) {
     List<String> talkgroups = getRosterTalkgroups(deviceId, holder);
-    ZoneChange change = getZoneChange(deviceId, holder);
+    ZoneChange change = getMove(deviceId, holder).zoneChange();
     if (change.equals(ZoneChange.NONE)) {
       return talkgroups;
     }
@@ -156,7 +157,7 @@ public final class Directory {
    * Returns the move in force for {@code holder}, the person of the last sign-in on {@code
    * deviceId}, or for the device itself if {@code holder} is null.
    */
-  public ZoneChange getZoneChange(int deviceId, @Nullable Person holder) {
+  public Move getMove(int deviceId, @Nullable Person holder) {
     Assignment deviceTransfer = assignments.find(deviceId, Slot.TRANSFER);
     ZoneChange deviceChange =
         deviceTransfer == null
@@ -166,23 +167,27 @@ public final class Directory {
     boolean followsHolderChange = deviceVersion > assignments.getHolderVersion(deviceId);
     Assignment last = assignments.find(deviceId, Slot.HOLDER);
     if (holder == null || last == null || !(last.body() instanceof SignIn signIn)) {
-      return followsHolderChange ? deviceChange : ZoneChange.NONE;
+      return followsHolderChange ? new Move(deviceChange, deviceVersion) : Move.NONE;
     }
     ZoneChange change = signIn.zoneChange();
-    long version = last.version();
+    long version = signIn.moveVersion();
     Assignment transfer = assignments.findTransfer(holder.staffId());
-    if (transfer != null && transfer.version() > signIn.transferVersion()) {
+    if (transfer != null && transfer.version() > Math.max(signIn.transferVersion(), version)) {
       change = ((Transfer) transfer.body()).zoneChange();
-      version = Math.max(version, transfer.version());
+      version = transfer.version();
     }
     // A screen that lacked the sign-in has moved the device while this person held it.
-    if (deviceVersion > version
+    long startVersion = signIn.startVersion() == 0 ? last.version() : signIn.startVersion();
+    if (deviceTransfer != null
+        && ((Transfer) deviceTransfer.body()).endedVersion() < startVersion
+        && deviceVersion > Math.max(version, startVersion)
         && !deviceChange.equals(ZoneChange.NONE)
         && (assignments.findSignIn(deviceId) != null || !followsHolderChange)) {
       String rosterZone = roster.selectZone(getRosterTalkgroups(deviceId, holder));
       change = new ZoneChange(rosterZone, deviceChange.zone(), deviceChange.rosterVersion());
+      version = deviceVersion;
     }
-    return discardIfLapsed(change, deviceId, holder);
+    return new Move(discardIfLapsed(change, deviceId, holder), version);
   }
 
   /** Returns {@code change}, unless the roster has given the guard another zone since. */

@@ -183,6 +183,21 @@ public final class Roster {
     return entry == null ? null : entry.person();
   }
 
+  /**
+   * Returns who had the code of {@code proof} while {@code staffId} had their present one, if that
+   * code was retired since the last checkpoint.
+   */
+  public @Nullable Person findRetiredOwner(SignInKey.Proof proof, String staffId) {
+    StaffEntry listed = staff.findById(staffId);
+    StaffEntry retired = listed == null ? null : staff.findRetiredEntry(proof.publicKey(), listed);
+    return retired == null ? null : retired.person();
+  }
+
+  /** Returns whether a code without a listing time was retired since the last checkpoint. */
+  public boolean hasUndatedRetiredCode() {
+    return staff.hasUndatedRetirement();
+  }
+
   /** Returns the person of {@code signIn}, unless they have left the staff list since. */
   public @Nullable Person findPerson(AssignmentBody.SignIn signIn) {
     return getListingVersion(signIn.proof()) == signIn.listingVersion()

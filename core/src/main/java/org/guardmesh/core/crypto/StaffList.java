@@ -13,15 +13,27 @@ import org.jspecify.annotations.Nullable;
 
 /** The people of a {@link Roster}, by staff ID and by public key. */
 final class StaffList {
+  /**
+   * The key of {@code entry} was listed beside the keys of a listing version up to {@code version}.
+   */
+  private record Retirement(StaffEntry entry, int version) {}
+
   private final Map<String, StaffEntry> entriesById = new TreeMap<>();
   private final Map<BigInteger, StaffEntry> entriesByKey = new HashMap<>();
+
+  /** The keys that were retired since the last checkpoint. */
+  private final Map<BigInteger, Retirement> retirementsByKey = new HashMap<>();
 
   /** The people that the checkpoint in progress has not restated yet. */
   private final Set<String> unconfirmedIds = new HashSet<>();
 
+  private int maxListingVersion;
+
   void copyFrom(StaffList other) {
+    maxListingVersion = other.maxListingVersion;
     entriesById.putAll(other.entriesById);
     entriesByKey.putAll(other.entriesByKey);
+    retirementsByKey.putAll(other.retirementsByKey);
     unconfirmedIds.addAll(other.unconfirmedIds);
   }
 
@@ -44,18 +56,40 @@ final class StaffList {
     return entry == null ? 0 : entry.zoneVersion();
   }
 
+  boolean hasUndatedRetirement() {
+    return retirementsByKey.values().stream()
+        .anyMatch(retirement -> retirement.entry().listingTimeMs() == 0);
+  }
+
+  /** Returns who had the retired {@code publicKey} while {@code other} had its present key. */
+  @Nullable StaffEntry findRetiredEntry(byte[] publicKey, StaffEntry other) {
+    Retirement retirement = retirementsByKey.get(new BigInteger(publicKey));
+    return retirement != null
+            && other.listingVersion() <= retirement.version()
+            && !other.person().staffId().equals(retirement.entry().person().staffId())
+        ? retirement.entry()
+        : null;
+  }
+
   void put(StaffEntry entry) {
-    remove(entry.person().staffId());
+    remove(entry.person().staffId(), Math.max(0, entry.listingVersion() - 1));
+    maxListingVersion = Math.max(maxListingVersion, entry.listingVersion());
+    retirementsByKey.remove(new BigInteger(entry.publicKey()));
     entriesById.put(entry.person().staffId(), entry);
     entriesByKey.put(new BigInteger(entry.publicKey()), entry);
   }
 
+  /** A staff list's removals precede its entries. */
   void remove(String staffId) {
+    remove(staffId, maxListingVersion);
+  }
+
+  private void remove(String staffId, int version) {
     unconfirmedIds.remove(staffId);
     StaffEntry removed = entriesById.remove(staffId);
-    if (removed != null) {
-      // The code may already belong to another person.
-      entriesByKey.remove(new BigInteger(removed.publicKey()), removed);
+    // The code may already belong to another person.
+    if (removed != null && entriesByKey.remove(new BigInteger(removed.publicKey()), removed)) {
+      retirementsByKey.put(new BigInteger(removed.publicKey()), new Retirement(removed, version));
     }
   }
 
@@ -65,5 +99,6 @@ final class StaffList {
 
   void endCheckpoint() {
     new ArrayList<>(unconfirmedIds).forEach(this::remove);
+    retirementsByKey.clear();
   }
 }

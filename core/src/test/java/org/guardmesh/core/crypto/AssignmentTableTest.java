@@ -24,7 +24,7 @@ final class AssignmentTableTest {
           new Assignment(
               1 + random.nextInt(10),
               version,
-              new Transfer(staffId, new ZoneChange("north", "south", 0)),
+              new Transfer(staffId, new ZoneChange("north", "south", 0), 0),
               new Signed(5, new byte[0], signature.toByteArray())));
     }
     AssignmentTable ordered = new AssignmentTable();

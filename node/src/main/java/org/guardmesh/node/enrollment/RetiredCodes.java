@@ -13,7 +13,7 @@ import org.guardmesh.core.crypto.SignInKey;
 /**
  * Releases up to 0.5.0 accepted a list with both 0123456 and 123456. Once the first code is
  * retired, it would sign in the person with the second, because a sign-in ignores extra leading
- * zeros.
+ * zeros and a checkpoint drops the retired key.
  */
 public final class RetiredCodes {
   /** The roster has only keys, so each number of zeros costs a key derivation. */
@@ -31,7 +31,7 @@ public final class RetiredCodes {
     Set<String> keptIds = next.listUndatedStaffIds();
     Set<String> retiredIds = new HashSet<>(previous.listUndatedStaffIds());
     retiredIds.removeAll(keptIds);
-    if (retiredIds.isEmpty()) {
+    if (retiredIds.isEmpty() && !previous.hasUndatedRetiredCode()) {
       return;
     }
     Optional<String> conflict =
@@ -39,8 +39,7 @@ public final class RetiredCodes {
             .filter(row -> keptIds.contains(row.person().staffId()))
             .flatMap(
                 row ->
-                    listPaddedCodeOwners(SignInKey.normalizeCode(row.code()), previous)
-                        .filter(owner -> retiredIds.contains(owner.staffId()))
+                    listPaddedCodeOwners(row, previous, retiredIds)
                         .map(
                             owner ->
                                 String.format(
@@ -52,12 +51,21 @@ public final class RetiredCodes {
     }
   }
 
-  private static Stream<Person> listPaddedCodeOwners(String code, Roster roster) {
+  /** Returns the people of {@code retiredIds}, or of earlier lists, who had such a code. */
+  private static Stream<Person> listPaddedCodeOwners(
+      StaffFile.Row row, Roster roster, Set<String> retiredIds) {
+    String code = SignInKey.normalizeCode(row.code());
     if (!code.matches("[1-9][0-9]*")) {
       return Stream.empty();
     }
     return IntStream.rangeClosed(1, Math.max(MIN_ZERO_COUNT, MAX_PADDED_LENGTH - code.length()))
         .mapToObj(zeroCount -> new SignInKey("0".repeat(zeroCount) + code, roster.getVenueId()))
-        .flatMap(key -> Stream.ofNullable(roster.findPerson(key.createProof(0))));
+        .map(key -> key.createProof(0))
+        .flatMap(
+            proof ->
+                Stream.concat(
+                    Stream.ofNullable(roster.findPerson(proof))
+                        .filter(owner -> retiredIds.contains(owner.staffId())),
+                    Stream.ofNullable(roster.findRetiredOwner(proof, row.person().staffId()))));
   }
 }

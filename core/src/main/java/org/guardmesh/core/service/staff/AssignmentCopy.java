@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.bouncycastle.util.encoders.DecoderException;
 import org.bouncycastle.util.encoders.Hex;
@@ -116,14 +117,19 @@ final class AssignmentCopy {
         || (isBlank && directory.getAssignments().getSize() > 0);
   }
 
-  /** Merges what is intact in a corrupt snapshot. Call it at boot, before the first write. */
-  void salvageAssignments() {
+  /**
+   * Merges what is intact in a corrupt snapshot. Call it at boot, before the first write. It omits
+   * the {@link SignInHistory}, whose corrected dates can exceed the first version of {@code
+   * holder}.
+   */
+  void salvageAssignments(HolderMarker holder) {
     if (!isCorrupt || snapshot.hasUnreadFiles()) {
       return;
     }
     try {
       for (String name : snapshotNames) {
-        SnapshotSalvage.findAssignments(storage.readFile(name), directory.getRoster())
+        SnapshotSalvage.findAssignments(storage.readFile(name), directory.getRoster()).stream()
+            .filter(found -> found.deviceId() != deviceId || !holder.isOfEarlierHolder(found))
             .forEach(directory.getAssignments()::merge);
       }
     } catch (IOException failure) {
@@ -174,18 +180,18 @@ final class AssignmentCopy {
   }
 
   /** Creates the markers of a storage that has nothing else to store yet. */
-  void initializeFlags() {
-    updateMarkers(getBaseFlags(), createHolderMarker(), () -> {});
+  void initializeFlags(HolderMarker holder) {
+    updateMarkers(getBaseFlags(), holder, () -> {});
   }
 
   /** Writes the snapshot. {@code completion} also waits for the markers of the outcome. */
-  void write(Storage.Completion completion) {
+  void write(Supplier<HolderMarker> holderSupplier, Storage.Completion completion) {
     if (isSnapshotOutdated) {
       // The new snapshot may replace a corrupt one, which is so far the only evidence of the loss.
-      updateMarkers(getFailureFlags(), createHolderMarker(), () -> {});
+      updateMarkers(getFailureFlags(), holderSupplier.get(), () -> {});
     }
     List<Assignment> written = List.copyOf(unstored);
-    HolderMarker writtenHolder = createHolderMarker();
+    HolderMarker writtenHolder = holderSupplier.get();
     snapshot.writeNow(
         failure -> {
           if (failure == null) {
@@ -194,13 +200,9 @@ final class AssignmentCopy {
           }
           updateMarkers(
               failure == null ? getBaseFlags() : getFailureFlags(),
-              failure == null ? writtenHolder : createHolderMarker(),
+              failure == null ? writtenHolder : holderSupplier.get(),
               () -> completion.onComplete(failure));
         });
-  }
-
-  private HolderMarker createHolderMarker() {
-    return HolderMarker.create(directory.getAssignments(), deviceId).selectLater(bootHolderMarker);
   }
 
   private void updateMarkers(Set<Flag> newFlags, HolderMarker holder, Runnable onFinished) {

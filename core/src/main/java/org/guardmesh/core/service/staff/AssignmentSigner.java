@@ -11,7 +11,7 @@ final class AssignmentSigner {
    * A request exceeds what it replaces by this much. A device that amends its sign-in adds 1, and
    * so stays below a later request that it has not received.
    */
-  private static final long VERSION_GAP = 16;
+  static final long VERSION_GAP = 16;
 
   private final Keyring keyring;
   private final CommandClock clock;

@@ -34,6 +34,7 @@ final class AssignmentStore {
   private final List<Storage.Completion> waitingCompletions = new ArrayList<>();
   private final SignInHistory history = new SignInHistory();
   private final Timer writeTimer;
+  private HolderMarker holderMarker;
 
   AssignmentStore(NodeContext context, Directory directory, List<Storage> storages) {
     this.context = context;
@@ -44,17 +45,18 @@ final class AssignmentStore {
         storage -> copies.add(new AssignmentCopy(context, storage, directory, history)));
     boolean hasLoss = copies.stream().anyMatch(AssignmentCopy::hadLoss);
     if (hasLoss && copies.stream().noneMatch(AssignmentCopy::wasComplete)) {
-      copies.forEach(AssignmentCopy::salvageAssignments);
+      copies.forEach(copy -> copy.salvageAssignments(getBootHolderMarker()));
       boolean hasLostSuspension =
           copies.stream().anyMatch(AssignmentCopy::wasSuspended)
               && !directory.isSuspended(context.getDeviceId());
       directory.markIncomplete(hasLostSuspension ? context.getDeviceId() : 0);
       context.getCounters(StaffCounter.class).increment(StaffCounter.ASSIGNMENT_LOSSES);
     }
+    holderMarker = createHolderMarker(getBootHolderMarker());
     if (copies.stream().anyMatch(AssignmentCopy::needsRewrite)) {
       scheduleCriticalWrite();
     } else {
-      copies.forEach(AssignmentCopy::initializeFlags);
+      copies.forEach(copy -> copy.initializeFlags(holderMarker));
     }
   }
 
@@ -106,6 +108,7 @@ final class AssignmentStore {
     table.merge(assignment);
     if (assignment.deviceId() == context.getDeviceId()) {
       history.add(assignment);
+      holderMarker = createHolderMarker(holderMarker);
     }
   }
 
@@ -134,6 +137,10 @@ final class AssignmentStore {
             .anyMatch(directory.getRoster()::isPrivate);
   }
 
+  private HolderMarker createHolderMarker(HolderMarker previous) {
+    return previous.applyTable(table, context.getDeviceId()).selectLater(getBootHolderMarker());
+  }
+
   private void scheduleCriticalWrite() {
     writeTimer.scheduleNoLaterThan(context.getNowUs());
   }
@@ -144,6 +151,7 @@ final class AssignmentStore {
     List<@Nullable IOException> outcomes = new ArrayList<>();
     for (AssignmentCopy copy : copies) {
       copy.write(
+          () -> holderMarker,
           failure -> {
             if (failure != null) {
               writeTimer.scheduleNoLaterThan(context.getNowUs() + RETRY_US);

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.zip.CRC32;
 import org.guardmesh.core.crypto.Assignment;
 import org.guardmesh.core.crypto.AssignmentBody;
+import org.guardmesh.core.crypto.AssignmentBody.Move;
 import org.guardmesh.core.crypto.AssignmentBody.Release;
 import org.guardmesh.core.crypto.AssignmentBody.SignIn;
 import org.guardmesh.core.crypto.AssignmentBody.SignOut;
@@ -95,8 +96,8 @@ final class HolderService {
     } else if (store.isHolderUnknown()) {
       signOut();
     } else if (marker.version() > table.getHolderVersion(deviceId)) {
-      // The lost sign-in replaces this sign-out when another device supplies it.
-      long version = marker.version() - (marker.isSignedIn() ? 1 : 0);
+      // Any version of the lost sign-in replaces this sign-out when another device supplies it.
+      long version = marker.firstVersion() - (marker.isSignedIn() ? 1 : 0);
       if (version > table.getVersion(deviceId, Slot.HOLDER)) {
         publish(version, new SignOut());
       }
@@ -154,7 +155,9 @@ final class HolderService {
             0,
             keyring.getRoster().getListingVersion(proof),
             knownVersion,
-            Math.max(0, context.getHost().getWallTimeMs()));
+            Math.max(0, context.getHost().getWallTimeMs()),
+            0,
+            0);
     List<Assignment> previousSignIns = listSignIns(body);
     long version =
         signer.selectVersion(
@@ -168,7 +171,13 @@ final class HolderService {
     boolean isNewShift =
         previousSignIns.isEmpty()
             || !shiftAges.isSameShift(previousSignIns.get(0), clock.getTimeMs());
-    body = body.withMove(ZoneChange.NONE, version - 1);
+    body = body.withMove(Move.NONE, version - 1);
+    if (!isNewShift && previousSignIns.get(0).deviceId() == deviceId) {
+      long startVersion = ((SignIn) previousSignIns.get(0).body()).startVersion();
+      body =
+          body.withStartVersion(
+              startVersion == 0 ? previousSignIns.get(0).version() : startVersion);
+    }
     List<Assignment> assignments = new ArrayList<>();
     assignments.add(
         signer.sign(
@@ -188,7 +197,7 @@ final class HolderService {
         context.getNowUs() - signOutUs < MIN_SIGN_OUT_INTERVAL_US
             && intendedHolder instanceof SignOut
             && table.findSignIn(deviceId) == null
-            && directory.getZoneChange(deviceId, null).equals(ZoneChange.NONE);
+            && directory.getMove(deviceId, null).zoneChange().equals(ZoneChange.NONE);
     if (!isRepeated) {
       signOutUs = context.getNowUs();
       long version = signer.selectVersion(getReplacedVersion());
@@ -204,6 +213,7 @@ final class HolderService {
       if (request.isDatedTooEarly(clock) && !request.isExpired(clock)) {
         assignment = index == 0 ? correctLastRequest(request) : correctReplacedRequest(request);
       }
+      correctReleases(request.assignment(), assignment);
       requests.set(index, DatedRequest.create(assignment, request.monotonicUs(), clock));
     }
     renewListing();
@@ -224,12 +234,28 @@ final class HolderService {
       Person person = keyring.getRoster().findPerson(signIn);
       if (person == null
           || !request.isFollowedBy(table.getTransferVersion(person.staffId()), clock)) {
-        body = signIn.withMove(signIn.zoneChange(), version - 1);
+        body = signIn.withMove(signIn.getMove(), version - 1);
       }
+    }
+    if (body instanceof SignIn signIn && signIn.startVersion() != 0) {
+      body = signIn.withStartVersion(correctStartVersion(signIn.startVersion()));
     }
     Assignment corrected = signer.sign(deviceId, version, body);
     replicator.publish(List.of(corrected));
     return corrected;
+  }
+
+  /** Returns the date of the sign-in that the last request repeats, if this boot has made it. */
+  private long correctStartVersion(long startVersion) {
+    for (DatedRequest request : requests) {
+      if (!(request.assignment().body() instanceof SignIn signIn)) {
+        break;
+      }
+      if (signIn.startVersion() == 0) {
+        return Math.max(startVersion, clock.toTimeMs(request.monotonicUs()));
+      }
+    }
+    return startVersion;
   }
 
   private Assignment correctReplacedRequest(DatedRequest request) {
@@ -239,6 +265,28 @@ final class HolderService {
     Assignment corrected = Assignment.sign(keyring, deviceId, version, request.assignment().body());
     store.addToHistory(corrected);
     return corrected;
+  }
+
+  /**
+   * Moves the end of each sign-in that {@code request} has released to its {@code corrected} date.
+   */
+  private void correctReleases(Assignment request, Assignment corrected) {
+    if (corrected.version() <= request.version() || !(corrected.body() instanceof SignIn signIn)) {
+      return;
+    }
+    for (Assignment previous : listSignIns(signIn)) {
+      Assignment release = table.find(previous.deviceId(), Slot.RELEASE);
+      if (previous.deviceId() != deviceId
+          && release != null
+          && release.signed().getSigner() == deviceId
+          && release.body() instanceof Release body
+          && body.proof().isOfSamePerson(signIn.proof())
+          && body.endVersion() >= request.version()
+          && body.endVersion()
+              < Math.min(corrected.version(), request.version() + AssignmentSigner.VERSION_GAP)) {
+        replicator.publish(List.of(createRelease(release, signIn.proof(), corrected.version())));
+      }
+    }
   }
 
   void onReceived(List<Assignment> received) {
@@ -273,7 +321,7 @@ final class HolderService {
         && isDatedAfter(received, release.version())
         && received.version() < body.endVersion()
         && own.transferVersion() < body.endVersion() - 1) {
-      publish(0, own.withMove(ZoneChange.NONE, body.endVersion() - 1));
+      publish(0, own.withMove(Move.NONE, body.endVersion() - 1));
       continueShift();
     }
   }
@@ -297,6 +345,11 @@ final class HolderService {
       return store.listOwnSignIns().stream()
           .anyMatch(own -> signIn.isOfSamePerson((SignIn) own.body()));
     }
+    if (received.body() instanceof Release release) {
+      // It can replace a release with a later end, which covered another sign-in too.
+      return store.listOwnSignIns().stream()
+          .anyMatch(own -> ((SignIn) own.body()).proof().isOfSamePerson(release.proof()));
+    }
     return received.body() instanceof Transfer transfer && transfer.staffId().isEmpty();
   }
 
@@ -310,29 +363,57 @@ final class HolderService {
         }
         if (other.supersedes(own)) {
           if (isInForce(own)) {
-            replicator.publish(List.of(createRelease(own, body.proof(), other.version())));
+            replicator.publish(
+                List.of(createRelease(own, body.proof(), getEndVersion(own, other))));
           }
         } else if (isInForce(other)
             // The other device cannot have raised its version above a sign-in that it saw replaced.
             && (isInForce(own) || ((SignIn) other.body()).knownVersion() < own.version())) {
-          replicator.publish(List.of(createRelease(other, body.proof(), own.version())));
+          replicator.publish(
+              List.of(createRelease(other, body.proof(), getEndVersion(other, own))));
+        } else {
+          lowerReleaseEnd(other.deviceId(), body.proof(), getEndVersion(other, own));
         }
       }
     }
     continueShift();
   }
 
+  /**
+   * Returns when the person left the {@code earlier} sign-in for the {@code later} one's device.
+   */
+  private static long getEndVersion(Assignment earlier, Assignment later) {
+    long startVersion = ((SignIn) later.body()).startVersion();
+    return startVersion > earlier.version() ? startVersion : later.version();
+  }
+
+  /** Corrects a release by a device that the person took only after this one. */
+  private void lowerReleaseEnd(int releasedId, SignInKey.Proof proof, long endVersion) {
+    long version = table.getVersion(releasedId, Slot.RELEASE);
+    if (version < endVersion
+        && table.getReleasedVersion(releasedId, proof)
+            > endVersion + AssignmentSigner.VERSION_GAP) {
+      // At an equal version, the release with the lower end wins.
+      Release release = new Release(proof, endVersion);
+      replicator.publish(List.of(Assignment.sign(keyring, releasedId, version, release)));
+    }
+  }
+
   /** Takes over the move of each sign-in that lasted until the holder's shift began here. */
   private void continueShift() {
     SignIn own = table.findSignIn(deviceId);
     Person person = directory.findHolder(deviceId);
-    if (own == null
-        || person == null
-        || table.getTransferVersion(person.staffId()) > own.transferVersion()) {
+    if (own == null || person == null) {
       return;
     }
     SignIn amended = own;
     for (Assignment previous : listSignIns(own)) {
+      if (previous.deviceId() != deviceId
+          && own.startVersion() != 0
+          && previous.version() > own.startVersion()) {
+        // The holder had another device between the sign-in and its repetition.
+        amended = amended.withStartVersion(0);
+      }
       if (previous.deviceId() != deviceId
           && table.getHolderVersion(previous.deviceId()) > amended.transferVersion()
           && shiftAges.isSameShift(previous, amended.transferVersion())) {
@@ -349,14 +430,22 @@ final class HolderService {
         Math.max(
             table.getTransferVersion(person.staffId()),
             ((SignIn) previous.body()).transferVersion());
-    ZoneChange change = signIn.zoneChange();
-    ZoneChange inherited = directory.getZoneChange(previous.deviceId(), person);
-    if (change.equals(ZoneChange.NONE) && !inherited.equals(ZoneChange.NONE)) {
+    Move move = signIn.getMove();
+    Move previousMove = directory.getMove(previous.deviceId(), person);
+    ZoneChange inherited = previousMove.zoneChange();
+    long personVersion = table.getTransferVersion(person.staffId());
+    boolean isLater = previousMove.version() > Math.max(move.version(), personVersion);
+    boolean hasNoMove =
+        move.zoneChange().equals(ZoneChange.NONE) && personVersion <= signIn.transferVersion();
+    if ((hasNoMove || isLater) && !inherited.equals(ZoneChange.NONE)) {
       // The move is in force in this roster, so no earlier change of this device's zone ends it.
       int version = Math.max(inherited.rosterVersion(), keyring.getRoster().getVersion());
-      change = new ZoneChange(inherited.rosterZone(), inherited.zone(), version);
+      move =
+          new Move(
+              new ZoneChange(inherited.rosterZone(), inherited.zone(), version),
+              previousMove.version());
     }
-    return signIn.withMove(change, Math.min(signIn.transferVersion(), transferVersion));
+    return signIn.withMove(move, Math.min(signIn.transferVersion(), transferVersion));
   }
 
   /** Returns this device's sign-in if a dated staff list has listed its code anew. */
@@ -392,7 +481,7 @@ final class HolderService {
         && Math.min(own.wallTimeMs(), commandTimeMs - ageMs)
             > roster.getListingTimeMs(own.proof())) {
       SignIn renewed = own.withListingVersion(roster.getListingVersion(own.proof()));
-      publish(0, renewed.withMove(ZoneChange.NONE, version - 1));
+      publish(0, renewed.withMove(Move.NONE, version - 1));
       resolveConflicts();
     } else {
       publish(version, new Release(own.proof(), version));
@@ -422,13 +511,22 @@ final class HolderService {
   }
 
   private boolean isInForce(Assignment signIn) {
-    return table.getHolderVersion(signIn.deviceId()) == signIn.version()
+    // The release of a later holder can arrive ahead of their sign-in, and replace this one's.
+    Assignment release = table.find(signIn.deviceId(), Slot.RELEASE);
+    boolean hasLaterHolder =
+        release != null
+            && release.version() > signIn.version()
+            && ((Release) release.body()).endVersion() > 0;
+    return !hasLaterHolder
+        && table.getHolderVersion(signIn.deviceId()) == signIn.version()
         && table.findSignIn(signIn.deviceId()) != null;
   }
 
   /** Returns the version of the last holder change or move of this device, which a request ends. */
   private long getReplacedVersion() {
-    return Math.max(table.getHolderVersion(deviceId), table.getVersion(deviceId, Slot.TRANSFER));
+    long holderVersion =
+        Math.max(table.getHolderVersion(deviceId), store.getBootHolderMarker().version());
+    return Math.max(holderVersion, table.getVersion(deviceId, Slot.TRANSFER));
   }
 
   /** The release has the version of the sign-in that it ends, so it replaces no later release. */

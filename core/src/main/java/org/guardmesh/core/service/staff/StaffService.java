@@ -170,10 +170,14 @@ public final class StaffService {
           signer.selectVersion(
               table.getHolderVersion(guardId),
               table.getVersion(guardId, Slot.TRANSFER),
-              table.getTransferVersion(staffId));
+              table.getTransferVersion(staffId),
+              directory.getMove(guardId, directory.findHolder(guardId)).version());
       ZoneChange change =
           new ZoneChange(directory.getRosterZone(guardId), zone, keyring.getRoster().getVersion());
-      assignments.add(signer.sign(guardId, version, new Transfer(staffId, change)));
+      long endedVersion =
+          table.findSignIn(guardId) == null ? table.getVersion(guardId, Slot.HOLDER) : 0;
+      Transfer transfer = new Transfer(staffId, change, endedVersion);
+      assignments.add(signer.sign(guardId, version, transfer));
     }
     replicator.publish(assignments);
     assignments.forEach(commands::add);
@@ -196,9 +200,16 @@ public final class StaffService {
   private SignInKey.Proof createProof(String code, Roster roster) {
     SignInKey.Proof proof = new SignInKey(code, roster.getVenueId()).createProof(deviceId);
     String strippedCode = SignInKey.stripLeadingZeros(code);
-    return roster.findPerson(proof) != null || strippedCode.equals(SignInKey.normalizeCode(code))
+    if (roster.findPerson(proof) != null || strippedCode.equals(SignInKey.normalizeCode(code))) {
+      return proof;
+    }
+    SignInKey.Proof stripped =
+        new SignInKey(strippedCode, roster.getVenueId()).createProof(deviceId);
+    Person person = roster.findPerson(stripped);
+    // A list of release 0.5.0 could give the two codes to different people.
+    return person == null || roster.findRetiredOwner(proof, person.staffId()) != null
         ? proof
-        : new SignInKey(strippedCode, roster.getVenueId()).createProof(deviceId);
+        : stripped;
   }
 
   private void checkCommand(Set<Integer> guardIds) throws RefusedException {

@@ -23,6 +23,7 @@ import org.guardmesh.core.testing.TestDevice;
 import org.guardmesh.core.testing.TestNetwork;
 import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -88,9 +89,40 @@ final class AssignmentModelTest {
 
   /** A device is moved without knowledge of its holder, who takes a spare in the same partition. */
   @ParameterizedTest
-  @ValueSource(ints = {245, 324})
-  void carriesTheMoveOfADeviceToItsHoldersSpare(int seed) {
-    KnownIssues.expectFailure("core-24", () -> runRounds(seed));
+  @ValueSource(ints = {324, 895})
+  void carriesTheMoveOfADeviceToItsHoldersSpare(int seed) throws Exception {
+    runRounds(seed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {308, 416, 482, 622, 746, 1259})
+  void endsAReleasedSignInAtTheDateOfThePersonsNextOne(int seed) throws Exception {
+    runRounds(seed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {427, 875})
+  void appliesNoMoveOfADeviceToAHolderWhomTheScreenSawLeave(int seed) throws Exception {
+    runRounds(seed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2216, 3146})
+  void movesAnUnknownHolderWhoseSignInPrecededTheReleaseOfThePreviousOne(int seed)
+      throws Exception {
+    runRounds(seed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {721, 808})
+  void leavesNoPersonOnTwoDevicesWhenAReleaseIsReplaced(int seed) throws Exception {
+    runRounds(seed);
+  }
+
+  /** The earlier sign-in has an old date when the spare gets it, and so precedes the move. */
+  @Test
+  void carriesNoMoveThatPrecededASignInWithAnOldDate() {
+    KnownIssues.expectFailure("core-24", () -> runRounds(245));
   }
 
   private void runRounds(int seed) throws RefusedException {

@@ -405,9 +405,11 @@ final class ConcurrentRequestsTest {
     assertIdentity(1, "", "all");
   }
 
-  @Test
-  void keepsTheMoveOfAnUnknownHolderWhoSignsInAgainOutOfReach() throws Exception {
+  @ParameterizedTest
+  @ValueSource(longs = {0, -120_000, -WEEK_MS})
+  void keepsTheMoveOfAnUnknownHolderWhoSignsInAgainOutOfReach(long clockOffsetMs) throws Exception {
     chain.setLinkAfter(1, false);
+    spare.getDevice().stepWallClock(clockOffsetMs);
     chain.signIn(1, "A1");
     screen.getStaff().moveGuards(Set.of(1), "south");
     chain.runForMs(2000);
@@ -415,7 +417,36 @@ final class ConcurrentRequestsTest {
 
     reconnectSpare();
 
-    KnownIssues.expectFailure("holder-6", () -> assertIdentity(1, "A1", "south"));
+    assertIdentity(1, "A1", "south");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, -120_000, -WEEK_MS})
+  void appliesNoEarlierMoveOfTheDeviceToARepeatedSignIn(long clockOffsetMs) throws Exception {
+    chain.setLinkAfter(1, false);
+    spare.getDevice().stepWallClock(clockOffsetMs);
+    screen.getStaff().moveGuards(Set.of(1), "south");
+    chain.runForMs(2000);
+    chain.signIn(1, "A1");
+    chain.signIn(1, "A1");
+
+    reconnectSpare();
+
+    assertIdentity(1, "A1", "north");
+  }
+
+  @Test
+  void appliesNoMoveOfTheDeviceThatItsHolderHadLeftBeforeARepeatedSignIn() throws Exception {
+    chain.setLinkAfter(1, false);
+    chain.signIn(1, "A1");
+    chain.signIn(3, "A1");
+    screen.getStaff().moveGuards(Set.of(1), "south");
+    chain.runForMs(2000);
+    chain.signIn(1, "A1");
+
+    reconnectSpare();
+
+    assertIdentity(1, "A1", "north");
   }
 
   @Test
@@ -444,7 +475,7 @@ final class ConcurrentRequestsTest {
               screen.getNode().getKeyring(),
               3,
               index + 1,
-              new Transfer("P" + index, ZoneChange.NONE));
+              new Transfer("P" + index, ZoneChange.NONE, 0));
       chain.getClient(2).getDirectory().getAssignments().merge(transfer);
       if (index > 0) {
         spare.getDirectory().getAssignments().merge(transfer);

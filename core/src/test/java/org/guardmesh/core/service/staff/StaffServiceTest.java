@@ -29,6 +29,8 @@ import org.guardmesh.core.testing.StaffedChain;
 import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sign-in, zone moves and suspension in a running mesh. */
 final class StaffServiceTest {
@@ -248,18 +250,52 @@ final class StaffServiceTest {
     assertThat(handheld.getDirectory().findHolder(1)).isEqualTo(SECOND);
   }
 
-  /** Release 0.5.0 published such lists, which {@code venue staff} refuses. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptsABadgeThatALaterListHasWithoutItsLeadingZeros(boolean isReassigned) throws Exception {
+    Person owner = isReassigned ? SECOND : FIRST;
+    chain.setStaff(List.of(FIRST), person -> "012345678");
+    chain.setStaff(List.of(owner), person -> "12345678");
+    chain.publishRoster();
+
+    handheld.getStaff().signIn("012345678");
+
+    assertThat(handheld.getDirectory().findHolder(1)).isEqualTo(owner);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesARemovedCodeThatDiffersFromAListedOneOnlyInLeadingZeros(boolean isOwnerKept)
+      throws Exception {
+    retireCodeWithLeadingZero(isOwnerKept ? List.of(FIRST, SECOND) : List.of(FIRST));
+    chain.publishRoster();
+    handheld.restart();
+
+    assertRefused("unknown_code", () -> handheld.getStaff().signIn("012345678"));
+    handheld.getStaff().signIn("0012345678");
+    assertThat(handheld.getDirectory().findHolder(1)).isEqualTo(FIRST);
+  }
+
+  /** The checkpoint is the same as that of a venue whose list has lost the badge's zero. */
   @Test
-  void refusesARemovedCodeThatDiffersFromAListedOneOnlyInLeadingZeros() throws Exception {
-    chain.setStaff(
-        List.of(FIRST, SECOND), person -> person.equals(FIRST) ? "12345678" : "012345678");
-    chain.setStaff(List.of(FIRST), person -> "12345678");
+  void refusesSuchARemovedCodeAfterACheckpoint() throws Exception {
+    retireCodeWithLeadingZero(List.of(FIRST));
+    for (int index = 0; chain.getAuthority().getRoster().getFirstUpdateIndex() == 0; index++) {
+      chain.enrollDevice(4, "device-" + index, "all");
+    }
     chain.publishRoster();
 
     Throwable refusal = catchThrowable(() -> handheld.getStaff().signIn("012345678"));
 
     KnownIssues.expectFailure(
         "authority-8", () -> assertThat(refusal).isInstanceOf(RefusedException.class));
+  }
+
+  /** Release 0.5.0 published such lists, which {@code venue staff} refuses. */
+  private void retireCodeWithLeadingZero(List<Person> remainingStaff) {
+    chain.setStaff(
+        List.of(FIRST, SECOND), person -> person.equals(FIRST) ? "12345678" : "012345678");
+    chain.setStaff(remainingStaff, person -> person.equals(FIRST) ? "12345678" : "87654321");
   }
 
   @Test
