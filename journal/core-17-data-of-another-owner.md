@@ -14,5 +14,15 @@
 - **Fix.** Without a marker or an updates_directory, `ForeignLog` checks the alerts' signatures. Stored updates are no evidence: they have no checksum, so a
   foreign one looks like a corrupt one. Another venue's files in a `record_directory` move to a subdirectory.
 - **Test.** `LostDataDirectoryTest.recognizesAnotherVenuesLogWithoutAMarkerOrAnUpdatesDirectory`, `archivesAnotherVenuesRecordingInAnExternalDirectory`.
-- **Open.** A directory that an earlier release has already run under two owners is adopted. Archiving it would withhold the present owner's unsent
-  alerts, and removing single records from the log was not attempted. `omitsAnotherVenuesAlertsThatRelease050HasAlreadyAdopted` is an expected failure.
+
+## A directory that an earlier release has run in two venues
+
+- **Fix.** `ForeignRecords` verifies the first entry that each boot stored, and clients get no entry of a foreign chain. Archiving the directory would
+  withhold the present owner's unsent alerts. I also rejected removing the records: a sender's later records name its foreign chain as a predecessor,
+  so this device would lose them, and never accept its next ones.
+- **Cost.** At each start, one signature check for each boot that has entries in the log, and one for each foreign chain.
+- **Test.** `ForeignRecordsTest`, `LostDataDirectoryTest.omitsAnotherVenuesAlertsThatRelease050HasAlreadyAdopted`.
+- **Open.** A record whose sender this venue lacks cannot be verified. It is hidden only after a foreign record of the same boot. Otherwise the node has the
+  same evidence as one that has lost that sender's enrollment with both copies of its updates, and must show the alert.
+  `ForeignRecordsTest.omitsTheRecordsOfAVenueThatSharesNoSenderWithThisOne` is an expected failure. A device without the foreign chains still cannot
+  store the records that name them until they expire, because a record is stored only after its predecessors.

@@ -17,7 +17,6 @@ import org.guardmesh.node.input.CredentialsFile;
 import org.guardmesh.node.testing.LocalNodes;
 import org.guardmesh.node.testing.SocketClient;
 import org.guardmesh.node.testing.Waits;
-import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -171,9 +170,7 @@ final class LostDataDirectoryTest {
     String venueId = storeAlertAndChangeVenueWithoutAMarker();
     Files.createDirectories(nodes.getConfigFile(1).resolveSibling("updates/" + venueId + "-1"));
 
-    String alerts = bootAndReadAlerts();
-
-    KnownIssues.expectFailure("core-17", () -> assertThat(alerts).isEqualTo("[]"));
+    assertThat(bootAndReadAlerts()).isEqualTo("[]");
   }
 
   @Test

@@ -46,7 +46,7 @@ final class BundlePackerTest implements AlertApi.Listener {
     TestDevice device = devices.get(0);
     device.getFiles().putAll(filesBeforeMerge);
     AlertLog log = new AlertLog(device.bootLinkStack().context(), device, this);
-    log.load();
+    log.load(entry -> false);
     log.getChains().addHeads(merge);
 
     assertThat(packIds(log, firstId)).containsExactly(mergeId, firstId);
@@ -73,7 +73,7 @@ final class BundlePackerTest implements AlertApi.Listener {
     TestDevice device = devices.get(1);
     device.getFiles().putAll(builder.createFiles());
     AlertLog log = new AlertLog(device.bootLinkStack().context(), device, this);
-    log.load();
+    log.load(entry -> false);
     return log;
   }
 

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.guardmesh.core.crypto.Keyring;
+import org.guardmesh.core.crypto.VenueAuthority;
 import org.guardmesh.core.platform.Position;
 import org.guardmesh.core.service.alert.log.LogFrame;
 import org.guardmesh.core.service.alert.record.AlertRecord;
@@ -23,6 +24,7 @@ final class LogBuilder {
   private final Map<Integer, AlertRecord> lastRecordBySender = new HashMap<>();
   private final Map<Integer, Keyring> keyringBySender = new HashMap<>();
   private int bootCount;
+  private long writerId = 1;
 
   /** Each sender must be enrolled in {@code network}, which happens when its first device boots. */
   LogBuilder(TestNetwork network) {
@@ -46,6 +48,16 @@ final class LogBuilder {
     lastRecordBySender.clear();
   }
 
+  /** Stores the next records in another boot of the log's device. */
+  void restartWriter() {
+    writerId++;
+  }
+
+  /** Signs the next records of {@code sender} with its key in the venue of {@code authority}. */
+  void setAuthority(int sender, VenueAuthority authority) {
+    keyringBySender.put(sender, new Keyring(authority.issueCredentials(sender)));
+  }
+
   /** Appends a record of {@code sender}, and returns its ID. */
   String addRecord(int sender, AlertApi.Draft draft) {
     return addRecord(sender, new RecordBody.Content(0, new Position(0, 0), draft, null, Map.of()));
@@ -63,7 +75,7 @@ final class LogBuilder {
 
     AlertRecord record = AlertRecord.sign(keyring, id, previous, heads, body);
     lastRecordBySender.put(sender, record);
-    frames.add(new LogFrame.Entry(frames.size() + 1, 1, 0, false, record, 0));
+    frames.add(new LogFrame.Entry(frames.size() + 1, writerId, 0, false, record, 0));
     return id.toString();
   }
 

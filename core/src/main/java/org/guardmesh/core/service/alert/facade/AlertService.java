@@ -18,6 +18,7 @@ import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.core.service.alert.AlertCounter;
 import org.guardmesh.core.service.alert.channel.AlertLink;
 import org.guardmesh.core.service.alert.log.AlertLog;
+import org.guardmesh.core.service.alert.log.ForeignRecords;
 import org.guardmesh.core.service.alert.log.UrgentAlerts;
 import org.guardmesh.core.service.alert.order.ConfirmationCollector;
 import org.guardmesh.core.service.alert.order.ConfirmationSender;
@@ -122,7 +123,7 @@ public final class AlertService implements AlertApi {
             confirmations,
             cloneDetector)
         .forEach(log::addObserver);
-    log.load();
+    log.load(new ForeignRecords(keyring)::checkEntry);
     context.addShutdownTask(outbox::flushRecords);
   }
 

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.NodeContext;
@@ -96,8 +97,12 @@ public final class AlertLog implements LogWriter.Listener {
     observers.add(observer);
   }
 
-  /** Restores the log from disk. Call it once, after adding the observers. */
-  public void load() {
+  /**
+   * Restores the log from disk. Call it once, after adding the observers.
+   *
+   * @param isForeign selects, in log order, the stored entries that clients must not read
+   */
+  public void load(Predicate<LogFrame.Entry> isForeign) {
     LogScan scan = directory.scanFiles(context.getRandom());
     List<LogFrame> reserveFrames = reserve.loadFrames(storage);
     reserveFrames.forEach(frame -> restoreReserveState(frame, scan));
@@ -125,7 +130,7 @@ public final class AlertLog implements LogWriter.Listener {
         }
       }
     }
-    scan.entriesByIndex.values().forEach(entry -> restoreEntry(entry, scan));
+    scan.entriesByIndex.values().forEach(entry -> restoreEntry(entry, scan, isForeign));
     syncedIndex = lastIndex;
     if (recovery.startRecovery(scan)) {
       cursors.markFirstGap(entries, lastIndex, ~writerId);
@@ -323,7 +328,7 @@ public final class AlertLog implements LogWriter.Listener {
       if (entry.index > readableIndex) {
         break;
       }
-      if (entry.kind == null || position.hasRead(entry.getId())) {
+      if (entry.kind == null || entry.isForeign || position.hasRead(entry.getId())) {
         continue;
       }
       LogFrame.Entry frame = reader.readFrame(entry);
@@ -467,7 +472,7 @@ public final class AlertLog implements LogWriter.Listener {
   }
 
   /** Skips an entry that has expired, or whose predecessor is corrupt in both copies. */
-  private void restoreEntry(LogEntry entry, LogScan scan) {
+  private void restoreEntry(LogEntry entry, LogScan scan, Predicate<LogFrame.Entry> isForeign) {
     boolean isNeeded = !chains.contains(entry.getId()) && !scan.isExcluded(entry);
     LogFrame.Entry frame = isNeeded ? reader.readFrame(entry) : null;
     if (isNeeded && frame == null) {
@@ -481,6 +486,7 @@ public final class AlertLog implements LogWriter.Listener {
       compactor.addObsoleteCount(1);
       return;
     }
+    entry.isForeign = isForeign.test(frame);
     chains.addHeads(frame.record());
     chains.add(frame.record(), entry);
     chains.publish(entry.getId());

@@ -28,6 +28,9 @@ public final class LogEntry {
   /** Whether start-up found two intact copies of the frame, one of them in a mirror. */
   boolean hasSecondCopy;
 
+  /** Whether the record is one of the {@link ForeignRecords}. */
+  boolean isForeign;
+
   /** The record that resolves this one, if there is one. */
   @Nullable RecordId resolutionId;
 

@@ -195,7 +195,7 @@ public final class UrgentAlerts implements AlertLog.Observer {
     if (frame instanceof LogFrame.Entry entry) {
       if (entry.record().getKind() == AlertApi.Kind.RESOLVE) {
         resolveSubject(entry.record());
-      } else if (entry.record().isUrgent()) {
+      } else if (entry.record().isUrgent() && !isForeign(entry.record().getId())) {
         addIfOpen(entry.record(), entry.receivedAtMs());
         if (openRecords.containsKey(entry.record().getId())) {
           restoredIds.add(entry.record().getId());
@@ -247,6 +247,11 @@ public final class UrgentAlerts implements AlertLog.Observer {
         }
       }
     }
+  }
+
+  private boolean isForeign(RecordId id) {
+    LogEntry entry = chains.findEntry(id);
+    return entry != null && entry.isForeign;
   }
 
   private boolean isExpired(RecordId id) {
