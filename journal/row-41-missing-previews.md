@@ -7,5 +7,5 @@ Found by the audit (model-run). Both are open. Figures are simulated.
   Previews rank below speech, so serving them all would invert the loss order. Viewers also [dropped their subscription](audit-3-unreachable-without-probe.md) when a refusal lapsed, which is fixed; 5% of the long refusals there still have none.
   Untried: rotate the previews' rank, so that the same ones are not always last. `RefusalKnownIssuesTest` shows it.
 - **Row 19.** `no_airtime` appears on the audit's unlimited links. Nodes charge each frame its airtime at 24 Mbps, so those links are not unlimited to them. The copy of the network has two causes:
-  - A pin takes the [allowance](media-misses.md) of all other feeds. A join's keyframes then stop feeds at loads from 0.45 on, and they stay refused, although all three fit without the pin. Leaving them the allowance would give up the pin's reserve, so nothing was changed. `CorridorRefusalTest.refusesFeedsThatFitOnceAnotherIsPinned` expects it.
+  - A pin takes the [allowance](media-misses.md) of all other feeds. A join's keyframes then stop feeds at loads from 0.45 on, and they stay refused, although all three fit without the pin. Leaving them the allowance [freezes the pinned feed](row-19-refusals-after-a-pin.md). `CorridorRefusalTest.refusesFeedsThatFitOnceAnotherIsPinned` expects it.
   - After 1 of 20 pauses of 0.8 s, repairs raised the utilization to 0.68, and a feed was stopped for about a second. On a 24 Mbps radio that reason is true.

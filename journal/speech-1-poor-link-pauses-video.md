@@ -17,6 +17,6 @@ Found by an independent test of the growing pause for voice (model-run), and a r
 
 **Not kept.** Pausing only from 55% cost `jammed-cameras-voice` 0.19 of its voice.
 
-**Unchanged.** `pinned` misses a limit on 6 to 8 of 24 seeds, and on 2 before voice had its own timeouts. Neither a later pause nor keeping its signals changed that.
+**Unchanged.** `pinned` misses a limit on 6 to 8 of 24 seeds, and on 2 before voice had its own timeouts. Neither a later pause nor keeping its signals changed that. It has [its own entry](pause-1-pinned-feed-misses-its-limits.md).
 
 **Test.** `VideoPauseTest.listenerOnAPoorLinkStopsNoFeed`.

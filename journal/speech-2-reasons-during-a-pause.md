@@ -10,6 +10,9 @@ Found by an independent test of the growing pause for voice (model-run), and a r
 
 **Not kept.** Letting probes and their replies pass the pause gave exact reasons, but voice in `jammed-cameras-voice` fell from 0.94 to 0.62 (simulated).
 
+Letting only command's probes and replies pass, since the screen gets most false reports, cut those from 15 to 13 a run, and voice from 0.91 to 0.88 (24 seeds).
+A missing route cannot identify a failed camera either: under the jam, its neighbor still had a route 6 s after the crash.
+
 **Limit.** A camera that fails during long pauses is `no_airtime` until they end. A probe that a distant hop drops can still cause a false `unreachable`: about 12 reports among 250 watches in `jammed-cameras-voice`, and 80 before the pause grew.
 
 **Tests.** `VideoPauseTest.crashedCameraIsReportedUnreachableDespiteShortPauses` and `feedThatPausesForVoiceIsReportedAsNoAirtime`.

@@ -91,7 +91,7 @@ final class Terminator {
     }
 
     overloadStartUs =
-        lateRank != FlowRank.NO_CUTOFF || load > OVERLOAD
+        lateRank != FlowRank.NO_CUTOFF || load > getOverload(FlowRank.NO_CUTOFF)
             ? Math.min(overloadStartUs, nowUs)
             : Timer.NEVER;
     long persistenceUs = FlowRank.isVoice(lateRank) || meter.isJammed() ? 0 : PERSISTENCE_US;
@@ -121,7 +121,8 @@ final class Terminator {
       boolean isVoice = FlowRank.isVoice(rank);
       boolean isBestFeed = !isVoice && FlowRank.isVoice(flows.get(index - 1).getRank());
       boolean isExcess =
-          remainingLoad > (isVoice || isBestFeed ? VOICE_OVERLOAD : OVERLOAD + getAllowance(rank));
+          remainingLoad
+              > (isVoice || isBestFeed ? VOICE_OVERLOAD : getOverload(rank) + getAllowance(rank));
       // Lateness below the overload costs one flow in each step.
       boolean isDelaying =
           lateRank != FlowRank.NO_CUTOFF
@@ -142,6 +143,16 @@ final class Terminator {
       remainingLoad -= meter.toLoad(flow.getBaseShare());
     }
     return victims;
+  }
+
+  /**
+   * Returns the load above which a feed of {@code rank} is stopped, before its allowance. A jammed
+   * channel has no capacity for a pinned feed's keyframe above the admission limit.
+   */
+  private double getOverload(long rank) {
+    return rank >= FlowRank.getFirst(FlowClass.BASE) && meter.isJammed() && meter.hasPinnedFeed()
+        ? CongestionMeter.VIDEO_LIMIT
+        : OVERLOAD;
   }
 
   private boolean isWorthStopping(FlowMeter flow, double load) {

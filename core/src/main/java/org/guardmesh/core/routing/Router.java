@@ -65,6 +65,11 @@ public final class Router {
     default boolean isFloodable(int origin, M message) {
       return true;
     }
+
+    /** Returns whether a video signal {@code message} is dropped while video pauses for voice. */
+    default boolean isPausable(M message) {
+      return true;
+    }
   }
 
   private final NodeContext context;
@@ -249,7 +254,14 @@ public final class Router {
   private boolean isSuspended(Packet packet) {
     return link.isSuspended(packet.trafficClass(), packet.payload().code())
         || (packet.trafficClass() == TrafficClass.VIDEO_SIGNAL
-            && context.getNowUs() < link.getVideoPauseEndUs());
+            && context.getNowUs() < link.getVideoPauseEndUs()
+            && isPausable(packet));
+  }
+
+  private boolean isPausable(Packet packet) {
+    Handler<Message> handler = payloads.findHandler(packet.payload());
+    Message message = packet.payload().message();
+    return handler == null || message == null || handler.isPausable(message);
   }
 
   private boolean isFloodable(Packet packet) {

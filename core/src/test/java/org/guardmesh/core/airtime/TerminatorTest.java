@@ -201,6 +201,17 @@ class TerminatorTest {
     assertThat(previews.isTerminated()).isTrue();
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"BASE", "EMERGENCY_BASE"})
+  void onlyARoutineFeedYieldsToAPinAboveTheAdmissionLimitUnderAJam(FlowClass flowClass) {
+    node.addFlow(FlowClass.PINNED_BASE, 4);
+    FlowMeter feed = node.addFlow(flowClass, 4);
+    node.foreignPercent = 80;
+    node.runForMs(10_000);
+
+    assertThat(node.victims).isEqualTo(flowClass == FlowClass.BASE ? List.of(feed) : List.of());
+  }
+
   @Test
   void talkersTolerateMoreLoadThanFeedsAndTheNewestStopsFirst() {
     node.addFlows(FlowClass.VOICE, 6, FEED_PERCENT);
