@@ -16,5 +16,13 @@
 
 On node processes, all 225 base frames of each feed arrived, with and without the handover.
 
-- **Open:** A path of 250 ms or more counts as choked, and its delay is accepted only after 20 s, because a mistake would queue video ahead of alerts. At 300 ms the live share is 0.29, against 0.97 without a handover. No fix was tried.
+- **Open:** A path of 250 ms or more counts as choked, and its delay is accepted only after 20 s, because a mistake would queue video ahead of alerts. At 300 ms the live share is 0.29, against 0.97 without a handover. Two fixes were tried and not kept, because they cost speech on a narrow cell or gained nothing.
+
+| Simulated, 8 seeds, handover to 300 ms, one alert a second | Live share at 4 Mbps | Voice at 1 Mbps | Slowest alert at 1 Mbps |
+|---|---|---|---|
+| None | 0.29 | 0.984 | 0.24 s |
+| A jump to up to 600 ms is accepted as a new path | 0.98 | 0.941 | 0.71 s |
+| ... and `VideoWindow` applies there too | 0.35 | 0.973 | 0.43 s |
+
+- **Also seen:** On such a path, voice waits for each alert. A talker who sent 8 alerts in 18 s of speech lost 14% of it, with or without video, on a cell of 20 Mbps.
 - **Test:** `HandoverTest`, with an expected failure for 300 ms.
