@@ -190,20 +190,24 @@ public final class FaultyDisk implements Storage {
 
     @Override
     public void writeRange(int offset, byte[] bytes, Completion completion) {
-      device.delete(
-          "",
-          failure -> {
-            if (isReserveFailing) {
-              completion.onComplete(new IOException("Read-only file system"));
-              return;
+      device.completeLater(
+          () -> {
+            if (!isReserveFailing) {
+              storeRange(offset, bytes);
             }
-            byte[] previous = device.getFiles().getOrDefault("reserve", new byte[0]);
-            byte[] contents =
-                Arrays.copyOf(previous, Math.max(previous.length, offset + bytes.length));
-            System.arraycopy(bytes, 0, contents, offset, bytes.length);
-            device.getFiles().put("reserve", contents);
-            completion.onComplete(isSyncFailing ? new IOException("Input/output error") : null);
-          });
+          },
+          failure ->
+              completion.onComplete(
+                  isReserveFailing || isSyncFailing
+                      ? new IOException("Input/output error")
+                      : null));
+    }
+
+    private void storeRange(int offset, byte[] bytes) {
+      byte[] previous = device.getFiles().getOrDefault("reserve", new byte[0]);
+      byte[] contents = Arrays.copyOf(previous, Math.max(previous.length, offset + bytes.length));
+      System.arraycopy(bytes, 0, contents, offset, bytes.length);
+      device.getFiles().put("reserve", contents);
     }
   }
 }

@@ -288,7 +288,7 @@ public final class TestDevice implements Host, Storage {
   }
 
   /** Defers the check of {@link #program}, which is still unset while a node is constructed. */
-  private void completeLater(Runnable operation, Completion completion) {
+  void completeLater(Runnable operation, Completion completion) {
     long bootOriginUs = clockOriginUs;
     network.schedule(
         SYNC_US,

@@ -19,6 +19,7 @@ import org.guardmesh.core.testing.TestNetwork.Link;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What clients read from a disk that is full, stalled or corrupt. */
@@ -296,6 +297,33 @@ final class DiskFaultTest {
     guard.restart();
     network.runForMs(3000);
     assertThat(screen.readTexts()).containsExactly("in flight", "queued");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, false"})
+  void keepsAcceptedRecordsInTheReserveAtShutdown(boolean isFull, boolean isFaultKnown)
+      throws Exception {
+    guard.getDisk().allocateReserve();
+    guard.restart();
+    network.runForMs(3000);
+    screen.getDevice().crash();
+    guard.getDisk().setFull(isFull);
+    guard.send("first");
+    if (isFaultKnown) {
+      network.runForMs(100);
+    }
+    guard.send("second");
+    guard.send("third");
+    guard.getDevice().pause();
+    guard.getNode().getContext().runShutdownTasks();
+    network.runForMs(100);
+    guard.getDevice().crash();
+    guard.getDisk().setFull(false);
+    guard.restart();
+    screen.restart();
+    network.runForMs(5000);
+    assertThat(screen.readTexts()).containsExactly("first", "second", "third");
+    assertThat(guard.readTexts()).containsExactly("first", "second", "third");
   }
 
   @ParameterizedTest

@@ -284,6 +284,16 @@ public final class AlertLog implements LogWriter.Listener {
     }
   }
 
+  /**
+   * Writes the unsynced frames before the process exits. The reserve gets them too, because a
+   * failure of the segment's write would not be reported in time. No write may follow.
+   */
+  public void flushFrames() {
+    writer.flushQueue();
+    reserve.abandonWrite();
+    writeReserve();
+  }
+
   private void addUnsyncedEntry(LogFrame.Entry frame) {
     AlertRecord record = frame.record();
     LogEntry entry = new LogEntry(frame, chains.addHeads(record).id);

@@ -97,7 +97,7 @@ public final class LogWriter {
   }
 
   /** Writes every queued frame without waiting for the batch in flight. No write may follow. */
-  public void flushQueue() {
+  void flushQueue() {
     if (!queue.isEmpty()) {
       WireWriter buffer = new WireWriter();
       queue.forEach(queued -> queued.frame().encode(buffer));

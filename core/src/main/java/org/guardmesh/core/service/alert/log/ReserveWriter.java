@@ -148,6 +148,11 @@ final class ReserveWriter {
     return isWriting;
   }
 
+  /** Lets a last write follow the one in flight, whose frames it repeats. */
+  void abandonWrite() {
+    isWriting = false;
+  }
+
   /** Writes all {@code frames} or none, and keeps them until {@link #onLogSynced}. */
   void writeState(List<LogFrame> frames, SegmentDirectory.WriteCompletion completion) {
     if (reserve != null && tryAddFrames(frames, false)) {

@@ -143,7 +143,7 @@ public final class Outbox implements AlertLog.Observer {
   /** Passes every accepted record to the storage, before the process exits. */
   public void flushRecords() {
     signNext();
-    log.getWriter().flushQueue();
+    log.flushFrames();
   }
 
   /** Returns whether publication still waits for {@link #releaseRecords}. */
