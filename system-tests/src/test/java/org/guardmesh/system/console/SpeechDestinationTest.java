@@ -38,6 +38,25 @@ class SpeechDestinationTest extends StaffVenueTestBase {
   }
 
   @Test
+  void shouldKeepAPrivateTalkgroupWhenTheNewerOfTwoEmergenciesIsResolved() throws Exception {
+    signIn(ANA, "Priya");
+    Browser handheld = openConnectedConsole(ANA);
+    venue.raiseEmergency(ANA, "first");
+    String secondId = venue.raiseEmergency(ANA, "second");
+    handheld.waitForText("#alerts", "second");
+    handheld.waitForText("#talk", "on emergency");
+    handheld.type("#talkgroup", "supervisors");
+    handheld.waitForText("#talk", "on supervisors");
+
+    venue.resolve(CONTROL, secondId);
+    handheld.waitForText("#alerts", "Resolved");
+
+    handheld.press("#talk");
+    handheld.waitForText("#talk", "on supervisors");
+    assertThat(getSelection(handheld)).isEqualTo("supervisors");
+  }
+
+  @Test
   void shouldKeepTheWallsPrivateTalkgroupAndRefuseItOnceItIsPublic() throws Exception {
     signIn(CONTROL, "Priya");
     Browser wall = openConnectedConsole(CONTROL);

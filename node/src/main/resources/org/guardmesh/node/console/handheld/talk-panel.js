@@ -31,15 +31,19 @@ export function createTalkPanel(session, call) {
   const button = getElement("talk");
   const choice = new TalkgroupChoice(session);
   const ownChannel = getEmergencyChannel(device.id);
-  /** The emergency during which the guard chose another talkgroup than its channel. */
-  const deselectedId = new StoredValue(sessionStorage, "deselected-emergency", "");
+  /** The emergencies that were open when the guard chose another talkgroup than their channel. */
+  const deselectedIds = new StoredValue(
+    sessionStorage,
+    "deselected-emergencies",
+    /** @type {string[]} */ ([]),
+  );
   bindTalkCues(session);
   bindTalkButton(session, button, createRequest);
   select.onchange = () => {
     const talkgroup = select.value;
     if (talkgroup === call.talkgroup) return;
     call.endCall();
-    deselectedId.value = talkgroup === ownChannel ? "" : (findChannelEmergency()?.id ?? "");
+    deselectedIds.value = talkgroup === ownChannel ? [] : listChannelEmergencyIds();
     if (talkgroup !== ownChannel) choice.selectTalkgroup(talkgroup);
     render();
   };
@@ -76,16 +80,22 @@ export function createTalkPanel(session, call) {
       .filter((alert) => roster.findAuthorDeviceId(alert) === device.id);
   }
 
-  /** Returns the holder's newest open emergency that was raised on this device. */
-  function findChannelEmergency() {
-    return listOwnEmergencies().findLast(({ sender }) => sender === device.id);
+  /** Returns the IDs of the holder's open emergencies that were raised on this device. */
+  function listChannelEmergencyIds() {
+    return listOwnEmergencies()
+      .filter(({ sender }) => sender === device.id)
+      .map(({ id }) => id);
   }
 
   function updateTalkgroups() {
-    const emergency = findChannelEmergency();
-    const own = [...(emergency ? [ownChannel] : []), ...roster.getTalkgroups(device.id)];
+    const emergencyIds = listChannelEmergencyIds();
+    const own = [
+      ...(emergencyIds.length > 0 ? [ownChannel] : []),
+      ...roster.getTalkgroups(device.id),
+    ];
     const names = [...own, ...roster.listAudibleTalkgroups()];
-    const isOnChannel = emergency && emergency.id !== deselectedId.value && !call.isChosen;
+    const isOnChannel =
+      emergencyIds.some((id) => !deselectedIds.value.includes(id)) && !call.isChosen;
     renderTalkgroups(
       select,
       names,
