@@ -6,3 +6,4 @@
 - **Fix:** The test pads both base layers to 300 kbps. It passes with and without that delay. The jam, the assertions and the timeout are unchanged.
 - **Other attempts:** A rising jam was not built, because it would also pass if displacement began too late.
 - **Test:** `RefusedFeedTest`.
+- **Limit:** The test needs CPU time. Beside seven busy loops on four cores, the camera's frames expire at its own node, the feed is never refused, and 2 of 3 runs had no still in 30 s. Without them, 10 of 10 had one within 8 s.
