@@ -88,7 +88,9 @@ public final class MeshNode implements Protocol {
             updateStorages,
             listener,
             listener::onAlertsAvailable);
-    alerts = new AlertService(context, link, routing, commandGradient, keyring, storage, listener);
+    alerts =
+        new AlertService(
+            context, link, routing, this::isCommandReachable, keyring, storage, listener);
     privacy = new PrivacyService(context, routing, keyring, listener, listener);
     media =
         new MediaService(

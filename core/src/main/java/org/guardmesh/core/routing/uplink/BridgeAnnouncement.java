@@ -14,6 +14,7 @@ import org.guardmesh.core.wire.WireWriter;
  *     on its LAN
  * @param reachesMeshBridge whether the bridge is isolated, and its relay reaches a screen only
  *     through another bridge
+ * @param isCutOff whether the bridge is isolated, and its relay has no way to a screen
  */
 record BridgeAnnouncement(
     int bridgeId,
@@ -21,13 +22,15 @@ record BridgeAnnouncement(
     int hopCount,
     long ageUs,
     boolean hasMeshPath,
-    boolean reachesMeshBridge)
+    boolean reachesMeshBridge,
+    boolean isCutOff)
     implements Message {
   static final MessageType<BridgeAnnouncement> TYPE =
       new MessageType<>(75, BridgeAnnouncement::decode);
 
   private static final long AGE_UNIT_US = 16_000;
   private static final int MESH_BRIDGE_FLAG = 128;
+  private static final int CUT_OFF_FLAG = 64;
 
   private static BridgeAnnouncement decode(WireReader reader) {
     int bridgeId = reader.readU16();
@@ -36,10 +39,11 @@ record BridgeAnnouncement(
     return new BridgeAnnouncement(
         bridgeId,
         grade,
-        hopField & ~MESH_BRIDGE_FLAG,
+        hopField & ~(MESH_BRIDGE_FLAG | CUT_OFF_FLAG),
         reader.readU8() * AGE_UNIT_US,
         reader.getRemaining() > 0 && reader.readU8() != 0,
-        (hopField & MESH_BRIDGE_FLAG) != 0);
+        (hopField & MESH_BRIDGE_FLAG) != 0,
+        (hopField & CUT_OFF_FLAG) != 0);
   }
 
   @Override
@@ -51,7 +55,8 @@ record BridgeAnnouncement(
   public void encode(WireWriter writer) {
     writer.writeU16(bridgeId);
     grade.encode(writer);
-    writer.writeU8(hopCount | (reachesMeshBridge ? MESH_BRIDGE_FLAG : 0));
+    writer.writeU8(
+        hopCount | (reachesMeshBridge ? MESH_BRIDGE_FLAG : 0) | (isCutOff ? CUT_OFF_FLAG : 0));
     writer.writeU8((int) Math.min(0xff, ageUs / AGE_UNIT_US + 2));
     if (hasMeshPath) {
       writer.writeU8(1);

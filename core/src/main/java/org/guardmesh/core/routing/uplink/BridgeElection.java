@@ -74,6 +74,7 @@ final class BridgeElection {
   private boolean isSpread;
   private boolean hasMeshPath;
   private boolean reachesMeshBridge;
+  private boolean isCutOff;
 
   BridgeElection(NodeContext context, LinkLayer link) {
     this.context = context;
@@ -98,6 +99,12 @@ final class BridgeElection {
   PathGrade getLeaderGrade(long nowUs) {
     BridgeAnnouncement current = findLeader(nowUs);
     return current == null ? PathGrade.DOWN : current.grade();
+  }
+
+  /** Returns {@link BridgeAnnouncement#isCutOff} of the best other bridge. */
+  boolean isLeaderCutOff(long nowUs) {
+    BridgeAnnouncement current = findLeader(nowUs);
+    return current != null && current.isCutOff();
   }
 
   /** Returns {@link BridgeAnnouncement#reachesMeshBridge} of this guard or its bridge. */
@@ -129,6 +136,12 @@ final class BridgeElection {
     PathGrade grade =
         path == null ? PathGrade.DOWN : nowUs < confirmedUntilUs ? path.getGrade() : PathGrade.POOR;
     ownGrade = grade;
+    isCutOff =
+        isIsolated
+            && path != null
+            && !path.reachesCommand()
+            && !path.hasMeshBridge()
+            && !path.hasJoiningBridge();
     if (isIsolated) {
       isolatedUs = nowUs;
     }
@@ -140,7 +153,9 @@ final class BridgeElection {
       resign(nowUs);
     }
     isBridge &= nowUs - neededUs < LINGER_US;
-    if (isBridge || !needsBridge || grade.compareTo(getLeaderGrade(nowUs)) >= 0) {
+    if (isBridge
+        || !needsBridge
+        || getTier(grade, isCutOff) >= getTier(getLeaderGrade(nowUs), isLeaderCutOff(nowUs))) {
       electionUs = Timer.NEVER;
       return;
     }
@@ -201,7 +216,7 @@ final class BridgeElection {
     }
     leader = announcement;
     leaderOriginUs = originUs;
-    if (getRank(announcement) < ownGrade.getRank(context.getDeviceId())) {
+    if (getRank(announcement) < getRank(ownGrade, isCutOff, context.getDeviceId())) {
       isBridge = false;
     }
   }
@@ -214,7 +229,7 @@ final class BridgeElection {
   @Nullable BridgeAnnouncement createAnnouncement(long nowUs) {
     if (isBridge) {
       return new BridgeAnnouncement(
-          context.getDeviceId(), ownGrade, 0, 0, hasMeshPath, reachesMeshBridge);
+          context.getDeviceId(), ownGrade, 0, 0, hasMeshPath, reachesMeshBridge, isCutOff);
     }
     BridgeAnnouncement current = findLeader(nowUs);
     if (current == null
@@ -228,7 +243,8 @@ final class BridgeElection {
         current.hopCount() + 1,
         nowUs - leaderOriginUs,
         current.hasMeshPath(),
-        current.reachesMeshBridge());
+        current.reachesMeshBridge(),
+        current.isCutOff());
   }
 
   /**
@@ -238,7 +254,8 @@ final class BridgeElection {
     isBridge = false;
     if (findLeader(nowUs) == null) {
       leader =
-          new BridgeAnnouncement(context.getDeviceId(), PathGrade.DOWN, 0, 0, hasMeshPath, false);
+          new BridgeAnnouncement(
+              context.getDeviceId(), PathGrade.DOWN, 0, 0, hasMeshPath, false, false);
       leaderOriginUs = nowUs;
       link.requestBeacon(Medium.RADIO);
     }
@@ -262,6 +279,16 @@ final class BridgeElection {
   }
 
   private static int getRank(BridgeAnnouncement announcement) {
-    return announcement.grade().getRank(announcement.bridgeId());
+    return getRank(announcement.grade(), announcement.isCutOff(), announcement.bridgeId());
+  }
+
+  /** Returns an election rank, where the lowest wins. */
+  private static int getRank(PathGrade grade, boolean isCutOff, int deviceId) {
+    return getTier(grade, isCutOff) << 16 | deviceId;
+  }
+
+  /** Orders the working paths that lead to a screen before those that do not, and then by grade. */
+  private static int getTier(PathGrade grade, boolean isCutOff) {
+    return grade.ordinal() + (isCutOff || grade == PathGrade.DOWN ? PathGrade.DOWN.ordinal() : 0);
   }
 }

@@ -25,7 +25,10 @@ final class GuardUplink implements LinkLayer.BeaconSource {
     SEARCH,
     /** It has media for command. */
     ACTIVE,
-    /** It keeps a path ready for its neighborhood, or looks for a relay that its site lacks. */
+    /**
+     * It keeps a path ready for its neighborhood, or looks for a relay that its site lacks or that
+     * reaches a screen.
+     */
     STANDBY,
     OFF
   }
@@ -313,6 +316,9 @@ final class GuardUplink implements LinkLayer.BeaconSource {
     }
     // Only a probe tells a relay on another LAN from one that is down.
     return proberElection.isProber()
+            || (isIsolated
+                && bridgeElection.isLeaderCutOff(nowUs)
+                && context.getConfig().relayAddresses().size() > 1)
             || (!isIsolated
                 && gradient.isAnyRelayMissing()
                 && !proberElection.hearsWorkingProber(nowUs))

@@ -2,6 +2,7 @@ package org.guardmesh.core.service.alert.facade;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.guardmesh.core.crypto.Directory;
 import org.guardmesh.core.crypto.Identity;
 import org.guardmesh.core.crypto.Keyring;
@@ -13,7 +14,6 @@ import org.guardmesh.core.platform.Storage;
 import org.guardmesh.core.routing.Flooder;
 import org.guardmesh.core.routing.Router;
 import org.guardmesh.core.routing.RoutingService;
-import org.guardmesh.core.routing.gradient.CommandGradient;
 import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.core.service.alert.AlertCounter;
 import org.guardmesh.core.service.alert.channel.AlertLink;
@@ -59,7 +59,7 @@ public final class AlertService implements AlertApi {
       NodeContext context,
       LinkLayer linkLayer,
       RoutingService routing,
-      CommandGradient gradient,
+      BooleanSupplier isCommandReachable,
       Keyring keyring,
       Storage storage,
       AlertApi.Listener listener) {
@@ -68,7 +68,7 @@ public final class AlertService implements AlertApi {
     Flooder flooder = routing.getFlooder();
     Router router = routing.getRouter();
     AlertLink link = new AlertLink(context, linkLayer);
-    PeerSelector peers = new PeerSelector(context, linkLayer, routing, gradient, keyring);
+    PeerSelector peers = new PeerSelector(context, linkLayer, routing, isCommandReachable, keyring);
     log = new AlertLog(context, storage, listener);
     urgentAlerts = new UrgentAlerts(context, log);
     replicator = new Replicator(context, linkLayer, link, flooder, keyring, log, urgentAlerts);

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.crypto.Member;
@@ -14,7 +15,6 @@ import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.routing.Route;
 import org.guardmesh.core.routing.RoutingService;
-import org.guardmesh.core.routing.gradient.CommandGradient;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the devices that receipt requests and confirmations go to. */
@@ -31,7 +31,7 @@ public final class PeerSelector {
   private final NodeContext context;
   private final LinkLayer link;
   private final RoutingService routing;
-  private final CommandGradient gradient;
+  private final BooleanSupplier isCommandReachable;
   private final Keyring keyring;
 
   private long nextUplinkUs;
@@ -42,12 +42,12 @@ public final class PeerSelector {
       NodeContext context,
       LinkLayer link,
       RoutingService routing,
-      CommandGradient gradient,
+      BooleanSupplier isCommandReachable,
       Keyring keyring) {
     this.context = context;
     this.link = link;
     this.routing = routing;
-    this.gradient = gradient;
+    this.isCommandReachable = isCommandReachable;
     this.keyring = keyring;
   }
 
@@ -114,10 +114,8 @@ public final class PeerSelector {
 
   /** Returns the routes to the screens other than this node. */
   List<Route> listScreenRoutes() {
-    // The gradient is free to read, whereas listing the routes computes them all.
-    if (!gradient.isCommand()
-        && gradient.getNextHop() == null
-        && link.getUplinkPort().getBridges().isEmpty()) {
+    // Reachability is free to read, whereas listing the routes computes them all.
+    if (!isCommandReachable.getAsBoolean() && link.getUplinkPort().getBridges().isEmpty()) {
       return List.of();
     }
     return routing.listRoutes().stream()
