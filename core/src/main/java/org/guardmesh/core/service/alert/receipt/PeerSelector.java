@@ -52,15 +52,16 @@ public final class PeerSelector {
   }
 
   /**
-   * Returns the ID of a reachable screen other than this node, or null. It is the nearest on {@code
-   * attempt} 0 and a random one after that, in case the nearest has failed.
+   * Returns the ID of a reachable screen other than this node, or null. An even {@code attempt}
+   * takes the nearest, since routes outlive their screens, and an odd one a random one, in case the
+   * nearest has failed.
    */
   public @Nullable Integer selectScreen(int attempt) {
     List<Route> routes = listScreenRoutes();
     if (routes.isEmpty()) {
       return null;
     }
-    return attempt == 0
+    return attempt % 2 == 0
         ? Collections.min(routes, Comparator.comparingInt(Route::cost)).destination()
         : routes.get(context.getRandom().nextInt(routes.size())).destination();
   }
