@@ -118,6 +118,21 @@ class EvidenceDatingTest extends ScriptedRecordingTestBase {
     assertThat(incident.uncertaintyMs()).isEqualTo(30_000);
   }
 
+  @Test
+  void footageCountsForAnIncidentUntilTheLatestTimeOfTheNext() throws IOException {
+    addBacklog(5000, 1, -100_000);
+    addOutage(42_000, 1, 10_000);
+    addEmergency(12_000 - 100_000, 70_000);
+    addSecondEmergency(17_000 - 100_000, 70_001);
+    addBacklog(71_000, 1, -150_000);
+    addClip(71_500, new ClipId(5, 0), 13_000, 0);
+    writeSegment(72_000);
+
+    assertThat(summarizeAll().incidents())
+        .extracting(EventSummary.Incident::picture)
+        .containsOnly(EventSummary.PictureState.FOOTAGE_ONLY);
+  }
+
   @ParameterizedTest
   @CsvSource({"0, 12000, 0", "-50000, 10000, 60000"})
   void alertIsExactOnlyBetweenTwoEqualMeasurements(long stepMs, long raisedMs, long uncertaintyMs)

@@ -60,8 +60,8 @@ final class IncidentAnalysis {
   }
 
   /**
-   * Returns the incidents that were raised in {@code period}. One ends at its resolution, or at its
-   * author's next alert of at least its urgency.
+   * Returns the incidents that were raised in {@code period}. One ends at its resolution, or at the
+   * latest time of its author's next alert of at least its urgency.
    */
   List<IncidentScope> listIncidents(ExportSelection period) {
     List<IncidentScope> incidents = new ArrayList<>();
@@ -87,13 +87,13 @@ final class IncidentAnalysis {
         }
         incidents.add(new IncidentScope(dated, endMs, listCameras(dated, endMs)));
       }
-      nextAlertsMs.put(alert.sender(), dated.earliestMs());
+      nextAlertsMs.put(alert.sender(), dated.latestMs());
       if (!staffId.isEmpty()) {
-        nextAlertsMsByStaffId.put(staffId, dated.earliestMs());
+        nextAlertsMsByStaffId.put(staffId, dated.latestMs());
       }
       if (alert.isEmergency()) {
-        nextEmergenciesMs.put(alert.sender(), dated.earliestMs());
-        nextEmergenciesMsByStaffId.put(staffId, dated.earliestMs());
+        nextEmergenciesMs.put(alert.sender(), dated.latestMs());
+        nextEmergenciesMsByStaffId.put(staffId, dated.latestMs());
       }
     }
     Collections.reverse(incidents);
