@@ -6,6 +6,7 @@ import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
 import java.time.temporal.TemporalAccessor;
+import java.time.zone.ZoneOffsetTransition;
 import org.guardmesh.node.input.InputException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -22,7 +23,8 @@ final class PeriodOptions {
   private @Nullable String to;
 
   long parseFromMs() {
-    long fromMs = from == null ? Long.MIN_VALUE : parseTimeMs("--from", from);
+    long fromMs =
+        from == null ? Long.MIN_VALUE : parseTimeMs("--from", from, ZoneId.systemDefault());
     if (fromMs > parseToMs()) {
       throw new InputException("--from " + from + " is after --to " + to);
     }
@@ -30,18 +32,19 @@ final class PeriodOptions {
   }
 
   long parseToMs() {
-    return to == null ? Long.MAX_VALUE : parseTimeMs("--to", to);
+    return to == null ? Long.MAX_VALUE : parseTimeMs("--to", to, ZoneId.systemDefault());
   }
 
-  private static long parseTimeMs(String option, String text) {
+  static long parseTimeMs(String option, String text, ZoneId zone) {
     try {
       TemporalAccessor time =
           DateTimeFormatter.ISO_DATE_TIME.parseBest(
               text.strip().replace(' ', 'T'), ZonedDateTime::from, LocalDateTime::from);
+      if (time instanceof LocalDateTime local) {
+        checkUnambiguous(option + " " + text, local, zone);
+      }
       ZonedDateTime zoned =
-          time instanceof LocalDateTime local
-              ? local.atZone(ZoneId.systemDefault())
-              : (ZonedDateTime) time;
+          time instanceof LocalDateTime local ? local.atZone(zone) : (ZonedDateTime) time;
       return zoned.toInstant().toEpochMilli();
     } catch (DateTimeParseException | ArithmeticException exception) {
       throw new InputException(
@@ -49,6 +52,20 @@ final class PeriodOptions {
               + ": expected a time such as 2027-01-08T20:15:00Z or '2027-01-08 20:15', found '"
               + text
               + "'");
+    }
+  }
+
+  private static void checkUnambiguous(String argument, LocalDateTime time, ZoneId zone) {
+    ZoneOffsetTransition transition = zone.getRules().getTransition(time);
+    if (transition != null) {
+      throw new InputException(
+          "%s %s in %s, whose clocks change then; append the offset %s or %s"
+              .formatted(
+                  argument,
+                  transition.isGap() ? "does not exist" : "occurs twice",
+                  zone,
+                  transition.getOffsetBefore(),
+                  transition.getOffsetAfter()));
     }
   }
 }
