@@ -6,5 +6,5 @@
 - **Fix.** Confirmations and delivery queries alternate between the nearest screen and a random one.
 - **Rejected.** Sending each retry to both would double the retries of a whole venue in a jam.
 - **Cost.** If a stopped screen is still the nearest, only every second retry can succeed.
-- **Elsewhere.** `LossRecovery` also asks a random screen, but repeats without backoff, and is unchanged.
+- **Elsewhere.** `LossRecovery` also asks a random screen, but its retries are at most 4 s apart, and it is unchanged.
 - **Test.** `StoppedScreensTest`.
