@@ -19,9 +19,6 @@ final class AlertCheck {
   /** How long after storing an alert a device may show it. */
   private static final double SHOW_LAG_MS = 500;
 
-  /** How long after a start a device may hold its subscriptions for resolutions. */
-  private static final double BOOT_HOLD_MS = 700;
-
   private final AlertLog log;
   private final Roster roster;
   private final Connectivity connectivity;
@@ -129,9 +126,7 @@ final class AlertCheck {
     Set<Integer> peers = new TreeSet<>();
     for (Replica replica : replicas) {
       Disk disk = replica.disk;
-      if ((alert.getShowMs(disk) <= cutoffMs
-              || mayHaveStoredWhileBooting(alert, disk)
-              || mayHaveStoredWhileSuspended(alert, disk.device))
+      if ((alert.getShowMs(disk) <= cutoffMs || mayHaveStoredWhileSuspended(alert, disk.device))
           && isWritablePeer(alert, disk.device)) {
         peers.add(disk.device);
         if (roster.isQuorum(peers)) {
@@ -160,12 +155,6 @@ final class AlertCheck {
     return staff.getFirstSuspensionMs() <= cutoffMs
         ? cutoffMs + StaffLog.MAX_ALERT_HOLD_MS
         : cutoffMs;
-  }
-
-  private boolean mayHaveStoredWhileBooting(Alert alert, Disk disk) {
-    double holdEndMs = log.getLastRestartMs(disk.device, alert.savedMs) + BOOT_HOLD_MS;
-    return alert.getShowMs(disk) <= holdEndMs + SHOW_LAG_MS
-        && hadContactWhileUnsaved(alert, disk.device);
   }
 
   /** A suspended device stores alerts without showing them. */

@@ -26,7 +26,6 @@ final class AlertLog {
   private final Map<Integer, Disk> currentDisks = new HashMap<>();
   private final Set<Integer> erasedDevices = new HashSet<>();
   private final List<Disk> disks = new ArrayList<>();
-  private final Map<Integer, List<Double>> restartsByDevice = new HashMap<>();
   private final List<Stop> stops = new ArrayList<>();
 
   /** One device's storage, from its boot on an empty or old disk to the next such boot. */
@@ -146,15 +145,7 @@ final class AlertLog {
     }
   }
 
-  /** Returns the last restart of {@code device} by {@code timeMs}, or negative infinity. */
-  double getLastRestartMs(int device, double timeMs) {
-    return restartsByDevice.getOrDefault(device, List.of()).stream()
-        .filter(restartMs -> restartMs <= timeMs)
-        .reduce(Double.NEGATIVE_INFINITY, Math::max);
-  }
-
   void onRestart(int device, double timeMs) {
-    restartsByDevice.computeIfAbsent(device, unused -> new ArrayList<>()).add(timeMs);
     if (erasedDevices.remove(device)) {
       getDisk(device).endMs = timeMs;
       addDisk(device, timeMs);

@@ -194,10 +194,7 @@ final class StaffLog {
                         && view.suspended().contains(device));
   }
 
-  /**
-   * Returns the parts of {@code spans} in which {@code device} did not know itself suspended, and
-   * that precede its {@link #getFinalSuspensionMs}.
-   */
+  /** Returns the parts of {@code spans} in which {@code device} did not know itself suspended. */
   Spans selectUnsuspended(Spans spans, int device) {
     Spans.Builder unsuspended = new Spans.Builder();
     double startMs = Double.NEGATIVE_INFINITY;
@@ -210,26 +207,7 @@ final class StaffLog {
       }
     }
     unsuspended.add(startMs, Double.MAX_VALUE);
-    return spans
-        .intersect(unsuspended.build())
-        .clip(-Double.MAX_VALUE, getFinalSuspensionMs(device));
-  }
-
-  /**
-   * Returns from when {@code device} has a suspension that nobody asks to end and that some device
-   * holds to the end, or infinity. A watermark can make it withhold alerts without that suspension.
-   */
-  private double getFinalSuspensionMs(int device) {
-    if (!hasSuspensions || reinstatedIds.contains(device)) {
-      return Double.POSITIVE_INFINITY;
-    }
-    return viewsByDevice.values().stream()
-        .filter(views -> views.get(views.size() - 1).suspended().contains(device))
-        .flatMap(List::stream)
-        .filter(view -> view.suspended().contains(device))
-        .mapToDouble(StaffView::timeMs)
-        .min()
-        .orElse(Double.POSITIVE_INFINITY);
+    return spans.intersect(unsuspended.build());
   }
 
   private boolean isSuspendedAt(int device, double timeMs) {

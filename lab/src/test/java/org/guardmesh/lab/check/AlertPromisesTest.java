@@ -42,22 +42,6 @@ class AlertPromisesTest {
   }
 
   @Test
-  void replicaThatHasJustStartedCountsIfItShowsAfterItsHold() {
-    assertThat(saveAfterRestart(1100, 1700).listBrokenPromises()).isEmpty();
-    assertThat(saveAfterRestart(1100, 2300).listBrokenPromises())
-        .containsExactly(Promise.ALERT_SAVED_EARLY);
-    assertThat(saveAfterRestart(1800, 2400).listBrokenPromises())
-        .containsExactly(Promise.ALERT_SAVED_EARLY);
-  }
-
-  private static TestHistory saveAfterRestart(double sendMs, double showMs) {
-    return new TestHistory("events: [{at_s: 0.5, action: crash, devices: 5, down_s: 0.5}]")
-        .add(new Crash(500, 5, Disk.KEEP), new Restart(1000, 5))
-        .saveAlert(sendMs, "a")
-        .showAlert(showMs, "a", 2, 3, 4, 5);
-  }
-
-  @Test
   void replicaThatCrashesBeforeShowingCountsIfItShowsAfterRestart() {
     TestHistory history =
         new TestHistory("events: [{at_s: 0.2, action: crash, devices: 5, down_s: 3}]")

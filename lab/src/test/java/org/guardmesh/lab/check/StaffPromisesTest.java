@@ -122,15 +122,6 @@ class StaffPromisesTest {
   }
 
   @Test
-  void suspendedDeviceIsOwedNoAlertUnlessItsSuspensionIsLost() {
-    TestHistory history = createSuspension().saveAlert(2000, "a").showAlert(2050, "a", 2, 4, 5);
-    assertThat(history.listBrokenPromises()).doesNotContain(Promise.ALERT_MISSED);
-
-    history.add(createHolderView(3000, 5, ""));
-    assertThat(history.listBrokenPromises()).contains(Promise.ALERT_MISSED);
-  }
-
-  @Test
   void laterSuspensionDoesNotExcuseAnEarlySave() {
     TestHistory history = createSuspension().saveAlert(100, "a").showAlert(900, "a", 2, 3, 4, 5);
 
