@@ -64,10 +64,23 @@ final class LockstepPool implements AutoCloseable {
     }
   }
 
+  /**
+   * Ends the workers, which keep the tasks reachable. It allocates nothing, not even an iterator,
+   * because the heap may be exhausted.
+   */
   @Override
   public void close() {
     isClosed = true;
-    workers.forEach(LockSupport::unpark);
+    for (int index = 0; index < workers.size(); index++) {
+      LockSupport.unpark(workers.get(index));
+    }
+    try {
+      for (int index = 0; index < workers.size(); index++) {
+        workers.get(index).join();
+      }
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private void runWorker(int taskIndex) {
