@@ -19,6 +19,11 @@ class HandoverTest {
   }
 
   @Test
+  void losesSpeechToAlertsOnAPathThatCountsAsChoked() {
+    new SeedSweep("regressions/long-round-trip-alerts").expectMiss("speech-4", 5, "voice_share");
+  }
+
+  @Test
   void keepsSpeechAfterAHandoverToANarrowCell() {
     new SeedSweep("regressions/narrow-handover-speech").assertLimits(10, 0);
   }

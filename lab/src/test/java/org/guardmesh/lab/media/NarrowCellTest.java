@@ -16,6 +16,12 @@ class NarrowCellTest {
   }
 
   @Test
+  void losesABaseLayerThatFitsOnALongRoundTrip() {
+    new SeedSweep("regressions/long-narrow-cell-camera")
+        .expectMiss("viewer-5", 5, "video_base_share");
+  }
+
+  @Test
   void refusesTalkersBehindADeepBuffer() {
     new SeedSweep("regressions/deep-cell-buffer-talkers").assertLimits(5, 0);
   }
