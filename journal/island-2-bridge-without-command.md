@@ -8,3 +8,5 @@
   for as long as command is down.
 - **Cost.** One flag in the announcement. While no relay of a bridge has a screen, each member of its island probes every 1 to 3 s. A venue with one relay address does not.
 - **Test.** `IslandWithoutLanTest.shouldReplaceABridgeThatCannotReachCommand`, which requires the 5 s deadline from the moment of the fault.
+- **Second cause,** found by the independent test of this fix. A member kept a nearer relay without a screen, although its other relay had a mesh bridge, and so counted as cut off too.
+  The choice of relay now ranks such a path second. `shouldPreferASlowerRelayThatHasAMeshBridge` tests it.

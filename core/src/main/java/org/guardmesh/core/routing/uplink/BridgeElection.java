@@ -136,12 +136,7 @@ final class BridgeElection {
     PathGrade grade =
         path == null ? PathGrade.DOWN : nowUs < confirmedUntilUs ? path.getGrade() : PathGrade.POOR;
     ownGrade = grade;
-    isCutOff =
-        isIsolated
-            && path != null
-            && !path.reachesCommand()
-            && !path.hasMeshBridge()
-            && !path.hasJoiningBridge();
+    isCutOff = isIsolated && path != null && !path.leadsToScreen();
     if (isIsolated) {
       isolatedUs = nowUs;
     }

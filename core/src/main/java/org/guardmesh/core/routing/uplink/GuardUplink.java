@@ -346,6 +346,9 @@ final class GuardUplink implements LinkLayer.BeaconSource {
     if (path.reachesCommand() != other.reachesCommand()) {
       return path.reachesCommand();
     }
+    if (path.leadsToScreen() != other.leadsToScreen()) {
+      return path.leadsToScreen();
+    }
     return !path.isSuspect()
         && path.getEffectiveRoundTripUs(nowUs) * 3 / 2 + SWITCH_MARGIN_US
             < other.getEffectiveRoundTripUs(nowUs);

@@ -110,6 +110,11 @@ final class RelayPath {
     return reachesCommand;
   }
 
+  /** Returns whether the relay reaches a screen, on its LAN or through one of its bridges. */
+  boolean leadsToScreen() {
+    return reachesCommand || hasMeshBridge || hasJoiningBridge();
+  }
+
   /** See {@link ProbeReply#hasMeshBridge}. */
   boolean hasMeshBridge() {
     return hasMeshBridge;

@@ -75,6 +75,32 @@ class IslandWithoutLanTest {
     assertThat(clients).allSatisfy(client -> assertThat(client.readTexts()).hasSize(2));
   }
 
+  @Test
+  void shouldPreferASlowerRelayThatHasAMeshBridge() throws Exception {
+    TestDevice otherRelay = network.addDevice(121, Role.RELAY, Medium.LAN, Medium.UPLINK);
+    TestDevice meshBridge = network.addDevice(100, Role.GUARD, Medium.RADIO, Medium.UPLINK);
+    network.connect(meshBridge, screen);
+    network.connect(Medium.UPLINK, meshBridge, otherRelay, CELL);
+    List<TestDevice> island = addIsland(2);
+    network.connect(Medium.UPLINK, island.get(1), otherRelay, new Link(0, 70_000, 0));
+    List<AlertClient> clients = AlertClient.bootAll(List.of(island.get(0), screen));
+    List.of(relay, otherRelay, meshBridge).forEach(TestDevice::bootNode);
+    network.runForMs(8000);
+    island.get(1).bootNode();
+    network.runForMs(8000);
+
+    network.connect(Medium.LAN, relay, otherRelay, null);
+    network.connect(Medium.LAN, relay, screen, null);
+    network.connect(Medium.LAN, otherRelay, screen, null);
+    network.runForMs(5000);
+    for (AlertClient client : clients) {
+      client.send("help");
+    }
+    network.runForMs(5000);
+
+    assertThat(clients).allSatisfy(client -> assertThat(client.readTexts()).hasSize(2));
+  }
+
   private List<TestDevice> addIsland(int guardCount) {
     List<TestDevice> guards = new ArrayList<>();
     for (int id = 1; id <= guardCount; id++) {
