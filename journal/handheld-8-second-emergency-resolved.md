@@ -6,3 +6,5 @@
 - **Fix.** It remembers all that were open. Only an emergency that is raised afterwards selects the channel.
 - **Cost.** None.
 - **Test.** `SpeechDestinationTest.shouldKeepAPrivateTalkgroupWhenTheNewerOfTwoEmergenciesIsResolved`.
+- **Second cause,** found by the independent test of this fix. An emergency that waited in the page for a stopped node had no ID yet, and later counted as new.
+  The page now remembers request IDs. `shouldKeepAPrivateTalkgroupThatIsChosenWhileAnEmergencyIsUnsent` tests it.

@@ -57,6 +57,25 @@ class SpeechDestinationTest extends StaffVenueTestBase {
   }
 
   @Test
+  void shouldKeepAPrivateTalkgroupThatIsChosenWhileAnEmergencyIsUnsent() throws Exception {
+    signIn(ANA, "Priya");
+    Browser handheld = openConnectedConsole(ANA);
+    handheld.waitForText("#talkgroup", "supervisors");
+    stopNode(ANA, handheld);
+    handheld.hold("#emergency");
+    handheld.waitForText("body", "Not saved yet");
+    handheld.click("#stop");
+    handheld.type("#talkgroup", "supervisors");
+    handheld.waitForText("#talk", "on supervisors");
+
+    venue.nodes.startNode(ANA);
+    handheld.waitForText("#own-emergencies", "Delivered to command");
+    handheld.waitForText("#talkgroup", "emergency");
+
+    assertThat(getSelection(handheld)).isEqualTo("supervisors");
+  }
+
+  @Test
   void shouldKeepTheWallsPrivateTalkgroupAndRefuseItOnceItIsPublic() throws Exception {
     signIn(CONTROL, "Priya");
     Browser wall = openConnectedConsole(CONTROL);

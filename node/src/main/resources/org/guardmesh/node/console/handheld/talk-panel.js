@@ -26,12 +26,12 @@ const MAX_NEARBY_CHANNELS = 3;
  * @returns {() => void} the render function
  */
 export function createTalkPanel(session, call) {
-  const { connection, roster, device, log, sync, transmitter, voicePlayer } = session;
+  const { connection, roster, device, log, outbox, sync, transmitter, voicePlayer } = session;
   const select = getElement("talkgroup", HTMLSelectElement);
   const button = getElement("talk");
   const choice = new TalkgroupChoice(session);
   const ownChannel = getEmergencyChannel(device.id);
-  /** The emergencies that were open when the guard chose another talkgroup than their channel. */
+  /** The emergencies that were open or unsent when the guard chose another talkgroup than their channel. */
   const deselectedIds = new StoredValue(
     sessionStorage,
     "deselected-emergencies",
@@ -43,7 +43,13 @@ export function createTalkPanel(session, call) {
     const talkgroup = select.value;
     if (talkgroup === call.talkgroup) return;
     call.endCall();
-    deselectedIds.value = talkgroup === ownChannel ? [] : listChannelEmergencyIds();
+    deselectedIds.value =
+      talkgroup === ownChannel
+        ? []
+        : [
+            ...listChannelEmergencyIds(),
+            ...outbox.getSubmissions().map(({ requestId }) => String(requestId)),
+          ];
     if (talkgroup !== ownChannel) choice.selectTalkgroup(talkgroup);
     render();
   };
@@ -80,11 +86,14 @@ export function createTalkPanel(session, call) {
       .filter((alert) => roster.findAuthorDeviceId(alert) === device.id);
   }
 
-  /** Returns the IDs of the holder's open emergencies that were raised on this device. */
+  /**
+   * Identifies the holder's open emergencies that were raised on this device, by request ID if they
+   * have one, because an unsent emergency has no other.
+   */
   function listChannelEmergencyIds() {
     return listOwnEmergencies()
       .filter(({ sender }) => sender === device.id)
-      .map(({ id }) => id);
+      .map(({ id, request_id }) => String(request_id || id));
   }
 
   function updateTalkgroups() {
