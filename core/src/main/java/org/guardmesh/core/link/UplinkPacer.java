@@ -132,7 +132,7 @@ public final class UplinkPacer implements Pacer {
     if (isVideo(trafficClass) && isVideoHeld(nowUs)) {
       return isPathInDoubt(nowUs) ? WINDOW_RETRY_US : ADJUSTMENT_INTERVAL_US;
     }
-    if (trafficClass.isUpload() && nowUs < liveVideoEndUs && exceedsUploadQueue()) {
+    if (trafficClass.isUpload() && isSendingLiveVideo(nowUs) && exceedsUploadQueue()) {
       return WINDOW_RETRY_US;
     }
     return isWindowed(trafficClass, nowUs) && window.isFull()
@@ -276,6 +276,10 @@ public final class UplinkPacer implements Pacer {
     return nowUs < videoActiveUntilUs;
   }
 
+  boolean isSendingLiveVideo(long nowUs) {
+    return nowUs < liveVideoEndUs;
+  }
+
   boolean isVideoHeld(long nowUs) {
     return isCongested || isTestingPath || nowUs < videoResumeUs || nowUs >= videoTimeoutUs;
   }
@@ -296,7 +300,7 @@ public final class UplinkPacer implements Pacer {
 
   /** Without live video, probes are too rare to acknowledge an upload, which paces itself. */
   private boolean isWindowed(TrafficClass trafficClass, long nowUs) {
-    return (trafficClass.isUpload() ? nowUs < liveVideoEndUs : isVideo(trafficClass))
+    return (trafficClass.isUpload() ? isSendingLiveVideo(nowUs) : isVideo(trafficClass))
         && nowUs < windowEndUs
         && window.isUsable();
   }

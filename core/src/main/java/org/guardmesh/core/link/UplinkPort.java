@@ -207,6 +207,11 @@ public final class UplinkPort {
     return testPacer(peer, pacer -> pacer.isSendingVideo(context.getNowUs()));
   }
 
+  /** Like {@link #isSendingVideo}, but uploads do not count. */
+  public boolean isSendingLiveVideo(Neighbor peer) {
+    return testPacer(peer, pacer -> pacer.isSendingLiveVideo(context.getNowUs()));
+  }
+
   /** Holds video for {@code peer} until {@code untilUs}, however fast the path. */
   public void holdVideoUntil(Neighbor peer, long untilUs) {
     updatePacer(peer, pacer -> pacer.holdVideoUntil(untilUs));

@@ -505,7 +505,9 @@ final class GuardUplink implements LinkLayer.BeaconSource {
     }
     Neighbor relay = path.getRelay();
     long intervalUs;
-    if (isFast && context.getNowUs() < activeEndUs) {
+    // Probes acknowledge the window of video, which cannot grow at a longer interval.
+    boolean isSendingLiveVideo = relay != null && port.isSendingLiveVideo(relay);
+    if (isFast && (isSendingLiveVideo || context.getNowUs() < activeEndUs)) {
       intervalUs = FAST_PROBE_INTERVAL_US;
     } else if (relay != null && port.isSendingVideo(relay)) {
       return BRIDGE_PROBE_INTERVAL_US;

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
+import org.guardmesh.core.link.UplinkPort;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.platform.Timer;
@@ -20,6 +22,7 @@ import org.guardmesh.core.testing.TestNetwork;
 import org.guardmesh.core.testing.TestNetwork.Link;
 import org.guardmesh.core.wire.Message;
 import org.guardmesh.core.wire.MessageType;
+import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +48,27 @@ class UplinkServiceTest {
     }
   }
 
+  /** A message of 1,000 bytes. */
+  private record VideoChunk(int index) implements Message {
+    static final int WORD_COUNT = 500;
+    static final MessageType<VideoChunk> TYPE = new MessageType<>(14, VideoChunk::decode);
+
+    static VideoChunk decode(WireReader reader) {
+      IntStream.range(1, WORD_COUNT).forEach(unused -> reader.readU16());
+      return new VideoChunk(reader.readU16());
+    }
+
+    @Override
+    public MessageType<?> getType() {
+      return TYPE;
+    }
+
+    @Override
+    public void encode(WireWriter writer) {
+      IntStream.range(0, WORD_COUNT).forEach(unused -> writer.writeU16(index));
+    }
+  }
+
   private static final class Station implements UplinkService.Gradient {
     final TestDevice device;
     final List<Integer> notes = new ArrayList<>();
@@ -63,6 +87,7 @@ class UplinkServiceTest {
       link = stack.link();
       service = new UplinkService(stack.context(), link, this);
       link.register(Note.TYPE, (sender, note) -> notes.add(note.value()));
+      link.register(VideoChunk.TYPE, (sender, chunk) -> notes.add(chunk.index()));
     }
 
     @Override
@@ -242,6 +267,30 @@ class UplinkServiceTest {
     setCell(guards.get(27), FAST_CELL);
     network.runForMs(2000);
     assertThat(getBridges()).containsExactly(guards.get(27));
+  }
+
+  /** The bridge has no media for command, so nothing activates its uplink. */
+  @Test
+  void shouldRecoverTheVideoRateOfABridgeAfterAHandoverAndAQueue() {
+    bootVenue(1, 0, FAST_CELL);
+    Station guard = guards.get(0);
+    guard.hasMeshPath = false;
+    network.runForMs(5000);
+    Neighbor relay = guard.offeredRelay;
+    UplinkPort port = guard.link.getUplinkPort();
+    port.setPathState(relay, 1, false);
+    port.adaptRate(relay, true, 400_000);
+
+    // 320 kbps for 10 s.
+    for (int index = 0; index < 400; index++) {
+      long deadlineUs = guard.device.getTimeUs() + 500_000;
+      guard.link.unicast(relay, TrafficClass.BASE_VIDEO, new VideoChunk(index), deadlineUs);
+      network.runForMs(25);
+    }
+    network.runForMs(1000);
+
+    assertThat(relays.get(relay.getId() - 101).notes)
+        .containsAll(IntStream.range(200, 400).boxed().toList());
   }
 
   @Test
