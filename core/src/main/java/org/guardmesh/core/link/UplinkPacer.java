@@ -85,7 +85,7 @@ public final class UplinkPacer implements Pacer {
   }
 
   private final RatePacer total = new RatePacer(MAX_RATE_KBPS, BURST_US);
-  private final VideoWindow window = new VideoWindow();
+  private final VideoWindow window;
   private final SharedState sharedState;
   private boolean isCongested;
   private boolean isFast;
@@ -111,6 +111,7 @@ public final class UplinkPacer implements Pacer {
 
   UplinkPacer(SharedState sharedState, long nowUs) {
     this.sharedState = sharedState;
+    window = new VideoWindow(sharedState.isRelay);
     adjustedUs = nowUs;
   }
 

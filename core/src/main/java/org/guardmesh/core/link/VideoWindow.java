@@ -15,12 +15,16 @@ final class VideoWindow {
   /** The least delay rises by this much with each probe, so that it follows a change of cell. */
   static final long BASELINE_DRIFT_US = 100;
 
+  /** A relay's full window that meets no queue grows by its size over this in each sample. */
+  private static final int GROWTH_DIVISOR = 8;
+
   private static final int HISTORY_SIZE = 32;
 
   private final int[] probeSequences = new int[HISTORY_SIZE];
   private final long[] probeTimesUs = new long[HISTORY_SIZE];
   private final long[] probeSentBytes = new long[HISTORY_SIZE];
   private final RoundTripStep step = new RoundTripStep();
+  private final boolean isRelay;
   private long sentBytes;
   private long acknowledgedBytes;
   private long windowBytes = MIN_WINDOW_BYTES;
@@ -35,6 +39,10 @@ final class VideoWindow {
 
   private long sampleStartUs;
   private long sampleStartBytes;
+
+  VideoWindow(boolean isRelay) {
+    this.isRelay = isRelay;
+  }
 
   /** Returns whether the idle path is fast enough for voice, and so for frequent probes. */
   boolean isUsable() {
@@ -97,12 +105,18 @@ final class VideoWindow {
     if (nowUs - sampleStartUs >= targetDelayUs) {
       long deliveredBytes =
           (acknowledgedBytes - sampleStartBytes) * targetDelayUs / (nowUs - sampleStartUs);
-      if (isInSlowStart && wasFull && maxDelayUs < minDelayUs + TARGET_QUEUE_US / 4) {
+      boolean hasSpareCapacity = wasFull && maxDelayUs < minDelayUs + TARGET_QUEUE_US / 4;
+      if (isInSlowStart && hasSpareCapacity) {
         // As in TCP's slow start. On a long path, the target queue alone allows little growth.
         deliveredBytes = 2 * deliveredBytes;
       }
       // A full window's queue can drop or bunch the probes, so that only prompt ones are reported.
       boolean hasQueue = delayUs > targetDelayUs || (wasFull && maxWaitUs > targetDelayUs);
+      if (isRelay && hasSpareCapacity && !hasQueue) {
+        // The guard's next probe acknowledges a window later than targetDelayUs, so no sample
+        // exceeds the window.
+        windowBytes += windowBytes / GROWTH_DIVISOR;
+      }
       // Without a queue, the sample shows only what was offered.
       windowBytes = Math.max(hasQueue ? MIN_WINDOW_BYTES : windowBytes, deliveredBytes);
       unqueuedWindowBytes = hasQueue ? unqueuedWindowBytes : windowBytes;

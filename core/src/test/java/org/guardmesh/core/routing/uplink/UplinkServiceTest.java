@@ -24,6 +24,7 @@ import org.guardmesh.core.wire.Message;
 import org.guardmesh.core.wire.MessageType;
 import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
+import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -291,6 +292,44 @@ class UplinkServiceTest {
 
     assertThat(relays.get(relay.getId() - 101).notes)
         .containsAll(IntStream.range(200, 400).boxed().toList());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"40, 125, 0", "40, 160, 0", "40, 230, 0", "76, 76, 25"})
+  void shouldSendVideoBesideVoiceToAGuardOnALongIdlePath(
+      int firstRoundTripMs, int roundTripMs, int jitterMs) {
+    assertThat(countVideoBesideVoice(firstRoundTripMs, roundTripMs, jitterMs)).isEqualTo(1000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"120, 178, 2", "178, 178, 2", "40, 200, 0"})
+  void losesVideoBesideVoiceOnSomeLongIdlePaths(
+      int firstRoundTripMs, int roundTripMs, int jitterMs) {
+    long chunkCount = countVideoBesideVoice(firstRoundTripMs, roundTripMs, jitterMs);
+    KnownIssues.expectFailure("viewer-3", () -> assertThat(chunkCount).isEqualTo(1000));
+  }
+
+  /** Returns how many of the relay's last 1,000 chunks reach the guard after a handover. */
+  private long countVideoBesideVoice(int firstRoundTripMs, int roundTripMs, int jitterMs) {
+    bootVenue(1, 0, new Link(0, 500L * firstRoundTripMs, 1000L * jitterMs));
+    runActiveForMs(3000);
+    Station guard = guards.get(0);
+    setCell(guard, new Link(0, 500L * roundTripMs, 1000L * jitterMs));
+    runActiveForMs(5000);
+    Station relay = relays.get(guard.offeredRelay.getId() - 101);
+    Neighbor peer = relay.link.findNeighbor(Medium.UPLINK, 1);
+
+    // 800 kbps for 15 s.
+    for (int index = 0; index < 1500; index++) {
+      long deadlineUs = relay.device.getTimeUs() + 500_000;
+      relay.link.unicast(peer, TrafficClass.VOICE, new Note(0), deadlineUs);
+      relay.link.unicast(peer, TrafficClass.BASE_VIDEO, new VideoChunk(index), deadlineUs);
+      guard.service.activate();
+      network.runForMs(10);
+    }
+    runActiveForMs(1000);
+
+    return guard.notes.stream().filter(index -> index >= 500).count();
   }
 
   @Test
