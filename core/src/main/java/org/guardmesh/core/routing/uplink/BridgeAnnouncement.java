@@ -1,5 +1,6 @@
 package org.guardmesh.core.routing.uplink;
 
+import java.util.List;
 import org.guardmesh.core.wire.Message;
 import org.guardmesh.core.wire.MessageType;
 import org.guardmesh.core.wire.WireReader;
@@ -14,7 +15,7 @@ import org.guardmesh.core.wire.WireWriter;
  *     on its LAN
  * @param reachesMeshBridge whether the bridge is isolated, and its relay reaches a screen only
  *     through another bridge
- * @param isCutOff whether the bridge is isolated, and its relay has no way to a screen
+ * @param access that of the bridge's relay, or {@code DIRECT} if no other guard could do better
  */
 record BridgeAnnouncement(
     int bridgeId,
@@ -23,27 +24,29 @@ record BridgeAnnouncement(
     long ageUs,
     boolean hasMeshPath,
     boolean reachesMeshBridge,
-    boolean isCutOff)
+    ScreenAccess access)
     implements Message {
   static final MessageType<BridgeAnnouncement> TYPE =
       new MessageType<>(75, BridgeAnnouncement::decode);
 
   private static final long AGE_UNIT_US = 16_000;
   private static final int MESH_BRIDGE_FLAG = 128;
-  private static final int CUT_OFF_FLAG = 64;
+  private static final int ACCESS_SHIFT = 5;
+  private static final List<ScreenAccess> ACCESS_VALUES = List.of(ScreenAccess.values());
 
   private static BridgeAnnouncement decode(WireReader reader) {
     int bridgeId = reader.readU16();
     PathGrade grade = PathGrade.decode(reader);
     int hopField = reader.readU8();
+    int accessIndex = (hopField & ~MESH_BRIDGE_FLAG) >> ACCESS_SHIFT;
     return new BridgeAnnouncement(
         bridgeId,
         grade,
-        hopField & ~(MESH_BRIDGE_FLAG | CUT_OFF_FLAG),
+        hopField & ((1 << ACCESS_SHIFT) - 1),
         reader.readU8() * AGE_UNIT_US,
         reader.getRemaining() > 0 && reader.readU8() != 0,
         (hopField & MESH_BRIDGE_FLAG) != 0,
-        (hopField & CUT_OFF_FLAG) != 0);
+        ACCESS_VALUES.get(Math.min(accessIndex, ScreenAccess.NONE.ordinal())));
   }
 
   @Override
@@ -56,7 +59,7 @@ record BridgeAnnouncement(
     writer.writeU16(bridgeId);
     grade.encode(writer);
     writer.writeU8(
-        hopCount | (reachesMeshBridge ? MESH_BRIDGE_FLAG : 0) | (isCutOff ? CUT_OFF_FLAG : 0));
+        hopCount | (reachesMeshBridge ? MESH_BRIDGE_FLAG : 0) | access.ordinal() << ACCESS_SHIFT);
     writer.writeU8((int) Math.min(0xff, ageUs / AGE_UNIT_US + 2));
     if (hasMeshPath) {
       writer.writeU8(1);

@@ -74,7 +74,7 @@ final class BridgeElection {
   private boolean isSpread;
   private boolean hasMeshPath;
   private boolean reachesMeshBridge;
-  private boolean isCutOff;
+  private ScreenAccess access = ScreenAccess.DIRECT;
 
   BridgeElection(NodeContext context, LinkLayer link) {
     this.context = context;
@@ -101,10 +101,10 @@ final class BridgeElection {
     return current == null ? PathGrade.DOWN : current.grade();
   }
 
-  /** Returns {@link BridgeAnnouncement#isCutOff} of the best other bridge. */
-  boolean isLeaderCutOff(long nowUs) {
+  /** Returns {@link BridgeAnnouncement#access} of the best other bridge. */
+  ScreenAccess getLeaderAccess(long nowUs) {
     BridgeAnnouncement current = findLeader(nowUs);
-    return current != null && current.isCutOff();
+    return current == null ? ScreenAccess.DIRECT : current.access();
   }
 
   /** Returns {@link BridgeAnnouncement#reachesMeshBridge} of this guard or its bridge. */
@@ -132,11 +132,18 @@ final class BridgeElection {
     confirmedUntilUs = Math.max(confirmedUntilUs, nowUs + timeoutUs);
   }
 
-  void update(boolean isIsolated, boolean needsBridge, @Nullable RelayPath path, long nowUs) {
+  /** Without {@code lacksRelay}, this guard reaches every relay, so no rival has better access. */
+  void update(
+      boolean isIsolated,
+      boolean needsBridge,
+      boolean lacksRelay,
+      @Nullable RelayPath path,
+      long nowUs) {
     PathGrade grade =
         path == null ? PathGrade.DOWN : nowUs < confirmedUntilUs ? path.getGrade() : PathGrade.POOR;
     ownGrade = grade;
-    isCutOff = isIsolated && path != null && !path.leadsToScreen();
+    access =
+        isIsolated && path != null && lacksRelay ? path.getScreenAccess() : ScreenAccess.DIRECT;
     if (isIsolated) {
       isolatedUs = nowUs;
     }
@@ -150,7 +157,7 @@ final class BridgeElection {
     isBridge &= nowUs - neededUs < LINGER_US;
     if (isBridge
         || !needsBridge
-        || getTier(grade, isCutOff) >= getTier(getLeaderGrade(nowUs), isLeaderCutOff(nowUs))) {
+        || getTier(grade, access) >= getTier(getLeaderGrade(nowUs), getLeaderAccess(nowUs))) {
       electionUs = Timer.NEVER;
       return;
     }
@@ -211,7 +218,7 @@ final class BridgeElection {
     }
     leader = announcement;
     leaderOriginUs = originUs;
-    if (getRank(announcement) < getRank(ownGrade, isCutOff, context.getDeviceId())) {
+    if (getRank(announcement) < getRank(ownGrade, access, context.getDeviceId())) {
       isBridge = false;
     }
   }
@@ -224,7 +231,7 @@ final class BridgeElection {
   @Nullable BridgeAnnouncement createAnnouncement(long nowUs) {
     if (isBridge) {
       return new BridgeAnnouncement(
-          context.getDeviceId(), ownGrade, 0, 0, hasMeshPath, reachesMeshBridge, isCutOff);
+          context.getDeviceId(), ownGrade, 0, 0, hasMeshPath, reachesMeshBridge, access);
     }
     BridgeAnnouncement current = findLeader(nowUs);
     if (current == null
@@ -239,7 +246,7 @@ final class BridgeElection {
         nowUs - leaderOriginUs,
         current.hasMeshPath(),
         current.reachesMeshBridge(),
-        current.isCutOff());
+        current.access());
   }
 
   /**
@@ -250,7 +257,7 @@ final class BridgeElection {
     if (findLeader(nowUs) == null) {
       leader =
           new BridgeAnnouncement(
-              context.getDeviceId(), PathGrade.DOWN, 0, 0, hasMeshPath, false, false);
+              context.getDeviceId(), PathGrade.DOWN, 0, 0, hasMeshPath, false, ScreenAccess.DIRECT);
       leaderOriginUs = nowUs;
       link.requestBeacon(Medium.RADIO);
     }
@@ -274,16 +281,18 @@ final class BridgeElection {
   }
 
   private static int getRank(BridgeAnnouncement announcement) {
-    return getRank(announcement.grade(), announcement.isCutOff(), announcement.bridgeId());
+    return getRank(announcement.grade(), announcement.access(), announcement.bridgeId());
   }
 
   /** Returns an election rank, where the lowest wins. */
-  private static int getRank(PathGrade grade, boolean isCutOff, int deviceId) {
-    return getTier(grade, isCutOff) << 16 | deviceId;
+  private static int getRank(PathGrade grade, ScreenAccess access, int deviceId) {
+    return getTier(grade, access) << 16 | deviceId;
   }
 
-  /** Orders the working paths that lead to a screen before those that do not, and then by grade. */
-  private static int getTier(PathGrade grade, boolean isCutOff) {
-    return grade.ordinal() + (isCutOff || grade == PathGrade.DOWN ? PathGrade.DOWN.ordinal() : 0);
+  /** Orders the working paths by access, and then by grade. */
+  private static int getTier(PathGrade grade, ScreenAccess access) {
+    return (grade == PathGrade.DOWN ? ScreenAccess.NONE : access).ordinal()
+            * PathGrade.DOWN.ordinal()
+        + grade.ordinal();
   }
 }

@@ -243,7 +243,9 @@ final class GuardUplink implements LinkLayer.BeaconSource {
         isIsolated || gradient.areAllRelaysMissing() || paths.stream().anyMatch(this::leadsOffSite);
     isolationStartUs = needsBridge ? Math.min(isolationStartUs, nowUs) : Timer.NEVER;
     port.setRoutable(isolationStartUs <= nowUs - ROUTING_DELAY_US);
-    bridgeElection.update(isIsolated, needsBridge, selected, nowUs);
+    boolean lacksRelay =
+        paths.stream().anyMatch(path -> path.getGrade() == PathGrade.DOWN && !isSpareAddress(path));
+    bridgeElection.update(isIsolated, needsBridge, lacksRelay, selected, nowUs);
     mode = isAttached ? chooseMode(needsBridge, nowUs) : Mode.OFF;
     updateBridgePeers();
     bridgeElection.setReachesMeshBridge(
@@ -317,8 +319,8 @@ final class GuardUplink implements LinkLayer.BeaconSource {
     // Only a probe tells a relay on another LAN from one that is down.
     return proberElection.isProber()
             || (isIsolated
-                && bridgeElection.isLeaderCutOff(nowUs)
-                && context.getConfig().relayAddresses().size() > 1)
+                && bridgeElection.getLeaderAccess(nowUs) == ScreenAccess.NONE
+                && (selected == null || !selected.isCongested()))
             || (!isIsolated
                 && gradient.isAnyRelayMissing()
                 && !proberElection.hearsWorkingProber(nowUs))
@@ -346,8 +348,8 @@ final class GuardUplink implements LinkLayer.BeaconSource {
     if (path.reachesCommand() != other.reachesCommand()) {
       return path.reachesCommand();
     }
-    if (path.leadsToScreen() != other.leadsToScreen()) {
-      return path.leadsToScreen();
+    if (path.getScreenAccess() != other.getScreenAccess()) {
+      return path.getScreenAccess().compareTo(other.getScreenAccess()) < 0;
     }
     return !path.isSuspect()
         && path.getEffectiveRoundTripUs(nowUs) * 3 / 2 + SWITCH_MARGIN_US

@@ -110,9 +110,11 @@ final class RelayPath {
     return reachesCommand;
   }
 
-  /** Returns whether the relay reaches a screen, on its LAN or through one of its bridges. */
-  boolean leadsToScreen() {
-    return reachesCommand || hasMeshBridge || hasJoiningBridge();
+  ScreenAccess getScreenAccess() {
+    if (reachesCommand || hasMeshBridge) {
+      return ScreenAccess.DIRECT;
+    }
+    return hasJoiningBridge() ? ScreenAccess.JOINED : ScreenAccess.NONE;
   }
 
   /** See {@link ProbeReply#hasMeshBridge}. */

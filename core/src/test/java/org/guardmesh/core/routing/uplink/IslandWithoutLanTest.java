@@ -101,6 +101,46 @@ class IslandWithoutLanTest {
     assertThat(clients).allSatisfy(client -> assertThat(client.readTexts()).hasSize(2));
   }
 
+  @Test
+  void shouldKeepASlowBridgeThatTheFasterMembersRelayDependsOn() {
+    TestDevice otherRelay = network.addDevice(121, Role.RELAY, Medium.LAN, Medium.UPLINK);
+    List<TestDevice> island = addIsland(2);
+    network.connect(Medium.UPLINK, island.get(1), otherRelay, new Link(0, 200_000, 0));
+    AlertClient first = new AlertClient(island.get(0));
+    List.of(relay, otherRelay, screen).forEach(TestDevice::bootNode);
+    network.runForMs(8000);
+    List<AlertClient> clients = List.of(first, new AlertClient(island.get(1)));
+    network.runForMs(8000);
+    network.connect(Medium.LAN, relay, screen, null);
+    network.connect(Medium.LAN, relay, otherRelay, null);
+    network.runForMs(15_000);
+    long electionCount = sumCounter(clients, "uplink_bridge_elections");
+
+    network.runForMs(40_000);
+
+    assertThat(sumCounter(clients, "uplink_bridge_elections")).isEqualTo(electionCount);
+  }
+
+  @Test
+  void shouldNotSearchWithoutScreensIfTheBridgeReachesEveryRelay() {
+    TestDevice otherRelay = network.addDevice(121, Role.RELAY, Medium.LAN, Medium.UPLINK);
+    List<TestDevice> island = addIsland(20);
+    island.forEach(guard -> network.connect(Medium.UPLINK, guard, otherRelay, CELL));
+    List<AlertClient> clients = AlertClient.bootAll(island);
+    List.of(relay, otherRelay).forEach(TestDevice::bootNode);
+    network.runForMs(15_000);
+    long probeCount = sumCounter(clients, "uplink_probes_sent");
+
+    network.runForMs(10_000);
+
+    // The bridge probes each relay four times a second, and the prober less than twice in all.
+    assertThat(sumCounter(clients, "uplink_probes_sent") - probeCount).isLessThanOrEqualTo(100);
+  }
+
+  private static long sumCounter(List<AlertClient> clients, String name) {
+    return clients.stream().mapToLong(client -> client.getCounter(name)).sum();
+  }
+
   private List<TestDevice> addIsland(int guardCount) {
     List<TestDevice> guards = new ArrayList<>();
     for (int id = 1; id <= guardCount; id++) {
