@@ -287,6 +287,33 @@ final class VenueCommandTest {
   }
 
   @Test
+  void readsTheTextOfAFormulaThatKeepsLeadingZeros() throws IOException {
+    assertThat(setStaff("=\"0041\",A,north,=\"012345\"\n0042,B,north,\"=\"\"023456\"\"\"\n"))
+        .isZero();
+
+    enroll(ROSTER);
+    Roster roster = readCredentials(1).getRoster();
+    assertThat(roster.findPerson(new SignInKey("012345", roster.getVenueId()).createProof(1)))
+        .isEqualTo(new Person("0041", "A", List.of("north")));
+    assertThat(roster.findPerson(new SignInKey("023456", roster.getVenueId()).createProof(1)))
+        .isEqualTo(new Person("0042", "B", List.of("north")));
+  }
+
+  @Test
+  void keepsAStaffIdThatAnEarlierReleaseListedAsAFormula() throws IOException {
+    VenueAuthority authority = VenueAuthority.create(new byte[32]);
+    Person person = new Person("=\"0041\"", "A", List.of("north"));
+    String code = authority.deriveSignInCode(person.staffId());
+    SignInKey key = new SignInKey(code, authority.getRoster().getVenueId());
+    authority.setStaff(List.of(new VenueAuthority.StaffMember(person, key, true)));
+    Files.write(directory.resolve("venue/authority.key"), authority.encode());
+
+    assertThat(setStaff("=\"0041\",A,north,\n")).isZero();
+
+    assertThat(Files.readString(directory.resolve("venue/sign-in-codes.csv"))).contains(code);
+  }
+
+  @Test
   void staffPrintsItsTalkgroupsOnTheirOwnLine() throws IOException {
     assertThat(setStaff("1,Steward,north,\n")).isZero();
 

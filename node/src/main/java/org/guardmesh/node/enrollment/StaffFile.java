@@ -37,6 +37,9 @@ public final class StaffFile {
   private static final Pattern ZERO_DECIMALS =
       Pattern.compile("^(\\d+|\\d{1,3}(?:\\h\\d{3})+)[.,]0{1,2}$");
 
+  /** An export writes {@code ="012345"} so that a spreadsheet keeps the leading zeros. */
+  private static final Pattern TEXT_FORMULA = Pattern.compile("^=\"([^\"]+)\"$");
+
   private static final Pattern TOTAL_NAME =
       Pattern.compile("(?i)(grand |sub[- ]?)?totals?([ :].*)?");
   private static final Pattern TOTAL_LABEL =
@@ -64,6 +67,8 @@ public final class StaffFile {
     List<String> codeColumns = CodeColumns.select(file, table);
     Map<String, Integer> lineNumbersById = new HashMap<>();
     Map<String, Integer> lineNumbersByCode = new HashMap<>();
+    Set<String> previousIds =
+        authority.getRoster().listStaff().stream().map(Person::staffId).collect(Collectors.toSet());
     List<Row> rows = new ArrayList<>();
     for (CsvTable.Row row : table) {
       if (isTotal(row)) {
@@ -73,7 +78,7 @@ public final class StaffFile {
       try {
         person =
             new Person(
-                readIdentifier(row, "staff_id"), row.getString("name"), talkgroups.readNames(row));
+                readStaffId(row, previousIds), row.getString("name"), talkgroups.readNames(row));
       } catch (IllegalArgumentException overLimit) {
         throw new InputException(file, row.getLineNumber(), String.valueOf(overLimit.getMessage()));
       }
@@ -84,8 +89,8 @@ public final class StaffFile {
       checkUnique(row, "code", SignInKey.stripLeadingZeros(code), lineNumbersByCode);
       rows.add(new Row(person, code, ownCode.isEmpty()));
     }
-    checkLeadingZeros(file, lineNumbersById, authority.getRoster());
-    checkSeparators(file, lineNumbersById, authority.getRoster());
+    checkLeadingZeros(file, lineNumbersById, previousIds);
+    checkSeparators(file, lineNumbersById, previousIds);
     return rows;
   }
 
@@ -125,9 +130,7 @@ public final class StaffFile {
 
   /** A staff ID that lost its zeros would replace the person, with another generated code. */
   private static void checkLeadingZeros(
-      Path file, Map<String, Integer> lineNumbersById, Roster roster) {
-    Set<String> previousIds =
-        roster.listStaff().stream().map(Person::staffId).collect(Collectors.toSet());
+      Path file, Map<String, Integer> lineNumbersById, Set<String> previousIds) {
     for (String previousId : previousIds) {
       String strippedId = SignInKey.stripLeadingZeros(previousId);
       Integer lineNumber = lineNumbersById.get(strippedId);
@@ -148,9 +151,7 @@ public final class StaffFile {
 
   /** A staff ID can have separators of its own, so only one whose separators changed is refused. */
   private static void checkSeparators(
-      Path file, Map<String, Integer> lineNumbersById, Roster roster) {
-    Set<String> previousIds =
-        roster.listStaff().stream().map(Person::staffId).collect(Collectors.toSet());
+      Path file, Map<String, Integer> lineNumbersById, Set<String> previousIds) {
     Map<String, String> removedIdsByDigits = new HashMap<>();
     previousIds.stream()
         .filter(staffId -> !lineNumbersById.containsKey(staffId))
@@ -207,13 +208,22 @@ public final class StaffFile {
     SecretFiles.replace(file, text.toString().getBytes(StandardCharsets.UTF_8), true);
   }
 
+  /** Releases up to 0.5.0 listed a formula literally, and the generated code depends on the ID. */
+  private static String readStaffId(CsvTable.Row row, Set<String> previousIds) {
+    String cell = row.getString("staff_id");
+    return TEXT_FORMULA.matcher(cell).matches() && previousIds.contains(cell)
+        ? cell
+        : readIdentifier(row, "staff_id");
+  }
+
   /** A spreadsheet may save the whole number 1042 as 1042.0. */
   private static String readIdentifier(CsvTable.Row row, String column) {
-    if (row.getString(column).matches("\\d([.,]\\d+)?[eE]\\+\\d+")) {
+    String text = TEXT_FORMULA.matcher(row.getString(column)).replaceFirst("$1");
+    if (text.matches("\\d([.,]\\d+)?[eE]\\+\\d+")) {
       throw row.createError(
           column, "the spreadsheet has rounded the " + column + "; format the column as text");
     }
-    return ZERO_DECIMALS.matcher(row.getString(column)).replaceFirst("$1");
+    return ZERO_DECIMALS.matcher(text).replaceFirst("$1");
   }
 
   /** Errors never quote a code, which is a secret. */
