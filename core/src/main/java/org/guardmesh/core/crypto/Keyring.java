@@ -108,7 +108,8 @@ public final class Keyring {
    */
   public boolean verify(String purpose, Signed signed) {
     signatureListener.run();
-    return roster.verify(purpose, signed);
+    SignedEnrollment signer = directory.findSignedEnrollment(signed.getSigner());
+    return signer != null && roster.verify(purpose, signed, signer.enrollment().publicKey());
   }
 
   /** Returns whether a device for which {@link #isCommand} holds signed {@code signed}. */

@@ -43,7 +43,7 @@ public final class Roster {
   private final byte[] authorityPublicKey;
   private final SignatureCache signatures;
   private final List<VenueUpdate> updates = new ArrayList<>();
-  private final Map<Integer, Enrollment> enrollmentsById = new HashMap<>();
+  private final Map<Integer, SignedEnrollment> enrollmentsById = new HashMap<>();
   private final KeyHistory keys = new KeyHistory();
   private final Set<Integer> revokedIds = keys.getRevokedIds();
   private final Map<String, Integer> roleMasks = new TreeMap<>();
@@ -302,7 +302,7 @@ public final class Roster {
       List<VenueChange> changes = update.decodeChanges();
       next.updates.add(update);
       next.keys.applyUpdate(update, changes);
-      changes.forEach(next::applyChange);
+      changes.forEach(change -> next.applyChange(change, update));
     }
     return next;
   }
@@ -371,7 +371,10 @@ public final class Roster {
   }
 
   boolean verify(String purpose, Signed signed) {
-    byte[] publicKey = findPublicKey(signed.getSigner());
+    return verify(purpose, signed, findPublicKey(signed.getSigner()));
+  }
+
+  boolean verify(String purpose, Signed signed, byte @Nullable [] publicKey) {
     return publicKey != null && signatures.verify(signed, purpose, publicKey);
   }
 
@@ -463,17 +466,23 @@ public final class Roster {
     return empty.apply(updates);
   }
 
-  private @Nullable Enrollment findEnrollment(int deviceId) {
+  @Nullable SignedEnrollment findSignedEnrollment(int deviceId) {
     return enrollmentsById.get(deviceId);
   }
 
+  private @Nullable Enrollment findEnrollment(int deviceId) {
+    SignedEnrollment signed = findSignedEnrollment(deviceId);
+    return signed == null ? null : signed.enrollment();
+  }
+
   private List<Enrollment> listEnrollments() {
-    List<Enrollment> enrollments = new ArrayList<>(enrollmentsById.values());
+    List<Enrollment> enrollments = new ArrayList<>();
+    enrollmentsById.values().forEach(signed -> enrollments.add(signed.enrollment()));
     enrollments.sort(Comparator.comparingInt(enrollment -> enrollment.member().id()));
     return enrollments;
   }
 
-  private void applyChange(VenueChange change) {
+  private void applyChange(VenueChange change, VenueUpdate update) {
     if (change instanceof Permission || change instanceof TalkgroupDeclaration) {
       policyVersion = getVersion();
     } else if (!change.isKeyChange() && !(change instanceof Ancestor)) {
@@ -483,7 +492,9 @@ public final class Roster {
       Member member = enrollment.member();
       member = member.withNameAndTalkgroups(member.name(), unifySpellings(member.talkgroups()));
       enrollmentsById.put(
-          member.id(), new Enrollment(member, enrollment.publicKey(), enrollment.zoneVersion()));
+          member.id(),
+          new SignedEnrollment(
+              new Enrollment(member, enrollment.publicKey(), enrollment.zoneVersion()), update));
     } else if (change instanceof Permission permission) {
       roleMasks.put(unifySpelling(permission.talkgroup()), permission.roleMask());
     } else if (change instanceof StaffEntry entry) {
