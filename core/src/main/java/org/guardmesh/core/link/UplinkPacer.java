@@ -111,7 +111,7 @@ public final class UplinkPacer implements Pacer {
 
   UplinkPacer(SharedState sharedState, long nowUs) {
     this.sharedState = sharedState;
-    window = new VideoWindow(sharedState.isRelay);
+    window = new VideoWindow(/* isPaced= */ !sharedState.isRelay);
     adjustedUs = nowUs;
   }
 
@@ -136,9 +136,11 @@ public final class UplinkPacer implements Pacer {
     if (trafficClass.isUpload() && isSendingLiveVideo(nowUs) && exceedsUploadQueue()) {
       return WINDOW_RETRY_US;
     }
-    return isWindowed(trafficClass, nowUs) && window.isFull()
-        ? WINDOW_RETRY_US
-        : total.getWaitUs(trafficClass, nowUs);
+    long waitUs = total.getWaitUs(trafficClass, nowUs);
+    if (!isWindowed(trafficClass, nowUs)) {
+      return waitUs;
+    }
+    return window.isFull() ? WINDOW_RETRY_US : Math.max(waitUs, window.getPacingWaitUs(nowUs));
   }
 
   /**
@@ -169,7 +171,7 @@ public final class UplinkPacer implements Pacer {
       liveVideoEndUs = nowUs + VIDEO_ACTIVITY_US;
     }
     if (isVideo(trafficClass)) {
-      window.onVideoSent(datagramBytes);
+      window.onVideoSent(datagramBytes, nowUs);
       videoActiveUntilUs = nowUs + VIDEO_ACTIVITY_US;
       videoTimeoutUs =
           Math.min(

@@ -1,5 +1,7 @@
 package org.guardmesh.core.link;
 
+import org.guardmesh.core.platform.Timer;
+
 /**
  * Bounds the video in flight on an uplink by what the path has been seen to deliver, so that a
  * keyframe cannot build a queue that outlasts voice. The cell's queue is first in, first out, so an
@@ -15,8 +17,19 @@ final class VideoWindow {
   /** The least delay rises by this much with each probe, so that it follows a change of cell. */
   static final long BASELINE_DRIFT_US = 100;
 
-  /** A relay's full window that meets no queue grows by its size over this in each sample. */
+  /** A full window that meets no queue grows by its size over this in each sample. */
   private static final int GROWTH_DIVISOR = 8;
+
+  /**
+   * A guard sends at this multiple of its window's rate. A window that left as one burst would meet
+   * a queue of its own, and shrink far below the path's rate.
+   */
+  private static final double PACING_GAIN = 1.5;
+
+  private static final long PACING_BURST_US = 10_000;
+
+  /** A paced window shows no queue until it nears the path's rate, so growth would overshoot. */
+  private static final long GROWTH_HOLD_US = 2_000_000;
 
   private static final int HISTORY_SIZE = 32;
 
@@ -24,7 +37,7 @@ final class VideoWindow {
   private final long[] probeTimesUs = new long[HISTORY_SIZE];
   private final long[] probeSentBytes = new long[HISTORY_SIZE];
   private final RoundTripStep step = new RoundTripStep();
-  private final boolean isRelay;
+  private final boolean isPaced;
   private long sentBytes;
   private long acknowledgedBytes;
   private long windowBytes = MIN_WINDOW_BYTES;
@@ -39,9 +52,11 @@ final class VideoWindow {
 
   private long sampleStartUs;
   private long sampleStartBytes;
+  private long nextSendUs = Timer.DISTANT_PAST_US;
+  private long growthResumeUs = Timer.DISTANT_PAST_US;
 
-  VideoWindow(boolean isRelay) {
-    this.isRelay = isRelay;
+  VideoWindow(boolean isPaced) {
+    this.isPaced = isPaced;
   }
 
   /** Returns whether the idle path is fast enough for voice, and so for frequent probes. */
@@ -71,7 +86,16 @@ final class VideoWindow {
     windowBytes = Math.max(windowBytes, unqueuedWindowBytes);
   }
 
-  void onVideoSent(int byteCount) {
+  long getPacingWaitUs(long nowUs) {
+    return Math.max(0, nextSendUs - nowUs);
+  }
+
+  void onVideoSent(int byteCount, long nowUs) {
+    if (isPaced && isUsable()) {
+      // Video that bypassed the window leaves no debt.
+      long startUs = Math.min(nowUs, Math.max(nextSendUs, nowUs - PACING_BURST_US));
+      nextSendUs = startUs + (long) (getBacklogUs(byteCount) / PACING_GAIN);
+    }
     sentBytes += byteCount;
     wasFull |= isFull();
   }
@@ -105,17 +129,21 @@ final class VideoWindow {
     if (nowUs - sampleStartUs >= targetDelayUs) {
       long deliveredBytes =
           (acknowledgedBytes - sampleStartBytes) * targetDelayUs / (nowUs - sampleStartUs);
-      boolean hasSpareCapacity = wasFull && maxDelayUs < minDelayUs + TARGET_QUEUE_US / 4;
+      boolean hasSpareCapacity =
+          wasFull && nowUs >= growthResumeUs && maxDelayUs < minDelayUs + TARGET_QUEUE_US / 4;
       if (isInSlowStart && hasSpareCapacity) {
         // As in TCP's slow start. On a long path, the target queue alone allows little growth.
         deliveredBytes = 2 * deliveredBytes;
       }
       // A full window's queue can drop or bunch the probes, so that only prompt ones are reported.
       boolean hasQueue = delayUs > targetDelayUs || (wasFull && maxWaitUs > targetDelayUs);
-      if (isRelay && hasSpareCapacity && !hasQueue) {
-        // The guard's next probe acknowledges a window later than targetDelayUs, so no sample
-        // exceeds the window.
+      if (hasSpareCapacity && !hasQueue) {
+        // On a long path, the next probe acknowledges a window later than targetDelayUs, so no
+        // sample exceeds the window.
         windowBytes += windowBytes / GROWTH_DIVISOR;
+      }
+      if (isPaced && hasQueue) {
+        growthResumeUs = nowUs + GROWTH_HOLD_US;
       }
       // Without a queue, the sample shows only what was offered.
       windowBytes = Math.max(hasQueue ? MIN_WINDOW_BYTES : windowBytes, deliveredBytes);

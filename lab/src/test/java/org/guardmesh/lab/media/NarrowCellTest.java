@@ -16,9 +16,8 @@ class NarrowCellTest {
   }
 
   @Test
-  void losesABaseLayerThatFitsOnALongRoundTrip() {
-    new SeedSweep("regressions/long-narrow-cell-camera")
-        .expectMiss("viewer-5", 5, "video_base_share");
+  void keepsABaseLayerThatFitsOnALongRoundTrip() {
+    new SeedSweep("regressions/long-narrow-cell-camera").assertLimits(5, 0);
   }
 
   @Test
