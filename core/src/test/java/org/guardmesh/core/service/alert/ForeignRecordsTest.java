@@ -69,6 +69,21 @@ final class ForeignRecordsTest {
     assertThat(reader.readTexts()).containsExactly("first", "last");
   }
 
+  @Test
+  void submitsANewAlertUnderARequestIdOfAnotherVenue() throws Exception {
+    int readerId = reader.getNode().getContext().getDeviceId();
+    otherVenue.enroll(List.of(network.getAuthority().getRoster().findMember(readerId)));
+    Draft draft = new Draft(AlertApi.Kind.ALERT, "", true, "help", "", null, 1);
+    builder.setAuthority(readerId, otherVenue);
+    builder.addRecord(readerId, draft);
+    restartReader();
+
+    String id = reader.getAlerts().submitAlert(draft);
+    network.runForMs(2000);
+
+    assertThat(reader.readUrgentIds()).containsExactly(id);
+  }
+
   /** The node has the same evidence as one that has lost the sender's enrollment. */
   @Test
   void omitsTheRecordsOfAVenueThatSharesNoSenderWithThisOne() {

@@ -36,6 +36,11 @@ public final class AlertLog implements LogWriter.Listener {
     /** Called once for each frame that was on disk at start-up and still applies. */
     default void onRestored(LogFrame frame) {}
 
+    /** Called in place of {@link #onRestored} for one of the {@link ForeignRecords}. */
+    default void onForeignRestored(LogFrame.Entry entry) {
+      onRestored(entry);
+    }
+
     /** Called when {@code record} is in memory. */
     default void onAppended(AlertRecord record) {}
 
@@ -502,7 +507,11 @@ public final class AlertLog implements LogWriter.Listener {
     chains.publish(entry.getId());
     chains.markSynced(entry.getId());
     entries.add(entry);
-    notifyRestored(frame);
+    if (entry.isForeign) {
+      observers.forEach(observer -> observer.onForeignRestored(frame));
+    } else {
+      notifyRestored(frame);
+    }
   }
 
   /**

@@ -120,6 +120,10 @@ public final class Admission implements AlertLog.Observer {
     }
   }
 
+  /** Its request ID is free again, because no client can read the record. */
+  @Override
+  public void onForeignRestored(LogFrame.Entry entry) {}
+
   @Override
   public void onAppended(AlertRecord record) {
     if (record.getId().getSender() == context.getDeviceId() && record.getKind() != null) {
