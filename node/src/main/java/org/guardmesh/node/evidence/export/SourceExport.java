@@ -145,13 +145,26 @@ final class SourceExport {
   }
 
   private boolean isSelected(Frame frame) {
-    SourceUploads.Period undated = source.undatedPeriodsByBoot.get(frame.bootId());
-    SharedDelay delay = source.delaysByBoot.getOrDefault(frame.bootId(), SharedDelay.NONE);
-    long latestUs = frame.timeUs() + delay.estimateUs();
     return !isExcluded(frame)
-        && (selection.overlaps((latestUs - delay.maxUs()) / 1000, latestUs / 1000)
-            || (undated != null
-                && selection.overlaps(undated.startUs() / 1000, undated.endUs() / 1000)));
+        && mayOverlapSelection(frame.bootId(), frame.timeUs(), frame.timeUs());
+  }
+
+  /** {@code startUs} and {@code endUs} are estimated times of the footage of {@code bootId}. */
+  private boolean mayOverlapSelection(long bootId, long startUs, long endUs) {
+    SourceUploads.Period undated = source.undatedPeriodsByBoot.get(bootId);
+    SharedDelay delay = source.delaysByBoot.getOrDefault(bootId, SharedDelay.NONE);
+    return selection.overlaps(
+            (startUs + delay.estimateUs() - delay.maxUs()) / 1000,
+            (endUs + delay.estimateUs()) / 1000)
+        || (undated != null
+            && selection.overlaps(undated.startUs() / 1000, undated.endUs() / 1000));
+  }
+
+  /** A row within a boot's clips has the uncertainty of their times, as their frames do. */
+  private boolean isWithinSelectedBoot(long startUs, long endUs) {
+    return source.estimatedPeriodsByBoot.entrySet().stream()
+        .filter(boot -> boot.getValue().startUs() <= startUs && endUs <= boot.getValue().endUs())
+        .anyMatch(boot -> mayOverlapSelection(boot.getKey(), startUs, endUs));
   }
 
   private void markMissingFootage() {
@@ -219,7 +232,7 @@ final class SourceExport {
       String event, long startUs, long endUs, @Nullable Identity holder, String detail) {
     long startMs = startUs / 1000;
     long endMs = endUs / 1000;
-    if (selection.overlaps(startMs, endMs)) {
+    if (selection.overlaps(startMs, endMs) || isWithinSelectedBoot(startUs, endUs)) {
       timeline.addRow(
           Timeline.Row.createNote(startMs, endMs, event, source.device, holder, detail));
     }

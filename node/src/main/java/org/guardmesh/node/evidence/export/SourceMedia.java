@@ -49,6 +49,9 @@ final class SourceMedia {
   /** The boots whose clips are timed only by offers that may all have been delayed. */
   final Map<Long, SharedDelay> delaysByBoot = new HashMap<>();
 
+  /** The period from the first to the last merged clip of each boot, at their estimated times. */
+  final Map<Long, SourceUploads.Period> estimatedPeriodsByBoot = new HashMap<>();
+
   private final RecordingIndex index;
 
   /** Each group has the clips of one boot and one alignment period, in order. */
@@ -297,12 +300,19 @@ final class SourceMedia {
       }
     }
     previousClipFrames = new HashSet<>(manifest.frames());
+    long startUs = manifest.startUs() + offsetUs;
+    long endUs = startUs + manifest.getDurationUs();
+    estimatedPeriodsByBoot.merge(
+        id.bootId(),
+        new SourceUploads.Period(startUs, endUs),
+        (known, unused) ->
+            new SourceUploads.Period(
+                Math.min(known.startUs(), startUs), Math.max(known.endUs(), endUs)));
     if (unreadableCount > 0 || manifest.isDamaged()) {
-      long startUs = manifest.startUs() + offsetUs;
       listener.onGap(
           Timeline.GAP,
           startUs,
-          startUs + manifest.getDurationUs(),
+          endUs,
           manifest.holder(),
           unreadableCount > 0
               ? unreadableCount + " frames are in damaged or deleted segments"
