@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.Set;
 import org.guardmesh.core.crypto.Identity;
 import org.guardmesh.core.service.footage.ClipId;
+import org.guardmesh.node.evidence.export.EventSummary.PictureState;
 import org.guardmesh.node.evidence.export.ExportSelection;
 import org.junit.jupiter.api.Test;
 
@@ -108,6 +109,58 @@ class EvidenceAttributionTest extends ScriptedRecordingTestBase {
 
     assertThat(exportRows(incident, "video")).containsExactly("65000-67900 30 frames, vp8");
     assertThat(exportRows(incident, "inexact_time")).hasSize(1);
+  }
+
+  @Test
+  void undatedVideoFromAHandoverToItsKeyframeHasAnOmittedRow() throws IOException {
+    addSpareEmergency(1000, 1000);
+    holder = BO;
+    addClip(100_000, new ClipId(5, 0), 5500, 60_000);
+    holder = ANN;
+    addClip(100_000, new ClipId(5, 1), 8500, 60_000);
+    writeSegment(101_000);
+    ExportSelection incident =
+        new ExportSelection(ORIGIN_MS, ORIGIN_MS + 40_000, Set.of(), "7-0000000000000500-1");
+
+    assertThat(exportRows(incident, "video")).containsExactly("69000-71400 25 frames, vp8");
+    assertThat(exportRows(incident, "omitted"))
+        .singleElement()
+        .asString()
+        .startsWith("68500-68900");
+  }
+
+  @Test
+  void emergencyHasTheUndatedFootageOfItsSender() throws IOException {
+    addEmergency(1000, 1000);
+    addResolution(10_000, 10_000);
+    addClip(100_000, new ClipId(5, 0), 5000, 60_000);
+    writeSegment(101_000);
+
+    assertThat(summarizeAll().incidents().get(0).picture()).isEqualTo(PictureState.FOOTAGE_ONLY);
+  }
+
+  @Test
+  void emergencyHasTheUndatedFootageOfItsAuthorsSpareAfterAHandover() throws IOException {
+    holder = BO;
+    addHolder(20_000, 1);
+    holder = ANN;
+    addSpareEmergency(50_000, 50_000);
+    addClip(100_000, new ClipId(5, 0), 55_000, -50_000);
+    writeSegment(101_000);
+
+    assertThat(summarizeAll().incidents().get(0).picture()).isEqualTo(PictureState.FOOTAGE_ONLY);
+  }
+
+  @Test
+  void emergencyHasNoUndatedFootageFromAfterALaterBacklog() throws IOException {
+    addEmergency(1000, 1000);
+    addResolution(10_000, 10_000);
+    addBacklog(20_000, 1, 0);
+    addBacklog(99_000, 1, 0, createRange(99_000, new ClipId(5, 0), 1, 85_000));
+    addClip(100_000, new ClipId(5, 0), 25_000, 60_000);
+    writeSegment(101_000);
+
+    assertThat(summarizeAll().incidents().get(0).picture()).isEqualTo(PictureState.NONE);
   }
 
   @Test

@@ -145,15 +145,21 @@ final class IncidentAnalysis {
             : index.findNextHolderMs(sender, staffId, dated.receivedMs());
     List<HolderPeriod> cameras = new ArrayList<>();
     cameras.add(new HolderPeriod(sender, dated.earliestMs(), handoverMs));
-    if (!staffId.isEmpty()) {
-      ExportSelection period = new ExportSelection(dated.latestMs(), endMs, Set.of(), null);
-      for (int device : index.listHeldDevices(staffId, period)) {
-        cameras.addAll(
-            index.listHolderPeriods(
-                device, staffId, device == sender ? handoverMs : dated.latestMs()));
-      }
+    for (int device : listHeldDevices(dated, endMs)) {
+      cameras.addAll(
+          index.listHolderPeriods(
+              device, staffId, device == sender ? handoverMs : dated.latestMs()));
     }
     return cameras;
+  }
+
+  /** Returns the devices that a signed-in author may have held from the alert to {@code endMs}. */
+  private List<Integer> listHeldDevices(DatedAlert dated, long endMs) {
+    String staffId = MediaFilter.getStaffId(dated.alert().author());
+    return staffId.isEmpty()
+        ? List.of()
+        : index.listHeldDevices(
+            staffId, new ExportSelection(dated.latestMs(), endMs, Set.of(), null));
   }
 
   /** A picture from before the latest time at which the alert may have been raised is not its. */
@@ -235,28 +241,39 @@ final class IncidentAnalysis {
     } else if (gaps.stream().anyMatch(gap -> gap.startMs() < endMs && gap.endMs() > raisedMs)) {
       return PictureState.UNKNOWN;
     }
-    return cameras.stream().anyMatch(camera -> hasFootage(camera, dated, endMs))
+    return Stream.concat(Stream.of(dated.alert().sender()), listHeldDevices(dated, endMs).stream())
+                .anyMatch(device -> hasUploadedVideo(device, dated, endMs))
+            || cameras.stream().anyMatch(camera -> hasMissingFootage(camera, dated, endMs))
         ? PictureState.FOOTAGE_ONLY
         : PictureState.NONE;
   }
 
-  /** A clip names its holder, while missing footage has only its time. */
-  private boolean hasFootage(HolderPeriod camera, DatedAlert dated, long endMs) {
+  /** A clip names its holder. An undated one counts in the whole period in which it may lie. */
+  private boolean hasUploadedVideo(int device, DatedAlert dated, long endMs) {
     String staffId = MediaFilter.getStaffId(dated.alert().author());
-    SourceUploads uploads = index.getUploads(camera.device());
+    SourceUploads uploads = index.getUploads(device);
     for (SourceUploads.Clip clip : uploads.getClips()) {
       String holderId = MediaFilter.getStaffId(clip.content().holder());
       boolean isUnattributed =
-          camera.device() == dated.alert().sender() && (staffId.isEmpty() || holderId.isEmpty());
-      if (clip.hasVideo()
-          && (isUnattributed || holderId.equals(staffId))
-          && getOverlapMs(clip.startUs(), clip.endUs(), dated.earliestMs(), endMs) > 0) {
-        return true;
+          device == dated.alert().sender() && (staffId.isEmpty() || holderId.isEmpty());
+      if (clip.hasVideo() && (isUnattributed || holderId.equals(staffId))) {
+        SourceUploads.Period possible = clip.isTimeExact() ? null : uploads.getPossiblePeriod(clip);
+        if (getOverlapMs(clip.startUs(), clip.endUs(), dated.earliestMs(), endMs) > 0
+            || (possible != null
+                && getOverlapMs(possible.startUs(), possible.endUs(), dated.earliestMs(), endMs)
+                    > 0)) {
+          return true;
+        }
       }
     }
+    return false;
+  }
+
+  /** Missing footage names no holder, so it counts only in the period of {@code camera}. */
+  private boolean hasMissingFootage(HolderPeriod camera, DatedAlert dated, long endMs) {
     long fromMs = Math.max(dated.earliestMs(), camera.fromMs());
     long toMs = Math.min(endMs, camera.toMs());
-    return uploads.listMissingFootage(index).stream()
+    return index.getUploads(camera.device()).listMissingFootage(index).stream()
         .anyMatch(clips -> getOverlapMs(clips.startUs(), clips.endUs(), fromMs, toMs) > 0);
   }
 
