@@ -21,11 +21,22 @@ final class VoiceSplitter {
   static List<List<Frame>> splitFrames(List<Frame> frames, GapListener listener) {
     List<List<Frame>> transmissions = new ArrayList<>();
     Map<Talker, List<Frame>> openByTalker = new HashMap<>();
-    for (Frame frame : frames) {
+    Map<Talker, Integer> lastIndexesByTalker = new HashMap<>();
+    // Frame numbers increase from this index on, so those frames can share one counter.
+    int counterStartIndex = 0;
+    for (int index = 0; index < frames.size(); index++) {
+      Frame frame = frames.get(index);
+      if (index > 0 && frame.number() <= frames.get(index - 1).number()) {
+        counterStartIndex = index;
+      }
       Talker talker = new Talker(frame.label(), frame.isConcurrentSpeech());
+      Integer lastIndex = lastIndexesByTalker.put(talker, index);
+      int otherFrameCount =
+          lastIndex == null || lastIndex < counterStartIndex ? 0 : index - lastIndex - 1;
       List<Frame> transmission = openByTalker.get(talker);
       if (transmission == null
-          || !continueTransmission(transmission.get(transmission.size() - 1), frame, listener)) {
+          || !continueTransmission(
+              transmission.get(transmission.size() - 1), frame, otherFrameCount, listener)) {
         transmission = new ArrayList<>();
         transmissions.add(transmission);
         openByTalker.put(talker, transmission);
@@ -38,13 +49,18 @@ final class VoiceSplitter {
   /**
    * Reports the frames that are missing after {@code last}, and returns whether {@code next} shares
    * its file.
+   *
+   * @param otherFrameCount how many of the numbers between them are those of other talkgroups'
+   *     frames
    */
-  private static boolean continueTransmission(Frame last, Frame next, GapListener listener) {
+  private static boolean continueTransmission(
+      Frame last, Frame next, int otherFrameCount, GapListener listener) {
     long pauseUs = next.timeUs() - last.timeUs();
-    long missingCount = next.number() - last.number() - 1;
+    long skippedCount = next.number() - last.number() - 1;
+    long missingCount = skippedCount - otherFrameCount;
     if (missingCount > 0
         && !last.isCompleteUntil(next)
-        && (pauseUs <= MAX_SILENCE_US || pauseUs / missingCount <= MAX_FRAME_DURATION_US)) {
+        && (pauseUs <= MAX_SILENCE_US || pauseUs / skippedCount <= MAX_FRAME_DURATION_US)) {
       listener.onGap(
           Timeline.GAP,
           last.timeUs(),
