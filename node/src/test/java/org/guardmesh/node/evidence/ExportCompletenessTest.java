@@ -104,6 +104,62 @@ class ExportCompletenessTest extends ScriptedRecordingTestBase {
   }
 
   @Test
+  void gapInUndatedVideoIsSelectedWithItsFrames() throws IOException {
+    addClip(100_000, new ClipId(5, 0), 5000, 60_000);
+    addClip(100_000, new ClipId(5, 1), 12_000, 60_000);
+    writeSegment(101_000);
+
+    assertThat(exportRows(selectPeriod(0, 40_000), "gap"))
+        .containsExactly("67900-72000 no video: the camera delivered no frame");
+  }
+
+  @Test
+  void speechOnAnotherTalkgroupIsNoGapInAPrivateCall() throws IOException {
+    addLiveSpeech(1000, 3000, 0, "call-9");
+    addLiveSpeech(6000, 10_000, 100, "north");
+    addLiveSpeech(13_000, 15_000, 300, "call-9");
+    addLiveSpeech(18_000, 22_000, 400, "north");
+    addLiveSpeech(25_000, 27_000, 610, "call-9");
+    writeSegment(28_000);
+
+    assertThat(exportRows(ExportSelection.ALL, "gap"))
+        .containsExactly("14980-25000 no voice: 10 frames are missing");
+  }
+
+  @Test
+  void framesOfAnotherCounterDoNotHideAGapInAPrivateCall() throws IOException {
+    addLiveSpeech(1000, 3000, 0, "call-9");
+    addLiveSpeech(3000, 5000, 50, "north");
+    addLiveSpeech(5000, 7000, 200, "call-9");
+    writeSegment(8000);
+
+    assertThat(exportRows(ExportSelection.ALL, "gap"))
+        .containsExactly("2980-5000 no voice: 100 frames are missing");
+  }
+
+  private void writeResolvedEmergency(long outageStartMs) throws IOException {
+    addEmergency(1000, 1000);
+    addBacklog(4000, 1, 0);
+    addResolution(10_000, 10_000);
+    addOutage(92_000, 1, outageStartMs);
+    writeSegment(100_000);
+  }
+
+  @Test
+  void reportOmitsAGuardWhoHadTimeToOfferAllEmergencyFootage() throws IOException {
+    writeResolvedEmergency(59_000);
+
+    assertThat(summarizeAll().missingFootage()).isEmpty();
+  }
+
+  @Test
+  void reportListsAGuardWhoFellSilentSoonAfterTheResolution() throws IOException {
+    writeResolvedEmergency(45_000);
+
+    assertThat(summarizeAll().missingFootage()).hasSize(1);
+  }
+
+  @Test
   void incidentFromBeforeTheRecordingHasAGap() throws IOException {
     addEmergency(-100_000, 1000);
     addLiveVideo(2000);

@@ -136,6 +136,18 @@ abstract class ScriptedRecordingTestBase extends RecordingTestBase {
     addRecord(RecordType.VOICE, timeMs, device, 0, reference, new byte[] {8, 1}, talkgroup);
   }
 
+  /**
+   * Adds device 1's live speech from {@code startMs} to {@code endMs}, numbered from {@code first}.
+   */
+  void addLiveSpeech(long startMs, long endMs, long first, String talkgroup) {
+    addHolder(startMs, 1);
+    long reference = talkgroup.startsWith("call-") ? EvidenceRecord.NOT_UPLOADED : -1;
+    for (long timeMs = startMs; timeMs < endMs; timeMs += 20) {
+      long number = first + (timeMs - startMs) / 20;
+      addRecord(RecordType.VOICE, timeMs, 1, number, reference, new byte[] {8, 1}, talkgroup);
+    }
+  }
+
   private static List<EvidenceRecord> createClipFrames(int startMs) {
     return createVideo(startMs / 100, startMs / 100 + 30);
   }

@@ -275,6 +275,13 @@ public final class EventAnalysis {
         new Device(source, index.findHolder(source, endMs)), startMs, endMs, isPending, detail);
   }
 
+  /** Only an emergency's sender offers its footage with priority. */
+  private boolean hasOfferedFootage(int device, DatedAlert dated, long endMs) {
+    return dated.alert().isEmergency()
+        && device == dated.alert().sender()
+        && UnreportedFootage.hasOfferedEmergencyFootage(index, device, dated.earliestMs(), endMs);
+  }
+
   /** Warns of each device that fell silent during or soon after one of its incidents. */
   private void addUnreportedFootage(List<IncidentScope> incidents, List<MissingFootage> missing) {
     Set<Integer> warnedDevices = new TreeSet<>();
@@ -293,7 +300,7 @@ public final class EventAnalysis {
                 index,
                 camera.device(),
                 new ExportSelection(fromMs, Math.min(toMs, period.toMs()), Set.of(), null));
-        if (warning != null) {
+        if (warning != null && !hasOfferedFootage(camera.device(), incident.dated(), endMs)) {
           warnedDevices.add(camera.device());
           missing.add(
               new MissingFootage(

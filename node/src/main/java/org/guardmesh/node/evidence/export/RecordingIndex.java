@@ -152,10 +152,15 @@ final class RecordingIndex implements Segments.Visitor {
    */
   boolean mayHaveHeld(int device, String staffId, long fromMs, long toMs) {
     return !listHolderPeriods(device, staffId, fromMs).isEmpty()
-        || contacts.listOutages(device).stream()
-            .anyMatch(outage -> outage.startMs() <= toMs && outage.endMs() >= fromMs)
-        || history.getRows().stream()
-            .anyMatch(
+        || !isObserved(device, fromMs, toMs);
+  }
+
+  /** Returns whether no outage of {@code device} and no recorder's gap overlaps the period. */
+  boolean isObserved(int device, long fromMs, long toMs) {
+    return contacts.listOutages(device).stream()
+            .noneMatch(outage -> outage.startMs() <= toMs && outage.endMs() >= fromMs)
+        && history.getRows().stream()
+            .noneMatch(
                 row ->
                     row.event().equals(Timeline.GAP)
                         && row.startMs() <= toMs

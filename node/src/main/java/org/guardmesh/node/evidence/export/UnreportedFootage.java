@@ -8,7 +8,22 @@ final class UnreportedFootage {
   /** A device that stays in contact for this long has offered what it captured. */
   private static final long OFFER_TIMEOUT_MS = 300_000;
 
+  /** The same for emergency footage, whose offers have priority: 8 s, and two retries of 16 s. */
+  private static final long EMERGENCY_OFFER_TIMEOUT_MS = 40_000;
+
   private UnreportedFootage() {}
+
+  /**
+   * Returns whether {@code sender} and the recorder were in contact for long enough to offer all
+   * footage of its emergency from {@code startMs} to {@code endMs}.
+   */
+  static boolean hasOfferedEmergencyFootage(
+      RecordingIndex index, int sender, long startMs, long endMs) {
+    long reportMs = index.getUploads(sender).getBacklogUs() / 1000;
+    long fromMs = Math.max(startMs, Math.min(reportMs, endMs));
+    long toMs = endMs + EMERGENCY_OFFER_TIMEOUT_MS;
+    return fromMs >= index.getStartMs() && index.isObserved(sender, fromMs, toMs);
+  }
 
   /** Returns a pending row, or null if the recording accounts for that period of {@code device}. */
   static Timeline.@Nullable Row findWarning(
