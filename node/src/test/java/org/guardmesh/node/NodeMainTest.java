@@ -65,11 +65,12 @@ class NodeMainTest {
         "the warm-up ends", () -> Files.readString(log).contains("the warm-up has ended"));
 
     assertThat(log).content().doesNotContain("ERROR");
+    // The JVM pads a thread ID to the width of the longest one that it has logged.
     assertThat(
             Files.readAllLines(classLog).stream()
                 .filter(line -> line.matches(".* Initializing '(io/netty|com/fasterxml)/.*"))
                 .filter(line -> !line.contains("(no method)"))
-                .map(line -> line.substring(0, line.indexOf(']')))
+                .map(line -> line.substring(0, line.indexOf(']')).strip())
                 .distinct())
         .as("thread IDs")
         .hasSize(1);
