@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.guardmesh.core.service.footage.ClipId;
 import org.guardmesh.node.evidence.EvidenceRecord.RecordType;
+import org.guardmesh.node.evidence.export.EventAnalysis;
 import org.guardmesh.node.evidence.export.EventSummary;
+import org.guardmesh.node.evidence.export.EventSummary.PictureState;
 import org.guardmesh.node.evidence.export.ExportSelection;
 import org.guardmesh.node.evidence.export.IncidentExport;
+import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.Test;
 
 /** An export or a report names all that it may lack, and nothing else. */
@@ -157,6 +161,80 @@ class ExportCompletenessTest extends ScriptedRecordingTestBase {
     writeResolvedEmergency(45_000);
 
     assertThat(summarizeAll().missingFootage()).hasSize(1);
+  }
+
+  @Test
+  void thirdRecordersReportListsASilentGuardWhoseOffersItCannotGet() throws IOException {
+    addEmergency(1000, 1000);
+    addResolution(10_000, 10_000);
+    addUploadExclusion(20_000);
+    addOutage(92_000, 1, 59_000);
+    writeSegment(100_000);
+
+    assertThat(summarizeAll().missingFootage()).hasSize(1);
+  }
+
+  @Test
+  void reportListsASilentGuardWhoseEmergencyBeganBeforeThePeriod() throws IOException {
+    addEmergency(1000, 1000);
+    addOutage(92_000, 1, 60_000);
+    writeSegment(100_000);
+
+    EventSummary summary =
+        EventAnalysis.summarizeRecording(directory, ORIGIN_MS + 50_000, Long.MAX_VALUE);
+
+    assertThat(summary.incidents()).isEmpty();
+    assertThat(summary.missingFootage()).hasSize(1);
+  }
+
+  @Test
+  void reportOmitsASilentGuardWhoseIncidentEndedBeforeThePeriod() throws IOException {
+    writeResolvedEmergency(45_000);
+
+    assertThat(
+            EventAnalysis.summarizeRecording(directory, ORIGIN_MS + 50_000, Long.MAX_VALUE)
+                .missingFootage())
+        .isEmpty();
+  }
+
+  @Test
+  void pictureOfAnEmergencyFromBeforeTheRecordingIsUnknown() throws IOException {
+    addEmergency(-100_000, 1000);
+    addResolution(-90_000, 1000);
+    writeSegment(10_000);
+
+    EventSummary summary = summarizeAll();
+
+    assertThat(summary.incidents().get(0).picture()).isEqualTo(PictureState.UNKNOWN);
+    assertThat(summary.recorderGaps()).singleElement().asString().contains("before the recording");
+  }
+
+  @Test
+  void thirdRecorderReportsTheFootageThatItHasAndNoOtherVerdict() throws IOException {
+    addEmergency(1000, 1000);
+    addClip(8000, new ClipId(5, 0), 2000, 0);
+    addResolution(10_000, 10_000);
+    addUploadExclusion(55_000);
+    addSecondEmergency(60_000, 60_000);
+    addUploadExclusion(70_000);
+    writeSegment(70_000);
+
+    assertThat(summarizeAll().incidents())
+        .extracting(EventSummary.Incident::picture)
+        .containsExactly(PictureState.FOOTAGE_ONLY, PictureState.UNKNOWN);
+  }
+
+  @Test
+  void incidentThatWasUploadedBeforeTwoMoreRecordersStartedHasNoGap() throws IOException {
+    addEmergency(1000, 1000);
+    addClip(8000, new ClipId(5, 0), 2000, 0);
+    addResolution(10_000, 10_000);
+    addUploadExclusion(55_000);
+    writeSegment(56_000);
+
+    List<String> gapRows = exportRows(INCIDENT, "gap");
+
+    KnownIssues.expectFailure("report-15", () -> assertThat(gapRows).isEmpty());
   }
 
   @Test

@@ -270,6 +270,12 @@ abstract class ScriptedRecordingTestBase extends RecordingTestBase {
     addRecord(RecordType.CLIP, timeMs, 3, 1000 * timeMs - startUs, 1, manifest.encode());
   }
 
+  /** Adds a heartbeat that says that uploads go to two other recorders. */
+  void addUploadExclusion(long timeMs) {
+    addRecord(
+        RecordType.HEARTBEAT, timeMs, 0, EvidenceRecord.EXCLUDED_FROM_UPLOADS, 0, new byte[0]);
+  }
+
   void addFirstContact(long timeMs, int device) {
     addRecord(
         RecordType.CONTACT,

@@ -96,25 +96,37 @@ public final class EventAnalysis {
 
   private EventSummary createSummary(long recordingStartMs, long recordingEndMs) {
     List<RecorderGap> allGaps = new ArrayList<>(gaps);
+    long earliestMs =
+        alerts.stream()
+            .filter(dated -> IncidentAnalysis.isRaisedIn(period, dated))
+            .mapToLong(DatedAlert::earliestMs)
+            .reduce(period.fromMs(), Math::min);
+    if (earliestMs < recordingStartMs) {
+      allGaps.add(
+          0,
+          new RecorderGap(earliestMs, recordingStartMs, RecorderHistory.BEFORE_RECORDING_DETAIL));
+    }
+    IncidentAnalysis analysis = new IncidentAnalysis(index, alerts, List.copyOf(allGaps));
     index
         .history
         .findUploadGap(recordingStartMs)
         .ifPresent(
-            row -> allGaps.add(0, new RecorderGap(row.startMs(), row.endMs(), row.detail())));
-    if (period.fromMs() < recordingStartMs) {
-      allGaps.add(
-          0,
-          new RecorderGap(
-              period.fromMs(), recordingStartMs, RecorderHistory.BEFORE_RECORDING_DETAIL));
-    }
-    IncidentAnalysis analysis = new IncidentAnalysis(index, alerts, allGaps);
-    List<IncidentScope> incidents = analysis.listIncidents(period);
+            row ->
+                allGaps.add(
+                    earliestMs < recordingStartMs ? 1 : 0,
+                    new RecorderGap(row.startMs(), row.endMs(), row.detail())));
+    // An incident from before the period can last into it.
+    List<IncidentScope> incidents =
+        analysis.listIncidents(new ExportSelection(Long.MIN_VALUE, period.toMs(), Set.of(), null));
     return new EventSummary(
         period.fromMs() + wallOffsetMs,
         period.toMs() + wallOffsetMs,
         index.recorder,
         sumLiveVideoMs(),
-        incidents.stream().map(scope -> analysis.createIncident(scope, wallOffsetMs)).toList(),
+        incidents.stream()
+            .filter(scope -> IncidentAnalysis.isRaisedIn(period, scope.dated()))
+            .map(scope -> analysis.createIncident(scope, wallOffsetMs))
+            .toList(),
         listVideoWaits(),
         listOutages(recordingStartMs, recordingEndMs),
         listMissingFootage(incidents).stream()

@@ -60,6 +60,15 @@ final class IncidentAnalysis {
   }
 
   /**
+   * Returns whether {@code dated} is an alert that may have been raised, or arrived, in {@code
+   * period}.
+   */
+  static boolean isRaisedIn(ExportSelection period, DatedAlert dated) {
+    return dated.alert().kind().equals("alert")
+        && period.overlaps(dated.earliestMs(), dated.receivedMs());
+  }
+
+  /**
    * Returns the incidents that were raised in {@code period}. One ends at its resolution, or at the
    * latest time of its author's next alert of at least its urgency.
    */
@@ -72,7 +81,7 @@ final class IncidentAnalysis {
     for (DatedAlert dated : alerts) {
       RecordedAlert alert = dated.alert();
       String staffId = MediaFilter.getStaffId(alert.author());
-      if (period.overlaps(dated.earliestMs(), dated.receivedMs())) {
+      if (isRaisedIn(period, dated)) {
         DatedAlert resolution = replies.get(List.of("resolve", alert.id()));
         long endMs = resolution == null ? index.getEndMs() : resolution.latestMs();
         if (!alert.isEmergency()) {
@@ -241,11 +250,12 @@ final class IncidentAnalysis {
     } else if (gaps.stream().anyMatch(gap -> gap.startMs() < endMs && gap.endMs() > raisedMs)) {
       return PictureState.UNKNOWN;
     }
-    return Stream.concat(Stream.of(dated.alert().sender()), listHeldDevices(dated, endMs).stream())
-                .anyMatch(device -> hasUploadedVideo(device, dated, endMs))
-            || cameras.stream().anyMatch(camera -> hasMissingFootage(camera, dated, endMs))
-        ? PictureState.FOOTAGE_ONLY
-        : PictureState.NONE;
+    if (Stream.concat(Stream.of(dated.alert().sender()), listHeldDevices(dated, endMs).stream())
+            .anyMatch(device -> hasUploadedVideo(device, dated, endMs))
+        || cameras.stream().anyMatch(camera -> hasMissingFootage(camera, dated, endMs))) {
+      return PictureState.FOOTAGE_ONLY;
+    }
+    return index.history.mayLackUploadsFrom(raisedMs) ? PictureState.UNKNOWN : PictureState.NONE;
   }
 
   /** A clip names its holder. An undated one counts in the whole period in which it may lie. */

@@ -87,7 +87,12 @@ final class RecorderHistory {
             Timeline.GAP,
             0,
             null,
-            "footage may be missing: uploads went to two recorders with lower IDs; export there"));
+            "footage may be missing: uploads went to two recorders with lower IDs for part or all of this time; export there as well"));
+  }
+
+  /** Returns whether uploads went only to other recorders at some time after {@code timeMs}. */
+  boolean mayLackUploadsFrom(long timeMs) {
+    return excludedUntilMs > timeMs;
   }
 
   void addLoss(EvidenceRecord record, long startMs, long endMs) {

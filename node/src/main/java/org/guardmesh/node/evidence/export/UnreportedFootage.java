@@ -22,7 +22,9 @@ final class UnreportedFootage {
     long reportMs = index.getUploads(sender).getBacklogUs() / 1000;
     long fromMs = Math.max(startMs, Math.min(reportMs, endMs));
     long toMs = endMs + EMERGENCY_OFFER_TIMEOUT_MS;
-    return fromMs >= index.getStartMs() && index.isObserved(sender, fromMs, toMs);
+    return fromMs >= index.getStartMs()
+        && !index.history.mayLackUploadsFrom(fromMs)
+        && index.isObserved(sender, fromMs, toMs);
   }
 
   /** Returns a pending row, or null if the recording accounts for that period of {@code device}. */
