@@ -3,8 +3,11 @@ import { test } from "node:test";
 import { setImmediate as flushPromises } from "node:timers/promises";
 import { ApiError } from "#console/api/connection.js";
 import { FrameWindow } from "#console/media/frame-window.js";
+import { RateController } from "#console/media/rate-controller.js";
 import { createLog } from "./fixtures.js";
 /** @import {TestContext} from "node:test" */
+
+/** @typedef {(nowMs: number, speechRateShare: number) => number} EncodeFrame */
 
 /** @param {number} roundTripMs */
 function createLink(roundTripMs) {
@@ -14,19 +17,42 @@ function createLink(roundTripMs) {
 }
 
 /**
- * Offers 300 frames of 5,000 bytes at 30 a second to a FIFO link.
+ * Returns an encoder whose frame sizes follow the real rate controller, including its lag. As with
+ * Chromium's VP9 on a simple scene, 128 quantizer steps shrink a frame by a factor of e.
+ * @param {number} pressTimeMs when the speech share starts to apply
+ * @param {number} [keyframeTimeMs] when a keyframe is requested
+ * @returns {EncodeFrame}
+ */
+function createEncoder(pressTimeMs, keyframeTimeMs = Infinity) {
+  const controller = new RateController();
+  let patternIndex = 0;
+  return (nowMs, speechRateShare) => {
+    const isKeyframe = nowMs === 0 || nowMs >= keyframeTimeMs;
+    if (nowMs >= keyframeTimeMs) [keyframeTimeMs, patternIndex] = [Infinity, 0];
+    const layer = [0, 2, 1, 2][patternIndex++ % 4];
+    controller.setRateShare(nowMs >= pressTimeMs ? speechRateShare : 1);
+    const [baseBytes, baseQuantizer] = isKeyframe ? [14_000, 237] : [5000, [90, 60, 45][layer]];
+    const quantizer = controller.getQuantizer(layer, isKeyframe);
+    const byteCount = baseBytes * Math.exp((baseQuantizer - quantizer) / 128);
+    controller.onFrameEncoded(layer, isKeyframe, byteCount);
+    return byteCount;
+  };
+}
+
+/**
+ * Offers 300 frames at 30 a second to a FIFO link.
  * @param {TestContext} context
  * @param {number} rateKbps
  * @param {number} [roundTripMs] of the idle link
  * @param {number} [laterRateKbps] from the fifth second on
- * @param {boolean} [isSendingSpeech] whether the frames have the size that speech allows
+ * @param {EncodeFrame} [encodeFrame] returns the next frame's size in bytes
  */
 async function runLink(
   context,
   rateKbps,
   roundTripMs = 0,
   laterRateKbps = rateKbps,
-  isSendingSpeech = false,
+  encodeFrame = () => 5000,
 ) {
   const { connection, calls } = createLink(roundTripMs);
   const frameWindow = new FrameWindow(connection);
@@ -38,8 +64,8 @@ async function runLink(
     while (arrivalTimesMs[replyCount] + roundTripMs <= nowMs) calls[replyCount++].resolve({});
     await flushPromises();
     if (frameWindow.isFull) continue;
-    const rateShare = isSendingSpeech ? frameWindow.getSpeechRateShare() : 1;
-    const transferMs = (40_000 * rateShare) / (nowMs < 5000 ? rateKbps : laterRateKbps);
+    const byteCount = encodeFrame(nowMs, frameWindow.getSpeechRateShare());
+    const transferMs = (8 * byteCount) / (nowMs < 5000 ? rateKbps : laterRateKbps);
     const arrivalMs = Math.max(nowMs, ...arrivalTimesMs) + transferMs;
     arrivalTimesMs.push(arrivalMs);
     // The first round trip has not been measured yet.
@@ -76,14 +102,46 @@ for (const roundTripMs of [120, 200]) {
 }
 
 for (const roundTripMs of [60, 120, 200]) {
-  test(`delays speech under 200 ms when a path of ${roundTripMs} ms slows`, async (context) => {
-    const { maxDelayMs } = await runLink(context, 5000, roundTripMs, 300, true);
-    assert.ok(maxDelayMs < 200, `${maxDelayMs} ms`);
-  });
+  for (const delayMs of [0, 250, 500, 4000]) {
+    test(`delays speech under 200 ms when a path of ${roundTripMs} ms slows ${delayMs} ms after the press`, async (context) => {
+      const encodeFrame = createEncoder(5000 - delayMs);
+      const { maxDelayMs } = await runLink(context, 5000, roundTripMs, 300, encodeFrame);
+      assert.ok(maxDelayMs < 200, `${maxDelayMs} ms`);
+    });
+  }
 
   test(`sends most frames during speech on a fast path of ${roundTripMs} ms`, async (context) => {
-    const { frameCount } = await runLink(context, 5000, roundTripMs, 5000, true);
+    const { frameCount } = await runLink(context, 5000, roundTripMs, 5000, createEncoder(0));
     assert.ok(frameCount > 225, `${frameCount} frames`);
+  });
+}
+
+test("known issue exports-4: a keyframe queues past the voice deadline when a long path slows", async (context) => {
+  const { maxDelayMs } = await runLink(context, 5000, 120, 300, createEncoder(1000, 5000));
+  assert.throws(
+    () => assert.ok(maxDelayMs < 400, `${maxDelayMs} ms`),
+    assert.AssertionError,
+    "exports-4 is fixed; make this a plain assertion",
+  );
+});
+
+for (const [roundTripMs, expectedShare] of [
+  [120, 0.45],
+  [200, 0.3],
+]) {
+  test(`encodes ${expectedShare} of the bitrate during speech at ${roundTripMs} ms, and all of it afterwards`, () => {
+    const rateShare = new FrameWindow(createLink(roundTripMs).connection).getSpeechRateShare();
+    const encodeFrame = createEncoder(0);
+    for (const [share, expected] of [
+      [1, 1],
+      [rateShare, expectedShare],
+      [1, 1],
+    ]) {
+      let byteCount = 0;
+      for (let index = 1; index <= 300; index++) byteCount += encodeFrame(33 * index, share);
+      const actualShare = byteCount / (300 * 5000);
+      assert.ok(Math.abs(actualShare / expected - 1) < 0.1, `${actualShare}, not ${expected}`);
+    }
   });
 }
 

@@ -59,13 +59,14 @@ test("holds each layer's bitrate in simple and complex scenes, keyframes include
     [1, 0.4],
   ]) {
     const controller = new RateController();
+    controller.setRateShare(rateShare);
     const layerBytes = [0, 0, 0];
     for (let index = 0; index < 900; index++) {
       const [layer, isKeyframe] = [[0, 2, 1, 2][index % 4], index % 60 === 0];
       const scale = complexity * (isKeyframe ? 6 : [2, 1.2, 0.8][layer]);
       const byteCount =
         scale * 400_000 * Math.exp(-controller.getQuantizer(layer, isKeyframe) / 36);
-      controller.onFrameEncoded(layer, isKeyframe, byteCount, rateShare);
+      controller.onFrameEncoded(layer, isKeyframe, byteCount);
       layerBytes[layer] += byteCount;
     }
     [300, 300, 600].forEach((expectedKbps, layer) => {

@@ -39,8 +39,8 @@ export class LivePanel {
   constructor(session) {
     this.#session = session;
     const codecName = new URLSearchParams(location.search).get("codec") === "av1" ? "av1" : "vp9";
-    const isSendingSpeech = () => session.transmitter.isSending;
-    const camera = (this.#camera = new Camera(session.connection, codecName, isSendingSpeech));
+    const isSpeechExpected = () => session.transmitter.isSpeechExpected;
+    const camera = (this.#camera = new Camera(session.connection, codecName, isSpeechExpected));
     getElement("stop").onclick = () => this.stop();
 
     getElement("toggle-camera").onclick = () => (camera.isOn ? camera.stop() : this.#startCamera());

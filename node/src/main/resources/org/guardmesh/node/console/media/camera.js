@@ -33,7 +33,7 @@ export class Camera extends Emitter {
 
   #connection;
   #codecName;
-  #isSendingSpeech;
+  #isSpeechExpected;
   /** On loopback only a stalled node makes frames queue, and it still stores them as footage. */
   #frameWindow;
   /** @type {AbortController | undefined} */
@@ -51,13 +51,13 @@ export class Camera extends Emitter {
   /**
    * @param {Connection} connection
    * @param {keyof typeof CODECS} codecName
-   * @param {() => boolean} isSendingSpeech
+   * @param {() => boolean} isSpeechExpected
    */
-  constructor(connection, codecName, isSendingSpeech) {
+  constructor(connection, codecName, isSpeechExpected) {
     super();
     this.#connection = connection;
     this.#codecName = codecName;
-    this.#isSendingSpeech = isSendingSpeech;
+    this.#isSpeechExpected = isSpeechExpected;
     this.#frameWindow = isPhone() ? new FrameWindow(connection) : undefined;
     connection.on("keyframe_request", () => this.#encoder?.requestKeyframe());
     connection.on("preview_request", () => (this.#isPreviewDue = true));
@@ -173,7 +173,9 @@ export class Camera extends Emitter {
     if (this.#isPreviewDue && !this.#isEncodingPreview) {
       this.#sendPreview(uprightPicture, captureTimeUs);
     }
-    const rateShare = this.#isSendingSpeech() ? this.#frameWindow?.getSpeechRateShare() : undefined;
+    const rateShare = this.#isSpeechExpected()
+      ? this.#frameWindow?.getSpeechRateShare()
+      : undefined;
     const frame = await encoder.encodePicture(uprightPicture, rateShare ?? 1);
     // The camera can stop, or the node restart, while the picture is being encoded.
     const isCurrent = frame && this.#isPublishing && encoder === this.#encoder;

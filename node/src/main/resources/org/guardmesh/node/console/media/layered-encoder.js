@@ -56,6 +56,7 @@ export class LayeredEncoder {
       const keyFrame = this.#isKeyframeRequested;
       this.#isKeyframeRequested = false;
       const expectedLayer = LAYER_PATTERN[this.#patternIndex % LAYER_PATTERN.length];
+      this.#rateController.setRateShare(rateShare);
       const quantizer = this.#rateController.getQuantizer(expectedLayer, keyFrame);
       this.#encoder.encode(picture, { keyFrame, [this.#codecName]: { quantizer } });
     } finally {
@@ -66,7 +67,7 @@ export class LayeredEncoder {
     clearTimeout(timer);
     if (!chunk) return undefined;
     const isKeyframe = chunk.type === "key";
-    this.#rateController.onFrameEncoded(layer, isKeyframe, chunk.byteLength, rateShare);
+    this.#rateController.onFrameEncoded(layer, isKeyframe, chunk.byteLength);
     this.#patternIndex = isKeyframe ? 1 : this.#patternIndex + 1;
 
     const deltaReference = layer === 2 ? this.#lastNumber : this.#lastBaseNumber;

@@ -8,6 +8,8 @@ const MAX_QUANTIZER = 255;
 /** Quantizer steps for a frame that is e times its target size. */
 const DELTA_GAIN = 28;
 const KEYFRAME_GAIN = 48;
+/** Steps that shrink a simple scene's frames by a factor of e. A detailed scene needs fewer. */
+const RATE_SHARE_GAIN = 128;
 /** Quality recovers more slowly than it falls, because an oversized frame costs airtime. */
 const MAX_DECREASE = 12;
 const MAX_INCREASE = 32;
@@ -21,6 +23,17 @@ export class RateController {
   /** Bytes beyond each layer's budget, repaid over the next second. Keyframes count for layer 0. */
   #excessBytes = [0, 0, 0];
   #keyframeQuantizer = 237;
+  #rateShare = 1;
+
+  /**
+   * A lower share applies to the next frame, because feedback alone takes about a second.
+   * @param {number} rateShare of the full bitrate
+   */
+  setRateShare(rateShare) {
+    const step = RATE_SHARE_GAIN * Math.max(0, Math.log(this.#rateShare / rateShare));
+    this.#quantizers = this.#quantizers.map((quantizer) => adjustQuantizer(quantizer, step));
+    this.#rateShare = rateShare;
+  }
 
   /**
    * @param {number} layer
@@ -34,10 +47,9 @@ export class RateController {
    * @param {number} layer
    * @param {boolean} isKeyframe
    * @param {number} byteCount
-   * @param {number} [rateShare] of the full bitrate, for the following frames
    */
-  onFrameEncoded(layer, isKeyframe, byteCount, rateShare = 1) {
-    const frameBytes = rateShare * TARGET_FRAME_BYTES;
+  onFrameEncoded(layer, isKeyframe, byteCount) {
+    const frameBytes = this.#rateShare * TARGET_FRAME_BYTES;
     const frameRate = FRAMES_PER_SECOND[layer];
     const excessBytes = clampValue(
       this.#excessBytes[layer] + byteCount - frameBytes,

@@ -78,6 +78,11 @@ export class Transmitter extends Emitter {
     return this.#isGranted && this.#isMicrophoneOpen;
   }
 
+  /** Whether speech is being sent, or a press that is not refused is about to send some. */
+  get isSpeechExpected() {
+    return this.isSending || (this.request !== undefined && !this.refusal);
+  }
+
   /** Why the holder cannot be heard. An isolated node grants the floor, since nobody contends. */
   get refusal() {
     if (!this.request) return undefined;
