@@ -24,5 +24,5 @@ On node processes, all 225 base frames of each feed arrived, with and without th
 | A jump to up to 600 ms is accepted as a new path | 0.98 | 0.941 | 0.71 s |
 | ... and `VideoWindow` applies there too | 0.35 | 0.973 | 0.43 s |
 
-- **Also seen:** On such a path, voice waits for each alert. A talker who sent 8 alerts in 18 s of speech lost 14% of it, with or without video, on a cell of 20 Mbps.
+- **Also seen:** On such a path, voice waited for each alert ([speech-4](speech-4-speech-waits-for-alerts.md)). A talker who sent 8 alerts in 18 s of speech lost 14% of it, with or without video, on a cell of 20 Mbps.
 - **Test:** `HandoverTest`, with an expected failure for 300 ms.

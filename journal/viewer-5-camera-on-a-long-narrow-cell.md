@@ -23,5 +23,6 @@ On node processes, 74 to 76 base frames arrived in each 10 s from 10 s after the
   - Pacing alone cost 2 points of speech behind a deep buffer, because slow start kept doubling a window that showed no queue.
   - Ending slow start at the first queue cut the base share from 0.83 to 0.27 on a path of 230 ms that recovers.
 - **Cost:** On 11 of the 54 cells, speech fell by 0.1 to 0.5 points. On a long path that recovers from a shortage, the base share fell by up to 0.07,
-  and as much at 450 kbps and 40 ms. A handover can still cost the first seconds (34 of 75 frames in the first 10 s at 190 ms).
+  and as much at 450 kbps and 40 ms. In the overloaded `weak-cell-admission` (row-5), it fell from 0.60 to 0.57 on 12 seeds.
+  A handover can still cost the first seconds (34 of 75 frames in the first 10 s at 190 ms).
 - **Test:** `NarrowCellTest.keepsABaseLayerThatFitsOnALongRoundTrip`.

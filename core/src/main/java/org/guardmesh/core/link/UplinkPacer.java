@@ -14,6 +14,9 @@ public final class UplinkPacer implements Pacer {
   /** A path with a longer round trip is too slow for voice, and is taken to be choked. */
   public static final long FAST_ROUND_TRIP_US = 250_000;
 
+  /** Voice can be in time on a shorter round trip, so only a repair of alerts holds it there. */
+  private static final long MIN_ALERT_HOLD_ROUND_TRIP_US = 400_000;
+
   /** Enough for alerts and voice. */
   private static final long MIN_RATE_KBPS = 192;
 
@@ -179,7 +182,9 @@ public final class UplinkPacer implements Pacer {
               nowUs + (sharedState.isRelay ? IDLE_FEEDBACK_TIMEOUT_US : FEEDBACK_TIMEOUT_US));
     }
     if (trafficClass == TrafficClass.ALERT && !isFast) {
-      holdMedia(nowUs);
+      if (lastRoundTripUs >= MIN_ALERT_HOLD_ROUND_TRIP_US) {
+        holdMedia(nowUs);
+      }
       if (datagramBytes <= MAX_REPEATED_BYTES && lastRoundTripUs > 0) {
         nextAlertUs = nowUs + ALERT_BATCH_US;
       }

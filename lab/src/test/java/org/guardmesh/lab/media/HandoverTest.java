@@ -19,8 +19,8 @@ class HandoverTest {
   }
 
   @Test
-  void losesSpeechToAlertsOnAPathThatCountsAsChoked() {
-    new SeedSweep("regressions/long-round-trip-alerts").expectMiss("speech-4", 5, "voice_share");
+  void keepsSpeechBesideAlertsOnAPathThatCountsAsChoked() {
+    new SeedSweep("regressions/long-round-trip-alerts").assertLimits(5, 0);
   }
 
   @Test
