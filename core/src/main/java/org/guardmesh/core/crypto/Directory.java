@@ -221,10 +221,13 @@ public final class Directory {
       change = ((Transfer) transfer.body()).zoneChange();
       version = transfer.version();
     }
+    long endedVersion =
+        deviceTransfer == null ? 0 : ((Transfer) deviceTransfer.body()).endedVersion();
+    // A sign-in that repeats one which the screen saw end is the person's return to the device.
+    long startVersion =
+        signIn.startVersion() > endedVersion ? signIn.startVersion() : last.version();
     // A screen that lacked the sign-in has moved the device while this person held it.
-    long startVersion = signIn.startVersion() == 0 ? last.version() : signIn.startVersion();
-    if (deviceTransfer != null
-        && ((Transfer) deviceTransfer.body()).endedVersion() < startVersion
+    if (endedVersion < startVersion
         && deviceVersion > Math.max(version, startVersion)
         && !deviceChange.equals(ZoneChange.NONE)
         && (assignments.findSignIn(deviceId) != null || !followsHolderChange)) {

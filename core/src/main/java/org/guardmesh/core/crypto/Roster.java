@@ -507,7 +507,8 @@ public final class Roster {
               entry.hasLongCode(),
               entry.listingVersion(),
               entry.listingTimeMs(),
-              entry.zoneVersion()));
+              entry.zoneVersion()),
+          update.getIndex());
     } else if (change instanceof StaffRemoval removal) {
       staff.remove(removal.staffId());
     } else if (change instanceof TalkgroupDeclaration declaration) {

@@ -2,6 +2,7 @@ package org.guardmesh.core.crypto;
 
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,6 +22,9 @@ final class StaffList {
   private final Map<String, StaffEntry> entriesById = new TreeMap<>();
   private final Map<BigInteger, StaffEntry> entriesByKey = new HashMap<>();
 
+  /** Release 0.4.0 stored no listing version, so the index of the key's update stands for it. */
+  private final Map<String, Integer> listingVersionsById = new HashMap<>();
+
   /** The keys that were retired since the last checkpoint. */
   private final Map<BigInteger, Retirement> retirementsByKey = new HashMap<>();
 
@@ -33,6 +37,7 @@ final class StaffList {
     maxListingVersion = other.maxListingVersion;
     entriesById.putAll(other.entriesById);
     entriesByKey.putAll(other.entriesByKey);
+    listingVersionsById.putAll(other.listingVersionsById);
     retirementsByKey.putAll(other.retirementsByKey);
     unconfirmedIds.addAll(other.unconfirmedIds);
   }
@@ -65,15 +70,23 @@ final class StaffList {
   @Nullable StaffEntry findRetiredEntry(byte[] publicKey, StaffEntry other) {
     Retirement retirement = retirementsByKey.get(new BigInteger(publicKey));
     return retirement != null
-            && other.listingVersion() <= retirement.version()
+            && getListingVersion(other) <= retirement.version()
             && !other.person().staffId().equals(retirement.entry().person().staffId())
         ? retirement.entry()
         : null;
   }
 
-  void put(StaffEntry entry) {
-    remove(entry.person().staffId(), Math.max(0, entry.listingVersion() - 1));
-    maxListingVersion = Math.max(maxListingVersion, entry.listingVersion());
+  void put(StaffEntry entry, int updateIndex) {
+    int listingVersion = entry.listingVersion();
+    if (listingVersion == 0) {
+      StaffEntry previous = findById(entry.person().staffId());
+      boolean isRestated =
+          previous != null && Arrays.equals(previous.publicKey(), entry.publicKey());
+      listingVersion = isRestated ? getListingVersion(entry) : updateIndex;
+    }
+    remove(entry.person().staffId(), Math.max(0, listingVersion - 1));
+    listingVersionsById.put(entry.person().staffId(), listingVersion);
+    maxListingVersion = Math.max(maxListingVersion, listingVersion);
     retirementsByKey.remove(new BigInteger(entry.publicKey()));
     entriesById.put(entry.person().staffId(), entry);
     entriesByKey.put(new BigInteger(entry.publicKey()), entry);
@@ -86,11 +99,16 @@ final class StaffList {
 
   private void remove(String staffId, int version) {
     unconfirmedIds.remove(staffId);
+    listingVersionsById.remove(staffId);
     StaffEntry removed = entriesById.remove(staffId);
     // The code may already belong to another person.
     if (removed != null && entriesByKey.remove(new BigInteger(removed.publicKey()), removed)) {
       retirementsByKey.put(new BigInteger(removed.publicKey()), new Retirement(removed, version));
     }
+  }
+
+  private int getListingVersion(StaffEntry entry) {
+    return listingVersionsById.getOrDefault(entry.person().staffId(), 0);
   }
 
   void startCheckpoint() {

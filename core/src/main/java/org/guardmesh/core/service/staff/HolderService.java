@@ -366,6 +366,7 @@ final class HolderService {
             replicator.publish(
                 List.of(createRelease(own, body.proof(), getEndVersion(own, other))));
           }
+          releaseRepeatedSignIn(other, own);
         } else if (isInForce(other)
             // The other device cannot have raised its version above a sign-in that it saw replaced.
             && (isInForce(own) || ((SignIn) other.body()).knownVersion() < own.version())) {
@@ -385,6 +386,20 @@ final class HolderService {
   private static long getEndVersion(Assignment earlier, Assignment later) {
     long startVersion = ((SignIn) later.body()).startVersion();
     return startVersion > earlier.version() ? startVersion : later.version();
+  }
+
+  /**
+   * Ends the sign-in that {@code repetition} repeats, if the person took this device in between,
+   * with {@code own}. No table shows that once this device has another holder or none.
+   */
+  private void releaseRepeatedSignIn(Assignment repetition, Assignment own) {
+    SignIn body = (SignIn) repetition.body();
+    if (table.getVersion(repetition.deviceId(), Slot.RELEASE) < body.startVersion()
+        && body.startVersion() < own.version()
+        && own.version() < repetition.version()) {
+      Release release = new Release(((SignIn) own.body()).proof(), own.version());
+      replicator.publish(List.of(signer.sign(repetition.deviceId(), body.startVersion(), release)));
+    }
   }
 
   /** Corrects a release by a device that the person took only after this one. */
@@ -407,12 +422,10 @@ final class HolderService {
       return;
     }
     SignIn amended = own;
+    long departureVersion = table.getReleasedVersion(deviceId, own.proof());
     for (Assignment previous : listSignIns(own)) {
-      if (previous.deviceId() != deviceId
-          && own.startVersion() != 0
-          && previous.version() > own.startVersion()) {
-        // The holder had another device between the sign-in and its repetition.
-        amended = amended.withStartVersion(0);
+      if (previous.deviceId() != deviceId) {
+        departureVersion = Math.max(departureVersion, previous.version());
       }
       if (previous.deviceId() != deviceId
           && table.getHolderVersion(previous.deviceId()) > amended.transferVersion()
@@ -420,9 +433,28 @@ final class HolderService {
         amended = inheritMove(amended, person, previous);
       }
     }
+    if (own.startVersion() != 0 && departureVersion > own.startVersion()) {
+      // The holder had another device between the sign-in and its repetition.
+      amended = amended.withStartVersion(findReturnVersion(departureVersion));
+    }
     if (!amended.equals(own)) {
       publish(0, amended);
     }
+  }
+
+  /** Returns this boot's first replaced repetition after {@code departureVersion}, or 0. */
+  private long findReturnVersion(long departureVersion) {
+    long returnVersion = 0;
+    for (int index = 0; index < requests.size(); index++) {
+      Assignment request = requests.get(index).assignment();
+      if (!(request.body() instanceof SignIn body)
+          || body.startVersion() == 0
+          || request.version() <= departureVersion) {
+        break;
+      }
+      returnVersion = index == 0 ? 0 : request.version();
+    }
+    return returnVersion;
   }
 
   private SignIn inheritMove(SignIn signIn, Person person, Assignment previous) {

@@ -449,6 +449,84 @@ final class ConcurrentRequestsTest {
     assertIdentity(1, "A1", "north");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "A1", "A2"})
+  void movesAGuardWhoReturnedToAnIsolatedHandheld(String lastStaffId) throws Exception {
+    chain.signIn(1, "A1");
+    chain.setLinkAfter(1, false);
+    useOtherHandheld(lastStaffId);
+    chain.signIn(1, "A1");
+    screen.getStaff().moveGuards(Set.of(1), "south");
+
+    reconnectSpare();
+
+    assertIdentity(1, "A1", "south");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "A1", "A2"})
+  void keepsTheMoveOfAGuardWhoReturnedAndSignsInAgain(String lastStaffId) throws Exception {
+    chain.signIn(1, "A1");
+    chain.setLinkAfter(1, false);
+    useOtherHandheld(lastStaffId);
+    chain.signIn(1, "A1");
+    screen.getStaff().moveGuards(Set.of(1), "south");
+    chain.runForMs(2000);
+    chain.signIn(1, "A1");
+
+    reconnectSpare();
+
+    assertIdentity(1, "A1", "south");
+  }
+
+  /** The handheld stores only the dates of the first sign-in and of its last repetition. */
+  @Test
+  void keepsTheMoveOfAGuardWhoReturnedAndSignsInAgainAfterARestart() throws Exception {
+    chain.signIn(1, "A1");
+    chain.setLinkAfter(1, false);
+    useOtherHandheld("");
+    chain.signIn(1, "A1");
+    screen.getStaff().moveGuards(Set.of(1), "south");
+    chain.runForMs(2000);
+    spare.restart();
+    chain.signIn(1, "A1");
+
+    reconnectSpare();
+
+    KnownIssues.expectFailure("assignment-7", () -> assertIdentity(1, "A1", "south"));
+  }
+
+  @Test
+  void carriesTheMoveOfAGuardWhoReturnedToAnIsolatedHandheldToTheNextOne() throws Exception {
+    chain.signIn(1, "A1");
+    chain.setLinkAfter(1, false);
+    useOtherHandheld("");
+    chain.signIn(1, "A1");
+    screen.getStaff().moveGuards(Set.of(1), "south");
+    chain.runForMs(2000);
+    chain.signIn(2, "A1");
+
+    reconnectSpare();
+
+    assertIdentity(2, "A1", "south");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "A2"})
+  void appliesNoMoveOfTheDeviceThatPrecededTheReturnOfAnUnknownHolder(String lastStaffId)
+      throws Exception {
+    chain.setLinkAfter(1, false);
+    chain.signIn(1, "A1");
+    useOtherHandheld(lastStaffId);
+    screen.getStaff().moveGuards(Set.of(1), "south");
+    chain.runForMs(2000);
+    chain.signIn(1, "A1");
+
+    reconnectSpare();
+
+    assertIdentity(1, "A1", "north");
+  }
+
   @Test
   void refusesASignOutOnASuspendedDevice() throws Exception {
     chain.signIn(1, "A1");
@@ -494,6 +572,21 @@ final class ConcurrentRequestsTest {
     chain.runForMs(2000);
     spare.getDevice().stepWallClock(clockOffsetMs);
     chain.signIn(1, "A1");
+  }
+
+  /**
+   * Signs A1 in on device 3, and leaves it to {@code lastStaffId}, or signs out if that is empty.
+   */
+  private void useOtherHandheld(String lastStaffId) throws Exception {
+    chain.runForMs(2000);
+    chain.signIn(3, "A1");
+    chain.runForMs(2000);
+    if (lastStaffId.isEmpty()) {
+      chain.getClient(3).getStaff().signOut();
+    } else if (!lastStaffId.equals("A1")) {
+      chain.signIn(3, lastStaffId);
+    }
+    chain.runForMs(2000);
   }
 
   private void moveGuardBeforeAFutureDate() throws Exception {
