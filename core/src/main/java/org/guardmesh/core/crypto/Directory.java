@@ -2,10 +2,8 @@ package org.guardmesh.core.crypto;
 
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.guardmesh.core.crypto.AssignmentBody.Move;
 import org.guardmesh.core.crypto.AssignmentBody.SignIn;
@@ -23,10 +21,6 @@ import org.jspecify.annotations.Nullable;
 public final class Directory {
   private final AssignmentTable assignments = new AssignmentTable();
   private final List<Runnable> changeListeners = new ArrayList<>();
-
-  /** Devices that the roster lacks so far. They count only for {@link #findSigner}. */
-  private final Map<Integer, SignedEnrollment> earlyEnrollmentsById = new HashMap<>();
-
   private Roster roster;
   private int minimumMembershipVersion;
   private int minimumPolicyVersion;
@@ -40,45 +34,6 @@ public final class Directory {
 
   public Roster getRoster() {
     return roster;
-  }
-
-  /**
-   * Notes the enrollments in {@code update}, if it is authentic and the roster has not reached it
-   * or has skipped it for a checkpoint. This is valid out of order because a device's key and role
-   * are permanent.
-   */
-  public void addEarlyEnrollments(VenueUpdate update) {
-    if ((update.getIndex() < roster.getVersion() && !roster.isInCheckpoint())
-        || !roster.isAuthentic(update)) {
-      return;
-    }
-    for (VenueChange change : update.decodeChanges()) {
-      if (change instanceof VenueChange.Enrollment enrollment
-          && findSigner(enrollment.member().id()) == null) {
-        earlyEnrollmentsById.put(
-            enrollment.member().id(), new SignedEnrollment(enrollment, update));
-      }
-    }
-  }
-
-  /**
-   * Returns the entry of {@code deviceId} in the roster or in {@link #addEarlyEnrollments}, even if
-   * it is revoked. Only its role is certain to be current.
-   */
-  public @Nullable Member findSigner(int deviceId) {
-    SignedEnrollment signed = findSignedEnrollment(deviceId);
-    return signed == null ? null : signed.enrollment().member();
-  }
-
-  /** Returns the update that contains the entry of {@link #findSigner}. */
-  public @Nullable VenueUpdate findEnrollmentUpdate(int deviceId) {
-    SignedEnrollment signed = findSignedEnrollment(deviceId);
-    return signed == null ? null : signed.update();
-  }
-
-  @Nullable SignedEnrollment findSignedEnrollment(int deviceId) {
-    SignedEnrollment signed = roster.findSignedEnrollment(deviceId);
-    return signed != null ? signed : earlyEnrollmentsById.get(deviceId);
   }
 
   /** Returns the assignments. A caller that changes them calls {@link #notifyListeners}. */
@@ -379,7 +334,6 @@ public final class Directory {
 
   void setRoster(Roster next) {
     roster = next;
-    earlyEnrollmentsById.keySet().removeIf(deviceId -> next.findMember(deviceId) != null);
   }
 
   /** A holder without a zone works at the device's post, but gets none of its private groups. */

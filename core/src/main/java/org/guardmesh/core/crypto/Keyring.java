@@ -108,8 +108,7 @@ public final class Keyring {
    */
   public boolean verify(String purpose, Signed signed) {
     signatureListener.run();
-    SignedEnrollment signer = directory.findSignedEnrollment(signed.getSigner());
-    return signer != null && roster.verify(purpose, signed, signer.enrollment().publicKey());
+    return roster.verify(purpose, signed);
   }
 
   /** Returns whether a device for which {@link #isCommand} holds signed {@code signed}. */

@@ -43,7 +43,7 @@ public final class Roster {
   private final byte[] authorityPublicKey;
   private final SignatureCache signatures;
   private final List<VenueUpdate> updates = new ArrayList<>();
-  private final Map<Integer, SignedEnrollment> enrollmentsById = new HashMap<>();
+  private final Map<Integer, Enrollment> enrollmentsById = new HashMap<>();
   private final KeyHistory keys = new KeyHistory();
   private final Set<Integer> revokedIds = keys.getRevokedIds();
   private final Map<String, Integer> roleMasks = new TreeMap<>();
@@ -371,10 +371,7 @@ public final class Roster {
   }
 
   boolean verify(String purpose, Signed signed) {
-    return verify(purpose, signed, findPublicKey(signed.getSigner()));
-  }
-
-  boolean verify(String purpose, Signed signed, byte @Nullable [] publicKey) {
+    byte[] publicKey = findPublicKey(signed.getSigner());
     return publicKey != null && signatures.verify(signed, purpose, publicKey);
   }
 
@@ -466,18 +463,12 @@ public final class Roster {
     return empty.apply(updates);
   }
 
-  @Nullable SignedEnrollment findSignedEnrollment(int deviceId) {
+  private @Nullable Enrollment findEnrollment(int deviceId) {
     return enrollmentsById.get(deviceId);
   }
 
-  private @Nullable Enrollment findEnrollment(int deviceId) {
-    SignedEnrollment signed = findSignedEnrollment(deviceId);
-    return signed == null ? null : signed.enrollment();
-  }
-
   private List<Enrollment> listEnrollments() {
-    List<Enrollment> enrollments = new ArrayList<>();
-    enrollmentsById.values().forEach(signed -> enrollments.add(signed.enrollment()));
+    List<Enrollment> enrollments = new ArrayList<>(enrollmentsById.values());
     enrollments.sort(Comparator.comparingInt(enrollment -> enrollment.member().id()));
     return enrollments;
   }
@@ -492,9 +483,7 @@ public final class Roster {
       Member member = enrollment.member();
       member = member.withNameAndTalkgroups(member.name(), unifySpellings(member.talkgroups()));
       enrollmentsById.put(
-          member.id(),
-          new SignedEnrollment(
-              new Enrollment(member, enrollment.publicKey(), enrollment.zoneVersion()), update));
+          member.id(), new Enrollment(member, enrollment.publicKey(), enrollment.zoneVersion()));
     } else if (change instanceof Permission permission) {
       roleMasks.put(unifySpelling(permission.talkgroup()), permission.roleMask());
     } else if (change instanceof StaffEntry entry) {

@@ -99,7 +99,7 @@ final class AlertJson {
         entry.author() != null ? entry.author() : directory.getIdentity(entry.sender());
     // A role is permanent, and outlasts a revocation. It is unknown only while the roster catches
     // up.
-    Member sender = directory.findSigner(entry.sender());
+    Member sender = directory.getRoster().findMember(entry.sender());
     AlertApi.Draft content = entry.content();
     return Json.createObject(
         "cursor",

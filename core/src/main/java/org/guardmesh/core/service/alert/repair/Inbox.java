@@ -9,7 +9,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.crypto.Member;
@@ -27,7 +26,6 @@ import org.guardmesh.core.service.alert.record.Bundle;
 import org.guardmesh.core.service.alert.record.ChainId;
 import org.guardmesh.core.service.alert.record.RecordId;
 import org.guardmesh.core.service.alert.record.RecordPolicy;
-import org.jspecify.annotations.Nullable;
 
 /** Verifies received records, and appends each to the log once its predecessors are there. */
 final class Inbox implements SegmentRecovery.Importer {
@@ -48,7 +46,6 @@ final class Inbox implements SegmentRecovery.Importer {
   private final ChainTable chains;
   private final UrgentAlerts urgentAlerts;
   private final GapListener gapListener;
-  private final BiConsumer<Bundle, Neighbor> unknownSenderListener;
   private final Counters<AlertCounter> counters;
   private final Map<RecordId, AlertRecord> pending = new LinkedHashMap<>();
   private final Map<RecordId, List<AlertRecord>> pendingByPredecessor = new HashMap<>();
@@ -58,14 +55,12 @@ final class Inbox implements SegmentRecovery.Importer {
       Keyring keyring,
       AlertLog log,
       UrgentAlerts urgentAlerts,
-      GapListener gapListener,
-      BiConsumer<Bundle, Neighbor> unknownSenderListener) {
+      GapListener gapListener) {
     this.keyring = keyring;
     this.log = log;
     this.chains = log.getChains();
     this.urgentAlerts = urgentAlerts;
     this.gapListener = gapListener;
-    this.unknownSenderListener = unknownSenderListener;
     this.counters = context.getCounters(AlertCounter.class);
   }
 
@@ -106,9 +101,6 @@ final class Inbox implements SegmentRecovery.Importer {
     List<AlertRecord> records = bundle.records();
     if (bundle.needsResolution() && !urgentAlerts.hasEarlyResolution(records.get(0).getId())) {
       return List.of();
-    }
-    if (hasUnknownSender(records)) {
-      unknownSenderListener.accept(bundle, sender);
     }
     List<AlertRecord> newRecords = selectNewAuthentic(records);
     if (newRecords.isEmpty()) {
@@ -161,19 +153,6 @@ final class Inbox implements SegmentRecovery.Importer {
     return true;
   }
 
-  private boolean hasUnknownSender(List<AlertRecord> records) {
-    for (AlertRecord record : records) {
-      if (!isKnown(record.getId()) && findAuthor(record) == null) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private @Nullable Member findAuthor(AlertRecord record) {
-    return keyring.getDirectory().findSigner(record.getId().getSender());
-  }
-
   /** Works backwards, so that one signature check covers a run of hash-chained records. */
   private List<AlertRecord> selectNewAuthentic(List<AlertRecord> records) {
     List<AlertRecord> selected = new ArrayList<>(0);
@@ -183,7 +162,7 @@ final class Inbox implements SegmentRecovery.Importer {
       if (isKnown(record.getId())) {
         continue;
       }
-      Member author = findAuthor(record);
+      Member author = keyring.getRoster().findMember(record.getId().getSender());
       boolean isChained = successor != null && successor.isSuccessorOf(record);
       if (author == null
           || !(isChained || keyring.verify(AlertRecord.PURPOSE, record.getSigned()))) {

@@ -90,10 +90,7 @@ public final class Replicator {
     this.counters = context.getCounters(AlertCounter.class);
     this.urgentAlerts = urgentAlerts;
     this.preemption = new MediaPreemption(context, linkLayer);
-    EnrollmentFetcher enrollments =
-        new EnrollmentFetcher(context, linkLayer, keyring.getDirectory(), this::onPush);
-    this.inbox =
-        new Inbox(context, keyring, log, urgentAlerts, this::request, enrollments::onUnknownSender);
+    this.inbox = new Inbox(context, keyring, log, urgentAlerts, this::request);
     this.refetcher = new RecordRefetcher(context, link, keyring, log, urgentAlerts);
     log.getRecovery().setImporter(inbox);
     this.announcer = new DigestAnnouncer(context, linkLayer, link, log, urgentAlerts, preemption);
