@@ -18,3 +18,4 @@ An independent test of the first fix, a single flag, found the faults of the fir
 | Let members probe whenever the bridge has no access | With only the screens down, those 480 guards sent 26,083 probes, and the alert p99 was 8.5 s. A bridge that reaches every relay now starts no search: 3,301 probes and 0.75 s, as before the fix. |
 | Let a new bridge claim access for 3 s, while it finds its relays | It outranked the member that really had access, and alerts missed their 5 s. |
 | Announce the path as poor (not built) | It would tie with a poor path to command. |
+| Judge whether the bridge lacks a relay by its configured addresses | A second independent test found that a bridge which was enrolled before a relay was added started no search. The roster's relays now decide. |

@@ -3,6 +3,7 @@ package org.guardmesh.core.routing.uplink;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.guardmesh.core.link.LinkLayer;
@@ -244,7 +245,7 @@ final class GuardUplink implements LinkLayer.BeaconSource {
     isolationStartUs = needsBridge ? Math.min(isolationStartUs, nowUs) : Timer.NEVER;
     port.setRoutable(isolationStartUs <= nowUs - ROUTING_DELAY_US);
     boolean lacksRelay =
-        paths.stream().anyMatch(path -> path.getGrade() == PathGrade.DOWN && !isSpareAddress(path));
+        isIsolated && !gradient.listEnrolledRelayIds().stream().allMatch(this::reachesRelay);
     bridgeElection.update(isIsolated, needsBridge, lacksRelay, selected, nowUs);
     mode = isAttached ? chooseMode(needsBridge, nowUs) : Mode.OFF;
     updateBridgePeers();
@@ -269,6 +270,14 @@ final class GuardUplink implements LinkLayer.BeaconSource {
       sendDueProbes(nowUs);
     }
     searchMissingRelays(isAttached, nowUs);
+  }
+
+  private boolean reachesRelay(int relayId) {
+    return paths.stream()
+        .anyMatch(
+            path ->
+                path.getGrade() != PathGrade.DOWN
+                    && Objects.equals(path.findLastRelayId(), relayId));
   }
 
   /** Returns whether {@code path} works, and its relay is not on the LAN at the mesh path's end. */

@@ -1,5 +1,6 @@
 package org.guardmesh.core.routing.uplink;
 
+import java.util.List;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.NodeContext;
@@ -22,6 +23,8 @@ public final class UplinkService {
     boolean areAllRelaysMissing();
 
     int getSiteId();
+
+    List<Integer> listEnrolledRelayIds();
 
     void setUplink(@Nullable Neighbor relay, long roundTripUs);
   }
@@ -59,6 +62,11 @@ public final class UplinkService {
           @Override
           public int getSiteId() {
             return gradient.getLanMembers().getSiteId();
+          }
+
+          @Override
+          public List<Integer> listEnrolledRelayIds() {
+            return gradient.getLanMembers().listEnrolledIds(Role.RELAY);
           }
 
           @Override

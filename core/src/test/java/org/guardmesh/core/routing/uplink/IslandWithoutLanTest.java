@@ -137,6 +137,28 @@ class IslandWithoutLanTest {
     assertThat(sumCounter(clients, "uplink_probes_sent") - probeCount).isLessThanOrEqualTo(100);
   }
 
+  @Test
+  void shouldReplaceABridgeThatLacksTheAddressOfANewerRelay() throws Exception {
+    List<TestDevice> island = addIsland(2);
+    List<AlertClient> clients = AlertClient.bootAll(List.of(island.get(0), screen));
+    relay.bootNode();
+    network.runForMs(8000);
+    TestDevice newRelay = network.addDevice(121, Role.RELAY, Medium.LAN, Medium.UPLINK);
+    network.getAuthority().enroll(List.of(newRelay.getMember()));
+    network.connect(Medium.UPLINK, island.get(1), newRelay, CELL);
+    List.of(newRelay, island.get(1)).forEach(TestDevice::bootNode);
+    network.runForMs(10_000);
+
+    network.connect(Medium.LAN, relay, screen, null);
+    network.connect(Medium.LAN, relay, newRelay, null);
+    for (AlertClient client : clients) {
+      client.send("help");
+    }
+    network.runForMs(5000);
+
+    assertThat(clients).allSatisfy(client -> assertThat(client.readTexts()).hasSize(2));
+  }
+
   private static long sumCounter(List<AlertClient> clients, String name) {
     return clients.stream().mapToLong(client -> client.getCounter(name)).sum();
   }

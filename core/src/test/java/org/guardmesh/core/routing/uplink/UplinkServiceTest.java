@@ -97,6 +97,11 @@ class UplinkServiceTest {
     }
 
     @Override
+    public List<Integer> listEnrolledRelayIds() {
+      return List.of();
+    }
+
+    @Override
     public long getMeshPathAgeUs() {
       return hasMeshPath ? 0 : Long.MAX_VALUE;
     }
