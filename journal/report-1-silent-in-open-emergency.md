@@ -1,6 +1,6 @@
 # The event report misses a guard who falls silent during an open emergency
 
-- **Found by:** The independent test of the operator's tools on real processes (model-run), case `final-ops-1`.
+- **Found by:** The independent test of the operator's tools on real processes (model-run).
 - **Symptom:** A guard uploaded a clip after an emergency, lost contact and filmed on. The report listed no missing footage,
   while the export of that alert had a `pending` row.
 - **Cause:** The report looked for unreported footage only at the instant of the alert, so any later report of the device cleared it.

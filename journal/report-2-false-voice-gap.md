@@ -1,6 +1,6 @@
 # An export reports missing speech although it has every frame
 
-- **Found by:** The independent test of the operator's tools on real processes (model-run), case `final-ops-2`.
+- **Found by:** The independent test of the operator's tools on real processes (model-run).
 - **Symptom:** Command spoke on an emergency channel, on a zone, and on the channel again. The export had every frame, and the row
   "no voice: 200 frames are missing".
 - **Cause:** The wall numbers its frames across talkgroups. An export skips an unnamed device's clips without emergency speech,

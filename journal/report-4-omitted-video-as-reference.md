@@ -1,6 +1,6 @@
 # An incident has another holder's video that its timeline calls omitted
 
-- **Found by:** The independent test of the operator's tools on real processes (model-run), case `final-ops-4`.
+- **Found by:** The independent test of the operator's tools on real processes (model-run).
 - **Symptom:** A camera stayed on through a handover. The next holder's incident had an `omitted` row for the first holder's 15 s,
   and a file with all 223 frames of them.
 - **Cause:** A file starts at the keyframe that its first selected frame needs, whoever captured it. The node requests a keyframe

@@ -1,6 +1,6 @@
 # An incident silently lacks its author's undated video from a spare
 
-- **Found by:** The independent test of the operator's tools on real processes (model-run), case `final-ops-5`.
+- **Found by:** The independent test of the operator's tools on real processes (model-run).
 - **Symptom:** The author filmed on a spare out of reach. Its battery died, and it restarted with its clock 50 s behind. The export had
   0 of 89 uploaded frames, and said "Gaps: 0. Pending: 0".
 - **Cause:** An incident follows its author to the devices that they held in its period. A clip's holder counted only at the clip's

@@ -1,6 +1,6 @@
 # An export of a time before the recording says "Gaps: 0"
 
-- **Found by:** The independent test of the operator's tools on real processes (model-run), case `final-ops-6`.
+- **Found by:** The independent test of the operator's tools on real processes (model-run).
 - **Symptom:** A screen began to record after the recorder died, and copied the alert log. Its export of an earlier, filmed incident
   had 0 of 74 frames, and no `gap` or `recording_start` row.
 - **Cause:** The time before the recording was a gap only if its first segments had been removed.

@@ -1,6 +1,6 @@
 # A feed that only guards watch stays dead for 60 s on a perfect cell
 
-- **Found by:** The independent test of the clients on real processes (model-run), case `final-clients-1`.
+- **Found by:** The independent test of the clients on real processes (model-run).
 - **Symptom:** A camera had only a cell, and no screen watched it. After a handover and 8 s at 300 kbps, its viewer got no frame
   for 55 to 57 s, although the cell had 20 Mbps again.
 - **Cause:** Only media for command made a guard probe every 60 ms; with other video it probed every 250 ms. A probe acknowledges

@@ -1,6 +1,6 @@
 # A guard who hears speech over an idle cell with a long round trip gets no video
 
-- **Found by:** The independent test of the clients on real processes (model-run), case `final-clients-3`.
+- **Found by:** The independent test of the clients on real processes (model-run).
 - **Symptom:** On a cell of 20 Mbps and 125 to 230 ms, a viewer got 0 of 75 base frames in 10 s while command spoke.
 - **Cause:** Speech puts the relay's video under its window, which had two faults.
   - The guard acknowledges a reply in its next probe, up to 60 ms later. The relay took that wait for a queue, since a long path allows only 43 ms.

@@ -1,6 +1,6 @@
 # Command gets no video over a 1 Mbps cell with a long round trip (viewer-5)
 
-- **Found by:** The independent test of the clients on real processes (model-run), case `final-clients-5`.
+- **Found by:** The independent test of the clients on real processes (model-run).
 - **Symptom:** A guard without a radio path raises an emergency, films and talks. Its uplink falls to 1 Mbps with a round trip of 160 to 200 ms.
   Speech arrives, but command gets 0 of 75 base frames in 10 s, for 40 s or more. Base layer and speech need half of the cell.
 - **Cause:** `VideoWindow` let a whole window leave as one burst. A long path allows 43 ms of queue, which 5.4 kB cause at 1 Mbps. So the window
