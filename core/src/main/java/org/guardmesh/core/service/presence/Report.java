@@ -38,8 +38,11 @@ record Report(
   private static final int UTILIZATION_UNIT_PERCENT = 4;
   private static final int MAX_PERCENT = 100;
 
-  /** A position's level is above its age in one varint, so that level 0 takes no byte. */
+  /** A position's level is above its age in seconds, in one varint. */
   private static final int LEVEL_SHIFT = 31;
+
+  /** The age's milliseconds are above the level, where the files of earlier releases have 0. */
+  private static final int MILLISECONDS_SHIFT = LEVEL_SHIFT + Short.SIZE;
 
   /** Returns the report on a clock that reads {@code offsetUs} more. */
   Report shiftClock(long offsetUs) {
@@ -75,7 +78,7 @@ record Report(
   /** Returns an upper bound on the bytes that the report adds to a batch. */
   int getMaxEncodedBytes() {
     return 5
-        + (position == null ? 0 : 16 + MAX_SOURCE_BYTES)
+        + (position == null ? 0 : 18 + MAX_SOURCE_BYTES)
         + (health == null ? 0 : DeviceHealth.MAX_ENCODED_BYTES);
   }
 
@@ -94,7 +97,8 @@ record Report(
       writer.writeInt(Float.floatToIntBits((float) position.position().xM()));
       writer.writeInt(Float.floatToIntBits((float) position.position().yM()));
       writer.writeVarint(
-          (position.position().level() & 0xffffL) << LEVEL_SHIFT
+          (position.ageMs() % 1000) << MILLISECONDS_SHIFT
+              | (position.position().level() & 0xffffL) << LEVEL_SHIFT
               | Math.min(Integer.MAX_VALUE, position.ageMs() / 1000));
       writer.writeString(position.source());
     }
@@ -113,7 +117,8 @@ record Report(
   private static AlertApi.ReportedPosition readPosition(WireReader reader) {
     Position point = new Position(readCoordinate(reader), readCoordinate(reader));
     long levelAndAge = reader.readVarint();
-    long ageMs = 1000 * (levelAndAge & Integer.MAX_VALUE);
+    long ageMs =
+        1000 * (levelAndAge & Integer.MAX_VALUE) + (levelAndAge >>> MILLISECONDS_SHIFT) % 1000;
     return new AlertApi.ReportedPosition(
         point.withLevel((short) (levelAndAge >>> LEVEL_SHIFT)),
         reader.readValidString(MAX_SOURCE_BYTES),
