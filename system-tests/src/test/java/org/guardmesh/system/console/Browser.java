@@ -10,14 +10,17 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.guardmesh.system.testing.Polling;
 import org.guardmesh.system.testing.Programs;
 import org.openqa.selenium.By;
+import org.openqa.selenium.ElementNotInteractableException;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.Rectangle;
+import org.openqa.selenium.StaleElementReferenceException;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
@@ -175,7 +178,7 @@ final class Browser implements AutoCloseable {
 
   /** Clicks an element, once it has stopped moving. */
   void click(String selector) {
-    repeatUntilAccepted(selector, () -> findElement(selector).click(), () -> {});
+    repeatUntilAccepted(selector, "click", WebElement::click, () -> {});
   }
 
   /** Clicks an element once, whether or not the page accepts that. */
@@ -283,7 +286,8 @@ final class Browser implements AutoCloseable {
   void press(String selector) {
     repeatUntilAccepted(
         selector,
-        () -> new Actions(driver, Duration.ZERO).clickAndHold(findElement(selector)).perform(),
+        "pointerdown",
+        element -> new Actions(driver, Duration.ZERO).clickAndHold(element).perform(),
         this::release);
   }
 
@@ -310,15 +314,26 @@ final class Browser implements AutoCloseable {
     }
   }
 
-  /** A page refuses input on a control that has just moved, and the user then tries again. */
-  private void repeatUntilAccepted(String selector, Runnable input, Runnable undo) {
+  /**
+   * Repeats {@code input} until the element has accepted a press and received {@code eventType}. A
+   * page refuses input on a control that has just moved, and input misses a control that moves
+   * after the driver has located it. A user tries again in both cases.
+   */
+  private void repeatUntilAccepted(
+      String selector, String eventType, Consumer<WebElement> input, Runnable undo) {
     Polling.waitUntil(
         () -> {
-          input.run();
-          if (evaluate("probe.lastPress.defaultPrevented").equals(true)) {
+          try {
+            WebElement element = findElement(selector);
+            evaluate("probe.setInputTarget(arguments[0])", element);
+            input.accept(element);
+          } catch (StaleElementReferenceException | ElementNotInteractableException failure) {
+            throw new AssertionError(selector + " is removed or covered", failure);
+          }
+          if (evaluate("probe.hasAcceptedInput(arguments[0])", eventType).equals(false)) {
             undo.run();
             waitForHold();
-            throw new AssertionError(selector + " refuses input");
+            throw new AssertionError(selector + " has refused or not received " + eventType);
           }
         });
   }

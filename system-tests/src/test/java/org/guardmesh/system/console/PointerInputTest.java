@@ -9,6 +9,8 @@ import static org.guardmesh.system.console.ZoneVenue.JOSE;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Input acts on the control that the user aimed at, and what matters stays in view. */
 class PointerInputTest extends VenueTestBase {
@@ -83,6 +85,25 @@ class PointerInputTest extends VenueTestBase {
     wall.tapRepeatedly("#emergencies [data-action=acknowledge]", 5);
     wall.waitForText("#emergencies li:last-child", "Acknowledged");
     assertThat(venue.readKinds(CONTROL)).containsExactly("alert", "alert", "acknowledge");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"pointermove", "pointerdown"})
+  void shouldSelectARowThatMovesDuringAClick(String eventType) throws Exception {
+    Browser wall = openConsole(CONTROL);
+    venue.raiseEmergency(ANA, "fight");
+    wall.click("#emergencies [data-action=select]");
+    wall.click("#deselect");
+    wall.evaluate(
+        """
+        addEventListener(arguments[0], () => {
+          document.getElementById('emergencies').style.marginTop = '200px';
+        }, { once: true })""",
+        eventType);
+
+    wall.click("#emergencies [data-action=select]");
+
+    wall.waitForCount("#detail", 1);
   }
 
   @Test

@@ -43,6 +43,8 @@
     measureInput,
     advanceClock,
     isUncovered,
+    setInputTarget,
+    hasAcceptedInput,
     rotateCamera,
     dropRepliesAfter,
     dropRequests,
@@ -69,6 +71,29 @@
     probe.lastTapMs = getTimeMs(timeStamp);
     probe.firstFrameMs = 0;
   });
+
+  /** @type {EventTarget} */
+  let inputTarget;
+  /** @type {Map<string, Event>} The events that have reached `inputTarget`, by type. */
+  const inputEvents = new Map();
+  for (const type of ["pointerdown", "click"]) {
+    addEventListener(
+      type,
+      (event) => event.composedPath().includes(inputTarget) && inputEvents.set(type, event),
+      true,
+    );
+  }
+
+  /** @param {Element} element the control that the next input is meant for */
+  function setInputTarget(element) {
+    inputTarget = element;
+    inputEvents.clear();
+  }
+
+  /** @param {string} eventType the event that completes the input */
+  function hasAcceptedInput(eventType) {
+    return inputEvents.get("pointerdown")?.defaultPrevented === false && inputEvents.has(eventType);
+  }
 
   const { getUserMedia } = MediaDevices.prototype;
   MediaDevices.prototype.getUserMedia = async function (
