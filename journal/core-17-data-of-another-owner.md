@@ -26,3 +26,12 @@
   same evidence as one that has lost that sender's enrollment with both copies of its updates, and must show the alert.
   `ForeignRecordsTest.omitsTheRecordsOfAVenueThatSharesNoSenderWithThisOne` is an expected failure. A device without the foreign chains still cannot
   store the records that name them until they expire, because a record is stored only after its predecessors.
+
+## Records that start-up queues again
+
+- **Found by** a reading of the code (model-run), and reproduced in the simulator only.
+- **Symptom.** If start-up could not sync the log's last batch, and that batch was of another venue, its emergencies were shown.
+- **Cause.** `restoreUnsyncedFrames` did not apply `ForeignRecords`. The reserve's entries take the same path, but release 0.5.0 had no reserve.
+- **Fix.** Both paths apply the check, to the frame as it was stored.
+- **Cost.** One more signature check for a boot that has entries only there.
+- **Test.** `ForeignRecordsTest.omitsAnotherVenuesRecordsInABatchThatStartUpCannotSync`.

@@ -3,6 +3,7 @@ package org.guardmesh.core.service.alert;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import org.guardmesh.core.crypto.Member;
 import org.guardmesh.core.crypto.VenueAuthority;
 import org.guardmesh.core.platform.Position;
@@ -67,6 +68,21 @@ final class ForeignRecordsTest {
     restartReader();
 
     assertThat(reader.readTexts()).containsExactly("first", "last");
+  }
+
+  @Test
+  void omitsAnotherVenuesRecordsInABatchThatStartUpCannotSync() {
+    String id = addEmergency(SENDER_ID, network.getAuthority(), "own");
+    builder.restartWriter();
+    addEmergency(SENDER_ID, otherVenue, "foreign");
+    String segment = "alerts-v1-00000001.log";
+    reader.getDisk().setUnsyncedAtStartup(segment::equals);
+
+    reader.restartWithDisk(Map.of(segment, builder.createFiles().get(segment)));
+    network.runForMs(2000);
+
+    assertThat(reader.readTexts()).containsExactly("own");
+    assertThat(reader.readUrgentIds()).containsExactly(id);
   }
 
   @Test

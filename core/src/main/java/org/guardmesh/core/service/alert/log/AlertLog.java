@@ -140,9 +140,9 @@ public final class AlertLog implements LogWriter.Listener {
     if (recovery.startRecovery(scan)) {
       cursors.markFirstGap(entries, lastIndex, ~writerId);
     }
-    restoreUnsyncedFrames(unsyncedFrames);
+    restoreUnsyncedFrames(unsyncedFrames, isForeign);
     recovery.setImportedIndex(lastIndex);
-    restoreUnsyncedFrames(reserveEntries);
+    restoreUnsyncedFrames(reserveEntries, isForeign);
     reserve.setOfferedIndex(lastIndex);
     readableIndex = lastIndex;
     scan.otherFrames.forEach(this::notifyRestored);
@@ -299,7 +299,7 @@ public final class AlertLog implements LogWriter.Listener {
     writeReserve();
   }
 
-  private void addUnsyncedEntry(LogFrame.Entry frame) {
+  private LogEntry addUnsyncedEntry(LogFrame.Entry frame) {
     AlertRecord record = frame.record();
     LogEntry entry = new LogEntry(frame, chains.addHeads(record).id);
     entry.cachedFrame = frame;
@@ -314,6 +314,7 @@ public final class AlertLog implements LogWriter.Listener {
       compactor.addObsoleteCount(previousSize - entries.size());
       counters.add(AlertCounter.ALERT_EXPIRED, previousSize - entries.size());
     }
+    return entry;
   }
 
   /** Returns a view of the entries whose index exceeds {@code index}. */
@@ -507,6 +508,10 @@ public final class AlertLog implements LogWriter.Listener {
     chains.publish(entry.getId());
     chains.markSynced(entry.getId());
     entries.add(entry);
+    notifyEntryRestored(entry, frame);
+  }
+
+  private void notifyEntryRestored(LogEntry entry, LogFrame.Entry frame) {
     if (entry.isForeign) {
       observers.forEach(observer -> observer.onForeignRestored(frame));
     } else {
@@ -536,7 +541,8 @@ public final class AlertLog implements LogWriter.Listener {
   }
 
   /** Queues earlier boots' {@code frames} again. They keep their indexes up to the first gap. */
-  private void restoreUnsyncedFrames(List<LogFrame.Entry> frames) {
+  private void restoreUnsyncedFrames(
+      List<LogFrame.Entry> frames, Predicate<LogFrame.Entry> isForeign) {
     boolean isContiguous = true;
     for (LogFrame.Entry stored : frames) {
       AlertRecord record = stored.record();
@@ -563,10 +569,11 @@ public final class AlertLog implements LogWriter.Listener {
                     stored.isLate(),
                     record,
                     stored.receivedAtMs());
-        addUnsyncedEntry(frame);
+        LogEntry entry = addUnsyncedEntry(frame);
+        entry.isForeign = isForeign.test(stored);
         chains.publish(record.getId());
         cursors.onReadable(frame.writerId(), frame.index());
-        notifyRestored(frame);
+        notifyEntryRestored(entry, frame);
       }
     }
   }
