@@ -300,6 +300,13 @@ final class VenueCommandTest {
   }
 
   @Test
+  void rejectsAStaffIdFormulaWithoutText() throws IOException {
+    for (String staffId : List.of("=\"\"", "=\" \"")) {
+      assertRejected(setStaff(staffId + ",A,north,\n"), "csv:2: staff_id is empty");
+    }
+  }
+
+  @Test
   void keepsAStaffIdThatAnEarlierReleaseListedAsAFormula() throws IOException {
     VenueAuthority authority = VenueAuthority.create(new byte[32]);
     Person person = new Person("=\"0041\"", "A", List.of("north"));

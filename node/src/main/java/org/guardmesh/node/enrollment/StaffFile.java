@@ -38,7 +38,7 @@ public final class StaffFile {
       Pattern.compile("^(\\d+|\\d{1,3}(?:\\h\\d{3})+)[.,]0{1,2}$");
 
   /** An export writes {@code ="012345"} so that a spreadsheet keeps the leading zeros. */
-  private static final Pattern TEXT_FORMULA = Pattern.compile("^=\"([^\"]+)\"$");
+  private static final Pattern TEXT_FORMULA = Pattern.compile("^=\"([^\"]*)\"$");
 
   private static final Pattern TOTAL_NAME =
       Pattern.compile("(?i)(grand |sub[- ]?)?totals?([ :].*)?");
@@ -218,7 +218,7 @@ public final class StaffFile {
 
   /** A spreadsheet may save the whole number 1042 as 1042.0. */
   private static String readIdentifier(CsvTable.Row row, String column) {
-    String text = TEXT_FORMULA.matcher(row.getString(column)).replaceFirst("$1");
+    String text = TEXT_FORMULA.matcher(row.getString(column)).replaceFirst("$1").strip();
     if (text.matches("\\d([.,]\\d+)?[eE]\\+\\d+")) {
       throw row.createError(
           column, "the spreadsheet has rounded the " + column + "; format the column as text");
