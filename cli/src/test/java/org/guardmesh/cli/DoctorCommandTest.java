@@ -2,9 +2,12 @@ package org.guardmesh.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
@@ -18,6 +21,8 @@ import org.guardmesh.node.testing.LocalNodes;
 import org.guardmesh.node.testing.Waits;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code doctor} fails a device that cannot work. */
 final class DoctorCommandTest {
@@ -45,6 +50,87 @@ final class DoctorCommandTest {
               "lan_interface = lo\napi_port = 0\nmesh_port = " + socket.getLocalPort());
 
       assertThat(runDoctor(config)).containsPattern("fail +lan +cannot bind mesh_port");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "rtp_video_codec = vp8\nrtp_video_input = PORT",
+        "rtp_voice_talkgroup = north\nrtp_voice_input = PREVIOUS_PORT",
+        "rtp_video_outputs = 2@PREVIOUS_PORT/PORT",
+        "rtp_voice_outputs = north@PREVIOUS_PORT/PORT"
+      })
+  void failsAnRtpPortThatAnotherSocketHolds(String settings) throws Exception {
+    try (DatagramSocket socket = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
+      int port = socket.getLocalPort();
+      String lines = settings.replace("PREVIOUS_PORT", "" + (port - 1)).replace("PORT", "" + port);
+
+      assertThat(runDoctor(writeConfig(lines))).containsPattern("fail +rtp +cannot bind rtp_");
+    }
+  }
+
+  @Test
+  void failsAnRtpInputOnTheRtcpPortOfAnother() throws Exception {
+    Path config =
+        writeConfig(
+            "rtp_video_codec = vp8\nrtp_video_input = 27501\n"
+                + "rtp_voice_talkgroup = north\nrtp_voice_input = 27500");
+
+    assertThat(runDoctor(config)).containsPattern("fail +rtp +cannot bind rtp_");
+  }
+
+  @Test
+  void failsARunningNodeUntilItHasBoundItsRtpPort() throws Exception {
+    try (LocalNodes nodes = new LocalNodes(directory)) {
+      Path config = nodes.getConfigFile(1);
+      try (DatagramSocket socket = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
+        int port = socket.getLocalPort();
+        nodes.stopNode(1);
+        String output = "\nrtp_voice_outputs = call-1@%d/%d\n".formatted(port, port);
+        Files.writeString(config, Files.readString(config) + output);
+        nodes.startNode(1);
+
+        assertThat(runDoctor(config)).containsPattern("fail +rtp +cannot bind UDP .*:" + port);
+      }
+      Waits.waitUntil("the node binds the port", () -> !runDoctor(config).contains("cannot bind"));
+    }
+  }
+
+  @Test
+  void failsAFloorPlanUntilItsFileExists() throws Exception {
+    Path config = writeConfig("floor_plan = plan.png\nfloor_plan_bounds = 0 0 1 1");
+    assertThat(runDoctor(config)).containsPattern("fail +floor_plan .*plan.png is not a file");
+
+    Files.write(directory.resolve("plan.png"), new byte[8]);
+    assertThat(runDoctor(config)).containsPattern("ok +floor_plan");
+  }
+
+  @Test
+  void warnsAboutARecorderOfRelease030WhoseStatusHasNoState() throws Exception {
+    byte[] status = "{\"version\": \"0.3.0\"}".getBytes(StandardCharsets.UTF_8);
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(200, status.length);
+          exchange.getResponseBody().write(status);
+          exchange.close();
+        });
+    server.start();
+    try {
+      Path config =
+          Files.writeString(
+              directory.resolve("node.conf"),
+              "lan_interface = lo\nrecord = true\napi_token = 0123456789abcdef\napi_port = "
+                  + server.getAddress().getPort());
+
+      assertThat(runDoctor(config))
+          .doesNotContain("not_recording")
+          .containsPattern("warn +node +release 0.3.0 does not report whether it records");
+    } finally {
+      server.stop(0);
     }
   }
 
@@ -90,6 +176,11 @@ final class DoctorCommandTest {
 
       assertThat(runDoctor(config)).containsPattern("fail +node +second_history");
     }
+  }
+
+  private Path writeConfig(String lines) throws IOException {
+    return Files.writeString(
+        directory.resolve("node.conf"), "lan_interface = lo\napi_port = 0\n" + lines);
   }
 
   private static void publishUpdates(LocalNodes nodes, int deviceId) throws IOException {

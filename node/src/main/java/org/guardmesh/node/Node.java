@@ -99,7 +99,8 @@ public final class Node implements AutoCloseable {
     rollCallStatus.setDetailsSource(() -> reports.getHealthDetails(evidence.getFootageStatus()));
     network.start(loop, mesh::onDatagram, counters);
     // A video output's watch can send a datagram at once.
-    RtpGateway.start(settings.rtp(), sessions, mesh.getContext(), loop);
+    RtpGateway gateway = RtpGateway.start(settings.rtp(), sessions, mesh.getContext(), loop);
+    reports.setRtpErrors(gateway::listBindErrors);
   }
 
   /** Opens the second copy of the venue updates, which outlasts the loss of the data directory. */

@@ -35,6 +35,7 @@ public final class NodeReports {
   private final int deviceId;
   private final long startTimeUs;
   private Supplier<RecorderStatus.@Nullable State> recorderState = () -> null;
+  private Supplier<List<String>> rtpErrors = List::of;
 
   public NodeReports(
       MeshNode mesh, Network network, RollCallStatus rollCallStatus, Sessions sessions) {
@@ -53,6 +54,11 @@ public final class NodeReports {
   /** Sets the source of the recorder's state, which is null on a node that does not record. */
   public void setRecorderState(Supplier<RecorderStatus.@Nullable State> source) {
     recorderState = source;
+  }
+
+  /** Sets the source of the errors of the RTP sockets that are not bound. */
+  public void setRtpErrors(Supplier<List<String>> source) {
+    rtpErrors = source;
   }
 
   Map<String, ?> getClock() {
@@ -120,6 +126,8 @@ public final class NodeReports {
             recorderState.get(),
             "disk_error",
             rollCallStatus.getDiskError(),
+            "rtp_errors",
+            rtpErrors.get(),
             "radio_signals",
             getRadioSignals(),
             "interfaces",

@@ -52,7 +52,15 @@ public record RtpSettings(
    * @param subject the source device or the talkgroup
    * @param localPort the port that sends it and takes keyframe requests, or 0 for any
    */
-  public record Output<S>(S subject, InetSocketAddress destination, int localPort) {}
+  public record Output<S>(S subject, InetSocketAddress destination, int localPort) {
+    /** Returns the address to bind, which is a loopback one if {@code destination} is. */
+    public InetSocketAddress getLocalAddress() {
+      InetAddress host = destination.getAddress();
+      return host.isLoopbackAddress()
+          ? new InetSocketAddress(host, localPort)
+          : new InetSocketAddress(localPort);
+    }
+  }
 
   public static RtpSettings read(ConfigFile file) {
     Set<InetAddress> senders = new HashSet<>();

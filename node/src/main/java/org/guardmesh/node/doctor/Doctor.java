@@ -27,6 +27,7 @@ import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.service.revocation.StoredUpdates;
 import org.guardmesh.node.api.BatteryFile;
 import org.guardmesh.node.client.ApiClient;
+import org.guardmesh.node.config.FloorPlan;
 import org.guardmesh.node.config.NodeSettings;
 import org.guardmesh.node.config.PhoneSettings;
 import org.guardmesh.node.config.RecorderSettings;
@@ -98,6 +99,8 @@ public final class Doctor {
     doctor.runCheck("disk", doctor::checkUpdatesDirectory);
     doctor.runCheck("disk", doctor::checkRecordDirectory);
     doctor.runCheck("api", doctor::checkApi);
+    doctor.runCheck("rtp", name -> doctor.checkRtpPorts());
+    doctor.runCheck("floor_plan", doctor::checkFloorPlan);
     doctor.runCheck("phone", doctor::checkPhone);
     doctor.runCheck("battery", doctor::checkBattery);
     return doctor.findings;
@@ -120,6 +123,20 @@ public final class Doctor {
   private void checkBattery(String name) {
     if (settings.batteryFile() != null) {
       addFinding(Verdict.OK, name, BatteryFile.readPercent(settings.batteryFile()) + "% charged");
+    }
+  }
+
+  /** A running node holds its RTP ports, and reports the others in its status. */
+  private void checkRtpPorts() throws IOException {
+    if (!isApiPortInUse) {
+      PortChecks.checkRtpPorts(settings.rtp());
+    }
+  }
+
+  private void checkFloorPlan(String name) throws IOException {
+    FloorPlan plan = settings.api().map().floorPlan();
+    if (plan != null) {
+      addFinding(Verdict.OK, name, plan.imageFile() + " has " + plan.readImage().length + " bytes");
     }
   }
 
@@ -344,8 +361,16 @@ public final class Doctor {
     if (status.get("recorder") instanceof String state && !state.equals("recording")) {
       addFinding(Verdict.FAIL, "node", "not_recording: the recorder reports " + state);
     }
-    if (settings.recorder() != null && status.get("recorder") == null) {
+    if (settings.recorder() != null && !status.containsKey("recorder")) {
+      addFinding(
+          Verdict.WARN,
+          "node",
+          "release " + status.get("version") + " does not report whether it records");
+    } else if (settings.recorder() != null && status.get("recorder") == null) {
       addFinding(Verdict.FAIL, "node", "not_recording: it runs without record = true; restart it");
+    }
+    for (Object error : (List<?>) status.getOrDefault("rtp_errors", List.of())) {
+      addFinding(Verdict.FAIL, "rtp", String.valueOf(error));
     }
     for (Object entry : (List<?>) status.getOrDefault("interfaces", List.of())) {
       if (entry instanceof Map<?, ?> state && Objects.equals(state.get("up"), false)) {

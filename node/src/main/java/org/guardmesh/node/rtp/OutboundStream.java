@@ -32,9 +32,7 @@ final class OutboundStream {
     InetAddress host = destination.getAddress();
     socket =
         gateway.openSocket(
-            host.isLoopbackAddress()
-                ? new InetSocketAddress(host, output.localPort())
-                : new InetSocketAddress(output.localPort()),
+            output.getLocalAddress(),
             host::equals,
             (bytes, sender) -> {
               if (Rtcp.hasKeyframeRequest(bytes)) {

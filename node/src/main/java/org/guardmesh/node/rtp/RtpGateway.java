@@ -4,6 +4,9 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.guardmesh.core.api.session.Sessions;
@@ -21,6 +24,7 @@ public final class RtpGateway {
   final Sessions sessions;
   final Counters<RtpCounter> counters;
   private final EventLoop loop;
+  private final List<RtpSocket> sockets = new ArrayList<>();
 
   private RtpGateway(Sessions sessions, NodeContext context, EventLoop loop) {
     this.sessions = sessions;
@@ -29,7 +33,7 @@ public final class RtpGateway {
   }
 
   /** Opens the configured streams, which last until {@code loop} closes. */
-  public static void start(
+  public static RtpGateway start(
       RtpSettings settings, Sessions sessions, NodeContext context, EventLoop loop) {
     RtpGateway gateway = new RtpGateway(sessions, context, loop);
     Predicate<InetAddress> isSender =
@@ -48,10 +52,16 @@ public final class RtpGateway {
     for (RtpSettings.Output<String> output : settings.voiceOutputs()) {
       new VoiceOutput(gateway, output).selectTalkgroup();
     }
+    return gateway;
+  }
+
+  /** Returns the error of each socket that is not bound yet. */
+  public List<String> listBindErrors() {
+    return sockets.stream().map(RtpSocket::getBindError).filter(Objects::nonNull).toList();
   }
 
   /** Returns the RTCP address that belongs to an RTP address. */
-  static InetSocketAddress toControlAddress(InetSocketAddress address) {
+  public static InetSocketAddress toControlAddress(InetSocketAddress address) {
     return new InetSocketAddress(address.getAddress(), (address.getPort() + 1) & 0xffff);
   }
 
@@ -60,22 +70,25 @@ public final class RtpGateway {
       InetSocketAddress address,
       Predicate<InetAddress> isAllowed,
       BiConsumer<byte[], InetSocketAddress> receiver) {
-    return new RtpSocket(
-        loop,
-        address,
-        (datagram, sender) -> {
-          if (!isAllowed.test(sender.getAddress())) {
-            counters.increment(RtpCounter.RTP_DROPPED_FOREIGN);
-            return;
-          }
-          byte[] bytes = new byte[datagram.remaining()];
-          datagram.get(bytes);
-          try {
-            receiver.accept(bytes, sender);
-          } catch (MalformedException exception) {
-            counters.increment(RtpCounter.RTP_DROPPED_MALFORMED);
-          }
-        });
+    RtpSocket socket =
+        new RtpSocket(
+            loop,
+            address,
+            (datagram, sender) -> {
+              if (!isAllowed.test(sender.getAddress())) {
+                counters.increment(RtpCounter.RTP_DROPPED_FOREIGN);
+                return;
+              }
+              byte[] bytes = new byte[datagram.remaining()];
+              datagram.get(bytes);
+              try {
+                receiver.accept(bytes, sender);
+              } catch (MalformedException exception) {
+                counters.increment(RtpCounter.RTP_DROPPED_MALFORMED);
+              }
+            });
+    sockets.add(socket);
+    return socket;
   }
 
   void sendDatagram(RtpSocket socket, byte[] bytes, InetSocketAddress destination) {

@@ -17,7 +17,7 @@ final class RtpSocket {
   private final InetSocketAddress address;
   private final UdpSocket.Receiver receiver;
   private @Nullable UdpSocket socket;
-  private boolean hasLoggedFailure;
+  private @Nullable String bindError;
 
   RtpSocket(EventLoop loop, InetSocketAddress address, UdpSocket.Receiver receiver) {
     this.loop = loop;
@@ -31,14 +31,20 @@ final class RtpSocket {
     return socket != null && socket.send(datagram, destination);
   }
 
+  /** Returns why the socket is not bound, or null if it is. */
+  @Nullable String getBindError() {
+    return bindError;
+  }
+
   private void bindSocket() {
     try {
       socket = new UdpSocket(loop, address, MAX_UDP_BYTES, receiver);
+      bindError = null;
     } catch (IOException exception) {
-      if (!hasLoggedFailure) {
-        hasLoggedFailure = true;
+      if (bindError == null) {
         Log.warn("RTP: " + exception.getMessage() + "; retrying every second");
       }
+      bindError = String.valueOf(exception.getMessage());
       loop.schedule(RETRY_INTERVAL_MS, this::bindSocket);
     }
   }
