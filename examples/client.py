@@ -25,7 +25,7 @@ import websocket
 VIDEO, VOICE, NO_REFERENCE, CLOCK_DRIFT = 1, 2, -1, 200e-6
 VIDEO_HEADER, VOICE_HEADER = struct.Struct(">BBHqqqq"), struct.Struct(">BBHqqq")
 MAX_VOICE_WAIT_US, RETRY_INTERVAL_S, INPUT_POLL_INTERVAL_S = 300_000, 0.3, 0.005
-CLOCK_INTERVAL_US, NODE_TIMEOUT_US, VOICE_INTERVAL_US = 1_000_000, 5_000_000, 20_000
+CLOCK_INTERVAL_US, NODE_TIMEOUT_US, VOICE_INTERVAL_US, PROBE_US = 1_000_000, 5_000_000, 20_000, 5000
 
 
 def read_clock_us() -> int:
@@ -64,10 +64,10 @@ class Connection:
             pass
         return reply["result"]
 
-    def receive_message(self, timeout_s: float = 0.1) -> Any:
+    def receive_message(self, timeout_s: float = 0.1, interval_us: int = CLOCK_INTERVAL_US) -> Any:
         """Returns a media frame's bytes or a JSON object, which is empty after a timeout."""
         now_us = read_clock_us()
-        if self.clock_sent_us is None and now_us - self.clock_received_us >= CLOCK_INTERVAL_US:
+        if self.clock_sent_us is None and now_us - self.clock_received_us >= interval_us:
             self.clock_sent_us = now_us
             self.send_request("get_clock", call=0)
         self.socket.settimeout(timeout_s)
@@ -81,8 +81,7 @@ class Connection:
             raise ConnectionError("the node closed the connection")
         if isinstance(data, bytes):
             return data
-        message = json.loads(data)
-        if "error" in message and message["error"]["reason"] != "not_talking":
+        if "error" in (message := json.loads(data)) and message["error"]["reason"] != "not_talking":
             sys.exit(f"{message['error']['reason']}: {message['error']['message']}")
         if message.get("call") == 0 and self.clock_sent_us is not None:
             self.clock_received_us, time_us = read_clock_us(), message["result"]["time_us"]
@@ -136,17 +135,20 @@ def read_packets(stdin: BinaryIO, capture_us: int) -> Iterator[tuple[int, bytes]
 
 
 def send_speech(connection: Connection, group: str, packets: Iterator[tuple[int, bytes]]) -> None:
-    """A file waits for the floor. A pipe is live, so what it delivers meanwhile is dropped."""
+    """A file waits for the floor and for a paused node. A pipe is live: its backlog is dropped."""
     connection.call_operation("talk", talkgroup=group)
     name, has_floor, is_live, dropped_count = group.encode(), False, not sys.stdin.seekable(), 0
     max_wait_us = MAX_VOICE_WAIT_US if is_live else math.inf
     for number, (capture_us, packet) in enumerate(packets):
         wait_us = 1.0
-        while wait_us > 0:
-            message = connection.receive_message(min(0.1, max(0.001, wait_us / 1e6)))
+        while wait_us > 0 or read_clock_us() - connection.clock_received_us > PROBE_US:
+            message = connection.receive_message(min(0.1, max(0.001, wait_us / 1e6)), PROBE_US)
             if message.get("event") in ("talk_granted", "talk_refused"):
                 has_floor = message["event"] == "talk_granted"
-            if message.get("reason") == "time_limit":
+            is_paused = read_clock_us() - (connection.clock_sent_us or math.inf) > MAX_VOICE_WAIT_US
+            if message.get("reason") == "time_limit" or (has_floor and is_paused):
+                has_floor = False  # A pause can end the floor without an event.
+                connection.send_request("end_talk", talkgroup=group)
                 connection.send_request("talk", talkgroup=group)
             elif message.get("reason") == "forbidden" and not is_live:
                 sys.exit(f"this device may not talk on {group!r}")
@@ -170,12 +172,10 @@ def run_command(url: str, command: str, subject: str) -> None:
         try:
             socket.connect(url, timeout=NODE_TIMEOUT_US / 1e6, http_no_proxy=["*"])
             if command == "alert":
-                send_alert(Connection(socket), subject, request_id, created_us)
-            elif command == "watch":
-                watch_feed(Connection(socket), int(subject))
-            else:
-                send_speech(Connection(socket), subject, packets)
-            return
+                return send_alert(Connection(socket), subject, request_id, created_us)
+            if command == "watch":
+                return watch_feed(Connection(socket), int(subject))
+            return send_speech(Connection(socket), subject, packets)
         except websocket.WebSocketBadStatusException as error:
             sys.exit(f"the node refused LINK with HTTP status {error.status_code}")
         except (OSError, websocket.WebSocketException) as error:

@@ -40,7 +40,7 @@
       <includes>
         <include>*.md</include>
         <include>docs/**</include>
-        <include>examples/*.py</include>
+        <include>examples/client.py</include>
         <include>scenarios/**</include>
       </includes>
     </fileSet>
