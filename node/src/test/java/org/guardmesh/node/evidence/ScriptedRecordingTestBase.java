@@ -124,6 +124,24 @@ abstract class ScriptedRecordingTestBase extends RecordingTestBase {
     addRecord(RecordType.CONTACT, timeMs, device, outage.number(), 0, outage.payload(), "");
   }
 
+  /** Ends the outage of {@code device} that began at {@code startMs}. */
+  void addReturn(long timeMs, int device, long startMs) {
+    EvidenceRecord outage = createOutage(timeMs, device, startMs, timeMs);
+    addRecord(
+        RecordType.CONTACT,
+        timeMs,
+        device,
+        outage.number(),
+        outage.reference(),
+        outage.payload(),
+        "");
+  }
+
+  /** Stores that the records from {@code startMs} to {@code timeMs} were dropped. */
+  void addLoss(long timeMs, long startMs) {
+    addRecord(RecordType.LOSS, timeMs, 0, ORIGIN_MS + startMs, 0, new byte[0], "disk_full");
+  }
+
   void addHolder(long timeMs, int device) {
     WireWriter payload = new WireWriter();
     holder.encode(payload);

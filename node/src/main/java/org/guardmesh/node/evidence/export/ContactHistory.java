@@ -2,8 +2,10 @@ package org.guardmesh.node.evidence.export;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.guardmesh.core.crypto.Identity;
 import org.guardmesh.core.wire.WireReader;
@@ -37,7 +39,11 @@ final class ContactHistory {
   private final Map<Integer, List<Outage>> outagesByDevice = new TreeMap<>();
   private final Map<Integer, Long> firstContactsMs = new HashMap<>();
 
+  /** The devices whose last outage was open at a restart, and has had no record since. */
+  private final Set<Integer> unrepeatedDevices = new HashSet<>();
+
   void addRecord(EvidenceRecord record, long timeMs) {
+    unrepeatedDevices.remove(record.device());
     if (record.number() == 0 && record.reference() != 0) {
       firstContactsMs.put(record.device(), timeMs);
       if (!outagesByDevice.containsKey(record.device())) {
@@ -68,13 +74,24 @@ final class ContactHistory {
   }
 
   /** Ends every outage at a restart or a loss. The recorder then repeats those that continue. */
-  void endOutages(long timeMs) {
+  void endOutages(long timeMs, boolean isRestart) {
     for (List<Outage> outages : outagesByDevice.values()) {
       Outage last = outages.get(outages.size() - 1);
       if (last.endMs == NOT_ENDED) {
         outages.set(outages.size() - 1, withEnd(last, last.detectedMs, timeMs, false));
+        if (isRestart) {
+          unrepeatedDevices.add(last.device);
+        }
       }
     }
+  }
+
+  /** A recorder that restarts without its contact table cannot repeat an outage that continues. */
+  boolean mayContinue(Outage outage) {
+    List<Outage> outages = listOutages(outage.device);
+    return outage.endMs == NOT_ENDED
+        || (unrepeatedDevices.contains(outage.device)
+            && outage.equals(outages.get(outages.size() - 1)));
   }
 
   private static Outage withEnd(Outage outage, long detectedMs, long endMs, boolean hasReturned) {

@@ -307,19 +307,22 @@ public final class EventAnalysis {
             || warnedDevices.contains(camera.device())) {
           continue;
         }
+        ExportSelection selection =
+            new ExportSelection(fromMs, Math.min(toMs, period.toMs()), Set.of(), null);
+        Timeline.Row damage =
+            UnreportedFootage.findDamageWarning(index, camera.device(), selection);
         Timeline.Row warning =
-            UnreportedFootage.findWarning(
-                index,
-                camera.device(),
-                new ExportSelection(fromMs, Math.min(toMs, period.toMs()), Set.of(), null));
+            damage != null
+                ? damage
+                : UnreportedFootage.findWarning(index, camera.device(), selection);
         if (warning != null && !hasOfferedFootage(camera.device(), incident.dated(), endMs)) {
           warnedDevices.add(camera.device());
           missing.add(
               new MissingFootage(
                   new Device(camera.device(), warning.holder()),
                   warning.startMs(),
-                  period.toMs(),
-                  true,
+                  damage == null ? period.toMs() : damage.endMs(),
+                  damage == null,
                   warning.detail()));
         }
       }

@@ -218,7 +218,7 @@ final class IncidentAnalysis {
         Math::max);
   }
 
-  private static long measureUnionMs(SortedMap<Long, Long> endsByStartMs, long fromMs, long toMs) {
+  static long measureUnionMs(SortedMap<Long, Long> endsByStartMs, long fromMs, long toMs) {
     long totalMs = 0;
     long countedUntilMs = fromMs;
     for (Map.Entry<Long, Long> interval : endsByStartMs.entrySet()) {

@@ -234,6 +234,10 @@ public final class IncidentExport {
       if (warning != null) {
         timeline.addRow(warning);
       }
+      Timeline.Row damage = UnreportedFootage.findDamageWarning(index, device, selection);
+      if (damage != null) {
+        timeline.addRow(damage);
+      }
       if (requested.alertId() != null
           && requested.devices().contains(device)
           && !timeline.hasMediaAfter(device, Long.MIN_VALUE)) {

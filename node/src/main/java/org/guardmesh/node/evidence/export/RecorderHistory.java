@@ -25,6 +25,7 @@ final class RecorderHistory {
   private static final long CATCH_UP_MS = 10_000;
 
   private final List<Timeline.Row> rows = new ArrayList<>();
+  private final List<Timeline.Row> damageRows = new ArrayList<>();
   private final Set<String> pendingDamage = new LinkedHashSet<>();
 
   /** The end of each time in which the recorder did not run, by its start. */
@@ -40,6 +41,11 @@ final class RecorderHistory {
 
   List<Timeline.Row> getRows() {
     return rows;
+  }
+
+  /** Returns the gaps whose records were stored, and are now damaged or missing. */
+  List<Timeline.Row> getDamageRows() {
+    return damageRows;
   }
 
   /**
@@ -130,7 +136,7 @@ final class RecorderHistory {
 
   private void markDamage(long endMs) {
     long startMs = marker == null ? endMs : markerMs;
-    pendingDamage.forEach(description -> addGap(startMs, endMs, description));
+    pendingDamage.forEach(description -> damageRows.add(addGap(startMs, endMs, description)));
     pendingDamage.clear();
   }
 
@@ -139,8 +145,10 @@ final class RecorderHistory {
     addGap(markerMs, endMs, cause);
   }
 
-  private void addGap(long startMs, long endMs, String detail) {
-    rows.add(Timeline.Row.createNote(startMs, endMs, Timeline.GAP, 0, null, detail));
+  private Timeline.Row addGap(long startMs, long endMs, String detail) {
+    Timeline.Row row = Timeline.Row.createNote(startMs, endMs, Timeline.GAP, 0, null, detail);
+    rows.add(row);
+    return row;
   }
 
   private void addEvent(long timeMs, String event, String detail) {

@@ -167,6 +167,20 @@ final class RecordingIndex implements Segments.Visitor {
                         && row.endMs() >= fromMs);
   }
 
+  /** Returns how much of the period lies in no outage of {@code device} and no recorder's gap. */
+  long measureContactMs(int device, long fromMs, long toMs) {
+    TreeMap<Long, Long> endsByStartMs = new TreeMap<>();
+    contacts
+        .listOutages(device)
+        .forEach(outage -> endsByStartMs.merge(outage.startMs(), outage.endMs(), Math::max));
+    history.getRows().stream()
+        .filter(row -> row.event().equals(Timeline.GAP))
+        .forEach(row -> endsByStartMs.merge(row.startMs(), row.endMs(), Math::max));
+    long startMs = Math.max(fromMs, getStartMs());
+    return Math.max(0, toMs - startMs)
+        - IncidentAnalysis.measureUnionMs(endsByStartMs, startMs, toMs);
+  }
+
   /** Returns the periods of {@code staffId} on {@code device} that last beyond {@code fromMs}. */
   List<HolderPeriod> listHolderPeriods(int device, String staffId, long fromMs) {
     List<HolderPeriod> periods = new ArrayList<>();
@@ -281,7 +295,7 @@ final class RecordingIndex implements Segments.Visitor {
     endUs = timeUs;
     endAddress = address;
     if (isNewRun || record.type() == EvidenceRecord.RecordType.LOSS) {
-      contacts.endOutages(timeMs);
+      contacts.endOutages(timeMs, isNewRun);
     }
     switch (record.type()) {
       case START, STOP, HEARTBEAT -> history.addMarker(record, timeMs);

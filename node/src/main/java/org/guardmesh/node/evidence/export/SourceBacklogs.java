@@ -6,7 +6,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.guardmesh.core.service.footage.Backlog;
 import org.guardmesh.core.service.footage.ClipId;
@@ -33,6 +36,7 @@ final class SourceBacklogs {
 
   private final Map<Long, Boot> boots = new HashMap<>();
   private final Map<Long, Backlog.Range> droppedRangesByBoot = new HashMap<>();
+  private final NavigableSet<Long> timesUs = new TreeSet<>();
   private Backlog latest = new Backlog(0, false, List.of(), null);
   private long latestUs = Long.MIN_VALUE;
 
@@ -43,6 +47,10 @@ final class SourceBacklogs {
 
   long getLatestUs() {
     return latestUs;
+  }
+
+  long findPreviousUs(long timeUs) {
+    return Objects.requireNonNullElse(timesUs.floor(timeUs), Long.MIN_VALUE);
   }
 
   /**
@@ -67,6 +75,7 @@ final class SourceBacklogs {
         .forEach(range -> droppedRangesByBoot.put(range.first().bootId(), range));
     latest = backlog;
     latestUs = timeUs;
+    timesUs.add(timeUs);
     hasReportedEmergencySpeech |= backlog.mayHaveEmergencySpeech();
     if (backlog.ranges().stream().noneMatch(SourceBacklogs::isUnlisted)) {
       completeUs = timeUs - SourceUploads.TOLERANCE_US;

@@ -290,6 +290,11 @@ final class SourceUploads {
     return backlogs.getLatestUs();
   }
 
+  /** Returns the time of its last report up to {@code timeUs}, or {@link Long#MIN_VALUE}. */
+  long findPreviousBacklogUs(long timeUs) {
+    return backlogs.findPreviousUs(timeUs);
+  }
+
   List<MissingFootage> listMissingFootage(RecordingIndex index) {
     return backlogs.listMissingFootage(clips, index.endUs, index.lacksFirstSegments);
   }

@@ -15,14 +15,16 @@ final class UnreportedFootage {
 
   /**
    * Returns whether {@code sender} and the recorder were in contact for long enough to offer all
-   * footage of its emergency from {@code startMs} to {@code endMs}.
+   * footage of its emergency from {@code startMs} to {@code endMs}. Only a report since {@code
+   * startMs} shows that the sender knew of the recorder.
    */
   static boolean hasOfferedEmergencyFootage(
       RecordingIndex index, int sender, long startMs, long endMs) {
     long reportMs = index.getUploads(sender).getBacklogUs() / 1000;
-    long fromMs = Math.max(startMs, Math.min(reportMs, endMs));
+    long fromMs = Math.min(reportMs, endMs);
     long toMs = endMs + EMERGENCY_OFFER_TIMEOUT_MS;
-    return fromMs >= index.getStartMs()
+    return reportMs >= startMs
+        && fromMs >= index.getStartMs()
         && !index.history.mayLackUploadsFrom(fromMs)
         && index.isObserved(sender, fromMs, toMs);
   }
@@ -34,10 +36,12 @@ final class UnreportedFootage {
     long reportMs = backlogUs == Long.MIN_VALUE ? 0 : backlogUs / 1000;
     long endMs = Math.min(selection.toMs(), index.getEndMs());
     for (ContactHistory.Outage outage : index.contacts.listOutages(device)) {
+      boolean mayContinue = index.contacts.mayContinue(outage);
+      long returnMs = mayContinue ? ContactHistory.NOT_ENDED : outage.endMs();
       if (reportMs < Math.min(endMs, outage.detectedMs())
-          && outage.startMs() - OFFER_TIMEOUT_MS < endMs
           && outage.endMs() >= selection.fromMs()
-          && outage.endMs() > index.getEndMs() - ContactHistory.CATCH_UP_MS) {
+          && returnMs > index.getEndMs() - ContactHistory.CATCH_UP_MS
+          && index.measureContactMs(device, endMs, outage.startMs()) < OFFER_TIMEOUT_MS) {
         long startMs = Math.max(selection.fromMs(), reportMs);
         return Timeline.Row.createNote(
             startMs > 0 ? startMs : outage.startMs() > 0 ? outage.startMs() : endMs,
@@ -46,7 +50,36 @@ final class UnreportedFootage {
             device,
             outage.holder(),
             "the device may hold footage that it has not reported: "
-                + describeOutage(outage, index.clock));
+                + describeOutage(outage, mayContinue, index.clock));
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns a gap row if {@code device} was out of contact, and may have first reported and
+   * uploaded that period in a later part of the recording that is damaged or missing.
+   */
+  static Timeline.@Nullable Row findDamageWarning(
+      RecordingIndex index, int device, ExportSelection selection) {
+    for (Timeline.Row damage : index.history.getDamageRows()) {
+      long reportMs =
+          index.getUploads(device).findPreviousBacklogUs(1000 * damage.startMs()) / 1000;
+      long startMs = Math.max(selection.fromMs(), Math.max(reportMs, index.getStartMs()));
+      // Damage without a duration is the end of the recording, which may be a write in progress.
+      if (damage.startMs() < damage.endMs()
+          && startMs < selection.toMs()
+          && selection.toMs() < damage.startMs()
+          && !index.isObserved(device, startMs, damage.startMs() - 1)
+          && index.measureContactMs(device, selection.toMs(), damage.startMs())
+              < OFFER_TIMEOUT_MS) {
+        return Timeline.Row.createNote(
+            startMs,
+            selection.toMs(),
+            Timeline.GAP,
+            device,
+            index.findHolder(device, selection.toMs()),
+            "footage that the device uploaded later may be lost: " + damage.detail());
       }
     }
     return null;
@@ -94,8 +127,9 @@ final class UnreportedFootage {
         "the device may hold footage that it has not reported: no working recorder could ask it");
   }
 
-  private static String describeOutage(ContactHistory.Outage outage, RecordingClock clock) {
-    if (outage.endMs() != ContactHistory.NOT_ENDED) {
+  private static String describeOutage(
+      ContactHistory.Outage outage, boolean mayContinue, RecordingClock clock) {
+    if (!mayContinue) {
       return "it was out of contact until "
           + Timeline.formatTime(clock.toWallTimeMs(outage.endMs()));
     }
