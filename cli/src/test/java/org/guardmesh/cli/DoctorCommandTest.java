@@ -1,6 +1,7 @@
 package org.guardmesh.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -95,6 +96,18 @@ final class DoctorCommandTest {
       }
       Waits.waitUntil("the node binds the port", () -> !runDoctor(config).contains("cannot bind"));
     }
+  }
+
+  @Test
+  void reportsARecordDirectoryAndAnUpdatesDirectoryInMemory() throws Exception {
+    Path memory = Path.of("/dev/shm");
+    assumeTrue(Files.isWritable(memory) && Files.getFileStore(memory).type().equals("tmpfs"));
+    Path config =
+        writeConfig("record = true\nrecord_directory = /dev/shm/a\nupdates_directory = /dev/shm/b");
+
+    assertThat(runDoctor(config))
+        .containsPattern("fail +disk +record_directory /dev/shm/a is in memory")
+        .containsPattern("fail +disk +updates_directory /dev/shm/b is in memory");
   }
 
   @Test

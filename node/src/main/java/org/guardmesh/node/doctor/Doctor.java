@@ -242,11 +242,15 @@ public final class Doctor {
     if (syncMs > MAX_SYNC_MS) {
       addFinding(Verdict.WARN, name, "a sync over " + MAX_SYNC_MS + " ms delays every alert");
     }
-    if (Files.getFileStore(directory).type().equals("tmpfs")) {
+    checkPersistent(name, "data_directory", settings.dataDirectory());
+  }
+
+  private void checkPersistent(String name, String setting, Path directory) throws IOException {
+    if (Files.getFileStore(findExistingAncestor(directory)).type().equals("tmpfs")) {
       addFinding(
           Verdict.FAIL,
           name,
-          directory + " is in memory (tmpfs), so a power loss would erase saved alerts");
+          setting + " " + directory + " is in memory (tmpfs), so a power loss would erase it");
     }
   }
 
@@ -294,6 +298,7 @@ public final class Doctor {
   private void checkWritable(String name, String setting, Path directory) {
     try {
       measureSyncMs(findExistingAncestor(directory));
+      checkPersistent(name, setting, directory);
     } catch (IOException exception) {
       addFinding(
           Verdict.FAIL,
