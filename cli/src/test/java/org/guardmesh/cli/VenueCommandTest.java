@@ -300,9 +300,19 @@ final class VenueCommandTest {
   }
 
   @Test
+  void readsTheTextOfAFormulaInEveryColumn() throws IOException {
+    assertThat(setStaff("=\"007\",=\"A\",=\"north\",=\"012345\"\n8,B,north,=\"\"\n")).isZero();
+    assertThat(output.toString()).contains("Generated codes: 1");
+
+    enroll(ROSTER);
+    assertThat(readCredentials(1).getRoster().listStaff())
+        .contains(new Person("007", "A", List.of("north")));
+  }
+
+  @Test
   void rejectsAStaffIdFormulaWithoutText() throws IOException {
     for (String staffId : List.of("=\"\"", "=\" \"")) {
-      assertRejected(setStaff(staffId + ",A,north,\n"), "csv:2: staff_id is empty");
+      assertRejected(setStaff(staffId + ",A,north,\n"), "csv:2: staff_id: the cell is empty");
     }
   }
 

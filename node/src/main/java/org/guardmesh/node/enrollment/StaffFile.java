@@ -37,9 +37,6 @@ public final class StaffFile {
   private static final Pattern ZERO_DECIMALS =
       Pattern.compile("^(\\d+|\\d{1,3}(?:\\h\\d{3})+)[.,]0{1,2}$");
 
-  /** An export writes {@code ="012345"} so that a spreadsheet keeps the leading zeros. */
-  private static final Pattern TEXT_FORMULA = Pattern.compile("^=\"([^\"]*)\"$");
-
   private static final Pattern TOTAL_NAME =
       Pattern.compile("(?i)(grand |sub[- ]?)?totals?([ :].*)?");
   private static final Pattern TOTAL_LABEL =
@@ -210,15 +207,14 @@ public final class StaffFile {
 
   /** Releases up to 0.5.0 listed a formula literally, and the generated code depends on the ID. */
   private static String readStaffId(CsvTable.Row row, Set<String> previousIds) {
-    String cell = row.getString("staff_id");
-    return TEXT_FORMULA.matcher(cell).matches() && previousIds.contains(cell)
-        ? cell
-        : readIdentifier(row, "staff_id");
+    return row.findTextFormula("staff_id")
+        .filter(previousIds::contains)
+        .orElseGet(() -> readIdentifier(row, "staff_id"));
   }
 
   /** A spreadsheet may save the whole number 1042 as 1042.0. */
   private static String readIdentifier(CsvTable.Row row, String column) {
-    String text = TEXT_FORMULA.matcher(row.getString(column)).replaceFirst("$1").strip();
+    String text = row.getString(column);
     if (text.matches("\\d([.,]\\d+)?[eE]\\+\\d+")) {
       throw row.createError(
           column, "the spreadsheet has rounded the " + column + "; format the column as text");

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,9 @@ public final class CsvTable {
   /** What a spreadsheet saves for a failed formula, in any language, or for a too narrow column. */
   private static final Pattern ERROR_VALUE =
       Pattern.compile("#[¡¿]?\\p{Lu}+(/0)?[!?]|#N/?[ABDV]|#{3,}|Err:\\d{3}");
+
+  /** An export writes {@code ="012345"} so that a spreadsheet keeps the leading zeros. */
+  private static final Pattern TEXT_FORMULA = Pattern.compile("^=\"([^\"]*)\"$");
 
   private static final Pattern GROUPED_NUMBER = Pattern.compile("-?[1-9]\\d{0,2}([.,'’]\\d{3})+");
 
@@ -155,7 +159,16 @@ public final class CsvTable {
       return new InputException(file, lineNumber, column + ": " + message);
     }
 
+    /** Returns the cell as it is written if it is a text formula, whose text is its value. */
+    public Optional<String> findTextFormula(String column) {
+      return Optional.of(getRawCell(column)).filter(TEXT_FORMULA.asMatchPredicate());
+    }
+
     private String getCell(String column) {
+      return TEXT_FORMULA.matcher(getRawCell(column)).replaceFirst("$1").strip();
+    }
+
+    private String getRawCell(String column) {
       if (repeatedColumns.contains(column)) {
         throw new InputException(file, headerLineNumber, "the column " + column + " is repeated");
       }
