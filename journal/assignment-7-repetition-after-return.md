@@ -6,10 +6,12 @@
 
 **Cause.** On learning of the spare, the handheld reset the sign-in's start to its last repetition.
 
-**Fix.** It takes the first repetition after the spare's sign-in, from this boot's requests.
+**Fix.** It takes the first repetition after the spare's sign-in. `SignInHistory` keeps up to 64 repetitions of the last sign-in, and the snapshot stores them like other replaced sign-ins.
 
-**Cost.** None.
+**Failed attempt.** The first fix took the repetitions from this boot's requests, which a restart out of reach lost. The first and the last version alone are the same as for a guard who returned after the move and must not get it ([assignment-6](assignment-6-move-before-return.md)).
 
-**Test.** `ConcurrentRequestsTest.keepsTheMoveOfAGuardWhoReturnedAndSignsInAgain`.
+**Measured.** 800 random histories of an isolated handheld with a right clock had sign-ins, sign-outs, restarts, a spare and one move. 26 ended in the wrong zone with the first fix, and none with the second. With a clock two minutes behind, the same 179 of 400 fail with both ([known-11](known-11-old-clock.md)).
 
-**Still open.** A restart while out of reach loses those requests. The disk has only the first and the last version, which are the same as for a guard who returned after the move and must not get it ([assignment-6](assignment-6-move-before-return.md)). So no rule on the stored state is right for both. Storing every repetition's date would fix it, and was not built. The expected failure is `keepsTheMoveOfAGuardWhoReturnedAndSignsInAgainAfterARestart`.
+**Cost.** About 200 bytes in the handheld's snapshot for each repetition, until its next shift. No format changes.
+
+**Test.** `ConcurrentRequestsTest.keepsTheMoveOfAGuardWhoReturnedAndSignsInAgain`, `keepsTheMoveOfAGuardWhoReturnedAndSignsInAgainAfterARestart` and `datesTheReturnOfAGuardAmongStoredRepetitions`.

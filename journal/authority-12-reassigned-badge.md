@@ -10,6 +10,8 @@
 
 **Cost.** One integer in memory for each person. No format changes.
 
-**Limit.** Updates of 0.4.0 do not mark where a list ends. If one list gave out the shorter code in one update and changed the longer one in a later update, the roster did hold both, and the refusal stays. A removal is not affected, because it precedes its list's entries.
-
 **Test.** `UnversionedStaffListTest`. Two of its three tests fail without the fix.
+
+**Still open.** A list of 0.4.0 can span several updates. If it gave out the shorter code in one and changed the longer code in a later one, the longer code is still refused, and so is `venue staff` until the shorter code changes. A removal is not affected, because it precedes its list's entries. The expected failure is `findsNoKeyThatALaterUpdateOfTheSameListReplaced`.
+
+**No fix exists.** Such an update has only an index and changes, and a list continues only after a full update. Two lists, of which the first ends with a full update, therefore give the same bytes. That venue did use both codes, and the retired one must be refused there. Treating every full update as continued would sign its owner in as another person, which is worse than a refusal that names its remedy.

@@ -120,6 +120,11 @@ public sealed interface AssignmentBody {
       return proof.isOfSamePerson(other.proof) && listingVersion == other.listingVersion;
     }
 
+    /** Returns whether two sign-ins of one device are versions of one request. */
+    public boolean isOfSameRequest(SignIn other) {
+      return knownVersion == other.knownVersion && wallTimeMs == other.wallTimeMs;
+    }
+
     @Override
     public Slot getSlot() {
       return Slot.HOLDER;

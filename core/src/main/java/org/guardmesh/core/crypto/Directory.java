@@ -148,7 +148,11 @@ public final class Directory {
     }
     List<String> movedTalkgroups = new ArrayList<>(talkgroups);
     movedTalkgroups.removeIf(
-        name -> name.equals(zone) || (name.equals(change.rosterZone()) && isZone(name)));
+        name ->
+            name.equals(zone)
+                || (name.equals(change.rosterZone())
+                    && isZone(name)
+                    && !isScreenTalkgroup(deviceId, name)));
     movedTalkgroups.add(0, zone);
     return movedTalkgroups;
   }
@@ -336,6 +340,14 @@ public final class Directory {
     roster = next;
   }
 
+  /** A screen keeps all its talkgroups, because it may be recording them. */
+  private boolean isScreenTalkgroup(int deviceId, String talkgroup) {
+    Member member = roster.findMember(deviceId);
+    return member != null
+        && member.role() == Role.SCREEN
+        && member.talkgroups().contains(talkgroup);
+  }
+
   /** A holder without a zone works at the device's post, but gets none of its private groups. */
   private List<String> getRosterTalkgroups(int deviceId, @Nullable Person holder) {
     Member member = roster.findMember(deviceId);
@@ -345,8 +357,7 @@ public final class Directory {
     boolean hasZone = holder.talkgroups().stream().anyMatch(this::isZone);
     Set<String> talkgroups = new LinkedHashSet<>(holder.talkgroups());
     for (String name : member.talkgroups()) {
-      // A screen keeps all its talkgroups, because it may be recording them.
-      if (member.role() == Role.SCREEN
+      if (isScreenTalkgroup(deviceId, name)
           || name.equals(Talkgroups.ALL)
           || (!hasZone && isZone(name))) {
         talkgroups.add(name);

@@ -2,9 +2,14 @@ package org.guardmesh.core.crypto;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.guardmesh.core.crypto.VenueChange.StaffEntry;
+import org.guardmesh.core.wire.WireWriter;
+import org.guardmesh.testing.KnownIssues;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -43,13 +48,60 @@ final class UnversionedStaffListTest {
     assertThat(findRetiredEntry(2, "D")).isNotNull();
   }
 
-  private void putEntry(String staffId, int key, int updateIndex) {
+  /** Two lists give the same updates if the first ends with a full one, and then list both keys. */
+  @Test
+  void findsNoKeyThatALaterUpdateOfTheSameListReplaced() {
+    List<StaffEntry> entries = new ArrayList<>(List.of(createEntry("D", 2)));
+    IntStream.range(10, 50).forEach(key -> entries.add(createEntry("P" + key, key)));
+    entries.add(createEntry("C", 3));
+    Roster first =
+        applyList(VenueAuthority.create(new byte[32]).getRoster(), List.of(createEntry("C", 1)));
+
+    Roster second = applyList(first, entries);
+
+    assertThat(second.getVersion()).isEqualTo(first.getVersion() + 2);
+    StaffList list = second.getStaff();
+    StaffEntry retired =
+        list.findRetiredEntry(createKey(1), Objects.requireNonNull(list.findById("D")));
+    KnownIssues.expectFailure("authority-12", () -> assertThat(retired).isNull());
+  }
+
+  /** Packs {@code entries} into as few updates as hold them, as release 0.4.0 did. */
+  private static Roster applyList(Roster roster, List<StaffEntry> entries) {
+    SigningKey authorityKey = new SigningKey(KeyTree.deriveKey(new byte[32], "authority", 0));
+    List<VenueUpdate> updates = new ArrayList<>();
+    for (int index = 0; index < entries.size(); ) {
+      WireWriter batch = new WireWriter();
+      for (; index < entries.size(); index++) {
+        int previousSize = batch.getSize();
+        entries.get(index).encode(batch);
+        if (batch.getSize() > VenueUpdate.MAX_CHANGE_BYTES) {
+          batch.truncate(previousSize);
+          break;
+        }
+      }
+      updates.add(
+          VenueUpdate.sign(
+              authorityKey, roster.getVersion() + updates.size(), batch.toByteArray()));
+    }
+    return roster.apply(updates);
+  }
+
+  private static byte[] createKey(int key) {
+    return Arrays.copyOf(new byte[] {(byte) key}, 32);
+  }
+
+  private static StaffEntry createEntry(String staffId, int key) {
     Person person = new Person(staffId, staffId, List.of("all"));
-    staff.put(new StaffEntry(person, new byte[] {(byte) key}, true, 0, 0, 0), updateIndex);
+    return new StaffEntry(person, createKey(key), true, 0, 0, 0);
+  }
+
+  private void putEntry(String staffId, int key, int updateIndex) {
+    staff.put(createEntry(staffId, key), updateIndex);
   }
 
   private @Nullable StaffEntry findRetiredEntry(int key, String otherStaffId) {
     return staff.findRetiredEntry(
-        new byte[] {(byte) key}, Objects.requireNonNull(staff.findById(otherStaffId)));
+        createKey(key), Objects.requireNonNull(staff.findById(otherStaffId)));
   }
 }

@@ -53,7 +53,7 @@ final class AssignmentCopy {
   private final HolderMarker bootHolderMarker;
   private boolean hasSnapshotFailed;
 
-  /** Whether the changes of holder since the last stored one are more than one sign-in. */
+  /** Whether the changes of holder since the last stored one are more than one person's sign-in. */
   private boolean hasHolderEnded;
 
   /** Whether the snapshot is still one that the boot found incomplete. */
@@ -159,8 +159,10 @@ final class AssignmentCopy {
   void addCritical(Assignment assignment) {
     if (isHolderChange(assignment)) {
       hasHolderEnded =
-          !(assignment.body() instanceof AssignmentBody.SignIn)
-              || unstored.stream().anyMatch(this::isHolderChange);
+          !(assignment.body() instanceof AssignmentBody.SignIn signIn)
+              || unstored.stream()
+                  .filter(this::isHolderChange)
+                  .anyMatch(earlier -> hasHolderEnded || !isOfSamePerson(earlier, signIn));
     }
     unstored.removeIf(
         earlier ->
@@ -253,6 +255,10 @@ final class AssignmentCopy {
     return assignment.deviceId() == deviceId && (slot == Slot.HOLDER || slot == Slot.RELEASE);
   }
 
+  private static boolean isOfSamePerson(Assignment assignment, AssignmentBody.SignIn signIn) {
+    return assignment.body() instanceof AssignmentBody.SignIn other && other.isOfSamePerson(signIn);
+  }
+
   private void loadSuspension(String hex) {
     try {
       Assignment assignment = Assignment.decode(new WireReader(Hex.decode(hex)));
@@ -274,7 +280,7 @@ final class AssignmentCopy {
   private byte[] encodeSnapshot(SignInHistory history) {
     List<Assignment> assignments = directory.getAssignments().getAssignments();
     long holderVersion = directory.getAssignments().getVersion(deviceId, Slot.HOLDER);
-    history.listSignIns().stream()
+    history.listAssignments().stream()
         .filter(signIn -> signIn.version() < holderVersion)
         .forEach(assignments::add);
     return encode(assignments);

@@ -84,6 +84,11 @@ final class AssignmentStore {
     return history.listSignIns();
   }
 
+  /** See {@link SignInHistory#findReturnVersion}. */
+  long findReturnVersion(AssignmentBody.SignIn current, long departureVersion) {
+    return history.findReturnVersion(current, departureVersion);
+  }
+
   /** Stores a sign-in of this device that a later assignment has already replaced. */
   void addToHistory(Assignment assignment) {
     history.add(assignment);

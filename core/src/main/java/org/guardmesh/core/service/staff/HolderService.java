@@ -435,26 +435,11 @@ final class HolderService {
     }
     if (own.startVersion() != 0 && departureVersion > own.startVersion()) {
       // The holder had another device between the sign-in and its repetition.
-      amended = amended.withStartVersion(findReturnVersion(departureVersion));
+      amended = amended.withStartVersion(store.findReturnVersion(own, departureVersion));
     }
     if (!amended.equals(own)) {
       publish(0, amended);
     }
-  }
-
-  /** Returns this boot's first replaced repetition after {@code departureVersion}, or 0. */
-  private long findReturnVersion(long departureVersion) {
-    long returnVersion = 0;
-    for (int index = 0; index < requests.size(); index++) {
-      Assignment request = requests.get(index).assignment();
-      if (!(request.body() instanceof SignIn body)
-          || body.startVersion() == 0
-          || request.version() <= departureVersion) {
-        break;
-      }
-      returnVersion = index == 0 ? 0 : request.version();
-    }
-    return returnVersion;
   }
 
   private SignIn inheritMove(SignIn signIn, Person person, Assignment previous) {

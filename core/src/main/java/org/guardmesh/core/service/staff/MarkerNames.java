@@ -37,20 +37,37 @@ final class MarkerNames {
     return new ArrayList<>(values);
   }
 
-  /** Replaces the values. It deletes first, which frees inodes for the new files. */
+  /**
+   * Replaces the values. It creates the new files first, so a crash leaves the old values, the new
+   * ones or both. A creation that fails is repeated after the deletions, which free inodes.
+   */
   void setValues(Collection<String> newValues) {
-    for (String value : listValues()) {
-      if (!newValues.contains(value)) {
-        values.remove(value);
-        failedValues.remove(value);
-        storage.delete(prefix + value, createCompletion(value));
-      }
-    }
+    List<String> obsoleteValues = listValues();
+    obsoleteValues.removeAll(newValues);
     for (String value : newValues) {
       if (values.add(value) || failedValues.remove(value)) {
-        storage.append(prefix + value, new byte[0], createCompletion(value));
+        createFile(value, !obsoleteValues.isEmpty());
       }
     }
+    for (String value : obsoleteValues) {
+      values.remove(value);
+      failedValues.remove(value);
+      storage.delete(prefix + value, createCompletion(value));
+    }
+  }
+
+  private void createFile(String value, boolean mayRetry) {
+    Storage.Completion completion = createCompletion(value);
+    storage.append(
+        prefix + value,
+        new byte[0],
+        failure -> {
+          if (failure != null && mayRetry && values.contains(value)) {
+            storage.append(prefix + value, new byte[0], completion);
+          } else {
+            completion.onComplete(failure);
+          }
+        });
   }
 
   /** Runs {@code callback} once the queued operations have ended, whatever their outcome. */

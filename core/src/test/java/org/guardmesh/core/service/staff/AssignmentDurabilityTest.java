@@ -224,6 +224,30 @@ final class AssignmentDurabilityTest {
     assertThat(screen.getDirectory().findHolder(1)).isNotNull();
   }
 
+  @Test
+  void recoversARepeatedSignInThatNotEvenAnEmptyFileRecorded() throws Exception {
+    signInNextHolderTwice();
+    restartAfterFault(handheld, DiskFault.OUT_OF_INODES);
+    chain.runForMs(12_000);
+
+    assertThat(screen.getDirectory().getIdentity(1).staffId()).isEqualTo("S2");
+    assertThat(handheld.getDirectory().getIdentity(1).staffId()).isEqualTo("S2");
+  }
+
+  @Test
+  void restoresNoHolderWhomAnUnrecordedRepeatedSignInReplaced() throws Exception {
+    signInNextHolderTwice();
+    chain.setLinkAfter(1, false);
+    chain.signIn(1, "S1");
+    chain.signIn(1, "S1");
+    restartAfterFault(handheld, DiskFault.OUT_OF_INODES);
+    chain.setLinkAfter(1, true);
+    chain.runForMs(12_000);
+
+    assertThat(screen.getDirectory().findHolder(1)).isNull();
+    assertThat(handheld.getDirectory().findHolder(1)).isNull();
+  }
+
   @ParameterizedTest
   @EnumSource
   void restoresNoEarlierHolderWhenALaterSignInIsLost(DiskFault fault) throws Exception {
@@ -410,6 +434,15 @@ final class AssignmentDurabilityTest {
 
     assertThat(screen.getDirectory().getTalkgroups(3)).contains("south");
     assertThat(chain.getClient(3).getDirectory().getTalkgroups(3)).contains("south");
+  }
+
+  private void signInNextHolderTwice() throws Exception {
+    chain.setStaff(
+        List.of(handheld.getDirectory().findHolder(1), new Person("S2", "Guard", List.of("all"))));
+    chain.publishRoster();
+    startFault(handheld, DiskFault.OUT_OF_INODES);
+    chain.signIn(1, "S2");
+    chain.signIn(1, "S2");
   }
 
   private static void startFault(SessionClient client, DiskFault fault) {

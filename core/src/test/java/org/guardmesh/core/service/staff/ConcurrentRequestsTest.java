@@ -21,6 +21,7 @@ import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests that a device makes without another's assignments, roster or clock. */
@@ -479,7 +480,6 @@ final class ConcurrentRequestsTest {
     assertIdentity(1, "A1", "south");
   }
 
-  /** The handheld stores only the dates of the first sign-in and of its last repetition. */
   @Test
   void keepsTheMoveOfAGuardWhoReturnedAndSignsInAgainAfterARestart() throws Exception {
     chain.signIn(1, "A1");
@@ -493,7 +493,50 @@ final class ConcurrentRequestsTest {
 
     reconnectSpare();
 
-    KnownIssues.expectFailure("assignment-7", () -> assertIdentity(1, "A1", "south"));
+    assertIdentity(1, "A1", "south");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', true", "A1, true", "A2, true", "'', false", "A1, false", "A2, false"})
+  void datesTheReturnOfAGuardAmongStoredRepetitions(String lastStaffId, boolean isMovedAfterReturn)
+      throws Exception {
+    chain.setLinkAfter(1, false);
+    chain.signIn(1, "A1");
+    chain.signIn(1, "A1");
+    useOtherHandheld(lastStaffId);
+    for (boolean hasReturned : List.of(false, true)) {
+      if (hasReturned == isMovedAfterReturn) {
+        screen.getStaff().moveGuards(Set.of(1), "south");
+      }
+      chain.runForMs(2000);
+      chain.signIn(1, "A1");
+      spare.restart();
+      chain.runForMs(2000);
+    }
+
+    reconnectSpare();
+
+    assertIdentity(1, "A1", isMovedAfterReturn ? "south" : "north");
+  }
+
+  /** The handheld cannot tell whether the guard signed out on the spare in between. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheMoveOfAnUnknownHolderWhoTookASpareAndReturned(boolean isSpareSignedOut)
+      throws Exception {
+    chain.setLinkAfter(1, false);
+    chain.signIn(1, "A1");
+    screen.getStaff().moveGuards(Set.of(1), "south");
+    useOtherHandheld("A1");
+    chain.signIn(1, "A1");
+    if (isSpareSignedOut) {
+      chain.getClient(3).getStaff().signOut();
+    }
+
+    reconnectSpare();
+
+    assertThat(screen.getDirectory().getIdentity(1).staffId()).isEqualTo("A1");
+    KnownIssues.expectFailure("assignment-9", () -> assertIdentity(1, "A1", "south"));
   }
 
   @Test

@@ -138,6 +138,22 @@ final class StaffServiceTest {
   }
 
   @Test
+  void keepsTheTalkgroupsOfAScreenWhoseHolderWasMoved() throws Exception {
+    chain.enrollDevice(SCREEN_ID, "screen", "north", "south", "all");
+    chain.publishRoster();
+    chain.signIn(1, "A1");
+    screen.getStaff().moveGuards(Set.of(1), "south");
+    chain.runForMs(200);
+
+    chain.signIn(SCREEN_ID, "A1");
+
+    assertThat(screen.getDirectory().getTalkgroups(SCREEN_ID))
+        .containsExactly("south", "north", "all");
+    chain.signIn(2, "A1");
+    assertThat(screen.getDirectory().getTalkgroups(2)).contains("south").doesNotContain("north");
+  }
+
+  @Test
   void endsAMoveWithTheShiftOrWhenTheRosterNamesAnotherZone() throws Exception {
     chain.signIn(1, "A1");
     screen.getStaff().moveGuards(Set.of(1, 4), "south");

@@ -6,10 +6,13 @@ import static org.guardmesh.core.testing.StaffedChain.SCREEN_ID;
 import java.util.List;
 import java.util.Map;
 import org.guardmesh.core.crypto.Person;
+import org.guardmesh.core.testing.FaultyDisk;
 import org.guardmesh.core.testing.SessionClient;
 import org.guardmesh.core.testing.StaffedChain;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A request whose write has not finished. */
 final class WriteAheadTest {
@@ -47,6 +50,24 @@ final class WriteAheadTest {
 
     assertThat(handheld.getDirectory().findHolder(1)).isNull();
     assertThat(screen.getDirectory().findHolder(1)).isNull();
+  }
+
+  /** The crash interrupts each operation that records a repetition of the sign-in, in turn. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void keepsASignInOnAFullDiskIfACrashInterruptsItsNextVersion(int operationCount)
+      throws Exception {
+    handheld.getDisk().setFull(true);
+    chain.signIn(1, "S1");
+    handheld.getDisk().crashAfter(operationCount, FaultyDisk.Tear.EVERYTHING);
+    chain.signIn(1, "S1");
+    assertThat(handheld.getDisk().pollCrash()).isTrue();
+
+    handheld.restart();
+    chain.runForMs(12_000);
+
+    assertThat(screen.getDirectory().getIdentity(1).staffId()).isEqualTo("S1");
+    assertThat(handheld.getDirectory().getIdentity(1).staffId()).isEqualTo("S1");
   }
 
   @Test
