@@ -15,3 +15,7 @@ Runs on node processes found two faults of the tool, and the product did not cha
 
 - It expected an entry that was not durable to come again after a restart, which a cursor prevents. `alert_lost` failed on the order of those entries. A repeat is an `alert_duplicate`.
 - It recorded a submission 38 ms after a kill, and `alert_not_saved` expected it to be saved. A kill stops submissions at once.
+
+An independent review (model-run) found that `alert_lost` then accepted any position for an entry that was unwritten at a kill, where release 0.5.0 required the position of its repeat.
+Such an entry must now follow every written entry that was shown before it, and `alert_order` also checks each final log. Two hand-written records that passed before fail these rules,
+and three valid ones pass. The rules have not yet run on node processes.

@@ -112,12 +112,21 @@ class AlertChecks:
                     yield f"saved alert {key} is not in the final log of device {device}"
 
     def is_log_as_shown(self, device: int, keys: list[int]) -> bool:
-        """A restart can move an entry that was never written, or remove it if it was not saved."""
+        """A restart can move an unwritten entry towards the end, or remove it if it was unsaved."""
         shows = self.shows[self.timeline.get_final_disk(device)]
         unwritten_keys = {show["key"] for show in shows if self.is_unwritten_at_kill(show)}
         shown_keys = [show["key"] for show in shows if show["key"] not in unwritten_keys]
         written_keys = [key for key in keys if key not in unwritten_keys]
-        return written_keys == shown_keys and len(set(keys)) == len(keys)
+        indexes = {key: index for index, key in enumerate(keys)}
+        if written_keys != shown_keys or len(indexes) != len(keys):
+            return False
+        last_written_index = -1
+        for key in (show["key"] for show in shows if show["key"] in indexes):
+            if key not in unwritten_keys:
+                last_written_index = indexes[key]
+            elif indexes[key] < last_written_index:
+                return False
+        return True
 
     def is_unwritten_at_kill(self, show: Event) -> bool:
         if show["durable"]:
@@ -172,7 +181,11 @@ class AlertChecks:
 
     def check_alert_order(self) -> Iterator[str]:
         """An inversion needs a loss of the sender's disk between the alerts, and the late mark."""
-        for shows in self.shows.values():
+        final_logs = (
+            [entry | {"device": log["device"]} for entry in log["entries"]]
+            for log in self.record.select_events("final_log")
+        )
+        for shows in [*self.shows.values(), *final_logs]:
             earlier_keys: dict[int, list[int]] = defaultdict(list)
             for show in (show for show in shows if show["key"] in self.submits):
                 key, keys = show["key"], earlier_keys[show["sender"]]
