@@ -10,4 +10,4 @@
 - **Second fix.** The share applies from the press, and a lower share raises every layer's quantizer at once, by 128 steps for a factor of e. Late or lost frames for each fall 0.5 s after the press, at 120 ms, with Chromium's fake camera: 8, 11, 27 and 32 before; 7, 0, 2, 0, 8, 0, 3 and 1 after. A first guess of 64 steps lost 0, 1, 6 and 26: the frames were still half again too large. At 200 ms, eight falls lost 30 to 72 before and 1 to 42 after. The two changes were not measured separately.
 - **Cost.** During speech, live video and footage have 45% of their bitrate at 120 ms, and 30% at 200 ms. In a detailed scene the step should overshoot, and lower the quality further until the feedback corrects it; that was not measured.
 - **Open.** A fall can still cost speech, up to 0.8 s at 200 ms. Real frames reach twice their target size, and that path leaves little time for a queue. In the model, a keyframe that is sent as the link falls queues past the voice deadline: 14 kB alone take 370 ms at 300 kbps. Shrinking it was not tried, because its quantizer starts at 237 of 255. Speech needs a connection of its own.
-- **Test.** `frame-window.test.js` drives the real `RateController`, with falls from 0 to 4 s after the press, and bounds both shares from above and below. Six cases fail without the quantizer step. The keyframe is an expected failure. Only the runs in Chromium cover the share's path from the press to the encoder.
+- **Test.** `frame-window.test.js` drives the real `RateController`, with falls from 0 to 4 s after the press, and bounds both shares from above and below. Six cases fail without the quantizer step. The keyframe is an expected failure, and so is a press 0.2 s after the fall, which an independent review (model-run) restored from the first test. Only the runs in Chromium cover the share's path from the press to the encoder.

@@ -116,14 +116,19 @@ for (const roundTripMs of [60, 120, 200]) {
   });
 }
 
-test("known issue exports-4: a keyframe queues past the voice deadline when a long path slows", async (context) => {
-  const { maxDelayMs } = await runLink(context, 5000, 120, 300, createEncoder(1000, 5000));
-  assert.throws(
-    () => assert.ok(maxDelayMs < 400, `${maxDelayMs} ms`),
-    assert.AssertionError,
-    "exports-4 is fixed; make this a plain assertion",
-  );
-});
+for (const { cause, encodeFrame } of [
+  { cause: "a keyframe", encodeFrame: createEncoder(1000, 5000) },
+  { cause: "video that precedes the press", encodeFrame: createEncoder(5200) },
+]) {
+  test(`known issue exports-4: ${cause} queues past the voice deadline when a long path slows`, async (context) => {
+    const { maxDelayMs } = await runLink(context, 5000, 120, 300, encodeFrame);
+    assert.throws(
+      () => assert.ok(maxDelayMs < 400, `${maxDelayMs} ms`),
+      assert.AssertionError,
+      "exports-4 is fixed; make this a plain assertion",
+    );
+  });
+}
 
 for (const [roundTripMs, expectedShare] of [
   [120, 0.45],
