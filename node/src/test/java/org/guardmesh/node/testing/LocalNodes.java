@@ -2,6 +2,9 @@ package org.guardmesh.node.testing;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -34,6 +37,8 @@ public final class LocalNodes implements AutoCloseable {
   private final Map<Integer, RunningNode> nodes = new TreeMap<>();
   private final MemoryNetwork network = new MemoryNetwork();
   private final List<SocketClient> clients = new ArrayList<>();
+  private final List<Socket> portReservations = new ArrayList<>();
+  private boolean hasFixedPorts;
 
   /**
    * Starts two guards (devices 1 and 2) and a screen (3), on one LAN and talkgroup {@code north}.
@@ -91,6 +96,7 @@ public final class LocalNodes implements AutoCloseable {
 
   /** Configures each node with its present API port, so that a page finds it after a restart. */
   public void fixPorts() throws IOException {
+    hasFixedPorts = true;
     for (int id : nodes.keySet()) {
       String settings = Files.readString(getConfigFile(id));
       Files.writeString(
@@ -162,17 +168,41 @@ public final class LocalNodes implements AutoCloseable {
   }
 
   public void stopNode(int deviceId) throws InterruptedException {
+    int port = getPort(deviceId);
     network.detach(deviceId);
     RunningNode running = nodes.remove(deviceId);
     running.node().stop();
     running.thread().join();
+    if (hasFixedPorts) {
+      reservePort(port);
+    }
+  }
+
+  /** Binds a socket that never listens, so the system assigns {@code port} to no other process. */
+  private void reservePort(int port) {
+    Socket reservation = new Socket();
+    portReservations.add(reservation);
+    try {
+      reservation.setReuseAddress(true);
+      reservation.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   @Override
   public void close() throws InterruptedException {
     closeClients();
+    hasFixedPorts = false;
     for (int deviceId : List.copyOf(nodes.keySet())) {
       stopNode(deviceId);
+    }
+    for (Socket reservation : portReservations) {
+      try {
+        reservation.close();
+      } catch (IOException exception) {
+        throw new UncheckedIOException(exception);
+      }
     }
   }
 }
