@@ -6,3 +6,4 @@
 - **Fix:** `Browser.click` and `Browser.press` repeat their input until the intended element has received and accepted it. No assertion or timeout changed.
 - **Other attempts:** 55 restarts with one click each did not show the failure. Capturing the pointer in the page would not help a press that misses, and would take away cancelling a click by dragging off the button.
 - **Test:** `PointerInputTest.shouldSelectARowThatMovesDuringAClick` moves the row before the press and before the release. Both cases fail without the fix.
+- **Independent review (model-run):** The page loses no input that reached its control, and refuses input on a control that has just moved under the pointer. The repetition would hide a list that replaces its rows at each render, so `PointerInputTest.shouldKeepARowsControlsWhenTheListChanges` checks that.

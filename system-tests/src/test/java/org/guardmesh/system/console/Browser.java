@@ -10,9 +10,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import org.guardmesh.node.api.Json;
 import org.guardmesh.system.testing.Polling;
 import org.guardmesh.system.testing.Programs;
 import org.openqa.selenium.By;
@@ -189,14 +191,37 @@ final class Browser implements AutoCloseable {
 
   /**
    * Taps {@code count} times on the point where an element is at first, as an agitated user does.
+   * The events' timestamps are {@link #TAP_INTERVAL} apart, however late the driver delivers them.
    */
   void tapRepeatedly(String selector, int count) {
-    Actions taps = new Actions(driver, Duration.ZERO).release();
+    click(selector);
+    double[] point = evaluateNumbers("[probe.lastPress.x, probe.lastPress.y]");
+    long firstTapMs = evaluateLong("probe.lastTapMs");
+    suspendHoldTimers();
     for (int index = 1; index < count; index++) {
-      taps.pause(TAP_INTERVAL).click();
+      long tapMs = firstTapMs + index * TAP_INTERVAL.toMillis();
+      while (System.currentTimeMillis() < tapMs) {
+        LockSupport.parkUntil(tapMs);
+      }
+      for (String type : List.of("mousePressed", "mouseReleased")) {
+        driver.executeCdpCommand(
+            "Input.dispatchMouseEvent",
+            Json.createObject(
+                "type",
+                type,
+                "x",
+                point[0],
+                "y",
+                point[1],
+                "button",
+                "left",
+                "clickCount",
+                1,
+                "timestamp",
+                tapMs / 1000.0));
+      }
     }
-    press(selector);
-    taps.perform();
+    evaluate("restoreTimers()");
   }
 
   /** Holds a button for as long as a deliberate action needs. */
@@ -235,21 +260,7 @@ final class Browser implements AutoCloseable {
 
   /** Drags a finger upwards from an element, and rests it there for as long as a hold takes. */
   void swipeUpFrom(String selector) {
-    // On a slow machine the driver's moves can outlast a hold, so its timer waits for them.
-    evaluate(
-        """
-        void (original => {
-          window.restoreTimers = () => { window.setTimeout = original; };
-          window.setTimeout = (callback, delayMs) => {
-            if (delayMs !== 700) return original(callback, delayMs);
-            const id = setInterval(() => {
-              if (window.setTimeout !== original) return;
-              clearInterval(id);
-              callback();
-            }, delayMs);
-            return id;
-          };
-        })(window.setTimeout)""");
+    suspendHoldTimers();
     touch(selector);
     Rectangle bounds = findElement(selector).getRect();
     for (int offsetPx = 10; offsetPx <= 40; offsetPx += 10) {
@@ -336,6 +347,24 @@ final class Browser implements AutoCloseable {
             throw new AssertionError(selector + " has refused or not received " + eventType);
           }
         });
+  }
+
+  /** Defers the end of each hold until {@code restoreTimers}, since slow input can outlast one. */
+  private void suspendHoldTimers() {
+    evaluate(
+        """
+        void (original => {
+          window.restoreTimers = () => { window.setTimeout = original; };
+          window.setTimeout = (callback, delayMs) => {
+            if (delayMs !== 700) return original(callback, delayMs);
+            const id = setInterval(() => {
+              if (window.setTimeout !== original) return;
+              clearInterval(id);
+              callback();
+            }, delayMs);
+            return id;
+          };
+        })(window.setTimeout)""");
   }
 
   private Object createTouchPoint(int fingerId, String selector) {

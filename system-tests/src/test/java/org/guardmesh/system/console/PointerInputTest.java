@@ -106,6 +106,23 @@ class PointerInputTest extends VenueTestBase {
     wall.waitForCount("#detail", 1);
   }
 
+  /** {@link Browser#click} repeats a click that a render cancels, so no other test detects this. */
+  @Test
+  void shouldKeepARowsControlsWhenTheListChanges() throws Exception {
+    Browser wall = openConsole(CONTROL);
+    String alertId = venue.raiseEmergency(ANA, "fight");
+    wall.waitForCount("#emergencies li", 1);
+    wall.evaluate(
+        "void (window.control = document.querySelector('#emergencies [data-action=select]'))");
+
+    venue.submit(CONTROL, "kind", "acknowledge", "subject", alertId);
+    venue.raiseEmergency(DEV, "fire");
+    wall.waitForText("#emergencies", "Acknowledged by");
+    wall.waitForCount("#emergencies li", 2);
+
+    assertThat(wall.evaluate("control.isConnected")).isEqualTo(true);
+  }
+
   @Test
   void shouldKeepEmergenciesInViewBesideOrdersAndAFeed() throws Exception {
     Browser handheld = openConsole(ANA);
