@@ -13,6 +13,7 @@ import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeConfig;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Storage;
+import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.routing.PingApi;
 import org.guardmesh.core.routing.RoutingService;
 import org.guardmesh.core.routing.gradient.CommandGradient;
@@ -30,6 +31,9 @@ import org.guardmesh.core.service.voice.VoiceApi;
 
 /** The guardmesh protocol: the composition of one device's services. */
 public final class MeshNode implements Protocol {
+  /** A poll that is this late follows a pause of the process or a suspend of the host. */
+  private static final long MIN_PAUSE_US = 1_000_000;
+
   private final NodeContext context;
   private final Keyring keyring;
   private final LinkLayer link;
@@ -44,6 +48,9 @@ public final class MeshNode implements Protocol {
   private final PresenceService presence;
   private final CallService calls;
   private final ClientListener listener;
+
+  /** When the driver was asked to poll next. */
+  private long pollDueUs = Timer.NEVER;
 
   /** Boots a node; see {@link Protocol.Factory#create}. */
   public MeshNode(
@@ -142,9 +149,14 @@ public final class MeshNode implements Protocol {
   public long poll() {
     long nowUs = context.getNowUs();
     link.getLoadMonitor().onPoll(context.getTimers().getNextDeadlineUs(), nowUs);
+    if (nowUs - MIN_PAUSE_US >= pollDueUs) {
+      alerts.onResumed();
+    }
     context.getTimers().runDueTimers(nowUs);
     link.flush();
-    return context.getTimers().getNextDeadlineUs();
+    long deadlineUs = context.getTimers().getNextDeadlineUs();
+    pollDueUs = Math.max(nowUs, deadlineUs);
+    return deadlineUs;
   }
 
   @Override

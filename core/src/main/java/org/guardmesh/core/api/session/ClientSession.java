@@ -183,7 +183,7 @@ public final class ClientSession {
       return false;
     }
     AlertApi alerts = sessions.getProtocol().getAlerts();
-    if (alerts.isAwaitingResolutions()) {
+    if (alerts.isAwaitingResolutions(alertCursor)) {
       return false;
     }
     if (deliverUrgentAlerts(alerts, alertCursor)) {

@@ -181,10 +181,10 @@ public interface AlertApi {
   boolean isCurrent();
 
   /**
-   * Returns whether subscriptions wait, for under a second after a boot, to learn which stored
-   * emergencies and orders were resolved while the node was off.
+   * Returns whether a subscription at {@code cursor} waits, for under a second after a boot or a
+   * pause, to learn which of its unread emergencies and orders were resolved meanwhile.
    */
-  default boolean isAwaitingResolutions() {
+  default boolean isAwaitingResolutions(String cursor) {
     return false;
   }
 }

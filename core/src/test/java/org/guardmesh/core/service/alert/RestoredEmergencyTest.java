@@ -22,6 +22,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a subscription gets of the emergencies that were open when its node stopped. */
 final class RestoredEmergencyTest {
+  /** The history checker counts a witness only if it shows the alert this soon after the save. */
+  private static final int MAX_SHOW_LAG_MS = 500;
+
   private final TestNetwork network = new TestNetwork(1);
   private final List<TestDevice> devices =
       List.of(
@@ -35,6 +38,7 @@ final class RestoredEmergencyTest {
   private final SessionClient guard = new SessionClient(devices.get(0));
   private final AlertClient screen = new AlertClient(devices.get(1));
   private final List<String> urgentTexts = new ArrayList<>();
+  private final List<String> shownIds = new ArrayList<>();
   private String firstId;
 
   @BeforeEach
@@ -87,7 +91,7 @@ final class RestoredEmergencyTest {
     screen.send(AlertApi.Kind.RESOLVE, firstId);
     network.runForMs(2000);
     screen.getDevice().pause();
-    restartAndSubscribe();
+    restartAndSubscribe("");
     dispatchEventsForMs(400);
     screen.getDevice().resume();
     dispatchEventsForMs(600);
@@ -111,7 +115,7 @@ final class RestoredEmergencyTest {
     screen.send("after the resolution");
     network.runForMs(60_000);
     network.connect(Medium.RADIO, guard.getDevice(), screen.getDevice(), null);
-    restartAndSubscribe();
+    restartAndSubscribe("");
     dispatchEventsForMs(screenDelayMs);
     network.connect(guard.getDevice(), screen.getDevice());
     dispatchEventsForMs(1000 - screenDelayMs);
@@ -140,7 +144,7 @@ final class RestoredEmergencyTest {
     screen.send(AlertApi.Kind.RESOLVE, firstId);
     network.runForMs(2000);
     network.connect(Medium.RADIO, guard.getDevice(), screen.getDevice(), null);
-    restartAndSubscribe();
+    restartAndSubscribe("");
     dispatchEventsForMs(10);
     guard.getDevice().pause();
     network.runForMs(900);
@@ -166,6 +170,42 @@ final class RestoredEmergencyTest {
     KnownIssues.expectFailure("disk-4", () -> assertThat(urgentTexts).doesNotContain("first"));
   }
 
+  @Test
+  void delaysNoSubscriptionThatHasReadTheOpenEmergencies() throws Exception {
+    guard.restart();
+    String cursor = guard.getNode().getAlerts().readAlerts("", 2).get(1).cursor();
+    restartAndSubscribe(cursor);
+
+    assertThat(measureShowLagMs()).isLessThanOrEqualTo(MAX_SHOW_LAG_MS);
+  }
+
+  @Test
+  void showsANewAlertSoonAfterItsSyncBehindUnreadEmergencies() throws Exception {
+    restartAndSubscribe("");
+
+    int showLagMs = measureShowLagMs();
+
+    KnownIssues.expectFailure(
+        "checker-1", () -> assertThat(showLagMs).isLessThanOrEqualTo(MAX_SHOW_LAG_MS));
+  }
+
+  /** Returns the time from the guard's sync of a new alert until its subscriber has it. */
+  private int measureShowLagMs() throws Exception {
+    String id = screen.send("new");
+    for (int elapsedMs = 0;
+        guard.getNode().getAlerts().readAlerts("", 3).size() < 3;
+        elapsedMs += 10) {
+      assertThat(elapsedMs).isLessThan(1000);
+      dispatchEventsForMs(10);
+    }
+    int lagMs = 0;
+    for (; !shownIds.contains(id); lagMs += 10) {
+      assertThat(lagMs).isLessThan(1000);
+      dispatchEventsForMs(10);
+    }
+    return lagMs;
+  }
+
   private static void sendBacklog(AlertClient sender, int count) throws Exception {
     for (int index = 0; index < count; index++) {
       sender.send("x".repeat(700));
@@ -189,11 +229,11 @@ final class RestoredEmergencyTest {
   }
 
   private void restartAndSubscribeForOneSecond() {
-    restartAndSubscribe();
+    restartAndSubscribe("");
     dispatchEventsForMs(1000);
   }
 
-  private void restartAndSubscribe() {
+  private void restartAndSubscribe(String cursor) {
     guard.restart();
     // A process loads its log before it opens its sockets.
     guard.getDevice().pause();
@@ -205,8 +245,13 @@ final class RestoredEmergencyTest {
           public void onUrgentAlerts(List<AlertApi.Entry> entries) {
             entries.forEach(entry -> urgentTexts.add(entry.content().text()));
           }
+
+          @Override
+          public void onAlerts(List<AlertApi.Entry> entries, String nextCursor, boolean isCurrent) {
+            entries.forEach(entry -> shownIds.add(entry.id()));
+          }
         };
-    guard.getSessions().open(listener).subscribeAlerts("");
+    guard.getSessions().open(listener).subscribeAlerts(cursor);
   }
 
   private void dispatchEventsForMs(int durationMs) {

@@ -140,6 +140,11 @@ public final class AlertService implements AlertApi {
     return replicator.getSyncAgeUs();
   }
 
+  /** Notes that the event loop runs again after a pause. */
+  public void onResumed() {
+    urgentAlerts.onResumed();
+  }
+
   /** Returns whether this device has raised an emergency that is neither resolved nor expired. */
   public boolean hasOwnOpenEmergency() {
     return urgentAlerts.hasOwnOpenEmergency();
@@ -218,8 +223,8 @@ public final class AlertService implements AlertApi {
   }
 
   @Override
-  public boolean isAwaitingResolutions() {
-    return !urgentAlerts.getRestoredIds().isEmpty();
+  public boolean isAwaitingResolutions(String cursor) {
+    return urgentAlerts.isAwaitingResolutions(cursor);
   }
 
   /** A suspended device still stores and forwards records, but shows its finder none. */

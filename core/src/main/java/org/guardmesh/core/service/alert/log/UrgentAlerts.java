@@ -35,7 +35,10 @@ public final class UrgentAlerts implements AlertLog.Observer {
   private static final long UNLISTED_SERIAL = 0;
 
   /** The steps of the wait leave the rest of a second for the delivery of an urgent record. */
-  private static final int WAIT_STEP_COUNT = 7;
+  private static final int BOOT_WAIT_STEP_COUNT = 7;
+
+  /** A node that resumes has its links already, so one beacon and one query suffice. */
+  private static final int RESUME_WAIT_STEP_COUNT = 3;
 
   private static final long WAIT_STEP_US = 100_000;
 
@@ -54,11 +57,15 @@ public final class UrgentAlerts implements AlertLog.Observer {
 
   private final Set<RecordId> ownOpenEmergencyIds = new HashSet<>();
 
-  /** The open records from the disk, until the wait for their resolutions ends. */
+  /** The open records from the disk or a pause, until the wait for their resolutions ends. */
   private final Set<RecordId> restoredIds = new LinkedHashSet<>();
 
   private final Timer waitTimer;
-  private int waitStepCount;
+  private int remainingStepCount;
+
+  /** Until then, a received record may have been queued in a socket during a pause. */
+  private long resumeEndUs = Timer.DISTANT_PAST_US;
+
   private long lastSerial;
 
   public UrgentAlerts(NodeContext context, AlertLog log) {
@@ -69,10 +76,36 @@ public final class UrgentAlerts implements AlertLog.Observer {
   }
 
   /**
-   * Returns, early in a boot, the open records that may have been resolved while the node was off.
+   * Returns, after a boot or a pause, the open records that may have been resolved while the node
+   * did not run.
    */
   public Collection<RecordId> getRestoredIds() {
     return restoredIds;
+  }
+
+  /** Implements {@link AlertApi#isAwaitingResolutions}. */
+  public boolean isAwaitingResolutions(String cursor) {
+    return !restoredIds.isEmpty()
+        && !restoredIds.stream().allMatch(log.parseCursor(cursor)::hasRead);
+  }
+
+  /** Notes that the event loop runs again after a pause, in which it may have lost resolutions. */
+  public void onResumed() {
+    resumeEndUs = context.getNowUs() + RESUME_WAIT_STEP_COUNT * WAIT_STEP_US;
+    remainingStepCount = Math.max(remainingStepCount, RESUME_WAIT_STEP_COUNT);
+    openRecords.keySet().forEach(id -> awaitResolution(id, RESUME_WAIT_STEP_COUNT));
+  }
+
+  /** Adds {@code id} to the current wait, or starts one of {@code stepCount} steps. */
+  private void awaitResolution(RecordId id, int stepCount) {
+    if (!openRecords.containsKey(id)) {
+      return;
+    }
+    restoredIds.add(id);
+    if (!waitTimer.isPending()) {
+      remainingStepCount = stepCount;
+      waitTimer.scheduleAt(context.getNowUs());
+    }
   }
 
   /**
@@ -81,7 +114,7 @@ public final class UrgentAlerts implements AlertLog.Observer {
    * log does not end the wait, since that neighbor may have been off too.
    */
   private void advanceWait() {
-    if (waitStepCount++ < WAIT_STEP_COUNT) {
+    if (remainingStepCount-- > 0) {
       waitTimer.scheduleAt(context.getNowUs() + WAIT_STEP_US);
     } else {
       restoredIds.clear();
@@ -99,6 +132,10 @@ public final class UrgentAlerts implements AlertLog.Observer {
       long nowMs = context.getHost().getWallTimeMs();
       earlyArrivalMsById.put(record.getId(), nowMs);
       addIfOpen(record, nowMs);
+      if (context.getNowUs() < resumeEndUs
+          && record.getId().chain().bootId() != log.getWriterId()) {
+        awaitResolution(record.getId(), RESUME_WAIT_STEP_COUNT);
+      }
     }
   }
 
@@ -197,10 +234,7 @@ public final class UrgentAlerts implements AlertLog.Observer {
         resolveSubject(entry.record());
       } else if (entry.record().isUrgent() && !isForeign(entry.record().getId())) {
         addIfOpen(entry.record(), entry.receivedAtMs());
-        if (openRecords.containsKey(entry.record().getId())) {
-          restoredIds.add(entry.record().getId());
-          waitTimer.scheduleAt(context.getNowUs());
-        }
+        awaitResolution(entry.record().getId(), BOOT_WAIT_STEP_COUNT);
       }
       onAppended(entry.record());
     }

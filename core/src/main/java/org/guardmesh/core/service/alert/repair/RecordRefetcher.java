@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches from the neighbor of the latest digest the records that the log holds but cannot read,
- * and after a boot the resolutions of its open records, which then overtake a backlog.
+ * and after a boot or a pause the resolutions of its open records, which then overtake a backlog.
  */
 final class RecordRefetcher {
   private static final int WINDOW = 8;
