@@ -26,6 +26,7 @@ class AlertDeadlineKnownIssuesTest {
     "row-21, chaos-13001086, 5, 1",
     "row-23, chaos-2004024, 30, 3",
     "row-25, chaos-7004008, 100, 4",
+    "save-1, chaos-16000411, 30, 2",
     "row-1, chaos-8001312, 40, 2",
     "row-1, chaos-13000415, 8, 2",
     "row-1 and row-24, chaos-2001667, 60, 4"

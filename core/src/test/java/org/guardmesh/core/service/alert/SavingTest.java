@@ -135,6 +135,35 @@ final class SavingTest {
   }
 
   @Test
+  void asksCommandInAStormOnceNoWitnessHasAnsweredForTwoSeconds() throws Exception {
+    int guardCount = 2 + ReturnPath.MAX_LENGTH;
+    List<TestDevice> devices = new ArrayList<>(network.addGuards(guardCount));
+    devices.add(network.addDevice(guardCount + 1, Role.SCREEN, Medium.RADIO));
+    for (int index = 1; index < devices.size(); index++) {
+      network.connect(devices.get(index - 1), devices.get(index));
+    }
+    List<AlertClient> clients = AlertClient.bootAll(devices);
+    AlertClient sender = clients.get(0);
+    network.runForMs(5000);
+    clients.subList(1, guardCount).forEach(client -> client.getDisk().setFull(true));
+    for (int round = 1; round <= 5; round++) {
+      // A catch-up is a storm only for the sender, so the screen floods no receipt for its alert.
+      sender.getDevice().crash();
+      for (int index = 0; index < 20; index++) {
+        clients.get(guardCount).send("backlog");
+      }
+      network.runForMs(5000);
+      sender.restart();
+      while (sender.listStoredTexts().size() < 21 * round - 1) {
+        network.runForMs(10);
+      }
+      String id = sender.send("fight");
+      network.runForMs(3500);
+      assertThat(sender.getAlerts().getAlertStatus(id)).isEqualTo(Status.DELIVERED);
+    }
+  }
+
+  @Test
   void asksCommandWithoutARouteIfItsOwnDiskIsFullButOnlyTenTimes() throws Exception {
     List<TestDevice> devices = new ArrayList<>(network.addGuards(2));
     devices.add(network.addDevice(3, Role.SCREEN, Medium.RADIO));

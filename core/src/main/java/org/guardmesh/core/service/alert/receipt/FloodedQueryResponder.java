@@ -13,8 +13,9 @@ import org.guardmesh.core.service.alert.record.ChainId;
 import org.guardmesh.core.service.alert.record.RecordId;
 
 /**
- * On a screen, answers the flooded {@link DeliveryQuery} of a sender whose disk and routes have
- * both failed. The receipt is flooded too, and the first screen's suppresses those of the others.
+ * On a screen, answers the flooded {@link DeliveryQuery} of a sender whose routes have failed, and
+ * its disk or its witnesses too. The receipt is flooded too, and the first screen's suppresses
+ * those of the others.
  */
 public final class FloodedQueryResponder {
   private static final long MAX_DELAY_US = 100_000;

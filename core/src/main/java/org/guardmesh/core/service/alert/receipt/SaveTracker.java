@@ -43,6 +43,9 @@ public final class SaveTracker implements AlertLog.Observer {
   /** How long a sender waits for {@link StormReceipts} before it asks for itself. */
   private static final long STORM_QUERY_DELAY_US = 2_500_000;
 
+  /** Leaves over 2 s of the deadline for a screen's receipt. */
+  private static final long WITNESS_TIMEOUT_US = 2_000_000;
+
   private static final int MAX_QUERY_DEFERRALS = 3;
 
   private static final int FIRST_FLOODED_ATTEMPT = 2;
@@ -65,6 +68,10 @@ public final class SaveTracker implements AlertLog.Observer {
     int deliveredCount;
     int queryDeferralCount;
     int floodedQueryCount;
+    long firstRequestUs;
+
+    /** Whether the requests on a working channel are unanswered, as among full disks. */
+    boolean lacksWitnesses;
 
     Progress(Chain chain) {
       this.chain = chain;
@@ -274,8 +281,9 @@ public final class SaveTracker implements AlertLog.Observer {
       int settledCount = Math.max(progress.savedCount, progress.secondWitnessCount);
       if (chain.getPublishedCount() <= Math.max(settledCount, chain.getExpiredCount())) {
         progress.witnessRetry.setDueUs(Timer.NEVER);
+        progress.lacksWitnesses = false;
       } else if (progress.witnessRetry.getDueUs() <= nowUs) {
-        requester.sendRequest(chain.getPublishedHead(), progress.witnessRetry);
+        requestWitnesses(progress, nowUs);
       }
       if (chain.getPublishedCount() <= Math.max(progress.deliveredCount, chain.getExpiredCount())) {
         progress.queryRetry.setDueUs(Timer.NEVER);
@@ -289,13 +297,30 @@ public final class SaveTracker implements AlertLog.Observer {
     }
   }
 
-  private void sendDeliveryQuery(Progress progress, long nowUs) {
+  private void requestWitnesses(Progress progress, long nowUs) {
+    if (progress.witnessRetry.getAttemptCount() == 0) {
+      progress.firstRequestUs = nowUs;
+    }
+    requester.sendRequest(progress.chain.getPublishedHead(), progress.witnessRetry);
+    boolean lacksWitnesses =
+        nowUs - progress.firstRequestUs >= WITNESS_TIMEOUT_US
+            && !isContended()
+            && !link.isSaturated();
+    if (lacksWitnesses && !progress.lacksWitnesses) {
+      progress.queryRetry.advanceTo(nowUs);
+    }
+    progress.lacksWitnesses = lacksWitnesses;
+  }
 
-    // On a crowded channel routes fail and each query floods, so the neighbors' receipts go first.
-    boolean isContended =
-        link.getContention().isHigh() || announcer.isCrowdBurst() || link.isCongested();
-    // Without the sender's own copy, only a screen's receipt can save the record.
-    boolean needsScreen = log.getWriter().isFailing();
+  /** On a crowded channel routes fail and each query floods, so neighbors' receipts go first. */
+  private boolean isContended() {
+    return link.getContention().isHigh() || announcer.isCrowdBurst() || link.isCongested();
+  }
+
+  private void sendDeliveryQuery(Progress progress, long nowUs) {
+    boolean isContended = isContended();
+    // Without the sender's own copy or two witnesses, only a screen's receipt can save the record.
+    boolean needsScreen = log.getWriter().isFailing() || progress.lacksWitnesses;
     if (!needsScreen
         && ((announcer.isStorm() && progress.queryDeferralCount == 0)
             || (isContended && progress.queryDeferralCount < MAX_QUERY_DEFERRALS))) {
