@@ -4,6 +4,7 @@ import java.util.BitSet;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.LoadMonitor;
 import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.platform.Host;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.service.alert.record.Digest;
@@ -201,6 +202,11 @@ public final class RepairContention {
 
   private void sampleSilence(Medium medium) {
     if (medium != Medium.RADIO) {
+      return;
+    }
+    if (context.getHost().getRadioBusyUs() != Host.UNAVAILABLE && link.getLoadMonitor().isQuiet()) {
+      // The driver would measure a jam, so the silent neighbors have left.
+      silence.reset();
       return;
     }
     long nowUs = context.getNowUs();

@@ -32,6 +32,11 @@ final class SilenceDetector {
     }
   }
 
+  void reset() {
+    recentCount = 0;
+    silentUntilUs = Long.MIN_VALUE;
+  }
+
   boolean isSilent(long nowUs) {
     return nowUs < silentUntilUs;
   }
