@@ -192,6 +192,23 @@ final class SuspensionCatchUpTest {
   }
 
   @Test
+  void showsANeighborsAlertUnlessItKnowsItsSuspension() throws Exception {
+    chain.setLinkAfter(4, false);
+    screen.getStaff().setSuspended(1, true);
+    sendAlertOverABriefOneWayLink();
+
+    String id =
+        chain.getClient(2).getNode().getAlerts().submitAlert(AlertApi.Draft.ofText("Near", false));
+    chain.runForMs(6000);
+
+    assertThat(chain.getClient(2).getNode().getAlerts().getAlertStatus(id))
+        .isEqualTo(AlertApi.Status.SAVED);
+    boolean isShown = readAlerts(handheld).stream().anyMatch(entry -> entry.id().equals(id));
+    boolean isSuspended = handheld.getDirectory().isSuspended(1);
+    KnownIssues.expectFailure("listed-1", () -> assertThat(isShown || isSuspended).isTrue());
+  }
+
+  @Test
   void getsItsSuspensionWithTheNextAlertAfterItsNeighborsHaveTimedOut() throws Exception {
     SessionClient first = chain.getClient(4);
     chain.setLinkAfter(4, false);
