@@ -70,7 +70,7 @@ its fix.
 | 4269 | Two islands share a cell of 262 kbps upstream with a feed and a talker: 0.4 s late, and 4 of 9 reseeded runs miss. | Flood bundles and fetch replies still go twice; one erasure code for the whole backlog would be cheaper. |
 | 6400 | After three power losses, an island elects its first bridge 4.4 s after it is connected, though its cell is fast: 1.7 s late. | Not traced to a cause. Find why its guards do not search earlier. |
 | 7499 | A relay and the guards with coverage restart, and the cell has 336 kbps: 0.7 s late. | Not traced to a cause. |
-| 5406 (fails on 90fcd29 only) | Behind a one-way partition, a device keeps fetching from neighbors that cannot hear it, instead of its one poor two-way link. | Stop choosing an unverified source that has never answered. |
+| 5406 (fails on 90fcd29 only) | Behind a one-way partition, a device keeps fetching from neighbors that cannot hear it, instead of its one poor two-way link. | [Fixed since](repair-2-one-way-neighbors.md). |
 
 An experiment with broadcast repair replies on a saturated channel, with no other change, gained nothing: 10 of 18 runs of
 six jammed scenarios failed, against 9. Broadcasts help only once media has yielded.
