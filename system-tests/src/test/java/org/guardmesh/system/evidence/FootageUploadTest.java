@@ -42,6 +42,7 @@ import org.junit.jupiter.api.io.TempDir;
 class FootageUploadTest {
   private static final int TICK_MS = 20;
   private static final int TICKS_PER_SECOND = 1000 / TICK_MS;
+  private static final double OUT_OF_RANGE_M = 200;
   private static final String CHANNEL = "emergency-1";
 
   @TempDir Path directory;
@@ -72,7 +73,7 @@ class FootageUploadTest {
       guard.takeEvent("talk_granted");
       guard.call("publish", "codec", DemoClip.CODEC);
       captureForS(guard, 3);
-      cluster.scheduleAction(new Action.Partition(cluster.getTimeS(), DeviceIds.of(1), 21, false));
+      moveGuard(cluster, cluster.getTimeS(), OUT_OF_RANGE_M);
       captureForS(guard, 20);
       cluster.scheduleAction(new Action.Crash(cluster.getTimeS(), DeviceIds.of(1), 1.0, Disk.KEEP));
       String disk = readFootageFiles();
@@ -80,6 +81,7 @@ class FootageUploadTest {
       List<String> syncedSpeech = hashSyncedFrames(speech, disk);
       assertThat(syncedPictures).hasSizeGreaterThan(pictures.size() * 3 / 4);
       assertThat(exportAlert(alertId, "early").pendingCount()).isPositive();
+      moveGuard(cluster, cluster.getTimeS() + 1, -OUT_OF_RANGE_M);
 
       Waits.waitUntil(
           "the guard has deleted its footage",
@@ -110,6 +112,11 @@ class FootageUploadTest {
       assertThat(HexFormat.of().formatHex(ffmpeg.readBytes(video), 0, 1000))
           .contains("56aa01000000000000080000000000632ea0", "56bb01000000000000080000000004c4b400");
     }
+  }
+
+  private static void moveGuard(Cluster cluster, double timeS, double offsetM) {
+    cluster.scheduleAction(
+        new Action.Move(timeS, DeviceIds.of(1), 0.001, List.of(0.0, offsetM), null, null, 0));
   }
 
   private static SocketClient connect(Cluster cluster) throws Exception {
