@@ -76,6 +76,25 @@ class SpeechDestinationTest extends StaffVenueTestBase {
   }
 
   @Test
+  void shouldKeepAPrivateTalkgroupThatIsChosenWhileAnEmergencyIsOnlyCached() throws Exception {
+    signIn(ANA, "Priya");
+    Browser handheld = openConnectedConsole(ANA);
+    venue.raiseEmergency(ANA, "fight");
+    handheld.waitForText("#own-emergencies", "Delivered to command");
+    handheld.waitForText("#talkgroup", "supervisors");
+    stopNode(ANA, handheld);
+    handheld.reloadPage();
+    handheld.waitForCount("#own-emergencies li", 1);
+    handheld.type("#talkgroup", "supervisors");
+    handheld.waitForText("#talk", "on supervisors");
+
+    venue.nodes.startNode(ANA);
+    handheld.waitForText("#talkgroup", "emergency");
+
+    assertThat(getSelection(handheld)).isEqualTo("supervisors");
+  }
+
+  @Test
   void shouldKeepTheWallsPrivateTalkgroupAndRefuseItOnceItIsPublic() throws Exception {
     signIn(CONTROL, "Priya");
     Browser wall = openConnectedConsole(CONTROL);

@@ -24,6 +24,11 @@ export class EmergencyCache {
     this.#unreported = this.#stored.value;
   }
 
+  /** Returns the cached emergencies that the node has not reported to this page yet. */
+  listUnreportedEntries() {
+    return this.#unreported.map(({ entry }) => entry);
+  }
+
   /**
    * Stores `logged`, and returns it after the cached emergencies that the node could not report.
    * @param {EmergencyProgress[]} logged

@@ -3,14 +3,13 @@ import { fillSlots, getElement, getSlot, setState } from "../ui/dom.js";
 import { bindHold } from "../ui/hold-button.js";
 import { ListView } from "../ui/list-view.js";
 import { describeProgress, describeQueuedState, getQueuedSubmissions } from "../ui/progress.js";
-import { EmergencyCache } from "./emergency-cache.js";
 import { findOwnPosition } from "./proximity.js";
 import { RepeatedHold } from "./repeated-hold.js";
 /** @import {Submission} from "../alerts/outbox.js" */
 /** @import {Draft, Entry} from "../api/types.d.ts" */
 /** @import {Session} from "../ui/session.js" */
 /** @import {PrivateCall} from "../ui/private-call.js" */
-/** @import {EmergencyProgress} from "./emergency-cache.js" */
+/** @import {EmergencyCache, EmergencyProgress} from "./emergency-cache.js" */
 /** @import {LivePanel} from "./live-panel.js" */
 
 /** A hold this long after an emergency is a new one, since command may have lost the first. */
@@ -34,12 +33,12 @@ const MAX_REPEAT_AGE_MS = 10 * 60_000;
  * @param {Session} session
  * @param {LivePanel} livePanel
  * @param {PrivateCall} call
+ * @param {EmergencyCache} cache
  * @returns {() => void} the render function
  */
-export function createEmergencyPanel(session, livePanel, call) {
+export function createEmergencyPanel(session, livePanel, call, cache) {
   const { log, outbox, roster, device, cues, sync, connection } = session;
   const repeatedHold = new RepeatedHold(session);
-  const cache = new EmergencyCache(session);
   /** @type {Submission | undefined} On a slow link it leaves the outbox before the log has it. */
   let awaitedAlert;
   /** @type {ListView<OwnEmergency>} */

@@ -9,6 +9,7 @@ import { startPage } from "../ui/session.js";
 import { createUnsentList } from "../ui/unsent-list.js";
 import { createAlertList, createNearbyList } from "./alert-list.js";
 import { createCallPicker } from "./call-picker.js";
+import { EmergencyCache } from "./emergency-cache.js";
 import { createEmergencyPanel } from "./emergency-panel.js";
 import { createHolderPanel } from "./holder-panel.js";
 import { LivePanel } from "./live-panel.js";
@@ -37,12 +38,13 @@ await startPage(RENDER_INTERVAL_MS, (session) => {
   const call = new PrivateCall(session);
   const viewer = new Viewer(session);
   const livePanel = new LivePanel(session);
+  const emergencyCache = new EmergencyCache(session);
   const orderStates = new OrderStates(session);
   addEventListener("storage", (event) => orderStates.onStorageChanged(event));
   bindReportForm(session);
   reportPositions(session);
   return [
-    createEmergencyPanel(session, livePanel, call),
+    createEmergencyPanel(session, livePanel, call, emergencyCache),
     () => livePanel.render(),
     createOrderList(session, orderStates),
     createNearbyList(session, viewer),
@@ -52,7 +54,7 @@ await startPage(RENDER_INTERVAL_MS, (session) => {
     ),
     createAlertList(session, viewer, orderStates),
     createFootageStatus(new EvidenceState(session)),
-    createTalkPanel(session, call),
+    createTalkPanel(session, call, emergencyCache),
     createHolderPanel(session),
     createCallPicker(session, call),
     () => call.render(),

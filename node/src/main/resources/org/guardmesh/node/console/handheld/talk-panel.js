@@ -10,8 +10,10 @@ import {
 } from "../ui/talk-button.js";
 import { renderTalkgroups, TalkgroupChoice } from "../ui/talkgroup-choice.js";
 import { getNearbyEmergencies } from "./proximity.js";
+/** @import {Entry} from "../api/types.d.ts" */
 /** @import {PrivateCall} from "../ui/private-call.js" */
 /** @import {Session} from "../ui/session.js" */
+/** @import {EmergencyCache} from "./emergency-cache.js" */
 
 /** A mix of more open microphones than this is unintelligible on a handheld. */
 const MAX_NEARBY_CHANNELS = 3;
@@ -23,9 +25,10 @@ const MAX_NEARBY_CHANNELS = 3;
  * has called or replied.
  * @param {Session} session
  * @param {PrivateCall} call
+ * @param {EmergencyCache} cache
  * @returns {() => void} the render function
  */
-export function createTalkPanel(session, call) {
+export function createTalkPanel(session, call, cache) {
   const { connection, roster, device, log, outbox, sync, transmitter, voicePlayer } = session;
   const select = getElement("talkgroup", HTMLSelectElement);
   const button = getElement("talk");
@@ -47,7 +50,7 @@ export function createTalkPanel(session, call) {
       talkgroup === ownChannel
         ? []
         : [
-            ...listChannelEmergencyIds(),
+            ...listChannelEmergencyIds([...listOwnEmergencies(), ...cache.listUnreportedEntries()]),
             ...outbox.getSubmissions().map(({ requestId }) => String(requestId)),
           ];
     if (talkgroup !== ownChannel) choice.selectTalkgroup(talkgroup);
@@ -87,17 +90,18 @@ export function createTalkPanel(session, call) {
   }
 
   /**
-   * Identifies the holder's open emergencies that were raised on this device, by request ID if they
-   * have one, because an unsent emergency has no other.
+   * Identifies those of `emergencies` that were raised on this device, by request ID if they have
+   * one, because an unsent emergency has no other.
+   * @param {Entry[]} emergencies
    */
-  function listChannelEmergencyIds() {
-    return listOwnEmergencies()
+  function listChannelEmergencyIds(emergencies) {
+    return emergencies
       .filter(({ sender }) => sender === device.id)
       .map(({ id, request_id }) => String(request_id || id));
   }
 
   function updateTalkgroups() {
-    const emergencyIds = listChannelEmergencyIds();
+    const emergencyIds = listChannelEmergencyIds(listOwnEmergencies());
     const own = [
       ...(emergencyIds.length > 0 ? [ownChannel] : []),
       ...roster.getTalkgroups(device.id),
