@@ -11,6 +11,7 @@ import static org.guardmesh.system.console.ZoneVenue.JOSE;
 import java.util.List;
 import java.util.Map;
 import org.guardmesh.node.testing.Waits;
+import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.Test;
 
 /** Whom the wall sends or moves, and which location it names. */
@@ -31,6 +32,52 @@ class WallDispatchTest extends StaffVenueTestBase {
     signIn(ANA, "Priya");
 
     wall.waitForTexts("#nearest [data-slot=name]", "Dev", "Priya");
+  }
+
+  @Test
+  void shouldIgnoreTheHopsToAReporterWhoHasLeftTheIncident() throws Exception {
+    Browser wall = openConnectedConsole(CONTROL);
+    for (int deviceId : List.of(BEN, JOSE, DEV)) {
+      venue.nodes.connect(deviceId).call("subscribe_alerts");
+    }
+    venue.submit(ANA, "text", "fight", "position", Map.of("x_m", 1000, "y_m", 0));
+    wall.click("#incidents [data-action=select]");
+    wall.waitForText("#nearest", "radio hop");
+
+    venue.call(ANA, "set_position", "x_m", 0, "y_m", 0);
+
+    wall.waitForTexts(
+        "#nearest [data-slot=distance]", "910 m by post", "953 m by post", "990 m by post");
+  }
+
+  @Test
+  void shouldIgnoreTheHopsToAReporterWhoHasLeftWithoutANewPosition() throws Exception {
+    venue.nodes.connect(BEN).call("subscribe_alerts");
+    Browser wall = openConnectedConsole(CONTROL);
+    venue.submit(ANA, "text", "fight", "position", Map.of("x_m", 1000, "y_m", 0));
+    wall.click("#incidents [data-action=select]");
+    wall.waitForText("#nearest", "radio hop");
+
+    KnownIssues.expectFailure(
+        "wall-14",
+        () ->
+            assertThat(wall.getTexts("#nearest [data-slot=distance]"))
+                .containsExactly("990 m by post"));
+  }
+
+  @Test
+  void shouldCountHopsFromTheSpareOfAnEmergencysAuthor() throws Exception {
+    Browser wall = openConnectedConsole(CONTROL);
+    for (int deviceId : List.of(BEN, JOSE, DEV)) {
+      venue.nodes.connect(deviceId).call("subscribe_alerts");
+    }
+    signIn(ANA, "Priya");
+    venue.submit(ANA, "emergency", true, "position", Map.of("x_m", 1000, "y_m", 0));
+    wall.click("#emergencies [data-action=select]");
+
+    signIn(EVE, "Priya");
+
+    wall.waitForText("#nearest", "Dev\n1 radio hop");
   }
 
   @Test

@@ -92,7 +92,10 @@ public final class NearestGuards {
       throw new RefusedException("invalid", "device " + senderId + " is not enrolled");
     }
     Position origin = incidentPosition != null ? incidentPosition : sender.post();
-    Map<Integer, Integer> hopCounts = routing.countHops(senderId, this::isRadioLink);
+    Map<Integer, Integer> hopCounts =
+        incidentPosition != null && isAwayFrom(senderId, incidentPosition)
+            ? Map.of()
+            : routing.countHops(senderId, this::isRadioLink);
     List<Candidate> candidates = new ArrayList<>();
     for (Contact contact : presence.getContacts()) {
       Member guard = directory.getRoster().findMember(contact.deviceId());
@@ -125,6 +128,14 @@ public final class NearestGuards {
     }
     double minDistanceM = (hopCount - MAX_NEIGHBOR_HOP_COUNT) * HOP_LENGTH_M;
     return Math.max(minDistanceM, Math.min(postDistanceM, hopCount * MAX_HOP_LENGTH_M));
+  }
+
+  /** Returns whether the fresh position of {@code deviceId} is over one hop from {@code point}. */
+  private boolean isAwayFrom(int deviceId, Position point) {
+    return presence.getContacts().stream()
+        .filter(contact -> contact.deviceId() == deviceId)
+        .map(NearestGuards::findFreshPosition)
+        .anyMatch(position -> position != null && position.getDistanceM(point) > MAX_HOP_LENGTH_M);
   }
 
   private boolean isAvailable(Member member, Contact contact) {

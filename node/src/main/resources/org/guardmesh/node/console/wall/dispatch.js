@@ -78,7 +78,7 @@ export function createDispatch(session, state, orderForm) {
     const position = state.findPosition(alert);
     try {
       const { guards } = await connection.call("get_nearest_guards", {
-        device: alert.sender,
+        device: (position && state.findFollowedDeviceId(alert)) || alert.sender,
         x_m: position?.x_m,
         y_m: position?.y_m,
         level: position && getLevel(position),
