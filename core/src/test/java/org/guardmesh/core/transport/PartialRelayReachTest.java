@@ -2,6 +2,7 @@ package org.guardmesh.core.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -159,6 +160,28 @@ class PartialRelayReachTest {
     source.assertDelivery();
 
     source.runForMs(35_000);
+    source.assertDelivery();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void shouldJoinTheRelaysThroughTwoGuardsThatEachReachOne(boolean hasFarScreen) throws Exception {
+    List<TestDevice> farLan = new ArrayList<>(List.of(farRelay));
+    if (hasFarScreen) {
+      farLan.add(network.addDevice(11, Role.SCREEN, Medium.LAN));
+      farLan.get(1).bootNode();
+    }
+    bootRelays(farLan);
+    network.connect(Medium.UPLINK, bridge, farRelay, null);
+    network.connect(bridge, guards.get(1));
+    guards.subList(0, 2).forEach(guard -> network.connect(Medium.UPLINK, guard, farRelay, CELL));
+    List.of(bridge, guards.get(1)).forEach(TestDevice::bootNode);
+    SessionClient viewer = new SessionClient(screen);
+    LiveSource source = new LiveSource(network, guards.get(0), List.of(viewer));
+    network.runForMs(20_000);
+    viewer.getSession().watch(1);
+    source.startMedia();
+    source.runForMs(2000);
     source.assertDelivery();
   }
 

@@ -77,6 +77,11 @@ public final class LanMembers {
                 .collect(Collectors.toList()));
   }
 
+  /** Returns the {@link Site#missingRelayIds} of this node's LAN. */
+  public List<Integer> listMissingRelayIds() {
+    return describeSite().missingRelayIds();
+  }
+
   /** Describes this node's LAN. No device counts as missing until it has had time to be heard. */
   Site describeSite() {
     if (context.getNowUs() - bootUs < TIMEOUT_US) {
@@ -85,7 +90,7 @@ public final class LanMembers {
     return new Site(
         getSiteId(),
         listEnrolledIds(Role.RELAY).stream()
-            .filter(id -> !hasTwoWayLink(id))
+            .filter(id -> id != context.getDeviceId() && !hasTwoWayLink(id))
             .limit(Site.MAX_RELAY_COUNT)
             .collect(Collectors.toList()));
   }

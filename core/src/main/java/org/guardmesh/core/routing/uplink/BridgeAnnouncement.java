@@ -16,6 +16,9 @@ import org.guardmesh.core.wire.WireWriter;
  * @param reachesMeshBridge whether the bridge is isolated, and its relay reaches a screen only
  *     through another bridge
  * @param access that of the bridge's relay, or {@code DIRECT} if no other guard could do better
+ * @param relayId the relay that an additional bridge serves, or {@link #MAIN_BRIDGE}
+ * @param needsReturn whether an additional bridge joins two LANs together with the main bridge,
+ *     which must therefore return traffic too
  */
 record BridgeAnnouncement(
     int bridgeId,
@@ -24,10 +27,16 @@ record BridgeAnnouncement(
     long ageUs,
     boolean hasMeshPath,
     boolean reachesMeshBridge,
-    ScreenAccess access)
+    ScreenAccess access,
+    boolean needsReturn,
+    int relayId,
+    RelaySearchRequest searchRequest)
     implements Message {
   static final MessageType<BridgeAnnouncement> TYPE =
       new MessageType<>(75, BridgeAnnouncement::decode);
+
+  /** The {@code relayId} of a component's main bridge. No device has this ID. */
+  static final int MAIN_BRIDGE = 0;
 
   private static final long AGE_UNIT_US = 16_000;
   private static final int MESH_BRIDGE_FLAG = 128;
@@ -39,14 +48,19 @@ record BridgeAnnouncement(
     PathGrade grade = PathGrade.decode(reader);
     int hopField = reader.readU8();
     int accessIndex = (hopField & ~MESH_BRIDGE_FLAG) >> ACCESS_SHIFT;
+    int ageUnitCount = reader.readU8();
+    int flags = reader.getRemaining() == 0 ? 0 : reader.readU8();
     return new BridgeAnnouncement(
         bridgeId,
         grade,
         hopField & ((1 << ACCESS_SHIFT) - 1),
-        reader.readU8() * AGE_UNIT_US,
-        reader.getRemaining() > 0 && reader.readU8() != 0,
+        ageUnitCount * AGE_UNIT_US,
+        (flags & 1) != 0,
         (hopField & MESH_BRIDGE_FLAG) != 0,
-        ACCESS_VALUES.get(Math.min(accessIndex, ScreenAccess.NONE.ordinal())));
+        ACCESS_VALUES.get(Math.min(accessIndex, ScreenAccess.NONE.ordinal())),
+        (flags & 2) != 0,
+        reader.getRemaining() == 0 ? MAIN_BRIDGE : reader.readVarint(0xffff),
+        RelaySearchRequest.decode(reader));
   }
 
   @Override
@@ -61,8 +75,13 @@ record BridgeAnnouncement(
     writer.writeU8(
         hopCount | (reachesMeshBridge ? MESH_BRIDGE_FLAG : 0) | access.ordinal() << ACCESS_SHIFT);
     writer.writeU8((int) Math.min(0xff, ageUs / AGE_UNIT_US + 2));
-    if (hasMeshPath) {
-      writer.writeU8(1);
+    boolean hasExtension = relayId != MAIN_BRIDGE || !searchRequest.equals(RelaySearchRequest.NONE);
+    if (hasMeshPath || hasExtension) {
+      writer.writeU8((hasMeshPath ? 1 : 0) | (needsReturn ? 2 : 0));
+    }
+    if (hasExtension) {
+      writer.writeVarint(relayId);
+      searchRequest.encode(writer);
     }
   }
 }

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Elects the guard whose uplink carries the broadcasts of a radio component that has no mesh path
  * to command, or whose screens share no LAN with a relay. Beacons spread the best known bridge, and
- * any other bridge that hears of it resigns.
+ * any other bridge that hears of it resigns. {@link AdditionalBridges} runs one more election for
+ * each relay that the winner lacks.
  */
 final class BridgeElection {
   /** A bridge expires after this time without an announcement, plus an allowance for each hop. */
@@ -58,6 +59,7 @@ final class BridgeElection {
 
   private final NodeContext context;
   private final LinkLayer link;
+  private final int relayId;
 
   /** The best other bridge, and when it originated that announcement. */
   private @Nullable BridgeAnnouncement leader;
@@ -74,15 +76,23 @@ final class BridgeElection {
   private boolean isSpread;
   private boolean hasMeshPath;
   private boolean reachesMeshBridge;
+  private boolean needsReturn;
   private ScreenAccess access = ScreenAccess.DIRECT;
+  private RelaySearchRequest searchRequest = RelaySearchRequest.NONE;
 
-  BridgeElection(NodeContext context, LinkLayer link) {
+  /** See {@link BridgeAnnouncement#relayId}. */
+  BridgeElection(NodeContext context, LinkLayer link, int relayId) {
+    this.relayId = relayId;
     this.context = context;
     this.link = link;
   }
 
   boolean isBridge() {
     return isBridge;
+  }
+
+  boolean isCarryingTraffic(long nowUs) {
+    return isBridge && nowUs >= probationEndUs;
   }
 
   /** Returns from when this guard carries traffic, if it is still a bridge then. */
@@ -115,6 +125,26 @@ final class BridgeElection {
 
   void setReachesMeshBridge(boolean reachesMeshBridge) {
     this.reachesMeshBridge = reachesMeshBridge;
+  }
+
+  /** Returns the request of the best other bridge, unless this guard is one. */
+  RelaySearchRequest getLeaderRequest(long nowUs) {
+    BridgeAnnouncement current = findLeader(nowUs);
+    return isBridge || current == null ? RelaySearchRequest.NONE : current.searchRequest();
+  }
+
+  /** Returns {@link BridgeAnnouncement#needsReturn} of the best other bridge. */
+  boolean hasLeaderNeedingReturn(long nowUs) {
+    BridgeAnnouncement current = findLeader(nowUs);
+    return current != null && current.needsReturn();
+  }
+
+  void setNeedsReturn(boolean needsReturn) {
+    this.needsReturn = needsReturn;
+  }
+
+  void setSearchRequest(RelaySearchRequest searchRequest) {
+    this.searchRequest = searchRequest;
   }
 
   /** Returns the number of two-way radio neighbors, which share this guard's component. */
@@ -231,7 +261,16 @@ final class BridgeElection {
   @Nullable BridgeAnnouncement createAnnouncement(long nowUs) {
     if (isBridge) {
       return new BridgeAnnouncement(
-          context.getDeviceId(), ownGrade, 0, 0, hasMeshPath, reachesMeshBridge, access);
+          context.getDeviceId(),
+          ownGrade,
+          0,
+          0,
+          hasMeshPath,
+          reachesMeshBridge,
+          access,
+          needsReturn,
+          relayId,
+          searchRequest);
     }
     BridgeAnnouncement current = findLeader(nowUs);
     if (current == null
@@ -246,7 +285,10 @@ final class BridgeElection {
         nowUs - leaderOriginUs,
         current.hasMeshPath(),
         current.reachesMeshBridge(),
-        current.access());
+        current.access(),
+        current.needsReturn(),
+        relayId,
+        current.searchRequest());
   }
 
   /**
@@ -257,7 +299,16 @@ final class BridgeElection {
     if (findLeader(nowUs) == null) {
       leader =
           new BridgeAnnouncement(
-              context.getDeviceId(), PathGrade.DOWN, 0, 0, hasMeshPath, false, ScreenAccess.DIRECT);
+              context.getDeviceId(),
+              PathGrade.DOWN,
+              0,
+              0,
+              hasMeshPath,
+              false,
+              ScreenAccess.DIRECT,
+              false,
+              relayId,
+              RelaySearchRequest.NONE);
       leaderOriginUs = nowUs;
       link.requestBeacon(Medium.RADIO);
     }

@@ -88,6 +88,7 @@ final class GuardUplink implements LinkLayer.BeaconSource {
   private final Counters<UplinkCounter> counters;
   private final ProberElection proberElection;
   private final BridgeElection bridgeElection;
+  private final AdditionalBridges additionalBridges;
   private final MissingRelaySearch missingRelaySearch;
   private final Timer timer;
   private final long handshakeEndUs;
@@ -112,7 +113,8 @@ final class GuardUplink implements LinkLayer.BeaconSource {
     this.gradient = gradient;
     counters = context.getCounters(UplinkCounter.class);
     proberElection = new ProberElection(context);
-    bridgeElection = new BridgeElection(context, link);
+    bridgeElection = new BridgeElection(context, link, BridgeAnnouncement.MAIN_BRIDGE);
+    additionalBridges = new AdditionalBridges(context, link, gradient);
     missingRelaySearch = new MissingRelaySearch(context);
     handshakeEndUs = context.getNowUs() + BOOT_HANDSHAKE_US;
     timer = context.createTimer(this::update);
@@ -132,7 +134,7 @@ final class GuardUplink implements LinkLayer.BeaconSource {
   }
 
   boolean isBridge() {
-    return bridgeElection.isBridge();
+    return bridgeElection.isBridge() || additionalBridges.isBridge();
   }
 
   boolean reachesMeshBridge() {
@@ -165,6 +167,7 @@ final class GuardUplink implements LinkLayer.BeaconSource {
     if (announcement != null) {
       beacon.add(announcement);
     }
+    additionalBridges.appendAnnouncements(beacon, context.getNowUs());
   }
 
   /** Returns the addresses at which a missing relay may answer, unless the cell has a queue. */
@@ -193,9 +196,15 @@ final class GuardUplink implements LinkLayer.BeaconSource {
   }
 
   private void onBridgeAnnouncement(Neighbor sender, BridgeAnnouncement announcement) {
-    bridgeElection.onAnnouncement(sender, announcement, context.getNowUs());
-    if (mode == Mode.BRIDGE && !bridgeElection.isBridge()) {
-      timer.scheduleNoLaterThan(context.getNowUs());
+    long nowUs = context.getNowUs();
+    if (announcement.relayId() == BridgeAnnouncement.MAIN_BRIDGE) {
+      bridgeElection.onAnnouncement(sender, announcement, nowUs);
+    } else {
+      additionalBridges.onAnnouncement(sender, announcement, nowUs);
+    }
+    if ((mode == Mode.BRIDGE && !isBridge())
+        || additionalBridges.needsSearchStart(bridgeElection.getLeaderRequest(nowUs), nowUs)) {
+      timer.scheduleNoLaterThan(nowUs);
     }
   }
 
@@ -213,8 +222,8 @@ final class GuardUplink implements LinkLayer.BeaconSource {
         if (selected == null || selected == path || isBridged(path)) {
           bridgeElection.onReply(path.isCongested(), context.getNowUs());
         }
+        additionalBridges.onReply(sender.getId(), path.isCongested(), context.getNowUs());
         if (isNewPeer) {
-
           // The relay accepts nothing from this guard until it has an echo.
           sendProbe(path);
         }
@@ -247,6 +256,7 @@ final class GuardUplink implements LinkLayer.BeaconSource {
     boolean lacksRelay =
         isIsolated && !gradient.listEnrolledRelayIds().stream().allMatch(this::reachesRelay);
     bridgeElection.update(isIsolated, needsBridge, lacksRelay, selected, nowUs);
+    updateAdditionalBridges(isAttached, nowUs);
     mode = isAttached ? chooseMode(needsBridge, nowUs) : Mode.OFF;
     updateBridgePeers();
     bridgeElection.setReachesMeshBridge(
@@ -270,6 +280,25 @@ final class GuardUplink implements LinkLayer.BeaconSource {
       sendDueProbes(nowUs);
     }
     searchMissingRelays(isAttached, nowUs);
+    probeWhileIdle(
+        additionalBridges.takeDueAddresses(
+            bridgeElection.getLeaderRequest(nowUs), paths, bridgeElection.countCandidates(), nowUs),
+        isAttached);
+    timer.scheduleNoLaterThan(additionalBridges.getDueUs());
+  }
+
+  private void updateAdditionalBridges(boolean isAttached, long nowUs) {
+    bridgeElection.setSearchRequest(
+        additionalBridges.updateRequest(
+            isIsolated, bridgeElection.isBridge() ? selected : null, paths, nowUs));
+    // A relay that has restarted on the LAN can answer a member before it answers the main bridge.
+    List<RelayPath> candidatePaths =
+        paths.stream()
+            .filter(path -> isAttached && path.getGrade() != PathGrade.DOWN)
+            .filter(path -> path.lacksAnyRelay() || leadsOffSite(path))
+            .collect(Collectors.toList());
+    additionalBridges.update(
+        isIsolated, bridgeElection.getLeaderRequest(nowUs), candidatePaths, nowUs);
   }
 
   private boolean reachesRelay(int relayId) {
@@ -309,7 +338,7 @@ final class GuardUplink implements LinkLayer.BeaconSource {
   }
 
   private Mode chooseMode(boolean needsBridge, long nowUs) {
-    if (bridgeElection.isBridge()) {
+    if (isBridge()) {
       return Mode.BRIDGE;
     }
     if (!needsBridge || bridgeElection.getLeaderGrade(nowUs).compareTo(PathGrade.POOR) < 0) {
@@ -376,6 +405,9 @@ final class GuardUplink implements LinkLayer.BeaconSource {
       }
     }
     int spareCount = 1;
+    boolean isCarryingTraffic =
+        bridgeElection.isCarryingTraffic(context.getNowUs())
+            || additionalBridges.isCarryingTraffic(context.getNowUs());
     Set<Integer> siteIds = new HashSet<>();
     if (mode == Mode.BRIDGE && selected != null && selected.reachesCommand()) {
       siteIds.add(selected.getSiteId());
@@ -383,19 +415,42 @@ final class GuardUplink implements LinkLayer.BeaconSource {
     for (RelayPath path : paths) {
       Neighbor relay = path.getRelay();
       boolean isUsable =
-          mode == Mode.BRIDGE
-              && context.getNowUs() >= bridgeElection.getProbationEndUs()
-              && path.getGrade() != PathGrade.DOWN;
+          mode == Mode.BRIDGE && isCarryingTraffic && path.getGrade() != PathGrade.DOWN;
       boolean isFurtherSite = isUsable && path.reachesCommand() && siteIds.add(path.getSiteId());
+      boolean isOnOtherLan =
+          leadsOffSite(path)
+              || (relay != null && selected != null && selected.lacksRelay(relay.getId()));
       boolean isBridge =
-          isUsable && (path == selected || spareCount-- > 0 || isFurtherSite || leadsOffSite(path));
+          isUsable && (path == selected || spareCount-- > 0 || isFurtherSite || isOnOtherLan);
       if (relay != null && isBridge != port.getBridges().contains(relay)) {
         port.setBridge(relay, isBridge);
         // The probe's flag tells the relay.
         sendProbe(path);
       }
     }
-    updateSpan(siteIds.size());
+    boolean sharesSpan =
+        bridgeElection.isBridge()
+            ? additionalBridges.hasLeaderNeedingReturn(context.getNowUs())
+            : dependsOnMainBridge();
+    updateSpan(siteIds.size() + (sharesSpan ? 1 : 0));
+    additionalBridges.setNeedsReturn(dependsOnMainBridge() && port.isSpanningSites());
+  }
+
+  /** Returns whether this additional bridge reaches the main bridge's screens only through it. */
+  private boolean dependsOnMainBridge() {
+    long nowUs = context.getNowUs();
+    return isIsolated
+        && additionalBridges.isBridge()
+        && !bridgeElection.getLeaderRequest(nowUs).relayIds().isEmpty()
+        && bridgeElection.getLeaderAccess(nowUs) == ScreenAccess.DIRECT
+        && paths.stream()
+            .filter(this::isBridged)
+            .allMatch(
+                path ->
+                    bridgeElection
+                        .getLeaderRequest(nowUs)
+                        .relayIds()
+                        .contains(path.findLastRelayId()));
   }
 
   /** Tells the port whether this bridge joins two LANs; {@code siteCount} of them have screens. */
@@ -424,7 +479,7 @@ final class GuardUplink implements LinkLayer.BeaconSource {
     if (!isIsolated) {
       return CommandAccess.MESH;
     }
-    if (selected == null || !selected.reachesCommand()) {
+    if (selected == null || !(selected.reachesCommand() || dependsOnMainBridge())) {
       return CommandAccess.NONE;
     }
     return isSplitLasting() ? CommandAccess.JOINING_RELAYS : CommandAccess.RELAY;
@@ -450,15 +505,18 @@ final class GuardUplink implements LinkLayer.BeaconSource {
         && missingRelaySearch.tryProbe(bridgeElection.countCandidates())) {
       sendDueProbes(nowUs);
     }
-    List<Long> addresses = missingRelaySearch.takeDueAddresses();
-    if (mode == Mode.OFF && !addresses.isEmpty()) {
+    probeWhileIdle(missingRelaySearch.takeDueAddresses(0), isAttached);
+    timer.scheduleNoLaterThan(missingRelaySearch.getRequestDueUs());
+  }
+
+  private void probeWhileIdle(List<Long> addresses, boolean isAttached) {
+    if (isAttached && mode == Mode.OFF && !addresses.isEmpty()) {
       for (RelayPath path : getOrCreatePaths()) {
         if (addresses.contains(path.getAddress()) && !isSpareAddress(path)) {
           sendProbe(path);
         }
       }
     }
-    timer.scheduleNoLaterThan(missingRelaySearch.getRequestDueUs());
   }
 
   private void updateOffer(long nowUs) {

@@ -56,14 +56,18 @@ final class MissingRelaySearch {
     return requestDueUs;
   }
 
-  /** Returns the requested addresses if their probe is due, and then schedules the next. */
-  List<Long> takeDueAddresses() {
+  /**
+   * Returns the requested addresses if their probe is due, and then schedules the next, with a
+   * random extra delay below {@code spreadUs}.
+   */
+  List<Long> takeDueAddresses(long spreadUs) {
     long nowUs = context.getNowUs();
     if (nowUs < requestDueUs) {
       return List.of();
     }
     boolean isRequested = nowUs < requestExpiryUs;
-    requestDueUs = isRequested ? nowUs + REQUESTED_INTERVAL_US : Timer.NEVER;
+    long extraDelayUs = spreadUs == 0 ? 0 : context.getRandom().nextLong(spreadUs);
+    requestDueUs = isRequested ? nowUs + REQUESTED_INTERVAL_US + extraDelayUs : Timer.NEVER;
     return isRequested && isNeeded() ? requestedAddresses : List.of();
   }
 

@@ -1,5 +1,7 @@
 package org.guardmesh.core.routing.uplink;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.guardmesh.core.wire.Message;
 import org.guardmesh.core.wire.MessageType;
 import org.guardmesh.core.wire.WireReader;
@@ -15,6 +17,7 @@ import org.guardmesh.core.wire.WireWriter;
  * @param requestsLinkState whether the relay has chosen this guard, of its joining bridges, to
  *     return link state
  * @param siteId the lowest screen that the relay hears, or 0 if it hears all or none
+ * @param missingRelayIds the other enrolled relays without a two-way LAN link to this one
  */
 record ProbeReply(
     int sequence,
@@ -24,12 +27,15 @@ record ProbeReply(
     boolean hasDependents,
     boolean requestsLinkState,
     boolean holdsVideo,
-    int siteId)
+    int siteId,
+    List<Integer> missingRelayIds)
     implements Message {
   /**
    * How long both ends send no video after a reply with {@code holdsVideo}, as alerts are overdue.
    */
   static final long VIDEO_HOLD_US = 1_500_000;
+
+  static final int MAX_RELAY_COUNT = 16;
 
   static final MessageType<ProbeReply> TYPE = new MessageType<>(73, ProbeReply::decode);
 
@@ -44,7 +50,16 @@ record ProbeReply(
         (flags & 8) != 0,
         (flags & 16) != 0,
         reader.readU8() != 0,
-        reader.getRemaining() == 0 ? 0 : reader.readU16());
+        reader.getRemaining() == 0 ? 0 : reader.readU16(),
+        decodeRelayIds(reader));
+  }
+
+  private static List<Integer> decodeRelayIds(WireReader reader) {
+    List<Integer> relayIds = new ArrayList<>();
+    while (reader.getRemaining() > 0 && relayIds.size() < MAX_RELAY_COUNT) {
+      relayIds.add(reader.readU16());
+    }
+    return relayIds;
   }
 
   @Override
@@ -62,8 +77,9 @@ record ProbeReply(
             | (hasDependents ? 8 : 0)
             | (requestsLinkState ? 16 : 0));
     writer.writeU8(holdsVideo ? 1 : 0);
-    if (siteId != 0) {
+    if (siteId != 0 || !missingRelayIds.isEmpty()) {
       writer.writeU16(siteId);
+      missingRelayIds.forEach(writer::writeU16);
     }
   }
 }

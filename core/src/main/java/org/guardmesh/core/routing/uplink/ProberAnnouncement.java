@@ -20,12 +20,15 @@ record ProberAnnouncement(PathGrade grade, List<Long> searchAddresses) implement
   static final int MAX_ADDRESS_COUNT = 8;
 
   private static ProberAnnouncement decode(WireReader reader) {
-    PathGrade grade = PathGrade.decode(reader);
+    return new ProberAnnouncement(PathGrade.decode(reader), decodeAddresses(reader));
+  }
+
+  static List<Long> decodeAddresses(WireReader reader) {
     List<Long> addresses = new ArrayList<>();
     while (reader.getRemaining() > 0 && addresses.size() < MAX_ADDRESS_COUNT) {
       addresses.add(reader.readLong());
     }
-    return new ProberAnnouncement(grade, addresses);
+    return addresses;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.guardmesh.core.routing.uplink;
 
+import java.util.List;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.RoundTripStep;
 import org.guardmesh.core.link.UplinkPacer;
@@ -59,6 +60,7 @@ final class RelayPath {
   private boolean hasDependents;
   private boolean requestsLinkState;
   private int siteId;
+  private List<Integer> missingRelayIds = List.of();
   private int sentCount;
 
   /** Bit {@code i} is set when the probe {@code i} before the newest has been answered. */
@@ -140,6 +142,15 @@ final class RelayPath {
   /** See {@link ProbeReply#siteId}. */
   int getSiteId() {
     return siteId;
+  }
+
+  /** Returns whether {@link ProbeReply#missingRelayIds} contains {@code relayId}. */
+  boolean lacksRelay(int relayId) {
+    return missingRelayIds.contains(relayId);
+  }
+
+  boolean lacksAnyRelay() {
+    return !missingRelayIds.isEmpty();
   }
 
   PathGrade getGrade() {
@@ -237,6 +248,7 @@ final class RelayPath {
     hasDependents = reply.hasDependents();
     requestsLinkState = reply.requestsLinkState();
     siteId = reply.siteId();
+    missingRelayIds = reply.missingRelayIds();
     addSample(nowUs - getSentUs(age), nowUs);
     repliedUs = nowUs;
   }

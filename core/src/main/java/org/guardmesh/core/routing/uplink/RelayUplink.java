@@ -78,7 +78,8 @@ final class RelayUplink {
             hasBridgeWith(CommandAccess.NONE) || hasLanNeighbor(),
             guard.getId() == linkStateBridgeId,
             holdsVideo,
-            gradient.getSiteId()));
+            gradient.getSiteId(),
+            gradient.listRelayIdsOffLan()));
     if (!guard.isVerified()) {
       return;
     }

@@ -26,6 +26,8 @@ public final class UplinkService {
 
     List<Integer> listEnrolledRelayIds();
 
+    List<Integer> listRelayIdsOffLan();
+
     void setUplink(@Nullable Neighbor relay, long roundTripUs);
   }
 
@@ -67,6 +69,11 @@ public final class UplinkService {
           @Override
           public List<Integer> listEnrolledRelayIds() {
             return gradient.getLanMembers().listEnrolledIds(Role.RELAY);
+          }
+
+          @Override
+          public List<Integer> listRelayIdsOffLan() {
+            return gradient.getLanMembers().listMissingRelayIds();
           }
 
           @Override

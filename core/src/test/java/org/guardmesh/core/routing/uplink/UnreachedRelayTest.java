@@ -4,16 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.Role;
+import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.core.testing.AlertClient;
 import org.guardmesh.core.testing.TestDevice;
 import org.guardmesh.core.testing.TestNetwork;
 import org.guardmesh.core.testing.TestNetwork.Link;
-import org.guardmesh.testing.KnownIssues;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -29,16 +31,16 @@ class UnreachedRelayTest {
   /** Guards are 1 to 3, screens 7 and 8, relays 9 and 12. Hyphens join the IDs of a group. */
   @ParameterizedTest
   @CsvSource({
-    "relays-7, 1-2 2-3, 1-12 2-9 2-12, 7-9 8-12",
-    "relays-7, 1-2 2-3, 1-12 2-9, 7-9 8-12",
-    "relays-7, 1-2, 1-12 2-9 3-12, 7-8-9",
-    "relays-8, 1-2 2-7 2-8, 1-9 2-9 2-12 3-12, ''",
-    "relays-8, 1-2 2-7 3-8, 1-9 2-9 2-12 3-12, ''",
-    "relays-8, 1-2 2-3 1-8, 1-12 2-9 2-12, 7-9"
+    "1-2 2-3, 1-12 2-9 2-12, 7-9 8-12",
+    "1-2 2-3, 1-12 2-9, 7-9 8-12",
+    "1-2, 1-12 2-9 3-12, 7-8-9",
+    "1-2 2-7 2-8, 1-9 2-9 2-12 3-12, ''",
+    "1-2 2-7 3-8, 1-9 2-9 2-12 3-12, ''",
+    "1-2 2-3 1-8, 1-12 2-9 2-12, 7-9"
   })
   void shouldDeliverAlertsThroughTheMemberThatReachesTheRelay(
-      String bugId, String radioGroups, String uplinkGroups, String lanGroups) throws Exception {
-    List<AlertClient> clients = bootVenue(radioGroups, uplinkGroups, CELL);
+      String radioGroups, String uplinkGroups, String lanGroups) throws Exception {
+    List<AlertClient> clients = bootVenue(radioGroups, uplinkGroups, CELL, "1-3-7-8", "2");
     splitLan(lanGroups);
     network.runForMs(6000);
     for (AlertClient client : clients) {
@@ -46,15 +48,100 @@ class UnreachedRelayTest {
     }
     network.runForMs(5000);
 
-    KnownIssues.expectFailure(bugId, () -> assertAllAlertsShown(clients));
+    assertAllAlertsShown(clients);
+
+    network.runForMs(30_000);
+    for (AlertClient client : clients) {
+      assertThat(client.getReportedStatuses().values()).containsExactly(AlertApi.Status.DELIVERED);
+      assertThat(client.getNode().isCommandReachable()).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"25000, 0", "250000, 30000"})
+  void shouldKeepOneAdditionalBridgeUntilTheLanIsRepaired(long delayUs, long searchTimeMs)
+      throws Exception {
+    List<AlertClient> clients =
+        bootVenue("1-2-3", "1-12 2-9 3-9", new Link(0, delayUs, 10_000), "1-7-8", "2-3");
+    splitLan("7-9 8-12");
+    network.runForMs(searchTimeMs);
+    for (AlertClient client : clients) {
+      client.send("help");
+    }
+    network.runForMs(5000);
+    assertAllAlertsShown(clients);
+
+    long electionCount = sumCounter(clients, "uplink_bridge_elections");
+    network.runForMs(60_000);
+    assertThat(sumCounter(clients, "uplink_bridge_elections")).isEqualTo(electionCount);
+    assertThat(countBridges(clients)).isEqualTo(2);
+
+    splitLan("7-8-9-12");
+    network.runForMs(8000);
+    assertThat(countBridges(clients)).isOne();
+  }
+
+  @Test
+  void shouldReplaceAnAdditionalBridgeThatCrashes() throws Exception {
+    List<AlertClient> clients = bootVenue("1-2-3", "1-12 2-9 3-9", CELL, "7-8-1", "2-3");
+    splitLan("7-9 8-12");
+    network.runForMs(10_000);
+    devices.get(countBridges(clients.subList(3, 4)) == 1 ? 2 : 3).crash();
+    clients.get(0).send("help");
+    clients.get(1).send("help");
+    network.runForMs(5000);
+
+    assertAllAlertsShown(clients.subList(0, 2));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"25000, 148", "250000, 95"})
+  void shouldBoundACrowdsProbesOfAStoppedRelay(long delayUs, int maxProbeCount) {
+    TestDevice relay = network.addDevice(120, Role.RELAY, Medium.LAN, Medium.UPLINK);
+    TestDevice stoppedRelay = network.addDevice(121, Role.RELAY, Medium.LAN, Medium.UPLINK);
+    TestDevice screen = network.addDevice(110, Role.SCREEN, Medium.LAN);
+    for (int id = 1; id <= 20; id++) {
+      addDevice(id, Role.GUARD, Medium.RADIO, Medium.UPLINK);
+      network.connect(Medium.UPLINK, devices.get(id), relay, new Link(0, delayUs, 10_000));
+    }
+    List<TestDevice> crowd = List.copyOf(devices.values());
+    network.connectAll(crowd, Link.CLEAN);
+    List.of(relay, screen).forEach(TestDevice::bootNode);
+    List<AlertClient> clients = AlertClient.bootAll(crowd);
+    network.runForMs(30_000);
+    List<Long> addresses = new ArrayList<>();
+    network.setObserver(
+        transmission -> {
+          if (transmission.medium() == Medium.UPLINK) {
+            addresses.add(transmission.address());
+          }
+        });
+
+    network.runForMs(40_000);
+
+    // The bridge sends 54 of them and the prober 14. The members add under two a second.
+    assertThat(Collections.frequency(addresses, stoppedRelay.getAddress()))
+        .isBetween(70, maxProbeCount);
+    assertThat(countBridges(clients)).isOne();
+  }
+
+  private static long sumCounter(List<AlertClient> clients, String name) {
+    return clients.stream().mapToLong(client -> client.getCounter(name)).sum();
+  }
+
+  private static long countBridges(List<AlertClient> clients) {
+    return clients.stream()
+        .filter(client -> !client.getNode().getLink().getUplinkPort().getBridges().isEmpty())
+        .count();
   }
 
   private static void assertAllAlertsShown(List<AlertClient> clients) {
     assertThat(clients).allSatisfy(client -> assertThat(client.readTexts()).hasSameSizeAs(clients));
   }
 
-  /** Boots guard 2 last, so that guard 1 is the first bridge or prober. */
-  private List<AlertClient> bootVenue(String radioGroups, String uplinkGroups, Link cell) {
+  /** Boots {@code lateGroup} after {@code earlyGroup} has elected its bridge and prober. */
+  private List<AlertClient> bootVenue(
+      String radioGroups, String uplinkGroups, Link cell, String earlyGroup, String lateGroup) {
     List.of(1, 2, 3).forEach(id -> addDevice(id, Role.GUARD, Medium.RADIO, Medium.UPLINK));
     List.of(7, 8).forEach(id -> addDevice(id, Role.SCREEN, Medium.RADIO, Medium.LAN));
     List.of(9, 12).forEach(id -> addDevice(id, Role.RELAY, Medium.LAN, Medium.UPLINK));
@@ -62,9 +149,9 @@ class UnreachedRelayTest {
     parseGroups(uplinkGroups)
         .forEach(pair -> network.connect(Medium.UPLINK, pair.get(0), pair.get(1), cell));
     parseGroup("9-12").forEach(TestDevice::bootNode);
-    List<AlertClient> clients = new ArrayList<>(AlertClient.bootAll(parseGroup("1-3-7-8")));
+    List<AlertClient> clients = new ArrayList<>(AlertClient.bootAll(parseGroup(earlyGroup)));
     network.runForMs(8000);
-    clients.addAll(AlertClient.bootAll(parseGroup("2")));
+    clients.addAll(AlertClient.bootAll(parseGroup(lateGroup)));
     network.runForMs(8000);
     return clients;
   }
@@ -77,10 +164,11 @@ class UnreachedRelayTest {
     List<TestDevice> members = parseGroup("7-8-9-12");
     for (TestDevice first : members) {
       for (TestDevice second : members) {
-        if (first != second
-            && parseGroups(lanGroups).stream()
-                .noneMatch(group -> group.contains(first) && group.contains(second))) {
-          network.setLink(Medium.LAN, first, second, null);
+        if (first != second) {
+          boolean isLinked =
+              parseGroups(lanGroups).stream()
+                  .anyMatch(group -> group.contains(first) && group.contains(second));
+          network.setLink(Medium.LAN, first, second, isLinked ? Link.CLEAN : null);
         }
       }
     }

@@ -102,6 +102,11 @@ class UplinkServiceTest {
     }
 
     @Override
+    public List<Integer> listRelayIdsOffLan() {
+      return List.of();
+    }
+
+    @Override
     public long getMeshPathAgeUs() {
       return hasMeshPath ? 0 : Long.MAX_VALUE;
     }
