@@ -15,13 +15,12 @@ import org.guardmesh.core.testing.AlertClient;
 import org.guardmesh.core.testing.TestDevice;
 import org.guardmesh.core.testing.TestNetwork;
 import org.guardmesh.core.testing.TestNetwork.Link;
+import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/**
- * A relay is off the LAN, and a member of a radio component reaches it while its bridge does not.
- */
+/** A relay or a screen is off the LAN, and each guard reaches only some of the relays. */
 class UnreachedRelayTest {
   private static final Link CELL = new Link(0, 25_000, 10_000);
 
@@ -125,6 +124,68 @@ class UnreachedRelayTest {
     assertThat(countBridges(clients)).isOne();
   }
 
+  @Test
+  void shouldServeEachOfTwoRelaysThatAreOffTheLan() throws Exception {
+    addDevice(13, Role.RELAY, Medium.LAN, Medium.UPLINK);
+    List<AlertClient> clients = bootVenue("", "1-9 1-12 1-13 2-12 3-13", CELL, "1-2-7-8", "3");
+    devices.get(13).bootNode();
+    network.runForMs(3000);
+    splitLan("7-8-9");
+    network.runForMs(3000);
+    for (AlertClient client : clients) {
+      client.send("help");
+    }
+    network.runForMs(5000);
+
+    assertAllAlertsShown(clients);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2-8, 1-9 1-12 2-12 3-9, 7-9", "'', 1-9 1-12 2-12 2-13 3-13, 7-9 8-13"})
+  void shouldCarryPinsBetweenSitesThroughARelayWithoutAScreen(
+      String radioGroups, String uplinkGroups, String lanGroups) throws Exception {
+    addDevice(13, Role.RELAY, Medium.LAN, Medium.UPLINK);
+    List<AlertClient> clients = bootVenue(radioGroups, uplinkGroups, CELL, "7-8", "1-2-3");
+    devices.get(13).bootNode();
+    network.runForMs(3000);
+    splitLan(lanGroups);
+    network.runForMs(3000);
+    clients.get(0).getNode().getVideo().setPinned(1, true, failure -> {});
+    clients.get(1).getNode().getVideo().setPinned(2, true, failure -> {});
+    network.runForMs(12_000);
+
+    KnownIssues.expectFailure(
+        "relays-10",
+        () ->
+            assertThat(clients.subList(0, 2))
+                .allSatisfy(
+                    screen ->
+                        assertThat(screen.getNode().getVideo().getPinnedSources())
+                            .containsExactly(1, 2)));
+  }
+
+  @Test
+  void shouldReportDeliveryWhileTheLowestScreenIsCutOff() throws Exception {
+    List<AlertClient> clients = bootVenue("1-2-3", "1-9", CELL, "7-8", "1-2-3");
+    List<AlertClient> guards = clients.subList(2, 5);
+    splitLan("8-9-12");
+    network.runForMs(6000);
+    for (AlertClient guard : guards) {
+      guard.send("help");
+    }
+    network.runForMs(5000);
+
+    assertThat(clients.get(1).readTexts()).hasSameSizeAs(guards);
+    KnownIssues.expectFailure(
+        "save-2",
+        () ->
+            assertThat(guards)
+                .allSatisfy(
+                    guard ->
+                        assertThat(guard.getReportedStatuses().values())
+                            .containsExactly(AlertApi.Status.DELIVERED)));
+  }
+
   private static long sumCounter(List<AlertClient> clients, String name) {
     return clients.stream().mapToLong(client -> client.getCounter(name)).sum();
   }
@@ -161,7 +222,8 @@ class UnreachedRelayTest {
   }
 
   private void splitLan(String lanGroups) {
-    List<TestDevice> members = parseGroup("7-8-9-12");
+    List<TestDevice> members =
+        devices.values().stream().filter(each -> each.getMember().role() != Role.GUARD).toList();
     for (TestDevice first : members) {
       for (TestDevice second : members) {
         if (first != second) {
