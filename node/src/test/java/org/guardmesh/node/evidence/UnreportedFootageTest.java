@@ -104,6 +104,34 @@ class UnreportedFootageTest extends ScriptedRecordingTestBase {
   }
 
   @Test
+  void reportListsPendingFootageBesideAMissingSegment() throws IOException {
+    stopDuringOutage();
+    startRun(55_000);
+    writeSegment(70_000);
+    startRun(80_000);
+    addOutage(81_000, 1, OUTAGE_START_MS);
+    writeSegment(200_000);
+    Files.delete(Segments.resolveSegment(getRecording(), 2));
+
+    assertThat(summarizeAll().missingFootage()).filteredOn(MissingFootage::isPending).hasSize(1);
+  }
+
+  @Test
+  void reportListsPendingFootageOfAnIncidentAfterAMissingSegment() throws IOException {
+    stopDuringOutage();
+    writeUpload();
+    writeLastRun();
+    addSecondEmergency(210_000, 210_000);
+    addOutage(245_000, 1, 215_000);
+    writeSegment(300_000);
+    Files.delete(Segments.resolveSegment(getRecording(), 2));
+
+    assertThat(summarizeAll().missingFootage())
+        .extracting(MissingFootage::isPending)
+        .containsExactly(false, true);
+  }
+
+  @Test
   void ignoresAMissingSegmentAfterTheDevicesReport() throws IOException {
     stopDuringOutage();
     writeUpload();

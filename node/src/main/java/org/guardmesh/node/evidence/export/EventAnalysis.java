@@ -304,28 +304,46 @@ public final class EventAnalysis {
         long toMs = Math.min(camera.toMs(), endMs + AlertSelector.MARGIN_MS);
         if (fromMs > toMs
             || !period.overlaps(fromMs, toMs)
-            || warnedDevices.contains(camera.device())) {
+            || hasOfferedFootage(camera.device(), incident.dated(), endMs)) {
           continue;
         }
         ExportSelection selection =
             new ExportSelection(fromMs, Math.min(toMs, period.toMs()), Set.of(), null);
         Timeline.Row damage =
             UnreportedFootage.findDamageWarning(index, camera.device(), selection);
-        Timeline.Row warning =
-            damage != null
-                ? damage
-                : UnreportedFootage.findWarning(index, camera.device(), selection);
-        if (warning != null && !hasOfferedFootage(camera.device(), incident.dated(), endMs)) {
-          warnedDevices.add(camera.device());
-          missing.add(
-              new MissingFootage(
-                  new Device(camera.device(), warning.holder()),
-                  warning.startMs(),
-                  damage == null ? period.toMs() : damage.endMs(),
-                  damage == null,
-                  warning.detail()));
+        if (damage != null) {
+          mergeEntry(createWarning(camera.device(), damage, damage.endMs(), false), missing);
+        }
+        // A pending entry extends to the period's end, so it covers the device's later incidents.
+        Timeline.Row warning = UnreportedFootage.findWarning(index, camera.device(), selection);
+        if (warning != null && warnedDevices.add(camera.device())) {
+          missing.add(createWarning(camera.device(), warning, period.toMs(), true));
         }
       }
     }
+  }
+
+  /** Adds {@code entry}, joined with each entry of the same device and detail that it overlaps. */
+  private static void mergeEntry(MissingFootage entry, List<MissingFootage> missing) {
+    long startMs = entry.startMs();
+    long endMs = entry.endMs();
+    for (MissingFootage other : List.copyOf(missing)) {
+      if (other.device().equals(entry.device())
+          && other.detail().equals(entry.detail())
+          && other.startMs() <= entry.endMs()
+          && other.endMs() >= entry.startMs()) {
+        missing.remove(other);
+        startMs = Math.min(startMs, other.startMs());
+        endMs = Math.max(endMs, other.endMs());
+      }
+    }
+    missing.add(
+        new MissingFootage(entry.device(), startMs, endMs, entry.isPending(), entry.detail()));
+  }
+
+  private static MissingFootage createWarning(
+      int device, Timeline.Row row, long endMs, boolean isPending) {
+    return new MissingFootage(
+        new Device(device, row.holder()), row.startMs(), endMs, isPending, row.detail());
   }
 }
