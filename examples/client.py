@@ -24,7 +24,7 @@ import websocket
 
 VIDEO, VOICE, NO_REFERENCE, CLOCK_DRIFT = 1, 2, -1, 200e-6
 VIDEO_HEADER, VOICE_HEADER = struct.Struct(">BBHqqqq"), struct.Struct(">BBHqqq")
-MAX_VOICE_WAIT_US, RETRY_INTERVAL_S, INPUT_POLL_INTERVAL_S = 300_000, 0.3, 0.005
+MAX_VOICE_WAIT_US, STALL_US, RETRY_INTERVAL_S, INPUT_POLL_INTERVAL_S = 300_000, 800_000, 0.3, 0.005
 CLOCK_INTERVAL_US, NODE_TIMEOUT_US, VOICE_INTERVAL_US, PROBE_US = 1_000_000, 5_000_000, 20_000, 5000
 
 
@@ -44,7 +44,7 @@ class Connection:
     """One WebSocket, with bounds on the device clock. The node forgets a closed one's requests."""
 
     def __init__(self, socket: websocket.WebSocket) -> None:
-        self.socket, self.clock_received_us = socket, -CLOCK_INTERVAL_US
+        self.socket, self.clock_received_us, self.window_us = socket, -CLOCK_INTERVAL_US, 0.0
         self.upper_us, self.lower_us = math.inf, -math.inf  # Offsets from this process's clock.
         self.clock_sent_us: int | None = None
         while self.upper_us == math.inf:
@@ -87,7 +87,8 @@ class Connection:
             self.clock_received_us, time_us = read_clock_us(), message["result"]["time_us"]
             self.upper_us = min(self.upper_us, time_us - self.clock_sent_us * (1 + CLOCK_DRIFT))
             self.lower_us = max(self.lower_us, time_us - self.clock_received_us * (1 - CLOCK_DRIFT))
-            self.clock_sent_us = None
+            rtt_us = min(self.clock_received_us - self.clock_sent_us, MAX_VOICE_WAIT_US / 2)
+            self.clock_sent_us, self.window_us = None, max(2 * rtt_us, 0.9 * self.window_us)
         if "reason" in message:
             print(f"{message['event']}: {message['reason']}", file=sys.stderr)
         return message
@@ -134,32 +135,31 @@ def read_packets(stdin: BinaryIO, capture_us: int) -> Iterator[tuple[int, bytes]
             capture_us += VOICE_INTERVAL_US
 
 
-def send_speech(connection: Connection, group: str, packets: Iterator[tuple[int, bytes]]) -> None:
+def send_speech(node: Connection, group: str, packets: Iterator[tuple[int, bytes]]) -> None:
     """A file waits for the floor and for a paused node. A pipe is live: its backlog is dropped."""
-    connection.call_operation("talk", talkgroup=group)
+    node.call_operation("talk", talkgroup=group)
     name, has_floor, is_live, dropped_count = group.encode(), False, not sys.stdin.seekable(), 0
-    max_wait_us = MAX_VOICE_WAIT_US if is_live else math.inf
+    limit_us, resume_us = MAX_VOICE_WAIT_US if is_live else math.inf, 0
     for number, (capture_us, packet) in enumerate(packets):
         wait_us = 1.0
-        while wait_us > 0 or read_clock_us() - connection.clock_received_us > PROBE_US:
-            message = connection.receive_message(min(0.1, max(0.001, wait_us / 1e6)), PROBE_US)
+        while wait_us > 0 or read_clock_us() - node.clock_received_us > PROBE_US + node.window_us:
+            message = node.receive_message(min(0.1, max(0.001, wait_us / 1e6)), PROBE_US)
             if message.get("event") in ("talk_granted", "talk_refused"):
-                has_floor = message["event"] == "talk_granted"
-            is_paused = read_clock_us() - (connection.clock_sent_us or math.inf) > MAX_VOICE_WAIT_US
-            if message.get("reason") == "time_limit" or (has_floor and is_paused):
-                has_floor = False  # A pause can end the floor without an event.
-                connection.send_request("end_talk", talkgroup=group)
-                connection.send_request("talk", talkgroup=group)
+                has_floor, resume_us = message["event"] == "talk_granted", 0
+            if read_clock_us() - (node.clock_sent_us or math.inf) > STALL_US:
+                resume_us = read_clock_us() + STALL_US  # The node may have to reclaim the floor.
+            if message.get("reason") == "time_limit":
+                node.send_request("talk", talkgroup=group)
             elif message.get("reason") == "forbidden" and not is_live:
                 sys.exit(f"this device may not talk on {group!r}")
-            wait_us = capture_us + (0 if has_floor else max_wait_us) - read_clock_us()
+            wait_us = max(resume_us, capture_us + (0 if has_floor else limit_us)) - read_clock_us()
         age_us = read_clock_us() - capture_us if is_live else 0
         if not has_floor or age_us > MAX_VOICE_WAIT_US:
             dropped_count += 1
             continue
-        device_capture_us = max(0, connection.get_time_bounds_us()[0] - age_us)
+        device_capture_us = max(0, node.get_time_bounds_us()[0] - age_us)
         header = VOICE_HEADER.pack(VOICE, len(name), 0, number, device_capture_us, 0)
-        connection.socket.send_binary(header + name + packet)
+        node.socket.send_binary(header + name + packet)
     if dropped_count > 0:
         sys.exit(f"dropped {dropped_count} late packets of a pipe; only a file waits for the floor")
 

@@ -14,18 +14,22 @@ PAUSE_START_US = 2_000_000
 VOICE_DEADLINE_US = 400_000
 CLAIM_DURATION_US = 320_000
 
+# A claim lapses 1.6 s after its last refresh, which is at most 0.7 s before a pause.
+MIN_LAPSE_US, MAX_LAPSE_US = 900_000, 1_600_000
+
 
 class MockNode:
-    """The socket of a node that pauses once, and then has to claim the floor again."""
+    """The socket of a node that pauses once, and reclaims the floor if `pause_us` > `lapse_us`."""
 
-    def __init__(self, pause_us: int) -> None:
+    def __init__(self, pause_us: int, lapse_us: int = MIN_LAPSE_US, rtt_us: int = 0) -> None:
+        self.rtt_us, self.claim_count = rtt_us, 0
         self.now_us, self.timeout_us = 1_000_000, 0
         self.pause_end_us = PAUSE_START_US + pause_us
-        self.is_pause_pending = pause_us > 0
+        self.is_pause_pending = pause_us > lapse_us
         self.grant_us: int | None = None
         self.has_floor = False
         self.requests: list[str | bytes] = []
-        self.replies: list[dict[str, object]] = []
+        self.replies: list[tuple[int, dict[str, object]]] = []
         self.transmitted_numbers: list[int] = []
 
     def settimeout(self, timeout_s: float) -> None:
@@ -39,12 +43,12 @@ class MockNode:
 
     def recv(self) -> str:
         deadline_us = self.now_us + self.timeout_us
-        while not self.replies:
+        while not self.replies or self.now_us < self.replies[0][0] + self.rtt_us:
             if self.now_us >= deadline_us:
                 raise websocket.WebSocketTimeoutException()
             self.now_us += 1000
             self.process_requests()
-        return json.dumps(self.replies.pop(0))
+        return json.dumps(self.replies.pop(0)[1])
 
     def process_requests(self) -> None:
         if PAUSE_START_US <= self.now_us < self.pause_end_us:
@@ -56,9 +60,10 @@ class MockNode:
             self.handle_request(self.requests.pop(0))
         if self.grant_us is not None and self.now_us >= self.grant_us:
             self.has_floor, self.grant_us = True, None
-            self.replies.append({"event": "talk_granted"})
+            self.replies.append((self.now_us, {"event": "talk_granted"}))
 
     def claim_floor(self) -> None:
+        self.claim_count += 1
         self.has_floor, self.grant_us = False, self.now_us + CLAIM_DURATION_US
 
     def handle_request(self, request: str | bytes) -> None:
@@ -73,7 +78,8 @@ class MockNode:
         elif fields["op"] == "talk" and not self.has_floor:
             self.claim_floor()
         if "call" in fields:
-            self.replies.append({"call": fields["call"], "result": {"time_us": self.now_us}})
+            reply = {"call": fields["call"], "result": {"time_us": self.now_us}}
+            self.replies.append((self.now_us, reply))
 
 
 def run_talk(node: MockNode, is_file: bool) -> None:
@@ -90,11 +96,29 @@ def run_talk(node: MockNode, is_file: bool) -> None:
 
 class TalkTest(unittest.TestCase):
     def test_file_waits_for_a_paused_node(self) -> None:
-        for pause_us in (0, 500_000, 2_000_000):
+        for pause_us in (0, 500_000, MIN_LAPSE_US + 1000, 2_000_000):
             with self.subTest(pause_us=pause_us):
                 node = MockNode(pause_us)
                 run_talk(node, is_file=True)
                 self.assertEqual(node.transmitted_numbers, list(range(PACKET_COUNT)))
+
+    def test_keeps_a_floor_that_has_not_lapsed(self) -> None:
+        for pause_us in (350_000, MAX_LAPSE_US):
+            with self.subTest(pause_us=pause_us):
+                node = MockNode(pause_us, MAX_LAPSE_US)
+                run_talk(node, is_file=True)
+                self.assertEqual(node.claim_count, 1)
+                self.assertEqual(node.transmitted_numbers, list(range(PACKET_COUNT)))
+
+    def test_slow_replies_do_not_slow_a_file(self) -> None:
+        for rtt_us in (10_000, 30_000, 60_000, 100_000):
+            with self.subTest(rtt_us=rtt_us):
+                node = MockNode(0, rtt_us=rtt_us)
+                first_packet_us = node.now_us + 2 * rtt_us + CLAIM_DURATION_US
+                run_talk(node, is_file=True)
+                self.assertEqual(node.transmitted_numbers, list(range(PACKET_COUNT)))
+                duration_us = node.now_us - first_packet_us
+                self.assertLessEqual(duration_us, PACKET_COUNT * client.VOICE_INTERVAL_US)
 
     def test_pipe_counts_the_packets_that_a_paused_node_loses(self) -> None:
         node = MockNode(2_000_000)
