@@ -310,6 +310,22 @@ final class VenueCommandTest {
   }
 
   @Test
+  void readsADoubledQuotationMarkInAFormula() throws IOException {
+    assertThat(setStaff("7,=\"Sean \"\"Mac\"\" Ng\",north,\n")).isZero();
+
+    enroll(ROSTER);
+    assertThat(readCredentials(1).getRoster().listStaff())
+        .containsExactly(new Person("7", "Sean \"Mac\" Ng", List.of("north")));
+  }
+
+  @Test
+  void rejectsAFormulaThatASeparatorSplits() throws IOException {
+    assertRejected(
+        setStaff("staff_id,name,talkgroups,site", "7,=\"Ng, Al\",north,\n"),
+        "csv:2: a cell that starts with =\" has no closing quotation mark");
+  }
+
+  @Test
   void rejectsAStaffIdFormulaWithoutText() throws IOException {
     for (String staffId : List.of("=\"\"", "=\" \"")) {
       assertRejected(setStaff(staffId + ",A,north,\n"), "csv:2: staff_id: the cell is empty");
@@ -488,7 +504,12 @@ final class VenueCommandTest {
     String header = "agency,name,staff_id,talkgroups";
     for (String row :
         List.of(
-            ",Total,2,", ",Grand Total,2,north", ",Count,2,2", "Total,2,2,", "Acme Total,2,2,")) {
+            ",Total,2,",
+            ",Grand Total,2,north",
+            ",Count,2,2",
+            "Total,2,2,",
+            "Acme Total,2,2,",
+            "=\"Total\",2,2,")) {
       assertRejected(
           setStaff(header, "x,A,1041,north\n" + row + "\n"), "csv:3: staff_id: the row is a total");
     }

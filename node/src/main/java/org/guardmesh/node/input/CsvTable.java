@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,10 @@ public final class CsvTable {
       Pattern.compile("#[¡¿]?\\p{Lu}+(/0)?[!?]|#N/?[ABDV]|#{3,}|Err:\\d{3}");
 
   /** An export writes {@code ="012345"} so that a spreadsheet keeps the leading zeros. */
-  private static final Pattern TEXT_FORMULA = Pattern.compile("^=\"([^\"]*)\"$");
+  private static final Pattern TEXT_FORMULA = Pattern.compile("=\"((?:[^\"]++|\"\")*+)\"");
+
+  /** The first part of an unquoted text formula that a separator or a line break has split. */
+  private static final Pattern UNCLOSED_FORMULA = Pattern.compile("=\"(?:[^\"]++|\"\")*+");
 
   private static final Pattern GROUPED_NUMBER = Pattern.compile("-?[1-9]\\d{0,2}([.,'’]\\d{3})+");
 
@@ -88,7 +92,7 @@ public final class CsvTable {
 
     /** Returns the text of every cell, including error values. */
     public List<String> listCells() {
-      return cells;
+      return cells.stream().map(CsvTable::decodeCell).toList();
     }
 
     /** Returns the table's normalized column names, in file order. */
@@ -165,7 +169,7 @@ public final class CsvTable {
     }
 
     private String getCell(String column) {
-      return TEXT_FORMULA.matcher(getRawCell(column)).replaceFirst("$1").strip();
+      return decodeCell(getRawCell(column));
     }
 
     private String getRawCell(String column) {
@@ -208,6 +212,11 @@ public final class CsvTable {
         String.format(
             "%s: expected a header row with the columns %s; missing: %s",
             file, String.join(",", requiredColumns), String.join(", ", fewestMissing)));
+  }
+
+  private static String decodeCell(String cell) {
+    Matcher formula = TEXT_FORMULA.matcher(cell);
+    return formula.matches() ? formula.group(1).replace("\"\"", "\"").strip() : cell;
   }
 
   private static List<String> normalizeColumnNames(List<String> cells) {
@@ -300,6 +309,12 @@ public final class CsvTable {
    */
   private void checkQuotes(List<String> cells, int columnCount, int requiredCount, int lineNumber) {
     for (String cell : cells) {
+      if (UNCLOSED_FORMULA.matcher(cell.strip()).matches()) {
+        throw new InputException(
+            file,
+            lineNumber,
+            "a cell that starts with =\" has no closing quotation mark; if its text has a separator, remove the =");
+      }
       String text = cell.replace(" ", "");
       boolean startsWithSeparator = text.startsWith("" + separator);
       boolean hasBoundaries =
