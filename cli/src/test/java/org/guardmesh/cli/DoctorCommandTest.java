@@ -20,6 +20,7 @@ import org.guardmesh.node.client.ApiClient;
 import org.guardmesh.node.config.NodeSettings;
 import org.guardmesh.node.testing.LocalNodes;
 import org.guardmesh.node.testing.Waits;
+import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,6 +82,16 @@ final class DoctorCommandTest {
     assertThat(runDoctor(config)).containsPattern("fail +rtp +cannot bind rtp_");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {27502, 27503})
+  void failsAnRtpOrRtcpPortThatEqualsTheMeshPort(int meshPort) throws Exception {
+    Path config =
+        writeConfig(
+            "rtp_voice_talkgroup = north\nrtp_voice_input = 27502\nmesh_port = " + meshPort);
+
+    assertThat(runDoctor(config)).containsPattern("fail +rtp +cannot bind rtp_voice_input");
+  }
+
   @Test
   void failsARunningNodeUntilItHasBoundItsRtpPort() throws Exception {
     try (LocalNodes nodes = new LocalNodes(directory)) {
@@ -108,6 +119,22 @@ final class DoctorCommandTest {
     assertThat(runDoctor(config))
         .containsPattern("fail +disk +record_directory /dev/shm/a is in memory")
         .containsPattern("fail +disk +updates_directory /dev/shm/b is in memory");
+  }
+
+  @Test
+  void failsABusyRtpPortThatWasAddedSinceTheNodeStarted() throws Exception {
+    try (LocalNodes nodes = new LocalNodes(directory);
+        DatagramSocket socket = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
+      Path config = nodes.getConfigFile(1);
+      int port = socket.getLocalPort();
+      String output = "\nrtp_voice_outputs = call-1@%d/%d\n".formatted(port, port);
+      Files.writeString(config, Files.readString(config) + output);
+
+      String findings = runDoctor(config);
+
+      KnownIssues.expectFailure(
+          "commands-15", () -> assertThat(findings).containsPattern("fail +rtp"));
+    }
   }
 
   @Test

@@ -78,6 +78,7 @@ public final class Doctor {
 
   private final NodeSettings settings;
   private final List<Finding> findings = new ArrayList<>();
+  private final List<PortChecks.Binding> interfaceBindings = new ArrayList<>();
   private @Nullable String owner;
   private boolean isApiPortInUse;
   private int deviceCount;
@@ -129,7 +130,7 @@ public final class Doctor {
   /** A running node holds its RTP ports, and reports the others in its status. */
   private void checkRtpPorts() throws IOException {
     if (!isApiPortInUse) {
-      PortChecks.checkRtpPorts(settings.rtp());
+      PortChecks.checkRtpPorts(settings.rtp(), interfaceBindings);
     }
   }
 
@@ -189,7 +190,8 @@ public final class Doctor {
     String interfaceName = settings.interfaces().findInterfaceName(medium);
     if (interfaceName == null) {
       if (uplinkPort != 0 && !isApiPortInUse) {
-        PortChecks.checkPort("uplink_port", new InetSocketAddress(uplinkPort));
+        interfaceBindings.add(
+            PortChecks.checkPort("uplink_port", new InetSocketAddress(uplinkPort)));
       }
       addFinding(
           Verdict.OK,
@@ -212,10 +214,14 @@ public final class Doctor {
     }
     InterfaceBinding binding = InterfaceBinding.lookUp(interfaceName, medium).get(0);
     if (!isApiPortInUse && medium == Medium.UPLINK) {
-      PortChecks.checkPort("uplink_port", new InetSocketAddress(binding.address(), uplinkPort));
+      interfaceBindings.add(
+          PortChecks.checkPort(
+              "uplink_port", new InetSocketAddress(binding.address(), uplinkPort)));
     } else if (!isApiPortInUse) {
-      PortChecks.checkPort(
-          "mesh_port", new InetSocketAddress(binding.address(), settings.interfaces().meshPort()));
+      interfaceBindings.add(
+          PortChecks.checkPort(
+              "mesh_port",
+              new InetSocketAddress(binding.address(), settings.interfaces().meshPort())));
     }
     addFinding(Verdict.OK, name, interfaceName + " is up at " + binding.address().getHostAddress());
     int mtu = NetworkInterface.getByName(interfaceName).getMTU();

@@ -8,6 +8,7 @@ import java.net.StandardSocketOptions;
 import java.nio.channels.DatagramChannel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.guardmesh.node.config.RtpSettings;
 import org.guardmesh.node.rtp.RtpGateway;
 
@@ -16,13 +17,16 @@ final class PortChecks {
   private PortChecks() {}
 
   /** A local address, and the configuration key that sets it. */
-  private record Binding(String setting, InetSocketAddress address) {}
+  record Binding(String setting, InetSocketAddress address) {}
 
-  static void checkPort(String setting, InetSocketAddress address) throws IOException {
-    checkBindings(List.of(new Binding(setting, address)));
+  static Binding checkPort(String setting, InetSocketAddress address) throws IOException {
+    Binding binding = new Binding(setting, address);
+    checkBindings(List.of(binding));
+    return binding;
   }
 
-  static void checkRtpPorts(RtpSettings settings) throws IOException {
+  static void checkRtpPorts(RtpSettings settings, List<Binding> interfaceBindings)
+      throws IOException {
     List<Binding> bindings = new ArrayList<>();
     if (settings.videoInput() != null) {
       bindings.addAll(listInputBindings("rtp_video_input", settings.videoInput().address()));
@@ -38,6 +42,9 @@ final class PortChecks {
     }
     bindings.removeIf(binding -> binding.address().getPort() == 0);
     checkBindings(bindings);
+    for (Binding interfaceBinding : interfaceBindings) {
+      checkBindings(Stream.concat(Stream.of(interfaceBinding), bindings.stream()).toList());
+    }
   }
 
   private static List<Binding> listInputBindings(String setting, InetSocketAddress address) {
