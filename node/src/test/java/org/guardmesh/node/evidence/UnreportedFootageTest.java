@@ -105,6 +105,22 @@ class UnreportedFootageTest extends ScriptedRecordingTestBase {
 
   @Test
   void reportListsPendingFootageBesideAMissingSegment() throws IOException {
+    deleteSegmentDuringOutage();
+
+    assertThat(summarizeAll().missingFootage()).filteredOn(MissingFootage::isPending).hasSize(1);
+  }
+
+  @Test
+  void ignoresAMissingSegmentThatLiesWithinTheDevicesOutage() throws IOException {
+    deleteSegmentDuringOutage();
+
+    List<MissingFootage> missing = summarizeAll().missingFootage();
+
+    KnownIssues.expectFailure(
+        "report-22", () -> assertThat(missing).allMatch(MissingFootage::isPending));
+  }
+
+  private void deleteSegmentDuringOutage() throws IOException {
     stopDuringOutage();
     startRun(55_000);
     writeSegment(70_000);
@@ -112,8 +128,6 @@ class UnreportedFootageTest extends ScriptedRecordingTestBase {
     addOutage(81_000, 1, OUTAGE_START_MS);
     writeSegment(200_000);
     Files.delete(Segments.resolveSegment(getRecording(), 2));
-
-    assertThat(summarizeAll().missingFootage()).filteredOn(MissingFootage::isPending).hasSize(1);
   }
 
   @Test
