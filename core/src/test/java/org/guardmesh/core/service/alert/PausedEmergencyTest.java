@@ -75,6 +75,22 @@ final class PausedEmergencyTest {
     assertThat(urgentTexts).containsExactly("later");
   }
 
+  @Test
+  void raisesAnEmergencyBetweenRepeatedPauses() throws Exception {
+    subscribeAlerts();
+    device.pause();
+    raiseEmergency("open");
+
+    for (int index = 0; index < 2; index++) {
+      network.runForMs(1300);
+      device.resume();
+      dispatchEventsForMs(250);
+      device.pause();
+    }
+
+    assertThat(urgentTexts).containsExactly("open");
+  }
+
   private String raiseEmergency(String text) throws Exception {
     return screen.getAlerts().submitAlert(Draft.ofText(text, true));
   }

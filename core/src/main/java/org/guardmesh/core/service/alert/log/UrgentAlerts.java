@@ -89,10 +89,12 @@ public final class UrgentAlerts implements AlertLog.Observer {
         && !restoredIds.stream().allMatch(log.parseCursor(cursor)::hasRead);
   }
 
-  /** Notes that the event loop runs again after a pause, in which it may have lost resolutions. */
+  /**
+   * Notes that the event loop runs again after a pause, in which it may have lost resolutions. A
+   * wait in progress is not extended, so repeated pauses cannot withhold a record.
+   */
   public void onResumed() {
     resumeEndUs = context.getNowUs() + RESUME_WAIT_STEP_COUNT * WAIT_STEP_US;
-    remainingStepCount = Math.max(remainingStepCount, RESUME_WAIT_STEP_COUNT);
     openRecords.keySet().forEach(id -> awaitResolution(id, RESUME_WAIT_STEP_COUNT));
   }
 
