@@ -16,7 +16,8 @@ import org.guardmesh.node.config.MapSettings;
 final class DispatchOperations {
   static final List<String> POSITION_FIELDS =
       List.of("x_m", "y_m", "level", "latitude", "longitude", "source", "age_ms");
-  static final List<String> NEAREST_FIELDS = List.of("device", "x_m", "y_m", "level", "limit");
+  static final List<String> NEAREST_FIELDS =
+      List.of("device", "x_m", "y_m", "level", "age_ms", "limit");
 
   private static final int DEFAULT_GUARD_COUNT = 10;
   private static final int MAX_GUARD_COUNT = 100;
@@ -83,7 +84,7 @@ final class DispatchOperations {
             mesh.getPresence());
     return Json.createObject(
         "guards",
-        finder.rankGuards(deviceId, point).stream()
+        finder.rankGuards(deviceId, point, AlertJson.readAgeMs(request)).stream()
             .limit(limit)
             .map(DispatchOperations::formatCandidate)
             .toList());

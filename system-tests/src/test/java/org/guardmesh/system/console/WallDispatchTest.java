@@ -40,7 +40,13 @@ class WallDispatchTest extends StaffVenueTestBase {
     for (int deviceId : List.of(BEN, JOSE, DEV)) {
       venue.nodes.connect(deviceId).call("subscribe_alerts");
     }
-    venue.submit(ANA, "text", "fight", "position", Map.of("x_m", 1000, "y_m", 0));
+    venue.call(ANA, "set_position", "x_m", 500, "y_m", 0, "age_ms", 60_000);
+    Waits.waitUntil(
+        "command has the older position",
+        () ->
+            venue.call(CONTROL, "get_contacts").findValues("x_m").stream()
+                .anyMatch(x -> x.asInt() == 500));
+    venue.submit(ANA, "text", "fight", "position", Map.of("x_m", 1000, "y_m", 0, "age_ms", 30_000));
     wall.click("#incidents [data-action=select]");
     wall.waitForText("#nearest", "radio hop");
 
@@ -68,14 +74,19 @@ class WallDispatchTest extends StaffVenueTestBase {
   @Test
   void shouldCountHopsFromTheSpareOfAnEmergencysAuthor() throws Exception {
     Browser wall = openConnectedConsole(CONTROL);
-    for (int deviceId : List.of(BEN, JOSE, DEV)) {
+    for (int deviceId : List.of(JOSE, DEV)) {
       venue.nodes.connect(deviceId).call("subscribe_alerts");
     }
     signIn(ANA, "Priya");
-    venue.submit(ANA, "emergency", true, "position", Map.of("x_m", 1000, "y_m", 0));
-    wall.click("#emergencies [data-action=select]");
-
+    venue.submit(
+        ANA, "emergency", true, "position", Map.of("x_m", 1000, "y_m", 0, "age_ms", 30_000));
     signIn(EVE, "Priya");
+    wall.waitForText("#roll-call [data-guard='5']", "Priya");
+    wall.click("#emergencies [data-action=select]");
+    // The alert's position is still in use, and José lies between Ana's handheld and Dev.
+    wall.waitForTexts("#nearest [data-slot=name]", "José", "Dev");
+
+    venue.call(EVE, "set_position", "x_m", 1000, "y_m", 0);
 
     wall.waitForText("#nearest", "Dev\n1 radio hop");
   }

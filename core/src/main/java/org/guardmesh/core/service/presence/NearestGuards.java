@@ -81,8 +81,10 @@ public final class NearestGuards {
    *
    * @param senderId the device that raised the incident
    * @param incidentPosition null if only the sender's post is known
+   * @param positionAgeMs the age of {@code incidentPosition}
    */
-  public List<Candidate> rankGuards(int senderId, @Nullable Position incidentPosition)
+  public List<Candidate> rankGuards(
+      int senderId, @Nullable Position incidentPosition, long positionAgeMs)
       throws RefusedException {
     if (context.getConfig().role() != Role.SCREEN) {
       throw new RefusedException("forbidden", "only a screen has the roll call");
@@ -93,7 +95,7 @@ public final class NearestGuards {
     }
     Position origin = incidentPosition != null ? incidentPosition : sender.post();
     Map<Integer, Integer> hopCounts =
-        incidentPosition != null && isAwayFrom(senderId, incidentPosition)
+        incidentPosition != null && hasLeftPoint(senderId, incidentPosition, positionAgeMs)
             ? Map.of()
             : routing.countHops(senderId, this::isRadioLink);
     List<Candidate> candidates = new ArrayList<>();
@@ -130,12 +132,16 @@ public final class NearestGuards {
     return Math.max(minDistanceM, Math.min(postDistanceM, hopCount * MAX_HOP_LENGTH_M));
   }
 
-  /** Returns whether the fresh position of {@code deviceId} is over one hop from {@code point}. */
-  private boolean isAwayFrom(int deviceId, Position point) {
+  /** Returns whether {@code deviceId} was over one hop from {@code point} within {@code ageMs}. */
+  private boolean hasLeftPoint(int deviceId, Position point, long ageMs) {
     return presence.getContacts().stream()
         .filter(contact -> contact.deviceId() == deviceId)
-        .map(NearestGuards::findFreshPosition)
-        .anyMatch(position -> position != null && position.getDistanceM(point) > MAX_HOP_LENGTH_M);
+        .map(Contact::position)
+        .anyMatch(
+            reported ->
+                reported != null
+                    && reported.ageMs() < ageMs
+                    && reported.position().getDistanceM(point) > MAX_HOP_LENGTH_M);
   }
 
   private boolean isAvailable(Member member, Contact contact) {

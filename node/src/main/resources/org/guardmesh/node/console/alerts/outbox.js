@@ -14,7 +14,7 @@ const MAX_ORDER_AGE_MS = 60_000;
 /** An alert that a closed page left this long ago waits for the user. */
 const MAX_RESTORED_AGE_MS = 10 * 60_000;
 /** The limit of `submit_alert`'s `age_ms`. */
-const MAX_REPORTED_AGE_MS = 2 ** 31 - 1;
+export const MAX_REPORTED_AGE_MS = 2 ** 31 - 1;
 /** A withdrawn draft is watched for this long, in case a peer has the only copy of its record. */
 const WITHDRAWAL_RETENTION_MS = 24 * 3_600_000;
 

@@ -1,3 +1,4 @@
+import { MAX_REPORTED_AGE_MS } from "../alerts/outbox.js";
 import { ApiError } from "../api/connection.js";
 import { isHeard } from "../api/contacts.js";
 import { getLevel } from "../api/positions.js";
@@ -75,13 +76,14 @@ export function createDispatch(session, state, orderForm) {
   async function refreshGuards(alert) {
     const target = result;
     target.refreshAtMs = performance.now() + REFRESH_INTERVAL_MS;
-    const position = state.findPosition(alert);
+    const { position, deviceId } = state.locateAlert(alert);
     try {
       const { guards } = await connection.call("get_nearest_guards", {
-        device: (position && state.findFollowedDeviceId(alert)) || alert.sender,
+        device: deviceId,
         x_m: position?.x_m,
         y_m: position?.y_m,
         level: position && getLevel(position),
+        age_ms: position && Math.min(position.age_ms, MAX_REPORTED_AGE_MS),
         limit: 100,
       });
       Object.assign(target, { guards, notice: "No available guard is in contact" });

@@ -85,25 +85,27 @@ export class WallState {
   }
 
   /**
-   * Returns the device that the author of `alert` now holds, if `alert` is an open emergency.
-   * @param {Entry} alert
-   */
-  findFollowedDeviceId(alert) {
-    const { roster, log } = this.#session;
-    return alert.emergency && !log.findResolution(alert)
-      ? roster.findAuthorDeviceId(alert)
-      : undefined;
-  }
-
-  /**
    * Returns the reported position of `alert`, or undefined if only its sender's post is known.
    * @param {Entry} alert
    */
   findPosition(alert) {
-    const { sync, contacts } = this.#session;
-    const contact = contacts.findAgedContact(this.findFollowedDeviceId(alert) ?? 0);
+    return this.locateAlert(alert).position;
+  }
+
+  /**
+   * Returns the result of {@link findPosition}, and the device that reported it.
+   * @param {Entry} alert
+   */
+  locateAlert(alert) {
+    const { sync, contacts, roster, log } = this.#session;
+    const followsGuard = alert.emergency && !log.findResolution(alert);
+    const contact = followsGuard
+      ? contacts.findAgedContact(roster.findAuthorDeviceId(alert) ?? 0)
+      : undefined;
     // A slow clock counts as a delay, so that an old position never looks fresh.
     const delayMs = Math.max(0, alert.received_at_ms - alert.created_at_ms);
-    return findAlertPosition(alert, sync.getAgeMs(alert) + delayMs, contact);
+    const position = findAlertPosition(alert, sync.getAgeMs(alert) + delayMs, contact);
+    const isFromContact = position !== undefined && position === contact?.position;
+    return { position, deviceId: isFromContact ? contact.id : alert.sender };
   }
 }
