@@ -221,6 +221,7 @@ public final class UplinkPacer implements Pacer {
     feedbackUs = nowUs;
     videoTimeoutUs = Timer.NEVER;
     lastRoundTripUs = roundTripUs;
+    window.onRoundTrip(roundTripUs, nowUs);
     if (roundTripUs > 0) {
       minRoundTripUs = Math.min(minRoundTripUs + VideoWindow.BASELINE_DRIFT_US, roundTripUs);
     }

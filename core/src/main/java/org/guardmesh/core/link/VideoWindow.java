@@ -31,11 +31,25 @@ final class VideoWindow {
   /** A paced window shows no queue until it nears the path's rate, so growth would overshoot. */
   private static final long GROWTH_HOLD_US = 2_000_000;
 
+  /**
+   * Jitter can hide a queue, so it is tolerated only until the window has this rate, which carries
+   * a base layer.
+   */
+  private static final long MAX_JITTER_RATE_KBPS = 450;
+
+  /** With jitter a queue shows late, so the first sign of one divides the window by this. */
+  private static final int JITTER_BACKOFF_DIVISOR = 4;
+
+  /** A relay's delays include the wait for the next probe, which a longer interval dominates. */
+  private static final long MAX_JITTER_PROBE_INTERVAL_US = 200_000;
+
   private static final int HISTORY_SIZE = 32;
 
   private final int[] probeSequences = new int[HISTORY_SIZE];
   private final long[] probeTimesUs = new long[HISTORY_SIZE];
   private final long[] probeSentBytes = new long[HISTORY_SIZE];
+  private final boolean[] probeIdleFlags = new boolean[HISTORY_SIZE];
+  private final PathJitter jitter = new PathJitter();
   private final RoundTripStep step = new RoundTripStep();
   private final boolean isPaced;
   private long sentBytes;
@@ -50,6 +64,7 @@ final class VideoWindow {
   /** The longest that a probe of this sample stayed unacknowledged, also a lost or skipped one. */
   private long maxWaitUs;
 
+  private long acknowledgedUs = Timer.DISTANT_PAST_US;
   private long sampleStartUs;
   private long sampleStartBytes;
   private long nextSendUs = Timer.DISTANT_PAST_US;
@@ -76,13 +91,27 @@ final class VideoWindow {
   /** A round trip that counts as choked would make voice wait for each alert. */
   private long getTargetDelayUs() {
     long headroomUs = (UplinkPacer.FAST_ROUND_TRIP_US - minDelayUs) * 3 / 5;
-    return minDelayUs + Math.max(TARGET_QUEUE_US / 3, Math.min(TARGET_QUEUE_US, headroomUs));
+    long queueUs = Math.max(TARGET_QUEUE_US / 3, Math.min(TARGET_QUEUE_US, headroomUs));
+    return minDelayUs + Math.max(queueUs, getToleratedJitterUs());
+  }
+
+  private long getToleratedJitterUs() {
+    long rangeUs = Math.min(TARGET_QUEUE_US, jitter.getRangeUs());
+    return 8000 * windowBytes > MAX_JITTER_RATE_KBPS * (minDelayUs + rangeUs) ? 0 : rangeUs;
+  }
+
+  /** Records the guard's smoothed {@code roundTripUs}, after {@link #onProbeAcknowledged}. */
+  void onRoundTrip(long roundTripUs, long nowUs) {
+    if (jitter.addRoundTrip(roundTripUs, nowUs)) {
+      windowBytes = Math.max(MIN_WINDOW_BYTES, windowBytes / JITTER_BACKOFF_DIVISOR);
+    }
   }
 
   /** Forgets the least delay, and restores the window from before the delay rose. */
   void onPathChange() {
     minDelayUs = Integer.MAX_VALUE;
     isInSlowStart = false;
+    jitter.onPathChange();
     windowBytes = Math.max(windowBytes, unqueuedWindowBytes);
   }
 
@@ -96,6 +125,7 @@ final class VideoWindow {
       long startUs = Math.min(nowUs, Math.max(nextSendUs, nowUs - PACING_BURST_US));
       nextSendUs = startUs + (long) (getBacklogUs(byteCount) / PACING_GAIN);
     }
+    jitter.onVideoSent(byteCount, nowUs);
     sentBytes += byteCount;
     wasFull |= isFull();
   }
@@ -105,6 +135,7 @@ final class VideoWindow {
     probeSequences[sequence % HISTORY_SIZE] = sequence;
     probeTimesUs[sequence % HISTORY_SIZE] = nowUs;
     probeSentBytes[sequence % HISTORY_SIZE] = sentBytes;
+    probeIdleFlags[sequence % HISTORY_SIZE] = jitter.isIdle(nowUs);
   }
 
   /** Records that the peer has received what {@link #onProbeSent} recorded. */
@@ -123,6 +154,12 @@ final class VideoWindow {
       minDelayUs = step.getMinimumUs();
     }
     acknowledgedBytes = Math.max(acknowledgedBytes, probeSentBytes[index]);
+    jitter.onVideoAcknowledged(sentBytes - acknowledgedBytes, nowUs);
+    jitter.addDelay(
+        delayUs,
+        probeIdleFlags[index],
+        isPaced || nowUs - acknowledgedUs < MAX_JITTER_PROBE_INTERVAL_US);
+    acknowledgedUs = nowUs;
 
     maxDelayUs = Math.max(maxDelayUs, delayUs);
     long targetDelayUs = getTargetDelayUs();
@@ -130,7 +167,9 @@ final class VideoWindow {
       long deliveredBytes =
           (acknowledgedBytes - sampleStartBytes) * targetDelayUs / (nowUs - sampleStartUs);
       boolean hasSpareCapacity =
-          wasFull && nowUs >= growthResumeUs && maxDelayUs < minDelayUs + TARGET_QUEUE_US / 4;
+          wasFull
+              && nowUs >= growthResumeUs
+              && maxDelayUs < minDelayUs + Math.max(TARGET_QUEUE_US / 4, getToleratedJitterUs());
       if (isInSlowStart && hasSpareCapacity) {
         // As in TCP's slow start. On a long path, the target queue alone allows little growth.
         deliveredBytes = 2 * deliveredBytes;

@@ -6,12 +6,12 @@ import org.junit.jupiter.api.Test;
 /** An idle cell with jitter must carry video beside speech. */
 class JitteryCellTest {
   @Test
-  void losesTheVideoOfAGuardWhoTalks() {
-    new SeedSweep("regressions/jittery-cell-camera").expectMiss("viewer-6", 5, "video_base_share");
+  void keepsTheVideoOfAGuardWhoTalks() {
+    new SeedSweep("regressions/jittery-cell-camera").assertLimits(5, 0);
   }
 
   @Test
-  void losesTheVideoForAGuardWhoListens() {
-    new SeedSweep("regressions/jittery-cell-viewer").expectMiss("viewer-6", 5, "video_base_share");
+  void keepsTheVideoForAGuardWhoListens() {
+    new SeedSweep("regressions/jittery-cell-viewer").assertLimits(5, 0);
   }
 }

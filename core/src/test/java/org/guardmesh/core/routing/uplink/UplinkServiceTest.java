@@ -305,14 +305,14 @@ class UplinkServiceTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"40, 125, 0", "40, 160, 0", "40, 230, 0", "76, 76, 25"})
+  @CsvSource({"40, 125, 0", "40, 160, 0", "40, 230, 0", "76, 76, 25", "178, 178, 2"})
   void shouldSendVideoBesideVoiceToAGuardOnALongIdlePath(
       int firstRoundTripMs, int roundTripMs, int jitterMs) {
     assertThat(countVideoBesideVoice(firstRoundTripMs, roundTripMs, jitterMs)).isEqualTo(1000);
   }
 
   @ParameterizedTest
-  @CsvSource({"120, 178, 2", "178, 178, 2", "40, 200, 0"})
+  @CsvSource({"120, 178, 2", "40, 200, 0"})
   void losesVideoBesideVoiceOnSomeLongIdlePaths(
       int firstRoundTripMs, int roundTripMs, int jitterMs) {
     long chunkCount = countVideoBesideVoice(firstRoundTripMs, roundTripMs, jitterMs);
