@@ -8,8 +8,8 @@
     the window. Only slow start grew it, and a handover ends slow start.
 - **Partial fix:** A relay's full window that meets under 32 ms of queue grows by an eighth in each sample. That cures the second fault.
 - **Open:** The first fault. Where the round trip is near a multiple of 60 ms, the wait varies, and the window collapses: 178 of 1,000
-  chunks arrive after a handover from 120 to 178 ms, and 938 on a steady 178 ms. After one from 40 to 200 ms, 966 arrive.
-  With 40 ms of jitter, it collapses at 100 ms too ([viewer-6](viewer-6-jitter-stops-video.md)).
+  chunks arrive after a handover from 120 to 178 ms. After one from 40 to 200 ms, 966 arrive.
+  The fix of [viewer-6](viewer-6-jitter-stops-video.md) cured a steady 178 ms, where 938 had arrived.
 - **Failed attempt:** A probe stated how long its acknowledgement had waited, as in QUIC, and the relay subtracted that. All seven test
   paths passed, and real processes delivered 75 of 75 base frames on three paths. But one seed of `narrow-handover-speech` fell to 97.97% of
   the speech, under its limit of 98%. The growth was suspected first; the figure was the same without it.

@@ -1,17 +1,17 @@
-# Jitter on an idle cell stops video beside speech (viewer-6, open)
+# Jitter on an idle cell stops video beside speech (viewer-6)
 
 - **Found by:** The independent test of the clients on real processes (model-run).
 - **Symptom:** A guard has only an idle cell of 20 Mbps, with a round trip of 150 ms and up to 40 ms of jitter each way. It raises an emergency,
   films and talks. Command gets 16 to 163 of 375 base frames in 10 runs. A guard who watches and listens at 100 ms gets 1 and 122.
   All frames arrive without the speech.
 - **Cause:** `VideoWindow` allows only 43 to 60 ms above a long path's least delay, and grows only within 32 ms of it. Jitter alone exceeds both.
-- **Attempt:** The window measured the jitter, as five times the mean difference of consecutive delays, and tolerated that range up to a rate of 450 kbps.
-  A smoothed round trip 25 ms above that of probes without video counted as a queue. It quartered the window and ended the tolerance for 8 to 32 s.
+- **Fix:** `PathJitter` measures the jitter, as five times the mean difference of consecutive delays, and the window tolerates that range up to a rate of 450 kbps.
+  A smoothed round trip 25 ms above that of probes without video counts as a queue. It quarters the window and ends the tolerance for 8 to 32 s.
   On node processes, 374 base frames arrived from the camera and 366 at the viewer, in two runs each.
-- **Why it was not kept:** Voice ranks above video, and a jittery cell that suddenly narrows lost more speech. There the bug protects speech,
-  because video has already stopped. The same fall without jitter delivers 0.972 of a camera's speech, with or without the attempt.
+- **Cost:** A jittery cell that suddenly narrows loses more speech. There the bug protected speech,
+  because video had already stopped. The same fall without jitter delivers 0.972 of a camera's speech, with or without the fix.
 
-| Simulated, paired seeds; speech and base share | Seeds | Before | Attempt |
+| Simulated, paired seeds; speech and base share | Seeds | Before | After |
 |---|---|---|---|
 | 24 idle cells, with jitter of 2 to 60 ms | 4 | 1.000, 0.79 | 1.000, 0.97 |
 | 192 narrow cells (300 to 1,000 kbps, both directions, half with 25 or 40 ms of jitter) | 4 | 0.993, 0.44 | 0.993, 0.46 |
@@ -27,4 +27,4 @@
   - Measuring jitter only without video learned too slowly, because a half-collapsed window is never idle.
   - Capping the window at 450 kbps on every jittery path still gave 0.972 in the camera's fall to 300 kbps (16 seeds).
 - **Note:** The emulator's jitter reorders datagrams, and the tester's proxy does not. The sweeps used both kinds, and both show the bug.
-- **Test:** `JitteryCellTest`, an expected failure for each direction.
+- **Test:** `JitteryCellTest`, for each direction.
