@@ -113,6 +113,20 @@ record Packet(
         payload);
   }
 
+  /** Returns a new packet with the same payload and {@code hopCount}. */
+  Packet redirect(int newOrigin, int newSequence, int newDestination) {
+    return new Packet(
+        type,
+        newOrigin,
+        newSequence,
+        newDestination,
+        trafficClass,
+        hopCount,
+        0,
+        new int[0],
+        payload);
+  }
+
   Packet withType(MessageType<Packet> newType) {
     return new Packet(
         newType,

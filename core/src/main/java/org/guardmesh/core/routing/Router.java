@@ -75,6 +75,7 @@ public final class Router {
   private final NodeContext context;
   private final LinkLayer link;
   private final RouteFinder routes;
+  private final ScreenRedirector redirector;
   private final HopSender hopSender;
   private final PacketFlooder packetFlooder;
   private final Counters<RoutingCounter> counters;
@@ -89,6 +90,7 @@ public final class Router {
     this.context = context;
     this.link = link;
     this.routes = routes;
+    this.redirector = new ScreenRedirector(context, link, routes);
     this.counters = context.getCounters(RoutingCounter.class);
     this.hopSender = new HopSender(context, link, unacknowledgedType, this::onHopFailure);
     this.packetFlooder =
@@ -106,6 +108,16 @@ public final class Router {
   @SuppressWarnings("unchecked") // The registry returns the handler only for payloads of its type.
   public <M extends Message> void register(MessageType<M> payloadType, Handler<M> handler) {
     payloads.register(payloadType, (Handler<Message>) handler);
+  }
+
+  /**
+   * Registers a type that any screen can handle. A relay or screen without a route to the
+   * destination redirects such a message to its nearest screen, and becomes its origin.
+   */
+  public <M extends Message> void registerForAnyScreen(
+      MessageType<M> payloadType, Handler<M> handler) {
+    register(payloadType, handler);
+    redirector.addType(payloadType);
   }
 
   /** Sends {@code message} to {@code destination}, best effort. */
@@ -145,7 +157,13 @@ public final class Router {
 
   private void onPacket(Neighbor sender, Packet packet) {
     if (admitPacket(packet)) {
-      dispatch(packet.advance(sender.getId()));
+      Packet advanced = packet.advance(sender.getId());
+      Integer screenId = redirector.findNewDestination(advanced);
+      // That screen may have forwarded the packet, and would drop the same key as a duplicate.
+      dispatch(
+          screenId == null
+              ? advanced
+              : advanced.redirect(context.getDeviceId(), nextSequence++, screenId));
     }
   }
 

@@ -113,6 +113,11 @@ public final class CommandGradient {
     return lanMembers;
   }
 
+  /** Returns the {@link Site#id} of the LAN at which the mesh path ends. */
+  public int getPathSiteId() {
+    return ticks.getPathSite().id();
+  }
+
   /** Returns whether the mesh path ends at a LAN on which relay {@code relayId} is not heard. */
   public boolean isRelayMissing(int relayId) {
     return ticks.getPathSite().missingRelayIds().contains(relayId);

@@ -432,7 +432,9 @@ final class GuardUplink implements LinkLayer.BeaconSource {
         bridgeElection.isBridge()
             ? additionalBridges.hasLeaderNeedingReturn(context.getNowUs())
             : dependsOnMainBridge();
-    updateSpan(siteIds.size() + (sharesSpan ? 1 : 0));
+    boolean reachesSiteBehindRelay =
+        isIsolated && paths.stream().anyMatch(path -> isBridged(path) && path.joinsSites());
+    updateSpan(siteIds.size() + (sharesSpan || reachesSiteBehindRelay ? 1 : 0));
     additionalBridges.setNeedsReturn(dependsOnMainBridge() && port.isSpanningSites());
   }
 
@@ -483,6 +485,14 @@ final class GuardUplink implements LinkLayer.BeaconSource {
       return CommandAccess.NONE;
     }
     return isSplitLasting() ? CommandAccess.JOINING_RELAYS : CommandAccess.RELAY;
+  }
+
+  /** Returns the site at the end of the mesh path, else the selected relay's, else 0. */
+  private int getReachedSiteId() {
+    if (!isIsolated) {
+      return gradient.getPathSiteId();
+    }
+    return selected == null ? 0 : selected.getSiteId();
   }
 
   /** Returns whether another bridge joins the relay of {@code path} to a screen. */
@@ -607,7 +617,7 @@ final class GuardUplink implements LinkLayer.BeaconSource {
   private void sendProbe(RelayPath path) {
     long nowUs = context.getNowUs();
     Neighbor relay = path.getRelay();
-    Probe probe = path.createProbe(isBridged(path), getAccess(), nowUs);
+    Probe probe = path.createProbe(isBridged(path), getAccess(), getReachedSiteId(), nowUs);
     counters.increment(UplinkCounter.UPLINK_PROBES_SENT);
     if (relay == null) {
       port.sendFirstContact(path.getAddress(), probe);

@@ -13,6 +13,7 @@ import org.guardmesh.core.wire.WireWriter;
  * @param answeredSequence the probe whose reply has arrived last
  * @param isTestingPath whether video must pause, to show if a jump in the round trip is a queue
  * @param pathIndex how often the idle round trip has risen, modulo {@link #PATH_INDEX_COUNT}
+ * @param siteId the site that a bridge reaches, if this relay hears no screen; otherwise 0
  */
 record Probe(
     int sequence,
@@ -22,7 +23,8 @@ record Probe(
     boolean isTestingPath,
     int pathIndex,
     int roundTripMs,
-    int answeredSequence)
+    int answeredSequence,
+    int siteId)
     implements Message {
   static final MessageType<Probe> TYPE = new MessageType<>(72, Probe::decode);
   static final int MAX_ROUND_TRIP_MS = 10_000;
@@ -39,7 +41,8 @@ record Probe(
         (flags & 16) != 0,
         flags >> 5,
         reader.readVarint(MAX_ROUND_TRIP_MS),
-        reader.readU16());
+        reader.readU16(),
+        reader.getRemaining() == 0 ? 0 : reader.readU16());
   }
 
   @Override
@@ -58,5 +61,8 @@ record Probe(
             | pathIndex << 5);
     writer.writeVarint(roundTripMs);
     writer.writeU16(answeredSequence);
+    if (siteId != 0) {
+      writer.writeU16(siteId);
+    }
   }
 }

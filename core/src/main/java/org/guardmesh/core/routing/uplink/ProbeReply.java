@@ -16,6 +16,7 @@ import org.guardmesh.core.wire.WireWriter;
  *     neighbor
  * @param requestsLinkState whether the relay has chosen this guard, of its joining bridges, to
  *     return link state
+ * @param joinsSites whether the relay hears no screen, and its bridges reach different sites
  * @param siteId the lowest screen that the relay hears, or 0 if it hears all or none
  * @param missingRelayIds the other enrolled relays without a two-way LAN link to this one
  */
@@ -26,6 +27,7 @@ record ProbeReply(
     boolean hasJoiningBridge,
     boolean hasDependents,
     boolean requestsLinkState,
+    boolean joinsSites,
     boolean holdsVideo,
     int siteId,
     List<Integer> missingRelayIds)
@@ -49,6 +51,7 @@ record ProbeReply(
         (flags & 4) != 0,
         (flags & 8) != 0,
         (flags & 16) != 0,
+        (flags & 32) != 0,
         reader.readU8() != 0,
         reader.getRemaining() == 0 ? 0 : reader.readU16(),
         decodeRelayIds(reader));
@@ -75,7 +78,8 @@ record ProbeReply(
             | (hasMeshBridge ? 2 : 0)
             | (hasJoiningBridge ? 4 : 0)
             | (hasDependents ? 8 : 0)
-            | (requestsLinkState ? 16 : 0));
+            | (requestsLinkState ? 16 : 0)
+            | (joinsSites ? 32 : 0));
     writer.writeU8(holdsVideo ? 1 : 0);
     if (siteId != 0 || !missingRelayIds.isEmpty()) {
       writer.writeU16(siteId);

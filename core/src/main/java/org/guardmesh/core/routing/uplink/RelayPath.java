@@ -59,6 +59,7 @@ final class RelayPath {
   private boolean hasJoiningBridge;
   private boolean hasDependents;
   private boolean requestsLinkState;
+  private boolean joinsSites;
   private int siteId;
   private List<Integer> missingRelayIds = List.of();
   private int sentCount;
@@ -117,6 +118,11 @@ final class RelayPath {
       return ScreenAccess.DIRECT;
     }
     return hasJoiningBridge() ? ScreenAccess.JOINED : ScreenAccess.NONE;
+  }
+
+  /** See {@link ProbeReply#joinsSites}. */
+  boolean joinsSites() {
+    return joinsSites;
   }
 
   /** See {@link ProbeReply#hasMeshBridge}. */
@@ -212,7 +218,7 @@ final class RelayPath {
     return pathIndex;
   }
 
-  Probe createProbe(boolean isBridge, CommandAccess access, long nowUs) {
+  Probe createProbe(boolean isBridge, CommandAccess access, int reachedSiteId, long nowUs) {
     sentUs[++sentCount & (HISTORY_SIZE - 1)] = nowUs;
     answeredBits <<= 1;
     int roundTripMs = (int) Math.min(Probe.MAX_ROUND_TRIP_MS, roundTripUs / 1000);
@@ -224,7 +230,8 @@ final class RelayPath {
         isTestingPath(),
         pathIndex,
         roundTripMs,
-        answeredSequence);
+        answeredSequence,
+        isBridge && !reachesCommand ? reachedSiteId : 0);
   }
 
   void onReply(Neighbor sender, ProbeReply reply, long nowUs) {
@@ -244,6 +251,7 @@ final class RelayPath {
     relay = sender;
     reachesCommand = reply.reachesCommand();
     hasMeshBridge = reply.hasMeshBridge();
+    joinsSites = reply.joinsSites();
     hasJoiningBridge = reply.hasJoiningBridge();
     hasDependents = reply.hasDependents();
     requestsLinkState = reply.requestsLinkState();

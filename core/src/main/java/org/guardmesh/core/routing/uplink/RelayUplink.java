@@ -28,10 +28,11 @@ final class RelayUplink {
    */
   private static final long BOTTLENECK_TIMEOUT_US = 10_000_000;
 
-  /** One bridging guard's timers. */
+  /** One bridging guard's timers, and its {@link Probe#siteId}. */
   private static final class Bridge {
     long requestedUs;
     long beaconContentDueUs;
+    int siteId;
   }
 
   private final NodeContext context;
@@ -77,6 +78,7 @@ final class RelayUplink {
             hasBridgeWith(CommandAccess.JOINING_RELAYS),
             hasBridgeWith(CommandAccess.NONE) || hasLanNeighbor(),
             guard.getId() == linkStateBridgeId,
+            joinsSites(),
             holdsVideo,
             gradient.getSiteId(),
             gradient.listRelayIdsOffLan()));
@@ -100,6 +102,7 @@ final class RelayUplink {
     }
     Bridge bridge = bridges.computeIfAbsent(guard, unused -> new Bridge());
     bridge.requestedUs = nowUs;
+    bridge.siteId = probe.siteId();
     accessReportedUs.put(probe.access(), nowUs);
     if (probe.access() == CommandAccess.JOINING_RELAYS
         && (guard.getId() == linkStateBridgeId || nowUs - linkStateBridgeUs >= ACCESS_TIMEOUT_US)) {
@@ -115,6 +118,15 @@ final class RelayUplink {
   private boolean hasBridgeWith(CommandAccess access) {
     return context.getNowUs() - accessReportedUs.getOrDefault(access, Timer.DISTANT_PAST_US)
         < ACCESS_TIMEOUT_US;
+  }
+
+  private boolean joinsSites() {
+    return bridges.values().stream()
+            .mapToInt(bridge -> bridge.siteId)
+            .filter(siteId -> siteId != 0)
+            .distinct()
+            .count()
+        > 1;
   }
 
   private boolean hasLanNeighbor() {

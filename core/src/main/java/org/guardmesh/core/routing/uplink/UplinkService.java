@@ -24,6 +24,8 @@ public final class UplinkService {
 
     int getSiteId();
 
+    int getPathSiteId();
+
     List<Integer> listEnrolledRelayIds();
 
     List<Integer> listRelayIdsOffLan();
@@ -59,6 +61,11 @@ public final class UplinkService {
           @Override
           public boolean isAnyRelayMissing() {
             return gradient.isAnyRelayMissing();
+          }
+
+          @Override
+          public int getPathSiteId() {
+            return gradient.getPathSiteId();
           }
 
           @Override

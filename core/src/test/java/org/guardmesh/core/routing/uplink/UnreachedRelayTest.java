@@ -144,6 +144,19 @@ class UnreachedRelayTest {
   @CsvSource({"2-8, 1-9 1-12 2-12 3-9, 7-9", "'', 1-9 1-12 2-12 2-13 3-13, 7-9 8-13"})
   void shouldCarryPinsBetweenSitesThroughARelayWithoutAScreen(
       String radioGroups, String uplinkGroups, String lanGroups) throws Exception {
+    assertBothPinsKnown(pinOnEachScreen(radioGroups, uplinkGroups, lanGroups));
+  }
+
+  @Test
+  void shouldCarryPinsBetweenSitesThroughTwoBridgesAndARelayWithoutAScreen() throws Exception {
+    List<AlertClient> screens = pinOnEachScreen("1-2 3-8", "1-9 2-12 3-12", "7-9");
+
+    KnownIssues.expectFailure("relays-10", () -> assertBothPinsKnown(screens));
+  }
+
+  /** Returns the two screens, 12 s after each has pinned a feed. */
+  private List<AlertClient> pinOnEachScreen(
+      String radioGroups, String uplinkGroups, String lanGroups) throws Exception {
     addDevice(13, Role.RELAY, Medium.LAN, Medium.UPLINK);
     List<AlertClient> clients = bootVenue(radioGroups, uplinkGroups, CELL, "7-8", "1-2-3");
     devices.get(13).bootNode();
@@ -153,15 +166,14 @@ class UnreachedRelayTest {
     clients.get(0).getNode().getVideo().setPinned(1, true, failure -> {});
     clients.get(1).getNode().getVideo().setPinned(2, true, failure -> {});
     network.runForMs(12_000);
+    return clients.subList(0, 2);
+  }
 
-    KnownIssues.expectFailure(
-        "relays-10",
-        () ->
-            assertThat(clients.subList(0, 2))
-                .allSatisfy(
-                    screen ->
-                        assertThat(screen.getNode().getVideo().getPinnedSources())
-                            .containsExactly(1, 2)));
+  private static void assertBothPinsKnown(List<AlertClient> screens) {
+    assertThat(screens)
+        .allSatisfy(
+            screen ->
+                assertThat(screen.getNode().getVideo().getPinnedSources()).containsExactly(1, 2));
   }
 
   @Test
@@ -170,20 +182,19 @@ class UnreachedRelayTest {
     List<AlertClient> guards = clients.subList(2, 5);
     splitLan("8-9-12");
     network.runForMs(6000);
+    String orderId = clients.get(1).send(AlertApi.Kind.ORDER, "all");
+    network.runForMs(3000);
     for (AlertClient guard : guards) {
+      guard.send(AlertApi.Kind.ACKNOWLEDGE, orderId);
       guard.send("help");
     }
     network.runForMs(5000);
 
-    assertThat(clients.get(1).readTexts()).hasSameSizeAs(guards);
-    KnownIssues.expectFailure(
-        "save-2",
-        () ->
-            assertThat(guards)
-                .allSatisfy(
-                    guard ->
-                        assertThat(guard.getReportedStatuses().values())
-                            .containsExactly(AlertApi.Status.DELIVERED)));
+    assertThat(guards)
+        .allSatisfy(
+            guard ->
+                assertThat(guard.getReportedStatuses().values())
+                    .containsExactly(AlertApi.Status.DELIVERED, AlertApi.Status.DELIVERED));
   }
 
   private static long sumCounter(List<AlertClient> clients, String name) {

@@ -122,6 +122,11 @@ class UplinkServiceTest {
     }
 
     @Override
+    public int getPathSiteId() {
+      return 0;
+    }
+
+    @Override
     public int getSiteId() {
       return 0;
     }

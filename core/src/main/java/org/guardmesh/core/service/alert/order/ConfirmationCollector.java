@@ -71,7 +71,7 @@ public final class ConfirmationCollector implements AlertLog.Observer {
     this.counters = context.getCounters(AlertCounter.class);
 
     this.publishTimer = context.createTimer(this::publish);
-    router.register(
+    router.registerForAnyScreen(
         OrderConfirmation.TYPE, (origin, confirmation, hopCount) -> collect(confirmation));
   }
 

@@ -87,7 +87,8 @@ public final class Witness implements AlertLog.Observer {
         });
     link.registerRequest(ReceiptRequest.TYPE, this::onRequest);
     link.registerRequest(ReceiptReply.TYPE, (sender, reply) -> forward(reply));
-    router.register(DeliveryQuery.TYPE, (origin, query, hopCount) -> onQuery(origin, query));
+    router.registerForAnyScreen(
+        DeliveryQuery.TYPE, (origin, query, hopCount) -> onQuery(origin, query));
     router.register(Receipt.TYPE, (origin, receipt, hopCount) -> receiptHandler.accept(receipt));
   }
 
