@@ -180,7 +180,7 @@ public final class Flooder {
       scheduler.onDuplicate(sender, copy, linkCost);
     }
     Handler<Message> handler = payloads.findHandler(copy.payload());
-    Message message = copy.payload().message();
+    Message message = payloads.findMessage(copy.payload());
     if (handler == null || message == null) {
       counters.increment(RoutingCounter.ROUTING_DROPPED_UNKNOWN_TYPE);
     } else if (copy.origin() != context.getDeviceId()) {
@@ -191,7 +191,7 @@ public final class Flooder {
   private void onUnverifiedCopy(Neighbor sender, Flood copy) {
     counters.increment(RoutingCounter.FLOOD_DROPPED_UNVERIFIED);
     LinkLayer.Handler<Message> handler = replaySafeHandlers.get(copy.payload().code());
-    Message message = copy.payload().message();
+    Message message = payloads.findMessage(copy.payload());
     if (handler != null && message != null) {
       handler.onMessage(sender, message);
     }
@@ -218,7 +218,7 @@ public final class Flooder {
 
   private boolean passesFilter(Medium medium, Flood flood) {
     BiPredicate<Medium, Message> filter = filters.get(flood.payload().code());
-    Message message = flood.payload().message();
+    Message message = payloads.findMessage(flood.payload());
     return filter == null || message == null || filter.test(medium, message);
   }
 

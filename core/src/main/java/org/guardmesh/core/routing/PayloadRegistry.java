@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.wire.MalformedException;
+import org.guardmesh.core.wire.Message;
 import org.guardmesh.core.wire.MessageType;
 import org.guardmesh.core.wire.WireReader;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,16 @@ final class PayloadRegistry<H> {
     return registration == null ? null : registration.handler();
   }
 
+  /**
+   * Returns the message of {@code payload}, or null if its type is not registered. Simulated nodes
+   * share a decoded datagram, and its first receiver may have lacked the type.
+   */
+  @Nullable Message findMessage(Payload payload) {
+    return payload.message() != null
+        ? payload.message()
+        : decodeBody(payload.code(), payload.body());
+  }
+
   /** Reads a type code and a body of at most {@code maxBytes}, up to the end of {@code reader}. */
   Payload readPayload(WireReader reader, int maxBytes) {
     int code = reader.readU8();
@@ -35,11 +46,12 @@ final class PayloadRegistry<H> {
           "payload of " + reader.getRemaining() + " bytes, over " + maxBytes);
     }
     byte[] body = reader.readBytes(reader.getRemaining());
+    return new Payload(code, body, decodeBody(code, body));
+  }
+
+  private @Nullable Message decodeBody(int code, byte[] body) {
     Registration<H> registration = registrations.get(code);
-    return new Payload(
-        code,
-        body,
-        registration == null ? null : registration.type().decoder().decode(new WireReader(body)));
+    return registration == null ? null : registration.type().decoder().decode(new WireReader(body));
   }
 
   static TrafficClass readTrafficClass(WireReader reader) {

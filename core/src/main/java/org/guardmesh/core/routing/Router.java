@@ -209,7 +209,7 @@ public final class Router {
     } else {
       retryBudget.borrow(-RETRIES_PER_PACKET, context.getNowUs());
       Handler<Message> handler = payloads.findHandler(packet.payload());
-      Message message = packet.payload().message();
+      Message message = payloads.findMessage(packet.payload());
       if (handler == null
           || message == null
           || packet.hopCount() == 0
@@ -221,7 +221,7 @@ public final class Router {
 
   private void deliver(Packet packet, int hopCount) {
     Handler<Message> handler = payloads.findHandler(packet.payload());
-    Message message = packet.payload().message();
+    Message message = payloads.findMessage(packet.payload());
     if (handler == null || message == null) {
       counters.increment(RoutingCounter.ROUTING_DROPPED_UNKNOWN_TYPE);
     } else {
@@ -278,13 +278,13 @@ public final class Router {
 
   private boolean isPausable(Packet packet) {
     Handler<Message> handler = payloads.findHandler(packet.payload());
-    Message message = packet.payload().message();
+    Message message = payloads.findMessage(packet.payload());
     return handler == null || message == null || handler.isPausable(message);
   }
 
   private boolean isFloodable(Packet packet) {
     Handler<Message> handler = payloads.findHandler(packet.payload());
-    Message message = packet.payload().message();
+    Message message = payloads.findMessage(packet.payload());
     return !packet.isUpload()
         && (handler == null || message == null || handler.isFloodable(packet.origin(), message));
   }
