@@ -19,6 +19,7 @@ import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A relay or a screen is off the LAN, and each guard reaches only some of the relays. */
 class UnreachedRelayTest {
@@ -78,6 +79,30 @@ class UnreachedRelayTest {
     splitLan("7-8-9-12");
     network.runForMs(8000);
     assertThat(countBridges(clients)).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5})
+  void shouldSearchAtOnceAfterOutagesOfAnIdleCell(int outageCount) throws Exception {
+    List<AlertClient> clients = bootVenue("1-2-3", "1-12", CELL, "1-7-8", "2-3");
+    for (int index = 0; index < outageCount; index++) {
+      network.connect(Medium.UPLINK, devices.get(1), devices.get(12), new Link(1, 25_000, 10_000));
+      network.runForMs(1500);
+      network.connect(Medium.UPLINK, devices.get(1), devices.get(12), CELL);
+      network.runForMs(1500);
+    }
+    network.connect(Medium.UPLINK, devices.get(2), devices.get(9), CELL);
+    splitLan("7-9 8-12");
+    for (AlertClient client : clients) {
+      client.send("help");
+    }
+    network.runForMs(5000);
+
+    if (outageCount == 0) {
+      assertAllAlertsShown(clients);
+    } else {
+      KnownIssues.expectFailure("relays-11", () -> assertAllAlertsShown(clients));
+    }
   }
 
   @Test
@@ -152,6 +177,11 @@ class UnreachedRelayTest {
     List<AlertClient> screens = pinOnEachScreen("1-2 3-8", "1-9 2-12 3-12", "7-9");
 
     KnownIssues.expectFailure("relays-10", () -> assertBothPinsKnown(screens));
+  }
+
+  @Test
+  void shouldCarryPinsInABroadcastThatAGuardDecodesFirst() throws Exception {
+    assertBothPinsKnown(pinOnEachScreen("1-2-7 2-3 1-3-8", "", ""));
   }
 
   /** Returns the two screens, 12 s after each has pinned a feed. */
