@@ -13,4 +13,5 @@
 
 - **Attempt:** Halving the window when a probe is lost and the delay is 30 ms above its minimum gave 0.90, together with [cells-1's change](cells-1-video-displaces-speech-on-a-long-path.md). The guard still sent twice the cell's rate. Its cost on a cell with random loss was not measured.
 - **Partial fix:** Since the fixes of speech-3 and cells-1, the simulated share is 0.88 to 0.96 on 12 seeds. The limit of the scenario rose from 0.9 to 0.98, to show the rest.
-- **Test:** `NarrowCellTest.losesSpeechToVideoInAShallowBuffer`, an expected failure.
+- **Viewers:** A later independent test (model-run) showed the same on a steady downlink of 450 kbps at 190 ms, with 0.79 to 0.85 of the speech. With 40 ms of jitter at 160 ms, the fix of [viewer-6](viewer-6-jitter-stops-video.md) lowered it from 0.96 to 0.98 to about 0.94.
+- **Tests:** `NarrowCellTest.losesSpeechToVideoInAShallowBuffer` and `losesAViewersSpeechToVideoInAShallowBuffer`, expected failures.

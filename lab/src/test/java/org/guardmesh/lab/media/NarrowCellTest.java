@@ -16,6 +16,11 @@ class NarrowCellTest {
   }
 
   @Test
+  void losesAViewersSpeechToVideoInAShallowBuffer() {
+    new SeedSweep("regressions/shallow-cell-buffer-viewer").expectMiss("cells-2", 5, "voice_share");
+  }
+
+  @Test
   void keepsABaseLayerThatFitsOnALongRoundTrip() {
     new SeedSweep("regressions/long-narrow-cell-camera").assertLimits(5, 0);
   }
