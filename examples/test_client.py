@@ -82,6 +82,15 @@ class MockNode:
             self.replies.append((self.now_us, reply))
 
 
+class PausedHostNode(MockNode):
+    """A node whose host pauses, so that the client does not run during the pause either."""
+
+    def process_requests(self) -> None:
+        if PAUSE_START_US <= self.now_us < self.pause_end_us:
+            self.now_us = self.pause_end_us
+        super().process_requests()
+
+
 def run_talk(node: MockNode, is_file: bool) -> None:
     stdin = io.BytesIO(b"AAAA\n" * PACKET_COUNT)
     with (
@@ -101,6 +110,12 @@ class TalkTest(unittest.TestCase):
                 node = MockNode(pause_us)
                 run_talk(node, is_file=True)
                 self.assertEqual(node.transmitted_numbers, list(range(PACKET_COUNT)))
+
+    @unittest.expectedFailure  # Known issue commands-16.
+    def test_file_waits_after_a_pause_of_the_host(self) -> None:
+        node = PausedHostNode(2_000_000)
+        run_talk(node, is_file=True)
+        self.assertEqual(node.transmitted_numbers, list(range(PACKET_COUNT)))
 
     def test_keeps_a_floor_that_has_not_lapsed(self) -> None:
         for pause_us in (350_000, MAX_LAPSE_US):

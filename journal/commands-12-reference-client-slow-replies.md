@@ -8,6 +8,6 @@
 - **Fix:** The client only delays packets while a reply is overdue, and never releases the button. It sends within two recent peak round trips of a reply, 300 ms at most.
   After 0.8 s without a reply, it also waits up to 0.8 s for the grant or refusal that follows a lapse.
 - **Measured:** With the waiting talker, 295 of the pipe's 300 packets and all of a file's were heard. At round trips of up to 100 ms, all 250 arrived in 5 s.
-- **Cost:** If the floor survives a pause of over 0.8 s, no event comes: a file waits 0.8 s longer, and a pipe drops and counts 0.5 s more.
+- **Cost:** If the floor survives a pause of over 0.8 s, no event comes: a file waits 0.8 s longer, and a pipe drops and counts 0.9 s more (measured on node processes).
   With a long round trip, more packets are in flight when a pause begins.
 - **Tests:** `test_keeps_a_floor_that_has_not_lapsed` and `test_slow_replies_do_not_slow_a_file` in `examples/test_client.py`. The mock node now lapses as the real one does.

@@ -6,3 +6,4 @@
 - **Fix:** One function decodes a cell for all readers. A row with an unclosed formula in any column is refused, because its later cells have shifted.
 - **Cost:** A note that starts with `="` and never closes it is refused too.
 - **Tests:** `VenueCommandTest.readsADoubledQuotationMarkInAFormula`, `rejectsAFormulaThatASeparatorSplits` and `rejectsATotalRowWhicheverColumnHasItsLabel`.
+- **Remainder, fixed:** A second independent test (model-run) imported `="O"Brien, Al"` as a wrong name and talkgroup. It is now refused too (`rejectsASplitFormulaWithAnUndoubledQuotationMark`).

@@ -326,6 +326,13 @@ final class VenueCommandTest {
   }
 
   @Test
+  void rejectsASplitFormulaWithAnUndoubledQuotationMark() throws IOException {
+    assertRejected(
+        setStaff("staff_id,name,talkgroups,site", "7,=\"O\"Brien, Al\",north,\n"),
+        "csv:2: a cell that starts with =\" has no closing quotation mark");
+  }
+
+  @Test
   void rejectsAStaffIdFormulaWithoutText() throws IOException {
     for (String staffId : List.of("=\"\"", "=\" \"")) {
       assertRejected(setStaff(staffId + ",A,north,\n"), "csv:2: staff_id: the cell is empty");

@@ -36,8 +36,11 @@ public final class CsvTable {
   /** An export writes {@code ="012345"} so that a spreadsheet keeps the leading zeros. */
   private static final Pattern TEXT_FORMULA = Pattern.compile("=\"((?:[^\"]++|\"\")*+)\"");
 
-  /** The first part of an unquoted text formula that a separator or a line break has split. */
-  private static final Pattern UNCLOSED_FORMULA = Pattern.compile("=\"(?:[^\"]++|\"\")*+");
+  /**
+   * The first part of an unquoted text formula that a separator or a line break has split. A
+   * quotation mark before a letter does not close it.
+   */
+  private static final Pattern UNCLOSED_FORMULA = Pattern.compile("=\"(?:[^\"]++|\"[\"\\p{L}])*+");
 
   private static final Pattern GROUPED_NUMBER = Pattern.compile("-?[1-9]\\d{0,2}([.,'’]\\d{3})+");
 
