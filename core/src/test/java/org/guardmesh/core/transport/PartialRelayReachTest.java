@@ -185,6 +185,24 @@ class PartialRelayReachTest {
     source.assertDelivery();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void shouldCarrySpeechBetweenTheLoneGuardsOfTwoRelays(boolean isLanSplit) throws Exception {
+    network.connect(bridge, screen);
+    network.connect(Medium.UPLINK, guards.get(0), nearRelay, CELL);
+    network.connect(Medium.UPLINK, guards.get(1), farRelay, CELL);
+    bootRelays(isLanSplit ? List.of(farRelay) : List.of());
+    List.of(bridge, screen).forEach(TestDevice::bootNode);
+    SessionClient listener = new SessionClient(guards.get(1));
+    LiveSource source = new LiveSource(network, guards.get(0), List.of(listener));
+    network.runForMs(20_000);
+    source.getNode().getVideo().startPublishing("test");
+    source.getNode().getVoice().pressTalk(LiveSource.TALKGROUP, false);
+    source.runForMs(3000);
+
+    assertThat(listener.getSpeech()).hasSizeGreaterThan(100);
+  }
+
   private void assertCommandReachable(MeshNode node, boolean isExpected) {
     for (int index = 0; index < 50; index++) {
       network.runForMs(200);

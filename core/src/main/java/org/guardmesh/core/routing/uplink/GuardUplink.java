@@ -459,18 +459,31 @@ final class GuardUplink implements LinkLayer.BeaconSource {
   private void updateSpan(int siteCount) {
     boolean isJoiningLans =
         siteCount > 1
+            || isJoiningRelaysByMesh()
             || (siteCount == 1 && isIsolated && paths.stream().anyMatch(this::isStranded));
     joiningLansUs = isJoiningLans ? Math.min(joiningLansUs, context.getNowUs()) : Timer.NEVER;
     // Returned traffic doubles a bridge's load on the cell.
     boolean isReturning =
         isSplitLasting()
             && (siteCount > 1
+                || isJoiningRelaysByMesh()
                 || paths.stream().anyMatch(path -> isStranded(path) && path.hasDependents()));
     port.setSpanningSites(siteCount > 1 || isReturning);
     port.setReturningLinkState(
         isReturning
             && (!isIsolated
                 || paths.stream().anyMatch(path -> isBridged(path) && path.requestsLinkState())));
+  }
+
+  /**
+   * Returns whether this mesh bridge reaches a relay with a screen, and one without that guards
+   * depend on.
+   */
+  private boolean isJoiningRelaysByMesh() {
+    return !isIsolated
+        && paths.stream().anyMatch(path -> isBridged(path) && path.reachesCommand())
+        && paths.stream()
+            .anyMatch(path -> isBridged(path) && !path.reachesCommand() && path.hasDependents());
   }
 
   private boolean isSplitLasting() {
