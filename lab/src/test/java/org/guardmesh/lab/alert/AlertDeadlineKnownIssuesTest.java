@@ -14,6 +14,7 @@ import org.guardmesh.lab.testing.SeedSweep;
 import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Expected failures: an alert or its receipts take over 5 s. */
 class AlertDeadlineKnownIssuesTest {
@@ -37,6 +38,14 @@ class AlertDeadlineKnownIssuesTest {
     List<CheckResult.Violation> misses = findFirstMisses(scenario, seedCount, threadCount);
 
     KnownIssues.expectFailure(bugId, () -> assertThat(misses).isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"chaos-18000594", "chaos-18000675"})
+  void missesTheDeadlineAfterAPowerLoss(String name) {
+    List<CheckResult.Violation> misses = listMisses(SeedSweep.readScenario("regressions/" + name));
+
+    KnownIssues.expectFailure("outage-1", () -> assertThat(misses).isEmpty());
   }
 
   private static List<CheckResult.Violation> findFirstMisses(
