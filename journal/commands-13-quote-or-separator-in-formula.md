@@ -7,3 +7,4 @@
 - **Cost:** A note that starts with `="` and never closes it is refused too.
 - **Tests:** `VenueCommandTest.readsADoubledQuotationMarkInAFormula`, `rejectsAFormulaThatASeparatorSplits` and `rejectsATotalRowWhicheverColumnHasItsLabel`.
 - **Remainder, fixed:** A second independent test (model-run) imported `="O"Brien, Al"` as a wrong name and talkgroup. It is now refused too (`rejectsASplitFormulaWithAnUndoubledQuotationMark`).
+  A rule for that case alone missed `="Robert "Bob" Smith, Jr"`, so every cell that starts with `="` and is not one text formula is refused.

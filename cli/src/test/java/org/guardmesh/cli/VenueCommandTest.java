@@ -327,9 +327,11 @@ final class VenueCommandTest {
 
   @Test
   void rejectsASplitFormulaWithAnUndoubledQuotationMark() throws IOException {
-    assertRejected(
-        setStaff("staff_id,name,talkgroups,site", "7,=\"O\"Brien, Al\",north,\n"),
-        "csv:2: a cell that starts with =\" has no closing quotation mark");
+    for (String name : List.of("O\"Brien, Al", "Robert \"Bob\" Smith, Jr", "Al \"Bob\", Jr")) {
+      assertRejected(
+          setStaff("staff_id,name,talkgroups,site", "7,=\"" + name + "\",north,\n"),
+          "csv:2: a cell that starts with =\" has no closing quotation mark");
+    }
   }
 
   @Test

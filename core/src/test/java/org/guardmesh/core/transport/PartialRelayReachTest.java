@@ -15,6 +15,7 @@ import org.guardmesh.core.testing.SessionClient;
 import org.guardmesh.core.testing.TestDevice;
 import org.guardmesh.core.testing.TestNetwork;
 import org.guardmesh.core.testing.TestNetwork.Link;
+import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -188,10 +189,26 @@ class PartialRelayReachTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void shouldCarrySpeechBetweenTheLoneGuardsOfTwoRelays(boolean isLanSplit) throws Exception {
+    bootRelays(isLanSplit ? List.of(farRelay) : List.of());
+
+    assertThat(countSpeechBetweenLoneGuards()).isGreaterThan(100);
+  }
+
+  @Test
+  void shouldCarrySpeechThroughAMeshBridgeThatReachesOnlyTheRelayOffTheLan() throws Exception {
+    bootRelays(List.of(farRelay));
+    network.connect(Medium.UPLINK, bridge, nearRelay, null);
+
+    int frameCount = countSpeechBetweenLoneGuards();
+
+    KnownIssues.expectFailure("relays-13", () -> assertThat(frameCount).isGreaterThan(100));
+  }
+
+  /** Returns how many of 150 frames pass from the near relay's lone guard to the far relay's. */
+  private int countSpeechBetweenLoneGuards() throws Exception {
     network.connect(bridge, screen);
     network.connect(Medium.UPLINK, guards.get(0), nearRelay, CELL);
     network.connect(Medium.UPLINK, guards.get(1), farRelay, CELL);
-    bootRelays(isLanSplit ? List.of(farRelay) : List.of());
     List.of(bridge, screen).forEach(TestDevice::bootNode);
     SessionClient listener = new SessionClient(guards.get(1));
     LiveSource source = new LiveSource(network, guards.get(0), List.of(listener));
@@ -199,8 +216,7 @@ class PartialRelayReachTest {
     source.getNode().getVideo().startPublishing("test");
     source.getNode().getVoice().pressTalk(LiveSource.TALKGROUP, false);
     source.runForMs(3000);
-
-    assertThat(listener.getSpeech()).hasSizeGreaterThan(100);
+    return listener.getSpeech().size();
   }
 
   private void assertCommandReachable(MeshNode node, boolean isExpected) {

@@ -36,12 +36,6 @@ public final class CsvTable {
   /** An export writes {@code ="012345"} so that a spreadsheet keeps the leading zeros. */
   private static final Pattern TEXT_FORMULA = Pattern.compile("=\"((?:[^\"]++|\"\")*+)\"");
 
-  /**
-   * The first part of an unquoted text formula that a separator or a line break has split. A
-   * quotation mark before a letter does not close it.
-   */
-  private static final Pattern UNCLOSED_FORMULA = Pattern.compile("=\"(?:[^\"]++|\"[\"\\p{L}])*+");
-
   private static final Pattern GROUPED_NUMBER = Pattern.compile("-?[1-9]\\d{0,2}([.,'’]\\d{3})+");
 
   /** A whole number with Western or Indian grouping, and optionally zero decimals. */
@@ -312,11 +306,11 @@ public final class CsvTable {
    */
   private void checkQuotes(List<String> cells, int columnCount, int requiredCount, int lineNumber) {
     for (String cell : cells) {
-      if (UNCLOSED_FORMULA.matcher(cell.strip()).matches()) {
+      if (cell.strip().startsWith("=\"") && !TEXT_FORMULA.matcher(cell.strip()).matches()) {
         throw new InputException(
             file,
             lineNumber,
-            "a cell that starts with =\" has no closing quotation mark; if its text has a separator, remove the =");
+            "a cell that starts with =\" has no closing quotation mark, or an undoubled one; if its text has a separator, remove the =");
       }
       String text = cell.replace(" ", "");
       boolean startsWithSeparator = text.startsWith("" + separator);
