@@ -30,6 +30,7 @@ public final class AirtimeProbe {
 
   private final Scenario scenario;
   private final Network<byte[]> network;
+  private final double senseRangeM;
   private final List<DatagramLabels> labelsByStation;
   private final ArrayDeque<Second> recentSeconds = new ArrayDeque<>();
   private final UsageTable overall = new UsageTable();
@@ -41,6 +42,7 @@ public final class AirtimeProbe {
   public AirtimeProbe(Scenario scenario, Network<byte[]> network, HarnessClock clock) {
     this.scenario = scenario;
     this.network = network;
+    senseRangeM = scenario.radio().computeSenseRangeM();
     labelsByStation =
         Stream.generate(DatagramLabels::new).limit(scenario.devices().size()).toList();
     network.setObserver(this::onTransmission);
@@ -143,7 +145,7 @@ public final class AirtimeProbe {
 
   private boolean isSensed(Station listener, Station sender) {
     double distanceM = listener.post().getDistanceM(sender.post().xM(), sender.post().yM());
-    return distanceM <= scenario.radio().computeSenseRangeM()
+    return distanceM <= senseRangeM
         && (!(scenario.radio() instanceof FieldParameters field)
             || new LinkBudget(field, scenario.walls()).isSensed(listener, sender));
   }
