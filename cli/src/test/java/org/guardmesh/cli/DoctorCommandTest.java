@@ -8,6 +8,10 @@ import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,6 +44,21 @@ final class DoctorCommandTest {
       nodes.stopNode(1);
       assertThat(runDoctor(nodes.getConfigFile(1)))
           .containsPattern("fail +credentials +device 1 is revoked");
+    }
+  }
+
+  @Test
+  void failsAnUnboundAddressAsHealthDoes() throws Exception {
+    try (LocalNodes nodes = new LocalNodes(directory)) {
+      nodes.getNetwork().setBindErrors(List.of("cannot bind UDP 10.70.0.2:8702"));
+
+      assertThat(runDoctor(nodes.getConfigFile(1)))
+          .containsPattern("fail +node +address_unbound: cannot bind UDP 10.70.0.2:8702");
+      HttpRequest request =
+          HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + nodes.getPort(1) + "/health"))
+              .build();
+      assertThat(HttpClient.newHttpClient().send(request, BodyHandlers.ofString()).body())
+          .contains("address_unbound");
     }
   }
 

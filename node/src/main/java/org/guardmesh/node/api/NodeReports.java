@@ -193,6 +193,9 @@ public final class NodeReports {
     if (network.getInterfaceStates().stream().allMatch(state -> state.address() == null)) {
       problems.add("interfaces_down");
     }
+    if (network.getInterfaceStates().stream().anyMatch(state -> !state.bindErrors().isEmpty())) {
+      problems.add("address_unbound");
+    }
     if (getRoster().isRevoked(deviceId)) {
       problems.add("revoked");
     }
@@ -301,6 +304,8 @@ public final class NodeReports {
         "up",
         state.address() != null,
         "address",
-        state.address());
+        state.address(),
+        "bind_errors",
+        state.bindErrors());
   }
 }

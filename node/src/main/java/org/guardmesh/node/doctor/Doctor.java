@@ -388,6 +388,9 @@ public final class Doctor {
         addFinding(
             Verdict.FAIL, "node", "cannot use " + state.get("name") + "; its log has the reason");
       }
+      if (entry instanceof Map<?, ?> state && state.get("bind_errors") instanceof List<?> errors) {
+        errors.forEach(error -> addFinding(Verdict.FAIL, "node", "address_unbound: " + error));
+      }
     }
     if (radioChecks != null
         && status.get("radio_signals") instanceof Map<?, ?> signals

@@ -1,6 +1,7 @@
 package org.guardmesh.node.net;
 
 import java.io.IOException;
+import java.util.List;
 import org.guardmesh.core.platform.AccessClass;
 import org.guardmesh.core.platform.Host;
 
@@ -19,7 +20,12 @@ interface Link {
   long getBusyUs();
 
   /** Retries the sockets that could not be opened. */
-  default void openMissingSockets() {}
+  default void openMissingSockets() throws IOException {}
+
+  /** Returns an error message for each address that this link needs and has not bound. */
+  default List<String> listBindErrors() {
+    return List.of();
+  }
 
   void close();
 }

@@ -69,7 +69,10 @@ final class ManagedInterface {
 
   Network.InterfaceState getState() {
     return new Network.InterfaceState(
-        medium, Objects.requireNonNullElse(name, "any"), link == null ? null : link.getAddress());
+        medium,
+        Objects.requireNonNullElse(name, "any"),
+        link == null ? null : link.getAddress(),
+        link == null ? List.of() : link.listBindErrors());
   }
 
   int getLastSignalDbm() {
@@ -87,9 +90,10 @@ final class ManagedInterface {
       } else if (link == null) {
         link = openLink(current);
         configuration = current;
-        logState("up at " + link.getAddress(), Log::info);
+        logOpenState(link);
       } else {
         link.openMissingSockets();
+        logOpenState(link);
       }
     } catch (IOException exception) {
       closeLink();
@@ -184,6 +188,16 @@ final class ManagedInterface {
     link = null;
     configuration = null;
     lastSignalDbm = Host.SIGNAL_UNAVAILABLE;
+  }
+
+  private void logOpenState(Link openLink) {
+    String state = "up at " + openLink.getAddress();
+    List<String> errors = openLink.listBindErrors();
+    if (errors.isEmpty()) {
+      logState(state, Log::info);
+    } else {
+      logState(state + "; " + String.join("; ", errors) + "; retrying every second", Log::warn);
+    }
   }
 
   private void logState(String state, Consumer<String> logger) {

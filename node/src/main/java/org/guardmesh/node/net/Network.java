@@ -22,8 +22,18 @@ public interface Network extends Host {
     void onDatagram(Medium medium, long address, Datagram datagram, int signalDbm);
   }
 
-  /** The state of one interface. {@code address} is null while it is down. */
-  record InterfaceState(Medium medium, String name, @Nullable String address) {}
+  /**
+   * The state of one interface.
+   *
+   * @param address null while the interface is down
+   * @param bindErrors a message for each further address that is not bound although it is up
+   */
+  record InterfaceState(
+      Medium medium, String name, @Nullable String address, List<String> bindErrors) {
+    public InterfaceState(Medium medium, String name, @Nullable String address) {
+      this(medium, name, address, List.of());
+    }
+  }
 
   /** Transmits what {@link #send} has batched. The driver calls it after each poll. */
   default void flush() {}

@@ -6,6 +6,7 @@ import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
@@ -33,19 +34,22 @@ final class UplinkLink implements Link {
     long replyDueUs = Timer.NEVER;
   }
 
-  private final String ownAddress;
-  private final boolean isRelay;
+  private final EventLoop loop;
+  private final int port;
   private final DatagramReceiver receiver;
   private final LongSupplier clockUs;
   private final Counters<NodeCounter> counters;
   private final ByteBuffer sendBuffer = ByteBuffer.allocateDirect(Host.MAX_DATAGRAM_BYTES);
   private final List<UdpSocket> sockets = new ArrayList<>();
+  private final Map<InetAddress, String> errorsByMissingAddress = new LinkedHashMap<>();
   private final Map<Long, Peer> peers = new PeerTable<>();
   private final Fragments fragments = new Fragments();
 
   /**
-   * A {@code port} of 0 binds any free port. Only the first of {@code bindings} may be the
-   * wildcard.
+   * A {@code port} of 0 binds any free port, as a guard does. Only the first of {@code bindings}
+   * may be the wildcard.
+   *
+   * @throws IOException if none of {@code bindings} can be bound
    */
   UplinkLink(
       EventLoop loop,
@@ -58,12 +62,22 @@ final class UplinkLink implements Link {
     this.receiver = receiver;
     this.clockUs = clockUs;
     this.counters = counters;
-    ownAddress = bindings.get(0).address().getHostAddress();
-    isRelay = port != 0;
-    try {
-      for (InetAddress address :
-          bindings.stream().map(InterfaceBinding::address).distinct().toList()) {
-        int index = sockets.size();
+    this.loop = loop;
+    this.port = port;
+    bindings.forEach(binding -> errorsByMissingAddress.put(binding.address(), ""));
+    openMissingSockets();
+    if (sockets.isEmpty()) {
+      throw new IOException(listBindErrors().get(0));
+    }
+  }
+
+  @Override
+  public void openMissingSockets() throws IOException {
+    for (InetAddress address : List.copyOf(errorsByMissingAddress.keySet())) {
+      int index = sockets.size();
+      // The port is shared only while a socket binds, so that no other process can take it.
+      setPortShared(true);
+      try {
         // The extra byte reveals an oversized datagram.
         sockets.add(
             new UdpSocket(
@@ -72,21 +86,28 @@ final class UplinkLink implements Link {
                 Host.MAX_DATAGRAM_BYTES + 1,
                 index > 0,
                 (packet, sender) -> onPacket(index, packet, sender)));
-        sockets.get(0).getChannel().setOption(StandardSocketOptions.SO_REUSEADDR, true);
+        errorsByMissingAddress.remove(address);
+      } catch (IOException exception) {
+        errorsByMissingAddress.put(address, String.valueOf(exception.getMessage()));
       }
-      // The port is shared only while these sockets bind, so that no other process can take it.
-      for (UdpSocket socket : sockets) {
-        socket.getChannel().setOption(StandardSocketOptions.SO_REUSEADDR, false);
-      }
-    } catch (IOException exception) {
-      close();
-      throw exception;
+      setPortShared(false);
+    }
+  }
+
+  private void setPortShared(boolean isShared) throws IOException {
+    for (UdpSocket socket : sockets) {
+      socket.getChannel().setOption(StandardSocketOptions.SO_REUSEADDR, isShared);
     }
   }
 
   @Override
+  public List<String> listBindErrors() {
+    return List.copyOf(errorsByMissingAddress.values());
+  }
+
+  @Override
   public String getAddress() {
-    return ownAddress;
+    return sockets.get(0).getChannel().socket().getLocalAddress().getHostAddress();
   }
 
   private void onPacket(int socketIndex, ByteBuffer packet, InetSocketAddress sender) {
@@ -120,7 +141,7 @@ final class UplinkLink implements Link {
   public boolean send(long address, AccessClass accessClass, byte[] bytes) throws IOException {
     long nowUs = clockUs.getAsLong();
     Peer peer = peers.computeIfAbsent(address, unused -> new Peer());
-    if (!isRelay && nowUs >= peer.replyDueUs) {
+    if (port == 0 && nowUs >= peer.replyDueUs) {
       peer.socketIndex = (peer.socketIndex + 1) % sockets.size();
       peer.replyDueUs = Timer.NEVER;
     }

@@ -25,6 +25,7 @@ public final class MemoryNetwork {
   private final Set<Integer> blockedIds = ConcurrentHashMap.newKeySet();
   private final Set<Integer> unpluggedIds = ConcurrentHashMap.newKeySet();
   private final Map<Integer, Duration> wallClockOffsets = new ConcurrentHashMap<>();
+  private volatile List<String> bindErrors = List.of();
 
   /** Puts a device out of every other's radio range, or back. */
   public void setRadioBlocked(int deviceId, boolean isBlocked) {
@@ -52,6 +53,11 @@ public final class MemoryNetwork {
 
   public void setWallClockOffset(int deviceId, Duration offset) {
     wallClockOffsets.put(deviceId, offset);
+  }
+
+  /** Sets the bind errors that every interface reports. */
+  public void setBindErrors(List<String> errors) {
+    bindErrors = errors;
   }
 
   Network attach(Member member, Set<Medium> media) {
@@ -120,7 +126,9 @@ public final class MemoryNetwork {
     @Override
     public List<InterfaceState> getInterfaceStates() {
       return media.stream()
-          .map(medium -> new InterfaceState(medium, "memory", String.valueOf(member.id())))
+          .map(
+              medium ->
+                  new InterfaceState(medium, "memory", String.valueOf(member.id()), bindErrors))
           .toList();
     }
 
