@@ -2,6 +2,7 @@
 
 import math
 import random
+from collections import defaultdict
 from typing import Any
 
 from venue import Point
@@ -28,6 +29,8 @@ class Workload:
         self.rng, self.posts, self.command = rng, posts, command
         self.guards = list(range(1, len(posts) + 1))
         self.screens = [len(posts) + 1 + index for index in range(len(SCREEN_OFFSETS_M))]
+        self.screen_posts = [(command[0] + dx, command[1] + dy) for dx, dy in SCREEN_OFFSETS_M]
+        self.added_talkgroups: dict[int, list[str]] = defaultdict(list)
         self.sources: list[int] = []
         self.events: list[Event] = []
 

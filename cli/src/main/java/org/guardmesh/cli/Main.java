@@ -21,6 +21,7 @@ import picocli.CommandLine.Command;
       SimCommand.class,
       RunCommand.class,
       CheckCommand.class,
+      BatchCommand.class,
       ChaosCommand.class,
       CompareCommand.class,
       NodeCommand.class,

@@ -64,7 +64,7 @@ final class HtmlReport {
         "<h1>%s <span class=\"%s\">%s</span></h1><p>%,d devices, %s s, seed %d</p>%n",
         scenario.name(),
         result.isPassed() ? "good" : "bad",
-        result.isPassed() ? "PASS" : "FAIL",
+        Summary.formatVerdict(result),
         scenario.devices().size(),
         Figures.formatValue(scenario.durationS()),
         scenario.seed());

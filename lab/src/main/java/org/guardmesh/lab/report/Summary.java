@@ -49,8 +49,19 @@ public final class Summary {
               }
             });
     out.println(FeedTotals.sumFeeds(result.feeds()).formatLine());
-    out.println(scenarioName + ": " + (result.isPassed() ? "PASS" : "FAIL"));
+    out.println(scenarioName + ": " + formatVerdict(result));
     out.flush();
+  }
+
+  /** The promises also hold when video is refused, so a pass says if no feed was served. */
+  static String formatVerdict(CheckResult result) {
+    if (!result.isPassed()) {
+      return "FAIL";
+    }
+    FeedTotals totals = FeedTotals.sumFeeds(result.feeds());
+    return totals.offeredFeedCount() > 0 && totals.servedFeedCount() == 0
+        ? "PASS, but no feed was served (0 of " + totals.offeredFeedCount() + ")"
+        : "PASS";
   }
 
   private static void printRow(PrintWriter out, Object... cells) {

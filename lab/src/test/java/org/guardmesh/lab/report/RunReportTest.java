@@ -52,6 +52,24 @@ class RunReportTest {
   }
 
   @Test
+  void passingRunSaysThatNoFeedWasServed(@TempDir Path directory) throws IOException {
+    TestHistory history =
+        new TestHistory()
+            .publishVideo()
+            .add(
+                new HistoryEvent.Watch(0, 2, 1),
+                new HistoryEvent.VideoRefused(100, 2, 1, "overload"));
+    StringWriter table = new StringWriter();
+
+    RunReport.publish(
+        history.scenario, history.check(), new VenueSurvey(), directory, new PrintWriter(table));
+
+    String verdict = "PASS, but no feed was served (0 of 1)";
+    assertThat(table.toString()).contains("test: " + verdict);
+    assertThat(directory.resolve("report.html")).content().contains(verdict);
+  }
+
+  @Test
   void passingRunNamesIsolatedGuardAndWhatItNeverGot(@TempDir Path directory) throws IOException {
     TestHistory history =
         new TestHistory()
