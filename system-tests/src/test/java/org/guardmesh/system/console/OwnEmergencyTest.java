@@ -2,9 +2,11 @@ package org.guardmesh.system.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.guardmesh.system.console.ZoneVenue.ANA;
+import static org.guardmesh.system.console.ZoneVenue.BACKUP;
 import static org.guardmesh.system.console.ZoneVenue.BEN;
 import static org.guardmesh.system.console.ZoneVenue.CONTROL;
 
+import java.util.List;
 import org.guardmesh.node.testing.Waits;
 import org.junit.jupiter.api.Test;
 
@@ -29,6 +31,36 @@ class OwnEmergencyTest extends StaffVenueTestBase {
     venue.nodes.getNetwork().setDisconnected(ANA, false);
     wall.waitForCount(selectEmergency(ANA), 1);
     handheld.waitForTexts("#own-emergencies .progress", "Delivered to command");
+  }
+
+  @Test
+  void shouldAlarmForAHoldAfterAResolutionOnAPartitionedScreen() throws Exception {
+    Browser wall = openConnectedConsole(CONTROL);
+    Browser handheld = openConnectedConsole(ANA);
+    String alert = deliverEmergency(handheld);
+    wall.waitForCount(selectEmergency(ANA), 1);
+    resolveInPartition(alert, wall);
+
+    holdBesideTheOtherScreen(handheld);
+    venue.nodes.getNetwork().setDisconnected(CONTROL, false);
+
+    assertThatSecondHoldAlarms(wall, handheld);
+  }
+
+  @Test
+  void shouldAlarmForAHoldAfterAResolutionOnARestartingScreen() throws Exception {
+    Browser wall = openConnectedConsole(CONTROL);
+    Browser handheld = openConnectedConsole(ANA);
+    String alert = deliverEmergency(handheld);
+    wall.waitForCount(selectEmergency(ANA), 1);
+    resolveInPartition(alert, wall);
+    stopNode(CONTROL, wall);
+
+    holdBesideTheOtherScreen(handheld);
+    venue.nodes.getNetwork().setDisconnected(CONTROL, false);
+    venue.nodes.startNode(CONTROL);
+
+    assertThatSecondHoldAlarms(wall, handheld);
   }
 
   @Test
@@ -154,6 +186,29 @@ class OwnEmergencyTest extends StaffVenueTestBase {
     handheld.reloadPage();
 
     handheld.waitForText("#live", "LIVE");
+  }
+
+  private void resolveInPartition(String alert, Browser wall) throws Exception {
+    venue.nodes.getNetwork().setDisconnected(CONTROL, true);
+    venue.submit(CONTROL, "kind", "acknowledge", "subject", alert);
+    venue.resolve(CONTROL, alert);
+    wall.waitForCount(selectEmergency(ANA), 0);
+  }
+
+  /** The handheld is up to date with a screen on which its first emergency is unanswered. */
+  private void holdBesideTheOtherScreen(Browser handheld) throws Exception {
+    handheld.waitForCount("#header[data-state=ok]", 1);
+    handheld.hold("#emergency");
+    Waits.waitUntil(
+        "the other screen has both holds and no response",
+        () -> venue.readKinds(BACKUP).equals(List.of("alert", "alert")));
+  }
+
+  private static void assertThatSecondHoldAlarms(Browser wall, Browser handheld) {
+    wall.waitForText("#escalation", "not acknowledged");
+    wall.waitForText("#incident-summary", "1 not acknowledged");
+    handheld.waitForText("#alerts .progress", "Resolved by control");
+    handheld.waitForTexts("#own-emergencies .progress", "Delivered to command");
   }
 
   /** Returns the ID of the emergency. */

@@ -32,7 +32,7 @@ class PointerInputTest extends VenueTestBase {
   }
 
   @Test
-  void shouldRaiseOneEmergencyForTwoHoldsAndCancelOnlyDeliberately() throws Exception {
+  void shouldShowOneRowForTwoHoldsAndCancelOnlyDeliberately() throws Exception {
     Browser handheld = openConsole(ANA);
     Browser wall = openConsole(CONTROL);
     handheld.waitForText("#link-status", "Command connected");
@@ -42,13 +42,15 @@ class PointerInputTest extends VenueTestBase {
     handheld.tapRepeatedly("#stop", 3);
     handheld.waitForText("#own-emergencies", "no video");
     handheld.tapRepeatedly("#own-emergencies button", 3);
+    wall.waitForText("#emergencies", "held 2 times");
     wall.click("#emergencies [data-action=acknowledge]");
-    handheld.waitForText("#own-emergencies", "Acknowledged");
-    assertThat(venue.readKinds(ANA)).containsExactly("alert", "acknowledge");
+    handheld.waitForTexts("#own-emergencies .progress", "Acknowledged by control");
+    assertThat(venue.readKinds(ANA))
+        .containsExactly("alert", "alert", "acknowledge", "acknowledge");
 
     // Command has answered the first, so another hold must sound there again.
     handheld.hold("#emergency");
-    wall.waitForText("#incident-summary", "2 open, 1 not acknowledged");
+    wall.waitForText("#incident-summary", "3 open, 1 not acknowledged");
     handheld.waitForCount("#own-emergencies li", 2);
     handheld.hold("#own-emergencies button");
     handheld.waitForCount("#own-emergencies li", 1);

@@ -35,7 +35,6 @@ const WITHDRAWAL_RETENTION_MS = 24 * 3_600_000;
  * @property {string} [id] set while the connected node has accepted the draft
  * @property {string} [refusal] why the node refuses the draft
  * @property {boolean} [isExpired] whether its age or a handover makes it wait for the user
- * @property {boolean} [isDeferred] whether it waits for `sendDeferred` or a reload
  * @property {boolean} [isInFlight]
  *
  * @typedef {StoredSubmission & SubmissionState} Submission
@@ -106,42 +105,18 @@ export class Outbox extends Emitter {
    * @param {string} [staffId] if given, the draft waits while the device has another holder
    */
   submit(draft, staffId) {
-    const submission = this.#addSubmission(draft, { staffId });
-    this.#send(submission);
-    return submission;
-  }
-
-  /**
-   * Stores a draft that is sent by {@link sendDeferred}, or by the next page that loads.
-   * @param {Draft} draft
-   */
-  deferDraft(draft) {
-    return this.#addSubmission(draft, { isDeferred: true });
-  }
-
-  /** @param {Submission} submission */
-  sendDeferred(submission) {
-    submission.isDeferred = false;
-    this.#sendAll();
-    this.emit("change");
-  }
-
-  /**
-   * @param {Draft} draft
-   * @param {Pick<Submission, "staffId" | "isDeferred">} conditions
-   * @returns {Submission}
-   */
-  #addSubmission(draft, conditions) {
     const [random] = crypto.getRandomValues(new BigUint64Array(1));
+    /** @type {Submission} */
     const submission = {
       requestId: Number(random >> 12n) + 1,
       draft,
-      ...conditions,
+      staffId,
       author: this.#findAuthor(draft),
       createdAtMs: Date.now(),
     };
     this.#submissions.set(submission.requestId, submission);
     this.#update(submission, {});
+    this.#send(submission);
     return submission;
   }
 
@@ -309,7 +284,7 @@ export class Outbox extends Emitter {
   /** @param {Submission} submission */
   async #send(submission) {
     const { id, isInFlight, isWithdrawn, isTransmitted, draft, requestId, staffId } = submission;
-    if (id || isInFlight || isWithdrawn || submission.isDeferred) return;
+    if (id || isInFlight || isWithdrawn) return;
     const ageMs = getAgeMs(submission);
     submission.isExpired ||= draft.kind === "order" && ageMs > MAX_ORDER_AGE_MS;
     submission.isExpired ||= this.#isInherited(submission);

@@ -4,15 +4,14 @@ import { bindHold } from "../ui/hold-button.js";
 import { ListView } from "../ui/list-view.js";
 import { describeProgress, describeQueuedState, getQueuedSubmissions } from "../ui/progress.js";
 import { findOwnPosition } from "./proximity.js";
-import { RepeatedHold } from "./repeated-hold.js";
 /** @import {Submission} from "../alerts/outbox.js" */
-/** @import {Draft, Entry} from "../api/types.d.ts" */
+/** @import {Entry} from "../api/types.d.ts" */
 /** @import {Session} from "../ui/session.js" */
 /** @import {PrivateCall} from "../ui/private-call.js" */
 /** @import {EmergencyCache, EmergencyProgress} from "./emergency-cache.js" */
 /** @import {LivePanel} from "./live-panel.js" */
 
-/** A hold this long after an emergency is a new one, since command may have lost the first. */
+/** An older emergency has its own row, so that the False alarm of a new hold does not cancel it. */
 const MAX_REPEAT_AGE_MS = 10 * 60_000;
 
 /**
@@ -23,7 +22,6 @@ const MAX_REPEAT_AGE_MS = 10 * 60_000;
  * @property {() => void} cancel
  * @property {string} [staffId] who raised it
  * @property {Entry} [entry]
- * @property {Submission} [submission] set instead of `entry` until the log has it
  * @property {string} [detachedTitle] set if its guard and its device have parted; it is then only shown
  */
 
@@ -38,7 +36,6 @@ const MAX_REPEAT_AGE_MS = 10 * 60_000;
  */
 export function createEmergencyPanel(session, livePanel, call, cache) {
   const { log, outbox, roster, device, cues, sync, connection } = session;
-  const repeatedHold = new RepeatedHold(session);
   /** @type {Submission | undefined} On a slow link it leaves the outbox before the log has it. */
   let awaitedAlert;
   /** @type {ListView<OwnEmergency>} */
@@ -61,9 +58,8 @@ export function createEmergencyPanel(session, livePanel, call, cache) {
   bindHold(getElement("emergency"), raiseEmergency);
   return () => {
     const emergencies = listEmergencies();
-    // Repeated holds are one emergency to the guard, whose row has the progress of the last.
-    const repeated = emergencies.filter(isUnanswered).slice(1);
-    list.render(emergencies.filter((emergency) => !repeated.includes(emergency)));
+    // Repeated holds share a row, which has the progress of the last.
+    list.render([...Map.groupBy(emergencies, getRowKey).values()].map(([newest]) => newest));
     const hasChannel = emergencies.some(
       ({ state, entry }) => state !== "cancelling" && (!entry || entry.sender === device.id),
     );
@@ -81,7 +77,8 @@ export function createEmergencyPanel(session, livePanel, call, cache) {
     // request waits for the camera to open.
     livePanel.startEmergencyMedia();
     call.endCall();
-    submitAlert({
+    // Every hold is an alert: this page cannot know whether command has answered an earlier one.
+    awaitedAlert = outbox.submit({
       kind: "alert",
       type: "emergency",
       emergency: true,
@@ -90,26 +87,11 @@ export function createEmergencyPanel(session, livePanel, call, cache) {
     cues.play("sent");
   }
 
-  /** @param {Draft} draft */
-  function submitAlert(draft) {
-    const { entry, submission, state } = listEmergencies().find(isUnanswered) ?? {};
-    if (entry) {
-      repeatedHold.deferAlert(draft, () => entry, state === "delivered");
-    } else if (!submission) {
-      awaitedAlert = outbox.submit(draft);
-    } else if (submission.isTransmitted) {
-      repeatedHold.deferAlert(draft, () => log.findRequest(device.id, submission.requestId), false);
-    }
-  }
-
   /** @param {OwnEmergency} emergency */
   function cancelEmergency(emergency) {
-    if (isUnanswered(emergency)) {
-      repeatedHold.discardAlert();
-      listEmergencies()
-        .filter((other) => other.key !== emergency.key && isUnanswered(other))
-        .forEach(({ cancel }) => cancel());
-    }
+    listEmergencies()
+      .filter((other) => other.key !== emergency.key && getRowKey(other) === getRowKey(emergency))
+      .forEach(({ cancel }) => cancel());
     emergency.cancel();
     if (listActiveEmergencies().length === 0) livePanel.stop();
   }
@@ -119,16 +101,16 @@ export function createEmergencyPanel(session, livePanel, call, cache) {
   }
 
   /**
-   * Returns whether the present holder raised the emergency here, recently, and knows of no answer.
+   * Returns a key that the present holder's recent holds share, if command has answered all or none.
    * @param {OwnEmergency} emergency
    */
-  function isUnanswered({ state, detachedTitle, staffId = "", entry }) {
-    return (
-      !["acknowledged", "cancelling"].includes(state) &&
+  function getRowKey({ key, state, detachedTitle, staffId = "", entry }) {
+    const isRecentHold =
       !detachedTitle &&
       staffId === getHolderId() &&
-      (!entry || connection.getAgeMs(entry) < MAX_REPEAT_AGE_MS)
-    );
+      (!entry || connection.getAgeMs(entry) < MAX_REPEAT_AGE_MS);
+    if (!isRecentHold) return key;
+    return ["acknowledged", "cancelling"].includes(state) ? state : "unanswered";
   }
 
   function listActiveEmergencies() {
@@ -149,7 +131,7 @@ export function createEmergencyPanel(session, livePanel, call, cache) {
       )
       .map((entry) => ({ entry, ...describeProgress(session, entry) }));
     const queued = getQueuedSubmissions(session).filter(
-      ({ draft, isExpired, isDeferred }) => isEmergency(draft) && !isExpired && !isDeferred,
+      ({ draft, isExpired }) => isEmergency(draft) && !isExpired,
     );
     return [
       ...cache.mergeEmergencies(logged).map(describeEntry),
@@ -190,7 +172,6 @@ export function createEmergencyPanel(session, livePanel, call, cache) {
     return {
       key: submission.requestId,
       staffId: submission.author?.staff_id,
-      submission,
       state: submission.isWithdrawn ? "cancelling" : "sending",
       label: describeQueuedState(session, submission),
       cancel: () => outbox.withdraw(submission),

@@ -74,7 +74,7 @@ export function createAlertDetail(session, state, tiles, call) {
         !isSearching && sender_zone === alert?.sender_zone && emergency === alert.emergency,
     );
     return {
-      selection: alert ? [alert] : [],
+      selection: alert ? state.listRepeats(alert) : [],
       unacknowledged: peers.filter((peer) => !log.findAcknowledgement(peer)),
       acknowledged: peers.filter((peer) => log.findAcknowledgement(peer)),
     };
@@ -86,15 +86,17 @@ export function createAlertDetail(session, state, tiles, call) {
     setVisible(detail, alert !== undefined);
     if (!alert) return;
     const position = state.findPosition(alert);
-    const progress = renderAlert(session, detail, alert, position);
+    const progress = renderAlert(session, state, detail, alert);
     fillSlots(detail, {
       position: position ? describePosition(position) : "no position: assigned post",
     });
-    const needsHold = alert.emergency && progress === "open";
+    const isUnanswered =
+      progress !== "resolved" && shown.selection.some((hold) => !log.findAcknowledgement(hold));
+    const needsHold = alert.emergency && isUnanswered;
     resolveButton.classList.toggle("hold", needsHold);
     setText(resolveButton, needsHold ? "Hold: resolve" : "Resolve");
     setDisabled(resolveButton, progress === "resolved");
-    setDisabled(getElement("acknowledge"), progress !== "open");
+    setDisabled(getElement("acknowledge"), !isUnanswered);
     setVisible(talkButton, alert.emergency && progress !== "resolved");
     renderTalkButton(talkButton, transmitter, "Hold to talk", call.describeTalking());
 

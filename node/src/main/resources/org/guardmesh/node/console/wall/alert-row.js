@@ -10,17 +10,20 @@ import {
 import { describeProgress } from "../ui/progress.js";
 import { describeAlertLocation } from "./alert-location.js";
 import { ESCALATION_DELAY_MS } from "./escalation.js";
-/** @import {Entry, Point} from "../api/types.d.ts" */
+/** @import {Entry} from "../api/types.d.ts" */
 /** @import {Session} from "../ui/session.js" */
+/** @import {WallState} from "./wall-state.js" */
 
 /**
  * Shows one alert with its own sender, time and outcome, and returns the state of its progress.
  * @param {Session} session
+ * @param {WallState} wallState
  * @param {HTMLElement} root has the slots `title`, `text`, `origin` and `progress`
  * @param {Entry} alert
- * @param {Point | undefined} position the latest reported position of `alert`
  */
-export function renderAlert(session, root, alert, position) {
+export function renderAlert(session, wallState, root, alert) {
+  const position = wallState.findPosition(alert);
+  const holdCount = wallState.listRepeats(alert).length;
   const { state, label, caveat } = describeProgress(session, alert);
   const warning = caveat || describeAbsence(session, alert, state);
   const level = formatLevelSuffix(session.roster, position ?? alert.post);
@@ -32,7 +35,7 @@ export function renderAlert(session, root, alert, position) {
   setState(root, isWaiting ? "emergency" : state);
   setState(getSlot(root, "progress"), isEscalated ? "escalated" : warning ? "undelivered" : state);
   fillSlots(root, {
-    title: `${formatTitle(alert)} · ${alert.sender_name}`,
+    title: `${formatTitle(alert)} · ${alert.sender_name}${holdCount > 1 ? ` · held ${holdCount} times` : ""}`,
     text: alert.text,
     origin: `${describeAlertLocation(session.roster, alert, position, "")}${level} · ${describeTime(alert)}`,
     progress: isEscalated

@@ -48,12 +48,12 @@ export function createIncidentPanel(session, state) {
       getKey: (/** @type {Entry} */ { id }) => id,
       updateRow: (row, alert) => {
         row.ariaCurrent = String(alert === state.selectedAlert);
-        const progress = renderAlert(session, row, alert, state.findPosition(alert));
+        const progress = renderAlert(session, state, row, alert);
         fillSlots(row, { acknowledge: progress === "open" });
       },
       actions: {
         select: (alert) => state.selectAlert(alert),
-        acknowledge: (alert) => submitResponses(session, "acknowledge", [alert]),
+        acknowledge: (alert) => submitResponses(session, "acknowledge", state.listRepeats(alert)),
       },
     });
   }
@@ -62,7 +62,12 @@ export function createIncidentPanel(session, state) {
     const { emergencies, unacknowledgedEmergencies, openReports, resolvedAlerts } = state;
     const matcher = createMatcher(search.value);
     const isMatch = (/** @type {Entry} */ alert) => !matcher || matcher(getSearchText(alert));
-    const ordered = [...new Set([...unacknowledgedEmergencies, ...emergencies])];
+    // Repeats share the row of the first that is unacknowledged.
+    const ordered = [
+      ...Map.groupBy([...unacknowledgedEmergencies, ...emergencies], (alert) =>
+        state.listRepeats(alert),
+      ).values(),
+    ].map(([first]) => first);
     const matchingEmergencies = ordered.filter(isMatch);
     emergencyList.render([...matchingEmergencies, ...ordered]);
     const matches = [...openReports, ...resolvedAlerts].filter(isMatch);

@@ -31,6 +31,8 @@ export class WallState {
 
   #session;
   #isLogChanged = true;
+  /** @type {Map<string, Entry[]>} */
+  #repeatsByKey = new Map();
 
   /** @param {Session} session */
   constructor(session) {
@@ -65,6 +67,7 @@ export class WallState {
     const emergencies = new Set(log.getOpenEmergencies());
     this.emergencies = [...emergencies].sort(compareByCreation);
     this.unacknowledgedEmergencies = this.emergencies.filter((alert) => !isAcknowledged(alert));
+    this.#repeatsByKey = Map.groupBy(this.emergencies, getRepeatKey);
     const others = log.entries.filter((entry) => entry.kind === "alert" && !emergencies.has(entry));
     const {
       waiting = [],
@@ -76,6 +79,16 @@ export class WallState {
     });
     this.openReports = [...waiting, ...acknowledged];
     this.resolvedAlerts = resolved;
+  }
+
+  /**
+   * Returns the open emergencies that the author of `alert` raised with the same content, oldest
+   * first, or only `alert` if it is no open emergency.
+   * @param {Entry} alert
+   */
+  listRepeats(alert) {
+    const repeats = this.#repeatsByKey.get(getRepeatKey(alert));
+    return repeats?.includes(alert) ? repeats : [alert];
   }
 
   /** @param {Entry | undefined} alert */
@@ -108,4 +121,9 @@ export class WallState {
     const isFromContact = position !== undefined && position === contact?.position;
     return { position, deviceId: isFromContact ? contact.id : alert.sender };
   }
+}
+
+/** @param {Entry} alert */
+function getRepeatKey({ sender, sender_staff_id, type, text, subject }) {
+  return JSON.stringify([sender, sender_staff_id, type, text, subject]);
 }
