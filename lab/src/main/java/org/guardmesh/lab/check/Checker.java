@@ -28,6 +28,7 @@ public final class Checker implements HistorySink {
   private final ShedOrder shedOrder = new ShedOrder();
   private final NetworkCheck network = new NetworkCheck();
   private final AlertLog alerts;
+  private final OrderCheck orders;
   private final VideoCheck video;
   private final VoiceCheck voice;
   private final WorkloadCheck workload;
@@ -51,6 +52,7 @@ public final class Checker implements HistorySink {
     staff = new StaffLog(scenario, findings);
     fullDisks = new FullDisks(scenario.events());
     alerts = new AlertLog(roster, findings);
+    orders = new OrderCheck(roster, connectivity, findings);
     video = new VideoCheck(roster, connectivity, findings, shedOrder);
     voice = new VoiceCheck(roster, staff, connectivity, findings, shedOrder);
     workload = new WorkloadCheck(roster, connectivity, findings, video, voice);
@@ -67,6 +69,7 @@ public final class Checker implements HistorySink {
     } else if (event instanceof HistoryEvent.AlertShow show) {
       alerts.onShow(show.device(), show.key(), show.id(), show.late(), timeMs);
     } else {
+      orders.recordEvent(event);
       workload.recordEvent(event);
       acceptVideoEvent(event, timeMs);
       acceptVoiceEvent(event, timeMs);
@@ -158,6 +161,7 @@ public final class Checker implements HistorySink {
     new AlertCheck(alerts, roster, connectivity, fullDisks, staff, findings).checkAlerts();
     new AssignmentCheck(scenario, staff, connectivity, findings).checkAssignments();
     IsolationCheck.checkDevices(scenario.devices(), roster, connectivity, findings);
+    orders.finish();
     video.finish();
     voice.finish();
     shedOrder.finish(findings);

@@ -101,6 +101,8 @@ final class WorkloadCheck {
     if (action instanceof Action.Alert alert) {
       double spanS = alert.spreadS() + alert.intervalS() * (alert.count() - 1);
       checkIssued(action, alert.devices(), "alert", alert.count(), spanS);
+    } else if (action instanceof Action.Order order) {
+      checkIssued(action, order.devices(), "alert", 1, 0);
     } else if (action instanceof Action.Ping ping) {
       double count = MIN_RATE_SHARE * ping.durationS() / ping.intervalS();
       checkIssued(action, ping.devices(), "ping", count, ping.durationS());

@@ -37,12 +37,26 @@ final class AlertClient {
   }
 
   void send(String message, boolean isEmergency) {
+    context.getSession().submitAlert(recordSend(message, isEmergency), isEmergency);
+  }
+
+  void sendOrder(String message, String talkgroup) {
+    context.getSession().submitOrder(recordSend(message, false), talkgroup);
+  }
+
+  /** Returns the message of a {@code text} that a scripted client has sent. */
+  static String removeKey(String text) {
+    return text.substring(0, Math.max(0, text.lastIndexOf(KEY_SEPARATOR)));
+  }
+
+  /** Returns the text to submit: {@code message} with a new key. */
+  private String recordSend(String message, boolean isEmergency) {
     String key = context.deviceId + "." + ++sendCount;
     String text = message + KEY_SEPARATOR + key;
     unsavedTexts.add(text);
     context.history.accept(
         new HistoryEvent.AlertSend(context.clock.getTimeMs(), context.deviceId, key, isEmergency));
-    context.getSession().submitAlert(text, isEmergency);
+    return text;
   }
 
   void onSaved(String text, String id) {
@@ -62,7 +76,7 @@ final class AlertClient {
       volatileIds.add(id);
     }
     int separatorIndex = text.lastIndexOf(KEY_SEPARATOR);
-    if (separatorIndex < 0 || !scenarioMessages.contains(text.substring(0, separatorIndex))) {
+    if (!scenarioMessages.contains(removeKey(text))) {
       context.reportCorruption("alert " + id + " has a text that was never sent");
     } else {
       String key = text.substring(separatorIndex + KEY_SEPARATOR.length());

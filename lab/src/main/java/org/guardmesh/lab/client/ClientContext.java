@@ -1,14 +1,17 @@
 package org.guardmesh.lab.client;
 
 import java.util.Objects;
+import org.guardmesh.core.platform.Role;
 import org.guardmesh.lab.history.HistoryEvent;
 import org.guardmesh.lab.history.HistorySink;
+import org.guardmesh.lab.scenario.Device;
 import org.guardmesh.lab.scenario.Scenario;
 import org.jspecify.annotations.Nullable;
 
 /** What the parts of one device's scripted client share. It outlives the device's crashes. */
 final class ClientContext {
   final int deviceId;
+  final boolean isScreen;
   final long seed;
   final long keyframeDelayUs;
   final HarnessClock clock;
@@ -18,12 +21,13 @@ final class ClientContext {
   private boolean isPaused;
 
   ClientContext(
-      int deviceId,
+      Device device,
       Scenario scenario,
       ScriptedMedia media,
       HarnessClock clock,
       HistorySink history) {
-    this.deviceId = deviceId;
+    deviceId = device.id();
+    isScreen = device.role() == Role.SCREEN;
     seed = scenario.seed();
     keyframeDelayUs = scenario.getProfile().getKeyframeDelayUs();
     this.clock = clock;

@@ -1,5 +1,6 @@
 package org.guardmesh.lab.client;
 
+import java.util.List;
 import org.guardmesh.core.service.video.VideoApi;
 import org.guardmesh.core.service.voice.VoiceApi;
 
@@ -13,6 +14,14 @@ public interface NodeEvents extends VideoApi.Listener, VoiceApi.Listener {
 
   /** Reports that an alert submitted in this session is saved. Repeated reports are ignored. */
   void onAlertSaved(String text, String id);
+
+  /** Reports an order, as urgent and again in log order. {@link #onAlert} delivers it too. */
+  void onOrder(String id, String text, String talkgroup);
+
+  /** Delivers a {@code confirmed} entry, whose {@code guardIds} are separated by spaces. */
+  void onConfirmed(String orderId, String guardIds);
+
+  void onContacts(List<Integer> inContactIds);
 
   void onPing(int source, long sequence, byte[] payload);
 }

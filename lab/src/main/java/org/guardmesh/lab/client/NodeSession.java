@@ -18,6 +18,14 @@ public interface NodeSession {
   /** Submits an alert; {@link NodeEvents#onAlertSaved} later reports the same {@code text}. */
   void submitAlert(String text, boolean isEmergency);
 
+  /** Submits an order, whose {@code text} is reported as that of an alert is. */
+  void submitOrder(String text, String talkgroup);
+
+  void confirmOrder(String orderId);
+
+  /** Requests one {@link NodeEvents#onContacts}. */
+  void requestContacts();
+
   void startPublishing(String codec);
 
   void publishFrame(VideoFrame frame);

@@ -10,6 +10,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import org.guardmesh.core.crypto.Talkgroups;
+import org.guardmesh.core.platform.Role;
 import org.guardmesh.lab.history.HistoryEvent;
 import org.guardmesh.lab.history.HistorySink;
 import org.guardmesh.lab.scenario.Action;
@@ -78,7 +80,7 @@ public final class ScenarioDriver {
       }
     }
     for (Device device : scenario.devices()) {
-      ClientContext context = new ClientContext(device.id(), scenario, media, clock, history);
+      ClientContext context = new ClientContext(device, scenario, media, clock, history);
       devices.put(
           device.id(), new DeviceState(device.id(), new ScriptedClient(context, alertMessages)));
     }
@@ -148,6 +150,10 @@ public final class ScenarioDriver {
       for (int id : alert.devices()) {
         scheduleAlert(getDevice(id), alert, atUs + drawDelayUs(random, alert.spreadS()), 0);
       }
+    } else if (action instanceof Action.Order order) {
+      scheduleOrder(order, atUs, random);
+    } else if (action instanceof Action.RollCall call) {
+      scheduleForEach(atUs, call.devices(), each -> each.client.getOrders().requestRollCall());
     } else if (action instanceof Action.Request request) {
       double spreadS = request instanceof Action.Watch watch ? watch.spreadS() : 0;
       long endUs = atUs + Scenario.toMicroseconds(request.durationS());
@@ -188,6 +194,23 @@ public final class ScenarioDriver {
             scheduleAlert(device, alert, firstUs, index + 1);
           }
         });
+  }
+
+  private void scheduleOrder(Action.Order order, long atUs, SplittableRandom random) {
+    alertMessages.add(order.text());
+    for (Device guard : scenario.devices()) {
+      if (guard.role() == Role.GUARD
+          && (order.talkgroup().equals(Talkgroups.ALL)
+              || guard.talkgroups().contains(order.talkgroup()))) {
+        long reactionUs =
+            Scenario.toMicroseconds(order.confirmAfterS())
+                + drawDelayUs(random, order.confirmSpreadS());
+        OrderClient client = getDevice(guard.id()).client.getOrders();
+        clock.schedule(
+            atUs, () -> client.setReactionUs(order.text(), order.talkgroup(), reactionUs));
+      }
+    }
+    scheduleForEach(atUs, order.devices(), each -> each.client.sendOrder(order));
   }
 
   private void scheduleRequest(

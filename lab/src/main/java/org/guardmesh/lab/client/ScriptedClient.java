@@ -28,6 +28,7 @@ final class ScriptedClient {
 
   private final ClientContext context;
   private final AlertClient alerts;
+  private final OrderClient orders;
   private final Camera camera;
   private final Microphone microphone;
   private final Map<Integer, Viewer> viewers = new HashMap<>();
@@ -42,6 +43,7 @@ final class ScriptedClient {
   ScriptedClient(ClientContext context, Set<String> alertMessages) {
     this.context = context;
     alerts = new AlertClient(context, alertMessages);
+    orders = new OrderClient(context);
     camera = new Camera(context);
     microphone = new Microphone(context);
   }
@@ -50,12 +52,14 @@ final class ScriptedClient {
   NodeEvents connect(NodeSession session) {
     context.setSession(session);
     alerts.subscribe();
+    orders.resumeConfirmations();
     return new SessionEvents(session);
   }
 
   void crash(Disk disk) {
     context.setSession(null);
     alerts.onCrash(disk);
+    orders.onCrash(disk);
     camera.reset();
     microphone.reset();
     viewers.clear();
@@ -71,9 +75,20 @@ final class ScriptedClient {
 
   void resume() {
     context.setPaused(false);
+    orders.resumeConfirmations();
     endExpiredRequests();
     while (!unreadEvents.isEmpty()) {
       unreadEvents.remove().run();
+    }
+  }
+
+  OrderClient getOrders() {
+    return orders;
+  }
+
+  void sendOrder(Action.Order order) {
+    if (context.isRunning()) {
+      alerts.sendOrder(order.text(), order.talkgroup());
     }
   }
 
@@ -189,6 +204,21 @@ final class ScriptedClient {
     @Override
     public void onAlertSaved(String text, String id) {
       dispatch(() -> alerts.onSaved(text, id));
+    }
+
+    @Override
+    public void onOrder(String id, String text, String talkgroup) {
+      dispatch(() -> orders.onOrder(id, text, talkgroup));
+    }
+
+    @Override
+    public void onConfirmed(String orderId, String guardIds) {
+      dispatch(() -> orders.onConfirmed(orderId, guardIds));
+    }
+
+    @Override
+    public void onContacts(List<Integer> inContactIds) {
+      dispatch(() -> orders.onContacts(inContactIds));
     }
 
     @Override

@@ -34,6 +34,19 @@ public sealed interface HistoryEvent {
   record AlertShow(double timeMs, int device, String key, String id, boolean late)
       implements HistoryEvent {}
 
+  /** A guard confirms the order {@code id}. */
+  @JsonTypeName("order_confirm")
+  record OrderConfirm(double timeMs, int device, String id) implements HistoryEvent {}
+
+  /** A client is told that {@code guards} have confirmed the order {@code id}. */
+  @JsonTypeName("confirmation_show")
+  record ConfirmationShow(double timeMs, int device, String id, List<Integer> guards)
+      implements HistoryEvent {}
+
+  /** A screen's client reads which devices are in contact. */
+  @JsonTypeName("roll_call")
+  record RollCall(double timeMs, int device, List<Integer> inContact) implements HistoryEvent {}
+
   /** The camera starts. */
   @JsonTypeName("publish")
   record Publish(double timeMs, int device) implements HistoryEvent {}

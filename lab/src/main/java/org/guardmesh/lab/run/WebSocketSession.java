@@ -20,7 +20,9 @@ import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -121,8 +123,39 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
 
   @Override
   public void submitAlert(String text, boolean isEmergency) {
+    submitText(text, createRequest("submit_alert").put("emergency", isEmergency));
+  }
+
+  @Override
+  public void submitOrder(String text, String talkgroup) {
+    submitText(text, createRequest("submit_alert").put("kind", "order").put("subject", talkgroup));
+  }
+
+  @Override
+  public void confirmOrder(String orderId) {
+    send(createRequest("submit_alert").put("kind", "acknowledge").put("subject", orderId));
+  }
+
+  @Override
+  public void requestContacts() {
+    query(
+        "get_contacts",
+        result -> {
+          List<Integer> inContactIds = new ArrayList<>();
+          for (JsonNode contact : result.path("contacts")) {
+            if (contact.path("in_contact").asBoolean()) {
+              inContactIds.add(contact.path("id").asInt());
+            }
+          }
+          if (client != null) {
+            client.onContacts(inContactIds);
+          }
+        });
+  }
+
+  private void submitText(String text, ObjectNode request) {
     call(
-        createRequest("submit_alert").put("text", text).put("emergency", isEmergency),
+        request.put("text", text),
         reply -> {
           if (reply.has("result")) {
             unsavedTextsById.put(reply.get("result").path("id").asText(), text);
@@ -243,14 +276,20 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
     switch (event.path("event").asText()) {
       case "alerts" -> {
         for (JsonNode alert : event.path("alerts")) {
-          receiver.onAlert(
-              alert.path("cursor").asText(),
-              alert.path("id").asText(),
-              alert.path("text").asText(),
-              alert.path("late").asBoolean(),
-              alert.path("durable").asBoolean());
+          if (alert.path("kind").asText().equals("confirmed")) {
+            receiver.onConfirmed(alert.path("subject").asText(), alert.path("text").asText());
+          } else {
+            receiver.onAlert(
+                alert.path("cursor").asText(),
+                alert.path("id").asText(),
+                alert.path("text").asText(),
+                alert.path("late").asBoolean(),
+                alert.path("durable").asBoolean());
+            reportOrder(receiver, alert);
+          }
         }
       }
+      case "urgent_alerts" -> event.path("alerts").forEach(alert -> reportOrder(receiver, alert));
       case "alert_status" -> onAlertStatus(event);
       case "keyframe_request" -> receiver.onKeyframeRequest();
       case "preview_request" -> receiver.onPreviewRequest();
@@ -263,6 +302,13 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
       default -> {
         // Codec labels are unused, and the checker reports a refused request as a missing result.
       }
+    }
+  }
+
+  private static void reportOrder(NodeEvents receiver, JsonNode alert) {
+    if (alert.path("kind").asText().equals("order")) {
+      receiver.onOrder(
+          alert.path("id").asText(), alert.path("text").asText(), alert.path("subject").asText());
     }
   }
 

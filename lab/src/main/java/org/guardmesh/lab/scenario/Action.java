@@ -46,6 +46,24 @@ public sealed interface Action {
       boolean emergency)
       implements Action {}
 
+  /**
+   * Each device, a screen, gives an order to {@code talkgroup}. Each guard in it confirms {@code
+   * confirmAfterS} plus a random time of up to {@code confirmSpreadS} after showing the order.
+   */
+  @JsonTypeName("order")
+  record Order(
+      double atS,
+      DeviceIds devices,
+      String text,
+      String talkgroup,
+      double confirmAfterS,
+      double confirmSpreadS)
+      implements Action {}
+
+  /** Each device, a screen, reads which devices are in contact. */
+  @JsonTypeName("roll_call")
+  record RollCall(double atS, DeviceIds devices) implements Action {}
+
   /** Each device turns its camera on. */
   @JsonTypeName("publish")
   record Publish(double atS, DeviceIds devices, double durationS, double keyframeScale)

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import org.guardmesh.core.crypto.Member;
 import org.guardmesh.core.crypto.Person;
+import org.guardmesh.core.crypto.Talkgroups;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.emulator.Cell;
 import org.guardmesh.node.input.YamlMapping;
@@ -30,6 +31,8 @@ final class ActionParser {
     PIN,
     TALK,
     PING,
+    ORDER,
+    ROLL_CALL,
     MOVE,
     CRASH,
     PAUSE,
@@ -46,11 +49,13 @@ final class ActionParser {
     CLOCK
   }
 
+  private final List<Device> devices;
   private final DeviceSelector selector;
   private final List<String> cellNames;
   private final double scenarioDurationS;
 
   ActionParser(List<Device> devices, List<Cell> cells, double scenarioDurationS) {
+    this.devices = devices;
     this.selector = new DeviceSelector(devices);
     this.cellNames = cells.stream().map(Cell::name).toList();
     this.scenarioDurationS = scenarioDurationS;
@@ -68,6 +73,15 @@ final class ActionParser {
               event.getDouble("interval_s", 0, MAX_TIME_S, 0),
               event.getDouble("spread_s", 0, MAX_TIME_S, 0),
               event.getBoolean("emergency", false));
+      case ORDER ->
+          new Action.Order(
+              atS,
+              getDevices(event, EnumSet.of(Role.SCREEN)),
+              getText(event, "text", MAX_TEXT_BYTES),
+              event.has("talkgroup") ? getOrderTalkgroup(event) : Talkgroups.ALL,
+              event.getDouble("confirm_after_s", 0, MAX_TIME_S, 1),
+              event.getDouble("confirm_spread_s", 0, MAX_TIME_S, 8));
+      case ROLL_CALL -> new Action.RollCall(atS, getDevices(event, EnumSet.of(Role.SCREEN)));
       case PUBLISH ->
           new Action.Publish(
               atS,
@@ -160,6 +174,15 @@ final class ActionParser {
       // The error below describes the expected form.
     }
     throw fields.createError(key, "expected two coordinates in metres, such as [10, -2.5]");
+  }
+
+  private String getOrderTalkgroup(YamlMapping event) {
+    String talkgroup = event.getString("talkgroup");
+    if (!talkgroup.equals(Talkgroups.ALL)
+        && devices.stream().noneMatch(device -> device.talkgroups().contains(talkgroup))) {
+      throw event.createValueError("talkgroup", "all, or a talkgroup of the scenario's devices");
+    }
+    return talkgroup;
   }
 
   private Action parsePing(double atS, YamlMapping event) {

@@ -19,6 +19,8 @@ public final class Metrics {
           "talk_emergency_grant",
           "alert_saved",
           "alert_reach",
+          "order_confirm",
+          "order_receipt",
           "route_outage");
 
   private static final List<String> SINGLE_METRICS =
@@ -36,6 +38,8 @@ public final class Metrics {
           "talk_grant_share",
           "talk_floor_share",
           "talk_overlap_max_ms",
+          "order_confirm_share",
+          "roll_call_share",
           "shed_inversion_s",
           "shed_inversion_total_s",
           "airtime_busy_mean",

@@ -18,6 +18,7 @@ import org.guardmesh.core.api.session.Sessions;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.core.service.footage.FootageService;
+import org.guardmesh.core.service.presence.PresenceService;
 import org.guardmesh.core.service.video.Preview;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.VoiceFrame;
@@ -41,6 +42,7 @@ final class InProcessSession implements NodeSession {
   private final ArrayDeque<Request> requests = new ArrayDeque<>();
   private final Map<String, String> unsavedTextsById = new HashMap<>();
   private @Nullable ClientSession clientSession;
+  private @Nullable NodeEvents clientEvents;
   private @Nullable SimulatedArchive archive;
 
   /**
@@ -89,6 +91,7 @@ final class InProcessSession implements NodeSession {
 
   /** Opens the session of {@code client}. A relay has none. */
   void setClient(NodeEvents client) {
+    clientEvents = client;
     clientSession = sessions.open(new EventAdapter(client));
     clientSession.setListening(true);
     clientSession.subscribeProbes();
@@ -124,10 +127,37 @@ final class InProcessSession implements NodeSession {
 
   @Override
   public void submitAlert(String text, boolean isEmergency) {
-    addRequest(
-        session ->
-            unsavedTextsById.put(
-                node.getAlerts().submitAlert(AlertApi.Draft.ofText(text, isEmergency)), text));
+    submitDraft(AlertApi.Draft.ofText(text, isEmergency));
+  }
+
+  @Override
+  public void submitOrder(String text, String talkgroup) {
+    submitDraft(new AlertApi.Draft(AlertApi.Kind.ORDER, "", false, text, talkgroup, null, 0));
+  }
+
+  private void submitDraft(AlertApi.Draft draft) {
+    addRequest(session -> unsavedTextsById.put(node.getAlerts().submitAlert(draft), draft.text()));
+  }
+
+  @Override
+  public void confirmOrder(String orderId) {
+    AlertApi.Draft draft =
+        new AlertApi.Draft(AlertApi.Kind.ACKNOWLEDGE, "", false, "", orderId, null, 0);
+    addRequest(session -> node.getAlerts().submitAlert(draft));
+  }
+
+  @Override
+  public void requestContacts() {
+    if (node instanceof MeshNode mesh) {
+      addRequest(
+          session ->
+              Objects.requireNonNull(clientEvents)
+                  .onContacts(
+                      mesh.getPresence().getContacts().stream()
+                          .filter(PresenceService.Contact::isInContact)
+                          .map(PresenceService.Contact::deviceId)
+                          .toList()));
+    }
   }
 
   @Override
@@ -202,8 +232,25 @@ final class InProcessSession implements NodeSession {
     @Override
     public void onAlerts(List<AlertApi.Entry> entries, String cursor, boolean isCurrent) {
       for (AlertApi.Entry entry : entries) {
-        client.onAlert(
-            entry.cursor(), entry.id(), entry.content().text(), entry.isLate(), entry.isDurable());
+        AlertApi.Draft content = entry.content();
+        if (content.kind() == AlertApi.Kind.CONFIRMED) {
+          client.onConfirmed(content.subject(), content.text());
+        } else {
+          client.onAlert(
+              entry.cursor(), entry.id(), content.text(), entry.isLate(), entry.isDurable());
+          reportOrder(entry);
+        }
+      }
+    }
+
+    @Override
+    public void onUrgentAlerts(List<AlertApi.Entry> entries) {
+      entries.forEach(this::reportOrder);
+    }
+
+    private void reportOrder(AlertApi.Entry entry) {
+      if (entry.content().kind() == AlertApi.Kind.ORDER) {
+        client.onOrder(entry.id(), entry.content().text(), entry.content().subject());
       }
     }
 
