@@ -21,8 +21,8 @@ public final class NeighborTable {
   /** The most neighbors on the radio, or on the LAN; their link report fits in a datagram. */
   public static final int MAX_NEIGHBORS = 320;
 
-  /** The most uplink peers of a relay. */
-  public static final int MAX_UPLINK_PEERS = 4096;
+  /** The most uplink peers of a relay, which exceeds the devices of a campus. */
+  public static final int MAX_UPLINK_PEERS = 16_384;
 
   /** A booted device that has no link after this time is not inside a crowd. */
   private static final long FIRST_LINK_TIMEOUT_US = 500_000;

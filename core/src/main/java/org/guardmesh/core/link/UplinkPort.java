@@ -1,7 +1,9 @@
 package org.guardmesh.core.link;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -20,7 +22,7 @@ public final class UplinkPort {
   private final DatagramSender sender;
   private final Scheduler scheduler;
   private final List<LinkLayer.BeaconSource> beaconSources;
-  private final List<Neighbor> bridges = new ArrayList<>();
+  private final Set<Neighbor> bridges = new LinkedHashSet<>();
   private BiConsumer<Neighbor, List<Message>> bridgeContentSource = (bridge, content) -> {};
   private Consumer<Neighbor> bridgeEndListener = peer -> {};
   private Runnable spanStartListener = () -> {};
@@ -86,7 +88,7 @@ public final class UplinkPort {
       if (bridges.remove(peer)) {
         bridgeEndListener.accept(peer);
       }
-    } else if (!peer.isRemoved() && !bridges.contains(peer)) {
+    } else if (!peer.isRemoved()) {
       bridges.add(peer);
     }
   }
@@ -132,8 +134,8 @@ public final class UplinkPort {
     this.isReturningLinkState = isReturningLinkState;
   }
 
-  /** Returns the live list of bridging peers. Callers do not modify it. */
-  public List<Neighbor> getBridges() {
+  /** Returns the live set of bridging peers, oldest first. Callers do not modify it. */
+  public Set<Neighbor> getBridges() {
     return bridges;
   }
 
@@ -255,7 +257,7 @@ public final class UplinkPort {
   boolean tryAdmitBroadcast(Neighbor bridge, TrafficClass trafficClass, Message message) {
     return trafficClass != TrafficClass.ALERT
         || context.getConfig().role() == Role.RELAY
-        || bridge.equals(bridges.get(0))
+        || bridge.equals(bridges.iterator().next())
         || getRoundTripUs(bridge) < UplinkPacer.FAST_ROUND_TRIP_US
         || testPacer(
             bridge,

@@ -6,6 +6,7 @@ import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.platform.TokenBucket;
 import org.guardmesh.core.wire.Message;
 import org.guardmesh.core.wire.MessageType;
@@ -153,6 +154,21 @@ public final class Router {
    */
   public @Nullable Route findDetour(int destination, int[] excludedIds) {
     return routes.findDetour(destination, excludedIds);
+  }
+
+  /**
+   * Returns the route of a subscription to the stream of {@code source} that avoids {@code
+   * excludedIds}. A guard without a radio has no link state, and asks its relay.
+   */
+  public @Nullable Route findSubscriptionRoute(int source, int[] excludedIds) {
+    Route route = excludedIds.length == 0 ? findRoute(source) : findDetour(source, excludedIds);
+    if (route != null || context.getConfig().role() != Role.GUARD) {
+      return route;
+    }
+    Neighbor hop = routes.findDefaultHop(excludedIds);
+    return hop == null || hop.getMedium() != Medium.UPLINK
+        ? null
+        : new Route(source, hop, hop.getCost(), 2);
   }
 
   private void onPacket(Neighbor sender, Packet packet) {

@@ -98,11 +98,7 @@ final class StreamDispatcher {
     responder = new Responder(parts, demand, this::createAdvert);
     Router router = services.router();
     int source = StreamId.getSource(state.getId());
-    JoinRoute.Finder finder =
-        excludedIds ->
-            excludedIds.length == 0
-                ? router.findRoute(source)
-                : router.findDetour(source, excludedIds);
+    JoinRoute.Finder finder = excludedIds -> router.findSubscriptionRoute(source, excludedIds);
     tree =
         subscribers == null
             ? new CreditTree(parts, sites, finder)

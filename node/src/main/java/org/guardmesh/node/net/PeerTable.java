@@ -2,6 +2,7 @@ package org.guardmesh.node.net;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.guardmesh.core.link.NeighborTable;
 
 /**
  * State for unauthenticated senders, of which the least recently used is dropped at the capacity.
@@ -10,7 +11,7 @@ final class PeerTable<K, V> extends LinkedHashMap<K, V> {
   private static final long serialVersionUID = 1;
 
   /** As many as a relay's neighbor table holds. */
-  private static final int CAPACITY = 4096;
+  private static final int CAPACITY = NeighborTable.MAX_UPLINK_PEERS;
 
   PeerTable() {
     super(16, 0.75f, true);

@@ -1,6 +1,7 @@
 package org.guardmesh.core.routing.uplink;
 
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,7 @@ final class RelayUplink {
   private final UplinkService.Gradient gradient;
   private final Counters<UplinkCounter> counters;
   private final Map<Neighbor, Bridge> bridges = new LinkedHashMap<>();
+  private final Map<Integer, Integer> bridgeCountsBySite = new HashMap<>();
   private final Timer sweepTimer;
 
   /** When a bridge last reported each kind of access. */
@@ -95,14 +97,14 @@ final class RelayUplink {
       port.setBottleneckUntil(nowUs + BOTTLENECK_TIMEOUT_US);
     }
     port.adaptRate(guard, probe.isCongested(), 1000L * probe.roundTripMs());
-    port.setBridge(guard, probe.isBridge());
     if (!probe.isBridge()) {
-      bridges.remove(guard);
+      removeBridge(guard);
       return;
     }
+    port.setBridge(guard, true);
     Bridge bridge = bridges.computeIfAbsent(guard, unused -> new Bridge());
     bridge.requestedUs = nowUs;
-    bridge.siteId = probe.siteId();
+    setSite(bridge, probe.siteId());
     accessReportedUs.put(probe.access(), nowUs);
     if (probe.access() == CommandAccess.JOINING_RELAYS
         && (guard.getId() == linkStateBridgeId || nowUs - linkStateBridgeUs >= ACCESS_TIMEOUT_US)) {
@@ -121,12 +123,24 @@ final class RelayUplink {
   }
 
   private boolean joinsSites() {
-    return bridges.values().stream()
-            .mapToInt(bridge -> bridge.siteId)
-            .filter(siteId -> siteId != 0)
-            .distinct()
-            .count()
-        > 1;
+    return bridgeCountsBySite.size() > 1;
+  }
+
+  private void setSite(Bridge bridge, int siteId) {
+    bridgeCountsBySite.computeIfPresent(
+        bridge.siteId, (unused, count) -> count == 1 ? null : count - 1);
+    bridge.siteId = siteId;
+    if (siteId != 0) {
+      bridgeCountsBySite.merge(siteId, 1, Integer::sum);
+    }
+  }
+
+  private void removeBridge(Neighbor guard) {
+    port.setBridge(guard, false);
+    Bridge bridge = bridges.remove(guard);
+    if (bridge != null) {
+      setSite(bridge, 0);
+    }
   }
 
   private boolean hasLanNeighbor() {
@@ -141,12 +155,12 @@ final class RelayUplink {
   private void sweep() {
     long nowUs = context.getNowUs();
     port.removeSilentPeers();
-    for (Neighbor guard : List.copyOf(port.getBridges())) {
-      if (nowUs - Objects.requireNonNull(bridges.get(guard)).requestedUs > BRIDGE_TIMEOUT_US) {
-        port.setBridge(guard, false);
+    for (Neighbor guard : List.copyOf(bridges.keySet())) {
+      if (guard.isRemoved()
+          || nowUs - Objects.requireNonNull(bridges.get(guard)).requestedUs > BRIDGE_TIMEOUT_US) {
+        removeBridge(guard);
       }
     }
-    bridges.keySet().retainAll(port.getBridges());
     sweepTimer.scheduleAt(nowUs + SWEEP_INTERVAL_US);
   }
 }

@@ -248,7 +248,7 @@ final class UplinkPusher implements AlertLog.Observer {
     if (nowUs - summaryTurnUs
         >= Math.min(
             SUMMARY_SPACING_PER_CHAIN_US * chains.getChains().size(),
-            port.getRoundTripUs(port.getBridges().get(0)) / 2)) {
+            port.getRoundTripUs(port.getBridges().iterator().next()) / 2)) {
       summaryTurnUs = nowUs;
     }
     return nowUs - summaryTurnUs <= SUMMARY_TURN_US;
@@ -334,7 +334,7 @@ final class UplinkPusher implements AlertLog.Observer {
   }
 
   private Peer getOrCreatePeer(Neighbor bridge) {
-    if (!peers.containsKey(bridge)) {
+    if (!peers.containsKey(bridge) && peers.size() >= port.getBridges().size()) {
       peers.keySet().retainAll(port.getBridges());
     }
     return peers.computeIfAbsent(bridge, unused -> new Peer());

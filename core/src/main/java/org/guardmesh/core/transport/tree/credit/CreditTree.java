@@ -65,7 +65,6 @@ public final class CreditTree implements Tree, Requester.Member {
   private static final long CREDIT_TIMEOUT_US = 2_500_000;
 
   private static final long LEASE_US = 3_500_000;
-  private static final int MAX_LEASE_COUNT = 32;
   private static final long URGENCY_US = 400_000;
   private static final long STATUS_SPACING_US = 5_000;
   private static final long PRUNE_REPEAT_US = 20_000;
@@ -362,8 +361,7 @@ public final class CreditTree implements Tree, Requester.Member {
     boolean isRadio = sender.getMedium() == Medium.RADIO;
     if (isRadio) {
       credit.onBranch(sender);
-    } else if (leaseEndsUs.size() < MAX_LEASE_COUNT
-        || leaseEndsUs.containsKey(Egress.toward(sender))) {
+    } else {
       leaseEndsUs.put(Egress.toward(sender), nowUs + LEASE_US);
     }
     join(request, nowUs);

@@ -1,10 +1,11 @@
 package org.guardmesh.core.transport.tree.lease;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.guardmesh.core.transport.egress.Egress;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The egresses on which this node forwards one talker. It keeps no list of children: any join
@@ -27,47 +28,35 @@ final class Leases {
   /** Several chunks, each of which tells the remaining children to renew. */
   private static final long NOTICE_US = 420_000;
 
-  private static final int MAX_EGRESS_COUNT = 32;
-
   private static final class Lease {
-    private final Egress egress;
     private final long startUs;
     private long expiryUs;
     private long renewalWindowUs;
 
-    Lease(Egress egress, long startUs) {
-      this.egress = egress;
+    Lease(long startUs) {
       this.startUs = startUs;
     }
   }
 
-  private final List<Lease> leases = new ArrayList<>(0);
+  /** Bounded by the neighbor table: the radio, the LAN, and one entry for each uplink peer. */
+  private final Map<Egress, Lease> leases = new LinkedHashMap<>(0);
 
   List<Egress> getEgresses(long nowUs) {
-    List<Egress> egresses = new ArrayList<>(0);
-    for (Lease lease : leases) {
-      if (lease.expiryUs > nowUs) {
-        egresses.add(lease.egress);
-      }
-    }
-    return egresses;
+    leases.values().removeIf(lease -> lease.expiryUs <= nowUs);
+    return new ArrayList<>(leases.keySet());
   }
 
   boolean isLeased(Egress egress, long nowUs) {
-    Lease lease = find(egress);
+    Lease lease = leases.get(egress);
     return lease != null && lease.expiryUs > nowUs;
   }
 
   /** Renews a lease. Random lengths keep neighbors' leases from expiring together. */
   void renew(Egress egress, long nowUs, SplittableRandom random) {
-    leases.removeIf(lease -> lease.expiryUs <= nowUs);
-    Lease lease = find(egress);
-    if (lease == null) {
-      if (leases.size() == MAX_EGRESS_COUNT) {
-        return;
-      }
-      lease = new Lease(egress, nowUs);
-      leases.add(lease);
+    Lease lease = leases.get(egress);
+    if (lease == null || lease.expiryUs <= nowUs) {
+      lease = new Lease(nowUs);
+      leases.put(egress, lease);
     }
     long durationUs = Math.min(MAX_DURATION_US, MIN_DURATION_US + nowUs - lease.startUs);
     lease.renewalWindowUs = Math.min(MAX_RENEWAL_WINDOW_US, durationUs * 3 / 5);
@@ -76,7 +65,7 @@ final class Leases {
 
   /** Ends an egress's lease soon, unless a remaining child renews it. */
   void shorten(Egress egress, long nowUs) {
-    Lease lease = find(egress);
+    Lease lease = leases.get(egress);
     if (lease != null) {
       lease.renewalWindowUs = NOTICE_US;
       lease.expiryUs = Math.min(lease.expiryUs, nowUs + NOTICE_US);
@@ -84,8 +73,8 @@ final class Leases {
   }
 
   boolean isAnyLeased(long nowUs) {
-    for (int index = 0; index < leases.size(); index++) {
-      if (leases.get(index).expiryUs > nowUs) {
+    for (Lease lease : leases.values()) {
+      if (lease.expiryUs > nowUs) {
         return true;
       }
     }
@@ -94,16 +83,7 @@ final class Leases {
 
   /** Returns the value of {@link Advert#isServing} for {@code egress}. */
   boolean isServing(Egress egress, long nowUs) {
-    Lease lease = find(egress);
+    Lease lease = leases.get(egress);
     return lease != null && lease.expiryUs > nowUs + lease.renewalWindowUs;
-  }
-
-  private @Nullable Lease find(Egress egress) {
-    for (Lease lease : leases) {
-      if (lease.egress.equals(egress)) {
-        return lease;
-      }
-    }
-    return null;
   }
 }
