@@ -48,7 +48,7 @@ final class ChaosCommand implements Callable<Integer> {
       names = "--kind",
       paramLabel = "NAME",
       description =
-          "faults, or load for a sweep that checks the loss order and the absence of collapse (default: load for every 20th seed).")
+          "faults; crisis, for mass emergencies beside faults; or load, for a sweep that checks the loss order and the absence of collapse (default: one crisis and one load in 20 seeds).")
   private @Nullable SeedKind kind;
 
   @Override

@@ -39,6 +39,8 @@ class RunCommandTest {
         - {at_s: 0.5, action: watch, devices: 2-3, source: 1, duration_s: 6}
         - {at_s: 1, action: talk, devices: 3, talkgroup: all, duration_s: 4}
         - {at_s: 1, action: ping, devices: 1, targets: 3, interval_s: 0.2, duration_s: 4}
+        - {at_s: 0.5, action: wall, devices: 3, duration_s: 6}
+        - {at_s: 1, action: emergency, devices: 2, duration_s: 3}
         - {at_s: 6, action: pause, devices: 2, duration_s: 3000}
       """;
 
@@ -58,7 +60,9 @@ class RunCommandTest {
     assertThat(exitCode).as(output.toString()).isZero();
     assertThat(output.toString()).contains("line: PASS", "Emulator lag");
     assertThat(Files.readString(directory.resolve("history.jsonl")))
-        .contains("alert_saved", "video_show", "voice_play", "ping_receive", "airtime");
+        .contains("alert_saved", "video_show", "voice_play", "ping_receive", "airtime")
+        .containsPattern("selected_voice_play.*\"device\":3,\"source\":2")
+        .containsPattern("unwatch.*\"device\":3,\"source\":2");
     assertThat(directory.resolve("harness.json")).content().contains("cpu_share");
   }
 

@@ -44,7 +44,7 @@ public final class ChaosCampaign {
   /**
    * Creates a campaign.
    *
-   * @param kind the kind of every seed, or null for both
+   * @param kind the kind of every seed, or null for all kinds
    * @param profile the profile of every seed, or null for both
    * @param outputDirectory receives each seed's files, if present
    */

@@ -50,6 +50,10 @@ public record ChaosRun(long seed, List<String> failures, Map<String, Long> total
       run.checkScenario(ChaosScenarios.generateScenario(seed, profile), outputDirectory);
       return run;
     }
+    if (kind == SeedKind.CRISIS) {
+      run.checkScenario(ChaosScenarios.generateCrisis(seed, profile), outputDirectory);
+      return run;
+    }
     LoadSweep sweep = new LoadSweep(seed, profile);
     for (int feedCount : sweep.listFeedCounts()) {
       Path directory =
@@ -152,7 +156,8 @@ public record ChaosRun(long seed, List<String> failures, Map<String, Long> total
   }
 
   private static Optional<String> getEventName(HistoryEvent event) {
-    if (event instanceof HistoryEvent.VoicePlay) {
+    if (event instanceof HistoryEvent.VoicePlay
+        || event instanceof HistoryEvent.SelectedVoicePlay) {
       return Optional.of("media: voice frames played");
     } else if (event instanceof HistoryEvent.VideoShow) {
       return Optional.of("media: video frames shown");

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.guardmesh.lab.scenario.Action;
+import org.guardmesh.lab.scenario.Device;
 import org.guardmesh.lab.scenario.Profile;
 import org.guardmesh.lab.scenario.Scenario;
 import org.guardmesh.lab.scenario.Seeds;
@@ -37,6 +38,27 @@ public final class ChaosScenarios {
     return new ChaosRecords(
             new Sampler(Seeds.createRandom(seed, Seeds.Stream.CHAOS_RECORDS)), venue, scenario)
         .extendScenario();
+  }
+
+  /** Returns a crisis on the same kind of venue, under the same kinds of faults. */
+  public static Scenario generateCrisis(long seed, Profile profile) {
+    SplittableRandom random = Seeds.createRandom(seed, Seeds.Stream.CHAOS);
+    ChaosVenue venue = ChaosVenue.generate(random.split(), profile);
+    Sampler sampler = new Sampler(random.split());
+    List<Action> crisis = new ChaosCrisis(sampler, venue).generateActions();
+    // Half of the faults follow one of these.
+    List<Action> requests =
+        crisis.stream()
+            .map(
+                action ->
+                    action instanceof Action.Emergency press ? press.toCameraRequest() : action)
+            .filter(Action.Request.class::isInstance)
+            .toList();
+    List<Device> clients = sampler.drawItems(venue.getClients(), Integer.MAX_VALUE);
+    List<Action> faults = new ChaosFaults(sampler, venue, clients, requests).generateActions();
+    List<Action> actions = Stream.concat(crisis.stream(), faults.stream()).toList();
+    return venue.createScenario(
+        "chaos-" + seed + "-crisis", seed, sampler.drawInt(3, 8), DURATION_S, actions, Map.of());
   }
 
   /** Returns the profile of {@code seed} in a campaign that has both. */

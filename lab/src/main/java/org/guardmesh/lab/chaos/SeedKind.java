@@ -5,12 +5,16 @@ public enum SeedKind {
   /** Every promise, under random requests and faults. */
   FAULTS,
   /** The loss order and the absence of collapse; see {@link LoadSweep}. */
-  LOAD;
+  LOAD,
+  /** Every promise, under a random crisis and faults; see {@link ChaosCrisis}. */
+  CRISIS;
 
-  private static final int LOAD_INTERVAL_SEEDS = 20;
-
-  /** Returns the kind of {@code seed} in a campaign that has both. */
+  /** Returns the kind of {@code seed} in a campaign that has all of them. */
   static SeedKind select(long seed) {
-    return seed % LOAD_INTERVAL_SEEDS == 0 ? LOAD : FAULTS;
+    return switch (Math.floorMod(seed, 20)) {
+      case 0 -> LOAD;
+      case 10 -> CRISIS;
+      default -> FAULTS;
+    };
   }
 }

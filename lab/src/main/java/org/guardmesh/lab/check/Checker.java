@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.lab.history.HistoryEvent;
 import org.guardmesh.lab.history.HistorySink;
@@ -66,6 +67,8 @@ public final class Checker implements HistorySink {
       video.onShow(show.device(), show.source(), show.frame(), timeMs);
     } else if (event instanceof HistoryEvent.VoicePlay play) {
       voice.onPlay(play.device(), play.source(), play.frame(), timeMs);
+    } else if (event instanceof HistoryEvent.SelectedVoicePlay play) {
+      voice.onSelectedPlay(play.device(), play.source(), play.frame(), timeMs);
     } else if (event instanceof HistoryEvent.AlertShow show) {
       alerts.onShow(show.device(), show.key(), show.id(), show.late(), timeMs);
     } else {
@@ -113,6 +116,8 @@ public final class Checker implements HistorySink {
       voice.onReply(grant.device(), grant.talkgroup(), null, timeMs);
     } else if (event instanceof HistoryEvent.TalkRefused refused) {
       voice.onReply(refused.device(), refused.talkgroup(), refused.reason(), timeMs);
+    } else if (event instanceof HistoryEvent.Listen listen) {
+      voice.listening.onListen(listen.device(), Set.copyOf(listen.talkgroups()), timeMs);
     } else if (event instanceof HistoryEvent.TalkEnd end) {
       voice.onRelease(end.device(), end.talkgroup(), timeMs);
     }

@@ -165,6 +165,24 @@ final class VideoCheck {
     if (liveShare.hasSamples()) {
       findings.metrics.put("video_served_feed_count", countFeeds(FeedResult::isServed));
     }
+    List<FeedResult> offered = findings.feeds.stream().filter(FeedResult::isOffered).toList();
+    if (!offered.isEmpty()) {
+      findings.metrics.put(
+          "video_served_feed_share",
+          countFeeds(feed -> feed.isOffered() && feed.isServed()) / offered.size());
+      findings.metrics.put(
+          "video_visible_feed_share",
+          countFeeds(feed -> feed.isOffered() && feed.isVisible()) / offered.size());
+      addViewerMaximums("video_first_feed", offered.get(0));
+      addViewerMaximums("video_last_feed", offered.get(offered.size() - 1));
+    }
+  }
+
+  private void addViewerMaximums(String prefix, FeedResult feed) {
+    for (FeedResult.Viewer viewer : feed.viewers()) {
+      findings.metrics.merge(prefix + "_join_max_ms", viewer.joinMs(), Math::max);
+      findings.metrics.merge(prefix + "_freeze_max_ms", viewer.freezeMs(), Math::max);
+    }
   }
 
   private double countFeeds(Predicate<FeedResult> isCounted) {

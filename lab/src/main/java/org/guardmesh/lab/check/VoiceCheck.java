@@ -2,14 +2,10 @@ package org.guardmesh.lab.check;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalDouble;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
-import java.util.function.BiPredicate;
-import java.util.stream.Collectors;
+import org.guardmesh.core.crypto.Talkgroups;
 import org.jspecify.annotations.Nullable;
 
 /** The push-to-talk promises and metrics. */
@@ -20,9 +16,10 @@ final class VoiceCheck {
   private static final int FRAMES_PER_SECOND = 50;
 
   final RequestLog<String, Press> presses = new RequestLog<>();
+  final ListeningLog listening;
 
   private final RequestLog<String, Hold> holds = new RequestLog<>();
-  private final Map<Pair, CaptureLog.Decoder> decoders = new HashMap<>();
+  private final SpeechMeter speech;
   private final Roster roster;
   private final StaffLog staff;
   private final Connectivity connectivity;
@@ -67,6 +64,8 @@ final class VoiceCheck {
     this.findings = findings;
     this.captures = new CaptureLog("voice", MAX_AGE_MS, Promise.VOICE_STALE, findings);
     this.shedOrder = shedOrder;
+    listening = new ListeningLog(roster);
+    speech = new SpeechMeter(roster, listening, connectivity, captures);
   }
 
   void onPress(int device, String talkgroup, boolean isEmergency, double timeMs) {
@@ -100,6 +99,7 @@ final class VoiceCheck {
   void onCrash(int device, double timeMs) {
     presses.closeAll(device, timeMs);
     holds.closeAll(device, timeMs);
+    listening.onCrash(device, timeMs);
   }
 
   void onCapture(int device, String talkgroup, long frame, double timeMs) {
@@ -113,7 +113,7 @@ final class VoiceCheck {
 
   void onPlay(int device, int source, long frame, double timeMs) {
     Capture capture =
-        captures.checkDelivery(getDecoder(source, device), device, source, frame, timeMs);
+        captures.checkDelivery(speech.getDecoder(source, device), device, source, frame, timeMs);
     if (capture != null
         && !staff.wasMember(roster, device, capture.talkgroup(), capture.timeMs(), timeMs)) {
       findings.addViolation(
@@ -124,16 +124,29 @@ final class VoiceCheck {
     }
   }
 
-  private CaptureLog.Decoder getDecoder(int source, int listener) {
-    return decoders.computeIfAbsent(new Pair(source, listener), unused -> new CaptureLog.Decoder());
+  void onSelectedPlay(int device, int source, long frame, double timeMs) {
+    Capture capture =
+        captures.checkDelivery(speech.getDecoder(source, device), device, source, frame, timeMs);
+    if (capture != null && !listening.isSelected(device, capture.talkgroup())) {
+      findings.addViolation(
+          Promise.MEDIA_LEAK,
+          "device %d plays %s and has not selected it",
+          device,
+          capture.talkgroup());
+    }
   }
 
   void finish() {
     checkPresses();
     checkHolds();
-    measureSpeech((talker, capture) -> true, shedOrder::add)
+    speech
+        .findWorstShare((talker, capture) -> true, shedOrder::add)
         .ifPresent(share -> findings.metrics.put("voice_worst_talker_share", share));
     measureFloors();
+    findings.addDistribution("voice_gap", speech.measureGapsMs());
+    presses.getRequests().stream()
+        .filter(press -> press.isEmergency && press.talkgroup.equals(Talkgroups.ALL))
+        .forEach(this::measureAllCall);
     captures.finish();
   }
 
@@ -222,7 +235,7 @@ final class VoiceCheck {
     findings.addShare("talk_floor_share", floorShare);
     if (!emergencyShares.isEmpty()) {
       double deliveredShare =
-          measureSpeech(this::isEmergencySpeech, (capture, isDelivered) -> {}).orElse(0);
+          speech.findWorstShare(this::isEmergencySpeech, (capture, isDelivered) -> {}).orElse(0);
       findings.metrics.put(
           "voice_emergency_share", deliveredShare * Collections.min(emergencyShares));
     }
@@ -235,38 +248,29 @@ final class VoiceCheck {
                 press.isEmergency && press.getSpan().covers(capture.timeMs(), capture.timeMs()));
   }
 
-  /**
-   * Returns the lowest delivered share of any talker's frames that pass {@code filter}, at guards
-   * or at screens. {@code observer} is told whether each listener got each of those frames.
-   */
-  private OptionalDouble measureSpeech(
-      BiPredicate<Integer, Capture> filter, BiConsumer<Capture, Boolean> observer) {
-    List<Share> shares = new ArrayList<>();
-    for (int talker : captures.getSources()) {
-      captures.getCaptures(talker).stream()
-          .filter(capture -> filter.test(talker, capture))
-          .collect(Collectors.groupingBy(Capture::talkgroup))
-          .forEach(
-              (talkgroup, speech) ->
-                  shares.addAll(measureTalker(talker, talkgroup, speech, observer)));
-    }
-    return shares.stream().filter(Share::hasSamples).mapToDouble(Share::getValue).min();
-  }
-
-  private List<Share> measureTalker(
-      int talker, String talkgroup, List<Capture> speech, BiConsumer<Capture, Boolean> observer) {
-    Share atGuards = new Share();
-    Share atScreens = new Share();
-    for (int listener : roster.getMembers(talkgroup)) {
-      if (listener != talker) {
-        Share share = roster.isScreen(listener) ? atScreens : atGuards;
-        captures.forEachDueFrame(
-            speech,
-            connectivity.getConnected(talker, listener),
-            getDecoder(talker, listener),
-            observer.andThen((capture, isDelivered) -> share.add(isDelivered)));
+  /** Each whole second's share is that of the floor times that of the delivered frames. */
+  private void measureAllCall(Press press) {
+    Spans held = holds.getSpans(press.device, press.talkgroup);
+    Spans running = connectivity.getRunning(press.device).intersect(press.getSpan());
+    for (double startMs = press.startMs + GRANT_ALLOWANCE_MS;
+        startMs + 1000 <= running.getLastMs();
+        startMs += 1000) {
+      Spans second = Spans.of(startMs, startMs + 1000);
+      if (running.covers(startMs, startMs + 1000)) {
+        double deliveredShare =
+            speech
+                .findWorstShare(
+                    (talker, capture) ->
+                        talker == press.device
+                            && capture.talkgroup().equals(press.talkgroup)
+                            && second.covers(capture.timeMs(), capture.timeMs()),
+                    (capture, isDelivered) -> {})
+                .orElse(0);
+        findings.metrics.merge(
+            "voice_all_call_worst_second_share",
+            deliveredShare * held.intersect(second).getTotalMs() / second.getTotalMs(),
+            Math::min);
       }
     }
-    return List.of(atGuards, atScreens);
   }
 }

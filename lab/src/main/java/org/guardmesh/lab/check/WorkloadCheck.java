@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
+import org.guardmesh.core.crypto.Talkgroups;
 import org.guardmesh.lab.history.HistoryEvent;
 import org.guardmesh.lab.scenario.Action;
 import org.guardmesh.lab.scenario.DeviceIds;
@@ -103,6 +104,10 @@ final class WorkloadCheck {
       checkIssued(action, alert.devices(), "alert", alert.count(), spanS);
     } else if (action instanceof Action.Order order) {
       checkIssued(action, order.devices(), "alert", 1, 0);
+    } else if (action instanceof Action.Emergency emergency) {
+      checkEmergency(emergency);
+    } else if (action instanceof Action.Listen listen) {
+      checkListening(listen);
     } else if (action instanceof Action.Ping ping) {
       double count = MIN_RATE_SHARE * ping.durationS() / ping.intervalS();
       checkIssued(action, ping.devices(), "ping", count, ping.durationS());
@@ -129,6 +134,41 @@ final class WorkloadCheck {
       addOutage(action, pause.devices(), pause.durationS(), TOLERANCE_MS);
     } else if (action instanceof Action.Partition partition) {
       checkPartition(partition);
+    }
+  }
+
+  private void checkEmergency(Action.Emergency emergency) {
+    checkIssued(emergency, emergency.devices(), "alert", 1, emergency.spreadS());
+    checkRequest(
+        emergency.toCameraRequest(),
+        "publish",
+        emergency.spreadS(),
+        device -> video.cameras.getSpans(device, device));
+    double startMs = toMs(emergency.atS());
+    double endMs = startMs + toMs(emergency.spreadS()) + TOLERANCE_MS;
+    for (int device : emergency.devices()) {
+      Spans pressed = voice.presses.getSpans(device, Talkgroups.getEmergencyName(device));
+      if (wasRunning(device, startMs, endMs) && pressed.clip(startMs, endMs).isEmpty()) {
+        addViolation(emergency, "open microphone", "is missing", device);
+      }
+    }
+  }
+
+  /** Overlapping requests can replace each other, so only the start of a selection is checked. */
+  private void checkListening(Action.Listen listen) {
+    double startMs = toMs(listen.atS());
+    double endMs = startMs + TOLERANCE_MS;
+    for (int device : listen.devices()) {
+      if (listen.enabled()
+          && !roster.getMembers(listen.talkgroup()).contains(device)
+          && wasRunning(device, startMs, endMs)
+          && voice
+              .listening
+              .getSelectedSpans(device, listen.talkgroup())
+              .clip(startMs, endMs)
+              .isEmpty()) {
+        addViolation(listen, "selection of " + listen.talkgroup(), "is missing", device);
+      }
     }
   }
 

@@ -3,6 +3,7 @@ package org.guardmesh.lab.client;
 import java.util.HashSet;
 import java.util.Set;
 import org.guardmesh.lab.history.HistoryEvent;
+import org.guardmesh.lab.scenario.Action;
 import org.guardmesh.lab.scenario.Disk;
 
 /** Sends alerts, and reads them by a cursor that survives a crash unless the disk is lost. */
@@ -38,6 +39,13 @@ final class AlertClient {
 
   void send(String message, boolean isEmergency) {
     context.getSession().submitAlert(recordSend(message, isEmergency), isEmergency);
+  }
+
+  /** Returns the alert's text. */
+  String sendButtonPress() {
+    String text = recordSend(Action.Emergency.TEXT, true);
+    context.getSession().submitButtonPress(text);
+    return text;
   }
 
   void sendOrder(String message, String talkgroup) {

@@ -1,5 +1,6 @@
 package org.guardmesh.lab.client;
 
+import java.util.Map;
 import java.util.Objects;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.lab.history.HistoryEvent;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What the parts of one device's scripted client share. It outlives the device's crashes. */
 final class ClientContext {
+  final Device device;
   final int deviceId;
   final boolean isScreen;
   final long seed;
@@ -17,15 +19,19 @@ final class ClientContext {
   final HarnessClock clock;
   final HistorySink history;
   final ScriptedMedia media;
+  private final Map<Integer, Device> roster;
   private @Nullable NodeSession session;
   private boolean isPaused;
 
   ClientContext(
       Device device,
+      Map<Integer, Device> roster,
       Scenario scenario,
       ScriptedMedia media,
       HarnessClock clock,
       HistorySink history) {
+    this.device = device;
+    this.roster = roster;
     deviceId = device.id();
     isScreen = device.role() == Role.SCREEN;
     seed = scenario.seed();
@@ -33,6 +39,11 @@ final class ClientContext {
     this.clock = clock;
     this.history = history;
     this.media = media;
+  }
+
+  /** Returns a device's enrollment, which every node's roster has. */
+  Device getDevice(int id) {
+    return Objects.requireNonNull(roster.get(id), "unknown device ID");
   }
 
   NodeSession getSession() {

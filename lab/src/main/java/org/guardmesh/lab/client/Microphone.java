@@ -14,6 +14,10 @@ final class Microphone {
   private final ClientContext context;
   private final Set<String> pressedTalkgroups = new HashSet<>();
   private final Map<String, ClientContext.Ticker> speechByTalkgroup = new HashMap<>();
+
+  /** For each open microphone, the frames until it closes. */
+  private final Map<String, Long> remainingFrameCounts = new HashMap<>();
+
   private long nextNumber;
 
   Microphone(ClientContext context) {
@@ -22,6 +26,7 @@ final class Microphone {
 
   /** Presses a button; one that is already held is released first. */
   void press(String talkgroup, boolean isEmergency) {
+    remainingFrameCounts.remove(talkgroup);
     if (!pressedTalkgroups.add(talkgroup)) {
       stopSpeech(talkgroup);
       context.getSession().releaseTalk(talkgroup);
@@ -31,7 +36,23 @@ final class Microphone {
     context.getSession().pressTalk(talkgroup, isEmergency);
   }
 
+  /** Makes an emergency press that ends after {@code durationS} of speech with the floor. */
+  void openForDuration(String talkgroup, double durationS) {
+    if (!remainingFrameCounts.containsKey(talkgroup)) {
+      press(talkgroup, true);
+    }
+    remainingFrameCounts.put(talkgroup, Math.round(durationS * 1e6 / FRAME_PERIOD_US));
+  }
+
+  /** Ends the press of {@link #openForDuration}, if it is in force. */
+  void close(String talkgroup) {
+    if (remainingFrameCounts.containsKey(talkgroup)) {
+      release(talkgroup);
+    }
+  }
+
   void release(String talkgroup) {
+    remainingFrameCounts.remove(talkgroup);
     pressedTalkgroups.remove(talkgroup);
     stopSpeech(talkgroup);
     context.history.accept(
@@ -43,6 +64,7 @@ final class Microphone {
   void reset() {
     pressedTalkgroups.forEach(this::stopSpeech);
     pressedTalkgroups.clear();
+    remainingFrameCounts.clear();
   }
 
   void onGranted(String talkgroup) {
@@ -71,6 +93,12 @@ final class Microphone {
   }
 
   private void captureFrame(String talkgroup) {
+    Long remainingCount =
+        remainingFrameCounts.computeIfPresent(talkgroup, (unused, count) -> count - 1);
+    if (remainingCount != null && remainingCount < 0) {
+      release(talkgroup);
+      return;
+    }
     long number = nextNumber++;
     long captureTimeUs = context.getSession().getTimeUs();
     context.history.accept(

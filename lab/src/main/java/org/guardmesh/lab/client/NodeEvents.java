@@ -15,13 +15,15 @@ public interface NodeEvents extends VideoApi.Listener, VoiceApi.Listener {
   /** Reports that an alert submitted in this session is saved. Repeated reports are ignored. */
   void onAlertSaved(String text, String id);
 
-  /** Reports an order, as urgent and again in log order. {@link #onAlert} delivers it too. */
-  void onOrder(String id, String text, String talkgroup);
-
   /** Delivers a {@code confirmed} entry, whose {@code guardIds} are separated by spaces. */
   void onConfirmed(String orderId, String guardIds);
 
   void onContacts(List<Integer> inContactIds);
+
+  /** Reports an entry of any kind. An urgent one comes again in log order. */
+  void onEntry(LogEntry entry);
+
+  void onFeeds(List<Integer> liveSources, List<Integer> pinnedSources);
 
   void onPing(int source, long sequence, byte[] payload);
 }

@@ -1,5 +1,6 @@
 package org.guardmesh.lab.client;
 
+import java.util.List;
 import org.guardmesh.core.service.video.Preview;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.VoiceFrame;
@@ -26,6 +27,11 @@ public interface NodeSession {
   /** Requests one {@link NodeEvents#onContacts}. */
   void requestContacts();
 
+  /** Submits the emergency button's alert, whose {@code text} is reported as any alert's is. */
+  void submitButtonPress(String text);
+
+  void resolveAlert(String alertId);
+
   void startPublishing(String codec);
 
   void publishFrame(VideoFrame frame);
@@ -39,6 +45,11 @@ public interface NodeSession {
   void unwatch(int source);
 
   void setPinned(int source, boolean isPinned);
+
+  /** Requests one {@link NodeEvents#onFeeds}. */
+  void requestFeeds();
+
+  void setTalkgroups(List<String> talkgroups);
 
   void pressTalk(String talkgroup, boolean isEmergency);
 

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import org.guardmesh.core.crypto.Talkgroups;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.lab.history.HistoryEvent;
@@ -79,8 +80,10 @@ public final class ScenarioDriver {
         alertMessages.add(alert.text());
       }
     }
+    Map<Integer, Device> roster =
+        scenario.devices().stream().collect(Collectors.toMap(Device::id, device -> device));
     for (Device device : scenario.devices()) {
-      ClientContext context = new ClientContext(device, scenario, media, clock, history);
+      ClientContext context = new ClientContext(device, roster, scenario, media, clock, history);
       devices.put(
           device.id(), new DeviceState(device.id(), new ScriptedClient(context, alertMessages)));
     }
@@ -150,6 +153,11 @@ public final class ScenarioDriver {
       for (int id : alert.devices()) {
         scheduleAlert(getDevice(id), alert, atUs + drawDelayUs(random, alert.spreadS()), 0);
       }
+    } else if (action instanceof Action.Emergency emergency) {
+      alertMessages.add(Action.Emergency.TEXT);
+      for (int id : emergency.devices()) {
+        scheduleEmergency(getDevice(id), emergency, drawDelayUs(random, emergency.spreadS()));
+      }
     } else if (action instanceof Action.Order order) {
       scheduleOrder(order, atUs, random);
     } else if (action instanceof Action.RollCall call) {
@@ -211,6 +219,19 @@ public final class ScenarioDriver {
       }
     }
     scheduleForEach(atUs, order.devices(), each -> each.client.sendOrder(order));
+  }
+
+  private void scheduleEmergency(DeviceState device, Action.Emergency emergency, long delayUs) {
+    long atUs = Scenario.toMicroseconds(emergency.atS());
+    long endUs = atUs + Scenario.toMicroseconds(emergency.durationS());
+    Action.Publish camera = emergency.toCameraRequest();
+    clock.schedule(
+        atUs + delayUs,
+        () -> {
+          if (device.client.pressEmergency(camera, endUs)) {
+            device.durableRequests.add(new DurableRequest(camera, atUs + delayUs, endUs));
+          }
+        });
   }
 
   private void scheduleRequest(

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.core.service.video.Preview;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.VoiceFrame;
@@ -31,6 +32,9 @@ final class ScriptedClient {
   private final OrderClient orders;
   private final Camera camera;
   private final Microphone microphone;
+  private final Speaker speaker;
+  private final Handheld handheld;
+  private final Wall wall;
   private final Map<Integer, Viewer> viewers = new HashMap<>();
   private final Map<Resource, ActiveRequest> activeRequests = new LinkedHashMap<>();
   private final List<ClientContext.Ticker> pingTickers = new ArrayList<>();
@@ -46,6 +50,9 @@ final class ScriptedClient {
     orders = new OrderClient(context);
     camera = new Camera(context);
     microphone = new Microphone(context);
+    speaker = new Speaker(context);
+    handheld = new Handheld(context, alerts, microphone, speaker);
+    wall = new Wall(context, speaker, this::getViewer);
   }
 
   /** Starts to use {@code session}, and returns the receiver of its events. */
@@ -53,6 +60,7 @@ final class ScriptedClient {
     context.setSession(session);
     alerts.subscribe();
     orders.resumeConfirmations();
+    updateHandheld();
     return new SessionEvents(session);
   }
 
@@ -62,6 +70,9 @@ final class ScriptedClient {
     orders.onCrash(disk);
     camera.reset();
     microphone.reset();
+    speaker.reset();
+    handheld.onCrash(disk);
+    wall.onCrash(disk);
     viewers.clear();
     activeRequests.clear();
     pingTickers.forEach(ClientContext.Ticker::cancel);
@@ -77,6 +88,7 @@ final class ScriptedClient {
     context.setPaused(false);
     orders.resumeConfirmations();
     endExpiredRequests();
+    updateHandheld();
     while (!unreadEvents.isEmpty()) {
       unreadEvents.remove().run();
     }
@@ -98,6 +110,35 @@ final class ScriptedClient {
     }
   }
 
+  /**
+   * Presses the emergency button, unless the device is down or paused, and returns whether it did.
+   * The node starts the feed towards command only if {@code cameraRequest} precedes the alert.
+   */
+  boolean pressEmergency(Action.Publish cameraRequest, long endUs) {
+    if (!context.isRunning()) {
+      return false;
+    }
+    issueRequest(cameraRequest, endUs);
+    handheld.pressEmergency(endUs);
+    return true;
+  }
+
+  private void handleEntry(LogEntry entry) {
+    if (entry.kind() == AlertApi.Kind.ORDER) {
+      orders.onOrder(entry.id(), entry.text(), entry.subject());
+    } else if (context.isScreen) {
+      wall.onEntry(entry);
+    } else {
+      handheld.onEntry(entry);
+    }
+  }
+
+  private void updateHandheld() {
+    if (!context.isScreen) {
+      handheld.update();
+    }
+  }
+
   /** Keeps {@code request} in force until {@code endUs}, unless the device is down or paused. */
   void issueRequest(Action.Request request, long endUs) {
     if (!context.isRunning() || endUs <= context.clock.getTimeUs()) {
@@ -109,8 +150,18 @@ final class ScriptedClient {
       holdResource(request, "", endUs, camera::stop);
     } else if (request instanceof Action.Watch watch) {
       Viewer viewer = getViewer(watch.source());
-      viewer.start();
-      holdResource(request, watch.source(), endUs, viewer::stop);
+      viewer.start(Viewer.Requester.SCRIPT);
+      holdResource(request, watch.source(), endUs, () -> viewer.stop(Viewer.Requester.SCRIPT));
+    } else if (request instanceof Action.Wall) {
+      wall.open();
+      holdResource(request, "", endUs, wall::close);
+    } else if (request instanceof Action.Listen listen) {
+      speaker.setOverride(listen.talkgroup(), listen.enabled());
+      holdResource(
+          request,
+          List.of(listen.talkgroup(), listen.enabled()),
+          endUs,
+          () -> speaker.clearOverride(listen.talkgroup(), listen.enabled()));
     } else if (request instanceof Action.Pin pin) {
       NodeSession session = context.getSession();
       session.setPinned(pin.source(), true);
@@ -177,17 +228,6 @@ final class ScriptedClient {
     }
   }
 
-  private void playVoice(int source, String talkgroup, VoiceFrame frame) {
-    byte[] expected = context.media.createSpeech(source, talkgroup, frame.number());
-    if (!Arrays.equals(frame.payload(), expected)) {
-      context.reportCorruption("voice frame " + source + "/" + frame.number());
-    } else if (!context.isExpired(frame.getDeadlineUs())) {
-      context.history.accept(
-          new HistoryEvent.VoicePlay(
-              context.clock.getTimeMs(), context.deviceId, source, frame.number()));
-    }
-  }
-
   /** Defers events during a pause, and drops those of a session that a crash has ended. */
   private final class SessionEvents implements NodeEvents {
     private final NodeSession session;
@@ -207,11 +247,6 @@ final class ScriptedClient {
     }
 
     @Override
-    public void onOrder(String id, String text, String talkgroup) {
-      dispatch(() -> orders.onOrder(id, text, talkgroup));
-    }
-
-    @Override
     public void onConfirmed(String orderId, String guardIds) {
       dispatch(() -> orders.onConfirmed(orderId, guardIds));
     }
@@ -219,6 +254,16 @@ final class ScriptedClient {
     @Override
     public void onContacts(List<Integer> inContactIds) {
       dispatch(() -> orders.onContacts(inContactIds));
+    }
+
+    @Override
+    public void onEntry(LogEntry entry) {
+      dispatch(() -> handleEntry(entry));
+    }
+
+    @Override
+    public void onFeeds(List<Integer> liveSources, List<Integer> pinnedSources) {
+      dispatch(() -> wall.onFeeds(liveSources, pinnedSources));
     }
 
     @Override
@@ -263,7 +308,7 @@ final class ScriptedClient {
 
     @Override
     public void onVoiceFrame(int source, String talkgroup, VoiceFrame frame) {
-      dispatch(() -> playVoice(source, talkgroup, frame));
+      dispatch(() -> speaker.onFrame(source, talkgroup, frame));
     }
 
     private void dispatch(Runnable handler) {

@@ -2,6 +2,8 @@ package org.guardmesh.lab.client;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.EnumSet;
+import java.util.Set;
 import org.guardmesh.core.service.video.Preview;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.lab.history.HistoryEvent;
@@ -14,6 +16,13 @@ import org.guardmesh.lab.history.HistoryEvent;
  * node and client, and the frames that depend on those.
  */
 final class Viewer {
+  /** The feed is watched while either of these requests it. */
+  enum Requester {
+    SCRIPT,
+    WALL
+  }
+
+  private final Set<Requester> requesters = EnumSet.noneOf(Requester.class);
   private final ClientContext context;
   private final int source;
   private final BitSet shownFrames = new BitSet();
@@ -31,7 +40,8 @@ final class Viewer {
     this.source = source;
   }
 
-  void start() {
+  void start(Requester requester) {
+    requesters.add(requester);
     context.history.accept(
         new HistoryEvent.Watch(context.clock.getTimeMs(), context.deviceId, source));
     if (!isWatching) {
@@ -43,7 +53,11 @@ final class Viewer {
     }
   }
 
-  void stop() {
+  void stop(Requester requester) {
+    requesters.remove(requester);
+    if (!requesters.isEmpty()) {
+      return;
+    }
     isWatching = false;
     drainEndUs = context.clock.getTimeUs() + VideoFrame.MAX_AGE_US;
     context.history.accept(

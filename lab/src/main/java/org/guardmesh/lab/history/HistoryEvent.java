@@ -113,6 +113,15 @@ public sealed interface HistoryEvent {
   @JsonTypeName("voice_play")
   record VoicePlay(double timeMs, int device, int source, long frame) implements HistoryEvent {}
 
+  /** The client replaces the talkgroups that it hears. */
+  @JsonTypeName("listen")
+  record Listen(double timeMs, int device, List<String> talkgroups) implements HistoryEvent {}
+
+  /** A listener plays a frame of a talkgroup that it has selected and is not a member of. */
+  @JsonTypeName("selected_voice_play")
+  record SelectedVoicePlay(double timeMs, int device, int source, long frame)
+      implements HistoryEvent {}
+
   /** A probe is sent. */
   @JsonTypeName("ping_send")
   record PingSend(double timeMs, int device, int target, long sequence) implements HistoryEvent {}

@@ -85,6 +85,8 @@ record ShardPlan(int index, int hostIndex, List<Device> devices) {
                 id ->
                     weights.merge(
                         id, 1, (weight, added) -> Math.min(weight + added, MAX_DEVICE_WEIGHT)));
+      } else if (action instanceof Action.Wall wall) {
+        wall.devices().forEach(id -> weights.put(id, MAX_DEVICE_WEIGHT));
       }
     }
     return weights;

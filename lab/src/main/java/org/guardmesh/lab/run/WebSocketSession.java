@@ -23,14 +23,17 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.core.service.video.Preview;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.VoiceFrame;
+import org.guardmesh.lab.client.LogEntry;
 import org.guardmesh.lab.client.NodeEvents;
 import org.guardmesh.lab.client.NodeSession;
 import org.guardmesh.node.api.MediaFrames;
@@ -132,6 +135,18 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
   }
 
   @Override
+  public void submitButtonPress(String text) {
+    submitText(
+        text,
+        createRequest("submit_alert").put("type", LogEntry.BUTTON_TYPE).put("emergency", true));
+  }
+
+  @Override
+  public void resolveAlert(String alertId) {
+    send(createRequest("submit_alert").put("kind", "resolve").put("subject", alertId));
+  }
+
+  @Override
   public void confirmOrder(String orderId) {
     send(createRequest("submit_alert").put("kind", "acknowledge").put("subject", orderId));
   }
@@ -197,6 +212,28 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
   @Override
   public void setPinned(int source, boolean isPinned) {
     send(createRequest("set_pinned").put("source", source).put("pinned", isPinned));
+  }
+
+  @Override
+  public void requestFeeds() {
+    query(
+        "get_feeds",
+        result -> {
+          if (client != null) {
+            client.onFeeds(
+                result
+                    .path("feeds")
+                    .valueStream()
+                    .map(feed -> feed.path("source").asInt())
+                    .toList(),
+                result.path("pinned_sources").valueStream().map(JsonNode::asInt).toList());
+          }
+        });
+  }
+
+  @Override
+  public void setTalkgroups(List<String> talkgroups) {
+    send(createRequest("set_talkgroups").putPOJO("talkgroups", talkgroups));
   }
 
   @Override
@@ -278,6 +315,8 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
         for (JsonNode alert : event.path("alerts")) {
           if (alert.path("kind").asText().equals("confirmed")) {
             receiver.onConfirmed(alert.path("subject").asText(), alert.path("text").asText());
+          } else if (alert.path("kind").asText().equals("resolve")) {
+            reportEntry(receiver, alert);
           } else {
             receiver.onAlert(
                 alert.path("cursor").asText(),
@@ -285,11 +324,11 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
                 alert.path("text").asText(),
                 alert.path("late").asBoolean(),
                 alert.path("durable").asBoolean());
-            reportOrder(receiver, alert);
+            reportEntry(receiver, alert);
           }
         }
       }
-      case "urgent_alerts" -> event.path("alerts").forEach(alert -> reportOrder(receiver, alert));
+      case "urgent_alerts" -> event.path("alerts").forEach(alert -> reportEntry(receiver, alert));
       case "alert_status" -> onAlertStatus(event);
       case "keyframe_request" -> receiver.onKeyframeRequest();
       case "preview_request" -> receiver.onPreviewRequest();
@@ -305,11 +344,17 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
     }
   }
 
-  private static void reportOrder(NodeEvents receiver, JsonNode alert) {
-    if (alert.path("kind").asText().equals("order")) {
-      receiver.onOrder(
-          alert.path("id").asText(), alert.path("text").asText(), alert.path("subject").asText());
-    }
+  private static void reportEntry(NodeEvents receiver, JsonNode alert) {
+    receiver.onEntry(
+        new LogEntry(
+            alert.path("id").asText(),
+            alert.path("sender").asInt(),
+            alert.path("created_at_ms").asLong(),
+            AlertApi.Kind.valueOf(alert.path("kind").asText().toUpperCase(Locale.ROOT)),
+            alert.path("type").asText(),
+            alert.path("emergency").asBoolean(),
+            alert.path("text").asText(),
+            alert.path("subject").asText()));
   }
 
   private void onAlertStatus(JsonNode status) {

@@ -64,6 +64,31 @@ public sealed interface Action {
   @JsonTypeName("roll_call")
   record RollCall(double atS, DeviceIds devices) implements Action {}
 
+  /**
+   * Each device, a guard, presses the emergency button, and cancels the emergency at {@code atS +
+   * durationS}.
+   */
+  @JsonTypeName("emergency")
+  record Emergency(
+      double atS, DeviceIds devices, double durationS, double spreadS, double keyframeScale)
+      implements Action {
+    /** The message of the alert. */
+    public static final String TEXT = "Emergency";
+
+    public Publish toCameraRequest() {
+      return new Publish(atS, devices, durationS, keyframeScale);
+    }
+  }
+
+  /** Each device hears {@code talkgroup}, or does not if {@code enabled} is false. */
+  @JsonTypeName("listen")
+  record Listen(double atS, DeviceIds devices, String talkgroup, double durationS, boolean enabled)
+      implements Request {}
+
+  /** Each device, a screen, picks its own feeds and emergency channels. */
+  @JsonTypeName("wall")
+  record Wall(double atS, DeviceIds devices, double durationS) implements Request {}
+
   /** Each device turns its camera on. */
   @JsonTypeName("publish")
   record Publish(double atS, DeviceIds devices, double durationS, double keyframeScale)

@@ -31,6 +31,9 @@ final class ActionParser {
     PIN,
     TALK,
     PING,
+    EMERGENCY,
+    LISTEN,
+    WALL,
     ORDER,
     ROLL_CALL,
     MOVE,
@@ -84,10 +87,23 @@ final class ActionParser {
       case ROLL_CALL -> new Action.RollCall(atS, getDevices(event, EnumSet.of(Role.SCREEN)));
       case PUBLISH ->
           new Action.Publish(
+              atS, getDevices(event, CLIENTS), getDurationS(event), getKeyframeScale(event));
+      case EMERGENCY ->
+          new Action.Emergency(
+              atS,
+              getDevices(event, EnumSet.of(Role.GUARD)),
+              getDurationS(event),
+              event.getDouble("spread_s", 0, getDurationS(event), 0),
+              getKeyframeScale(event));
+      case LISTEN ->
+          new Action.Listen(
               atS,
               getDevices(event, CLIENTS),
+              getListenTalkgroup(event),
               getDurationS(event),
-              event.getDouble("keyframe_scale", 0.01, MAX_KEYFRAME_SCALE, 1));
+              event.getBoolean("enabled", true));
+      case WALL ->
+          new Action.Wall(atS, getDevices(event, EnumSet.of(Role.SCREEN)), getDurationS(event));
       case WATCH ->
           new Action.Watch(
               atS,
@@ -185,6 +201,18 @@ final class ActionParser {
     return talkgroup;
   }
 
+  /** The node would refuse a whole selection for one name that it does not know. */
+  private String getListenTalkgroup(YamlMapping event) {
+    String talkgroup = getText(event, "talkgroup", Member.MAX_TALKGROUP_BYTES);
+    if (Talkgroups.isReserved(talkgroup)
+        && devices.stream()
+            .noneMatch(device -> Talkgroups.getEmergencyName(device.id()).equals(talkgroup))) {
+      throw event.createValueError(
+          "talkgroup", "a talkgroup, or emergency-ID with the ID of one of the scenario's devices");
+    }
+    return talkgroup;
+  }
+
   private Action parsePing(double atS, YamlMapping event) {
     DeviceIds devices = getDevices(event, CLIENTS);
     DeviceIds targets = selector.selectDevices(event, "targets", CLIENTS);
@@ -240,6 +268,10 @@ final class ActionParser {
 
   private int getSource(YamlMapping event) {
     return selector.selectDevice(event, "source", CLIENTS).id();
+  }
+
+  private static double getKeyframeScale(YamlMapping event) {
+    return event.getDouble("keyframe_scale", 0.01, MAX_KEYFRAME_SCALE, 1);
   }
 
   private static double getDurationS(YamlMapping event) {

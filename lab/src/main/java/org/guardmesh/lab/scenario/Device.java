@@ -4,6 +4,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import org.guardmesh.core.crypto.Member;
+import org.guardmesh.core.crypto.Talkgroups;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.Position;
 import org.guardmesh.core.platform.Role;
@@ -21,6 +22,9 @@ public record Device(
     Elevation elevation,
     boolean hasRadio,
     List<String> talkgroups) {
+  /** The walk that takes as long as the stairs between two levels. */
+  private static final double LEVEL_LENGTH_M = 25;
+
   /** Creates a device on the ground level. */
   public Device(
       int id,
@@ -59,6 +63,19 @@ public record Device(
 
   public Member toMember() {
     return new Member(id, name, role, new Position(xM, yM, elevation.level()), talkgroups);
+  }
+
+  public String getZone() {
+    return talkgroups.stream()
+        .filter(talkgroup -> !talkgroup.equals(Talkgroups.ALL))
+        .findFirst()
+        .orElse(Talkgroups.ALL);
+  }
+
+  /** Returns the way between two devices' posts, as the pages estimate it. */
+  public double estimateWalkM(Device other) {
+    return getDistanceM(other.xM, other.yM)
+        + LEVEL_LENGTH_M * Math.abs(elevation.level() - other.elevation.level());
   }
 
   public double getDistanceM(double otherXM, double otherYM) {

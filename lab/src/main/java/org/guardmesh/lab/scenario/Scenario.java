@@ -119,6 +119,8 @@ public record Scenario(
       if (event instanceof Action.Talk talk) {
         // A scenario may talk on a group without listeners, which a node would refuse as unknown.
         authority.declareTalkgroup(talk.talkgroup(), false);
+      } else if (event instanceof Action.Listen listen) {
+        authority.declareTalkgroup(listen.talkgroup(), false);
       } else if (event instanceof Action.MoveGuards move) {
         authority.declareTalkgroup(move.zone(), false);
       }

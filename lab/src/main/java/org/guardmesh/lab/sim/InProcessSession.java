@@ -20,8 +20,10 @@ import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.core.service.footage.FootageService;
 import org.guardmesh.core.service.presence.PresenceService;
 import org.guardmesh.core.service.video.Preview;
+import org.guardmesh.core.service.video.VideoApi;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.VoiceFrame;
+import org.guardmesh.lab.client.LogEntry;
 import org.guardmesh.lab.client.NodeEvents;
 import org.guardmesh.lab.client.NodeSession;
 import org.jspecify.annotations.Nullable;
@@ -135,6 +137,19 @@ final class InProcessSession implements NodeSession {
     submitDraft(new AlertApi.Draft(AlertApi.Kind.ORDER, "", false, text, talkgroup, null, 0));
   }
 
+  @Override
+  public void submitButtonPress(String text) {
+    submitDraft(
+        new AlertApi.Draft(AlertApi.Kind.ALERT, LogEntry.BUTTON_TYPE, true, text, "", null, 0));
+  }
+
+  @Override
+  public void resolveAlert(String alertId) {
+    AlertApi.Draft draft =
+        new AlertApi.Draft(AlertApi.Kind.RESOLVE, "", false, "", alertId, null, 0);
+    addRequest(session -> node.getAlerts().submitAlert(draft));
+  }
+
   private void submitDraft(AlertApi.Draft draft) {
     addRequest(session -> unsavedTextsById.put(node.getAlerts().submitAlert(draft), draft.text()));
   }
@@ -196,6 +211,21 @@ final class InProcessSession implements NodeSession {
   }
 
   @Override
+  public void requestFeeds() {
+    addRequest(
+        session ->
+            Objects.requireNonNull(clientEvents)
+                .onFeeds(
+                    node.getVideo().getFeeds().stream().map(VideoApi.Feed::source).toList(),
+                    node.getVideo().getPinnedSources()));
+  }
+
+  @Override
+  public void setTalkgroups(List<String> talkgroups) {
+    addRequest(session -> session.setTalkgroups(talkgroups));
+  }
+
+  @Override
   public void pressTalk(String talkgroup, boolean isEmergency) {
     addRequest(
         session -> {
@@ -235,23 +265,33 @@ final class InProcessSession implements NodeSession {
         AlertApi.Draft content = entry.content();
         if (content.kind() == AlertApi.Kind.CONFIRMED) {
           client.onConfirmed(content.subject(), content.text());
+        } else if (content.kind() == AlertApi.Kind.RESOLVE) {
+          reportEntry(entry);
         } else {
           client.onAlert(
               entry.cursor(), entry.id(), content.text(), entry.isLate(), entry.isDurable());
-          reportOrder(entry);
+          reportEntry(entry);
         }
       }
     }
 
     @Override
     public void onUrgentAlerts(List<AlertApi.Entry> entries) {
-      entries.forEach(this::reportOrder);
+      entries.forEach(this::reportEntry);
     }
 
-    private void reportOrder(AlertApi.Entry entry) {
-      if (entry.content().kind() == AlertApi.Kind.ORDER) {
-        client.onOrder(entry.id(), entry.content().text(), entry.content().subject());
-      }
+    private void reportEntry(AlertApi.Entry entry) {
+      AlertApi.Draft content = entry.content();
+      client.onEntry(
+          new LogEntry(
+              entry.id(),
+              entry.sender(),
+              entry.createdAtMs(),
+              content.kind(),
+              content.type(),
+              content.isEmergency(),
+              content.text(),
+              content.subject()));
     }
 
     @Override

@@ -8,6 +8,7 @@ import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.guardmesh.lab.scenario.Action;
 import org.guardmesh.lab.scenario.Profile;
@@ -38,12 +39,17 @@ class ChaosTest {
   void generatedScenariosAreValidAndReadBackEqual(@TempDir Path directory) throws IOException {
     Set<Class<?>> actionTypes = new HashSet<>();
     for (long seed = 1; seed <= 200; seed++) {
-      Scenario scenario = ChaosScenarios.generateScenario(seed, Profile.values()[(int) seed % 2]);
-      scenario.events().forEach(action -> actionTypes.add(action.getClass()));
+      Profile profile = Profile.values()[(int) seed % 2];
+      for (Scenario scenario :
+          List.of(
+              ChaosScenarios.generateScenario(seed, profile),
+              ChaosScenarios.generateCrisis(seed, profile))) {
+        scenario.events().forEach(action -> actionTypes.add(action.getClass()));
 
-      assertThat(scenario.devices()).hasSizeBetween(20, 300);
-      assertThat(ScenarioReader.readScenario(ScenarioWriter.writeScenario(scenario, directory)))
-          .isEqualTo(scenario);
+        assertThat(scenario.devices()).hasSizeBetween(20, 300);
+        assertThat(ScenarioReader.readScenario(ScenarioWriter.writeScenario(scenario, directory)))
+            .isEqualTo(scenario);
+      }
     }
 
     assertThat(actionTypes)

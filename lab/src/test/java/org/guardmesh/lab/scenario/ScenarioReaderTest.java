@@ -32,8 +32,13 @@ class ScenarioReaderTest {
   @TempDir Path directory;
 
   static Stream<Path> listBundledScenarios() throws IOException {
-    try (Stream<Path> files = Files.list(Path.of("../scenarios"))) {
-      return files.filter(file -> file.toString().endsWith(".yaml")).sorted().toList().stream();
+    try (Stream<Path> files = Files.list(Path.of("../scenarios"));
+        Stream<Path> crisisFiles = Files.list(Path.of("../scenarios/crisis"))) {
+      return Stream.concat(files, crisisFiles)
+          .filter(file -> file.toString().endsWith(".yaml"))
+          .sorted()
+          .toList()
+          .stream();
     }
   }
 

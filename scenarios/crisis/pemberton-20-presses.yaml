@@ -1,0 +1,31 @@
+# A fight with 150 nearby viewers, then 20 emergency presses at four gates within 8 s. The 60 screens pick their own tiles and channels.
+name: pemberton-20-presses
+seed: 1
+duration_s: 30
+devices: ../pemberton/devices.csv
+walls: ../pemberton/walls.csv
+patrol: {speed_mps: 1.0, radius_m: 3}
+cells:
+  - {name: north, x_m: 0, y_m: 150, radius_m: 220, up_kbps: 1500, down_kbps: 4500, delay_ms: 250, jitter_ms: 300, buffer_ms: 3000, loss: 0.1}
+  - {name: south, x_m: 0, y_m: -150, radius_m: 220, up_kbps: 1500, down_kbps: 4500, delay_ms: 250, jitter_ms: 300, buffer_ms: 3000, loss: 0.1}
+  - {name: west, x_m: -200, y_m: 0, radius_m: 220, up_kbps: 1500, down_kbps: 4500, delay_ms: 250, jitter_ms: 300, buffer_ms: 3000, loss: 0.1}
+  - {name: east, x_m: 150, y_m: 0, radius_m: 220, up_kbps: 1500, down_kbps: 4500, delay_ms: 250, jitter_ms: 300, buffer_ms: 3000, loss: 0.1}
+dead_zones:
+  - {x1_m: 178, y1_m: -60, x2_m: 350, y2_m: 60}
+  - {x1_m: -305, y1_m: -65, x2_m: -200, y2_m: 65}
+profile: field
+events:
+  - {at_s: 0, action: wall, devices: {role: screen}, duration_s: 29}
+  - {at_s: 2, action: emergency, devices: 1310, duration_s: 27}
+  - {at_s: 2, action: watch, devices: {nearest: 150, to: 1310, role: guard}, source: 1310, duration_s: 27, spread_s: 0.3}
+  - {at_s: 8, action: emergency, devices: '5,10,13,156,190', duration_s: 21, spread_s: 8}
+  - {at_s: 8, action: emergency, devices: '2228,2231-2232,2236,2241', duration_s: 21, spread_s: 8}
+  - {at_s: 8, action: emergency, devices: '1703,1719,1722,1733,1868', duration_s: 21, spread_s: 8}
+  - {at_s: 8, action: emergency, devices: '506,723,745-746,760', duration_s: 21, spread_s: 8}
+require:
+  video_served_feed_count: {min: 10}
+  video_served_feed_share: {min: 0.83}
+  video_visible_feed_count: {min: 12}
+  video_visible_feed_share: {min: 1}
+  voice_emergency_share: {min: 0.97}
+  connected_share: {min: 0.99}
