@@ -146,6 +146,11 @@ class RunCommandTest {
     assertThat(exitCode).as(output.toString()).isZero();
     assertThat(output.toString())
         .contains("/wall.html#token=", "4 of 4 viewers got the picture", "alert reached 7 devices");
+    String staffFile = directory.resolve("demo-staff.csv").toString();
+    String venue = directory.resolve("demo-venue").toString();
+    assertThat(execute("venue", "staff", staffFile, "--venue", venue))
+        .as(output.toString())
+        .isZero();
   }
 
   private int execute(String... arguments) {

@@ -3,6 +3,7 @@ package org.guardmesh.lab.demo;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
@@ -13,6 +14,7 @@ import org.guardmesh.lab.scenario.Action;
 import org.guardmesh.lab.scenario.Device;
 import org.guardmesh.lab.scenario.DeviceIds;
 import org.guardmesh.lab.scenario.Scenario;
+import org.guardmesh.node.enrollment.VenueDirectory;
 import org.jspecify.annotations.Nullable;
 
 /** Plays a fight on real node processes, with decodable video and speech, and reports on it. */
@@ -26,6 +28,15 @@ public final class Demo {
   private static final Duration FIGHT_TIME = Duration.ofSeconds(10);
   private static final double TALK_START_S = 1;
   private static final double TALK_S = 5;
+
+  private static final String VENUE_NAME = "demo-venue";
+  private static final String STAFF_NAME = "demo-staff.csv";
+  private static final String STAFF_LIST =
+      """
+      staff_id,name,talkgroups,code
+      1,Gate steward,west-gate; concourse; all,111111
+      2,Stand steward,east-stand; concourse; all,222222
+      """;
 
   private final DemoVenue venue;
   private final Cluster cluster;
@@ -56,6 +67,8 @@ public final class Demo {
       Demo demo = new Demo(venue, cluster, out);
       cluster.waitForNodes();
       demo.printLinks();
+      VenueDirectory.writeAuthority(directory.resolve(VENUE_NAME), scenario.createAuthority());
+      Files.writeString(directory.resolve(STAFF_NAME), STAFF_LIST);
       out.println("The nodes are finding their neighbors. The cell is choked.");
       cluster.waitForEnd(SETTLING_TIME);
       demo.playFight();
@@ -126,6 +139,12 @@ public final class Demo {
         venue.getRecorder().name(), directory);
     controls.toggleCell();
     printLinks();
+    out.printf(
+        "To sign in with the code 111111 or 222222, first publish the staff list:%n"
+            + "  guardmesh venue staff %s --venue %s --config %s%n",
+        directory.resolve(STAFF_NAME),
+        directory.resolve(VENUE_NAME),
+        directory.resolve("devices/" + venue.getRecorder().id() + "/node.conf"));
     out.println(DemoControls.HELP);
     for (String line = commands.readLine(); line != null; line = commands.readLine()) {
       if (cluster.waitForEnd(Duration.ZERO) || !controls.executeCommand(line)) {

@@ -44,6 +44,12 @@ public final class VenueDirectory implements AutoCloseable {
     return new VenueDirectory(directory, true);
   }
 
+  /** Stores a disposable {@code authority} in {@code directory}, in place of any other. */
+  public static void writeAuthority(Path directory, VenueAuthority authority) throws IOException {
+    SecretFiles.createDirectories(directory);
+    SecretFiles.replace(directory.resolve(AUTHORITY_FILE), authority.encode(), true);
+  }
+
   public static VenueDirectory open(Path directory) throws IOException {
     if (Files.notExists(directory.resolve(AUTHORITY_FILE))) {
       throw new InputException(

@@ -88,6 +88,20 @@ class EvidenceAttributionTest extends ScriptedRecordingTestBase {
   }
 
   @Test
+  void moveToAnotherZoneIsNoHandover() throws IOException {
+    addLiveVideo(500);
+    addSpeech(3000, 1, "all");
+    holder = new Identity(ANN.name(), "south", ANN.staffId());
+    addLiveVideo(3500);
+    addSpeech(4000, 1, "all");
+    writeSegment(7000);
+
+    assertThat(exportRows(ExportSelection.ALL, "handover")).isEmpty();
+    assertThat(exportRows(ExportSelection.ALL, "video")).hasSize(1);
+    assertThat(exportRows(ExportSelection.ALL, "voice")).hasSize(1);
+  }
+
+  @Test
   void nextHoldersEmergencyDoesNotEndAnIncident() throws IOException {
     addEmergency(1000, 1000);
     holder = BO;

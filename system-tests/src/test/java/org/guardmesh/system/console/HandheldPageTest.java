@@ -20,6 +20,29 @@ class HandheldPageTest extends PageTestBase {
   }
 
   @Test
+  void shouldShowTheWholeZoneOfEachNearbyEmergency() {
+    node.addEntry(NEARBY_GUARD, "emergency", true);
+    node.addEntry(NEARBY_GUARD + 1, "emergency", true, "text", "Two men are fighting");
+    node.openIn(page);
+    page.waitForText("#nearby li:first-child [data-slot=origin]", "1 of 2 · zone-1");
+    page.waitForCondition(
+        "[...document.querySelectorAll('#nearby [data-slot=origin]')]"
+            + ".every(origin => origin.scrollWidth <= origin.clientWidth)");
+  }
+
+  @Test
+  void shouldRevealAPhotoThatIsOpenedFromAScrolledList() {
+    node.addEntry(NEARBY_GUARD, "subject", "photo:" + "0".repeat(32));
+    for (int index = 0; index < 8; index++) {
+      node.addEntry(NEARBY_GUARD, "text", "Queue");
+    }
+    node.openIn(page);
+    page.click("#alerts [data-action=photo]");
+    page.waitForText("#photo", "Photo by");
+    page.waitUntilUncovered("#photo canvas");
+  }
+
+  @Test
   void shouldRaiseAnEmergencyWithoutACameraAndReportEachState() {
     node.openIn(page);
     page.press("#emergency");

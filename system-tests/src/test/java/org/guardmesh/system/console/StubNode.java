@@ -2,10 +2,14 @@ package org.guardmesh.system.console;
 
 import static org.guardmesh.node.api.Json.createObject;
 
+import java.awt.image.BufferedImage;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +20,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import javax.imageio.ImageIO;
 import org.guardmesh.core.service.video.Preview;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.VoiceFrame;
@@ -248,6 +253,7 @@ final class StubNode implements AutoCloseable {
               Map.of());
       case "get_nearest_guards" ->
           Map.of("guards", listNearestGuards((Integer) request.get("device")));
+      case "get_photo" -> Map.of("jpeg", createPhoto());
       case "get_feeds" -> describeFeeds();
       case "get_alert_status" -> Map.of("id", request.get("id"), "status", "sending");
       case "submit_alert" -> Map.of("id", submitAlert(request), "status", "sending");
@@ -344,6 +350,16 @@ final class StubNode implements AutoCloseable {
                   new VideoFrame(
                       frameNumber, frame.layer(), reference, captureTimeUs, frame.payload())));
         });
+  }
+
+  private static String createPhoto() {
+    ByteArrayOutputStream jpeg = new ByteArrayOutputStream();
+    try {
+      ImageIO.write(new BufferedImage(640, 480, BufferedImage.TYPE_INT_RGB), "jpg", jpeg);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    return Base64.getEncoder().encodeToString(jpeg.toByteArray());
   }
 
   private static long getTimeUs() {

@@ -122,10 +122,35 @@ class WallPageTest extends PageTestBase {
 
     page.waitForText("#roll-summary", "2379 of 2400 in contact");
     page.waitForCount("#roll-call [data-state=missing]", 17);
-    page.type("#guard-search", "guard-4");
+    page.waitForText("#lost-guards", "and 14 more");
+    page.type("#guard-search", "out of contact");
+    page.waitForCount("#roll-call li", 17);
+    page.replaceText("#guard-search", "guard-4");
     page.waitForText("#roll-call", "gps position");
     page.type("#guard-search", "1");
     page.waitForText("#roll-call", "no position");
+  }
+
+  @Test
+  void shouldIgnoreATapOnTheTalkgroupThatIsTalkedTo() {
+    node.openIn(page);
+    page.waitForText("#talkgroups li:nth-child(2) [aria-pressed=true]", "zone-1");
+    page.click("#talkgroups li:nth-child(2) button");
+    page.type("#talkgroup", "zone-3");
+    page.waitForTexts("#talkgroups [aria-pressed=true]", "all", "zone-1", "zone-3");
+  }
+
+  @Test
+  void shouldShowWholeTalkgroupNames() {
+    node.getDevice(StubNode.SCREEN_ID).put("talkgroups", List.of("north-concourse-upper"));
+    node.openIn(page);
+    page.waitForCondition(
+        """
+        (select => {
+          const width = select.offsetWidth;
+          select.style.width = 'max-content';
+          return width >= select.offsetWidth;
+        })(document.querySelector('#talkgroup'))""");
   }
 
   @Test

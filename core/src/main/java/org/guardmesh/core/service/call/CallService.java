@@ -56,6 +56,11 @@ public final class CallService {
   /** Calls {@code peerId}, or replies to its call. An open call with another device ends. */
   public void startCall(int peerId) throws RefusedException {
     directory.checkNotSuspended(context.getDeviceId());
+    if (directory.isSuspended(peerId)) {
+      throw new RefusedException(
+          "forbidden",
+          "command has suspended the device of " + directory.getIdentity(peerId).name());
+    }
     if (!mayCall(peerId)) {
       throw new RefusedException("forbidden", "this device may not call device " + peerId);
     }

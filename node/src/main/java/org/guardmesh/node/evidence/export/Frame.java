@@ -42,6 +42,14 @@ record Frame(
     return number >= VoiceFrame.CONCURRENT_NUMBER_OFFSET;
   }
 
+  /** Returns whether one person captured both frames. A move to another zone is no handover. */
+  boolean hasSameHolder(Frame other) {
+    if (holder == null || other.holder == null) {
+      return holder == null && other.holder == null;
+    }
+    return holder.staffId().equals(other.holder.staffId());
+  }
+
   boolean isUploaded() {
     return runId > 0;
   }

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
 import org.guardmesh.core.crypto.Identity;
 import org.guardmesh.node.codec.VideoCodec;
 import org.guardmesh.node.evidence.RecordReader;
@@ -13,9 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes an export's media files, and lists each in the timeline. */
 final class MediaWriter {
-  /** What must stay the same throughout one video file. */
-  private record VideoFormat(
-      String label, VideoCodec.@Nullable Size size, @Nullable Identity holder) {}
+  /** What must stay the same throughout one video file, beside the holder. */
+  private record VideoFormat(String label, VideoCodec.@Nullable Size size) {}
 
   private final Path outputDirectory;
   private final RecordReader reader;
@@ -40,8 +38,12 @@ final class MediaWriter {
     int startIndex = 0;
     VideoFormat format = readFormat(frames.get(0));
     for (int index = 1; index < frames.size(); index++) {
-      VideoFormat next = frames.get(index).isKeyframe() ? readFormat(frames.get(index)) : format;
-      if (!next.equals(format)) {
+      Frame frame = frames.get(index);
+      if (!frame.isKeyframe()) {
+        continue;
+      }
+      VideoFormat next = readFormat(frame);
+      if (!next.equals(format) || !frame.hasSameHolder(frames.get(startIndex))) {
         writeVideoFile(device, format, frames.subList(startIndex, index), speech);
         startIndex = index;
         format = next;
@@ -52,14 +54,13 @@ final class MediaWriter {
 
   private VideoFormat readFormat(Frame keyframe) throws IOException {
     return new VideoFormat(
-        keyframe.label(),
-        VideoCodec.fromLabel(keyframe.label()).findSize(readPayload(keyframe)),
-        keyframe.holder());
+        keyframe.label(), VideoCodec.fromLabel(keyframe.label()).findSize(readPayload(keyframe)));
   }
 
   private void writeVideoFile(
       int device, VideoFormat format, List<Frame> frames, List<Frame> speech) throws IOException {
     VideoCodec codec = VideoCodec.fromLabel(format.label);
+    Identity holder = frames.get(0).holder();
     long startUs = frames.get(0).timeUs();
     long endUs = frames.get(frames.size() - 1).timeUs();
     String detail = frames.size() + " frames, " + format.label;
@@ -67,8 +68,7 @@ final class MediaWriter {
     if (format.size == null) {
       try (IvfFile file =
           new IvfFile(
-              addFile(startUs, endUs, Timeline.VIDEO, device, format.holder, "", detail, "ivf"),
-              codec)) {
+              addFile(startUs, endUs, Timeline.VIDEO, device, holder, "", detail, "ivf"), codec)) {
         writeFrames(file, frames, startUs, null);
       }
       return;
@@ -83,7 +83,7 @@ final class MediaWriter {
             .filter(
                 frame ->
                     (frame.timeUs() >= startUs && frame.timeUs() <= endUs)
-                        || Objects.equals(frame.holder(), format.holder))
+                        || frame.hasSameHolder(frames.get(0)))
             .toList();
     long originUs = sound.isEmpty() ? startUs : Math.min(startUs, sound.get(0).timeUs());
     Path path =
@@ -92,7 +92,7 @@ final class MediaWriter {
             endUs,
             Timeline.VIDEO,
             device,
-            format.holder,
+            holder,
             "",
             sound.isEmpty() ? detail : detail + ", with sound",
             codec == VideoCodec.H264 ? "mkv" : "webm");
@@ -112,7 +112,7 @@ final class MediaWriter {
     int endIndex = frames.size();
     for (int index = endIndex - 1; index > 0; index--) {
       Frame frame = frames.get(index);
-      if (!Objects.equals(frame.holder(), frames.get(index - 1).holder())) {
+      if (!frame.hasSameHolder(frames.get(index - 1))) {
         timeline.addRow(
             Timeline.Row.createNote(
                 frame.timeUs() / 1000,

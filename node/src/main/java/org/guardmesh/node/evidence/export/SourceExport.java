@@ -70,7 +70,7 @@ final class SourceExport {
   }
 
   private boolean isSameOmission(Frame first, Frame second) {
-    return Objects.equals(first.holder(), second.holder())
+    return first.hasSameHolder(second)
         && Objects.equals(
             filter.findOmissionReason(source.device, first),
             filter.findOmissionReason(source.device, second));

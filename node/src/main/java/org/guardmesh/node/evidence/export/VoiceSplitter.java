@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 
 /** Splits one device's speech into transmissions, and reports their missing frames. */
 final class VoiceSplitter {
@@ -68,6 +67,6 @@ final class VoiceSplitter {
           last.holder(),
           "no voice: " + missingCount + " frames are missing");
     }
-    return pauseUs <= MAX_SILENCE_US && Objects.equals(last.holder(), next.holder());
+    return pauseUs <= MAX_SILENCE_US && last.hasSameHolder(next);
   }
 }

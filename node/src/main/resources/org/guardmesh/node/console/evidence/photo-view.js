@@ -22,12 +22,15 @@ export class PhotoView {
     this.#connection = connection;
   }
 
-  /** @param {Entry | undefined} alert hides the view unless it has a photo */
-  showPhoto(alert) {
+  /**
+   * Resolves once the photo is drawn, or another has replaced it.
+   * @param {Entry | undefined} alert hides the view unless it has a photo
+   */
+  async showPhoto(alert) {
     if (alert?.id === this.#request?.alert.id) return;
     this.#request = alert && hasPhoto(alert) ? { alert } : undefined;
     setVisible(this.#root, this.#request !== undefined);
-    if (this.#request) this.#loadPhoto(this.#request);
+    if (this.#request) await this.#loadPhoto(this.#request);
   }
 
   /** @param {{alert: Entry}} request */

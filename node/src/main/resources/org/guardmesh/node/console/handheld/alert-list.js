@@ -34,11 +34,12 @@ export function createNearbyList(session, viewer) {
         title: `${formatTitle(alert)} · ${alert.sender_name}`,
         origin: [
           alerts.length > 1 ? `${alerts.indexOf(alert) + 1} of ${alerts.length}` : "",
+          alert.sender_zone,
           describeDistance(session, alert),
-          alert.text || alert.sender_zone,
         ]
           .filter(Boolean)
           .join(" · "),
+        text: alert.text,
       }),
     actions: { watch: ({ sender }) => viewer.open(sender) },
     revealsFirstRow: true,
@@ -67,9 +68,13 @@ export function createAlertList(session, viewer, orderStates) {
     updateRow,
     actions: {
       watch: ({ sender }) => viewer.open(sender),
-      photo: (entry) => {
-        photo.showPhoto(entry);
-        getElement("photo").scrollIntoView({ block: "start" });
+      photo: async (entry) => {
+        const reveal = () => getElement("photo").scrollIntoView({ block: "start" });
+        const loading = photo.showPhoto(entry);
+        reveal();
+        // The browser keeps the caption in place as the image appears above it.
+        await loading;
+        reveal();
       },
       cancel: (entry) => outbox.cancelEntry(entry),
     },

@@ -1,4 +1,5 @@
 import { isEmergency } from "../alerts/alert-log.js";
+import { StoredValue } from "../api/stored-value.js";
 import { fillSlots, getElement, getSlot, setState } from "../ui/dom.js";
 import { bindHold } from "../ui/hold-button.js";
 import { ListView } from "../ui/list-view.js";
@@ -10,9 +11,11 @@ import { findOwnPosition } from "./proximity.js";
 /** @import {PrivateCall} from "../ui/private-call.js" */
 /** @import {EmergencyCache, EmergencyProgress} from "./emergency-cache.js" */
 /** @import {LivePanel} from "./live-panel.js" */
+/** @import {NoticeList} from "./notice-list.js" */
 
 /** An older emergency has its own row, so that the False alarm of a new hold does not cancel it. */
 const MAX_REPEAT_AGE_MS = 10 * 60_000;
+const NOTICE_TOPIC = "emergency";
 
 /**
  * @typedef {object} OwnEmergency
@@ -32,12 +35,15 @@ const MAX_REPEAT_AGE_MS = 10 * 60_000;
  * @param {LivePanel} livePanel
  * @param {PrivateCall} call
  * @param {EmergencyCache} cache
+ * @param {NoticeList} notices
  * @returns {() => void} the render function
  */
-export function createEmergencyPanel(session, livePanel, call, cache) {
+export function createEmergencyPanel(session, livePanel, call, cache, notices) {
   const { log, outbox, roster, device, cues, sync, connection } = session;
   /** @type {Submission | undefined} On a slow link it leaves the outbox before the log has it. */
   let awaitedAlert;
+  /** Whether this tab has seen an emergency of this device, and not yet its end. */
+  const hadEmergency = new StoredValue(sessionStorage, "had-emergency", false);
   /** @type {ListView<OwnEmergency>} */
   const list = new ListView("own-emergencies", {
     getKey: ({ key }) => key,
@@ -69,14 +75,33 @@ export function createEmergencyPanel(session, livePanel, call, cache) {
     ) {
       awaitedAlert = undefined;
     }
-    if (!hasChannel && !awaitedAlert) livePanel.closeMicrophone();
+    if (hasChannel || awaitedAlert) {
+      if (!hadEmergency.value) notices.removeNotice(NOTICE_TOPIC);
+      hadEmergency.value ||= true;
+    } else if (hadEmergency.value && (log.isCurrent || emergencies.length > 0)) {
+      endEmergency();
+    }
   };
+
+  /** The device's last emergency is closed, by this page, another one or command. */
+  function endEmergency() {
+    hadEmergency.value = false;
+    livePanel.stop();
+    const last = log.entries.findLast((entry) => isEmergency(entry) && entry.sender === device.id);
+    const resolution = last && log.findResolution(last);
+    if (last && resolution && resolution.sender !== device.id) {
+      const text = `${describeProgress(session, last).label}. Camera and microphone are off.`;
+      notices.showNotice(NOTICE_TOPIC, "Your emergency is closed", text);
+    }
+  }
 
   function raiseEmergency() {
     // The node starts the feed towards command if it is publishing when the alert arrives. Neither
     // request waits for the camera to open.
     livePanel.startEmergencyMedia();
     call.endCall();
+    hadEmergency.value = true;
+    notices.removeNotice(NOTICE_TOPIC);
     // Every hold is an alert: this page cannot know whether command has answered an earlier one.
     awaitedAlert = outbox.submit({
       kind: "alert",
@@ -93,7 +118,11 @@ export function createEmergencyPanel(session, livePanel, call, cache) {
       .filter((other) => other.key !== emergency.key && getRowKey(other) === getRowKey(emergency))
       .forEach(({ cancel }) => cancel());
     emergency.cancel();
-    if (listActiveEmergencies().length === 0) livePanel.stop();
+    awaitedAlert = undefined;
+    if (listActiveEmergencies().length === 0) {
+      hadEmergency.value = false;
+      livePanel.stop();
+    }
   }
 
   function getHolderId() {

@@ -8,11 +8,13 @@ import { PrivateCall } from "../ui/private-call.js";
 import { startPage } from "../ui/session.js";
 import { createUnsentList } from "../ui/unsent-list.js";
 import { createAlertList, createNearbyList } from "./alert-list.js";
+import { announceAssignments } from "./assignment-notices.js";
 import { createCallPicker } from "./call-picker.js";
 import { EmergencyCache } from "./emergency-cache.js";
 import { createEmergencyPanel } from "./emergency-panel.js";
 import { createHolderPanel } from "./holder-panel.js";
 import { LivePanel } from "./live-panel.js";
+import { NoticeList } from "./notice-list.js";
 import { createOrderList } from "./order-list.js";
 import { OrderStates } from "./order-states.js";
 import { reportPositions } from "./position-reporter.js";
@@ -28,6 +30,7 @@ const WATCHED_ITEMS = [
   { selector: "#live", describe: () => "your camera" },
   { selector: "#orders li", describe: (count) => formatCount(count, "order") },
   { selector: "#nearby li", describe: (count) => formatCount(count, "emergency", "emergencies") },
+  { selector: "#notices li", describe: (count) => formatCount(count, "notice") },
   { selector: "#unsent li", describe: (count) => `${count} not sent` },
   { selector: "#report", describe: () => "report form" },
   { selector: "#feed", describe: () => "video" },
@@ -39,13 +42,16 @@ await startPage(RENDER_INTERVAL_MS, (session) => {
   const viewer = new Viewer(session);
   const livePanel = new LivePanel(session);
   const emergencyCache = new EmergencyCache(session);
+  const notices = new NoticeList(session);
+  announceAssignments(session, notices, livePanel);
   const orderStates = new OrderStates(session);
   addEventListener("storage", (event) => orderStates.onStorageChanged(event));
   bindReportForm(session);
   reportPositions(session);
   return [
-    createEmergencyPanel(session, livePanel, call, emergencyCache),
+    createEmergencyPanel(session, livePanel, call, emergencyCache, notices),
     () => livePanel.render(),
+    () => notices.render(),
     createOrderList(session, orderStates),
     createNearbyList(session, viewer),
     createUnsentList(

@@ -3,6 +3,7 @@ const CUES = {
   emergency: { frequenciesHz: [960, 720, 960, 720, 960, 720], toneMs: 180, gain: 0.5 },
   order: { frequenciesHz: [520, 660, 780, 1040], toneMs: 220, gain: 0.5 },
   orderEnded: { frequenciesHz: [1040, 780, 520], toneMs: 320, gain: 0.5 },
+  notice: { frequenciesHz: [660, 660, 990], toneMs: 160, gain: 0.4 },
   call: { frequenciesHz: [700, 840, 700, 840], toneMs: 80, gain: 0.3 },
   callEnded: { frequenciesHz: [840, 560], toneMs: 200, gain: 0.3 },
   videoLost: { frequenciesHz: [440, 220], toneMs: 300, gain: 0.3 },

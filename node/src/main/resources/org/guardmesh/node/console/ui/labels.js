@@ -125,6 +125,17 @@ export function formatCount(count, noun, plural = `${noun}s`) {
   return `${count.toLocaleString("en")} ${count === 1 ? noun : plural}`;
 }
 
+/**
+ * Lists the first `maxCount` of `names`, and counts the rest.
+ * @param {string[]} names
+ * @param {number} maxCount
+ */
+export function formatNames(names, maxCount) {
+  const restCount = names.length - maxCount;
+  const suffix = restCount > 0 ? ` and ${restCount.toLocaleString("en")} more` : "";
+  return names.slice(0, maxCount).join(", ") + suffix;
+}
+
 /** @param {{type?: string, emergency?: boolean}} alert */
 export function formatTitle({ type = "", emergency }) {
   // A direction override in `type` would also reverse the sender's name that follows the title.

@@ -46,6 +46,7 @@ export function createRadioPanel(session, state, call) {
       getSlot(row, "name").ariaPressed = String(
         name === select.value || getChosen().includes(name),
       );
+      getSlot(row, "name").title = name === select.value ? "Heard while you talk to it" : "";
       setState(getSlot(row, "name"), isSpeaking ? "speaking" : "idle");
     },
     actions: { toggle: toggleTalkgroup },
@@ -108,6 +109,8 @@ export function createRadioPanel(session, state, call) {
 
   /** @param {string} name */
   function toggleTalkgroup(name) {
+    // The talkgroup in "Talk to" is always heard, so a change would show only much later.
+    if (name === select.value) return;
     const others = getChosen().filter((other) => other !== name);
     chosen.value = getChosen().includes(name) ? others : [...others, name];
     render();

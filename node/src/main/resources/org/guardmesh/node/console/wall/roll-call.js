@@ -1,5 +1,5 @@
 import { fillSlots, getElement, getSlot, setNotice, setState, setText } from "../ui/dom.js";
-import { formatLevelSuffix, PENDING_CHANGE_NOTICE } from "../ui/labels.js";
+import { formatLevelSuffix, formatNames, PENDING_CHANGE_NOTICE } from "../ui/labels.js";
 import { ListView } from "../ui/list-view.js";
 import { RowLimit } from "../ui/row-limit.js";
 import { bindEnlargement } from "./enlargement.js";
@@ -18,6 +18,16 @@ import { createMatcher, createSearchText } from "../ui/search.js";
 /** @import {GuardDialog} from "./guard-dialog.js" */
 /** @import {OrderForm} from "./order-form.js" */
 /** @import {WallState} from "./wall-state.js" */
+
+const MAX_NAMED_GUARD_COUNT = 3;
+/** @type {Record<string, string>} What finds the guards in each state of `getHealth`. */
+const HEALTH_SEARCH_TEXTS = {
+  missing: createSearchText("out of contact", "last heard"),
+  unheard: createSearchText("out of contact", "not heard from"),
+  "no-page": createSearchText("no page open"),
+  degraded: createSearchText("low battery", "disk"),
+  present: "",
+};
 
 /**
  * Lists the guards with the state of their devices, worst first, or those who match the search.
@@ -51,7 +61,9 @@ export function createRollCall(
     const matcher = createMatcher(search.value);
     const guards = roster.guards.filter(
       ({ id, name, device_name }) =>
-        !matcher || matcher(createSearchText(name, device_name, roster.getZone(id))),
+        !matcher ||
+        matcher(createSearchText(name, device_name, roster.getZone(id))) ||
+        matcher(HEALTH_SEARCH_TEXTS[getHealth(getContact(id))]),
     );
     state.searchedGuards = matcher ? guards : [];
     const reachableCount = roster.guards.filter(
@@ -66,7 +78,18 @@ export function createRollCall(
     );
     list.render(rowLimit.apply(contacts.byId ? sortWorstFirst(guards) : []));
     setNotice("no-guards", guards.length > 0 ? "" : "No guard matches");
+    setNotice("lost-guards", sync.staleReason || sync.mayLackReports ? "" : describeLostGuards());
   };
+
+  /** Names the most recently lost guards, wherever the list is scrolled. */
+  function describeLostGuards() {
+    const names = sortWorstFirst(
+      roster.guards.filter(
+        ({ id, suspended }) => !suspended && getHealth(getContact(id)) === "missing",
+      ),
+    ).map(({ name }) => name);
+    return names.length > 0 ? `Not heard: ${formatNames(names, MAX_NAMED_GUARD_COUNT)}` : "";
+  }
 
   /** @param {number} id */
   function getContact(id) {
