@@ -21,6 +21,9 @@
     <revision>0.5.0</revision>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <gate.groups>!real-time | gate</gate.groups>
+    <!-- The launcher's options for simulations. -->
+    <simulation.options>-XX:+UseParallelGC -XX:MaxNewSize=2g -XX:InlineSmallCode=500 -XX:FreqInlineSize=100 -XX:MaxInlineLevel=6</simulation.options>
   </properties>
 
   <dependencyManagement>
@@ -168,6 +171,39 @@
   </build>
 
   <profiles>
+    <!-- Without -Dtest, the real-time tests that are not in the gate are left out. -->
+    <profile>
+      <id>gate</id>
+      <activation>
+        <property>
+          <name>!test</name>
+        </property>
+      </activation>
+      <properties>
+        <groups>${gate.groups}</groups>
+      </properties>
+    </profile>
+    <!-- Compiles and copies nothing, so that several Maven processes can test one finished build. -->
+    <profile>
+      <id>prebuilt</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-resources-plugin</artifactId>
+            <configuration>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration>
+              <skipMain>true</skipMain>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- Static checks. The launcher builds with -Dquick, which leaves them out. -->
     <profile>
       <id>checks</id>

@@ -8,6 +8,11 @@
   </parent>
   <artifactId>guardmesh-cli</artifactId>
 
+  <properties>
+    <!-- The tests mostly wait, so one class runs on each 8 cores, and at least one. -->
+    <forkCount>0.125C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.guardmesh</groupId>

@@ -33,7 +33,7 @@
               <skip>false</skip>
               <includes>
                 <include>**/CapturedTraffic*</include>
-                <include>org/guardmesh/testing/KnownIssues.class</include>
+                <include>org/guardmesh/testing/*</include>
               </includes>
             </configuration>
           </execution>
@@ -49,6 +49,12 @@
               <excludes>
                 <exclude>**/*FuzzTest.java</exclude>
               </excludes>
+              <argLine>${simulation.options}</argLine>
+              <!-- One class runs on each core. -->
+              <systemPropertyVariables>
+                <junit.jupiter.execution.parallel.enabled>true</junit.jupiter.execution.parallel.enabled>
+                <junit.jupiter.execution.parallel.mode.classes.default>concurrent</junit.jupiter.execution.parallel.mode.classes.default>
+              </systemPropertyVariables>
             </configuration>
           </execution>
           <execution>

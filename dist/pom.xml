@@ -45,20 +45,29 @@
           </execution>
         </executions>
       </plugin>
+      <!-- tools/test/run.sh runs the archive's test with Surefire, after the build. -->
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <systemPropertyVariables>
+            <release.version>${project.version}</release.version>
+          </systemPropertyVariables>
+        </configuration>
+      </plugin>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.6.1</version>
+        <configuration>
+          <systemPropertyVariables>
+            <release.version>${project.version}</release.version>
+          </systemPropertyVariables>
+        </configuration>
         <executions>
           <execution>
             <goals>
               <goal>integration-test</goal>
               <goal>verify</goal>
             </goals>
-            <configuration>
-              <systemPropertyVariables>
-                <release.version>${project.version}</release.version>
-              </systemPropertyVariables>
-            </configuration>
           </execution>
         </executions>
       </plugin>

@@ -8,6 +8,10 @@
   </parent>
   <artifactId>guardmesh-lab</artifactId>
 
+  <properties>
+    <excludedGroups>seed-search</excludedGroups>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.guardmesh</groupId>
@@ -51,8 +55,12 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- Most simulations use one core, so one class runs on each 4 cores, and at least one. -->
-          <forkCount>0.25C</forkCount>
+          <argLine>${simulation.options}</argLine>
+          <!-- One test runs on each core. Threads share the JIT compiler's work, unlike forks. -->
+          <systemPropertyVariables>
+            <junit.jupiter.execution.parallel.enabled>true</junit.jupiter.execution.parallel.enabled>
+            <junit.jupiter.execution.parallel.mode.default>concurrent</junit.jupiter.execution.parallel.mode.default>
+          </systemPropertyVariables>
         </configuration>
       </plugin>
     </plugins>

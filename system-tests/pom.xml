@@ -9,6 +9,13 @@
   <artifactId>guardmesh-system-tests</artifactId>
   <description>Tests of node processes with browsers, ffmpeg and network namespaces.</description>
 
+  <properties>
+    <!-- Every test of this module is a real-time test. -->
+    <gate.groups>gate</gate.groups>
+    <!-- A class with its browsers and nodes takes up to 4 cores. -->
+    <forkCount>0.25C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.guardmesh</groupId>
@@ -38,13 +45,6 @@
 
   <build>
     <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <!-- The tests mostly wait, so one class runs on each 8 cores, and at least one. -->
-          <forkCount>0.125C</forkCount>
-        </configuration>
-      </plugin>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>

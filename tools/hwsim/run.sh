@@ -5,7 +5,7 @@
 # Usage: run.sh RELEASE_ARCHIVE OUTPUT_DIRECTORY [SCRIPT]
 #   SCRIPT          test_deployment.py (the default), test_systemd.py or compare_modes.py
 #   KERNEL_PACKAGE  a Debian kernel meta-package (default: linux-image-6.12-amd64)
-# Requires Debian 12 on x86-64, with Java under /usr and the packages that .ci/run lists for hwsim.
+# Requires Debian 12 on x86-64, with Java under /usr and the packages that .ci/release lists for hwsim.
 set -euo pipefail
 (($# >= 2)) || { sed -n '5,8s/^# //p' "$0" >&2; exit 2; }
 source_directory=$(dirname "$(readlink -f "$0")")

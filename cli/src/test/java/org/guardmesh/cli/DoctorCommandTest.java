@@ -24,6 +24,7 @@ import org.guardmesh.node.client.ApiClient;
 import org.guardmesh.node.config.NodeSettings;
 import org.guardmesh.node.testing.LocalNodes;
 import org.guardmesh.node.testing.Waits;
+import org.guardmesh.testing.Gate;
 import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,6 +32,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code doctor} fails a device that cannot work. */
+@Gate
 final class DoctorCommandTest {
   @TempDir Path directory;
 

@@ -17,12 +17,14 @@ import org.guardmesh.node.testing.LocalNodes;
 import org.guardmesh.node.testing.MediaSource;
 import org.guardmesh.node.testing.SocketClient;
 import org.guardmesh.node.testing.Waits;
+import org.guardmesh.testing.Gate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A recorder that is set up as documented, and the commands that read its recording. */
+@Gate
 class IncidentCommandTest {
   private static final int SCREEN = LocalNodes.SCREEN_ID;
 

@@ -13,12 +13,14 @@ import java.util.stream.Stream;
 import org.guardmesh.node.testing.LocalNodes;
 import org.guardmesh.node.testing.SocketClient;
 import org.guardmesh.node.testing.Waits;
+import org.guardmesh.testing.Gate;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The commands that call a running node, and {@code doctor}. */
+@Gate
 class NodeCommandsTest {
   private static LocalNodes nodes;
 

@@ -14,10 +14,12 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.guardmesh.node.testing.LocalNodes;
 import org.guardmesh.node.testing.SocketClient;
+import org.guardmesh.testing.Gate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs nodes and commands on a copy of the files that an earlier release wrote. */
+@Gate
 abstract class ReleaseFilesTestBase {
   @TempDir Path directory;
   final StringWriter output = new StringWriter();

@@ -10,6 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.guardmesh.testing.Gate;
+import org.guardmesh.testing.RealTime;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -19,6 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs {@code run} and {@code demo} with real processes. No assertion depends on their speed. */
 @Timeout(300)
+@RealTime
 class RunCommandTest {
   private static final String DEVICES =
       """
@@ -55,6 +58,7 @@ class RunCommandTest {
   }
 
   @Test
+  @Gate
   void runCarriesEveryKindOfTrafficAndKeepsThePromises() throws IOException {
     int exitCode = execute("run", scenarioFile, "--output", directory.toString());
     assertThat(exitCode).as(output.toString()).isZero();
@@ -132,6 +136,7 @@ class RunCommandTest {
         "--hosts a,b|--host must be this machine's name",
         "--hosts a,b --host a --port 70000|--port must be from 1 to 65534"
       })
+  @Gate
   void badHostOptionsAreNamed(String options, String message) {
     List<String> arguments =
         new ArrayList<>(List.of("run", scenarioFile, "--output", directory.toString()));

@@ -28,11 +28,13 @@ import org.guardmesh.node.config.NodeSettings;
 import org.guardmesh.node.enrollment.VenueDirectory;
 import org.guardmesh.node.input.CredentialsFile;
 import org.guardmesh.node.testing.LocalNodes;
+import org.guardmesh.testing.Gate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 
+@Gate
 final class VenueCommandTest {
   private static final String HEADER = "id,name,role,x_m,y_m,radio,talkgroups\n";
   private static final String ROSTER =

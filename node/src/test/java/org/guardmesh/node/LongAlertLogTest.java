@@ -19,10 +19,12 @@ import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.core.wire.WireWriter;
 import org.guardmesh.node.testing.LocalNodes;
 import org.guardmesh.node.testing.SocketClient;
+import org.guardmesh.testing.Gate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A node's memory does not follow the size of its alert log. */
+@Gate
 class LongAlertLogTest {
   private static final int ALERT_COUNT = 100_000;
   private static final String TEXT = "x".repeat(AlertApi.MAX_TEXT_BYTES);

@@ -11,12 +11,14 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.guardmesh.node.testing.LocalNodes;
 import org.guardmesh.node.testing.SocketClient;
+import org.guardmesh.testing.Gate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** An isolated screen has suspended device 1. */
+@Gate
 final class StoredAssignmentsTest {
   @TempDir Path directory;
   private LocalNodes nodes;

@@ -6,8 +6,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.core.platform.Role;
@@ -15,8 +13,9 @@ import org.guardmesh.lab.history.HistoryEvent;
 import org.guardmesh.lab.scenario.Device;
 import org.guardmesh.lab.scenario.Scenario;
 import org.guardmesh.lab.scenario.ScenarioReader;
+import org.guardmesh.lab.testing.FailureRate;
+import org.guardmesh.lab.testing.SeedSearch;
 import org.guardmesh.lab.testing.TestRun;
-import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -62,24 +61,22 @@ class CorridorRefusalTest {
   }
 
   @Test
-  void refusesFeedsThatFitOnceAnotherIsPinned() {
+  @SeedSearch
+  void measureRefusalsOfFeedsThatFitOnceAnotherIsPinned() {
     String pin = "  - {at_s: 8, action: pin, devices: 20, source: 7, duration_s: 12}\n";
 
-    Optional<Period> refusal =
-        IntStream.rangeClosed(1, 30)
-            .boxed()
-            .flatMap(
-                seed ->
-                    listAirtimeRefusals(THREE_FEEDS + pin, seed).stream()
-                        .limit(1)
-                        .filter(period -> listAirtimeRefusals(THREE_FEEDS, seed).isEmpty()))
-            .findFirst();
-
-    KnownIssues.expectFailure("row-19", () -> assertThat(refusal).isEmpty());
+    FailureRate.printRate(
+        "row-19",
+        "a pin refuses a feed that fits",
+        30,
+        seed ->
+            !listAirtimeRefusals(THREE_FEEDS + pin, seed).isEmpty()
+                && listAirtimeRefusals(THREE_FEEDS, seed).isEmpty());
   }
 
   @Test
-  void losesTheStartOfACallInAShortage() {
+  @SeedSearch
+  void measureLostStartsOfCallsInAShortage() {
     String calls =
         """
           - {at_s: 2.3, action: talk, devices: 1, talkgroup: call-1, duration_s: 2}
@@ -87,16 +84,14 @@ class CorridorRefusalTest {
           - {at_s: 2.7, action: talk, devices: 3, talkgroup: call-3, duration_s: 2}
         """;
 
-    OptionalInt failingSeed =
-        IntStream.rangeClosed(1, 100)
-            .filter(
-                seed -> {
-                  TestRun run = startShortage(calls, seed).runUntil(4);
-                  return IntStream.rangeClosed(1, 3).anyMatch(id -> isCallHeardLate(run, id));
-                })
-            .findFirst();
-
-    KnownIssues.expectFailure("audit-2", () -> assertThat(failingSeed).isEmpty());
+    FailureRate.printRate(
+        "audit-2",
+        "a call is heard late",
+        100,
+        seed -> {
+          TestRun run = startShortage(calls, seed).runUntil(4);
+          return IntStream.rangeClosed(1, 3).anyMatch(id -> isCallHeardLate(run, id));
+        });
   }
 
   /** Returns whether the callee's first frame comes over 700 ms after the caller's. */

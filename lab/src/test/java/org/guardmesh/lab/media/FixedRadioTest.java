@@ -8,6 +8,7 @@ import org.guardmesh.core.platform.Datagram;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.lab.history.HistoryEvent;
+import org.guardmesh.lab.testing.SeedSearch;
 import org.guardmesh.lab.testing.SeedSweep;
 import org.guardmesh.lab.testing.SeedSweep.KnownMiss;
 import org.guardmesh.lab.testing.TestRun;
@@ -41,16 +42,23 @@ class FixedRadioTest {
 
   @Test
   void repeatersJoinAnIslandToCommand() {
-    islands.addDevice(Role.REPEATER, 39, 6, true).addDevice(Role.REPEATER, 54, 6, true);
-    SeedSweep sweep = new SeedSweep(islands.parseScenario(WORKLOAD), MeshNode::new);
+    createRepeaterSweep()
+        .assertLimits(
+            12,
+            3,
+            new KnownMiss("row-40", "video_live_share", 0.8, 1),
+            new KnownMiss("row-40", "voice_share", 0.8, 1));
+  }
 
-    sweep.assertLimits(
-        12,
-        3,
-        new KnownMiss("row-40", "video_live_share", 0.8, 1),
-        new KnownMiss("row-40", "voice_share", 0.8, 1));
-    sweep.expectMiss("row-40", 150, "video_live_share");
-    sweep.expectMiss("row-40", 150, "voice_share");
+  @Test
+  @SeedSearch
+  void measureLossesThroughRepeaters() {
+    createRepeaterSweep().printMissRate("row-40", 100, "video_live_share", "voice_share");
+  }
+
+  private SeedSweep createRepeaterSweep() {
+    islands.addDevice(Role.REPEATER, 39, 6, true).addDevice(Role.REPEATER, 54, 6, true);
+    return new SeedSweep(islands.parseScenario(WORKLOAD), MeshNode::new);
   }
 
   @Test

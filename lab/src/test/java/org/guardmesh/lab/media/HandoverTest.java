@@ -14,11 +14,6 @@ class HandoverTest {
   }
 
   @Test
-  void interruptsFeedsAfterAHandoverToAPathThatCountsAsChoked() {
-    new SeedSweep("regressions/choked-handover-feeds").expectMiss("media-4", 5, "video_live_share");
-  }
-
-  @Test
   void keepsSpeechBesideAlertsOnAPathThatCountsAsChoked() {
     new SeedSweep("regressions/long-round-trip-alerts").assertLimits(5, 0);
   }

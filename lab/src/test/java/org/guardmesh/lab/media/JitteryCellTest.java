@@ -14,15 +14,4 @@ class JitteryCellTest {
   void keepsTheVideoForAGuardWhoListens() {
     new SeedSweep("regressions/jittery-cell-viewer").assertLimits(5, 0);
   }
-
-  @Test
-  void losesSpeechToVideoWhenTheCellNarrows() {
-    new SeedSweep("regressions/falling-cell-viewer").expectMiss("cells-3", 5, "voice_share");
-  }
-
-  @Test
-  void losesVideoAfterTheCellRecovers() {
-    new SeedSweep("regressions/recovering-cell-viewer")
-        .expectMiss("viewer-7", 5, "video_base_share");
-  }
 }

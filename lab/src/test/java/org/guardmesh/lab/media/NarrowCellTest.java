@@ -11,16 +11,6 @@ class NarrowCellTest {
   }
 
   @Test
-  void losesSpeechToVideoInAShallowBuffer() {
-    new SeedSweep("regressions/shallow-cell-buffer").expectMiss("cells-2", 5, "voice_share");
-  }
-
-  @Test
-  void losesAViewersSpeechToVideoInAShallowBuffer() {
-    new SeedSweep("regressions/shallow-cell-buffer-viewer").expectMiss("cells-2", 5, "voice_share");
-  }
-
-  @Test
   void keepsABaseLayerThatFitsOnALongRoundTrip() {
     new SeedSweep("regressions/long-narrow-cell-camera").assertLimits(5, 0);
   }

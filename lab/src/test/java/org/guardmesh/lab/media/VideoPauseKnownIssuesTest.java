@@ -1,29 +1,26 @@
 package org.guardmesh.lab.media;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.lab.history.HistoryEvent.VideoRefused;
 import org.guardmesh.lab.scenario.Scenario;
 import org.guardmesh.lab.scenario.ScenarioReader;
+import org.guardmesh.lab.testing.FailureRate;
+import org.guardmesh.lab.testing.SeedSearch;
 import org.guardmesh.lab.testing.SeedSweep;
 import org.guardmesh.lab.testing.TestRun;
-import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.Test;
 
 /** Wrong reasons that viewers are given while video pauses for voice. */
+@SeedSearch
 class VideoPauseKnownIssuesTest {
   private static final int SEED_COUNT = 20;
 
   @Test
-  void reportsACameraThatCrashesDuringALongPauseAsUnreachable() throws IOException {
+  void measureCrashedCamerasReportedAsNoAirtime() throws IOException {
     String name = "regressions/distant-talker";
     String yaml =
         Files.readString(Path.of("../scenarios", name + ".yaml"))
@@ -34,35 +31,36 @@ class VideoPauseKnownIssuesTest {
         ScenarioReader.parseScenario(yaml, SeedSweep.readScenario(name).devices(), List.of());
 
     // The run ends 6 s after the crash. Without the talker, the report takes under 2 s.
-    Optional<VideoRefused> wrongLastRefusal =
-        simulateSeeds(scenario)
-            .flatMap(
-                run ->
-                    run.getEvents(VideoRefused.class).stream()
-                        .filter(refusal -> refusal.device() == 5 && refusal.source() == 3)
-                        .reduce((earlier, later) -> later)
-                        .stream())
-            .filter(refusal -> refusal.reason().equals("no_airtime"))
-            .findFirst();
-
-    KnownIssues.expectFailure("speech-2", () -> assertThat(wrongLastRefusal).isEmpty());
+    FailureRate.printRate(
+        "speech-2",
+        "no_airtime for a crashed camera",
+        SEED_COUNT,
+        seed ->
+            simulateSeed(scenario, seed).getEvents(VideoRefused.class).stream()
+                .filter(refusal -> refusal.device() == 5 && refusal.source() == 3)
+                .reduce((earlier, later) -> later)
+                .filter(refusal -> refusal.reason().equals("no_airtime"))
+                .isPresent());
   }
 
   /** No device fails in this scenario. */
   @Test
-  void reportsNoConnectedCameraAsUnreachable() {
-    Optional<VideoRefused> falseRefusal =
-        simulateSeeds(SeedSweep.readScenario("regressions/jammed-cameras-voice"))
-            .filter(run -> run.checkHistory().metrics().getOrDefault("connected_share", 0.0) == 1)
-            .flatMap(run -> run.getEvents(VideoRefused.class).stream())
-            .filter(refusal -> refusal.reason().equals("unreachable"))
-            .findFirst();
+  void measureConnectedCamerasReportedAsUnreachable() {
+    Scenario scenario = SeedSweep.readScenario("regressions/jammed-cameras-voice");
 
-    KnownIssues.expectFailure("speech-2", () -> assertThat(falseRefusal).isEmpty());
+    FailureRate.printRate(
+        "speech-2",
+        "unreachable for a connected camera",
+        SEED_COUNT,
+        seed -> {
+          TestRun run = simulateSeed(scenario, seed);
+          return run.checkHistory().metrics().getOrDefault("connected_share", 0.0) == 1
+              && run.getEvents(VideoRefused.class).stream()
+                  .anyMatch(refusal -> refusal.reason().equals("unreachable"));
+        });
   }
 
-  private static Stream<TestRun> simulateSeeds(Scenario scenario) {
-    return IntStream.rangeClosed(1, SEED_COUNT)
-        .mapToObj(seed -> new TestRun(scenario.withSeed(seed), MeshNode::new).finish());
+  private static TestRun simulateSeed(Scenario scenario, int seed) {
+    return new TestRun(scenario.withSeed(seed), MeshNode::new).finish();
   }
 }

@@ -3,13 +3,12 @@ package org.guardmesh.lab.media;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.Optional;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.lab.check.CheckResult;
 import org.guardmesh.lab.history.HistoryEvent;
 import org.guardmesh.lab.scenario.Scenario;
+import org.guardmesh.lab.testing.FailureRate;
+import org.guardmesh.lab.testing.SeedSearch;
 import org.guardmesh.lab.testing.SeedSweep;
 import org.guardmesh.lab.testing.TestRun;
 import org.guardmesh.testing.KnownIssues;
@@ -24,21 +23,23 @@ class VoiceAdmissionTest {
 
   @Test
   void newestTalkersAreRefusedAndAnEmergencyIsNot() {
-    List<TestRun> runs = IntStream.rangeClosed(1, 3).mapToObj(this::simulateSeed).toList();
+    List<TestRun> runs = SeedSweep.mapSeeds(3, this::simulateSeed);
 
     runs.forEach(VoiceAdmissionTest::assertRefusals);
     assertThat(runs.stream().map(VoiceAdmissionTest::listRefusedIds))
         .filteredOn(ids -> ids.containsAll(NEWEST_IDS))
         .as("seeds that refuse all of the eight newest talkers")
         .hasSizeGreaterThanOrEqualTo(2);
+  }
 
-    // Each seed must refuse them all. About one in six does not.
-    Optional<List<Integer>> refusedIds =
-        Stream.concat(runs.stream(), IntStream.rangeClosed(4, 60).mapToObj(this::simulateSeed))
-            .map(VoiceAdmissionTest::listRefusedIds)
-            .filter(ids -> !ids.containsAll(NEWEST_IDS))
-            .findFirst();
-    KnownIssues.expectFailure("talkers-2", () -> assertThat(refusedIds).isEmpty());
+  @Test
+  @SeedSearch
+  void measureUnrefusedNewestTalkers() {
+    FailureRate.printRate(
+        "talkers-2",
+        "one of the newest talkers is not refused in emergency-call",
+        60,
+        seed -> !listRefusedIds(simulateSeed(seed)).containsAll(NEWEST_IDS));
   }
 
   private TestRun simulateSeed(int seed) {

@@ -29,12 +29,14 @@ import org.guardmesh.lab.scenario.Disk;
 import org.guardmesh.lab.scenario.Scenario;
 import org.guardmesh.lab.testing.TestVenue;
 import org.guardmesh.node.client.ApiClient;
+import org.guardmesh.testing.RealTime;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Applies each device fault to real processes. No assertion depends on the machine's speed. */
 @Timeout(300)
+@RealTime
 class ClusterTest {
   private static final String ENDLESS = "warmup_s: 0\nduration_s: 3600\n";
   private static final List<String> HOST_NAMES = List.of("127.0.0.1", "localhost", "LOCALHOST");

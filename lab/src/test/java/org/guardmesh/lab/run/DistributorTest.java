@@ -16,10 +16,12 @@ import org.guardmesh.core.wire.DatagramCodec;
 import org.guardmesh.emulator.AccessCategory;
 import org.guardmesh.emulator.LinkType;
 import org.guardmesh.node.net.EmulatorRecords;
+import org.guardmesh.testing.Gate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
+@Gate
 class DistributorTest {
   private static final int DEVICE_ID = 1;
 

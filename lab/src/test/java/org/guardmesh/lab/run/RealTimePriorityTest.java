@@ -8,8 +8,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.FutureTask;
+import org.guardmesh.testing.Gate;
 import org.junit.jupiter.api.Test;
 
+@Gate
 class RealTimePriorityTest {
   private static final int SCHED_OTHER = 0;
   private static final int SCHED_FIFO = 1;

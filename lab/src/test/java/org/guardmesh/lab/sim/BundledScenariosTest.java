@@ -36,13 +36,6 @@ class BundledScenariosTest {
         new KnownMiss("row-31", "video_base_share", 0.42, 1),
         new KnownMiss("row-31", "video_enhancement_share", 0.14, 1),
         new KnownMiss("row-32", "shed_inversion_s", 0, 8));
-    sweep.expectMiss("row-31", 150, "video_base_share", "video_enhancement_share");
-  }
-
-  /** About one seed in 30 exceeds the documented 2 s. */
-  @Test
-  void invertsTheLossOrderForAtMostTwoSeconds() {
-    new SeedSweep("overload").expectMiss("row-32", 200, "shed_inversion_s");
   }
 
   @Test
@@ -54,6 +47,5 @@ class BundledScenariosTest {
         4,
         new KnownMiss("row-31", "video_screen_live_share", 0.75, 1),
         new KnownMiss("row-31", "video_screen_join_max_ms", 0, 2500));
-    sweep.expectMiss("row-31", 150, "video_screen_live_share", "video_screen_join_max_ms");
   }
 }

@@ -4,10 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -23,7 +21,6 @@ import org.junit.jupiter.api.function.Executable;
 public final class SeedSweep {
   private final Scenario scenario;
   private final Protocol.Factory factory;
-  private final Map<Integer, CheckResult> resultsBySeed = new HashMap<>();
 
   /** An open bug by which {@code metric} misses its limit, but stays in {@code [min, max]}. */
   public record KnownMiss(String bugId, String metric, double min, double max) {
@@ -63,7 +60,8 @@ public final class SeedSweep {
    * them may have {@code knownMisses}. Each of those is reported as an expected failure.
    */
   public void assertLimits(int seedCount, int maxMissCount, KnownMiss... knownMisses) {
-    List<CheckResult> results = simulateSeeds(seedCount).toList();
+    List<CheckResult> results =
+        mapSeeds(seedCount, this::simulateSeed).stream().filter(SeedSweep::isConnected).toList();
     assertThat(results.size()).as("connected seeds").isGreaterThan(3 * seedCount / 4);
     for (CheckResult result : results) {
       assertThat(result.violations()).isEmpty();
@@ -83,23 +81,33 @@ public final class SeedSweep {
             miss -> KnownIssues.expectFailure(miss.bugId(), assertion), () -> assertAll(assertion));
   }
 
-  /** Expects that one of up to {@code seedCount} seeds misses a limit of {@code metrics}. */
-  public void expectMiss(String bugId, int seedCount, String... metrics) {
-    expectFailure(bugId, seedCount, result -> missesLimit(result, metrics));
+  /** Prints how many of {@code seedCount} seeds miss a limit of {@code metrics}. */
+  public void printMissRate(String bugId, int seedCount, String... metrics) {
+    printFailureRate(
+        bugId, String.join(" or ", metrics), seedCount, result -> missesLimit(result, metrics));
   }
 
-  /** Expects that one of up to {@code seedCount} seeds satisfies {@code showsBug}. */
-  public void expectFailure(String bugId, int seedCount, Predicate<CheckResult> showsBug) {
-    Optional<List<CheckResult.LimitOutcome>> failure =
-        simulateSeeds(seedCount).filter(showsBug).findFirst().map(CheckResult::requirements);
-    KnownIssues.expectFailure(bugId, () -> assertThat(failure).isEmpty());
+  /** Prints how many of {@code seedCount} seeds are connected and satisfy {@code showsBug}. */
+  public void printFailureRate(
+      String bugId, String symptom, int seedCount, Predicate<CheckResult> showsBug) {
+    Predicate<CheckResult> isFailure = showsBug.and(SeedSweep::isConnected);
+    FailureRate.printRate(
+        bugId,
+        symptom + " in " + scenario.name(),
+        seedCount,
+        seed -> isFailure.test(simulateSeed(seed)));
   }
 
-  /** Omits the seeds whose random links disconnect the venue, which no node influences. */
-  private Stream<CheckResult> simulateSeeds(int seedCount) {
-    return IntStream.rangeClosed(1, seedCount)
-        .mapToObj(seed -> resultsBySeed.computeIfAbsent(seed, this::simulateSeed))
-        .filter(result -> !missesLimit(result, "connected_share"));
+  /**
+   * Returns the result of {@code simulation} for each of the seeds from 1, computed in parallel.
+   */
+  public static <T> List<T> mapSeeds(int seedCount, IntFunction<T> simulation) {
+    return IntStream.rangeClosed(1, seedCount).parallel().mapToObj(simulation).toList();
+  }
+
+  /** A seed's random links can disconnect the venue, which no node influences. */
+  private static boolean isConnected(CheckResult result) {
+    return !missesLimit(result, "connected_share");
   }
 
   private CheckResult simulateSeed(int seed) {

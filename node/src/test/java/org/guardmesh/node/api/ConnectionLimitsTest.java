@@ -17,11 +17,13 @@ import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.node.testing.LocalNodes;
 import org.guardmesh.node.testing.SocketClient;
 import org.guardmesh.node.testing.Waits;
+import org.guardmesh.testing.Gate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Gate
 class ConnectionLimitsTest {
   private final List<Socket> sockets = new ArrayList<>();
   private LocalNodes nodes;

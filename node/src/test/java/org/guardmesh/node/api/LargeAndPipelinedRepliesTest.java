@@ -10,9 +10,11 @@ import java.nio.file.Path;
 import org.guardmesh.node.testing.LocalNodes;
 import org.guardmesh.node.testing.SocketClient;
 import org.guardmesh.node.testing.Waits;
+import org.guardmesh.testing.Gate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Gate
 class LargeAndPipelinedRepliesTest {
   @TempDir Path directory;
 

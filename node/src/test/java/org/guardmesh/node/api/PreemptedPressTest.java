@@ -7,9 +7,11 @@ import java.util.Base64;
 import org.guardmesh.core.crypto.VenueAuthority;
 import org.guardmesh.node.testing.LocalNodes;
 import org.guardmesh.node.testing.SocketClient;
+import org.guardmesh.testing.Gate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Gate
 final class PreemptedPressTest {
   @Test
   void privatePressDoesNotResumeOnAPublicTalkgroup(@TempDir Path directory) throws Exception {

@@ -16,11 +16,13 @@ import org.guardmesh.node.testing.LocalNodes;
 import org.guardmesh.node.testing.MediaSource;
 import org.guardmesh.node.testing.SocketClient;
 import org.guardmesh.node.testing.Waits;
+import org.guardmesh.testing.Gate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Gate
 class SocketApiTest {
   private LocalNodes nodes;
 

@@ -17,10 +17,12 @@ import org.guardmesh.node.evidence.export.IncidentExport;
 import org.guardmesh.node.testing.LocalNodes;
 import org.guardmesh.node.testing.SocketClient;
 import org.guardmesh.node.testing.Waits;
+import org.guardmesh.testing.Gate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Devices upload to two recorders, so a third must say that it may lack footage. */
+@Gate
 class ThirdRecorderTest {
   private static final String GAP_TEXT = "uploads went to two recorders with lower IDs";
 

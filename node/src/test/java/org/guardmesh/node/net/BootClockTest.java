@@ -10,8 +10,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.guardmesh.testing.Gate;
 import org.junit.jupiter.api.Test;
 
+@Gate
 class BootClockTest {
   private static final long UPTIME_RESOLUTION_US = 10_000;
   private static final long SUSPEND_S = 86_400;

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.nio.file.Path;
 import org.guardmesh.node.testing.LocalNodes;
+import org.guardmesh.testing.Gate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Gate
 final class VideoOutputTest {
   @Test
   void guardWithARadioAndAnOutputStarts(@TempDir Path directory) throws Exception {

@@ -30,10 +30,12 @@ import org.guardmesh.node.config.RtpSettings;
 import org.guardmesh.node.loop.EventLoop;
 import org.guardmesh.node.storage.DataDirectory;
 import org.guardmesh.node.storage.FileStorage;
+import org.guardmesh.testing.Gate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A lone node with a virtual clock receives a camera's continuous audio on a loopback socket. */
+@Gate
 public class VoiceInputTest {
   private static final int FRAME_US = 20_000;
   private static final int FRAME_COUNT = 70 * 50;

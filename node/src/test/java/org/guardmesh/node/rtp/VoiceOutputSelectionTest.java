@@ -16,9 +16,11 @@ import org.guardmesh.node.testing.LocalNodes;
 import org.guardmesh.node.testing.MediaSource;
 import org.guardmesh.node.testing.SocketClient;
 import org.guardmesh.node.testing.Waits;
+import org.guardmesh.testing.Gate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Gate
 final class VoiceOutputSelectionTest {
   @Test
   @SuppressWarnings("try") // The microphone runs until it is closed.

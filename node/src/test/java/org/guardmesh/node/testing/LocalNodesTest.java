@@ -12,9 +12,11 @@ import java.util.List;
 import org.guardmesh.core.crypto.Member;
 import org.guardmesh.core.platform.Position;
 import org.guardmesh.core.platform.Role;
+import org.guardmesh.testing.Gate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Gate
 final class LocalNodesTest {
   @Test
   void fixedPortStaysReservedWhileItsNodeIsDown(@TempDir Path directory) throws Exception {

@@ -12,12 +12,14 @@ import java.util.function.LongSupplier;
 import org.guardmesh.core.wire.DatagramCodec;
 import org.guardmesh.node.loop.EventLoop;
 import org.guardmesh.node.loop.UdpSocket;
+import org.guardmesh.testing.Gate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+@Gate
 class BeaconBatcherTest {
   private long nowUs = 1_000_000;
   private long wallOffsetUs = 5_000_000_000L;

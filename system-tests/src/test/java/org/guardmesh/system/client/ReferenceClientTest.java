@@ -24,6 +24,7 @@ import org.guardmesh.node.testing.SocketClient;
 import org.guardmesh.node.testing.Waits;
 import org.guardmesh.system.testing.Programs;
 import org.guardmesh.system.testing.RecordedChain;
+import org.guardmesh.testing.Gate;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -64,6 +65,7 @@ class ReferenceClientTest {
   }
 
   @Test
+  @Gate
   void alertOutlastsARestartAndIsSentOnce() throws Exception {
     restartNode();
     startClient("alert", "Fight at gate 4");

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
 import org.guardmesh.system.testing.Polling;
+import org.guardmesh.testing.Gate;
 import org.junit.jupiter.api.Test;
 
 /** Both pages in Chromium, at the two ends of three radio hops of real node processes. */
@@ -33,6 +34,7 @@ class ConsoleAcceptanceTest extends ChainTestBase {
   }
 
   @Test
+  @Gate
   void shouldCarrySpeechUntilCommandPreemptsIt() {
     wall.evaluate("probe.recordSpeaker()");
     handheld.press("#talk");
@@ -62,6 +64,7 @@ class ConsoleAcceptanceTest extends ChainTestBase {
   }
 
   @Test
+  @Gate
   void shouldTakeAnEmergencyToResolutionWhileNodesAreKilled() {
     venue.setBridgeInRange(false);
     handheld.waitForText("#link-status", "Command not reachable");
@@ -93,6 +96,7 @@ class ConsoleAcceptanceTest extends ChainTestBase {
   }
 
   @Test
+  @Gate
   void shouldDeliverConfirmAndEndAnOrder() {
     wall.waitForText("#roll-summary", "5 of 5 in contact");
     wall.type("#order-text", "Evacuate");

@@ -12,6 +12,7 @@ import java.awt.image.BufferedImage;
 import java.io.IOException;
 import java.nio.file.Files;
 import javax.imageio.ImageIO;
+import org.guardmesh.testing.Gate;
 import org.junit.jupiter.api.Test;
 
 /** Positions, the nearest guards, orders to single guards, fleet health and the floor plan. */
@@ -28,6 +29,7 @@ class DispatchTest extends VenueTestBase {
   }
 
   @Test
+  @Gate
   void shouldOrderTheNearestGuardsByPositionOrElseByHops() throws Exception {
     Browser wall = openConsole(CONTROL);
     Browser ana = openConsole(ANA);

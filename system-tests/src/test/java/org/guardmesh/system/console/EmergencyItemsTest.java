@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import org.guardmesh.node.testing.SocketClient;
 import org.guardmesh.system.testing.Polling;
+import org.guardmesh.testing.Gate;
 import org.junit.jupiter.api.Test;
 
 /** Every emergency is an item of its own, with its own row, feed, marker, channel and outcome. */
@@ -48,6 +49,7 @@ class EmergencyItemsTest extends VenueTestBase {
   }
 
   @Test
+  @Gate
   void shouldOpenAFeedForASecondEmergencyAndForACameraThatReturns() throws Exception {
     Browser wall = openConsole(CONTROL);
     SocketClient camera = venue.startCamera(BEN);

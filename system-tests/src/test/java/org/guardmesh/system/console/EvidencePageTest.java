@@ -15,6 +15,7 @@ import org.guardmesh.node.testing.LocalNodes;
 import org.guardmesh.node.testing.MediaSource;
 import org.guardmesh.node.testing.SocketClient;
 import org.guardmesh.node.testing.Waits;
+import org.guardmesh.testing.Gate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
@@ -105,6 +106,7 @@ class EvidencePageTest {
   }
 
   @Test
+  @Gate
   void photoReachesGuardsAndWallsAndIsInTheWallsExport() throws Exception {
     startNodes("record = true\nrecord_reserve_mib = 0");
     Browser sender = openConsole(1);

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import org.guardmesh.system.testing.Polling;
 import org.guardmesh.system.testing.Programs;
+import org.guardmesh.testing.Gate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -118,6 +119,7 @@ class HandheldPageTest extends PageTestBase {
   }
 
   @Test
+  @Gate
   void shouldBlankLateVideoAndShowEachRefusal() {
     node.startCamera(NEARBY_GUARD);
     node.addEntry(NEARBY_GUARD);

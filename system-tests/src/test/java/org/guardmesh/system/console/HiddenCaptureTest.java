@@ -5,6 +5,7 @@ import static org.guardmesh.system.console.ZoneVenue.ANA;
 import static org.guardmesh.system.console.ZoneVenue.CONTROL;
 
 import org.guardmesh.node.testing.Waits;
+import org.guardmesh.testing.Gate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -19,6 +20,7 @@ class HiddenCaptureTest extends SharedVenueTestBase {
   }
 
   @Test
+  @Gate
   void shouldStopEmergencyMediaOnSuspensionAndNotResumeItOnReinstatement() throws Exception {
     Browser handheld = openConsole(ANA);
     handheld.hold("#emergency");

@@ -8,6 +8,7 @@ import static org.guardmesh.system.console.ZoneVenue.CONTROL;
 
 import java.util.List;
 import org.guardmesh.node.testing.Waits;
+import org.guardmesh.testing.Gate;
 import org.junit.jupiter.api.Test;
 
 /** Every hold reaches command, and the guard's row says what command knows. */
@@ -64,6 +65,7 @@ class OwnEmergencyTest extends StaffVenueTestBase {
   }
 
   @Test
+  @Gate
   void shouldKeepARepeatedHoldAcrossAReloadWhileTheNodeIsDown() throws Exception {
     Browser wall = openConnectedConsole(CONTROL);
     Browser handheld = openConnectedConsole(ANA);

@@ -12,11 +12,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.guardmesh.testing.Gate;
 import org.junit.jupiter.api.Test;
 
 /** A page claims only what has happened. */
 class ReportedStateTest extends VenueTestBase {
   @Test
+  @Gate
   void shouldSayThatNothingHasReachedCommandWhileOutOfRange() throws Exception {
     Browser handheld = openConsole(ANA);
     venue.giveOrder("north", "Evacuate");

@@ -9,6 +9,7 @@ import java.util.List;
 import org.guardmesh.core.crypto.Person;
 import org.guardmesh.core.crypto.SignInKey;
 import org.guardmesh.core.crypto.VenueAuthority;
+import org.guardmesh.testing.Gate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -35,6 +36,7 @@ final class StaffPagesTest extends VenueTestBase {
   }
 
   @Test
+  @Gate
   void guardSignsInIsMovedAndIsSuspended() throws Exception {
     signIn("000000");
     handheld.waitForText("#sign-in-error", "Code not recognized");
@@ -70,6 +72,7 @@ final class StaffPagesTest extends VenueTestBase {
   }
 
   @Test
+  @Gate
   void guardCallsTheWallWhichReplies() throws Exception {
     handheld.type("#call-search", "control");
     handheld.click("#callees button");

@@ -16,11 +16,13 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.guardmesh.node.testing.Waits;
+import org.guardmesh.testing.Gate;
 import org.junit.jupiter.api.Test;
 
 /** With a guard or the other screen out of reach, a page says what it cannot know. */
 class UnreachablePeersTest extends SharedVenueTestBase {
   @Test
+  @Gate
   void shouldGiveNoAllClearWhileCutOffOrDownOrOnAnEmptyDisk() throws Exception {
     Browser wall = openConsole(BACKUP);
     Browser handheld = openConsole(EVE);

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.guardmesh.system.testing.Polling;
+import org.guardmesh.testing.Gate;
 import org.junit.jupiter.api.Test;
 
 class WallPageTest extends PageTestBase {
@@ -14,6 +15,7 @@ class WallPageTest extends PageTestBase {
   }
 
   @Test
+  @Gate
   void shouldEscalateAnEmergencyUntilItIsAcknowledged() {
     node.openIn(page);
     node.addEntry(1, "text", "first");

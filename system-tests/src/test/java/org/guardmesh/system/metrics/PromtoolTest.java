@@ -9,9 +9,11 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import org.guardmesh.node.testing.LocalNodes;
 import org.guardmesh.system.testing.Programs;
+import org.guardmesh.testing.Gate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Gate
 class PromtoolTest {
   @Test
   void metricsFollowPrometheusConventions(@TempDir Path directory) throws Exception {

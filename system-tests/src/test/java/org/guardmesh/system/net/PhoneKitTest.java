@@ -16,6 +16,7 @@ import org.guardmesh.node.storage.DataDirectory;
 import org.guardmesh.node.testing.SocketClient;
 import org.guardmesh.node.testing.Waits;
 import org.guardmesh.system.testing.Programs;
+import org.guardmesh.testing.Gate;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -79,6 +80,7 @@ class PhoneKitTest {
   }
 
   @Test
+  @Gate
   void pairedPhoneRaisesAnEmergencyWithVideoUntilItIsUnpaired() throws Exception {
     phone.openPage(ORIGIN + "/#token=" + pairPhone());
     phone.waitForText(CONNECTED);

@@ -17,6 +17,7 @@ import java.util.List;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.node.testing.MediaSource;
 import org.guardmesh.node.testing.SocketClient;
+import org.guardmesh.testing.Gate;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -49,6 +50,7 @@ class RealInterfacesTest {
   }
 
   @Test
+  @Gate
   void chainCarriesAlertVideoAndVoiceOverThreeHops() throws Exception {
     assertThat(venue.call(1, "ping", "target", SCREEN).get("hop_count").asInt()).isEqualTo(3);
     assertThat(listNeighbors(1)).containsExactly(2);
@@ -110,6 +112,7 @@ class RealInterfacesTest {
   }
 
   @Test
+  @Gate
   void revokedNodeAchievesNothing() throws Exception {
     venue.startNodes(LOST_GUARD);
     deliverAlert(LOST_GUARD, "Before the revocation");

@@ -35,6 +35,7 @@ import org.guardmesh.node.testing.Waits;
 import org.guardmesh.system.testing.Ffmpeg;
 import org.guardmesh.system.testing.Polling;
 import org.guardmesh.system.testing.RecordedChain;
+import org.guardmesh.testing.Gate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -105,6 +106,7 @@ class RtpAndEvidenceTest {
   }
 
   @Test
+  @Gate
   void h264DecodesAndItsRecordingSurvivesCrash() throws Exception {
     startVideo(
         "h264",

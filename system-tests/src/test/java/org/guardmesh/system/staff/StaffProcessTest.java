@@ -32,6 +32,7 @@ import org.guardmesh.node.input.CsvTable;
 import org.guardmesh.node.testing.SocketClient;
 import org.guardmesh.node.testing.Waits;
 import org.guardmesh.system.testing.RecordedChain;
+import org.guardmesh.testing.Gate;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -102,6 +103,7 @@ final class StaffProcessTest {
   }
 
   @Test
+  @Gate
   void forwarderCannotDecryptACallThatItCarries() throws Exception {
     sendSpeech("north", "public speech", SCREEN);
     sendSpeech("call-" + SCREEN, "private call", SCREEN);

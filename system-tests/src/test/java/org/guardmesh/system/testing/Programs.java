@@ -22,7 +22,7 @@ public final class Programs {
             .map(directory -> Path.of(directory, name))
             .filter(Files::isExecutable)
             .findFirst();
-    String message = name + " is not on the PATH; .ci/run lists the packages to install";
+    String message = name + " is not on the PATH; .ci/install lists the packages to install";
     assumeTrue(program.isPresent() || "true".equals(System.getenv("CI")), message);
     return program.orElseThrow(() -> new AssertionError(message));
   }
