@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -127,6 +128,25 @@ final class DoctorCommandTest {
         assertThat(runDoctor(config)).containsPattern("fail +rtp +cannot bind UDP .*:" + port);
       }
       Waits.waitUntil("the node binds the port", () -> !runDoctor(config).contains("cannot bind"));
+    }
+  }
+
+  @Test
+  void failsAnRtpInputThatOnlyDiscards() throws Exception {
+    try (LocalNodes nodes = new LocalNodes(directory);
+        DatagramSocket gateway = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
+      InetSocketAddress input = new InetSocketAddress("127.93.0.1", gateway.getLocalPort());
+      Path config = nodes.getConfigFile(1);
+      nodes.stopNode(1);
+      String lines = "\nrtp_voice_talkgroup = north\nrtp_voice_input = 127.93.0.1:";
+      Files.writeString(config, Files.readString(config) + lines + input.getPort());
+      nodes.startNode(1);
+      byte[] g711Packet = new byte[172];
+      g711Packet[0] = (byte) 0x80;
+
+      gateway.send(new DatagramPacket(g711Packet, g711Packet.length, input));
+
+      assertThat(runDoctor(config)).containsPattern("fail +rtp +rtp_voice_input: .*G.711");
     }
   }
 

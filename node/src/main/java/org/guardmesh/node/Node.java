@@ -99,8 +99,7 @@ public final class Node implements AutoCloseable {
     rollCallStatus.setDetailsSource(() -> reports.getHealthDetails(evidence.getFootageStatus()));
     network.start(loop, mesh::onDatagram, counters);
     // A video output's watch can send a datagram at once.
-    RtpGateway gateway = RtpGateway.start(settings.rtp(), sessions, mesh.getContext(), loop);
-    reports.setRtpErrors(gateway::listBindErrors);
+    reports.setRtpGateway(RtpGateway.start(settings.rtp(), sessions, mesh.getContext(), loop));
   }
 
   /** Opens the second copy of the venue updates, which outlasts the loss of the data directory. */

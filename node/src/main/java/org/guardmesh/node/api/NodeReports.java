@@ -24,6 +24,8 @@ import org.guardmesh.core.service.footage.RecorderStatus;
 import org.guardmesh.core.service.presence.DeviceHealth;
 import org.guardmesh.core.service.presence.PresenceService;
 import org.guardmesh.node.net.Network;
+import org.guardmesh.node.rtp.InputStatus;
+import org.guardmesh.node.rtp.RtpGateway;
 import org.jspecify.annotations.Nullable;
 
 /** Read-only views of a running node, as the API returns them. */
@@ -36,6 +38,7 @@ public final class NodeReports {
   private final long startTimeUs;
   private Supplier<RecorderStatus.@Nullable State> recorderState = () -> null;
   private Supplier<List<String>> rtpErrors = List::of;
+  private Supplier<List<InputStatus>> rtpInputs = List::of;
 
   public NodeReports(
       MeshNode mesh, Network network, RollCallStatus rollCallStatus, Sessions sessions) {
@@ -56,9 +59,10 @@ public final class NodeReports {
     recorderState = source;
   }
 
-  /** Sets the source of the errors of the RTP sockets that are not bound. */
-  public void setRtpErrors(Supplier<List<String>> source) {
-    rtpErrors = source;
+  /** Sets the source of the RTP sockets' errors and of the RTP inputs' status. */
+  public void setRtpGateway(RtpGateway gateway) {
+    rtpErrors = gateway::listBindErrors;
+    rtpInputs = gateway::listInputs;
   }
 
   Map<String, ?> getClock() {
@@ -128,6 +132,8 @@ public final class NodeReports {
             rollCallStatus.getDiskError(),
             "rtp_errors",
             rtpErrors.get(),
+            "rtp_inputs",
+            rtpInputs.get().stream().map(NodeReports::formatRtpInput).toList(),
             "radio_signals",
             getRadioSignals(),
             "interfaces",
@@ -293,6 +299,23 @@ public final class NodeReports {
   private static <T> Map<String, ?> formatList(
       String name, List<T> items, Function<T, Object> formatter) {
     return Json.createObject(name, items.stream().map(formatter).toList());
+  }
+
+  private static Map<String, ?> formatRtpInput(InputStatus input) {
+    return Json.createObject(
+        "setting", input.setting(),
+        "frames", input.frameCount(),
+        "frame_age_ms", input.frameAgeMs(),
+        "receive_buffer_bytes", input.receiveBufferBytes(),
+        "discards", input.discards().stream().map(NodeReports::formatDiscard).toList());
+  }
+
+  private static Map<String, ?> formatDiscard(InputStatus.Discard discard) {
+    return Json.createObject(
+        "counter", discard.counter(),
+        "count", discard.count(),
+        "age_ms", discard.ageMs(),
+        "detail", discard.detail());
   }
 
   private static Map<String, ?> formatInterface(Network.InterfaceState state) {

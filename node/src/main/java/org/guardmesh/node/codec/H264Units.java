@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.guardmesh.core.wire.MalformedException;
 import org.guardmesh.core.wire.WireReader;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,9 @@ public final class H264Units {
   public static final int PICTURE_PARAMETERS = 8;
 
   private static final int MAX_PARAMETER_SET_ID = 255;
+  private static final int HEADER_BYTES = 24;
+  private static final int BIDIRECTIONAL_SLICE_TYPE = 1;
+  private static final int INTRA_SLICE_TYPE = 2;
   private static final int SUPPLEMENTAL_INFORMATION = 6;
   private static final int RECOVERY_POINT_MESSAGE = 6;
   private static final byte[] START_CODE = {0, 0, 0, 1};
@@ -27,16 +31,80 @@ public final class H264Units {
     return unit[0] & 0x1f;
   }
 
+  public static boolean isParameterSet(byte[] unit) {
+    return getType(unit) == SEQUENCE_PARAMETERS || getType(unit) == PICTURE_PARAMETERS;
+  }
+
   /** Returns the ID of a sequence or picture parameter set, or -1 if it has no valid one. */
   public static int getParameterSetId(byte[] unit) {
-    BitReader bits = new BitReader(removeEmulationPrevention(unit));
+    int id = readHeaderField(unit, 0);
+    return id <= MAX_PARAMETER_SET_ID ? id : -1;
+  }
+
+  /** Returns the Exp-Golomb code at {@code index} in a unit's header, or -1 if it is truncated. */
+  private static int readHeaderField(byte[] unit, int index) {
+    BitReader bits =
+        new BitReader(
+            removeEmulationPrevention(Arrays.copyOf(unit, Math.min(unit.length, HEADER_BYTES))));
     try {
       bits.readBits(getType(unit) == SEQUENCE_PARAMETERS ? 32 : 8);
-      int id = bits.readGolomb();
-      return id <= MAX_PARAMETER_SET_ID ? id : -1;
+      for (int skipped = 0; skipped < index; skipped++) {
+        bits.readGolomb();
+      }
+      return bits.readGolomb();
     } catch (MalformedException truncated) {
       return -1;
     }
+  }
+
+  private static boolean hasSliceHeader(byte[] unit) {
+    return getType(unit) == 1 || getType(unit) == 2 || getType(unit) == IDR_SLICE;
+  }
+
+  /** Returns whether {@code unit} is a slice whose {@code first_mb_in_slice} is 0. */
+  public static boolean isFirstSlice(byte[] unit) {
+    return hasSliceHeader(unit) && readHeaderField(unit, 0) == 0;
+  }
+
+  /** Returns whether each slice among {@code units} is an I slice. */
+  public static boolean isIntraPicture(List<byte[]> units) {
+    return readSliceTypes(units).allMatch(type -> type == INTRA_SLICE_TYPE);
+  }
+
+  /** Returns whether any slice among {@code units} is a B slice. */
+  public static boolean isBidirectional(List<byte[]> units) {
+    return readSliceTypes(units).anyMatch(type -> type == BIDIRECTIONAL_SLICE_TYPE);
+  }
+
+  private static Stream<Integer> readSliceTypes(List<byte[]> units) {
+    return units.stream()
+        .filter(H264Units::hasSliceHeader)
+        .map(slice -> readHeaderField(slice, 1) % 5);
+  }
+
+  /**
+   * Returns the sequence parameter set that the picture in {@code units} activates, and the picture
+   * parameter sets that refer to it. If {@code sets} lacks one that it needs, returns them all.
+   */
+  public static List<byte[]> selectParameterSets(List<byte[]> sets, List<byte[]> units) {
+    int sequenceId =
+        units.stream()
+            .filter(H264Units::hasSliceHeader)
+            .limit(1)
+            .flatMap(slice -> filterSets(sets, PICTURE_PARAMETERS, 0, readHeaderField(slice, 2)))
+            .mapToInt(set -> readHeaderField(set, 1))
+            .findFirst()
+            .orElse(-1);
+    List<byte[]> selected = filterSets(sets, SEQUENCE_PARAMETERS, 0, sequenceId).toList();
+    return selected.isEmpty()
+        ? sets
+        : Stream.concat(selected.stream(), filterSets(sets, PICTURE_PARAMETERS, 1, sequenceId))
+            .toList();
+  }
+
+  private static Stream<byte[]> filterSets(List<byte[]> sets, int type, int fieldIndex, int id) {
+    return sets.stream()
+        .filter(set -> id >= 0 && getType(set) == type && readHeaderField(set, fieldIndex) == id);
   }
 
   public static byte @Nullable [] findUnit(List<byte[]> units, int type) {
@@ -113,7 +181,7 @@ public final class H264Units {
   /** Reads the cropped size of a 4:2:0 picture from its parameters (H.264, section 7.3.2.1.1). */
   static VideoCodec.@Nullable Size findSize(byte[] picture) {
     List<byte[]> units = splitUnits(picture);
-    byte[] parameters = findUnit(units, SEQUENCE_PARAMETERS);
+    byte[] parameters = findUnit(selectParameterSets(units, units), SEQUENCE_PARAMETERS);
     if (parameters == null || findUnit(units, PICTURE_PARAMETERS) == null) {
       return null;
     }

@@ -383,6 +383,9 @@ public final class Doctor {
     for (Object error : (List<?>) status.getOrDefault("rtp_errors", List.of())) {
       addFinding(Verdict.FAIL, "rtp", String.valueOf(error));
     }
+    for (Object input : (List<?>) status.getOrDefault("rtp_inputs", List.of())) {
+      RtpChecks.checkInput((Map<?, ?>) input, findings);
+    }
     for (Object entry : (List<?>) status.getOrDefault("interfaces", List.of())) {
       if (entry instanceof Map<?, ?> state && Objects.equals(state.get("up"), false)) {
         addFinding(

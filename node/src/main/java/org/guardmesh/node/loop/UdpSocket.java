@@ -2,10 +2,12 @@ package org.guardmesh.node.loop;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.SocketOption;
 import java.net.StandardProtocolFamily;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
+import org.jspecify.annotations.Nullable;
 
 /** A non-blocking IPv4 UDP socket on the event loop. */
 public final class UdpSocket {
@@ -36,6 +38,17 @@ public final class UdpSocket {
   public UdpSocket(
       EventLoop loop, InetSocketAddress address, int maxBytes, boolean isShared, Receiver receiver)
       throws IOException {
+    this(loop, address, maxBytes, isShared ? StandardSocketOptions.SO_REUSEADDR : null, receiver);
+  }
+
+  /** Turns on any {@code sharingOption} before it binds. */
+  public UdpSocket(
+      EventLoop loop,
+      InetSocketAddress address,
+      int maxBytes,
+      @Nullable SocketOption<Boolean> sharingOption,
+      Receiver receiver)
+      throws IOException {
     this.receiver = receiver;
     receiveBuffer = ByteBuffer.allocateDirect(maxBytes);
     channel = DatagramChannel.open(StandardProtocolFamily.INET);
@@ -44,7 +57,9 @@ public final class UdpSocket {
       channel.setOption(StandardSocketOptions.SO_BROADCAST, true);
       channel.setOption(StandardSocketOptions.SO_RCVBUF, SOCKET_BUFFER_BYTES);
       channel.setOption(StandardSocketOptions.SO_SNDBUF, SOCKET_BUFFER_BYTES);
-      channel.setOption(StandardSocketOptions.SO_REUSEADDR, isShared);
+      if (sharingOption != null) {
+        channel.setOption(sharingOption, true);
+      }
       channel.bind(address);
     } catch (IOException exception) {
       channel.close();

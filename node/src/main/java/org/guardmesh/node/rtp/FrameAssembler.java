@@ -1,173 +1,268 @@
 package org.guardmesh.node.rtp;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
-import org.guardmesh.core.platform.Counters;
-import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.wire.MalformedException;
 import org.guardmesh.node.codec.VideoCodec;
-import org.guardmesh.node.loop.RateLimitedLog;
+import org.guardmesh.node.rtp.Depacketizer.Part;
+import org.guardmesh.node.rtp.Depacketizer.Role;
 
 /**
- * Turns a video sender's packets into mesh frames. A frame references the latest one in its own or
- * a lower layer. After any loss, nothing is emitted until a keyframe.
+ * Groups a video sender's packets into pictures. The bitstream decides where a picture starts,
+ * because senders get timestamps and marker bits wrong. A marker only ends a picture sooner.
  */
 final class FrameAssembler implements InboundStream.Receiver {
-  private static final int MAX_PACKETS_PER_FRAME = 4096;
+  /** A loss costs every picture up to the next keyframe, so a longer wait than speech's pays. */
+  private static final long REORDER_TIMEOUT_US = 150_000;
 
   /**
-   * How long a marked packet waits for a further slice, unless markers are known to end pictures.
+   * How long a marked picture waits for a further part, unless markers are known to end pictures.
    */
-  private static final long SLICE_TIMEOUT_US = 100_000;
+  private static final long MARKED_TIMEOUT_US = 100_000;
+
+  /** How long an unmarked picture waits for a further part. */
+  private static final long UNMARKED_TIMEOUT_US = 1_000_000;
+
+  private static final int MAX_PREFIX_BYTES = 64 * 1024;
+
+  /** Bounds the number of parts, as the size limits would not for empty ones. */
+  private static final int PART_OVERHEAD_BYTES = 16;
+
+  /** How many picture intervals show the sender's highest frame rate. */
+  private static final int MIN_INTERVAL_COUNT = 8;
 
   /** What the sender's marker bit ends. Its first keyframe shows that. */
   private enum MarkerScope {
     UNKNOWN,
-    SLICE,
+    PART,
     PICTURE
   }
 
   private final InboundStream stream;
-  private final RateLimitedLog log = new RateLimitedLog();
   private final Depacketizer depacketizer;
-  private final Counters<RtpCounter> counters;
-  private final Consumer<VideoFrame> output;
-  private final Runnable oversizeListener;
-  private final List<byte[]> payloads = new ArrayList<>();
-  private final long[] referenceByLayer = new long[VideoFrame.MAX_LAYER + 1];
-  private int payloadBytes;
-  private int timestamp;
+  private final InputMonitor monitor;
+  private final FrameSequencer sequencer;
+  private final ArrayDeque<Part> prefix = new ArrayDeque<>();
+  private final List<Part> parts = new ArrayList<>();
+  private int prefixBytes;
+  private int partBytes;
+  private int codedPartCount;
+  private int previousCodedPartCount;
   private long captureTimeUs;
-  private MarkerScope markerScope = MarkerScope.UNKNOWN;
-  private boolean isLastPacketMarked;
   private boolean isDamaged;
-  private boolean needsKeyframe = true;
-  private boolean hasDroppedFrame;
-  private long nextNumber;
+  private MarkerScope markerScope = MarkerScope.UNKNOWN;
+
+  /** Whether a marker has followed the latest coded part. */
+  private boolean isEndMarked;
+
+  private boolean wasEndMarked;
+  private boolean isLastPacketMarked;
+
+  /** Whether packets were lost since the latest coded part. */
+  private boolean isAfterLoss;
+
+  // The timestamp of the latest picture, and the intervals between pictures.
+  private int timestamp;
+  private int minIntervalTicks;
+  private long intervalCount;
 
   FrameAssembler(
-      Depacketizer depacketizer,
-      Counters<RtpCounter> counters,
-      long nowUs,
-      Consumer<VideoFrame> output,
-      Runnable oversizeListener) {
+      Depacketizer depacketizer, InputMonitor monitor, FrameSequencer sequencer, long nowUs) {
     this.depacketizer = depacketizer;
-    this.counters = counters;
-    this.output = output;
-    this.oversizeListener = oversizeListener;
-    stream = new InboundStream(Packetizer.VIDEO_CLOCK_RATE_HZ, counters, nowUs, this);
+    this.monitor = monitor;
+    this.sequencer = sequencer;
+    stream =
+        new InboundStream(Packetizer.VIDEO_CLOCK_RATE_HZ, REORDER_TIMEOUT_US, monitor, nowUs, this);
   }
 
   InboundStream getStream() {
     return stream;
   }
 
-  /** Returns whether frames are being dropped for lack of a keyframe. */
-  boolean isWaitingForKeyframe() {
-    return hasDroppedFrame;
-  }
-
-  /** Discards the frames before the next keyframe. */
-  void restartAtKeyframe() {
-    needsKeyframe = true;
+  @Override
+  public FormatMatch matchFormat(RtpPacket packet) {
+    if (depacketizer.hasSignature(packet.payload())) {
+      return FormatMatch.CERTAIN;
+    }
+    return PayloadTypes.isStatic(packet.payloadType()) ? FormatMatch.NONE : FormatMatch.POSSIBLE;
   }
 
   @Override
-  public void onPacket(
-      RtpPacket packet, InboundStream.Order order, long packetCaptureTimeUs, long nowUs) {
-    if (order == InboundStream.Order.FIRST) {
-      markerScope = depacketizer.hasSlices() ? MarkerScope.UNKNOWN : MarkerScope.PICTURE;
+  public void onOtherPayloadType(RtpPacket packet) {
+    String detail = PayloadTypes.describeDiscard(packet.payloadType(), "video");
+    monitor.reportDiscard(RtpCounter.RTP_DROPPED_PAYLOAD_TYPE, detail);
+    if (PayloadTypes.isStaticVideo(packet.payloadType()) && monitor.isIdle()) {
+      monitor.extendGap(detail);
     }
-    if (order != InboundStream.Order.NEXT) {
-      discardPackets();
-      needsKeyframe = true;
-    } else if (packet.timestamp() != timestamp) {
-      finishFrame(nowUs);
-      if (markerScope == MarkerScope.UNKNOWN && !needsKeyframe) {
+  }
+
+  @Override
+  public void onPacket(ReceivedPacket packet, long nowUs) {
+    if (packet.isFirst()) {
+      startStream(nowUs);
+    } else if (packet.lostCount() > 0) {
+      monitor.reportDiscard(RtpCounter.RTP_LOSSES_IN, InputMonitor.LOSS_DETAIL);
+      isAfterLoss = true;
+      interruptPicture(InputMonitor.LOSS_DETAIL, nowUs);
+    }
+    try {
+      depacketizer.addPacket(packet, part -> addPart(part, nowUs));
+    } catch (MalformedException exception) {
+      discardPacket(RtpCounter.RTP_DROPPED_MALFORMED, "" + exception.getMessage(), nowUs);
+    }
+    if (partBytes + depacketizer.getFragmentBytes() > VideoCodec.MAX_INPUT_BYTES) {
+      discardPacket(
+          RtpCounter.RTP_DROPPED_MALFORMED,
+          "a frame has more than " + VideoCodec.MAX_INPUT_BYTES + " bytes",
+          nowUs);
+      parts.clear();
+      partBytes = 0;
+      sequencer.onOversizedPicture();
+    }
+    isLastPacketMarked = packet.packet().isMarked();
+    if (isLastPacketMarked && depacketizer.getFragmentBytes() == 0 && codedPartCount > 0) {
+      isEndMarked = true;
+      // With fewer slices than its predecessor, the picture may have a misplaced marker.
+      if (markerScope == MarkerScope.PICTURE
+          && (!depacketizer.hasSlices() || codedPartCount >= previousCodedPartCount)) {
+        finishPicture(nowUs);
+      }
+    }
+  }
+
+  private void startStream(long nowUs) {
+    isDamaged |= !mayBeComplete();
+    finishPicture(nowUs);
+    depacketizer.discardFragments();
+    sequencer.restartAtKeyframe();
+    markerScope = MarkerScope.UNKNOWN;
+    isEndMarked = false;
+    wasEndMarked = false;
+    isAfterLoss = false;
+    intervalCount = -1;
+    minIntervalTicks = Integer.MAX_VALUE;
+  }
+
+  private void discardPacket(RtpCounter counter, String cause, long nowUs) {
+    String detail = "discarded a packet: " + cause;
+    interruptPicture(detail, nowUs);
+    monitor.reportGap(counter, detail);
+    sequencer.onPictureLost();
+  }
+
+  /** Handles missing data, which damages the open picture unless a marker has ended that. */
+  private void interruptPicture(String cause, long nowUs) {
+    depacketizer.discardFragments();
+    if (isEndMarked && markerScope != MarkerScope.PART) {
+      finishPicture(nowUs);
+    } else if (codedPartCount > 0) {
+      isDamaged = true;
+      monitor.extendGap(cause);
+    }
+    isEndMarked = false;
+  }
+
+  private void addPart(Part part, long nowUs) {
+    if (part.role() == Role.PREFIX) {
+      prefix.add(part);
+      prefixBytes += getSize(part);
+      while (prefixBytes > MAX_PREFIX_BYTES) {
+        prefixBytes -= getSize(prefix.remove());
+      }
+      return;
+    }
+    if (part.role() == Role.START) {
+      finishPicture(nowUs);
+      if (isEndMarked && markerScope == MarkerScope.UNKNOWN && sequencer.isDecodable()) {
         markerScope = MarkerScope.PICTURE;
       }
-    } else if (isLastPacketMarked && depacketizer.hasSlices() && packet.payload().length > 0) {
-      markerScope = MarkerScope.SLICE;
-      // The start of this picture may have been emitted already.
-      isDamaged |= payloads.isEmpty();
+      startPicture(part.source());
+    } else {
+      markerScope = isEndMarked ? MarkerScope.PART : markerScope;
+      isDamaged |= codedPartCount == 0;
+      settleLoss(true);
     }
-    isLastPacketMarked = packet.isMarked();
-    // The lost packets may be the start of this picture.
-    isDamaged |= order == InboundStream.Order.AFTER_LOSS;
-    timestamp = packet.timestamp();
-    captureTimeUs = packetCaptureTimeUs;
-    payloadBytes += packet.payload().length;
-    if (payloadBytes > VideoCodec.MAX_INPUT_BYTES || payloads.size() == MAX_PACKETS_PER_FRAME) {
-      counters.increment(RtpCounter.RTP_DROPPED_MALFORMED);
-      log.warn(
-          "dropped an RTP video frame of more than "
-              + VideoCodec.MAX_INPUT_BYTES
-              + " bytes or "
-              + MAX_PACKETS_PER_FRAME
-              + " packets");
-      oversizeListener.run();
-      isDamaged = true;
-    } else if (packet.payload().length > 0) {
-      payloads.add(packet.payload());
+    isEndMarked = false;
+    parts.addAll(prefix);
+    parts.add(part);
+    partBytes += prefixBytes + getSize(part);
+    codedPartCount++;
+    prefix.clear();
+    prefixBytes = 0;
+  }
+
+  private static int getSize(Part part) {
+    return part.bytes().length + PART_OVERHEAD_BYTES;
+  }
+
+  private void startPicture(ReceivedPacket source) {
+    int intervalTicks = source.packet().timestamp() - timestamp;
+    // A lost picture would make the interval twice the shortest, or more.
+    settleLoss(
+        intervalCount < MIN_INTERVAL_COUNT
+            || intervalTicks <= 0
+            || intervalTicks >= 1.5 * minIntervalTicks);
+    if (++intervalCount > 0) {
+      minIntervalTicks = Math.min(minIntervalTicks, intervalTicks);
     }
-    if (packet.isMarked() && markerScope == MarkerScope.PICTURE) {
-      finishFrame(nowUs);
+    timestamp = source.packet().timestamp();
+    captureTimeUs = source.captureTimeUs();
+  }
+
+  /** Acts on any packets that were lost since the latest coded part. */
+  private void settleLoss(boolean mayLackPicture) {
+    if (isAfterLoss && mayLackPicture) {
+      monitor.extendGap(InputMonitor.LOSS_DETAIL);
+      sequencer.onPictureLost();
     }
+    isAfterLoss = false;
+  }
+
+  /** Returns whether the sender's use of the marker bit allows the open picture to be whole. */
+  private boolean mayBeComplete() {
+    return isEndMarked || isLastPacketMarked || !wasEndMarked;
   }
 
   @Override
   public void onDrained(long nowUs) {
-    if (isLastPacketMarked && nowUs - stream.getArrivalUs() >= SLICE_TIMEOUT_US) {
-      finishFrame(nowUs);
+    long silenceUs = nowUs - stream.getArrivalUs();
+    boolean isMarked = isLastPacketMarked || (isEndMarked && depacketizer.getFragmentBytes() == 0);
+    if (silenceUs < (isMarked ? MARKED_TIMEOUT_US : UNMARKED_TIMEOUT_US)) {
+      return;
     }
-  }
-
-  private void finishFrame(long nowUs) {
-    try {
-      if (isDamaged) {
-        dropFrame(RtpCounter.RTP_DROPPED_UNDECODABLE);
-      } else if (!payloads.isEmpty()) {
-        emitPicture(depacketizer.joinPicture(payloads), nowUs);
-      }
-    } catch (MalformedException exception) {
-      log.warn("dropped a malformed RTP video frame: " + exception.getMessage());
-      dropFrame(RtpCounter.RTP_DROPPED_MALFORMED);
+    if (isMarked && depacketizer.getFragmentBytes() > 0) {
+      depacketizer.flushFragments(part -> addPart(part, nowUs));
+      isEndMarked = codedPartCount > 0;
     }
-    discardPackets();
-  }
-
-  private void discardPackets() {
-    payloads.clear();
-    payloadBytes = 0;
-    isDamaged = false;
-  }
-
-  private void emitPicture(Depacketizer.Picture picture, long nowUs) {
-    if (needsKeyframe && !picture.isKeyframe()) {
-      dropFrame(RtpCounter.RTP_DROPPED_UNDECODABLE);
-    } else if (nowUs - captureTimeUs > VideoFrame.MAX_AGE_US) {
-      log.warn(
-          "dropped RTP video that is "
-              + (nowUs - captureTimeUs) / 1000
-              + " ms old by its timestamps; the sender or its link is behind real time");
-      dropFrame(RtpCounter.RTP_DROPPED_LATE);
+    if (silenceUs >= UNMARKED_TIMEOUT_US) {
+      isDamaged |= !mayBeComplete();
+      isAfterLoss |= depacketizer.getFragmentBytes() > 0;
+      depacketizer.discardFragments();
+      finishPicture(nowUs);
+      settleLoss(true);
     } else {
-      needsKeyframe = false;
-      hasDroppedFrame = false;
-      long number = nextNumber++;
-      long reference =
-          picture.isKeyframe() ? VideoFrame.NO_REFERENCE : referenceByLayer[picture.layer()];
-      Arrays.fill(referenceByLayer, picture.layer(), referenceByLayer.length, number);
-      output.accept(
-          new VideoFrame(number, picture.layer(), reference, captureTimeUs, picture.payload()));
+      finishPicture(nowUs);
     }
   }
 
-  private void dropFrame(RtpCounter reason) {
-    counters.increment(reason);
-    hasDroppedFrame = true;
-    needsKeyframe = true;
+  private void finishPicture(long nowUs) {
+    if (codedPartCount > 0) {
+      if (isDamaged) {
+        monitor.reportGap(RtpCounter.RTP_DROPPED_UNDECODABLE, "discarded an incomplete picture");
+        sequencer.onPictureLost();
+      } else {
+        sequencer.addPicture(depacketizer.joinPicture(parts), captureTimeUs, nowUs);
+        previousCodedPartCount = codedPartCount;
+      }
+      if (sequencer.isDecodable()) {
+        stream.setFormatConfirmed(true);
+      }
+      wasEndMarked = isEndMarked;
+    }
+    parts.clear();
+    partBytes = 0;
+    codedPartCount = 0;
+    isDamaged = false;
   }
 }

@@ -1,14 +1,17 @@
 package org.guardmesh.node.rtp;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.guardmesh.core.wire.MalformedException;
 import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
 import org.guardmesh.node.codec.H264Units;
+import org.jspecify.annotations.Nullable;
 
 /**
  * H.264 over RTP in single-unit or non-interleaved mode (RFC 6184). Every keyframe gets the latest
@@ -21,14 +24,36 @@ final class H264Depacketizer implements Depacketizer {
 
   private static final int DELIMITER = 9;
   private static final int AGGREGATE = 24;
+  private static final int FORBIDDEN_BIT = 0x80;
+  private static final Set<Integer> INTERLEAVED_TYPES = Set.of(25, 26, 27, 29);
+
+  /** The first bytes of H.265's trailing picture, VPS, SPS, PPS, aggregate and fragment. */
+  private static final Set<Integer> H265_HEADERS = Set.of(0x02, 0x40, 0x42, 0x44, 0x60, 0x62);
+
+  private static final Set<Integer> PROFILES = Set.of(66, 77, 88, 100, 110, 122, 244);
+  private static final int MIN_LEVEL = 9;
+  private static final int MAX_LEVEL = 62;
+
+  /** A recovery point message (H.264, section D.1.8) with a {@code recovery_frame_cnt} of 0. */
+  private static final byte[] IMMEDIATE_RECOVERY_POINT = {6, 6, 1, (byte) 0xc4, (byte) 0x80};
+
+  /**
+   * An I picture this long after a keyframe counts as one. An encoder that does send IDR pictures
+   * codes an earlier scene cut as an I picture, whose successors may reference older ones.
+   */
+  private static final int MIN_INTRA_DISTANCE = 25;
 
   private final Set<byte[]> storedSets =
       new TreeSet<>(
           Comparator.comparingInt(H264Units::getType)
               .thenComparingInt(H264Units::getParameterSetId));
+  private final WireWriter fragments = new WireWriter();
+  private @Nullable ReceivedPacket lastFragment;
+  private boolean isSkippingFragments;
+  private long keyframeDistance = MIN_INTRA_DISTANCE;
 
   H264Depacketizer(List<byte[]> parameterSets) {
-    storeParameterSets(parameterSets);
+    parameterSets.forEach(this::storeParameterSet);
   }
 
   @Override
@@ -36,66 +61,165 @@ final class H264Depacketizer implements Depacketizer {
     return true;
   }
 
+  /** Looks for a sequence parameter set in any kind of packet. */
   @Override
-  public Picture joinPicture(List<byte[]> payloads) {
+  public boolean hasSignature(byte[] payload) {
+    int type = H264Units.getType(payload);
+    if (type == FRAGMENT) {
+      // The fragment's header has the unit's type in the same bits as the unit's own.
+      return payload.length > 1
+          && (payload[1] & FIRST_FRAGMENT_BIT) != 0
+          && hasSequenceParameters(Arrays.copyOfRange(payload, 1, payload.length));
+    }
+    try {
+      return type == AGGREGATE
+          ? splitAggregate(payload).stream().anyMatch(H264Depacketizer::hasSequenceParameters)
+          : (payload[0] & FORBIDDEN_BIT) == 0 && hasSequenceParameters(payload);
+    } catch (MalformedException truncated) {
+      return false;
+    }
+  }
+
+  private static boolean hasSequenceParameters(byte[] bytes) {
+    return splitAtStartCodes(bytes).stream()
+        .anyMatch(
+            unit ->
+                unit.length > 3
+                    && H264Units.getType(unit) == H264Units.SEQUENCE_PARAMETERS
+                    && PROFILES.contains(unit[1] & 0xff)
+                    && (unit[2] & 3) == 0
+                    && unit[3] >= MIN_LEVEL
+                    && unit[3] <= MAX_LEVEL);
+  }
+
+  /** Some cameras send several units as one, with start codes. */
+  private static List<byte[]> splitAtStartCodes(byte[] bytes) {
+    return H264Units.splitUnits(H264Units.joinUnits(List.of(bytes)));
+  }
+
+  private static List<byte[]> splitAggregate(byte[] payload) {
+    WireReader reader = new WireReader(payload, 1, payload.length - 1);
     List<byte[]> units = new ArrayList<>();
-    WireWriter fragmented = new WireWriter();
-    for (byte[] payload : payloads) {
-      WireReader reader = new WireReader(payload);
-      int header = reader.readU8();
-      int type = header & 0x1f;
-      if (type == FRAGMENT) {
-        addFragment(header, reader, fragmented, units);
-      } else if (type == AGGREGATE) {
-        while (reader.getRemaining() > 0) {
-          units.add(reader.readBytes(reader.readU16()));
-        }
-      } else if (type < AGGREGATE) {
-        units.add(payload);
-      } else {
-        throw new MalformedException("H.264 packet type " + type + " needs interleaved mode");
-      }
+    // Some senders pad an aggregate with zeros.
+    while (reader.getRemaining() > 2) {
+      units.add(reader.readBytes(reader.readU16()));
     }
-    if (fragmented.getSize() > 0 || units.stream().anyMatch(unit -> unit.length == 0)) {
-      throw new MalformedException("an H.264 unit is empty or lacks its last fragment");
-    }
-    storeParameterSets(units);
-    boolean isKeyframe = H264Units.isRandomAccessPoint(units);
-    if (isKeyframe) {
-      units.removeIf(H264Depacketizer::isParameterSet);
-      units.addAll(H264Units.getType(units.get(0)) == DELIMITER ? 1 : 0, storedSets);
-    }
-    return new Picture(isKeyframe, 0, H264Units.joinUnits(units));
+    return units;
   }
 
-  private static void addFragment(
-      int header, WireReader reader, WireWriter unit, List<byte[]> units) {
+  @Override
+  public void addPacket(ReceivedPacket packet, Consumer<Part> output) {
+    byte[] payload = packet.packet().payload();
+    WireReader reader = new WireReader(payload);
+    int header = reader.readU8();
+    int type = header & 0x1f;
+    if (H265_HEADERS.contains(header) && payload.length > 1 && payload[1] == 1) {
+      throw new MalformedException("it is H.265; set the camera to H.264");
+    } else if ((header & FORBIDDEN_BIT) != 0) {
+      throw new MalformedException("it is not H.264; check rtp_video_codec");
+    } else if (INTERLEAVED_TYPES.contains(type)) {
+      throw new MalformedException(
+          "H.264 packet type " + type + " is of interleaved mode; use packetization-mode 0 or 1");
+    } else if (type == FRAGMENT) {
+      addFragment(header, reader, packet, output);
+    } else if (type < AGGREGATE) {
+      flushFragments(output);
+      addUnits(payload, packet, output);
+    } else if (type == AGGREGATE) {
+      flushFragments(output);
+      splitAggregate(payload).forEach(unit -> addUnits(unit, packet, output));
+    }
+  }
+
+  private void addFragment(
+      int header, WireReader reader, ReceivedPacket packet, Consumer<Part> output) {
     int flags = reader.readU8();
-    boolean isFirst = (flags & FIRST_FRAGMENT_BIT) != 0;
-    if (isFirst != (unit.getSize() == 0)) {
-      throw new MalformedException("an H.264 unit needs exactly one first fragment");
+    if ((flags & FIRST_FRAGMENT_BIT) != 0) {
+      flushFragments(output);
+      fragments.writeU8((header & 0xe0) | (flags & 0x1f));
+    } else if (isSkippingFragments) {
+      return;
+    } else if (lastFragment == null) {
+      throw new MalformedException("an H.264 unit lacks its first fragment");
     }
-    if (isFirst) {
-      unit.writeU8((header & 0xe0) | (flags & 0x1f));
-    }
-    unit.writeBytes(reader.readBytes(reader.getRemaining()));
+    fragments.writeBytes(reader.readBytes(reader.getRemaining()));
+    lastFragment = packet;
     if ((flags & LAST_FRAGMENT_BIT) != 0) {
-      units.add(unit.toByteArray());
-      unit.truncate(0);
+      flushFragments(output);
     }
   }
 
-  private void storeParameterSets(List<byte[]> units) {
-    for (byte[] unit : units) {
-      if (isParameterSet(unit)) {
-        storedSets.remove(unit);
-        storedSets.add(unit);
+  @Override
+  public int getFragmentBytes() {
+    return fragments.getSize();
+  }
+
+  @Override
+  public void flushFragments(Consumer<Part> output) {
+    ReceivedPacket source = lastFragment;
+    byte[] unit = fragments.toByteArray();
+    discardFragments();
+    isSkippingFragments = false;
+    if (source != null) {
+      addUnits(unit, source, output);
+    }
+  }
+
+  @Override
+  public void discardFragments() {
+    fragments.truncate(0);
+    lastFragment = null;
+    isSkippingFragments = true;
+  }
+
+  /** Leaves out filler and the units of extensions, as a decoder ignores them. */
+  private void addUnits(byte[] bytes, ReceivedPacket source, Consumer<Part> output) {
+    for (byte[] unit : splitAtStartCodes(bytes)) {
+      int type = H264Units.getType(unit);
+      storeParameterSet(unit);
+      if (type >= 1 && type <= H264Units.IDR_SLICE) {
+        Role role = H264Units.isFirstSlice(unit) ? Role.START : Role.CONTINUATION;
+        output.accept(new Part(role, 0, unit, source));
+      } else if (type > H264Units.IDR_SLICE && type <= DELIMITER) {
+        output.accept(new Part(Role.PREFIX, 0, unit, source));
       }
     }
   }
 
-  private static boolean isParameterSet(byte[] unit) {
-    int type = H264Units.getType(unit);
-    return type == H264Units.SEQUENCE_PARAMETERS || type == H264Units.PICTURE_PARAMETERS;
+  @Override
+  public Picture joinPicture(List<Part> parts) {
+    List<byte[]> units = new ArrayList<>(parts.stream().map(Part::bytes).toList());
+    byte[] delimiter = H264Units.findUnit(units, DELIMITER);
+    units.removeIf(unit -> H264Units.getType(unit) == DELIMITER);
+    boolean isKeyframe = H264Units.isRandomAccessPoint(units);
+    if (!isKeyframe && keyframeDistance >= MIN_INTRA_DISTANCE && H264Units.isIntraPicture(units)) {
+      // Decoders wait for an IDR picture or a recovery point.
+      units.add(0, IMMEDIATE_RECOVERY_POINT);
+      isKeyframe = true;
+    }
+    keyframeDistance = isKeyframe ? 1 : keyframeDistance + 1;
+    String warning =
+        H264Units.isBidirectional(units)
+            ? "the pages skip B pictures; turn them off in the camera"
+            : null;
+    if (isKeyframe) {
+      units.removeIf(H264Units::isParameterSet);
+      units.addAll(0, H264Units.selectParameterSets(List.copyOf(storedSets), units));
+      if (H264Units.findUnit(units, H264Units.SEQUENCE_PARAMETERS) == null
+          || H264Units.findUnit(units, H264Units.PICTURE_PARAMETERS) == null) {
+        warning = "viewers cannot decode without an SPS and a PPS; set rtp_h264_parameter_sets";
+      }
+    }
+    if (delimiter != null) {
+      units.add(0, delimiter);
+    }
+    return new Picture(isKeyframe, 0, H264Units.joinUnits(units), warning);
+  }
+
+  private void storeParameterSet(byte[] unit) {
+    if (H264Units.isParameterSet(unit)) {
+      storedSets.remove(unit);
+      storedSets.add(unit);
+    }
   }
 }

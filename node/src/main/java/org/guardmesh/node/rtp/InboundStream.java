@@ -1,141 +1,301 @@
 package org.guardmesh.node.rtp;
 
-import java.util.Map;
-import java.util.TreeMap;
-import org.guardmesh.core.platform.Counters;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import org.guardmesh.core.platform.Timer;
+import org.guardmesh.node.rtp.ReorderBuffer.Arrival;
+import org.guardmesh.node.rtp.ReorderBuffer.Position;
 import org.jspecify.annotations.Nullable;
 
-/** Puts one sender's packets in sequence, and gives each its capture time on the device clock. */
+/**
+ * Selects one stream among an input's packets, and delivers it in sequence with capture times.
+ *
+ * <p>A stream is one SSRC, one payload type and one run of sequence numbers. The packets of another
+ * wait as candidates: they are discarded if the stream continues, and replace it if it has ended.
+ */
 final class InboundStream {
   /** After this much silence, any sender and any sequence number may take over. */
   private static final long TAKEOVER_US = 1_000_000;
 
-  /** At a stream's start, a packet at most this far behind the first is out of order. */
-  private static final int MAX_MISORDER = 100;
-
-  /** How long packets wait for a missing predecessor. Packets in sequence do not wait. */
-  private static final long REORDER_TIMEOUT_US = 50_000;
-
-  private static final int MAX_PENDING_COUNT = 128;
+  /** After this much silence, a new stream from the same socket is the stream's successor. */
+  private static final long SUCCESSION_US = 100_000;
 
   /** Takes packets in sequence. */
   interface Receiver {
-    void onPacket(RtpPacket packet, Order order, long captureTimeUs, long nowUs);
+    /** {@code packet} has a payload. */
+    FormatMatch matchFormat(RtpPacket packet);
+
+    /** Reports a packet whose payload type is not the stream's. */
+    void onOtherPayloadType(RtpPacket packet);
+
+    void onPacket(ReceivedPacket packet, long nowUs);
+
+    /** Returns the length of the media in {@code packet} in ticks, or 0 if it does not tell. */
+    default int getDurationTicks(RtpPacket packet) {
+      return 0;
+    }
 
     /** Follows each arrival and each tick after which no packet waits. */
     default void onDrained(long nowUs) {}
   }
 
-  /** How a packet continues the stream. */
-  enum Order {
-    FIRST,
-    NEXT,
-    AFTER_LOSS
+  /** The stream's packets, and the latest of them to arrive. */
+  private static final class Run {
+    final ReorderBuffer buffer;
+    Arrival latest;
+
+    /** Whether it continues the previous run's media after a jump of the sequence number. */
+    boolean isAfterJump;
+
+    boolean hasDelivered;
+
+    Run(Arrival first, long reorderTimeoutUs) {
+      buffer = new ReorderBuffer(first.packet().sequence(), reorderTimeoutUs);
+      latest = first;
+    }
   }
 
-  private record Arrival(RtpPacket packet, long timeUs) {}
-
   private final int clockRateHz;
-  private final Counters<RtpCounter> counters;
+  private final long reorderTimeoutUs;
+  private final InputMonitor monitor;
   private final PauseDetector pauses;
   private final Receiver receiver;
-
-  /** By index, which is the sequence number without wrap-around. */
-  private final TreeMap<Long, Arrival> pending = new TreeMap<>();
-
+  private final List<Arrival> candidates = new ArrayList<>();
+  private int candidateBytes;
+  private @Nullable Run run;
   private @Nullable SenderClock clock;
-  private int ssrc;
-  private long nextIndex;
-  private boolean isStarting;
-  private long arrivalUs = Long.MIN_VALUE / 2;
+  private boolean isFormatConfirmed;
 
-  InboundStream(int clockRateHz, Counters<RtpCounter> counters, long nowUs, Receiver receiver) {
+  /** An SSRC that has sent at the same time as the stream, and so is not its successor. */
+  private @Nullable Integer concurrentSsrc;
+
+  /** A sender's first report can precede its first packet. */
+  private Rtcp.@Nullable SenderReport earlyReport;
+
+  InboundStream(
+      int clockRateHz, long reorderTimeoutUs, InputMonitor monitor, long nowUs, Receiver receiver) {
     this.clockRateHz = clockRateHz;
-    this.counters = counters;
+    this.reorderTimeoutUs = reorderTimeoutUs;
+    this.monitor = monitor;
     this.receiver = receiver;
     pauses = new PauseDetector(nowUs);
   }
 
-  /** Returns false if the packet is a duplicate, too late, or from a second sender. */
-  boolean addPacket(RtpPacket packet, long nowUs) {
-    int advance = (short) (packet.sequence() - nextIndex);
-    boolean isSameStream = packet.ssrc() == ssrc && advance >= -MAX_MISORDER && arrivalUs >= 0;
-    if ((!isSameStream || advance < 0) && isSilent(nowUs)) {
-      ssrc = packet.ssrc();
-      nextIndex = packet.sequence();
-      advance = 0;
-      isStarting = true;
-      clock = null;
-      pending.clear();
-    } else if (!isSameStream
-        || (advance < 0 && !isStarting)
-        || pending.containsKey(nextIndex + advance)) {
-      counters.increment(RtpCounter.RTP_DROPPED_OUT_OF_ORDER);
-      return false;
+  void addPacket(RtpPacket packet, InetSocketAddress sender, long nowUs) {
+    pauses.recordActivity(nowUs);
+    boolean isEmpty = packet.payload().length == 0;
+    if (run != null && packet.ssrc() == getSsrc() && (isEmpty || !hasPayloadType(packet))) {
+      run.buffer.skipPacket(packet, isSilent(nowUs));
     }
-    arrivalUs = nowUs;
-    pending.put(nextIndex + advance, new Arrival(packet, nowUs));
+    // A keepalive (RFC 6263) or a packet of padding has no media.
+    if (!isEmpty) {
+      addMediaPacket(new Arrival(packet, sender, pauses.getEarliestArrivalUs(nowUs), nowUs));
+    }
     releasePackets(nowUs);
-    return true;
+  }
+
+  private void addMediaPacket(Arrival arrival) {
+    RtpPacket packet = arrival.packet();
+    FormatMatch match = receiver.matchFormat(packet);
+    if (run != null && isSameStream(packet, run.latest.packet())) {
+      addStreamPacket(run, arrival);
+    } else if (hasPayloadType(packet)
+        || isCandidateStream(packet)
+        || (isFormatConfirmed && match == FormatMatch.CERTAIN)) {
+      addCandidate(arrival);
+    } else if (!isFormatConfirmed && match != FormatMatch.NONE) {
+      discardCandidates();
+      if (run != null) {
+        run.buffer.listPending().forEach(pending -> receiver.onOtherPayloadType(pending.packet()));
+        run = null;
+      }
+      addCandidate(arrival);
+    } else {
+      receiver.onOtherPayloadType(packet);
+    }
+    isFormatConfirmed |= match == FormatMatch.CERTAIN && hasPayloadType(packet);
+  }
+
+  private void addStreamPacket(Run current, Arrival arrival) {
+    RtpPacket packet = arrival.packet();
+    Position position = current.buffer.locatePacket(packet);
+    if (position == Position.UNRELATED
+        || (position != Position.NEW && isSilent(arrival.timeUs()))
+        || (isCandidateStream(packet) && followsCandidates(packet))) {
+      addCandidate(arrival);
+    } else if (position == Position.NEW) {
+      discardCandidates();
+      current.latest = arrival;
+      current.buffer.addPacket(arrival);
+    } else {
+      monitor.reportDiscard(
+          RtpCounter.RTP_DROPPED_OUT_OF_ORDER,
+          position == Position.DUPLICATE
+              ? "discarded a duplicate packet"
+              : "discarded a packet that arrived after its successors were passed on");
+    }
+  }
+
+  private void addCandidate(Arrival arrival) {
+    if (!isCandidateStream(arrival.packet()) || candidateBytes > ReorderBuffer.MAX_WAITING_BYTES) {
+      discardCandidates();
+    }
+    candidates.add(arrival);
+    candidateBytes += arrival.getSize();
+    if (isSilent(arrival.timeUs())) {
+      promoteCandidates(arrival.timeUs());
+    }
+  }
+
+  private void discardCandidates() {
+    for (Arrival candidate : candidates) {
+      RtpPacket packet = candidate.packet();
+      if (!hasPayloadType(packet)) {
+        receiver.onOtherPayloadType(packet);
+      } else if (packet.ssrc() == getSsrc()) {
+        monitor.reportDiscard(
+            RtpCounter.RTP_DROPPED_OUT_OF_ORDER,
+            "discarded a packet with the unrelated sequence number " + packet.sequence());
+      } else {
+        concurrentSsrc = packet.ssrc();
+        monitor.reportDiscard(
+            RtpCounter.RTP_DROPPED_OUT_OF_ORDER,
+            "discarded a second stream, with SSRC %s, from %s"
+                .formatted(
+                    Integer.toUnsignedString(packet.ssrc()), candidate.sender().getHostString()));
+      }
+    }
+    candidates.clear();
+    candidateBytes = 0;
+  }
+
+  /** Makes the candidates the stream. */
+  private void promoteCandidates(long nowUs) {
+    Arrival first = candidates.get(0);
+    Run next = new Run(first, reorderTimeoutUs);
+    if (run != null) {
+      deliverPackets(run, Timer.NEVER, nowUs);
+      // A sender that resumes with lower numbers after a silence has restarted.
+      next.isAfterJump =
+          isSameStream(first.packet(), run.latest.packet())
+              && !(isSilent(first.timeUs()) && run.buffer.getAdvance(first.packet()) < 0);
+    }
+    clock = next.isAfterJump ? clock : null;
+    for (Arrival candidate : candidates) {
+      if (next.buffer.locatePacket(candidate.packet()) == Position.NEW) {
+        next.buffer.addPacket(candidate);
+        next.latest = candidate;
+      }
+    }
+    candidates.clear();
+    candidateBytes = 0;
+    concurrentSsrc = null;
+    run = next;
+  }
+
+  private boolean hasPayloadType(RtpPacket packet) {
+    return run != null && packet.payloadType() == run.latest.packet().payloadType();
+  }
+
+  private boolean isCandidateStream(RtpPacket packet) {
+    return !candidates.isEmpty() && isSameStream(packet, candidates.get(0).packet());
+  }
+
+  private boolean followsCandidates(RtpPacket packet) {
+    return (short) (packet.sequence() - candidates.get(candidates.size() - 1).packet().sequence())
+        == 1;
+  }
+
+  private static boolean isSameStream(RtpPacket first, RtpPacket second) {
+    return first.ssrc() == second.ssrc() && first.payloadType() == second.payloadType();
+  }
+
+  /** Sets whether the stream has proved to be media, so that other payload types are ignored. */
+  void setFormatConfirmed(boolean isConfirmed) {
+    isFormatConfirmed = isConfirmed;
   }
 
   /** Returns whether another sender may take over. */
   boolean isSilent(long nowUs) {
-    return nowUs - arrivalUs > TAKEOVER_US;
+    return nowUs - getArrivalUs() > TAKEOVER_US;
   }
 
   /** Handles a compound RTCP packet from the sender. */
-  void addControlPacket(byte[] bytes) {
-    Rtcp.SenderReport report = Rtcp.findSenderReport(bytes);
-    if (report != null && report.ssrc() == ssrc && clock != null) {
-      clock.addReport(report);
+  void addControlPacket(byte[] bytes, long nowUs) {
+    Rtcp.SenderReport report = Rtcp.findSenderReport(bytes, nowUs);
+    if (report != null) {
+      earlyReport = report;
+      if (report.ssrc() == getSsrc() && clock != null) {
+        clock.addReport(report);
+      }
     }
   }
 
   /** Delivers the packets that are due. Call it every {@link PauseDetector#TICK_INTERVAL_MS}. */
   void releasePackets(long nowUs) {
     pauses.recordActivity(nowUs);
-    while (!pending.isEmpty()) {
-      Map.Entry<Long, Arrival> head = pending.firstEntry();
-      // The first packet to arrive may not be the stream's first.
-      boolean isNext = isStarting ? pending.size() > 1 : head.getKey() == nextIndex;
-      if (!isNext
-          && pending.size() <= MAX_PENDING_COUNT
-          && nowUs - head.getValue().timeUs() < REORDER_TIMEOUT_US) {
-        return;
+    if (run != null && candidates.size() > 1) {
+      Arrival first = candidates.get(0);
+      boolean isSuccessor =
+          first.sender().equals(run.latest.sender())
+              && (concurrentSsrc == null || concurrentSsrc != first.packet().ssrc());
+      if (nowUs - getArrivalUs() > (isSuccessor ? SUCCESSION_US : TAKEOVER_US)) {
+        promoteCandidates(nowUs);
       }
-      pending.pollFirstEntry();
-      nextIndex = head.getKey() + 1;
-      isStarting = false;
-      deliverPacket(head.getValue(), isNext ? Order.NEXT : Order.AFTER_LOSS, nowUs);
     }
-    receiver.onDrained(nowUs);
+    if (run != null) {
+      deliverPackets(run, nowUs, nowUs);
+      if (run.buffer.isEmpty()) {
+        receiver.onDrained(nowUs);
+      }
+    }
   }
 
-  private void deliverPacket(Arrival arrival, Order order, long nowUs) {
-    int timestamp = arrival.packet().timestamp();
-    if (!pauses.isArrivalTimeKnown(arrival.timeUs())
-        && (clock == null || clock.isBackwardStep(timestamp))) {
-      // Neither the timestamp nor the arrival time bounds this packet's age.
+  /** Delivers the packets that are due at {@code dueUs}. */
+  private void deliverPackets(Run current, long dueUs, long nowUs) {
+    for (ReorderBuffer.Release release; (release = current.buffer.pollPacket(dueUs)) != null; ) {
+      boolean isFirst = !current.hasDelivered && !current.isAfterJump;
+      int lostCount = !current.hasDelivered && current.isAfterJump ? 1 : release.lostCount();
+      current.hasDelivered = true;
+      Arrival arrival = release.arrival();
+      receiver.onPacket(
+          new ReceivedPacket(arrival.packet(), isFirst, lostCount, mapCaptureTime(arrival)), nowUs);
+    }
+  }
+
+  private long mapCaptureTime(Arrival arrival) {
+    RtpPacket packet = arrival.packet();
+    int timestamp = packet.timestamp();
+    if (arrival.earliestUs() < arrival.timeUs()) {
+      if (clock != null && !clock.isBackwardStep(timestamp)) {
+        return Math.min(clock.extrapolateTimestamp(timestamp), arrival.timeUs());
+      }
+      // Only the start of the node's pause bounds this packet's age.
       clock = null;
-      counters.increment(RtpCounter.RTP_DROPPED_LATE);
-    } else if (clock == null) {
-      clock = new SenderClock(clockRateHz, timestamp, arrival.timeUs());
-      receiver.onPacket(arrival.packet(), Order.FIRST, arrival.timeUs(), nowUs);
-    } else {
-      long captureTimeUs =
-          pauses.isArrivalTimeKnown(arrival.timeUs())
-              ? clock.mapTimestamp(timestamp, arrival.timeUs())
-              : Math.min(clock.extrapolateTimestamp(timestamp), arrival.timeUs());
-      receiver.onPacket(arrival.packet(), order, captureTimeUs, nowUs);
+      return arrival.earliestUs();
     }
+    if (clock == null) {
+      clock = new SenderClock(clockRateHz, timestamp, arrival.timeUs());
+      if (earlyReport != null
+          && earlyReport.ssrc() == packet.ssrc()
+          && Math.abs(arrival.timeUs() - earlyReport.arrivalUs()) < SUCCESSION_US) {
+        clock.addReport(earlyReport);
+      }
+    }
+    return clock.mapTimestamp(timestamp, receiver.getDurationTicks(packet), arrival.timeUs());
   }
 
+  /** Returns when the stream's latest media packet arrived. */
   long getArrivalUs() {
-    return arrivalUs;
+    return run == null ? Timer.DISTANT_PAST_US : run.latest.timeUs();
   }
 
   int getSsrc() {
-    return ssrc;
+    return run == null ? 0 : run.latest.packet().ssrc();
+  }
+
+  @Nullable InetSocketAddress getSender() {
+    return run == null ? null : run.latest.sender();
   }
 }

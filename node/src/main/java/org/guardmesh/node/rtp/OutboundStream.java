@@ -1,6 +1,5 @@
 package org.guardmesh.node.rtp;
 
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.SplittableRandom;
 import org.guardmesh.node.config.RtpSettings;
@@ -29,11 +28,10 @@ final class OutboundStream {
     this.gateway = gateway;
     this.clockRateHz = clockRateHz;
     destination = output.destination();
-    InetAddress host = destination.getAddress();
     socket =
-        gateway.openSocket(
+        gateway.openOutputSocket(
             output.getLocalAddress(),
-            host::equals,
+            destination.getAddress(),
             (bytes, sender) -> {
               if (Rtcp.hasKeyframeRequest(bytes)) {
                 onKeyframeRequest.run();

@@ -11,6 +11,7 @@ final class PauseDetector {
   private static final long DRAIN_US = 100_000;
 
   private long previousUs;
+  private long pauseStartUs;
   private long drainEndUs = Long.MIN_VALUE;
 
   PauseDetector(long nowUs) {
@@ -19,13 +20,14 @@ final class PauseDetector {
 
   void recordActivity(long nowUs) {
     if (nowUs - previousUs > MIN_PAUSE_US) {
+      pauseStartUs = previousUs > drainEndUs ? previousUs : pauseStartUs;
       drainEndUs = nowUs + DRAIN_US;
     }
     previousUs = nowUs;
   }
 
-  /** Returns whether a packet that was read at {@code readUs} had only just arrived. */
-  boolean isArrivalTimeKnown(long readUs) {
-    return readUs > drainEndUs;
+  /** Returns the earliest time at which a packet that is read at {@code nowUs} can have arrived. */
+  long getEarliestArrivalUs(long nowUs) {
+    return nowUs > drainEndUs ? nowUs : pauseStartUs;
   }
 }

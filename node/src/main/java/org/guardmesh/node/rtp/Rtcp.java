@@ -18,13 +18,13 @@ final class Rtcp {
   /** A CNAME item of 9 bytes and its terminator, which fill three words. */
   private static final byte[] CNAME_ITEM = "\1\11guardmesh\0".getBytes(StandardCharsets.US_ASCII);
 
-  /** The sender's wall clock and its RTP clock at one instant. */
-  record SenderReport(int ssrc, long wallTimeUs, int timestamp) {}
+  /** The sender's wall clock and its RTP clock at one instant, and when the report arrived. */
+  record SenderReport(int ssrc, long wallTimeUs, int timestamp, long arrivalUs) {}
 
   private Rtcp() {}
 
   /** Returns the sender report that starts a compound packet, if there is one. */
-  static @Nullable SenderReport findSenderReport(byte[] bytes) {
+  static @Nullable SenderReport findSenderReport(byte[] bytes, long arrivalUs) {
     WireReader reader = new WireReader(bytes);
     if ((reader.readInt() >> 16 & 0xff) != SENDER_REPORT) {
       return null;
@@ -32,7 +32,10 @@ final class Rtcp {
     int ssrc = reader.readInt();
     long seconds = reader.readUnsigned(4);
     long fractionUs = (reader.readUnsigned(4) * 1_000_000) >> 32;
-    return new SenderReport(ssrc, seconds * 1_000_000 + fractionUs, reader.readInt());
+    // A sender without a wall clock reports 0 (RFC 3550, section 6.4.1).
+    return seconds == 0 && fractionUs == 0
+        ? null
+        : new SenderReport(ssrc, seconds * 1_000_000 + fractionUs, reader.readInt(), arrivalUs);
   }
 
   /** Returns the SSRC of a compound packet's sender. */

@@ -10,6 +10,12 @@ enum RtpCounter implements Counter {
   RTP_DROPPED_MALFORMED,
   /** Packets dropped as duplicates, as overdue, or as part of a second stream on one port. */
   RTP_DROPPED_OUT_OF_ORDER,
+  /** Packets dropped because their payload type was not that of the input's stream. */
+  RTP_DROPPED_PAYLOAD_TYPE,
+  /** Runs of packets that did not reach an input in time. */
+  RTP_LOSSES_IN,
+  /** Frames that an input passed on, but that some viewers cannot show. */
+  RTP_FRAME_WARNINGS,
   /** Frames dropped because a packet was lost and no keyframe has followed. */
   RTP_DROPPED_UNDECODABLE,
   /** Frames dropped because their deadline had passed. */

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.guardmesh.core.api.session.Sessions;
@@ -21,12 +22,27 @@ import org.guardmesh.node.loop.EventLoop;
  * shares the camera, the floor and watched feeds with the console under the same rules.
  */
 public final class RtpGateway {
+  /** Older media would not share a clip with live media, and each frame would start a new one. */
+  private static final long MAX_STORED_AGE_US = 2_000_000;
+
+  /** A camera or a microphone. */
+  interface Input {
+    /** Runs every {@link PauseDetector#TICK_INTERVAL_MS}. */
+    void onTick();
+
+    InputStatus getStatus();
+  }
+
   final Sessions sessions;
   final Counters<RtpCounter> counters;
   private final EventLoop loop;
   private final List<RtpSocket> sockets = new ArrayList<>();
+  private final List<Input> inputs = new ArrayList<>();
+  private final Set<InetAddress> senders;
 
-  private RtpGateway(Sessions sessions, NodeContext context, EventLoop loop) {
+  private RtpGateway(
+      Set<InetAddress> senders, Sessions sessions, NodeContext context, EventLoop loop) {
+    this.senders = senders;
     this.sessions = sessions;
     this.counters = context.getCounters(RtpCounter.class);
     this.loop = loop;
@@ -35,16 +51,15 @@ public final class RtpGateway {
   /** Opens the configured streams, which last until {@code loop} closes. */
   public static RtpGateway start(
       RtpSettings settings, Sessions sessions, NodeContext context, EventLoop loop) {
-    RtpGateway gateway = new RtpGateway(sessions, context, loop);
-    Predicate<InetAddress> isSender =
-        host -> host.isLoopbackAddress() || settings.senders().contains(host);
+    RtpGateway gateway = new RtpGateway(settings.senders(), sessions, context, loop);
     if (settings.videoInput() != null) {
-      VideoInput input = new VideoInput(gateway, settings.videoInput(), isSender);
-      loop.repeat(PauseDetector.TICK_INTERVAL_MS, input::onTick);
+      gateway.inputs.add(new VideoInput(gateway, settings.videoInput()));
     }
     if (settings.voiceInput() != null) {
-      VoiceInput input = new VoiceInput(gateway, settings.voiceInput(), isSender);
-      loop.repeat(PauseDetector.TICK_INTERVAL_MS, input::onTick);
+      gateway.inputs.add(new VoiceInput(gateway, settings.voiceInput()));
+    }
+    if (!gateway.inputs.isEmpty()) {
+      loop.repeat(PauseDetector.TICK_INTERVAL_MS, gateway::onTick);
     }
     for (RtpSettings.Output<Integer> output : settings.videoOutputs()) {
       new VideoOutput(gateway, output).watchSource();
@@ -65,26 +80,71 @@ public final class RtpGateway {
     return new InetSocketAddress(address.getAddress(), (address.getPort() + 1) & 0xffff);
   }
 
-  /** Binds a socket whose {@code receiver} may throw {@link MalformedException}. */
-  RtpSocket openSocket(
+  public List<InputStatus> listInputs() {
+    return inputs.stream().map(Input::getStatus).toList();
+  }
+
+  void onTick() {
+    inputs.forEach(Input::onTick);
+  }
+
+  /** Returns the time at which the evidence dates a frame. */
+  static long limitStoredAge(long captureTimeUs, long nowUs) {
+    return Math.max(captureTimeUs, nowUs - MAX_STORED_AGE_US);
+  }
+
+  static String describeLateMedia(long ageUs) {
+    return "only stored media that is "
+        + ageUs / 1000
+        + " ms old by its timestamps; the sender or its link is behind real time";
+  }
+
+  /** Binds a socket of an input, whose {@code receiver} may throw {@link MalformedException}. */
+  RtpSocket openInputSocket(
       InetSocketAddress address,
+      int minBufferBytes,
+      InputMonitor monitor,
+      BiConsumer<byte[], InetSocketAddress> receiver) {
+    return openSocket(
+        address,
+        minBufferBytes,
+        host -> host.isLoopbackAddress() || senders.contains(host),
+        monitor::reportDiscard,
+        receiver);
+  }
+
+  /** Binds a socket of an output, whose {@code receiver} may throw {@link MalformedException}. */
+  RtpSocket openOutputSocket(
+      InetSocketAddress address, InetAddress peer, BiConsumer<byte[], InetSocketAddress> receiver) {
+    return openSocket(
+        address, 1, peer::equals, (counter, detail) -> counters.increment(counter), receiver);
+  }
+
+  private RtpSocket openSocket(
+      InetSocketAddress address,
+      int minBufferBytes,
       Predicate<InetAddress> isAllowed,
+      BiConsumer<RtpCounter, String> discardListener,
       BiConsumer<byte[], InetSocketAddress> receiver) {
     RtpSocket socket =
         new RtpSocket(
             loop,
             address,
-            (datagram, sender) -> {
+            senders,
+            minBufferBytes,
+            (bytes, sender) -> {
               if (!isAllowed.test(sender.getAddress())) {
-                counters.increment(RtpCounter.RTP_DROPPED_FOREIGN);
+                discardListener.accept(
+                    RtpCounter.RTP_DROPPED_FOREIGN,
+                    "discarded a packet from " + sender.getHostString() + ", not in rtp_senders");
                 return;
               }
-              byte[] bytes = new byte[datagram.remaining()];
-              datagram.get(bytes);
               try {
                 receiver.accept(bytes, sender);
               } catch (MalformedException exception) {
-                counters.increment(RtpCounter.RTP_DROPPED_MALFORMED);
+                discardListener.accept(
+                    RtpCounter.RTP_DROPPED_MALFORMED,
+                    "discarded a datagram that is not RTP or RTCP: " + exception.getMessage());
               }
             });
     sockets.add(socket);

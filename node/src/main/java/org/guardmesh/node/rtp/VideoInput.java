@@ -1,26 +1,31 @@
 package org.guardmesh.node.rtp;
 
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.function.Predicate;
 import org.guardmesh.core.api.session.ClientSession;
 import org.guardmesh.core.api.session.SessionListener;
 import org.guardmesh.core.platform.RefusedException;
+import org.guardmesh.core.service.footage.Discard;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.node.codec.VideoCodec;
 import org.guardmesh.node.config.RtpSettings;
 import org.guardmesh.node.loop.Log;
-import org.guardmesh.node.loop.RateLimitedLog;
 import org.guardmesh.node.loop.UdpSocket;
 import org.jspecify.annotations.Nullable;
 
 /** Publishes an RTP video stream as this device's camera for as long as packets arrive. */
-final class VideoInput implements SessionListener {
+final class VideoInput implements RtpGateway.Input, SessionListener, FrameSequencer.Output {
+  /** After this time without packets, another client may take the camera. */
   private static final long IDLE_TIMEOUT_US = 2_000_000;
+
+  /**
+   * After this time without packets, the feed ends. A camera with a variable frame rate pauses in a
+   * static scene, and a new feed would have to wait for its next keyframe.
+   */
+  private static final long END_TIMEOUT_US = 15_000_000;
 
   /** Senders answer every request, and one keyframe a second already doubles the base layer. */
   private static final long KEYFRAME_RETRY_US = 1_000_000;
@@ -28,45 +33,58 @@ final class VideoInput implements SessionListener {
   private final RtpGateway gateway;
   private final RtpSettings.VideoSource settings;
   private final ClientSession session;
-  private final FrameAssembler assembler;
+  private final InputMonitor monitor;
+  private final FrameSequencer sequencer;
+  private final InboundStream stream;
+  private final RtpSocket mediaSocket;
   private final RtpSocket controlSocket;
-  private final RateLimitedLog log = new RateLimitedLog();
   private final int ssrc = new SplittableRandom().nextInt();
-  private @Nullable InetSocketAddress mediaSender;
   private @Nullable InetSocketAddress controlSender;
   private int controlSsrc;
   private boolean isPublishing;
   private long nextRetryUs;
 
-  VideoInput(
-      RtpGateway gateway, RtpSettings.VideoSource settings, Predicate<InetAddress> isSender) {
+  VideoInput(RtpGateway gateway, RtpSettings.VideoSource settings) {
     this.gateway = gateway;
     this.settings = settings;
     session = gateway.sessions.open(this);
-    assembler =
-        new FrameAssembler(
-            settings.codec() == VideoCodec.VP8
-                ? new Vp8Depacketizer(settings.layerPattern())
-                : new H264Depacketizer(settings.parameterSets()),
+    monitor =
+        new InputMonitor(
+            "rtp_video_input",
             gateway.counters,
-            gateway.sessions.getTimeUs(),
-            this::publishFrame,
-            this::reportOversizedFrame);
+            gateway.sessions::getTimeUs,
+            (startUs, endUs, cause) ->
+                session.reportDiscard(new Discard(false, startUs, endUs, cause)));
+    sequencer = new FrameSequencer(monitor, this);
+    Depacketizer depacketizer =
+        settings.codec() == VideoCodec.VP8
+            ? new Vp8Depacketizer(settings.layerPattern())
+            : new H264Depacketizer(settings.parameterSets());
+    stream =
+        new FrameAssembler(depacketizer, monitor, sequencer, gateway.sessions.getTimeUs())
+            .getStream();
     controlSocket =
-        gateway.openSocket(
-            RtpGateway.toControlAddress(settings.address()), isSender, this::onControlDatagram);
-    gateway.openSocket(settings.address(), isSender, this::onDatagram);
+        gateway.openInputSocket(
+            RtpGateway.toControlAddress(settings.address()), 1, monitor, this::onControlDatagram);
+    mediaSocket =
+        gateway.openInputSocket(
+            settings.address(), InputStatus.MIN_VIDEO_BUFFER_BYTES, monitor, this::onDatagram);
+  }
+
+  @Override
+  public InputStatus getStatus() {
+    return monitor.getStatus(mediaSocket.getReceiveBufferBytes());
   }
 
   private void onControlDatagram(byte[] bytes, InetSocketAddress sender) {
-    InboundStream stream = assembler.getStream();
+    long nowUs = gateway.sessions.getTimeUs();
     int senderSsrc = Rtcp.getSenderSsrc(bytes);
     // A sender's first report can precede its first RTP packet.
-    if (senderSsrc == stream.getSsrc() || stream.isSilent(gateway.sessions.getTimeUs())) {
+    if (senderSsrc == stream.getSsrc() || stream.isSilent(nowUs)) {
       controlSender = sender;
       controlSsrc = senderSsrc;
     }
-    stream.addControlPacket(bytes);
+    stream.addControlPacket(bytes, nowUs);
   }
 
   private void onDatagram(byte[] bytes, InetSocketAddress sender) {
@@ -75,11 +93,8 @@ final class VideoInput implements SessionListener {
       return;
     }
     long nowUs = gateway.sessions.getTimeUs();
-    if (!assembler.getStream().addPacket(RtpPacket.decode(bytes), nowUs)) {
-      return;
-    }
-    mediaSender = sender;
-    if (assembler.isWaitingForKeyframe() && nowUs >= nextRetryUs) {
+    stream.addPacket(RtpPacket.decode(bytes), sender, nowUs);
+    if (sequencer.isWaitingForKeyframe() && nowUs >= nextRetryUs && !stream.isSilent(nowUs)) {
       nextRetryUs = nowUs + KEYFRAME_RETRY_US;
       sendPictureLoss();
     }
@@ -93,58 +108,94 @@ final class VideoInput implements SessionListener {
     }
   }
 
-  private void reportOversizedFrame() {
+  @Override
+  public void onOversizedFrame() {
     try {
       startPublishing();
       gateway.sessions.getProtocol().getVideo().reportOversizedFrame();
     } catch (RefusedException exception) {
-      gateway.counters.increment(RtpCounter.RTP_DROPPED_REFUSED);
+      onRefused(exception);
     }
   }
 
-  private void publishFrame(VideoFrame frame) {
+  @Override
+  public void publishFrame(VideoFrame frame) {
     try {
       startPublishing();
       session.publishFrame(frame);
-      gateway.counters.increment(RtpCounter.RTP_FRAMES_IN);
+      monitor.onFrameStored(frame.captureTimeUs());
+      monitor.onFrameSent();
     } catch (RefusedException exception) {
-      gateway.counters.increment(RtpCounter.RTP_DROPPED_REFUSED);
-      // A suspension ends the feed, and the first keyframe after the reinstatement restarts it.
-      isPublishing &= !Set.of("suspended", "not_publishing").contains(exception.getReason());
-      log.warn("the RTP video input is refused: " + exception.getMessage());
-      assembler.restartAtKeyframe();
+      onRefused(exception);
     }
+  }
+
+  @Override
+  public void storeFrame(VideoFrame frame) {
+    try {
+      startPublishing();
+      session.storeFrame(frame);
+      monitor.onFrameStored(frame.captureTimeUs());
+    } catch (RefusedException exception) {
+      onRefused(exception);
+    }
+  }
+
+  private void onRefused(RefusedException refusal) {
+    monitor.reportGap(
+        RtpCounter.RTP_DROPPED_REFUSED, "a frame is refused: " + refusal.getMessage());
+    // A suspension ends the feed, and the first keyframe after the reinstatement restarts it.
+    isPublishing &= !Set.of("suspended", "not_publishing").contains(refusal.getReason());
+    sequencer.restartAtKeyframe();
+  }
+
+  @Override
+  public boolean isCameraIdle() {
+    return gateway.sessions.getTimeUs() - stream.getArrivalUs() > IDLE_TIMEOUT_US;
+  }
+
+  @Override
+  public void onCameraTaken() {
+    isPublishing = false;
+    sequencer.restartAtKeyframe();
   }
 
   @Override
   public void onKeyframeRequest() {
     // An input that waits for a keyframe already repeats its own request.
-    if (!assembler.isWaitingForKeyframe()) {
+    if (!sequencer.isWaitingForKeyframe()) {
       sendPictureLoss();
     }
   }
 
   private void sendPictureLoss() {
+    InetSocketAddress mediaSender = stream.getSender();
     if (mediaSender != null) {
       InetSocketAddress learned =
-          controlSender != null && controlSsrc == assembler.getStream().getSsrc()
+          controlSender != null && controlSsrc == stream.getSsrc()
               ? controlSender
               : RtpGateway.toControlAddress(mediaSender);
       gateway.sendDatagram(
           controlSocket,
-          Rtcp.encodePictureLoss(ssrc, assembler.getStream().getSsrc()),
+          Rtcp.encodePictureLoss(ssrc, stream.getSsrc()),
           Objects.requireNonNullElse(settings.feedbackAddress(), learned));
     }
   }
 
-  void onTick() {
-    assembler.getStream().releasePackets(gateway.sessions.getTimeUs());
-    if (isPublishing
-        && gateway.sessions.getTimeUs() - assembler.getStream().getArrivalUs() > IDLE_TIMEOUT_US) {
+  @Override
+  public void onTick() {
+    long nowUs = gateway.sessions.getTimeUs();
+    stream.releasePackets(nowUs);
+    monitor.onTick();
+    if (nowUs - stream.getArrivalUs() <= END_TIMEOUT_US) {
+      return;
+    }
+    stream.setFormatConfirmed(false);
+    if (isPublishing) {
       session.stopPublishing();
       isPublishing = false;
       controlSender = null;
-      assembler.restartAtKeyframe();
+      sequencer.restartViewersAtKeyframe();
       Log.info("the RTP video on " + UdpSocket.formatAddress(settings.address()) + " ended");
     }
   }

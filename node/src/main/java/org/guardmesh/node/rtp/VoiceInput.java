@@ -1,22 +1,18 @@
 package org.guardmesh.node.rtp;
 
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
-import java.util.function.Predicate;
 import org.guardmesh.core.api.session.ClientSession;
 import org.guardmesh.core.api.session.SessionListener;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.service.footage.Discard;
 import org.guardmesh.core.service.voice.VoiceFrame;
-import org.guardmesh.core.wire.MalformedException;
-import org.guardmesh.node.codec.OpusPackets;
 import org.guardmesh.node.config.RtpSettings;
 import org.guardmesh.node.loop.Log;
-import org.guardmesh.node.loop.RateLimitedLog;
 
 /** Holds the talk button for as long as Opus packets arrive (RFC 7587). */
-final class VoiceInput implements SessionListener {
+final class VoiceInput implements RtpGateway.Input, SessionListener {
   /** Longer than the 400 ms between an Opus encoder's packets in discontinuous transmission. */
   private static final long RELEASE_TIMEOUT_US = 600_000;
 
@@ -26,15 +22,13 @@ final class VoiceInput implements SessionListener {
   /** After the talk time limit, a talker who waits for the floor gets it within this time. */
   private static final long YIELD_US = 200_000;
 
-  /** Older speech would not share a clip with live video, and each frame would start a new one. */
-  private static final long MAX_STORED_AGE_US = 2_000_000;
-
   private final RtpGateway gateway;
   private final String talkgroup;
   private final ClientSession session;
   private final InboundStream stream;
   private final ArrayDeque<VoiceFrame> pendingFrames = new ArrayDeque<>();
-  private final RateLimitedLog log = new RateLimitedLog();
+  private final InputMonitor monitor;
+  private final RtpSocket mediaSocket;
   private boolean isPressed;
   private boolean isGranted;
   private String refusalReason = "";
@@ -46,53 +40,51 @@ final class VoiceInput implements SessionListener {
   /** Speech that was captured until this time is private, also once the talkgroup is public. */
   private long privateUntilUs = Timer.DISTANT_PAST_US;
 
-  VoiceInput(
-      RtpGateway gateway, RtpSettings.VoiceSource settings, Predicate<InetAddress> isSender) {
+  VoiceInput(RtpGateway gateway, RtpSettings.VoiceSource settings) {
     this.gateway = gateway;
     talkgroup = settings.talkgroup();
     session = gateway.sessions.open(this);
+    monitor =
+        new InputMonitor(
+            "rtp_voice_input", gateway.counters, gateway.sessions::getTimeUs, this::reportGap);
     stream =
-        new InboundStream(
-            OpusPackets.SAMPLE_RATE_HZ,
-            gateway.counters,
-            gateway.sessions.getTimeUs(),
-            (packet, order, captureTimeUs, nowUs) -> addFrame(packet, captureTimeUs));
-    gateway.openSocket(settings.address(), isSender, this::onDatagram);
-    gateway.openSocket(
+        new OpusDepacketizer(monitor, gateway.sessions.getTimeUs(), this::addFrame).getStream();
+    mediaSocket = gateway.openInputSocket(settings.address(), 1, monitor, this::onDatagram);
+    gateway.openInputSocket(
         RtpGateway.toControlAddress(settings.address()),
-        isSender,
-        (bytes, sender) -> stream.addControlPacket(bytes));
+        1,
+        monitor,
+        (bytes, sender) -> stream.addControlPacket(bytes, gateway.sessions.getTimeUs()));
   }
 
-  private void onDatagram(byte[] bytes, InetSocketAddress unusedSender) {
+  @Override
+  public InputStatus getStatus() {
+    return monitor.getStatus(mediaSocket.getReceiveBufferBytes());
+  }
+
+  private void onDatagram(byte[] bytes, InetSocketAddress sender) {
     if (Rtcp.isRtcp(bytes)) {
-      stream.addControlPacket(bytes);
-      return;
+      stream.addControlPacket(bytes, gateway.sessions.getTimeUs());
+    } else {
+      stream.addPacket(RtpPacket.decode(bytes), sender, gateway.sessions.getTimeUs());
     }
-    RtpPacket packet = RtpPacket.decode(bytes);
-    if (packet.payload().length > VoiceFrame.MAX_PAYLOAD_BYTES) {
-      throw new MalformedException("an Opus packet has " + packet.payload().length + " bytes");
-    }
-    stream.addPacket(packet, gateway.sessions.getTimeUs());
   }
 
-  private void addFrame(RtpPacket packet, long captureTimeUs) {
-    // A keepalive (RFC 6263) is no speech.
-    if (packet.payload().length == 0) {
-      return;
+  /** The footage store has no private speech, and so no gaps in it. */
+  private void reportGap(long startUs, long endUs, String cause) {
+    if (!wasPrivate && startUs > privateUntilUs) {
+      session.reportDiscard(new Discard(true, startUs, endUs, cause));
     }
+  }
+
+  private void addFrame(byte[] payload, long captureTimeUs) {
     lastFrameUs = gateway.sessions.getTimeUs();
     updatePrivacy();
+    monitor.onFrameStored(RtpGateway.limitStoredAge(captureTimeUs, lastFrameUs));
     if (pendingFrames.size() == MAX_PENDING_FRAMES) {
-      storeFrame(pendingFrames.remove(), RtpCounter.RTP_DROPPED_REFUSED);
+      storeUngrantedFrame();
     }
-    if (lastFrameUs - captureTimeUs > VoiceFrame.MAX_AGE_US) {
-      log.warn(
-          "not sending RTP speech that is "
-              + (lastFrameUs - captureTimeUs) / 1000
-              + " ms old by its timestamps; the sender or its link is behind real time");
-    }
-    pendingFrames.add(new VoiceFrame(nextNumber++, captureTimeUs, packet.payload()));
+    pendingFrames.add(new VoiceFrame(nextNumber++, captureTimeUs, payload));
     sendPendingFrames();
   }
 
@@ -105,13 +97,22 @@ final class VoiceInput implements SessionListener {
       }
       while (isGranted && !pendingFrames.isEmpty()) {
         VoiceFrame frame = pendingFrames.element();
-        if (gateway.sessions.getTimeUs() > frame.getDeadlineUs()) {
-          storeFrame(frame, RtpCounter.RTP_DROPPED_LATE);
+        long ageUs = gateway.sessions.getTimeUs() - frame.captureTimeUs();
+        if (ageUs > VoiceFrame.MAX_AGE_US) {
+          storeFrame(frame, RtpCounter.RTP_DROPPED_LATE, RtpGateway.describeLateMedia(ageUs));
+        } else if (frame.payload().length > VoiceFrame.MAX_PAYLOAD_BYTES) {
+          storeFrame(
+              frame,
+              RtpCounter.RTP_DROPPED_MALFORMED,
+              "only stored an Opus frame of %d bytes; the limit is %d, so lower the bit rate"
+                  .formatted(frame.payload().length, VoiceFrame.MAX_PAYLOAD_BYTES));
         } else if (hasLostPrivacy(frame)) {
-          gateway.counters.increment(RtpCounter.RTP_DROPPED_REFUSED);
+          monitor.reportDiscard(
+              RtpCounter.RTP_DROPPED_REFUSED,
+              "discarded speech from before " + talkgroup + " became public");
         } else {
           session.sendVoice(talkgroup, frame);
-          gateway.counters.increment(RtpCounter.RTP_FRAMES_IN);
+          monitor.onFrameSent();
         }
         pendingFrames.remove();
       }
@@ -143,9 +144,11 @@ final class VoiceInput implements SessionListener {
     Log.info("the RTP voice input does not have the floor of " + talkgroup + ": " + reason);
   }
 
-  void onTick() {
+  @Override
+  public void onTick() {
     updatePrivacy();
     stream.releasePackets(gateway.sessions.getTimeUs());
+    monitor.onTick();
     if (isPressed && gateway.sessions.getTimeUs() - lastFrameUs > RELEASE_TIMEOUT_US) {
       releaseButton();
     }
@@ -169,24 +172,32 @@ final class VoiceInput implements SessionListener {
     return !wasPrivate && frame.captureTimeUs() <= privateUntilUs;
   }
 
-  /** Keeps a frame that is not sent as evidence, and counts it as {@code dropReason}. */
-  private void storeFrame(VoiceFrame frame, RtpCounter dropReason) {
-    gateway.counters.increment(dropReason);
+  private void storeUngrantedFrame() {
+    storeFrame(
+        pendingFrames.remove(),
+        RtpCounter.RTP_DROPPED_REFUSED,
+        "did not send speech without the floor of " + talkgroup);
+  }
+
+  /** Keeps a frame that is not sent as evidence, and reports it as {@code dropReason}. */
+  private void storeFrame(VoiceFrame frame, RtpCounter dropReason, String detail) {
+    monitor.reportDiscard(dropReason, detail);
     if (hasLostPrivacy(frame)) {
       return;
     }
     long captureTimeUs =
-        Math.max(frame.captureTimeUs(), gateway.sessions.getTimeUs() - MAX_STORED_AGE_US);
+        RtpGateway.limitStoredAge(frame.captureTimeUs(), gateway.sessions.getTimeUs());
     try {
       session.storeVoice(talkgroup, new VoiceFrame(frame.number(), captureTimeUs, frame.payload()));
     } catch (RefusedException exception) {
-      log.warn("the RTP voice input is refused: " + exception.getMessage());
+      monitor.reportGap(
+          RtpCounter.RTP_DROPPED_REFUSED, "speech is refused: " + exception.getMessage());
     }
   }
 
   private void releaseButton() {
     while (!pendingFrames.isEmpty()) {
-      storeFrame(pendingFrames.remove(), RtpCounter.RTP_DROPPED_REFUSED);
+      storeUngrantedFrame();
     }
     session.releaseTalk(talkgroup);
     nextPressUs = 0;

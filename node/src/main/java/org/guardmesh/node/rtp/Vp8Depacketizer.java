@@ -1,6 +1,7 @@
 package org.guardmesh.node.rtp;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.wire.MalformedException;
 import org.guardmesh.core.wire.WireReader;
@@ -8,34 +9,57 @@ import org.guardmesh.core.wire.WireWriter;
 
 /** VP8 over RTP (RFC 7741). */
 final class Vp8Depacketizer implements Depacketizer {
+  private static final int START_CODE = 0x9d012a;
+
   private final List<Integer> layerPattern;
 
   Vp8Depacketizer(List<Integer> layerPattern) {
     this.layerPattern = layerPattern;
   }
 
+  /** Looks for a keyframe's start code (RFC 6386, section 9.1). */
   @Override
-  public Picture joinPicture(List<byte[]> payloads) {
-    WireWriter picture = new WireWriter();
-    int layer = 0;
-    for (byte[] payload : payloads) {
+  public boolean hasSignature(byte[] payload) {
+    try {
       WireReader reader = new WireReader(payload);
       int flags = reader.readU8();
-      // The start bit with partition index 0.
-      if (((flags & 0x17) == 0x10) != (picture.getSize() == 0)) {
-        throw new MalformedException("a VP8 picture needs exactly one first packet");
-      }
-      layer = (flags & 0x80) == 0 ? 0 : readLayer(reader);
-      picture.writeBytes(reader.readBytes(reader.getRemaining()));
+      readLayer(flags, reader);
+      return isFirstPacket(flags) && (reader.readUnsigned(6) & 0xff_ffff) == START_CODE;
+    } catch (MalformedException truncated) {
+      return false;
     }
-    byte[] bytes = picture.toByteArray();
-    boolean isKeyframe = (new WireReader(bytes).readU8() & 1) == 0;
-    return new Picture(isKeyframe, isKeyframe ? 0 : layer, bytes);
+  }
+
+  @Override
+  public void addPacket(ReceivedPacket packet, Consumer<Part> output) {
+    WireReader reader = new WireReader(packet.packet().payload());
+    int flags = reader.readU8();
+    int layer = readLayer(flags, reader);
+    if (reader.getRemaining() > 0) {
+      Role role = isFirstPacket(flags) ? Role.START : Role.CONTINUATION;
+      output.accept(new Part(role, layer, reader.readBytes(reader.getRemaining()), packet));
+    } else if (isFirstPacket(flags)) {
+      throw new MalformedException("the first packet of a VP8 picture has no data");
+    }
+  }
+
+  /** Checks for the start bit with partition index 0. */
+  private static boolean isFirstPacket(int flags) {
+    return (flags & 0x17) == 0x10;
+  }
+
+  @Override
+  public Picture joinPicture(List<Part> parts) {
+    WireWriter picture = new WireWriter();
+    parts.forEach(part -> picture.writeBytes(part.bytes()));
+    boolean isKeyframe = (parts.get(0).bytes()[0] & 1) == 0;
+    return new Picture(
+        isKeyframe, isKeyframe ? 0 : parts.get(0).layer(), picture.toByteArray(), null);
   }
 
   /** Reads the descriptor's optional fields, and returns the marked or the configured layer. */
-  private int readLayer(WireReader reader) {
-    int present = reader.readU8();
+  private int readLayer(int flags, WireReader reader) {
+    int present = (flags & 0x80) == 0 ? 0 : reader.readU8();
     int layer = 0;
     if ((present & 0x80) != 0) {
       int pictureId = reader.readU8();

@@ -11,6 +11,7 @@ import org.guardmesh.core.wire.DatagramCodec;
  */
 final class FrameFilter {
   private static final int LOAD_BYTE = 0x30;
+  private static final int LOAD_HALF = 0x28;
   private static final int LOAD_INDEXED_WORD = 0x40;
   private static final int LOAD_INDEXED_HALF = 0x48;
   private static final int LOAD_INDEXED_BYTE = 0x50;
@@ -20,6 +21,8 @@ final class FrameFilter {
   private static final int JUMP_IF_EQUAL = 0x15;
   private static final int JUMP_IF_SET = 0x45;
   private static final int RETURN = 0x06;
+  private static final int MODULO = 0x94;
+  private static final int RETURN_ACCUMULATOR = 0x16;
   private static final int ACCEPT = 0xffff;
   private static final int DROP = 0;
   private static final int UDP_HEADER_BYTES = 8;
@@ -51,6 +54,17 @@ final class FrameFilter {
     filter.addAddressRule(InjectedFrames.RECEIVER_OFFSET, RadioAddresses.BROADCAST, true, ACCEPT);
     filter.addAddressRule(InjectedFrames.RECEIVER_OFFSET, ownAddress, true, ACCEPT);
     filter.addStatement(RETURN, DROP);
+    return filter.toBytes();
+  }
+
+  /**
+   * Returns the program whose result is the 16-bit field at {@code offset} modulo {@code divisor}.
+   */
+  static byte[] compileModuloProgram(int offset, int divisor) {
+    FrameFilter filter = new FrameFilter();
+    filter.addStatement(LOAD_HALF, offset);
+    filter.addStatement(MODULO, divisor);
+    filter.addStatement(RETURN_ACCUMULATOR, 0);
     return filter.toBytes();
   }
 

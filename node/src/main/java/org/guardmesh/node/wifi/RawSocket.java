@@ -75,13 +75,17 @@ final class RawSocket implements AutoCloseable {
   }
 
   static void attachFilter(int descriptor, byte[] filter) throws IOException {
+    attachProgram(descriptor, SO_ATTACH_FILTER, filter);
+  }
+
+  static void attachProgram(int descriptor, int option, byte[] filter) throws IOException {
     int headerBytes = 2 * Native.POINTER_SIZE;
     try (Memory instructions = new Memory(filter.length);
         Memory program = new Memory(headerBytes)) {
       instructions.write(0, filter, 0, filter.length);
       program.setShort(0, (short) (filter.length / FILTER_INSTRUCTION_BYTES));
       program.setPointer(Native.POINTER_SIZE, instructions);
-      setOption(descriptor, SO_ATTACH_FILTER, program);
+      setOption(descriptor, option, program);
     }
   }
 

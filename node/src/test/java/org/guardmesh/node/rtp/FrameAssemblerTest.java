@@ -8,49 +8,32 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.Size;
-import org.guardmesh.core.platform.Counters;
-import org.guardmesh.core.platform.NodeConfig;
-import org.guardmesh.core.platform.NodeContext;
-import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.node.codec.H264Units;
 import org.guardmesh.node.codec.VideoCodec;
 import org.junit.jupiter.api.Test;
 
-class FrameAssemblerTest {
+class FrameAssemblerTest extends InputFixture {
   private static final int TICKS_PER_FRAME = 3000;
   private static final long FRAME_US = 33_333;
-
-  private final Counters<RtpCounter> counters =
-      new NodeContext(
-              new NodeConfig(1, "", Role.GUARD, List.of(), null, Set.of(), List.of()),
-              null,
-              new byte[32])
-          .getCounters(RtpCounter.class);
-  private final List<VideoFrame> frames = new ArrayList<>();
-  private boolean isOversizeReported;
-  private long nowUs = 5_000_000;
-  private FrameAssembler assembler = createAssembler(new Vp8Depacketizer(List.of(0, 2, 1, 2)));
 
   /** Both wrap around during each test. */
   private int sequence = 0xfffd;
 
   private int timestamp = Integer.MAX_VALUE - TICKS_PER_FRAME;
 
-  private FrameAssembler createAssembler(Depacketizer depacketizer) {
-    return new FrameAssembler(
-        depacketizer, counters, nowUs, frames::add, () -> isOversizeReported = true);
+  FrameAssemblerTest() {
+    startVideoInput(new Vp8Depacketizer(List.of(0, 2, 1, 2)));
   }
 
   private void sendPicture(List<byte[]> payloads) {
     int remaining = payloads.size();
     for (byte[] payload : payloads) {
       RtpPacket packet = new RtpPacket(96, --remaining == 0, sequence++, timestamp, 7, payload);
-      assembler.getStream().addPacket(RtpPacket.decode(packet.encode()), nowUs);
+      addPacket(packet);
     }
     timestamp += TICKS_PER_FRAME;
     nowUs += FRAME_US;
@@ -59,14 +42,6 @@ class FrameAssemblerTest {
   /** Sends one packet with a picture ID and no layer, as ffmpeg does. */
   private void sendVp8(int pictureId, boolean isKeyframe) {
     sendPicture(List.of(toBytes(0x90, 0x80, 0x80, pictureId, isKeyframe ? 0 : 1)));
-  }
-
-  private static byte[] toBytes(int... values) {
-    byte[] bytes = new byte[values.length];
-    for (int index = 0; index < values.length; index++) {
-      bytes[index] = (byte) values[index];
-    }
-    return bytes;
   }
 
   @Test
@@ -96,12 +71,13 @@ class FrameAssemblerTest {
     sequence++;
     sendVp8(2, false);
     sendVp8(3, false);
-    advanceTime(100_000);
-    assertThat(assembler.isWaitingForKeyframe()).isTrue();
+    advanceTime(150_000);
+    assertThat(sequencer.isWaitingForKeyframe()).isTrue();
     sendVp8(4, true);
+    advanceTime(100_000);
 
     assertThat(frames).extracting(VideoFrame::isKeyframe).containsExactly(true, true);
-    assertThat(assembler.isWaitingForKeyframe()).isFalse();
+    assertThat(sequencer.isWaitingForKeyframe()).isFalse();
     assertThat(counters.get(RtpCounter.RTP_DROPPED_UNDECODABLE)).isEqualTo(2);
   }
 
@@ -124,13 +100,7 @@ class FrameAssemblerTest {
 
     assertThat(frames).hasSize(1);
     assertThat(counters.get(RtpCounter.RTP_DROPPED_LATE)).isEqualTo(1);
-  }
-
-  /** Lets time pass while the node runs and no packet arrives. */
-  private void advanceTime(long durationUs) {
-    for (long endUs = nowUs + durationUs; nowUs < endUs; nowUs += 10_000) {
-      assembler.getStream().releasePackets(nowUs);
-    }
+    assertThat(storedFrames).hasSize(1);
   }
 
   private void sendKeyframes(int count) {
@@ -140,9 +110,7 @@ class FrameAssemblerTest {
   }
 
   private void sendSenderReport(long wallTimeUs) {
-    assembler
-        .getStream()
-        .addControlPacket(Rtcp.encodeSenderReport(7, wallTimeUs / 1000, timestamp, 0, 0));
+    stream.addControlPacket(Rtcp.encodeSenderReport(7, wallTimeUs / 1000, timestamp, 0, 0), nowUs);
   }
 
   @Test
@@ -203,12 +171,23 @@ class FrameAssemblerTest {
 
     sendKeyframes(10);
     assertThat(frames).hasSize(6);
+    assertThat(storedFrames).hasSize(94);
+  }
+
+  @Test
+  void shortPauseAtTheStartOfAStreamLosesNothing() {
+    long startUs = nowUs;
+    nowUs += 500_000;
+    sendKeyframes(10);
+
+    assertThat(frames).hasSize(10);
+    assertThat(frames.get(0).captureTimeUs()).isEqualTo(startUs);
   }
 
   @Property
   void swappedPacketsLoseNoFrame(@ForAll @Size(60) List<Boolean> isSwapped) {
     frames.clear();
-    assembler = createAssembler(new Vp8Depacketizer(List.of(0)));
+    startVideoInput(new Vp8Depacketizer(List.of(0)));
     List<RtpPacket> packets = new ArrayList<>();
     for (int index = 0; index < 60; index++) {
       byte[] payload = index % 3 == 0 ? toBytes(0x10, index == 0 ? 0 : 1) : toBytes(0, index % 3);
@@ -228,7 +207,7 @@ class FrameAssemblerTest {
     }
 
     for (int index = 0; index < 60; index++) {
-      assembler.getStream().addPacket(packets.get(index), nowUs + index / 3 * FRAME_US);
+      stream.addPacket(packets.get(index), SENDER, nowUs + index / 3 * FRAME_US);
     }
 
     assertThat(frames).hasSize(20).allSatisfy(frame -> assertThat(frame.payload()).endsWith(1, 2));
@@ -236,10 +215,10 @@ class FrameAssemblerTest {
 
   @Test
   void h264RecoveryPointIsKeyframe() {
-    assembler = createAssembler(new H264Depacketizer(List.of()));
-    sendPicture(List.of(toBytes(6, 5, 1, 6, 0x80), toBytes(0x41, 1)));
-    sendPicture(List.of(toBytes(6, 5, 1, 9, 6, 1, 0xc4, 0x80), toBytes(0x41, 2)));
-    sendPicture(List.of(toBytes(0x41, 3)));
+    startVideoInput(new H264Depacketizer(List.of()));
+    sendPicture(List.of(toBytes(6, 5, 1, 6, 0x80), toBytes(0x41, 0x9a, 1)));
+    sendPicture(List.of(toBytes(6, 5, 1, 9, 6, 1, 0xc4, 0x80), toBytes(0x41, 0x9a, 2)));
+    sendPicture(List.of(toBytes(0x41, 0x9a, 3)));
 
     assertThat(frames).extracting(VideoFrame::isKeyframe).containsExactly(true, false);
   }
@@ -247,9 +226,10 @@ class FrameAssemblerTest {
   @Test
   void h264SurvivesFragmentationAndGetsParameterSets() {
     List<byte[]> parameterSets = List.of(toBytes(0x67, 66, 1), toBytes(0x68, 2));
-    assembler = createAssembler(new H264Depacketizer(parameterSets));
+    startVideoInput(new H264Depacketizer(parameterSets));
     byte[] slice = new byte[5000];
     Arrays.fill(slice, (byte) 0x65);
+    slice[1] = (byte) 0x88;
     VideoFrame frame = new VideoFrame(0, 0, -1, 0, H264Units.joinUnits(List.of(slice)));
 
     sendPicture(new Packetizer().splitPicture(VideoCodec.H264, frame).chunks());
@@ -264,23 +244,22 @@ class FrameAssemblerTest {
   void h264KeyframeGetsEveryParameterSet() {
     List<byte[]> sets =
         List.of(toBytes(0x67, 66, 0, 30, 0x80), toBytes(0x68, 0x80), toBytes(0x68, 0x40));
-    assembler = createAssembler(new H264Depacketizer(sets));
+    startVideoInput(new H264Depacketizer(sets));
 
-    sendPicture(List.of(sets.get(0), toBytes(0x65, 1)));
+    sendPicture(List.of(sets.get(0), toBytes(0x65, 0x88, 0x80)));
     advanceTime(100_000);
 
     assertThat(H264Units.splitUnits(frames.get(0).payload()))
-        .containsExactly(sets.get(0), sets.get(1), sets.get(2), toBytes(0x65, 1));
+        .containsExactly(sets.get(0), sets.get(1), sets.get(2), toBytes(0x65, 0x88, 0x80));
   }
 
   @Test
   void h264SlicesWithAMarkerEachFormOnePicture() {
-    assembler = createAssembler(new H264Depacketizer(List.of()));
+    startVideoInput(new H264Depacketizer(List.of()));
     for (int index = 0; index < 12; index++) {
-      byte[] slice = toBytes(index < 4 ? 0x65 : 0x41, 1);
-      assembler
-          .getStream()
-          .addPacket(new RtpPacket(96, true, index, index / 4 * TICKS_PER_FRAME, 7, slice), nowUs);
+      byte[] slice = toBytes(index < 4 ? 0x65 : 0x41, index % 4 == 0 ? 0x9a : 0x46);
+      stream.addPacket(
+          new RtpPacket(96, true, index, index / 4 * TICKS_PER_FRAME, 7, slice), SENDER, nowUs);
       nowUs += FRAME_US / 4;
     }
     advanceTime(200_000);
@@ -338,15 +317,14 @@ class FrameAssemblerTest {
 
     assertThat(frames).isEmpty();
     assertThat(isOversizeReported).isTrue();
-    assertThat(assembler.isWaitingForKeyframe()).isTrue();
+    assertThat(sequencer.isWaitingForKeyframe()).isTrue();
   }
 
   @Property
   void arbitraryPayloadsYieldOnlyFramesWithEarlierReferences(
       @ForAll boolean isH264, @ForAll @Size(max = 20) List<@Size(max = 12) byte[]> payloads) {
     frames.clear();
-    assembler =
-        createAssembler(isH264 ? new H264Depacketizer(List.of()) : new Vp8Depacketizer(List.of(0)));
+    startVideoInput(isH264 ? new H264Depacketizer(List.of()) : new Vp8Depacketizer(List.of(0)));
     payloads.forEach(payload -> sendPicture(List.of(payload)));
 
     assertThat(frames).allMatch(frame -> frame.reference() < frame.number());

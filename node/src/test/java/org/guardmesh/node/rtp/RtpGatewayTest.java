@@ -20,6 +20,9 @@ import org.guardmesh.core.api.session.SessionListener;
 import org.guardmesh.core.api.session.Sessions;
 import org.guardmesh.core.crypto.VenueAuthority;
 import org.guardmesh.core.platform.RefusedException;
+import org.guardmesh.core.service.footage.CaptureListener;
+import org.guardmesh.core.service.footage.Discard;
+import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.VoiceFrame;
 import org.guardmesh.node.codec.VideoCodec;
 import org.guardmesh.node.config.RtpSettings;
@@ -47,13 +50,16 @@ class RtpGatewayTest {
 
   private final EventLoop loop = new EventLoop();
   private final VenueAuthority authority = VenueAuthority.create(new byte[32]);
+  private final List<Discard> discards = new ArrayList<>();
   private long nowUs;
   private DataDirectory data;
   private FileStorage storage;
   private MeshNode mesh;
   private Sessions sessions;
   private DatagramChannel sender;
+  private RtpGateway gateway;
   private int sequence;
+  private int pauseTicks;
 
   @BeforeEach
   void bootNode(@TempDir Path directory) throws IOException {
@@ -263,14 +269,102 @@ class RtpGatewayTest {
     }
   }
 
+  @Test
+  void feedOutlastsAPauseOfItsCamera() throws Exception {
+    List<VideoFrame> frames = captureVideo();
+    sendVideo(10, true);
+
+    pauseSender(5_000_000);
+    sendVideo(10, false);
+
+    assertThat(getFrameCount()).isEqualTo(20);
+    assertThat(frames).hasSize(20);
+  }
+
+  @Test
+  void picturesAfterTheEndOfTheFeedAreStored() throws Exception {
+    List<VideoFrame> frames = captureVideo();
+    sendVideo(10, true);
+
+    pauseSender(20_000_000);
+    assertThat(sessions.isPublishing()).isFalse();
+    sendVideo(10, false);
+
+    assertThat(getFrameCount()).isEqualTo(10);
+    assertThat(frames).extracting(VideoFrame::reference).hasSize(20).endsWith(17L, 18L);
+  }
+
+  @Test
+  void otherClientTakesAnIdleCameraAndTheRestIsAGap() throws Exception {
+    List<VideoFrame> frames = captureVideo();
+    ClientSession page = sessions.open(new SessionListener() {});
+    sendVideo(10, true);
+    assertThatThrownBy(() -> page.startPublishing("vp9")).isInstanceOf(RefusedException.class);
+
+    pauseSender(2_100_000);
+    page.startPublishing("vp9");
+    page.stopPublishing();
+    sendVideo(10, false);
+    sendVideo(1, true);
+
+    assertThat(frames).hasSize(11);
+    assertThat(discards).singleElement().matches(discard -> !discard.isVoice());
+  }
+
+  @Test
+  void storesAnOpusFrameThatIsTooLargeToSend() throws IOException {
+    List<VoiceFrame> frames = captureSpeech();
+
+    sendPackets(50, new byte[VoiceFrame.MAX_PAYLOAD_BYTES + 1]);
+
+    assertThat(getFrameCount()).isZero();
+    assertThat(frames).hasSize(50);
+  }
+
+  private List<VideoFrame> captureVideo() throws IOException {
+    List<VideoFrame> frames = new ArrayList<>();
+    sessions.addCaptureListener(
+        new CaptureListener() {
+          @Override
+          public void onVideoCaptured(VideoFrame frame) {
+            frames.add(frame);
+          }
+
+          @Override
+          public void onMediaDiscarded(Discard discard) {
+            discards.add(discard);
+          }
+
+          @Override
+          public void onVoiceCaptured(String talkgroup, VoiceFrame frame) {}
+        });
+    startVideoInput();
+    return frames;
+  }
+
+  private void sendVideo(int count, boolean startsWithKeyframe) throws IOException {
+    sendPackets(1, new byte[] {0x10, (byte) (startsWithKeyframe ? 0 : 1)});
+    sendPackets(count - 1, new byte[] {0x10, 1});
+  }
+
+  /** Lets {@code durationUs} pass on the node's clock and the camera's. */
+  private void pauseSender(long durationUs) {
+    for (long endUs = nowUs + durationUs; nowUs < endUs; pauseTicks += 9000) {
+      nowUs += 100_000;
+      gateway.onTick();
+      mesh.poll();
+    }
+  }
+
   private void startVideoInput() throws IOException {
     RtpSettings.VideoSource source =
         new RtpSettings.VideoSource(INPUT, VideoCodec.VP8, List.of(0), List.of(), null);
-    RtpGateway.start(
-        new RtpSettings(source, null, Set.of(), List.of(), List.of()),
-        sessions,
-        mesh.getContext(),
-        loop);
+    gateway =
+        RtpGateway.start(
+            new RtpSettings(source, null, Set.of(), List.of(), List.of()),
+            sessions,
+            mesh.getContext(),
+            loop);
   }
 
   private void startVoiceInput() throws IOException {
@@ -307,7 +401,8 @@ class RtpGatewayTest {
     for (int index = 0; index < count; index++, sequence++) {
       nowUs += FRAME_US;
       sender.send(
-          ByteBuffer.wrap(new RtpPacket(111, true, sequence, 960 * sequence, 1, payload).encode()),
+          ByteBuffer.wrap(
+              new RtpPacket(111, true, sequence, 960 * sequence + pauseTicks, 1, payload).encode()),
           INPUT);
       loop.runOnce(10_000);
       mesh.poll();

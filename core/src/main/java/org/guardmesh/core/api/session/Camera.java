@@ -12,6 +12,7 @@ final class Camera {
   private final VideoApi video;
   private final BooleanSupplier isSuspended;
   private @Nullable SessionListener publisher;
+  private @Nullable SessionListener lastPublisher;
   private long lastPreviewNumber;
 
   Camera(VideoApi video, BooleanSupplier isSuspended) {
@@ -24,17 +25,33 @@ final class Camera {
   }
 
   void start(SessionListener client, String codec) throws RefusedException {
-    if (publisher != null && !publisher.equals(client)) {
+    if (publisher != null && !publisher.equals(client) && !publisher.isCameraIdle()) {
       throw new RefusedException("camera_in_use", "another client of this device is publishing");
     }
     video.startPublishing(codec);
+    if (lastPublisher != null && !lastPublisher.equals(client)) {
+      lastPublisher.onCameraTaken();
+    }
     publisher = client;
+    lastPublisher = client;
     lastPreviewNumber = -1;
   }
 
   void publishFrame(SessionListener client, VideoFrame frame) throws RefusedException {
     checkPublisher(client, "a video frame");
     video.publishFrame(frame);
+  }
+
+  void checkStoredFrame(SessionListener client, VideoFrame frame) throws RefusedException {
+    checkPublisher(client, "a video frame");
+    if (frame.payload().length > VideoFrame.MAX_PAYLOAD_BYTES) {
+      throw new RefusedException(
+          "too_large",
+          "frame has "
+              + frame.payload().length
+              + " bytes; the limit is "
+              + VideoFrame.MAX_PAYLOAD_BYTES);
+    }
   }
 
   void publishPreview(SessionListener client, Preview preview) throws RefusedException {

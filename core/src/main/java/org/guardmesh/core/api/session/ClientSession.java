@@ -3,6 +3,7 @@ package org.guardmesh.core.api.session;
 import java.util.Collection;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.service.alert.AlertApi;
+import org.guardmesh.core.service.footage.Discard;
 import org.guardmesh.core.service.video.Preview;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.VoiceApi;
@@ -67,6 +68,19 @@ public final class ClientSession {
   public void publishFrame(VideoFrame frame) throws RefusedException {
     sessions.getCamera().publishFrame(listener, frame);
     sessions.getCaptureListeners().forEach(capture -> capture.onVideoCaptured(frame));
+  }
+
+  /** Passes a frame that is of no use to viewers to the capture listeners only. */
+  public void storeFrame(VideoFrame frame) throws RefusedException {
+    sessions.getCamera().checkStoredFrame(listener, frame);
+    sessions.getCaptureListeners().forEach(capture -> capture.onVideoCaptured(frame));
+  }
+
+  /** Tells the capture listeners of media that this client could not hand over. */
+  public void reportDiscard(Discard discard) {
+    if (!sessions.getProtocol().isSuspended()) {
+      sessions.getCaptureListeners().forEach(capture -> capture.onMediaDiscarded(discard));
+    }
   }
 
   public void publishPreview(Preview preview) throws RefusedException {

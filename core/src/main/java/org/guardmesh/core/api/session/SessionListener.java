@@ -55,6 +55,14 @@ public interface SessionListener {
 
   default void onKeyframeRequest() {}
 
+  /** Returns whether another client may take the camera that this one holds. */
+  default boolean isCameraIdle() {
+    return false;
+  }
+
+  /** Follows the start of a feed by another client, if this one published the previous feed. */
+  default void onCameraTaken() {}
+
   /** Asks for one {@link ClientSession#publishPreview preview}. A client need not answer. */
   default void onPreviewRequest() {}
 

@@ -11,5 +11,7 @@ public interface CaptureListener {
 
   default void onVideoCaptured(VideoFrame frame) {}
 
+  default void onMediaDiscarded(Discard discard) {}
+
   void onVoiceCaptured(String talkgroup, VoiceFrame frame);
 }

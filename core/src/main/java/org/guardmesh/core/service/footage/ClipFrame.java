@@ -26,13 +26,26 @@ public record ClipFrame(
   /** Leaves room for any label that the media services accept. */
   private static final int MAX_LABEL_BYTES = 128;
 
+  /** Returns {@code text} as a label: printable ASCII, and truncated to the longest one. */
+  static String toLabel(String text) {
+    String label = text.replaceAll("[^ -~]", "?");
+    return label.substring(0, Math.min(label.length(), MAX_LABEL_BYTES));
+  }
+
   /** What a frame holds. The ordinal is stored, so new kinds go last. */
   public enum Kind {
     VIDEO,
     /** The first frame after the camera was turned on. */
     FIRST_VIDEO,
     VOICE,
-    PHOTO
+    PHOTO,
+    /**
+     * Marks a {@link Discard} of video. {@code captureUs} is its end, {@code reference} its length
+     * in microseconds and {@code label} its cause.
+     */
+    DISCARDED_VIDEO,
+    /** The same for speech. */
+    DISCARDED_VOICE
   }
 
   /** Encodes or decodes a sequence of frames, without repeating labels and absolute times. */

@@ -42,7 +42,7 @@ final class ClipWriter {
     }
 
     boolean isVideo() {
-      return !isPhoto() && frame.kind() != ClipFrame.Kind.VOICE;
+      return frame.kind() == ClipFrame.Kind.VIDEO || frame.kind() == ClipFrame.Kind.FIRST_VIDEO;
     }
 
     boolean isEmergencySpeech() {

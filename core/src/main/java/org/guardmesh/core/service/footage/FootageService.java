@@ -246,6 +246,18 @@ public final class FootageService implements CaptureListener {
     }
   }
 
+  @Override
+  public void onMediaDiscarded(Discard discard) {
+    addFrame(
+        discard.isVoice() ? ClipFrame.Kind.DISCARDED_VOICE : ClipFrame.Kind.DISCARDED_VIDEO,
+        context.getNowUs(), // The number makes the marker's hash unique.
+        Math.max(0, discard.endUs() - discard.startUs()),
+        discard.endUs(),
+        ClipFrame.toLabel(discard.cause()),
+        new byte[1],
+        failure -> {});
+  }
+
   private void addFrame(
       ClipFrame.Kind kind,
       long number,

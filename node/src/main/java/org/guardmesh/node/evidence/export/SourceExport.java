@@ -29,6 +29,8 @@ final class SourceExport {
 
   void writeMedia(MediaWriter writer) throws IOException {
     source.mergeClips(this::addGap);
+    source.discardedVideo.markGaps(this::addGap);
+    source.discardedVoice.markGaps(this::addGap);
     List<Frame> speech = source.voice.listFrames();
     for (List<Frame> sequence :
         VideoSplitter.splitFrames(
@@ -36,7 +38,7 @@ final class SourceExport {
             source.notes,
             uploads.getBacklogUs(),
             index.endUs,
-            this::addGap)) {
+            source.discardedVideo.omitExplainedGaps(this::addGap))) {
       markOmissions(sequence);
       for (List<Frame> part : splitAtExclusions(sequence)) {
         for (List<Frame> selected : selectVideo(part)) {

@@ -42,6 +42,8 @@ final class SourceMedia {
   final List<VideoSplitter.Note> notes = new ArrayList<>();
   final Track video = new Track();
   final Track voice = new Track();
+  final DiscardedMedia discardedVideo = new DiscardedMedia("no video: ");
+  final DiscardedMedia discardedVoice = new DiscardedMedia("no voice: ");
 
   /** The period in which each boot whose clips have no measured time may have captured them. */
   final Map<Long, SourceUploads.Period> undatedPeriodsByBoot = new HashMap<>();
@@ -274,7 +276,11 @@ final class SourceMedia {
     for (ClipFrame frame : manifest.frames()) {
       long address = addressesByHash.getOrDefault(frame.hash(), NOT_FOUND);
       long timeUs = frame.captureUs() + offsetUs;
-      if (address == NOT_FOUND) {
+      if (frame.kind() == ClipFrame.Kind.DISCARDED_VIDEO) {
+        discardedVideo.addMarker(frame, timeUs, manifest.holder());
+      } else if (frame.kind() == ClipFrame.Kind.DISCARDED_VOICE) {
+        discardedVoice.addMarker(frame, timeUs, manifest.holder());
+      } else if (address == NOT_FOUND) {
         unreadableCount++;
       } else if (!previousClipFrames.contains(
           frame)) { // A failed write is repeated in the next clip.
