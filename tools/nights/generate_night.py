@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from crisis import CRISIS_KINDS, CrisisWorkload
+from join_limit import RadioVenue
 from scenario_files import write_scenario
 from venue import draw_venue
 from workload import FAULT_ACTIONS, FAULT_KINDS, FIRST_FEED_COUNT, Workload
@@ -26,6 +27,7 @@ class NightScenario:
     load: str
     sources: list[int]
     scored_sources: list[int]
+    venue: RadioVenue | None = None  # A crisis has none, because its guards leave their posts.
 
 
 def write_night(
@@ -49,8 +51,8 @@ def write_night(
         and (event["action"] != "publish" or int(event["devices"]) in sources)
         and (with_faults or event["action"] not in FAULT_ACTIONS)
     ]
-    path = write_scenario(directory, f"night-{seed}", seed, workload, walls, events)
-    return NightScenario(path, load, sources, sources[:FIRST_FEED_COUNT])
+    path, venue = write_scenario(directory, f"night-{seed}", seed, workload, walls, events)
+    return NightScenario(path, load, sources, sources[:FIRST_FEED_COUNT], venue)
 
 
 def write_crisis(seed: int, directory: Path) -> NightScenario:
@@ -62,7 +64,7 @@ def write_crisis(seed: int, directory: Path) -> NightScenario:
     workload.add_crisis(kind)
     watched = {event["source"] for event in workload.events if event["action"] == "watch"}
     sources = [source for source in workload.sources if source in watched]
-    path = write_scenario(directory, f"{kind}-{seed}", seed, workload, walls, workload.events)
+    path, _ = write_scenario(directory, f"{kind}-{seed}", seed, workload, walls, workload.events)
     return NightScenario(path, kind, sources, workload.scored_sources)
 
 

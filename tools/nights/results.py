@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Any
 
 from generate_night import NightScenario
+from join_limit import JoinLimits
 
 SERVED_SHARE = 0.93
 
@@ -33,7 +34,7 @@ def read_night(seed: int, scenario: NightScenario, directory: Path, wall_s: int)
     verdict = json.loads((directory / "metrics.json").read_text())
     feeds = {feed["source"]: feed for feed in json.loads((directory / "feeds.json").read_text())}
     ordered_feeds = [feeds.get(source, {}) for source in scenario.sources]
-    return Night(
+    night = Night(
         seed,
         scenario.load,
         wall_s,
@@ -46,6 +47,7 @@ def read_night(seed: int, scenario: NightScenario, directory: Path, wall_s: int)
                 "source": source,
                 "device": viewer["device"],
                 "is_screen": viewer["is_screen"],
+                "watch_ms": viewer["watch_ms"],
                 "join_ms": float(viewer["join_ms"]),
                 "freeze_ms": float(viewer["freeze_ms"]),
             }
@@ -53,6 +55,14 @@ def read_night(seed: int, scenario: NightScenario, directory: Path, wall_s: int)
             for viewer in feeds.get(source, {}).get("viewers", [])
         ],
     )
+    if scenario.venue:
+        limits = JoinLimits(scenario.venue, scenario.path.with_name("history.jsonl"))
+        for viewer in night.viewers:
+            viewer["limit_ms"] = limits.compute_limit_ms(
+                viewer["source"], viewer["device"], viewer["watch_ms"], viewer["join_ms"]
+            )
+            viewer["join_over_limit"] = viewer["join_ms"] / viewer["limit_ms"]
+    return night
 
 
 def load_nights(directory: Path) -> dict[int, Night]:

@@ -116,6 +116,9 @@ compute_join_p99 = partial(compute_p99, "join_ms")
 compute_failed_screen_percent = partial(compute_failed_percent, screens_only=True)
 compute_served_count = create_mean("video_served_feed_count")
 
+JOIN_RATIO_SCORE = Score(
+    "join_over_limit_p99", partial(compute_p99, "join_over_limit"), "max", 3.5, 2
+)
 ORDINARY_SCORES = [
     Score("promise_violation_nights", count_violating_nights, "max", 0, 0),
     Score("join_p99_ms", compute_join_p99, "max", 220, 170),
@@ -203,6 +206,9 @@ def format_report(builds: list[dict[int, Night]]) -> Report:
     all_seeds = sorted(set.intersection(*map(set, builds)))
     loads = {build[seed].load for build in builds for seed in all_seeds}
     scores = select_scores(loads)
+    viewers = list_viewers([build[seed] for build in builds for seed in all_seeds], False)
+    if all("join_over_limit" in viewer for viewer in viewers):
+        scores = [*scores, JOIN_RATIO_SCORE]
     baseline_title, suffix = ("baseline", " of the change") if len(builds) > 1 else ("", "")
     titles = f"{'score':28}{'value':>9}{baseline_title:>10}{'limit':>7}{'goal':>7}"
     report = Report([f"{titles}  95% interval{suffix}"])

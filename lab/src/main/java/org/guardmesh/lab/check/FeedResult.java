@@ -25,8 +25,8 @@ public record FeedResult(
   static final double MAX_JOIN_MS = 1000;
   private static final double MAX_FREEZE_MS = 1500;
 
-  /** One request that gave a join sample. Without a frame, both times are infinite. */
-  public record Viewer(int device, boolean isScreen, double joinMs, double freezeMs) {
+  /** The request at {@code watchMs}. Without a frame, its join and its freeze are infinite. */
+  public record Viewer(int device, boolean isScreen, double watchMs, double joinMs, double freezeMs) {
     @JsonProperty("has_failed")
     public boolean hasFailed() {
       return joinMs > MAX_JOIN_MS || freezeMs > MAX_FREEZE_MS;
