@@ -26,7 +26,8 @@ public record FeedResult(
   private static final double MAX_FREEZE_MS = 1500;
 
   /** The request at {@code watchMs}. Without a frame, its join and its freeze are infinite. */
-  public record Viewer(int device, boolean isScreen, double watchMs, double joinMs, double freezeMs) {
+  public record Viewer(
+      int device, boolean isScreen, double watchMs, double joinMs, double freezeMs) {
     @JsonProperty("has_failed")
     public boolean hasFailed() {
       return joinMs > MAX_JOIN_MS || freezeMs > MAX_FREEZE_MS;

@@ -237,7 +237,8 @@ final class VideoCheck {
     if (Double.isFinite(joinMs) || eligible.getTotalMs() >= MIN_VIEWING_MS) {
       joinsMs.add(joinMs);
       double freezeMs = Arrays.stream(gapsMs).max().orElse(Double.POSITIVE_INFINITY);
-      tally.viewers.add(new FeedResult.Viewer(viewing.device, isScreen, viewing.startMs, joinMs, freezeMs));
+      tally.viewers.add(
+          new FeedResult.Viewer(viewing.device, isScreen, viewing.startMs, joinMs, freezeMs));
       if (joinMs > CACHED_JOIN_MS) {
         uncachedJoinsMs.add(joinMs);
       }
