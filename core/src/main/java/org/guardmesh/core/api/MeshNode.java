@@ -22,6 +22,7 @@ import org.guardmesh.core.service.alert.facade.AlertService;
 import org.guardmesh.core.service.call.CallService;
 import org.guardmesh.core.service.footage.FootageService;
 import org.guardmesh.core.service.footage.FootageStorage;
+import org.guardmesh.core.service.location.LocationService;
 import org.guardmesh.core.service.presence.PresenceService;
 import org.guardmesh.core.service.privacy.PrivacyService;
 import org.guardmesh.core.service.revocation.SecurityService;
@@ -114,6 +115,8 @@ public final class MeshNode implements Protocol {
             privacy.getVoice());
     privacy.attach(media.getVideo(), media.getVoice());
     calls = new CallService(context, routing.getRouter(), keyring.getDirectory());
+    LocationService location = new LocationService(context, link);
+    alerts.setDraftLocator(location::locateDraft);
     presence =
         new PresenceService(
             context,
@@ -121,6 +124,7 @@ public final class MeshNode implements Protocol {
             commandGradient,
             routing,
             media.getSites(),
+            location,
             storage,
             alerts::hasOwnOpenEmergency);
   }

@@ -423,6 +423,11 @@ public final class LinkLayer {
     return table.getNeighbors(medium);
   }
 
+  /** Returns the live list of all devices heard on the radio, the rarely heard ones included. */
+  public List<Neighbor> getRadioEntries() {
+    return table.getEntries(Medium.RADIO);
+  }
+
   /** Returns a device's neighbor entry; of several boots, the verified one that was heard last. */
   public @Nullable Neighbor findNeighbor(Medium medium, int deviceId) {
     return table.find(medium, deviceId);

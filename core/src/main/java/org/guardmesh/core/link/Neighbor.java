@@ -50,6 +50,7 @@ public final class Neighbor {
   final NeighborLoad load = new NeighborLoad();
   private final Handshake handshake = new Handshake();
   final LinkQuality quality = new LinkQuality();
+  private final ReceptionTally tally = new ReceptionTally();
   private final @Nullable UplinkDelay uplinkDelay;
 
   private long address;
@@ -134,6 +135,10 @@ public final class Neighbor {
   /** Returns the mean time between the neighbor's beacons, as the last one announced it. */
   public long getBeaconIntervalUs() {
     return beacons.getIntervalUs();
+  }
+
+  public ReceptionTally getTally() {
+    return tally;
   }
 
   public long getLastHeardUs() {
@@ -285,6 +290,7 @@ public final class Neighbor {
     boolean isFresh = isVerified && isFresh(datagramAgeUs);
     if (isFresh || !isVerified) {
       if (medium == Medium.RADIO) {
+        tally.addFrame(beacon != null, signalDbm);
         sampleQuality(beacon, signalDbm, nowUs);
       }
       beacons.onHeard(nowUs);

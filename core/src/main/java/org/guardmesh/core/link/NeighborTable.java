@@ -173,7 +173,9 @@ public final class NeighborTable {
   public void onReport(Neighbor sender, LinkReport report, long nowUs) {
     sender.onReport(report, ownId, nowUs);
     if (sender.getMedium() == Medium.RADIO) {
-      sender.quality.setOverlap(report.estimateOverlap(ownRadioReport));
+      double overlap = report.estimateOverlap(ownRadioReport);
+      sender.quality.setOverlap(overlap);
+      sender.getTally().setOverlap(overlap);
       updateNeed(sender, report, nowUs);
     }
   }

@@ -80,8 +80,11 @@ public final class TestNetwork {
 
   /** Adds a device that is switched off. Two devices with one ID are clones. */
   public TestDevice addDevice(int deviceId, Role role, Medium... media) {
-    Member member =
-        new Member(deviceId, "device-" + deviceId, role, new Position(0, 0), List.of(talkgroup));
+    return addDevice(deviceId, role, new Position(0, 0), media);
+  }
+
+  public TestDevice addDevice(int deviceId, Role role, Position post, Medium... media) {
+    Member member = new Member(deviceId, "device-" + deviceId, role, post, List.of(talkgroup));
     TestDevice device = new TestDevice(this, devices.size(), member, Set.of(media), random.split());
     devices.add(device);
     return device;

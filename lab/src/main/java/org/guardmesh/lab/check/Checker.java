@@ -28,6 +28,7 @@ public final class Checker implements HistorySink {
   private final Connectivity connectivity = new Connectivity();
   private final ShedOrder shedOrder = new ShedOrder();
   private final NetworkCheck network = new NetworkCheck();
+  private final LocationCheck location = new LocationCheck();
   private final AlertLog alerts;
   private final OrderCheck orders;
   private final VideoCheck video;
@@ -155,6 +156,8 @@ public final class Checker implements HistorySink {
       connectivity.setComponents(components.groups(), timeMs);
     } else if (event instanceof HistoryEvent.Airtime airtime) {
       network.onAirtime(airtime.busyMean(), airtime.busyMax(), airtime.transmitMs(), timeMs);
+    } else if (event instanceof HistoryEvent.Location sample) {
+      location.onSample(sample);
     } else if (event instanceof HistoryEvent.End) {
       connectivity.finish(timeMs);
     }
@@ -170,6 +173,7 @@ public final class Checker implements HistorySink {
     video.finish();
     voice.finish();
     shedOrder.finish(findings);
+    location.finish(findings);
     network.finish(roster, connectivity, findings);
     return new CheckResult(
         findings.getViolations(),

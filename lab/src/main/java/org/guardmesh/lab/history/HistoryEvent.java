@@ -182,6 +182,19 @@ public sealed interface HistoryEvent {
   record Airtime(double timeMs, double busyMean, double busyMax, double transmitMs)
       implements HistoryEvent {}
 
+  /** A reported position of the device is compared with the true one. */
+  @JsonTypeName("location")
+  record Location(
+      double timeMs,
+      int device,
+      LocationGroup group,
+      boolean atCommand,
+      double errorM,
+      int radiusM,
+      boolean levelCorrect,
+      @Nullable Long ageMs)
+      implements HistoryEvent {}
+
   /** The last line. */
   @JsonTypeName("end")
   record End(double timeMs) implements HistoryEvent {}

@@ -30,6 +30,7 @@ public final class HistoryJson {
           .withConfigOverride(String.class, HistoryJson::rejectNull)
           .withConfigOverride(List.class, HistoryJson::rejectNull)
           .withConfigOverride(Disk.class, HistoryJson::rejectNull)
+          .withConfigOverride(LocationGroup.class, HistoryJson::rejectNull)
           .build();
 
   private HistoryJson() {}

@@ -50,6 +50,9 @@ public final class Metrics {
           "roll_call_share",
           "shed_inversion_s",
           "shed_inversion_total_s",
+          "location_emergency_p90_m",
+          "location_emergency_coverage",
+          "location_emergency_age_max_ms",
           "airtime_busy_mean",
           "airtime_busy_max",
           "airtime_transmit_s",
@@ -62,6 +65,11 @@ public final class Metrics {
     Set<String> names = new TreeSet<>(SINGLE_METRICS);
     for (String family : PERCENTILE_FAMILIES) {
       names.addAll(List.of(family + "_p50_ms", family + "_p99_ms", family + "_max_ms"));
+    }
+    for (String group : List.of("standing", "walking", "running", "crowd")) {
+      for (String prefix : List.of("location_" + group, "location_map_" + group)) {
+        names.addAll(List.of(prefix + "_p90_m", prefix + "_coverage"));
+      }
     }
     return names;
   }

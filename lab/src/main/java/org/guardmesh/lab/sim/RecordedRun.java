@@ -50,16 +50,18 @@ public final class RecordedRun {
     try (HistoryWriter writer =
             new HistoryWriter(outputDirectory.resolve(HistoryWriter.FILE_NAME));
         BackgroundSink history = new BackgroundSink(writer.andThen(checker))) {
+      LocationProbe locations = new LocationProbe(scenario, history);
       simulation =
           new Simulation(
               scenario,
               factory,
-              history,
+              locations,
               options.processingDelay(),
               options.threadCount(),
               options.radioFactory());
       runProgress.start(simulation.getClock());
       scheduleSurvey(scenario, simulation, survey);
+      locations.start(simulation);
       AirtimeProbe probe = simulation.startAirtimeProbe();
       simulation.run();
       survey.setAirtimeSplit(probe.getSplit());

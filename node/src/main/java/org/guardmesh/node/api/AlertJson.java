@@ -2,6 +2,7 @@ package org.guardmesh.node.api;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.guardmesh.core.crypto.Directory;
 import org.guardmesh.core.crypto.Identity;
 import org.guardmesh.core.crypto.Member;
@@ -25,7 +26,7 @@ final class AlertJson {
           "age_ms",
           "expires_at_ms");
   private static final List<String> POSITION_FIELDS =
-      List.of("x_m", "y_m", "level", "source", "age_ms");
+      List.of("x_m", "y_m", "level", "source", "age_ms", "radius_m", "heard_by");
 
   private static final long MAX_COORDINATE_M = 1_000_000;
 
@@ -57,14 +58,25 @@ final class AlertJson {
     return readPosition(request, readPoint(request).withLevel(readLevel(request, defaultLevel)));
   }
 
-  /** Returns {@code point} with the source and age that {@code request} gives. */
+  /** Returns {@code point} with the source, age and accuracy that {@code request} gives. */
   static AlertApi.ReportedPosition readPosition(Request request, Position point)
       throws ApiException {
     String source = request.getString("source", "client");
     if (!source.matches("[\\w.-]{1,32}")) {
       throw request.createValueError("source", "1 to 32 ASCII letters, digits or . _ -");
     }
-    return new AlertApi.ReportedPosition(point, source, readAgeMs(request));
+    long radiusM = request.getLong("radius_m", 1, AlertApi.ReportedPosition.MAX_RADIUS_M, 0);
+    return new AlertApi.ReportedPosition(
+        point, source, readAgeMs(request), (int) radiusM, readHeardBy(request));
+  }
+
+  private static List<Integer> readHeardBy(Request request) throws ApiException {
+    int maxCount = AlertApi.ReportedPosition.MAX_HEARD_BY_COUNT;
+    Set<Integer> ids = request.has("heard_by") ? request.getDeviceIds("heard_by") : Set.of();
+    if (ids.size() > maxCount) {
+      throw request.createValueError("heard_by", "at most " + maxCount + " device IDs");
+    }
+    return ids.stream().sorted().toList();
   }
 
   static Position readPoint(Request request) throws ApiException {
@@ -161,6 +173,12 @@ final class AlertJson {
     Map<String, @Nullable Object> object = formatPoint(position.position());
     object.put("source", position.source());
     object.put("age_ms", position.ageMs());
+    if (position.radiusM() > 0) {
+      object.put("radius_m", position.radiusM());
+    }
+    if (!position.heardBy().isEmpty()) {
+      object.put("heard_by", position.heardBy());
+    }
     return object;
   }
 }

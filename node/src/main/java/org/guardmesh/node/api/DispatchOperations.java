@@ -15,7 +15,16 @@ import org.guardmesh.node.config.MapSettings;
 /** The operations on positions: this device's own, the guards near an incident, the floor plan. */
 final class DispatchOperations {
   static final List<String> POSITION_FIELDS =
-      List.of("x_m", "y_m", "level", "latitude", "longitude", "source", "age_ms");
+      List.of(
+          "x_m",
+          "y_m",
+          "level",
+          "latitude",
+          "longitude",
+          "source",
+          "age_ms",
+          "radius_m",
+          "heard_by");
   static final List<String> NEAREST_FIELDS =
       List.of("device", "x_m", "y_m", "level", "age_ms", "limit");
 
@@ -51,6 +60,8 @@ final class DispatchOperations {
     return Json.createObject(
         "has_origin",
         settings.geoReference() != null,
+        "bearing_deg",
+        settings.geoReference() == null ? null : settings.geoReference().bearingDeg(),
         "floor_plan",
         plan == null
             ? null
@@ -91,7 +102,8 @@ final class DispatchOperations {
   }
 
   private Position projectFix(Request request) throws ApiException, RefusedException {
-    request.rejectFieldsOtherThan(List.of("latitude", "longitude", "level", "source", "age_ms"));
+    request.rejectFieldsOtherThan(
+        List.of("latitude", "longitude", "level", "source", "age_ms", "radius_m"));
     GeoReference reference = settings.geoReference();
     if (reference == null) {
       throw new RefusedException(
@@ -117,6 +129,8 @@ final class DispatchOperations {
         "level_difference",
         candidate.levelDifference(),
         "hop_count",
-        candidate.hopCount());
+        candidate.hopCount(),
+        "radius_m",
+        candidate.radiusM() == 0 ? null : candidate.radiusM());
   }
 }

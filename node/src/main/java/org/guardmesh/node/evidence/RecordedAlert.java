@@ -88,9 +88,20 @@ public record RecordedAlert(
     String source =
         reported == null
             ? "assigned post"
-            : reported.source() + ", " + reported.ageMs() / 1000 + " s old";
+            : reported.source()
+                + ", "
+                + reported.ageMs() / 1000
+                + " s old"
+                + formatAccuracy(reported);
     String level = point.level() == 0 ? "" : ", level " + point.level();
     return String.format(
         Locale.ROOT, "x %.1f m, y %.1f m%s (%s)", point.xM(), point.yM(), level, source);
+  }
+
+  private static String formatAccuracy(AlertApi.ReportedPosition reported) {
+    String heardBy =
+        reported.heardBy().stream().map(String::valueOf).collect(Collectors.joining(" "));
+    return (reported.radiusM() == 0 ? "" : ", 90% within " + reported.radiusM() + " m")
+        + (heardBy.isEmpty() ? "" : ", heard by devices " + heardBy);
   }
 }

@@ -75,10 +75,39 @@ public interface AlertApi {
     public static Draft ofText(String text, boolean isEmergency) {
       return new Draft(Kind.ALERT, "", isEmergency, text, "", null, 0);
     }
+
+    public Draft withPosition(@Nullable ReportedPosition newPosition) {
+      return new Draft(kind, type, isEmergency, text, subject, newPosition, requestId);
+    }
   }
 
-  /** A position with its {@code source}, such as {@code gps}, and its age when it was reported. */
-  record ReportedPosition(Position position, String source, long ageMs) {}
+  /**
+   * A position with its {@code source}, such as {@code gps}, and its age when it was reported.
+   *
+   * @param radiusM the whole metres within which the device is nine times in ten; 0 if unknown
+   * @param heardBy the devices with the strongest radio links, in ascending order of ID
+   */
+  record ReportedPosition(
+      Position position, String source, long ageMs, int radiusM, List<Integer> heardBy) {
+    /** The source of a node's own estimate. */
+    public static final String MESH_SOURCE = "mesh";
+
+    public static final int MAX_RADIUS_M = 10_000;
+    public static final int MAX_HEARD_BY_COUNT = 3;
+
+    /** Creates a position of unknown accuracy. */
+    public ReportedPosition(Position position, String source, long ageMs) {
+      this(position, source, ageMs, 0, List.of());
+    }
+
+    public boolean isFromMesh() {
+      return source.equals(MESH_SOURCE);
+    }
+
+    public ReportedPosition addAge(long elapsedMs) {
+      return new ReportedPosition(position, source, ageMs + elapsedMs, radiusM, heardBy);
+    }
+  }
 
   /**
    * A stored record.

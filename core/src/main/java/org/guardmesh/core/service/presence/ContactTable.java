@@ -7,6 +7,8 @@ import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.SnapshotFile;
 import org.guardmesh.core.platform.Storage;
+import org.guardmesh.core.service.alert.AlertApi.ReportedPosition;
+import org.guardmesh.core.service.location.CrowdMotion;
 import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,7 @@ final class ContactTable {
 
   private final NodeContext context;
   private final SnapshotFile file;
+  private final CrowdMotion crowdMotion = new CrowdMotion();
   private final Map<Integer, Report> reportsByDevice = new TreeMap<>();
   private final Map<Integer, Long> healthTimesUsByDevice = new TreeMap<>();
 
@@ -56,8 +59,25 @@ final class ContactTable {
     return timeUs == null ? null : (context.getNowUs() - timeUs) / 1000;
   }
 
+  /** Returns where the device of {@code report} probably is now. */
+  @Nullable ReportedPosition predictPosition(Report report) {
+    long nowUs = context.getNowUs();
+    PositionUpdate update = report.getPositionAt(nowUs);
+    if (update == null) {
+      return null;
+    }
+    long silenceMs = (nowUs - report.createdUs()) / 1000;
+    double driftM = crowdMotion.estimateDriftM(update.position().position(), silenceMs, nowUs);
+    return update.velocity().predictPosition(update.position(), silenceMs, driftM);
+  }
+
   void addReport(Report report) {
+    Report previous = reportsByDevice.get(report.deviceId());
     Report merged = reportsByDevice.merge(report.deviceId(), report, Report::merge);
+    if (previous != null && previous.position() != null && merged.position() != null) {
+      crowdMotion.addChange(
+          previous.position().position(), merged.position().position(), context.getNowUs());
+    }
     if (report.health() != null && report.health().equals(merged.health())) {
       healthTimesUsByDevice.merge(report.deviceId(), report.createdUs(), Math::max);
     }

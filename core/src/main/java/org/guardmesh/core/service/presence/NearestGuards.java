@@ -15,14 +15,12 @@ import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.routing.RoutingService;
 import org.guardmesh.core.service.alert.AlertApi.ReportedPosition;
+import org.guardmesh.core.service.location.LocationService;
 import org.guardmesh.core.service.presence.PresenceService.Contact;
 import org.jspecify.annotations.Nullable;
 
 /** Ranks the guards that command can send to an incident, from what a screen knows already. */
 public final class NearestGuards {
-  /** The console marks older positions as stale. */
-  private static final long MAX_POSITION_AGE_MS = 120_000;
-
   /** The typical length of a radio hop. */
   private static final double HOP_LENGTH_M = 20;
 
@@ -50,15 +48,19 @@ public final class NearestGuards {
    *
    * @param distanceM horizontal, between positions, or from an assigned post where there is none
    * @param levelDifference how many levels the guard is above the incident; negative if below
+   * @param radiusM that of the guard's position, or 0 if it is unknown
    */
   public record Candidate(
       int deviceId,
       Basis basis,
       double distanceM,
       int levelDifference,
-      @Nullable Integer hopCount) {
+      @Nullable Integer hopCount,
+      int radiusM) {
+    /** The mean distance to a guard who may be anywhere in a circle exceeds that to its center. */
     private double estimateDistanceM() {
-      return (basis == Basis.HOPS ? clampDistanceM(distanceM, hopCount) : distanceM)
+      return Math.hypot(
+              basis == Basis.HOPS ? clampDistanceM(distanceM, hopCount) : distanceM, radiusM / 2.0)
           + Math.abs(levelDifference) * LEVEL_LENGTH_M;
     }
   }
@@ -102,8 +104,8 @@ public final class NearestGuards {
     for (Contact contact : presence.getContacts()) {
       Member guard = directory.getRoster().findMember(contact.deviceId());
       if (guard != null && guard.id() != senderId && isAvailable(guard, contact)) {
-        Position position = findFreshPosition(contact);
-        Position point = position != null ? position : guard.post();
+        ReportedPosition position = findFreshPosition(contact);
+        Position point = position != null ? position.position() : guard.post();
         Integer hopCount = hopCounts.get(guard.id());
         double distanceM = origin.getDistanceM(point);
         Basis fallback = clampDistanceM(distanceM, hopCount) != distanceM ? Basis.HOPS : Basis.POST;
@@ -113,7 +115,8 @@ public final class NearestGuards {
                 position != null && incidentPosition != null ? Basis.POSITION : fallback,
                 distanceM,
                 point.level() - origin.level(),
-                hopCount));
+                hopCount,
+                position == null ? 0 : position.radiusM()));
       }
     }
     candidates.sort(
@@ -165,9 +168,11 @@ public final class NearestGuards {
         && directory.getRoster().findPerson(signIn) != null;
   }
 
-  private static @Nullable Position findFreshPosition(Contact contact) {
+  private static @Nullable ReportedPosition findFreshPosition(Contact contact) {
     ReportedPosition reported = contact.position();
-    return reported != null && reported.ageMs() <= MAX_POSITION_AGE_MS ? reported.position() : null;
+    return reported != null && reported.ageMs() <= LocationService.MAX_FRESH_AGE_MS
+        ? reported
+        : null;
   }
 
   /** A cable or an uplink joins devices at any distance, so it says nothing about proximity. */

@@ -13,6 +13,7 @@ import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.routing.RoutingService;
 import org.guardmesh.core.routing.gradient.CommandGradient;
 import org.guardmesh.core.service.alert.AlertApi;
+import org.guardmesh.core.service.location.LocationService;
 import org.guardmesh.core.transport.site.CommandSites;
 import org.jspecify.annotations.Nullable;
 
@@ -20,12 +21,6 @@ import org.jspecify.annotations.Nullable;
 public final class PresenceService {
   /** Three reports fit in {@link Report#MAX_AGE_US}, with time for the longest path. */
   private static final long MEAN_INTERVAL_US = 6_000_000;
-
-  /**
-   * A position multiplies a report's size by five, so only one report in this many has it, unless
-   * the device has an open emergency.
-   */
-  private static final int POSITION_PERIOD = 3;
 
   /**
    * Health goes in two consecutive reports of this many, so that one may be lost, and in the next
@@ -46,7 +41,7 @@ public final class PresenceService {
    * What command knows of one device.
    *
    * @param silenceMs the time since the last evidence that the device was in contact
-   * @param position the position that its client last reported, if any, with its current age
+   * @param position its last position, if any, extrapolated to the present, with its current age
    * @param utilization the radio load around the device, 0 to 1
    * @param isPageOpen {@link StatusSource#isPageOpen} at the last contact
    * @param healthAgeMs the age of {@code health}, or null if it predates this screen's boot
@@ -67,16 +62,13 @@ public final class PresenceService {
   private final SiteReporter siteReporter;
   private final ReportRouter reportRouter;
   private final BooleanSupplier hasOpenEmergency;
+  private final LocationService location;
+  private final PositionSelector positionSelector;
   private final Timer timer;
   private final ContactTable contactTable;
   private @Nullable StatusSource statusSource;
   private @Nullable DeviceHealth reportedHealth;
   private int reportsUntilHealth;
-
-  /** Holds the client's position and the time at which it was set. */
-  private @Nullable Report positionReport;
-
-  private int reportsUntilPosition;
 
   public PresenceService(
       NodeContext context,
@@ -84,9 +76,13 @@ public final class PresenceService {
       CommandGradient gradient,
       RoutingService routing,
       CommandSites sites,
+      LocationService location,
       Storage storage,
       BooleanSupplier hasOpenEmergency) {
     this.hasOpenEmergency = hasOpenEmergency;
+    this.location = location;
+    this.positionSelector = new PositionSelector(location);
+    location.setUpdateListener(this::onLocationUpdated);
     this.contactTable = new ContactTable(context, storage);
     this.context = context;
     this.link = link;
@@ -100,8 +96,8 @@ public final class PresenceService {
   }
 
   /**
-   * Sets the position that this device reports. Only the first 16 ASCII letters, digits, hyphens
-   * and underscores of its source are kept.
+   * Sets a client's position of this device. Only the first 16 ASCII letters, digits, hyphens and
+   * underscores of its source are kept.
    *
    * @throws IllegalArgumentException if a coordinate is not finite or the age is negative
    */
@@ -114,15 +110,15 @@ public final class PresenceService {
       throw new IllegalArgumentException("position ageMs " + position.ageMs() + " is negative");
     }
     String source = position.source().replaceAll("[^A-Za-z0-9_-]", "");
-    source = source.substring(0, Math.min(source.length(), Report.MAX_SOURCE_BYTES));
+    source = source.substring(0, Math.min(source.length(), PositionUpdate.MAX_SOURCE_BYTES));
     long ageMs = Math.min(position.ageMs(), Integer.MAX_VALUE);
-    AlertApi.ReportedPosition stored = new AlertApi.ReportedPosition(point, source, ageMs);
-    positionReport = new Report(context.getDeviceId(), context.getNowUs(), 0, stored, false, null);
+    location.setFix(
+        new AlertApi.ReportedPosition(point, source, ageMs, position.radiusM(), List.of()));
   }
 
-  /** Returns the position that a client last set, with its present age. */
+  /** Returns the position that this device reports, with its present age. */
   public AlertApi.@Nullable ReportedPosition findOwnPosition() {
-    return positionReport == null ? null : positionReport.getPositionAt(context.getNowUs());
+    return location.findPosition();
   }
 
   public void setStatusSource(StatusSource source) {
@@ -140,7 +136,7 @@ public final class PresenceService {
               report.deviceId(),
               silenceUs / 1000,
               silenceUs < Report.MAX_AGE_US,
-              report.getPositionAt(nowUs),
+              contactTable.predictPosition(report),
               report.utilizationPercent() / 100.0,
               report.isPageOpen(),
               report.health(),
@@ -154,18 +150,29 @@ public final class PresenceService {
     long nowUs = context.getNowUs();
     long jitterUs = context.getRandom().nextLong(MEAN_INTERVAL_US / 5);
     timer.scheduleAt(nowUs + MEAN_INTERVAL_US * 9 / 10 + jitterUs);
-    AlertApi.ReportedPosition position = null;
-    if (positionReport != null
-        && (reportsUntilPosition-- == 0 || hasOpenEmergency.getAsBoolean())) {
-      reportsUntilPosition = POSITION_PERIOD - 1;
-      position = positionReport.getPositionAt(nowUs);
-    }
-    int percent = (int) Math.round(100 * Math.min(1, link.getLoadMonitor().getUtilization()));
-    boolean isPageOpen = statusSource != null && statusSource.isPageOpen();
     DeviceHealth health = statusSource == null ? null : selectHealth(statusSource.getHealth());
-    Report report = new Report(context.getDeviceId(), nowUs, percent, position, isPageOpen, health);
+    Report report =
+        createReport(
+            positionSelector.selectPeriodic(hasOpenEmergency.getAsBoolean(), nowUs), health);
     forwarder.submit(report);
     reportRouter.submitOwnReport(report);
+  }
+
+  private void onLocationUpdated() {
+    PositionUpdate position =
+        hasOpenEmergency.getAsBoolean() ? positionSelector.selectUrgent(context.getNowUs()) : null;
+    if (position != null) {
+      forwarder.submit(createReport(position, null));
+    } else if (positionSelector.isEarlyReportDue(context.getNowUs())) {
+      submitOwnReport();
+    }
+  }
+
+  private Report createReport(@Nullable PositionUpdate position, @Nullable DeviceHealth health) {
+    int percent = (int) Math.round(100 * Math.min(1, link.getLoadMonitor().getUtilization()));
+    boolean isPageOpen = statusSource != null && statusSource.isPageOpen();
+    return new Report(
+        context.getDeviceId(), context.getNowUs(), percent, position, isPageOpen, health);
   }
 
   /** Returns {@code health} if the next report is to carry it. */

@@ -1,8 +1,5 @@
 package org.guardmesh.core.service.presence;
 
-import org.guardmesh.core.platform.Position;
-import org.guardmesh.core.service.alert.AlertApi;
-import org.guardmesh.core.wire.MalformedException;
 import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
@@ -12,20 +9,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param createdUs the time of the statement on the holder's clock; in a {@link ReportBatch}, it is
  *     relative to the time of sending
- * @param position the client's position, with its age at {@code createdUs}; most reports omit it
+ * @param position the device's position, with its age at {@code createdUs}; most reports omit it
  * @param health most reports omit it too
  */
 record Report(
     int deviceId,
     long createdUs,
     int utilizationPercent,
-    AlertApi.@Nullable ReportedPosition position,
+    @Nullable PositionUpdate position,
     boolean isPageOpen,
     @Nullable DeviceHealth health) {
   /** The age at which a report no longer shows that its device is in contact. */
   static final long MAX_AGE_US = 30_000_000;
-
-  static final int MAX_SOURCE_BYTES = 16;
 
   private static final long AGE_UNIT_US = 125_000;
   private static final int POSITION_FLAG = 0x80;
@@ -35,14 +30,11 @@ record Report(
   /** The utilization shares a byte with the flags. */
   private static final int UTILIZATION_MASK = 0x1f;
 
+  /** Stands for the utilization if that follows in the flag byte of a compact position. */
+  private static final int COMPACT_MARKER = UTILIZATION_MASK;
+
   private static final int UTILIZATION_UNIT_PERCENT = 4;
   private static final int MAX_PERCENT = 100;
-
-  /** A position's level is above its age in seconds, in one varint. */
-  private static final int LEVEL_SHIFT = 31;
-
-  /** The age's milliseconds are above the level, where the files of earlier releases have 0. */
-  private static final int MILLISECONDS_SHIFT = LEVEL_SHIFT + Short.SIZE;
 
   /** Returns the report on a clock that reads {@code offsetUs} more. */
   Report shiftClock(long offsetUs) {
@@ -67,69 +59,54 @@ record Report(
     return timeUs - createdUs >= MAX_AGE_US;
   }
 
-  AlertApi.@Nullable ReportedPosition getPositionAt(long timeUs) {
-    if (position == null) {
-      return null;
-    }
-    long ageMs = position.ageMs() + (timeUs - createdUs) / 1000;
-    return new AlertApi.ReportedPosition(position.position(), position.source(), ageMs);
+  @Nullable PositionUpdate getPositionAt(long timeUs) {
+    return position == null ? null : position.addAge((timeUs - createdUs) / 1000);
   }
 
   /** Returns an upper bound on the bytes that the report adds to a batch. */
   int getMaxEncodedBytes() {
     return 5
-        + (position == null ? 0 : 18 + MAX_SOURCE_BYTES)
+        + (position == null ? 0 : 1 + position.countEncodedBytes())
         + (health == null ? 0 : DeviceHealth.MAX_ENCODED_BYTES);
   }
 
   /** Writes all but the device ID. */
   void encode(WireWriter writer) {
-    writer.writeU8((int) ((AGE_UNIT_US / 2 - createdUs) / AGE_UNIT_US));
-    writer.writeU8(
-        (utilizationPercent + UTILIZATION_UNIT_PERCENT / 2) / UTILIZATION_UNIT_PERCENT
-            | (position == null ? 0 : POSITION_FLAG)
+    int utilization =
+        (utilizationPercent + UTILIZATION_UNIT_PERCENT / 2) / UTILIZATION_UNIT_PERCENT;
+    int flags =
+        (position == null ? 0 : POSITION_FLAG)
             | (health == null ? 0 : HEALTH_FLAG)
-            | (isPageOpen ? PAGE_OPEN_FLAG : 0));
+            | (isPageOpen ? PAGE_OPEN_FLAG : 0);
+    writer.writeU8((int) ((AGE_UNIT_US / 2 - createdUs) / AGE_UNIT_US));
+    if (position != null && position.isCompact()) {
+      writer.writeU8(flags | COMPACT_MARKER);
+      flags = position.getCompactFlags();
+    }
+    writer.writeU8(flags | utilization);
     if (health != null) {
       health.encode(writer);
     }
     if (position != null) {
-      writer.writeInt(Float.floatToIntBits((float) position.position().xM()));
-      writer.writeInt(Float.floatToIntBits((float) position.position().yM()));
-      writer.writeVarint(
-          (position.ageMs() % 1000) << MILLISECONDS_SHIFT
-              | (position.position().level() & 0xffffL) << LEVEL_SHIFT
-              | Math.min(Integer.MAX_VALUE, position.ageMs() / 1000));
-      writer.writeString(position.source());
+      position.encode(writer);
     }
   }
 
   static Report decode(int deviceId, WireReader reader) {
     long createdUs = -reader.readU8() * AGE_UNIT_US;
     int flags = reader.readU8();
-    int percent = Math.min(MAX_PERCENT, (flags & UTILIZATION_MASK) * UTILIZATION_UNIT_PERCENT);
+    boolean isCompact = (flags & UTILIZATION_MASK) == COMPACT_MARKER;
+    int lastFlags = isCompact ? reader.readU8() : flags;
+    int percent = Math.min(MAX_PERCENT, (lastFlags & UTILIZATION_MASK) * UTILIZATION_UNIT_PERCENT);
     DeviceHealth health = (flags & HEALTH_FLAG) == 0 ? null : DeviceHealth.decode(reader);
-    AlertApi.ReportedPosition position = (flags & POSITION_FLAG) == 0 ? null : readPosition(reader);
+    PositionUpdate position = null;
+    if ((flags & POSITION_FLAG) != 0) {
+      position =
+          isCompact
+              ? PositionUpdate.decodeCompact(reader, lastFlags)
+              : PositionUpdate.decodeExact(reader);
+    }
     return new Report(
         deviceId, createdUs, percent, position, (flags & PAGE_OPEN_FLAG) != 0, health);
-  }
-
-  private static AlertApi.ReportedPosition readPosition(WireReader reader) {
-    Position point = new Position(readCoordinate(reader), readCoordinate(reader));
-    long levelAndAge = reader.readVarint();
-    long ageMs =
-        1000 * (levelAndAge & Integer.MAX_VALUE) + (levelAndAge >>> MILLISECONDS_SHIFT) % 1000;
-    return new AlertApi.ReportedPosition(
-        point.withLevel((short) (levelAndAge >>> LEVEL_SHIFT)),
-        reader.readValidString(MAX_SOURCE_BYTES),
-        ageMs);
-  }
-
-  private static float readCoordinate(WireReader reader) {
-    float coordinate = Float.intBitsToFloat(reader.readInt());
-    if (!Float.isFinite(coordinate)) {
-      throw new MalformedException("coordinate " + coordinate + " is not finite");
-    }
-    return coordinate;
   }
 }

@@ -86,6 +86,9 @@ final class ReportForwarder implements LinkLayer.BeaconSource {
   }
 
   private long getHoldUs(Report report) {
+    if (report.position() != null && report.position().isUrgent()) {
+      return 0;
+    }
     Neighbor nextHop = gradient.getNextHop();
     if (nextHop == null || nextHop.getMedium() != Medium.RADIO) {
       return LAN_HOLD_US;

@@ -17,9 +17,9 @@ final class PositionAgeTest {
     ReportedPosition position =
         new ReportedPosition(new Position(10, 0).withLevel(level), "gps", ageMs);
     WireWriter writer = new WireWriter();
-    new Report(1, 0, 0, position, false, null).encode(writer);
+    new Report(1, 0, 0, new PositionUpdate(position), false, null).encode(writer);
 
     assertThat(Report.decode(1, new WireReader(writer.toByteArray())).position())
-        .isEqualTo(position);
+        .isEqualTo(new PositionUpdate(position));
   }
 }

@@ -13,6 +13,7 @@ import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.Position;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.service.alert.AlertApi;
+import org.guardmesh.core.service.location.Velocity;
 import org.guardmesh.core.testing.MessageAssertions;
 import org.guardmesh.core.testing.TestDevice;
 import org.guardmesh.core.testing.TestNetwork;
@@ -24,6 +25,8 @@ class PresenceServiceTest {
   private static final int GUARD_COUNT = 10;
   private static final AlertApi.ReportedPosition POSITION =
       new AlertApi.ReportedPosition(new Position(12.5, -80.25), "gps", 2000);
+  private static final AlertApi.ReportedPosition ESTIMATE =
+      new AlertApi.ReportedPosition(new Position(-3.25, 900, -2), "mesh", 300, 4, List.of(2, 700));
 
   private final TestNetwork network = new TestNetwork(1);
   private final List<TestDevice> guards = network.addGuards(GUARD_COUNT);
@@ -357,7 +360,7 @@ class PresenceServiceTest {
                 3,
                 -250_000,
                 40,
-                POSITION,
+                new PositionUpdate(POSITION),
                 true,
                 new DeviceHealth(57, "0.4.0", DeviceHealth.Disk.LOW, null)),
             new Report(
@@ -371,6 +374,8 @@ class PresenceServiceTest {
                     "0.5.0",
                     DeviceHealth.Disk.ERROR,
                     new DeviceHealth.Details(300, 2048, true))),
+            new Report(
+                5, 0, 100, new PositionUpdate(ESTIMATE, new Velocity(-1, 2), true), true, null),
             new Report(65_535, 0, 100, null, false, null));
     MessageAssertions.assertRoundTrip(new ReportBatch(7, 255, reports));
     MessageAssertions.assertCorruptionIsHandled(new ReportBatch(7, 255, reports), seed);

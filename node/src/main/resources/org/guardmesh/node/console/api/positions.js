@@ -1,4 +1,4 @@
-/** @import {Contact, Entry, Point, ReportedPosition} from "./types.d.ts" */
+/** @import {Contact, Device, Entry, Point, ReportedPosition} from "./types.d.ts" */
 
 /** A position that is older than this is shown as stale. The node's dispatch has the same limit. */
 const MAX_FRESH_AGE_MS = 120_000;
@@ -20,6 +20,22 @@ export function getLevel({ level = 0 }) {
  */
 export function getDistanceM(first, second) {
   return Math.hypot(first.x_m - second.x_m, first.y_m - second.y_m);
+}
+
+/**
+ * Returns the guard whose post is nearest to `point`, on its level if that has any.
+ * @param {Device[]} guards
+ * @param {Point} point
+ * @returns {Device | undefined}
+ */
+export function findNearestPost(guards, point) {
+  const sameLevel = guards.filter(({ post }) => getLevel(post) === getLevel(point));
+  const candidates = sameLevel.length > 0 ? sameLevel : guards;
+  return candidates.reduce(
+    (nearest, guard) =>
+      getDistanceM(guard.post, point) < getDistanceM(nearest.post, point) ? guard : nearest,
+    candidates[0],
+  );
 }
 
 /**

@@ -10,6 +10,10 @@ export interface Point {
 export interface ReportedPosition extends Point {
   source: string;
   age_ms: number;
+  /** Contains the device nine times in ten. */
+  radius_m?: number;
+  /** The devices with the strongest radio links to it. */
+  heard_by?: number[];
 }
 
 export interface Device {
@@ -113,10 +117,12 @@ export interface NearbyGuard {
   distance_m: number;
   level_difference: number;
   hop_count: number | null;
+  radius_m: number | null;
 }
 
 export interface MapDescription {
   has_origin: boolean;
+  bearing_deg: number | null;
   floor_plan: { bottom_left: Point; top_right: Point } | null;
 }
 

@@ -6,6 +6,14 @@ const FIX_INTERVAL_MS = 10_000;
 /** A fix from a cell tower would put the guard in the wrong stand, where radio hops would not. */
 const MAX_ERROR_M = 50;
 
+/** @type {number | null} */
+let mapBearingDeg = null;
+
+/** Returns the compass bearing of the venue's y axis, or null if the node has no `map_origin`. */
+export function getMapBearingDeg() {
+  return mapBearingDeg;
+}
+
 /**
  * Gives the browser's position to the node, if the node can convert it to venue coordinates. It
  * polls, because a watch reports nothing while the guard stands still, and the fix would look stale.
@@ -15,7 +23,8 @@ export function reportPositions({ connection }) {
   let timer = 0;
   connection.on("close", () => clearInterval(timer));
   connection.on("open", () =>
-    connection.call("get_map").then((/** @type {MapDescription} */ { has_origin }) => {
+    connection.call("get_map").then((/** @type {MapDescription} */ { has_origin, bearing_deg }) => {
+      mapBearingDeg = bearing_deg ?? null;
       if (!has_origin) return;
       timer = window.setInterval(requestFix, FIX_INTERVAL_MS);
       requestFix();
@@ -31,8 +40,9 @@ export function reportPositions({ connection }) {
   function sendFix({ coords: { latitude, longitude, accuracy }, timestamp }) {
     if (accuracy > MAX_ERROR_M) return;
     const age_ms = Math.max(0, Math.round(Date.now() - timestamp));
+    const radius_m = Math.max(1, Math.ceil(accuracy));
     connection
-      .call("set_position", { latitude, longitude, source: "gps", age_ms })
+      .call("set_position", { latitude, longitude, source: "gps", age_ms, radius_m })
       .catch(logFailure);
   }
 }

@@ -64,8 +64,23 @@ export function describeWait({ received_at_ms, created_at_ms }, waitMs) {
 }
 
 /** @param {ReportedPosition} position */
-export function describePosition({ source, age_ms }) {
-  return `${source} position, ${formatDuration(age_ms)} old`;
+export function describePosition({ source, age_ms, radius_m }) {
+  return `${source} position${formatRadiusSuffix(radius_m)}, ${formatDuration(age_ms)} old`;
+}
+
+/** @param {number | null | undefined} radiusM a position's or a distance's, if it is known */
+export function formatRadiusSuffix(radiusM) {
+  return radiusM ? ` ±${Math.ceil(radiusM)}\u00a0m` : "";
+}
+
+/**
+ * Names the devices that hear the guard at `position` best, or returns "".
+ * @param {Roster} roster
+ * @param {ReportedPosition | null | undefined} position
+ */
+export function describeHeardBy(roster, position) {
+  const names = position?.heard_by?.map((id) => roster.getName(id));
+  return names ? `heard by ${names.join(", ")}` : "";
 }
 
 /**

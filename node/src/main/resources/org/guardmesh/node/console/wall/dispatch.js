@@ -7,6 +7,7 @@ import {
   formatCount,
   formatLevelDifference,
   formatLevelSuffix,
+  formatRadiusSuffix,
   formatTitle,
 } from "../ui/labels.js";
 import { ListView } from "../ui/list-view.js";
@@ -111,7 +112,7 @@ export function createDispatch(session, state, orderForm) {
 }
 
 /** @param {NearbyGuard} guard */
-function describeDistance({ basis, distance_m, hop_count }) {
+function describeDistance({ basis, distance_m, hop_count, radius_m }) {
   if (basis === "hops") return formatCount(Number(hop_count), "radio hop");
-  return `${Math.round(distance_m)} m${basis === "post" ? " by post" : ""}`;
+  return `${Math.round(distance_m)} m${basis === "post" ? " by post" : formatRadiusSuffix(radius_m)}`;
 }

@@ -3,6 +3,7 @@ package org.guardmesh.core.service.alert.facade;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import org.guardmesh.core.crypto.Directory;
 import org.guardmesh.core.crypto.Identity;
 import org.guardmesh.core.crypto.Keyring;
@@ -53,6 +54,7 @@ public final class AlertService implements AlertApi {
   private final Admission admission;
   private final ConfirmationSender confirmations;
   private final Retention retention;
+  private UnaryOperator<Draft> draftLocator = UnaryOperator.identity();
 
   /** Loads the log from {@code storage} and registers the service's messages. */
   public AlertService(
@@ -140,6 +142,11 @@ public final class AlertService implements AlertApi {
     return replicator.getSyncAgeUs();
   }
 
+  /** Sets the function that adds this device's position to a submitted draft. */
+  public void setDraftLocator(UnaryOperator<Draft> locator) {
+    draftLocator = locator;
+  }
+
   /** Notes that the event loop runs again after a pause. */
   public void onResumed() {
     urgentAlerts.onResumed();
@@ -169,7 +176,7 @@ public final class AlertService implements AlertApi {
     directory.checkNotSuspended(context.getDeviceId());
     Role role = context.getConfig().role();
     RecordPolicy.checkDraft(role, context.getDeviceId(), submitted);
-    Draft draft = OrderSubject.resolveSubject(submitted, directory);
+    Draft draft = OrderSubject.resolveSubject(draftLocator.apply(submitted), directory);
     if (isConfirmation(draft)) {
       return confirmations.confirm(draft.subject());
     }

@@ -9,6 +9,7 @@ import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.core.service.alert.AlertApi.Draft;
 import org.guardmesh.core.service.alert.AlertApi.Kind;
 import org.guardmesh.core.service.alert.AlertApi.ReportedPosition;
+import org.guardmesh.core.wire.IdList;
 import org.guardmesh.core.wire.MalformedException;
 import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
@@ -79,6 +80,7 @@ public sealed interface RecordBody {
     private static final int AUTHOR_FLAG = 8;
     private static final int CONFIRMERS_FLAG = 16;
     private static final int LEVELS_FLAG = 32;
+    private static final int ACCURACY_FLAG = 64;
     private static final double CENTIMETRES_PER_METRE = 100;
 
     @Override
@@ -86,12 +88,15 @@ public sealed interface RecordBody {
       ReportedPosition position = draft.position();
       boolean hasLevels =
           post.level() != 0 || (position != null && position.position().level() != 0);
+      boolean hasAccuracy =
+          position != null && (position.radiusM() > 0 || !position.heardBy().isEmpty());
       writer.writeU8(draft.kind().ordinal());
       writer.writeU8(
           (draft.isEmergency() ? EMERGENCY_FLAG : 0)
               | (position != null ? POSITION_FLAG : 0)
               | (draft.requestId() != 0 ? REQUEST_ID_FLAG : 0)
               | (author != null ? AUTHOR_FLAG : 0)
+              | (hasAccuracy ? ACCURACY_FLAG : 0)
               | (hasLevels ? LEVELS_FLAG : 0)
               | (confirmers.isEmpty() ? 0 : CONFIRMERS_FLAG));
       writer.writeVarint(Math.max(0, createdAtMs));
@@ -103,6 +108,10 @@ public sealed interface RecordBody {
         encodePosition(position.position(), hasLevels, writer);
         writer.writeString(position.source());
         writer.writeVarint(position.ageMs());
+        if (hasAccuracy) {
+          writer.writeVarint(position.radiusM());
+          IdList.writeList(writer, position.heardBy());
+        }
       }
       if (draft.requestId() != 0) {
         writer.writeLong(draft.requestId());
@@ -125,6 +134,7 @@ public sealed interface RecordBody {
       int flags = reader.readU8();
       long createdAtMs = reader.readVarint();
       boolean hasLevels = (flags & LEVELS_FLAG) != 0;
+      boolean hasAccuracy = (flags & ACCURACY_FLAG) != 0;
       Position post = decodePosition(reader, hasLevels);
       String type = reader.readString(AlertApi.MAX_LABEL_BYTES);
       String text = reader.readString(AlertApi.MAX_TEXT_BYTES);
@@ -135,7 +145,11 @@ public sealed interface RecordBody {
               : new ReportedPosition(
                   decodePosition(reader, hasLevels),
                   reader.readString(AlertApi.MAX_LABEL_BYTES),
-                  reader.readVarint());
+                  reader.readVarint(),
+                  hasAccuracy ? reader.readVarint(ReportedPosition.MAX_RADIUS_M) : 0,
+                  hasAccuracy
+                      ? IdList.readList(reader, ReportedPosition.MAX_HEARD_BY_COUNT)
+                      : List.of());
       long requestId = (flags & REQUEST_ID_FLAG) == 0 ? 0 : reader.readLong();
       boolean isEmergency = (flags & EMERGENCY_FLAG) != 0;
       Draft draft = new Draft(kinds[code], type, isEmergency, text, subject, position, requestId);

@@ -91,7 +91,10 @@ public final class Admission implements AlertLog.Observer {
     }
   }
 
-  /** Hashes the draft as it is stored, without its position's age, which grows between retries. */
+  /**
+   * Hashes the draft as it is stored, without what changes between retries: its position's age, and
+   * a position that the node estimated.
+   */
   private static long hashContent(AlertApi.Draft draft) {
     AlertApi.ReportedPosition position = draft.position();
     WireWriter writer = new WireWriter();
@@ -102,7 +105,7 @@ public final class Admission implements AlertLog.Observer {
             ? Talkgroups.normalizeName(draft.subject())
             : draft.subject();
     List.of(draft.type(), draft.text(), subject).forEach(writer::writeString);
-    if (position != null) {
+    if (position != null && !position.isFromMesh()) {
       RecordBody.Content.encodePosition(position.position(), true, writer);
       writer.writeString(position.source());
     }

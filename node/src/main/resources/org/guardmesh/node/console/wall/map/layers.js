@@ -11,6 +11,7 @@ const COLORS = {
   missing: "#fdb022",
   load: "#a855f7",
   report: "#ff8f85",
+  link: "#f2f4f7",
 };
 const LOAD_CELL_PX = 10;
 /** The mesh sheds video near this channel utilization, so it gets the strongest color. */
@@ -135,6 +136,37 @@ export function drawReports(context, pixels) {
   const rings = new Path2D();
   for (const { x, y } of pixels) rings.roundRect(x - 6, y - 6, 12, 12, 6);
   strokePath(context, rings, COLORS.report, 1.5);
+}
+
+/**
+ * Draws the circle that contains each guard nine times in ten.
+ * @param {Context} context
+ * @param {(Pixel & {radiusPx: number})[]} circles
+ */
+export function drawRadii(context, circles) {
+  const discs = new Path2D();
+  for (const { x, y, radiusPx } of circles) {
+    discs.moveTo(x + radiusPx, y);
+    discs.arc(x, y, radiusPx, 0, 2 * Math.PI);
+  }
+  context.fillStyle = `${COLORS.report}30`;
+  context.fill(discs);
+  strokePath(context, discs, COLORS.report, 1);
+}
+
+/**
+ * Joins a guard to the devices that hear it best.
+ * @param {Context} context
+ * @param {Pixel} guard
+ * @param {Pixel[]} listeners
+ */
+export function drawLinks(context, guard, listeners) {
+  const lines = new Path2D();
+  for (const { x, y } of listeners) {
+    lines.moveTo(guard.x, guard.y);
+    lines.lineTo(x, y);
+  }
+  strokePath(context, lines, COLORS.link, 1);
 }
 
 /**

@@ -1,6 +1,6 @@
 import { getDistanceM, isFresh } from "../../api/positions.js";
 import { fillSlots, getSlot, setState } from "../../ui/dom.js";
-import { formatDuration, formatLevelSuffix } from "../../ui/labels.js";
+import { formatDuration, formatLevelSuffix, formatRadiusSuffix } from "../../ui/labels.js";
 import { ListView } from "../../ui/list-view.js";
 /** @import {Entry, Point, ReportedPosition} from "../../api/types.d.ts" */
 /** @import {Session} from "../../ui/session.js" */
@@ -27,7 +27,7 @@ const ARROW_INSET_PX = 12;
  * @param {Session} session
  * @param {WallState} state
  * @param {Viewport} viewport
- * @returns {() => void} the render function
+ * @returns {() => Marker[]} the render function, which returns what it marked
  */
 export function createMarkers({ contacts, roster }, state, viewport) {
   /** @type {Marker[]} */
@@ -58,6 +58,7 @@ export function createMarkers({ contacts, roster }, state, viewport) {
       });
     }
     list.render(markers);
+    return markers;
   };
 
   /**
@@ -90,6 +91,7 @@ export function createMarkers({ contacts, roster }, state, viewport) {
     fillSlots(row, {
       label:
         name +
+        formatRadiusSuffix(position?.radius_m) +
         formatLevelSuffix(roster, point) +
         age +
         (isOutside ? `, ${distanceM} m off the map` : ""),

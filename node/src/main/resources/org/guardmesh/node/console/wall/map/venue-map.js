@@ -1,6 +1,6 @@
 import { getLevel } from "../../api/positions.js";
 import { getElement, setOptions, setText, setVisible } from "../../ui/dom.js";
-import { formatCount, formatLevelSuffix } from "../../ui/labels.js";
+import { describeHeardBy, formatCount, formatLevelSuffix } from "../../ui/labels.js";
 import { bindEnlargement } from "../enlargement.js";
 import { describeRadioFault } from "../fixed-radios.js";
 import { describeContact, describeLocation } from "../guard-health.js";
@@ -8,7 +8,9 @@ import { FloorPlan } from "./floor-plan.js";
 import {
   drawFixedRadios,
   drawGuards,
+  drawLinks,
   drawLoad,
+  drawRadii,
   drawReports,
   drawZoneNames,
   findNearest,
@@ -91,8 +93,32 @@ export class VenueMap {
       context,
       state.openReports.map((alert) => viewport.project(state.findPosition(alert) ?? alert.post)),
     );
-    this.#renderMarkers();
+    const positions = this.#renderMarkers().flatMap(({ position }) => position ?? []);
+    drawRadii(
+      context,
+      positions.flatMap(({ radius_m, ...point }) =>
+        radius_m
+          ? { ...viewport.project(point), radiusPx: radius_m * viewport.pixelsPerMeter }
+          : [],
+      ),
+    );
+    const selected = this.#findSelectedPosition();
+    if (selected) {
+      const listeners = (selected.heard_by ?? []).flatMap(
+        (id) => contacts?.get(id)?.position ?? this.#session.roster.findDevice(id)?.post ?? [],
+      );
+      drawLinks(
+        context,
+        viewport.project(selected),
+        listeners.map((point) => viewport.project(point)),
+      );
+    }
     this.#renderCaption();
+  }
+
+  #findSelectedPosition() {
+    const alert = this.#state.selectedAlert;
+    return alert && this.#state.findPosition(alert);
   }
 
   #updateContent() {
@@ -227,6 +253,8 @@ export class VenueMap {
           describeLocation(mark.contact),
         ]
       : [];
-    setText(getElement("map-caption"), parts.join(" · "));
+    const position = mark ? mark.contact?.position : this.#findSelectedPosition();
+    parts.push(describeHeardBy(this.#session.roster, position));
+    setText(getElement("map-caption"), parts.filter(Boolean).join(" · "));
   }
 }
