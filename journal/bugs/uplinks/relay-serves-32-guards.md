@@ -40,3 +40,14 @@ devices, streams or peers were read. The others bound a retry, a window or the c
 | Remembered transfers of people | 4,096 | Documented, but below the staff of a campus if all of them are moved. Not changed: it is part of a stored format. |
 | Unacknowledged packets and presence batches | 256, 64 | Flow control: the first are sent once, the second wait. |
 | Reservations of starting feeds | 32 | Exceeds what any channel admits. |
+
+## The main job without radios
+
+`match-night-field` with 2,400 guards, no radios, no dead zones and cells of 100 Mbps up, 1 Gbps down and 60 ms round trip, seed 1: all promises held, 3 of 3 feeds were
+served, and speech was 0.998. It showed two things.
+
+- A relay scanned all its bridges for each probe (`joinsSites`, 24% of the whole simulation's samples) and for each digest. Both are constant time now.
+- Every join over 600 ms was of a guard that had restarted: 2.1 to 2.4 s. It waited 400 ms for a mesh path and then 1 s before its bridge joined the routes, without having a radio.
+  It now waits for neither. In `uplink-restart`, the slowest join went from 1,965 ms to 787, 1,364 and 891 ms on seeds 1 to 3. The large run was not repeated.
+
+The crash of one of the two relays still freezes its viewers for 0.9 to 1.2 s, and costs a talker about 0.3 s.

@@ -7,7 +7,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A relay serves every guard that its cell can carry. */
 class UplinkFanOutTest {
   @ParameterizedTest
-  @ValueSource(strings = {"uplink-listeners", "uplink-viewers"})
+  @ValueSource(strings = {"uplink-listeners", "uplink-viewers", "uplink-restart"})
   void servesEveryGuardWithoutARadio(String name) {
     new SeedSweep("regressions/" + name).assertLimits(1, 0);
   }

@@ -93,6 +93,9 @@ final class GuardUplink implements LinkLayer.BeaconSource {
   private final Timer timer;
   private final long handshakeEndUs;
 
+  /** Without a radio, there is no mesh path to wait for. */
+  private final boolean hasRadio;
+
   /** Empty until the first probe, because most guards never send one. */
   private final List<RelayPath> paths = new ArrayList<>();
 
@@ -117,8 +120,9 @@ final class GuardUplink implements LinkLayer.BeaconSource {
     additionalBridges = new AdditionalBridges(context, link, gradient);
     missingRelaySearch = new MissingRelaySearch(context);
     handshakeEndUs = context.getNowUs() + BOOT_HANDSHAKE_US;
+    hasRadio = context.getConfig().media().contains(Medium.RADIO);
     timer = context.createTimer(this::update);
-    timer.scheduleAt(context.getNowUs() + BOOT_GRACE_US);
+    timer.scheduleAt(context.getNowUs() + (hasRadio ? BOOT_GRACE_US : 0));
     link.register(ProbeReply.TYPE, this::onReply);
     link.register(ProberAnnouncement.TYPE, this::onProberAnnouncement);
     link.register(BridgeAnnouncement.TYPE, this::onBridgeAnnouncement);
@@ -252,7 +256,7 @@ final class GuardUplink implements LinkLayer.BeaconSource {
     boolean needsBridge =
         isIsolated || gradient.areAllRelaysMissing() || paths.stream().anyMatch(this::leadsOffSite);
     isolationStartUs = needsBridge ? Math.min(isolationStartUs, nowUs) : Timer.NEVER;
-    port.setRoutable(isolationStartUs <= nowUs - ROUTING_DELAY_US);
+    port.setRoutable(isolationStartUs <= nowUs - (hasRadio ? ROUTING_DELAY_US : 0));
     boolean lacksRelay =
         isIsolated && !gradient.listEnrolledRelayIds().stream().allMatch(this::reachesRelay);
     bridgeElection.update(isIsolated, needsBridge, lacksRelay, selected, nowUs);
