@@ -50,7 +50,15 @@ public final class MediaService {
             storage,
             hasEmergency,
             videoListener);
-    voice = new VoiceService(context, transport, keyring, voiceListener);
+    voice =
+        new VoiceService(
+            context,
+            link,
+            routing.getFlooder(),
+            gradient.getLanMembers(),
+            transport,
+            keyring,
+            voiceListener);
     transport.setListener(MediaProfile.VIDEO, video);
     transport.setListener(MediaProfile.VOICE, voice);
   }

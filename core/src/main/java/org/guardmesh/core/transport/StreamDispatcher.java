@@ -129,6 +129,20 @@ final class StreamDispatcher {
     command.resend(sequence, context.getNowUs());
   }
 
+  /** See {@link StreamWriter#pushWithheld}. */
+  void pushWithheld(long captureUs) {
+    long nowUs = context.getNowUs();
+    for (int sequence = store.getStartSequence(nowUs);
+        sequence <= store.getNewestSequence();
+        sequence++) {
+      Chunk chunk = store.findComplete(0, sequence);
+      if (chunk != null && chunk.getCaptureUs() >= captureUs && chunk.findCustody() == null) {
+        command.start(chunk, nowUs);
+        command.onComplete(chunk, nowUs);
+      }
+    }
+  }
+
   void advertiseKeyframe(Neighbor neighbor) {
     long nowUs = context.getNowUs();
     responder.onSolicit(

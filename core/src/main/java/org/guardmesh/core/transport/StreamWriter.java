@@ -191,6 +191,11 @@ public final class StreamWriter {
     return Arrays.stream(nextSequences).anyMatch(sequence -> sequence >= SEQUENCE_LIMIT);
   }
 
+  /** Pushes the base chunks since {@code captureUs} that were appended without being pushed. */
+  public void pushWithheld(long captureUs) {
+    stream.getDispatcher().pushWithheld(captureUs);
+  }
+
   /** Pushes a base chunk to command again. */
   public void resend(int sequence) {
     if (!isRefused()) {

@@ -11,6 +11,7 @@ import org.guardmesh.core.api.session.Sessions;
 import org.guardmesh.core.crypto.Directory;
 import org.guardmesh.core.service.staff.StaffService;
 import org.guardmesh.core.service.video.VideoFrame;
+import org.guardmesh.core.service.voice.Audience;
 import org.guardmesh.core.service.voice.VoiceFrame;
 
 /** A device's media client, which uses the node through a session as a page does. */
@@ -20,6 +21,7 @@ public final class SessionClient implements SessionListener {
   private final List<String> events = new ArrayList<>();
   private final List<String> speech = new ArrayList<>();
   private final List<VideoFrame> videoFrames = new ArrayList<>();
+  private final List<Audience> audiences = new ArrayList<>();
   private MeshNode node;
   private Sessions sessions;
   private ClientSession session;
@@ -77,6 +79,10 @@ public final class SessionClient implements SessionListener {
     return speech;
   }
 
+  public List<Audience> getAudiences() {
+    return audiences;
+  }
+
   public List<VideoFrame> getVideoFrames() {
     return videoFrames;
   }
@@ -94,6 +100,11 @@ public final class SessionClient implements SessionListener {
   @Override
   public void onTalkRefused(String talkgroup, String reason) {
     events.add(reason + " " + talkgroup);
+  }
+
+  @Override
+  public void onTalkAudience(String talkgroup, Audience audience, boolean isStored) {
+    audiences.add(audience);
   }
 
   @Override

@@ -10,12 +10,14 @@ import java.net.InetSocketAddress;
 import java.util.Base64;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.guardmesh.core.api.session.SessionListener;
 import org.guardmesh.core.crypto.Directory;
 import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.core.service.video.Preview;
 import org.guardmesh.core.service.video.VideoFrame;
+import org.guardmesh.core.service.voice.Audience;
 import org.guardmesh.core.service.voice.VoiceFrame;
 import org.jspecify.annotations.Nullable;
 
@@ -192,6 +194,22 @@ final class SocketEvents implements SessionListener {
   @Override
   public void onTalkGranted(String talkgroup) {
     sendJson(Json.createObject("event", "talk_granted", "talkgroup", talkgroup));
+  }
+
+  @Override
+  public void onTalkAudience(String talkgroup, Audience audience, boolean isStored) {
+    sendJson(
+        Json.createObject(
+            "event",
+            "talk_audience",
+            "talkgroup",
+            talkgroup,
+            "command",
+            audience.command().name().toLowerCase(Locale.ROOT),
+            "has_subscriber",
+            audience.hasSubscriber(),
+            "stored",
+            isStored));
   }
 
   @Override

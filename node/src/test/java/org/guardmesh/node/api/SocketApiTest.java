@@ -279,6 +279,20 @@ class SocketApiTest {
   }
 
   @Test
+  void talkerIsToldWhoHearsIt() throws Exception {
+    SocketClient talker = nodes.connect(1);
+    nodes.connect(LocalNodes.SCREEN_ID).call("set_talkgroups", "talkgroups", List.of("north"));
+
+    try (MediaSource microphone = MediaSource.startMicrophone(talker, "north")) {
+      JsonNode event = talker.takeEvent("talk_audience");
+
+      assertThat(event.get("talkgroup").asText()).isEqualTo("north");
+      assertThat(event.get("command").asText()).isEqualTo("listening");
+      assertThat(event.get("stored").asBoolean()).isTrue();
+    }
+  }
+
+  @Test
   void eachClientHearsOnlyItsOwnTalkgroups() throws Exception {
     SocketClient selecting = nodes.connect(2);
     SocketClient defaulting = nodes.connect(2);

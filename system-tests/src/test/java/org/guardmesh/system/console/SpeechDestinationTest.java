@@ -146,6 +146,20 @@ class SpeechDestinationTest extends StaffVenueTestBase {
   }
 
   @Test
+  void shouldSayWhetherCommandListensToAnEmergency() throws Exception {
+    Browser handheld = openConnectedConsole(ANA);
+    venue.raiseEmergency(ANA, "help");
+    handheld.waitForText("#talk", "on emergency");
+    handheld.press("#talk");
+    handheld.waitForText("#talk", "Command is not listening: recording");
+
+    Browser wall = openConnectedConsole(CONTROL);
+
+    wall.waitForText("#talkers", "Ana on emergency");
+    handheld.waitForText("#talk", "Speak now");
+  }
+
+  @Test
   void shouldReopenTheMicrophoneAtTheTimeLimit() throws Exception {
     Browser handheld = openConnectedConsole(ANA);
     handheld.evaluate(
@@ -207,7 +221,8 @@ class SpeechDestinationTest extends StaffVenueTestBase {
     assertThat(getSelection(page)).isEqualTo("supervisors");
   }
 
-  private static void talkDuringOpenMicrophone(Browser handheld) {
+  private void talkDuringOpenMicrophone(Browser handheld) throws Exception {
+    venue.nodes.connect(CONTROL).call("set_talkgroups", "talkgroups", List.of("emergency-" + ANA));
     handheld.hold("#emergency");
     handheld.waitForText("#own-emergencies", "Delivered to command");
     handheld.waitForText("#live", "LIVE");

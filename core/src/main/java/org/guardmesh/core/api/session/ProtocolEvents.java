@@ -6,8 +6,10 @@ import java.util.function.Consumer;
 import org.guardmesh.core.api.ClientListener;
 import org.guardmesh.core.crypto.Talkgroups;
 import org.guardmesh.core.service.alert.AlertApi;
+import org.guardmesh.core.service.footage.CaptureListener;
 import org.guardmesh.core.service.video.Preview;
 import org.guardmesh.core.service.video.VideoFrame;
+import org.guardmesh.core.service.voice.Audience;
 import org.guardmesh.core.service.voice.VoiceFrame;
 
 /**
@@ -87,6 +89,19 @@ public final class ProtocolEvents implements ClientListener {
   @Override
   public void onTalkRefused(String talkgroup, String reason) {
     add(sessions -> sessions.getTalkButtons().onRefused(talkgroup, reason));
+  }
+
+  @Override
+  public void onTalkAudience(String talkgroup, Audience audience) {
+    add(
+        sessions ->
+            sessions
+                .getTalkButtons()
+                .onAudience(
+                    talkgroup,
+                    audience,
+                    sessions.getCaptureListeners().stream()
+                        .anyMatch(CaptureListener::isStoringFootage)));
   }
 
   @Override

@@ -5,6 +5,7 @@ import org.guardmesh.core.crypto.Talkgroups;
 import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.core.service.video.Preview;
 import org.guardmesh.core.service.video.VideoFrame;
+import org.guardmesh.core.service.voice.Audience;
 import org.guardmesh.core.service.voice.VoiceFrame;
 
 /**
@@ -72,6 +73,13 @@ public interface SessionListener {
   default void onTalkGranted(String talkgroup) {}
 
   default void onTalkRefused(String talkgroup, String reason) {}
+
+  /**
+   * Reports who hears a granted press.
+   *
+   * @param isStored whether the speech becomes footage, which reaches the recorder later
+   */
+  default void onTalkAudience(String talkgroup, Audience audience, boolean isStored) {}
 
   default void onVoiceFrame(int source, String talkgroup, VoiceFrame frame) {}
 

@@ -7,6 +7,7 @@ import org.guardmesh.core.crypto.Talkgroups;
 import org.guardmesh.core.platform.NodeConfig;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.platform.Role;
+import org.guardmesh.core.service.voice.Audience;
 import org.guardmesh.core.service.voice.VoiceApi;
 import org.guardmesh.core.service.voice.VoiceFrame;
 
@@ -136,6 +137,13 @@ final class TalkButtons {
     if (press != null && press.isReceivingEvents) {
       press.isGranted = false;
       press.client.onTalkRefused(press.talkgroup, reason);
+    }
+  }
+
+  void onAudience(String talkgroup, Audience audience, boolean isStoringFootage) {
+    Press press = presses.get(Talkgroups.normalizeName(talkgroup));
+    if (press != null && press.isGranted) {
+      press.client.onTalkAudience(press.talkgroup, audience, isStoringFootage && !press.wasPrivate);
     }
   }
 

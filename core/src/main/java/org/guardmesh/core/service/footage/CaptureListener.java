@@ -14,4 +14,9 @@ public interface CaptureListener {
   default void onMediaDiscarded(Discard discard) {}
 
   void onVoiceCaptured(String talkgroup, VoiceFrame frame);
+
+  /** Returns whether the latest frames were stored as footage. */
+  default boolean isStoringFootage() {
+    return false;
+  }
 }

@@ -231,6 +231,11 @@ public final class FootageService implements CaptureListener {
     hasDroppedVideo = failure != null;
   }
 
+  @Override
+  public boolean isStoringFootage() {
+    return writer.getError() == null;
+  }
+
   /** Private speech is not stored, because the recorder may not be in its audience. */
   @Override
   public void onVoiceCaptured(String talkgroup, VoiceFrame frame) {

@@ -12,6 +12,7 @@ import org.guardmesh.core.crypto.Directory;
 import org.guardmesh.core.crypto.Talkgroups;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.RefusedException;
+import org.guardmesh.core.service.voice.Audience;
 import org.guardmesh.core.service.voice.VoiceApi;
 import org.guardmesh.core.service.voice.VoiceFrame;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ public final class PrivateVoice implements VoiceApi, VoiceApi.Listener {
 
   private Set<String> selectedTalkgroups = Set.of();
   private Set<String> subscribedLabels = Set.of();
+  private boolean isMonitoring;
   private final NodeContext context;
   private final Directory directory;
   private final Encryptor encryptor;
@@ -161,7 +163,9 @@ public final class PrivateVoice implements VoiceApi, VoiceApi.Listener {
 
   @Override
   public void setMonitoring(boolean isMonitoring) {
+    this.isMonitoring = isMonitoring;
     mesh.setMonitoring(isMonitoring);
+    updateSubscriptions();
   }
 
   @Override
@@ -172,6 +176,11 @@ public final class PrivateVoice implements VoiceApi, VoiceApi.Listener {
   @Override
   public void onTalkRefused(String label, String reason) {
     listener.onTalkRefused(directory.toTalkgroup(label), reason);
+  }
+
+  @Override
+  public void onTalkAudience(String label, Audience audience) {
+    listener.onTalkAudience(directory.toTalkgroup(label), audience);
   }
 
   @Override
@@ -257,6 +266,12 @@ public final class PrivateVoice implements VoiceApi, VoiceApi.Listener {
   private void updateSubscriptions() {
     List<String> talkgroups = getTalkgroups();
     talkgroups.add(Talkgroups.getCallName(context.getDeviceId()));
+    if (isMonitoring) {
+      // Its talker does not store private speech, so a recorder gets it only live.
+      directory.getTalkgroups(context.getDeviceId()).stream()
+          .filter(this::isPrivate)
+          .forEach(talkgroups::add);
+    }
     Set<String> labels = new LinkedHashSet<>();
     for (String talkgroup : talkgroups) {
       if (directory.mayListen(context.getDeviceId(), talkgroup)) {

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
-import org.guardmesh.core.transport.StreamWriter;
 import org.guardmesh.core.transport.message.MediaProfile;
 import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
@@ -28,17 +27,22 @@ final class Bundler {
   /** Empty chunks after the last one reveal its loss in time for a repair. */
   private static final int TRAILER_COUNT = 2;
 
+  /** Receives each chunk with the capture time of its first frame. */
+  interface Output {
+    void append(long captureUs, byte[] chunk);
+  }
+
   private final NodeContext context;
-  private final StreamWriter writer;
+  private final Output output;
   private final Timer timer;
   private final WireWriter bundle = new WireWriter();
   private long firstCaptureUs;
   private long flushDelayUs;
   private int remainingTrailerCount;
 
-  Bundler(NodeContext context, StreamWriter writer) {
+  Bundler(NodeContext context, Output output) {
     this.context = context;
-    this.writer = writer;
+    this.output = output;
     timer = context.createTimer(this::flush);
   }
 
@@ -99,7 +103,7 @@ final class Bundler {
       remainingTrailerCount--;
     }
     bundle.writeVarint(0);
-    writer.append(0, firstCaptureUs, List.of(bundle.toByteArray()), false, true, false, 0);
+    output.append(firstCaptureUs, bundle.toByteArray());
     bundle.truncate(0);
     if (remainingTrailerCount > 0) {
       timer.scheduleAt(nowUs + flushDelayUs);

@@ -63,6 +63,12 @@ final class Claims {
     return (int) streams.stream().filter(claim -> isAlive(claim, context.getNowUs())).count();
   }
 
+  boolean hasGuardClaim() {
+    return streams.stream()
+        .anyMatch(
+            claim -> isAlive(claim, context.getNowUs()) && !keyring.isCommand(claim.getSource()));
+  }
+
   /** Returns the interval at which a holder floods its claim. */
   long getRefreshIntervalUs() {
     return Math.max(

@@ -14,14 +14,29 @@ final class Player implements ChunkConsumer {
   /** Held frames are released this long before their deadline. */
   private static final long RELEASE_MARGIN_US = 50_000;
 
+  /** A longer gap outlasts the age limit, so its chunks were withheld or have expired. */
+  private static final int MAX_AWAITED_GAP_COUNT = 6;
+
+  /** The talker counts as heard while this share of about the last 16 chunks was in time. */
+  private static final double MIN_HEARD_SHARE = 0.7;
+
+  private static final double SHARE_DECAY = 1 - 1 / 16.0;
+
   private final Consumer<Chunk> output;
+
+  /** Runs when the first chunk is in time. */
+  private final Runnable startListener;
+
   private final NodeContext context;
   private final Stream stream;
   private final Timer timer;
   private int nextSequence;
+  private double timelyShare = 1;
+  private long timelyUs = Timer.DISTANT_PAST_US;
 
-  Player(NodeContext context, Stream stream, Consumer<Chunk> output) {
+  Player(NodeContext context, Stream stream, Consumer<Chunk> output, Runnable startListener) {
     this.output = output;
+    this.startListener = startListener;
     this.context = context;
     this.stream = stream;
     timer = context.createTimer(this::play);
@@ -33,6 +48,12 @@ final class Player implements ChunkConsumer {
   void close() {
     timer.cancel();
     stream.unsubscribe();
+  }
+
+  /** Returns whether the talker's speech arrives in time, and completely enough to understand. */
+  boolean isHeard() {
+    return timelyShare >= MIN_HEARD_SHARE
+        && context.getNowUs() - timelyUs < 2 * VoiceFrame.MAX_AGE_US;
   }
 
   @Override
@@ -52,12 +73,26 @@ final class Player implements ChunkConsumer {
       }
       long releaseUs = chunk.getCaptureUs() + VoiceFrame.MAX_AGE_US - RELEASE_MARGIN_US;
       // The missing chunk is older by one bundle, and is of no use after its own deadline.
-      if (sequence > nextSequence && nowUs < releaseUs) {
+      int gapCount = sequence - nextSequence;
+      if (gapCount > 0 && gapCount <= MAX_AWAITED_GAP_COUNT && nowUs < releaseUs) {
         timer.scheduleAt(releaseUs);
         return;
       }
       nextSequence = sequence + 1;
+      updateTimelyShare(gapCount, nowUs < chunk.getCaptureUs() + VoiceFrame.MAX_AGE_US);
       output.accept(chunk);
+    }
+  }
+
+  /** Chunks before the first timely one may predate the selection, and are no loss. */
+  private void updateTimelyShare(int gapCount, boolean isTimely) {
+    boolean hasStarted = timelyUs != Timer.DISTANT_PAST_US;
+    timelyUs = isTimely ? context.getNowUs() : timelyUs;
+    if (hasStarted) {
+      timelyShare *= StrictMath.pow(SHARE_DECAY, gapCount + 1);
+      timelyShare += isTimely ? 1 - SHARE_DECAY : 0;
+    } else if (isTimely) {
+      startListener.run();
     }
   }
 }

@@ -1,6 +1,7 @@
 package org.guardmesh.core.service.voice;
 
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.guardmesh.core.airtime.FlowClass;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
@@ -41,6 +42,7 @@ final class Talker {
   private final Claims claims;
   private final VoiceApi.Listener listener;
   private final Consumer<Stream> claimListener;
+  private final Function<StreamWriter, Transmission> transmissionFactory;
   private final String talkgroup;
   private final int level;
   private final long pressUs;
@@ -48,7 +50,7 @@ final class Talker {
   private Precedence precedence;
   private long lastHeldUs = Timer.DISTANT_PAST_US;
   private @Nullable StreamWriter writer;
-  private @Nullable Bundler bundler;
+  private @Nullable Transmission transmission;
   private long limitUs = Timer.NEVER;
   private long remainingUs = TIME_LIMIT_US;
   private long airtimeWaitUs = MIN_AIRTIME_WAIT_US;
@@ -61,6 +63,7 @@ final class Talker {
       Claims claims,
       VoiceApi.Listener listener,
       Consumer<Stream> claimListener,
+      Function<StreamWriter, Transmission> transmissionFactory,
       String talkgroup,
       int level) {
     this.context = context;
@@ -68,6 +71,7 @@ final class Talker {
     this.claims = claims;
     this.listener = listener;
     this.claimListener = claimListener;
+    this.transmissionFactory = transmissionFactory;
     this.talkgroup = talkgroup;
     this.level = level;
     pressUs = context.getNowUs();
@@ -78,14 +82,20 @@ final class Talker {
 
   /** Sends {@code frame}, and returns false if this device does not hold the floor. */
   boolean send(VoiceFrame frame) {
-    if (bundler == null || writer == null) {
+    if (transmission == null || writer == null) {
       return false;
     }
-    bundler.add(frame, Bundler.getSpanUs(claims.countAlive(), transport.isLatencyBound()));
+    transmission.send(frame, Bundler.getSpanUs(claims.countAlive(), transport.isLatencyBound()));
     if (writer.isRefused()) {
       timer.scheduleAt(context.getNowUs());
     }
     return true;
+  }
+
+  void onDemand() {
+    if (transmission != null) {
+      transmission.updateCommandBound();
+    }
   }
 
   void release() {
@@ -95,7 +105,7 @@ final class Talker {
       claims.add(writer.getStream());
     }
     writer = null;
-    bundler = null;
+    transmission = null;
   }
 
   /** Reacts to a change in another button's claim on the talkgroup. */
@@ -109,7 +119,7 @@ final class Talker {
       return;
     }
     long announcedUs = writer.getStream().getState().getAnnouncedUs();
-    if (!yieldIfOutranked() && bundler != null && Claims.isAlive(claim, nowUs)) {
+    if (!yieldIfOutranked() && transmission != null && Claims.isAlive(claim, nowUs)) {
       // The other device has missed this claim.
       timer.scheduleNoLaterThan(Math.max(nowUs, announcedUs + 50_000));
     }
@@ -168,8 +178,8 @@ final class Talker {
     claimed.announce(
         Announcement.Phase.LIVE, precedence.encode(), intervalUs, Flooder.UNLIMITED_HOPS);
     timer.scheduleAt(nowUs + intervalUs);
-    if (bundler == null) {
-      bundler = new Bundler(context, claimed);
+    if (transmission == null) {
+      transmission = transmissionFactory.apply(claimed);
       limitUs = nowUs + remainingUs;
       reportedReason = "";
       listener.onTalkGranted(talkgroup);
@@ -179,7 +189,7 @@ final class Talker {
   private boolean yieldIfOutranked() {
     boolean isOutranked = claims.isOutranked(talkgroup, precedence, context.getDeviceId());
     if (isOutranked) {
-      boolean isPreempted = bundler != null && claims.isOutranked(talkgroup, precedence, 0);
+      boolean isPreempted = transmission != null && claims.isOutranked(talkgroup, precedence, 0);
       refuse(isPreempted ? "preempted" : "busy");
     }
     return isOutranked;

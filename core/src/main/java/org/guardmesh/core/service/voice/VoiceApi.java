@@ -19,6 +19,9 @@ public interface VoiceApi {
      */
     void onTalkRefused(String talkgroup, String reason);
 
+    /** Reports who hears the speech, within seconds of a grant and then at each change. */
+    default void onTalkAudience(String talkgroup, Audience audience) {}
+
     /**
      * Delivers a frame of a talkgroup that the device listens to: in order, before its deadline.
      */
@@ -66,6 +69,9 @@ public interface VoiceApi {
 
   List<String> getTalkgroups();
 
-  /** Also delivers every other talkgroup that this device may hear, as a recorder needs. */
+  /**
+   * Also delivers every other talkgroup that this device may hear, as a recorder needs. Among many
+   * talkers, that is only the public speech which a screen has selected.
+   */
   void setMonitoring(boolean isMonitoring);
 }

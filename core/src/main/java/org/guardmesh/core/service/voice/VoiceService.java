@@ -8,21 +8,32 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.guardmesh.core.crypto.Keyring;
+import org.guardmesh.core.link.LinkLayer;
+import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.RefusedException;
+import org.guardmesh.core.platform.Role;
+import org.guardmesh.core.routing.Flooder;
+import org.guardmesh.core.routing.gradient.LanMembers;
 import org.guardmesh.core.transport.Stream;
+import org.guardmesh.core.transport.StreamWriter;
 import org.guardmesh.core.transport.Transport;
 import org.guardmesh.core.transport.cache.Chunk;
 import org.guardmesh.core.transport.message.Announcement;
 import org.guardmesh.core.transport.message.StreamId;
 import org.guardmesh.core.transport.metrics.MediaCounter;
 import org.guardmesh.core.wire.MalformedException;
+import org.jspecify.annotations.Nullable;
 
 /** The voice API of one node: its talk buttons, its talkgroups and the claims that it has heard. */
 public final class VoiceService implements VoiceApi, Transport.Listener {
   private static final int MAX_TALKGROUP_COUNT = 512;
+
+  /** Among more talkers, a recorder gets those that no screen plays by upload, not live. */
+  private static final int MAX_MONITORED_TALKER_COUNT = 16;
 
   /** Time left for the client to receive and play a frame. */
   private static final long DELIVERY_MARGIN_US = 10_000;
@@ -51,10 +62,23 @@ public final class VoiceService implements VoiceApi, Transport.Listener {
   private final Claims claims;
   private final Map<Stream, Player> players = new HashMap<>();
   private final Map<PlaybackKey, Played> playedBySource = new HashMap<>();
+  private final Flooder flooder;
+  private final DemandTable demands;
+
+  /** Null unless this device is a screen. */
+  private final @Nullable DemandAnnouncer announcer;
+
   private boolean isMonitoring;
 
   public VoiceService(
-      NodeContext context, Transport transport, Keyring keyring, VoiceApi.Listener listener) {
+      NodeContext context,
+      LinkLayer link,
+      Flooder flooder,
+      LanMembers lan,
+      Transport transport,
+      Keyring keyring,
+      VoiceApi.Listener listener) {
+    this.flooder = flooder;
     this.context = context;
     this.transport = transport;
     this.keyring = keyring;
@@ -63,6 +87,30 @@ public final class VoiceService implements VoiceApi, Transport.Listener {
     bootUs = context.getNowUs();
     claims = new Claims(context, keyring);
     talkgroups = new LinkedHashSet<>(context.getConfig().talkgroups());
+    demands = new DemandTable(context);
+    if (context.getConfig().role() == Role.SCREEN) {
+      announcer =
+          new DemandAnnouncer(
+              context,
+              link,
+              lan,
+              keyring,
+              demands,
+              this::createInterest,
+              claims::hasGuardClaim,
+              this::floodDemand);
+    } else {
+      announcer = null;
+      // Relays and wired radios hear the screens' beacons too.
+      link.register(VoiceInterest.TYPE, (sender, interest) -> {});
+    }
+    flooder.register(
+        VoiceDemand.TYPE,
+        (origin, demand, sender, senderCost, isFirstCopy) -> {
+          if (isFirstCopy && keyring.isCommand(origin)) {
+            onDemand(origin, demand);
+          }
+        });
   }
 
   @Override
@@ -83,6 +131,7 @@ public final class VoiceService implements VoiceApi, Transport.Listener {
               claims,
               listener,
               this::onStreamUpdated,
+              writer -> createTransmission(writer, talkgroup, isEmergency),
               talkgroup,
               isEmergency ? emergencyLevel : Precedence.NORMAL));
     } else {
@@ -131,6 +180,7 @@ public final class VoiceService implements VoiceApi, Transport.Listener {
     talkgroups.clear();
     talkgroups.addAll(newTalkgroups);
     claims.forEach(this::updatePlayer);
+    refreshDemand();
   }
 
   @Override
@@ -142,6 +192,7 @@ public final class VoiceService implements VoiceApi, Transport.Listener {
   public void setMonitoring(boolean isMonitoring) {
     this.isMonitoring = isMonitoring;
     claims.forEach(this::updatePlayer);
+    refreshDemand();
   }
 
   @Override
@@ -156,6 +207,7 @@ public final class VoiceService implements VoiceApi, Transport.Listener {
     if (isAudible(stream)) {
       claims.forEach(this::updatePlayer);
     }
+    refreshDemand();
     talkers.forEach(
         (group, talker) -> {
           boolean isOwnClaim =
@@ -207,11 +259,53 @@ public final class VoiceService implements VoiceApi, Transport.Listener {
     }
   }
 
+  private Transmission createTransmission(
+      StreamWriter writer, String talkgroup, boolean isEmergency) {
+    return new Transmission(
+        context,
+        writer,
+        isEmergency,
+        demands,
+        () -> announcer != null && announcer.isHeardOnLan(context.getDeviceId()),
+        audience -> listener.onTalkAudience(talkgroup, audience));
+  }
+
+  private VoiceInterest createInterest() {
+    return new VoiceInterest(
+        isMonitoring && claims.countAlive() <= MAX_MONITORED_TALKER_COUNT,
+        talkgroups.stream().map(VoiceInterest::hashLabel).collect(Collectors.toSet()),
+        players.entrySet().stream()
+            .filter(entry -> isSelected(entry.getKey()) && entry.getValue().isHeard())
+            .map(entry -> entry.getKey().getSource())
+            .collect(Collectors.toSet()));
+  }
+
+  private void refreshDemand() {
+    if (announcer != null) {
+      announcer.refresh();
+    }
+  }
+
+  private void floodDemand(VoiceDemand demand) {
+    flooder.flood(TrafficClass.SIGNAL, demand, Flooder.UNLIMITED_HOPS);
+    onDemand(context.getDeviceId(), demand);
+  }
+
+  private void onDemand(int origin, VoiceDemand demand) {
+    if (demands.add(demand)) {
+      talkers.values().forEach(Talker::onDemand);
+    }
+    if (announcer != null) {
+      announcer.onDemand(origin, demand);
+    }
+  }
+
   private boolean isAudible(Stream claim) {
-    return claim.getSource() != context.getDeviceId()
-        && (isMonitoring
-            || talkgroups.contains(claim.getState().getLabel())
-            || claims.isAllCall(claim));
+    return claim.getSource() != context.getDeviceId() && (isMonitoring || isSelected(claim));
+  }
+
+  private boolean isSelected(Stream claim) {
+    return talkgroups.contains(claim.getState().getLabel()) || claims.isAllCall(claim);
   }
 
   /** Listeners join while a claim is pending, so that its tree is ready by the grant. */
@@ -219,7 +313,8 @@ public final class VoiceService implements VoiceApi, Transport.Listener {
     if (claims.isLosing(stream) || !isAudible(stream)) {
       closePlayer(stream);
     } else if (!players.containsKey(stream) && !stream.getState().isEnded()) {
-      players.put(stream, new Player(context, stream, chunk -> play(stream, chunk)));
+      players.put(
+          stream, new Player(context, stream, chunk -> play(stream, chunk), this::refreshDemand));
     }
   }
 

@@ -169,5 +169,11 @@ export interface Events {
   video_codec: { source: number; codec: string };
   video_refused: { source: number; reason: string };
   talk_granted: { talkgroup: string };
+  talk_audience: {
+    talkgroup: string;
+    command: "listening" | "not_listening" | "not_reached";
+    has_subscriber: boolean;
+    stored: boolean;
+  };
   talk_refused: { talkgroup: string; reason: string };
 }

@@ -80,6 +80,7 @@ export class LivePanel {
     this.#microphoneRequest = {
       talkgroup: getEmergencyChannel(device.id),
       emergency: true,
+      needsCommand: true,
       isTimed: true,
     };
     transmitter.press(this.#microphoneRequest);
@@ -150,8 +151,11 @@ export class LivePanel {
   #describeMicrophone() {
     const { isTalking, refusal } = this.#session.transmitter;
     if (!this.#microphoneRequest) return "";
-    if (!isTalking) return refusal ? describeRefusal(refusal) : "Opening microphone…";
     const remainingS = Math.max(0, Math.ceil(this.#microphoneRemainingMs / 1000));
+    if (refusal === "recording_only" || refusal === "command_not_listening") {
+      return `Mic open: ${remainingS} s. ${describeRefusal(refusal)}`;
+    }
+    if (!isTalking) return refusal ? describeRefusal(refusal) : "Opening microphone…";
     return `${this.#describeReach() ? "Mic on, command not reached" : "Mic open"}: ${remainingS} s`;
   }
 

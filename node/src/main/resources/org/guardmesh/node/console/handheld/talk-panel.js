@@ -77,6 +77,7 @@ export function createTalkPanel(session, call, cache) {
       (talkgroup === call.talkgroup && call.createTalkRequest()) || {
         talkgroup,
         emergency,
+        needsCommand: emergency,
         findRefusal,
         findWarning,
       }

@@ -15,11 +15,28 @@ const BUSY_RETRY_INTERVAL_MS = 500;
  * @typedef {object} TalkRequest
  * @property {string} talkgroup
  * @property {boolean} emergency
+ * @property {boolean} [needsCommand] whether the speech is meant for command, so that other listeners do not suffice
  * @property {boolean} [isTimed] whether it ends by itself, so that it is repeated at the node's time limit
  * @property {number} [listener] the device that the speech is meant for, which is pinged
  * @property {() => string | undefined} [findRefusal] why no speech may be sent
  * @property {() => string | undefined} [findWarning] why the speech that is sent may not be heard
  */
+
+/** @typedef {import("../api/types.d.ts").Events["talk_audience"]} Audience */
+
+/**
+ * Returns why those for whom `request` is meant do not hear it.
+ * @param {TalkRequest} request
+ * @param {Audience | undefined} audience
+ */
+function findAudienceWarning({ needsCommand }, audience) {
+  if (!audience || audience.command === "listening") return undefined;
+  const isReached = audience.command !== "not_reached";
+  if (needsCommand && !isReached) return "no_command";
+  if (needsCommand) return audience.stored ? "recording_only" : "command_not_listening";
+  if (audience.has_subscriber) return isReached ? undefined : "nearby_only";
+  return isReached ? "no_listener" : "not_reached";
+}
 
 /**
  * The sending half of push-to-talk: one floor request and the microphone.
@@ -33,6 +50,8 @@ export class Transmitter extends Emitter {
   #contacts;
   /** @type {string | undefined} */
   #floorRefusal;
+  /** @type {Audience | undefined} Undefined until the node reports it for the current grant. */
+  #audience;
   /** @type {TalkRequest[]} */
   #heldRequests = [];
   #press = new AbortController();
@@ -54,6 +73,11 @@ export class Transmitter extends Emitter {
     connection.on("status", () => this.request && this.emit("change"));
     connection.on("talk_granted", ({ talkgroup }) => {
       if (talkgroup === this.request?.talkgroup) this.#setFloor(undefined);
+    });
+    connection.on("talk_audience", (audience) => {
+      if (audience.talkgroup !== this.request?.talkgroup) return;
+      this.#audience = audience;
+      this.emit("change");
     });
     connection.on("talk_refused", ({ talkgroup, reason }) => {
       if (talkgroup !== this.request?.talkgroup) return;
@@ -91,7 +115,8 @@ export class Transmitter extends Emitter {
       this.request.findRefusal?.() ??
       this.#floorRefusal ??
       (this.#contacts.isIsolated ? "isolated" : undefined) ??
-      (this.#isListenerReached === false ? "no_answer" : this.request.findWarning?.())
+      (this.#isListenerReached === false ? "no_answer" : this.request.findWarning?.()) ??
+      findAudienceWarning(this.request, this.#audience)
     );
   }
 
@@ -192,7 +217,7 @@ export class Transmitter extends Emitter {
     if (!this.request) return;
     this.#press.abort();
     this.#connection.send("end_talk", { talkgroup: this.request.talkgroup });
-    this.request = this.#floorRefusal = undefined;
+    this.request = this.#floorRefusal = this.#audience = undefined;
     this.#isGranted = this.#isMicrophoneOpen = this.#hasMicrophoneFailed = false;
   }
 
@@ -215,6 +240,7 @@ export class Transmitter extends Emitter {
   #setFloor(refusal) {
     if (this.#hasMicrophoneFailed) return;
     this.#floorRefusal = refusal;
+    this.#audience = undefined;
     this.#isGranted = refusal === undefined;
     this.emit("change");
   }

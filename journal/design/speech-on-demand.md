@@ -1,0 +1,70 @@
+# Speech goes to command only on demand
+
+Figures are simulated, on the field profile, unless they say otherwise.
+
+## Problem
+
+Every talker pushed its speech to command, and emergency speech has no admission. A wall plays 16 channels. In `crisis/panic-voice`,
+100 guards press the button within 5 s: the worst played talker had 0.40 of its speech, all 64 viewers of the first feed failed, and the
+slowest alert took 3.2 s. A talker was also never told whether anybody heard it.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A routed demand for each talker, as for video | Not built. It costs a packet for each talker and renewal, routes wander in a crowd that has just formed, and the first word waits a round trip. |
+| Screens join the lease tree, as guards do | Not built. It needs no new message, but the join crosses the venue hop by hop before the first word, and gives up the push's recovery from breaks. |
+| Flood the IDs of the played talkers, from ten talkers on (an earlier prototype) | It passes `panic-voice`. But every screen floods, each talk spurt changes the list, and a talker whose claim was lost is silenced. A recorder demands everything. |
+| **Flood the selected talkgroups, once for each LAN; talkers push unless told otherwise** | Chosen. |
+
+Why talkgroups and not talkers: the selection is known before anybody speaks and rarely changes, so routine speech needs no grace period and
+no threshold of talkers. Only an emergency's own channel is selected after the press, hence its 0.7 s.
+
+Why the default is to push: every failure then costs airtime and not speech. That covers a lost flood, a dead post, a second post that has not
+yet spoken and a screen that has just booted. The one harmful state is a stale "no", which the repetitions after a change and the lifetime of 4.2 s bound.
+A shorter lifetime would be worse in an overload, where three lost floods would make every talker push again.
+
+Why no election: the lowest screen could have died a moment ago, and its LAN notices after 1.2 s. With staggered timers, the next screen is 15 ms later.
+
+Why a recorder is only a listener up to 16 talkers: a live copy protects against a lost device, so it should have one whenever that is cheap. Private speech is
+not footage, so its talkgroups are always selected.
+
+The demand also lists the talkers that arrive in time. That makes it a receiver report, and the evidence for `talk_audience`. It is positive evidence on purpose:
+a list of the starved talkers would omit those whose claim never arrived.
+
+## Results
+
+| `panic-voice` | Before, seed 1 | After, seeds 1 to 3 |
+|---|--:|--:|
+| Worst talker | 0.40 | 0.9995 to 1 |
+| Failed viewers of 64 | 64 | 0 |
+| Mean busy share | 0.39 | 0.16 |
+| Slowest alert, ms | 3,188 | 142 to 310 |
+
+Seeds 4 and 5 pass too. The demand floods take 0.45% of the airtime there.
+
+| Paired with 4f563c45 | Before | After | 95% interval of the change |
+|---|--:|--:|---|
+| Worst emergency talker, 6 panic nights | 0.876 | 0.981 | 0 to +0.28 |
+| Transmit time on those nights, s | 131 | 118 | |
+| Alert reach p99, 9 crisis nights, ms | 227 | 129 | -165 to -32 |
+| Join p99, 12 ordinary nights, ms | 394 | 405 | -51 to +53 |
+| Worst talker, the same | 0.999 | 0.997 | -0.005 to 0 |
+| Screens' join p99, the same, ms | 363 | 538 | +80 to +179 |
+
+Served feeds did not change on the panic nights: the pause of video for voice stops them, not the load.
+
+The last row looked like a real cost, because the five slowest joins had all become slower. The screens of an ordinary night select every zone, so the only
+difference is about one flood a second. The mean change over all 36 feeds is 17 ms and the median 2 ms. The first feed of night 0, which had gone from 363 to 499 ms,
+was rerun on three seeds with a build that differs only in when a screen shares its interest: 363, 333 and 215 ms before, and 341, 317 and 325 ms after.
+That shows no mechanism, but is too small a sample to exclude one.
+
+On ten real processes (wall-clock time, two shared cores, 19 talk buttons held), the first frame of a withheld channel reached a screen's client
+44 to 118 ms after `set_talkgroups`, in six tries.
+
+## What was wrong at first
+
+- The first check on real processes showed 1 to 44 ms, which measured nothing: the demo records, so the one talker was never withheld.
+- A player waits for a missing chunk until the next one is nearly too old. After withheld speech that would have delayed going live by up to 250 ms, so it does not wait for a long gap.
+- The guard learned that it was live up to 1.5 s late, because "heard" reached the announcing screen only in a beacon. A screen now shares it at the first chunk.
+- `emergency-call` stopped overloading the mesh, since its screen played none of the 32 talkers. The screen now selects them all.
