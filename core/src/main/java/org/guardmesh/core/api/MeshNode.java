@@ -98,7 +98,14 @@ public final class MeshNode implements Protocol {
             listener::onAlertsAvailable);
     alerts =
         new AlertService(
-            context, link, routing, this::isCommandReachable, keyring, storage, listener);
+            context,
+            link,
+            routing,
+            commandGradient,
+            this::isCommandReachable,
+            keyring,
+            storage,
+            listener);
     privacy = new PrivacyService(context, routing, keyring, listener, listener);
     media =
         new MediaService(

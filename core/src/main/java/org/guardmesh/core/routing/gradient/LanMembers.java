@@ -45,6 +45,13 @@ public final class LanMembers {
         && neighbor.getStableCost() != Neighbor.UNUSABLE_COST;
   }
 
+  /** Returns how many screens with a lower ID than this node's have a two-way LAN link to it. */
+  public long countLowerScreens() {
+    return listEnrolledIds(Role.SCREEN).stream()
+        .filter(id -> id < context.getDeviceId() && hasTwoWayLink(id))
+        .count();
+  }
+
   /** Returns the {@link Site#id} of this node's LAN. */
   public int getSiteId() {
     List<Integer> screenIds = listScreenIds();

@@ -31,6 +31,14 @@ public enum AlertCounter implements Counter {
   ALERT_WITNESS_ROUNDS,
   /** Receipt requests sent towards command. */
   ALERT_DELIVERY_QUERIES,
+  /** Batches of order confirmations sent towards command, or shared on its LAN. */
+  ALERT_CONFIRMATION_BATCHES,
+  /** Bytes of the batches sent towards command. */
+  ALERT_CONFIRMATION_BYTES,
+  /** Batches of confirmations that the next hop did not acknowledge in time. */
+  ALERT_CONFIRMATION_TIMEOUTS,
+  /** Confirmations that did not reach command within their lifetime; their guard retries. */
+  ALERT_DROPPED_CONFIRMATION_EXPIRED,
   /** Records, receipts or confirmations with a wrong signature or a signer not in the roster. */
   ALERT_DROPPED_SIGNATURE,
   /** Records that the sender's role does not permit. */

@@ -15,14 +15,15 @@ import org.guardmesh.core.platform.Storage;
 import org.guardmesh.core.routing.Flooder;
 import org.guardmesh.core.routing.Router;
 import org.guardmesh.core.routing.RoutingService;
+import org.guardmesh.core.routing.gradient.CommandGradient;
 import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.core.service.alert.AlertCounter;
 import org.guardmesh.core.service.alert.channel.AlertLink;
 import org.guardmesh.core.service.alert.log.AlertLog;
 import org.guardmesh.core.service.alert.log.ForeignRecords;
 import org.guardmesh.core.service.alert.log.UrgentAlerts;
-import org.guardmesh.core.service.alert.order.ConfirmationCollector;
 import org.guardmesh.core.service.alert.order.ConfirmationSender;
+import org.guardmesh.core.service.alert.order.ConfirmationTable;
 import org.guardmesh.core.service.alert.order.OrderSubject;
 import org.guardmesh.core.service.alert.receipt.DeliveryQuery;
 import org.guardmesh.core.service.alert.receipt.FloodedQueryResponder;
@@ -61,6 +62,7 @@ public final class AlertService implements AlertApi {
       NodeContext context,
       LinkLayer linkLayer,
       RoutingService routing,
+      CommandGradient gradient,
       BooleanSupplier isCommandReachable,
       Keyring keyring,
       Storage storage,
@@ -79,10 +81,19 @@ public final class AlertService implements AlertApi {
             context, link, routing, peers, keyring, log, listener, replicator.getAnnouncer());
     outbox = new Outbox(context, link, flooder, keyring, log, urgentAlerts, tracker);
     admission = new Admission(context);
-    ConfirmationCollector collector =
-        new ConfirmationCollector(context, router, keyring, log, outbox, urgentAlerts);
+    ConfirmationTable confirmationTable = new ConfirmationTable(log, urgentAlerts);
     confirmations =
-        new ConfirmationSender(context, router, peers, keyring, log, listener, collector);
+        new ConfirmationSender(
+            context,
+            linkLayer,
+            gradient,
+            router,
+            peers,
+            keyring,
+            log,
+            listener,
+            confirmationTable,
+            outbox);
     retention = new Retention(context, log, replicator, outbox, urgentAlerts);
     StormReceipts stormReceipts = new StormReceipts(context, flooder, keyring, replicator);
     boolean isScreen = context.getConfig().role() == Role.SCREEN;
@@ -121,7 +132,7 @@ public final class AlertService implements AlertApi {
             outbox,
             admission,
             witness,
-            collector,
+            confirmationTable,
             confirmations,
             cloneDetector)
         .forEach(log::addObserver);

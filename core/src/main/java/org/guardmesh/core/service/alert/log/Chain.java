@@ -83,6 +83,13 @@ public final class Chain {
     entries.add(entry);
   }
 
+  long countBookkeepingThrough(int sequence) {
+    return entries.stream()
+        .limit(Math.max(0, sequence - expiredCount))
+        .filter(entry -> entry.isBookkeeping)
+        .count();
+  }
+
   void expireThrough(int sequence, RecordId newExpiryId) {
     if (sequence > expiredCount) {
       entries.subList(0, Math.min(entries.size(), sequence - expiredCount)).clear();

@@ -26,6 +26,7 @@ public final class ChainTable {
   private final Map<Integer, List<Chain>> expiredChainsBySender = new HashMap<>();
   private long digestCount;
   private int digestHash;
+  private long bookkeepingCount;
 
   /** Returns the number of published records, expired ones included. It never decreases. */
   public long getDigestCount() {
@@ -39,7 +40,17 @@ public final class ChainTable {
 
   /** Returns the digest without recent heads. */
   public Digest getDigest() {
-    return new Digest(digestCount, digestHash, List.of());
+    return getDigest(List.of());
+  }
+
+  public Digest getDigest(List<RecordId> recentHeads) {
+    return new Digest(digestCount, digestHash, bookkeepingCount, recentHeads);
+  }
+
+  /** Returns whether the last held record of {@code id} is bookkeeping, as the next probably is. */
+  public boolean endsWithBookkeeping(ChainId id) {
+    LogEntry last = findEntry(new RecordId(id, Math.max(1, getCount(id))));
+    return last != null && last.isBookkeeping;
   }
 
   /** Returns whether the node that sent {@code digest} has published the same records. */
@@ -189,6 +200,7 @@ public final class ChainTable {
   void add(AlertRecord record, LogEntry entry) {
     Chain chain = chains.computeIfAbsent(record.getId().chain(), Chain::new);
     chain.add(entry);
+    bookkeepingCount += entry.isBookkeeping ? 1 : 0;
     if (record.isExpiry()) {
       return;
     }
@@ -222,6 +234,7 @@ public final class ChainTable {
   void expire(AlertRecord expiry) {
     for (RecordId watermark : ((RecordBody.Expiry) expiry.decodeBody()).watermarks()) {
       Chain chain = chains.computeIfAbsent(watermark.chain(), Chain::new);
+      bookkeepingCount -= chain.countBookkeepingThrough(watermark.sequence());
       chain.expireThrough(watermark.sequence(), expiry.getId());
       List<Chain> expired =
           expiredChainsBySender.computeIfAbsent(chain.id.sender(), sender -> new ArrayList<>(1));

@@ -14,6 +14,7 @@ public final class LogEntry {
   final long receivedAtMs;
   final AlertApi.@Nullable Kind kind;
   final boolean isExpiry;
+  final boolean isBookkeeping;
 
   final boolean isLate;
 
@@ -50,6 +51,7 @@ public final class LogEntry {
     this.receivedAtMs = frame.receivedAtMs();
     this.kind = frame.record().getKind();
     this.isExpiry = frame.record().isExpiry();
+    this.isBookkeeping = frame.record().isBookkeeping();
 
     this.isLate = frame.isLate();
     this.chain = chain;

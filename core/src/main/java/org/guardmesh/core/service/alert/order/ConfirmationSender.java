@@ -6,19 +6,21 @@ import java.util.List;
 import java.util.Map;
 import org.guardmesh.core.crypto.Identity;
 import org.guardmesh.core.crypto.Keyring;
-import org.guardmesh.core.link.TrafficClass;
+import org.guardmesh.core.link.LinkLayer;
+import org.guardmesh.core.platform.Backoff;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.routing.Router;
+import org.guardmesh.core.routing.gradient.CommandGradient;
 import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.core.service.alert.AlertApi.Status;
 import org.guardmesh.core.service.alert.log.AlertLog;
 import org.guardmesh.core.service.alert.log.LogFrame;
-import org.guardmesh.core.service.alert.receipt.Backoff;
 import org.guardmesh.core.service.alert.receipt.PeerSelector;
 import org.guardmesh.core.service.alert.record.AlertRecord;
 import org.guardmesh.core.service.alert.record.RecordId;
+import org.guardmesh.core.service.alert.submit.Outbox;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,30 +37,36 @@ public final class ConfirmationSender implements AlertLog.Observer {
   private record Pending(Identity author, Backoff retry) {}
 
   private final NodeContext context;
-  private final Router router;
+  private final ConfirmationForwarder forwarder;
   private final PeerSelector peers;
   private final Keyring keyring;
   private final AlertLog log;
   private final AlertApi.Listener listener;
-  private final ConfirmationCollector collector;
+  private final ConfirmationTable table;
   private final Timer timer;
   private final Map<Key, Pending> pendingOrders = new LinkedHashMap<>();
 
   public ConfirmationSender(
       NodeContext context,
+      LinkLayer link,
+      CommandGradient gradient,
       Router router,
       PeerSelector peers,
       Keyring keyring,
       AlertLog log,
       AlertApi.Listener listener,
-      ConfirmationCollector collector) {
+      ConfirmationTable table,
+      Outbox outbox) {
     this.context = context;
-    this.router = router;
+    ConfirmationPublisher publisher =
+        new ConfirmationPublisher(context, keyring, gradient.getLanMembers(), table, outbox);
+    this.forwarder =
+        new ConfirmationForwarder(context, link, gradient, router, table, publisher::collect);
     this.peers = peers;
     this.keyring = keyring;
     this.log = log;
     this.listener = listener;
-    this.collector = collector;
+    this.table = table;
     this.timer = context.createTimer(this::onTimer);
   }
 
@@ -68,7 +76,7 @@ public final class ConfirmationSender implements AlertLog.Observer {
    */
   public String confirm(String subject) throws RefusedException {
     RecordId order = RecordId.parse(subject);
-    if (order == null || !collector.isOrder(order)) {
+    if (order == null || !table.isOrder(order)) {
       throw new RefusedException(
           "forbidden", "a guard can acknowledge only an order, and has no order " + subject);
     }
@@ -86,7 +94,7 @@ public final class ConfirmationSender implements AlertLog.Observer {
       return null;
     }
     Key key = createKey(order, getHolder());
-    if (isPublished(key)) {
+    if (isListed(key)) {
       return Status.DELIVERED;
     }
     return pendingOrders.containsKey(key) ? Status.SENDING : null;
@@ -104,7 +112,7 @@ public final class ConfirmationSender implements AlertLog.Observer {
   public void onAppended(AlertRecord record) {
     if (record.getKind() == AlertApi.Kind.CONFIRMED) {
       for (Key key : new ArrayList<>(pendingOrders.keySet())) {
-        if (isPublished(key)) {
+        if (isListed(key)) {
           pendingOrders.remove(key);
           if (key.equals(createKey(key.order(), getHolder()))) {
             listener.onAlertStatus(ID_PREFIX + key.order(), Status.DELIVERED);
@@ -124,8 +132,8 @@ public final class ConfirmationSender implements AlertLog.Observer {
     return new Key(order, Recipient.of(context.getDeviceId(), holder));
   }
 
-  private boolean isPublished(Key key) {
-    return collector.isPublished(key.order(), key.recipient());
+  private boolean isListed(Key key) {
+    return table.isListed(key.order(), key.recipient());
   }
 
   private Identity getHolder() {
@@ -134,7 +142,7 @@ public final class ConfirmationSender implements AlertLog.Observer {
 
   private boolean addPending(RecordId order, Identity author, long dueUs) {
     Key key = createKey(order, author);
-    if (isPublished(key) || pendingOrders.containsKey(key)) {
+    if (isListed(key) || pendingOrders.containsKey(key)) {
       return false;
     }
     Backoff retry = new Backoff(FIRST_RETRY_US, MAX_RETRY_US);
@@ -147,23 +155,35 @@ public final class ConfirmationSender implements AlertLog.Observer {
   private void onTimer() {
     pendingOrders
         .keySet()
-        .removeIf(key -> log.getChains().contains(key.order()) && !collector.isOrder(key.order()));
+        .removeIf(key -> log.getChains().contains(key.order()) && !table.isOrder(key.order()));
     pendingOrders.forEach(
         (key, pending) -> {
           Backoff retry = pending.retry();
           if (retry.getDueUs() <= context.getNowUs()) {
-            Integer screen = peers.selectScreen(retry.getAttemptCount());
-            if (screen == null || !collector.isOrder(key.order())) {
-              retry.resetAttempts();
-            } else {
-              router.send(
-                  screen,
-                  TrafficClass.BULK,
-                  OrderConfirmation.sign(keyring, key.order(), pending.author()));
-            }
+            sendConfirmation(key.order(), pending);
             retry.onAttempt(context);
           }
           timer.scheduleNoLaterThan(retry.getDueUs());
         });
+  }
+
+  /** Without a gradient the confirmation waits in the forwarder, and is routed too if possible. */
+  private void sendConfirmation(RecordId order, Pending pending) {
+    Backoff retry = pending.retry();
+    if (!table.isOrder(order)) {
+      retry.resetAttempts();
+      return;
+    }
+    OrderConfirmation confirmation =
+        OrderConfirmation.sign(keyring, order, pending.author(), context.getNowUs());
+    forwarder.submit(confirmation);
+    if (forwarder.isCutOff()) {
+      Integer screenId = peers.selectScreen(retry.getAttemptCount());
+      if (screenId == null) {
+        retry.resetAttempts();
+      } else {
+        forwarder.routeItem(screenId, confirmation);
+      }
+    }
   }
 }

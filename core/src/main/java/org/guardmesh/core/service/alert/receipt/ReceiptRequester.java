@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
+import org.guardmesh.core.platform.Backoff;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.link.TrafficClass;
+import org.guardmesh.core.platform.Backoff;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Role;

@@ -60,7 +60,7 @@ public final class StormReceipts implements AlertLog.Observer {
 
   @Override
   public void onSynced(AlertRecord record) {
-    if (replicator.isCurrent() && heads.size() < MAX_HEAD_COUNT) {
+    if (!record.isBookkeeping() && replicator.isCurrent() && heads.size() < MAX_HEAD_COUNT) {
       heads.put(record.getId().chain(), record.getId());
       recordCount++;
       startTimer();

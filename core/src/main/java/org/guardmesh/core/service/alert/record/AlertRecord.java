@@ -116,6 +116,11 @@ public final class AlertRecord {
     return isExpiry;
   }
 
+  /** Returns whether the record only lists confirmations, so that media never yields to it. */
+  public boolean isBookkeeping() {
+    return kind == AlertApi.Kind.CONFIRMED;
+  }
+
   public boolean isMerge() {
     return kind == null && !isExpiry;
   }

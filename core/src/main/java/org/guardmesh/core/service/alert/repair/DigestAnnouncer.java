@@ -5,6 +5,7 @@ import java.util.List;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
+import org.guardmesh.core.platform.Backoff;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
@@ -34,8 +35,6 @@ public final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.Beaco
   /** Bounds the search for distinct chains at the end of the log. */
   private static final int MAX_SCANNED_ENTRIES = 256;
 
-  private static final int HISTORY_SIZE = 48;
-
   /** How long digests name a new record, or keep naming the last ones for a neighbor that lags. */
   private static final long RECENT_US = 1_000_000;
 
@@ -45,6 +44,7 @@ public final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.Beaco
   private static final long FIRST_DELAY_US = 30_000;
   private static final long MIN_REPEAT_US = 100_000;
   private static final long MAX_REPEAT_US = 800_000;
+  private static final int REPEAT_COUNT = 4;
 
   private static final long SLOW_BEACON_US = 500_000;
 
@@ -68,12 +68,15 @@ public final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.Beaco
   private final MediaPreemption preemption;
   private final ChainTable chains;
   private final Timer timer;
+  private final Backoff repeats = new Backoff(MIN_REPEAT_US, MAX_REPEAT_US);
 
-  private final long[] historyTimesUs = new long[HISTORY_SIZE];
-  private long appendCount;
+  private final ArrivalHistory arrivals = new ArrivalHistory();
+
+  /** Omits bookkeeping, which is never a storm, a burst or overdue. */
+  private final ArrivalHistory alertArrivals = new ArrivalHistory();
+
   private long lagUntilUs;
   private long backlogUntilUs;
-  private long repeatUs;
   private long nextUnicastUs;
   private long earliestRepeatUs;
   private long lastRadioDigestUs;
@@ -98,24 +101,28 @@ public final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.Beaco
     this.timer = context.createTimer(this::onTimer);
   }
 
-  /** Returns whether at least {@code count} records, at most 48, arrived in {@code periodUs}. */
-  boolean hasAppended(int count, long periodUs) {
-    return appendCount >= count && historyTimesUs[getSlot(count)] > context.getNowUs() - periodUs;
+  private boolean hasAppended(long count, long periodUs) {
+    return arrivals.hasArrivals(count, context.getNowUs() - periodUs);
+  }
+
+  private boolean hasAppendedAlerts(long count, long periodUs) {
+    return alertArrivals.hasArrivals(count, context.getNowUs() - periodUs);
   }
 
   /** Returns whether records arrive so fast that senders should share their receipts. */
   public boolean isStorm() {
-    return hasAppended(StormReceipts.STORM_RECORD_COUNT, StormReceipts.PERIOD_US);
+    return hasAppendedAlerts(StormReceipts.STORM_RECORD_COUNT, StormReceipts.PERIOD_US);
   }
 
   /** Returns whether more records arrive than floods can carry on a crowded channel. */
   public boolean isCrowdBurst() {
-    return hasAppended(MediaPreemption.BURST_RECORD_COUNT, CROWD_BURST_PERIOD_US)
+    return hasAppendedAlerts(MediaPreemption.BURST_RECORD_COUNT, CROWD_BURST_PERIOD_US)
         && (link.isCrowded() || (link.isDense() && link.isCollapsed()));
   }
 
-  /** Notes that {@code neighbor} has {@code lagCount} fewer records than this node. */
-  void onNeighborLagging(Neighbor neighbor, long lagCount) {
+  /** Notes that {@code neighbor}, with {@code digest}, has fewer records than this node. */
+  void onNeighborLagging(Neighbor neighbor, Digest digest) {
+    long lagCount = chains.getDigestCount() - digest.count();
     long nowUs = context.getNowUs();
     if (lagCount > UrgentAlerts.BACKLOG_COUNT) {
       backlogUntilUs = nowUs + RECENT_US;
@@ -123,9 +130,11 @@ public final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.Beaco
     if (neighbor.getMedium() != Medium.RADIO) {
       return;
     }
-    int count = (int) Math.min(lagCount, HISTORY_SIZE);
-    if (neighbor.isVerified() && !hasAppended(count, MediaPreemption.OVERDUE_US)) {
-      preemption.onNeighborOverdue(neighbor, lagCount);
+    if (neighbor.isVerified() && !hasAppended(lagCount, MediaPreemption.OVERDUE_US)) {
+      long alertLag = chains.getDigest().getAlertLead(digest);
+      if (alertLag > 0 && !hasAppendedAlerts(alertLag, MediaPreemption.OVERDUE_US)) {
+        preemption.onNeighborOverdue(neighbor, alertLag);
+      }
       if (nowUs >= nextUnicastUs
           && lagCount <= RecordFilter.MAX_LAG_COUNT
           && missesBeacons(neighbor)) {
@@ -134,7 +143,7 @@ public final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.Beaco
         link.unicast(neighbor, createDigest(Medium.RADIO));
       }
     }
-    if (!hasAppended(count, IN_FLIGHT_US)) {
+    if (!hasAppended(lagCount, IN_FLIGHT_US)) {
       lagUntilUs = nowUs + RECENT_US;
       if (isRadioDigestDue(nowUs)) {
         startRepeats();
@@ -153,11 +162,13 @@ public final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.Beaco
 
   @Override
   public void onAppended(AlertRecord record) {
-    appendCount++;
     equalDigestCount = 0;
-    historyTimesUs[getSlot(1)] = context.getNowUs();
-    if (isCrowdBurst()) {
-      preemption.onCrowdBurst();
+    arrivals.addArrival(context.getNowUs());
+    if (!record.isBookkeeping()) {
+      alertArrivals.addArrival(context.getNowUs());
+      if (isCrowdBurst()) {
+        preemption.onCrowdBurst();
+      }
     }
     startRepeats();
   }
@@ -177,8 +188,8 @@ public final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.Beaco
   }
 
   private void startRepeats() {
-    if (repeatUs != MIN_REPEAT_US) {
-      repeatUs = MIN_REPEAT_US;
+    if (repeats.getAttemptCount() > 0 || !timer.isPending()) {
+      repeats.resetAttempts();
       long delayUs = FIRST_DELAY_US + context.getRandom().nextLong(FIRST_DELAY_US);
       timer.scheduleNoLaterThan(Math.max(earliestRepeatUs, context.getNowUs() + delayUs));
     }
@@ -196,9 +207,9 @@ public final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.Beaco
     }
 
     earliestRepeatUs = nowUs + MIN_REPEAT_US;
-    if (repeatUs <= MAX_REPEAT_US) {
-      timer.scheduleAt(nowUs + repeatUs + context.getRandom().nextLong(FIRST_DELAY_US));
-      repeatUs *= 2;
+    if (repeats.getAttemptCount() < REPEAT_COUNT) {
+      timer.scheduleAt(
+          nowUs + repeats.takeIntervalUs() + context.getRandom().nextLong(FIRST_DELAY_US));
     }
   }
 
@@ -234,7 +245,7 @@ public final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.Beaco
       heads = listLastHeads(MAX_SCANNED_ENTRIES);
     } else {
       int entryCount = 0;
-      while (entryCount < HISTORY_SIZE && hasAppended(entryCount + 1, RECENT_US)) {
+      while (entryCount < ArrivalHistory.SIZE && hasAppended(entryCount + 1, RECENT_US)) {
         entryCount++;
       }
       heads = listLastHeads(entryCount);
@@ -242,7 +253,7 @@ public final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.Beaco
     if (medium == Medium.UPLINK) {
       heads = heads.subList(0, Math.min(heads.size(), MAX_UPLINK_HEADS));
     }
-    return new Digest(chains.getDigestCount(), chains.getDigestHash(), heads);
+    return chains.getDigest(heads);
   }
 
   /** Returns the heads of the chains that the last {@code entryCount} entries belong to. */
@@ -263,10 +274,5 @@ public final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.Beaco
       }
     }
     return heads;
-  }
-
-  /** Returns the history slot of the newest record for {@code age} 1, and so on. */
-  private int getSlot(int age) {
-    return (int) ((appendCount - age) % HISTORY_SIZE);
   }
 }

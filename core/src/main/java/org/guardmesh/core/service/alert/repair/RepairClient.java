@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
+import org.guardmesh.core.platform.Backoff;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
@@ -107,7 +108,8 @@ final class RepairClient {
   private @Nullable Digest summaryPeerDigest;
   private boolean wasSummarySkipped;
   private long nextSummaryUs;
-  private long summaryIntervalUs = MIN_SUMMARY_INTERVAL_US;
+  private final Backoff summaryBackoff =
+      new Backoff(MIN_SUMMARY_INTERVAL_US, MAX_SUMMARY_INTERVAL_US);
 
   RepairClient(
       NodeContext context,
@@ -216,7 +218,7 @@ final class RepairClient {
   void onReply(Neighbor sender, FetchReply reply, int newCount) {
     long nowUs = context.getNowUs();
     if (newCount > 0) {
-      summaryIntervalUs = MIN_SUMMARY_INTERVAL_US;
+      summaryBackoff.resetAttempts();
     }
     if (reply.requester() != context.getDeviceId()) {
       return;
@@ -359,7 +361,10 @@ final class RepairClient {
     peer = null;
     unansweredCount = hasProgress ? 0 : unansweredCount + 1;
     // While records keep arriving, the digests' counts hide one that stays missing.
-    if (medium == Medium.RADIO && unansweredCount >= 2 && failedPeer.isVerified()) {
+    if (medium == Medium.RADIO
+        && unansweredCount >= 2
+        && failedPeer.isVerified()
+        && !gaps.getGaps().stream().allMatch(gap -> chains.endsWithBookkeeping(gap.chain))) {
       preemption.onRepairStalled(failedPeer, requestedCount);
     }
     window = Math.max(2, window / 2);
@@ -473,8 +478,7 @@ final class RepairClient {
     }
     transmitSummary(source);
     summaryRetry.onSummarySent(source);
-    nextSummaryUs = nowUs + summaryIntervalUs;
-    summaryIntervalUs = Math.min(2 * summaryIntervalUs, MAX_SUMMARY_INTERVAL_US);
+    nextSummaryUs = nowUs + summaryBackoff.takeIntervalUs();
   }
 
   private void transmitSummary(Neighbor source) {

@@ -249,7 +249,7 @@ public final class Replicator {
     long expectedCount = chains.getDigestCount();
     int expectedHash = chains.getDigestHash();
     if (digest.count() < expectedCount) {
-      announcer.onNeighborLagging(sender, expectedCount - digest.count());
+      announcer.onNeighborLagging(sender, digest);
     }
     if (digest.count() < expectedCount && sender.getMedium() == Medium.RADIO) {
       spreader.onDemand();
@@ -257,7 +257,11 @@ public final class Replicator {
     } else if (digest.count() > expectedCount
         && sender.getMedium() == Medium.RADIO
         && sender.isVerified()) {
-      preemption.onNeighborAhead(sender, expectedCount, digest.count());
+      Digest own = chains.getDigest();
+      long alertCount = own.count() - own.bookkeepingCount();
+      if (digest.getAlertLead(own) > 0) {
+        preemption.onNeighborAhead(sender, alertCount, alertCount + digest.getAlertLead(own));
+      }
     }
     long pushWaitUs = uplinkPusher.getTimeoutUs(sender);
     for (RecordId head : digest.recentHeads()) {

@@ -1,8 +1,7 @@
-package org.guardmesh.core.service.alert.receipt;
+package org.guardmesh.core.platform;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.testing.TestNetwork;
 import org.junit.jupiter.api.Test;
 

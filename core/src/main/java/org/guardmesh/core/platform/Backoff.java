@@ -1,7 +1,4 @@
-package org.guardmesh.core.service.alert.receipt;
-
-import org.guardmesh.core.platform.NodeContext;
-import org.guardmesh.core.platform.Timer;
+package org.guardmesh.core.platform;
 
 /** The schedule of a retried request: a doubling, jittered interval up to a limit. */
 public final class Backoff {
@@ -27,7 +24,7 @@ public final class Backoff {
     dueUs = newDueUs;
   }
 
-  void advanceTo(long latestUs) {
+  public void advanceTo(long latestUs) {
     dueUs = Math.min(dueUs, latestUs);
   }
 
@@ -35,9 +32,14 @@ public final class Backoff {
     attemptCount = 0;
   }
 
+  /** Counts an attempt, and returns the interval until the next one, without jitter. */
+  public long takeIntervalUs() {
+    return Math.min(maxUs, initialUs << Math.min(attemptCount++, Short.SIZE));
+  }
+
   /** Counts an attempt and schedules the next. */
   public void onAttempt(NodeContext context) {
-    long intervalUs = Math.min(maxUs, initialUs << Math.min(attemptCount++, Short.SIZE));
+    long intervalUs = takeIntervalUs();
     dueUs = context.getNowUs() + intervalUs + context.getRandom().nextLong(intervalUs / 2);
   }
 }
