@@ -162,6 +162,16 @@ final class RestoredEmergencyTest {
   }
 
   @Test
+  void omitsAResolvedEmergencyIfNoNeighborHearsTheNode() throws Exception {
+    screen.send(AlertApi.Kind.RESOLVE, firstId);
+    network.runForMs(3000);
+    network.setLink(Medium.RADIO, guard.getDevice(), screen.getDevice(), null);
+    restartAndSubscribeForOneSecond();
+    assertThat(urgentTexts).containsExactly("second");
+    assertThat(shownIds).contains(firstId);
+  }
+
+  @Test
   void omitsAResolvedEmergencyIfNoNeighborAnswersAtTheStart() throws Exception {
     screen.send(AlertApi.Kind.RESOLVE, firstId);
     network.runForMs(2000);

@@ -124,6 +124,14 @@ public final class UrgentAlerts implements AlertLog.Observer {
     }
   }
 
+  /**
+   * Notes that a neighbor holds a resolution of the restored record {@code id}. The wait for that
+   * resolution goes on, and the log has the record either way.
+   */
+  public void onReportedResolved(RecordId id) {
+    openRecords.remove(id);
+  }
+
   /** Notes an authentic record that is not in the log yet. */
   public void onVerified(AlertRecord record) {
     if (record.getKind() == AlertApi.Kind.RESOLVE) {

@@ -107,6 +107,7 @@ public final class Replicator {
     link.registerRequest(RecordFilter.TYPE, this::onFilter);
     log.addObserver(announcer);
     log.addObserver(uplinkPusher);
+    log.addObserver(new ResolutionAnnouncer(context, linkLayer, urgentAlerts));
     linkLayer.addBeaconSource(announcer);
     uplinkPort.setBridgeContentSource(uplinkPusher::appendSummary);
     flooder.register(Bundle.TYPE, this::onFlood);
