@@ -66,7 +66,7 @@ public final class TestNetwork {
   /** Creates a network whose devices are all members of {@code talkgroup}. */
   public TestNetwork(long seed, String talkgroup) {
     this.talkgroup = talkgroup;
-    random = new SplittableRandom(seed);
+    random = new SplittableRandom(seed + SeedRepetition.getSeedOffset());
   }
 
   /** Returns a listener that ignores every event. */

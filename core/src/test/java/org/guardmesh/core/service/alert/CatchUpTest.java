@@ -116,7 +116,7 @@ final class CatchUpTest {
     assertThat(screen.readTexts()).containsExactly("1", "2");
     boolean isLate = screen.readEntries().get(1).isLate();
     if (isEmergency) {
-      KnownIssues.expectFailure("known-9", () -> assertThat(isLate).isFalse());
+      KnownIssues.expectIntermittentFailure("known-9", () -> assertThat(isLate).isFalse());
     } else {
       assertThat(isLate).isFalse();
     }

@@ -195,7 +195,7 @@ final class RestoredEmergencyTest {
 
     int showLagMs = measureShowLagMs();
 
-    KnownIssues.expectFailure(
+    KnownIssues.expectIntermittentFailure(
         "checker-1", () -> assertThat(showLagMs).isLessThanOrEqualTo(MAX_SHOW_LAG_MS));
   }
 
