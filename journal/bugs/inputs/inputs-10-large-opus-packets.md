@@ -6,4 +6,6 @@
 
 **Rejected.** Raising the mesh's limit: a gateway at 256 kbps would take the airtime of eight talkers at 32 kbps.
 
-**Tests.** `OpusDepacketizerTest.largePacketIsSplitIntoItsFrames`, `RtpGatewayTest.storesAnOpusFrameThatIsTooLargeToSend`.
+**Found with ffmpeg afterwards.** Packets of 2.5 ms lost 28 of 1,201 frames while they waited for the floor, because the queue held 20 frames of any length. It now holds each until its deadline.
+
+**Tests.** `RtpGatewayTest.shortPacketsWaitForTheFloorUntilTheirDeadline`, `OpusDepacketizerTest.largePacketIsSplitIntoItsFrames`, `RtpGatewayTest.storesAnOpusFrameThatIsTooLargeToSend`.

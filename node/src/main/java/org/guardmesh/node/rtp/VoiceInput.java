@@ -16,8 +16,8 @@ final class VoiceInput implements RtpGateway.Input, SessionListener {
   /** Longer than the 400 ms between an Opus encoder's packets in discontinuous transmission. */
   private static final long RELEASE_TIMEOUT_US = 600_000;
 
-  /** The speech that can still meet its deadline when the floor is granted. */
-  private static final int MAX_PENDING_FRAMES = 20;
+  /** The speech that can still meet its deadline when the floor is granted, in frames of 2.5 ms. */
+  private static final int MAX_PENDING_FRAMES = 160;
 
   /** After the talk time limit, a talker who waits for the floor gets it within this time. */
   private static final long YIELD_US = 200_000;
@@ -81,7 +81,8 @@ final class VoiceInput implements RtpGateway.Input, SessionListener {
     lastFrameUs = gateway.sessions.getTimeUs();
     updatePrivacy();
     monitor.onFrameStored(RtpGateway.limitStoredAge(captureTimeUs, lastFrameUs));
-    if (pendingFrames.size() == MAX_PENDING_FRAMES) {
+    while (pendingFrames.size() == MAX_PENDING_FRAMES
+        || (!pendingFrames.isEmpty() && lastFrameUs > pendingFrames.element().getDeadlineUs())) {
       storeUngrantedFrame();
     }
     pendingFrames.add(new VoiceFrame(nextNumber++, captureTimeUs, payload));

@@ -321,6 +321,28 @@ class RtpGatewayTest {
     assertThat(frames).hasSize(50);
   }
 
+  @Test
+  void shortPacketsWaitForTheFloorUntilTheirDeadline() throws IOException {
+    startVoiceInput();
+    byte[] payload = {(byte) 0xe0, 1};
+
+    // The floor is not granted before the node dispatches its events.
+    for (int index = 0; index < 40; index++) {
+      nowUs += 2500;
+      sender.send(
+          ByteBuffer.wrap(new RtpPacket(111, false, index, 120 * index, 1, payload).encode()),
+          INPUT);
+      loop.runOnce(10_000);
+    }
+    for (int index = 0; index < 25; index++) {
+      nowUs += 10_000;
+      mesh.poll();
+      sessions.dispatchEvents();
+    }
+
+    assertThat(getFrameCount()).isEqualTo(40);
+  }
+
   private List<VideoFrame> captureVideo() throws IOException {
     List<VideoFrame> frames = new ArrayList<>();
     sessions.addCaptureListener(
