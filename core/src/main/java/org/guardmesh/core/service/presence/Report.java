@@ -1,5 +1,6 @@
 package org.guardmesh.core.service.presence;
 
+import org.guardmesh.core.routing.aggregation.BatchItem;
 import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,8 @@ record Report(
     int utilizationPercent,
     @Nullable PositionUpdate position,
     boolean isPageOpen,
-    @Nullable DeviceHealth health) {
+    @Nullable DeviceHealth health)
+    implements BatchItem<Report> {
   /** The age at which a report no longer shows that its device is in contact. */
   static final long MAX_AGE_US = 30_000_000;
 
@@ -36,16 +38,22 @@ record Report(
   private static final int UTILIZATION_UNIT_PERCENT = 4;
   private static final int MAX_PERCENT = 100;
 
-  /** Returns the report on a clock that reads {@code offsetUs} more. */
-  Report shiftClock(long offsetUs) {
+  @Override
+  public Integer getKey() {
+    return deviceId;
+  }
+
+  @Override
+  public Report shiftClock(long offsetUs) {
     return new Report(
         deviceId, createdUs + offsetUs, utilizationPercent, position, isPageOpen, health);
   }
 
   /** Returns the newer of two reports of one device, completed with what only the other has. */
-  static Report merge(Report first, Report second) {
-    Report newer = first.createdUs > second.createdUs ? first : second;
-    Report older = first.createdUs > second.createdUs ? second : first;
+  @Override
+  public Report merge(Report other) {
+    Report newer = createdUs > other.createdUs ? this : other;
+    Report older = createdUs > other.createdUs ? other : this;
     return new Report(
         newer.deviceId,
         newer.createdUs,
@@ -55,7 +63,8 @@ record Report(
         newer.health != null ? newer.health : older.health);
   }
 
-  boolean isExpiredAt(long timeUs) {
+  @Override
+  public boolean isExpiredAt(long timeUs) {
     return timeUs - createdUs >= MAX_AGE_US;
   }
 
@@ -63,8 +72,8 @@ record Report(
     return position == null ? null : position.addAge((timeUs - createdUs) / 1000);
   }
 
-  /** Returns an upper bound on the bytes that the report adds to a batch. */
-  int getMaxEncodedBytes() {
+  @Override
+  public int getMaxEncodedBytes() {
     return 5
         + (position == null ? 0 : 1 + position.countEncodedBytes())
         + (health == null ? 0 : DeviceHealth.MAX_ENCODED_BYTES);

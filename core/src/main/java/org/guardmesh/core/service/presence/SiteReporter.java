@@ -7,6 +7,7 @@ import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.routing.Flooder;
+import org.guardmesh.core.routing.aggregation.Batch;
 import org.guardmesh.core.routing.gradient.LanMembers;
 import org.guardmesh.core.transport.site.CommandSites;
 
@@ -43,7 +44,7 @@ final class SiteReporter {
         ReportBatch.TYPE,
         (origin, batch, sender, cost, isFirstCopy) -> {
           if (isFirstCopy) {
-            batch.reports().forEach(each -> collector.accept(each.shiftClock(context.getNowUs())));
+            Batch.shiftClock(batch.items(), context.getNowUs()).forEach(collector);
           }
         });
   }
@@ -51,16 +52,11 @@ final class SiteReporter {
   /** Takes a report that has reached this screen's site. */
   void submitReport(Report report) {
     int siteCount = sites.countRemoteSites();
-    if (siteCount > 0 && !isHeardByLowerScreen()) {
+    if (siteCount > 0 && lan.countLowerScreens() == 0) {
       queued.merge(report.deviceId(), report, Report::merge);
       timer.scheduleNoLaterThan(
           context.getNowUs() + Math.max(MIN_HOLD_US, HOLD_PER_SITE_US * siteCount));
     }
-  }
-
-  private boolean isHeardByLowerScreen() {
-    return lan.listScreenIds().stream()
-        .anyMatch(id -> id < context.getDeviceId() && lan.hasTwoWayLink(id));
   }
 
   private void floodReports() {
@@ -70,7 +66,7 @@ final class SiteReporter {
       flooder.flood(
           TrafficClass.CONTROL,
           ReportBatch.create(
-              ReportBatch.ALL_SCREENS, 0, ReportBatch.takeReports(queued.values()), nowUs),
+              Batch.ALL_SCREENS, 0, Batch.shiftClock(Batch.takeItems(queued.values()), -nowUs)),
           Flooder.UNLIMITED_HOPS);
     }
   }
