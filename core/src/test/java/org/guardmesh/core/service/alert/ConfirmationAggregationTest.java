@@ -65,7 +65,6 @@ final class ConfirmationAggregationTest {
   void publishesFromTheNextScreenIfThePublisherCrashes(int seed) throws Exception {
     giveOrder(seed);
     confirmOrder(guards.subList(FIRST_DOOR_INDEX, GUARD_COUNT));
-    network.runForMs(300);
 
     screens.remove(0).getDevice().crash();
     network.runForMs(2000);

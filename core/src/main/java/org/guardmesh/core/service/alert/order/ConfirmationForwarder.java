@@ -28,10 +28,10 @@ final class ConfirmationForwarder extends BatchForwarder<OrderConfirmation> {
   /** {@link #BYTES_PER_SECOND} bounds what it takes from media. */
   private static final TrafficClass TRAFFIC_CLASS = TrafficClass.ALERT;
 
-  private static final long INTERVAL_US = 120_000;
+  private static final long INTERVAL_US = 70_000;
 
   /** Covers the radio's retries of the batch and of its acknowledgement on a busy channel. */
-  private static final long RADIO_TIMEOUT_US = 150_000;
+  private static final long RADIO_TIMEOUT_US = 80_000;
 
   /** How long other next hops are preferred to one that has failed. */
   private static final long AVOIDANCE_US = 1_000_000;
@@ -40,7 +40,7 @@ final class ConfirmationForwarder extends BatchForwarder<OrderConfirmation> {
   private static final int CANDIDATE_COUNT = 3;
 
   private static final long LOOP_MEMORY_US = 2_000_000;
-  private static final long RETURN_DELAY_US = 400_000;
+  private static final long RETURN_DELAY_US = 250_000;
 
   /** 2% of a radio's airtime: 600 confirmations a second through one node. */
   private static final int BYTES_PER_SECOND = 60_000;

@@ -28,7 +28,7 @@ import org.guardmesh.core.wire.WireWriter;
  * therefore publishes alone, and the next one takes over whatever that leaves unlisted.
  */
 final class ConfirmationPublisher {
-  /** The longest wait for a record to fill. */
+  /** A record that is not full follows the previous one after at least this time. */
   private static final long FILL_DELAY_US = 500_000;
 
   /** Exceeds the time in which a screen publishes a confirmation and the next one receives it. */
@@ -53,6 +53,8 @@ final class ConfirmationPublisher {
 
   /** The unlisted confirmations of each order, by key and oldest first. */
   private final Map<RecordId, Map<Object, Arrival>> arrivalsByOrder = new LinkedHashMap<>();
+
+  private long publishedUs = Timer.DISTANT_PAST_US;
 
   ConfirmationPublisher(
       NodeContext context,
@@ -100,17 +102,13 @@ final class ConfirmationPublisher {
     }
   }
 
-  /** Returns whether the due arrivals fill a record, or one of them cannot wait for that. */
+  /** Returns whether the due arrivals fill a record, or have had the time to. */
   private boolean isRecordDue(Collection<Arrival> arrivals) {
     int byteCount = 0;
     for (Arrival arrival : arrivals) {
-      long overdueUs = context.getNowUs() - arrival.dueUs();
-      byteCount += overdueUs >= 0 ? arrival.guardBytes() : 0;
-      if (byteCount > MAX_GUARD_BYTES || overdueUs >= FILL_DELAY_US) {
-        return true;
-      }
+      byteCount += arrival.dueUs() <= context.getNowUs() ? arrival.guardBytes() : 0;
     }
-    return false;
+    return byteCount > (context.getNowUs() >= publishedUs + FILL_DELAY_US ? 0 : MAX_GUARD_BYTES);
   }
 
   /** Removes the oldest due arrivals that fit a record, and returns the authentic ones' holders. */
@@ -140,6 +138,7 @@ final class ConfirmationPublisher {
 
   private void publishRecord(RecordId order, Map<Integer, Identity> guards) {
     if (!guards.isEmpty()) {
+      publishedUs = context.getNowUs();
       String text = guards.keySet().stream().map(String::valueOf).collect(Collectors.joining(" "));
       outbox.add(
           new AlertApi.Draft(AlertApi.Kind.CONFIRMED, "", false, text, order.toString(), null, 0),
