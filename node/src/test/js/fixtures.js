@@ -3,6 +3,16 @@ import { AlertLog } from "#console/alerts/alert-log.js";
 /** @import {Connection} from "#console/api/connection.js" */
 /** @import {Entry} from "#console/api/types.d.ts" */
 
+// Node 20 lacks this function of the browsers.
+Map.groupBy ??= (items, getKey) => {
+  const groups = new Map();
+  [...items].forEach((item, index) => {
+    const key = getKey(item, index);
+    groups.set(key, [...(groups.get(key) ?? []), item]);
+  });
+  return groups;
+};
+
 export const GUARD = 1;
 export const SCREEN = 9;
 

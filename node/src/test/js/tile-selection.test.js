@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { groupIncidents } from "#console/wall/incidents.js";
 import { TileSelection } from "#console/wall/tile-selection.js";
 import { createEntry } from "./fixtures.js";
 
@@ -10,15 +11,28 @@ import { createEntry } from "./fixtures.js";
 const createRange = (first, last) =>
   Array.from({ length: last - first + 1 }, (_, index) => first + index);
 /** @param {number[]} senders */
-const createAlerts = (senders) => senders.map((sender) => createEntry(String(sender), { sender }));
+const createAlerts = (senders) =>
+  senders.map((sender) =>
+    createEntry(String(sender).padStart(3, "0"), { sender, emergency: true, created_at_ms: 0 }),
+  );
 
-/** @param {Partial<Record<"waiting" | "acknowledged" | "reports" | "pins", number[]>>} sources all live */
-function createSelection({ waiting = [], acknowledged = [], reports = [], pins = [] }) {
-  const unacknowledgedEmergencies = createAlerts(waiting);
+/**
+ * @param {Partial<Record<"waiting" | "acknowledged" | "reports" | "pins", number[]>>} sources all live
+ * @param {number[][]} [groups] the senders of each incident that has several
+ */
+function createSelection(
+  { waiting = [], acknowledged = [], reports = [], pins = [] },
+  groups = [],
+) {
+  const emergencies = createAlerts([...acknowledged, ...waiting]);
+  /** @type {Map<string, any>} */
+  const records = new Map(
+    groups.flatMap((group) => createAlerts(group).map(({ id }) => [id, group])),
+  );
   const liveSources = [...waiting, ...acknowledged, ...reports, ...pins];
   const state = {
-    emergencies: [...createAlerts(acknowledged), ...unacknowledgedEmergencies],
-    unacknowledgedEmergencies,
+    emergencies,
+    incidents: groupIncidents(emergencies, records, ({ sender }) => acknowledged.includes(sender)),
     openReports: createAlerts(reports),
     liveSources: new Set(liveSources),
     streamIds: new Map(liveSources.map((source) => [source, 1])),
@@ -98,4 +112,50 @@ test("reopens a closed feed whose camera goes off and returns while the screen i
   state.liveSources = new Set([1]);
   state.streamIds.set(1, 2);
   assert.deepEqual(selection.selectSources(), [1]);
+});
+
+const GATES = [createRange(1, 38), createRange(39, 42), createRange(43, 46), createRange(47, 50)];
+
+test("shows one camera of each incident before further angles, and hears what it shows", () => {
+  const { selection } = createSelection({ waiting: createRange(1, 50) }, GATES);
+  const expected = [1, 39, 43, 47, 2, 40, 44, 48, 3, 41, 45, 49];
+  assert.deepEqual(selection.selectSources(), expected);
+  assert.deepEqual(selection.selectMicrophones(), expected);
+});
+
+test("gives a camera that is off no tile of one that is on, but hears its guard", () => {
+  const { state, selection } = createSelection(
+    { waiting: [1, 2, 3], reports: createRange(11, 21) },
+    [[1, 2]],
+  );
+  state.liveSources = new Set([2, ...createRange(11, 21)]);
+  assert.deepEqual(selection.selectSources(), [2, ...createRange(11, 21)]);
+  assert.deepEqual(selection.selectMicrophones(), [2, 3, 1]);
+});
+
+test("replaces an incident's camera that delivers no picture for 5 s", (context) => {
+  let nowMs = 0;
+  context.mock.method(performance, "now", () => nowMs);
+  const { selection } = createSelection({ waiting: createRange(1, 13) }, [[1, 2]]);
+  for (nowMs of [0, 4000, 5000]) {
+    assert.equal(selection.selectSources()[0], 1);
+    selection.reportPicture(1, true);
+  }
+  assert.deepEqual(selection.selectSources(), createRange(2, 13));
+});
+
+test("follows a long incident's open microphone with its second angle, every 10 s at most", () => {
+  const { state, selection } = createSelection({ waiting: createRange(1, 26) }, [
+    createRange(1, 26),
+  ]);
+  state.emergencies.forEach((alert, index) => (alert.created_at_ms = index * 1000));
+  assert.deepEqual(selection.selectSources().slice(0, 3), [1, 21, 2]);
+});
+
+test("keeps an emergency that the node has not grouped, and puts unanswered incidents first", () => {
+  const { state } = createSelection({ acknowledged: [1, 2, 3], waiting: [4, 5] }, [[2, 4]]);
+  assert.deepEqual(
+    state.incidents.map(({ alerts }) => alerts.map(({ sender }) => sender)),
+    [[2, 4], [5], [1], [3]],
+  );
 });

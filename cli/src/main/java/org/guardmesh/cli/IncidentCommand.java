@@ -24,6 +24,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -152,8 +153,13 @@ final class IncidentCommand {
         names = "--alert",
         paramLabel = "ID",
         description =
-            "One incident: this alert, the replies to it, and its sender's media of that time.")
+            "This alert, the replies and dispatches to it, and its sender's media of that time.")
     private @Nullable String alertId;
+
+    @Option(
+        names = "--whole-incident",
+        description = "With --alert, also every other alert of its incident, and their media.")
+    private boolean isWholeIncident;
 
     @Option(
         names = "--credentials",
@@ -163,8 +169,12 @@ final class IncidentCommand {
 
     @Override
     public Integer call() throws IOException {
+      if (isWholeIncident && alertId == null) {
+        throw new ParameterException(spec.commandLine(), "--whole-incident needs --alert");
+      }
       ExportSelection selection =
-          new ExportSelection(period.parseFromMs(), period.parseToMs(), devices, alertId);
+          new ExportSelection(
+              period.parseFromMs(), period.parseToMs(), devices, alertId, isWholeIncident);
       IncidentExport export = IncidentExport.openUpdated(recording, selection);
       if (credentialsFile != null) {
         export.loadCredentials(credentialsFile);

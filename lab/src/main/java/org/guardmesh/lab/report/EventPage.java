@@ -22,6 +22,8 @@ import org.guardmesh.core.crypto.Identity;
 import org.guardmesh.node.evidence.export.EventSummary;
 import org.guardmesh.node.evidence.export.EventSummary.Device;
 import org.guardmesh.node.evidence.export.EventSummary.Incident;
+import org.guardmesh.node.evidence.export.EventSummary.IncidentEvent;
+import org.guardmesh.node.evidence.export.EventSummary.IncidentGroup;
 import org.guardmesh.node.evidence.export.EventSummary.MissingFootage;
 import org.guardmesh.node.evidence.export.EventSummary.Outage;
 import org.guardmesh.node.evidence.export.EventSummary.Reply;
@@ -66,6 +68,7 @@ final class EventPage {
   static String renderPage(EventSummary summary, ZoneId zone) throws IOException {
     EventPage page = new EventPage(summary, zone);
     page.renderHeading();
+    page.renderIncidentGroups();
     page.renderIncidents();
     page.renderDistributions();
     page.renderVideoWaits();
@@ -99,9 +102,40 @@ final class EventPage {
     }
   }
 
+  private void renderIncidentGroups() {
+    markup.append("<h2>Incidents</h2>%n");
+    renderTable(
+        "Incidents",
+        List.of(
+            "Raised", "First alert", "Alerts", "Owner", "Outcome", "Dispatches, answers and notes"),
+        summary.incidentGroups(),
+        group -> group.alertIds().size() + (long) group.events().size(),
+        this::renderIncidentGroup);
+  }
+
+  private void renderIncidentGroup(IncidentGroup group) {
+    markup.append("<td class=\"time\">%s", formatTime(group.raisedMs()));
+    renderDevice(group.device(), group.position());
+    markup.append(
+        "<td>%d<small><code>%s</code></small><td><bdi>%s</bdi><td class=\"text %s\"><bdi>%s</bdi><td class=\"text\">",
+        group.alertIds().size(),
+        group.alertIds().get(0),
+        Objects.requireNonNullElse(group.owner(), "none"),
+        group.isOpen() ? "warning" : "",
+        group.isOpen() ? "still open" : Objects.requireNonNullElse(group.outcome(), "closed"));
+    for (IncidentEvent event : group.events()) {
+      markup.append(
+          "<div>%s <bdi>%s</bdi>: %s <bdi>%s</bdi></div>",
+          formatTime(event.timeMs()),
+          formatName(event.device()),
+          event.type().replace('_', ' '),
+          event.text());
+    }
+  }
+
   private void renderIncidents() {
     markup.append(
-        "<h2>Incidents</h2><p>Times run from when the alert was raised. ≤ marks an upper bound:"
+        "<h2>Alerts</h2><p>Times run from when the alert was raised. ≤ marks an upper bound:"
             + " the alert or reply may have been delayed, by an unmeasured time.</p>%n");
     List<String> headings =
         List.of("Raised", "Guard", "Alert", "Arrived", "Picture", "Acknowledged", "Resolved");

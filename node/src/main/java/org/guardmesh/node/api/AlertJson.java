@@ -8,6 +8,7 @@ import org.guardmesh.core.crypto.Identity;
 import org.guardmesh.core.crypto.Member;
 import org.guardmesh.core.platform.Position;
 import org.guardmesh.core.service.alert.AlertApi;
+import org.guardmesh.core.service.incident.IncidentAction;
 import org.jspecify.annotations.Nullable;
 
 /** The API's representation of alerts and positions. */
@@ -40,7 +41,10 @@ final class AlertJson {
           case "order" -> AlertApi.Kind.ORDER;
           case "acknowledge" -> AlertApi.Kind.ACKNOWLEDGE;
           case "resolve" -> AlertApi.Kind.RESOLVE;
-          default -> throw request.createValueError("kind", "alert, order, acknowledge or resolve");
+          case "incident" -> AlertApi.Kind.INCIDENT;
+          default ->
+              throw request.createValueError(
+                  "kind", "alert, order, acknowledge, resolve or incident");
         };
     return new AlertApi.Draft(
         kind,
@@ -145,7 +149,7 @@ final class AlertJson {
         "kind",
         content.kind(),
         "type",
-        content.type(),
+        IncidentAction.getSubmittedType(content),
         "emergency",
         content.isEmergency(),
         "text",

@@ -28,7 +28,7 @@ public final class EvidenceOperations {
     operations.add("add_photo", "POST /photos", List.of("jpeg"), this::addPhoto);
     operations.add("get_photo", "GET /photos", List.of("subject", "sender"), this::fetchPhoto);
     operations.addImmediate(
-        "start_export", "POST /exports", List.of("alert_id"), this::startExport);
+        "start_export", "POST /exports", List.of("alert_id", "whole_incident"), this::startExport);
     operations.addImmediate(
         "get_export", "GET /exports", List.of("id"), request -> formatJob(getJob(request)));
     operations.add("read_export", "GET /export-data", List.of("id", "offset"), this::readExport);
@@ -92,7 +92,7 @@ public final class EvidenceOperations {
     if (!alertId.matches("[0-9][0-9A-Za-z-]{0,63}")) {
       throw request.createValueError("alert_id", "the ID of an alert");
     }
-    return formatJob(getExports().startJob(alertId));
+    return formatJob(getExports().startJob(alertId, request.getBoolean("whole_incident", false)));
   }
 
   private void readExport(Request request, Consumer<Map<String, ?>> reply)

@@ -15,6 +15,7 @@ import org.guardmesh.core.api.session.Sessions;
 import org.guardmesh.core.crypto.Directory;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.service.alert.AlertApi;
+import org.guardmesh.core.service.incident.IncidentService;
 import org.guardmesh.core.service.staff.StaffService;
 import org.guardmesh.node.config.MapSettings;
 import org.guardmesh.node.loop.EventLoop;
@@ -42,6 +43,7 @@ final class Operations {
   private final MeshNode mesh;
   private final Sessions sessions;
   private final EventLoop loop;
+  private final IncidentService incidents;
   private final Map<String, Operation> operationsByName = new HashMap<>();
   private final Map<String, Operation> operationsByRoute = new TreeMap<>();
 
@@ -50,6 +52,7 @@ final class Operations {
     this.mesh = mesh;
     this.sessions = sessions;
     this.loop = loop;
+    incidents = new IncidentService(mesh.getContext(), mesh.getAlerts());
     addImmediate("submit_alert", "POST /alerts", AlertJson.DRAFT_FIELDS, this::submitAlert);
     addImmediate("read_alerts", "GET /alerts", List.of("cursor", "limit"), this::readAlerts);
     addImmediate(
@@ -57,6 +60,7 @@ final class Operations {
         "GET /alert-status",
         List.of("id"),
         request -> describeAlertStatus(request.getString("id")));
+    addImmediate("get_incidents", "GET /incidents", List.of("closed_limit"), this::listIncidents);
     addReport("clock", reports::getClock);
     addReport("status", reports::getStatus);
     addReport("roster", reports::describeRoster);
@@ -150,7 +154,7 @@ final class Operations {
     long expiresAtMs =
         request.getLong("expires_at_ms", 0, Request.MAX_SAFE_INTEGER, Long.MAX_VALUE);
     int level = DispatchOperations.getPostLevel(mesh, mesh.getContext().getDeviceId());
-    AlertApi.Draft draft = AlertJson.readDraft(request, level);
+    AlertApi.Draft draft = incidents.prepareDraft(AlertJson.readDraft(request, level));
     if (mesh.getContext().getHost().getWallTimeMs() > expiresAtMs
         && mesh.getAlerts().findSubmission(draft) == null) {
       throw new RefusedException("expired", "the node's wall clock is past expires_at_ms");
@@ -170,6 +174,11 @@ final class Operations {
         AlertPageLimit.truncatePage(
             AlertPage.read(mesh.getAlerts(), request.getString("cursor", ""), limit));
     return AlertJson.formatPage(page.entries(), page.cursor(), page.isCurrent(), getDirectory());
+  }
+
+  private Map<String, ?> listIncidents(Request request) throws ApiException, RefusedException {
+    int closedLimit = (int) request.getLong("closed_limit", 0, MAX_ALERTS_PER_READ, 50);
+    return IncidentJson.formatList(incidents.listIncidents(), closedLimit, incidents.isCurrent());
   }
 
   private Map<String, ?> describeAlertStatus(String id) throws ApiException {

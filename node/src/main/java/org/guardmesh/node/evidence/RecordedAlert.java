@@ -2,8 +2,12 @@ package org.guardmesh.node.evidence;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.guardmesh.core.crypto.Identity;
 import org.guardmesh.core.platform.Position;
 import org.guardmesh.core.service.alert.AlertApi;
@@ -31,6 +35,31 @@ public record RecordedAlert(
     long receivedAtMs,
     @Nullable Identity author,
     String position) {
+  private static final Pattern POSITION =
+      Pattern.compile("x (-?[0-9.]+) m, y (-?[0-9.]+) m(?:, level (-?[0-9]+))? ");
+
+  /** Returns the entry as far as the recording holds it, or null if it has no position. */
+  public AlertApi.@Nullable Entry toEntry() {
+    Matcher matcher = POSITION.matcher(position);
+    AlertApi.Kind entryKind =
+        Stream.of(AlertApi.Kind.values())
+            .filter(candidate -> candidate.name().equalsIgnoreCase(kind))
+            .findFirst()
+            .orElse(null);
+    if (entryKind == null || !matcher.lookingAt()) {
+      return null;
+    }
+    Position point =
+        new Position(
+            Double.parseDouble(matcher.group(1)),
+            Double.parseDouble(matcher.group(2)),
+            matcher.group(3) == null ? 0 : Integer.parseInt(matcher.group(3)));
+    AlertApi.Draft content =
+        new AlertApi.Draft(entryKind, type, isEmergency, text, subject, null, 0);
+    return new AlertApi.Entry(
+        "", id, sender, createdAtMs, receivedAtMs, point, content, false, true, author, Map.of());
+  }
+
   static EvidenceRecord encode(
       AlertApi.Entry entry, Identity author, long wallTimeMs, long clockUs) {
     AlertApi.Draft content = entry.content();

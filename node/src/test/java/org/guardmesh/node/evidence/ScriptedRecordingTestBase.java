@@ -86,8 +86,14 @@ abstract class ScriptedRecordingTestBase extends RecordingTestBase {
   }
 
   private void addEntry(long senderClockMs, long timeMs, int sender, String... texts) {
+    addLocatedEntry(senderClockMs, timeMs, sender, "", texts);
+  }
+
+  /** {@code texts} are the ID, kind, urgency, type, subject and text. */
+  void addLocatedEntry(
+      long senderClockMs, long timeMs, int sender, String position, String... texts) {
     WireWriter payload = new WireWriter();
-    payload.writeString("");
+    payload.writeString(position);
     (sender == 8 ? new Identity("Control", "", "") : holder).encode(payload);
     addRecord(
         RecordType.ALERT,

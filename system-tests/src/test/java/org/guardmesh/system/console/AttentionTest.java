@@ -10,6 +10,7 @@ import static org.guardmesh.system.console.ZoneVenue.DEV;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.guardmesh.node.testing.SocketClient;
 import org.guardmesh.system.testing.Polling;
@@ -130,8 +131,11 @@ class AttentionTest extends SharedVenueTestBase {
     Browser wall = openConsole(CONTROL);
     SocketClient camera = venue.startCamera(BEN);
     for (int index = 0; index < 16; index++) {
-      venue.submit(
-          CONTROL, "kind", "acknowledge", "subject", venue.raiseEmergency(BEN, "case " + index));
+      // Emergencies that are this far apart are an incident each.
+      Map<String, ?> position = Map.of("x_m", 200 * index, "y_m", 0);
+      String id =
+          venue.submit(BEN, "emergency", true, "text", "case " + index, "position", position);
+      venue.submit(CONTROL, "kind", "acknowledge", "subject", id);
     }
     for (int index = 0; index < 3; index++) {
       venue.submit(ANA, "text", "spill");
@@ -149,7 +153,7 @@ class AttentionTest extends SharedVenueTestBase {
     wall.waitForText(
         "#incident-cue",
         (16 - countRowsInView(wall, "#emergencies li"))
-            + " emergencies, "
+            + " incidents, "
             + (3 - countRowsInView(wall, "#incidents li:not([data-state=resolved])"))
             + " open reports");
     wall.waitForText("#order-cue", "2 orders");

@@ -38,6 +38,64 @@ class ConsoleScreenshots {
     }
   }
 
+  /** Also prints the time from a click to the next frame, which no test asserts. */
+  @Test
+  void captureCrush() throws Exception {
+    Files.createDirectories(OUTPUT_DIRECTORY);
+    try (StubNode node = new StubNode(StubNode.SCREEN_ID);
+        Browser wall = new Browser(Browser.LAPTOP, List.of())) {
+      new MatchNight(node).addCrush();
+      node.openIn(wall);
+      wall.waitForCount("#emergencies li", 4);
+      wall.waitForCount(".feed[data-state=live]", 12);
+      wall.saveScreenshot(OUTPUT_DIRECTORY.resolve("wall-crush.png"));
+      wall.evaluate(
+          """
+          void (window.clickTimesMs = [], addEventListener('click', event => {
+            const renderMs = Math.round(performance.now() - event.timeStamp);
+            requestAnimationFrame(() => setTimeout(() =>
+              clickTimesMs.push(`${renderMs}/${Math.round(performance.now() - event.timeStamp)}`)));
+          }))""");
+      for (int index = 0; index < 20; index++) {
+        wall.click("#emergencies li:nth-child(%d) [data-action=select]".formatted(index % 4 + 1));
+        wall.waitForHold();
+      }
+      System.out.println("Click to render/frame, ms: " + wall.evaluate("clickTimesMs"));
+      wall.type("#operator", "Okafor");
+      wall.click("#own-incident");
+      wall.click("#dispatch-nearest");
+      wall.hold("#send-order");
+      wall.click("#emergencies li:last-child [data-action=acknowledge]");
+      wall.type("#incident-text", "Barrier is down, medics called\n");
+      wall.waitForCount("#notes li", 1);
+      wall.evaluate("document.querySelector('#detail-body').scrollTop = 0");
+      wall.saveScreenshot(OUTPUT_DIRECTORY.resolve("wall-incident.png"));
+      wall.setViewport(new Browser.Viewport(1280, 720));
+      wall.click("#enlarge-detail");
+      wall.saveScreenshot(OUTPUT_DIRECTORY.resolve("wall-incident-enlarged.png"));
+    }
+  }
+
+  @Test
+  void captureResponder() throws Exception {
+    Files.createDirectories(OUTPUT_DIRECTORY);
+    try (StubNode node = new StubNode(1309);
+        Browser handheld = new Browser(Browser.PHONE, List.of())) {
+      String alertId = node.addEntry(1310, "emergency", true, "text", "Two men fighting at gate B");
+      node.addEntry(1311, "emergency", true);
+      String text = "Go to guard-1310 in zone-22. Emergency.";
+      node.addEntry(
+          StubNode.SCREEN_ID, "kind", "order", "type", alertId, "subject", "@1309", "text", text);
+      node.openIn(handheld);
+      handheld.waitForHold();
+      handheld.waitForHold();
+      handheld.saveScreenshot(OUTPUT_DIRECTORY.resolve("handheld-dispatch.png"));
+      handheld.click("#orders [data-action=confirm]");
+      handheld.waitForCount("#responses li", 1);
+      handheld.saveScreenshot(OUTPUT_DIRECTORY.resolve("handheld-responding.png"));
+    }
+  }
+
   @Test
   void captureHandheld(@TempDir Path directory) throws Exception {
     Files.createDirectories(OUTPUT_DIRECTORY);
@@ -58,7 +116,13 @@ class ConsoleScreenshots {
       handheld.release();
       node.sendEvent("talk_granted", "talkgroup", node.getRequests("talk").get(0).get("talkgroup"));
       node.addEntry(
-          StubNode.SCREEN_ID, "kind", "acknowledge", "subject", "1309-2", "text", "Okafor");
+          StubNode.SCREEN_ID,
+          "kind",
+          "acknowledge",
+          "subject",
+          StubNode.formatId(1309, 2),
+          "text",
+          "Okafor");
       handheld.waitForText("#alerts", "Acknowledged");
       handheld.waitForText("#live", "Mic open");
       handheld.saveScreenshot(OUTPUT_DIRECTORY.resolve("handheld-emergency.png"));

@@ -52,19 +52,28 @@ class HandheldPageTest extends PageTestBase {
     page.waitForText("#live", "No video");
     page.waitForText("#alerts", "Sending");
 
-    node.sendEvent("alert_status", "id", "1-0", "status", "saved");
+    node.sendEvent("alert_status", "id", StubNode.formatId(GUARD, 0), "status", "saved");
     page.waitForText("#alerts", "Saved nearby, command not reached");
-    node.sendEvent("alert_status", "id", "1-0", "status", "delivered");
+    node.sendEvent("alert_status", "id", StubNode.formatId(GUARD, 0), "status", "delivered");
     page.waitForText("#alerts", "Delivered to command");
-    node.addEntry(StubNode.SCREEN_ID, "kind", "acknowledge", "subject", "1-0", "text", "Okafor");
+    node.addEntry(
+        StubNode.SCREEN_ID,
+        "kind",
+        "acknowledge",
+        "subject",
+        StubNode.formatId(GUARD, 0),
+        "text",
+        "Okafor");
     page.waitForText("#alerts", "Acknowledged by Okafor (screen-1)");
 
     page.hold("#own-emergencies [data-action=cancel]");
     assertThat(waitForRequest("submit_alert", 2))
-        .containsAllEntriesOf(Map.of("kind", "resolve", "type", "false_alarm", "subject", "1-0"));
+        .containsAllEntriesOf(
+            Map.of(
+                "kind", "resolve", "type", "false_alarm", "subject", StubNode.formatId(GUARD, 0)));
     page.waitForText("#own-emergencies", "command does not know yet");
     page.waitForCount("#own-emergencies [data-action=cancel]", 0);
-    node.sendEvent("alert_status", "id", "1-2", "status", "delivered");
+    node.sendEvent("alert_status", "id", StubNode.formatId(GUARD, 2), "status", "delivered");
     page.waitForText("#alerts .progress", "False alarm");
     assertThat(
             node.getRequests("submit_alert").stream()

@@ -3,10 +3,13 @@ package org.guardmesh.system.console;
 import static org.guardmesh.node.api.Json.createObject;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.guardmesh.core.platform.Position;
 
 /** Fills a {@link StubNode} with a busy night: 2,400 guards, 10,000 alerts and 12 live cameras. */
 final class MatchNight {
@@ -53,6 +56,37 @@ final class MatchNight {
             StubNode.SCREEN_ID, "kind", "order", "subject", "all", "text", "Open all gates.");
     node.addConfirmations(order, IntStream.rangeClosed(1, GUARD_COUNT).filter(id -> id % 70 != 0));
     addContacts();
+  }
+
+  /** Raises 50 live emergencies, in turns at four gates, of every other guard around each.
+   *
+   * @return the guards around each gate
+   */
+  List<List<Integer>> addCrush() {
+    node.shedEnhancementLayers();
+    addContacts();
+    List<List<Integer>> gates =
+        Stream.of(40, 640, 1310, 2120).map(this::listNearestGuards).toList();
+    for (int index = 0; index < 50; index++) {
+      int guard = gates.get(index % 4).get(index / 4 * 2);
+      node.startCamera(guard);
+      node.addEntry(guard, "type", "emergency", "emergency", true);
+    }
+    return gates;
+  }
+
+  private List<Integer> listNearestGuards(int deviceId) {
+    Position center = getPost(deviceId);
+    return IntStream.rangeClosed(1, GUARD_COUNT)
+        .boxed()
+        .sorted(Comparator.comparingDouble(guard -> getPost(guard).getDistanceM(center)))
+        .limit(26)
+        .toList();
+  }
+
+  private Position getPost(int deviceId) {
+    Map<?, ?> post = (Map<?, ?>) node.getDevice(deviceId).get("post");
+    return new Position((Double) post.get("x_m"), (Double) post.get("y_m"));
   }
 
   void addLiveReport() {

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -21,10 +22,15 @@ import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import javax.imageio.ImageIO;
+import org.guardmesh.core.crypto.Identity;
+import org.guardmesh.core.platform.Position;
+import org.guardmesh.core.service.alert.AlertApi;
+import org.guardmesh.core.service.incident.IncidentTable;
 import org.guardmesh.core.service.video.Preview;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.VoiceFrame;
 import org.guardmesh.lab.clip.DemoClip;
+import org.guardmesh.node.api.IncidentJson;
 import org.guardmesh.node.api.MediaFrames;
 
 /**
@@ -44,6 +50,7 @@ final class StubNode implements AutoCloseable {
   private final List<Map<String, Object>> requests = new ArrayList<>();
   private final Map<Integer, Boolean> pinsBySource = new TreeMap<>();
   private final Map<Integer, DemoClip.Camera> watchedCameras = new TreeMap<>();
+  private final IncidentTable incidents = new IncidentTable();
   private final DemoClip clip = DemoClip.load();
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
   private final ScheduledFuture<?> videoTask;
@@ -51,6 +58,7 @@ final class StubNode implements AutoCloseable {
   private List<?> contacts = List.of();
   private boolean isSubscribed;
   private long videoAgeUs;
+  private boolean isBaseLayerOnly;
   private long frameNumber;
 
   StubNode(int deviceId) throws IOException {
@@ -143,6 +151,11 @@ final class StubNode implements AutoCloseable {
     startWatch(source);
   }
 
+  /** Sheds every enhancement layer, as a crowded radio does. */
+  synchronized void shedEnhancementLayers() {
+    isBaseLayerOnly = true;
+  }
+
   /** Sets how old video frames are when they are sent. */
   synchronized void setVideoAgeMs(long ageMs) {
     videoAgeUs = ageMs * 1000;
@@ -150,7 +163,7 @@ final class StubNode implements AutoCloseable {
 
   /** Appends an alert, or whatever {@code namesAndValues} make of it, and returns its ID. */
   synchronized String addEntry(int sender, Object... namesAndValues) {
-    String id = sender + "-" + entries.size();
+    String id = formatId(sender, entries.size());
     Map<String, Object> entry =
         createObject(
             "id",
@@ -176,10 +189,40 @@ final class StubNode implements AutoCloseable {
     entry.put("sender_name", identifyDevice(sender).get("name"));
     entry.put("sender_zone", identifyDevice(sender).get("zone"));
     entries.add(entry);
+    incidents.addEntry(toEntry(entry));
     if (isSubscribed) {
       sendEntries(entries.size() - 1);
     }
     return id;
+  }
+
+  /** Returns the ID of the entry of {@code sender} at {@code index} in the log. */
+  static String formatId(int sender, int index) {
+    return "%d-%016x-%d".formatted(sender, 1, index + 1);
+  }
+
+  private static AlertApi.Entry toEntry(Map<String, Object> entry) {
+    Map<?, ?> post = (Map<?, ?>) entry.get("post");
+    long createdAtMs = ((Number) entry.get("created_at_ms")).longValue();
+    return new AlertApi.Entry(
+        "",
+        (String) entry.get("id"),
+        (Integer) entry.get("sender"),
+        createdAtMs,
+        createdAtMs,
+        new Position((Double) post.get("x_m"), (Double) post.get("y_m")),
+        new AlertApi.Draft(
+            AlertApi.Kind.valueOf(((String) entry.get("kind")).toUpperCase(Locale.ROOT)),
+            (String) entry.get("type"),
+            (Boolean) entry.get("emergency"),
+            (String) entry.get("text"),
+            (String) entry.get("subject"),
+            null,
+            0),
+        false,
+        true,
+        new Identity((String) entry.get("sender_name"), (String) entry.get("sender_zone"), ""),
+        Map.of());
   }
 
   void addConfirmations(String orderId, IntStream guardIds) {
@@ -254,6 +297,7 @@ final class StubNode implements AutoCloseable {
       case "get_nearest_guards" ->
           Map.of("guards", listNearestGuards((Integer) request.get("device")));
       case "get_photo" -> Map.of("jpeg", createPhoto());
+      case "get_incidents" -> IncidentJson.formatList(incidents.listIncidents(), 50, true);
       case "get_feeds" -> describeFeeds();
       case "get_alert_status" -> Map.of("id", request.get("id"), "status", "sending");
       case "submit_alert" -> Map.of("id", submitAlert(request), "status", "sending");
@@ -339,6 +383,9 @@ final class StubNode implements AutoCloseable {
     watchedCameras.forEach(
         (source, camera) -> {
           DemoClip.Frame frame = camera.readFrame();
+          if (isBaseLayerOnly && frame.layer() > 0) {
+            return;
+          }
           long reference =
               frame.isKeyframe()
                   ? VideoFrame.NO_REFERENCE

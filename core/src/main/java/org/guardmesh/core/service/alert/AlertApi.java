@@ -43,7 +43,9 @@ public interface AlertApi {
      * Guards that confirmed the order {@code subject}, as space-separated device IDs in {@code
      * text}. A screen's node writes it; a client cannot.
      */
-    CONFIRMED
+    CONFIRMED,
+    /** An operator's change to the incident of the alert {@code subject}, or a guard's answer. */
+    INCIDENT
   }
 
   /** How far a submitted alert has got. Both {@code SAVED} and {@code DELIVERED} mean saved. */

@@ -45,14 +45,20 @@ final class AlertSelector {
 
   private final RecordingIndex index;
   private final List<DatedAlert> alerts;
+  private final RecordedIncidents incidents;
 
   AlertSelector(RecordingIndex index) {
     this.index = index;
+    incidents = new RecordedIncidents(index);
     alerts = index.alertsById.values().stream().map(this::dateAlert).toList();
   }
 
   List<DatedAlert> getAlerts() {
     return alerts;
+  }
+
+  RecordedIncidents getIncidents() {
+    return incidents;
   }
 
   private DatedAlert dateAlert(RecordedAlert alert) {
@@ -243,11 +249,27 @@ final class AlertSelector {
         .map(resolution -> resolution.alert.sender());
   }
 
-  /** Returns the selected alerts and orders, and every record that refers to one of them. */
-  List<DatedAlert> selectAlerts(ExportSelection selection) {
+  /**
+   * Returns the selected alerts and orders, their incident's dispatches, changes and answers, and
+   * every record that refers to one of these.
+   */
+  List<DatedAlert> selectAlerts(ExportSelection selection, List<RecordedAlert> members) {
+    Set<String> memberIds = members.stream().map(RecordedAlert::id).collect(Collectors.toSet());
+    Set<String> responseIds =
+        Set.copyOf(
+            selection.alertId() == null
+                ? List.of()
+                : incidents.listResponseIds(selection.alertId()));
     Set<String> ids =
         alerts.stream()
-            .filter(dated -> isSelected(dated, selection))
+            .filter(
+                dated ->
+                    isSelected(dated, selection)
+                        || memberIds.contains(dated.alert.id())
+                        || (responseIds.contains(dated.alert.id())
+                            && (selection.isWholeIncident()
+                                || memberIds.contains(dated.alert.type())
+                                || selection.overlaps(dated.earliestMs, dated.receivedMs))))
             .map(dated -> dated.alert.id())
             .collect(Collectors.toSet());
     return alerts.stream()
@@ -272,7 +294,9 @@ final class AlertSelector {
     String detail =
         Stream.of(
                 alert.isEmergency() ? "emergency" : "",
-                alert.type(),
+                alert.kind().equals("incident")
+                    ? alert.type().replaceFirst("/.*", "")
+                    : alert.type(),
                 alert.subject(),
                 alert.text(),
                 "sender's clock " + Timeline.formatTime(alert.createdAtMs()))

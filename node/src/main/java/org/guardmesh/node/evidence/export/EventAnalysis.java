@@ -30,6 +30,7 @@ public final class EventAnalysis {
   private final RecordingIndex index;
   private final ExportSelection period;
   private final List<DatedAlert> alerts;
+  private final RecordedIncidents recordedIncidents;
   private final List<RecorderGap> gaps;
 
   /** Converts to the wall clock as it was at the period's end, so that no step distorts a time. */
@@ -39,7 +40,9 @@ public final class EventAnalysis {
     wallOffsetMs = index.clock.getWallOffsetMs(period.toMs());
     this.index = index;
     this.period = period;
-    alerts = new AlertSelector(index).getAlerts();
+    AlertSelector selector = new AlertSelector(index);
+    alerts = selector.getAlerts();
+    recordedIncidents = selector.getIncidents();
     gaps =
         index.history.getRows().stream()
             .filter(row -> row.event().equals(Timeline.GAP))
@@ -127,6 +130,7 @@ public final class EventAnalysis {
             .filter(scope -> IncidentAnalysis.isRaisedIn(period, scope.dated()))
             .map(scope -> analysis.createIncident(scope, wallOffsetMs))
             .toList(),
+        recordedIncidents.summarizeIncidents(alerts, period, wallOffsetMs),
         listVideoWaits(),
         listOutages(recordingStartMs, recordingEndMs),
         listMissingFootage(incidents).stream()

@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
  * What a recording shows of one period. Times are Unix milliseconds on the recorder's wall clock,
  * and each list is in order of time.
  *
+ * @param incidents one for each alert
+ * @param incidentGroups the incidents as the wall groups them
  * @param recorderGaps the times in which the recorder did not run, could not store or got no
  *     uploads
  * @param liveVideoMs the total time with a picture, over all feeds
@@ -18,6 +20,7 @@ public record EventSummary(
     int recorder,
     long liveVideoMs,
     List<Incident> incidents,
+    List<IncidentGroup> incidentGroups,
     List<VideoWait> videoWaits,
     List<Outage> outages,
     List<MissingFootage> missingFootage,
@@ -74,6 +77,28 @@ public record EventSummary(
       long frozenMs,
       @Nullable Reply acknowledgement,
       @Nullable Reply resolution) {}
+
+  /**
+   * Alerts that command handled together.
+   *
+   * @param device the sender of the first alert, which also gives {@code position}
+   */
+  public record IncidentGroup(
+      List<String> alertIds,
+      Device device,
+      String position,
+      long raisedMs,
+      boolean isOpen,
+      @Nullable String owner,
+      @Nullable String outcome,
+      List<IncidentEvent> events) {}
+
+  /**
+   * A dispatch, an operator's change or a guard's answer.
+   *
+   * @param timeMs the latest time at which it may have been written
+   */
+  public record IncidentEvent(long timeMs, String type, Device device, String text) {}
 
   public enum WaitKind {
     /** From the recorder's request to the first picture. */

@@ -60,7 +60,7 @@ public final class ExportJobs implements AutoCloseable {
    *
    * @throws RefusedException with the reason {@code busy}
    */
-  public Job startJob(String alertId) throws RefusedException {
+  public Job startJob(String alertId, boolean isWholeIncident) throws RefusedException {
     if (job != null && job.isRunning()) {
       throw new RefusedException(
           "busy", "the export of alert " + job.alertId + " is still running");
@@ -73,16 +73,16 @@ public final class ExportJobs implements AutoCloseable {
             .resolve("incident-" + alertId + ".zip");
     Job started = new Job(UUID.randomUUID().toString(), alertId, file, null, null);
     job = started;
-    afterSync.execute(() -> startProcess(started));
+    afterSync.execute(() -> startProcess(started, isWholeIncident));
     return started;
   }
 
-  private void startProcess(Job started) {
+  private void startProcess(Job started, boolean isWholeIncident) {
     if (job == null) {
       return; // The node is shutting down.
     }
     try {
-      Process child = ExportProcess.start(settings, started.alertId, started.file);
+      Process child = ExportProcess.start(settings, started.alertId, isWholeIncident, started.file);
       process = child;
       diskThread.execute(
           () -> {

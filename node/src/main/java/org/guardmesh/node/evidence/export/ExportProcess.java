@@ -25,7 +25,9 @@ public final class ExportProcess {
   private ExportProcess() {}
 
   /** Starts an export into {@code zipFile}, whose directory it empties first. */
-  static Process start(RecorderSettings settings, String alertId, Path zipFile) throws IOException {
+  static Process start(
+      RecorderSettings settings, String alertId, boolean isWholeIncident, Path zipFile)
+      throws IOException {
     return new ProcessBuilder(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
             "-XX:+UseSerialGC",
@@ -36,7 +38,8 @@ public final class ExportProcess {
             settings.directory().toString(),
             alertId,
             zipFile.toString(),
-            Long.toString(settings.reserveBytes()))
+            Long.toString(settings.reserveBytes()),
+            Boolean.toString(isWholeIncident))
         .redirectError(ProcessBuilder.Redirect.INHERIT)
         .start();
   }
@@ -64,7 +67,9 @@ public final class ExportProcess {
       IncidentExport.Summary summary =
           writeZip(
               Path.of(arguments[0]),
-              arguments[1],
+              Boolean.parseBoolean(arguments[4])
+                  ? ExportSelection.ofIncident(arguments[1])
+                  : ExportSelection.ofAlert(arguments[1]),
               Path.of(arguments[2]),
               Long.parseLong(arguments[3]));
       System.out.printf(
@@ -87,12 +92,12 @@ public final class ExportProcess {
   }
 
   private static IncidentExport.Summary writeZip(
-      Path recording, String alertId, Path zipFile, long reserveBytes) throws IOException {
+      Path recording, ExportSelection selection, Path zipFile, long reserveBytes)
+      throws IOException {
     Path directory = Objects.requireNonNull(zipFile.getParent());
     DataDirectory.createDirectory(directory);
     deleteFiles(directory);
     try {
-      ExportSelection selection = ExportSelection.ofAlert(alertId);
       IncidentExport export = IncidentExport.openUpdated(recording, selection);
       export.setReserveBytes(reserveBytes);
       IncidentExport.Summary summary = export.writeExport(selection, directory);

@@ -11,11 +11,24 @@ import org.jspecify.annotations.Nullable;
  * @param devices the cameras, talkers and alert senders; empty for all
  * @param alertId selects one incident; its sender is added to {@code devices}, and its period
  *     replaces unbounded times
+ * @param isWholeIncident whether the other alerts of the incident of {@code alertId} count too
  */
 public record ExportSelection(
-    long fromMs, long toMs, Set<Integer> devices, @Nullable String alertId) {
+    long fromMs,
+    long toMs,
+    Set<Integer> devices,
+    @Nullable String alertId,
+    boolean isWholeIncident) {
   public static final ExportSelection ALL =
       new ExportSelection(Long.MIN_VALUE, Long.MAX_VALUE, Set.of(), null);
+
+  public ExportSelection(long fromMs, long toMs, Set<Integer> devices, @Nullable String alertId) {
+    this(fromMs, toMs, devices, alertId, false);
+  }
+
+  public static ExportSelection ofIncident(String alertId) {
+    return new ExportSelection(ALL.fromMs, ALL.toMs, Set.of(), alertId, true);
+  }
 
   public static ExportSelection ofAlert(String alertId) {
     return new ExportSelection(ALL.fromMs, ALL.toMs, Set.of(), alertId);

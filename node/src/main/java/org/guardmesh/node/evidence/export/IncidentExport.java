@@ -152,7 +152,7 @@ public final class IncidentExport {
             index.history.findUploadGap(index.getStartMs()).stream())
         .filter(row -> selection.overlaps(row.startMs(), row.endMs()))
         .forEach(timeline::addRow);
-    List<AlertSelector.DatedAlert> selectedAlerts = alerts.selectAlerts(selection);
+    List<AlertSelector.DatedAlert> selectedAlerts = alerts.selectAlerts(selection, filter.members);
     try (RecordReader reader = new RecordReader(recording)) {
       MediaWriter writer = new MediaWriter(outputDirectory, reader, timeline, reserveBytes);
       for (SourceMedia source : FrameScan.readSources(recording, index, filter, reader)) {

@@ -1,5 +1,7 @@
 package org.guardmesh.node.evidence.export;
 
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.guardmesh.core.crypto.Identity;
@@ -15,8 +17,17 @@ final class MediaFilter {
   private final Set<Integer> requestedDevices;
   private final @Nullable RecordedAlert alert;
 
-  /** Empty unless the selection is an emergency. */
-  private final String emergencyChannel;
+  /** The selected alert, or every alert of its incident. */
+  final List<RecordedAlert> members;
+
+  /** The channels of the emergencies among {@link #members}. */
+  private final Set<String> emergencyChannels = new HashSet<>();
+
+  /** The signed-in authors of {@link #members}. */
+  private final Set<String> authorIds = new HashSet<>();
+
+  /** The senders of {@link #members} on which nobody was signed in. */
+  private final Set<Integer> anonymousSenders = new HashSet<>();
 
   /** Empty unless the selection is an alert of a person who was signed in. */
   final String staffId;
@@ -31,27 +42,52 @@ final class MediaFilter {
 
   /** The period of {@code requested} is on the wall clock. */
   MediaFilter(RecordingIndex index, AlertSelector alerts, ExportSelection requested) {
-    ExportSelection incident = alerts.resolveIncident(index.clock.toRecordingPeriod(requested));
+    ExportSelection period = index.clock.toRecordingPeriod(requested);
+    ExportSelection incident = alerts.resolveIncident(period);
     this.index = index;
     requestedDevices = requested.devices();
     alert = index.alertsById.get(incident.alertId());
-    emergencyChannel =
-        alert != null && alert.isEmergency() ? Talkgroups.getEmergencyName(alert.sender()) : "";
+    members =
+        alert == null
+            ? List.of()
+            : requested.isWholeIncident()
+                ? alerts.getIncidents().listMembers(alert)
+                : List.of(alert);
     staffId = getStaffId(alert == null ? null : alert.author());
     nextEmergencyMs =
-        alert == null || staffId.isEmpty() || requested.toMs() != Long.MAX_VALUE
+        alert == null
+                || members.size() > 1
+                || staffId.isEmpty()
+                || requested.toMs() != Long.MAX_VALUE
             ? Long.MAX_VALUE
             : alerts.findNextDeviceEmergencyMs(alert);
     estimatedEndMs =
-        alert == null || requested.toMs() != Long.MAX_VALUE
+        alert == null || members.size() > 1 || requested.toMs() != Long.MAX_VALUE
             ? Long.MAX_VALUE
             : alerts.estimateEndMs(alert);
     Set<Integer> devices = new TreeSet<>(incident.devices());
-    if (!staffId.isEmpty()) {
-      devices.addAll(index.listHeldDevices(staffId, incident));
+    long fromMs = incident.fromMs();
+    long toMs = incident.toMs();
+    for (RecordedAlert member : members) {
+      ExportSelection part =
+          alerts.resolveIncident(
+              new ExportSelection(period.fromMs(), period.toMs(), Set.of(), member.id()));
+      fromMs = Math.min(fromMs, part.fromMs());
+      toMs = Math.max(toMs, part.toMs());
+      devices.add(member.sender());
+      if (member.isEmergency()) {
+        emergencyChannels.add(Talkgroups.getEmergencyName(member.sender()));
+      }
+      String authorId = getStaffId(member.author());
+      if (authorId.isEmpty()) {
+        anonymousSenders.add(member.sender());
+      } else {
+        authorIds.add(authorId);
+        devices.addAll(index.listHeldDevices(authorId, part));
+      }
     }
     selection =
-        new ExportSelection(incident.fromMs(), incident.toMs(), devices, incident.alertId());
+        new ExportSelection(fromMs, toMs, devices, incident.alertId(), requested.isWholeIncident());
   }
 
   static String getStaffId(@Nullable Identity holder) {
@@ -60,25 +96,24 @@ final class MediaFilter {
 
   /** Returns whether any device can have selected media, also one that is not named. */
   boolean coversAllDevices() {
-    return selection.devices().isEmpty() || !emergencyChannel.isEmpty();
+    return selection.devices().isEmpty() || !emergencyChannels.isEmpty();
   }
 
   /** Returns whether media with this codec or talkgroup is read at all. */
   boolean isCandidate(int device, boolean isVoice, String label) {
-    return selection.includesDevice(device) || (isVoice && label.equals(emergencyChannel));
+    return selection.includesDevice(device) || (isVoice && emergencyChannels.contains(label));
   }
 
   /** Returns false for what other people captured on a device that the alert's author also held. */
   boolean isRelated(int device, Frame frame) {
     return alert == null
-        || device == alert.sender()
+        || members.stream().anyMatch(member -> member.sender() == device)
         || isRequested(device, frame)
-        || getStaffId(frame.holder()).equals(staffId);
+        || authorIds.contains(getStaffId(frame.holder()));
   }
 
   private boolean isRequested(int device, Frame frame) {
-    return requestedDevices.contains(device)
-        || (!emergencyChannel.isEmpty() && frame.label().equals(emergencyChannel));
+    return requestedDevices.contains(device) || emergencyChannels.contains(frame.label());
   }
 
   /** Returns why an incident leaves out {@code frame}, or null if it does not. */
@@ -97,7 +132,10 @@ final class MediaFilter {
           + " incident; the option --to includes it";
     }
     String speakerId = getStaffId(frame.holder());
-    if (staffId.isEmpty() || speakerId.equals(staffId) || requestedDevices.contains(device)) {
+    if (authorIds.isEmpty()
+        || anonymousSenders.contains(device)
+        || authorIds.contains(speakerId)
+        || requestedDevices.contains(device)) {
       return null;
     }
     if (frame.timeUs() / 1000 > nextEmergencyMs) {

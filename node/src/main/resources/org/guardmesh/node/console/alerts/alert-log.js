@@ -6,10 +6,21 @@ import { getHolderKey } from "../api/roster.js";
 
 /** A page that stays open for many nights forgets the older half of its records at this size. */
 const MAX_RECORDS = 200_000;
+const ANSWERS = ["on_way", "on_scene", "cannot_go"];
 
 /** The `type` of a resolution by which a sender takes its own record back. */
 export const FALSE_ALARM = "false_alarm";
 export const WITHDRAWN = "withdrawn";
+/** The `type` of an alert that opens an incident by hand. Its `subject` is the zone. */
+export const OPENING_TYPE = "incident";
+
+/**
+ * Returns whether `record` sends guards to an alert, whose ID is then its `type`.
+ * @param {{kind: string, type?: string}} record
+ */
+export function isDispatch({ kind, type = "" }) {
+  return kind === "order" && /^\d+-[\da-f]{16}-\d+$/.test(type);
+}
 
 /** @param {{kind: string, emergency?: boolean}} record */
 export function isEmergency({ kind, emergency }) {
@@ -155,6 +166,17 @@ export class AlertLog extends Emitter {
     return [id, ...(this.#aliasesById.get(id) ?? [])];
   }
 
+  /**
+   * Returns each person's last answer to the alert or dispatch `entry`. A device's records are in order.
+   * @param {Entry} entry
+   */
+  listAnswers(entry) {
+    const answers = this.#getResponses(entry)
+      .filter(({ kind, type }) => kind === "incident" && ANSWERS.includes(type))
+      .map((answer) => /** @type {const} */ ([getAuthorKey(answer), answer]));
+    return [...new Map(answers).values()];
+  }
+
   /** @param {Entry} alert */
   findAcknowledgement(alert) {
     return this.#findFirstResponse(alert, "acknowledge");
@@ -271,6 +293,14 @@ export class AlertLog extends Emitter {
     if (entry.kind === "order" || isEmergency(entry)) this.#unverifiedEntries.push(entry);
     return entry;
   }
+}
+
+/**
+ * Returns the {@link getHolderKey} of the person who wrote `entry`.
+ * @param {Entry} entry
+ */
+export function getAuthorKey({ sender, sender_staff_id = "" }) {
+  return getHolderKey({ id: sender, staff_id: sender_staff_id });
 }
 
 /**

@@ -76,6 +76,15 @@ export class Contacts extends Emitter {
   }
 
   /**
+   * Returns the time since the last report of the device `id`, now instead of at the last poll.
+   * @param {number} id
+   */
+  findSilenceMs(id) {
+    const contact = this.byId?.get(id);
+    return contact && contact.silence_ms + Math.max(0, Date.now() - this.#polledAtMs);
+  }
+
+  /**
    * Records that this page has moved, suspended or reinstated the device `id`.
    * @param {number} id
    */

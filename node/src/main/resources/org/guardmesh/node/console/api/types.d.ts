@@ -60,7 +60,7 @@ export interface CallStatus {
 }
 
 export interface Draft {
-  kind: "alert" | "order" | "acknowledge" | "resolve";
+  kind: "alert" | "order" | "acknowledge" | "resolve" | "incident";
   type?: string;
   emergency?: boolean;
   text?: string;
@@ -87,6 +87,29 @@ export interface Entry extends Required<Omit<Draft, "kind" | "position" | "age_m
   late: boolean;
   /** Who has confirmed, or who held the devices that an order lists. */
   guards?: GuardIdentity[];
+}
+
+export type Answer = "on_way" | "on_scene" | "cannot_go";
+
+export type IncidentChange = Pick<
+  Entry,
+  "id" | "sender" | "sender_name" | "created_at_ms" | "text"
+>;
+
+export interface Responder extends Omit<GuardIdentity, "zone"> {
+  status: Answer | "sent";
+  active: boolean;
+}
+
+/** An item of `get_incidents`. */
+export interface IncidentRecord {
+  id: string;
+  alerts: string[];
+  owner: IncidentChange | null;
+  outcome: IncidentChange | null;
+  notes: IncidentChange[];
+  dispatches: string[];
+  responders: Responder[];
 }
 
 export interface GuardIdentity {

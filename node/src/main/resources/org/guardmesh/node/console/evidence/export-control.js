@@ -30,13 +30,14 @@ export function createExportControl(session, state, evidence) {
   button.onclick = async () => {
     if (!shownAlert) return;
     const { id: alertId, sender } = shownAlert;
+    const isWholeIncident = isGrouped(shownAlert);
     isRunning = true;
     outcomes.delete(alertId);
     render();
     try {
       // The recording shows an outage only after 30 s of silence.
       const [{ file, summary }, isSenderReached] = await Promise.all([
-        runExport(session.connection, alertId),
+        runExport(session.connection, alertId, isWholeIncident),
         session.connection.pingDevice(sender, PING_TIMEOUT_MS),
       ]);
       URL.revokeObjectURL(link.href);
@@ -53,12 +54,19 @@ export function createExportControl(session, state, evidence) {
   };
   return render;
 
+  /** @param {Entry} alert */
+  function isGrouped(alert) {
+    return (state.findRecord(alert)?.alerts.length ?? 1) > 1;
+  }
+
   function render() {
     shownAlert = state.selectedAlert;
     const recorders = evidence.value?.recorders ?? [];
     const isRecorder = recorders.some(({ id }) => id === session.device.id);
     const names = recorders.map(({ id }) => session.roster.getName(id)).join(" or ");
-    const action = isRunning ? "Exporting…" : "Export evidence";
+    const action = isRunning
+      ? "Exporting…"
+      : `Export evidence${shownAlert && isGrouped(shownAlert) ? " of the whole incident" : ""}`;
     setText(button, isRecorder ? action : `Export on ${names || "a recorder"}`);
     setDisabled(button, !isRecorder || isRunning);
     setNotice("export-outcome", outcomes.get(shownAlert?.id ?? "") ?? "");
@@ -68,10 +76,14 @@ export function createExportControl(session, state, evidence) {
 /**
  * @param {Connection} connection
  * @param {string} alertId
+ * @param {boolean} isWholeIncident
  */
-async function runExport(connection, alertId) {
+async function runExport(connection, alertId, isWholeIncident) {
   /** @type {ExportJob} */
-  let job = await connection.call("start_export", { alert_id: alertId });
+  let job = await connection.call("start_export", {
+    alert_id: alertId,
+    whole_incident: isWholeIncident,
+  });
   while (job.state === "running") {
     await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
     job = await connection.call("get_export", { id: job.id });

@@ -1,4 +1,4 @@
-import { isEmergency } from "../alerts/alert-log.js";
+import { getAuthorKey, isEmergency } from "../alerts/alert-log.js";
 import { PhotoView, hasPhoto } from "../evidence/photo-view.js";
 
 import { fillSlots, getElement, getSlot, setNotice, setState } from "../ui/dom.js";
@@ -7,6 +7,7 @@ import { ListView } from "../ui/list-view.js";
 import { describeProgress } from "../ui/progress.js";
 import { RowLimit } from "../ui/row-limit.js";
 import { describeDistance, getNearbyEmergencies } from "./proximity.js";
+import { listFollowedEmergencies, submitAnswer } from "./responses.js";
 /** @import {Entry} from "../api/types.d.ts" */
 /** @import {Session} from "../ui/session.js" */
 /** @import {OrderStates} from "./order-states.js" */
@@ -41,11 +42,23 @@ export function createNearbyList(session, viewer) {
           .join(" · "),
         text: alert.text,
       }),
-    actions: { watch: ({ sender }) => viewer.open(sender) },
+    actions: {
+      watch: ({ sender }) => viewer.open(sender),
+      respond: (alert) => submitAnswer(session, alert, "on_way"),
+    },
     revealsFirstRow: true,
+    fitsFirstRow: true,
   });
   return () => {
-    alerts = getNearbyEmergencies(session);
+    // A guard's repeated holds share the row of the last. One that this guard follows has another row.
+    const followed = listFollowedEmergencies(session);
+    alerts = [
+      ...Map.groupBy(getNearbyEmergencies(session), (alert) =>
+        [getAuthorKey(alert), alert.type, alert.text].join(),
+      ).values(),
+    ]
+      .filter((holds) => !holds.some((hold) => followed.includes(hold)))
+      .map(([last]) => last);
     list.render(alerts);
   };
 }
@@ -61,6 +74,8 @@ export function createAlertList(session, viewer, orderStates) {
   const { log, device, roster, outbox, sync } = session;
   const photo = new PhotoView(session.connection);
   getElement("close-photo").onclick = () => photo.showPhoto(undefined);
+  /** @type {Entry[]} The emergencies that are answered in a list above. */
+  let pinned = [];
   const rowLimit = new RowLimit("more", session.requestRender);
   /** @type {ListView<Entry>} */
   const list = new ListView("alerts", {
@@ -76,10 +91,12 @@ export function createAlertList(session, viewer, orderStates) {
         await loading;
         reveal();
       },
+      respond: (alert) => submitAnswer(session, alert, "on_way"),
       cancel: (entry) => outbox.cancelEntry(entry),
     },
   });
   return () => {
+    pinned = [...listFollowedEmergencies(session), ...getNearbyEmergencies(session)];
     const history = log.entries.filter(
       (entry) => entry.kind === "alert" || orderStates.isRecipient(entry),
     );
@@ -109,6 +126,12 @@ export function createAlertList(session, viewer, orderStates) {
       progress: label,
       photo: hasPhoto(entry),
       watch: isOpenAlert && entry.sender !== device.id,
+      respond:
+        isOpenAlert &&
+        entry.emergency &&
+        entry.sender !== device.id &&
+        roster.findAuthorDeviceId(entry) !== device.id &&
+        !pinned.includes(entry),
       cancel:
         isOpenAlert &&
         entry.sender === device.id &&

@@ -4,7 +4,8 @@ import { fillSlots, getElement, getSlot, setState } from "../ui/dom.js";
 import { bindHold } from "../ui/hold-button.js";
 import { ListView } from "../ui/list-view.js";
 import { describeProgress, describeQueuedState, getQueuedSubmissions } from "../ui/progress.js";
-import { findOwnPosition } from "./proximity.js";
+import { findOwnPosition, getNearbyEmergencies } from "./proximity.js";
+import { describeResponders } from "./responses.js";
 /** @import {Submission} from "../alerts/outbox.js" */
 /** @import {Entry} from "../api/types.d.ts" */
 /** @import {Session} from "../ui/session.js" */
@@ -56,6 +57,7 @@ export function createEmergencyPanel(session, livePanel, call, cache, notices) {
       fillSlots(row, {
         title: detachedTitle ?? (isAnonymous ? "Emergency raised here before sign-in" : ownTitle),
         progress: label || `Not acknowledged${sync.staleReason ? ", as far as known" : ""}`,
+        responders: isCancelling ? "" : describeHelp(),
         cancel: !isCancelling && !detachedTitle,
       });
     },
@@ -123,6 +125,17 @@ export function createEmergencyPanel(session, livePanel, call, cache, notices) {
       hadEmergency.value = false;
       livePanel.stop();
     }
+  }
+
+  /** Help for an incident is sent to one of its guards, who may be a neighbor. */
+  function describeHelp() {
+    const own = log
+      .getOpenEmergencies()
+      .filter(
+        (alert) => alert.sender === device.id || roster.findAuthorDeviceId(alert) === device.id,
+      );
+    const nearby = describeResponders(session, getNearbyEmergencies(session));
+    return describeResponders(session, own) || (nearby && `To another emergency nearby: ${nearby}`);
   }
 
   function getHolderId() {

@@ -19,6 +19,7 @@ import { createOrderList } from "./order-list.js";
 import { OrderStates } from "./order-states.js";
 import { reportPositions } from "./position-reporter.js";
 import { bindReportForm } from "./report-form.js";
+import { createResponseList } from "./response-list.js";
 import { createTalkPanel } from "./talk-panel.js";
 import { createUnattendedNotice } from "./unattended-notice.js";
 import { Viewer } from "./viewer.js";
@@ -29,6 +30,7 @@ const WATCHED_ITEMS = [
   { selector: "#own-emergencies li", describe: () => "your emergency" },
   { selector: "#live", describe: () => "your camera" },
   { selector: "#orders li", describe: (count) => formatCount(count, "order") },
+  { selector: "#responses li", describe: () => "your response" },
   { selector: "#nearby li", describe: (count) => formatCount(count, "emergency", "emergencies") },
   { selector: "#notices li", describe: (count) => formatCount(count, "notice") },
   { selector: "#unsent li", describe: (count) => `${count} not sent` },
@@ -53,6 +55,7 @@ await startPage(RENDER_INTERVAL_MS, (session) => {
     () => livePanel.render(),
     () => notices.render(),
     createOrderList(session, orderStates),
+    createResponseList(session, viewer),
     createNearbyList(session, viewer),
     createUnsentList(
       session,

@@ -14,6 +14,7 @@ export class NoticeList {
     updateRow: (row, { title, text }) => fillSlots(row, { title, text }),
     actions: { dismiss: ({ topic }) => this.removeNotice(topic) },
     revealsFirstRow: true,
+    fitsFirstRow: true,
   });
   #session;
 

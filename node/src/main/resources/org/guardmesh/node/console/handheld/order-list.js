@@ -1,3 +1,4 @@
+import { isDispatch } from "../alerts/alert-log.js";
 import { parseDeviceList } from "../api/roster.js";
 
 import { fillSlots, getElement, setState } from "../ui/dom.js";
@@ -6,7 +7,8 @@ import { ListView } from "../ui/list-view.js";
 import { describeProgress } from "../ui/progress.js";
 import { describeDistance } from "./proximity.js";
 import { installReadingGuard } from "./reading-guard.js";
-/** @import {Entry} from "../api/types.d.ts" */
+import { submitAnswer } from "./responses.js";
+/** @import {Answer, Entry} from "../api/types.d.ts" */
 /** @import {Session} from "../ui/session.js" */
 /** @import {OrderStates} from "./order-states.js" */
 
@@ -45,7 +47,8 @@ export function createOrderList(session, orderStates) {
     getKey: ({ id }) => id,
     updateRow,
     actions: {
-      confirm: (order) => orderStates.confirmOrder(order),
+      confirm: (order) => confirmOrder(order, "on_way"),
+      decline: (order) => confirmOrder(order, "cannot_go"),
       dismiss: (order) => {
         orderStates.setState(order, "dismissed");
         session.requestRender();
@@ -62,6 +65,15 @@ export function createOrderList(session, orderStates) {
   };
 
   /**
+   * @param {Entry} order
+   * @param {Answer} answer applies if `order` is a dispatch
+   */
+  function confirmOrder(order, answer) {
+    orderStates.confirmOrder(order);
+    if (isDispatch(order)) submitAnswer(session, order, answer);
+  }
+
+  /**
    * @param {HTMLElement} row
    * @param {Entry} order
    */
@@ -70,12 +82,14 @@ export function createOrderList(session, orderStates) {
     const audience = parseDeviceList(order.subject) ? "you" : describeAudience(roster, order);
     const count = orders.length > 1 ? ` (${orders.indexOf(order) + 1} of ${orders.length})` : "";
     const distance = order.position ? `${describeDistance(session, order)} · ` : "";
+    row.dataset.confirmLabel = isDispatch(order) ? "On my way" : "Confirm";
     setState(row, isEnded ? "ended" : "open");
     fillSlots(row, {
       title: (isEnded ? "ORDER ENDED" : `ORDER to ${audience}`) + count,
       text: order.text,
       origin: isEnded ? describeProgress(session, order).label : distance + describeTime(order),
       confirm: !isEnded,
+      decline: !isEnded && isDispatch(order),
       dismiss: isEnded,
     });
   }

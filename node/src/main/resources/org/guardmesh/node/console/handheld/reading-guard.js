@@ -40,7 +40,10 @@ export function installReadingGuard(list) {
         ? Math.min(reading.readableAtMs, performance.now() + MIN_READING_MS)
         : Infinity;
       readings.set(row, reading);
-      setText(getSlot(row, "confirm"), reading.isComplete ? "Confirm" : "Read more");
+      setText(
+        getSlot(row, "confirm"),
+        reading.isComplete ? String(row.dataset.confirmLabel) : "Read more",
+      );
       setState(getSlot(row, "confirm"), isReadable ? "readable" : "unread");
     }
   }

@@ -10,6 +10,7 @@ import {
 } from "../ui/talk-button.js";
 import { renderTalkgroups, TalkgroupChoice } from "../ui/talkgroup-choice.js";
 import { getNearbyEmergencies } from "./proximity.js";
+import { listFollowedEmergencies } from "./responses.js";
 /** @import {Entry} from "../api/types.d.ts" */
 /** @import {PrivateCall} from "../ui/private-call.js" */
 /** @import {Session} from "../ui/session.js" */
@@ -116,9 +117,11 @@ export function createTalkPanel(session, call, cache) {
       isOnChannel ? ownChannel : (call.talkgroup ?? choice.talkgroup),
     );
     const nearbyEmergencies = getNearbyEmergencies(session).slice(0, MAX_NEARBY_CHANNELS);
-    const emergencyChannels = [...listOwnEmergencies(), ...nearbyEmergencies].map(({ sender }) =>
-      getEmergencyChannel(sender),
-    );
+    const emergencyChannels = [
+      ...listOwnEmergencies(),
+      ...nearbyEmergencies,
+      ...listFollowedEmergencies(session),
+    ].map(({ sender }) => getEmergencyChannel(sender));
     voicePlayer.setTalkgroups([
       ...own,
       ...emergencyChannels,

@@ -20,6 +20,14 @@ const MAX_TIME_DIFFERENCE_MS = 60_000;
 /** A longer delivery delay makes the time since receipt understate an emergency's wait. */
 const MAX_UNSTATED_DELAY_MS = 5000;
 
+/** @type {Record<string, string>} */
+export const ANSWER_LABELS = {
+  sent: "sent",
+  on_way: "on the way",
+  on_scene: "on scene",
+  cannot_go: "cannot go",
+};
+
 export const PENDING_CHANGE_NOTICE = "Change may not have arrived";
 
 export const NOT_DURABLE_NOTICE =

@@ -24,6 +24,7 @@ export class ListView {
    *   control with the class `hold` must be held, and any other is clicked
    * @param {string} [options.templateId] for a list that shares another's row template
    * @param {boolean} [options.revealsFirstRow] whether a new first row scrolls the list to its top
+   * @param {boolean} [options.fitsFirstRow] whether the list never shrinks below its first row
    */
   constructor(name, options) {
     this.#container = getElement(name);
@@ -49,6 +50,9 @@ export class ListView {
       this.#options.updateRow(row, item);
       if (row === nextRow) nextRow = row.nextElementSibling;
       else this.#container.insertBefore(row, nextRow);
+    }
+    if (this.#options.fitsFirstRow) {
+      this.#container.style.minHeight = `${this.#rows.get(firstKey)?.offsetHeight ?? 0}px`;
     }
   }
 

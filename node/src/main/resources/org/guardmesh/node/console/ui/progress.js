@@ -104,6 +104,7 @@ export function describeQueuedState(
  */
 function describeResolution({ kind }, resolution) {
   if (resolution.type === FALSE_ALARM) return "False alarm";
+  if (resolution.type === "incident_closed") return "Ended with its incident";
   if (resolution.type === WITHDRAWN) return `Withdrawn by ${describeOperator(resolution)}`;
   return `${kind === "order" ? "Ended" : "Resolved"} by ${describeOperator(resolution)}`;
 }

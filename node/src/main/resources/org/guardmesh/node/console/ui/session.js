@@ -44,6 +44,8 @@ export async function startPage(renderIntervalMs, buildPage) {
   for (const source of [roster, contacts, log, outbox, deliveries]) {
     source.on("change", requestRender);
   }
+  // A click is answered at once, and not with the next throttled render.
+  addEventListener("click", render);
   connection.on("status", requestRender);
   connection.on("close", requestRender);
   scheduleInterval(requestRender, CLOCK_INTERVAL_MS);

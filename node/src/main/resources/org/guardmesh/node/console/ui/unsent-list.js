@@ -8,7 +8,11 @@ import { describeQueuedState, getQueuedSubmissions } from "./progress.js";
 
 /** A healthy node stores a draft sooner, so that its row would only flicker. */
 const SYNC_TIMEOUT_MS = 1000;
-const KIND_LABELS = { acknowledge: "Acknowledgement", resolve: "Resolution" };
+const KIND_LABELS = {
+  acknowledge: "Acknowledgement",
+  resolve: "Resolution",
+  incident: "Incident change",
+};
 
 /**
  * Lists the drafts that the node has not stored, with the reason. Equal responses share a row.
@@ -63,7 +67,7 @@ function isDiscardable(submission) {
 
 /** @param {Submission} submission */
 function isResponse({ draft }) {
-  return draft.kind === "acknowledge" || draft.kind === "resolve";
+  return draft.kind in KIND_LABELS;
 }
 
 /**

@@ -4,6 +4,7 @@ import { bindHold } from "../ui/hold-button.js";
 import { describePosition } from "../ui/labels.js";
 import { bindTalkButton, renderTalkButton } from "../ui/talk-button.js";
 import { renderAlert } from "./alert-row.js";
+import { shrinkEnlarged } from "./enlargement.js";
 import { submitResponses } from "./operator.js";
 /** @import {Entry} from "../api/types.d.ts" */
 /** @import {PrivateCall} from "../ui/private-call.js" */
@@ -27,7 +28,10 @@ export function createAlertDetail(session, state, tiles, call) {
   /** The alerts as last rendered: an action covers nothing that the operator has not been shown. */
   let shown = findTargets();
 
-  getElement("deselect").onclick = () => state.selectAlert(undefined);
+  getElement("deselect").onclick = () => {
+    if (detail.matches(".enlarged")) shrinkEnlarged();
+    state.selectAlert(undefined);
+  };
   getElement("watch").onclick = () => shown.selection.forEach(({ sender }) => tiles.open(sender));
   getElement("acknowledge").onclick = () =>
     submitResponses(session, "acknowledge", shown.selection);

@@ -1,3 +1,4 @@
+import { OPENING_TYPE } from "../alerts/alert-log.js";
 import { isHeard } from "../api/contacts.js";
 import { fillSlots, getSlot, setState } from "../ui/dom.js";
 import {
@@ -20,8 +21,9 @@ import { ESCALATION_DELAY_MS } from "./escalation.js";
  * @param {WallState} wallState
  * @param {HTMLElement} root has the slots `title`, `text`, `origin` and `progress`
  * @param {Entry} alert
+ * @param {{title?: string, text?: string, origin?: string}} [labels] shown in place of its own
  */
-export function renderAlert(session, wallState, root, alert) {
+export function renderAlert(session, wallState, root, alert, labels) {
   const position = wallState.findPosition(alert);
   const holdCount = wallState.listRepeats(alert).length;
   const { state, label, caveat } = describeProgress(session, alert);
@@ -37,10 +39,11 @@ export function renderAlert(session, wallState, root, alert) {
   fillSlots(root, {
     title: `${formatTitle(alert)} · ${alert.sender_name}${holdCount > 1 ? ` · held ${holdCount} times` : ""}`,
     text: alert.text,
-    origin: `${describeAlertLocation(session.roster, alert, position, "")}${level} · ${describeTime(alert)}`,
+    origin: `${alert.type === OPENING_TYPE && alert.subject ? alert.subject : describeAlertLocation(session.roster, alert, position, "")}${level} · ${describeTime(alert)}`,
     progress: isEscalated
       ? `Unanswered for ${describeWait(alert, waitMs)}${qualifier}`
       : [label || `Not acknowledged${qualifier}`, warning].filter(Boolean).join(". "),
+    ...labels,
   });
   return state;
 }

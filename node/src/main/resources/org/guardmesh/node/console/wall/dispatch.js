@@ -1,13 +1,16 @@
+import { isDispatch, OPENING_TYPE } from "../alerts/alert-log.js";
 import { MAX_REPORTED_AGE_MS } from "../alerts/outbox.js";
 import { ApiError } from "../api/connection.js";
 import { isHeard } from "../api/contacts.js";
 import { getLevel } from "../api/positions.js";
+import { parseDeviceList } from "../api/roster.js";
 import { fillSlots, getElement, setDisabled, setNotice, setVisible } from "../ui/dom.js";
 import {
   formatCount,
   formatLevelDifference,
   formatLevelSuffix,
   formatRadiusSuffix,
+  formatNames,
   formatTitle,
 } from "../ui/labels.js";
 import { ListView } from "../ui/list-view.js";
@@ -20,6 +23,7 @@ import { describeAlertLocation } from "./alert-location.js";
 const REFRESH_INTERVAL_MS = 2000;
 /** The most device IDs that an order's subject holds. */
 const MAX_GUARD_COUNT = 10;
+const MAX_BUSY_NAME_COUNT = 3;
 
 /**
  * Lists the guards nearest to the selected alert, and prepares an order to one or to the nearest N.
@@ -29,7 +33,7 @@ const MAX_GUARD_COUNT = 10;
  * @returns {() => void} the render function
  */
 export function createDispatch(session, state, orderForm) {
-  const { connection, roster, contacts, log, sync, requestRender } = session;
+  const { connection, roster, contacts, log, outbox, sync, requestRender } = session;
   const count = getElement("dispatch-count", HTMLSelectElement);
   /** @type {{alert?: Entry, guards: NearbyGuard[], notice: string, refreshAtMs: number}} */
   let result = { guards: [], notice: "", refreshAtMs: 0 };
@@ -53,24 +57,60 @@ export function createDispatch(session, state, orderForm) {
 
   return () => {
     const alert = state.selectedAlert;
-    const isOpen = alert !== undefined && !log.findResolution(alert);
+    const isOpen = alert !== undefined && state.isInOpenIncident(alert);
     setVisible(getElement("dispatch"), isOpen);
     if (!isOpen) return;
     if (result.alert !== alert) result = { alert, guards: [], notice: "", refreshAtMs: 0 };
     if (performance.now() >= result.refreshAtMs) refreshGuards(alert);
     const guards = getAvailableGuards();
     list.render(guards);
+    const engagedIds = findEngagedIds();
+    const names = result.guards
+      .filter(({ id }) => engagedIds.has(id))
+      .map(({ id }) => roster.getName(id));
+    setNotice(
+      "busy-guards",
+      names.length > 0 ? `Busy or declined: ${formatNames(names, MAX_BUSY_NAME_COUNT)}` : "",
+    );
     setDisabled(getElement("dispatch-nearest"), guards.length === 0);
     setNotice("no-nearest", sync.describeStaleness() || (guards.length === 0 ? result.notice : ""));
   };
 
-  /** Leaves out the alert's author, guards with an open emergency, and silent ones. */
+  /** Leaves out the alert's author, guards with an open emergency, and engaged and silent ones. */
   function getAvailableGuards() {
     const alerts = state.emergencies.concat(result.alert ?? []);
-    const busyIds = new Set(alerts.map((alert) => roster.findAuthorDeviceId(alert)));
+    const busyIds = new Set([
+      ...alerts.map((alert) => roster.findAuthorDeviceId(alert)),
+      ...findEngagedIds(),
+    ]);
     return result.guards
       .filter(({ id }) => !busyIds.has(id) && isHeard(contacts.byId?.get(id)))
       .slice(0, MAX_GUARD_COUNT);
+  }
+
+  /** Returns the devices of the guards who respond to any incident, or cannot go to this one. */
+  function findEngagedIds() {
+    const ownRecord = result.alert && state.findRecord(result.alert);
+    const records = state.incidents.flatMap(({ record }) => record ?? []);
+    const responders = records.flatMap((record) =>
+      record.responders.filter(
+        ({ active, status }) => active && (status !== "cannot_go" || record === ownRecord),
+      ),
+    );
+    // A dispatch counts from the operator's hold, before the node has listed it.
+    const listedIds = new Set(records.flatMap(({ dispatches }) => dispatches));
+    const unlisted = [
+      ...log.getOpenOrders().filter(({ id }) => !listedIds.has(id)),
+      ...outbox
+        .getSubmissions()
+        .flatMap(({ draft, id, isWithdrawn, isExpired }) =>
+          id || isWithdrawn || isExpired ? [] : [draft],
+        ),
+    ].filter(isDispatch);
+    return new Set([
+      ...responders.map((responder) => roster.findHeldDevice(responder)?.id),
+      ...unlisted.flatMap(({ subject = "" }) => parseDeviceList(subject) ?? []),
+    ]);
   }
 
   /** @param {Entry} alert */
@@ -100,11 +140,16 @@ export function createDispatch(session, state, orderForm) {
     const { alert } = result;
     if (!alert) return;
     const position = state.findPosition(alert) ?? { ...alert.post, source: "post", age_ms: 0 };
-    const summary = `Go to ${alert.sender_name} ${describeAlertLocation(roster, alert, position)}${formatLevelSuffix(roster, position)}. ${formatTitle(alert)}.`;
+    const destination =
+      alert.type === OPENING_TYPE && alert.subject
+        ? alert.subject
+        : `${alert.sender_name} ${describeAlertLocation(roster, alert, position)}`;
+    const summary = `Go to ${destination}${formatLevelSuffix(roster, position)}. ${formatTitle(alert)}.`;
     orderForm.addressDevices(
       guards.map(({ id }) => id),
       {
         text: `${summary} ${alert.text}`.trim(),
+        alert,
         position: { ...position, level: getLevel(position) },
       },
     );

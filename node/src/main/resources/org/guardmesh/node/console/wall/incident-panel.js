@@ -4,14 +4,17 @@ import { ListView } from "../ui/list-view.js";
 import { createOverflowCue } from "../ui/overflow-cue.js";
 import { RowLimit } from "../ui/row-limit.js";
 import { renderAlert } from "./alert-row.js";
+import { renderIncident } from "./incident-row.js";
+import { getLeadAlert } from "./incidents.js";
 import { submitResponses } from "./operator.js";
 import { createMatcher, createSearchText } from "../ui/search.js";
 /** @import {Entry} from "../api/types.d.ts" */
 /** @import {Session} from "../ui/session.js" */
+/** @import {Incident} from "./incidents.js" */
 /** @import {WallState} from "./wall-state.js" */
 
 /**
- * Lists every open emergency, whatever the search, and below them the other alerts that match it.
+ * Lists every open incident, whatever the search, and below them the other alerts that match it.
  * @param {Session} session
  * @param {WallState} state
  * @returns {() => void} the render function
@@ -19,7 +22,33 @@ import { createMatcher, createSearchText } from "../ui/search.js";
 export function createIncidentPanel(session, state) {
   const search = getElement("search", HTMLInputElement);
   const rowLimit = new RowLimit("more-incidents", render);
-  const [emergencyList, otherList] = ["emergencies", "incidents"].map(createList);
+  /** @type {ListView<Incident>} A click acts on the alerts that the row last counted. */
+  const incidentList = new ListView("emergencies", {
+    templateId: "incidents-row",
+    getKey: ({ alerts }) => alerts[0].id,
+    updateRow: (row, incident) => renderIncident(session, state, row, incident),
+    actions: {
+      select: (incident) => state.selectAlert(getLeadAlert(incident)),
+      acknowledge: ({ alerts }) => submitResponses(session, "acknowledge", alerts),
+    },
+  });
+  /** @type {ListView<Entry>} */
+  const otherList = new ListView("incidents", {
+    getKey: ({ id }) => id,
+    updateRow: (row, alert) => {
+      row.ariaCurrent = String(alert === state.selectedAlert);
+      const progress = renderAlert(session, state, row, alert);
+      const outcome = !state.findIncident(alert) && state.findRecord(alert)?.outcome;
+      fillSlots(row, {
+        acknowledge: progress === "open",
+        response: outcome ? `Outcome: ${outcome.text}` : "",
+      });
+    },
+    actions: {
+      select: (alert) => state.selectAlert(alert),
+      acknowledge: (alert) => submitResponses(session, "acknowledge", [alert]),
+    },
+  });
   /** @type {WeakMap<Entry, string>} */
   const searchTexts = new WeakMap();
   let matchingReportCount = 0;
@@ -27,7 +56,7 @@ export function createIncidentPanel(session, state) {
     { selector: "#unsent li", describe: (count) => `${count} not sent` },
     {
       selector: "#emergencies li",
-      describe: (count) => formatCount(count, "emergency", "emergencies"),
+      describe: (count) => formatCount(count, "incident"),
     },
     {
       selector: "#incidents li:not([data-state=resolved])",
@@ -41,39 +70,17 @@ export function createIncidentPanel(session, state) {
   };
   return render;
 
-  /** @param {string} name */
-  function createList(name) {
-    return new ListView(name, {
-      templateId: "incidents-row",
-      getKey: (/** @type {Entry} */ { id }) => id,
-      updateRow: (row, alert) => {
-        row.ariaCurrent = String(alert === state.selectedAlert);
-        const progress = renderAlert(session, state, row, alert);
-        fillSlots(row, { acknowledge: progress === "open" });
-      },
-      actions: {
-        select: (alert) => state.selectAlert(alert),
-        acknowledge: (alert) => submitResponses(session, "acknowledge", state.listRepeats(alert)),
-      },
-    });
-  }
-
   function render() {
     const { emergencies, unacknowledgedEmergencies, openReports, resolvedAlerts } = state;
     const matcher = createMatcher(search.value);
     const isMatch = (/** @type {Entry} */ alert) => !matcher || matcher(getSearchText(alert));
-    // Repeats share the row of the first that is unacknowledged.
-    const ordered = [
-      ...Map.groupBy([...unacknowledgedEmergencies, ...emergencies], (alert) =>
-        state.listRepeats(alert),
-      ).values(),
-    ].map(([first]) => first);
-    const matchingEmergencies = ordered.filter(isMatch);
-    emergencyList.render([...matchingEmergencies, ...ordered]);
-    const matches = [...openReports, ...resolvedAlerts].filter(isMatch);
+    const matchingIncidents = state.incidents.filter(({ alerts }) => alerts.some(isMatch));
+    incidentList.render([...matchingIncidents, ...state.incidents]);
+    const otherReports = openReports.filter((alert) => !state.findRecord(alert));
+    const matches = [...otherReports, ...resolvedAlerts].filter(isMatch);
     otherList.render(rowLimit.apply(matches));
 
-    matchingReportCount = openReports.filter(isMatch).length;
+    matchingReportCount = otherReports.filter(isMatch).length;
     const openCount = emergencies.length + openReports.length;
     const waitingCount =
       unacknowledgedEmergencies.length +
@@ -87,9 +94,7 @@ export function createIncidentPanel(session, state) {
     setNotice("incident-notice", describeStaleness() || describeSilentDevices());
     setNotice(
       "no-incidents",
-      matches.length + matchingEmergencies.length > 0
-        ? ""
-        : describeEmptyList(matcher !== undefined),
+      matches.length + matchingIncidents.length > 0 ? "" : describeEmptyList(matcher !== undefined),
     );
     renderCue();
   }
@@ -119,7 +124,7 @@ export function createIncidentPanel(session, state) {
   function describeEmptyList(isSearching) {
     if (session.sync.staleReason) return "Unknown: alerts may be missing";
     if (isSearching) return "No alert matches";
-    if (state.emergencies.length > 0) return "";
+    if (state.incidents.length > 0) return "";
     return "No alerts received";
   }
 

@@ -13,6 +13,8 @@ import { createDispatch } from "./dispatch.js";
 import { createEscalation } from "./escalation.js";
 import { createFixedRadioList } from "./fixed-radios.js";
 import { GuardDialog } from "./guard-dialog.js";
+import { createIncidentDetail } from "./incident-detail.js";
+import { bindIncidentForm } from "./incident-form.js";
 import { createIncidentPanel } from "./incident-panel.js";
 import { VenueMap } from "./map/venue-map.js";
 import { bindOperatorName } from "./operator.js";
@@ -31,18 +33,20 @@ await startPage(RENDER_INTERVAL_MS, (session) => {
   const tiles = new TileSelection(state);
   const call = new PrivateCall(session);
   const guardDialog = new GuardDialog(session, call);
-  const orderForm = new OrderForm(session);
+  const orderForm = new OrderForm(session, state);
   const map = new VenueMap(session, state);
   const evidence = new EvidenceState(session);
   const photo = new PhotoView(session.connection);
   bindOperatorName();
+  bindIncidentForm(session);
   return [
     () => state.updateAlerts(),
     createEscalation(session, state),
     createTileGrid(session, state, tiles),
     createUnsentList(session),
-    createIncidentPanel(session, state),
     createAlertDetail(session, state, tiles, call),
+    createIncidentDetail(session, state),
+    createIncidentPanel(session, state),
     createDispatch(session, state, orderForm),
     () => photo.showPhoto(state.selectedAlert),
     createExportControl(session, state, evidence),
@@ -50,7 +54,7 @@ await startPage(RENDER_INTERVAL_MS, (session) => {
 
     () => orderForm.render(),
     createOrderPanel(session),
-    createRadioPanel(session, state, call),
+    createRadioPanel(session, state, tiles, call),
     createFixedRadioList(session),
     createRollCall(session, state, orderForm, guardDialog),
     () => guardDialog.render(),

@@ -11,6 +11,10 @@ export function bindOperatorName() {
   input.oninput = () => (stored.value = input.value);
 }
 
+export function getOperatorName() {
+  return getElement("operator", HTMLInputElement).value.trim();
+}
+
 /**
  * Acknowledges or resolves each of `entries` once, in the operator's name.
  * @param {Session} session
@@ -18,7 +22,7 @@ export function bindOperatorName() {
  * @param {Entry[]} entries
  */
 export function submitResponses({ log, outbox }, kind, entries) {
-  const text = getElement("operator", HTMLInputElement).value.trim();
+  const text = getOperatorName();
   for (const entry of entries) {
     const response =
       kind === "resolve" ? log.findResolution(entry) : log.findAcknowledgement(entry);

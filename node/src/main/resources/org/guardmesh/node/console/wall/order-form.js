@@ -1,9 +1,10 @@
 import { EVERYONE, formatDeviceList, parseDeviceList } from "../api/roster.js";
-import { getElement, setOptions, setText } from "../ui/dom.js";
+import { getElement, setNotice, setOptions, setText } from "../ui/dom.js";
 import { bindHold } from "../ui/hold-button.js";
 import { describeAudience, formatCount } from "../ui/labels.js";
-/** @import {Device, ReportedPosition} from "../api/types.d.ts" */
+/** @import {Device, Entry, ReportedPosition} from "../api/types.d.ts" */
 /** @import {Session} from "../ui/session.js" */
+/** @import {WallState} from "./wall-state.js" */
 
 /** The recipients have no default, so that an evacuation cannot go to the wrong ones unnoticed. */
 const NO_SUBJECT = "";
@@ -11,13 +12,19 @@ const NO_SUBJECT = "";
 /** Sends an order to a talkgroup, or to the guards that another panel has chosen. */
 export class OrderForm {
   #session;
+  #state;
   #text = getElement("order-text", HTMLInputElement);
   #subject = getElement("order-target", HTMLSelectElement);
-  /** @type {{guards: Device[], subject: string, position?: ReportedPosition} | undefined} */
+  /** @type {{guards: Device[], subject: string, position?: ReportedPosition, alert?: Entry} | undefined} */
   #deviceChoice;
 
-  /** @param {Session} session */
-  constructor(session) {
+  /**
+   * @param {Session} session
+   * @param {WallState} state
+   */
+  constructor(session, state) {
+    this.#state = state;
+    this.#text.oninput = () => setNotice("order-notice", "");
     this.#session = session;
     this.#subject.onchange = () => this.render();
     bindHold(getElement("send-order"), () => this.#sendOrder());
@@ -26,11 +33,17 @@ export class OrderForm {
   /**
    * Fills in the recipients, and leaves the sending to the operator.
    * @param {number[]} deviceIds
-   * @param {{text: string, position: ReportedPosition}} [dispatch] the incident to go to
+   * @param {{text: string, position: ReportedPosition, alert: Entry}} [dispatch] the incident to go to
    */
   addressDevices(deviceIds, dispatch) {
     const guards = deviceIds.flatMap((id) => this.#session.roster.findDevice(id) ?? []);
-    this.#deviceChoice = { guards, subject: NO_SUBJECT, position: dispatch?.position };
+    this.#deviceChoice = {
+      guards,
+      subject: NO_SUBJECT,
+      position: dispatch?.position,
+      alert: dispatch?.alert,
+    };
+    setNotice("order-notice", "");
     this.#updateOptions();
     this.#subject.value = this.#deviceChoice.subject;
     if (dispatch) this.#text.value = dispatch.text.slice(0, this.#text.maxLength).toWellFormed();
@@ -51,8 +64,18 @@ export class OrderForm {
     );
   }
 
+  #discardClosedDispatch() {
+    const { alert, subject } = this.#deviceChoice ?? {};
+    if (!alert || this.#state.isInOpenIncident(alert)) return;
+    this.#deviceChoice = undefined;
+    if (subject !== this.#subject.value) return;
+    this.#text.value = "";
+    setNotice("order-notice", `Not sent: the incident of ${alert.sender_name} has closed`);
+  }
+
   #updateOptions() {
     const { roster } = this.#session;
+    this.#discardClosedDispatch();
     // The chosen guards can move to other devices, or sign out, before the order is sent.
     const choice = this.#deviceChoice;
     const isChoiceSelected = choice?.subject === this.#subject.value;
@@ -77,12 +100,19 @@ export class OrderForm {
     const [text, subject] = [this.#text.value.trim(), this.#subject.value];
     if (!text) return this.#text.focus();
     if (subject === NO_SUBJECT) return this.#subject.focus();
-    const position =
-      subject === this.#deviceChoice?.subject ? this.#deviceChoice.position : undefined;
+    const { position, alert } = subject === this.#deviceChoice?.subject ? this.#deviceChoice : {};
     const { roster, outbox } = this.#session;
     // A device can change its holder before the node accepts the order.
     const staff_ids = parseDeviceList(subject)?.map((id) => roster.findDevice(id)?.staff_id ?? "");
-    outbox.submit({ kind: "order", emergency: true, subject, staff_ids, text, position });
+    outbox.submit({
+      kind: "order",
+      emergency: true,
+      type: alert?.id,
+      subject,
+      staff_ids,
+      text,
+      position,
+    });
     this.#text.value = "";
     this.#subject.value = NO_SUBJECT;
     this.#deviceChoice = undefined;

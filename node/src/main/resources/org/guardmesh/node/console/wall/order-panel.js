@@ -1,17 +1,19 @@
 import { compareNames, getHolderKey, parseDeviceList } from "../api/roster.js";
 import { fillSlots, getElement, getSlot, setState, setText, setVisible } from "../ui/dom.js";
-import { describeAudience, describeTime, formatCount } from "../ui/labels.js";
+import { describeAudience, describeTime, formatCount, formatNames } from "../ui/labels.js";
 import { ListView } from "../ui/list-view.js";
 import { createOverflowCue } from "../ui/overflow-cue.js";
 import { describeNonDelivery } from "../ui/progress.js";
 import { bindEnlargement, enlargeElement } from "./enlargement.js";
 import { submitResponses } from "./operator.js";
+import { PendingEnds } from "./pending-ends.js";
 import { createMatcher, createSearchText } from "../ui/search.js";
 /** @import {Entry, GuardIdentity} from "../api/types.d.ts" */
 /** @import {Session} from "../ui/session.js" */
 
 /** With this few names in all, every zone is expanded. */
 const MAX_EXPANDED_NAMES = 60;
+const MAX_PENDING_NAME_COUNT = 5;
 
 /** @typedef {Pick<GuardIdentity, "name" | "zone"> & {isConfirmed: boolean}} Recipient */
 
@@ -29,6 +31,7 @@ export function createOrderPanel(session) {
   /** @type {Set<string>} */
   const expandedZones = new Set();
   let isAllExpanded = false;
+  const pendingEnds = new PendingEnds(session, localStorage);
 
   /** @type {ListView<Entry>} */
   const orderList = new ListView("orders", {
@@ -41,6 +44,7 @@ export function createOrderPanel(session) {
         render();
       },
       end: (order) => submitResponses(session, "resolve", [order]),
+      dismiss: (order) => pendingEnds.dismissOrder(order),
     },
   });
   /** @type {ListView<[string, Recipient[]]>} */
@@ -65,7 +69,11 @@ export function createOrderPanel(session) {
     const orders = [...log.orders.filter(describePendingEnd), ...log.getOpenOrders()].reverse();
     const openCount = log.getOpenOrders().length;
     const summary = `${openCount} open${contacts.listSilentScreens().length > 0 ? " known" : ""}`;
-    setText(getElement("order-summary"), sync.staleReason ? "not up to date" : summary);
+    const endCount = log.orders.filter(
+      (order) => describePendingEnd(order) || pendingEnds.listGuards(order).length > 0,
+    ).length;
+    const suffix = endCount > 0 ? `, ${endCount} ending` : "";
+    setText(getElement("order-summary"), sync.staleReason ? "not up to date" : summary + suffix);
     selectedOrder = orders.find((order) => order === selectedOrder) ?? orders.at(0);
     orderList.render(orders);
     renderCue();
@@ -86,13 +94,17 @@ export function createOrderPanel(session) {
   }
 
   /**
-   * An order stays listed until another device has this screen's end of it.
+   * An order stays listed until another device has this screen's end of it, and while a guard who may have it is silent.
    * @param {Entry} order
    */
   function describePendingEnd(order) {
     const resolution = log.findResolution(order);
     const caveat = resolution && describeNonDelivery(session, resolution);
-    return caveat ? `Ended here. ${caveat}` : "";
+    if (caveat) return `Ended here. ${caveat}`;
+    const names = pendingEnds.listOverdueGuards(order).map(({ name }) => name);
+    return names.length > 0
+      ? `Ended. Not heard since, and may still have it: ${formatNames(names, MAX_PENDING_NAME_COUNT)}`
+      : "";
   }
 
   /**
@@ -136,6 +148,7 @@ export function createOrderPanel(session) {
       text: order.text,
       delivery: describePendingEnd(order) || describeNonDelivery(session, order),
       end: !log.findResolution(order),
+      dismiss: pendingEnds.listOverdueGuards(order).length > 0,
       origin: `To ${describeRecipients(order)} · ${order.sender_name} · ${describeTime(order)}`,
     });
   }

@@ -13,6 +13,7 @@ import { isReachable } from "./guard-health.js";
 import { getSenders } from "./tile-selection.js";
 /** @import {PrivateCall} from "../ui/private-call.js" */
 /** @import {Session} from "../ui/session.js" */
+/** @import {TileSelection} from "./tile-selection.js" */
 /** @import {WallState} from "./wall-state.js" */
 
 /** A mix of more open microphones than this is noise, and would take the airtime of their video. */
@@ -20,13 +21,14 @@ const MAX_EMERGENCY_CHANNELS = 16;
 
 /**
  * Selects the talkgroups to hear and the one to talk to. The channels of the selected emergency and
- * of the newest ones are always heard.
+ * of the tiles are always heard.
  * @param {Session} session
  * @param {WallState} state
+ * @param {TileSelection} tiles
  * @param {PrivateCall} call
  * @returns {() => void} the render function
  */
-export function createRadioPanel(session, state, call) {
+export function createRadioPanel(session, state, tiles, call) {
   const { roster, device, log, contacts, sync, transmitter, voicePlayer } = session;
   const select = getElement("talkgroup", HTMLSelectElement);
   const [talkButton, callButton] = [getElement("talk"), getElement("emergency-call")];
@@ -119,15 +121,20 @@ export function createRadioPanel(session, state, call) {
   function updateListening() {
     const alerts = log.getOpenEmergencies().reverse();
     const selection = alerts.filter((alert) => alert === state.selectedAlert);
-    const senders = [...new Set(getSenders([...selection, ...alerts]))];
+    const rendered = new Set(state.emergencies);
+    const arrivals = alerts.filter((alert) => !rendered.has(alert));
+    const senders = new Set(getSenders(alerts));
+    const heard = [
+      ...new Set([...getSenders(selection), ...tiles.selectMicrophones(), ...getSenders(arrivals)]),
+    ].slice(0, MAX_EMERGENCY_CHANNELS);
     voicePlayer.setTalkgroups([
       ...getNames().filter((name) => name === select.value || getChosen().includes(name)),
-      ...senders.slice(0, MAX_EMERGENCY_CHANNELS).map(getEmergencyChannel),
+      ...heard.map(getEmergencyChannel),
     ]);
     setNotice(
       "unheard-emergencies",
-      senders.length > MAX_EMERGENCY_CHANNELS
-        ? `Hearing ${MAX_EMERGENCY_CHANNELS} of ${senders.length} emergencies: select one to hear it`
+      senders.size > heard.length
+        ? `Hearing ${heard.length} of ${senders.size} emergencies: select one to hear it`
         : "",
     );
   }

@@ -19,9 +19,14 @@ import { getSenders } from "./tile-selection.js";
 /** @import {WallState} from "./wall-state.js" */
 
 const NOTICE_MS = 8000;
+const PICTURE_STATES = ["live", "still"];
+/** The states of a tile that its camera alone causes. */
+const FAULT_STATES = ["unreachable", "not_publishing", "undecodable", "frame_too_large"];
+/** The radio or this page can cause these too. Another camera is tried only if none has a picture. */
+const DELAY_STATES = ["stale", "connecting", "waiting_for_keyframe", "no_key"];
 
 /**
- * Shows the selected feeds, and lists every other emergency and live camera. A new tile takes the
+ * Shows the selected feeds, and lists the incidents without one and the other live cameras. A new tile takes the
  * position of one that it displaces, so the others do not move.
  * @param {Session} session
  * @param {WallState} state
@@ -66,6 +71,7 @@ export function createTileGrid(session, state, selection) {
     );
     replaceTiles(selection.selectSources());
     for (const [source, { root }] of tiles) {
+      selection.reportPicture(source, !sync.staleReason && isFaulty(source));
       const isPinned = state.pinnedSources.has(source);
       root.classList.toggle("emergency", emergencySources.has(source));
       root.classList.toggle("pinned", isPinned);
@@ -80,13 +86,33 @@ export function createTileGrid(session, state, selection) {
       sync.describeStaleness() || "No feed is open. An alert's feed opens here by itself.";
     setNotice("no-tiles", tiles.size === 0 ? emptyLabel : "");
 
-    const unshown = [...emergencySources].filter((source) => !tiles.has(source));
+    // The selected incident lists its further cameras.
+    const coveredSources = new Set(
+      state.incidents
+        .map(({ alerts }) => getSenders(alerts))
+        .filter((sources) => sources.some((source) => tiles.has(source)))
+        .flat(),
+    );
+    const isUnshown = (/** @type {number} */ source) =>
+      !tiles.has(source) && !coveredSources.has(source);
+    const unshown = [...emergencySources].filter(isUnshown);
     const subject = unshown.length > 1 ? `${unshown.length} emergencies have` : "1 emergency has";
     const hasLiveUnshown = unshown.some((source) => state.liveSources.has(source));
     setNotice("unshown-emergencies", hasLiveUnshown ? `${subject} no tile` : "");
-    cameraList.render([...unshown, ...state.liveSources].filter((source) => !tiles.has(source)));
+    cameraList.render([...unshown, ...state.liveSources].filter(isUnshown));
     setNotice("pin-notice", describePinDelivery());
     renderCue();
+  }
+
+  /** @param {number} source */
+  function isFaulty(source) {
+    const getState = (/** @type {number} */ id) => String(tiles.get(id)?.root.dataset.state);
+    if (!DELAY_STATES.includes(getState(source))) return FAULT_STATES.includes(getState(source));
+    return !state.incidents
+      .map(({ alerts }) => getSenders(alerts))
+      .some(
+        (ids) => ids.includes(source) && ids.some((id) => PICTURE_STATES.includes(getState(id))),
+      );
   }
 
   /** Screens repeat their pins every 3 s at most, so contact with each after a change delivers it. */

@@ -1,13 +1,15 @@
 import { compareByCreation } from "../alerts/alert-log.js";
 import { findAlertPosition } from "../api/positions.js";
+import { groupIncidents, IncidentRecords } from "./incidents.js";
 /** @import {Device, Entry, FeedList} from "../api/types.d.ts" */
 /** @import {Session} from "../ui/session.js" */
+/** @import {Incident} from "./incidents.js" */
 
 const FEED_POLL_INTERVAL_MS = 500;
 
 /**
- * What the wall's panels share. Every alert is an item of its own. Each collection is replaced when
- * it changes, never modified, so a panel can skip work by comparing references.
+ * What the wall's panels share. Each collection is replaced when it changes, never
+ * modified, so a panel can skip work by comparing references.
  */
 export class WallState {
   /** @type {Entry[]} The open emergencies, oldest first, in the same order on every screen. */
@@ -16,6 +18,8 @@ export class WallState {
   unacknowledgedEmergencies = [];
   /** @type {Entry[]} The other open alerts: unacknowledged first, then newest first. */
   openReports = [];
+  /** @type {Incident[]} Every open emergency is in one, and so are some of {@link openReports}. */
+  incidents = [];
   /** @type {Entry[]} Newest first. */
   resolvedAlerts = [];
   /** @type {Set<number>} */
@@ -31,14 +35,21 @@ export class WallState {
 
   #session;
   #isLogChanged = true;
-  /** @type {Map<string, Entry[]>} */
-  #repeatsByKey = new Map();
+  #records;
+  #areRecordsChanged = false;
+  /** @type {Map<Entry, Incident>} */
+  #incidentsByAlert = new Map();
 
   /** @param {Session} session */
   constructor(session) {
     this.#session = session;
     const { connection, log } = session;
     log.on("change", () => (this.#isLogChanged = true));
+    this.#records = new IncidentRecords(connection, log);
+    this.#records.on("change", () => {
+      this.#areRecordsChanged = true;
+      session.requestRender();
+    });
     connection.on("close", () => (this.liveSources = new Set()));
     connection.poll(
       "get_feeds",
@@ -59,15 +70,26 @@ export class WallState {
   }
 
   updateAlerts() {
-    if (!this.#isLogChanged) return;
-    this.#isLogChanged = false;
+    if (!this.#isLogChanged && !this.#areRecordsChanged) return;
+    if (this.#isLogChanged) this.#sortAlerts();
+    this.#isLogChanged = this.#areRecordsChanged = false;
+    this.incidents = groupIncidents(
+      [...this.emergencies, ...this.openReports],
+      this.#records.byAlertId,
+      (alert) => this.#session.log.findAcknowledgement(alert) !== undefined,
+    );
+    this.#incidentsByAlert = new Map(
+      this.incidents.flatMap((incident) => incident.alerts.map((alert) => [alert, incident])),
+    );
+  }
+
+  #sortAlerts() {
     const { log } = this.#session;
     const isAcknowledged = (/** @type {Entry} */ alert) =>
       log.findAcknowledgement(alert) !== undefined;
     const emergencies = new Set(log.getOpenEmergencies());
     this.emergencies = [...emergencies].sort(compareByCreation);
     this.unacknowledgedEmergencies = this.emergencies.filter((alert) => !isAcknowledged(alert));
-    this.#repeatsByKey = Map.groupBy(this.emergencies, getRepeatKey);
     const others = log.entries.filter((entry) => entry.kind === "alert" && !emergencies.has(entry));
     const {
       waiting = [],
@@ -82,13 +104,42 @@ export class WallState {
   }
 
   /**
+   * Returns the open incident of `alert`, which itself may be resolved.
+   * @param {Entry} alert
+   */
+  findIncident(alert) {
+    const record = this.findRecord(alert);
+    return (
+      this.#incidentsByAlert.get(alert) ??
+      (record && this.incidents.find((incident) => incident.record === record))
+    );
+  }
+
+  /** @param {Entry} alert */
+  findRecord({ id }) {
+    return this.#records.byAlertId.get(id);
+  }
+
+  /**
+   * Returns whether `alert`, or another alert of its incident, is open.
+   * @param {Entry} alert
+   */
+  isInOpenIncident(alert) {
+    const { log } = this.#session;
+    const alerts = [alert, ...(this.findIncident(alert)?.alerts ?? [])];
+    return alerts.some((member) => !log.findResolution(member));
+  }
+
+  /**
    * Returns the open emergencies that the author of `alert` raised with the same content, oldest
    * first, or only `alert` if it is no open emergency.
    * @param {Entry} alert
    */
   listRepeats(alert) {
-    const repeats = this.#repeatsByKey.get(getRepeatKey(alert));
-    return repeats?.includes(alert) ? repeats : [alert];
+    const repeats = this.#incidentsByAlert
+      .get(alert)
+      ?.alerts.filter((other) => getRepeatKey(other) === getRepeatKey(alert));
+    return repeats ?? [alert];
   }
 
   /** @param {Entry | undefined} alert */
@@ -124,6 +175,6 @@ export class WallState {
 }
 
 /** @param {Entry} alert */
-function getRepeatKey({ sender, sender_staff_id, type, text, subject }) {
-  return JSON.stringify([sender, sender_staff_id, type, text, subject]);
+export function getRepeatKey({ id, emergency, sender, sender_staff_id, type, text, subject }) {
+  return emergency ? [sender, sender_staff_id, type, subject, text].join("\0") : id;
 }

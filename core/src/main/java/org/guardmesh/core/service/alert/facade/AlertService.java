@@ -4,6 +4,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.guardmesh.core.crypto.Directory;
 import org.guardmesh.core.crypto.Identity;
 import org.guardmesh.core.crypto.Keyring;
@@ -214,6 +216,18 @@ public final class AlertService implements AlertApi {
   @Override
   public List<Entry> readAlerts(String cursor, int limit) {
     return isLocked() ? List.of() : log.readEntries(cursor, limit);
+  }
+
+  /** Returns the record {@code id} and a resolution of it, as far as the log has them. */
+  public List<Entry> readWithResolution(String id) {
+    RecordId recordId = RecordId.parse(id);
+    if (recordId == null || isLocked()) {
+      return List.of();
+    }
+    return Stream.of(log.readRecord(recordId), log.readResolution(recordId))
+        .filter(record -> record != null && record.getKind() != null)
+        .map(record -> record.toClientEntry("", 0, false, true))
+        .collect(Collectors.toList());
   }
 
   @Override

@@ -71,7 +71,8 @@ public final class OrderSubject {
     return writer.getSize() + Short.BYTES * holders.size();
   }
 
-  private static List<Integer> parseDeviceIds(AlertApi.Draft draft) {
+  /** Returns the devices that an order lists, or none if it addresses a talkgroup. */
+  public static List<Integer> parseDeviceIds(AlertApi.Draft draft) {
     List<Integer> deviceIds = new ArrayList<>();
     if (draft.kind() == AlertApi.Kind.ORDER && DEVICE_LIST.matcher(draft.subject()).matches()) {
       for (String deviceId : draft.subject().substring(1).split(",", -1)) {

@@ -1,6 +1,8 @@
 package org.guardmesh.core.service.alert.record;
 
 import java.nio.charset.StandardCharsets;
+import java.util.EnumSet;
+import java.util.Set;
 import org.guardmesh.core.platform.Position;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.platform.Role;
@@ -13,6 +15,9 @@ import org.guardmesh.core.service.alert.AlertApi.ReportedPosition;
 public final class RecordPolicy {
   /** Coordinates are stored as 32-bit centimetres. */
   private static final double MAX_COORDINATE_M = 2e7;
+
+  /** The types of the kind {@code INCIDENT} that a guard may write. */
+  private static final Set<String> ANSWER_TYPES = Set.of("on_way", "on_scene", "cannot_go");
 
   private RecordPolicy() {}
 
@@ -35,7 +40,8 @@ public final class RecordPolicy {
     if (draft.position() != null) {
       checkPosition(draft.position());
     }
-    boolean isReference = draft.kind() == Kind.ACKNOWLEDGE || draft.kind() == Kind.RESOLVE;
+    boolean isReference =
+        EnumSet.of(Kind.ACKNOWLEDGE, Kind.RESOLVE, Kind.INCIDENT).contains(draft.kind());
     if (isReference && RecordId.parse(draft.subject()) == null) {
       throw new RefusedException("invalid", "subject is not the ID of an alert or order");
     }
@@ -59,7 +65,8 @@ public final class RecordPolicy {
       RecordId subject = RecordId.parse(draft.subject());
       return subject != null && subject.getSender() == deviceId;
     }
-    return draft.kind() == Kind.ALERT;
+    return draft.kind() == Kind.ALERT
+        || (draft.kind() == Kind.INCIDENT && ANSWER_TYPES.contains(draft.type()));
   }
 
   private static void checkPosition(ReportedPosition reported) throws RefusedException {

@@ -1,0 +1,62 @@
+package org.guardmesh.core.service.incident;
+
+import java.util.Locale;
+import org.guardmesh.core.service.alert.AlertApi.Draft;
+import org.guardmesh.core.service.alert.AlertApi.Kind;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a record of the kind {@link Kind#INCIDENT} does to the incident of its subject. Its stored
+ * type is the action's label. A screen appends a slash and a revision, which orders the changes.
+ */
+public enum IncidentAction {
+  /** Joins the incident of the alert whose ID is the text. */
+  MERGE,
+  /** Moves the alerts of the subject's sender to an incident of their own. */
+  SPLIT,
+  /** Makes the operator that the text names, or else the screen, the owner. */
+  OWN,
+  RELEASE,
+  NOTE,
+  OUTCOME,
+  /** A guard's answer. Its subject is an alert, or a dispatch. */
+  ON_WAY,
+  ON_SCENE,
+  CANNOT_GO;
+
+  private static final char REVISION_SEPARATOR = '/';
+
+  public String getLabel() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  public boolean isAnswer() {
+    return compareTo(ON_WAY) >= 0;
+  }
+
+  String formatType(long revision) {
+    return getLabel() + REVISION_SEPARATOR + revision;
+  }
+
+  /** Returns the action with {@code label}, or null. */
+  public static @Nullable IncidentAction findByLabel(String label) {
+    for (IncidentAction action : values()) {
+      if (action.getLabel().equals(label)) {
+        return action;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the type that the client submitted, which has no revision. */
+  public static String getSubmittedType(Draft draft) {
+    int index = draft.kind() == Kind.INCIDENT ? draft.type().indexOf(REVISION_SEPARATOR) : -1;
+    return index < 0 ? draft.type() : draft.type().substring(0, index);
+  }
+
+  /** Returns the revision of a stored change, or 0 if it has none. */
+  static long parseRevision(Draft draft) {
+    String suffix = draft.type().substring(draft.type().indexOf(REVISION_SEPARATOR) + 1);
+    return suffix.matches("[0-9]{1,18}") ? Long.parseLong(suffix) : 0;
+  }
+}

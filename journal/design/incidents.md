@@ -1,0 +1,67 @@
+# Incidents
+
+## Problem
+
+With 50 emergencies the wall had 50 rows, of which three were visible, and nine tiles of cameras that were off displaced live ones. There was no owner,
+note or outcome. A dispatch was an order with no link to its alert, so it chose busy guards, outlived a false alarm and was missing from the export.
+
+## Where the state lives
+
+| Option | Verdict |
+|---|---|
+| Screens write "alert X is in incident Y" | Rejected on paper. Without a master, 60 screens each write a record for each press, 3,000 for a crush of 50, and they disagree in a partition. |
+| The assignment table | Rejected on paper. It has one last-writer-wins slot for each device, so notes do not fit, and a recording does not copy it. |
+| Group in the page | Rejected. The API, the export and the report would each need the logic again. |
+| A pure function of the alert log, with a record only for a human action | Chosen. Grouping costs no airtime, and convergence is that of the log. `IncidentTable` serves the node, the export, the report and the tests' scripted node. |
+
+An incident has no identity of its own. Every record names an *alert*, and applies to whichever incident has it then. A note therefore survives a late,
+older alert that changes the incident's ID. It has no open or acknowledged state either, so grouping cannot hide an emergency. The page takes only
+membership from the node, and shows an emergency that the node has not grouped as an incident of its own.
+
+The table leaves out routine alerts until a record names one. They are most of a log, and a node's heap can be 96 MB.
+
+## Grouping
+
+A Python model of each rule, on the 2,400 posts of `scenarios/pemberton`. The four middle columns are 200 draws of 50 presses at four gates at least 120 m apart, and give
+the share with exactly four incidents. Guards are within R of their gate, and σ is the position error on each axis. "False merge" is the share of 2,000 draws of eight unrelated
+emergencies in which any two are grouped. The last column is the longest diagonal in 20 draws of 300.
+
+| Rule | R 20 m | R 30 m | R 30 m, σ 5 m | R 45 m, σ 5 m | False merge | Diagonal |
+|---|---|---|---|---|---|---|
+| Same zone | 2% | 0% | 0% | 0% | 56% | 95 m |
+| Within 40 m of the first press | 100% | 2% | 1% | 0% | 69% | 98 m |
+| Link 20 m, diagonal 100 m | 97% | 12% | 4% | 0% | 27% | 100 m |
+| Link 30 m, no bound | 100% | 96% | 90% | 15% | 48% | 711 m |
+| Link 30 m, diagonal 100 m | 100% | 96% | 90% | 6% | 48% | 100 m |
+| **Link 35 m, diagonal 100 m** | 100% | 100% | 98% | 16% | 59% | 100 m |
+| Link 40 m, diagonal 100 m | 100% | 100% | 100% | 21% | 69% | 100 m |
+
+The first guess was 30 m. Zones, the obvious key, fail because gates lie on their borders. False merges are common under every rule, about 3% of pairs at 35 m, because
+posts are dense. They cost little: each guard still sounds, gets a tile while there is room, and can be split. Gates 90 m wide need a merge by hand.
+
+**Closing does not stop grouping.** The first design let an emergency join only an incident that was open at its creation. That compares a screen's clock with a guard's: on a slow
+screen, resolving the first alert would have split the incident in retrospect, and taken its notes away. Now a press within 10 minutes reopens it.
+
+## Order of changes
+
+Sorting by creation time makes a change from a slow screen do nothing, silently. A plain counter lets the busier side of a partition win. The revision is a hybrid logical clock, the
+greater of the screen's time and the last revision plus one. It is stored as a suffix of `type`, which needed no new field in the log or the recording. A retry must get the same revision, or its
+`request_id` would count as reused.
+
+Notes and owners attach during the replay, so that splitting off the alert that they name leaves them with the incident. Dispatches attach after it, and follow the guard whom they name.
+
+## Ending a dispatch
+
+A handheld cannot derive the end from its alert: that guard may cancel while eleven others remain. So a screen's node writes an ordinary resolution, which every client
+already understands. The dispatch's own screen does it at once, and the others wait by device ID, so that 60 screens do not all write one.
+
+## Tiles
+
+Oldest first is stable and equal on all screens, so they share feeds. But the oldest guard's microphone closes after 10 s, and an incident heard through it is silent while new presses
+speak. Newest first would start a feed, with a keyframe, for every press. The second angle therefore follows the latest press at most every 10 s.
+
+The first failover replaced any camera without a picture for 5 s. On two overloaded cores the page itself made frames late, and the wall cycled through the cameras of every
+incident, which on a congested radio would add a join each time. Lateness now counts only while the incident has no picture at all.
+
+Not built: giving up further angles while another incident's first camera is refused airtime. A jam at one gate would then cost eight good pictures elsewhere for nothing, and only the
+node knows whether two feeds share a bottleneck.

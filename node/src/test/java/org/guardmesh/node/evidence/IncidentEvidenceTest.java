@@ -1,0 +1,75 @@
+package org.guardmesh.node.evidence;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import org.guardmesh.core.platform.Position;
+import org.guardmesh.node.evidence.export.EventSummary.IncidentEvent;
+import org.guardmesh.node.evidence.export.EventSummary.IncidentGroup;
+import org.guardmesh.node.evidence.export.ExportSelection;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** An incident's grouping, dispatch, notes and outcome reach the export and the event report. */
+class IncidentEvidenceTest extends ScriptedRecordingTestBase {
+  private int recordCount;
+  private String firstId;
+  private String secondId;
+
+  @BeforeEach
+  void recordIncident() throws IOException {
+    firstId = addRecordAt(1, 0, "alert", "emergency", "", "", "");
+    holder = BO;
+    secondId = addRecordAt(7, -12.5, "alert", "emergency", "", "", "crush");
+    addRecordAt(9, 400, "alert", "emergency", "", "", "elsewhere");
+    String dispatchId = addRecordAt(8, 0, "order", "emergency", firstId, "@5", "Go to Ann");
+    addRecordAt(5, 0, "incident", "", "on_scene", dispatchId, "");
+    addRecordAt(8, 0, "incident", "", "own/1", secondId, "Supervisor");
+    addRecordAt(8, 0, "incident", "", "outcome/2", secondId, "Gate opened");
+    addRecordAt(8, 0, "resolve", "", "incident_closed", dispatchId, "");
+    addSpeech(9000, 7, "tunnel");
+    addSpeech(9500, 8, "emergency-7");
+    writeSegment(11_000);
+  }
+
+  @Test
+  void alertHasItsDispatchButNotItsNeighborsMedia() throws IOException {
+    assertThat(exportTimeline(ExportSelection.ofAlert(firstId)))
+        .contains("Go to Ann", "on_scene", "incident_closed", "outcome | " + secondId)
+        .doesNotContain("crush", "tunnel", "elsewhere");
+  }
+
+  @Test
+  void wholeIncidentHasEveryMembersAlertAndMedia() throws IOException {
+    assertThat(exportTimeline(ExportSelection.ofIncident(firstId)))
+        .contains("crush", "tunnel", "emergency-7", "Go to Ann", "Gate opened")
+        .doesNotContain("elsewhere", "omitted");
+  }
+
+  @Test
+  void summaryGroupsAsTheWallDoes() throws IOException {
+    assertThat(summarizeAll().incidentGroups()).hasSize(2);
+    IncidentGroup group = summarizeAll().incidentGroups().get(0);
+    assertThat(group.alertIds()).containsExactly(firstId, secondId);
+    assertThat(group.owner()).isEqualTo("Supervisor");
+    assertThat(group.outcome()).isEqualTo("Gate opened");
+    assertThat(group.events())
+        .extracting(IncidentEvent::type)
+        .containsExactly("dispatch", "on_scene", "own", "outcome");
+  }
+
+  private String addRecordAt(
+      int sender,
+      double xM,
+      String kind,
+      String urgency,
+      String type,
+      String subject,
+      String text) {
+    String id = sender + "-0000000000000500-" + ++recordCount;
+    long timeMs = 1000L * recordCount;
+    String position = RecordedAlert.formatPosition(null, new Position(xM, 0));
+    addLocatedEntry(timeMs, timeMs, sender, position, id, kind, urgency, type, subject, text);
+    return id;
+  }
+}

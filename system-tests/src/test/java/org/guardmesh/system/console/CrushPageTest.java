@@ -1,0 +1,55 @@
+package org.guardmesh.system.console;
+
+import java.util.stream.Collectors;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.guardmesh.system.testing.Polling;
+import org.junit.jupiter.api.Test;
+
+/** 50 presses at four gates, among 2,400 guards, on a laptop. */
+class CrushPageTest extends PageTestBase {
+  CrushPageTest() {
+    super(StubNode.SCREEN_ID, Browser.LAPTOP);
+  }
+
+  @Test
+  void shouldShowFourIncidentsWithoutScrollingAndHearWhatItShows() {
+    node.openIn(page);
+    List<List<Integer>> gates = new MatchNight(node).addCrush();
+    page.waitForText("#incident-summary", "50 open");
+    page.waitForCount("#emergencies li", 4);
+    for (List<Integer> guards : gates) {
+      String tiles = guards.stream().map(VenueTestBase::selectTile).collect(Collectors.joining(","));
+      page.waitForText(":is(" + tiles + ")[data-state=live]", "guard-");
+    }
+    page.waitForCount(".feed", 12);
+    Polling.waitUntil(
+        () -> {
+          List<?> expected =
+              (List<?>)
+                  page.evaluate(
+                      "[...document.querySelectorAll('.feed')]"
+                          + ".map(tile => 'emergency-' + tile.dataset.source).sort()");
+          List<?> heard =
+              (List<?>)
+                  waitForRequest("set_talkgroups", node.getRequests("set_talkgroups").size())
+                      .get("talkgroups");
+          assertThat(
+                  heard.stream()
+                      .map(String::valueOf)
+                      .filter(name -> name.startsWith("emergency-"))
+                      .sorted()
+                      .toList())
+              .isEqualTo(expected);
+        });
+
+    page.click("#emergencies li:last-child [data-action=select]");
+
+    assertThat(page.getTexts("#members li")).hasSize(12);
+    page.waitUntilUncovered("#emergencies li:first-child");
+    page.waitUntilUncovered("#emergencies li:last-child");
+    page.click("#emergencies [data-action=acknowledge]");
+    page.waitForText("#incident-summary", "37 not acknowledged");
+  }
+}

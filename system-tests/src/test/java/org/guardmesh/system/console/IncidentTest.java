@@ -1,0 +1,167 @@
+package org.guardmesh.system.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.guardmesh.system.console.ZoneVenue.ANA;
+import static org.guardmesh.system.console.ZoneVenue.BACKUP;
+import static org.guardmesh.system.console.ZoneVenue.BEN;
+import static org.guardmesh.system.console.ZoneVenue.CONTROL;
+import static org.guardmesh.system.console.ZoneVenue.DEV;
+import static org.guardmesh.system.console.ZoneVenue.EVE;
+import static org.guardmesh.system.console.ZoneVenue.JOSE;
+
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Command runs an incident through the pages, on real nodes. */
+class IncidentTest extends VenueTestBase {
+  private static final String SELECT = " [data-action=select]";
+
+  @Test
+  void shouldGroupOwnAndCloseWithoutHidingAnEmergencyFromAPartition() throws Exception {
+    Browser wall = openConsole(CONTROL);
+    Browser backup = openConsole(BACKUP);
+    raiseAtGate(ANA);
+    raiseAtGate(BEN);
+    wall.waitForText("#emergencies", "2 emergencies · north");
+    backup.waitForText("#emergencies", "2 emergencies · north");
+    venue.nodes.getNetwork().setDisconnected(CONTROL, true);
+    raiseAtGate(JOSE);
+
+    wall.type("#operator", "Supervisor");
+    wall.click("#emergencies [data-action=acknowledge]");
+    wall.click("#emergencies" + SELECT);
+    wall.click("#own-incident");
+    wall.type("#incident-text", PageTestBase.MARKUP + "\n");
+    wall.waitForText("#notes", PageTestBase.MARKUP);
+    wall.type("#incident-text", "Gate opened");
+    wall.hold("#close-incident");
+    wall.waitForText("#incidents", "Outcome: Gate opened (Supervisor)");
+    backup.click("#emergencies" + SELECT);
+    backup.type("#incident-text", "Medics called\n");
+    venue.nodes.getNetwork().setDisconnected(CONTROL, false);
+
+    for (Browser screen : new Browser[] {wall, backup}) {
+      screen.waitForText("#incident-summary", "1 not acknowledged");
+      screen.waitForText(selectEmergency(JOSE), "Owner: Supervisor");
+      screen.waitForText("#escalation", "not acknowledged");
+      screen.waitForCount("#notes li", 2);
+    }
+    assertThat(wall.getTexts("#notes [data-slot=text]"))
+        .isEqualTo(backup.getTexts("#notes [data-slot=text]"));
+  }
+
+  @Test
+  void shouldSplitOpenByHandAndMergeAcrossARestart() throws Exception {
+    Browser wall = openConsole(CONTROL);
+    raiseAtGate(ANA);
+    raiseAtGate(BEN);
+    wall.waitForText("#emergencies", "2 emergencies");
+    wall.click("#emergencies" + SELECT);
+    wall.hold("#members [data-sender='2'] [data-action=split]");
+    wall.waitForCount("#emergencies li", 2);
+    wall.click("#new-incident");
+    wall.type("#incident-title", "Smoke on CCTV");
+    wall.type("#incident-zone", "south");
+    wall.click("#incident-form button");
+    wall.waitForText(selectEmergency(CONTROL), "south");
+
+    wall.type("#merge-target", "control");
+    wall.hold("#merge-incident");
+
+    wall.waitForText(selectEmergency(ANA), "Smoke on CCTV");
+    stopNode(CONTROL, wall);
+    venue.nodes.startNode(CONTROL);
+    wall.reloadPage();
+    wall.waitForTexts("#emergencies [data-slot=title]", "2 alerts · north", "Emergency · Ben");
+  }
+
+  @Test
+  void shouldFollowADispatchFromItsAnswersToItsEnd() throws Exception {
+    Browser wall = openConsole(CONTROL);
+    Browser ana = openConsole(ANA);
+    Browser ben = openConsole(BEN);
+    venue.nodes.connect(DEV).call("subscribe_alerts");
+    String alertId = venue.raiseEmergency(ANA, "fight");
+    String otherId = venue.raiseEmergency(EVE, "fire");
+    wall.click(selectEmergency(ANA) + SELECT);
+    wall.waitForTexts("#nearest [data-slot=name]", "Ben", "Dev");
+    wall.click("#nearest li:first-child button");
+    wall.hold("#send-order");
+    wall.waitForText(selectEmergency(ANA), "1 sent");
+
+    ben.waitForHold();
+    ben.waitForText("#orders [data-action=confirm]", "On my way");
+    ben.click("#orders [data-action=confirm]");
+    ana.waitForText("#own-emergencies", "Ben on the way");
+    ben.click("#responses [data-action=arrive]");
+    wall.waitForText("#responders", "Ben: on scene");
+
+    wall.click(selectEmergency(EVE) + SELECT);
+    wall.waitForText("#busy-guards", "Ben");
+    wall.waitForTexts("#nearest [data-slot=name]", "Dev");
+    wall.click("#dispatch-nearest");
+    venue.submit(EVE, "kind", "resolve", "type", "false_alarm", "subject", otherId);
+    wall.waitForText("#order-notice", "the incident of Eve has closed");
+    assertThat(wall.evaluate("document.querySelector('#order-target').value")).isEqualTo("");
+
+    venue.submit(ANA, "kind", "resolve", "type", "false_alarm", "subject", alertId);
+    ben.waitForText("#orders", "Ended with its incident");
+    ben.waitForCount("#responses li", 0);
+    wall.waitForCount("#orders li", 0);
+  }
+
+  @Test
+  void shouldShowARefusalAndWhoStillHasAnEndedOrder() throws Exception {
+    Browser wall = openConsole(CONTROL);
+    Browser ben = openConsole(BEN);
+    wall.waitForText("#roll-summary", "1 of 5");
+    String alertId = venue.raiseEmergency(ANA, "fight");
+    String orderId =
+        venue.submit(CONTROL, "kind", "order", "type", alertId, "subject", "@2", "text", "Go");
+    ben.hold("#orders [data-action=decline]");
+    wall.waitForText("#emergencies", "1 cannot go");
+    wall.waitForText("#orders", "All 1 confirmed");
+
+    venue.nodes.getNetwork().setDisconnected(BEN, true);
+    wall.waitForHold();
+    venue.resolve(CONTROL, orderId);
+
+    wall.waitForText("#orders", "may still have it: Ben");
+    venue.nodes.getNetwork().setDisconnected(BEN, false);
+    wall.waitForCount("#orders li", 0);
+  }
+
+  @Test
+  void shouldAnswerAnEmergencyWithoutCommand() throws Exception {
+    Browser ana = openConsole(ANA);
+    Browser ben = openConsole(BEN);
+    venue.nodes.stopNode(CONTROL);
+    venue.nodes.stopNode(BACKUP);
+    ana.hold("#emergency");
+
+    ben.click("#nearby [data-action=respond]");
+
+    ana.waitForText("#own-emergencies", "Ben on the way");
+    ben.waitForText("#responses", "Command does not know yet");
+    ben.hold("#responses [data-action=decline]");
+    ana.waitForCount("#own-emergencies [data-slot=responders]", 0);
+  }
+
+  @Test
+  void shouldFlagADeviceThatVanishesDuringAnIncident() throws Exception {
+    Browser wall = openConsole(CONTROL);
+    venue.call(ANA, "set_position", "x_m", -20, "y_m", 3, "source", "gps");
+    wall.waitForText("#roll-call [data-guard='1']", "gps position");
+    venue.raiseEmergency(ANA, "fight");
+    wall.click("#emergencies" + SELECT);
+
+    venue.nodes.stopNode(ANA);
+
+    wall.waitForText("#emergencies", "1 guard not heard");
+    wall.waitForText("#members", "Last: gps position");
+  }
+
+  private void raiseAtGate(int guard) throws Exception {
+    venue.submit(guard, "emergency", true, "position", Map.of("x_m", guard, "y_m", 0));
+  }
+}
