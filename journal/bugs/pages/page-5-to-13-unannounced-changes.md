@@ -8,7 +8,7 @@
 | page-10: a tap muted a zone much later | The chip of "Talk to" is always lit, but its tap changed the stored choice. | The tap is ignored. | `WallPageTest` |
 | page-11: a wrong reason, and no notice of a move or a spare | `mayCall` folded suspension into one refusal. Nothing compared two rosters. | The refusal names the suspension, under the same `reason`. A handheld that is left for a spare says so and stops filming, unless it has an open emergency. | `HandheldNoticeTest` |
 | page-12: no sign-in on the demo | Its authority existed only in memory. | The demo writes it and a staff list, and prints the command. | `RunCommandTest` |
-| page-13: "Talk to" cut names | A fixed width. | It takes the width of its names. | `WallPageTest` |
+| page-13: "Talk to" and the map cut names, and labels overlapped | A fixed width, and labels centered on their points. | The selector takes the width of its names. A zone's name moves inwards, and a marker's label by whole lines. | `WallPageTest`, `map.test.js` |
 
 Leaving the camera on after a resolution, with only a notice, was considered. The guard has put the phone away by then, and the feed
 would take airtime from the next emergency. One tap restarts it.

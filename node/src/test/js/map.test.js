@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { findAlertPosition } from "#console/api/positions.js";
+import { drawZoneNames } from "#console/wall/map/layers.js";
 import { Viewport } from "#console/wall/map/viewport.js";
 import { createEntry } from "./fixtures.js";
 /** @import {Contact} from "#console/api/types.d.ts" */
@@ -38,4 +39,21 @@ test("zooms about the pointer, and clamps no point into the view", () => {
   viewport.zoomBy(4, { x: 220, y: 20 });
   assert.deepEqual(viewport.project({ x_m: 100, y_m: 100 }), { x: 220, y: 20 });
   assert.equal(viewport.getScaleLengthM(90), 10);
+});
+
+test("keeps the names of zones at the map's edges whole", () => {
+  /** @type {number[]} */
+  const centersPx = [];
+  /** @type {any} */
+  const context = {
+    measureText: () => ({ width: 60 }),
+    strokeText: () => {},
+    fillText: (/** @type {string} */ _, /** @type {number} */ x) => centersPx.push(x),
+  };
+  const zones = new Map([
+    ["west-gate", [{ x: 5, y: 50 }]],
+    ["east-stand", [{ x: 298, y: 50 }]],
+  ]);
+  drawZoneNames(context, zones, 10, 300);
+  assert.deepEqual(centersPx, [35, 265]);
 });

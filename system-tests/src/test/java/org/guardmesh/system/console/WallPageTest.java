@@ -145,6 +145,18 @@ class WallPageTest extends PageTestBase {
   }
 
   @Test
+  void shouldNotOverprintTheMapLabelsOfNeighbors() {
+    IntStream.of(1, 2, 3).forEach(guard -> node.addEntry(guard, "emergency", true));
+    node.openIn(page);
+    page.waitForCount("#markers span", 3);
+    page.waitForCondition(
+        """
+        [...document.querySelectorAll('#markers span')].map(label => label.getBoundingClientRect())
+          .sort((a, b) => a.top - b.top)
+          .every((box, index, boxes) => index === 0 || box.top > boxes[index - 1].bottom - 1)""");
+  }
+
+  @Test
   void shouldShowWholeTalkgroupNames() {
     node.getDevice(StubNode.SCREEN_ID).put("talkgroups", List.of("north-concourse-upper"));
     node.openIn(page);

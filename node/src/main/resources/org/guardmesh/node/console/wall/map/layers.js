@@ -98,8 +98,9 @@ export function drawFixedRadios(context, marks) {
  * @param {Context} context
  * @param {Map<string, Pixel[]>} postsByZone
  * @param {number} fontSizePx
+ * @param {number} mapWidthPx a name at the edge moves inwards
  */
-export function drawZoneNames(context, postsByZone, fontSizePx) {
+export function drawZoneNames(context, postsByZone, fontSizePx, mapWidthPx) {
   Object.assign(context, {
     font: `600 ${fontSizePx}px system-ui`,
     textAlign: "center",
@@ -115,8 +116,10 @@ export function drawZoneNames(context, postsByZone, fontSizePx) {
       x: posts.reduce((sum, { x }) => sum + x, 0) / posts.length,
       y: posts.reduce((sum, { y }) => sum + y, 0) / posts.length,
     };
-    const { x, y } = findNearest(posts, mean, Infinity) ?? mean;
+    const post = findNearest(posts, mean, Infinity) ?? mean;
     const width = context.measureText(zone).width + fontSizePx;
+    const x = Math.max(width / 2, Math.min(post.x, mapWidthPx - width / 2));
+    const y = Math.max(post.y, 1.5 * fontSizePx);
     const isOverlapping = labels.some(
       (label) =>
         Math.abs(label.x - x) < (label.width + width) / 2 && Math.abs(label.y - y) < 2 * fontSizePx,

@@ -1,5 +1,5 @@
 import { getDistanceM, isFresh } from "../../api/positions.js";
-import { fillSlots, getSlot, setState } from "../../ui/dom.js";
+import { fillSlots, getElement, getSlot, setState } from "../../ui/dom.js";
 import { formatDuration, formatLevelSuffix, formatRadiusSuffix } from "../../ui/labels.js";
 import { ListView } from "../../ui/list-view.js";
 /** @import {Entry, Point, ReportedPosition} from "../../api/types.d.ts" */
@@ -58,6 +58,7 @@ export function createMarkers({ contacts, roster }, state, viewport) {
       });
     }
     list.render(markers);
+    if (markers.length <= MAX_LABELLED_MARKERS) separateLabels(viewport);
     return markers;
   };
 
@@ -97,4 +98,34 @@ export function createMarkers({ contacts, roster }, state, viewport) {
         (isOutside ? `, ${distanceM} m off the map` : ""),
     });
   }
+}
+
+/**
+ * Moves each label that would overprint an earlier one by whole lines, towards the map's middle.
+ * @param {Viewport} viewport
+ */
+function separateLabels({ height }) {
+  const list = getElement("markers");
+  const middleY = getElement("map").getBoundingClientRect().top + height / 2;
+  const labels = [...list.querySelectorAll("span")];
+  labels.forEach(({ style }) => style.removeProperty("translate"));
+  /** @type {DOMRect[]} */
+  const boxes = [];
+  for (const [index, box] of labels.map((label) => label.getBoundingClientRect()).entries()) {
+    const [startY, stepPx] = [box.y, box.y < middleY ? box.height : -box.height];
+    while (boxes.some((other) => isOverlapping(box, other))) box.y += stepPx;
+    boxes.push(box);
+    labels[index].style.translate = `0 ${box.y - startY}px`;
+  }
+}
+
+/**
+ * @param {DOMRect} first
+ * @param {DOMRect} second
+ */
+function isOverlapping(first, second) {
+  return (
+    Math.min(first.right, second.right) > Math.max(first.left, second.left) &&
+    Math.min(first.bottom, second.bottom) > Math.max(first.top, second.top)
+  );
 }

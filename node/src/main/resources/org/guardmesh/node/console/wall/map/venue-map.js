@@ -220,6 +220,7 @@ export class VenueMap {
       context,
       Map.groupBy(posts, ({ zone }) => zone),
       fontSizePx,
+      viewport.width,
     );
   }
 
