@@ -65,3 +65,10 @@ incident, which on a congested radio would add a join each time. Lateness now co
 
 Not built: giving up further angles while another incident's first camera is refused airtime. A jam at one gate would then cost eight good pictures elsewhere for nothing, and only the
 node knows whether two feeds share a bottleneck.
+
+## Man-down
+
+The detector is in the page, which has the sensor and the alarm. Its thresholds are estimates, tested on synthetic motion only: no recording of a fall was available.
+A fall needs a drop, an impact and then rest, so a dropped phone that is picked up within 10 s warns nobody. Movement does not cancel the warning, because a
+guard who struggles moves. Stillness is suspended on a charger and on a spare without a holder, where a rack of 200 handhelds would otherwise raise 200 emergencies.
+A device that vanishes is flagged from roll call, which needed no new message.

@@ -93,6 +93,8 @@ class ConsoleScreenshots {
       handheld.click("#orders [data-action=confirm]");
       handheld.waitForCount("#responses li", 1);
       handheld.saveScreenshot(OUTPUT_DIRECTORY.resolve("handheld-responding.png"));
+      IncidentTest.simulateFall(handheld);
+      handheld.saveScreenshot(OUTPUT_DIRECTORY.resolve("handheld-man-down.png"));
     }
   }
 

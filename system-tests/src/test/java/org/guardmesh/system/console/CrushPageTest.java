@@ -1,9 +1,9 @@
 package org.guardmesh.system.console;
 
-import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Collectors;
 import org.guardmesh.system.testing.Polling;
 import org.junit.jupiter.api.Test;
 
@@ -20,7 +20,8 @@ class CrushPageTest extends PageTestBase {
     page.waitForText("#incident-summary", "50 open");
     page.waitForCount("#emergencies li", 4);
     for (List<Integer> guards : gates) {
-      String tiles = guards.stream().map(VenueTestBase::selectTile).collect(Collectors.joining(","));
+      String tiles =
+          guards.stream().map(VenueTestBase::selectTile).collect(Collectors.joining(","));
       page.waitForText(":is(" + tiles + ")[data-state=live]", "guard-");
     }
     page.waitForCount(".feed", 12);

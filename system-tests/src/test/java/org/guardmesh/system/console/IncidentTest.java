@@ -161,6 +161,35 @@ class IncidentTest extends VenueTestBase {
     wall.waitForText("#members", "Last: gps position");
   }
 
+  @Test
+  void shouldWarnAfterAFallAndRaiseAnEmergencyUnlessTheGuardCancels() throws Exception {
+    Browser wall = openConsole(CONTROL);
+    Browser ana = openConsole(ANA);
+    simulateFall(ana);
+    ana.click("#cancel-man-down");
+    ana.waitForCount("#man-down", 0);
+
+    simulateFall(ana);
+    ana.reloadPage();
+    ana.evaluate("probe.advanceClock(20000)");
+
+    wall.waitForText("#emergencies", "Emergency: Man down · Ana");
+    ana.waitForText("#live", "LIVE");
+    assertThat(venue.readKinds(ANA)).containsExactly("alert");
+  }
+
+  /** Delivers a drop, an impact and 12 s at rest, in steps of 0.5 s of the page's clock. */
+  static void simulateFall(Browser handheld) {
+    handheld.evaluate(
+        """
+        [9.8, 1, 35, ...Array(24).fill(9.8)].forEach(z => {
+          probe.advanceClock(500);
+          const accelerationIncludingGravity = { x: 0, y: 0, z };
+          dispatchEvent(new DeviceMotionEvent('devicemotion', { accelerationIncludingGravity }));
+        })""");
+    handheld.waitForText("#man-down", "Fall detected");
+  }
+
   private void raiseAtGate(int guard) throws Exception {
     venue.submit(guard, "emergency", true, "position", Map.of("x_m", guard, "y_m", 0));
   }

@@ -58,7 +58,8 @@ final class MatchNight {
     addContacts();
   }
 
-  /** Raises 50 live emergencies, in turns at four gates, of every other guard around each.
+  /**
+   * Raises 50 live emergencies, in turns at four gates, of every other guard around each.
    *
    * @return the guards around each gate
    */

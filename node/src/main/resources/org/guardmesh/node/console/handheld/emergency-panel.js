@@ -4,6 +4,7 @@ import { fillSlots, getElement, getSlot, setState } from "../ui/dom.js";
 import { bindHold } from "../ui/hold-button.js";
 import { ListView } from "../ui/list-view.js";
 import { describeProgress, describeQueuedState, getQueuedSubmissions } from "../ui/progress.js";
+import { createManDownPanel } from "./man-down-panel.js";
 import { findOwnPosition, getNearbyEmergencies } from "./proximity.js";
 import { describeResponders } from "./responses.js";
 /** @import {Submission} from "../alerts/outbox.js" */
@@ -63,8 +64,10 @@ export function createEmergencyPanel(session, livePanel, call, cache, notices) {
     },
     actions: { cancel: cancelEmergency },
   });
-  bindHold(getElement("emergency"), raiseEmergency);
+  bindHold(getElement("emergency"), () => raiseEmergency("emergency", ""));
+  const renderManDown = createManDownPanel(session, raiseEmergency);
   return () => {
+    renderManDown();
     const emergencies = listEmergencies();
     // Repeated holds share a row, which has the progress of the last.
     list.render([...Map.groupBy(emergencies, getRowKey).values()].map(([newest]) => newest));
@@ -97,7 +100,11 @@ export function createEmergencyPanel(session, livePanel, call, cache, notices) {
     }
   }
 
-  function raiseEmergency() {
+  /**
+   * @param {string} type
+   * @param {string} text
+   */
+  function raiseEmergency(type, text) {
     // The node starts the feed towards command if it is publishing when the alert arrives. Neither
     // request waits for the camera to open.
     livePanel.startEmergencyMedia();
@@ -107,7 +114,8 @@ export function createEmergencyPanel(session, livePanel, call, cache, notices) {
     // Every hold is an alert: this page cannot know whether command has answered an earlier one.
     awaitedAlert = outbox.submit({
       kind: "alert",
-      type: "emergency",
+      type,
+      text,
       emergency: true,
       position: findOwnPosition(session),
     });

@@ -1,6 +1,7 @@
 /** Each cue's tone frequencies and the length of one tone. They differ in rhythm as well as pitch. */
 const CUES = {
   emergency: { frequenciesHz: [960, 720, 960, 720, 960, 720], toneMs: 180, gain: 0.5 },
+  manDown: { frequenciesHz: [1400, 1400, 1400, 1400], toneMs: 140, gain: 0.7 },
   order: { frequenciesHz: [520, 660, 780, 1040], toneMs: 220, gain: 0.5 },
   orderEnded: { frequenciesHz: [1040, 780, 520], toneMs: 320, gain: 0.5 },
   notice: { frequenciesHz: [660, 660, 990], toneMs: 160, gain: 0.4 },
