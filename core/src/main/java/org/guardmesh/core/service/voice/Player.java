@@ -14,7 +14,7 @@ final class Player implements ChunkConsumer {
   /** Held frames are released this long before their deadline. */
   private static final long RELEASE_MARGIN_US = 50_000;
 
-  /** A longer gap outlasts the age limit, so its chunks were withheld or have expired. */
+  /** A longer gap before the first chunk that is played is speech that the talker withheld. */
   private static final int MAX_AWAITED_GAP_COUNT = 6;
 
   /** The talker counts as heard while this share of about the last 16 chunks was in time. */
@@ -74,7 +74,8 @@ final class Player implements ChunkConsumer {
       long releaseUs = chunk.getCaptureUs() + VoiceFrame.MAX_AGE_US - RELEASE_MARGIN_US;
       // The missing chunk is older by one bundle, and is of no use after its own deadline.
       int gapCount = sequence - nextSequence;
-      if (gapCount > 0 && gapCount <= MAX_AWAITED_GAP_COUNT && nowUs < releaseUs) {
+      boolean isWithheld = gapCount > MAX_AWAITED_GAP_COUNT && timelyUs == Timer.DISTANT_PAST_US;
+      if (gapCount > 0 && !isWithheld && nowUs < releaseUs) {
         timer.scheduleAt(releaseUs);
         return;
       }
