@@ -62,9 +62,30 @@ That shows no mechanism, but is too small a sample to exclude one.
 On ten real processes (wall-clock time, two shared cores, 19 talk buttons held), the first frame of a withheld channel reached a screen's client
 44 to 118 ms after `set_talkgroups`, in six tries.
 
+## The handhelds' own demand
+
+`panic-voice` gives every listener its final channels from the start. With real presses and pages that select for themselves (100 presses in 5 s, as in `crisis/panic-pages`),
+the mesh still collapsed. Command's 16 channels were not the cause. Each handheld played the three *newest* emergencies nearby, so the venue had about 2,000 changes
+of selection a second, each of which built a tree to some 90 guards. No guard would have heard a whole word. Afterwards, neighborhoods were left with 19 different
+channels, none of which the wall played.
+
+A handheld now keeps a channel for the 10 s of its open microphone. Neighbors then agree with each other, and mostly with the wall, which prefers the oldest.
+
+| Seeds 1 and 2 | Three newest | Kept for 10 s |
+|---|--:|--:|
+| Speech share | 0.62, 0.52 | 0.9999, 0.9999 |
+| Worst talker | 0, 0 | 0.999, 0.997 |
+| Most channels with a listener (seed 1) | 49 | 18 |
+| Busiest radio in its worst 5 s (seed 1) | 90% | 57% |
+| Airtime of voice symbols, joins, repairs and solicits, s (seed 1) | 62 | 8 |
+| Alert reach p99, ms | 3,179, 3,195 | 324, 313 |
+
+This changes what the pages ask for, and the simulated handheld with them. It does not make the mesh carry more: about 35 emergency channels with trees over one
+neighborhood still overload it, because emergency speech has no admission. The price is that a fourth emergency within 10 s is not played on handhelds; its alarm still sounds.
+
 ## What was wrong at first
 
 - The first check on real processes showed 1 to 44 ms, which measured nothing: the demo records, so the one talker was never withheld.
-- A player waits for a missing chunk until the next one is nearly too old. After withheld speech that would have delayed going live by up to 250 ms, so it does not wait for a long gap.
+- A player waits for a missing chunk until the next one is nearly too old. After withheld speech that would have delayed going live by up to 250 ms, so it does not wait for a long gap before its first chunk. Applying that to every long gap discarded the repairs after an outage.
 - The guard learned that it was live up to 1.5 s late, because "heard" reached the announcing screen only in a beacon. A screen now shares it at the first chunk.
 - `emergency-call` stopped overloading the mesh, since its screen played none of the 32 talkers. The screen now selects them all.

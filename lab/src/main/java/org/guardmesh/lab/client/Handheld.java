@@ -1,7 +1,6 @@
 package org.guardmesh.lab.client;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -70,23 +69,34 @@ final class Handheld {
     if (nowUs >= lastEndUs) {
       microphone.close(getOwnChannel());
     }
-    List<LogEntry> newestFirst = emergencies.listAlerts();
-    Collections.reverse(newestFirst);
     List<Integer> senders = new ArrayList<>();
-    int nearbyCount = 0;
-    for (LogEntry alert : newestFirst) {
+    List<LogEntry> audible = new ArrayList<>();
+    for (LogEntry alert : emergencies.listAlerts()) {
       if (alert.sender() == context.deviceId) {
         senders.add(alert.sender());
         if (nowUs >= endUsByText.getOrDefault(alert.text(), Long.MAX_VALUE)
             && cancelledIds.add(alert.id())) {
           context.getSession().resolveAlert(alert.id());
         }
-      } else if (nearbyCount < MAX_NEARBY_CHANNEL_COUNT && isNearby(alert)) {
-        senders.add(alert.sender());
-        nearbyCount++;
+      } else if (isNearby(alert)) {
+        addAudible(audible, alert);
       }
     }
+    audible.forEach(alert -> senders.add(alert.sender()));
     speaker.setEmergencySenders(senders);
+  }
+
+  /** Follows selectAudibleEmergencies of the page. */
+  private static void addAudible(List<LogEntry> audible, LogEntry alert) {
+    audible.removeIf(other -> other.sender() == alert.sender());
+    if (audible.size() == MAX_NEARBY_CHANNEL_COUNT
+        && Math.abs(alert.createdAtMs() - audible.get(0).createdAtMs())
+            >= 1000 * OPEN_MICROPHONE_S) {
+      audible.remove(0);
+    }
+    if (audible.size() < MAX_NEARBY_CHANNEL_COUNT) {
+      audible.add(alert);
+    }
   }
 
   private boolean isNearby(LogEntry alert) {

@@ -47,23 +47,25 @@ class PageActionsTest {
   }
 
   @Test
-  void handheldHearsItsOwnAndTheThreeNewestEmergencies() {
+  void handheldKeepsThreeOpenMicrophonesAndHearsItsOwn() {
     TestRun run =
         simulate(
             """
-            duration_s: 6
+            duration_s: 13
             events:
-              - {at_s: 0, action: emergency, devices: 1, duration_s: 9}
-              - {at_s: 1, action: emergency, devices: 2, duration_s: 9}
-              - {at_s: 2, action: emergency, devices: 3, duration_s: 9}
-              - {at_s: 3, action: emergency, devices: 4, duration_s: 9}
-              - {at_s: 4, action: emergency, devices: 5, duration_s: 9}
+              - {at_s: 0, action: emergency, devices: 1, duration_s: 20}
+              - {at_s: 1, action: emergency, devices: 2, duration_s: 20}
+              - {at_s: 2, action: emergency, devices: 3, duration_s: 20}
+              - {at_s: 3, action: emergency, devices: 4, duration_s: 20}
+              - {at_s: 12, action: emergency, devices: 5, duration_s: 20}
             """);
 
     assertThat(getSelection(run, 6, 6_000))
-        .containsExactly("all", "emergency-3", "emergency-4", "emergency-5");
-    assertThat(getSelection(run, 1, 6_000))
-        .containsExactly("all", "emergency-1", "emergency-3", "emergency-4", "emergency-5");
+        .containsExactly("all", "emergency-1", "emergency-2", "emergency-3");
+    assertThat(getSelection(run, 4, 6_000))
+        .containsExactly("all", "emergency-1", "emergency-2", "emergency-3", "emergency-4");
+    assertThat(getSelection(run, 6, 13_000))
+        .containsExactly("all", "emergency-2", "emergency-3", "emergency-5");
   }
 
   @Test

@@ -4,10 +4,10 @@ import { waitForMs } from "../api/timers.js";
 import { Camera } from "../media/camera.js";
 import { fillSlots, getElement, setState, setText, setVisible } from "../ui/dom.js";
 import { describeRefusal } from "../ui/talk-button.js";
+import { OPEN_MICROPHONE_MS } from "./audible-emergencies.js";
 /** @import {TalkRequest} from "../media/transmitter.js" */
 /** @import {Session} from "../ui/session.js" */
 
-const OPEN_MICROPHONE_MS = 10_000;
 const COUNTDOWN_INTERVAL_MS = 100;
 
 /** @type {Record<string, string>} */

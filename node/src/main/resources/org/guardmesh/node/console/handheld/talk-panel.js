@@ -9,6 +9,7 @@ import {
   renderTalkButton,
 } from "../ui/talk-button.js";
 import { renderTalkgroups, TalkgroupChoice } from "../ui/talkgroup-choice.js";
+import { selectAudibleEmergencies } from "./audible-emergencies.js";
 import { getNearbyEmergencies } from "./proximity.js";
 import { listFollowedEmergencies } from "./responses.js";
 /** @import {Entry} from "../api/types.d.ts" */
@@ -16,12 +17,9 @@ import { listFollowedEmergencies } from "./responses.js";
 /** @import {Session} from "../ui/session.js" */
 /** @import {EmergencyCache} from "./emergency-cache.js" */
 
-/** A mix of more open microphones than this is unintelligible on a handheld. */
-const MAX_NEARBY_CHANNELS = 3;
-
 /**
  * The talkgroup selector and the talk button. The guard hears the enrolled talkgroups, the selected
- * one, and the channels of their own and the newest nearby emergencies. An own emergency selects
+ * one, and the channels of their own and up to three nearby emergencies. An own emergency selects
  * its channel until it is closed. A private call takes the button, but in an emergency only if the guard
  * has called or replied.
  * @param {Session} session
@@ -116,7 +114,7 @@ export function createTalkPanel(session, call, cache) {
       names,
       isOnChannel ? ownChannel : (call.talkgroup ?? choice.talkgroup),
     );
-    const nearbyEmergencies = getNearbyEmergencies(session).slice(0, MAX_NEARBY_CHANNELS);
+    const nearbyEmergencies = selectAudibleEmergencies(getNearbyEmergencies(session).reverse());
     const emergencyChannels = [
       ...listOwnEmergencies(),
       ...nearbyEmergencies,
