@@ -1,6 +1,7 @@
 package org.guardmesh.lab.client;
 
 import java.util.List;
+import java.util.Map;
 import org.guardmesh.core.service.video.VideoApi;
 import org.guardmesh.core.service.voice.VoiceApi;
 
@@ -22,6 +23,8 @@ public interface NodeEvents extends VideoApi.Listener, VoiceApi.Listener {
 
   /** Reports an entry of any kind. An urgent one comes again in log order. */
   void onEntry(LogEntry entry);
+
+  void onIncidents(Map<String, String> incidentIdsByAlertId);
 
   void onFeeds(List<Integer> liveSources, List<Integer> pinnedSources);
 

@@ -49,6 +49,9 @@ public interface NodeSession {
   /** Requests one {@link NodeEvents#onFeeds}. */
   void requestFeeds();
 
+  /** Requests one {@link NodeEvents#onIncidents}, which a baseline protocol never gives. */
+  void requestIncidents();
+
   void setTalkgroups(List<String> talkgroups);
 
   void pressTalk(String talkgroup, boolean isEmergency);

@@ -262,6 +262,11 @@ final class ScriptedClient {
     }
 
     @Override
+    public void onIncidents(Map<String, String> incidentIdsByAlertId) {
+      dispatch(() -> wall.onIncidents(incidentIdsByAlertId));
+    }
+
+    @Override
     public void onFeeds(List<Integer> liveSources, List<Integer> pinnedSources) {
       dispatch(() -> wall.onFeeds(liveSources, pinnedSources));
     }

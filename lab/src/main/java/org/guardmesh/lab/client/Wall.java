@@ -3,13 +3,16 @@ package org.guardmesh.lab.client;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import org.guardmesh.lab.scenario.Disk;
 import org.jspecify.annotations.Nullable;
 
 /** A wall without an operator: it watches and hears what {@link WallSelection} selects. */
 final class Wall {
-  private static final double FEED_POLL_PERIOD_US = 500_000;
+  private static final double POLL_PERIOD_US = 500_000;
+  private static final long CAMERA_GAP_US = 3_000_000;
   private static final long CAMERA_OFF_TIMEOUT_US = 30_000_000;
 
   private final ClientContext context;
@@ -17,9 +20,10 @@ final class Wall {
   private final IntFunction<Viewer> viewersBySource;
   private final OpenAlerts alerts = new OpenAlerts();
   private final Map<Integer, Long> lastLiveUsBySource = new HashMap<>();
+  private Map<String, String> incidentIdsByAlertId = Map.of();
   private List<Integer> pinnedSources = List.of();
   private List<Integer> tiles = List.of();
-  private ClientContext.@Nullable Ticker feedPoller;
+  private ClientContext.@Nullable Ticker poller;
 
   Wall(ClientContext context, Speaker speaker, IntFunction<Viewer> viewersBySource) {
     this.context = context;
@@ -28,9 +32,8 @@ final class Wall {
   }
 
   void open() {
-    if (feedPoller == null) {
-      feedPoller =
-          context.startTicker(FEED_POLL_PERIOD_US, () -> context.getSession().requestFeeds());
+    if (poller == null) {
+      poller = context.startTicker(POLL_PERIOD_US, this::pollNode);
       update();
     }
   }
@@ -61,10 +64,20 @@ final class Wall {
     update();
   }
 
+  void onIncidents(Map<String, String> newIncidentIdsByAlertId) {
+    incidentIdsByAlertId = newIncidentIdsByAlertId;
+  }
+
+  /** The reply with the feeds comes second, and applies both. */
+  private void pollNode() {
+    context.getSession().requestIncidents();
+    context.getSession().requestFeeds();
+  }
+
   private void reset() {
-    if (feedPoller != null) {
-      feedPoller.cancel();
-      feedPoller = null;
+    if (poller != null) {
+      poller.cancel();
+      poller = null;
     }
     lastLiveUsBySource.clear();
     pinnedSources = List.of();
@@ -72,10 +85,16 @@ final class Wall {
   }
 
   private void update() {
-    if (feedPoller != null) {
-      applySelection(
-          WallSelection.select(
-              alerts.listAlerts(), lastLiveUsBySource.keySet(), pinnedSources, context::getDevice));
+    if (poller != null) {
+      long nowUs = context.clock.getTimeUs();
+      Set<Integer> camerasOn =
+          lastLiveUsBySource.entrySet().stream()
+              .filter(entry -> nowUs - entry.getValue() < CAMERA_GAP_US)
+              .map(Map.Entry::getKey)
+              .collect(Collectors.toSet());
+      WallSelection.Cameras cameras =
+          new WallSelection.Cameras(camerasOn, lastLiveUsBySource.keySet(), pinnedSources);
+      applySelection(WallSelection.select(alerts.listAlerts(), incidentIdsByAlertId, cameras));
     }
   }
 

@@ -1,17 +1,21 @@
 package org.guardmesh.lab.client;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.function.IntFunction;
-import org.guardmesh.lab.scenario.Device;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * The sources that a wall shows, and those whose emergency channels it hears. Both follow one
- * order: pins, one emergency of each incident, further angles, and reports with a live camera.
+ * The sources that a wall shows, and those whose emergency channels it hears. This is the rule of
+ * the page's tile-selection.js, for an operator who acknowledges, opens and closes nothing.
  */
 record WallSelection(List<Integer> tiles, List<Integer> channels) {
   static final WallSelection EMPTY = new WallSelection(List.of(), List.of());
@@ -22,67 +26,114 @@ record WallSelection(List<Integer> tiles, List<Integer> channels) {
   /** However many feeds are pinned, this many tiles remain for emergencies. */
   private static final int RESERVED_TILE_COUNT = 4;
 
-  private static final double INCIDENT_RADIUS_M = 50;
+  private static final long OPEN_MICROPHONE_MS = 10_000;
+  private static final Comparator<LogEntry> BY_CREATION =
+      Comparator.comparingLong(LogEntry::createdAtMs).thenComparing(LogEntry::id);
 
-  /** Selects among the open {@code alerts}, which are in order of arrival. */
+  /**
+   * What a wall knows of the cameras.
+   *
+   * @param recent those that are on, or went off so recently that their tiles stay
+   */
+  record Cameras(Set<Integer> on, Set<Integer> recent, List<Integer> pinned) {}
+
+  /**
+   * Selects among the open {@code alerts}, which are in order of arrival. An emergency that {@code
+   * incidentIdsByAlertId} lacks is an incident by itself.
+   */
   static WallSelection select(
-      List<LogEntry> alerts,
-      Set<Integer> liveSources,
-      List<Integer> pinnedSources,
-      IntFunction<Device> devicesById) {
-    List<Integer> senders =
-        alerts.stream()
-            .filter(LogEntry::isEmergency)
-            .sorted(Comparator.comparingLong(LogEntry::createdAtMs).thenComparing(LogEntry::id))
-            .map(LogEntry::sender)
-            .distinct()
-            .toList();
-    List<List<Integer>> incidents = groupIncidents(senders, devicesById);
-    Set<Integer> sources = new LinkedHashSet<>(pinnedSources);
-    sources.addAll(
-        interleaveLists(
-            incidents.stream()
-                .map(incident -> incident.stream().filter(liveSources::contains).toList())
-                .toList()));
-    sources.addAll(interleaveLists(incidents));
-    List<Integer> channels =
-        sources.stream().filter(senders::contains).limit(CHANNEL_COUNT).toList();
-    int tileCount =
-        Math.max(TILE_COUNT, Math.min(sources.size(), pinnedSources.size() + RESERVED_TILE_COUNT));
-    List<LogEntry> newestFirst = new ArrayList<>(alerts);
-    Collections.reverse(newestFirst);
-    newestFirst.stream().map(LogEntry::sender).filter(liveSources::contains).forEach(sources::add);
-    return new WallSelection(sources.stream().limit(tileCount).toList(), channels);
+      List<LogEntry> alerts, Map<String, String> incidentIdsByAlertId, Cameras cameras) {
+    List<LogEntry> emergencies =
+        alerts.stream().filter(LogEntry::isEmergency).sorted(BY_CREATION).toList();
+    Collection<List<LogEntry>> incidents =
+        emergencies.stream()
+            .collect(
+                Collectors.groupingBy(
+                    alert -> incidentIdsByAlertId.getOrDefault(alert.id(), alert.id()),
+                    LinkedHashMap::new,
+                    Collectors.toList()))
+            .values();
+    List<LogEntry> reports =
+        reverseList(alerts.stream().filter(each -> !each.isEmergency()).toList());
+    List<Integer> tiles = selectTiles(incidents, emergencies, reports, cameras);
+    return new WallSelection(tiles, selectChannels(incidents, emergencies, tiles, cameras.on()));
   }
 
-  private static List<List<Integer>> groupIncidents(
-      List<Integer> senders, IntFunction<Device> devicesById) {
-    List<List<Integer>> incidents = new ArrayList<>();
-    for (int sender : senders) {
-      Device device = devicesById.apply(sender);
-      incidents.stream()
-          .filter(
-              incident ->
-                  device.estimateWalkM(devicesById.apply(incident.get(0))) <= INCIDENT_RADIUS_M)
-          .findFirst()
-          .ifPresentOrElse(
-              incident -> incident.add(sender),
-              () -> incidents.add(new ArrayList<>(List.of(sender))));
-    }
-    return incidents;
-  }
-
-  /** Returns the first item of each list, then the second of each, and so on. */
-  private static List<Integer> interleaveLists(List<List<Integer>> lists) {
-    List<Integer> items = new ArrayList<>();
-    int maxSize = lists.stream().mapToInt(List::size).max().orElse(0);
-    for (int index = 0; index < maxSize; index++) {
-      for (List<Integer> list : lists) {
-        if (index < list.size()) {
-          items.add(list.get(index));
+  private static List<Integer> selectTiles(
+      Collection<List<LogEntry>> incidents,
+      List<LogEntry> emergencies,
+      List<LogEntry> reports,
+      Cameras cameras) {
+    List<List<Integer>> rankings =
+        incidents.stream().map(incident -> rankCameras(incident, cameras.on())).toList();
+    Set<Integer> sources = new LinkedHashSet<>(cameras.pinned());
+    for (int rank = 0; rank < TILE_COUNT; rank++) {
+      for (List<Integer> ranking : rankings) {
+        if (rank < ranking.size()) {
+          sources.add(ranking.get(rank));
         }
       }
     }
-    return items;
+    sources.addAll(listSenders(reports, cameras.on()::contains));
+    for (List<LogEntry> incident : incidents) {
+      if (listSenders(incident, cameras.on()::contains).isEmpty()) {
+        sources.add(incident.get(0).sender());
+      }
+    }
+    sources.addAll(listSenders(emergencies, cameras.recent()::contains));
+    sources.addAll(listSenders(reports, cameras.recent()::contains));
+    int urgentCount = cameras.pinned().size() + Math.min(incidents.size(), RESERVED_TILE_COUNT);
+    return sources.stream().limit(Math.max(TILE_COUNT, urgentCount)).toList();
+  }
+
+  /** The oldest camera is first, so that it rarely changes. The speaker's follows. */
+  private static List<Integer> rankCameras(List<LogEntry> incident, Set<Integer> camerasOn) {
+    List<LogEntry> filming =
+        incident.stream().filter(alert -> camerasOn.contains(alert.sender())).toList();
+    return filming.isEmpty()
+        ? List.of()
+        : Stream.concat(Stream.of(filming.get(0), findSpeaker(filming)), filming.stream())
+            .map(LogEntry::sender)
+            .distinct()
+            .toList();
+  }
+
+  /** Returns the guards on the tiles, one of each other incident, and those without a camera. */
+  private static List<Integer> selectChannels(
+      Collection<List<LogEntry>> incidents,
+      List<LogEntry> emergencies,
+      List<Integer> tiles,
+      Set<Integer> camerasOn) {
+    Set<Integer> sources = new LinkedHashSet<>(tiles.stream().filter(camerasOn::contains).toList());
+    incidents.stream()
+        .filter(incident -> listSenders(incident, tiles::contains).isEmpty())
+        .map(WallSelection::findSpeaker)
+        .sorted(BY_CREATION.reversed())
+        .forEach(speaker -> sources.add(speaker.sender()));
+    sources.addAll(tiles);
+    sources.addAll(listSenders(reverseList(emergencies), sender -> !camerasOn.contains(sender)));
+    sources.retainAll(listSenders(emergencies, sender -> true));
+    return sources.stream().limit(CHANNEL_COUNT).toList();
+  }
+
+  /** An alert takes over once the previous speaker's open microphone has closed. */
+  private static LogEntry findSpeaker(List<LogEntry> oldestFirst) {
+    LogEntry speaker = oldestFirst.get(0);
+    for (LogEntry alert : oldestFirst) {
+      if (alert.createdAtMs() - speaker.createdAtMs() >= OPEN_MICROPHONE_MS) {
+        speaker = alert;
+      }
+    }
+    return speaker;
+  }
+
+  private static List<Integer> listSenders(List<LogEntry> alerts, Predicate<Integer> filter) {
+    return alerts.stream().map(LogEntry::sender).filter(filter).toList();
+  }
+
+  private static List<LogEntry> reverseList(List<LogEntry> alerts) {
+    List<LogEntry> reversed = new ArrayList<>(alerts);
+    Collections.reverse(reversed);
+    return reversed;
   }
 }

@@ -232,6 +232,23 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
   }
 
   @Override
+  public void requestIncidents() {
+    query(
+        "get_incidents",
+        result -> {
+          Map<String, String> incidentIdsByAlertId = new HashMap<>();
+          for (JsonNode incident : result.path("incidents")) {
+            for (JsonNode alertId : incident.path("alerts")) {
+              incidentIdsByAlertId.put(alertId.asText(), incident.path("id").asText());
+            }
+          }
+          if (client != null) {
+            client.onIncidents(incidentIdsByAlertId);
+          }
+        });
+  }
+
+  @Override
   public void setTalkgroups(List<String> talkgroups) {
     send(createRequest("set_talkgroups").putPOJO("talkgroups", talkgroups));
   }

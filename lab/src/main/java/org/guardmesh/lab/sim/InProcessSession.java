@@ -18,6 +18,8 @@ import org.guardmesh.core.api.session.Sessions;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.core.service.footage.FootageService;
+import org.guardmesh.core.service.incident.Incident;
+import org.guardmesh.core.service.incident.IncidentService;
 import org.guardmesh.core.service.presence.PresenceService;
 import org.guardmesh.core.service.video.Preview;
 import org.guardmesh.core.service.video.VideoApi;
@@ -45,6 +47,7 @@ final class InProcessSession implements NodeSession {
   private final Map<String, String> unsavedTextsById = new HashMap<>();
   private @Nullable ClientSession clientSession;
   private @Nullable NodeEvents clientEvents;
+  private @Nullable IncidentService incidents;
   private @Nullable SimulatedArchive archive;
 
   /**
@@ -218,6 +221,24 @@ final class InProcessSession implements NodeSession {
                 .onFeeds(
                     node.getVideo().getFeeds().stream().map(VideoApi.Feed::source).toList(),
                     node.getVideo().getPinnedSources()));
+  }
+
+  @Override
+  public void requestIncidents() {
+    if (node instanceof MeshNode mesh) {
+      addRequest(session -> reportIncidents(mesh));
+    }
+  }
+
+  private void reportIncidents(MeshNode mesh) throws RefusedException {
+    if (incidents == null) {
+      incidents = new IncidentService(mesh.getContext(), mesh.getAlerts());
+    }
+    Map<String, String> incidentIdsByAlertId = new HashMap<>();
+    for (Incident incident : incidents.listIncidents()) {
+      incident.alerts().forEach(alert -> incidentIdsByAlertId.put(alert.id(), incident.getId()));
+    }
+    Objects.requireNonNull(clientEvents).onIncidents(incidentIdsByAlertId);
   }
 
   @Override

@@ -92,6 +92,31 @@ class PageActionsTest {
   }
 
   @Test
+  void wallGivesATileToALaterIncidentThatItsNodeReports() {
+    TestRun run =
+        new TestVenue()
+            .addGuardGrid(4, 4, 2)
+            .addGuard(500, 0)
+            .addScreen(4, 10)
+            .addScreen(505, 0)
+            .simulate(
+                SETTINGS
+                    + """
+                    duration_s: 8
+                    events:
+                      - {at_s: 0, action: wall, devices: 18, duration_s: 9}
+                      - {at_s: 0, action: emergency, devices: 1-13, duration_s: 9}
+                      - {at_s: 5, action: emergency, devices: 17, duration_s: 9}
+                    """);
+
+    assertThat(run.getEvents(HistoryEvent.Watch.class))
+        .extracting(HistoryEvent.Watch::source)
+        .contains(17);
+    assertThat(run.getEvents(HistoryEvent.Watch.class))
+        .hasSize(12 + run.getEvents(HistoryEvent.Unwatch.class).size());
+  }
+
+  @Test
   void watchOutlastsTheWallsTile() {
     TestRun run =
         simulate(

@@ -3,57 +3,70 @@ package org.guardmesh.lab.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.service.alert.AlertApi;
-import org.guardmesh.lab.scenario.Device;
 import org.junit.jupiter.api.Test;
 
-/** Each hundred of IDs is one gate, 200 m from the next. Alerts are created in ID order. */
+/** Each hundred of IDs is one incident. Alerts are created in ID order, unless a test says when. */
 class WallSelectionTest {
+  private final List<LogEntry> alerts = new ArrayList<>();
+  private final Map<String, String> incidentIdsByAlertId = new HashMap<>();
+  private final Set<Integer> camerasOn = new HashSet<>();
+
   @Test
   void showsAndHearsEachIncidentBeforeFurtherAngles() {
-    List<Integer> senders = new ArrayList<>(IntStream.rangeClosed(1, 20).boxed().toList());
-    senders.addAll(List.of(101, 102, 201));
+    IntStream.concat(IntStream.rangeClosed(1, 20), IntStream.of(101, 102, 201))
+        .forEach(sender -> addAlert(sender, sender, true));
 
-    WallSelection selection =
-        select(
-            senders.stream().map(sender -> createAlert(sender, true)).toList(),
-            Set.copyOf(senders),
-            List.of());
+    WallSelection selection = select(List.of());
 
     assertThat(selection.tiles()).hasSize(12).startsWith(1, 101, 201, 2, 102, 3);
-    assertThat(selection.channels()).hasSize(16).containsAll(selection.tiles());
+    assertThat(selection.channels()).isEqualTo(selection.tiles());
   }
 
   @Test
-  void ordersPinsThenLiveCamerasThenDeadCamerasThenLiveReports() {
-    List<LogEntry> alerts =
-        List.of(
-            createAlert(1, true),
-            createAlert(2, true),
-            createAlert(3, false),
-            createAlert(4, false));
+  void laterSpeakerOfAnIncidentTakesItsSecondTile() {
+    IntStream.rangeClosed(1, 20).forEach(sender -> addAlert(sender, sender, true));
+    addAlert(21, 10_001, true);
 
-    WallSelection selection = select(alerts, Set.of(2, 3), List.of(9));
-
-    assertThat(selection.tiles()).containsExactly(9, 2, 1, 3);
-    assertThat(selection.channels()).containsExactly(2, 1);
+    assertThat(select(List.of()).tiles()).startsWith(1, 21, 2);
   }
 
-  private static WallSelection select(
-      List<LogEntry> alerts, Set<Integer> liveSources, List<Integer> pinnedSources) {
+  @Test
+  void hearsTheNewestIncidentsThatHaveNoTile() {
+    IntStream.rangeClosed(1, 20).forEach(index -> addAlert(100 * index, index, true));
+
+    assertThat(select(List.of()).channels()).hasSize(16).endsWith(1200, 2000, 1900, 1800, 1700);
+  }
+
+  @Test
+  void cameraThatIsOffFollowsPinsAndLiveReportsButIsHeard() {
+    IntStream.of(1, 2, 101).forEach(sender -> addAlert(sender, sender, true));
+    IntStream.of(201, 202).forEach(sender -> addAlert(sender, sender, false));
+    camerasOn.removeAll(Set.of(1, 101, 202));
+
+    WallSelection selection = select(List.of(9));
+
+    assertThat(selection.tiles()).containsExactly(9, 2, 201, 101);
+    assertThat(selection.channels()).containsExactly(2, 101, 1);
+  }
+
+  private WallSelection select(List<Integer> pinnedSources) {
     return WallSelection.select(
         alerts,
-        liveSources,
-        pinnedSources,
-        id -> new Device(id, "guard", Role.GUARD, 2.0 * (id - id % 100), 0, true, List.of()));
+        incidentIdsByAlertId,
+        new WallSelection.Cameras(camerasOn, camerasOn, pinnedSources));
   }
 
-  private static LogEntry createAlert(int sender, boolean isEmergency) {
-    return new LogEntry(
-        "id-" + sender, sender, sender, AlertApi.Kind.ALERT, "", isEmergency, "", "");
+  private void addAlert(int sender, long createdAtMs, boolean isEmergency) {
+    String id = "alert-" + sender;
+    alerts.add(new LogEntry(id, sender, createdAtMs, AlertApi.Kind.ALERT, "", isEmergency, "", ""));
+    incidentIdsByAlertId.put(id, "incident-" + sender / 100);
+    camerasOn.add(sender);
   }
 }
