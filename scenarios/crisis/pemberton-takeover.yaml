@@ -16,13 +16,13 @@ dead_zones:
 profile: field
 events:
   - {at_s: 0, action: wall, devices: {role: screen}, duration_s: 29}
-  - {at_s: 2, action: emergency, devices: 756, duration_s: 27}
-  - {at_s: 2, action: watch, devices: {nearest: 40, to: 756, role: guard}, source: 756, duration_s: 27, spread_s: 0.3}
-  - {at_s: 4, action: emergency, devices: 1490, duration_s: 25}
-  - {at_s: 4, action: watch, devices: {nearest: 40, to: 1490, role: guard}, source: 1490, duration_s: 25, spread_s: 0.3}
-  - {at_s: 6, action: emergency, devices: 2024, duration_s: 23}
-  - {at_s: 6, action: watch, devices: {nearest: 40, to: 2024, role: guard}, source: 2024, duration_s: 23, spread_s: 0.3}
-  - {at_s: 13, action: talk, devices: 756, talkgroup: emergency-756, duration_s: 15, emergency: true}
+  - {at_s: 2, action: emergency, devices: 993, duration_s: 27}
+  - {at_s: 2, action: watch, devices: {nearest: 40, to: 993, role: guard}, source: 993, duration_s: 27, spread_s: 0.3}
+  - {at_s: 4, action: emergency, devices: 755, duration_s: 25}
+  - {at_s: 4, action: watch, devices: {nearest: 40, to: 755, role: guard}, source: 755, duration_s: 25, spread_s: 0.3}
+  - {at_s: 6, action: emergency, devices: 1134, duration_s: 23}
+  - {at_s: 6, action: watch, devices: {nearest: 40, to: 1134, role: guard}, source: 1134, duration_s: 23, spread_s: 0.3}
+  - {at_s: 13, action: talk, devices: 993, talkgroup: emergency-993, duration_s: 15, emergency: true}
   - {at_s: 15, action: crash, devices: '2401-2430,2461'}
 require:
   video_served_feed_count: {min: 3}
