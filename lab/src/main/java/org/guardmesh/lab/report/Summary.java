@@ -65,6 +65,6 @@ public final class Summary {
   }
 
   private static void printRow(PrintWriter out, Object... cells) {
-    out.println(String.format("%-28s %10s   %-17s %s", cells).stripTrailing());
+    out.println(String.format("%-34s %10s   %-17s %s", cells).stripTrailing());
   }
 }
