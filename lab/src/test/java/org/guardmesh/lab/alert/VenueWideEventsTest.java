@@ -2,15 +2,12 @@ package org.guardmesh.lab.alert;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.file.Path;
 import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.lab.history.HistoryEvent;
 import org.guardmesh.lab.scenario.Scenario;
-import org.guardmesh.lab.scenario.ScenarioReader;
 import org.guardmesh.lab.testing.TestRun;
 import org.guardmesh.lab.testing.TestVenue;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 /** An order's confirmations and a revocation, on the emulated radio. */
 final class VenueWideEventsTest {
@@ -42,18 +39,5 @@ final class VenueWideEventsTest {
         .filteredOn(play -> play.device() == 30)
         .isNotEmpty()
         .allMatch(play -> play.timeMs() < 13_500);
-  }
-
-  /** Prints the figures in docs/alerts.md. */
-  @Test
-  @EnabledIfSystemProperty(named = "venue", matches = ".+", disabledReason = "takes minutes")
-  void measuresAWholeVenue() throws Exception {
-    Scenario scenario = ScenarioReader.readScenario(Path.of(System.getProperty("venue")));
-    TestRun run = new TestRun(scenario, MeshNode::new).runUntil(0);
-    VenueWideEvents events = new VenueWideEvents(scenario, run.getSimulation());
-    double confirmationS = events.confirmOrder(10);
-    System.out.printf("confirmations: %.1f s%n", confirmationS);
-    run.getEvents(HistoryEvent.Airtime.class).forEach(System.out::println);
-    assertThat(confirmationS).isFinite();
   }
 }
