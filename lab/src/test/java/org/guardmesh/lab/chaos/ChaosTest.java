@@ -23,7 +23,7 @@ class ChaosTest {
   void fixedSeedsBreakNoPromise() throws IOException, InterruptedException {
     StringWriter output = new StringWriter();
 
-    int threadCount = Math.min(8, Runtime.getRuntime().availableProcessors());
+    int threadCount = Math.min(16, Runtime.getRuntime().availableProcessors());
     boolean isPassed =
         new ChaosCampaign(null, null, threadCount, null, new PrintWriter(output)).runSeeds(1, 16);
 
