@@ -4,6 +4,7 @@
 # Usage: tools/test/run.sh [STAGE...]   (default: build simulated gate)
 #   build          compiles and packages, without the static checks; the other stages need it
 #   simulated      the tests in virtual time
+#   nights         six ordinary and six crisis nights, with wide limits; needs Python 3.11
 #   gate           the real-time tests that run for every change
 #   release        the other real-time tests
 #   failure-rates  prints on how many seeds each known issue shows
@@ -30,8 +31,14 @@ start_real_time_tests() {
   ((CORE_COUNT >= MIN_CONCURRENT_CORE_COUNT)) || wait_for_jobs
 }
 
+# The launcher's build must not run later, beside the tests that read its output.
+build_project() {
+  run_maven -Dquick -DskipTests -T 1C package
+  ./guardmesh --version
+}
+
 run_build() {
-  start_job build run_maven -Dquick -DskipTests -T 1C package
+  start_job build build_project
   wait_for_jobs
   report_failures
 }
@@ -42,6 +49,21 @@ run_simulated() {
     start_tests simulated "$module" '!real-time'
   done
   start_job simulated-fuzz-corpus run_maven -Dquick -pl core surefire:test@fuzz
+}
+
+# Usage: check_nights NAME [OPTION...], with the options of score_nights.py run
+check_nights() {
+  local directory=target/nights/$1
+  rm -rf "$directory"
+  tools/nights/score_nights.py run "$directory" --count 6 \
+    --workers $((CORE_COUNT < 12 ? (CORE_COUNT + 1) / 2 : 6)) "${@:2}"
+  tools/nights/score_nights.py report "$directory"
+  tools/nights/check_regression.py "$directory"
+}
+
+run_nights() {
+  start_job nights-ordinary check_nights ordinary
+  start_job nights-crisis check_nights crisis --crisis
 }
 
 run_gate() {
@@ -69,9 +91,9 @@ run_failure_rates() {
 
 (($# > 0)) || set -- build simulated gate
 for stage in "$@"; do
-  if ! [[ $stage =~ ^(build|simulated|gate|release|failure-rates)$ ]]; then
+  if ! [[ $stage =~ ^(build|simulated|nights|gate|release|failure-rates)$ ]]; then
     echo "unknown stage: $stage" >&2
-    sed -n '4,9s/^# //p' tools/test/run.sh >&2
+    sed -n '4,10s/^# //p' tools/test/run.sh >&2
     exit 2
   fi
 done
