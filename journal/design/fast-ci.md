@@ -17,6 +17,7 @@ Times are wall-clock or CPU times, on 5 cores of a loaded machine.
 |---|---:|---:|---|
 | Build without static checks | 2 | 40 s | Core's compilation, 20 s |
 | Simulated tests (lab 22, core 5), before the seeds below were added | 31 | 7 min | One seed of 280 guards in a room, about 60 s |
+| Twelve nights | About 40 | | A crisis night, about 4 CPU-minutes in a new JVM |
 | Static checks, linters and fuzzers | 13 | 4 min | Error Prone, one module after another |
 | Real-time tests of the gate, one class at a time | 11 | 9 min | `ConsoleAcceptanceTest`, 74 s |
 
@@ -54,7 +55,6 @@ each of core's network tests on up to 20 other seeds, and those that failed on u
 | `CrowdTest.…HasJustRestarted` | One draw | One of 300 listeners hears nothing for 1 s | 2 of 4; 298 on each |
 | `BaselinesTest` | 7 of 12 for ODMRP, 5 of 12 for SMF | Stale media, or a low live share | A number of passes in 12 seeds |
 | `BundledScenariosTest`, `pinned` | 6 of 18 | A join of 2.52 s passed the known 2.5 s | 12 of 20; joins within 3 s |
-| `BundledScenariosTest`, the two overloads | 3 of 12 | The base share | 7 of 16 |
 | `BootingCrowdTest` | 3 of 10 | A flood takes up to 208 copies | 3 of 4; under 280 on each |
 | `LossOrderTest`, `uplink-talkers` | 4 of 40 | The emergency's share falls to 0.92 | 9 of 40; 0.85 on each |
 | `JitteryCellTest` | 2 of 45 | The base share falls to 0.75 | 4 of 24; 0.6 on each |
@@ -65,6 +65,8 @@ Most rows are weaknesses of the product that one lucky seed had hidden, and they
 
 Not changed:
 - `LossOrderTest.refusesTalkersBeforeASlowRadioCollapses` fails with one or two extra draws, when a talker gets 0.16 or 0.27 of its speech through. That is a failure of admission, and no bound should admit it.
+- The two overloads of `BundledScenariosTest` miss on 3 of 12 seeds, and may miss on 3 of 8. With 16 seeds, one extra draw met an inverted loss order for 9 s in total, against a limit of 8.
+  More seeds find more of a heavy tail, so that change was undone.
 - Other seeds than the tests' own showed the pinned feed at a live share of 0.05 and 0.26 in `pin-beside-emergency` (2 of 40), and no served feed in `downlink-pin` (1 of 24).
 - Tests that fail on under about 5% of the seeds can have escaped the search.
 

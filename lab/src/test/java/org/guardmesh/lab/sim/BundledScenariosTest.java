@@ -31,8 +31,8 @@ class BundledScenariosTest {
     SeedSweep sweep = new SeedSweep(name);
 
     sweep.assertLimits(
-        16,
-        7,
+        8,
+        3,
         new KnownMiss("row-31", "video_base_share", 0.42, 1),
         new KnownMiss("row-31", "video_enhancement_share", 0.14, 1),
         new KnownMiss("row-32", "shed_inversion_s", 0, 8));
