@@ -44,12 +44,13 @@ each of core's network tests on up to 20 other seeds, and those that failed on u
 | `UplinkServiceTest`, round trip of 178 ms | 64 of 100 | Up to 16% of the video is lost. The journal had this path as cured. | 27 of 30; over 70% arrives on each |
 | `MediaRecoveryTest.shouldDeliverMediaAfterAClockSlew` | 27 of 100 | A clock bound is 0.12 ms too late | 13 of 20; within 0.2 ms on each |
 | `BridgeRouteTest.bridgeOfABriefIsolation…` | 23 of 98 | A brief isolation routes over the uplink | 11 of 16 |
+| `LocationServiceTest.shouldWidenTheRadius…` | 5 of 24 | An estimate is up to 3.3 m off, against 3 m | 8 of 12 |
 | `LinkSensingTest.shouldListARarelyHeardDevice…` | 21 of 100 | A neighbor is unverified for a while | 11 of 20 |
 | `LostDiskOrderTest.…FirstNeighborLacksItToo` | 17 of 100 | **Two emergencies are shown in the wrong order** | 14 of 30; on each, both are shown, and a late one is marked |
 | `SplitLanTest.shouldKeepOneBridge…` | 7 to 15 of 100 | A bridge remains on a whole LAN | 7 of 12 |
 | `AnypathForwarderTest.closerNodeForwards…` | 10 of 100 | The test was wrong: it read an acknowledgement as the part | 0 of 20 |
 | `PinsTest.fastClockOfAThirdScreen…` | 8 of 100 | **A removed pin returns** | 7 of 20 |
-| `AnypathForwarderTest.unrelatedBroadcast…` | 6 of 100 | No acknowledgement is waiting | 6 of 20 |
+| `AnypathForwarderTest.unrelatedBroadcast…` | 6 of 100 | The first broadcast has no acknowledgement, or the second has one | 6 of 20 |
 | `RefusalTest.pauseDoesNotDelayARefusal…` | 4 of 100 | No refusal within 200 ms | 5 of 20 |
 | `UnreachedRelayTest.shouldKeepOneAdditionalBridge…` | One draw; 0 of 100 | An alert takes over 5 s | 1 of 4; shown later on each |
 | `CrowdTest.…HasJustRestarted` | One draw | One of 300 listeners hears nothing for 1 s | 2 of 4; 298 on each |

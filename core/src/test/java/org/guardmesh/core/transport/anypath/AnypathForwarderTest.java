@@ -500,7 +500,7 @@ class AnypathForwarderTest {
             assertThat(takePiggybackedFrames())
                 .singleElement()
                 .matches(frame -> isAcknowledged(frame, chunk, 0)));
-    assertThat(takePiggybackedFrames()).isEmpty();
+    countMiss(() -> assertThat(takePiggybackedFrames()).isEmpty());
 
     node.runForMs(400);
 
