@@ -16,13 +16,13 @@ From the sources and issues that were opened. Each file is one stored version, a
 
 **The bitstream starts a picture, and a marker may only end it sooner.** ffmpeg's way alone delays every picture until the next one. So the input learns from the first keyframe whether markers end pictures, and
 stops trusting them once a slice follows one. A marked picture with fewer slices than its predecessor waits, which costs one frame interval, and saves a keyframe interval when a marker is misplaced.
-Arbitrary slice order no longer works.
+This broke arbitrary slice order, [which slice headers now reveal](../bugs/inputs/h264-corrupt-pictures.md).
 
 **A missing sequence number is no lost picture** if the pictures on both sides are whole, and their interval is under 1.5 times the shortest so far. Checking H.264's `frame_num` instead would not serve VP8,
 and it can wrap after 16 pictures. B pictures make the shortest interval negative, so their streams wait for a keyframe as before.
 
 **A new stream waits instead of being dropped.** If the old one sends again, the new one is a second sender. Otherwise it is replayed with its arrival times. A short timeout for every sender would let a
-second camera take over during the first one's hiccup, so only the same socket gets 100 ms.
+second camera take over during the first one's hiccup, so only the same socket gets 100 ms. [A review changed both timeouts](../bugs/inputs/stream-succession.md).
 
 **Packets that waited while the node did not run are dated at the start of that pause.** They were dropped if no timestamp bounded their age. The new gap rows showed the cost on a loaded host:
 a stall at a stream's first packets lost a keyframe interval, 30 of 240 pictures (wall-clock).

@@ -11,6 +11,6 @@
 **Rejected without building.** Ending the feed at 2 s and replaying the pictures since the keyframe: they are past their deadline. A timeout of one keyframe interval: it still costs viewers up to that
 interval after each pause, and the interval is unknown until the second keyframe.
 
-**Cost.** A camera that is switched off stays in the list of feeds for 13 s longer. Its viewers are told `not_publishing` after 0.9 s, as before.
+**Cost.** A camera that is switched off stays in the list of feeds for 13 s longer. Its viewers are told `not_publishing` after 0.9 s, as before. In Chromium, the wall said "the camera is off or has failed" from 1.5 s until the check ended at 20 s, as that of 4f563c45 did.
 
 **Tests.** `RtpGatewayTest.feedOutlastsAPauseOfItsCamera`, `picturesAfterTheEndOfTheFeedAreStored`, `otherClientTakesAnIdleCameraAndTheRestIsAGap`.

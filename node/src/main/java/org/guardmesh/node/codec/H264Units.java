@@ -3,6 +3,7 @@ package org.guardmesh.node.codec;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -43,27 +44,76 @@ public final class H264Units {
 
   /** Returns the Exp-Golomb code at {@code index} in a unit's header, or -1 if it is truncated. */
   private static int readHeaderField(byte[] unit, int index) {
-    BitReader bits =
-        new BitReader(
-            removeEmulationPrevention(Arrays.copyOf(unit, Math.min(unit.length, HEADER_BYTES))));
     try {
-      bits.readBits(getType(unit) == SEQUENCE_PARAMETERS ? 32 : 8);
-      for (int skipped = 0; skipped < index; skipped++) {
-        bits.readGolomb();
-      }
-      return bits.readGolomb();
+      return skipHeaderFields(unit, index).readGolomb();
     } catch (MalformedException truncated) {
       return -1;
     }
   }
 
-  private static boolean hasSliceHeader(byte[] unit) {
+  /** Returns a reader of a unit's header after its first {@code count} Exp-Golomb codes. */
+  private static BitReader skipHeaderFields(byte[] unit, int count) {
+    BitReader bits =
+        new BitReader(
+            removeEmulationPrevention(Arrays.copyOf(unit, Math.min(unit.length, HEADER_BYTES))));
+    bits.readBits(getType(unit) == SEQUENCE_PARAMETERS ? 32 : 8);
+    for (int skipped = 0; skipped < count; skipped++) {
+      bits.readGolomb();
+    }
+    return bits;
+  }
+
+  public static boolean hasSliceHeader(byte[] unit) {
     return getType(unit) == 1 || getType(unit) == 2 || getType(unit) == IDR_SLICE;
   }
 
   /** Returns whether {@code unit} is a slice whose {@code first_mb_in_slice} is 0. */
   public static boolean isFirstSlice(byte[] unit) {
     return hasSliceHeader(unit) && readHeaderField(unit, 0) == 0;
+  }
+
+  /** Returns whether {@code unit} has a {@code nal_ref_idc} above 0. */
+  public static boolean isReference(byte[] unit) {
+    return (unit[0] & 0x60) != 0;
+  }
+
+  /** Sorts the slices among {@code units} by position, and returns whether any was out of order. */
+  public static boolean sortSlices(List<byte[]> units) {
+    Comparator<byte[]> order =
+        Comparator.comparingInt(unit -> hasSliceHeader(unit) ? readHeaderField(unit, 0) : -1);
+    List<byte[]> slices = units.stream().filter(H264Units::hasSliceHeader).toList();
+    boolean isUnordered = !slices.equals(slices.stream().sorted(order).toList());
+    if (isUnordered) {
+      units.sort(order);
+    }
+    return isUnordered;
+  }
+
+  /**
+   * Returns false if the headers of two slices show different pictures (H.264, section 7.4.1.2.4).
+   * {@code sets} has the parameter sets of {@code first}.
+   */
+  public static boolean mayShareAPicture(List<byte[]> sets, byte[] first, byte[] second) {
+    if (getType(first) != getType(second) || isReference(first) != isReference(second)) {
+      return false;
+    }
+    byte[] parameters = findUnit(selectParameterSets(sets, List.of(first)), SEQUENCE_PARAMETERS);
+    if (parameters == null) {
+      return true;
+    }
+    try {
+      int bitCount = readFrameNumberBitCount(new BitReader(removeEmulationPrevention(parameters)));
+      return readPictureNumber(first, bitCount) == readPictureNumber(second, bitCount);
+    } catch (MalformedException truncated) {
+      return true;
+    }
+  }
+
+  /** Returns the {@code idr_pic_id} of an IDR slice, and the {@code frame_num} of any other. */
+  private static int readPictureNumber(byte[] slice, int frameNumberBitCount) {
+    BitReader bits = skipHeaderFields(slice, 3);
+    int frameNumber = bits.readBits(frameNumberBitCount);
+    return getType(slice) == IDR_SLICE ? bits.readGolomb() : frameNumber;
   }
 
   /** Returns whether each slice among {@code units} is an I slice. */
@@ -186,13 +236,7 @@ public final class H264Units {
       return null;
     }
     BitReader bits = new BitReader(removeEmulationPrevention(parameters));
-    int profile = bits.readBits(16) & 0xff;
-    bits.readBits(16); // constraint flags, level_idc
-    bits.readGolomb(); // seq_parameter_set_id
-    if (!PROFILES_WITHOUT_CHROMA_FORMAT.contains(profile)) {
-      skipChromaFormat(bits);
-    }
-    bits.readGolomb(); // log2_max_frame_num_minus4
+    readFrameNumberBitCount(bits);
     skipPictureOrder(bits);
     bits.readGolomb(); // max_num_ref_frames
     bits.readFlag(); // gaps_in_frame_num_value_allowed_flag
@@ -207,6 +251,17 @@ public final class H264Units {
     return width > 0 && fieldHeight > 0
         ? new VideoCodec.Size(width, fieldCount * fieldHeight)
         : null;
+  }
+
+  /** Reads a sequence parameter set from its start up to the length of {@code frame_num}. */
+  private static int readFrameNumberBitCount(BitReader bits) {
+    int profile = bits.readBits(16) & 0xff;
+    bits.readBits(16); // constraint flags, level_idc
+    bits.readGolomb(); // seq_parameter_set_id
+    if (!PROFILES_WITHOUT_CHROMA_FORMAT.contains(profile)) {
+      skipChromaFormat(bits);
+    }
+    return bits.readGolomb() + 4;
   }
 
   private static void skipChromaFormat(BitReader bits) {

@@ -40,7 +40,10 @@ final class RtpChecks {
       for (Object item : discards) {
         if (item instanceof Map<?, ?> discard && discard.get("age_ms") instanceof Number age) {
           long ageMs = age.longValue();
-          boolean isStalled = ageMs < RECENT_MS && frameAgeMs - ageMs > MAX_STALL_MS;
+          boolean isStalled =
+              !"rtp_dropped_signaling".equals(discard.get("counter"))
+                  && ageMs < RECENT_MS
+                  && frameAgeMs - ageMs > MAX_STALL_MS;
           findings.add(
               new Finding(
                   isStalled ? Verdict.FAIL : Verdict.WARN,

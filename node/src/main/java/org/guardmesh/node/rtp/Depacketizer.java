@@ -11,9 +11,13 @@ interface Depacketizer {
   enum Role {
     /** The first coded data of a picture. */
     START,
+    /** The first coded data that has arrived of a picture. Lost packets may have held more. */
+    UNORDERED_START,
     CONTINUATION,
     /** Headers, which belong to the picture of the next coded data. */
-    PREFIX
+    PREFIX,
+    /** Such headers that later pictures need too. */
+    PARAMETERS
   }
 
   /** A piece of a picture, and the packet in which it ended. */
@@ -26,8 +30,7 @@ interface Depacketizer {
    */
   record Picture(boolean isKeyframe, int layer, byte[] payload, @Nullable String warning) {}
 
-  /** Returns whether {@code payload} starts a keyframe with a signature that other data lacks. */
-  boolean hasSignature(byte[] payload);
+  VideoFormat getFormat();
 
   /**
    * Passes the parts that {@code packet} completes to {@code output}.
@@ -36,7 +39,14 @@ interface Depacketizer {
    */
   void addPacket(ReceivedPacket packet, Consumer<Part> output);
 
-  /** Returns the picture in {@code parts}, one of which is a {@link Role#START}. */
+  /**
+   * Returns false if the bitstream shows that a part of the picture in {@code parts} is missing.
+   */
+  default boolean mayBeComplete(List<Part> parts) {
+    return true;
+  }
+
+  /** Returns the picture in {@code parts}, one of which starts it. */
   Picture joinPicture(List<Part> parts);
 
   /** Returns the size of the part whose last fragment has not arrived, or 0 if there is none. */

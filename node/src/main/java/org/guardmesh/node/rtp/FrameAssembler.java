@@ -3,10 +3,12 @@ package org.guardmesh.node.rtp;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.wire.MalformedException;
 import org.guardmesh.node.codec.VideoCodec;
 import org.guardmesh.node.rtp.Depacketizer.Part;
 import org.guardmesh.node.rtp.Depacketizer.Role;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Groups a video sender's packets into pictures. The bitstream decides where a picture starts,
@@ -24,6 +26,9 @@ final class FrameAssembler implements InboundStream.Receiver {
   /** How long an unmarked picture waits for a further part. */
   private static final long UNMARKED_TIMEOUT_US = 1_000_000;
 
+  /** Video of any format has packets of this size, and metadata rarely does. */
+  private static final int MIN_FRAGMENT_BYTES = 1000;
+
   private static final int MAX_PREFIX_BYTES = 64 * 1024;
 
   /** Bounds the number of parts, as the size limits would not for empty ones. */
@@ -39,6 +44,9 @@ final class FrameAssembler implements InboundStream.Receiver {
     PICTURE
   }
 
+  /** A stream, by one of its packets, whose latest keyframe was not in the input's format. */
+  private record ForeignStream(RtpPacket packet, VideoFormat format) {}
+
   private final InboundStream stream;
   private final Depacketizer depacketizer;
   private final InputMonitor monitor;
@@ -51,6 +59,7 @@ final class FrameAssembler implements InboundStream.Receiver {
   private int previousCodedPartCount;
   private long captureTimeUs;
   private boolean isDamaged;
+  private @Nullable ForeignStream foreignStream;
   private MarkerScope markerScope = MarkerScope.UNKNOWN;
 
   /** Whether a marker has followed the latest coded part. */
@@ -64,6 +73,7 @@ final class FrameAssembler implements InboundStream.Receiver {
 
   // The timestamp of the latest picture, and the intervals between pictures.
   private int timestamp;
+  private int intervalTicks;
   private int minIntervalTicks;
   private long intervalCount;
 
@@ -82,17 +92,28 @@ final class FrameAssembler implements InboundStream.Receiver {
 
   @Override
   public FormatMatch matchFormat(RtpPacket packet) {
-    if (depacketizer.hasSignature(packet.payload())) {
+    if (VideoFormat.identifyPayload(packet.payload()) != null) {
       return FormatMatch.CERTAIN;
     }
     return PayloadTypes.isStatic(packet.payloadType()) ? FormatMatch.NONE : FormatMatch.POSSIBLE;
+  }
+
+  /** Another socket may be another camera, and a picture is still live after the longer wait. */
+  @Override
+  public long getSuccessionTimeoutUs(RtpPacket latest, boolean isSameSocket) {
+    return isSameSocket && intervalCount > 0
+        ? 2 * Math.abs((long) intervalTicks) * 1_000_000 / Packetizer.VIDEO_CLOCK_RATE_HZ
+        : Timer.NEVER;
   }
 
   @Override
   public void onOtherPayloadType(RtpPacket packet) {
     String detail = PayloadTypes.describeDiscard(packet.payloadType(), "video");
     monitor.reportDiscard(RtpCounter.RTP_DROPPED_PAYLOAD_TYPE, detail);
-    if (PayloadTypes.isStaticVideo(packet.payloadType()) && monitor.isIdle()) {
+    boolean isVideo =
+        PayloadTypes.isStaticVideo(packet.payloadType())
+            || packet.payload().length >= MIN_FRAGMENT_BYTES;
+    if (isVideo && monitor.isIdle(UNMARKED_TIMEOUT_US)) {
       monitor.extendGap(detail);
     }
   }
@@ -107,6 +128,7 @@ final class FrameAssembler implements InboundStream.Receiver {
       interruptPicture(InputMonitor.LOSS_DETAIL, nowUs);
     }
     try {
+      checkFormat(packet.packet());
       depacketizer.addPacket(packet, part -> addPart(part, nowUs));
     } catch (MalformedException exception) {
       discardPacket(RtpCounter.RTP_DROPPED_MALFORMED, "" + exception.getMessage(), nowUs);
@@ -131,10 +153,23 @@ final class FrameAssembler implements InboundStream.Receiver {
     }
   }
 
+  /** Throws unless the stream may be in the input's format. Most packets alone do not show that. */
+  private void checkFormat(RtpPacket packet) {
+    VideoFormat format = VideoFormat.identifyPayload(packet.payload());
+    if (format != null) {
+      foreignStream = format == depacketizer.getFormat() ? null : new ForeignStream(packet, format);
+    }
+    ForeignStream foreign = foreignStream;
+    if (foreign != null && packet.isSameStream(foreign.packet())) {
+      stream.setFormatConfirmed(false);
+      throw new MalformedException(foreign.format().discardCause);
+    }
+  }
+
   private void startStream(long nowUs) {
     isDamaged |= !mayBeComplete();
     finishPicture(nowUs);
-    depacketizer.discardFragments();
+    discardUnfinishedParts();
     sequencer.restartAtKeyframe();
     markerScope = MarkerScope.UNKNOWN;
     isEndMarked = false;
@@ -153,7 +188,7 @@ final class FrameAssembler implements InboundStream.Receiver {
 
   /** Handles missing data, which damages the open picture unless a marker has ended that. */
   private void interruptPicture(String cause, long nowUs) {
-    depacketizer.discardFragments();
+    discardUnfinishedParts();
     if (isEndMarked && markerScope != MarkerScope.PART) {
       finishPicture(nowUs);
     } else if (codedPartCount > 0) {
@@ -163,8 +198,15 @@ final class FrameAssembler implements InboundStream.Receiver {
     isEndMarked = false;
   }
 
+  /** The recovery point of a lost keyframe must not make the next picture a keyframe. */
+  private void discardUnfinishedParts() {
+    depacketizer.discardFragments();
+    prefix.removeIf(part -> part.role() == Role.PREFIX);
+    prefixBytes = prefix.stream().mapToInt(FrameAssembler::getSize).sum();
+  }
+
   private void addPart(Part part, long nowUs) {
-    if (part.role() == Role.PREFIX) {
+    if (part.role() == Role.PREFIX || part.role() == Role.PARAMETERS) {
       prefix.add(part);
       prefixBytes += getSize(part);
       while (prefixBytes > MAX_PREFIX_BYTES) {
@@ -172,11 +214,12 @@ final class FrameAssembler implements InboundStream.Receiver {
       }
       return;
     }
-    if (part.role() == Role.START) {
+    if (part.role() != Role.CONTINUATION) {
       finishPicture(nowUs);
       if (isEndMarked && markerScope == MarkerScope.UNKNOWN && sequencer.isDecodable()) {
         markerScope = MarkerScope.PICTURE;
       }
+      isDamaged = isAfterLoss && part.role() == Role.UNORDERED_START;
       startPicture(part.source());
     } else {
       markerScope = isEndMarked ? MarkerScope.PART : markerScope;
@@ -197,10 +240,11 @@ final class FrameAssembler implements InboundStream.Receiver {
   }
 
   private void startPicture(ReceivedPacket source) {
-    int intervalTicks = source.packet().timestamp() - timestamp;
+    intervalTicks = source.packet().timestamp() - timestamp;
     // A lost picture would make the interval twice the shortest, or more.
     settleLoss(
-        intervalCount < MIN_INTERVAL_COUNT
+        isDamaged
+            || intervalCount < MIN_INTERVAL_COUNT
             || intervalTicks <= 0
             || intervalTicks >= 1.5 * minIntervalTicks);
     if (++intervalCount > 0) {
@@ -237,8 +281,10 @@ final class FrameAssembler implements InboundStream.Receiver {
     }
     if (silenceUs >= UNMARKED_TIMEOUT_US) {
       isDamaged |= !mayBeComplete();
-      isAfterLoss |= depacketizer.getFragmentBytes() > 0;
-      depacketizer.discardFragments();
+      if (depacketizer.getFragmentBytes() > 0) {
+        isAfterLoss = true;
+        discardUnfinishedParts();
+      }
       finishPicture(nowUs);
       settleLoss(true);
     } else {
@@ -248,7 +294,7 @@ final class FrameAssembler implements InboundStream.Receiver {
 
   private void finishPicture(long nowUs) {
     if (codedPartCount > 0) {
-      if (isDamaged) {
+      if (isDamaged || !depacketizer.mayBeComplete(parts)) {
         monitor.reportGap(RtpCounter.RTP_DROPPED_UNDECODABLE, "discarded an incomplete picture");
         sequencer.onPictureLost();
       } else {

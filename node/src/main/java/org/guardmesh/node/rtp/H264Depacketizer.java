@@ -43,17 +43,32 @@ final class H264Depacketizer implements Depacketizer {
    */
   private static final int MIN_INTRA_DISTANCE = 25;
 
-  private final Set<byte[]> storedSets =
-      new TreeSet<>(
-          Comparator.comparingInt(H264Units::getType)
-              .thenComparingInt(H264Units::getParameterSetId));
+  /** Timestamps that are closer than this belong to the units of one picture. */
+  private static final int MIN_PICTURE_INTERVAL_TICKS = 300;
+
+  private static final Comparator<byte[]> SET_ORDER =
+      Comparator.comparingInt(H264Units::getType).thenComparingInt(H264Units::getParameterSetId);
+
+  private final Set<byte[]> storedSets = new TreeSet<>(SET_ORDER);
+
+  /** These wait for the next slice, because the picture before them may still be open. */
+  private final Set<byte[]> pendingSets = new TreeSet<>(SET_ORDER);
+
   private final WireWriter fragments = new WireWriter();
   private @Nullable ReceivedPacket lastFragment;
   private boolean isSkippingFragments;
+  private @Nullable Part previousSlice;
+
+  /** Whether the open picture has the slice with its first macroblock. */
+  private boolean hasFirstSlice;
+
+  private boolean usesArbitraryOrder;
   private long keyframeDistance = MIN_INTRA_DISTANCE;
 
   H264Depacketizer(List<byte[]> parameterSets) {
-    parameterSets.forEach(this::storeParameterSet);
+    parameterSets.stream()
+        .filter(H264Units::isParameterSet)
+        .forEach(set -> putSet(storedSets, set));
   }
 
   @Override
@@ -61,35 +76,49 @@ final class H264Depacketizer implements Depacketizer {
     return true;
   }
 
-  /** Looks for a sequence parameter set in any kind of packet. */
   @Override
-  public boolean hasSignature(byte[] payload) {
+  public VideoFormat getFormat() {
+    return VideoFormat.H264;
+  }
+
+  /** Looks for a sequence parameter set or the start of an IDR picture in any kind of packet. */
+  static boolean hasSignature(byte[] payload) {
     int type = H264Units.getType(payload);
-    if (type == FRAGMENT) {
-      // The fragment's header has the unit's type in the same bits as the unit's own.
-      return payload.length > 1
-          && (payload[1] & FIRST_FRAGMENT_BIT) != 0
-          && hasSequenceParameters(Arrays.copyOfRange(payload, 1, payload.length));
+    if ((payload[0] & FORBIDDEN_BIT) != 0) {
+      return false;
+    } else if (type == FRAGMENT) {
+      if (payload.length < 2 || (payload[1] & FIRST_FRAGMENT_BIT) == 0) {
+        return false;
+      }
+      byte[] unit = Arrays.copyOfRange(payload, 1, payload.length);
+      unit[0] = (byte) toUnitHeader(payload[0], payload[1]);
+      return hasSignatureUnit(unit);
     }
     try {
       return type == AGGREGATE
-          ? splitAggregate(payload).stream().anyMatch(H264Depacketizer::hasSequenceParameters)
-          : (payload[0] & FORBIDDEN_BIT) == 0 && hasSequenceParameters(payload);
+          ? splitAggregate(payload).stream().anyMatch(H264Depacketizer::hasSignatureUnit)
+          : hasSignatureUnit(payload);
     } catch (MalformedException truncated) {
       return false;
     }
   }
 
-  private static boolean hasSequenceParameters(byte[] bytes) {
+  private static boolean hasSignatureUnit(byte[] bytes) {
     return splitAtStartCodes(bytes).stream()
+        .filter(unit -> unit.length > 3 && H264Units.isReference(unit))
         .anyMatch(
             unit ->
-                unit.length > 3
-                    && H264Units.getType(unit) == H264Units.SEQUENCE_PARAMETERS
-                    && PROFILES.contains(unit[1] & 0xff)
-                    && (unit[2] & 3) == 0
-                    && unit[3] >= MIN_LEVEL
-                    && unit[3] <= MAX_LEVEL);
+                H264Units.getType(unit) == H264Units.IDR_SLICE
+                    ? H264Units.isFirstSlice(unit) && H264Units.isIntraPicture(List.of(unit))
+                    : H264Units.getType(unit) == H264Units.SEQUENCE_PARAMETERS
+                        && PROFILES.contains(unit[1] & 0xff)
+                        && (unit[2] & 3) == 0
+                        && unit[3] >= MIN_LEVEL
+                        && unit[3] <= MAX_LEVEL);
+  }
+
+  private static int toUnitHeader(int packetHeader, int fragmentHeader) {
+    return (packetHeader & 0xe0) | (fragmentHeader & 0x1f);
   }
 
   /** Some cameras send several units as one, with start codes. */
@@ -114,7 +143,7 @@ final class H264Depacketizer implements Depacketizer {
     int header = reader.readU8();
     int type = header & 0x1f;
     if (H265_HEADERS.contains(header) && payload.length > 1 && payload[1] == 1) {
-      throw new MalformedException("it is H.265; set the camera to H.264");
+      throw new MalformedException(VideoFormat.H265.discardCause);
     } else if ((header & FORBIDDEN_BIT) != 0) {
       throw new MalformedException("it is not H.264; check rtp_video_codec");
     } else if (INTERLEAVED_TYPES.contains(type)) {
@@ -136,7 +165,7 @@ final class H264Depacketizer implements Depacketizer {
     int flags = reader.readU8();
     if ((flags & FIRST_FRAGMENT_BIT) != 0) {
       flushFragments(output);
-      fragments.writeU8((header & 0xe0) | (flags & 0x1f));
+      fragments.writeU8(toUnitHeader(header, flags));
     } else if (isSkippingFragments) {
       return;
     } else if (lastFragment == null) {
@@ -176,19 +205,54 @@ final class H264Depacketizer implements Depacketizer {
   private void addUnits(byte[] bytes, ReceivedPacket source, Consumer<Part> output) {
     for (byte[] unit : splitAtStartCodes(bytes)) {
       int type = H264Units.getType(unit);
-      storeParameterSet(unit);
-      if (type >= 1 && type <= H264Units.IDR_SLICE) {
-        Role role = H264Units.isFirstSlice(unit) ? Role.START : Role.CONTINUATION;
-        output.accept(new Part(role, 0, unit, source));
+      if (H264Units.hasSliceHeader(unit)) {
+        Part slice = new Part(findRole(unit, source), 0, unit, source);
+        hasFirstSlice =
+            H264Units.isFirstSlice(unit) || (hasFirstSlice && slice.role() == Role.CONTINUATION);
+        previousSlice = slice;
+        output.accept(slice);
+        pendingSets.forEach(set -> putSet(storedSets, set));
+        pendingSets.clear();
+      } else if (type >= 1 && type < H264Units.IDR_SLICE) {
+        output.accept(new Part(Role.CONTINUATION, 0, unit, source));
+      } else if (H264Units.isParameterSet(unit)) {
+        putSet(pendingSets, unit);
+        output.accept(new Part(Role.PARAMETERS, 0, unit, source));
       } else if (type > H264Units.IDR_SLICE && type <= DELIMITER) {
         output.accept(new Part(Role.PREFIX, 0, unit, source));
       }
     }
   }
 
+  /** With arbitrary slice order, only its header shows that {@code slice} starts a picture. */
+  private Role findRole(byte[] slice, ReceivedPacket source) {
+    Part previous = previousSlice;
+    boolean hasNewTimestamp =
+        previous == null
+            || Math.abs(
+                    (long) (source.packet().timestamp() - previous.source().packet().timestamp()))
+                >= MIN_PICTURE_INTERVAL_TICKS;
+    boolean isNewPicture =
+        previous == null
+            || (hasNewTimestamp
+                && !H264Units.mayShareAPicture(List.copyOf(storedSets), previous.bytes(), slice));
+    if (H264Units.isFirstSlice(slice)
+        && (hasFirstSlice || isNewPicture || (hasNewTimestamp && !usesArbitraryOrder))) {
+      return usesArbitraryOrder ? Role.UNORDERED_START : Role.START;
+    }
+    return isNewPicture ? Role.UNORDERED_START : Role.CONTINUATION;
+  }
+
+  @Override
+  public boolean mayBeComplete(List<Part> parts) {
+    return parts.stream().map(Part::bytes).anyMatch(H264Units::isFirstSlice);
+  }
+
   @Override
   public Picture joinPicture(List<Part> parts) {
     List<byte[]> units = new ArrayList<>(parts.stream().map(Part::bytes).toList());
+    // Few decoders accept arbitrary slice order, and the order does not affect the picture.
+    usesArbitraryOrder |= H264Units.sortSlices(units);
     byte[] delimiter = H264Units.findUnit(units, DELIMITER);
     units.removeIf(unit -> H264Units.getType(unit) == DELIMITER);
     boolean isKeyframe = H264Units.isRandomAccessPoint(units);
@@ -216,10 +280,9 @@ final class H264Depacketizer implements Depacketizer {
     return new Picture(isKeyframe, 0, H264Units.joinUnits(units), warning);
   }
 
-  private void storeParameterSet(byte[] unit) {
-    if (H264Units.isParameterSet(unit)) {
-      storedSets.remove(unit);
-      storedSets.add(unit);
-    }
+  /** Replaces any set with the type and the ID of {@code set}. */
+  private static void putSet(Set<byte[]> sets, byte[] set) {
+    sets.remove(set);
+    sets.add(set);
   }
 }

@@ -18,13 +18,16 @@ final class InboundStream {
   /** After this much silence, any sender and any sequence number may take over. */
   private static final long TAKEOVER_US = 1_000_000;
 
-  /** After this much silence, a new stream from the same socket is the stream's successor. */
-  private static final long SUCCESSION_US = 100_000;
+  /** The least silence after which a new stream is the stream's successor. */
+  private static final long MIN_SUCCESSION_US = 100_000;
 
   /** Takes packets in sequence. */
   interface Receiver {
     /** {@code packet} has a payload. */
     FormatMatch matchFormat(RtpPacket packet);
+
+    /** Returns how much silence after {@code latest} shows that a new stream has replaced it. */
+    long getSuccessionTimeoutUs(RtpPacket latest, boolean isSameSocket);
 
     /** Reports a packet whose payload type is not the stream's. */
     void onOtherPayloadType(RtpPacket packet);
@@ -67,8 +70,8 @@ final class InboundStream {
   private @Nullable SenderClock clock;
   private boolean isFormatConfirmed;
 
-  /** An SSRC that has sent at the same time as the stream, and so is not its successor. */
-  private @Nullable Integer concurrentSsrc;
+  /** When another SSRC last sent at the same time as the stream, and so was not its successor. */
+  private long concurrentUs = Timer.DISTANT_PAST_US;
 
   /** A sender's first report can precede its first packet. */
   private Rtcp.@Nullable SenderReport earlyReport;
@@ -98,7 +101,7 @@ final class InboundStream {
   private void addMediaPacket(Arrival arrival) {
     RtpPacket packet = arrival.packet();
     FormatMatch match = receiver.matchFormat(packet);
-    if (run != null && isSameStream(packet, run.latest.packet())) {
+    if (run != null && packet.isSameStream(run.latest.packet())) {
       addStreamPacket(run, arrival);
     } else if (hasPayloadType(packet)
         || isCandidateStream(packet)
@@ -125,7 +128,9 @@ final class InboundStream {
         || (isCandidateStream(packet) && followsCandidates(packet))) {
       addCandidate(arrival);
     } else if (position == Position.NEW) {
-      discardCandidates();
+      if (!mayBeOvertaken(arrival)) {
+        discardCandidates();
+      }
       current.latest = arrival;
       current.buffer.addPacket(arrival);
     } else {
@@ -158,7 +163,7 @@ final class InboundStream {
             RtpCounter.RTP_DROPPED_OUT_OF_ORDER,
             "discarded a packet with the unrelated sequence number " + packet.sequence());
       } else {
-        concurrentSsrc = packet.ssrc();
+        concurrentUs = candidate.timeUs();
         monitor.reportDiscard(
             RtpCounter.RTP_DROPPED_OUT_OF_ORDER,
             "discarded a second stream, with SSRC %s, from %s"
@@ -176,10 +181,7 @@ final class InboundStream {
     Run next = new Run(first, reorderTimeoutUs);
     if (run != null) {
       deliverPackets(run, Timer.NEVER, nowUs);
-      // A sender that resumes with lower numbers after a silence has restarted.
-      next.isAfterJump =
-          isSameStream(first.packet(), run.latest.packet())
-              && !(isSilent(first.timeUs()) && run.buffer.getAdvance(first.packet()) < 0);
+      next.isAfterJump = first.packet().isSameStream(run.latest.packet()) && !isRestart(run, first);
     }
     clock = next.isAfterJump ? clock : null;
     for (Arrival candidate : candidates) {
@@ -190,8 +192,18 @@ final class InboundStream {
     }
     candidates.clear();
     candidateBytes = 0;
-    concurrentSsrc = null;
+    concurrentUs = Timer.DISTANT_PAST_US;
     run = next;
+  }
+
+  /** Returns whether a sender resumes after a silence with lower numbers, or with another clock. */
+  private boolean isRestart(Run previous, Arrival first) {
+    int timestamp = first.packet().timestamp();
+    return isSilent(first.timeUs())
+        && (previous.buffer.getAdvance(first.packet()) < 0
+            || (clock != null
+                && (clock.isBackwardStep(timestamp)
+                    || clock.extrapolateTimestamp(timestamp) > first.timeUs() + TAKEOVER_US)));
   }
 
   private boolean hasPayloadType(RtpPacket packet) {
@@ -199,7 +211,7 @@ final class InboundStream {
   }
 
   private boolean isCandidateStream(RtpPacket packet) {
-    return !candidates.isEmpty() && isSameStream(packet, candidates.get(0).packet());
+    return !candidates.isEmpty() && packet.isSameStream(candidates.get(0).packet());
   }
 
   private boolean followsCandidates(RtpPacket packet) {
@@ -207,8 +219,21 @@ final class InboundStream {
         == 1;
   }
 
-  private static boolean isSameStream(RtpPacket first, RtpPacket second) {
-    return first.ssrc() == second.ssrc() && first.payloadType() == second.payloadType();
+  /**
+   * Returns whether the candidates are a new SSRC that has overtaken the packet {@code arrival}.
+   */
+  private boolean mayBeOvertaken(Arrival arrival) {
+    if (candidates.isEmpty()) {
+      return false;
+    }
+    Arrival first = candidates.get(0);
+    return first.packet().ssrc() != getSsrc()
+        && !isConcurrent(first)
+        && arrival.timeUs() - first.timeUs() < reorderTimeoutUs;
+  }
+
+  private boolean isConcurrent(Arrival candidate) {
+    return candidate.timeUs() - concurrentUs <= TAKEOVER_US;
   }
 
   /** Sets whether the stream has proved to be media, so that other payload types are ignored. */
@@ -237,10 +262,12 @@ final class InboundStream {
     pauses.recordActivity(nowUs);
     if (run != null && candidates.size() > 1) {
       Arrival first = candidates.get(0);
-      boolean isSuccessor =
-          first.sender().equals(run.latest.sender())
-              && (concurrentSsrc == null || concurrentSsrc != first.packet().ssrc());
-      if (nowUs - getArrivalUs() > (isSuccessor ? SUCCESSION_US : TAKEOVER_US)) {
+      long timeoutUs =
+          receiver.getSuccessionTimeoutUs(
+              run.latest.packet(), first.sender().equals(run.latest.sender()));
+      if (isSilent(nowUs)
+          || (!isConcurrent(first)
+              && nowUs - getArrivalUs() > Math.max(timeoutUs, MIN_SUCCESSION_US))) {
         promoteCandidates(nowUs);
       }
     }
@@ -279,7 +306,7 @@ final class InboundStream {
       clock = new SenderClock(clockRateHz, timestamp, arrival.timeUs());
       if (earlyReport != null
           && earlyReport.ssrc() == packet.ssrc()
-          && Math.abs(arrival.timeUs() - earlyReport.arrivalUs()) < SUCCESSION_US) {
+          && Math.abs(arrival.timeUs() - earlyReport.arrivalUs()) < MIN_SUCCESSION_US) {
         clock.addReport(earlyReport);
       }
     }

@@ -38,6 +38,7 @@ final class InputMonitor {
   private final Map<RtpCounter, Cause> causes = new EnumMap<>(RtpCounter.class);
   private long frameCount;
   private long lastFrameUs;
+  private long lastStoredUs = Timer.DISTANT_PAST_US;
 
   /** The time of the last stored frame, or of the last discard in a gap. */
   private long accountedUntilUs = Timer.DISTANT_PAST_US;
@@ -89,15 +90,16 @@ final class InputMonitor {
     accountedUntilUs = nowUs;
   }
 
-  /** Returns whether the input's stream has paused or ended. */
-  boolean isIdle() {
-    return frameCount == 0 || clockUs.getAsLong() - lastFrameUs > MAX_FRAME_INTERVAL_US;
+  /** Returns whether the input has stored no frame for over {@code durationUs}. */
+  boolean isIdle(long durationUs) {
+    return clockUs.getAsLong() - lastStoredUs > durationUs;
   }
 
   /** Ends any gap at a frame that the evidence has. */
   void onFrameStored(long captureTimeUs) {
     closeGap(Math.max(captureTimeUs, gapStartUs));
     accountedUntilUs = captureTimeUs;
+    lastStoredUs = clockUs.getAsLong();
   }
 
   /** Counts a frame that the mesh has taken. */

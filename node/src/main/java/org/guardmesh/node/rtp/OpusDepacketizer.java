@@ -27,6 +27,9 @@ final class OpusDepacketizer implements InboundStream.Receiver {
    */
   private static final long USUAL_DURATION_US = 20_000;
 
+  /** Longer than any Opus packet. Other speech after such a pause is no second stream. */
+  private static final long MIN_PAUSE_US = 200_000;
+
   private final InputMonitor monitor;
   private final ObjLongConsumer<byte[]> output;
   private final InboundStream stream;
@@ -62,15 +65,25 @@ final class OpusDepacketizer implements InboundStream.Receiver {
     }
   }
 
+  /** Speech would miss its deadline in a longer wait, so the socket makes no difference. */
+  @Override
+  public long getSuccessionTimeoutUs(RtpPacket latest, boolean isSameSocket) {
+    return 2L * OpusPackets.getDurationUs(latest.payload());
+  }
+
   @Override
   public void onOtherPayloadType(RtpPacket packet) {
     String detail = PayloadTypes.describeDiscard(packet.payloadType(), "Opus");
-    monitor.reportDiscard(RtpCounter.RTP_DROPPED_PAYLOAD_TYPE, detail);
+    boolean isStatic = PayloadTypes.isStatic(packet.payloadType());
     boolean isSpeech =
-        PayloadTypes.isStatic(packet.payloadType())
+        isStatic
             ? PayloadTypes.isStaticSpeech(packet.payloadType())
             : packet.payload().length > MAX_SIGNALING_BYTES;
-    if (isSpeech && monitor.isIdle()) {
+    monitor.reportDiscard(
+        isSpeech ? RtpCounter.RTP_DROPPED_PAYLOAD_TYPE : RtpCounter.RTP_DROPPED_SIGNALING, detail);
+    // Redundancy and error correction have the stream's SSRC too, but no static payload type.
+    boolean isCodecChange = isStatic && packet.ssrc() == stream.getSsrc();
+    if (isSpeech && (isCodecChange || monitor.isIdle(MIN_PAUSE_US))) {
       monitor.extendGap(detail);
     }
   }

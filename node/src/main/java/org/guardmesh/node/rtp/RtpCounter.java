@@ -12,6 +12,10 @@ enum RtpCounter implements Counter {
   RTP_DROPPED_OUT_OF_ORDER,
   /** Packets dropped because their payload type was not that of the input's stream. */
   RTP_DROPPED_PAYLOAD_TYPE,
+  /**
+   * Telephone events, comfort noise and keepalives, which a working sender also sends when idle.
+   */
+  RTP_DROPPED_SIGNALING,
   /** Runs of packets that did not reach an input in time. */
   RTP_LOSSES_IN,
   /** Frames that an input passed on, but that some viewers cannot show. */

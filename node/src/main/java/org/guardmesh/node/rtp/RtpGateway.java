@@ -25,6 +25,9 @@ public final class RtpGateway {
   /** Older media would not share a clip with live media, and each frame would start a new one. */
   private static final long MAX_STORED_AGE_US = 2_000_000;
 
+  private static final int STUN_HEADER_BYTES = 20;
+  private static final int STUN_COOKIE = 0x2112a442;
+
   /** A camera or a microphone. */
   interface Input {
     /** Runs every {@link PauseDetector#TICK_INTERVAL_MS}. */
@@ -139,6 +142,10 @@ public final class RtpGateway {
                     "discarded a packet from " + sender.getHostString() + ", not in rtp_senders");
                 return;
               }
+              if (isKeepalive(bytes)) {
+                discardListener.accept(RtpCounter.RTP_DROPPED_SIGNALING, "ignored a keepalive");
+                return;
+              }
               try {
                 receiver.accept(bytes, sender);
               } catch (MalformedException exception) {
@@ -149,6 +156,14 @@ public final class RtpGateway {
             });
     sockets.add(socket);
     return socket;
+  }
+
+  /** Returns whether {@code bytes} is an empty datagram or a STUN message (RFC 6263, section 4). */
+  private static boolean isKeepalive(byte[] bytes) {
+    return bytes.length == 0
+        || (bytes.length >= STUN_HEADER_BYTES
+            && bytes[0] >> 6 == 0
+            && ByteBuffer.wrap(bytes).getInt(4) == STUN_COOKIE);
   }
 
   void sendDatagram(RtpSocket socket, byte[] bytes, InetSocketAddress destination) {

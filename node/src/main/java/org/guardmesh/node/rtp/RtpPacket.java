@@ -30,6 +30,10 @@ record RtpPacket(
         markerAndType & 0x7f, markerAndType > 0x7f, sequence, timestamp, ssrc, payload);
   }
 
+  boolean isSameStream(RtpPacket other) {
+    return ssrc == other.ssrc && payloadType == other.payloadType;
+  }
+
   byte[] encode() {
     WireWriter writer = new WireWriter();
     writer.writeU8(VERSION_BITS);

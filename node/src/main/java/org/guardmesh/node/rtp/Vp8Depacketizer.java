@@ -17,13 +17,17 @@ final class Vp8Depacketizer implements Depacketizer {
     this.layerPattern = layerPattern;
   }
 
-  /** Looks for a keyframe's start code (RFC 6386, section 9.1). */
   @Override
-  public boolean hasSignature(byte[] payload) {
+  public VideoFormat getFormat() {
+    return VideoFormat.VP8;
+  }
+
+  /** Looks for a keyframe's start code (RFC 6386, section 9.1). */
+  static boolean hasSignature(byte[] payload) {
     try {
       WireReader reader = new WireReader(payload);
       int flags = reader.readU8();
-      readLayer(flags, reader);
+      readLayer(flags, reader, List.of(0));
       return isFirstPacket(flags) && (reader.readUnsigned(6) & 0xff_ffff) == START_CODE;
     } catch (MalformedException truncated) {
       return false;
@@ -34,7 +38,7 @@ final class Vp8Depacketizer implements Depacketizer {
   public void addPacket(ReceivedPacket packet, Consumer<Part> output) {
     WireReader reader = new WireReader(packet.packet().payload());
     int flags = reader.readU8();
-    int layer = readLayer(flags, reader);
+    int layer = readLayer(flags, reader, layerPattern);
     if (reader.getRemaining() > 0) {
       Role role = isFirstPacket(flags) ? Role.START : Role.CONTINUATION;
       output.accept(new Part(role, layer, reader.readBytes(reader.getRemaining()), packet));
@@ -58,7 +62,7 @@ final class Vp8Depacketizer implements Depacketizer {
   }
 
   /** Reads the descriptor's optional fields, and returns the marked or the configured layer. */
-  private int readLayer(int flags, WireReader reader) {
+  private static int readLayer(int flags, WireReader reader, List<Integer> layerPattern) {
     int present = (flags & 0x80) == 0 ? 0 : reader.readU8();
     int layer = 0;
     if ((present & 0x80) != 0) {

@@ -19,6 +19,7 @@ import org.guardmesh.node.codec.VideoCodec;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** H.264 senders that depart from RFC 3550 and RFC 6184, or use their rare parts. */
@@ -435,6 +436,172 @@ class DeviantCameraTest extends InputFixture {
 
     assertDelivers(IntStream.range(0, PICTURE_COUNT - 1));
     assertThat(gaps).isNotEmpty().allMatch(gap -> gap.cause().contains("incomplete"));
+  }
+
+  @Test
+  void recoveryPointOfALostKeyframeMakesNoOtherPictureAKeyframe() {
+    encodePictures(
+        index ->
+            index % KEYFRAME_INTERVAL == 0
+                ? List.of(SPS, PPS, parseHex("060601c480"), createSlice("658880", index))
+                : createPicture(index));
+    packets.remove(findFirstPacket(31) - 2);
+
+    sendPackets();
+
+    assertDelivers(IntStream.range(0, PICTURE_COUNT).filter(index -> index < 30 || index >= 60));
+  }
+
+  @Test
+  void keyframeDoesNotGetTheParameterSetsOfTheNextPicture() {
+    encodePictures(
+        index ->
+            index == 1
+                ? List.of(parseHex("68ce0bc8"), createSlice("419a", index))
+                : createPicture(index));
+    assertLosesNothing();
+  }
+
+  /**
+   * Sends three slices with valid frame numbers, rotated by {@code firstDistance} and then more.
+   */
+  private void encodeUnorderedSlices(int firstDistance) {
+    encodePictures(
+        index -> {
+          int frameNumber = index % KEYFRAME_INTERVAL % 16;
+          return index % KEYFRAME_INTERVAL == 0
+              ? List.of(
+                  SPS,
+                  PPS,
+                  createSlice("658884", index),
+                  createSlice("654221", index),
+                  createSlice("656221", index))
+              : List.of(
+                  createSlice("41%04x".formatted(0x9a01 | frameNumber << 5), index),
+                  createSlice("41%04x".formatted(0x4681 | frameNumber << 3), index),
+                  createSlice("41%04x".formatted(0x6681 | frameNumber << 3), index));
+        });
+    packetizePictures(
+        units -> {
+          List<byte[]> sent = new ArrayList<>(units);
+          int distance = firstDistance + pictures.indexOf(units);
+          Collections.rotate(sent.subList(sent.size() - 3, sent.size()), distance);
+          return sent;
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void slicesInArbitraryOrderAreSorted(int firstDistance) {
+    encodeUnorderedSlices(firstDistance);
+    assertLosesNothing();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void lossOfTheSliceThatIsSentFirstIsAGap(int firstDistance) {
+    encodeUnorderedSlices(firstDistance);
+    packets.remove(findFirstPacket(50));
+
+    sendPackets();
+
+    assertDelivers(IntStream.range(0, PICTURE_COUNT).filter(index -> index < 50 || index >= 60));
+    assertThat(gaps).singleElement().matches(gap -> gap.cause().contains("lost"));
+  }
+
+  @Test
+  void keyframeWithoutItsFirstSliceDoesNotStartTheStream() {
+    packets.subList(2, 5).clear();
+    packets.get(0).sequence += 3;
+    packets.get(1).sequence += 3;
+
+    sendPackets();
+
+    assertDelivers(IntStream.range(KEYFRAME_INTERVAL, PICTURE_COUNT));
+  }
+
+  @Test
+  void secondStreamOfTheSameSocketDoesNotReplaceASlowCamera() {
+    for (Packet packet : packets) {
+      packet.timestamp *= 6;
+      packet.pictureIndex *= 6;
+    }
+    for (int index = 6 * (PICTURE_COUNT - 1); index > 0; index -= 6) {
+      for (int copy = 0; copy < 2; copy++) {
+        Packet other = createPacket(index - 6, parseHex("658880"));
+        other.ssrc = 8;
+        other.sequence = index / 3 - copy;
+        packets.add(findFirstPacket(index), other);
+      }
+    }
+    assertLosesNothing();
+  }
+
+  @Test
+  void newSsrcThatOvertakesTheLastPacketLosesNothing() {
+    selectPacketsFrom(30).forEach(packet -> packet.ssrc = 8);
+    int firstIndex = findFirstPacket(30);
+    Collections.rotate(packets.subList(firstIndex - 1, firstIndex + 4), -1);
+    assertLosesNothing();
+  }
+
+  @Test
+  void newPayloadTypeIsRecognizedWithoutParameterSets() {
+    packetizePictures(
+        units ->
+            pictures.indexOf(units) == 0 ? units : units.subList(units.size() - 2, units.size()));
+    selectPacketsFrom(30).forEach(packet -> packet.payloadType = 97);
+    assertLosesNothing();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "96, 40010c01ffff, H.265",
+    "98, 6001001840010c01ffff, H.265",
+    "96, 101002009d012a4001, VP8",
+    "98, 101002009d012a4001, VP8"
+  })
+  void otherCodecBetweenTwoKeyframesIsANamedGap(int payloadType, String startHex, String name) {
+    List<Packet> changed = packets.subList(findFirstPacket(30), findFirstPacket(60));
+    for (Packet packet : changed) {
+      packet.payloadType = payloadType;
+      packet.payload = parseHex(packet.equals(changed.get(0)) ? startHex : "00010203");
+    }
+
+    sendPackets();
+
+    assertDelivers(IntStream.range(0, PICTURE_COUNT).filter(index -> index < 30 || index >= 60));
+    assertThat(listDiscardDetails()).singleElement().asString().contains("it is " + name);
+    assertThat(gaps).isNotEmpty().allMatch(gap -> gap.cause().contains(name));
+  }
+
+  @Test
+  void changeToAnUnknownCodecIsAGap() {
+    selectPacketsFrom(30)
+        .forEach(
+            packet -> {
+              packet.payloadType = 98;
+              packet.payload = new byte[1200];
+            });
+
+    sendPackets();
+
+    assertDelivers(IntStream.range(0, 30));
+    assertThat(gaps).isNotEmpty().allMatch(gap -> gap.cause().contains("payload type 98"));
+  }
+
+  @Test
+  void h264AtAVp8InputIsNamed() {
+    startVideoInput(new Vp8Depacketizer(List.of(0)));
+    packets.stream()
+        .filter(packet -> Arrays.equals(packet.payload, SPS))
+        .forEach(packet -> packet.payload = parseHex("7800086742c01eda050664"));
+
+    sendPackets();
+
+    assertThat(frames).isEmpty();
+    assertThat(listDiscardDetails()).singleElement().asString().contains("it is H.264");
+    assertThat(gaps).isNotEmpty().allMatch(gap -> gap.cause().contains("H.264"));
   }
 
   @Test

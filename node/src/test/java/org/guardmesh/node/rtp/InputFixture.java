@@ -15,6 +15,7 @@ abstract class InputFixture {
   record Gap(long startUs, long endUs, String cause) {}
 
   long nowUs = 5_000_000;
+  InetSocketAddress sender = SENDER;
   final Counters<RtpCounter> counters = new Counters<>(RtpCounter.class);
   final List<Gap> gaps = new ArrayList<>();
   final InputMonitor monitor =
@@ -61,7 +62,7 @@ abstract class InputFixture {
   }
 
   void addPacket(RtpPacket packet) {
-    stream.addPacket(RtpPacket.decode(packet.encode()), SENDER, nowUs);
+    stream.addPacket(RtpPacket.decode(packet.encode()), sender, nowUs);
   }
 
   /** Lets time pass while the node runs and no packet arrives. */

@@ -2,6 +2,7 @@ package org.guardmesh.node.rtp;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,6 +14,7 @@ import org.guardmesh.core.service.voice.VoiceFrame;
 import org.guardmesh.core.wire.WireWriter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Radio gateways that depart from RFC 7587, or send more than Opus. */
@@ -132,6 +134,71 @@ class OpusDepacketizerTest extends InputFixture {
 
     assertThat(speech).hasSize(150);
     assertThat(gaps).isEmpty();
+  }
+
+  @Test
+  void newSocketForEachTransmissionLosesNothing() {
+    for (; ssrc < 12; ssrc++) {
+      sender = new InetSocketAddress(SENDER.getAddress(), 7000 + ssrc);
+      sendSpeech(75);
+      advanceTime(250_000);
+    }
+
+    assertThat(speech).hasSize(225);
+  }
+
+  @Test
+  void secondSenderDoesNotTakeOverInAShortPause() {
+    InetSocketAddress other = new InetSocketAddress(SENDER.getAddress(), 7002);
+    byte[] otherSpeech = Arrays.copyOf(toBytes(0xf8, 1), 80);
+    sendSpeech(10);
+    for (int index = 0; index < 100; index++) {
+      stream.addPacket(new RtpPacket(111, false, index, 960 * index, 5, otherSpeech), other, nowUs);
+      if (index >= 50 && index < 70) {
+        timestamp += ticksPerPacket;
+        advanceTime(FRAME_US);
+      } else {
+        sendSpeech(1);
+      }
+    }
+
+    assertThat(speech).hasSize(90).allMatch(frame -> Arrays.equals(frame.payload(), SPEECH));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"9, 5", "10, 75"})
+  void shortG711BetweenOpusIsAGap(int g711Ssrc, int packetCount) {
+    sendSpeech(50);
+    ssrc = g711Ssrc;
+    sendPackets(packetCount, 0, SPEECH);
+    ssrc = 9;
+    sendSpeech(50);
+
+    assertThat(speech).hasSize(100);
+    assertThat(gaps).isNotEmpty().allMatch(gap -> gap.cause().contains("G.711"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-900_000_000, 900_000_000})
+  void restartWithHigherSequenceNumbersIsNoLoss(int timestampJump) {
+    sendSpeech(50);
+    advanceTime(1_500_000);
+    sequence += 20_000;
+    timestamp += timestampJump;
+    sendSpeech(50);
+
+    assertThat(speech).hasSize(100);
+    assertThat(gaps).isEmpty();
+  }
+
+  @Test
+  void telephoneEventsAndComfortNoiseAreCountedApartFromSpeech() {
+    sendPackets(3, 0, SPEECH);
+    sendPackets(10, 101, toBytes(4, 10, 3, 0xc0));
+    sendPackets(10, 13, toBytes(64));
+
+    assertThat(counters.get(RtpCounter.RTP_DROPPED_PAYLOAD_TYPE)).isEqualTo(3);
+    assertThat(listDiscardDetails()).hasSize(2).first().asString().contains("G.711");
   }
 
   @Test

@@ -106,6 +106,21 @@ class RtpGatewayTest {
   }
 
   @Test
+  void emptyDatagramAndStunAreKeepalives() throws Exception {
+    startVoiceInput();
+
+    sender.send(ByteBuffer.allocate(0), INPUT);
+    sender.send(ByteBuffer.allocate(20).putShort(0, (short) 0x11).putInt(4, 0x2112a442), INPUT);
+
+    Waits.waitUntil(
+        "both are counted",
+        () -> {
+          loop.runOnce(10_000);
+          return mesh.getCounters().get("rtp_dropped_signaling") == 2;
+        });
+  }
+
+  @Test
   void storesSpeechWhileAnotherClientHoldsTheButton() throws Exception {
     List<VoiceFrame> frames = captureSpeech();
     sessions.open(new SessionListener() {}).pressTalk("north", false);

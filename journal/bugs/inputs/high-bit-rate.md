@@ -1,0 +1,16 @@
+# A feed of over 5 Mbps loses the end of each keyframe interval, and nobody is told
+
+**Status:** traced, not fixed.
+
+**Symptom.** With an 8 Mbps camera one idle radio hop from a screen, the viewer got 279 of 600 pictures and no refusal, while the export had all (wall-clock, 4f563c45).
+
+**Cause.** After each burst, `ForwardingEngine` leaves twice its duration to the next two hops, and four times after a burst of a large keyframe. It does so also when no hop follows. One stream therefore gets at most a third
+of the channel, and its queue grows until the next keyframe supersedes it. `media_dropped_expired` counts those chunks: none had reached its deadline. The channel is only a third busy, so no flow is terminated,
+and the viewer's freezes are shorter than the delay of a refusal.
+
+The table has the frames that reach a screen over one clean hop, of 600 (simulated on `TestNetwork`, which has no contention; a keyframe of four times the size each second).
+
+| Mbps | 2 to 5 | 6 | 8 | 12 |
+|---|---|---|---|---|
+| As built | 600 | 457 | 302 | 161 |
+| Without the pause | 600 | 600 | 600 | 600 |
