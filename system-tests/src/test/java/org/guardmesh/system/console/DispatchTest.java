@@ -42,7 +42,8 @@ class DispatchTest extends VenueTestBase {
     venue.raiseEmergency(EVE, "car fire");
     wall.click("#emergencies [data-action=select]");
     wall.waitForText("#roll-call [data-guard='3']", "60 min old");
-    wall.waitForTexts("#nearest span", "Ana", "5 m", "Dev", "1 radio hop", "José", "2 radio hops");
+    wall.waitForTexts(
+        "#nearest span", "Ana", "5 m ±5\u00a0m", "Dev", "1 radio hop", "José", "2 radio hops");
 
     wall.type("#dispatch-count", "2");
     wall.click("#dispatch-nearest");

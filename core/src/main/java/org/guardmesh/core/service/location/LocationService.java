@@ -159,7 +159,7 @@ public final class LocationService {
             point.level()),
         ReportedPosition.MESH_SOURCE,
         0,
-        Velocity.roundRadius(radiusM),
+        Velocity.roundRadius(radiusM + LAG_S * velocity.getSpeedMps() / 2),
         ranges.listNearestIds());
   }
 

@@ -41,6 +41,12 @@ final class Locator {
 
   private static final int MAX_ESTIMATE_COUNT = 5;
 
+  /** The distant anchors outvote a group of false ones in a crowd. */
+  private static final int MAX_ANCHOR_COUNT = 100;
+
+  /** The logarithm of a typical range, to which the scale applies unchanged. */
+  private static final double TYPICAL_LOG_RANGE = 2.7;
+
   // See postAreaM2 of PositionSolver.solve.
   private static final double ANCHOR_POST_AREA_M2 = 300;
   private static final double POST_AREA_M2 = 100;
@@ -78,19 +84,21 @@ final class Locator {
    * @param crowdFactor the radius's relative increase if no voter is an anchor
    * @param calibrationBias the mean residual at which estimates drift neither into nor out of a
    *     venue
+   * @param scaleSlope the scale's relative increase for each unit of a range's logarithm, because
+   *     another path-loss exponent changes long ranges most
    */
   private record Mode(
       int minNeighborCount,
-      int maxAnchorCount,
       double maxPostCost,
       double minRadiusM,
       double crowdFactor,
-      double calibrationBias) {}
+      double calibrationBias,
+      double scaleSlope) {}
 
-  private static final Mode WITH_SIGNAL = new Mode(1, 28, 2.5, 2.2, 0.2, 0.07);
+  private static final Mode WITH_SIGNAL = new Mode(1, 3.5, 2.2, 0.2, 0.07, 0.4);
 
-  /** Only the distant neighbors lose beacons, so all of them matter, and a few say little. */
-  private static final Mode WITHOUT_SIGNAL = new Mode(6, 100, 4, 7, 0.8, 0.11);
+  /** Only the distant neighbors lose beacons, so a few neighbors say little. */
+  private static final Mode WITHOUT_SIGNAL = new Mode(6, 4, 7, 0.8, 0.11, 0);
 
   private final Position post;
   private @Nullable Position position;
@@ -210,25 +218,26 @@ final class Locator {
         continue;
       }
       if (advert.isAnchor() && advert.depth() <= depth) {
-        if (anchors.size() < mode.maxAnchorCount()) {
-          anchors.add(createReference(neighbor, advert));
+        if (anchors.size() < MAX_ANCHOR_COUNT) {
+          anchors.add(createReference(neighbor, advert, mode));
         }
       } else if (estimates.size() < MAX_ESTIMATE_COUNT
           && advert.radiusM() < MAX_RADIUS_FACTOR * radiusM
           && neighbor.getSilenceS() < MAX_VOTER_SILENCE_S) {
-        estimates.add(createReference(neighbor, advert));
+        estimates.add(createReference(neighbor, advert, mode));
       }
     }
     estimates.addAll(0, anchors);
     return estimates;
   }
 
-  private Reference createReference(RangeEstimator neighbor, LocationAdvert advert) {
+  private Reference createReference(RangeEstimator neighbor, LocationAdvert advert, Mode mode) {
+    double logRange = neighbor.getLogRange();
     return new Reference(
         advert.position() == null ? neighbor.post : advert.position(),
         advert.radiusM(),
         advert.depth(),
-        neighbor.getLogRange() + logScale,
+        logRange + logScale * (1 + mode.scaleSlope() * (logRange - TYPICAL_LOG_RANGE)),
         neighbor.getVariance());
   }
 

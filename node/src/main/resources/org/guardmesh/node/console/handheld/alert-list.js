@@ -35,7 +35,7 @@ export function createNearbyList(session, viewer) {
         title: `${formatTitle(alert)} · ${alert.sender_name}`,
         origin: [
           alerts.length > 1 ? `${alerts.indexOf(alert) + 1} of ${alerts.length}` : "",
-          alert.sender_zone,
+          alert.position?.radius_m ? "" : alert.sender_zone,
           describeDistance(session, alert),
         ]
           .filter(Boolean)

@@ -8,7 +8,7 @@ const ZONE_MARGIN_M = 10;
 
 /**
  * Returns a phrase such as "in stand-a", or "44 m from post (assigned to stand-a)".
- * A position with a radius also names the zone of the nearest post.
+ * For a position with a radius, the latter is "near stand-b, 44 m from post".
  * @param {Roster} roster
  * @param {Entry} alert
  * @param {Point & Partial<ReportedPosition>} [position] the reported position of `alert`, if any
@@ -32,6 +32,6 @@ export function describeAlertLocation(
       getMinDistanceM(guards) + ZONE_MARGIN_M;
   if (!isOutsideZone) return zonePrefix + sender_zone;
   const zone = position.radius_m && findNearestPost(guards, position)?.zone;
-  const displacement = `${Math.round(distanceM)} m from post (assigned to ${sender_zone})`;
-  return zone ? `near ${zone}, ${displacement}` : displacement;
+  const displacement = `${Math.round(distanceM)} m from post`;
+  return zone ? `near ${zone}, ${displacement}` : `${displacement} (assigned to ${sender_zone})`;
 }
