@@ -199,6 +199,9 @@ class IncidentCommandTest {
       waitForRow("--alert", id, "video\",\"1");
     }
     assertThat(execute(command).output()).contains("live picture: 1 of 1", "acknowledged: 0 of 1");
+    nodes
+        .connect(SCREEN)
+        .call("submit_alert", "kind", "incident", "type", "note", "subject", id, "text", "<b>medics");
     nodes.connect(SCREEN).call("submit_alert", "kind", "acknowledge", "subject", id);
     Waits.waitUntil(
         "the report has the acknowledgement",
@@ -206,8 +209,9 @@ class IncidentCommandTest {
 
     assertThat(output.resolve("event.html"))
         .content()
-        .contains(id, "&lt;script>100%s", "Device 1", "Device 3")
+        .contains(id, "&lt;script>100%s", "Device 1", "Device 3", "note <bdi>&lt;b>medics")
         .doesNotContain("<script");
+    assertThat(exportTimeline("--whole-incident", "--alert=" + id)).contains("<b>medics");
     assertThat(output.resolve("event.json")).content().contains("\"picture\" : \"shown\"");
   }
 

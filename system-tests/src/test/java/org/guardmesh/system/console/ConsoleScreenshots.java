@@ -44,23 +44,16 @@ class ConsoleScreenshots {
     Files.createDirectories(OUTPUT_DIRECTORY);
     try (StubNode node = new StubNode(StubNode.SCREEN_ID);
         Browser wall = new Browser(Browser.LAPTOP, List.of())) {
-      new MatchNight(node).addCrush();
+      List<List<Integer>> gates = new MatchNight(node).addCrush();
       node.openIn(wall);
       wall.waitForCount("#emergencies li", 4);
-      wall.waitForCount(".feed[data-state=live]", 12);
-      wall.saveScreenshot(OUTPUT_DIRECTORY.resolve("wall-crush.png"));
+      wall.waitForText(".feed[data-state=live]", "guard-");
       wall.evaluate(
           """
-          void (window.clickTimesMs = [], addEventListener('click', event => {
-            const renderMs = Math.round(performance.now() - event.timeStamp);
+          void (window.clickTimesMs = [], addEventListener('click', event =>
             requestAnimationFrame(() => setTimeout(() =>
-              clickTimesMs.push(`${renderMs}/${Math.round(performance.now() - event.timeStamp)}`)));
-          }))""");
-      for (int index = 0; index < 20; index++) {
-        wall.click("#emergencies li:nth-child(%d) [data-action=select]".formatted(index % 4 + 1));
-        wall.waitForHold();
-      }
-      System.out.println("Click to render/frame, ms: " + wall.evaluate("clickTimesMs"));
+              clickTimesMs.push(Math.round(performance.now() - event.timeStamp))))))""");
+      printClickTimes(wall, "12 feeds");
       wall.type("#operator", "Okafor");
       wall.click("#own-incident");
       wall.click("#dispatch-nearest");
@@ -73,7 +66,21 @@ class ConsoleScreenshots {
       wall.setViewport(new Browser.Viewport(1280, 720));
       wall.click("#enlarge-detail");
       wall.saveScreenshot(OUTPUT_DIRECTORY.resolve("wall-incident-enlarged.png"));
+      wall.click("#enlarge-detail");
+      wall.setViewport(Browser.LAPTOP);
+      gates.forEach(guards -> guards.forEach(guard -> node.stopCamera(guard, "no_airtime")));
+      printClickTimes(wall, "no video");
     }
+  }
+
+  private static void printClickTimes(Browser wall, String label) {
+    wall.evaluate("clickTimesMs.length = 0");
+    for (int index = 0; index < 20; index++) {
+      wall.click("#emergencies li:nth-child(%d) [data-action=select]".formatted(index % 4 + 1));
+      wall.waitForHold();
+    }
+    Object timesMs = wall.evaluate("clickTimesMs.sort((a, b) => a - b)");
+    System.out.println("Click to frame with " + label + ", ms: " + timesMs);
   }
 
   @Test

@@ -160,12 +160,15 @@ class WallPageTest extends PageTestBase {
   void shouldShowWholeTalkgroupNames() {
     node.getDevice(StubNode.SCREEN_ID).put("talkgroups", List.of("north-concourse-upper"));
     node.openIn(page);
+    page.waitForText("#talkgroups", "north-concourse-upper");
     page.waitForCondition(
         """
         (select => {
           const width = select.offsetWidth;
           select.style.width = 'max-content';
-          return width >= select.offsetWidth;
+          const contentWidth = select.offsetWidth;
+          select.style.width = '';
+          return width >= contentWidth;
         })(document.querySelector('#talkgroup'))""");
   }
 
