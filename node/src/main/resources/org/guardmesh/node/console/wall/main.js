@@ -46,10 +46,11 @@ await startPage(RENDER_INTERVAL_MS, (session) => {
     createUnsentList(session),
     createAlertDetail(session, state, tiles, call),
     createIncidentDetail(session, state),
-    createIncidentPanel(session, state),
     createDispatch(session, state, orderForm),
     () => photo.showPhoto(state.selectedAlert),
     createExportControl(session, state, evidence),
+    // It measures the panel, so it follows every other change there, and one layout suffices.
+    createIncidentPanel(session, state),
     createRecorderStatus(session, evidence),
 
     () => orderForm.render(),
