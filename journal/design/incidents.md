@@ -72,3 +72,18 @@ The detector is in the page, which has the sensor and the alarm. Its thresholds 
 A fall needs a drop, an impact and then rest, so a dropped phone that is picked up within 10 s warns nobody. Movement does not cancel the warning, because a
 guard who struggles moves. Stillness is suspended on a charger and on a spare without a holder, where a rack of 200 handhelds would otherwise raise 200 emergencies.
 A device that vanishes is flagged from roll call, which needed no new message.
+
+## The time to answer a click
+
+A click used to wait for the next throttled render, up to 200 ms. It now renders at once. All figures are wall-clock, in headless Chromium without a GPU, with 2,400 guards and 50
+emergencies on the scripted node, on two cores that other work shared, at a load average of about 75.
+
+| Measurement | Median | Worst of 20 |
+|---|---|---|
+| Click to the next frame, 12 feeds that the two cores could not decode in time | 134 ms | 301 ms |
+| The same without video | 81 ms | 137 ms |
+| Script and layout of one click, without video | 45 ms | |
+| The same after the change below | 36 ms | |
+
+Two thirds was layout, twice: the overflow cue measured the panel, the dispatch list then changed it, and the input guard measured again. The cue now comes last. The first two rows
+predate that. The goal of 100 ms is therefore not shown for a full wall, and needs a run on idle cores.
