@@ -201,7 +201,8 @@ class IncidentCommandTest {
     assertThat(execute(command).output()).contains("live picture: 1 of 1", "acknowledged: 0 of 1");
     nodes
         .connect(SCREEN)
-        .call("submit_alert", "kind", "incident", "type", "note", "subject", id, "text", "<b>medics");
+        .call(
+            "submit_alert", "kind", "incident", "type", "note", "subject", id, "text", "<b>medics");
     nodes.connect(SCREEN).call("submit_alert", "kind", "acknowledge", "subject", id);
     Waits.waitUntil(
         "the report has the acknowledgement",
