@@ -141,7 +141,8 @@ final class Scheduler {
     Transmitter transmitter = findTransmitter(medium, destination);
     if (transmitter != null) {
       transmitter.enqueue(trafficClass, new SendQueue.Entry(message, destination, deadlineUs));
-      if (!active.contains(transmitter)) {
+      if (!transmitter.isActive) {
+        transmitter.isActive = true;
         active.add(transmitter);
       }
       isFlushDue = true;
@@ -164,7 +165,8 @@ final class Scheduler {
     for (int index = 0; index < active.size(); index++) {
       Transmitter transmitter = active.get(index);
       long retryUs = transmitter.flush(nowUs);
-      if (retryUs != Timer.NEVER) {
+      transmitter.isActive = retryUs != Timer.NEVER;
+      if (transmitter.isActive) {
         retryTimer.scheduleNoLaterThan(retryUs);
         active.set(keptCount++, transmitter);
       }

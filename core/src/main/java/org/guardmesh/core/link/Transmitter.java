@@ -37,6 +37,9 @@ final class Transmitter {
   private boolean isBeaconRoutine;
   private long controlSuspendedUntilUs;
 
+  /** Whether the {@link Scheduler} lists this transmitter among those with queued messages. */
+  boolean isActive;
+
   /** Creates a transmitter; {@code controlBudget} limits the control class's airtime. */
   Transmitter(
       NodeContext context,

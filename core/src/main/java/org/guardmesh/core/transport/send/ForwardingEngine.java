@@ -1,7 +1,9 @@
 package org.guardmesh.core.transport.send;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
@@ -134,6 +136,8 @@ public final class ForwardingEngine {
     }
   }
 
+  private record UplinkKey(Chunk chunk, Egress egress) {}
+
   /** A queued transmission, which serves every policy and repair that asks for the same chunk. */
   private static final class Burst {
     private final StreamQueue queue;
@@ -166,6 +170,9 @@ public final class ForwardingEngine {
   private final Timer timer;
   private final List<Burst> bursts = new ArrayList<>(0);
 
+  /** Apart from {@link #bursts}, because a relay queues each chunk for thousands of peers. */
+  private final Map<UplinkKey, Burst> uplinkBursts = new LinkedHashMap<>(0);
+
   public ForwardingEngine(
       NodeContext context, LinkLayer link, ChannelTiming timing, UplinkGrants uplinkGrants) {
     this.uplinkGrants = uplinkGrants;
@@ -173,7 +180,12 @@ public final class ForwardingEngine {
     this.link = link;
     this.timing = timing;
     counters = context.getCounters(MediaCounter.class);
-    timer = context.createTimer(this::sendReadyBursts);
+    timer =
+        context.createTimer(
+            () -> {
+              sendReadyBursts();
+              sendReadyUplinkBursts();
+            });
   }
 
   public StreamQueue createQueue(
@@ -190,6 +202,11 @@ public final class ForwardingEngine {
     Burst burst = null;
     for (Burst queued : bursts) {
       burst = queued.chunk.equals(chunk) && queued.egress.equals(egress) ? queued : burst;
+    }
+    if (egress.medium() == Medium.UPLINK) {
+      burst =
+          uplinkBursts.computeIfAbsent(
+              new UplinkKey(chunk, egress), unused -> new Burst(queue, chunk, egress));
     }
     if (burst == null) {
       burst = new Burst(queue, chunk, egress);
@@ -223,18 +240,42 @@ public final class ForwardingEngine {
             wakeUs + (isShared ? timing.drawBackoffUs() * (hasBaseBurst ? 2 : 5) / 5 : 0));
         return;
       }
-      int count = next.chunk.getHeader().getSymbolCount() == 1 ? 1 : next.count;
-      if (tryChargeUplink(next, count, nowUs)) {
-        send(next, count, nowUs);
-      } else {
-        counters.increment(MediaCounter.MEDIA_DROPPED_SHED);
-      }
-      next.count -= count;
-      next.readyUs = nowUs + COPY_SPACING_US + timing.getLatencyUs();
+      sendOrShed(next, nowUs);
       if (next.count == 0) {
         bursts.remove(next);
       }
     }
+  }
+
+  private void sendReadyUplinkBursts() {
+    if (uplinkBursts.isEmpty()) {
+      return;
+    }
+    long nowUs = context.getNowUs();
+    uplinkBursts.values().removeIf(burst -> dropIfObsolete(burst, nowUs));
+    List<Burst> ranked = new ArrayList<>(uplinkBursts.values());
+    ranked.sort((first, second) -> first.precedes(second) ? -1 : second.precedes(first) ? 1 : 0);
+    for (Burst burst : ranked) {
+      if (burst.readyUs <= nowUs) {
+        sendOrShed(burst, nowUs);
+      }
+      if (burst.count == 0) {
+        uplinkBursts.remove(new UplinkKey(burst.chunk, burst.egress));
+      } else {
+        timer.scheduleNoLaterThan(burst.readyUs);
+      }
+    }
+  }
+
+  private void sendOrShed(Burst burst, long nowUs) {
+    int count = burst.chunk.getHeader().getSymbolCount() == 1 ? 1 : burst.count;
+    if (tryChargeUplink(burst, count, nowUs)) {
+      send(burst, count, nowUs);
+    } else {
+      counters.increment(MediaCounter.MEDIA_DROPPED_SHED);
+    }
+    burst.count -= count;
+    burst.readyUs = nowUs + COPY_SPACING_US + timing.getLatencyUs();
   }
 
   /**
