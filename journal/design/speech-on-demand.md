@@ -45,14 +45,16 @@ Seeds 4 and 5 pass too. The demand floods take 0.45% of the airtime there.
 
 | Paired with 4f563c45 | Before | After | 95% interval of the change |
 |---|--:|--:|---|
-| Worst emergency talker, 6 panic nights | 0.876 | 0.981 | 0 to +0.28 |
-| Transmit time on those nights, s | 131 | 118 | |
-| Alert reach p99, 9 crisis nights, ms | 227 | 129 | -165 to -32 |
-| Join p99, 12 ordinary nights, ms | 394 | 405 | -51 to +53 |
+| Worst emergency talker, 7 panic nights | 0.756 | 0.977 | +0.01 to +0.50 |
+| The same, 2 evacuations | 0.842 | 0.792 | -0.10 to 0 |
+| The same, 3 takeovers | 0.800 | 0.817 | -0.03 to +0.09 |
+| Alert reach p99, those 12 nights, ms | 248 | 171 | -176 to +13 |
+| Failed viewers, 12 ordinary nights, % | 0.76 | 2.07 | 0 to +3.7 |
+| Join p99, the same, ms | 394 | 405 | -51 to +53 |
 | Worst talker, the same | 0.999 | 0.997 | -0.005 to 0 |
 | Screens' join p99, the same, ms | 363 | 538 | +80 to +179 |
 
-Served feeds did not change on the panic nights: the pause of video for voice stops them, not the load.
+Served feeds did not change on the six panic nights that were compared. Evacuations and takeovers lose their speech on the path to command, which this does not touch.
 
 The last row looked like a real cost, because the five slowest joins had all become slower. The screens of an ordinary night select every zone, so the only
 difference is about one flood a second. The mean change over all 36 feeds is 17 ms and the median 2 ms. The first feed of night 0, which had gone from 363 to 499 ms,
@@ -82,6 +84,20 @@ A handheld now keeps a channel for the 10 s of its open microphone. Neighbors th
 
 This changes what the pages ask for, and the simulated handheld with them. It does not make the mesh carry more: about 35 emergency channels with trees over one
 neighborhood still overload it, because emergency speech has no admission. The price is that a fourth emergency within 10 s is not played on handhelds; its alarm still sounds.
+
+## What remains of speech's airtime
+
+At the busiest radio of `panic-pages` (seed 1, its worst 5 s, 61% busy), speech data is 27% of the airtime, floods of claims and camera announcements 4%, and demands 0.6%.
+Joins, solicits and repairs of the trees are about 1%. The scenario passes on seeds 1, 3 and 4, the last with a recorder; the worst talker has 0.988 or more.
+
+| Idea | Result |
+|---|---|
+| Repeat a claim on the guard's own emergency channel every 10 s, not 4 s, among many talkers (`speech-on-demand-claim-refresh.patch`, for c07e42d0) | Announcements fall from 2,237 to 1,836 ms, which is 1.1% of all airtime, and nothing in the worst 5 s: the floods of the press and the grant dominate there. A listener that misses those waits longer. Rejected. |
+| Larger bundles | Not run. Among 15 talkers a chunk already has six frames: 480 bytes of speech in about 600, and 245 us of airtime. Eight frames would save about 8% of speech's airtime, for 40 ms of its 400 ms. |
+| Cheaper trees in a dense crowd | Not built. In `panic-crush`, the trees are at most 4% of the busiest radio's airtime. Speech on the anypath is 45%, for the reasons in the path to command. |
+
+The mean speech share of `regressions/jammed-cameras-voice` over seeds 1 to 12 went from 0.925 to 0.888, with a standard deviation of about 0.055 between seeds.
+Its screen plays the talker, and the demands are 0.3% of its airtime. The two builds also differ in unrelated commits, and the cause was not found.
 
 ## What was wrong at first
 

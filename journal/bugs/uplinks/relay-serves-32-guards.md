@@ -18,9 +18,10 @@ and it has a counter. `Leases` and the set of bridges are hash tables now, becau
 ## A second bug behind it
 
 With the bounds gone, `uplink-viewers` still failed on seed 4 of 5: one viewer joined after 4.6 s. A trace showed that it had the stream,
-from a routed reply, and no symbol for 4 s. The cell had lost its one copy of the flooded announcement. A guard without a radio has no
-link state, so the flood's sender was its only next hop, and it sent its requests to a radio that it does not have until the next flood.
+from a routed reply, and no symbol for 4 s. The cell had lost its one copy of the flooded announcement. It had no
+route to the camera, so the flood's sender was its only next hop, and it sent its requests to a radio that it does not have until the next flood.
 `Router.findSubscriptionRoute` falls back to the relay, as packets do. The slowest join on that seed went from 4,628 to 833 ms.
+A first test with two guards passed without the fix, so the test now asserts the route itself.
 
 ## The other bounds
 
@@ -44,9 +45,11 @@ devices, streams or peers were read. The others bound a retry, a window or the c
 ## The main job without radios
 
 `match-night-field` with 2,400 guards, no radios, no dead zones and cells of 100 Mbps up, 1 Gbps down and 60 ms round trip, seed 1: all promises held, 3 of 3 feeds were
-served, and speech was 0.998. It showed two things.
+served, and speech was 0.998. It showed three things.
 
 - A relay scanned all its bridges for each probe (`joinsSites`, 24% of the whole simulation's samples) and for each digest. Both are constant time now.
+- The forwarding engine and the link scheduler scanned a list with an entry for each guard, for each guard. Uplink bursts now have a table of their own.
+  Simulating 3 s of speech to all 2,400 took 63 s of CPU time before and 54 s after (one run each), and the difference is the relays'. Five paired nights scored identically.
 - Every join over 600 ms was of a guard that had restarted: 2.1 to 2.4 s. It waited 400 ms for a mesh path and then 1 s before its bridge joined the routes, without having a radio.
   It now waits for neither. In `uplink-restart`, the slowest join went from 1,965 ms to 787, 1,364 and 891 ms on seeds 1 to 3. The large run was not repeated.
 

@@ -2,57 +2,35 @@ package org.guardmesh.core.routing.uplink;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
-import java.util.stream.Stream;
 import org.guardmesh.core.platform.Medium;
-import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.platform.Role;
-import org.guardmesh.core.service.video.VideoFrame;
-import org.guardmesh.core.testing.SessionClient;
+import org.guardmesh.core.routing.Router;
 import org.guardmesh.core.testing.TestDevice;
 import org.guardmesh.core.testing.TestNetwork;
-import org.guardmesh.core.testing.TestNetwork.Link;
 import org.junit.jupiter.api.Test;
 
 /** A guard without a radio subscribes to streams at its relay. */
 class RelaySubscriptionTest {
-  private static final Link CELL = new Link(0, 25_000, 0);
-
-  private final TestNetwork network = new TestNetwork(1);
-  private final TestDevice camera = network.addDevice(1, Role.GUARD, Medium.UPLINK);
-  private final TestDevice viewer = network.addDevice(2, Role.GUARD, Medium.UPLINK);
-  private final TestDevice relay = network.addDevice(3, Role.RELAY, Medium.LAN, Medium.UPLINK);
-  private final TestDevice screen = network.addDevice(4, Role.SCREEN, Medium.LAN);
-  private final List<SessionClient> clients =
-      Stream.of(camera, viewer, relay, screen).map(SessionClient::new).toList();
-  private long frameNumber;
+  private static final int SOURCE_ID = 1;
+  private static final int RELAY_ID = 3;
 
   @Test
-  void viewerThatMissedTheAnnouncementJoinsWithinOneSecond() throws RefusedException {
-    network.connect(Medium.UPLINK, camera, relay, CELL);
-    network.connect(Medium.UPLINK, viewer, relay, CELL);
+  void subscribesAtTheRelayToASourceWithoutARoute() {
+    TestNetwork network = new TestNetwork(1);
+    network.addDevice(SOURCE_ID, Role.GUARD, Medium.UPLINK);
+    TestDevice viewer = network.addDevice(2, Role.GUARD, Medium.UPLINK);
+    TestDevice relay = network.addDevice(RELAY_ID, Role.RELAY, Medium.LAN, Medium.UPLINK);
+    network.addDevice(4, Role.SCREEN, Medium.LAN).bootNode();
+    relay.bootNode();
+    Router router = viewer.bootNode().getRouting().getRouter();
+    network.connect(Medium.UPLINK, viewer, relay, new TestNetwork.Link(0, 25_000, 0));
+
     network.runForMs(8000);
-    network.setLink(Medium.UPLINK, relay, viewer, null);
-    clients.get(0).getSession().startPublishing("vp8");
-    publishFrames(6);
-    network.setLink(Medium.UPLINK, relay, viewer, CELL);
 
-    clients.get(1).getSession().watch(1);
-    publishFrames(10);
-
-    assertThat(clients.get(1).getVideoFrames()).isNotEmpty();
-  }
-
-  private void publishFrames(int frameCount) throws RefusedException {
-    for (int index = 0; index < frameCount; index++) {
-      clients
-          .get(0)
-          .getSession()
-          .publishFrame(
-              new VideoFrame(
-                  frameNumber++, 0, VideoFrame.NO_REFERENCE, camera.getTimeUs(), new byte[500]));
-      network.runForMs(100);
-      clients.forEach(client -> client.getSessions().dispatchEvents());
-    }
+    assertThat(router.findRoute(SOURCE_ID)).isNull();
+    assertThat(router.findSubscriptionRoute(SOURCE_ID, new int[0]))
+        .extracting(route -> route.nextHop().getId())
+        .isEqualTo(RELAY_ID);
+    assertThat(router.findSubscriptionRoute(SOURCE_ID, new int[] {RELAY_ID})).isNull();
   }
 }

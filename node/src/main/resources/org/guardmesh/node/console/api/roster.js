@@ -10,6 +10,9 @@ export const compareNames = new Intl.Collator("en", { numeric: true }).compare;
 /** @type {Record<string, string>} The roles of the venue's unattended radios. */
 export const FIXED_RADIO_LABELS = { repeater: "repeater", wired_radio: "wired radio" };
 
+/** How long an emergency opens its guard's microphone. */
+export const OPEN_MICROPHONE_MS = 10_000;
+
 const DEVICE_LIST_PREFIX = "@";
 const EMERGENCY_CHANNEL_PREFIX = "emergency-";
 

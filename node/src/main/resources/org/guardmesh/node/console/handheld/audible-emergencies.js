@@ -1,7 +1,5 @@
+import { OPEN_MICROPHONE_MS } from "../api/roster.js";
 /** @import {Entry} from "../api/types.d.ts" */
-
-/** How long an emergency opens its guard's microphone. */
-export const OPEN_MICROPHONE_MS = 10_000;
 
 /** A mix of more open microphones than this is unintelligible on a handheld. */
 const MAX_CHANNEL_COUNT = 3;

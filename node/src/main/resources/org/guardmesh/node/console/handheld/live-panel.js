@@ -1,10 +1,9 @@
-import { getEmergencyChannel } from "../api/roster.js";
+import { getEmergencyChannel, OPEN_MICROPHONE_MS } from "../api/roster.js";
 import { StoredValue } from "../api/stored-value.js";
 import { waitForMs } from "../api/timers.js";
 import { Camera } from "../media/camera.js";
 import { fillSlots, getElement, setState, setText, setVisible } from "../ui/dom.js";
 import { describeRefusal } from "../ui/talk-button.js";
-import { OPEN_MICROPHONE_MS } from "./audible-emergencies.js";
 /** @import {TalkRequest} from "../media/transmitter.js" */
 /** @import {Session} from "../ui/session.js" */
 

@@ -1,5 +1,6 @@
 import { compareByCreation } from "../alerts/alert-log.js";
 import { Emitter } from "../api/emitter.js";
+import { OPEN_MICROPHONE_MS } from "../api/roster.js";
 /** @import {Entry} from "../api/types.d.ts" */
 /** @import {Incident} from "./incidents.js" */
 /** @import {WallState} from "./wall-state.js" */
@@ -14,8 +15,6 @@ const CAMERA_GAP_MS = 3000;
 /** After this long without a picture, a camera yields to the others of its incident. */
 const FAILURE_TIMEOUT_MS = 5000;
 const FAILURE_PENALTY_MS = 60_000;
-/** An emergency's microphone is open for this long. */
-const OPEN_MICROPHONE_MS = 10_000;
 
 /**
  * Decides which feeds the wall shows and hears. Apart from what this operator opens and closes, and
