@@ -14,3 +14,16 @@ The table has the frames that reach a screen over one clean hop, of 600 (simulat
 |---|---|---|---|---|
 | As built | 600 | 457 | 302 | 161 |
 | Without the pause | 600 | 600 | 600 | 600 |
+
+## Built, and not merged
+
+[The patch](high-bit-rate.patch) applies to 3e0e8dc1. A source leaves no pause after a burst that serves only command, if its first candidate is command itself.
+
+| Pictures at the viewer, of 600, at 8 Mbps | As built | With the patch |
+|---|---|---|
+| Simulated, as above | 302 | 600 |
+| Two node processes on two shared cores (wall-clock) | 279 (4f563c45), 255 | 488, 577 |
+| `media_claim_timeouts` in those runs | 316, 496 | 1,112, 1,368 |
+
+It changes the transport and has no paired night scores. The extra claim timeouts are not explained. It also helps only a camera beside command that no guard watches: over more hops the pause is needed.
+There, a feed whose base chunks keep being superseded at their source should be refused with `no_airtime`.
