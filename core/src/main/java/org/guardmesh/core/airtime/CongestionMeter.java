@@ -12,11 +12,6 @@ import org.guardmesh.core.link.LoadMonitor;
  * it. See journal/reservation.md.
  */
 public final class CongestionMeter {
-  /** The load up to which video is admitted. Hidden senders make a mesh collapse not far above. */
-  static final double VIDEO_LIMIT = 0.37;
-
-  /** Short frames are less exposed to hidden senders. */
-  static final double VOICE_LIMIT = 0.47;
 
   /** From this many talkers on, admission also projects the busy time, up to this limit. */
   private static final int MANY_TALKER_COUNT = 5;
@@ -42,8 +37,12 @@ public final class CongestionMeter {
   private static final double TIME_CONSTANT_US = 500_000;
   private static final double BUSY_MESH_SHARE = 0.15;
 
-  /** The oldest feeds may use up to this much of the reserve above the limit. */
-  private static final double MAX_ALLOWANCE = 0.45;
+  /**
+   * Shedding a feed, or a talker, that has less than this share of the load would not help here.
+   */
+  private static final double MIN_SHED_FEED_SHARE = 0.04;
+
+  private static final double MIN_SHED_TALKER_SHARE = 0.01;
 
   /** The allowance halves at this many better feeds, and then falls with the fourth power. */
   private static final double HALF_ALLOWANCE_COUNT = 3.3;
@@ -67,35 +66,30 @@ public final class CongestionMeter {
   /** The foreign traffic's share of time, which rises only while there is at most one talker. */
   private double foreignShare;
 
-  private VenueFeeds feeds = VenueFeeds.NONE;
+  private final VenueFeeds feeds;
 
-  CongestionMeter(LoadMonitor monitor) {
-    this.monitor = monitor;
-  }
-
-  public void setFeeds(VenueFeeds feeds) {
+  CongestionMeter(LoadMonitor monitor, VenueFeeds feeds) {
     this.feeds = feeds;
-  }
-
-  /** Returns the number of watched feeds in the venue. */
-  public int countFeeds() {
-    return feeds.countFeedsBefore(FlowRank.getFirst(FlowClass.UNREQUESTED_BASE));
+    this.monitor = monitor;
   }
 
   /**
    * Returns how much of the reserve above the limit a feed of {@code rank} may use. Later feeds
-   * leave it free, so that a fault or a keyframe does not break the first ones.
+   * leave it free, so that a fault or a keyframe does not break the first ones. Beside a pin,
+   * routine feeds leave all of it.
    */
   public double getAllowance(long rank) {
-    // Beside a pin, routine feeds leave the whole reserve to pins and emergencies.
-    FlowClass flowClass = FlowRank.getFlowClass(rank);
-    if (flowClass != FlowClass.PINNED_BASE
-        && flowClass != FlowClass.EMERGENCY_BASE
-        && feeds.countFeedsBefore(FlowRank.getFirst(FlowClass.EMERGENCY_BASE)) > 0) {
-      return 0;
-    }
-    double position = feeds.countFeedsBefore(rank) / HALF_ALLOWANCE_COUNT;
-    return MAX_ALLOWANCE / (1 + position * position * position * position);
+    double position = feeds.countBefore(rank) / HALF_ALLOWANCE_COUNT;
+    return FlowRank.isVoice(rank) || (rank >= FlowRank.FIRST_ROUTINE_VIDEO && feeds.hasPin())
+        ? 0
+        : Thresholds.MAX_ALLOWANCE / (1 + position * position * position * position);
+  }
+
+  /** Returns the same for a start. On a jammed channel, only the first routine feed has one. */
+  double getStartAllowance(long rank) {
+    return rank >= FlowRank.FIRST_ROUTINE_VIDEO && isJammed() && feeds.countBefore(rank) > 0
+        ? 0
+        : getAllowance(rank);
   }
 
   /**
@@ -146,14 +140,14 @@ public final class CongestionMeter {
     }
     if (peerCount == 0 && !(isJammed() && flows.stream().anyMatch(flow -> flow.getRank() < rank))) {
       // Refusing the only feed or the only talker would help nobody.
-      return VIDEO_LIMIT;
+      return Thresholds.VIDEO_LIMIT;
     }
     return isVoice
         ? getVoiceHeadroom(
             getLoadBefore(rank) + toLoad(peerShare) / Math.max(1, peerCount),
             unmeasuredShare,
             peerCount)
-        : VIDEO_LIMIT - getLoadBefore(rank) - getFeedLoad() / (peerCount == 0 ? 3 : 1);
+        : Thresholds.VIDEO_LIMIT - getLoadBefore(rank) - getFeedLoad() / (peerCount == 0 ? 3 : 1);
   }
 
   /** Returns whether the radio is below the nominal rate, which looks like foreign traffic. */
@@ -168,11 +162,11 @@ public final class CongestionMeter {
   /** Returns the headroom at {@code load}, which includes one more talker. */
   private double getVoiceHeadroom(double load, double unmeasuredShare, int talkerCount) {
     if (talkerCount < MANY_TALKER_COUNT || !isLoadUnderestimated()) {
-      return VOICE_LIMIT - load;
+      return Thresholds.VOICE_LIMIT - load;
     }
     double projectedLoad = load + UNMEASURED_FACTOR * toLoad(unmeasuredShare);
     return Math.min(
-        VOICE_LIMIT - load,
+        Thresholds.VOICE_LIMIT - load,
         BUSY_VOICE_LIMIT - projectedLoad * getBusyLoad() / Math.max(0.01, utilization));
   }
 
@@ -189,6 +183,19 @@ public final class CongestionMeter {
     boolean isImpaired = isJammed() || lateCount > 1;
     return getBaseLoad()
         - (isImpaired ? 0 : EXCESS_TRANSIT_DISCOUNT * toLoad(Math.max(0, excessShare)));
+  }
+
+  /** Returns the best rank of the talkers, or of the feeds, that take airtime here. */
+  long findBestRank(boolean isVoice) {
+    long bestRank = FlowRank.NO_CUTOFF;
+    for (FlowMeter flow : flows) {
+      if (flow.getLoad() > 0
+          && !flow.state.isStopped()
+          && FlowRank.isVoice(flow.getRank()) == isVoice) {
+        bestRank = Math.min(bestRank, flow.getRank());
+      }
+    }
+    return bestRank;
   }
 
   List<FlowMeter> getFlows() {
@@ -213,6 +220,12 @@ public final class CongestionMeter {
     utilization += weight * (monitor.getSharedUtilization() - utilization);
 
     flows.removeIf(flow -> !flow.update(elapsedUs, weight, nowUs));
+    for (FlowMeter flow : flows) {
+      double load = toLoad(flow.getBaseShare());
+      double minShare =
+          FlowRank.isVoice(flow.getRank()) ? MIN_SHED_TALKER_SHARE : MIN_SHED_FEED_SHARE;
+      flow.setLoad(load > minShare * utilization ? load : 0);
+    }
     voiceFraction = computeVoiceFraction();
     double foreignChange = weight * (1 - monitor.getAvailableShare() - foreignShare);
     if (foreignChange < 0
@@ -257,18 +270,12 @@ public final class CongestionMeter {
     return observedShare > BUSY_MESH_SHARE;
   }
 
-  /** Returns whether this node sends or overhears a pinned feed. */
-  public boolean hasPinnedFeed() {
-    return flows.stream()
-        .anyMatch(flow -> FlowRank.getFlowClass(flow.getRank()) == FlowClass.PINNED_BASE);
-  }
-
   /** Returns whether a feed is stopped here, or is refused and has previews that pass here. */
   boolean hasRefusedFeed() {
     return flows.stream()
         .anyMatch(
             flow ->
-                flow.isTerminated()
+                flow.state.isStopped()
                     || (FlowRank.getFlowClass(flow.getRank()) == FlowClass.PREVIEW
                         && feeds.isRefused(FlowRank.getSource(flow.getRank()))));
   }
@@ -276,6 +283,16 @@ public final class CongestionMeter {
   private double getFeedLoad() {
     double share =
         Math.max(MIN_FEED_SHARE, Math.min(1, monitor.getContenderCount() / FULL_CONTENDER_COUNT));
-    return FEED_LOAD * share * Math.min(MAX_SLOWDOWN, monitor.getSlowdown());
+    return FEED_LOAD * share * getSlowdown();
+  }
+
+  /** See {@link LoadMonitor#getSlowdown}. */
+  double getSlowdown() {
+    return Math.min(MAX_SLOWDOWN, monitor.getSlowdown());
+  }
+
+  /** Returns whether a pinned feed passes here on a jammed channel. */
+  boolean isPinJammed() {
+    return isJammed() && findBestRank(false) < FlowRank.FIRST_UNPINNED_VIDEO;
   }
 }

@@ -1,12 +1,13 @@
 package org.guardmesh.core.airtime;
 
+import java.util.function.Consumer;
 import org.guardmesh.core.platform.Timer;
 
 /**
  * The share of time that one stream occupies around this node: all of its frames that the node
  * sends or overhears, repairs and requests included, at their nominal airtime.
  */
-public final class FlowMeter {
+public final class FlowMeter extends Flow {
   private static final long IDLE_TIMEOUT_US = 3_000_000;
   private static final double LATE_TIME_CONSTANT_US = 500_000;
 
@@ -19,33 +20,24 @@ public final class FlowMeter {
     ENHANCEMENT
   }
 
-  private final Runnable terminationListener;
+  private final Consumer<FlowMeter> shedListener;
   private final double[] chargesUs = new double[Usage.values().length];
   private final double[] shares = new double[chargesUs.length];
-  private long rank;
+
   private long chargedUs = Timer.DISTANT_PAST_US;
-  private long terminatedUs = Timer.DISTANT_PAST_US;
+
   private double lateCount;
+  private long overdueUs = Timer.DISTANT_PAST_US;
 
   /** The weight that the averages have gathered since the flow started, from 0 to 1. */
   private double totalWeight;
 
   private boolean isActive;
-  private boolean isTerminated;
-  private boolean isOwnDecision;
 
-  /** Creates a meter; {@code terminationListener} runs when this node decides to stop the flow. */
-  public FlowMeter(long rank, Runnable terminationListener) {
-    this.rank = rank;
-    this.terminationListener = terminationListener;
-  }
-
-  public long getRank() {
-    return rank;
-  }
-
-  public void setRank(long rank) {
-    this.rank = rank;
+  /** Creates a meter; {@code shedListener} runs when this node decides to stop the flow. */
+  FlowMeter(long rank, Consumer<FlowMeter> shedListener) {
+    super(rank);
+    this.shedListener = shedListener;
   }
 
   public double getShare(Usage usage) {
@@ -59,7 +51,7 @@ public final class FlowMeter {
 
   /** Returns the base share that the flow takes, but that is too recent to show in the average. */
   double getUnmeasuredShare() {
-    return totalWeight == 0 || isTerminated ? 0 : getBaseShare() * (1 / totalWeight - 1);
+    return totalWeight == 0 || state.isStopped() ? 0 : getBaseShare() * (1 / totalWeight - 1);
   }
 
   /** Records a chunk that has waited too long at this node. */
@@ -72,29 +64,21 @@ public final class FlowMeter {
     return lateCount;
   }
 
+  long getOverdueUs() {
+    return overdueUs;
+  }
+
+  void setOverdueUs(long overdueUs) {
+    this.overdueUs = overdueUs;
+  }
+
   void clearLateCount() {
     lateCount = 0;
   }
 
-  boolean isTerminated() {
-    return isTerminated;
-  }
-
-  long getTerminatedUs() {
-    return terminatedUs;
-  }
-
-  void terminate(boolean isOwnDecision, long nowUs) {
-    isTerminated = true;
-    this.isOwnDecision = isOwnDecision;
-    terminatedUs = nowUs;
-    if (isOwnDecision) {
-      terminationListener.run();
-    }
-  }
-
-  void resume() {
-    isTerminated = false;
+  @Override
+  void onShed() {
+    shedListener.accept(this);
   }
 
   /** Adds a frame, and returns whether it starts a period of activity. */
@@ -117,12 +101,7 @@ public final class FlowMeter {
     }
     totalWeight += weight * (1 - totalWeight);
     lateCount *= LATE_TIME_CONSTANT_US / (elapsedUs + LATE_TIME_CONSTANT_US);
-    isActive = isTerminated || nowUs - chargedUs < IDLE_TIMEOUT_US;
+    isActive = state.isStopped() || nowUs - chargedUs < IDLE_TIMEOUT_US;
     return isActive;
-  }
-
-  /** Returns whether the flow is stopped here only because a neighbor has announced that. */
-  public boolean isTerminatedByNeighbor() {
-    return isTerminated && !isOwnDecision;
   }
 }

@@ -29,6 +29,9 @@ public final class FlowRank {
 
   public static final long FIRST_VIDEO = getFirst(FlowClass.PINNED_BASE);
 
+  static final long FIRST_UNPINNED_VIDEO = getFirst(FlowClass.EMERGENCY_BASE);
+  static final long FIRST_ROUTINE_VIDEO = getFirst(FlowClass.BASE);
+
   private FlowRank() {}
 
   /** Returns the rank of a base layer or of voice. A lower {@code start} is older. */
@@ -68,6 +71,11 @@ public final class FlowRank {
   public static int getFrameLevel(int layer, int frameIndex) {
     int slice = (frameIndex & 1) << 1 | (frameIndex >> 1 & 1);
     return layer == 0 ? BASE_LEVEL : BASE_LEVEL + 1 + (layer - 1) * SLICE_COUNT + slice;
+  }
+
+  /** Returns whether {@code rank} is a pin or an emergency, and {@code other} of a later class. */
+  static boolean isPromoted(long other, long rank) {
+    return rank < FIRST_ROUTINE_VIDEO && rank >>> CLASS_SHIFT < other >>> CLASS_SHIFT;
   }
 
   public static boolean isVoice(long rank) {

@@ -1,5 +1,7 @@
 package org.guardmesh.core.airtime;
 
+import java.util.Collection;
+import java.util.function.Consumer;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Medium;
@@ -9,7 +11,7 @@ import org.guardmesh.core.platform.TokenBucket;
 
 /**
  * Allocates this node's radio airtime. Admitted voice and base layers have all that they need until
- * the {@link Terminator} stops them, and enhancement and uploads share what is left.
+ * the {@link FlowController} stops them, and enhancement and uploads share what is left.
  */
 public final class RadioAirtime {
   private static final long UPDATE_INTERVAL_US = 100_000;
@@ -50,15 +52,45 @@ public final class RadioAirtime {
   /** A feed with this share goes to command, and loses enhancement at that utilization. */
   private static final double MIN_TRANSIT_SHARE = 0.001;
 
-  /** The message code of media data, by which the link layer tells what a suspension covers. */
-  private static final int SYMBOL_CODE = 49;
-
   private static final long LAST_FEED_RANK = FlowRank.getFirst(FlowClass.PREVIEW) - 1;
+
+  /** This node's radio, as its controller sees it. */
+  private final class Radio implements Bottleneck {
+    /** The best feed alone can keep a slow channel above every limit, beside which previews fit. */
+    @Override
+    public double getHeadroom(long rank) {
+      return FlowRank.getFlowClass(rank) == FlowClass.PREVIEW && !overloadDetector.isAnyFlowAtRisk()
+          ? 0
+          : RadioAirtime.this.getHeadroom(rank);
+    }
+
+    @Override
+    public boolean allowsEarlyRetry() {
+      return !meter.isJammed();
+    }
+
+    @Override
+    public Collection<FlowMeter> getFlows() {
+      return meter.getFlows();
+    }
+
+    /** Previews stand in for the feeds that are stopped, so they last as long as the best feed. */
+    @Override
+    public double getTolerance(Flow flow) {
+      long rank = flow.getRank();
+
+      return FlowRank.getFlowClass(rank) == FlowClass.PREVIEW
+          ? Thresholds.MAX_TOLERANCE
+          : Math.min(Thresholds.MAX_TOLERANCE, meter.getAllowance(rank));
+    }
+  }
 
   private final NodeContext context;
   private final LinkLayer link;
   private final CongestionMeter meter;
-  private final Terminator terminator;
+  private final VenueFeeds feeds = new VenueFeeds();
+  private final OverloadDetector overloadDetector;
+  private final FlowController controller;
   private final SlowReceiver slowReceiver;
   private final TokenBucket starvedUploadBudget =
       new TokenBucket(STARVED_DATAGRAMS_PER_SECOND, STARVED_DATAGRAMS_PER_SECOND / 2.0);
@@ -70,26 +102,29 @@ public final class RadioAirtime {
   private long keyframeEndUs = Timer.DISTANT_PAST_US;
   private int level = FlowRank.MAX_LEVEL;
   private int transitLevel = FlowRank.MAX_LEVEL;
-  private double feedHeadroom = CongestionMeter.VIDEO_LIMIT;
+  private double feedHeadroom = Thresholds.VIDEO_LIMIT;
   private double baseLoad;
   private double queueingDelayUs;
 
   public RadioAirtime(NodeContext context, LinkLayer link) {
     this.context = context;
     this.link = link;
-    meter = new CongestionMeter(link.getLoadMonitor());
-    terminator = new Terminator(meter);
+    meter = new CongestionMeter(link.getLoadMonitor(), feeds);
+    overloadDetector = new OverloadDetector(meter);
+    controller = new FlowController(new Radio(), Thresholds.RADIO);
     slowReceiver = new SlowReceiver(meter);
     updatedUs = context.getNowUs();
-    link.register(
-        OverloadNotice.TYPE,
-        (sender, notice) -> terminator.onNotice(notice.rank(), context.getNowUs()));
+    link.register(OverloadNotice.TYPE, (sender, notice) -> onNotice(notice));
     link.setUploadGate(this::isUploadAdmitted);
     link.addBeaconSource((medium, beacon) -> updateIfDue());
   }
 
   public CongestionMeter getMeter() {
     return meter;
+  }
+
+  public VenueFeeds getFeeds() {
+    return feeds;
   }
 
   public SlowReceiver getSlowReceiver() {
@@ -118,18 +153,52 @@ public final class RadioAirtime {
 
   /** Returns the highest level of {@code flow} that may use the radio now. */
   public int getLevel(FlowMeter flow) {
-    if (flow.isTerminated() || isPausedForAlerts(flow)) {
+    if (getState(flow).isStopped()) {
       return FlowRank.REFUSED_LEVEL;
     }
     return context.getNowUs() < keyframeEndUs ? FlowRank.BASE_LEVEL : level;
   }
 
-  /** Returns whether {@code flow} yields to overdue alerts, which precede every flow. */
-  public boolean isPausedForAlerts(FlowMeter flow) {
-    return FlowRank.getFlowClass(flow.getRank()) != FlowClass.EMERGENCY_VOICE
-        && link.isSuspended(
-            FlowRank.isVoice(flow.getRank()) ? TrafficClass.VOICE : TrafficClass.BASE_VIDEO,
-            SYMBOL_CODE);
+  public FlowState getState(Flow flow) {
+    return controller.getState(flow, context.getNowUs());
+  }
+
+  /** Returns whether a talker of {@code rank} may start here. Emergency voice always may. */
+  public boolean admitsTalker(long rank) {
+    updateIfDue();
+    return rank < FlowRank.getFirst(FlowClass.VOICE) || getHeadroom(rank) >= 0;
+  }
+
+  /** Reports a signal from outside this package. */
+  public void onSignal(CongestionSignal signal) {
+    long nowUs = context.getNowUs();
+    controller.onSignal(signal, nowUs);
+    // With its retries and acknowledgements, a routed request takes several frames for each hop.
+    if (signal.pauseUs() > 0
+        && signal.excessLoad() == CongestionSignal.ALL
+        && (signal.firstRank() <= FlowRank.FIRST_VIDEO || !feeds.hasPin())) {
+      link.suspendUntil(TrafficClass.VIDEO_SIGNAL, nowUs + signal.pauseUs());
+      if (FlowRank.isVoice(signal.firstRank())) {
+        link.suspendUntil(TrafficClass.CONTROL, nowUs + signal.pauseUs());
+        link.suspendUntil(TrafficClass.BULK, nowUs + signal.pauseUs());
+      }
+    }
+  }
+
+  /** Reports that a chunk of {@code talker} is overdue here or at a neighbor. */
+  public void onVoiceOverdue(FlowMeter talker) {
+    CongestionSignal signal = overloadDetector.onVoiceOverdue(talker, context.getNowUs());
+    if (signal != null) {
+      pauseEnhancement();
+      onSignal(signal);
+    }
+  }
+
+  /** Returns the headroom for {@code rank}, with its allowance. A pause frees no capacity. */
+  double getHeadroom(long rank) {
+    return controller.isStopped(rank, context.getNowUs())
+        ? -1
+        : meter.getHeadroom(rank) + meter.getStartAllowance(rank);
   }
 
   /**
@@ -142,9 +211,23 @@ public final class RadioAirtime {
                 - queueingDelayUs);
   }
 
-  /** Pauses enhancement, because a keyframe is passing or about to. */
-  public void onKeyframe() {
+  /** Pauses enhancement, because a keyframe is passing or about to, or voice is overdue. */
+  public void pauseEnhancement() {
     keyframeEndUs = context.getNowUs() + KEYFRAME_PAUSE_US;
+  }
+
+  /** Creates a stream's meter; {@code shedListener} runs when this node decides to stop it. */
+  public FlowMeter createFlow(long rank, Consumer<FlowMeter> shedListener) {
+    return new FlowMeter(
+        rank,
+        flow -> {
+          link.broadcast(
+              Medium.RADIO,
+              TrafficClass.SIGNAL,
+              new OverloadNotice(flow.getRank()),
+              context.getNowUs() + NOTICE_LIFETIME_US);
+          shedListener.accept(flow);
+        });
   }
 
   /** Charges {@code flow} for a frame that this node has sent or overheard. */
@@ -163,13 +246,7 @@ public final class RadioAirtime {
     }
     meter.update((double) (nowUs - updatedUs), nowUs);
     updatedUs = nowUs;
-    for (FlowMeter victim : terminator.update(nowUs)) {
-      link.broadcast(
-          Medium.RADIO,
-          TrafficClass.SIGNAL,
-          new OverloadNotice(victim.getRank()),
-          nowUs + NOTICE_LIFETIME_US);
-    }
+    updateFlows(nowUs);
     baseLoad = meter.getBaseLoad();
     quietUs = meter.getUtilization() < MAX_UPLOAD_UTILIZATION ? nowUs : quietUs;
     queueingDelayUs *= 1 - DELAY_GAIN;
@@ -177,6 +254,27 @@ public final class RadioAirtime {
     level = computeLevel(FULL_ENHANCEMENT_UTILIZATION, NO_ENHANCEMENT_UTILIZATION, nowUs);
     transitLevel =
         Math.min(level, computeLevel(FULL_TRANSIT_UTILIZATION, NO_TRANSIT_UTILIZATION, nowUs));
+  }
+
+  private void updateFlows(long nowUs) {
+    boolean isDraining = controller.isSettling(nowUs + Thresholds.RADIO.settlingUs() / 2);
+    for (FlowMeter flow : meter.getFlows()) {
+      if (isDraining) {
+        flow.clearLateCount();
+      }
+      if (flow.state.isStopped()) {
+        controller.requestAdmission(flow, nowUs);
+      }
+    }
+    overloadDetector.detect(nowUs).forEach(this::onSignal);
+  }
+
+  private void onNotice(OverloadNotice notice) {
+    for (FlowMeter flow : meter.getFlows()) {
+      if (flow.getRank() == notice.rank()) {
+        controller.onRemoteLimit(flow, context.getNowUs());
+      }
+    }
   }
 
   /** Returns a level that falls between two utilizations, and as the room for feeds runs out. */
@@ -188,7 +286,7 @@ public final class RadioAirtime {
     share = Math.min(share, 2 * (1 - queueingDelayUs / NO_ENHANCEMENT_DELAY_US));
     int sliceCount = FlowRank.MAX_LEVEL - FlowRank.BASE_LEVEL;
     return FlowRank.BASE_LEVEL
-        + (terminator.isSettling(nowUs) || meter.hasRefusedFeed() || meter.isJammed()
+        + (controller.isSettling(nowUs) || meter.hasRefusedFeed() || meter.isJammed()
             ? 0
             : (int) Math.round(sliceCount * Math.max(0, Math.min(1, share))));
   }
@@ -197,7 +295,7 @@ public final class RadioAirtime {
   private boolean isUploadAdmitted(TrafficClass trafficClass) {
     updateIfDue();
     if (trafficClass == TrafficClass.PRIORITY_UPLOAD) {
-      return meter.getFlows().isEmpty() || baseLoad < CongestionMeter.VIDEO_LIMIT;
+      return meter.getFlows().isEmpty() || baseLoad < Thresholds.VIDEO_LIMIT;
     }
     long nowUs = context.getNowUs();
     return shedsNothing()

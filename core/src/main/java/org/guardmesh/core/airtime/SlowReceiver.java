@@ -4,8 +4,9 @@ import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.Timer;
 
 /**
- * Detects a standing queue in front of this node's receiver, as CoDel does, and sheds the feeds
- * that it watches. The channel has room, so no sender would. See journal/receiver-bottleneck.md.
+ * Detects a standing queue in front of this node's receiver, as CoDel does, and reports it for the
+ * feeds that it watches. The channel has room, so no sender would. See
+ * journal/receiver-bottleneck.md.
  */
 public final class SlowReceiver {
   /** Access to a channel with room takes less. */
@@ -17,7 +18,7 @@ public final class SlowReceiver {
   private static final long PERSISTENCE_US = 300_000;
 
   private final CongestionMeter meter;
-  private final FeedShedder shedder = new FeedShedder();
+  private final QueueBottleneck feeds = new QueueBottleneck();
   private long queueStartUs = Timer.NEVER;
   private long symbolUs;
   private long backlogEndUs;
@@ -28,17 +29,17 @@ public final class SlowReceiver {
 
   /** Records that this node receives {@code stream} for a viewer of its own. */
   public void onWatchedSymbol(long stream, long rank, long nowUs) {
-    shedder.onChunk(stream, rank, nowUs);
+    feeds.onChunk(stream, rank, nowUs);
   }
 
   /** Records a base symbol of any feed that has just arrived from {@code sender}. */
   public void onSymbol(Neighbor sender, long nowUs) {
     long delayUs = sender.getQueueingDelayUs();
-    // On a loaded channel the queues are the senders', which the terminator drains. Without
+    // On a loaded channel the queues are the senders', which the radio's controller drains. Without
     // a busy time, a slow receiver takes its own queue for a jam, so the sender's view counts too.
     boolean hasRoom =
-        (!meter.isJammed() && meter.getBaseLoad() < Terminator.OVERLOAD)
-            || sender.getUtilization() < CongestionMeter.VIDEO_LIMIT;
+        (!meter.isJammed() && meter.getBaseLoad() < Thresholds.OVERLOAD)
+            || sender.getUtilization() < Thresholds.VIDEO_LIMIT;
     boolean hasQueue = delayUs > MIN_DELAY_US && hasRoom;
     backlogEndUs = hasQueue ? nowUs + delayUs : nowUs;
     boolean isQueued = hasQueue && delayUs > MAX_DELAY_US;
@@ -46,7 +47,7 @@ public final class SlowReceiver {
         isQueued && nowUs - symbolUs < PERSISTENCE_US ? Math.min(queueStartUs, nowUs) : Timer.NEVER;
     symbolUs = nowUs;
     if (queueStartUs <= nowUs - PERSISTENCE_US) {
-      shedder.refuseLastFeed(nowUs);
+      feeds.onQueue(CongestionSignal.Cause.RECEIVE_QUEUE, nowUs);
     }
   }
 
@@ -55,8 +56,8 @@ public final class SlowReceiver {
     return nowUs < backlogEndUs;
   }
 
-  /** See {@link FeedShedder#isRefused}. */
-  public boolean isRefused(long stream, long rank, long nowUs) {
-    return shedder.isRefused(stream, rank, nowUs);
+  /** See {@link QueueBottleneck#isStopped}. */
+  public boolean isStopped(long stream, long rank, long nowUs) {
+    return feeds.isStopped(stream, rank, nowUs);
   }
 }

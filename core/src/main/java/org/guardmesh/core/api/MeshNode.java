@@ -106,6 +106,7 @@ public final class MeshNode implements Protocol {
             keyring,
             storage,
             listener);
+    alerts.setCongestionListener(airtime::onSignal);
     privacy = new PrivacyService(context, routing, keyring, listener, listener);
     media =
         new MediaService(

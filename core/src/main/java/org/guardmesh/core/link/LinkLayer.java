@@ -14,7 +14,6 @@ import org.guardmesh.core.platform.Host;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Role;
-import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.wire.DatagramCodec;
 import org.guardmesh.core.wire.Message;
 import org.guardmesh.core.wire.MessageType;
@@ -22,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends and receives authenticated messages over one hop, and senses the neighbors. */
 public final class LinkLayer {
-  /** A shorter pause cannot drop both a viewer's probe and its retry. */
-  private static final long LONG_VIDEO_PAUSE_US = 240_000;
 
   /** Receives one type of message. */
   public interface Handler<M> {
@@ -74,11 +71,7 @@ public final class LinkLayer {
   private final UplinkPort uplinkPort;
   private final LanRepeaterElection lanRepeaterElection;
   private Supplier<@Nullable Message> alertPreamble = () -> null;
-  private long videoSuspendedUntilUs;
-  private long mediaSuspendedUntilUs;
-  private long videoPauseStartUs = Timer.DISTANT_PAST_US;
-  private long longVideoPauseEndUs = Timer.DISTANT_PAST_US;
-  private long videoPauseEndUs = Timer.DISTANT_PAST_US;
+  private final long[] suspensionEndsUs = new long[TrafficClass.values().length];
 
   public LinkLayer(NodeContext context, Keyring keyring) {
     this.context = context;
@@ -273,52 +266,21 @@ public final class LinkLayer {
   }
 
   /**
-   * Makes room for alerts on the radio until {@code untilUs}: drops video, voice and probes, and
-   * holds the control class back.
+   * Makes room for alerts on the radio until {@code endUs}. The control class is held back, and
+   * routing drops the packets and floods of any other {@code trafficClass}, apart from alerts.
    */
-  public void suspendMediaUntil(long untilUs) {
-    mediaSuspendedUntilUs = untilUs;
-    scheduler.suspendControlUntil(untilUs);
-  }
-
-  /** Drops video on the radio until {@code untilUs}. */
-  public void suspendVideoUntil(long untilUs) {
-    videoSuspendedUntilUs = untilUs;
-  }
-
-  /**
-   * Makes room for voice on the radio until {@code endUs}: the transport holds video back, and the
-   * router drops its signals.
-   */
-  public void pauseVideoUntil(long endUs) {
-    long nowUs = context.getNowUs();
-    videoPauseStartUs = nowUs > videoPauseEndUs ? nowUs : videoPauseStartUs;
-    videoPauseEndUs = Math.max(videoPauseEndUs, endUs);
-    if (videoPauseEndUs - videoPauseStartUs >= LONG_VIDEO_PAUSE_US) {
-      longVideoPauseEndUs = videoPauseEndUs;
+  public void suspendUntil(TrafficClass trafficClass, long endUs) {
+    if (trafficClass == TrafficClass.CONTROL) {
+      scheduler.suspendControlUntil(endUs);
+    } else {
+      int index = trafficClass.ordinal();
+      suspensionEndsUs[index] = Math.max(suspensionEndsUs[index], endUs);
     }
   }
 
-  /** Returns the end of the latest pause that was long enough to interrupt a feed. */
-  public long getLongVideoPauseEndUs() {
-    return longVideoPauseEndUs;
-  }
-
-  /** Returns the end of the latest {@link #pauseVideoUntil}. */
-  public long getVideoPauseEndUs() {
-    return videoPauseEndUs;
-  }
-
-  /** Returns whether a radio message of type {@code code} now yields to alerts. */
+  /** Returns whether a packet or a flood of type {@code code} now yields to alerts on the radio. */
   public boolean isSuspended(TrafficClass trafficClass, int code) {
-    long nowUs = context.getNowUs();
-    if (trafficClass == TrafficClass.BASE_VIDEO
-        || trafficClass == TrafficClass.ENHANCEMENT_VIDEO
-        || trafficClass == TrafficClass.VIDEO_SIGNAL) {
-      return nowUs < Math.max(videoSuspendedUntilUs, mediaSuspendedUntilUs);
-    }
-    return nowUs < mediaSuspendedUntilUs
-        && (isMedia(code) || (trafficClass == TrafficClass.BULK && !isAlert(code)));
+    return context.getNowUs() < suspensionEndsUs[trafficClass.ordinal()] && !isAlert(code);
   }
 
   /**
@@ -327,7 +289,7 @@ public final class LinkLayer {
   private boolean isYielding(
       Medium medium, @Nullable Neighbor destination, TrafficClass trafficClass, int code) {
     if (medium == Medium.RADIO) {
-      return isSuspended(trafficClass, code);
+      return trafficClass == TrafficClass.BULK && isSuspended(trafficClass, code);
     }
     return trafficClass == TrafficClass.SIGNAL
         && isMedia(code)

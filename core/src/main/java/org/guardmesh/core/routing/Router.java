@@ -66,11 +66,6 @@ public final class Router {
     default boolean isFloodable(int origin, M message) {
       return true;
     }
-
-    /** Returns whether a video signal {@code message} is dropped while video pauses for voice. */
-    default boolean isPausable(M message) {
-      return true;
-    }
   }
 
   private final NodeContext context;
@@ -268,7 +263,8 @@ public final class Router {
       nextHop = routes.findDefaultHop(received.recentIds());
       packet = received.addDetour(NO_ROUTE_WEIGHT);
     }
-    if ((nextHop == null || nextHop.getMedium() == Medium.RADIO) && isSuspended(packet)) {
+    if ((nextHop == null || nextHop.getMedium() == Medium.RADIO)
+        && link.isSuspended(packet.trafficClass(), packet.payload().code())) {
       counters.increment(RoutingCounter.PACKET_DROPPED_SUSPENDED);
     } else if (nextHop != null && packet.detourWeight() < MAX_DETOUR_WEIGHT) {
       hopSender.send(packet, nextHop);
@@ -279,23 +275,6 @@ public final class Router {
     } else {
       packetFlooder.floodGlobally(packet);
     }
-  }
-
-  /**
-   * Returns whether {@code packet} yields to alerts or voice. With its retries and acknowledgements
-   * on a loaded radio, a video signal takes several frames for each hop. Its origin repeats it.
-   */
-  private boolean isSuspended(Packet packet) {
-    return link.isSuspended(packet.trafficClass(), packet.payload().code())
-        || (packet.trafficClass() == TrafficClass.VIDEO_SIGNAL
-            && context.getNowUs() < link.getVideoPauseEndUs()
-            && isPausable(packet));
-  }
-
-  private boolean isPausable(Packet packet) {
-    Handler<Message> handler = payloads.findHandler(packet.payload());
-    Message message = payloads.findMessage(packet.payload());
-    return handler == null || message == null || handler.isPausable(message);
   }
 
   private boolean isFloodable(Packet packet) {

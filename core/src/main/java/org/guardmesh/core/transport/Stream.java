@@ -58,10 +58,6 @@ public final class Stream {
     return store;
   }
 
-  long getBaseRank() {
-    return grant.getBaseRank();
-  }
-
   public FlowClass getFlowClass() {
     return FlowRank.getFlowClass(grant.getBaseRank());
   }
@@ -78,6 +74,11 @@ public final class Stream {
     return grant.getAnnouncedRefusal() == Announcement.Refusal.ALL
         || (grant.getAnnouncedRefusal() == Announcement.Refusal.COMMAND
             && sites.isServedByPush(state));
+  }
+
+  /** See {@link Grant#wasPausedRecently}. */
+  public boolean wasPausedRecently() {
+    return grant.wasPausedRecently();
   }
 
   /** See {@link LoadMonitor#isJammed}. */
@@ -154,10 +155,6 @@ public final class Stream {
   /** Joins the tree, if this node is a screen of a command that has split since it subscribed. */
   public void refreshSubscription() {
     tree.refresh();
-  }
-
-  Announcement.Refusal getAnnouncedRefusal() {
-    return grant.getAnnouncedRefusal();
   }
 
   /** Records that viewers wait for a keyframe from this source, or through this node. */

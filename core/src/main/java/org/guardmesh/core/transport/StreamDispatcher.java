@@ -85,7 +85,7 @@ final class StreamDispatcher {
             state, clock, this::createAdvert, state.isSource() ? 0 : context.getRandom().nextInt());
     queue = services.engine().createQueue(profile, store, grant, encoder, this::createCustody);
     anypath = services.forwarder().createFlow(state.getId(), store, grant, encoder);
-    Signaler signaler = new Signaler(context, services.link(), timing, profile);
+    Signaler signaler = new Signaler(context, services.link(), timing, profile, grant);
     StreamParts parts = new StreamParts(context, state, store, grant, signaler, timing, queue);
     command = new CommandPolicy(parts, services.gradient(), services.candidates(), anypath);
     Subscribers subscribers =

@@ -7,18 +7,14 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.guardmesh.core.airtime.FlowClass;
-import org.guardmesh.core.airtime.FlowRank;
-import org.guardmesh.core.airtime.VenueFeeds;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
-import org.guardmesh.core.transport.message.Announcement;
 import org.guardmesh.core.transport.message.StreamId;
 import org.guardmesh.core.transport.metrics.MediaCounter;
 import org.jspecify.annotations.Nullable;
 
 /** The streams that this node knows. */
-final class StreamTable implements VenueFeeds {
+final class StreamTable {
   private static final int CAPACITY = 512;
   private static final long SWEEP_INTERVAL_US = 1_000_000;
 
@@ -52,19 +48,6 @@ final class StreamTable implements VenueFeeds {
       cache[slot] = stream;
     }
     return stream;
-  }
-
-  /** Returns the number of live feeds that rank before {@code rank} and are refused. */
-  int countRefusedBefore(long rank) {
-    return (int)
-        streams.values().stream()
-            .filter(
-                stream ->
-                    stream.getAnnouncedRefusal() != Announcement.Refusal.NONE
-                        && !stream.getState().isEnded()
-                        && stream.getBaseRank()
-                            < Math.min(rank, FlowRank.getFirst(FlowClass.UNREQUESTED_BASE)))
-            .count();
   }
 
   Stream findOrAdd(long id) {
@@ -112,30 +95,5 @@ final class StreamTable implements VenueFeeds {
     if (!streams.isEmpty()) {
       sweepTimer.scheduleAt(nowUs + SWEEP_INTERVAL_US);
     }
-  }
-
-  @Override
-  public boolean isRefused(int source) {
-    return streams.values().stream()
-        .anyMatch(
-            stream ->
-                stream.getSource() == source
-                    && !stream.getState().isEnded()
-                    && stream.getAnnouncedRefusal() != Announcement.Refusal.NONE);
-  }
-
-  @Override
-  public int countFeedsBefore(long rank) {
-    long limit = Math.min(rank, FlowRank.getFirst(FlowClass.UNREQUESTED_BASE));
-    return (int)
-        streams.values().stream()
-            .filter(
-                stream ->
-                    !stream.getState().isEnded()
-                        && !FlowRank.isVoice(stream.getBaseRank())
-                        && stream.getBaseRank() < limit
-                        && stream.getState().getAnnouncement() != null
-                        && stream.getSource() != FlowRank.getSource(rank))
-            .count();
   }
 }

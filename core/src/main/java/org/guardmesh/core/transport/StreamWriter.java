@@ -4,8 +4,10 @@ import java.util.Arrays;
 import java.util.List;
 import org.guardmesh.core.airtime.FlowClass;
 import org.guardmesh.core.airtime.FlowRank;
+import org.guardmesh.core.airtime.FlowState;
 import org.guardmesh.core.airtime.PathLimit;
 import org.guardmesh.core.airtime.RadioAirtime;
+import org.guardmesh.core.airtime.SourceAdmission;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.routing.Flooder;
@@ -63,12 +65,8 @@ public final class StreamWriter {
     return stream;
   }
 
-  public void setFlowClass(FlowClass newClass) {
-    // A refusal says nothing about a pin or an emergency.
-    if (newClass.compareTo(flowClass) < 0 && newClass != FlowClass.BASE && isRefused()) {
-      admission.release();
-    }
-    flowClass = newClass;
+  public void setFlowClass(FlowClass flowClass) {
+    this.flowClass = flowClass;
   }
 
   /**
@@ -90,11 +88,6 @@ public final class StreamWriter {
     return getRefusal() == Announcement.Refusal.ALL;
   }
 
-  /** Returns whether a jam during which the stream was refused has just ended. */
-  public boolean hasJamEnded() {
-    return admission.hasJamEnded(context.getNowUs());
-  }
-
   public boolean isJammed() {
     return airtime.getMeter().isJammed();
   }
@@ -108,12 +101,16 @@ public final class StreamWriter {
 
   /** Returns the value of {@link Announcement#refusal}. */
   public Announcement.Refusal getRefusal() {
-    return admission.getRefusal();
+    return admission.getTreeState().isStopped()
+        ? Announcement.Refusal.ALL
+        : admission.getPathState().isStopped()
+            ? Announcement.Refusal.COMMAND
+            : Announcement.Refusal.NONE;
   }
 
   /** Admits or refuses the stream around its source and, if {@code isCommandBound}, on its path. */
   public void reserve(boolean isCommandBound) {
-    admission.reserve(getRank(), isCommandBound, context.getNowUs());
+    admission.request(getRank(), isCommandBound);
   }
 
   /** Floods the stream's state for {@code hopLimit} hops. */
@@ -144,7 +141,8 @@ public final class StreamWriter {
             getRank(),
             intervalUs,
             getRefusal(),
-            isStarting || admission.hasPathReservation(),
+            admission.getTreeState().phase() == FlowState.Phase.PENDING
+                || admission.getPathState().isAdmitted(),
             isCutOff());
     stream.onAnnouncement(announcement);
     return announcement;
@@ -209,7 +207,7 @@ public final class StreamWriter {
     if (report.level() != FlowRank.REFUSED_LEVEL) {
       uplinkLimit.onReport(report.level(), nowUs);
     } else if (!(isFromRelay && FlowRank.isVoice(getRank()) && gradient.hasMeshPath())) {
-      admission.terminate(report.isTree(), nowUs);
+      admission.onRemoteLimit(report.isTree());
     }
   }
 

@@ -7,8 +7,11 @@ import java.util.function.Consumer;
 import org.guardmesh.core.airtime.FlowClass;
 import org.guardmesh.core.airtime.FlowRank;
 import org.guardmesh.core.airtime.RadioAirtime;
+import org.guardmesh.core.airtime.SourceAdmission;
+import org.guardmesh.core.airtime.UplinkIngress;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.RefusedException;
@@ -17,7 +20,9 @@ import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.routing.Flooder;
 import org.guardmesh.core.routing.Router;
 import org.guardmesh.core.routing.RoutingService;
+import org.guardmesh.core.routing.gradient.AnypathCost;
 import org.guardmesh.core.routing.gradient.CommandGradient;
+import org.guardmesh.core.routing.gradient.CommandPath;
 import org.guardmesh.core.routing.uplink.UplinkService;
 import org.guardmesh.core.transport.anypath.AnypathForwarder;
 import org.guardmesh.core.transport.custody.CandidateSelector;
@@ -52,8 +57,8 @@ public final class Transport {
   /** The usual time from the end of a custodian's burst to the start of its successor's. */
   private static final long HANDOVER_US = 1_500;
 
-  /** Outlasts the interval between probes, of which a pause may have dropped the last. */
-  private static final long RECENT_PAUSE_US = 2_500_000;
+  /** A path of up to this cost lies within the feed's tree, so it adds little load. */
+  private static final int MAX_LOCAL_PATH_COST = 7 * AnypathCost.UNIT / 2;
 
   /** Observes the streams of one profile. */
   public interface Listener {
@@ -72,11 +77,12 @@ public final class Transport {
   private final ChannelTiming timing;
 
   private final AnypathForwarder anypath;
+  private final UplinkService uplink;
   private final UplinkIngress uplinkIngress;
   private final StreamTable streams;
   private final Map<MediaProfile, Listener> listeners = new HashMap<>();
   private final Map<Long, StreamWriter> writers = new HashMap<>();
-  private final Reservations reservations = new Reservations();
+
   private int openedCount;
   private long latestStart;
 
@@ -94,7 +100,14 @@ public final class Transport {
     flooder = routing.getFlooder();
     timing = new ChannelTiming(context, link);
     Router router = routing.getRouter();
-    uplinkIngress = new UplinkIngress(router, uplink, context.getConfig().role() == Role.RELAY);
+    this.uplink = uplink;
+    uplinkIngress =
+        new UplinkIngress(
+            stream ->
+                router.send(
+                    StreamId.getSource(stream),
+                    TrafficClass.SIGNAL,
+                    new LimitReport(stream, FlowRank.REFUSED_LEVEL, true)));
     UplinkGrants uplinkGrants = new UplinkGrants(link, gradient);
     anypath = new AnypathForwarder(context, link, gradient, timing);
     ForwardingEngine engine = new ForwardingEngine(context, link, timing, uplinkGrants);
@@ -120,7 +133,7 @@ public final class Transport {
     streams =
         new StreamTable(
             context, (id, isSource) -> new Stream(id, isSource, services), this::onRemoved);
-    airtime.getMeter().setFeeds(streams);
+
     // A replayed symbol is harmless: it is either a duplicate or past its deadline.
     link.registerReplaySafe(Symbol.TYPE, (sender, symbol) -> onSymbol(sender, symbol, null));
     link.registerReplaySafe(AnypathFrame.TYPE, this::onAnypathFrame);
@@ -176,7 +189,7 @@ public final class Transport {
             flooder,
             airtime,
             gradient,
-            new SourceAdmission(airtime, gradient, reservations, streams),
+            new SourceAdmission(context, airtime, this::getPathHeadroom),
             stream,
             flowClass,
             takeStart());
@@ -193,24 +206,14 @@ public final class Transport {
     return latestStart;
   }
 
-  /** Returns whether a new flow of {@code flowClass} has airtime at this node. */
+  /** Returns whether a new talker of {@code flowClass} has airtime at this node. */
   public boolean admits(FlowClass flowClass) {
-    airtime.updateIfDue();
-    return flowClass == FlowClass.EMERGENCY_VOICE
-        || airtime
-                .getMeter()
-                .getHeadroom(FlowRank.create(flowClass, peekStart(), context.getDeviceId()))
-            >= 0;
+    return airtime.admitsTalker(FlowRank.create(flowClass, peekStart(), context.getDeviceId()));
   }
 
   /** Returns whether {@link #admits} judges by a load that is too low for a slow radio. */
   public boolean isLoadUnderestimated() {
     return airtime.getMeter().isLoadUnderestimated();
-  }
-
-  /** Returns whether this node has lately paused video for long enough to interrupt a feed. */
-  public boolean hasPausedVideoRecently() {
-    return context.getNowUs() - timing.getLongVideoPauseEndUs() < RECENT_PAUSE_US;
   }
 
   /** Returns whether hosts are so slow that a hop costs far more time than airtime. */
@@ -221,31 +224,19 @@ public final class Transport {
   /** Adds a stream from an announcement, whether that was flooded or sent to this node. */
   public void addAnnouncement(Announcement announcement) {
     Stream stream = streams.findOrAdd(announcement.stream());
-    Announcement previous = stream.getState().getAnnouncement();
+
     if (!stream.getState().isSource() && stream.onAnnouncement(announcement)) {
-      updateReservation(stream, announcement, previous);
+
       latestStart = Math.max(latestStart, FlowRank.getStart(announcement.baseRank()));
       getListener(stream).onStreamUpdated(stream);
     }
   }
 
-  private void updateReservation(
-      Stream stream, Announcement announcement, @Nullable Announcement previous) {
-    boolean isStarting =
-        previous == null
-            ? announcement.isStarting()
-            : announcement.refusal().compareTo(previous.refusal()) < 0;
-    // A camera that has just started has no viewers yet, but is about to.
-    boolean isIdle =
-        stream.getFlowClass() == FlowClass.UNREQUESTED_BASE && !announcement.isStarting();
-    if (isIdle
-        || stream.getState().isEnded()
-        || announcement.refusal() == Announcement.Refusal.ALL) {
-      reservations.cancel(stream.getId());
-    } else if (isStarting && !FlowRank.isVoice(announcement.baseRank())) {
-      reservations.add(stream.getId(), announcement.isCommandBound(), context.getNowUs());
-      airtime.onKeyframe();
-    }
+  private double getPathHeadroom() {
+    boolean isLong =
+        gradient.getBestPath() == CommandPath.MESH
+            && gradient.getAnypath().getCost() > MAX_LOCAL_PATH_COST;
+    return isLong ? gradient.getPathHeadroom().getHeadroom() : 1;
   }
 
   /** Refuses a capture time in the future, which would make a frame seem younger than it is. */
@@ -308,11 +299,22 @@ public final class Transport {
       }
     }
     if (sender.getMedium() == Medium.UPLINK && sender.isVerified()) {
-      uplinkIngress.onSymbol(sender, id, symbol.getBurst().chunk().baseRank(), context.getNowUs());
+      onUplinkSymbol(sender, id, symbol.getBurst().chunk().baseRank());
     }
     boolean wasEmpty = stream.getChunks().getKnownSequence() < 0;
     stream.getDispatcher().onSymbol(sender, symbol, frame);
     reportFirstChunk(stream, wasEmpty);
+  }
+
+  /** A guard stops no talker, since its downlink concerns only its own listeners. */
+  private void onUplinkSymbol(Neighbor sender, long stream, long rank) {
+    if (!FlowRank.isVoice(rank)) {
+      // Frequent probes acknowledge the relay's window of video.
+      uplink.activate();
+    }
+    if (context.getConfig().role() == Role.RELAY) {
+      uplinkIngress.onSymbol(sender, stream, rank, context.getNowUs());
+    }
   }
 
   private void onStatus(Neighbor sender, Status status) {
@@ -411,6 +413,7 @@ public final class Transport {
 
   private void onRemoved(Stream stream) {
     writers.remove(stream.getId());
+    airtime.getFeeds().remove(stream.getId());
     getListener(stream).onStreamRemoved(stream);
   }
 

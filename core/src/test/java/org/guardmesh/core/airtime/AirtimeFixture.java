@@ -2,7 +2,6 @@ package org.guardmesh.core.airtime;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongToIntFunction;
 import java.util.stream.IntStream;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.SchedulerCounter;
@@ -19,6 +18,8 @@ import org.guardmesh.core.transport.message.Prune;
 final class AirtimeFixture {
   private static final int STEP_MS = 10;
   private static final int BACKGROUND_PERCENT = 2;
+  private static final int OLDER_FEED_COUNT = 100;
+  private static final int FIRST_OLDER_ID = 1_000;
 
   private record Traffic(FlowMeter flow, FlowMeter.Usage usage, int percent) {}
 
@@ -33,10 +34,6 @@ final class AirtimeFixture {
   final List<Long> noticedRanks = new ArrayList<>();
 
   int foreignPercent;
-  boolean isAnyFeedRefused;
-
-  /** At first there are so many older feeds in the venue that none here has an allowance. */
-  LongToIntFunction feedCounter = rank -> 100;
 
   private final TestNetwork network = new TestNetwork(1);
   private final TestDevice device;
@@ -54,21 +51,28 @@ final class AirtimeFixture {
     drops = stack.context().getCounters(SchedulerCounter.class);
     airtime = new RadioAirtime(stack.context(), link);
     meter = airtime.getMeter();
-    meter.setFeeds(
-        new VenueFeeds() {
-          @Override
-          public int countFeedsBefore(long rank) {
-            return feedCounter.applyAsInt(rank);
-          }
-
-          @Override
-          public boolean isRefused(int source) {
-            return isAnyFeedRefused;
-          }
-        });
+    // At first the venue has so many older feeds that none here has an allowance.
+    setOlderFeedCount(OLDER_FEED_COUNT);
     neighborLink = devices.get(1).bootLinkStack().link();
     neighborLink.register(OverloadNotice.TYPE, (sender, notice) -> noticedRanks.add(notice.rank()));
     runForMs(3_000);
+  }
+
+  /** Announces {@code count} distant emergency feeds that have started before any here. */
+  void setOlderFeedCount(int count) {
+    for (int index = 0; index < OLDER_FEED_COUNT; index++) {
+      if (index < count) {
+        announce(FlowRank.create(FlowClass.EMERGENCY_BASE, 0, FIRST_OLDER_ID + index), false);
+      } else {
+        airtime.getFeeds().remove(FIRST_OLDER_ID + index);
+      }
+    }
+  }
+
+  void announce(long rank, boolean isRefused) {
+    airtime
+        .getFeeds()
+        .update(FlowRank.getSource(rank), rank, isRefused, isRefused, false, false, getNowUs());
   }
 
   /** Returns the rank of a flow that starts after all others. */
@@ -78,12 +82,10 @@ final class AirtimeFixture {
 
   /** Starts a flow that is younger than all before it. */
   FlowMeter addFlow(FlowClass flowClass, int percent) {
-    int index = traffic.size();
+
     flowCount++;
     FlowMeter flow =
-        new FlowMeter(
-            FlowRank.create(flowClass, flowCount, flowCount),
-            () -> victims.add(traffic.get(index).flow()));
+        airtime.createFlow(FlowRank.create(flowClass, flowCount, flowCount), victims::add);
     addTraffic(flow, FlowMeter.Usage.TREE, percent);
     return flow;
   }
@@ -134,7 +136,7 @@ final class AirtimeFixture {
     for (int timeMs = 0; timeMs < durationMs; timeMs += STEP_MS) {
       int meshPercent = BACKGROUND_PERCENT;
       for (Traffic entry : traffic) {
-        if (entry.percent() > 0 && !entry.flow().isTerminated()) {
+        if (entry.percent() > 0 && !entry.flow().state.isStopped()) {
           meshPercent += entry.percent();
           airtime.charge(entry.flow(), entry.usage(), 10L * entry.percent() * STEP_MS);
         }

@@ -3,7 +3,7 @@ package org.guardmesh.core.airtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 import org.assertj.core.data.Offset;
 import org.junit.jupiter.api.Test;
 
@@ -60,8 +60,8 @@ class CongestionMeterTest {
     node.settle();
     assertThat(meter.getHeadroom(NEW_FEED))
         .isBetween(
-            CongestionMeter.VIDEO_LIMIT - 0.23 - CongestionMeter.FEED_LOAD,
-            CongestionMeter.VIDEO_LIMIT - 0.23);
+            Thresholds.VIDEO_LIMIT - 0.23 - CongestionMeter.FEED_LOAD,
+            Thresholds.VIDEO_LIMIT - 0.23);
 
     node.addFlows(FlowClass.BASE, 2, 10);
     node.settle();
@@ -84,7 +84,7 @@ class CongestionMeterTest {
         .isCloseTo(pinnedHeadroom, TOLERANCE);
     assertThat(meter.getHeadroom(NEW_TALKER))
         .isCloseTo(voiceHeadroom, TOLERANCE)
-        .isCloseTo(CongestionMeter.VOICE_LIMIT - 0.07 - 0.05, TOLERANCE);
+        .isCloseTo(Thresholds.VOICE_LIMIT - 0.07 - 0.05, TOLERANCE);
   }
 
   @Test
@@ -134,7 +134,7 @@ class CongestionMeterTest {
 
     node.stopFlow(ending);
     node.runForMs(1_000);
-    assertThat(meter.getHeadroom(NEW_FEED)).isGreaterThan(AdmissionController.RESUME_MARGIN);
+    assertThat(meter.getHeadroom(NEW_FEED)).isGreaterThan(Thresholds.RESUME_MARGIN);
     node.settle();
 
     assertThat(meter.getFlows()).hasSize(1).doesNotContain(ending);
@@ -142,10 +142,9 @@ class CongestionMeterTest {
 
   @Test
   void allowanceShrinksToNothingWithTheNumberOfOlderFeeds() {
-    node.feedCounter = rank -> rank == FlowRank.getFirst(FlowClass.EMERGENCY_BASE) ? 0 : (int) rank;
 
-    assertThat(meter.getAllowance(20)).isLessThan(0.001);
-    assertThat(LongStream.of(20, 2, 1, 0).mapToDouble(meter::getAllowance))
+    assertThat(getAllowanceAfter(20)).isLessThan(0.001);
+    assertThat(IntStream.of(20, 2, 1, 0).mapToDouble(this::getAllowanceAfter))
         .isSorted()
         .doesNotHaveDuplicates();
   }
@@ -160,9 +159,13 @@ class CongestionMeterTest {
 
   @Test
   void pinnedFeedHasTheWholeAllowance() {
-    node.feedCounter = rank -> FlowRank.getFlowClass(rank) == FlowClass.PINNED_BASE ? 0 : 1;
+    assertThat(meter.getAllowance(NEW_FEED)).isLessThan(0.001);
+    assertThat(meter.getAllowance(AirtimeFixture.getLastRank(FlowClass.PINNED_BASE)))
+        .isEqualTo(Thresholds.MAX_ALLOWANCE);
+  }
 
-    assertThat(meter.getAllowance(NEW_FEED)).isZero();
-    assertThat(meter.getAllowance(AirtimeFixture.getLastRank(FlowClass.PINNED_BASE))).isPositive();
+  private double getAllowanceAfter(int feedCount) {
+    node.setOlderFeedCount(feedCount);
+    return meter.getAllowance(NEW_FEED);
   }
 }

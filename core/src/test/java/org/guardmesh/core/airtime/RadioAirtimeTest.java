@@ -51,7 +51,7 @@ class RadioAirtimeTest {
   void keyframePausesEnhancementBrieflyWithoutLoweringTheAdvertisedLevel() {
     node.settle();
 
-    node.airtime.onKeyframe();
+    node.airtime.pauseEnhancement();
     node.runForMs(30);
     assertThat(node.airtime.getLevel(feed)).isEqualTo(FlowRank.BASE_LEVEL);
     assertThat(node.airtime.getSustainedLevel()).isEqualTo(FlowRank.MAX_LEVEL);
@@ -61,15 +61,15 @@ class RadioAirtimeTest {
   }
 
   @Test
-  void overdueAlertsPauseVideoAndThenVoiceButNeverEmergencyVoice() {
+  void overdueAlertsPauseVideoAndThenVoiceButOnlyTheClassesThatTheyName() {
     List<FlowMeter> flows =
         List.of(feed, node.addFlow(FlowClass.VOICE, 1), node.addFlow(FlowClass.EMERGENCY_VOICE, 1));
 
-    node.link.suspendVideoUntil(node.getNowUs() + 1_000_000);
+    node.airtime.onSignal(CongestionSignal.createForAlerts(FlowClass.PINNED_BASE, 1_000_000));
     assertThat(flows)
         .map(flow -> node.airtime.getLevel(flow) > 0)
         .containsExactly(false, true, true);
-    node.link.suspendMediaUntil(node.getNowUs() + 1_000_000);
+    node.airtime.onSignal(CongestionSignal.createForAlerts(FlowClass.VOICE, 1_000_000));
 
     assertThat(flows)
         .map(flow -> node.airtime.getLevel(flow) > 0)
@@ -121,12 +121,13 @@ class RadioAirtimeTest {
 
   @Test
   void noFeedHasEnhancementWhileAnotherIsReducedToPreviews() {
-    node.addFlow(FlowClass.PREVIEW, 1);
-    node.isAnyFeedRefused = true;
+    int source = FlowRank.getSource(node.addFlow(FlowClass.PREVIEW, 1).getRank());
+    long rank = FlowRank.create(FlowClass.BASE, 1, source);
+    node.announce(rank, true);
     node.settle();
     assertThat(node.airtime.getLevel(feed)).isEqualTo(FlowRank.BASE_LEVEL);
 
-    node.isAnyFeedRefused = false;
+    node.announce(rank, false);
     node.runForMs(200);
 
     assertThat(node.airtime.getLevel(feed)).isEqualTo(FlowRank.MAX_LEVEL);

@@ -1,7 +1,5 @@
 package org.guardmesh.core.airtime;
 
-import java.util.List;
-
 /** Reads and stops the flows at a device, for tests in other packages. */
 public final class TestFlows {
   private TestFlows() {}
@@ -10,8 +8,10 @@ public final class TestFlows {
     return airtime.getMeter().getFlows().stream().mapToDouble(FlowMeter::getLateCount).sum();
   }
 
-  /** Stops every flow, as the device's own {@link Terminator} would. */
-  public static void terminateAll(RadioAirtime airtime, long nowUs) {
-    List.copyOf(airtime.getMeter().getFlows()).forEach(flow -> flow.terminate(true, nowUs));
+  /** Stops every flow, as an overload at the device would. */
+  public static void terminateAll(RadioAirtime airtime) {
+    airtime.getMeter().getFlows().forEach(flow -> flow.setLoad(1));
+    airtime.onSignal(
+        new CongestionSignal(CongestionSignal.Cause.OVERLOAD, 0, CongestionSignal.ALL, 0, 0));
   }
 }

@@ -118,14 +118,15 @@ class LinkLayerTest {
   }
 
   @Test
-  void shouldDropOnlyMediaDuringASuspension() {
-    sender.suspendMediaUntil(senderDevice.getTimeUs() + 5000);
-    broadcast(TrafficClass.BASE_VIDEO, "dropped");
-    broadcast(TrafficClass.ALERT, "alert");
+  void shouldSuspendOneClassButNoAlertMessage() {
+    int alertCode = 32;
+    int otherCode = 20;
+    sender.suspendUntil(TrafficClass.BULK, senderDevice.getTimeUs() + 5000);
+    assertThat(sender.isSuspended(TrafficClass.BULK, otherCode)).isTrue();
+    assertThat(sender.isSuspended(TrafficClass.BULK, alertCode)).isFalse();
+    assertThat(sender.isSuspended(TrafficClass.VOICE, otherCode)).isFalse();
     network.runForMs(10);
-    broadcast(TrafficClass.BASE_VIDEO, "video");
-    network.runForMs(1);
-    assertThat(received).containsExactly("alert", "video");
+    assertThat(sender.isSuspended(TrafficClass.BULK, otherCode)).isFalse();
   }
 
   @Test

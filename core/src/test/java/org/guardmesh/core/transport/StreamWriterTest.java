@@ -206,26 +206,24 @@ class StreamWriterTest {
     writer.append(0, node.context.getNowUs(), List.of(new byte[100]), true, false, false, 0);
     node.runForMs(10);
 
-    TestFlows.terminateAll(node.airtime, node.context.getNowUs());
+    TestFlows.terminateAll(node.airtime);
     node.runForMs(10);
 
     assertThat(writer.isSuspended()).isTrue();
   }
 
   @Test
-  void laterFeedStaysSuspendedDuringAJamAndHasNoHoldJustAfterIt() {
-    node.announceOtherFeeds(false);
+  void backoffDuringAJamEndsWithTheJam() {
     node.setJamPercent(90);
     reserveForMs(3_000);
-    report(FlowRank.REFUSED_LEVEL, true);
-    reserveForMs(3_000);
+    for (int count = 0; count < 3; count++) {
+      report(FlowRank.REFUSED_LEVEL, true);
+      reserveForMs(2_500);
+    }
     assertThat(writer.isSuspended()).isTrue();
 
     node.setJamPercent(0);
-    reserveForMs(1_000);
-    assertThat(writer.isSuspended()).isFalse();
-    report(FlowRank.REFUSED_LEVEL, true);
-    reserveForMs(400);
+    reserveForMs(500);
 
     assertThat(writer.isSuspended()).isFalse();
   }

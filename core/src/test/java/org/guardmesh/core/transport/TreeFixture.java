@@ -114,7 +114,7 @@ public final class TreeFixture {
         state,
         store,
         grant,
-        new Signaler(context, link, timing, profile),
+        new Signaler(context, link, timing, profile, grant),
         timing,
         engine.createQueue(profile, store, grant, encoder, (chunk, egress, endUs) -> null));
   }

@@ -48,20 +48,7 @@ final class Camera {
             }
           }
         });
-    router.register(
-        Demand.TYPE,
-        new Router.Handler<Demand>() {
-          @Override
-          public void onRouted(int origin, Demand demand, int hopCount) {
-            onDemand(origin, demand);
-          }
-
-          /** A pin stops the routine feeds that cause the pause, but only once it has arrived. */
-          @Override
-          public boolean isPausable(Demand demand) {
-            return !demand.isPinned();
-          }
-        });
+    router.register(Demand.TYPE, (origin, demand, hopCount) -> onDemand(origin, demand));
   }
 
   /** Turns the camera on, and returns its new stream. */

@@ -67,7 +67,9 @@ final class DemandSender {
               : Math.min(Demand.RENEWAL_INTERVAL_US, 2 * entry.retryUs);
       entry.sent = demand;
       entry.sentUs = nowUs;
-      router.send(source, TrafficClass.VIDEO_SIGNAL, demand);
+      // A pin must pass while video yields, because it decides which video does.
+      router.send(
+          source, demand.isPinned() ? TrafficClass.SIGNAL : TrafficClass.VIDEO_SIGNAL, demand);
     }
   }
 }

@@ -47,7 +47,7 @@ final class Publisher {
   /** Under one frame interval, so that frames stay in order. */
   private static final long MAX_FRAME_DELAY_US = 28_000;
 
-  private static final long MIN_ANNOUNCEMENT_SPACING_US = 200_000;
+  private static final long MIN_ANNOUNCEMENT_SPACING_US = 100_000;
   private static final long MIN_ANNOUNCEMENT_INTERVAL_US = 5_000_000;
 
   /** All cameras together announce themselves four times a second at most. */
@@ -87,8 +87,9 @@ final class Publisher {
   private boolean needsKeyframe = true;
   private boolean hasOversizedFrame;
   private boolean wasRefused;
+  private boolean isSpeculative;
   private boolean hasViewerLeft;
-  private boolean isAnnouncedIdle;
+  private FlowClass announcedClass = FlowClass.UNREQUESTED_BASE;
   private boolean isAnnouncedCutOff;
   private boolean isCommandDecodable;
 
@@ -237,6 +238,7 @@ final class Publisher {
 
   private void endContention() {
     int startingCount = directory.countStarting(stream, startUs - CROWD_WINDOW_US);
+    isSpeculative = directory.countStarting(stream, startUs - SPECULATION_US) < CROWD_COUNT;
     updateAdmission(context.getNowUs());
     if (startingCount < CROWD_COUNT) {
       announce();
@@ -290,10 +292,7 @@ final class Publisher {
 
   /** Ranks the feed by who watches it, reserves its airtime, and tells the venue of a change. */
   private void updateAdmission(long nowUs) {
-    if (writer.isSuspended() && writer.hasJamEnded() && watchedUs != Timer.DISTANT_PAST_US) {
-      // The jam has stopped the previews too, so the viewers that wait for the feed are silent.
-      watchedUs = nowUs;
-    } else if (stream.hasChildren() || (previews.hasSubscribers() && !hasViewerLeft)) {
+    if (stream.hasChildren() || (previews.hasSubscribers() && !hasViewerLeft)) {
       markWatched(nowUs);
     }
     demand = nowUs - demandUs < Demand.LIFETIME_US ? demand : Demand.NONE;
@@ -303,10 +302,8 @@ final class Publisher {
     previews.update(demand.isPushed() && writer.isRefused(), nowUs);
     if ((writer.getRefusal() != announcedRefusal
             || writer.isCutOff() != isAnnouncedCutOff
-            || ((flowClass == FlowClass.UNREQUESTED_BASE) != isAnnouncedIdle
-                && directory.getStreams().size() > 1))
-        && isWatched(nowUs)
-        && floodedUs != Timer.DISTANT_PAST_US) {
+            || (flowClass != announcedClass && directory.getStreams().size() > 1))
+        && isWatched(nowUs)) {
       announceSoon(nowUs);
     }
     if (demand.isPushed() && !writer.isRefused() && !isCommandDecodable && !needsKeyframe) {
@@ -345,9 +342,7 @@ final class Publisher {
   }
 
   private boolean isSpeculating(long nowUs) {
-    return nowUs - startUs < SPECULATION_US
-        && directory.countStarting(stream, startUs - CROWD_WINDOW_US)
-            < CROWD_COUNT + (nowUs - startUs) / CROWD_WINDOW_US;
+    return nowUs - startUs < SPECULATION_US && isSpeculative;
   }
 
   private FlowClass getFlowClass(long nowUs) {
@@ -390,7 +385,7 @@ final class Publisher {
     floodedUs = context.getNowUs();
     announcedRefusal = writer.getRefusal();
     isAnnouncedCutOff = writer.isCutOff();
-    isAnnouncedIdle = getFlowClass(floodedUs) == FlowClass.UNREQUESTED_BASE;
+    announcedClass = getFlowClass(floodedUs);
     long intervalUs = getAnnouncementIntervalUs();
     writer.announce(
         Announcement.Phase.LIVE,

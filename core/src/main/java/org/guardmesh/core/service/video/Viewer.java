@@ -318,7 +318,11 @@ final class Viewer implements ChunkConsumer {
     } else if (refusal == Refusal.UNREACHABLE && isReplyPending(nowUs)) {
       return;
     }
-    if (isCausedByPause(refusal, nowUs)) {
+
+    if (refusal == Refusal.WAITING_FOR_KEYFRAME
+        && nowUs - frameUs > REFUSAL_DELAY_US
+        && stream != null
+        && stream.wasPausedRecently()) {
       refusal = Refusal.NO_AIRTIME;
     }
     if (refusal != reported
@@ -328,14 +332,6 @@ final class Viewer implements ChunkConsumer {
       reported = refusal;
       listener.onVideoRefused(source, refusal.getReason());
     }
-  }
-
-  /** Returns whether a pause for voice explains a stall. It does not make a lost source return. */
-  private boolean isCausedByPause(Refusal refusal, long nowUs) {
-    return (refusal == Refusal.WAITING_FOR_KEYFRAME
-            || (refusal == Refusal.UNREACHABLE && reported != Refusal.UNREACHABLE))
-        && nowUs - frameUs > REFUSAL_DELAY_US
-        && transport.hasPausedVideoRecently();
   }
 
   /**

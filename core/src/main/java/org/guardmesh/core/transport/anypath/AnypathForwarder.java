@@ -146,7 +146,7 @@ public final class AnypathForwarder {
               frame.cost(),
               endUs + (long) (COMMAND_WAIT_SHARE * limitUs) + timing.drawUs(JITTER_US));
         }
-      } else if (grant.isPausedForAlerts()) {
+      } else if (nowUs < grant.getPauseEndUs()) {
         // Other candidates may be free to forward the part.
         return;
       } else if (progress > 0 && ownCost < knownCost) {
@@ -311,7 +311,7 @@ public final class AnypathForwarder {
       boolean isBase = part.chunk.getLayer() == 0;
       counters.increment(
           isBase ? MediaCounter.MEDIA_DROPPED_REFUSED : MediaCounter.MEDIA_DROPPED_SHED);
-      if (isBase && !grant.isPausedForAlerts()) {
+      if (isBase) {
         grant.reportLimit(FlowRank.REFUSED_LEVEL, part.flow.profile.isAllOrNothing(), nowUs);
       }
       return true;
@@ -332,10 +332,9 @@ public final class AnypathForwarder {
       if (part.sendCount == 0 && part.flow.outstandingCount >= WINDOW_COUNT) {
         part.dueUs = Math.max(part.dueUs, nowUs + 2 * BATCH_US);
       }
-      if (part.flow.profile.hasMultiSymbolChunks() && nowUs < timing.getVideoPauseEndUs()) {
-        part.dueUs =
-            Math.max(
-                part.dueUs, timing.getVideoPauseEndUs() + (long) (CONTENTION_US * part.waitShare));
+      long pauseEndUs = part.flow.grant.getPauseEndUs();
+      if (nowUs < pauseEndUs) {
+        part.dueUs = Math.max(part.dueUs, pauseEndUs + (long) (CONTENTION_US * part.waitShare));
       }
       dueUs = Math.min(dueUs, part.dueUs);
       waitShare = part.dueUs <= nowUs ? Math.min(waitShare, part.waitShare) : waitShare;

@@ -471,9 +471,9 @@ public final class CommandPolicy implements NextHopPolicy {
 
   private void onClaimOverdue(Chunk chunk, CustodyRecord record, long nowUs) {
     if (record.isOfferedOn(Egress.RADIO)
-        && timing.getQuietUs() > nowUs
+        && timing.getQuietUs(grant) > nowUs
         && state.getProfile().hasMultiSymbolChunks()) {
-      record.setTimeoutUs(timing.getQuietUs() + 300 + timing.drawUs(1_000));
+      record.setTimeoutUs(timing.getQuietUs(grant) + 300 + timing.drawUs(1_000));
       return;
     }
     if (grant.getCongestionDelayUs() < COLLISION_DELAY_US

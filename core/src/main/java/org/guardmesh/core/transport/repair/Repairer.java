@@ -219,7 +219,9 @@ public final class Repairer {
 
   /** Returns when a request may be sent. Voice waits for neither a burst nor a pause of video. */
   private long getQuietUs() {
-    return state.getProfile().hasMultiSymbolChunks() ? timing.getQuietUs() : Timer.DISTANT_PAST_US;
+    return state.getProfile().hasMultiSymbolChunks()
+        ? timing.getQuietUs(grant)
+        : Timer.DISTANT_PAST_US;
   }
 
   private void lowerFirstSequence(int sequence) {
@@ -302,7 +304,7 @@ public final class Repairer {
     Chunk chunk = fetch.chunk;
     grant.checkDelay(chunk, fetch.firstRequestUs, nowUs);
     if (nowUs < getQuietUs()) {
-      return timing.getQuietUs() + 200 + timing.drawBackoffUs() / 2;
+      return timing.getQuietUs(grant) + 200 + timing.drawBackoffUs() / 2;
     }
     if (asked.size() == MAX_REQUESTS_PER_ROUND
         || !(chunk.isOffered() || grant.admits(chunk))

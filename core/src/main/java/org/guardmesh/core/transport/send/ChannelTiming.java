@@ -114,28 +114,14 @@ public final class ChannelTiming {
     return getFramesUs(FULL_FRAME_US, count);
   }
 
-  /** Returns when the last burst that this node has overheard ends. */
-  public long getQuietUs() {
-    return Math.max(quietUs, getVideoPauseEndUs());
+  /** Returns when the last overheard burst has ended, and {@code grant} is not paused. */
+  public long getQuietUs(Grant grant) {
+    return Math.max(quietUs, grant.getPauseEndUs());
   }
 
-  /** Returns {@link #getQuietUs} for voice, which no pause of video delays. */
+  /** Returns when the last burst that this node has overheard ends. */
   public long getBurstEndUs() {
     return quietUs;
-  }
-
-  public long getVideoPauseEndUs() {
-    return link.getVideoPauseEndUs();
-  }
-
-  /** See {@link LinkLayer#getLongVideoPauseEndUs}. */
-  public long getLongVideoPauseEndUs() {
-    return link.getLongVideoPauseEndUs();
-  }
-
-  /** Keeps this node's video and its requests off the radio until {@code endUs}. */
-  public void pauseVideoUntil(long endUs) {
-    link.pauseVideoUntil(endUs);
   }
 
   /**

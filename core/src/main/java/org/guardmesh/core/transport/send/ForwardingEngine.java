@@ -224,10 +224,12 @@ public final class ForwardingEngine {
       Burst next = null;
       long wakeUs = Timer.NEVER;
       boolean hasBaseBurst = false;
+      boolean isPaused = false;
       for (Burst burst : bursts) {
         long startUs = getStartUs(burst, nowUs);
         hasBaseBurst |= burst.chunk.getLayer() == 0;
         if (startUs > nowUs) {
+          isPaused = startUs < wakeUs ? startUs == burst.queue.grant.getPauseEndUs() : isPaused;
           wakeUs = Math.min(wakeUs, startUs);
         } else if (next == null || burst.precedes(next)) {
           next = burst;
@@ -235,7 +237,8 @@ public final class ForwardingEngine {
       }
       if (next == null) {
         // Every neighbor that defers to one burst would otherwise start in the same slot.
-        boolean isShared = wakeUs == timing.getQuietUs() || wakeUs == timing.getClearAheadUs();
+        boolean isShared =
+            wakeUs == timing.getBurstEndUs() || isPaused || wakeUs == timing.getClearAheadUs();
         timer.scheduleAt(
             wakeUs + (isShared ? timing.drawBackoffUs() * (hasBaseBurst ? 2 : 5) / 5 : 0));
         return;
@@ -334,7 +337,7 @@ public final class ForwardingEngine {
     if (burst.egress.medium() != Medium.RADIO || !queue.profile.hasMultiSymbolChunks()) {
       return burst.readyUs;
     }
-    long startUs = Math.max(burst.readyUs, timing.getQuietUs());
+    long startUs = Math.max(burst.readyUs, timing.getQuietUs(queue.grant));
     boolean isHeld = burst.chunk.isHeld();
     if (!burst.policies.isEmpty()
         || (!isHeld && burst.count >= burst.chunk.getHeader().getSymbolCount())) {

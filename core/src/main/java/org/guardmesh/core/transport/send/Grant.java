@@ -1,10 +1,11 @@
 package org.guardmesh.core.transport.send;
 
 import java.util.function.BooleanSupplier;
-import org.guardmesh.core.airtime.CongestionMeter;
+import org.guardmesh.core.airtime.CongestionSignal;
 import org.guardmesh.core.airtime.FlowClass;
 import org.guardmesh.core.airtime.FlowMeter;
 import org.guardmesh.core.airtime.FlowRank;
+import org.guardmesh.core.airtime.FlowState;
 import org.guardmesh.core.airtime.RadioAirtime;
 import org.guardmesh.core.airtime.SlowReceiver;
 import org.guardmesh.core.link.Airtime;
@@ -56,6 +57,7 @@ public final class Grant {
   private long rankSourceTimeUs = -1;
   private long upstreamRefusalEndUs = Timer.DISTANT_PAST_US;
   private long reportedUs = Timer.DISTANT_PAST_US;
+  private long lastPauseEndUs = Timer.DISTANT_PAST_US;
   private int reportedLevel;
   private int lateSequence = -1;
   private long lateUs = Timer.DISTANT_PAST_US;
@@ -67,9 +69,9 @@ public final class Grant {
     this.router = router;
     FlowClass flowClass = StreamId.getProfile(stream).defaultClass();
     meter =
-        new FlowMeter(
+        airtime.createFlow(
             FlowRank.create(flowClass, FlowRank.MAX_START, StreamId.getSource(stream)),
-            this::onTerminated);
+            flow -> onShed());
   }
 
   /** Sets the test of whether most of the tree depends on this node's neighborhood. */
@@ -83,7 +85,7 @@ public final class Grant {
 
   /** Returns whether this node has stopped watching the feed, because it receives too slowly. */
   public boolean isRefusedByReceiver() {
-    return airtime.getSlowReceiver().isRefused(stream, meter.getRank(), context.getNowUs());
+    return airtime.getSlowReceiver().isStopped(stream, meter.getRank(), context.getNowUs());
   }
 
   /** See {@link SlowReceiver#isBacklogged}. */
@@ -161,6 +163,21 @@ public final class Grant {
     meter.setRank(announcement.baseRank());
     announcedRefusal = announcement.refusal();
     announcedUs = nowUs;
+    if (announcement.phase() == Announcement.Phase.ENDED) {
+      airtime.getFeeds().remove(stream);
+    } else if (StreamId.getProfile(stream).equals(MediaProfile.VIDEO)
+        && airtime
+            .getFeeds()
+            .update(
+                stream,
+                announcement.baseRank(),
+                announcedRefusal == Announcement.Refusal.ALL,
+                announcedRefusal != Announcement.Refusal.NONE,
+                announcement.isCommandBound(),
+                announcement.isStarting(),
+                nowUs)) {
+      airtime.pauseEnhancement();
+    }
   }
 
   /** Ends the refusals that a new chunk disproves. */
@@ -184,7 +201,7 @@ public final class Grant {
   public void chargeSymbol(Symbol symbol, boolean isTransit) {
     ChunkHeader header = symbol.getBurst().chunk();
     if (header.isKeyframe()) {
-      airtime.onKeyframe();
+      airtime.pauseEnhancement();
     }
     airtime.charge(meter, getUsage(header.getLayer(), isTransit), header.getSymbolAirtimeUs());
   }
@@ -212,17 +229,33 @@ public final class Grant {
     }
   }
 
-  /**
-   * Returns whether the stream has only paused for overdue alerts, which the source need not know.
-   */
-  public boolean isPausedForAlerts() {
-    return !airtime.getMeter().isJammed() && airtime.isPausedForAlerts(meter);
+  boolean isYieldingToAlerts() {
+    return airtime.getState(meter).cause() == CongestionSignal.Cause.OVERDUE_ALERTS;
+  }
+
+  /** See {@link FlowState#getPauseEndUs}. */
+  public long getPauseEndUs() {
+    long endUs = airtime.getState(meter).getPauseEndUs();
+    lastPauseEndUs = Math.max(lastPauseEndUs, endUs);
+    return endUs;
+  }
+
+  /** Returns whether a pause has lately delayed this stream's data or requests here. */
+  public boolean wasPausedRecently() {
+    return context.getNowUs() - lastPauseEndUs < REFUSAL_US;
   }
 
   /** Tells the source that nothing above {@code level} gets past this node. */
   public void reportLimit(int level, boolean isTree, long nowUs) {
-    // The neighbor that decided has reported, and all the others would add the same report.
-    if (meter.isTerminatedByNeighbor()
+    if (level == FlowRank.REFUSED_LEVEL
+        && FlowRank.getFlowClass(meter.getRank()) == FlowClass.EMERGENCY_VOICE) {
+      // It yields only briefly to alerts, and keeps the floor.
+      return;
+    }
+    // A whole neighborhood stops a flow after a notice, and all would send the same report.
+    CongestionSignal.Cause cause = airtime.getState(meter).cause();
+    if ((cause == CongestionSignal.Cause.REMOTE_LIMIT
+            || cause == CongestionSignal.Cause.OVERDUE_ALERTS)
         && context.getRandom().nextInt(REPORTER_COUNT) > 0
         && StreamId.getSource(stream) != context.getDeviceId()) {
       return;
@@ -239,7 +272,7 @@ public final class Grant {
    * Stops the stream at its source, unless only a distant branch of its tree is here, or a jam that
    * its other viewers need not share.
    */
-  private void onTerminated() {
+  private void onShed() {
     long nowUs = context.getNowUs();
     context.getCounters(MediaCounter.class).increment(MediaCounter.MEDIA_FLOWS_TERMINATED);
     boolean isSource = StreamId.getSource(stream) == context.getDeviceId();
@@ -267,18 +300,13 @@ public final class Grant {
     meter.onLateChunk(weight);
   }
 
-  /** See {@link CongestionMeter#getRecentUtilization}. */
-  public double getRecentUtilization() {
-    return airtime.getMeter().getRecentUtilization();
-  }
-
-  /** See {@link CongestionMeter#hasPinnedFeed}. */
-  public boolean isBesidePinnedFeed() {
-    return airtime.getMeter().hasPinnedFeed();
+  /** See {@link RadioAirtime#onVoiceOverdue}. */
+  public void onVoiceOverdue() {
+    airtime.onVoiceOverdue(meter);
   }
 
   public int countFeeds() {
-    return airtime.getMeter().countFeeds();
+    return airtime.getFeeds().countWatched();
   }
 
   /** See {@link RadioAirtime#getSustainedLevel}. */

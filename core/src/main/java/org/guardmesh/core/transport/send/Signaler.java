@@ -2,6 +2,7 @@ package org.guardmesh.core.transport.send;
 
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.TrafficClass;
+import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.transport.egress.Egress;
@@ -17,11 +18,18 @@ public final class Signaler {
   private final NodeContext context;
   private final LinkLayer link;
   private final ChannelTiming timing;
+  private final Grant grant;
   private final TrafficClass trafficClass;
 
   private long requestUs = Timer.DISTANT_PAST_US;
 
-  public Signaler(NodeContext context, LinkLayer link, ChannelTiming timing, MediaProfile profile) {
+  public Signaler(
+      NodeContext context,
+      LinkLayer link,
+      ChannelTiming timing,
+      MediaProfile profile,
+      Grant grant) {
+    this.grant = grant;
     this.context = context;
     this.link = link;
     this.timing = timing;
@@ -41,6 +49,9 @@ public final class Signaler {
   }
 
   public void send(Egress egress, MediaCounter counter, Message message) {
+    if (egress.medium() == Medium.RADIO && grant.isYieldingToAlerts()) {
+      return;
+    }
     context.getCounters(MediaCounter.class).increment(counter);
     egress.send(link, trafficClass, message, context.getNowUs() + LIFETIME_US);
   }

@@ -2,8 +2,9 @@ package org.guardmesh.core.transport.send;
 
 import java.util.HashMap;
 import java.util.Map;
-import org.guardmesh.core.airtime.FeedShedder;
+import org.guardmesh.core.airtime.CongestionSignal;
 import org.guardmesh.core.airtime.FlowRank;
+import org.guardmesh.core.airtime.QueueBottleneck;
 import org.guardmesh.core.airtime.UplinkAirtime;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
@@ -24,14 +25,14 @@ public final class UplinkGrants {
   private final UplinkPort port;
   private final CommandGradient gradient;
   private final Map<Neighbor, UplinkAirtime> airtimeByPeer = new HashMap<>();
-  private final Map<Neighbor, FeedShedder> sheddersByPeer = new HashMap<>();
+  private final Map<Neighbor, QueueBottleneck> queuesByPeer = new HashMap<>();
   private final Map<Neighbor, Integer> pathIndexByPeer = new HashMap<>();
 
   public UplinkGrants(LinkLayer link, CommandGradient gradient) {
     this.gradient = gradient;
     port = link.getUplinkPort();
     link.addRemovalListener(airtimeByPeer::remove);
-    link.addRemovalListener(sheddersByPeer::remove);
+    link.addRemovalListener(queuesByPeer::remove);
     link.addRemovalListener(pathIndexByPeer::remove);
   }
 
@@ -49,7 +50,7 @@ public final class UplinkGrants {
    */
   public boolean tryGrant(
       Neighbor peer, ChunkHeader header, int symbolCount, long rank, long nowUs) {
-    followPathChange(peer);
+    followPathChange(peer, nowUs);
     // A keyframe is charged as one chunk, so that it is not cut in the middle.
     int byteCount =
         header.isKeyframe() && header.hasMore() ? 0 : symbolCount * header.getSymbolBytes();
@@ -65,9 +66,9 @@ public final class UplinkGrants {
 
   /** Returns whether the feed {@code stream} with {@code baseRank} is refused to {@code peer}. */
   boolean isRefused(Neighbor peer, long stream, long baseRank, long nowUs) {
-    followPathChange(peer);
-    FeedShedder shedder = sheddersByPeer.get(peer);
-    return shedder != null && shedder.isRefused(stream, baseRank, nowUs);
+    followPathChange(peer, nowUs);
+    QueueBottleneck queue = queuesByPeer.get(peer);
+    return queue != null && queue.isStopped(stream, baseRank, nowUs);
   }
 
   /**
@@ -76,17 +77,17 @@ public final class UplinkGrants {
    */
   boolean tryGrantBaseLayer(
       Neighbor peer, long stream, ChunkHeader header, int symbolCount, long rank, long nowUs) {
-    followPathChange(peer);
-    FeedShedder shedder = sheddersByPeer.computeIfAbsent(peer, unused -> new FeedShedder());
-    shedder.onChunk(stream, rank, nowUs);
-    if (shedder.isRefused(stream, rank, nowUs)) {
+    followPathChange(peer, nowUs);
+    QueueBottleneck queue = queuesByPeer.computeIfAbsent(peer, unused -> new QueueBottleneck());
+    queue.onChunk(stream, rank, nowUs);
+    if (queue.isStopped(stream, rank, nowUs)) {
       return false;
     }
     boolean isGranted = tryGrant(peer, header, symbolCount, rank, nowUs);
     if ((!isGranted || port.getVideoBacklogUs(peer) > MAX_FEED_BACKLOG_US)
         && !port.isPathInDoubt(peer)
-        && shedder.refuseLastFeed(nowUs)) {
-      return !shedder.isRefused(stream, rank, nowUs);
+        && queue.onQueue(CongestionSignal.Cause.UPLINK_QUEUE, nowUs)) {
+      return !queue.isStopped(stream, rank, nowUs);
     }
     return isGranted;
   }
@@ -98,13 +99,16 @@ public final class UplinkGrants {
   }
 
   /** Ends the refusals to {@code peer} once the delay that caused them is known to be no queue. */
-  private void followPathChange(Neighbor peer) {
+  private void followPathChange(Neighbor peer, long nowUs) {
     int pathIndex = port.getPathIndex(peer);
     Integer previousIndex = pathIndexByPeer.put(peer, pathIndex);
     UplinkAirtime airtime = airtimeByPeer.get(peer);
     if (airtime != null && previousIndex != null && previousIndex != pathIndex) {
       airtime.onPathChange();
-      sheddersByPeer.remove(peer);
+      QueueBottleneck queue = queuesByPeer.get(peer);
+      if (queue != null) {
+        queue.onCapacityChange(nowUs);
+      }
     }
   }
 }

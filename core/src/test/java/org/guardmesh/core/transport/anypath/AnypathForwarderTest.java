@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.guardmesh.core.airtime.CongestionSignal;
 import org.guardmesh.core.airtime.FlowClass;
 import org.guardmesh.core.airtime.FlowRank;
 import org.guardmesh.core.airtime.TestFlows;
@@ -363,7 +364,7 @@ class AnypathForwarderTest {
 
   @Test
   void pauseForAlertsDropsPartsWithoutAReport() {
-    node.link.suspendVideoUntil(node.context.getNowUs() + 100_000);
+    node.airtime.onSignal(CongestionSignal.createForAlerts(FlowClass.PINNED_BASE, 100_000));
 
     sendPart(node.createChunk(0, 1), 0, 2 * UNIT, 0);
     node.runForMs(500);
@@ -464,7 +465,7 @@ class AnypathForwarderTest {
 
     assertThat(node.context.getCounters(MediaCounter.class).get(MediaCounter.MEDIA_PARTS_FORWARDED))
         .isOne();
-    TestFlows.terminateAll(node.airtime, node.context.getNowUs());
+    TestFlows.terminateAll(node.airtime);
     node.runForMs(500);
 
     assertThat(takeParts()).hasSize(1);

@@ -1,6 +1,9 @@
 package org.guardmesh.core.service.alert.channel;
 
 import java.util.List;
+import java.util.function.Consumer;
+import org.guardmesh.core.airtime.CongestionSignal;
+import org.guardmesh.core.airtime.FlowClass;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.LoadMonitor;
 import org.guardmesh.core.link.Neighbor;
@@ -62,7 +65,7 @@ public final class MediaPreemption {
 
   private final LagTracker lags = new LagTracker();
   private long suspendedUntilUs;
-  private long videoUntilUs;
+  private Consumer<CongestionSignal> listener = signal -> {};
   private long nextNoticeUs;
   private long beaconNoticeUntilUs;
   private long expectedCount;
@@ -73,6 +76,10 @@ public final class MediaPreemption {
     this.link = link;
     link.register(OverdueNotice.TYPE, this::onNotice);
     link.addBeaconSource(this::appendNotice);
+  }
+
+  public void setListener(Consumer<CongestionSignal> listener) {
+    this.listener = listener;
   }
 
   /** Notes that this node holds {@code ownCount} records, and a verified neighbor more. */
@@ -174,10 +181,14 @@ public final class MediaPreemption {
     context.getCounters(AlertCounter.class).increment(AlertCounter.ALERT_MEDIA_SUSPENSIONS);
     suspendedUntilUs = Math.max(suspendedUntilUs, untilUs);
     if (stopsVoice) {
-      link.suspendMediaUntil(untilUs);
+      // Only a jam leaves so little that alerts cannot pass beside emergency speech.
+      FlowClass firstClass =
+          link.getLoadMonitor().isJammed() ? FlowClass.EMERGENCY_VOICE : FlowClass.VOICE;
+      listener.accept(CongestionSignal.createForAlerts(firstClass, untilUs - nowUs));
     }
-    videoUntilUs = Math.max(videoUntilUs, untilUs + (stopsVoice ? VIDEO_EXTENSION_US : 0));
-    link.suspendVideoUntil(videoUntilUs);
+    listener.accept(
+        CongestionSignal.createForAlerts(
+            FlowClass.PINNED_BASE, untilUs - nowUs + (stopsVoice ? VIDEO_EXTENSION_US : 0)));
     return true;
   }
 }

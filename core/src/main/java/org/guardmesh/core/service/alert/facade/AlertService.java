@@ -3,9 +3,11 @@ package org.guardmesh.core.service.alert.facade;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.guardmesh.core.airtime.CongestionSignal;
 import org.guardmesh.core.crypto.Directory;
 import org.guardmesh.core.crypto.Identity;
 import org.guardmesh.core.crypto.Keyring;
@@ -262,5 +264,10 @@ public final class AlertService implements AlertApi {
   /** A suspended device still stores and forwards records, but shows its finder none. */
   private boolean isLocked() {
     return !directory.mayReadAlerts(context.getDeviceId());
+  }
+
+  /** Sets the receiver of the signals that alerts are overdue. */
+  public void setCongestionListener(Consumer<CongestionSignal> listener) {
+    replicator.getPreemption().setListener(listener);
   }
 }

@@ -126,6 +126,10 @@ public final class Replicator {
     digestListener = listener;
   }
 
+  public MediaPreemption getPreemption() {
+    return preemption;
+  }
+
   public DigestAnnouncer getAnnouncer() {
     return announcer;
   }

@@ -139,7 +139,7 @@ final class CreditSender implements NextHopPolicy {
 
   @Override
   public void onShed(Chunk chunk, long nowUs) {
-    if (state.isSource() && chunk.getLayer() == 0 && !grant.isPausedForAlerts()) {
+    if (state.isSource() && chunk.getLayer() == 0) {
       grant.reportLimit(FlowRank.REFUSED_LEVEL, true, nowUs);
     }
   }

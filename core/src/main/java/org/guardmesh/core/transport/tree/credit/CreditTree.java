@@ -113,7 +113,7 @@ public final class CreditTree implements Tree, Requester.Member {
     creditSender = new CreditSender(parts, depth);
     pruneTimer = context.createTimer(this::sendPrune);
     requester = new Requester(context, state, store, grant, signaler, timing, depth, route, this);
-    responder = new RequestResponder(context, store, timing, queue, this::onAnswered);
+    responder = new RequestResponder(context, store, grant, timing, queue, this::onAnswered);
     grant.setNearSourceTest(() -> depth.get(context.getNowUs()) < CORE_DEPTH);
   }
 

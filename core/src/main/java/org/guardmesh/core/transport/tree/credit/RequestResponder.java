@@ -14,6 +14,7 @@ import org.guardmesh.core.transport.message.ChunkHeader;
 import org.guardmesh.core.transport.message.SymbolRequest;
 import org.guardmesh.core.transport.send.ChannelTiming;
 import org.guardmesh.core.transport.send.ForwardingEngine;
+import org.guardmesh.core.transport.send.Grant;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +58,7 @@ final class RequestResponder {
 
   private final NodeContext context;
   private final ChunkStore store;
+  private final Grant grant;
   private final ChannelTiming timing;
   private final ForwardingEngine.StreamQueue queue;
   private final Listener listener;
@@ -69,11 +71,13 @@ final class RequestResponder {
   RequestResponder(
       NodeContext context,
       ChunkStore store,
+      Grant grant,
       ChannelTiming timing,
       ForwardingEngine.StreamQueue queue,
       Listener listener) {
     this.context = context;
     this.store = store;
+    this.grant = grant;
     this.timing = timing;
     this.queue = queue;
     this.listener = listener;
@@ -177,9 +181,10 @@ final class RequestResponder {
         answers.remove(index--);
       } else if (answer.dueUs() > nowUs) {
         timer.scheduleNoLaterThan(answer.dueUs());
-      } else if (!answer.isNamed() && timing.getQuietUs() > nowUs) {
+      } else if (!answer.isNamed() && timing.getQuietUs(grant) > nowUs) {
         timer.scheduleNoLaterThan(
-            timing.getQuietUs() + timing.drawUs(getElectionUs(answer.request().isUrgent()) / 3));
+            timing.getQuietUs(grant)
+                + timing.drawUs(getElectionUs(answer.request().isUrgent()) / 3));
       } else {
         answers.remove(index--);
         send(answer, nowUs);

@@ -336,8 +336,8 @@ final class Requester {
     dueUs += isBranchDue ? 0 : grant.getQueueingDelayUs();
     if (dueUs > nowUs) {
       timer.scheduleAt(dueUs);
-    } else if (nowUs < timing.getQuietUs() && !isBranchDue) {
-      timer.scheduleAt(timing.getQuietUs() + 200 + timing.drawBackoffUs());
+    } else if (nowUs < timing.getQuietUs(grant) && !isBranchDue) {
+      timer.scheduleAt(timing.getQuietUs(grant) + 200 + timing.drawBackoffUs());
     } else {
       sendRequest(missing, isUrgent, nowUs);
       timer.scheduleAt(allowedUs);

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.guardmesh.core.airtime.FlowClass;
+import org.guardmesh.core.airtime.FlowRank;
+import org.guardmesh.core.airtime.RadioAirtime;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
@@ -17,11 +20,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The reach and the limit of a suspension, on a jammed chain of three devices. */
 final class MediaPreemptionTest {
-  private static final int MEDIA_CODE = 48;
+
   private static final int LAGGING_ID = 99;
 
   private final TestNetwork network = new TestNetwork(1);
   private final List<LinkLayer> links = new ArrayList<>();
+  private final List<RadioAirtime> airtimes = new ArrayList<>();
   private final List<MediaPreemption> preemptions = new ArrayList<>();
 
   @BeforeEach
@@ -33,7 +37,9 @@ final class MediaPreemptionTest {
       device.reportJamming();
       TestDevice.LinkStack stack = device.bootLinkStack();
       links.add(stack.link());
-      preemptions.add(new MediaPreemption(stack.context(), stack.link()));
+      RadioAirtime airtime = new RadioAirtime(stack.context(), stack.link());
+      airtimes.add(airtime);
+      preemptions.add(createPreemption(stack, airtime));
     }
     network.runForMs(3000);
   }
@@ -43,13 +49,16 @@ final class MediaPreemptionTest {
     preemptions.get(0).onOverdue(LAGGING_ID, 1, LagTracker.LinkState.GOOD, true);
     network.runForMs(100);
 
-    assertThat(links).map(MediaPreemptionTest::isVoiceSuspended).containsExactly(true, true, false);
+    assertThat(airtimes)
+        .map(MediaPreemptionTest::isVoiceSuspended)
+        .containsExactly(true, true, false);
     assertThat(links.get(1).isSuspended(TrafficClass.BULK, Bundle.TYPE.code())).isFalse();
+    assertThat(isSuspended(airtimes.get(0), FlowClass.EMERGENCY_VOICE)).isTrue();
     network.runForMs(700);
-    assertThat(links).noneMatch(MediaPreemptionTest::isVoiceSuspended);
-    assertThat(links.get(1).isSuspended(TrafficClass.BASE_VIDEO, MEDIA_CODE)).isTrue();
+    assertThat(airtimes).noneMatch(MediaPreemptionTest::isVoiceSuspended);
+    assertThat(isSuspended(airtimes.get(1), FlowClass.BASE)).isTrue();
     network.runForMs(1100);
-    assertThat(links).noneMatch(link -> link.isSuspended(TrafficClass.BASE_VIDEO, MEDIA_CODE));
+    assertThat(airtimes).noneMatch(airtime -> isSuspended(airtime, FlowClass.BASE));
   }
 
   @Test
@@ -61,11 +70,11 @@ final class MediaPreemptionTest {
     preemption.onNeighborAhead(holder, 11, 12);
     network.runForMs(600);
     preemption.onNeighborAhead(holder, 11, 12);
-    assertThat(isVoiceSuspended(links.get(0))).as("two short lags").isFalse();
+    assertThat(isVoiceSuspended(airtimes.get(0))).as("two short lags").isFalse();
 
     network.runForMs(200);
     preemption.onNeighborAhead(holder, 11, 12);
-    assertThat(isVoiceSuspended(links.get(0))).isTrue();
+    assertThat(isVoiceSuspended(airtimes.get(0))).isTrue();
   }
 
   @Test
@@ -73,7 +82,9 @@ final class MediaPreemptionTest {
     preemptions.get(0).onNeighborOverdue(links.get(0).getNeighbors().get(0), 1);
     preemptions.get(2).onRepairStalled(links.get(2).getNeighbors().get(0), 1);
 
-    assertThat(links).map(MediaPreemptionTest::isVoiceSuspended).containsExactly(true, false, true);
+    assertThat(airtimes)
+        .map(MediaPreemptionTest::isVoiceSuspended)
+        .containsExactly(true, false, true);
   }
 
   @Test
@@ -81,7 +92,7 @@ final class MediaPreemptionTest {
     preemptions.get(0).onOverdue(LAGGING_ID, 10_000, LagTracker.LinkState.GOOD, true);
     network.runForMs(100);
 
-    assertThat(isVoiceSuspended(links.get(1))).isFalse();
+    assertThat(isVoiceSuspended(airtimes.get(1))).isFalse();
   }
 
   @Test
@@ -90,7 +101,7 @@ final class MediaPreemptionTest {
     for (int timeMs = 0; timeMs < 120_000; timeMs += 100) {
       preemptions.get(0).onOverdue(LAGGING_ID, 1, LagTracker.LinkState.GOOD, true);
       network.runForMs(100);
-      suspendedMs += isVoiceSuspended(links.get(1)) ? 100 : 0;
+      suspendedMs += isVoiceSuspended(airtimes.get(1)) ? 100 : 0;
     }
 
     assertThat(suspendedMs).isBetween(10_000, 30_000);
@@ -110,23 +121,48 @@ final class MediaPreemptionTest {
     assertThat(isVideoSuspendedAfterLag(10, lagCount, lagMs, true)).isEqualTo(isSuspensionExpected);
   }
 
+  @Test
+  void suspendsNoEmergencyVoiceWithoutAJam() {
+    TestNetwork ownNetwork = new TestNetwork(1);
+    TestDevice.LinkStack stack = ownNetwork.addGuards(1).get(0).bootLinkStack();
+    RadioAirtime airtime = new RadioAirtime(stack.context(), stack.link());
+
+    createPreemption(stack, airtime).onCrowdBurst();
+
+    assertThat(isVoiceSuspended(airtime)).isTrue();
+    assertThat(isSuspended(airtime, FlowClass.EMERGENCY_VOICE)).isFalse();
+  }
+
   private static boolean isVideoSuspendedAfterLag(
       int busyPercent, int lagCount, int lagMs, boolean isSaturated) {
     TestNetwork ownNetwork = new TestNetwork(1);
     TestDevice device = ownNetwork.addGuards(1).get(0);
     device.reportBusyPercent(busyPercent);
     TestDevice.LinkStack stack = device.bootLinkStack();
-    MediaPreemption preemption = new MediaPreemption(stack.context(), stack.link());
+    RadioAirtime airtime = new RadioAirtime(stack.context(), stack.link());
+    MediaPreemption preemption = createPreemption(stack, airtime);
     ownNetwork.runForMs(3000);
     for (int timeMs = 0; timeMs < lagMs; timeMs += 100) {
       preemption.onOverdue(LAGGING_ID, lagCount, LagTracker.LinkState.GOOD, isSaturated);
       ownNetwork.runForMs(100);
     }
 
-    return stack.link().isSuspended(TrafficClass.BASE_VIDEO, MEDIA_CODE);
+    return isSuspended(airtime, FlowClass.BASE);
   }
 
-  private static boolean isVoiceSuspended(LinkLayer link) {
-    return link.isSuspended(TrafficClass.VOICE, MEDIA_CODE);
+  private static boolean isVoiceSuspended(RadioAirtime airtime) {
+    return isSuspended(airtime, FlowClass.VOICE);
+  }
+
+  private static boolean isSuspended(RadioAirtime airtime, FlowClass flowClass) {
+    return airtime.getState(airtime.createFlow(FlowRank.getFirst(flowClass), flow -> {})).cause()
+        != null;
+  }
+
+  private static MediaPreemption createPreemption(
+      TestDevice.LinkStack stack, RadioAirtime airtime) {
+    MediaPreemption preemption = new MediaPreemption(stack.context(), stack.link());
+    preemption.setListener(airtime::onSignal);
+    return preemption;
   }
 }

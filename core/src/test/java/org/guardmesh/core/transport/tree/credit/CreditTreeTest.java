@@ -411,7 +411,7 @@ class CreditTreeTest {
     }
     node.sendChunks(3, 10);
 
-    TestFlows.terminateAll(node.airtime, node.context.getNowUs());
+    TestFlows.terminateAll(node.airtime);
     node.runForMs(100);
 
     assertThat(node.limitReports)

@@ -8,9 +8,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class TerminatorTest {
+class RadioSheddingTest {
   /** Five such feeds stay under the overload, and seven exceed it by more than one. */
-  private static final int FEED_PERCENT = (int) Math.round(100 * Terminator.OVERLOAD / 5.8);
+  private static final int FEED_PERCENT = (int) Math.round(100 * Thresholds.OVERLOAD / 5.8);
 
   private final AirtimeFixture node = new AirtimeFixture();
 
@@ -19,7 +19,7 @@ class TerminatorTest {
     node.addFlows(FlowClass.BASE, 5, FEED_PERCENT);
     node.settle();
 
-    assertThat(node.meter.getBaseLoad()).isGreaterThan(CongestionMeter.VIDEO_LIMIT);
+    assertThat(node.meter.getBaseLoad()).isGreaterThan(Thresholds.VIDEO_LIMIT);
     assertThat(node.victims).isEmpty();
   }
 
@@ -31,7 +31,7 @@ class TerminatorTest {
     assertThat(node.victims).containsExactly(feeds.get(6), feeds.get(5));
     assertThat(node.noticedRanks).containsExactly(feeds.get(6).getRank(), feeds.get(5).getRank());
     assertThat(node.airtime.getLevel(feeds.get(6))).isEqualTo(FlowRank.REFUSED_LEVEL);
-    assertThat(feeds.get(6).isTerminatedByNeighbor()).isFalse();
+    assertThat(feeds.get(6).state.cause()).isEqualTo(CongestionSignal.Cause.OVERLOAD);
   }
 
   @Test
@@ -67,14 +67,14 @@ class TerminatorTest {
 
   @ParameterizedTest
   @EnumSource(names = {"BASE", "PINNED_BASE"})
-  void pinnedFeedYieldsOnlyToVoiceThatStaysLate(FlowClass flowClass) {
+  void bestFeedYieldsOnlyToVoiceThatStaysLate(FlowClass flowClass) {
     FlowMeter talker = node.addFlow(FlowClass.VOICE, 20);
     FlowMeter feed = node.addFlow(flowClass, 70);
     node.settle();
 
     talker.onLateChunk(4);
     node.runForMs(300);
-    assertThat(node.victims.isEmpty()).isEqualTo(flowClass == FlowClass.PINNED_BASE);
+    assertThat(node.victims).isEmpty();
 
     node.runWithLateChunks(talker, 300);
     assertThat(node.victims).containsExactly(feed);
@@ -116,11 +116,11 @@ class TerminatorTest {
 
   @Test
   void oldestFeedsOfAVenueMayExceedTheOverload() {
-    node.feedCounter = rank -> FlowRank.getSource(rank) - 1;
+    node.setOlderFeedCount(1);
     node.addFlows(FlowClass.BASE, 2, 4 * FEED_PERCENT - 3);
     node.settle();
 
-    assertThat(node.meter.getBaseLoad()).isGreaterThan(Terminator.OVERLOAD);
+    assertThat(node.meter.getBaseLoad()).isGreaterThan(Thresholds.OVERLOAD);
     assertThat(node.victims).isEmpty();
   }
 
@@ -161,17 +161,29 @@ class TerminatorTest {
   }
 
   @Test
-  void jamStopsPreviewsAndAllFeedsBeforeAnyTalker() {
+  void jamStopsTheFeedBeforeItsPreviewsOrAnyTalker() {
     node.addFlow(FlowClass.VOICE, 4);
     node.addFlow(FlowClass.VOICE, 4);
     FlowMeter feed = node.addFlow(FlowClass.BASE, 12);
-    FlowMeter previews = node.addFlow(FlowClass.PREVIEW, 2);
+    node.addFlow(FlowClass.PREVIEW, 2);
     node.settle();
 
     node.foreignPercent = 75;
     node.settle();
 
-    assertThat(node.victims).containsExactly(previews, feed);
+    assertThat(node.victims).containsExactly(feed);
+  }
+
+  @Test
+  void previewsUnderAJamYieldToAPinnedFeedBeforeItIsLate() {
+    node.addFlow(FlowClass.PINNED_BASE, 10);
+    FlowMeter previews = node.addFlow(FlowClass.PREVIEW, 2);
+    node.foreignPercent = 82;
+
+    node.runForMs(10_000);
+
+    assertThat(node.victims).containsExactly(previews);
+    assertThat(previews.state.isStopped()).isTrue();
   }
 
   @Test
@@ -180,25 +192,14 @@ class TerminatorTest {
     FlowMeter previews = node.addFlow(FlowClass.PREVIEW, 2);
     node.foreignPercent = 82;
     node.settle();
-    assertThat(node.meter.getBaseLoad()).isGreaterThan(Terminator.OVERLOAD);
+    assertThat(node.meter.getBaseLoad()).isGreaterThan(Thresholds.OVERLOAD);
     assertThat(node.victims).isEmpty();
 
     node.runWithLateChunks(feed, 500);
     assertThat(node.victims).containsExactly(previews);
     node.settle();
 
-    assertThat(previews.isTerminated()).isFalse();
-  }
-
-  @Test
-  void previewsUnderAJamYieldToAPinnedFeedBeforeItIsLate() {
-    node.addFlow(FlowClass.PINNED_BASE, 10);
-    FlowMeter previews = node.addFlow(FlowClass.PREVIEW, 2);
-    node.foreignPercent = 82;
-    node.runForMs(10_000);
-
-    assertThat(node.victims).containsExactly(previews);
-    assertThat(previews.isTerminated()).isTrue();
+    assertThat(previews.state.isStopped()).isFalse();
   }
 
   @ParameterizedTest
@@ -207,6 +208,7 @@ class TerminatorTest {
     node.addFlow(FlowClass.PINNED_BASE, 4);
     FlowMeter feed = node.addFlow(flowClass, 4);
     node.foreignPercent = 80;
+
     node.runForMs(10_000);
 
     assertThat(node.victims).isEqualTo(flowClass == FlowClass.BASE ? List.of(feed) : List.of());
@@ -243,8 +245,8 @@ class TerminatorTest {
     node.sendNotice(distant);
     node.runWithLateChunks(feeds.get(0), 700);
 
-    assertThat(distant.isTerminatedByNeighbor()).isTrue();
-    assertThat(feeds).noneMatch(FlowMeter::isTerminated);
+    assertThat(distant.state.cause()).isEqualTo(CongestionSignal.Cause.REMOTE_LIMIT);
+    assertThat(feeds).noneMatch(feed -> feed.state.isStopped());
     assertThat(node.noticedRanks).isEmpty();
   }
 
@@ -255,22 +257,22 @@ class TerminatorTest {
 
     node.sendNotice(feed);
     node.runForMs(600);
-    assertThat(feed.isTerminated()).isTrue();
+    assertThat(feed.state.isStopped()).isTrue();
     node.runForMs(1_000);
 
-    assertThat(feed.isTerminated()).isFalse();
+    assertThat(feed.state.isStopped()).isFalse();
   }
 
   @Test
   void stoppedFlowResumesOnlyOnceItFits() {
     List<FlowMeter> feeds = node.addFlows(FlowClass.BASE, 6, FEED_PERCENT);
     node.runForMs(15_000);
-    assertThat(feeds.get(5).isTerminated()).isTrue();
+    assertThat(feeds.get(5).state.isStopped()).isTrue();
 
     feeds.subList(0, 4).forEach(node::stopFlow);
     node.runForMs(1_000);
 
-    assertThat(feeds.get(5).isTerminated()).isFalse();
+    assertThat(feeds.get(5).state.isStopped()).isFalse();
     assertThat(node.victims).hasSize(1);
   }
 
@@ -283,7 +285,7 @@ class TerminatorTest {
     assertThat(node.victims).isEmpty();
 
     node.foreignPercent = 85;
-    for (int count = 0; count < 500 && node.meter.getBaseLoad() <= Terminator.OVERLOAD; count++) {
+    for (int count = 0; count < 500 && node.meter.getBaseLoad() <= Thresholds.OVERLOAD; count++) {
       node.runForMs(10);
     }
 
@@ -297,8 +299,40 @@ class TerminatorTest {
     FlowMeter talker = node.addFlow(FlowClass.VOICE, 1);
     node.settle();
 
-    node.runWithLateChunks(talker, 300);
+    node.runWithLateChunks(talker, 500);
 
     assertThat(node.victims).containsExactly(feed);
+  }
+
+  @Test
+  void overdueVoicePausesOnlyTheLastFeedsAndNoPreviews() {
+    FlowMeter talker = node.addFlow(FlowClass.VOICE, 3);
+    List<FlowMeter> feeds = node.addFlows(FlowClass.BASE, 4, FEED_PERCENT);
+    FlowMeter previews = node.addFlow(FlowClass.PREVIEW, 2);
+    node.settle();
+
+    node.airtime.onVoiceOverdue(talker);
+
+    assertThat(feeds).map(this::isPaused).containsExactly(false, false, true, true);
+    assertThat(List.of(talker, previews)).noneMatch(this::isPaused);
+    node.runForMs(100);
+    assertThat(feeds).noneMatch(this::isPaused);
+  }
+
+  @Test
+  void overdueVoiceAmongManyTalkersPausesAFeedOnlyIfHalfOfThemSuffer() {
+    List<FlowMeter> talkers = node.addFlows(FlowClass.EMERGENCY_VOICE, 10, 3);
+    List<FlowMeter> feeds = node.addFlows(FlowClass.BASE, 2, FEED_PERCENT);
+    node.settle();
+
+    talkers.subList(0, 4).forEach(node.airtime::onVoiceOverdue);
+    assertThat(feeds).noneMatch(this::isPaused);
+
+    node.airtime.onVoiceOverdue(talkers.get(4));
+    assertThat(isPaused(feeds.get(1))).isTrue();
+  }
+
+  private boolean isPaused(Flow flow) {
+    return node.airtime.getState(flow).phase() == FlowState.Phase.PAUSED;
   }
 }
