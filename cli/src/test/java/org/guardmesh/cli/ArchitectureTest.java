@@ -77,6 +77,31 @@ class ArchitectureTest {
   }
 
   @Test
+  void onlyTheFlowControllerAdmitsPausesOrStopsAFlow() {
+    String airtime = "org.guardmesh.core.airtime.";
+    noClasses()
+        .that()
+        .haveNameNotMatching(airtime + "(FlowController|FlowState|Flow)")
+        .should()
+        .setField(airtime + "Flow", "state")
+        .orShould()
+        .callConstructorWhere(
+            DescribedPredicate.describe(
+                "the target is a FlowState",
+                call -> call.getTargetOwner().getName().equals(airtime + "FlowState")))
+        .check(CLASSES);
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("org.guardmesh.core.airtime")
+        .should()
+        .callMethodWhere(
+            DescribedPredicate.describe(
+                "the target suspends a traffic class",
+                call -> call.getTarget().getFullName().contains("LinkLayer.suspendUntil")))
+        .check(CLASSES);
+  }
+
+  @Test
   void packagesFormNoCycle() {
     slices().matching("org.guardmesh.(**)").should().beFreeOfCycles().check(CLASSES);
   }

@@ -24,7 +24,7 @@ public final class DatagramCodec {
   /** Set in the first byte of a routine beacon, which a receiver need not wake up for. */
   public static final int DEFERRABLE_FLAG = 0x04;
 
-  private static final int VERSION = 4;
+  private static final int VERSION = 5;
   private static final int ADDRESSED_FLAG = 0x08;
   private static final int EPOCH_OFFSET = 1;
   private static final int NONCE_OFFSET = 2;
