@@ -92,37 +92,44 @@ final class LostDiskOrderTest {
     }
   }
 
-  /** A sixth of the seeds show the two emergencies in the wrong order. */
   @Test
-  @RepeatOverSeeds(seedCount = 30, maxMissCount = 14)
+  @RepeatOverSeeds(seedCount = 100)
   void keepsTheOrderIfAFullDiskLostAnAlertAndTheFirstNeighborLacksItToo() throws Exception {
-    network = new TestNetwork(1);
-    List<TestDevice> guards = network.addGuards(3);
-    network.connect(guards.get(0), guards.get(1));
-    clients = AlertClient.bootAll(guards);
-    sender = clients.get(0);
-    network.runForMs(3000);
-    sender.getDisk().setFull(true);
-    sendEmergencies(1);
-    network.runForMs(500);
-
-    network.connect(Medium.RADIO, guards.get(0), guards.get(1), null);
-    network.connect(guards.get(0), guards.get(2));
-    sender.getDisk().setFull(false);
-    sender.restart();
-    clients.get(2).restart();
-    sendEmergencies(1);
-    network.runForMs(500);
-    network.connect(guards.get(0), guards.get(1));
+    sendAfterAFullDiskLostAnAlert(400);
     network.runForMs(3000);
 
-    assertThat(clients.get(2).readEntries())
-        .map(Entry::id)
-        .containsExactlyInAnyOrderElementsOf(expectedIds);
-    assertThat(clients.get(2).readEntries())
-        .filteredOn(Entry::isLate)
-        .hasSize(clients.get(2).readEntries().get(0).id().equals(expectedIds.get(0)) ? 0 : 1);
+    assertTrueOrder(clients.get(2));
+  }
+
+  /** On 0.5% of the seeds, the holder's first digest follows the sender's flood (known-1). */
+  @Test
+  @RepeatOverSeeds(seedCount = 100, maxMissCount = 4)
+  void marksTheLostAlertLateIfItsHolderReturnsWithinABeaconIntervalOfTheFlood() throws Exception {
+    sendAfterAFullDiskLostAnAlert(500);
+    network.runForMs(3000);
+
+    List<Entry> entries = clients.get(2).readEntries();
+    assertThat(entries).map(Entry::id).containsExactlyInAnyOrderElementsOf(expectedIds);
+    assertThat(entries)
+        .map(Entry::isLate)
+        .containsExactly(false, entries.get(1).id().equals(expectedIds.get(0)));
     countMiss(() -> assertTrueOrder(clients.get(2)));
+  }
+
+  /** The sender's query follows 750 ms after its boot. The crashes cover the fetch after it. */
+  @ParameterizedTest
+  @ValueSource(ints = {752, 760, 780})
+  @RepeatOverSeeds(seedCount = 30)
+  void deliversTheNewAlertIfTheOnlyHolderOfTheLostOneCrashes(int crashTimeMs) throws Exception {
+    sendAfterAFullDiskLostAnAlert(400);
+    network.runForMs(crashTimeMs - 400);
+    clients.get(1).getDevice().crash();
+
+    network.runForMs(50);
+    assertThat(clients.get(2).readUrgentIds()).as("urgent").contains(expectedIds.get(1));
+    network.runForMs(3000);
+
+    assertThat(clients.get(2).readEntries()).map(Entry::id).contains(expectedIds.get(1));
   }
 
   @Test
@@ -213,6 +220,28 @@ final class LostDiskOrderTest {
     sendEmergencies(30);
     network.runForMs(2000);
     return backup;
+  }
+
+  /** Only guard 2 holds the first emergency, and is out of range for {@code holderOutageMs}. */
+  private void sendAfterAFullDiskLostAnAlert(int holderOutageMs) throws Exception {
+    network = new TestNetwork(1);
+    List<TestDevice> guards = network.addGuards(3);
+    network.connect(guards.get(0), guards.get(1));
+    clients = AlertClient.bootAll(guards);
+    sender = clients.get(0);
+    network.runForMs(3000);
+    sender.getDisk().setFull(true);
+    sendEmergencies(1);
+    network.runForMs(500);
+
+    network.connect(Medium.RADIO, guards.get(0), guards.get(1), null);
+    network.connect(guards.get(0), guards.get(2));
+    sender.getDisk().setFull(false);
+    sender.restart();
+    clients.get(2).restart();
+    sendEmergencies(1);
+    network.runForMs(holderOutageMs);
+    network.connect(guards.get(0), guards.get(1));
   }
 
   private void sendEmergencies(int count) throws RefusedException {

@@ -158,10 +158,11 @@ public final class BundlePacker {
 
   /**
    * A merge ahead of the first record makes the receiver refuse the chain until it has the earlier
-   * ones. This condition ensures that repair from this node alone always completes.
+   * ones. This condition ensures that repair from this node alone always completes, since an
+   * expected head arrives or expires.
    */
   private boolean canSupplyEarlierChains(Chain chain) {
-    return chain.earlierHeads.stream().allMatch(chains::isPublished)
+    return chain.earlierHeads.stream().allMatch(chains::isPublishedOrExpected)
         && !chains.isEarlier(chain.id, chain.id);
   }
 }

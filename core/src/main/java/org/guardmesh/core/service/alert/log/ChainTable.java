@@ -27,6 +27,7 @@ public final class ChainTable {
   private long digestCount;
   private int digestHash;
   private long bookkeepingCount;
+  private List<RecordId> expectedHeads = List.of();
 
   /** Returns the number of published records, expired ones included. It never decreases. */
   public long getDigestCount() {
@@ -85,6 +86,15 @@ public final class ChainTable {
   public boolean isPublished(RecordId id) {
     Chain chain = chains.get(id.chain());
     return chain != null && id.sequence() <= chain.publishedCount;
+  }
+
+  /** Sets the heads of this device's earlier chains that a neighbor is about to supply. */
+  public void setExpectedHeads(List<RecordId> heads) {
+    expectedHeads = heads;
+  }
+
+  boolean isPublishedOrExpected(RecordId id) {
+    return isPublished(id) || expectedHeads.contains(id);
   }
 
   public boolean isSynced(RecordId id) {

@@ -39,6 +39,9 @@ public final class ChainMerger implements AlertLog.Observer {
   /** How long a routine record waits for a reply on a channel with long round trips. */
   private static final long SLOW_REPLY_TIMEOUT_US = 2_000_000;
 
+  /** How long a neighbor that lacks the advertised heads waits for this node to fetch them. */
+  private static final long FETCH_TIMEOUT_US = 2_000_000;
+
   /** Every third query is a broadcast, since one lost ARP request blocks unicasts for a second. */
   private static final int BROADCAST_INTERVAL = 3;
 
@@ -181,6 +184,10 @@ public final class ChainMerger implements AlertLog.Observer {
             .filter(head -> head.getSender() == context.getDeviceId() && !chains.contains(head))
             .collect(Collectors.toList());
     advertisedHeads.forEach(head -> replicator.request(head, sender, true));
+    chains.setExpectedHeads(advertisedHeads);
+    context
+        .createTimer(() -> chains.setExpectedHeads(List.of()))
+        .scheduleAt(context.getNowUs() + FETCH_TIMEOUT_US);
     releaseRecords();
   }
 
