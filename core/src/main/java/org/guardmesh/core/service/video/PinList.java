@@ -9,23 +9,31 @@ import org.guardmesh.core.wire.WireWriter;
 
 /**
  * A part of one screen's {@link PinTable} and its reading of command's clock, with its signature.
+ *
+ * @param needsReading whether the screen has had no other screen's time since its boot
  */
-record PinList(long commandTimeMs, PinTable table, Signed signed) implements Message {
+record PinList(long commandTimeMs, boolean needsReading, PinTable table, Signed signed)
+    implements Message {
   static final MessageType<PinList> TYPE = new MessageType<>(112, PinList::decode);
   private static final String PURPOSE = "pins";
 
-  static PinList create(Keyring keyring, long commandTimeMs, PinTable table) {
+  static PinList create(Keyring keyring, long commandTimeMs, boolean needsReading, PinTable table) {
     WireWriter writer = new WireWriter();
     writer.writeVarint(commandTimeMs);
+    writer.writeVarint(needsReading ? 1 : 0);
     writer.writeBytes(table.encode());
-    return new PinList(commandTimeMs, table, keyring.sign(PURPOSE, writer.toByteArray()));
+    return new PinList(
+        commandTimeMs, needsReading, table, keyring.sign(PURPOSE, writer.toByteArray()));
   }
 
   private static PinList decode(WireReader reader) {
     Signed signed = Signed.decode(reader);
     WireReader payload = new WireReader(signed.getPayload());
     return new PinList(
-        payload.readVarint(), PinTable.decode(payload.readBytes(payload.getRemaining())), signed);
+        payload.readVarint(),
+        payload.readVarint(1) == 1,
+        PinTable.decode(payload.readBytes(payload.getRemaining())),
+        signed);
   }
 
   @Override

@@ -29,6 +29,11 @@ final class Pins {
   private static final String FILE_PREFIX = "pins-v1-";
   private static final long REPEAT_INTERVAL_US = 2_000_000;
 
+  /**
+   * Spreads the replies to a list that needs a reading, so that the first suppresses the others.
+   */
+  private static final long MAX_REPLY_DELAY_US = 100_000;
+
   /** Screens that pin concurrently can exceed this, because a merge keeps the pins of both. */
   private static final int MAX_PIN_COUNT = 16;
 
@@ -138,7 +143,12 @@ final class Pins {
         staleSources.add(source);
       }
     }
-    if (staleSources.isEmpty() && table.listParts(staleSources).equals(List.of(copy.table()))) {
+    if (copy.needsReading() && clock.hasReading() && copy.isAuthentic(keyring)) {
+      // Until its first reading, any fast clock can move that screen's changes past later ones.
+      timer.scheduleNoLaterThan(
+          context.getNowUs() + context.getRandom().nextLong(MAX_REPLY_DELAY_US));
+    } else if (staleSources.isEmpty()
+        && table.listParts(staleSources).equals(List.of(copy.table()))) {
       // Each copy postpones the other screens' copies.
       timer.cancel();
       scheduleRepeat();
@@ -200,7 +210,8 @@ final class Pins {
 
   private void sendList() {
     for (PinTable part : table.listParts(staleSources)) {
-      PinList current = PinList.create(keyring, clock.getCommandTimeMs(), part);
+      PinList current =
+          PinList.create(keyring, clock.getCommandTimeMs(), !clock.hasReading(), part);
       link.broadcast(
           Medium.LAN, TrafficClass.SIGNAL, current, context.getNowUs() + REPEAT_INTERVAL_US);
       if (!sites.isServedByPush()) {

@@ -2,7 +2,6 @@ package org.guardmesh.core.service.video;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.guardmesh.core.testing.SeedRepetition.countMiss;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +16,8 @@ import org.guardmesh.core.testing.TestNetwork;
 import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The pins of two screens on a LAN, and of a third that most tests leave off. */
 class PinsTest {
@@ -152,22 +153,25 @@ class PinsTest {
     assertThat(third.getPinnedSources()).containsExactly(10);
   }
 
-  /** The pin returns on 8% of the seeds. */
-  @Test
-  @RepeatOverSeeds(seedCount = 20, maxMissCount = 7)
-  void fastClockOfAThirdScreenDoesNotUndoTheLaterChangeOfARestartedScreen()
+  @ParameterizedTest
+  @ValueSource(ints = {200, 8_000})
+  @RepeatOverSeeds(seedCount = 50)
+  void fastClockOfAThirdScreenDoesNotUndoTheLaterChangeOfARestartedScreen(int pinAgeMs)
       throws RefusedException {
     setPinned(first, 10, true);
-    assertPinsConvergeTo(10);
+    network.runForMs(pinAgeMs);
+    assertThat(List.of(first.getPinnedSources(), second.getPinnedSources()))
+        .containsOnly(List.of(10));
 
     unpinAndRestartWhileAFastScreenJoins();
 
-    countMiss(() -> assertPinsConvergeTo());
+    assertPinsConvergeTo();
   }
 
-  /** The first screen has the same inputs as one whose own clock is behind. */
+  /** The first screen gets no reply, and so has the same inputs as one whose clock is behind. */
   @Test
   void fastFirstReadingDoesNotUndoTheLaterChangeOfARestartedScreen() throws RefusedException {
+    network.setLink(Medium.LAN, secondDevice, firstDevice, null);
     setPinned(first, 10, true);
     network.runForMs(200);
     assertThat(second.getPinnedSources()).containsExactly(10);
