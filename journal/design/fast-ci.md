@@ -62,7 +62,8 @@ each of core's network tests on up to 20 other seeds, and those that failed on u
 | `LossOrderTest.keepsMostSpeech…` | About half of the samples | Its limit of 0.89 was the mean itself, 0.898 with a deviation of 0.05 | A mean of 0.86 over 16 seeds; the bug that it guards gives 0.81 |
 
 Each bound is about three standard deviations above the measured rate. A change that breaks a behavior on every seed still fails, as it did with one seed.
-Most rows are weaknesses of the product that one lucky seed had hidden, and they remain open.
+Most rows are weaknesses of the product that one lucky seed had hidden, and they remain open, except the [order of two emergencies](../bugs/alerts/new-alert-overtakes-a-fetch.md) and the [removed pin](../bugs/video/suppressed-clock-reading.md).
+A review took the tolerance out of `UnreachedRelayTest`, since the 5 s are a promise.
 
 Not changed:
 - `LossOrderTest.refusesTalkersBeforeASlowRadioCollapses` fails with one or two extra draws, when a talker gets 0.16 or 0.27 of its speech through. That is a failure of admission, and no bound should admit it.

@@ -118,6 +118,7 @@ final class StaffLog {
       leaksByDevice.computeIfAbsent(device, unused -> new ArrayList<>()).add(show);
     } else if ((event instanceof HistoryEvent.AlertShow
             || event instanceof HistoryEvent.VoicePlay
+            || event instanceof HistoryEvent.SelectedVoicePlay
             || event instanceof HistoryEvent.VideoShow
             || event instanceof HistoryEvent.PreviewShow)
         && isSuspendedAt(device, event.timeMs())

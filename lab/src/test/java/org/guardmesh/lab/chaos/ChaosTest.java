@@ -35,6 +35,17 @@ class ChaosTest {
         .containsPattern("[1-9][0-9,]*  media: frames of footage audited");
   }
 
+  /** In the campaign of all kinds, seed 10 is a crisis. */
+  @Test
+  void faultsOfSeedTenBreakNoPromise() throws IOException, InterruptedException {
+    StringWriter output = new StringWriter();
+
+    boolean isPassed =
+        new ChaosCampaign(SeedKind.FAULTS, null, 1, null, new PrintWriter(output)).runSeeds(10, 1);
+
+    assertThat(isPassed).as(output.toString()).isTrue();
+  }
+
   @Test
   void generatedScenariosAreValidAndReadBackEqual(@TempDir Path directory) throws IOException {
     Set<Class<?>> actionTypes = new HashSet<>();

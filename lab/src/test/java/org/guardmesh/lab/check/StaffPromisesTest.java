@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.guardmesh.lab.history.HistoryEvent.Components;
 import org.guardmesh.lab.history.HistoryEvent.PreviewShow;
+import org.guardmesh.lab.history.HistoryEvent.SelectedVoicePlay;
 import org.guardmesh.lab.history.HistoryEvent.StaffReply;
 import org.guardmesh.lab.history.HistoryEvent.StaffRequest;
 import org.guardmesh.lab.history.HistoryEvent.StaffView;
@@ -103,6 +104,14 @@ class StaffPromisesTest {
   void deviceThatKnowsItsSuspensionMustShowNoPreview() {
     TestHistory history =
         createSuspension().add(createSuspensionView(1010, 3), new PreviewShow(2000, 3, 1, 0));
+
+    assertThat(history.listBrokenPromises()).contains(Promise.SUSPENSION_LEAK);
+  }
+
+  @Test
+  void deviceThatKnowsItsSuspensionMustPlayNoSelectedTalkgroup() {
+    TestHistory history =
+        createSuspension().add(createSuspensionView(1010, 3), new SelectedVoicePlay(2000, 3, 1, 0));
 
     assertThat(history.listBrokenPromises()).contains(Promise.SUSPENSION_LEAK);
   }

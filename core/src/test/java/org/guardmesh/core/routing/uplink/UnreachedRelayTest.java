@@ -1,7 +1,6 @@
 package org.guardmesh.core.routing.uplink;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.guardmesh.core.testing.SeedRepetition.countMiss;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,7 +12,6 @@ import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.core.testing.AlertClient;
-import org.guardmesh.core.testing.RepeatOverSeeds;
 import org.guardmesh.core.testing.TestDevice;
 import org.guardmesh.core.testing.TestNetwork;
 import org.guardmesh.core.testing.TestNetwork.Link;
@@ -59,10 +57,8 @@ class UnreachedRelayTest {
     }
   }
 
-  /** On under 1% of the seeds, an alert takes over 5 s. */
   @ParameterizedTest
   @CsvSource({"25000, 0", "250000, 30000"})
-  @RepeatOverSeeds(seedCount = 4, maxMissCount = 1)
   void shouldKeepOneAdditionalBridgeUntilTheLanIsRepaired(long delayUs, long searchTimeMs)
       throws Exception {
     List<AlertClient> clients =
@@ -73,11 +69,10 @@ class UnreachedRelayTest {
       client.send("help");
     }
     network.runForMs(5000);
-    countMiss(() -> assertAllAlertsShown(clients));
+    assertAllAlertsShown(clients);
 
     long electionCount = sumCounter(clients, "uplink_bridge_elections");
     network.runForMs(60_000);
-    assertAllAlertsShown(clients);
     assertThat(sumCounter(clients, "uplink_bridge_elections")).isEqualTo(electionCount);
     assertThat(countBridges(clients)).isEqualTo(2);
 

@@ -332,6 +332,10 @@ class UplinkServiceTest {
   void losesVideoBesideVoiceOnSomeLongIdlePaths(
       int firstRoundTripMs, int roundTripMs, int jitterMs) {
     long chunkCount = countVideoBesideVoice(firstRoundTripMs, roundTripMs, jitterMs);
+    assertThat(guards.get(0).notes)
+        .as("voice messages")
+        .filteredOn(index -> index == 0)
+        .hasSizeGreaterThanOrEqualTo(1500);
     KnownIssues.expectIntermittentFailure("viewer-3", () -> assertThat(chunkCount).isEqualTo(1000));
   }
 

@@ -166,7 +166,7 @@ class RefusalTest {
     assertThat(viewer.getEvents()).containsExactly("waiting_for_keyframe video");
   }
 
-  /** 4% of the seeds miss. */
+  /** On 4% of the seeds the refusal takes over 200 ms. It keeps the promised 2 s on each. */
   @Test
   @RepeatOverSeeds(seedCount = 20, maxMissCount = 5)
   void pauseDoesNotDelayARefusalThatWasAlreadyDue() throws RefusedException {
@@ -182,6 +182,8 @@ class RefusalTest {
     publishDeltaFrames(200);
 
     countMiss(() -> assertThat(viewer.getEvents()).containsExactly("unreachable video"));
+    publishDeltaFrames(500);
+    assertThat(viewer.getEvents()).containsExactly("unreachable video");
   }
 
   private void startWatching() throws RefusedException {
