@@ -4,7 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import org.junit.jupiter.api.function.Executable;
 
-/** Marks the assertions that the open bugs in the README's known issues break. */
+/** Marks the assertions that the open bugs in docs/known-issues.md break. */
 public final class KnownIssues {
   private KnownIssues() {}
 
@@ -17,7 +17,9 @@ public final class KnownIssues {
         assertThrows(
             AssertionError.class,
             assertion,
-            "known issue " + bugId + " did not fail; if it is fixed, remove it from the README");
+            "known issue "
+                + bugId
+                + " did not fail; if it is fixed, remove it from docs/known-issues.md");
     System.out.println("expected failure " + bugId + ": " + failure.getMessage());
   }
 
