@@ -224,9 +224,11 @@ public final class Transport {
   /** Adds a stream from an announcement, whether that was flooded or sent to this node. */
   public void addAnnouncement(Announcement announcement) {
     Stream stream = streams.findOrAdd(announcement.stream());
-
+    boolean isFirst = stream.getState().getAnnouncement() == null;
     if (!stream.getState().isSource() && stream.onAnnouncement(announcement)) {
-
+      if (isFirst) {
+        gradient.onMedia();
+      }
       latestStart = Math.max(latestStart, FlowRank.getStart(announcement.baseRank()));
       getListener(stream).onStreamUpdated(stream);
     }
@@ -280,9 +282,7 @@ public final class Transport {
     if (part != null) {
       onSymbol(sender, part, frame);
     }
-    if (sender.isVerified()) {
-      anypath.onAcknowledgements(sender, frame);
-    }
+    anypath.onAcknowledgements(frame);
   }
 
   private void onSymbol(Neighbor sender, Symbol symbol, @Nullable AnypathFrame frame) {

@@ -80,6 +80,7 @@ public final class TransportFixture {
   private final List<Sent<Message>> sent = new ArrayList<>();
   private final Map<Long, Stream> streams = new HashMap<>();
   private final Map<Integer, TestDevice> devices = new TreeMap<>();
+  private final Map<Integer, CommandGradient> gradients = new HashMap<>();
   private int announcementCount;
   private int loadPercent;
 
@@ -123,8 +124,7 @@ public final class TransportFixture {
               new RoutingService(
                   stack.context(), stack.link(), TestNetwork.createSilentListener()));
           if (id == GATEWAY_ID || id == SCREEN_ID) {
-            new CommandGradient(
-                stack.context(), stack.link(), new RadioAirtime(stack.context(), stack.link()));
+            gradients.put(id, createGradient(stack));
           }
         });
     context = stacks.get(OWN_ID).context();
@@ -173,6 +173,33 @@ public final class TransportFixture {
       }
     }
     network.runForMs(8_000);
+  }
+
+  private static CommandGradient createGradient(TestDevice.LinkStack stack) {
+    return new CommandGradient(
+        stack.context(), stack.link(), new RadioAirtime(stack.context(), stack.link()));
+  }
+
+  /**
+   * Adds a longer path to command, through the upstream neighbor, the source and two bystanders.
+   */
+  public void openDetour() {
+    List<Integer> ids = List.of(UPSTREAM_ID, SOURCE_ID, SCREEN_ID + 1, SCREEN_ID + 2, SCREEN_ID);
+    for (int index = 0; index < ids.size() - 1; index++) {
+      TestDevice device = devices.get(ids.get(index));
+      network.connect(device, devices.get(ids.get(index + 1)));
+      createGradient(stacks.get(ids.get(index)));
+      if (index >= 2) {
+        network.connect(Medium.RADIO, devices.get(OWN_ID), device, null);
+      }
+    }
+    network.runForMs(8_000);
+  }
+
+  /** Crashes the next hop to command, and has the screen start a round. */
+  public void cutGateway() {
+    devices.get(GATEWAY_ID).crash();
+    gradients.get(SCREEN_ID).requestRound();
   }
 
   /** Returns the true time, which is also the source's clock. */

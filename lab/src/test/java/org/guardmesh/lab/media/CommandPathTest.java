@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.platform.Role;
@@ -120,24 +121,33 @@ class CommandPathTest {
     assertThat(run.getCounter("media_dead_ends")).isPositive();
   }
 
+  /** On about one seed in seven, no crashed guard has custody of a chunk at that instant. */
   @Test
   void chunkThatDiesWithItsCustodianIsResent() {
+    assertThat(IntStream.rangeClosed(1, 6).mapToLong(CommandPathTest::countResentChunks))
+        .filteredOn(count -> count > 0)
+        .hasSizeGreaterThanOrEqualTo(3);
+  }
+
+  private static long countResentChunks(int seed) {
     TestRun run =
         new TestVenue()
             .addGuardGrid(30, 3, 8)
             .addScreen(240, 8)
             .simulate(
                 """
+        seed: SEED
         warmup_s: 8
         duration_s: 4
         events:
           - {at_s: 0, action: publish, devices: 1, duration_s: 4}
           - {at_s: 0, action: watch, devices: 91, source: 1, duration_s: 4}
           - {at_s: 2.015, action: crash, devices: '3-12,33-42,63-72', down_s: 0.01}
-        """);
+        """
+                    .replace("SEED", String.valueOf(seed)));
 
-    run.assertPassed();
-    assertThat(run.getCounter("media_chunks_resent")).isPositive();
+    assertThat(run.assertPassed().metrics().get("video_freeze_max_ms")).isLessThan(1000);
+    return run.getCounter("media_chunks_resent");
   }
 
   @Test

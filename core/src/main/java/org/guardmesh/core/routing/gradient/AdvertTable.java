@@ -6,39 +6,33 @@ import org.jspecify.annotations.Nullable;
 
 /** The last {@link GradientAdvert} of each neighbor, with the corrections made since. */
 final class AdvertTable {
-  /** An advert of this age has missed its successor. */
-  private static final long OVERDUE_US = 450_000;
-
   private @Nullable GradientAdvert[] advertsBySlot = new GradientAdvert[64];
-  private long[] receivedUsBySlot = new long[advertsBySlot.length];
+  private int[] advertisedCostsBySlot = new int[advertsBySlot.length];
 
-  @Nullable GradientAdvert find(Neighbor neighbor) {
+  /** Returns the advert of {@code neighbor}, unless its round is before {@code minRound}. */
+  @Nullable GradientAdvert find(Neighbor neighbor, long minRound) {
     int slot = neighbor.getSlot();
-    return slot < advertsBySlot.length ? advertsBySlot[slot] : null;
+    GradientAdvert advert = slot < advertsBySlot.length ? advertsBySlot[slot] : null;
+    return advert == null || advert.round() < minRound ? null : advert;
   }
 
-  void store(Neighbor neighbor, @Nullable GradientAdvert advert, long nowUs) {
+  void store(Neighbor neighbor, @Nullable GradientAdvert advert) {
     int slot = neighbor.getSlot();
     if (slot >= advertsBySlot.length) {
       advertsBySlot = Arrays.copyOf(advertsBySlot, 2 * slot);
-      receivedUsBySlot = Arrays.copyOf(receivedUsBySlot, 2 * slot);
+      advertisedCostsBySlot = Arrays.copyOf(advertisedCostsBySlot, 2 * slot);
     }
     advertsBySlot[slot] = advert;
-    receivedUsBySlot[slot] = nowUs;
+    advertisedCostsBySlot[slot] = advert == null ? 0 : advert.meshCost();
   }
 
   /**
-   * Assumes that neighbors whose last beacon was lost share a {@code rise} that another reports, up
-   * to {@code maxCost}. Otherwise the most outdated advert looks best, and holds the costs down.
+   * Corrects the mesh cost of a stored {@code advert}, but not below what it advertised. A cost
+   * that comes with data names no round, and can have waited in a queue since an earlier one.
    */
-  void raiseOverdue(int rise, int maxCost, long nowUs) {
-    for (int slot = 0; slot < advertsBySlot.length; slot++) {
-      GradientAdvert advert = advertsBySlot[slot];
-      if (nowUs - receivedUsBySlot[slot] > OVERDUE_US
-          && advert != null
-          && advert.meshCost() < maxCost) {
-        advertsBySlot[slot] = advert.raise(Math.min(rise, maxCost - advert.meshCost()));
-      }
-    }
+  void correct(Neighbor neighbor, GradientAdvert advert, int meshCost) {
+    int slot = neighbor.getSlot();
+    advertsBySlot[slot] =
+        advert.raise(Math.max(meshCost, advertisedCostsBySlot[slot]) - advert.meshCost());
   }
 }

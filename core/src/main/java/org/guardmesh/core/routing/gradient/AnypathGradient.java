@@ -24,6 +24,9 @@ public final class AnypathGradient {
   /** A lossy link drops out of the gradient for a beacon or two. */
   private static final long HOLD_US = 2_000_000;
 
+  /** A standby forwards only after retries, so it advertises this much more than its cost. */
+  private static final int STANDBY_COST = 2 * AnypathCost.UNIT;
+
   private static final long FAILING_AGE_US = 800_000;
   private static final int PENALTY_STEP = AnypathCost.UNIT / 4;
   private static final int MAX_PENALTY = 2 * AnypathCost.UNIT;
@@ -36,6 +39,8 @@ public final class AnypathGradient {
   private final AnypathCost candidates = new AnypathCost();
   private int cost = CommandGradient.NO_PATH;
   private long confirmedUs = Timer.DISTANT_PAST_US;
+  private double candidateCount;
+  private boolean isStandby;
   private int penalty;
   private long penaltyUs = Timer.DISTANT_PAST_US;
 
@@ -54,7 +59,7 @@ public final class AnypathGradient {
 
   /** Returns how many closer neighbors are expected to receive a broadcast. */
   public double getCandidateCount() {
-    return candidates.getCandidateCount();
+    return candidateCount;
   }
 
   /**
@@ -75,17 +80,45 @@ public final class AnypathGradient {
     return getPenalty() > MAX_PENALTY / 2 && pathAgeUs.getAsLong() > FAILING_AGE_US;
   }
 
-  void update(AdvertTable adverts, CommandTicks ticks, boolean hasMeshPath) {
+  /** Returns whether enough peers forward the parts that this node receives. */
+  public boolean isStandby() {
+    return isStandby;
+  }
+
+  /** Returns the cost without the penalty for unanswered parts. */
+  public int getPathCost() {
+    return isCommand.getAsBoolean() ? 0 : cost;
+  }
+
+  /** The penalty is left out, or each round would add up those of a whole path. */
+  int getAdvertisedCost() {
+    return Math.min(CommandGradient.NO_PATH, getPathCost() + (isStandby ? STANDBY_COST : 0));
+  }
+
+  void setStandby(boolean isStandby) {
+    this.isStandby = isStandby;
+  }
+
+  /** Returns the cost through the adverts from {@code minRound} on. */
+  int compute(AdvertTable adverts, CommandTicks ticks, long minRound) {
     candidates.clear();
     long nowUs = context.getNowUs();
     for (Neighbor neighbor : link.getNeighbors(Medium.RADIO)) {
-      GradientAdvert advert = adverts.find(neighbor);
-      int linkCost = neighbor.getStableCost();
-      if (advert != null && linkCost != CommandGradient.NO_PATH && !ticks.isStale(advert, nowUs)) {
-        candidates.add(advert.anypathCost(), predictDelivery(linkCost));
+      GradientAdvert advert = adverts.find(neighbor, minRound);
+      if (advert != null && !ticks.isStale(advert, nowUs)) {
+        int linkCost = neighbor.getStableCost();
+        if (linkCost != CommandGradient.NO_PATH) {
+          candidates.add(advert.anypathCost(), predictDelivery(linkCost));
+        }
       }
     }
-    int sample = hasMeshPath ? candidates.compute() : CommandGradient.NO_PATH;
+    return candidates.compute();
+  }
+
+  /** Moves the cost towards {@code sample}, which the last {@link #compute} has returned. */
+  void update(int sample) {
+    long nowUs = context.getNowUs();
+    candidateCount = candidates.getCandidateCount();
     confirmedUs = sample == CommandGradient.NO_PATH ? confirmedUs : nowUs;
     if (sample != CommandGradient.NO_PATH || nowUs - confirmedUs >= HOLD_US) {
       cost =

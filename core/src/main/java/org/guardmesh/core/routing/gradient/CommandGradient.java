@@ -3,7 +3,6 @@ package org.guardmesh.core.routing.gradient;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntConsumer;
 import org.guardmesh.core.airtime.CongestionMeter;
 import org.guardmesh.core.airtime.RadioAirtime;
 import org.guardmesh.core.link.LinkLayer;
@@ -22,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * <p>As in BATMAN, command is an originator whose sequence number proves that a path exists, and a
  * node keeps only its neighbors' costs. Unlike BATMAN's, the number rides on beacons, so it costs
  * no transmission.
+ *
+ * <p>Behind a break, a distance vector's costs would count up one hop at a time. Command therefore
+ * numbers <i>rounds</i>, each of which rebuilds the costs outwards from it: see {@link RoundWave}.
  *
  * <p>A chunk moves only to a neighbor of lower cost. Among those it prefers the lowest loaded cost,
  * which spreads feeds over the approaches. Load stays out of the first metric because it changes
@@ -61,6 +63,9 @@ public final class CommandGradient {
   private static final int MIN_PROGRESS = Neighbor.UNIT_COST * 3 / 4;
   private static final int UNANSWERED_PENALTY = 24;
 
+  /** A round raises the mesh cost by less than this if it has only lost some adverts. */
+  private static final int MIN_DETOUR_COST = 4 * Neighbor.UNIT_COST;
+
   private static final long ADVERT_LIFETIME_US = 100_000;
 
   // The results of the last computeCost: the lowest costs, and the neighbor of the first.
@@ -73,8 +78,8 @@ public final class CommandGradient {
 
   private final CommandTicks ticks = new CommandTicks();
   private final LanMembers lanMembers;
-  private final AdvertTrigger trigger;
-  private final FloodGradient flood;
+  private final RoundWave wave;
+  private final @Nullable RoundClock clock;
   private final PathHeadroom pathHeadroom;
   private final AnypathGradient anypath;
   private long screenExpiryUs = Long.MIN_VALUE / 2;
@@ -90,6 +95,7 @@ public final class CommandGradient {
   private long relayRoundTripUs;
   private long uplinkFastUs = Timer.DISTANT_PAST_US;
   private boolean isUplinkLive;
+  private boolean hasRisen;
 
   public CommandGradient(NodeContext context, LinkLayer link, RadioAirtime airtime) {
     pathHeadroom = new PathHeadroom(airtime);
@@ -97,10 +103,13 @@ public final class CommandGradient {
     this.context = context;
     this.link = link;
     lanMembers = new LanMembers(context, link);
-    trigger = new AdvertTrigger(context, link, this::advertiseIfChanged);
-    flood = new FloodGradient(context, link, this::isCommand);
+    wave = new RoundWave(context, link, adverts, new RoundCosts());
+    clock =
+        context.getConfig().role() == Role.SCREEN
+            ? new RoundClock(context, link.getLoadMonitor(), wave::startRound)
+            : null;
     link.register(GradientAdvert.TYPE, this::onAdvert);
-    link.addRemovalListener(neighbor -> adverts.store(neighbor, null, context.getNowUs()));
+    link.addRemovalListener(neighbor -> adverts.store(neighbor, null));
     link.addBeaconSource(this::appendAdvert);
   }
 
@@ -144,27 +153,20 @@ public final class CommandGradient {
     return isCommand() ? 0 : ticks.getAgeUs(context.getNowUs());
   }
 
-  /**
-   * Returns whether command's ticks stopped before {@code timeUs}, and no flood has followed them.
-   */
+  /** Returns whether command's ticks stopped before {@code timeUs}. */
   public boolean isSilentSince(long timeUs) {
-    long nowUs = context.getNowUs();
-    return ticks.isOverdueSince(timeUs, link.getBeaconIntervalUs(), nowUs)
-        && nowUs - flood.getStartUs() > ticks.getAgeUs(nowUs);
+    return ticks.isOverdueSince(timeUs, link.getBeaconIntervalUs(), context.getNowUs());
   }
 
-  /** Returns when the latest flood reached this node. */
-  public long getFloodStartUs() {
-    return flood.getStartUs();
-  }
-
-  /**
-   * Returns whether so many frames collide here, or on the path, that a flood's costs are far too
-   * high.
-   */
+  /** Returns whether many frames collide here, or on the path. */
   public boolean isCongested() {
     return link.getLoadMonitor().getSharedUtilization() > CONGESTED_UTILIZATION
         || pathHeadroom.getHeadroom() < -CongestionMeter.FEED_LOAD;
+  }
+
+  /** Returns whether the latest round has raised the costs, so that they lead around a break. */
+  public boolean hasRisen() {
+    return hasRisen;
   }
 
   /** Returns the path that costs less now. */
@@ -175,9 +177,8 @@ public final class CommandGradient {
   /** Returns this node's cost to command over {@code path}, or {@link #NO_PATH}. */
   public int getCost(CommandPath path) {
     return switch (path) {
-      case MESH -> meshCost;
+      case MESH, RESEND -> meshCost;
       case UPLINK -> uplinkCost;
-      case FLOOD -> flood.getOwnCost(context.getNowUs());
     };
   }
 
@@ -191,16 +192,12 @@ public final class CommandGradient {
    * Adopts the cost that {@code neighbor} has sent with data. A chunk that enters a dead end raises
    * the cost of each node that it visits, and so leaves in milliseconds instead of beacon periods.
    */
-  public void onCostHeard(CommandPath path, Neighbor neighbor, int cost) {
-    if (path == CommandPath.FLOOD) {
-      flood.raiseCost(neighbor, cost);
-      return;
-    }
-    GradientAdvert advert = adverts.find(neighbor);
+  public void onCostHeard(Neighbor neighbor, int cost) {
+    GradientAdvert advert = adverts.find(neighbor, 0);
     if (advert != null
         && advert.meshCost() != NO_PATH
         && Math.abs(cost - advert.meshCost()) > Neighbor.UNIT_COST / 4) {
-      adverts.store(neighbor, advert.raise(cost - advert.meshCost()), context.getNowUs());
+      adverts.correct(neighbor, advert, cost);
     }
   }
 
@@ -215,26 +212,24 @@ public final class CommandGradient {
       return;
     }
     int penalty = UNANSWERED_PENALTY * Math.min(retryCount, 4);
-    flood.raiseCost(neighbor, flood.getCost(neighbor) + penalty);
-    GradientAdvert advert = adverts.find(neighbor);
+    GradientAdvert advert = adverts.find(neighbor, 0);
     if (advert != null && advert.meshCost() != NO_PATH) {
-      adverts.store(neighbor, advert.raise(penalty), context.getNowUs());
+      adverts.correct(neighbor, advert, advert.meshCost() + penalty);
     }
   }
 
-  /**
-   * Rebuilds {@link CommandPath#FLOOD} from this screen, and asks {@code source} to resend {@code
-   * sequence} on it.
-   */
-  public void startFlood(int source, int sequence) {
-    flood.originate(new CostFlood(ticks.advance(lanMembers.describeSite()), 0, source, sequence));
+  /** Has a screen rebuild the costs soon, because a stream has stalled. */
+  public void requestRound() {
+    if (clock != null) {
+      clock.requestRound();
+    }
   }
 
-  /**
-   * Sets the receiver of the {@code sequence} of each {@link #startFlood} that names this device.
-   */
-  public void setResendListener(IntConsumer listener) {
-    flood.setResendListener(listener);
+  /** Tells a screen of media that is bound for it, for which it keeps the costs more current. */
+  public void onMedia() {
+    if (clock != null) {
+      clock.onMedia();
+    }
   }
 
   /** Offers this guard's uplink to the gradient, or withdraws it with null. */
@@ -266,7 +261,7 @@ public final class CommandGradient {
       return ranked;
     }
     updateCosts();
-    double linkFactor = linkWeight * (path == CommandPath.MESH ? getLoadFactor() : 1);
+    double linkFactor = linkWeight * (path == CommandPath.UPLINK ? 1 : getLoadFactor());
     List<Neighbor> neighbors = link.getNeighbors();
     long[] keys = new long[neighbors.size()];
     int keyCount = 0;
@@ -292,15 +287,16 @@ public final class CommandGradient {
 
   /** Returns the cost to command that {@code neighbor} advertises, or {@link #NO_PATH}. */
   public int getAdvertisedCost(CommandPath path, Neighbor neighbor) {
-    if (path == CommandPath.FLOOD) {
-      return flood.getCost(neighbor);
-    }
+    return getAdvertisedCost(path, neighbor, wave.getMinRound());
+  }
+
+  private int getAdvertisedCost(CommandPath path, Neighbor neighbor, long minRound) {
     if (neighbor.getMedium() == Medium.UPLINK) {
       boolean isUsable =
           path == CommandPath.UPLINK && neighbor.equals(relay) && (isUplinkLive || isCutOff());
       return isUsable ? 0 : NO_PATH;
     }
-    GradientAdvert advert = adverts.find(neighbor);
+    GradientAdvert advert = adverts.find(neighbor, path == CommandPath.UPLINK ? 0 : minRound);
     if (advert == null || path == CommandPath.UPLINK) {
       return advert == null ? NO_PATH : advert.uplinkCost();
     }
@@ -357,11 +353,15 @@ public final class CommandGradient {
   }
 
   private int computeCost(CommandPath path, boolean isLoaded) {
+    return computeCost(path, isLoaded, wave.getMinRound());
+  }
+
+  private int computeCost(CommandPath path, boolean isLoaded, long minRound) {
     bestCosts.clear();
     bestId = 0;
     double linkFactor = isLoaded ? getLoadFactor() : 1;
     for (Neighbor neighbor : link.getNeighbors()) {
-      int cost = getAdvertisedCost(path, neighbor);
+      int cost = getAdvertisedCost(path, neighbor, minRound);
       if (isLoaded) {
         cost = isCloser(neighbor, cost, meshCost) ? getLoadedCost(path, neighbor) : NO_PATH;
       }
@@ -380,23 +380,13 @@ public final class CommandGradient {
   /** Returns the same as {@link #getAdvertisedCost}, with each link weighted by its load. */
   public int getLoadedCost(CommandPath path, Neighbor neighbor) {
 
-    GradientAdvert advert = path == CommandPath.MESH ? adverts.find(neighbor) : null;
+    GradientAdvert advert =
+        path == CommandPath.UPLINK ? null : adverts.find(neighbor, wave.getMinRound());
     return advert == null ? getAdvertisedCost(path, neighbor) : advert.loadedCost();
   }
 
   private void onAdvert(Neighbor sender, GradientAdvert advert) {
-    GradientAdvert previous = adverts.find(sender);
-    int previousCost = previous == null ? meshCost : previous.meshCost();
-    if (Math.min(previousCost, advert.meshCost()) < meshCost
-        && AdvertTrigger.isSignificant(previousCost, advert.meshCost())) {
-      trigger.scheduleCheck();
-    }
-    if (previousCost < meshCost
-        && advert.meshCost() > previousCost + Neighbor.UNIT_COST / 2
-        && advert.meshCost() != NO_PATH) {
-      adverts.raiseOverdue(advert.meshCost() - previousCost, advert.meshCost(), context.getNowUs());
-    }
-    adverts.store(sender, advert, context.getNowUs());
+    adverts.store(sender, advert);
     if (sender.getMedium() == Medium.RADIO) {
       pathHeadroom.onAdvert(advert, anypath.getCost());
     }
@@ -414,9 +404,16 @@ public final class CommandGradient {
     if (isTickSource()) {
       // After all screens were down, only the guards remember how far the counter had got.
       ticks.catchUp(advert.sequence());
-    } else if (hasPath) {
+    } else if (hasPath && (advert.isInBeacon() || !hasMeshPath())) {
+      // A tick that overtook the beacons would be followed by a gap, which looks like a break.
       ticks.onTick(advert, context.getNowUs());
       followTick(advert, context.getNowUs());
+    }
+    if (hasPath || isCommand()) {
+      if (advert.round() > wave.getRound()) {
+        ticks.onRound(context.getNowUs());
+      }
+      wave.onAdvert(sender, advert, isCommand() ? 0 : meshCost);
     }
   }
 
@@ -425,8 +422,6 @@ public final class CommandGradient {
    * detour's. Dropping the neighbors with stale ticks takes one pass instead.
    */
   private void followTick(GradientAdvert advert, long nowUs) {
-
-    int previousCost = meshCost;
     if (meshCost == NO_PATH || isCommand()) {
       ticks.onPathTick(advert, nowUs);
       updateCosts();
@@ -438,9 +433,6 @@ public final class CommandGradient {
           .increment(GradientCounter.GRADIENT_BREAKS_DETECTED);
       ticks.onBreak(advert, nowUs);
       updateCosts();
-    }
-    if (AdvertTrigger.isSignificant(previousCost, meshCost)) {
-      trigger.scheduleCheck();
     }
   }
 
@@ -455,46 +447,82 @@ public final class CommandGradient {
   }
 
   private void appendAdvert(Medium medium, List<Message> beacon) {
-    Role role = context.getConfig().role();
-    if (medium == Medium.UPLINK || (role == Role.RELAY && medium == Medium.LAN)) {
+    if (!isAdvertisedOn(medium)) {
       return;
     }
     if (medium == Medium.RADIO) {
       load += LOAD_GAIN * (link.getLoadMonitor().getBusyShare() - load);
     }
     updateCosts();
-    anypath.update(adverts, ticks, hasMeshPath());
-    beacon.add(createAdvert(medium));
+    updateAnypathCost();
+    beacon.add(createAdvert(medium, true));
   }
 
-  private void advertiseIfChanged() {
-    updateCosts();
-    anypath.update(adverts, ticks, hasMeshPath());
-    if (trigger.tryTrigger(meshCost)) {
-      context
-          .getCounters(GradientCounter.class)
-          .increment(GradientCounter.GRADIENT_UPDATES_TRIGGERED);
-      link.broadcast(
-          Medium.RADIO,
-          TrafficClass.BEACON,
-          createAdvert(Medium.RADIO),
-          context.getNowUs() + ADVERT_LIFETIME_US);
+  private boolean isAdvertisedOn(Medium medium) {
+    return medium == Medium.RADIO
+        || (medium == Medium.LAN && context.getConfig().role() != Role.RELAY);
+  }
+
+  private void updateAnypathCost() {
+    int sample = anypath.compute(adverts, ticks, wave.getMinRound());
+    anypath.update(hasMeshPath() ? sample : NO_PATH);
+  }
+
+  private final class RoundCosts implements RoundWave.Costs {
+    @Override
+    public int computeAnypathCost(long minRound) {
+      return isCommand() ? 0 : anypath.compute(adverts, ticks, minRound);
+    }
+
+    @Override
+    public int computeMeshCost(long minRound) {
+      return isCommand()
+          ? 0
+          : hasMeshPath() ? computeCost(CommandPath.MESH, false, minRound) : NO_PATH;
+    }
+
+    @Override
+    public void onRoundJoined(boolean isStandby) {
+      int previousCost = meshCost;
+      updateCosts();
+      hasRisen = previousCost == NO_PATH || meshCost - previousCost > MIN_DETOUR_COST;
+      updateAnypathCost();
+      anypath.setStandby(isStandby);
+      if (clock != null) {
+        clock.onRound();
+      }
+    }
+
+    @Override
+    public void sendAdvert(Medium medium) {
+      if (isAdvertisedOn(medium) && context.getConfig().media().contains(medium)) {
+        context
+            .getCounters(GradientCounter.class)
+            .increment(GradientCounter.GRADIENT_ROUND_ADVERTS_SENT);
+        link.broadcast(
+            medium,
+            TrafficClass.BEACON,
+            createAdvert(medium, false),
+            context.getNowUs() + ADVERT_LIFETIME_US);
+      }
     }
   }
 
-  private GradientAdvert createAdvert(Medium medium) {
-    trigger.onAdvertised(meshCost);
+  private GradientAdvert createAdvert(Medium medium, boolean isInBeacon) {
+    wave.onAdvertised(meshCost);
     int tick = isTickSource() ? ticks.advance(lanMembers.describeSite()) : ticks.getPathTick();
     // On the LAN only a screen advertises 0, so two wired radios cannot take each other for one.
     int minCost = medium == Medium.LAN && isGateway() ? Neighbor.LAN_COST : 0;
     return new GradientAdvert(
         tick,
+        wave.getRound(),
+        isInBeacon,
         Math.max(minCost, meshCost),
         meshNextHopId,
         Math.max(minCost, loadedCost),
         uplinkCost,
         context.getNowUs() - uplinkConfirmedUs,
-        anypath.getCost(),
+        anypath.getAdvertisedCost(),
         pathHeadroom.getHeadroom(),
         pathHeadroom.getLevel(),
         ticks.getPathSite());

@@ -6,11 +6,11 @@ public enum CommandPath {
   MESH,
   /** Radio links to a guard with a working uplink, then that uplink to a relay. */
   UPLINK,
-  /** Radio links, by the costs of command's latest flood; see {@link FloodGradient}. */
-  FLOOD;
+  /** As {@link #MESH}, for a second attempt, which supersedes what nodes recall of the first. */
+  RESEND;
 
   /** Returns whether a chunk may leave {@code failed} for this path. It never returns. */
   public boolean isFallbackFor(CommandPath failed) {
-    return this != failed && (this == FLOOD || failed == UPLINK);
+    return this != failed && (this == RESEND || failed == UPLINK);
   }
 }

@@ -52,6 +52,7 @@ final class CommandTicks {
   private int staleTick;
 
   private int staleSiteId;
+  private long staleRound;
   private long breakUs = NEVER_US;
 
   long getAgeUs(long nowUs) {
@@ -106,6 +107,11 @@ final class CommandTicks {
     counter.heardUs = nowUs;
   }
 
+  /** Records a new round, which proves a path as a new tick does. */
+  void onRound(long nowUs) {
+    newestUs = nowUs;
+  }
+
   /** Records a tick from a cheaper neighbor. */
   void onPathTick(GradientAdvert advert, long nowUs) {
     pathSite = advert.site();
@@ -143,12 +149,14 @@ final class CommandTicks {
   void onBreak(GradientAdvert advert, long nowUs) {
     staleSiteId = pathSite.id();
     staleTick = pathTick;
+    staleRound = advert.round();
     breakUs = nowUs;
     onPathTick(advert, nowUs);
   }
 
   boolean isStale(GradientAdvert advert, long nowUs) {
     return advert.site().id() == staleSiteId
+        && advert.round() <= staleRound
         && advert.sequence() - staleTick <= 0
         && nowUs - breakUs < PATH_TIMEOUT_US;
   }

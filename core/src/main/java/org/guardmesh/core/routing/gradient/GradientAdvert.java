@@ -2,12 +2,14 @@ package org.guardmesh.core.routing.gradient;
 
 import org.guardmesh.core.wire.Message;
 import org.guardmesh.core.wire.MessageType;
+import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
 
 /**
- * A beacon's entry for the command gradient.
+ * A node's costs to command, in a beacon or passing a round on.
  *
  * @param sequence the newest tick of command's shared counter that reached the sender over the mesh
+ * @param round the round that the sender has joined; see {@link RoundWave}
  * @param nextHopId the neighbor from which {@code meshCost} derives, or 0. That neighbor ignores
  *     the cost (split horizon)
  * @param loadedCost the mesh cost with each link weighted by its sender's load
@@ -17,6 +19,8 @@ import org.guardmesh.core.wire.WireWriter;
  */
 record GradientAdvert(
     int sequence,
+    long round,
+    boolean isInBeacon,
     int meshCost,
     int nextHopId,
     int loadedCost,
@@ -30,27 +34,33 @@ record GradientAdvert(
   private static final long AGE_UNIT_US = 20_000;
   private static final double HEADROOM_SCALE = 200;
   private static final double LEVEL_SCALE = 16;
-  static final MessageType<GradientAdvert> TYPE =
-      new MessageType<>(
-          48,
-          reader ->
-              new GradientAdvert(
-                  reader.readInt(),
-                  reader.readU16(),
-                  reader.readU16(),
-                  reader.readU16(),
-                  reader.readU16(),
-                  reader.readU8() * AGE_UNIT_US,
-                  reader.readU16(),
-                  (byte) reader.readU8() / HEADROOM_SCALE,
-                  reader.readU8() / LEVEL_SCALE,
-                  Site.decode(reader)));
+  static final MessageType<GradientAdvert> TYPE = new MessageType<>(48, GradientAdvert::decode);
+
+  private static GradientAdvert decode(WireReader reader) {
+    int sequence = reader.readInt();
+    long bits = reader.readVarint();
+    return new GradientAdvert(
+        sequence,
+        bits >> 1,
+        (bits & 1) != 0,
+        reader.readU16(),
+        reader.readU16(),
+        reader.readU16(),
+        reader.readU16(),
+        reader.readU8() * AGE_UNIT_US,
+        reader.readU16(),
+        (byte) reader.readU8() / HEADROOM_SCALE,
+        reader.readU8() / LEVEL_SCALE,
+        Site.decode(reader));
+  }
 
   /** Returns a copy whose mesh and loaded costs are higher by {@code increase}. */
   GradientAdvert raise(int increase) {
     int limit = CommandGradient.NO_PATH - 1;
     return new GradientAdvert(
         sequence,
+        round,
+        isInBeacon,
         Math.min(limit, meshCost + increase),
         nextHopId,
         Math.min(limit, loadedCost + increase),
@@ -70,6 +80,7 @@ record GradientAdvert(
   @Override
   public void encode(WireWriter writer) {
     writer.writeInt(sequence);
+    writer.writeVarint(round << 1 | (isInBeacon ? 1 : 0));
     writer.writeU16(meshCost);
     writer.writeU16(nextHopId);
     writer.writeU16(loadedCost);

@@ -4,10 +4,14 @@ import org.guardmesh.core.platform.Counter;
 
 /** The counters of the command gradient. */
 public enum GradientCounter implements Counter {
-  /** Costs to command that were advertised ahead of the next beacon. */
-  GRADIENT_UPDATES_TRIGGERED,
-  /** Copies sent of the floods by which command rebuilds the costs after a stall. */
-  GRADIENT_FLOOD_COPIES_SENT,
+  /** Adverts sent to pass one of command's rounds on. */
+  GRADIENT_ROUND_ADVERTS_SENT,
+  /** Rounds that this node has joined. */
+  GRADIENT_ROUNDS_JOINED,
+  /** Those of them in which enough peers had sent their adverts, so that it sent none. */
+  GRADIENT_ROUNDS_ON_STANDBY,
+  /** Those of them that raised its cost, so that it discarded the earlier adverts. */
+  GRADIENT_ROUNDS_WITH_RISE,
   /** Times that this node's path brought no new tick from command while another path did. */
   GRADIENT_BREAKS_DETECTED
 }

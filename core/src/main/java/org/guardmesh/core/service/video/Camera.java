@@ -38,8 +38,6 @@ final class Camera {
     this.hasEmergency = hasEmergency;
     this.listener = listener;
     router.register(
-        FeedRequest.TYPE, new FeedRequestHandler(context, directory, keyring, this::onRequest));
-    router.register(
         ResendRequest.TYPE,
         (origin, request, hopCount) -> {
           if (keyring.isCommand(origin)) {
@@ -137,7 +135,7 @@ final class Camera {
     }
   }
 
-  private void onRequest(int origin, FeedRequest request) {
+  void onRequest(int origin, FeedRequest request) {
     if (!keyring.mayWatch(origin)) {
       return;
     }

@@ -31,13 +31,10 @@ final class CommandPost {
   /** A feed that is this much overdue may have lost its path. */
   private static final long STALL_US = 400_000;
 
-  /** A longer stall is a refusal or a partition, or the beacons have repaired the gradient. */
+  /** A longer stall is a refusal or a partition, or the rounds have repaired the gradient. */
   private static final long MAX_STALL_US = 2_500_000;
 
-  /**
-   * A flood and its answer cross a long detour in this time. Another flood would discard the costs
-   * meanwhile.
-   */
+  /** A round and a resent chunk cross a long detour in this time. */
   private static final long RECOVERY_TIMEOUT_US = 900_000;
 
   private final NodeContext context;
@@ -172,8 +169,8 @@ final class CommandPost {
   }
 
   /**
-   * Floods a request for a stalled feed's next chunk, which may have died with its custodian.
-   * Chunks that wait in a dead end follow the flood's links out.
+   * Starts a round for a stalled feed, and asks for its next chunk, which may have died with its
+   * custodian.
    */
   private void recoverStalledFeed(long nowUs) {
     for (Stream stream : directory.getStreams()) {
@@ -192,7 +189,8 @@ final class CommandPost {
       if (silenceUs > STALL_US + 2 * chunks.getArrivals().getJitterUs()
           && silenceUs < MAX_STALL_US
           && nowUs - recoveryUs > RECOVERY_TIMEOUT_US) {
-        gradient.startFlood(source, sequence);
+        gradient.requestRound();
+        router.send(source, TrafficClass.VIDEO_SIGNAL, new ResendRequest(sequence, 1));
         recoveryUs = nowUs;
       } else if (!resendUsBySource.containsKey(source)) {
         requestResend(source, chunks, sequence, nowUs);

@@ -46,6 +46,7 @@ public final class VideoService implements VideoApi, Transport.Listener {
   private final Map<Integer, Viewer> viewers = new TreeMap<>();
   private final KeyframePrefetcher prefetcher;
   private final Camera camera;
+  private final FeedRequestHandler requests;
   private final @Nullable CommandPost commandPost;
 
   /**
@@ -69,6 +70,7 @@ public final class VideoService implements VideoApi, Transport.Listener {
     this.listener = listener;
     router = routing.getRouter();
     camera = new Camera(context, transport, directory, router, keyring, hasEmergency, listener);
+    requests = new FeedRequestHandler(context, routing, directory, keyring, camera::onRequest);
     commandPost =
         context.getConfig().role() == Role.SCREEN
             ? new CommandPost(
@@ -98,7 +100,6 @@ public final class VideoService implements VideoApi, Transport.Listener {
           shareWithPeers(reply);
           onReply(reply);
         });
-    gradient.setResendListener(camera::resend);
   }
 
   @Override
@@ -236,10 +237,11 @@ public final class VideoService implements VideoApi, Transport.Listener {
   private void sendRequest(FeedRequest request) {
     context.getCounters(MediaCounter.class).increment(MediaCounter.MEDIA_QUERIES_SENT);
     shareWithPeers(request);
-    router.send(request.source(), TrafficClass.VIDEO_SIGNAL, request);
+    requests.send(request);
   }
 
   private void onRequestOverheard(Neighbor sender, FeedRequest request) {
+    requests.onOverheard(request);
     withViewer(request.source(), viewer -> viewer.onRequestOverheard(request));
     Stream stream =
         request.needsAnnouncement() && sender.getMedium() == Medium.RADIO

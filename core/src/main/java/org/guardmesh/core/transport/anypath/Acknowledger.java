@@ -57,7 +57,7 @@ final class Acknowledger {
     }
   }
 
-  /** Applies the acknowledgements of a verified neighbor's frame. */
+  /** Applies the acknowledgements of a neighbor's frame. */
   void merge(AnypathFrame frame) {
     for (PartAcknowledgement acknowledgement : frame.acknowledgements()) {
       for (int index = 0; index < tables.size(); index++) {
@@ -94,13 +94,13 @@ final class Acknowledger {
   /** A candidate that has missed the forwarder's copy would otherwise send a duplicate. */
   private void piggyback(Predicate<Message> datagram) {
     long nowUs = context.getNowUs();
-    if (tables.isEmpty() || nowUs - sentUs <= PIGGYBACK_SPACING_US) {
+    if (tables.isEmpty() || gradient.isStandby() || nowUs - sentUs <= PIGGYBACK_SPACING_US) {
       return;
     }
     int cost = gradient.getCost();
     List<PartAcknowledgement> acknowledgements = createAcknowledgements(cost, nowUs);
     if (!acknowledgements.isEmpty()
-        && !datagram.test(new AnypathFrame(cost, 0, 0, null, acknowledgements))) {
+        && !datagram.test(new AnypathFrame(cost, 0, 0, 0, null, acknowledgements))) {
       sentUs = Timer.DISTANT_PAST_US;
     }
   }
@@ -130,10 +130,14 @@ final class Acknowledger {
     }
     context.getCounters(MediaCounter.class).increment(MediaCounter.MEDIA_ACKNOWLEDGEMENTS_SENT);
     int cost = gradient.getCost();
+    for (Debt debt : debts) {
+      // A node that is no closer than the sender vouches for the closer one that it has heard.
+      cost = Math.min(cost, debt.senderCost() - 1);
+    }
     link.broadcast(
         Medium.RADIO,
         TrafficClass.VIDEO_SIGNAL,
-        new AnypathFrame(cost, 0, 0, null, takeAcknowledgements(cost, nowUs)),
+        new AnypathFrame(cost, 0, 0, 0, null, takeAcknowledgements(cost, nowUs)),
         nowUs + HoldOff.MAX_US);
   }
 }

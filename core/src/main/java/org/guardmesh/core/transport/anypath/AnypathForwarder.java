@@ -58,7 +58,7 @@ public final class AnypathForwarder {
   private static final int MAX_BASE_RETRY_COUNT = 20;
   private static final int MAX_ENHANCEMENT_RETRY_COUNT = 1;
 
-  /** From this retry on, the sender raises its cost for later parts. */
+  /** From this retry on, the sender raises its cost for later parts, and standbys help. */
   private static final int PENALTY_RETRY_COUNT = 2;
 
   /** From this retry on, neighbors that are no closer repeat the part, and it counts as late. */
@@ -71,8 +71,11 @@ public final class AnypathForwarder {
   /** Command acknowledges early in the hold-off, before the other candidates forward. */
   private static final double COMMAND_WAIT_SHARE = 0.1;
 
-  /** A cost that this node has not had for this long must not pass on to newer parts. */
-  private static final long MAX_COST_AGE_US = 500_000;
+  /** A part whose cost is this far below its holder's has no cheaper node to go to. */
+  private static final int RESTART_RISE = AnypathCost.UNIT;
+
+  /** About this many standbys help with a stuck part, in case no forwarder is in range. */
+  private static final int STANDBY_HELPER_COUNT = 8;
 
   /** Separates the many candidates of a crowd that have the same cost. */
   private static final long CROWD_JITTER_US = 5_000;
@@ -87,7 +90,8 @@ public final class AnypathForwarder {
     private final ChunkStore store;
     private final Grant grant;
     private final BurstEncoder encoder;
-    private final @Nullable PartTable[] layerTables = new PartTable[FlowRank.MAX_LAYER + 1];
+    private final @Nullable PartTable[] tables =
+        new PartTable[(FlowRank.MAX_LAYER + 1) * (AnypathFrame.MAX_GENERATION + 1)];
 
     private long sentUs = Timer.DISTANT_PAST_US;
     private int outstandingCount;
@@ -112,15 +116,17 @@ public final class AnypathForwarder {
       ErasureCode code = new ErasureCode(chunk.getData(), header.getSymbolCount());
       for (int index = 0; index < header.getSymbolCount(); index++) {
         chunk.countSentSymbol();
-        take(this, chunk, index, code.encode(index), startUs, 0).isOrigin = true;
+        take(this, activate(chunk.getLayer(), 0), chunk, index, code.encode(index), startUs, 0)
+                .isOrigin =
+            true;
       }
     }
 
-    /** Handles a part that a verified neighbor has sent in a burst that ends at {@code endUs}. */
+    /** Handles a recent part that a neighbor has sent in a burst that ends at {@code endUs}. */
     public void onPart(Neighbor sender, AnypathFrame frame, Chunk chunk, Symbol part, long endUs) {
       long nowUs = context.getNowUs();
       ChunkHeader header = part.getBurst().chunk();
-      PartTable table = activate(header.getLayer());
+      PartTable table = activate(header.getLayer(), frame.generation());
       int knownCost = table.getCost(header.sequence(), part.getIndex());
       table.onPart(header, part.getIndex(), frame.cost(), nowUs);
       if (sender.getMedium() != Medium.RADIO) {
@@ -146,6 +152,9 @@ public final class AnypathForwarder {
               frame.cost(),
               endUs + (long) (COMMAND_WAIT_SHARE * limitUs) + timing.drawUs(JITTER_US));
         }
+      } else if (gradient.isStandby() && !drawStandbyHelp(frame)) {
+        // This round's forwarders are enough. Hundreds of candidates would not hear each other.
+        return;
       } else if (nowUs < grant.getPauseEndUs()) {
         // Other candidates may be free to forward the part.
         return;
@@ -153,6 +162,7 @@ public final class AnypathForwarder {
         double share = HoldOff.getShare(progress);
         take(
             this,
+            table,
             chunk,
             part.getIndex(),
             part.getPayload(),
@@ -160,7 +170,7 @@ public final class AnypathForwarder {
                 + (long) (share * limitUs)
                 + timing.drawUs((long) (CROWD_JITTER_US * (timing.getCrowdFactor() - 1))),
             share);
-      } else if (progress > 0 && frame.retryCount() > 0) {
+      } else if ((progress > 0 || knownCost < frame.cost()) && frame.retryCount() > 0) {
         acknowledger.schedule(
             table, part, frame.cost(), endUs + BATCH_US + timing.drawUs(limitUs / 2));
       } else if (isStuck
@@ -169,7 +179,13 @@ public final class AnypathForwarder {
           && drawRescue(progress)) {
         PendingPart rescued =
             take(
-                this, chunk, part.getIndex(), part.getPayload(), endUs + timing.drawUs(limitUs), 1);
+                this,
+                table,
+                chunk,
+                part.getIndex(),
+                part.getPayload(),
+                endUs + timing.drawUs(limitUs),
+                1);
         rescued.cost = table.getCost(header.sequence(), part.getIndex());
         rescued.isRescue = true;
       }
@@ -181,8 +197,14 @@ public final class AnypathForwarder {
       link.broadcast(
           Medium.LAN,
           profile.dataClass(),
-          new AnypathFrame(0, 0, 0, copy, List.of()),
+          new AnypathFrame(0, 0, 0, 0, copy, List.of()),
           chunk.getExpiryUs());
+    }
+
+    private boolean drawStandbyHelp(AnypathFrame frame) {
+      return frame.retryCount() >= PENALTY_RETRY_COUNT
+          && context.getRandom().nextDouble() * link.getNeighbors(Medium.RADIO).size()
+              < STANDBY_HELPER_COUNT;
     }
 
     /** A few neighbors beside a stuck sender repeat its part, in case one of them has a way on. */
@@ -195,11 +217,12 @@ public final class AnypathForwarder {
       grant.onRetry(profile.equals(MediaProfile.VOICE) ? VOICE_RETRY_WEIGHT : RETRY_WEIGHT);
     }
 
-    private PartTable activate(int layer) {
-      PartTable table = layerTables[layer];
+    private PartTable activate(int layer, int generation) {
+      int index = generation * (FlowRank.MAX_LAYER + 1) + layer;
+      PartTable table = tables[index];
       if (table == null) {
-        table = new PartTable(streamTag, layer);
-        layerTables[layer] = table;
+        table = new PartTable(streamTag, layer, generation);
+        tables[index] = table;
       }
       acknowledger.add(table);
       return table;
@@ -209,15 +232,11 @@ public final class AnypathForwarder {
   /** A part for which this node is responsible. */
   private static final class PendingPart {
     private final Flow flow;
-    private final PartTable table;
+    private PartTable table;
     private final Chunk chunk;
     private final int index;
     private final byte[] payload;
     private int cost;
-
-    /** When {@link #cost} was this node's own. */
-    private long costUs;
-
     private long dueUs;
 
     private double waitShare;
@@ -274,18 +293,23 @@ public final class AnypathForwarder {
     return new Flow(stream, store, grant, encoder);
   }
 
-  /** Applies the acknowledgements of a verified neighbor's frame. */
-  public void onAcknowledgements(Neighbor sender, AnypathFrame frame) {
+  /** Applies the acknowledgements of a frame. A replay does no harm, as they remain true. */
+  public void onAcknowledgements(AnypathFrame frame) {
     acknowledger.merge(frame);
   }
 
   private PendingPart take(
-      Flow flow, Chunk chunk, int index, byte[] payload, long dueUs, double waitShare) {
-    PartTable table = flow.activate(chunk.getLayer());
-    pending.removeIf(other -> other.chunk.equals(chunk) && other.index == index);
+      Flow flow,
+      PartTable table,
+      Chunk chunk,
+      int index,
+      byte[] payload,
+      long dueUs,
+      double waitShare) {
+    pending.removeIf(
+        other -> other.table.equals(table) && other.chunk.equals(chunk) && other.index == index);
     PendingPart part = new PendingPart(flow, table, chunk, index, payload);
     part.cost = gradient.getCost();
-    part.costUs = context.getNowUs();
     part.dueUs = dueUs;
 
     part.waitShare = waitShare;
@@ -363,70 +387,61 @@ public final class AnypathForwarder {
       }
     }
     burst.sort(SEND_ORDER);
-    boolean isOutdated = hasOutdatedCost(burst.get(0), nowUs);
-    burst.removeIf(part -> hasOutdatedCost(part, nowUs) != isOutdated);
     boolean isOrigin = burst.get(0).isOrigin && burst.get(0).sendCount == 0;
     burst =
         burst.subList(0, Math.min(burst.size(), isOrigin ? SOURCE_BURST_COUNT : MAX_BURST_COUNT));
-    int cost = updateCosts(burst, isOutdated, nowUs);
-    List<PartAcknowledgement> acknowledgements = acknowledger.takeAcknowledgements(cost, nowUs);
+    burst.forEach(part -> updateCost(part, nowUs));
     if (burst.stream().anyMatch(part -> part.sendCount >= PENALTY_RETRY_COUNT)) {
       gradient.onPartUnanswered();
     }
     long durationUs = timing.getFullBurstUs(burst.size());
     pausedUntilUs = nowUs + durationUs + (isOrigin ? (long) (SOURCE_PAUSE_FACTOR * durationUs) : 0);
+    List<PartAcknowledgement> acknowledgements = List.of();
     for (int index = 0; index < burst.size(); index++) {
-      send(burst.get(index), burst.size() - 1 - index, cost, acknowledgements, nowUs + durationUs);
+      PendingPart part = burst.get(index);
+      if (index == 0 || part.cost != burst.get(index - 1).cost) {
+        acknowledgements = acknowledger.takeAcknowledgements(part.cost, nowUs);
+      }
+      send(part, burst.size() - 1 - index, acknowledgements, nowUs + durationUs);
     }
   }
 
   /**
-   * Returns the cost that a burst states. A part keeps the cost at which it was taken, however this
-   * node's has risen since, and follows it when it falls. A live feed always has a pending part, so
-   * an outdated cost stays among the parts that have one, or it would be inherited forever.
+   * A part follows this node's cost when it falls. It cannot follow a rise, or two nodes could
+   * release it to each other. If it is unanswered after one, it starts its next generation instead.
    */
-  private int updateCosts(List<PendingPart> burst, boolean isOutdated, long nowUs) {
+  private void updateCost(PendingPart part, long nowUs) {
+    if (part.isRescue) {
+      return;
+    }
+    int generation = part.table.getGeneration();
     int cost = gradient.getCost();
-    long costUs = nowUs;
-    for (PendingPart part : burst) {
-      if (!part.isRescue && part.cost < cost) {
-        cost = part.cost;
-        costUs = part.costUs;
-      }
+    if (part.sendCount >= PENALTY_RETRY_COUNT
+        && gradient.getPathCost() - part.cost > RESTART_RISE
+        && part.chunk.getLayer() == 0
+        && cost != CommandGradient.NO_PATH
+        && generation < AnypathFrame.MAX_GENERATION) {
+      counters.increment(MediaCounter.MEDIA_PARTS_RESTARTED);
+      part.table = part.flow.activate(0, generation + 1);
+      part.cost = cost;
+      part.sendCount = 0;
     }
-    for (PendingPart part : pending) {
-      if (cost < part.cost
-          && !part.hasPassed()
-          && !part.isRescue
-          && (!isOutdated || hasOutdatedCost(part, nowUs))) {
-        part.cost = cost;
-        part.costUs = costUs;
-        part.table.onPart(part.chunk.getHeader(), part.index, cost, nowUs);
-      }
-    }
-    return cost;
-  }
-
-  private boolean hasOutdatedCost(PendingPart part, long nowUs) {
-    return nowUs - part.costUs > MAX_COST_AGE_US
-        && gradient.getCost() - part.cost > AnypathCost.UNIT / 2;
+    part.cost = Math.min(part.cost, cost);
+    part.table.onPart(part.chunk.getHeader(), part.index, part.cost, nowUs);
   }
 
   private void send(
-      PendingPart part,
-      int remaining,
-      int cost,
-      List<PartAcknowledgement> acknowledgements,
-      long endUs) {
+      PendingPart part, int remaining, List<PartAcknowledgement> acknowledgements, long endUs) {
     long nowUs = context.getNowUs();
     Chunk chunk = part.chunk;
     Flow flow = part.flow;
     long limitUs =
         HoldOff.getLimitUs(
-            FlowRank.isVoice(chunk.getHeader().baseRank()),
-            chunk.getHeader().isUrgent(),
+            FlowRank.isVoice(chunk.getHeader().baseRank()) || chunk.getHeader().isUrgent()
+                ? HoldOff.URGENT
+                : HoldOff.ROUTINE,
             link.getLoadMonitor().getUtilization(),
-            cost,
+            part.cost,
             gradient.getCandidateCount(),
             nowUs - chunk.getCaptureUs());
     Symbol symbol =
@@ -434,7 +449,13 @@ public final class AnypathForwarder {
     link.broadcast(
         Medium.RADIO,
         flow.profile.getTrafficClass(chunk.getLayer()),
-        new AnypathFrame(cost, (int) (limitUs / 1_000), part.sendCount, symbol, acknowledgements),
+        new AnypathFrame(
+            part.cost,
+            (int) (limitUs / 1_000),
+            part.sendCount,
+            part.table.getGeneration(),
+            symbol,
+            acknowledgements),
         chunk.getExpiryUs());
     flow.grant.chargeSymbol(symbol, true);
     flow.sentUs = nowUs;

@@ -4,48 +4,56 @@ import org.guardmesh.core.routing.gradient.AnypathCost;
 
 /** How long the receivers of a part wait, so that the one closest to command forwards it first. */
 final class HoldOff {
-  /** A shorter hold-off causes more duplicates, which only a loaded channel cannot afford. */
-  private static final long IDLE_US = 40_000;
+  /**
+   * The limits for one kind of part. A shorter hold-off causes more duplicates, which only a loaded
+   * channel cannot afford.
+   *
+   * @param ageBudgetUs hold-offs shrink so that a part reaches command at about this age
+   * @param minLateUs but not below this
+   */
+  record Limits(long idleUs, long loadedUs, long ageBudgetUs, long minLateUs) {}
 
   static final long MAX_US = 120_000;
-  private static final double FULL_LOAD = 0.3;
+  static final Limits ROUTINE = new Limits(40_000, MAX_US, 550_000, 50_000);
 
   /** For voice, and for a keyframe that a screen waits for. */
-  private static final long URGENT_US = 20_000;
+  static final Limits URGENT = new Limits(20_000, 40_000, 250_000, 20_000);
 
-  /**
-   * Hold-offs shrink so that a part reaches command at about this age, but not below the minimum.
-   */
-  private static final long AGE_BUDGET_US = 550_000;
-
-  private static final long MIN_LATE_US = 50_000;
+  private static final double FULL_LOAD = 0.3;
   private static final double MEAN_WAIT_SHARE = 0.45;
 
-  /** Few candidates need little time to be told apart. */
-  private static final long PER_CANDIDATE_US = 25_000;
+  /** Few candidates need little time to be told apart, and a single one needs none. */
+  private static final long PER_CANDIDATE_US = 75_000;
+
+  private static final double MIN_CANDIDATE_COUNT = 1.0 / 6;
 
   private static final long MIN_US = 8_000;
 
   /** A receiver with this much progress does not wait. */
-  private static final double MAX_PROGRESS = 1.8 * AnypathCost.UNIT;
+  private static final double MAX_PROGRESS = 3 * AnypathCost.UNIT;
 
   private HoldOff() {}
 
   /** Returns the longest hold-off for a part of {@code ageUs} that a node of {@code cost} sends. */
-  static long getLimitUs(
-      boolean isVoice, boolean isUrgent, double load, int cost, double candidateCount, long ageUs) {
-    double loadedUs = IDLE_US + (MAX_US - IDLE_US) * Math.min(1, load / FULL_LOAD);
+  static long getLimitUs(Limits limits, double load, int cost, double candidateCount, long ageUs) {
+    double loadedUs =
+        limits.idleUs() + (limits.loadedUs() - limits.idleUs()) * Math.min(1, load / FULL_LOAD);
     double affordableUs =
-        (double) (AGE_BUDGET_US - ageUs) * AnypathCost.UNIT / (MEAN_WAIT_SHARE * Math.max(1, cost));
-    double limitUs =
-        isVoice || isUrgent ? URGENT_US : Math.max(MIN_LATE_US, Math.min(loadedUs, affordableUs));
-    return (long) Math.min(limitUs, Math.max(MIN_US, PER_CANDIDATE_US * (candidateCount - 0.5)));
+        (double) (limits.ageBudgetUs() - ageUs)
+            * AnypathCost.UNIT
+            / (MEAN_WAIT_SHARE * Math.max(1, cost));
+    double limitUs = Math.max((double) limits.minLateUs(), Math.min(loadedUs, affordableUs));
+    return (long)
+        Math.min(
+            limitUs, Math.max(MIN_US, PER_CANDIDATE_US * (candidateCount - MIN_CANDIDATE_COUNT)));
   }
 
   /**
    * Returns the share of the limit that a receiver waits, whose cost is lower by {@code progress}.
    */
   static double getShare(int progress) {
-    return Math.max(0, 1 - progress / MAX_PROGRESS);
+    double shortfall = Math.max(0, 1 - progress / MAX_PROGRESS);
+    // Receivers with much progress are rare, so they need less time to be told apart.
+    return shortfall * Math.sqrt(shortfall);
   }
 }

@@ -8,8 +8,8 @@ import org.guardmesh.core.transport.message.PartAcknowledgement;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What this node knows of the progress of one layer's parts: for each, the lowest cost at which a
- * node has taken responsibility for it.
+ * What this node knows of the progress of one layer's parts in one generation: for each, the lowest
+ * cost at which a node has taken responsibility for it.
  *
  * <p>A node gives a part up only for a strictly lower cost than the one at which it took the part.
  * Two nodes therefore never release a part to each other, however their costs change meanwhile.
@@ -21,20 +21,28 @@ final class PartTable {
 
   private final int streamTag;
   private final int layer;
+  private final int generation;
   private final int[] sequences = new int[CAPACITY];
   private final long[] heardUs = new long[CAPACITY];
   private final char[] costs = new char[CAPACITY * PART_COUNT];
   private int newestSequence = -1;
   private long lastHeardUs = Timer.DISTANT_PAST_US;
 
-  PartTable(int streamTag, int layer) {
+  PartTable(int streamTag, int layer, int generation) {
     this.streamTag = streamTag;
     this.layer = layer;
+    this.generation = generation;
     Arrays.fill(sequences, -1);
   }
 
   boolean matches(PartAcknowledgement acknowledgement) {
-    return acknowledgement.streamTag() == streamTag && acknowledgement.layer() == layer;
+    return acknowledgement.streamTag() == streamTag
+        && acknowledgement.layer() == layer
+        && acknowledgement.generation() == generation;
+  }
+
+  int getGeneration() {
+    return generation;
   }
 
   /** Returns when a part was last sent or received. */
@@ -95,7 +103,12 @@ final class PartTable {
     return wholeMask == 0 && partialCount == 0
         ? null
         : new PartAcknowledgement(
-            streamTag, layer, newestSequence, wholeMask, Arrays.copyOf(partials, partialCount));
+            streamTag,
+            layer,
+            generation,
+            newestSequence,
+            wholeMask,
+            Arrays.copyOf(partials, partialCount));
   }
 
   private void lowerCosts(int sequence, int parts, int cost) {

@@ -26,7 +26,7 @@ public final class CandidateSelector {
   static final int DEAD_END_COST = 2 * Neighbor.UNIT_COST;
 
   /**
-   * In a dead end that is this much deeper, a chunk waits at each hop for a flood, and leaves it
+   * In a dead end that is this much deeper, a chunk waits at each hop for a round, and leaves it
    * the airtime.
    */
   private static final double DEEP_DEAD_END_FACTOR = 1.1;
@@ -34,21 +34,12 @@ public final class CandidateSelector {
   private static final int MAX_UPLINK_ATTEMPTS = 2;
   private static final long UPLINK_HOLD_DOWN_US = 1_000_000;
 
-  /** For this long after a flood, a detour carries no enhancement, so that the backlog drains. */
-  private static final long BACKLOG_US = 1_200_000;
-
   private static final long SUCCESSOR_LIFETIME_US = 3_000_000;
 
   /**
    * A chunk that returns more often is circling, and waits at each visit for the gradient to heal.
    */
   private static final int MAX_PROMPT_VISITS = 2;
-
-  /**
-   * A flood takes the cheapest path, so if it costs this much more than the beacons claim, they are
-   * outdated.
-   */
-  private static final double OUTDATED_COST_FACTOR = 1.1;
 
   /** With other candidates to fall back on, a lossy link counts for less than its cost. */
   private static final double LINK_WEIGHT = 0.75;
@@ -73,7 +64,6 @@ public final class CandidateSelector {
   private final UplinkGrants uplinkGrants;
   private @Nullable Neighbor successor;
   private long successorUs;
-  private boolean isMeshOutdated;
   private long returnedUs = Timer.DISTANT_PAST_US;
   private long uplinkFailedUs = Timer.DISTANT_PAST_US;
 
@@ -129,33 +119,18 @@ public final class CandidateSelector {
       // and an emergency call must cross that.
       return List.of();
     }
-    boolean isFollowingFlood = record.getPath() == CommandPath.FLOOD;
-    // A flood that has crossed congestion takes needless detours.
-    boolean mayFollowFlood = !gradient.isCongested();
-    if (mayFollowFlood && !isFollowingFlood && !isInDeadEnd(record)) {
-      compareFloodCost();
-    }
-    if (isFollowingFlood || (mayFollowFlood && (isInDeadEnd(record) || isMeshOutdated))) {
-      if (chunk.getLayer() > 0
-          && (isInDeadEnd(record) || nowUs - gradient.getFloodStartUs() < BACKLOG_US)) {
+    if (isInDeadEnd(record)) {
+      if (chunk.getLayer() > 0) {
         return null;
       }
-      List<Neighbor> candidates = findCandidates(CommandPath.FLOOD, chunk);
-      if (!candidates.isEmpty()) {
-        if (!isFollowingFlood) {
-          counters.increment(MediaCounter.MEDIA_DEAD_ENDS);
-          record.switchPath(CommandPath.FLOOD, gradient.getCost(CommandPath.FLOOD));
-        }
-        return isBackingOff(record) ? List.of() : candidates;
+      if (record.getPath() == CommandPath.MESH && gradient.hasRisen()) {
+        counters.increment(MediaCounter.MEDIA_DEAD_ENDS);
+        record.switchPath(CommandPath.RESEND, gradient.getCost(CommandPath.RESEND));
+      } else if (record.getAttemptCount() + record.getWaitCount() == 0 && isInDeepDeadEnd(record)) {
+        return List.of();
       }
     }
     if (isBackingOff(record)) {
-      return List.of();
-    }
-    if (record.getAttemptCount() + record.getWaitCount() == 0
-        && !isFollowingFlood
-        && gradient.getCost(CommandPath.MESH)
-            > DEEP_DEAD_END_FACTOR * record.getCost() + 2 * DEAD_END_COST) {
       return List.of();
     }
     List<Neighbor> candidates = findCandidates(CommandPath.MESH, chunk);
@@ -251,19 +226,9 @@ public final class CandidateSelector {
     return excessVisitCount > 0 && record.getWaitCount() < Math.pow(2, excessVisitCount - 1);
   }
 
-  /** Returns whether the flood had no path as cheap as the beacons claimed, when last compared. */
-  boolean isMeshOutdated() {
-    return isMeshOutdated;
-  }
-
-  /** Updates {@link #isMeshOutdated}. */
-  void compareFloodCost() {
-    int floodCost = gradient.getCost(CommandPath.FLOOD);
-    // While the beacons' costs rise, they pass the threshold long before the dead end has filled.
-    double factor = isMeshOutdated ? 1 : OUTDATED_COST_FACTOR;
-    isMeshOutdated =
-        floodCost != CommandGradient.NO_PATH
-            && floodCost > factor * gradient.getCost(CommandPath.MESH) + DEAD_END_COST;
+  private boolean isInDeepDeadEnd(CustodyRecord record) {
+    return gradient.getCost(record.getPath())
+        > DEEP_DEAD_END_FACTOR * record.getCost() + 2 * DEAD_END_COST;
   }
 
   private boolean isInDeadEnd(CustodyRecord record) {

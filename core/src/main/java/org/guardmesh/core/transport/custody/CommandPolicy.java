@@ -65,7 +65,6 @@ public final class CommandPolicy implements NextHopPolicy {
   /** Within about two hops of command, further candidates would only add copies. */
   private static final int MIN_ANYPATH_COST = 13 * AnypathCost.UNIT / 5;
 
-  private static final int MAX_RESEND_COUNT = 32;
   private static final double CONGESTION_TIMEOUT_FACTOR = 0.7;
 
   /** From this congestion delay on, a few unanswered offers say nothing about the candidates. */
@@ -122,36 +121,17 @@ public final class CommandPolicy implements NextHopPolicy {
     chunk.findOrAddCustody().offerLocally(selector.selectFirstPath());
   }
 
-  /**
-   * Pushes a base chunk once more at its source, and all later ones if they have gone into a dead
-   * end too.
-   */
-  public void resend(int firstSequence, long nowUs) {
-    selector.compareFloodCost();
-    int count = selector.isMeshOutdated() ? MAX_RESEND_COUNT : 1;
-    for (int index = 0;
-        index < count && index <= store.getNewestSequence() - firstSequence;
-        index++) {
-      Chunk chunk = store.findComplete(0, firstSequence + index);
-      if (chunk != null && !store.isSuperseded(chunk.getSequence())) {
-        restart(chunk, nowUs);
-      }
-    }
-  }
-
-  /** The flood path supersedes what the nodes on the way remember of the first attempt. */
-  private void restart(Chunk chunk, long nowUs) {
-    CustodyRecord record = chunk.findCustody();
-    int cost = gradient.getCost(CommandPath.FLOOD);
-    if (record != null && record.getPath() == CommandPath.MESH && record.isSettled()) {
-      CommandPath path =
-          cost != CommandGradient.NO_PATH
-                  && !gradient.isCongested()
-                  && nowUs - gradient.getFloodStartUs() < 500_000
-              ? CommandPath.FLOOD
-              : CommandPath.MESH;
+  /** Pushes base chunk {@code sequence} once more at its source. */
+  public void resend(int sequence, long nowUs) {
+    Chunk chunk = store.findComplete(0, sequence);
+    CustodyRecord record = chunk == null ? null : chunk.findCustody();
+    if (chunk != null
+        && record != null
+        && !store.isSuperseded(sequence)
+        && record.getPath() != CommandPath.UPLINK
+        && record.isSettled()) {
       increment(MediaCounter.MEDIA_CHUNKS_RESENT);
-      record.switchPath(path, gradient.getCost(path));
+      record.switchPath(CommandPath.RESEND, gradient.getCost(CommandPath.RESEND));
       offer(chunk, record, nowUs);
     }
   }
@@ -162,7 +142,7 @@ public final class CommandPolicy implements NextHopPolicy {
   public void onCustody(Neighbor sender, Chunk chunk, Custody custody, long endUs, long nowUs) {
     CustodyRecord record = chunk.findOrAddCustody();
     commandBoundUs = nowUs;
-    gradient.onCostHeard(custody.path(), sender, custody.gradientCost());
+    gradient.onCostHeard(sender, custody.gradientCost());
     int index = custody.indexOf(context.getDeviceId());
     if (record.supersedes(custody)) {
       if (index >= 0 && record.getOfferer() == null) {
@@ -221,6 +201,7 @@ public final class CommandPolicy implements NextHopPolicy {
   }
 
   public void onComplete(Chunk chunk, long nowUs) {
+    gradient.onMedia();
     CustodyRecord record = chunk.findCustody();
     Neighbor offerer = record == null ? null : record.getOfferer();
     if (gradient.isCommand()
@@ -410,8 +391,7 @@ public final class CommandPolicy implements NextHopPolicy {
         record.getPath(),
         ids,
         gradient.isCommand() && chunk.isComplete() ? 0 : record.getCost(),
-        gradient.getCost(
-            record.getPath() == CommandPath.FLOOD ? CommandPath.FLOOD : CommandPath.MESH),
+        gradient.getCost(CommandPath.MESH),
         !candidates.isEmpty() && record.getAttemptCount() > 1);
   }
 

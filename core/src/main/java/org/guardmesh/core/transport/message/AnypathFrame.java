@@ -16,22 +16,26 @@ import org.jspecify.annotations.Nullable;
  * @param cost the sender's {@link AnypathCost}
  * @param holdOffMs the longest time for which a receiver waits before it forwards the part
  * @param retryCount how often the sender has sent the part before
+ * @param generation how often the part has started again at a higher cost. Each generation is
+ *     forwarded and acknowledged by itself
  * @param acknowledgements as many as fit the datagram are encoded, in this order
  */
 public record AnypathFrame(
     int cost,
     int holdOffMs,
     int retryCount,
+    int generation,
     @Nullable Symbol part,
     List<PartAcknowledgement> acknowledgements)
     implements Message {
   static final int MAX_RETRY_COUNT = 63;
+  public static final int MAX_GENERATION = 3;
   public static final MessageType<AnypathFrame> TYPE = new MessageType<>(64, AnypathFrame::decode);
 
   private static AnypathFrame decode(WireReader reader) {
     int cost = reader.readU16();
     int holdOffMs = reader.readU8();
-    int bits = reader.readVarint(2 * MAX_RETRY_COUNT + 1);
+    int bits = reader.readVarint(8 * MAX_RETRY_COUNT + 7);
     Symbol part = (bits & 1) == 0 ? null : Symbol.TYPE.decoder().decode(reader);
     if (part != null && part.getIndex() >= part.getBurst().chunk().getSymbolCount()) {
       throw new MalformedException("anypath part has the coded index " + part.getIndex());
@@ -40,7 +44,8 @@ public record AnypathFrame(
     while (reader.getRemaining() > 0) {
       acknowledgements.add(PartAcknowledgement.decode(reader));
     }
-    return new AnypathFrame(cost, holdOffMs, bits >> 1, part, acknowledgements);
+    return new AnypathFrame(
+        cost, holdOffMs, bits >> 3, bits >> 1 & MAX_GENERATION, part, acknowledgements);
   }
 
   @Override
@@ -53,7 +58,7 @@ public record AnypathFrame(
     int maxSize = writer.getSize() + Message.MAX_BODY_BYTES;
     writer.writeU16(cost);
     writer.writeU8(holdOffMs);
-    writer.writeVarint(retryCount << 1 | (part == null ? 0 : 1));
+    writer.writeVarint(retryCount << 3 | generation << 1 | (part == null ? 0 : 1));
     if (part != null) {
       part.encode(writer);
     }

@@ -10,8 +10,7 @@ import org.guardmesh.core.wire.WireWriter;
  *
  * @param candidates the devices that may take over, closest to command first; empty in a claim
  * @param cost the chunk's progress: see {@link CustodyRecord#getCost}
- * @param gradientCost the sender's cost to command now: by the flood on that path, and otherwise by
- *     the mesh
+ * @param gradientCost the sender's mesh cost to command now
  * @param isRetry whether an earlier offer went unanswered, so that any neighbor may answer this one
  */
 public record Custody(
@@ -19,7 +18,7 @@ public record Custody(
   static final int MAX_CANDIDATE_COUNT = 6;
 
   static Custody decode(WireReader reader) {
-    int bits = reader.readVarint(2 * CommandPath.FLOOD.ordinal() + 1);
+    int bits = reader.readVarint(2 * CommandPath.RESEND.ordinal() + 1);
     CommandPath path = CommandPath.values()[bits >> 1];
     int cost = reader.readU16();
     int gradientCost = reader.readU16();

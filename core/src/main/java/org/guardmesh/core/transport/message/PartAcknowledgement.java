@@ -10,12 +10,13 @@ import org.guardmesh.core.wire.WireWriter;
  * responsible.
  *
  * @param streamTag see {@link StreamId#getTag}
+ * @param generation see {@link AnypathFrame#generation}
  * @param wholeMask bit i is set if that holds for all parts of chunk {@code newestSequence - i}
  * @param partials for each other chunk that has such parts: its distance from {@code
  *     newestSequence}, shifted left by {@link ChunkHeader#MAX_SYMBOL_COUNT}, and the parts' mask
  */
 public record PartAcknowledgement(
-    int streamTag, int layer, int newestSequence, long wholeMask, int[] partials) {
+    int streamTag, int layer, int generation, int newestSequence, long wholeMask, int[] partials) {
   /** The greatest distance from {@code newestSequence}. */
   public static final int MAX_DISTANCE = 48;
 
@@ -24,19 +25,27 @@ public record PartAcknowledgement(
 
   static PartAcknowledgement decode(WireReader reader) {
     int streamTag = (int) reader.readUnsigned(StreamId.TAG_BYTES);
-    int bits = reader.readVarint(MAX_PARTIAL_COUNT << 2 | FlowRank.MAX_LAYER);
-    int[] partials = new int[bits >> 2];
+    int bits =
+        reader.readVarint(
+            MAX_PARTIAL_COUNT << 4 | AnypathFrame.MAX_GENERATION << 2 | FlowRank.MAX_LAYER);
+    int[] partials = new int[bits >> 4];
     int newestSequence = reader.readVarint(Advert.MAX_SEQUENCE - 1);
     long wholeMask = reader.readVarint();
     Arrays.setAll(
         partials,
         index -> reader.readVarint(MAX_DISTANCE << ChunkHeader.MAX_SYMBOL_COUNT | ALL_PARTS));
-    return new PartAcknowledgement(streamTag, bits & 3, newestSequence, wholeMask, partials);
+    return new PartAcknowledgement(
+        streamTag,
+        bits & 3,
+        bits >> 2 & AnypathFrame.MAX_GENERATION,
+        newestSequence,
+        wholeMask,
+        partials);
   }
 
   void encode(WireWriter writer) {
     writer.writeUnsigned(streamTag, StreamId.TAG_BYTES);
-    writer.writeVarint(partials.length << 2 | layer);
+    writer.writeVarint(partials.length << 4 | generation << 2 | layer);
     writer.writeVarint(newestSequence);
     writer.writeVarint(wholeMask);
     for (int partial : partials) {

@@ -12,6 +12,8 @@ public enum MediaCounter implements Counter {
   MEDIA_PARTS_FORWARDED,
   /** Parts sent again, because no device closer to command was heard to have them. */
   MEDIA_PARTS_RETRIED,
+  /** Unanswered parts that started again, because the cost to command had risen. */
+  MEDIA_PARTS_RESTARTED,
   /** Frames that only acknowledge parts. */
   MEDIA_ACKNOWLEDGEMENTS_SENT,
   /** Flows that this device has stopped, because its radio was overloaded. */
@@ -33,13 +35,15 @@ public enum MediaCounter implements Counter {
   MEDIA_STATUSES_SENT,
   /** Routed requests that ask a source for a keyframe, an announcement or a reply. */
   MEDIA_QUERIES_SENT,
+  /** Those of them that were flooded, because the routed ones had brought no keyframe. */
+  MEDIA_QUERIES_FLOODED,
   /** Custody offers that were sent without the chunk. */
   MEDIA_HANDOFFS_SENT,
   /** Claims of a command-bound chunk. */
   MEDIA_CLAIMS_SENT,
   /** Custody offers that no candidate was heard to claim. */
   MEDIA_CLAIM_TIMEOUTS,
-  /** Command-bound chunks that left a dead end along command's latest flood. */
+  /** Chunks in custody that started again in a dead end, after a round had raised the costs. */
   MEDIA_DEAD_ENDS,
   /** Reports from forwarders that lack airtime for one of this device's streams. */
   MEDIA_LIMITS_RECEIVED,

@@ -122,6 +122,6 @@ class AnypathGradientTest {
   }
 
   private static GradientAdvert createAdvert(int anypathCost, double headroom) {
-    return new GradientAdvert(1, 2, 3, 4, 5, 0, anypathCost, headroom, 4.5, Site.COMPLETE);
+    return new GradientAdvert(1, 1, true, 2, 3, 4, 5, 0, anypathCost, headroom, 4.5, Site.COMPLETE);
   }
 }

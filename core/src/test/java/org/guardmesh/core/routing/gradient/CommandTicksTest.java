@@ -40,6 +40,6 @@ class CommandTicksTest {
   }
 
   private void receiveTick(int tick, long nowUs) {
-    ticks.onTick(new GradientAdvert(tick, 0, 0, 0, 0, 0, 0, 0, 0, Site.COMPLETE), nowUs);
+    ticks.onTick(new GradientAdvert(tick, 0, true, 0, 0, 0, 0, 0, 0, 0, 0, Site.COMPLETE), nowUs);
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import org.guardmesh.core.api.ClientListener;
+import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.testing.TestDevice;
 import org.guardmesh.core.testing.TestNetwork;
@@ -21,6 +22,7 @@ class KeyframeRequestTest {
   private final List<TestDevice> devices = network.addGuards(2);
   private VideoApi camera;
   private VideoApi viewer;
+  private MeshNode viewerNode;
   private int cameraRequestCount;
   private int answeredCount;
   private boolean isCameraAnswering = true;
@@ -38,7 +40,8 @@ class KeyframeRequestTest {
               return null;
             });
     camera = devices.get(0).bootNode((ClientListener) listener).getVideo();
-    viewer = devices.get(1).bootNode().getVideo();
+    viewerNode = devices.get(1).bootNode();
+    viewer = viewerNode.getVideo();
     network.runForMs(6_000);
     camera.startPublishing("vp8");
     viewer.watch(1);
@@ -53,6 +56,7 @@ class KeyframeRequestTest {
     publishForMs(4_000);
 
     assertThat(cameraRequestCount).isEqualTo(1);
+    assertThat(viewerNode.getCounters()).containsEntry("media_queries_flooded", 0L);
   }
 
   /** The viewer has that keyframe, so it cannot be the answer. */
@@ -78,13 +82,14 @@ class KeyframeRequestTest {
   }
 
   @Test
-  void lostRequestIsRepeated() throws RefusedException {
+  void lostRequestIsRepeatedInAFlood() throws RefusedException {
     // The camera's client loses the first request, which the mesh cannot tell from its own loss.
     answeredCount = 1;
     viewer.requestKeyframe(1);
     publishForMs(4_000);
 
     assertThat(cameraRequestCount).isEqualTo(2);
+    assertThat(viewerNode.getCounters()).containsEntry("media_queries_flooded", 1L);
   }
 
   @Test

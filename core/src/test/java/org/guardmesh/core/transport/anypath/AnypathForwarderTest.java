@@ -47,6 +47,9 @@ class AnypathForwarderTest {
   private static final int HOLD_OFF_MS = 50;
   private static final int UNIT = AnypathCost.UNIT;
 
+  /** A receiver with this much progress forwards at once. */
+  private static final int FULL_PROGRESS = 3 * UNIT;
+
   private TransportFixture node;
 
   /** The cost of device 1 before any of its parts goes unanswered. */
@@ -81,7 +84,9 @@ class AnypathForwarderTest {
   @Test
   void receiverWithMoreProgressForwardsSooner() {
     List<Long> delaysUs =
-        IntStream.of(2 * UNIT, UNIT, UNIT / 2, UNIT / 8).mapToObj(this::measureHoldOffUs).toList();
+        IntStream.of(FULL_PROGRESS, UNIT, UNIT / 2, UNIT / 8)
+            .mapToObj(this::measureHoldOffUs)
+            .toList();
 
     assertThat(delaysUs).isSorted().doesNotHaveDuplicates();
     assertThat(delaysUs.get(0)).isLessThan(3_000);
@@ -170,7 +175,7 @@ class AnypathForwarderTest {
   @Test
   void acknowledgementEndsTheRetries() {
     TestChunk chunk = node.createChunk(0, 1);
-    sendPart(chunk, 0, 2 * UNIT, 0);
+    sendPart(chunk, 0, FULL_PROGRESS, 0);
     node.runForMs(5);
 
     acknowledge(chunk, -UNIT);
@@ -227,7 +232,7 @@ class AnypathForwarderTest {
     sendPart(passed, 0, -UNIT, 0);
     node.runForMs(20);
 
-    sendPart(node.createChunk(0, 1), 0, 2 * UNIT, 0);
+    sendPart(node.createChunk(0, 1), 0, FULL_PROGRESS, 0);
     node.runForMs(10);
 
     assertThat(takeParts())
@@ -286,6 +291,7 @@ class AnypathForwarderTest {
             9 * UNIT,
             0,
             0,
+            0,
             node.createSymbol(LAN_ID, chunk, 0, 0, chunk.getPayload(0)),
             List.of()));
     node.runForMs(200);
@@ -334,8 +340,8 @@ class AnypathForwarderTest {
 
     node.send(SIBLING_ID, node.createSymbol(SIBLING_ID, other, 0, 9, other.getPayload(0)));
     node.runForMs(1);
-    sendPart(video, 0, 2 * UNIT, 0);
-    sendPart(voice, 0, 2 * UNIT, 0);
+    sendPart(video, 0, FULL_PROGRESS, 0);
+    sendPart(voice, 0, FULL_PROGRESS, 0);
     node.runForMs(12);
 
     List<Sent<AnypathFrame>> parts = takeParts();
@@ -353,7 +359,7 @@ class AnypathForwarderTest {
     node.terminate(FEED);
 
     for (int sequence = 1; sequence < 150; sequence++) {
-      sendPart(node.createChunk(sequence, 1), 0, 2 * UNIT, 0);
+      sendPart(node.createChunk(sequence, 1), 0, FULL_PROGRESS, 0);
       node.runForMs(5);
     }
 
@@ -366,7 +372,7 @@ class AnypathForwarderTest {
   void pauseForAlertsDropsPartsWithoutAReport() {
     node.airtime.onSignal(CongestionSignal.createForAlerts(FlowClass.PINNED_BASE, 100_000));
 
-    sendPart(node.createChunk(0, 1), 0, 2 * UNIT, 0);
+    sendPart(node.createChunk(0, 1), 0, FULL_PROGRESS, 0);
     node.runForMs(500);
 
     assertThat(takeParts()).isEmpty();
@@ -380,9 +386,9 @@ class AnypathForwarderTest {
     node.send(SIBLING_ID, node.createSymbol(SIBLING_ID, other, 0, 9, other.getPayload(0)));
     node.runForMs(1);
 
-    sendPart(node.createChunk(newerFeed, 0, 0, 1, false), 0, 2 * UNIT, 0);
-    sendPart(node.createChunk(2, 1), 0, 2 * UNIT, 0);
-    sendPart(node.createChunk(1, 1), 0, 2 * UNIT, 0);
+    sendPart(node.createChunk(newerFeed, 0, 0, 1, false), 0, FULL_PROGRESS, 0);
+    sendPart(node.createChunk(2, 1), 0, FULL_PROGRESS, 0);
+    sendPart(node.createChunk(1, 1), 0, FULL_PROGRESS, 0);
     node.runForMs(12);
 
     assertThat(takeParts())
@@ -394,10 +400,10 @@ class AnypathForwarderTest {
   @Test
   void forwardedPartAcknowledgesItselfAndIsNotTakenAgain() {
     TestChunk chunk = node.createChunk(0, 1);
-    sendPart(chunk, 0, 2 * UNIT, 0);
+    sendPart(chunk, 0, FULL_PROGRESS, 0);
     node.runForMs(3);
 
-    sendPart(chunk, 0, 2 * UNIT, 0);
+    sendPart(chunk, 0, FULL_PROGRESS, 0);
     node.runForMs(3);
 
     assertThat(takeParts())
@@ -413,7 +419,7 @@ class AnypathForwarderTest {
     node.runForMs(5);
 
     sendPart(passed, 0, UNIT, 1);
-    sendPart(next, 0, 2 * UNIT, 0);
+    sendPart(next, 0, FULL_PROGRESS, 0);
     node.runForMs(4);
     acknowledge(next, -UNIT);
     node.runForMs(200);
@@ -449,7 +455,7 @@ class AnypathForwarderTest {
 
   @Test
   void ownRetriesCountTowardsTermination() {
-    sendPart(node.createChunk(0, 1), 0, 2 * UNIT, 0);
+    sendPart(node.createChunk(0, 1), 0, FULL_PROGRESS, 0);
     node.runForMs(5);
     assertThat(TestFlows.sumLateCounts(node.airtime)).isZero();
 
@@ -479,7 +485,7 @@ class AnypathForwarderTest {
     for (int source = 20; source < 24; source++) {
       long stream = StreamId.create(source, 0, 0, MediaProfile.VIDEO);
       expectedTags.add(0, StreamId.getTag(stream));
-      sendPart(node.createChunk(stream, 0, 0, 1, false), 0, source < 23 ? -UNIT : 2 * UNIT, 0);
+      sendPart(node.createChunk(stream, 0, 0, 1, false), 0, source < 23 ? -UNIT : FULL_PROGRESS, 0);
       node.runForMs(5);
     }
 
@@ -523,6 +529,43 @@ class AnypathForwarderTest {
     assertThat(laterCost).isGreaterThan(ownCost + UNIT);
   }
 
+  @Test
+  void unansweredPartStartsAgainAtARisenCostAndIgnoresTheEarlierClaims() {
+    node.openDetour();
+    TestChunk chunk = node.createChunk(0, 1);
+    sendPart(chunk, 0, UNIT, 0);
+    node.runForMs(30);
+
+    node.cutGateway();
+    node.runForMs(700);
+
+    AnypathFrame restarted =
+        takeParts().stream()
+            .map(Sent::message)
+            .filter(frame -> frame.generation() == 1)
+            .findFirst()
+            .orElseThrow();
+    assertThat(restarted.cost()).isGreaterThan(ownCost + UNIT);
+    assertThat(restarted.retryCount()).isZero();
+    // A neighbor that repeats this node's own earlier claim does not have the part.
+    acknowledge(chunk, UNIT / 2);
+    node.runForMs(400);
+    assertThat(takeParts()).isNotEmpty();
+  }
+
+  @Test
+  void nodeThatIsNoCloserAcknowledgesARetryForTheForwarderThatItHasHeard() {
+    TestChunk chunk = node.createChunk(0, 1);
+    sendPart(chunk, 0, -2 * UNIT, 0);
+    node.runForMs(5);
+
+    sendPart(chunk, 0, -UNIT / 4, 1);
+    node.runForMs(HOLD_OFF_MS);
+
+    assertThat(node.takeMessages(AnypathFrame.class))
+        .anyMatch(frame -> frame.cost() < ownCost - UNIT / 4 && isAcknowledged(frame, chunk, 0));
+  }
+
   /** Broadcasts another message from device 1, and returns the frames that come with it. */
   private List<AnypathFrame> takePiggybackedFrames() {
     node.takeMessages(AnypathFrame.class);
@@ -539,6 +582,8 @@ class AnypathForwarderTest {
 
   private void boot(Role role) {
     node = new TransportFixture(1, role);
+    // The adverts of the round at 8 s would carry acknowledgements.
+    node.runForMs(200);
     ownCost = node.gradient.getAnypath().getCost();
   }
 
@@ -563,7 +608,7 @@ class AnypathForwarderTest {
     Symbol part = node.createSymbol(UPSTREAM_ID, chunk, index, 0, chunk.getPayload(index));
     node.send(
         UPSTREAM_ID,
-        new AnypathFrame(ownCost + costExcess, HOLD_OFF_MS, retryCount, part, List.of()));
+        new AnypathFrame(ownCost + costExcess, HOLD_OFF_MS, retryCount, 0, part, List.of()));
   }
 
   private void acknowledge(TestChunk chunk, int costExcess) {
@@ -571,10 +616,11 @@ class AnypathForwarderTest {
         new PartAcknowledgement(
             StreamId.getTag(chunk.stream()),
             chunk.header().getLayer(),
+            0,
             chunk.getSequence(),
             1,
             new int[0]);
-    node.send(SIBLING_ID, new AnypathFrame(ownCost + costExcess, 0, 0, null, List.of(whole)));
+    node.send(SIBLING_ID, new AnypathFrame(ownCost + costExcess, 0, 0, 0, null, List.of(whole)));
   }
 
   private List<Sent<AnypathFrame>> takeParts() {

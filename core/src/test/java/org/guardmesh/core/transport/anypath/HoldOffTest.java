@@ -2,6 +2,7 @@ package org.guardmesh.core.transport.anypath;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.guardmesh.core.routing.gradient.AnypathCost;
 import org.junit.jupiter.api.Test;
@@ -42,23 +43,31 @@ class HoldOffTest {
   void voiceAndFirstKeyframesWaitLessThanAnyOtherPart() {
     long routineUs = getLimitUs(0, 20 * UNIT, 1_400_000);
 
-    assertThat(HoldOff.getLimitUs(true, false, 1, UNIT, CROWD_COUNT, 0))
+    assertThat(HoldOff.getLimitUs(HoldOff.URGENT, 1, UNIT, CROWD_COUNT, 0))
         .isStrictlyBetween(0L, routineUs);
-    assertThat(HoldOff.getLimitUs(false, true, 1, UNIT, CROWD_COUNT, 0))
-        .isStrictlyBetween(0L, routineUs);
+  }
+
+  @Test
+  void voiceWaitsLongerUnderLoadOnlyIfItsPathIsShort() {
+    long idleUs = HoldOff.getLimitUs(HoldOff.URGENT, 0, 8 * UNIT, CROWD_COUNT, 40_000);
+
+    assertThat(HoldOff.getLimitUs(HoldOff.URGENT, 1, 8 * UNIT, CROWD_COUNT, 40_000))
+        .isGreaterThan(idleUs * 3 / 2);
+    assertThat(HoldOff.getLimitUs(HoldOff.URGENT, 1, 25 * UNIT, CROWD_COUNT, 40_000))
+        .isEqualTo(idleUs);
   }
 
   @Test
   void fewCandidatesNeedLittleTimeToHearEachOther() {
     assertThat(
-            IntStream.of(0, 1, 2, CROWD_COUNT)
-                .mapToLong(count -> HoldOff.getLimitUs(false, false, 1, UNIT, count, 0)))
+            DoubleStream.of(0, 0.5, 1, CROWD_COUNT)
+                .mapToLong(count -> HoldOff.getLimitUs(HoldOff.ROUTINE, 1, UNIT, count, 0)))
         .isSorted()
         .doesNotHaveDuplicates()
         .allMatch(limitUs -> limitUs >= 1_000);
   }
 
   private static long getLimitUs(double load, int cost, long ageUs) {
-    return HoldOff.getLimitUs(false, false, load, cost, CROWD_COUNT, ageUs);
+    return HoldOff.getLimitUs(HoldOff.ROUTINE, load, cost, CROWD_COUNT, ageUs);
   }
 }

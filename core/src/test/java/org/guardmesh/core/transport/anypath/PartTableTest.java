@@ -18,7 +18,7 @@ class PartTableTest {
   private static final int TAG = 7;
   private static final int NO_PATH = CommandGradient.NO_PATH;
 
-  private final PartTable table = new PartTable(TAG, 0);
+  private final PartTable table = new PartTable(TAG, 0, 0);
 
   @Test
   void keepsTheLowestCostOfEachPart() {
@@ -76,14 +76,16 @@ class PartTableTest {
 
   @Test
   void matchesOnlyItsStreamAndLayer() {
-    assertThat(table.matches(new PartAcknowledgement(TAG, 0, 0, 1, new int[0]))).isTrue();
-    assertThat(table.matches(new PartAcknowledgement(TAG, 1, 0, 1, new int[0]))).isFalse();
-    assertThat(table.matches(new PartAcknowledgement(TAG + 1, 0, 0, 1, new int[0]))).isFalse();
+    assertThat(table.matches(new PartAcknowledgement(TAG, 0, 0, 0, 1, new int[0]))).isTrue();
+    assertThat(table.matches(new PartAcknowledgement(TAG, 0, 1, 0, 1, new int[0]))).isFalse();
+    assertThat(table.matches(new PartAcknowledgement(TAG, 1, 0, 0, 1, new int[0]))).isFalse();
+    assertThat(table.matches(new PartAcknowledgement(TAG + 1, 0, 0, 0, 1, new int[0]))).isFalse();
   }
 
   @Test
   void acknowledgementThatReachesBeforeTheFirstChunkIsHarmless() {
-    table.merge(new PartAcknowledgement(TAG, 0, 1, Long.MAX_VALUE, new int[] {40 << 5 | 1}), 100);
+    table.merge(
+        new PartAcknowledgement(TAG, 0, 0, 1, Long.MAX_VALUE, new int[] {40 << 5 | 1}), 100);
 
     assertThat(List.of(table.getCost(0, 4), table.getCost(1, 0), table.getCost(2, 0)))
         .containsExactly(100, 100, NO_PATH);
@@ -93,7 +95,7 @@ class PartTableTest {
   void neighborLearnsAllWholeChunksAndNoPartThatHasNotPassed(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     int[] passedParts = new int[random.nextInt(1, PartAcknowledgement.MAX_DISTANCE + 2)];
-    PartTable sender = new PartTable(TAG, 0);
+    PartTable sender = new PartTable(TAG, 0, 0);
     int partialCount = 0;
     for (int sequence = 0; sequence < passedParts.length; sequence++) {
       passedParts[sequence] = (sequence == 0 || random.nextInt(4) > 0) ? 31 : random.nextInt(1, 31);
@@ -106,7 +108,7 @@ class PartTableTest {
             0);
       }
     }
-    PartTable receiver = new PartTable(TAG, 0);
+    PartTable receiver = new PartTable(TAG, 0, 0);
 
     receiver.merge(sender.createAcknowledgement(200, 0), 200);
 

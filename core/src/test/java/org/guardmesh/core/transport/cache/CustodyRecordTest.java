@@ -148,7 +148,7 @@ class CustodyRecordTest {
         sent.add(createStatement(index));
       } else if (record.isHolding()) {
         if (record.getPath() == CommandPath.MESH && random.nextInt(40) == 0) {
-          record.switchPath(CommandPath.FLOOD, SOURCE_COST);
+          record.switchPath(CommandPath.RESEND, SOURCE_COST);
         }
         int[] candidates =
             random

@@ -26,7 +26,7 @@ class CommandPolicyTest {
   void commandSharesAResentChunkOfWhichTheLanHasOnlyAPart() {
     TestChunk chunk = node.createChunk(0, 2);
     Symbol part = node.createSymbol(UPSTREAM_ID, chunk, 1, 0, chunk.getPayload(1));
-    node.send(UPSTREAM_ID, new AnypathFrame(AnypathCost.UNIT, 50, 0, part, List.of()));
+    node.send(UPSTREAM_ID, new AnypathFrame(AnypathCost.UNIT, 50, 0, 0, part, List.of()));
     node.runForMs(300);
 
     Custody offer =

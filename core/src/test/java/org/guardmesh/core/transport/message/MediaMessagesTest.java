@@ -22,10 +22,10 @@ class MediaMessagesTest {
   private static final long RANK = FlowRank.create(FlowClass.BASE, FlowRank.MAX_START, 0xfedc);
   private static final int LAST_SEQUENCE = Advert.MAX_SEQUENCE - 1;
   private static final Custody CUSTODY =
-      new Custody(CommandPath.FLOOD, new int[] {2, 3, 4, 5, 6, 0xffff}, 300, 200, true);
+      new Custody(CommandPath.RESEND, new int[] {2, 3, 4, 5, 6, 0xffff}, 300, 200, true);
   private static final PartAcknowledgement ACKNOWLEDGEMENT =
       new PartAcknowledgement(
-          0xabcdef, 2, 100, 1L << 48 | 0b101, new int[] {1 << 5 | 0b10010, 47 << 5 | 1});
+          0xabcdef, 2, 3, 100, 1L << 48 | 0b101, new int[] {1 << 5 | 0b10010, 47 << 5 | 1});
 
   static List<Message> listMessages() {
     return List.of(
@@ -35,9 +35,10 @@ class MediaMessagesTest {
             0xffff,
             255,
             AnypathFrame.MAX_RETRY_COUNT,
+            AnypathFrame.MAX_GENERATION,
             createSymbol(FEED, 3_000, 2, null, ""),
             List.of(ACKNOWLEDGEMENT)),
-        new AnypathFrame(0, 0, 0, null, List.of(ACKNOWLEDGEMENT, ACKNOWLEDGEMENT)),
+        new AnypathFrame(0, 0, 0, 0, null, List.of(ACKNOWLEDGEMENT, ACKNOWLEDGEMENT)),
         new SymbolRequest(
             FEED,
             7,
@@ -92,13 +93,18 @@ class MediaMessagesTest {
   void anypathFrameKeepsTheFirstAcknowledgementsThatFitADatagram() {
     List<PartAcknowledgement> acknowledgements =
         IntStream.range(0, 50)
-            .mapToObj(tag -> new PartAcknowledgement(tag, 0, 9, 1, new int[0]))
+            .mapToObj(tag -> new PartAcknowledgement(tag, 0, 0, 9, 1, new int[0]))
             .toList();
 
     byte[] bytes =
         MessageAssertions.encode(
             new AnypathFrame(
-                1, 1, 0, createSymbol(FEED, ChunkHeader.MAX_BYTES, 0, null, ""), acknowledgements));
+                1,
+                1,
+                0,
+                0,
+                createSymbol(FEED, ChunkHeader.MAX_BYTES, 0, null, ""),
+                acknowledgements));
 
     assertThat(bytes.length).isBetween(Message.MAX_BODY_BYTES - 5, Message.MAX_BODY_BYTES);
     assertThat(decodeFrame(bytes).acknowledgements())
@@ -111,7 +117,7 @@ class MediaMessagesTest {
   void anypathFrameWithACodedSymbolIsRejected() {
     byte[] bytes =
         MessageAssertions.encode(
-            new AnypathFrame(1, 1, 0, createSymbol(FEED, 3_000, 3, null, ""), List.of()));
+            new AnypathFrame(1, 1, 0, 0, createSymbol(FEED, 3_000, 3, null, ""), List.of()));
 
     assertThatThrownBy(() -> decodeFrame(bytes)).isInstanceOf(MalformedException.class);
   }
