@@ -29,7 +29,7 @@ Times are wall-clock or CPU times, on 5 cores of a loaded machine.
 | Forks for simulations | Replaced by JUnit's threads. Each fork compiles the same hot code, and a class was the smallest unit. Threads also share a test's seeds. |
 | Static checks in the first build | They would hold back every test, so they run on a copy of the sources. |
 
-Real-time tests start after the last simulation, because two earlier failures ([ci-2](../ci-2-refused-feed-bitrate.md), [ci-3](../ci-3-daemon-neighbor-race.md)) came from a busy machine.
+Real-time tests start after the last simulation, because two earlier failures ([ci-2](../bugs/tests/ci-2-refused-feed-bitrate.md), [ci-3](../bugs/tests/ci-3-daemon-neighbor-race.md)) came from a busy machine.
 The gate has 21 system tests, chosen to cover each promise once and to leave out those that need CPU time, such as `RefusedFeedTest`. It also keeps the tests of
 `node` and `cli` that run nodes in one JVM: they cover the API and the stored formats, and only wait for outcomes. Nothing is retried.
 
@@ -62,7 +62,7 @@ each of core's network tests on up to 20 other seeds, and those that failed on u
 | `LossOrderTest.keepsMostSpeech…` | About half of the samples | Its limit of 0.89 was the mean itself, 0.898 with a deviation of 0.05 | A mean of 0.86 over 16 seeds; the bug that it guards gives 0.81 |
 
 Each bound is about three standard deviations above the measured rate. A change that breaks a behavior on every seed still fails, as it did with one seed.
-Most rows are weaknesses of the product that one lucky seed had hidden, and they remain open, except the [order of two emergencies](../bugs/alerts/new-alert-overtakes-a-fetch.md) and the [removed pin](../bugs/video/suppressed-clock-reading.md).
+Most rows are weaknesses of the product that one lucky seed had hidden, and they remain open, except the [order of two emergencies](../bugs/alerts/new-alert-overtakes-a-fetch.md) and the [removed pin](../bugs/staff/suppressed-clock-reading.md).
 A review took the tolerance out of `UnreachedRelayTest`, since the 5 s are a promise.
 
 Not changed:

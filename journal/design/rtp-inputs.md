@@ -32,6 +32,6 @@ and API clients may skip numbers freely. An undecodable placeholder frame would 
 
 ## Not solved
 
-- A sender that stops its RTP clock without sender reports still looks delayed ([known-18](../known-18-rtp-age-without-reports.md)). Its video is now stored, as its speech was.
+- A sender that stops its RTP clock without sender reports still looks delayed ([known-18](../bugs/inputs/known-18-rtp-age-without-reports.md)). Its video is now stored, as its speech was.
 - An 8 Mbps camera on one idle radio hop: the input passed 600 of 600 pictures and the export had all, while the viewer got 279 and the source counted 1,606 `media_dropped_expired`
   (wall-clock, one run of 4f563c45 on two shared cores). The loss is behind the input, [in the pacing of the send path](../bugs/inputs/high-bit-rate.md).

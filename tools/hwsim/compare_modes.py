@@ -1,4 +1,7 @@
-"""Compares IBSS, 802.11s and injection on mac80211, without guardmesh (journal/link-mode.md)."""
+"""Compares IBSS, 802.11s and injection on mac80211, without guardmesh.
+
+See journal/design/link-mode.md.
+"""
 
 import re
 import socket

@@ -20,6 +20,6 @@ kept, so this is an inference from the timing. The same steps fail every time in
 **Fix.** `ResolutionAnnouncer`. A notice is not signed, so it only removes a restored record from `urgent_alerts`. The record still comes in `alerts`.
 
 **What remains.** Such a node cannot fetch the resolution, so its log shows the record as open until somebody hears it. A node that hears
-no informed neighbor at all ([disk-4](../../disk-4-resolved-while-off.md), [core-23](../../core-23-returning-device-revives.md)) still cannot know.
+no informed neighbor at all ([disk-4](disk-4-resolved-while-off.md), [core-23](core-23-returning-device-revives.md)) still cannot know.
 
 **Test:** `RestoredEmergencyTest.omitsAResolvedEmergencyIfNoNeighborHearsTheNode`.

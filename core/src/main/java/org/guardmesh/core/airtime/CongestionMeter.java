@@ -9,7 +9,7 @@ import org.guardmesh.core.link.LoadMonitor;
  *
  * <p>A <i>load</i> is a part of the utilization: of the mesh's share of the airtime that foreign
  * traffic leaves. It therefore assumes no radio rate, and a slow host or a poor link does not raise
- * it. See journal/reservation.md.
+ * it. See journal/design/reservation.md.
  */
 public final class CongestionMeter {
 

@@ -6,7 +6,7 @@ import org.guardmesh.core.platform.Timer;
 /**
  * Detects a standing queue in front of this node's receiver, as CoDel does, and reports it for the
  * feeds that it watches. The channel has room, so no sender would. See
- * journal/receiver-bottleneck.md.
+ * journal/design/receiver-bottleneck.md.
  */
 public final class SlowReceiver {
   /** Access to a channel with room takes less. */

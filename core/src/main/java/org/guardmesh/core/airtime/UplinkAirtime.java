@@ -10,7 +10,7 @@ import org.guardmesh.core.platform.Timer;
  * <p>Guards that share a cell cannot hear each other, so each lowers its own rates when the cell's
  * queue grows, as in LEDBAT (RFC 6817). Enhancement has a rate of its own with a shorter target, so
  * that it yields to the base layers of other guards too. What is not granted continues over the
- * mesh, so that the two capacities add up. See journal/shared-cells.md.
+ * mesh, so that the two capacities add up. See journal/design/shared-cells.md.
  */
 public final class UplinkAirtime {
   /** In bytes a second: voice alone, and one base layer with voice. */

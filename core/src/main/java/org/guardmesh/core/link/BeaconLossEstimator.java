@@ -5,7 +5,7 @@ package org.guardmesh.core.link;
  *
  * <p>A few beacons a second measure loss slowly. The share of neighbors that both ends hear falls
  * with their distance, is known after one report, and is disturbed by neither collisions nor
- * shadowing, so it serves as the prior. The constants are from journal/link-quality.md.
+ * shadowing, so it serves as the prior. The constants are from journal/design/link-quality.md.
  */
 final class BeaconLossEstimator {
   // The windows, in beacons.

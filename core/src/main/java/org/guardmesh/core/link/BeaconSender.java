@@ -16,7 +16,7 @@ import org.guardmesh.core.wire.Message;
  * neighborhood's beacon airtime past {@link #MAX_SHARE}.
  *
  * <p>A guard on which no neighbor depends surveys its links at every interval, but skips most of
- * its radio beacons. See journal/background-airtime.md.
+ * its radio beacons. See journal/design/background-airtime.md.
  */
 final class BeaconSender {
   private static final long RADIO_INTERVAL_US = 250_000;

@@ -5,7 +5,7 @@ package org.guardmesh.core.link;
  *
  * <p>A broadcast's contention window never grows, so once dozens of neighbors have frames queued,
  * nearly all collide, and the requests for repair keep it so. Neither the busy time nor the
- * neighbors' reports show this reliably. The constants are from journal/dense-collapse.md.
+ * neighbors' reports show this reliably. The constants are from journal/design/dense-collapse.md.
  */
 final class CollisionMeter {
   private static final long WINDOW_US = 250_000;

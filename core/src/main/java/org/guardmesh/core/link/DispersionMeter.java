@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * their sender queued together (packet-pair dispersion).
  *
  * <p>A low radio rate, foreign traffic and a shaper all widen the spacing. A slow host delays both
- * frames of a pair alike, so it does not. See journal/capacity-estimate.md.
+ * frames of a pair alike, so it does not. See journal/design/capacity-estimate.md.
  */
 final class DispersionMeter {
   /** The spacing of shorter frames is mostly backoff and host jitter. */

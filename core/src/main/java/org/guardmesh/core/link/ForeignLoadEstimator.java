@@ -3,7 +3,8 @@ package org.guardmesh.core.link;
 /**
  * Infers the share of foreign traffic, on a radio that does not report its busy time, from how long
  * the neighbors' beacons wait for the channel. Beacons are sent at times that are independent of
- * the traffic, so they sample it without bias. The constants are from journal/channel-load.md.
+ * the traffic, so they sample it without bias. The constants are from
+ * journal/design/channel-load.md.
  *
  * <p>A real host's scheduling delays a beacon as much as a half-busy channel does. The usual delay
  * is therefore learned as noise, and the noisier the host, the more delay it takes to count. What

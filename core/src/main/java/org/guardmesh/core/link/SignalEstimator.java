@@ -5,7 +5,7 @@ package org.guardmesh.core.link;
  *
  * <p>The margin is a long-term mean that distance sets, plus shadowing that lasts seconds, plus
  * fading that differs for each frame. Only frames above the sensitivity are measured, so each lost
- * beacon lowers the estimate too. The constants are from journal/fading-links.md.
+ * beacon lowers the estimate too. The constants are from journal/design/fading-links.md.
  */
 final class SignalEstimator {
   /** The sample age at which shadowing has changed by as much as fading disturbs one frame. */

@@ -154,7 +154,7 @@ public final class Flooder {
    *
    * <p>MPRs need almost no backups and no election. They are off because a flood takes 1.7 to 2.6
    * times as many transmissions on a fading radio, for the same reach. Turn them on to compare with
-   * OLSR. See journal/multipoint-relays.md.
+   * OLSR. See journal/design/multipoint-relays.md.
    */
   public void enableMprs() {
     scheduler.enableMprs();

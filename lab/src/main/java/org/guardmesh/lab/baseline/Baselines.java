@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class Baselines {
   private static final String VIDEO = "keyframe_ms=250,max_layer=0,";
 
-  /** The defaults are the winners of the sweeps in journal/baselines.md. */
+  /** The defaults are the winners of the sweeps in journal/design/baselines.md. */
   private enum Baseline {
     FLOOD(station -> new FloodRouting(), VIDEO + "data_jitter_ms=80"),
     OLSR(

@@ -14,7 +14,8 @@ enum Setting {
   UPDATE_MS(100, 600_000),
   /**
    * How long OLSR still advertises a neighbor that no longer selects it. It shortens outages in a
-   * small venue, but in the stadium only costs airtime, so the default is 0 (journal/baselines.md).
+   * small venue, but in the stadium only costs airtime, so the default is 0
+   * (journal/design/baselines.md).
    */
   SELECTOR_HOLD_MS(0, 600_000),
   /** The longest time for which a control message waits to be aggregated with others. */

@@ -14,7 +14,8 @@ import org.guardmesh.node.input.InputException;
 
 /**
  * Chooses sites for fixed radios. Repeaters join islands and then bypass cut vertices. Wired radios
- * close the gaps that remain, and the rest of them add capacity. See journal/coverage-planning.md.
+ * close the gaps that remain, and the rest of them add capacity. See
+ * journal/design/coverage-planning.md.
  */
 public final class Planner {
   private final PlanOptions options;

@@ -15,7 +15,7 @@ import org.guardmesh.node.loop.EventLoop;
  * Plays a short incident in a throwaway venue, in memory and in virtual time.
  *
  * <p>A node can idle for hours before its first alert or keyframe, which would then wait at every
- * hop for class loading and the interpreter. See journal/node-process.md for the gain.
+ * hop for class loading and the interpreter. See journal/design/node-process.md for the gain.
  *
  * <p>It must run on the thread of the node's event loop: two threads that initialize the same
  * classes in different orders can deadlock.

@@ -10,7 +10,8 @@ import org.guardmesh.node.loop.UdpSocket;
 /**
  * Lets the neighbors' routine beacons wait in a socket of their own until the node wakes for
  * another reason. Waking for each one is most of an idle node's CPU time; see
- * journal/node-latency.md. The kernel's timestamps give the protocol their true arrival times.
+ * journal/design/node-latency.md. The kernel's timestamps give the protocol their true arrival
+ * times.
  */
 public final class BeaconBatcher {
   private static final int SIOCGSTAMP = 0x8906;

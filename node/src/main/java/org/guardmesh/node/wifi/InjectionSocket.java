@@ -15,7 +15,7 @@ import org.guardmesh.node.loop.NodeCounter;
 /**
  * Sends and receives datagrams as raw 802.11 frames on a monitor interface. The kernel keeps no
  * state for a neighbor in this mode, so it has no station limit and no ARP. See
- * journal/link-mode.md.
+ * journal/design/link-mode.md.
  */
 public final class InjectionSocket {
   /** The rate of unicast frames, which is the highest mandatory rate of 802.11a. */

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A chunk moves only to a neighbor of lower cost. Among those it prefers the lowest loaded cost,
  * which spreads feeds over the approaches. Load stays out of the first metric because it changes
- * faster than a distance vector converges: see journal/command-path.md.
+ * faster than a distance vector converges: see journal/design/command-path.md.
  */
 public final class CommandGradient {
   public static final int NO_PATH = Neighbor.UNUSABLE_COST;

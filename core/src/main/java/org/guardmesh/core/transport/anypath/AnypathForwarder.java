@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * Takes media to command one datagram at a time, for all of this node's streams. A datagram names
  * no next hop: each receiver that is closer to command waits for a {@link HoldOff}, and forwards it
  * unless it hears that a still closer node has it. Every datagram acknowledges the recent parts of
- * all streams, so only command has to send frames without data. See journal/anypath.md.
+ * all streams, so only command has to send frames without data. See journal/design/anypath.md.
  */
 public final class AnypathForwarder {
   private static final int MAX_BURST_COUNT = 5;

@@ -469,7 +469,7 @@ public final class CommandPolicy implements NextHopPolicy {
     context.getCounters(MediaCounter.class).increment(counter);
   }
 
-  /** Custody transfer is faster, and anypath takes less airtime. See journal/anypath.md. */
+  /** Custody transfer is faster, and anypath takes less airtime. See journal/design/anypath.md. */
   private boolean prefersAnypath() {
     int cost = gradient.getAnypath().getCost();
     if (cost < MIN_ANYPATH_COST || cost == CommandGradient.NO_PATH) {

@@ -23,7 +23,8 @@ public final class ChannelTiming {
 
   /**
    * A slowdown that the channel's busy time does not explain is a slow receiver's. It spaces a
-   * burst's frames, but does not delay the access to the channel. See journal/credit-tree.md.
+   * burst's frames, but does not delay the access to the channel. See
+   * journal/design/credit-tree.md.
    */
   private static final double MAX_RECEIVER_SLOWDOWN = 2;
 

@@ -26,7 +26,7 @@ import org.guardmesh.core.transport.message.Announcement;
  * command cannot rely on push. The lowest screen of each LAN, or <i>site</i>, floods a {@link
  * SiteAnnouncement}, at intervals that double from each change, unless every enrolled screen is on
  * that LAN. So does a screen that hears other screens than the lowest does. See
- * journal/split-command.md.
+ * journal/design/split-command.md.
  */
 public final class CommandSites {
   private static final long CHECK_INTERVAL_US = 500_000;

@@ -4,7 +4,7 @@ import { RateController } from "./rate-controller.js";
 
 /**
  * VP9 is the default. AV1 (`?codec=av1`) gives about 1.5 dB more at the same rates, but has no RTP
- * output. Use it where no RTP receiver needs handheld feeds. See journal/browser-video.md.
+ * output. Use it where no RTP receiver needs handheld feeds. See journal/design/browser-video.md.
  */
 export const CODECS = { vp9: "vp09.00.31.08", av1: "av01.0.05M.08" };
 

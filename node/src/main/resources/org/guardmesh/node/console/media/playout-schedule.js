@@ -12,7 +12,7 @@ const AUDIBLE_DROP_INTERVAL_MS = 100;
 /**
  * The jitter buffer of one talker, as start times on the audio clock. Frames play back to back,
  * with silence for missing ones. An underrun lengthens the buffer; a deadline or surplus drops a
- * frame and so shortens it. See journal/browser-voice.md.
+ * frame and so shortens it. See journal/design/browser-voice.md.
  */
 export class PlayoutSchedule {
   #nextNumber = 0;

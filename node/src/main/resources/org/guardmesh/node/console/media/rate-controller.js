@@ -16,7 +16,8 @@ const MAX_INCREASE = 32;
 
 /**
  * Chooses each frame's quantizer, so that every layer meets its own bitrate and keyframes stay
- * small. The browser's rate control gives the base twice its share: see journal/browser-video.md.
+ * small. The browser's rate control gives the base twice its share: see
+ * journal/design/browser-video.md.
  */
 export class RateController {
   #quantizers = [192, 180, 180];

@@ -15,7 +15,7 @@ import org.guardmesh.core.service.alert.record.Digest;
  *
  * <p>The main measure is how often two successive digests differ. One node that catches up hears
  * equal digests and runs at full speed, whereas in a storm nearly all differ. The constants are
- * from journal/alert-repair.md and journal/alert-gossip.md.
+ * from journal/design/alert-repair.md and journal/design/alert-gossip.md.
  */
 public final class RepairContention {
   /** The highest access class has only four backoff slots, which is too few for more contenders. */

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * This node's part in taking one feed to its viewers. There are no parents and no leases: a node
  * that answers a request gains {@link Credit}, and sends that much of each later chunk unasked. See
- * journal/credit-tree.md.
+ * journal/design/credit-tree.md.
  */
 public final class CreditTree implements Tree, Requester.Member {
   /** Most of a tree depends on the nodes within this depth. */
