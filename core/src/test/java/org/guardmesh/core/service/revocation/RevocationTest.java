@@ -154,7 +154,7 @@ final class RevocationTest {
   @Test
   void dropsBufferedDatagramsWhoseKeyNeverArrives() throws Exception {
     byte[] datagram = new byte[DatagramCodec.OVERHEAD_BYTES];
-    datagram[0] = 0x40;
+    datagram[0] = 0x50;
     datagram[1] = 1;
     for (int count = 0; count < 1000; count++) {
       devices.get(0).receive(Medium.RADIO, 99, new Datagram(datagram));
