@@ -58,3 +58,18 @@ The cost flood crossed a hop in 2 ms, and a round takes about 10. On the ideal p
 On the field profile the wide ring has 939 ms against 1,210.
 
 Without media, a change takes up to 4 s to reach the costs. The first stream then starts a round after 250 ms of silence.
+
+## Results with the flow controller
+
+| Scenario | Seeds that pass | Longest freeze | Emergency speech |
+|---|---|---|---|
+| `command-takeover` | 5 of 5 | 0.65 to 0.96 s | 0.989 to 0.995 |
+| `muster-anypath` | 4 of 4 | 0.68 to 0.78 s | |
+| `muster-keyframe` | 2 of 4 | 1.3 to 4.5 s | |
+| `panic-crush` | 0 of 3, with 1 or 2 feeds served | 6.7 to 7.5 s | 0.82 to 0.90 |
+
+[crowd-forwarding.md](crowd-forwarding.md#what-is-left) has the causes of the misses.
+
+Paired nights exist only for an earlier build, with the old admission and unlimited requested rounds. Its three takeover nights served 100% of the feeds against 47%, with speech of 0.99 against 0.80.
+Its three panic nights had speech of 0.88 against 0.93; a later build had 0.98 against 0.97 on the first 23 s of two of them. Its four overload nights served 5.25 feeds against 6 (-1.5 to 0),
+and alerts took 7 ms longer at p99. Those two were not measured again.
