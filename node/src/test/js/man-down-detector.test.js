@@ -59,10 +59,23 @@ test("recognizes five minutes of stillness, but does not count time without samp
   );
   assert.equal(
     findFirstCause([
+      [10_000, walk],
       [200_000, lieStill],
       [200_000, undefined],
       [200_000, lieStill],
     ]),
     undefined,
   );
+});
+
+test("reports no stillness of a device that was never carried", () => {
+  for (const getZ of [lieStill, () => 0, () => NaN]) {
+    assert.equal(findFirstCause([[3_600_000, getZ]]), undefined);
+  }
+  /** @type {Phase[]} */
+  const tap = [
+    [60, () => 11],
+    [5000, lieStill],
+  ];
+  assert.equal(findFirstCause([...tap, ...tap, ...tap, [3_600_000, lieStill]]), undefined);
 });

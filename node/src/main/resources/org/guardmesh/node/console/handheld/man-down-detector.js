@@ -9,12 +9,18 @@ const STILLNESS_AFTER_FALL_MS = 10_000;
 const STILLNESS_MS = 5 * 60_000;
 /** About 3 degrees of tilt. */
 const MIN_MOVEMENT_M_S2 = 0.5;
+/** Uninterrupted movement for this long shows that a person carries the device. A tap does not. */
+const MIN_CARRIED_MS = 3000;
+const MAX_MOVEMENT_INTERVAL_MS = 1500;
 /** A hidden page gets no samples, and that is no stillness. */
 const MAX_SAMPLE_INTERVAL_MS = 2000;
 
 /** @typedef {{x: number, y: number, z: number}} Acceleration including gravity, in m/s² */
 
-/** Recognizes a fall that the guard does not get up from, and long stillness. */
+/**
+ * Recognizes a fall that the guard does not get up from, and long stillness of a device that was
+ * carried. A device on a desk, or with a sensor that reports a constant, has never been.
+ */
 export class ManDownDetector {
   /** @type {Acceleration} The acceleration at the last movement. */
   #reference = { x: 0, y: 0, z: 0 };
@@ -22,6 +28,8 @@ export class ManDownDetector {
   #sampledAtMs = -Infinity;
   #droppedAtMs = -Infinity;
   #fellAtMs = -Infinity;
+  #movingSinceMs = Infinity;
+  #wasCarried = false;
 
   /**
    * Starts measuring stillness again.
@@ -29,7 +37,13 @@ export class ManDownDetector {
    */
   reset(timeMs) {
     this.#movedAtMs = timeMs;
+    this.#movingSinceMs = timeMs;
     this.#fellAtMs = -Infinity;
+  }
+
+  /** Reports no stillness until the device has been carried again. */
+  disarmStillness() {
+    this.#wasCarried = false;
   }
 
   /**
@@ -48,11 +62,13 @@ export class ManDownDetector {
     const reference = this.#reference;
     if (Math.hypot(x - reference.x, y - reference.y, z - reference.z) > MIN_MOVEMENT_M_S2) {
       this.#reference = { x, y, z };
+      if (timeMs - this.#movedAtMs > MAX_MOVEMENT_INTERVAL_MS) this.#movingSinceMs = timeMs;
       this.#movedAtMs = timeMs;
+      this.#wasCarried ||= timeMs - this.#movingSinceMs >= MIN_CARRIED_MS;
     }
     const stillMs = timeMs - this.#movedAtMs;
     const hasFallen = this.#movedAtMs - this.#fellAtMs <= MAX_SETTLING_MS;
     if (hasFallen && stillMs >= STILLNESS_AFTER_FALL_MS) return "fall";
-    return stillMs >= STILLNESS_MS ? "stillness" : undefined;
+    return this.#wasCarried && stillMs >= STILLNESS_MS ? "stillness" : undefined;
   }
 }

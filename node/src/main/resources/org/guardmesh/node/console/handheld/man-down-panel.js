@@ -27,8 +27,6 @@ export function createManDownPanel(session, raiseEmergency) {
   /** Stored, so that a reload does not cancel it. */
   const warning = new StoredValue(sessionStorage, "man-down", /** @type {Warning?} */ (null));
   let hasSensor = false;
-  /** Set from an emergency of this alarm until the guard moves, so that it is raised once. */
-  let isLatched = false;
   /** @type {{charging: boolean} | undefined} */
   let battery;
   const { getBattery } = /** @type {{getBattery?: () => Promise<typeof battery>}} */ (navigator);
@@ -82,12 +80,12 @@ export function createManDownPanel(session, raiseEmergency) {
     const { x, y, z } = accelerationIncludingGravity ?? {};
     if (typeof x !== "number" || typeof y !== "number" || typeof z !== "number") return;
     hasSensor = true;
+    if (!isWorn()) detector.disarmStillness();
     const cause = detector.addSample({ x, y, z }, performance.now());
-    isLatched &&= cause !== undefined;
-    if (!cause || isLatched || warning.value) return;
+    if (!cause || warning.value) return;
     // A guard who hides during their own emergency must not be given away by the warning.
     const hasEmergency = log.getOpenEmergencies().some(({ sender }) => sender === device.id);
-    if (!isEnabled() || (cause === "stillness" && (!isWorn() || hasEmergency))) {
+    if (!isEnabled() || (cause === "stillness" && hasEmergency)) {
       return detector.reset(performance.now());
     }
     checkedAtMs = performance.now();
@@ -109,9 +107,10 @@ export function createManDownPanel(session, raiseEmergency) {
     const { cause, remainingMs } = warning.value;
     if (remainingMs <= elapsedMs) {
       raiseEmergency("man_down", `${CAUSE_LABELS[cause]}, and no answer to the warning`);
-      isLatched = true;
+      detector.disarmStillness();
+      return cancelWarning();
     }
-    warning.value = isLatched ? null : { ...warning.value, remainingMs: remainingMs - elapsedMs };
+    warning.value = { ...warning.value, remainingMs: remainingMs - elapsedMs };
     requestRender();
   }
 }
