@@ -55,10 +55,7 @@ final class IncidentCommand {
             Json.createObject(
                 "id", alert.id(),
                 "received", Instant.ofEpochSecond(alert.receivedAtMs() / 1000).toString(),
-                "kind",
-                    alert.isEmergency() && alert.kind().equals("alert")
-                        ? "emergency"
-                        : alert.kind(),
+                "kind", alert.isEmergencyAlert() ? "emergency" : alert.kind(),
                 "sender",
                     alert.author() == null ? "device " + alert.sender() : alert.author().name(),
                 "type", alert.type(),

@@ -38,6 +38,11 @@ public record RecordedAlert(
   private static final Pattern POSITION =
       Pattern.compile("x (-?[0-9.]+) m, y (-?[0-9.]+) m(?:, level (-?[0-9]+))? ");
 
+  /** Orders, cancellations and a responder's answers have the emergency flag too. */
+  public boolean isEmergencyAlert() {
+    return isEmergency && kind.equals("alert");
+  }
+
   /** Returns the entry as far as the recording holds it, or null if it has no position. */
   public AlertApi.@Nullable Entry toEntry() {
     Matcher matcher = POSITION.matcher(position);

@@ -47,6 +47,19 @@ class IncidentEvidenceTest extends ScriptedRecordingTestBase {
   }
 
   @Test
+  void answerOfTheSenderDoesNotEndTheExportOfTheirEmergency() throws IOException {
+    recordCount = 12;
+    holder = ANN;
+    startRun(12_000);
+    addRecordAt(1, 0, "incident", "emergency", "on_way", secondId, "");
+    addSpeech(20_000, 1, "stairs");
+    writeSegment(21_000);
+
+    assertThat(exportRows(ExportSelection.ofAlert(firstId), "voice"))
+        .anyMatch(row -> row.startsWith("20000-"));
+  }
+
+  @Test
   void summaryGroupsAsTheWallDoes() throws IOException {
     assertThat(summarizeAll().incidentGroups()).hasSize(2);
     IncidentGroup group = summarizeAll().incidentGroups().get(0);

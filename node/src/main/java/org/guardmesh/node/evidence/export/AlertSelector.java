@@ -159,7 +159,7 @@ final class AlertSelector {
     }
     // The margins must not reach into another emergency of the same guard.
     for (DatedAlert other : alerts) {
-      if (other.alert.isEmergency()
+      if (other.alert.isEmergencyAlert()
           && !other.alert.equals(alert)
           && (other.alert.sender() == alert.sender()
               || (other.isPrecise() && hasSameAuthor(alert, other.alert)))) {
@@ -194,7 +194,7 @@ final class AlertSelector {
     }
     DatedAlert incident = dateAlert(alert);
     return alerts.stream()
-        .filter(other -> other.alert.sender() == alert.sender() && other.alert.isEmergency())
+        .filter(other -> other.alert.sender() == alert.sender() && other.alert.isEmergencyAlert())
         .filter(other -> isLater(other, incident))
         .mapToLong(DatedAlert::latestMs)
         .reduce(Long.MAX_VALUE, Math::min);

@@ -270,8 +270,7 @@ public final class IncidentExport {
       throws IOException {
     Timeline.Row row = alerts.createRow(dated);
     timeline.addRow(row);
-    if (dated.alert().isEmergency()
-        && row.event().equals("alert")
+    if (dated.alert().isEmergencyAlert()
         && !timeline.hasMediaAfter(
             row.device(), MediaFilter.getStaffId(row.holder()), row.startMs())) {
       timeline.addRow(
