@@ -9,6 +9,7 @@ import static org.guardmesh.system.console.ZoneVenue.DEV;
 import static org.guardmesh.system.console.ZoneVenue.EVE;
 import static org.guardmesh.system.console.ZoneVenue.JOSE;
 
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -44,7 +45,8 @@ class IncidentTest extends VenueTestBase {
       screen.waitForText("#incident-summary", "1 not acknowledged");
       screen.waitForText(selectEmergency(JOSE), "Owner: Supervisor");
       screen.waitForText("#escalation", "not acknowledged");
-      screen.waitForCount("#notes li", 2);
+      screen.waitForCount("#notes li", 3);
+      screen.waitForText("#notes", "Gate opened");
     }
     assertThat(wall.getTexts("#notes [data-slot=text]"))
         .isEqualTo(backup.getTexts("#notes [data-slot=text]"));
@@ -148,6 +150,38 @@ class IncidentTest extends VenueTestBase {
   }
 
   @Test
+  void shouldTellAGuardWhoWasNotSentThatTheEmergencyIsClosed() throws Exception {
+    Browser ben = openConsole(BEN);
+    String alertId = venue.raiseEmergency(ANA, "fight");
+    ben.click("#nearby [data-action=respond]");
+    ben.waitForText("#responses", "On your way");
+
+    venue.submit(ANA, "kind", "resolve", "type", "false_alarm", "subject", alertId);
+
+    ben.waitForText("#notices", "Emergency of Ana is closed");
+    ben.waitForText("#notices", "False alarm");
+  }
+
+  @Test
+  void shouldShowTheNotesOfAnIncidentThatIsOlderThanFiftyClosedOnes() throws Exception {
+    String alertId = venue.raiseEmergency(ANA, "fight");
+    venue.submit(CONTROL, "kind", "incident", "type", "note", "subject", alertId, "text", "Knife");
+    Browser wall = openConsole(CONTROL);
+    wall.waitForCount("#emergencies li", 1);
+    for (int index = 0; index < 50; index++) {
+      venue.submit(CONTROL, "type", "incident", "text", "door " + index);
+    }
+    venue.resolveAll();
+    wall.reloadPage();
+
+    wall.type("#search", "fight");
+    wall.waitForCount("#incidents li", 1);
+    wall.click("#incidents" + SELECT);
+
+    wall.waitForText("#notes", "Knife");
+  }
+
+  @Test
   void shouldFlagADeviceThatVanishesDuringAnIncident() throws Exception {
     Browser wall = openConsole(CONTROL);
     venue.call(ANA, "set_position", "x_m", -20, "y_m", 3, "source", "gps");
@@ -176,6 +210,47 @@ class IncidentTest extends VenueTestBase {
     wall.waitForText("#emergencies", "Emergency: Man down · Ana");
     ana.waitForText("#live", "LIVE");
     assertThat(venue.readKinds(ANA)).containsExactly("alert");
+  }
+
+  @Test
+  void shouldWarnOfStillnessOnlyOnceAfterTheDeviceWasCarried() throws Exception {
+    Browser ana = openConsole(ANA);
+    ana.addStartupScript(
+        "window.battery = { level: 1 }; navigator.getBattery = async () => battery");
+    ana.reloadPage();
+    for (String z : List.of("null", "0", "9.8")) {
+      assertThat(isWarnedAfterMotion(ana, 400, z)).as("z = %s", z).isFalse();
+    }
+
+    String walking = "9.8 + 3 * (index % 2)";
+    isWarnedAfterMotion(ana, 10, walking);
+    ana.evaluate("battery.charging = true");
+    isWarnedAfterMotion(ana, 10, "9.8");
+    ana.evaluate("battery.charging = false");
+    assertThat(isWarnedAfterMotion(ana, 400, "9.8")).as("after a charger's power loss").isFalse();
+
+    isWarnedAfterMotion(ana, 10, walking);
+    assertThat(isWarnedAfterMotion(ana, 400, "9.8")).isTrue();
+    ana.evaluate("probe.advanceClock(20000)");
+    ana.waitForText("#own-emergencies", "Delivered");
+    venue.resolveAll();
+    ana.waitForText("#notices", "Your emergency is closed");
+    ana.evaluate("probe.advanceClock(5000)");
+    assertThat(isWarnedAfterMotion(ana, 400, "9.8")).as("after a gap in the samples").isFalse();
+  }
+
+  /** Delivers one sample a second until a warning. {@code z} is an expression of its index. */
+  private static boolean isWarnedAfterMotion(Browser handheld, int durationS, String z) {
+    return (Boolean)
+        handheld.evaluate(
+            """
+        Array.from({ length: %d }, (_, index) => %s).some(z => {
+          probe.advanceClock(1000);
+          const accelerationIncludingGravity = { x: z && 0, y: z && 0, z };
+          dispatchEvent(new DeviceMotionEvent('devicemotion', { accelerationIncludingGravity }));
+          return sessionStorage.getItem('man-down')?.includes('stillness');
+        })"""
+                .formatted(durationS, z));
   }
 
   /** Delivers a drop, an impact and 12 s at rest, in steps of 0.5 s of the page's clock. */

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param alerts oldest first; never empty
  * @param openIds of the alerts and dispatches that are not resolved
  * @param unacknowledgedIds of the open emergencies that no screen has acknowledged
+ * @param notes including each outcome that was recorded before a further alert joined
  * @param changes every record of the kind {@code INCIDENT} that applies to it
  */
 public record Incident(

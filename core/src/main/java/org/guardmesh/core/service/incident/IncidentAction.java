@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a record of the kind {@link Kind#INCIDENT} does to the incident of its subject. Its stored
- * type is the action's label. A screen appends a slash and a revision, which orders the changes.
+ * type is the action's label. A screen appends a slash and a revision, which orders the changes,
+ * and to an outcome another slash and the number of alerts that it covers.
  */
 public enum IncidentAction {
   /** Joins the incident of the alert whose ID is the text. */
@@ -38,6 +39,10 @@ public enum IncidentAction {
     return getLabel() + REVISION_SEPARATOR + revision;
   }
 
+  static String formatOutcomeType(long revision, int alertCount) {
+    return OUTCOME.formatType(revision) + REVISION_SEPARATOR + alertCount;
+  }
+
   /** Returns the action with {@code label}, or null. */
   public static @Nullable IncidentAction findByLabel(String label) {
     for (IncidentAction action : values()) {
@@ -56,7 +61,18 @@ public enum IncidentAction {
 
   /** Returns the revision of a stored change, or 0 if it has none. */
   static long parseRevision(Draft draft) {
-    String suffix = draft.type().substring(draft.type().indexOf(REVISION_SEPARATOR) + 1);
-    return suffix.matches("[0-9]{1,18}") ? Long.parseLong(suffix) : 0;
+    return parseTypeField(draft, 1, 0);
+  }
+
+  /** Returns how many alerts its incident had when a screen stored the outcome {@code draft}. */
+  static long parseAlertCount(Draft draft) {
+    return parseTypeField(draft, 2, Long.MAX_VALUE);
+  }
+
+  private static long parseTypeField(Draft draft, int index, long defaultValue) {
+    String[] fields = draft.type().split(String.valueOf(REVISION_SEPARATOR), -1);
+    return index < fields.length && fields[index].matches("[0-9]{1,18}")
+        ? Long.parseLong(fields[index])
+        : defaultValue;
   }
 }

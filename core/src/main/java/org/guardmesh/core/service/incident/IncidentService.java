@@ -47,7 +47,7 @@ public final class IncidentService {
   private final Map<ChainId, Integer> readSequences = new HashMap<>();
 
   /** A resubmitted draft must be stored with the same content. */
-  private final Map<Long, Long> revisionsByRequestId = new HashMap<>();
+  private final Map<Long, String> typesByRequestId = new HashMap<>();
 
   /** When this screen ends each open dispatch of a closed incident. */
   private Map<String, Long> endTimesUsById = new HashMap<>();
@@ -103,13 +103,20 @@ public final class IncidentService {
       readPage();
     } while (hasBacklog);
     lastRevision = Math.max(lastRevision + 1, context.getHost().getWallTimeMs());
-    long revision =
-        draft.requestId() == 0
-            ? lastRevision
-            : revisionsByRequestId.computeIfAbsent(draft.requestId(), unused -> lastRevision);
+    String newType =
+        action == IncidentAction.OUTCOME
+            ? IncidentAction.formatOutcomeType(
+                lastRevision, table.countIncidentAlerts(draft.subject()))
+            : action.formatType(lastRevision);
+    String storedType = typesByRequestId.get(draft.requestId());
+    // A request_id that is reused for another action must still be refused as such.
+    String type = storedType != null && storedType.startsWith(draft.type()) ? storedType : newType;
+    if (draft.requestId() != 0) {
+      typesByRequestId.putIfAbsent(draft.requestId(), type);
+    }
     return new Draft(
         Kind.INCIDENT,
-        action.formatType(revision),
+        type,
         draft.isEmergency(),
         draft.text(),
         draft.subject(),
@@ -192,10 +199,9 @@ public final class IncidentService {
       }
     }
     if (content.kind() == Kind.INCIDENT) {
-      long revision = IncidentAction.parseRevision(content);
-      lastRevision = Math.max(lastRevision, revision);
-      if (entry.sender() == context.getDeviceId()) {
-        revisionsByRequestId.put(content.requestId(), revision);
+      lastRevision = Math.max(lastRevision, IncidentAction.parseRevision(content));
+      if (entry.sender() == context.getDeviceId() && content.requestId() != 0) {
+        typesByRequestId.put(content.requestId(), content.type());
       }
     }
   }

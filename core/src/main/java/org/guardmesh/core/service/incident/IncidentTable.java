@@ -100,6 +100,16 @@ public final class IncidentTable {
     return cachedIncidents;
   }
 
+  /** Returns the number of alerts in the incident of {@code alertId}, or 1 if it has none yet. */
+  int countIncidentAlerts(String alertId) {
+    return listIncidents().stream()
+        .filter(
+            incident -> incident.alerts().stream().anyMatch(alert -> alert.id().equals(alertId)))
+        .mapToInt(incident -> incident.alerts().size())
+        .findFirst()
+        .orElse(1);
+  }
+
   private List<Incident> computeIncidents() {
     Map<String, Group> groupsByAlertId = createGroups();
     List<Entry> changes = new ArrayList<>(changesById.values());
@@ -225,9 +235,10 @@ public final class IncidentTable {
       IncidentAction action = findAction(change);
       if (action == IncidentAction.OWN || action == IncidentAction.RELEASE) {
         owner = action == IncidentAction.OWN ? change : null;
-      } else if (action == IncidentAction.OUTCOME) {
+      } else if (action == IncidentAction.OUTCOME
+          && IncidentAction.parseAlertCount(change.content()) >= group.alerts.size()) {
         outcome = change;
-      } else if (action == IncidentAction.NOTE) {
+      } else if (action == IncidentAction.NOTE || action == IncidentAction.OUTCOME) {
         notes.add(change);
       } else if (action != null && action.isAnswer()) {
         answers.add(change);

@@ -30,13 +30,13 @@ final class Responders {
       // A dispatch to a device without a holder is answered by whoever signs in on it.
       answeredPairs.add(List.of(key, subject));
       answeredPairs.add(List.of(getHolderKey(answer.sender(), null), subject));
-      respondersByKey.put(
-          key,
-          new Responder(
-              answer.sender(),
-              answer.author(),
-              IncidentTable.findAction(answer),
-              openIds.contains(subject)));
+      Responder known = respondersByKey.get(key);
+      boolean isActive = openIds.contains(subject);
+      // An answer to a resolved alert must not hide one that the guard still follows.
+      if (isActive || known == null || !known.isActive()) {
+        IncidentAction action = IncidentTable.findAction(answer);
+        respondersByKey.put(key, new Responder(answer.sender(), answer.author(), action, isActive));
+      }
     }
     for (Entry dispatch : dispatches) {
       boolean isOpen = openIds.contains(dispatch.id());

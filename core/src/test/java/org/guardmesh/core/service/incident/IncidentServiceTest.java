@@ -60,6 +60,29 @@ final class IncidentServiceTest {
   }
 
   @Test
+  void turnsAnOutcomeIntoANoteWhenAnEmergencyReopensItsIncident() throws Exception {
+    String first = getNode(1).getAlerts().submitAlert(Draft.ofText("", true));
+    chain.runForMs(10_000);
+    Draft outcome =
+        new Draft(Kind.INCIDENT, "outcome", false, "Pressed by accident", first, null, 7);
+    String outcomeId = getNode(SCREEN_ID).getAlerts().submitAlert(service.prepareDraft(outcome));
+    submit(SCREEN_ID, Kind.RESOLVE, "", first, "");
+    assertThat(service.listIncidents().get(0).outcome().id()).isEqualTo(outcomeId);
+
+    String second = getNode(1).getAlerts().submitAlert(Draft.ofText("knife", true));
+    chain.runForMs(10_000);
+    submit(SCREEN_ID, Kind.RESOLVE, "", second, "");
+
+    assertThat(getNode(SCREEN_ID).getAlerts().submitAlert(service.prepareDraft(outcome)))
+        .isEqualTo(outcomeId);
+    assertThat(service.listIncidents().get(0).outcome()).isNull();
+    submit(SCREEN_ID, Kind.INCIDENT, "outcome", first, "Arrest");
+    Incident incident = service.listIncidents().get(0);
+    assertThat(incident.outcome().content().text()).isEqualTo("Arrest");
+    assertThat(incident.notes()).extracting(note -> note.id()).containsExactly(outcomeId);
+  }
+
+  @Test
   void carriesAnAnswerWithoutCommandAndRefusesWhatARoleMayNotWrite() throws Exception {
     chain.setLinkAfter(4, false);
     String alert = submit(1, Kind.ALERT, "", "", "");

@@ -112,6 +112,21 @@ final class IncidentTableTest {
         .containsExactlyInAnyOrder(4, 5);
   }
 
+  @Test
+  void keepsAResponderActiveWhenAnotherAlertThatTheyAnsweredIsResolved() {
+    String alert = raiseEmergency(1, 0);
+    String cancelled = raiseEmergency(2, 5);
+    String dispatch = addRecord(SCREEN, Kind.ORDER, alert, "@3", "Go");
+    addRecord(3, Kind.INCIDENT, "on_way", dispatch, "");
+    addRecord(3, Kind.INCIDENT, "on_way", cancelled, "");
+
+    addRecord(2, Kind.RESOLVE, "false_alarm", cancelled, "");
+
+    assertThat(listIncidents().get(0).responders())
+        .extracting(Responder::answer, Responder::isActive)
+        .containsExactly(tuple(IncidentAction.ON_WAY, true));
+  }
+
   private List<List<Integer>> listSenders() {
     return listIncidents().stream()
         .map(incident -> incident.alerts().stream().map(Entry::sender).toList())

@@ -55,7 +55,7 @@ await startPage(RENDER_INTERVAL_MS, (session) => {
     () => livePanel.render(),
     () => notices.render(),
     createOrderList(session, orderStates),
-    createResponseList(session, viewer),
+    createResponseList(session, viewer, notices),
     createNearbyList(session, viewer),
     createUnsentList(
       session,

@@ -10,6 +10,8 @@ import { throttleRender } from "../ui/dom.js";
 const MIN_REQUEST_INTERVAL_MS = 200;
 /** A node that is reading its backlog has a longer list without a new record. */
 const POLL_INTERVAL_MS = 2000;
+/** The limit of `get_incidents`'s `closed_limit`. */
+const MAX_CLOSED_COUNT = 1000;
 
 /**
  * @typedef {object} Incident
@@ -26,6 +28,9 @@ export class IncidentRecords extends Emitter {
   /** @type {Map<string, IncidentRecord>} */
   byAlertId = new Map();
   #json = "";
+  #request;
+  /** @type {number | undefined} */
+  #closedLimit;
 
   /**
    * @param {Connection} connection
@@ -33,23 +38,34 @@ export class IncidentRecords extends Emitter {
    */
   constructor(connection, log) {
     super();
-    const request = throttleRender(
+    this.#request = throttleRender(
       () =>
-        connection.call("get_incidents").then((list) => this.#update(list), ignoreDisconnection),
+        connection
+          .call("get_incidents", { closed_limit: this.#closedLimit })
+          .then((list) => this.#update(list), ignoreDisconnection),
       MIN_REQUEST_INTERVAL_MS,
     );
-    log.on("change", request);
-    scheduleInterval(request, POLL_INTERVAL_MS);
+    log.on("change", this.#request);
+    scheduleInterval(this.#request, POLL_INTERVAL_MS);
   }
 
-  /** @param {{incidents: IncidentRecord[]}} list */
-  #update({ incidents }) {
-    const json = JSON.stringify(incidents);
+  /** @param {boolean} isIncluded whether to request more than the newest closed incidents */
+  setOlderIncluded(isIncluded) {
+    const closedLimit = isIncluded ? MAX_CLOSED_COUNT : undefined;
+    if (closedLimit === this.#closedLimit) return;
+    this.#closedLimit = closedLimit;
+    this.#request();
+  }
+
+  /** @param {{incidents: IncidentRecord[], current: boolean}} list */
+  #update({ incidents, current }) {
+    const json = JSON.stringify([incidents, current]);
     if (json === this.#json) return;
     this.#json = json;
-    this.byAlertId = new Map(
-      incidents.flatMap((record) => record.alerts.map((id) => [id, record])),
-    );
+    // A node that is reading its log has not reached every incident yet.
+    const byAlertId = new Map(current ? [] : this.byAlertId);
+    incidents.forEach((record) => record.alerts.forEach((id) => byAlertId.set(id, record)));
+    this.byAlertId = byAlertId;
     this.emit("change");
   }
 }

@@ -70,6 +70,8 @@ export class WallState {
   }
 
   updateAlerts() {
+    const alert = this.selectedAlert;
+    this.#records.setOlderIncluded(Boolean(alert && this.#session.log.findResolution(alert)));
     if (!this.#isLogChanged && !this.#areRecordsChanged) return;
     if (this.#isLogChanged) this.#sortAlerts();
     this.#isLogChanged = this.#areRecordsChanged = false;
