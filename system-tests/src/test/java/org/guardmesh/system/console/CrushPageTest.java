@@ -14,6 +14,24 @@ class CrushPageTest extends PageTestBase {
   }
 
   @Test
+  void shouldNotHideASecondIncidentBehindResolvedAlerts() {
+    node.addEntry(StubNode.SCREEN_ID, "kind", "resolve", "subject", node.addEntry(5, "text", "a"));
+    for (int guard : List.of(10, 1300)) {
+      String id = node.addEntry(guard, "emergency", true, "text", "Fight");
+      node.addEntry(StubNode.SCREEN_ID, "kind", "incident", "type", "own", "subject", id);
+    }
+    node.openIn(page);
+    page.waitForCount("#emergencies li", 2);
+    page.waitForText("#emergencies li:last-child", "Owner");
+
+    page.click("#emergencies [data-action=select]");
+
+    page.waitForText("#detail", "Fight");
+    page.waitUntilUncovered("#emergencies li:first-child");
+    page.waitUntilUncovered("#emergencies li:last-child");
+  }
+
+  @Test
   void shouldShowFourIncidentsWithoutScrollingAndHearWhatItShows() {
     node.openIn(page);
     List<List<Integer>> gates = new MatchNight(node).addCrush();

@@ -60,15 +60,16 @@ export function listFollowedEmergencies(session) {
 }
 
 /**
- * Names who has answered `alerts`, or an open dispatch to one of them, and is coming.
- * @param {Pick<Session, "log">} session
+ * Names the others who have answered `alerts`, or an open dispatch to one of them, and are coming.
+ * @param {Pick<Session, "log" | "roster" | "device">} session
  * @param {Entry[]} alerts
  */
-export function describeResponders({ log }, alerts) {
+export function describeResponders({ log, roster, device }, alerts) {
   const ids = alerts.flatMap((alert) => log.getIds(alert));
   const dispatches = log.getOpenOrders().filter(({ type }) => ids.includes(type));
   const answers = [...alerts, ...dispatches]
     .flatMap((subject) => log.listAnswers(subject))
+    .filter((answer) => roster.findAuthorDeviceId(answer) !== device.id)
     .sort((a, b) => a.received_at_ms - b.received_at_ms);
   const latest = [...new Map(answers.map((answer) => [getAuthorKey(answer), answer])).values()];
   return ["on_scene", "on_way"]
