@@ -39,6 +39,7 @@ public final class MeshNode implements Protocol {
   private final Keyring keyring;
   private final LinkLayer link;
   private final RoutingService routing;
+  private final RadioAirtime airtime;
   private final CommandGradient commandGradient;
   private final UplinkService uplink;
   private final SecurityService security;
@@ -83,7 +84,7 @@ public final class MeshNode implements Protocol {
     keyring.setSignatureListener(host::onSignatureOperation);
     link = new LinkLayer(context, keyring);
     routing = new RoutingService(context, link, listener);
-    RadioAirtime airtime = new RadioAirtime(context, link);
+    airtime = new RadioAirtime(context, link);
     commandGradient = new CommandGradient(context, link, airtime);
     uplink = new UplinkService(context, link, commandGradient);
     security = new SecurityService(context, link, keyring, updateStorages, updateArchives);
@@ -221,6 +222,10 @@ public final class MeshNode implements Protocol {
 
   public RoutingService getRouting() {
     return routing;
+  }
+
+  public RadioAirtime getAirtime() {
+    return airtime;
   }
 
   public CommandGradient getCommandGradient() {
