@@ -63,7 +63,8 @@ each of core's network tests on up to 20 other seeds, and those that failed on u
 
 Each bound is about three standard deviations above the measured rate. A change that breaks a behavior on every seed still fails, as it did with one seed.
 Most rows are weaknesses of the product that one lucky seed had hidden, and they remain open, except the [order of two emergencies](../bugs/alerts/new-alert-overtakes-a-fetch.md) and the [removed pin](../bugs/staff/suppressed-clock-reading.md).
-A review took the tolerance out of `UnreachedRelayTest`, since the 5 s are a promise.
+A review took the tolerance out of `UnreachedRelayTest`, since the 5 s are a promise. It also tightened `pinned` to 10 of 20 (4 miss, one with a join of 2.9 s),
+and `keepsMostSpeech…` to 0.87 over 32 seeds (their mean is 0.892).
 
 Not changed:
 - `LossOrderTest.refusesTalkersBeforeASlowRadioCollapses` fails with one or two extra draws, when a talker gets 0.16 or 0.27 of its speech through. That is a failure of admission, and no bound should admit it.

@@ -118,6 +118,17 @@ class LinkLayerTest {
   }
 
   @Test
+  void shouldDropOnlyTheSuspendedClassAndOnlyUntilTheSuspensionEnds() {
+    sender.suspendUntil(TrafficClass.BULK, senderDevice.getTimeUs() + 5000);
+    broadcast(TrafficClass.BULK, "dropped");
+    broadcast(TrafficClass.ALERT, "alert");
+    network.runForMs(10);
+    broadcast(TrafficClass.BULK, "bulk");
+    network.runForMs(1);
+    assertThat(received).containsExactly("alert", "bulk");
+  }
+
+  @Test
   void shouldSuspendOneClassButNoAlertMessage() {
     int alertCode = 32;
     int otherCode = 20;

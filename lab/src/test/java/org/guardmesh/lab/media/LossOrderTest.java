@@ -47,14 +47,14 @@ class LossOrderTest {
     new SeedSweep("regressions/simultaneous-feeds").assertLimits(12, 0);
   }
 
-  /** The mean is 0.90, and about 0.81 if the pause does not grow while the loss recurs. */
+  /** The mean is 0.89, and about 0.81 if the pause does not grow while the loss recurs. */
   @Test
   void keepsMostSpeechBesideTheViewersOfManyCameras() {
     Scenario scenario = SeedSweep.readScenario("regressions/jammed-cameras-voice");
 
     List<Double> voiceShares =
         SeedSweep.mapSeeds(
-            16,
+            32,
             seed ->
                 new TestRun(scenario.withSeed(seed), MeshNode::new)
                     .finish()
@@ -63,7 +63,7 @@ class LossOrderTest {
                     .getOrDefault("voice_share", 0.0));
 
     assertThat(voiceShares.stream().collect(Collectors.averagingDouble(share -> share)))
-        .isGreaterThan(0.86);
+        .isGreaterThan(0.87);
   }
 
   @Test

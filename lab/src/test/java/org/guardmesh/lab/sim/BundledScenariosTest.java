@@ -44,7 +44,7 @@ class BundledScenariosTest {
 
     sweep.assertLimits(
         20,
-        12,
+        10,
         new KnownMiss("row-31", "video_screen_live_share", 0.75, 1),
         new KnownMiss("row-31", "video_screen_join_max_ms", 0, 3000));
   }
