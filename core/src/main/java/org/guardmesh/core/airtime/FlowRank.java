@@ -78,6 +78,14 @@ public final class FlowRank {
     return rank < FIRST_ROUTINE_VIDEO && rank >>> CLASS_SHIFT < other >>> CLASS_SHIFT;
   }
 
+  /**
+   * Returns the key by which a sender orders chunks of {@code rank}. Previews are small and stand in
+   * for the feeds that an overload has stopped, so they wait only for voice and pinned feeds.
+   */
+  public static long getSendOrder(long rank) {
+    return getFlowClass(rank) == FlowClass.PREVIEW ? FIRST_UNPINNED_VIDEO - 1 : rank;
+  }
+
   public static boolean isVoice(long rank) {
     return rank < FIRST_VIDEO;
   }

@@ -264,7 +264,7 @@ public final class AnypathForwarder {
   }
 
   private static final Comparator<PendingPart> SEND_ORDER =
-      Comparator.<PendingPart>comparingLong(part -> part.flow.grant.getRank(part.chunk))
+      Comparator.<PendingPart>comparingLong(part -> part.flow.grant.getSendOrder(part.chunk))
           .thenComparingInt(part -> part.chunk.getSequence());
 
   private final NodeContext context;
@@ -323,7 +323,7 @@ public final class AnypathForwarder {
     if (part.hasPassed() || part.sendCount > part.getMaxRetryCount()) {
       return true;
     }
-    if (part.flow.store.isObsolete(part.chunk, nowUs)) {
+    if (part.flow.store.isObsolete(part.chunk, nowUs) || part.flow.grant.isWithdrawn(part.chunk)) {
       counters.increment(MediaCounter.MEDIA_DROPPED_EXPIRED);
       return true;
     }

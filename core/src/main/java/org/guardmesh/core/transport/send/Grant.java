@@ -106,6 +106,16 @@ public final class Grant {
     return FlowRank.getLevelRank(meter.getRank(), chunk.getLevel());
   }
 
+  /** See {@link FlowRank#getSendOrder}. */
+  public long getSendOrder(Chunk chunk) {
+    return FlowRank.getSendOrder(getRank(chunk));
+  }
+
+  /** Returns whether the source has stopped its push to command since it sent {@code chunk}. */
+  public boolean isWithdrawn(Chunk chunk) {
+    return announcedRefusal != Announcement.Refusal.NONE && chunk.getCaptureUs() < announcedUs;
+  }
+
   public void setBaseRank(long rank) {
     meter.setRank(rank);
   }
