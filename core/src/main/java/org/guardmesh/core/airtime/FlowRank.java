@@ -79,8 +79,8 @@ public final class FlowRank {
   }
 
   /**
-   * Returns the key by which a sender orders chunks of {@code rank}. Previews are small and stand in
-   * for the feeds that an overload has stopped, so they wait only for voice and pinned feeds.
+   * Returns the key by which a sender orders chunks of {@code rank}. Previews are small and stand
+   * in for the feeds that an overload has stopped, so they wait only for voice and pinned feeds.
    */
   public static long getSendOrder(long rank) {
     return getFlowClass(rank) == FlowClass.PREVIEW ? FIRST_UNPINNED_VIDEO - 1 : rank;

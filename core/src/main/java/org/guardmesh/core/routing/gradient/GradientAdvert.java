@@ -31,6 +31,9 @@ record GradientAdvert(
     double level,
     Site site)
     implements Message {
+  /** The last round that the encoding holds. Only a faulty device reaches it. */
+  static final long MAX_ROUND = Long.MAX_VALUE >> 1;
+
   private static final long AGE_UNIT_US = 20_000;
   private static final double HEADROOM_SCALE = 200;
   private static final double LEVEL_SCALE = 16;

@@ -121,7 +121,7 @@ final class RoundWave {
 
   /** Starts the next round at a screen. */
   void startRound() {
-    newestRound++;
+    newestRound = Math.min(GradientAdvert.MAX_ROUND, newestRound + 1);
     isFromLan = false;
     joinRound();
   }

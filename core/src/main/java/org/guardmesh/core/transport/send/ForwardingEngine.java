@@ -155,7 +155,8 @@ public final class ForwardingEngine {
     }
 
     boolean precedes(Burst other) {
-      long rank = queue.grant.getSendOrder(chunk); long otherRank = other.queue.grant.getSendOrder(other.chunk);
+      long rank = queue.grant.getSendOrder(chunk);
+      long otherRank = other.queue.grant.getSendOrder(other.chunk);
       return rank < otherRank
           || (rank == otherRank && chunk.getSequence() < other.chunk.getSequence());
     }
