@@ -65,3 +65,22 @@ Routed requests and their acknowledgements were 24% of the airtime in the second
 Taking every allowance away under a jam, for stops too, refused an emergency beside a pin (`pin-beside-emergency`), and cost `overload` its base share.
 A pinned feed no longer pauses for voice. With the old count of 5 late chunks it was then stopped too readily (lowest of 16 seeds: 0.53), so the best feed yields at 9 (0.80; 0.81 on the parent commit, and 0.85 at 4f563c45).
 After a change of path, a relay readmitted all feeds at once, which cost 1.2 s of speech in `narrow-handover-speech`; they now return one a second.
+That was not the main cause. The relay also restored the wide window from before the handover. Slow start after every change beside voice raised the speech from 0.985 to 0.993 (10 seeds), but cost `handover-feeds` a quarter of its video.
+It now applies only if the change took over 1.6 s to recognize, which a pure delay never does: speech 0.992, and no video lost.
+
+## Previews in an overload
+
+With speech on demand and the new gradient, a stopped tile was still blank for about 3 s. Its source knew within 0.3 s, but its previews ranked behind the retries of feeds that had already stopped.
+Previews now leave right after pinned feeds, and forwarders drop the parts of a push that its source has withdrawn. The two were measured together, on three of the worst panic nights, once each:
+
+| Seed | Visible of 12 | Served | Worst emergency talker | Failed guards |
+|---|---|---|---|---|
+| 6 | 6 to 12 | 5 to 6 | 0.83 to 0.88 | 0 to 0 |
+| 9 | 7 to 7 | 4 to 3 | 0.83 to 0.85 | 18 to 81 |
+| 24 | 2 to 2 | 1 to 1 | 0.31 to 0.61 | 31 to 29 |
+
+## What is left
+
+- **60 presses.** Speech grows for 10 s after the tiles have been admitted, and shedding starts only at the overload. Every feed in the area then stalls for about 1 s. Feeds should yield as each talker starts, from its claim.
+- **Crowds.** The fourth and fifth emergency have an allowance, so `panic-crush` admits five feeds where three fit. A tolerance share of 0.25 for late voice, in place of 0.6, gained nothing (2 seeds). The expected load of a feed must follow the density.
+- **`panic-wall`** serves 9 of 12, where all 12 fit. Five cameras start within 0.1 s, and each reserves a whole tree although only command watches it. Halving every reservation failed more screens (above).

@@ -106,6 +106,7 @@ public final class UplinkPacer implements Pacer {
   private long videoActiveUntilUs;
   private long liveVideoEndUs;
   private long windowEndUs;
+  private long voiceSentUs = Timer.DISTANT_PAST_US;
 
   /**
    * When video stops unless feedback arrives. A full queue drops the probes that would report it.
@@ -168,6 +169,7 @@ public final class UplinkPacer implements Pacer {
   public void onSent(TrafficClass trafficClass, int datagramBytes, long nowUs) {
     total.onSent(trafficClass, datagramBytes, nowUs);
     totalBytes += datagramBytes;
+    voiceSentUs = trafficClass == TrafficClass.VOICE ? nowUs : voiceSentUs;
     if (trafficClass == TrafficClass.VOICE || trafficClass.isUpload()) {
       windowEndUs = Math.max(windowEndUs, nowUs + SHARING_TIMEOUT_US);
     } else if (isVideo(trafficClass)) {
@@ -253,7 +255,10 @@ public final class UplinkPacer implements Pacer {
       this.pathIndex = pathIndex;
       videoResumeUs = 0;
       total.setRateKbps(MAX_RATE_KBPS);
-      window.onPathChange();
+      // A delay alone passes the test at once. One that took longer to explain came with a queue.
+      window.onPathChange(
+          feedbackUs - voiceSentUs < SHARING_TIMEOUT_US
+              && feedbackUs - pauseStartUs > 2 * PATH_TEST_US);
     }
   }
 

@@ -107,12 +107,15 @@ final class VideoWindow {
     }
   }
 
-  /** Forgets the least delay, and restores the window from before the delay rose. */
-  void onPathChange() {
+  /**
+   * Forgets the least delay, and restores the window from before the delay rose. If the path {@code
+   * mayBeNarrower} it starts slowly instead, because that window would fill its queue at once.
+   */
+  void onPathChange(boolean mayBeNarrower) {
     minDelayUs = Integer.MAX_VALUE;
-    isInSlowStart = false;
+    isInSlowStart = mayBeNarrower;
     jitter.onPathChange();
-    windowBytes = Math.max(windowBytes, unqueuedWindowBytes);
+    windowBytes = mayBeNarrower ? MIN_WINDOW_BYTES : Math.max(windowBytes, unqueuedWindowBytes);
   }
 
   long getPacingWaitUs(long nowUs) {
