@@ -182,6 +182,11 @@ public final class RadioAirtime {
         link.suspendUntil(TrafficClass.CONTROL, nowUs + signal.pauseUs());
         link.suspendUntil(TrafficClass.BULK, nowUs + signal.pauseUs());
       }
+      // No media flows, so its announcements and the gradient's rounds would only collide.
+      if (signal.firstRank() < FlowRank.getFirst(FlowClass.VOICE)) {
+        link.suspendUntil(TrafficClass.SIGNAL, nowUs + signal.pauseUs());
+        link.suspendUntil(TrafficClass.BEACON, nowUs + signal.pauseUs());
+      }
     }
   }
 

@@ -267,7 +267,8 @@ public final class LinkLayer {
 
   /**
    * Makes room for alerts on the radio until {@code endUs}. The control class is held back, and
-   * routing drops the packets and floods of any other {@code trafficClass}, apart from alerts.
+   * routing drops its messages of any other {@code trafficClass}, apart from alerts. Among signals
+   * only those of media yield, and periodic beacons never do.
    */
   public void suspendUntil(TrafficClass trafficClass, long endUs) {
     if (trafficClass == TrafficClass.CONTROL) {
@@ -280,7 +281,8 @@ public final class LinkLayer {
 
   /** Returns whether a packet or a flood of type {@code code} now yields to alerts on the radio. */
   public boolean isSuspended(TrafficClass trafficClass, int code) {
-    return context.getNowUs() < suspensionEndsUs[trafficClass.ordinal()] && !isAlert(code);
+    return context.getNowUs() < suspensionEndsUs[trafficClass.ordinal()]
+        && (trafficClass == TrafficClass.SIGNAL ? isMedia(code) : !isAlert(code));
   }
 
   /**

@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.guardmesh.core.link.TrafficClass;
+import org.guardmesh.core.service.alert.record.Bundle;
+import org.guardmesh.core.transport.message.Announcement;
 import org.guardmesh.testing.KnownIssues;
 import org.junit.jupiter.api.Test;
 
@@ -58,6 +60,18 @@ class RadioAirtimeTest {
     node.runForMs(500);
 
     assertThat(node.airtime.getLevel(feed)).isEqualTo(FlowRank.MAX_LEVEL);
+  }
+
+  @Test
+  void signalsOfMediaYieldToAlertsOnlyTogetherWithEmergencyVoice() {
+    int mediaCode = Announcement.TYPE.code();
+
+    node.airtime.onSignal(CongestionSignal.createForAlerts(FlowClass.VOICE, 1_000_000));
+    assertThat(node.link.isSuspended(TrafficClass.SIGNAL, mediaCode)).isFalse();
+
+    node.airtime.onSignal(CongestionSignal.createForAlerts(FlowClass.EMERGENCY_VOICE, 1_000_000));
+    assertThat(node.link.isSuspended(TrafficClass.SIGNAL, mediaCode)).isTrue();
+    assertThat(node.link.isSuspended(TrafficClass.SIGNAL, Bundle.TYPE.code())).isFalse();
   }
 
   @Test

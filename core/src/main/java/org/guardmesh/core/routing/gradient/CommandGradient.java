@@ -495,6 +495,10 @@ public final class CommandGradient {
 
     @Override
     public void sendAdvert(Medium medium) {
+      if (medium == Medium.RADIO
+          && link.isSuspended(TrafficClass.BEACON, GradientAdvert.TYPE.code())) {
+        return;
+      }
       if (isAdvertisedOn(medium) && context.getConfig().media().contains(medium)) {
         context
             .getCounters(GradientCounter.class)

@@ -7,6 +7,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.guardmesh.core.airtime.CongestionSignal;
+import org.guardmesh.core.airtime.FlowClass;
 import org.guardmesh.core.airtime.RadioAirtime;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.Medium;
@@ -26,6 +28,7 @@ class RoundWaveTest {
   private final List<List<TestDevice>> columns = new ArrayList<>();
   private final Map<TestDevice, TestDevice.LinkStack> stacks = new HashMap<>();
   private final Map<TestDevice, CommandGradient> gradients = new HashMap<>();
+  private final Map<TestDevice, RadioAirtime> airtimes = new HashMap<>();
   private int deviceCount;
 
   @ParameterizedTest
@@ -127,6 +130,31 @@ class RoundWaveTest {
   }
 
   @Test
+  void roundsTravelOnlyInBeaconsWhileAllMediaYieldsToAlerts() {
+    TestDevice screen = addColumn(1, Role.SCREEN).get(0);
+    List<TestDevice> guards = addColumn(5, Role.GUARD);
+    bootAll();
+    long advertCount = sumCounter(guards, GradientCounter.GRADIENT_ROUND_ADVERTS_SENT);
+    long joinCount = sumCounter(guards, GradientCounter.GRADIENT_ROUNDS_JOINED);
+    for (TestDevice guard : guards) {
+      airtimes
+          .get(guard)
+          .onSignal(CongestionSignal.createForAlerts(FlowClass.EMERGENCY_VOICE, 3_000_000));
+    }
+
+    runWithMediaForMs(screen, 2_900);
+
+    assertThat(sumCounter(guards, GradientCounter.GRADIENT_ROUNDS_JOINED)).isGreaterThan(joinCount);
+    assertThat(sumCounter(guards, GradientCounter.GRADIENT_ROUND_ADVERTS_SENT))
+        .isEqualTo(advertCount);
+
+    runWithMediaForMs(screen, 2_000);
+
+    assertThat(sumCounter(guards, GradientCounter.GRADIENT_ROUND_ADVERTS_SENT))
+        .isGreaterThan(advertCount);
+  }
+
+  @Test
   void guardsFollowAScreenWhoseRoundsAreBehindTheirs() {
     TestDevice firstScreen = addColumn(1, Role.SCREEN).get(0);
     addColumns(4, 2);
@@ -193,10 +221,9 @@ class RoundWaveTest {
   private void bootGradient(TestDevice device) {
     TestDevice.LinkStack stack = device.bootLinkStack();
     stacks.put(device, stack);
-    gradients.put(
-        device,
-        new CommandGradient(
-            stack.context(), stack.link(), new RadioAirtime(stack.context(), stack.link())));
+    RadioAirtime airtime = new RadioAirtime(stack.context(), stack.link());
+    airtimes.put(device, airtime);
+    gradients.put(device, new CommandGradient(stack.context(), stack.link(), airtime));
   }
 
   private void runWithMediaForMs(TestDevice screen, int durationMs) {
