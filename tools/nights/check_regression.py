@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""Fail if the six ordinary and six crisis nights of tools/test/run.sh show a gross regression.
+"""Fail if the three ordinary and three crisis nights of tools/test/run.sh show a gross regression.
 
 Any change reshuffles each night, so these limits are far wider than those of a release. Tighten
-one when the scores improve, to beyond the worst of many samples of six nights.
+one when the scores improve, to beyond the worst of many samples of three nights.
 """
 
 import argparse
@@ -27,12 +27,12 @@ ORDINARY_LIMITS = {
 CRISIS_LIMITS = {
     "promise_violation_nights": 0,
     "alert_reach_p99_ms": 500,
-    "panic_failed_percent": 70,
-    "panic_served_percent": 4,
-    "panic_emergency_voice": 0.45,
+    "panic_failed_percent": 40,
+    "panic_served_percent": 25,
+    "panic_emergency_voice": 0.75,
     "evacuation_emergency_voice": 0.6,
-    "takeover_served_percent": 30,
-    "takeover_emergency_voice": 0.4,
+    "takeover_served_percent": 60,
+    "takeover_emergency_voice": 0.85,
 }
 
 

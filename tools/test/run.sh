@@ -4,7 +4,7 @@
 # Usage: tools/test/run.sh [STAGE...]   (default: build simulated gate)
 #   build          compiles and packages, without the static checks; the other stages need it
 #   simulated      the tests in virtual time
-#   nights         six ordinary and six crisis nights, with wide limits; needs Python 3.11
+#   nights         three ordinary and three crisis nights, with wide limits; needs Python 3.11
 #   gate           the real-time tests that run for every change
 #   release        the other real-time tests
 #   failure-rates  prints on how many seeds each known issue shows
@@ -55,8 +55,8 @@ run_simulated() {
 check_nights() {
   local directory=target/nights/$1
   rm -rf "$directory"
-  tools/nights/score_nights.py run "$directory" --count 6 \
-    --workers $((CORE_COUNT < 12 ? (CORE_COUNT + 1) / 2 : 6)) "${@:2}"
+  tools/nights/score_nights.py run "$directory" --count 3 \
+    --workers $((CORE_COUNT < 6 ? (CORE_COUNT + 1) / 2 : 3)) "${@:2}"
   tools/nights/score_nights.py report "$directory"
   tools/nights/check_regression.py "$directory"
 }

@@ -78,7 +78,12 @@ public final class RadioAirtime {
     @Override
     public double getTolerance(Flow flow) {
       long rank = flow.getRank();
-
+      if (FlowRank.getFlowClass(rank) == FlowClass.BASE
+          && meter.isJammed()
+          && meter.findBestRank(false) < FlowRank.FIRST_ROUTINE_VIDEO) {
+        // What a jam leaves belongs to the emergency.
+        return 0;
+      }
       return FlowRank.getFlowClass(rank) == FlowClass.PREVIEW
           ? Thresholds.MAX_TOLERANCE
           : Math.min(Thresholds.MAX_TOLERANCE, meter.getAllowance(rank));

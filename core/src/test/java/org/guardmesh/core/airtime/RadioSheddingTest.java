@@ -215,6 +215,18 @@ class RadioSheddingTest {
   }
 
   @Test
+  void evenTheOldestRoutineFeedYieldsToAnEmergencyUnderAJam() {
+    node.setOlderFeedCount(1);
+    node.addFlow(FlowClass.EMERGENCY_BASE, 7);
+    FlowMeter feed = node.addFlow(FlowClass.BASE, 7);
+    node.foreignPercent = 78;
+
+    node.settle();
+
+    assertThat(node.victims).startsWith(feed);
+  }
+
+  @Test
   void talkersTolerateMoreLoadThanFeedsAndTheNewestStopsFirst() {
     node.addFlows(FlowClass.VOICE, 6, FEED_PERCENT);
     node.settle();

@@ -363,13 +363,15 @@ final class Viewer implements ChunkConsumer {
         && stream.getState().getAnnouncedUs() > probeUs;
   }
 
-  /** A jam loses probes, and makes no_airtime true whatever has become of the source. */
+  /** A jam or a full receive queue loses probes, and makes no_airtime true in any case. */
   private boolean isStatedBySource(Refusal refusal) {
     if (refusal != Refusal.NO_AIRTIME) {
       return refusal == Refusal.NOT_PUBLISHING || refusal == Refusal.FRAME_TOO_LARGE;
     }
     return stream == null
-        || (!stream.isChannelJammed() && (replied == refusal || stream.isRefusedAtSource()));
+        || (!stream.isChannelJammed()
+            && !stream.isReceiverBacklogged()
+            && (replied == refusal || stream.isRefusedAtSource()));
   }
 
   private void sendProbe(long nowUs) {
