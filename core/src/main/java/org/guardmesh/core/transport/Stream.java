@@ -81,11 +81,6 @@ public final class Stream {
     return grant.wasPausedRecently();
   }
 
-  /** Returns whether a standing queue in front of this node's receiver delays and drops frames. */
-  public boolean isReceiverBacklogged() {
-    return grant.isReceiverBacklogged(context.getNowUs());
-  }
-
   /** See {@link LoadMonitor#isJammed}. */
   public boolean isChannelJammed() {
     return load.isJammed();

@@ -363,15 +363,13 @@ final class Viewer implements ChunkConsumer {
         && stream.getState().getAnnouncedUs() > probeUs;
   }
 
-  /** A jam or a full receive queue loses probes, and makes no_airtime true in any case. */
+  /** A jam loses probes, and makes no_airtime true whatever has become of the source. */
   private boolean isStatedBySource(Refusal refusal) {
     if (refusal != Refusal.NO_AIRTIME) {
       return refusal == Refusal.NOT_PUBLISHING || refusal == Refusal.FRAME_TOO_LARGE;
     }
     return stream == null
-        || (!stream.isChannelJammed()
-            && !stream.isReceiverBacklogged()
-            && (replied == refusal || stream.isRefusedAtSource()));
+        || (!stream.isChannelJammed() && (replied == refusal || stream.isRefusedAtSource()));
   }
 
   private void sendProbe(long nowUs) {
@@ -413,7 +411,12 @@ final class Viewer implements ChunkConsumer {
     if (stream != null && stream.isRefused()) {
       return Refusal.NO_AIRTIME;
     }
-    return nowUs - getContactUs() < OUTAGE_US ? Refusal.WAITING_FOR_KEYFRAME : Refusal.UNREACHABLE;
+    // A flood crosses an overloaded path that loses routed replies, and also proves the source
+    // alive.
+    long announcedUs = stream == null ? Timer.DISTANT_PAST_US : stream.getState().getAnnouncedUs();
+    return nowUs - Math.max(getContactUs(), announcedUs) < OUTAGE_US
+        ? Refusal.WAITING_FOR_KEYFRAME
+        : Refusal.UNREACHABLE;
   }
 
   private void sendRequestIfStuck(long nowUs) {
