@@ -79,7 +79,15 @@ Previews now leave right after pinned feeds, and forwarders drop the parts of a 
 | 9 | 7 to 7 | 4 to 3 | 0.83 to 0.85 | 18 to 81 |
 | 24 | 2 to 2 | 1 to 1 | 0.31 to 0.61 | 31 to 29 |
 
+## Two faults that the slower tests found
+
+- `RefusedFeedTest`, on real nodes: a routine feed kept its allowance beside an emergency under a jam, and its tile waited for a keyframe for minutes. It now has no tolerance there.
+- `CorridorRefusalTest`: a live source was `unreachable` for over 5 s, because slow receivers on the way lost every probe. Taking the viewer's own receive queue as evidence was a wrong guess (1 and 4 of 16 seeds over 5 s, in two variants).
+  Counting the source's announcements as contact shortened the longest report of a run from about 3.2 to 2.3 s on average, against the first variant. One seed of 16 still has 5.4 s.
+
 ## What is left
+
+[docs/nights.md](../../docs/nights.md#results) has the paired scores of all changes together; the controller was not scored alone on unseen nights. Ordinary night 21039 is a regression that is not traced.
 
 - **60 presses.** Speech grows for 10 s after the tiles have been admitted, and shedding starts only at the overload. Every feed in the area then stalls for about 1 s. Feeds should yield as each talker starts, from its claim.
 - **Crowds.** The fourth and fifth emergency have an allowance, so `panic-crush` admits five feeds where three fit. A tolerance share of 0.25 for late voice, in place of 0.6, gained nothing (2 seeds). The expected load of a feed must follow the density.
