@@ -25,6 +25,22 @@ A guard raises an alert and starts the camera. The 150 nearest guards and the sc
 | Storage thread waiting for the disk | Not measured | 0.2, 0.4, 0.3 |
 | Radio busy in the first second, mean and busiest, % | 5 and 26, 6 and 25, 10 and 42 | 20 and 44, 22 and 44, 18 and 37 |
 
+## After the flow controller and the gradient's rounds
+
+`match-night-field` at c838227a, seed 1, simulated. The limits are those above.
+
+| From a request to its first frame, ms | First fight | Second | Third |
+|---|---:|---:|---:|
+| Half of the viewers | 0 (cached) | 0 | 0 |
+| 90% | 84 | 70 | 66 |
+| 99% | 213 | 192 | 158 |
+| **The last** | **217** | **244** | **175** |
+| Long tail | 133 | 174 | 109 |
+| The last over the limit | 3.9 | 3.3 | 2.7 |
+
+The four slowest viewers of each fight are screens, as before: they wait for the first keyframe to cross the venue. Neither change touched that path on an idle channel, and the figures are within the spread of the earlier ones.
+The threads' shares were not measured again, because no real processes ran at this size.
+
 ## Method
 
 - Times are from each run's `history.jsonl`, of `./guardmesh sim` and `./guardmesh run`. Every promise held, and the emulator's lag p99 was at most 1.4 ms.
