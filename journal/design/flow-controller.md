@@ -83,11 +83,11 @@ Previews now leave right after pinned feeds, and forwarders drop the parts of a 
 
 - `RefusedFeedTest`, on real nodes: a routine feed kept its allowance beside an emergency under a jam, and its tile waited for a keyframe for minutes. It now has no tolerance there.
 - `CorridorRefusalTest`: a live source was `unreachable` for over 5 s, because slow receivers on the way lost every probe. Taking the viewer's own receive queue as evidence was a wrong guess (1 and 4 of 16 seeds over 5 s, in two variants).
-  Counting the source's announcements as contact shortened the longest report of a run from about 3.2 to 2.3 s on average, against the first variant. One seed of 16 still has 5.4 s.
+  Counting the source's announcements as contact shortened the longest report of a run from about 3.2 to 2.3 s on average, against the first variant, and one seed of 16 still had 5.4 s. That draft also delayed probes; the final code does not, and was not measured on 16 seeds.
 
 ## What is left
 
-[docs/nights.md](../../docs/nights.md#results) has the paired scores of all changes together; the controller was not scored alone on unseen nights. Ordinary night 21039 is a regression that is not traced.
+[docs/nights.md](../../docs/nights.md#results) has the paired scores of all changes together; the controller was not scored alone on unseen nights. Ordinary night 21039 is a regression: restarted devices signal overdue alerts, and all three feeds stop on their way to command. The pause for alerts is still total, and now also reaches the source.
 
 - **60 presses.** Speech grows for 10 s after the tiles have been admitted, and shedding starts only at the overload. Every feed in the area then stalls for about 1 s. Feeds should yield as each talker starts, from its claim.
 - **Crowds.** The fourth and fifth emergency have an allowance, so `panic-crush` admits five feeds where three fit. A tolerance share of 0.25 for late voice, in place of 0.6, gained nothing (2 seeds). The expected load of a feed must follow the density.

@@ -300,6 +300,12 @@ final class Viewer implements ChunkConsumer {
     if (refusal != Refusal.NO_AIRTIME || nowUs - chunkUs < GAP_TIMEOUT_US) {
       sendRequestIfStuck(nowUs);
     }
+    if (refusal == Refusal.UNREACHABLE
+        && stream != null
+        && nowUs - stream.getState().getAnnouncedUs() < OUTAGE_US) {
+      // A flood crosses an overloaded path that loses routed replies, and proves the source alive.
+      refusal = Refusal.WAITING_FOR_KEYFRAME;
+    }
     if (refusal == Refusal.WAITING_FOR_KEYFRAME && isStillRefused()) {
       // The source answers, so only the renewal from the refusing hop is missing.
       refusal = Refusal.NO_AIRTIME;
@@ -411,12 +417,7 @@ final class Viewer implements ChunkConsumer {
     if (stream != null && stream.isRefused()) {
       return Refusal.NO_AIRTIME;
     }
-    // A flood crosses an overloaded path that loses routed replies, and also proves the source
-    // alive.
-    long announcedUs = stream == null ? Timer.DISTANT_PAST_US : stream.getState().getAnnouncedUs();
-    return nowUs - Math.max(getContactUs(), announcedUs) < OUTAGE_US
-        ? Refusal.WAITING_FOR_KEYFRAME
-        : Refusal.UNREACHABLE;
+    return nowUs - getContactUs() < OUTAGE_US ? Refusal.WAITING_FOR_KEYFRAME : Refusal.UNREACHABLE;
   }
 
   private void sendRequestIfStuck(long nowUs) {
