@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""A reference client of a node's API (docs/api.md). It needs Linux and websocket-client.
+"""A reference client of a node's API (docs/reference/api.md). It needs Linux and websocket-client.
 LINK is the output of 'guardmesh status --link'. Every command reconnects if the node restarts.
 
   client.py LINK alert TEXT      sends an alert, and prints its ID once it is saved

@@ -1,5 +1,5 @@
 # Three levels, and a tunnel to an underground car park. The roster has gaps, so this scenario misses
-# its limits until it is given the device file that `plan` writes: see docs/planning.md.
+# its limits until it is given the device file that `plan` writes: see docs/operating/planning.md.
 name: levels
 seed: 1
 warmup_s: 15

@@ -135,5 +135,5 @@ neighbor has a longer log, and changes to other verified neighbors. Urgent recor
 ## Two campaigns of 5,000 seeds
 
 At 90edb31, 8 seeds from 9000000 failed, all on deadlines: 9000239, 9002030, 9002140, 9002315, 9003199, 9004107, 9004450 and 9004720. That is no significant gain over 4 of 2,000.
-The [next campaign](../../docs/guarantees.md#chaos), with the same alert code, also found two reorderings and two leaks to a suspended device. Their events were read, but their causes in the code are not traced,
+The [next campaign](../../docs/reference/guarantees.md#chaos), with the same alert code, also found two reorderings and two leaks to a suspended device. Their events were read, but their causes in the code are not traced,
 and they were not replayed on the code before this entry's last changes.

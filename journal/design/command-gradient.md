@@ -20,7 +20,7 @@ The mesh cost had the same fault, and three remedies of its own: triggered adver
 | Rounds that a stuck node requests, as in Babel | Not built. A moving crowd degrades without a clear event, an overload would request rounds anyway, and each request is a flood. Rounds therefore had to be cheap enough to be periodic. |
 | **Periodic rounds that travel in the order of the costs** | Chosen. It replaces all three remedies, for both costs. |
 
-[docs/routing.md](../../docs/routing.md#rounds) has the rules.
+[docs/routing.md](../../docs/internals/routing.md#rounds) has the rules.
 
 **Why no cost counts to infinity.** On joining a round, a node's anypath cost is within 0.8 transmissions of what that round's adverts alone give, and that is at least one transmission
 above some neighbor that joined earlier. So each node has a cheaper neighbor in its round, back to command. Between rounds the beacons can drift, for 0.9 s at most while media flows.

@@ -81,4 +81,4 @@ A wrong guess: `closerNodeForwards…` seemed to draw a hold-off of 0 ms. Counti
 
 CI simulates six ordinary and six crisis nights. The limits in `check_regression.py` lie beyond the 99th percentile of 500 samples of six, drawn from
 26 ordinary and 21 crisis nights of 4f563c45. Six nights catch only a collapse: the share of failed screens, 11% at the median, ranges from 0 to 33% in those samples.
-A regression like the one above therefore still needs the [paired comparison](../../docs/nights.md).
+A regression like the one above therefore still needs the [paired comparison](../../docs/reference/nights.md).

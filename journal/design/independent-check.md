@@ -1,7 +1,7 @@
 # The independent check
 
 The simulator, the scripted clients and the checker share code and assumptions with the product. `tools/audit` was first written from the manual
-alone, in another language, and runs real processes on real interfaces ([docs/audit.md](../../docs/audit.md)). All times here are wall-clock,
+alone, in another language, and runs real processes on real interfaces ([docs/audit.md](../../docs/internals/audit.md)). All times here are wall-clock,
 on one 32-core machine that other work kept at a load average of 30 to 95.
 
 ## Design
@@ -273,7 +273,7 @@ with eight reports of `no_airtime` that lasted 0.9 to 5.1 s, around a kill and t
 
 ### Promises that changed since 9b0b4ce
 
-The promises on saved alerts, alert order, media age, the order of losses and refusals are unchanged, and [the audit checks them](../../docs/audit.md#the-fault-run).
+The promises on saved alerts, alert order, media age, the order of losses and refusals are unchanged, and [the audit checks them](../../docs/internals/audit.md#the-fault-run).
 
 | Promise | Checked by |
 |---|---|
@@ -405,4 +405,4 @@ All three failures are open.
 | `preview_progress` | Other previews arrived in every 2 s of the shortage, so they did not all stop, as they had before. 13 of the 18 refusals were at the screens, which watch all ten feeds. The cause was not isolated. |
 
 A comparison with the README and the pages on guarantees, staff, evidence and media found promises that the tool neither checked nor listed as limits, such as rank within a class,
-floor control and export selections. [Its limits](../../docs/audit.md#limits) now name them.
+floor control and export selections. [Its limits](../../docs/internals/audit.md#limits) now name them.

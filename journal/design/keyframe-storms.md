@@ -39,7 +39,7 @@ The load of 0.48 was undone: on `capacity-12-wide-sense`, where lateness is the 
 The early return broke a corridor with 20 cameras: 1 to 5 feeds stayed live instead of 4 to 6, because many feeds returned on the same stale headroom. On the path it now needs
 at most two refused feeds in the venue. That case still leaves fewer than 4 feeds on 4 of 16 seeds, against 1 of 12 before.
 
-On [fresh nights](../../docs/nights.md#results) the final build meets the limits for failed viewers and freezes. It now misses those for 14 feeds and broken feeds, which f3445ac met on other seeds (7.63 and 7.9%).
+On [fresh nights](../../docs/reference/nights.md#results) the final build meets the limits for failed viewers and freezes. It now misses those for 14 feeds and broken feeds, which f3445ac met on other seeds (7.63 and 7.9%).
 Those two samples are not paired, and the last changes in this entry were not scored on nights by themselves.
 
 ## What failed

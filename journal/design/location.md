@@ -67,7 +67,7 @@ The limit of the 28 nearest anchors had cut off the distant ones, which are the 
 | And the scale grows with the range, as under another exponent | 33 | 3.8 |
 | And an anchor's cost limit is 3.5, not 2.5 | 12.6 | 4.5 |
 
-The first night is bistable, so its last row may be luck. Eight further nights then gave the figures in [docs/location.md](../../docs/location.md#accuracy): 9.2, 5.5 and 12.7 m in three musters, and 24.5 m in one without signal strength.
+The first night is bistable, so its last row may be luck. Eight further nights then gave the figures in [docs/location.md](../../docs/operating/location.md#accuracy): 9.2, 5.5 and 12.7 m in three musters, and 24.5 m in one without signal strength.
 
 ## Cost
 

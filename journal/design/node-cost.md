@@ -210,7 +210,7 @@ never restart grew by 0.1% to 4.0%. **The other grew by 9.0%, from 66.5 to 72.5 
 enlarges its heap by about 3 MB when a node first publishes, and keeps it.
 
 So the tool now also measures the live heap, with a limit of 2 MB. For a while it allowed 7 MB of resident memory, and a run of 30 minutes on another seed passed both.
-That limit was weaker, and the [independent check](independent-check.md#the-soak-limit) restored the 5%, which that run misses too ([running.md](../../docs/running.md#a-long-run)).
+That limit was weaker, and the [independent check](independent-check.md#the-soak-limit) restored the 5%, which that run misses too ([running.md](../../docs/internals/running.md#a-long-run)).
 
 Class histograms of the recorder and the busiest camera, 17 minutes apart, showed growth only in retained alerts and in bounded structures: the caches of records and signatures
 (2,048 each), clips that await upload (8,192), and the recorder's frame hashes (0.4 MB, of 8). That camera uploaded nothing in those minutes, on a radio that was 23% busy.

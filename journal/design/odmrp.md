@@ -65,7 +65,7 @@ With them:
 | ideal, 12 | `repair_timeout_ms=600`, `min_link_percent=50`, `mpr_coverage=3` | 5 | 0.957 | 0.82 |
 | ideal, 13 | `repair_timeout_ms=1400`, `forwarder_hold_ms=1100`, `keyframe_ms=8000` | 4 | 0.980 | 0.83 |
 
-One setting suits both profiles, since the ideal one has no signal strength. [baselines.md](../../docs/baselines.md) has its figures on three seeds, two of which the search did not use.
+One setting suits both profiles, since the ideal one has no signal strength. [baselines.md](../../docs/reference/baselines.md) has its figures on three seeds, two of which the search did not use.
 At e20fec2 it serves at best 7 to 8 feeds on the ideal profile and 3 to 4 on the field profile. That is below the 9 and 5 above, which are the best of many noisy runs.
 
 ## What favors it, and what does not

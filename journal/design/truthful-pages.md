@@ -2,7 +2,7 @@
 
 Using 0.4.0's pages showed ten kinds of wrong answer: work that followed a device and not its holder, calls without shared state, alarms that waited for
 rendering, a scroll that cancelled an emergency, false all-clears, orders confirmed unseen, dropped levels, a microphone that was not retried, items out of
-sight, and status texts without proof. [docs/console.md](../../docs/console.md#status-texts) lists each text with its proof. The options that the first round of fixes
+sight, and status texts without proof. [docs/console.md](../../docs/operating/console.md#status-texts) lists each text with its proof. The options that the first round of fixes
 rejected were not recorded, so the first table gives only its outcome. Times are wall-clock, in headless Chromium 156 on one 32-core machine at a load average of 10 to 60.
 
 ## Design

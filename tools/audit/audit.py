@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks guardmesh's promises on 20 real node processes under faults. See docs/audit.md.
+"""Checks guardmesh's promises on 20 real node processes under faults. See docs/internals/audit.md.
 
 Exits 0 if every promise holds, 1 if one does not, and 2 if the check itself is invalid.
 """

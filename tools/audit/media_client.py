@@ -1,4 +1,4 @@
-"""A client that publishes, watches, talks and listens as docs/api.md describes."""
+"""A client that publishes, watches, talks and listens as docs/reference/api.md describes."""
 
 import asyncio
 import hashlib

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs a script of this directory in a QEMU guest with Linux's simulated radios (mac80211_hwsim).
-# The guest has no network device, and the host loads no module. docs/wifi.md has the details.
+# The guest has no network device, and the host loads no module. docs/operating/wifi.md has the details.
 #
 # Usage: run.sh RELEASE_ARCHIVE OUTPUT_DIRECTORY [SCRIPT]
 #   SCRIPT          test_deployment.py (the default), test_systemd.py or compare_modes.py

@@ -1,4 +1,4 @@
-"""Runs the pilot of docs/deployment.md on mac80211. Devices 1 and 3 hear only device 2."""
+"""Runs the pilot of docs/operating/deployment.md on mac80211. Devices 1 and 3 hear only 2."""
 
 import re
 import shlex
@@ -25,7 +25,7 @@ SERVICE_PREFIX = (
 
 
 def read_pilot_scripts() -> list[str]:
-    guide = Path("/opt/guardmesh/docs/deployment.md").read_text()
+    guide = Path("/opt/guardmesh/docs/operating/deployment.md").read_text()
     section = guide.split("## A pilot with three devices")[1].split("\n## ")[0]
     return re.findall(r"```sh\n(.*?)```", section, re.DOTALL)
 

@@ -1,4 +1,4 @@
-"""Runs the installation steps of docs/deployment.md and docs/phones.md under systemd."""
+"""Runs the installation steps of deployment.md and phones.md in docs/operating under systemd."""
 
 import json
 import re
@@ -39,7 +39,7 @@ ln -s venue/bundles/1 BUNDLE; ln -s /guardmesh-VERSION.tar.gz .
 
 def read_script(page_name: str, keyword: str) -> str:
     """Returns the first shell block of a manual page that contains `keyword`."""
-    page = Path("/opt/guardmesh/docs", page_name).read_text()
+    page = Path("/opt/guardmesh/docs/operating", page_name).read_text()
     return str(next(s for s in re.findall(r"```sh\n(.*?)```", page, re.DOTALL) if keyword in s))
 
 

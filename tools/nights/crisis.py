@@ -12,7 +12,7 @@ from workload import DURATION_S, SCREEN_OFFSETS_M, Workload, get_zone
 CRISIS_KINDS = ("panic", "evacuation", "takeover")
 END_S = DURATION_S - 1
 LATE_FIGHT_S = 25
-# What the pages do by themselves: see docs/console.md.
+# What the pages do by themselves: see docs/operating/console.md.
 WALL_TILE_COUNT = 12
 WALL_CHANNEL_COUNT = 16
 HANDHELD_CHANNEL_COUNT = 3

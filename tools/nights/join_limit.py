@@ -1,7 +1,7 @@
 """The least time in which a keyframe can reach each viewer on the field profile.
 
 The limit is that of the best fixed route between the posts, with mean link delivery, cut-through
-forwarding of each datagram, and an idle channel. docs/nights.md has the formula.
+forwarding of each datagram, and an idle channel. docs/reference/nights.md has the formula.
 """
 
 import heapq

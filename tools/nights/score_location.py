@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measure the guards' reported positions on random nights: see docs/location.md."""
+"""Measure the guards' reported positions on random nights: see docs/operating/location.md."""
 
 import argparse
 import csv

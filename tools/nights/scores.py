@@ -1,4 +1,4 @@
-"""The scores of a set of nights, and their confidence intervals. docs/nights.md defines them."""
+"""The scores of a set of nights, and their confidence intervals: see docs/reference/nights.md."""
 
 import math
 import random

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Builds the project, and runs each STAGE in turn, with the modules side by side. See docs/testing.md.
+# Builds the project, and runs each STAGE in turn, with the modules side by side. See docs/internals/testing.md.
 #
 # Usage: tools/test/run.sh [STAGE...]   (default: build simulated gate)
 #   build          compiles and packages, without the static checks; the other stages need it

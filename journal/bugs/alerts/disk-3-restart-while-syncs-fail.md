@@ -14,7 +14,7 @@ reading. Up to 16 unsaved alerts that their sender had shown reached nobody.
 | A frame that two failed writes had left counted as synced, and got a receipt. | One of the copies must be in a mirror. |
 | A start whose sync failed took entries below a checkpoint as unsynced, and gave them new indexes. | A checkpoint shows that they are synced. |
 
-A power loss before any sync still loses an unsaved alert, as [the guarantees](../../../docs/guarantees.md#alerts) say.
+A power loss before any sync still loses an unsaved alert, as [the guarantees](../../../docs/reference/guarantees.md#alerts) say.
 
 **Cost:** One more thread. While syncs fail, each write to the reserve is up to 1 MiB.
 

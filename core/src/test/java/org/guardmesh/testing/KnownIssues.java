@@ -4,7 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import org.junit.jupiter.api.function.Executable;
 
-/** Marks the assertions that the open bugs in docs/known-issues.md break. */
+/** Marks the assertions that the open bugs in docs/reference/known-issues.md break. */
 public final class KnownIssues {
   private KnownIssues() {}
 
@@ -19,7 +19,7 @@ public final class KnownIssues {
             assertion,
             "known issue "
                 + bugId
-                + " did not fail; if it is fixed, remove it from docs/known-issues.md");
+                + " did not fail; if it is fixed, remove it from docs/reference/known-issues.md");
     System.out.println("expected failure " + bugId + ": " + failure.getMessage());
   }
 

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.parallel.Isolated;
 
 /**
  * Marks a test that depends on the wall clock, and so never runs beside a simulation. It runs only
- * before a release, unless it is also a {@link Gate} test. See docs/testing.md.
+ * before a release, unless it is also a {@link Gate} test. See docs/internals/testing.md.
  */
 @Target(ElementType.TYPE)
 @Retention(RetentionPolicy.RUNTIME)

@@ -77,7 +77,10 @@ class LongAlertLogTest {
     }
   }
 
-  /** Follows docs/log-format.md. Hashes and signatures are zero, since loading verifies neither. */
+  /**
+   * Follows docs/reference/log-format.md. Hashes and signatures are zero, since loading verifies
+   * neither.
+   */
   private static void writeLog(Path file) throws IOException {
     try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(file))) {
       for (int index = 1; index <= ALERT_COUNT; index++) {

@@ -10,7 +10,7 @@ import org.guardmesh.core.platform.Host;
 import org.guardmesh.core.platform.Medium;
 import org.jspecify.annotations.Nullable;
 
-/** Encrypts and authenticates datagrams in the format of docs/wire-format.md. */
+/** Encrypts and authenticates datagrams in the format of docs/reference/wire-format.md. */
 public final class DatagramCodec {
   /** The destination of a datagram that every receiver may open. */
   public static final int ANY_DEVICE = 0;

@@ -5,7 +5,7 @@ import java.util.Arrays;
 import org.guardmesh.core.platform.RefusedException;
 import org.junit.jupiter.api.BeforeAll;
 
-/** Coverage-guided fuzzing of the receive path; docs/wire-format.md has the command. */
+/** Coverage-guided fuzzing of the receive path; docs/reference/wire-format.md has the command. */
 class DatagramFuzzTest {
   /** Shared by all inputs, because a new venue for each would make fuzzing 100 times slower. */
   private static MutationHarness sharedHarness;

@@ -2,7 +2,7 @@ package org.guardmesh.lab.baseline;
 
 import java.util.Locale;
 
-/** A tunable parameter of the baselines. docs/baselines.md lists the defaults. */
+/** A tunable parameter of the baselines. docs/reference/baselines.md lists the defaults. */
 enum Setting {
   /** The interval between hellos. */
   HELLO_MS(20, 60_000),

@@ -11,7 +11,9 @@ import org.guardmesh.lab.airtime.AirtimeSplit.Hotspot;
 import org.guardmesh.node.api.Json;
 import org.jspecify.annotations.Nullable;
 
-/** A capacity plan as text for a terminal, and as JSON. docs/planning.md explains both. */
+/**
+ * A capacity plan as text for a terminal, and as JSON. docs/operating/planning.md explains both.
+ */
 public final class CapacityReport {
   private static final String ROW_FORMAT = "%9s %12s  %-22s %-40s %s";
 

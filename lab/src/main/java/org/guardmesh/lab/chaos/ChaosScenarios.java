@@ -10,7 +10,7 @@ import org.guardmesh.lab.scenario.Profile;
 import org.guardmesh.lab.scenario.Scenario;
 import org.guardmesh.lab.scenario.Seeds;
 
-/** Generates the random scenario of a seed. docs/guarantees.md lists the ranges. */
+/** Generates the random scenario of a seed. docs/reference/guarantees.md lists the ranges. */
 public final class ChaosScenarios {
   /** Every device has booted by then, even without a warm-up. */
   static final double FIRST_ACTION_S = 1.1;

@@ -8,7 +8,7 @@ import java.util.Map;
 import org.guardmesh.lab.scenario.Disk;
 import org.jspecify.annotations.Nullable;
 
-/** One line of a history. docs/scenarios.md specifies the kinds and their fields. */
+/** One line of a history. docs/reference/scenarios.md specifies the kinds and their fields. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "event")
 public sealed interface HistoryEvent {
   /** Returns the time on the harness clock. */

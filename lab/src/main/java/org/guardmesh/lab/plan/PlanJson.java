@@ -5,7 +5,10 @@ import java.util.Map;
 import org.guardmesh.lab.scenario.Device;
 import org.guardmesh.node.api.Json;
 
-/** A plan as the object that {@code plan --json} prints. docs/planning.md lists its fields. */
+/**
+ * A plan as the object that {@code plan --json} prints. docs/operating/planning.md lists its
+ * fields.
+ */
 public final class PlanJson {
   private PlanJson() {}
 

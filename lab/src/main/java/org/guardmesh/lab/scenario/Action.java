@@ -8,8 +8,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One event of a scenario. Components are named after their YAML keys, which docs/scenarios.md
- * specifies.
+ * One event of a scenario. Components are named after their YAML keys, which
+ * docs/reference/scenarios.md specifies.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "action")
 public sealed interface Action {

@@ -18,7 +18,8 @@ import org.guardmesh.emulator.Venue;
 import org.guardmesh.emulator.Wall;
 
 /**
- * A venue, a workload, and limits on the results. docs/scenarios.md specifies the file format.
+ * A venue, a workload, and limits on the results. docs/reference/scenarios.md specifies the file
+ * format.
  *
  * @param devices in file order; a device's index is its station index in the emulator
  * @param require the limits, by metric name, that decide the exit code

@@ -30,7 +30,8 @@ import org.guardmesh.lab.sim.Simulation;
 
 /**
  * Measures links, floods, unicast and the command gradient in simulated time, by adding synthetic
- * traffic between random devices to a scenario without restarts. docs/routing.md has the command.
+ * traffic between random devices to a scenario without restarts. docs/internals/routing.md has the
+ * command.
  *
  * <p>The system properties {@code floods}, {@code packets} and {@code queries} are rates for the
  * venue, and {@code frames} is the rate of full-size broadcasts for each device, all per second.

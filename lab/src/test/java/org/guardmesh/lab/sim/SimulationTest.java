@@ -52,7 +52,7 @@ class SimulationTest {
 
   @Test
   void exampleInTheManualPasses(@TempDir Path directory) throws IOException {
-    String manual = Files.readString(Path.of("../docs/scenarios.md"));
+    String manual = Files.readString(Path.of("../docs/reference/scenarios.md"));
     Files.writeString(directory.resolve("devices.csv"), getCodeBlock(manual, "csv"));
     Path file = Files.writeString(directory.resolve("plan.yaml"), getCodeBlock(manual, "yaml"));
 

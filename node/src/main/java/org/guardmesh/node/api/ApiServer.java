@@ -16,7 +16,7 @@ import org.guardmesh.node.config.ApiSettings;
 import org.guardmesh.node.loop.EventLoop;
 import org.guardmesh.node.loop.NodeCounter;
 
-/** The HTTP and WebSocket server, on loopback and for a phone; see docs/api.md. */
+/** The HTTP and WebSocket server, on loopback and for a phone; see docs/reference/api.md. */
 public final class ApiServer {
   /** The kernel's buffer is small, so that the node soon notices a client that does not read. */
   private static final int SEND_BUFFER_BYTES = 64 * 1024;

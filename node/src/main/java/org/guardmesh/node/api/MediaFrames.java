@@ -7,7 +7,10 @@ import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.VoiceFrame;
 import org.guardmesh.node.codec.VideoCodec;
 
-/** The API's binary messages, each one video frame, voice frame or preview; see docs/api.md. */
+/**
+ * The API's binary messages, each one video frame, voice frame or preview; see
+ * docs/reference/api.md.
+ */
 public final class MediaFrames {
   private static final byte VIDEO = 1;
   private static final byte VOICE = 2;

@@ -31,7 +31,7 @@ import org.guardmesh.node.phone.PhoneLink;
 import org.guardmesh.node.storage.IoErrors;
 
 /**
- * Serves the API over TLS to the paired phone; see docs/phones.md. A node without {@code
+ * Serves the API over TLS to the paired phone; see docs/operating/phones.md. A node without {@code
  * phone_interface} loads neither this class nor any of TLS.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.

@@ -3,7 +3,8 @@ package org.guardmesh.node.config;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How venue coordinates relate to the Earth and to a picture; docs/console.md describes the keys.
+ * How venue coordinates relate to the Earth and to a picture; docs/operating/console.md describes
+ * the keys.
  */
 public record MapSettings(@Nullable GeoReference geoReference, @Nullable FloorPlan floorPlan) {
   public static final MapSettings NONE = new MapSettings(null, null);

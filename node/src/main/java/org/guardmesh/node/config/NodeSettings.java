@@ -7,7 +7,7 @@ import org.guardmesh.core.service.footage.FootageService;
 import org.guardmesh.node.input.InputException;
 import org.jspecify.annotations.Nullable;
 
-/** A node's configuration file; docs/deployment.md describes the keys. */
+/** A node's configuration file; docs/operating/deployment.md describes the keys. */
 public record NodeSettings(
     Path credentialsFile,
     Path dataDirectory,

@@ -5,7 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The HTTPS listener for the phone that is this device's display; see docs/phones.md.
+ * The HTTPS listener for the phone that is this device's display; see docs/operating/phones.md.
  *
  * @param certificateFile the listener's certificate and private key
  * @param pairingFile the hash of the paired phone's token, absent while no phone is paired

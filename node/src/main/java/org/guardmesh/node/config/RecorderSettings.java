@@ -4,7 +4,7 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The recorder's settings; docs/evidence.md describes the keys.
+ * The recorder's settings; docs/operating/evidence.md describes the keys.
  *
  * @param reserveBytes the free space that recording leaves for the alert log
  * @param credentialsFile holds the key that signs exports

@@ -15,7 +15,7 @@ import org.guardmesh.node.codec.VideoCodec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The RTP gateway's settings; docs/rtp.md describes the keys.
+ * The RTP gateway's settings; docs/reference/rtp.md describes the keys.
  *
  * @param senders the hosts, other than this one, that may send to an input
  */

@@ -60,7 +60,7 @@ public final class Doctor {
           "awaiting_key", "bring it in reach of a current device, or run 'guardmesh venue publish'",
           "awaiting_assignments", "bring it in reach of a screen",
           "second_history",
-              "its bundle is from an older authority.key; see docs/security.md#restored-authorities");
+              "its bundle is from an older authority.key; see docs/operating/security.md#restored-authorities");
 
   /** How a check ended. A node cannot do its job with a {@code FAIL}. */
   public enum Verdict {

@@ -9,7 +9,8 @@ import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
 
 /**
- * One entry of a recording. docs/evidence-format.md specifies what each type puts in the fields.
+ * One entry of a recording. docs/reference/evidence-format.md specifies what each type puts in the
+ * fields.
  *
  * @param wallTimeMs the capture or event time on the recorder's wall clock
  * @param clockUs the same time on its monotonic clock, which times media across wall clock steps

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A sender of large datagrams also broadcasts probes of the largest size, followed by a small
  * query. A member that receives the query but no probe requests fragments. Unlike {@link
  * UplinkFramer}, this takes no silence for a small MTU, since one paused member would then cause
- * fragments for all. docs/links.md has the packets.
+ * fragments for all. docs/internals/links.md has the packets.
  */
 final class LanFramer {
   private static final byte PROBE = 3;

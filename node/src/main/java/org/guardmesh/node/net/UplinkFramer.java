@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A receiver acknowledges the size of large datagrams. Without that, the sender splits them into
  * fragments that every IPv4 path carries, and sends one a second whole as well, as the probe of RFC
- * 8899. docs/links.md has the packets.
+ * 8899. docs/internals/links.md has the packets.
  */
 final class UplinkFramer {
   private static final byte ACKNOWLEDGEMENT = 2;

@@ -79,7 +79,7 @@ class HttpApiTest {
   @Test
   void documentedExamplesGetTheDocumentedReplies() throws Exception {
     List<String> lines =
-        Files.readAllLines(Path.of("../docs/api.md")).stream()
+        Files.readAllLines(Path.of("../docs/reference/api.md")).stream()
             .filter(line -> line.matches("[<>] .*"))
             .map(line -> line.substring(2))
             .toList();
@@ -138,7 +138,7 @@ class HttpApiTest {
     assertThat(listed.valueStream().map(JsonNode::asText))
         .isNotEmpty()
         .containsExactlyElementsOf(reasons);
-    assertThat(Files.readString(Path.of("../docs/api.md")).split("## Operations", 2)[0])
+    assertThat(Files.readString(Path.of("../docs/reference/api.md")).split("## Operations", 2)[0])
         .contains(reasons.stream().map(reason -> "`" + reason + "`").toList());
   }
 

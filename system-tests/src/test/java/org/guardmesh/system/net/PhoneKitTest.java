@@ -24,7 +24,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 
-/** The kit of docs/phones.md, in three network namespaces: phone - guard 1 - screen 2. */
+/** The kit of docs/operating/phones.md, in three network namespaces: phone - guard 1 - screen 2. */
 class PhoneKitTest {
   private static final String ORIGIN = "https://10.46.0.1:8743";
   private static final String CONNECTED = "Command connected";

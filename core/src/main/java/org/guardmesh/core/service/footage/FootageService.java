@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps this device's video, speech and photos on its disk until a recorder has signed for them,
- * and fetches other devices' photos. See docs/evidence.md.
+ * and fetches other devices' photos. See docs/operating/evidence.md.
  */
 public final class FootageService implements CaptureListener {
   /** About 3.7 hours of video at 1.2 Mbps, with speech. */

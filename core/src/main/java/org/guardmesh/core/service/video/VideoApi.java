@@ -15,7 +15,7 @@ public interface VideoApi {
      * Reports that a watched source gives no video. The request stays in force, and the next frame
      * ends the refusal.
      *
-     * @param reason one of the reasons of {@code video_refused} in docs/api.md
+     * @param reason one of the reasons of {@code video_refused} in docs/reference/api.md
      */
     void onVideoRefused(int source, String reason);
 

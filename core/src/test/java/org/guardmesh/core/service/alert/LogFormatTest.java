@@ -27,7 +27,8 @@ import org.guardmesh.core.testing.TestNetwork;
 import org.junit.jupiter.api.Test;
 
 /**
- * The format of docs/log-format.md. The sample is never regenerated: every release must open it.
+ * The format of docs/reference/log-format.md. The sample is never regenerated: every release must
+ * open it.
  */
 final class LogFormatTest {
   private static final String SAMPLE_NAME = "alerts-v1-00000001.log";

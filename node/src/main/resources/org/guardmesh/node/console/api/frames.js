@@ -1,4 +1,4 @@
-// The binary WebSocket messages of docs/api.md.
+// The binary WebSocket messages of docs/reference/api.md.
 /** @import {Delivery, MediaFrame, VideoFields, VoiceFields} from "./types.d.ts" */
 
 export const NO_REFERENCE = -1;

@@ -1,4 +1,4 @@
-/** The JSON shapes of docs/api.md. Only the type checker reads this file. */
+/** The JSON shapes of docs/reference/api.md. Only the type checker reads this file. */
 
 export interface Point {
   x_m: number;

@@ -1,4 +1,4 @@
-/** The JSON shapes of docs/evidence.md. Only the type checker reads this file. */
+/** The JSON shapes of docs/operating/evidence.md. Only the type checker reads this file. */
 
 export interface Recorder {
   id: number;

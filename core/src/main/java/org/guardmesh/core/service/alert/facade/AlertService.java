@@ -47,7 +47,9 @@ import org.guardmesh.core.service.alert.submit.Outbox;
 import org.guardmesh.core.service.alert.submit.Retention;
 import org.jspecify.annotations.Nullable;
 
-/** The alert logs of one node. docs/alerts.md describes how the parts keep the promises. */
+/**
+ * The alert logs of one node. docs/internals/alerts.md describes how the parts keep the promises.
+ */
 public final class AlertService implements AlertApi {
   private final NodeContext context;
   private final Directory directory;

@@ -11,7 +11,7 @@ import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
-/** One checksummed unit of a log file; docs/log-format.md is the specification. */
+/** One checksummed unit of a log file; docs/reference/log-format.md is the specification. */
 public sealed interface LogFrame {
   /** An upper bound on the encoded size. */
   int MAX_BYTES = 1500;
