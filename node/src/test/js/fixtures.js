@@ -1,3 +1,4 @@
+import { getLocalWallTimeMs } from "#console/api/clock.js";
 import { Emitter } from "#console/api/emitter.js";
 import { AlertLog } from "#console/alerts/alert-log.js";
 /** @import {Connection} from "#console/api/connection.js" */
@@ -28,7 +29,7 @@ function createConnection() {
   /** @type {any} */
   const connection = Object.assign(new Emitter(), {
     isOpen: true,
-    getWallTimeMs: () => Date.now(),
+    getWallTimeMs: getLocalWallTimeMs,
     call,
     send: call,
   });
@@ -67,8 +68,8 @@ export function createEntry(id, fields) {
     sender: GUARD,
     sender_name: "a",
     sender_zone: "north",
-    received_at_ms: Date.now(),
-    created_at_ms: Date.now(),
+    received_at_ms: getLocalWallTimeMs(),
+    created_at_ms: getLocalWallTimeMs(),
     post: { x_m: 0, y_m: 0 },
     position: null,
     late: false,

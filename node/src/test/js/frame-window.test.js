@@ -3,6 +3,7 @@ import { test } from "node:test";
 import { setImmediate as flushPromises } from "node:timers/promises";
 import { ApiError } from "#console/api/connection.js";
 import { FrameWindow } from "#console/media/frame-window.js";
+import { installVirtualClock } from "./virtual-clock.js";
 import { RateController } from "#console/media/rate-controller.js";
 import { createLog } from "./fixtures.js";
 /** @import {TestContext} from "node:test" */
@@ -41,14 +42,12 @@ function createEncoder(pressTimeMs, keyframeTimeMs = Infinity) {
 
 /**
  * Offers 300 frames at 30 a second to a FIFO link.
- * @param {TestContext} context
  * @param {number} rateKbps
  * @param {number} [roundTripMs] of the idle link
  * @param {number} [laterRateKbps] from the fifth second on
  * @param {EncodeFrame} [encodeFrame] returns the next frame's size in bytes
  */
 async function runLink(
-  context,
   rateKbps,
   roundTripMs = 0,
   laterRateKbps = rateKbps,
@@ -59,8 +58,8 @@ async function runLink(
   /** @type {number[]} */
   const arrivalTimesMs = [];
   let [nowMs, replyCount, maxDelayMs] = [0, 0, 0];
-  context.mock.method(performance, "now", () => nowMs);
-  for (; nowMs < 300 * 33; nowMs += 33) {
+  const clock = installVirtualClock();
+  for (; nowMs < 300 * 33; nowMs += 33, clock.advance(33)) {
     while (arrivalTimesMs[replyCount] + roundTripMs <= nowMs) calls[replyCount++].resolve({});
     await flushPromises();
     if (frameWindow.isFull) continue;
@@ -75,27 +74,27 @@ async function runLink(
   return { frameCount: arrivalTimesMs.length, maxDelayMs };
 }
 
-test("skips no frame on a fast link", async (context) => {
-  assert.equal((await runLink(context, 5000)).frameCount, 300);
+test("skips no frame on a fast link", async () => {
+  assert.equal((await runLink(5000)).frameCount, 300);
 });
 
 for (const rateKbps of [800, 250]) {
-  test(`keeps video moving, and its queue under 200 ms, at ${rateKbps} kbps`, async (context) => {
-    const { frameCount, maxDelayMs } = await runLink(context, rateKbps);
+  test(`keeps video moving, and its queue under 200 ms, at ${rateKbps} kbps`, async () => {
+    const { frameCount, maxDelayMs } = await runLink(rateKbps);
     assert.ok(maxDelayMs < 200, `${maxDelayMs} ms`);
     assert.ok(frameCount * 4 > rateKbps * 0.8, `${frameCount} frames`);
   });
 }
 
 for (const roundTripMs of [120, 200]) {
-  test(`sends most frames on a fast link with a round trip of ${roundTripMs} ms`, async (context) => {
-    const { frameCount } = await runLink(context, 5000, roundTripMs);
+  test(`sends most frames on a fast link with a round trip of ${roundTripMs} ms`, async () => {
+    const { frameCount } = await runLink(5000, roundTripMs);
     assert.ok(frameCount > 225, `${frameCount} frames`);
   });
 
   for (const rateKbps of [1250, 800, 250]) {
-    test(`queues under 200 ms at ${rateKbps} kbps and ${roundTripMs} ms`, async (context) => {
-      const { maxDelayMs } = await runLink(context, rateKbps, roundTripMs);
+    test(`queues under 200 ms at ${rateKbps} kbps and ${roundTripMs} ms`, async () => {
+      const { maxDelayMs } = await runLink(rateKbps, roundTripMs);
       assert.ok(maxDelayMs < 200, `${maxDelayMs} ms`);
     });
   }
@@ -103,15 +102,15 @@ for (const roundTripMs of [120, 200]) {
 
 for (const roundTripMs of [60, 120, 200]) {
   for (const delayMs of [0, 250, 500, 4000]) {
-    test(`delays speech under 200 ms when a path of ${roundTripMs} ms slows ${delayMs} ms after the press`, async (context) => {
+    test(`delays speech under 200 ms when a path of ${roundTripMs} ms slows ${delayMs} ms after the press`, async () => {
       const encodeFrame = createEncoder(5000 - delayMs);
-      const { maxDelayMs } = await runLink(context, 5000, roundTripMs, 300, encodeFrame);
+      const { maxDelayMs } = await runLink(5000, roundTripMs, 300, encodeFrame);
       assert.ok(maxDelayMs < 200, `${maxDelayMs} ms`);
     });
   }
 
-  test(`sends most frames during speech on a fast path of ${roundTripMs} ms`, async (context) => {
-    const { frameCount } = await runLink(context, 5000, roundTripMs, 5000, createEncoder(0));
+  test(`sends most frames during speech on a fast path of ${roundTripMs} ms`, async () => {
+    const { frameCount } = await runLink(5000, roundTripMs, 5000, createEncoder(0));
     assert.ok(frameCount > 225, `${frameCount} frames`);
   });
 }
@@ -120,8 +119,8 @@ for (const { cause, encodeFrame } of [
   { cause: "a keyframe", encodeFrame: createEncoder(1000, 5000) },
   { cause: "video that precedes the press", encodeFrame: createEncoder(5200) },
 ]) {
-  test(`known issue exports-4: ${cause} queues past the voice deadline when a long path slows`, async (context) => {
-    const { maxDelayMs } = await runLink(context, 5000, 120, 300, encodeFrame);
+  test(`known issue exports-4: ${cause} queues past the voice deadline when a long path slows`, async () => {
+    const { maxDelayMs } = await runLink(5000, 120, 300, encodeFrame);
     assert.throws(
       () => assert.ok(maxDelayMs < 400, `${maxDelayMs} ms`),
       assert.AssertionError,

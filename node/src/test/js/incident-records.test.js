@@ -1,14 +1,10 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { IncidentRecords } from "#console/wall/incidents.js";
+import { installVirtualClock } from "./virtual-clock.js";
 
-test("keeps its incidents while a restarted node has not read its whole log", async ({ mock }) => {
-  mock.timers.enable({ apis: ["setTimeout"] });
-  Object.assign(globalThis, {
-    Worker: class {
-      postMessage() {}
-    },
-  });
+test("keeps its incidents while a restarted node has not read its whole log", async () => {
+  const clock = installVirtualClock();
   const [first, second] = [{ alerts: ["a", "b"] }, { alerts: ["c"] }];
   let reply = {};
   /** @type {any} */
@@ -19,8 +15,7 @@ test("keeps its incidents while a restarted node has not read its whole log", as
   /** @param {object} list */
   async function listIdsAfterReply(list) {
     reply = list;
-    mock.timers.tick(2000);
-    mock.timers.tick(1000);
+    clock.advance(3000);
     await Promise.resolve();
     return [...records.byAlertId.keys()].join("");
   }

@@ -1,17 +1,19 @@
 import assert from "node:assert/strict";
-import { beforeEach, mock, test } from "node:test";
+import { beforeEach, test } from "node:test";
 import { setImmediate as flushPromises } from "node:timers/promises";
 import { Outbox } from "#console/alerts/outbox.js";
 import { ApiError } from "#console/api/connection.js";
 import { createEntry, createLog, createStorage, GUARD } from "./fixtures.js";
+import { installVirtualClock } from "./virtual-clock.js";
 
 /** @type {Storage} */
 let storage;
+/** @type {ReturnType<typeof installVirtualClock>} */
+let clock;
 const HOLDER = { staff_id: "1", name: "Priya" };
 
 beforeEach(() => {
-  mock.timers.reset();
-  mock.timers.enable({ apis: ["setInterval", "Date"] });
+  clock = installVirtualClock();
   storage = createStorage();
 });
 
@@ -71,13 +73,13 @@ test("keeps a refused record with the reason, and retries it", async () => {
   calls[0].reject(new ApiError({ reason: "rate_limited", message: "too many alerts" }));
   await flushPromises();
   assert.equal(outbox.getSubmissions()[0].refusal, "too many alerts");
-  mock.timers.tick(2000);
+  clock.advance(2000);
   assert.equal(calls.length, 2);
 });
 
 test("sends an order left by a page that closed long ago only on request", () => {
   loadPage().outbox.submit({ kind: "order", subject: "all", text: "evacuate" });
-  mock.timers.tick(11 * 60_000);
+  clock.advance(11 * 60_000);
   const { outbox, calls } = loadPage();
   assert.equal(calls.length, 0);
   outbox.renew(outbox.getSubmissions()[0]);
@@ -89,7 +91,7 @@ test("holds back an order that waited in an open page, but sends an emergency", 
   Object.assign(connection, { isOpen: false });
   outbox.submit({ kind: "order", subject: "all", text: "evacuate" });
   outbox.submit({ kind: "alert", emergency: true });
-  mock.timers.tick(11 * 60_000);
+  clock.advance(11 * 60_000);
   Object.assign(connection, { isOpen: true }).emit("open");
   assert.deepEqual(
     calls.map(({ fields }) => fields.kind),
@@ -126,7 +128,7 @@ test("drops a draft that another page of the browser has discarded", async () =>
   calls[0].reject(new ApiError({ reason: "rate_limit", message: "too many alerts" }));
   await flushPromises();
   outbox.onStorageChanged({ key: Object.keys(storage)[0], newValue: null });
-  mock.timers.tick(2000);
+  clock.advance(2000);
   assert.equal(calls.length, 1);
 });
 
@@ -135,7 +137,7 @@ test("adds a renewed draft's wait to the age of its position", () => {
   const position = { x_m: 1, y_m: 2, source: "gps", age_ms: 5000 };
   Object.assign(previous.connection, { isOpen: false });
   previous.outbox.submit({ kind: "alert", emergency: true, position });
-  mock.timers.tick(1_200_000);
+  clock.advance(1_200_000);
   const { outbox, calls } = loadPage();
 
   outbox.renew(outbox.getSubmissions()[0]);

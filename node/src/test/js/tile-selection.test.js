@@ -3,6 +3,7 @@ import { test } from "node:test";
 import { groupIncidents } from "#console/wall/incidents.js";
 import { TileSelection } from "#console/wall/tile-selection.js";
 import { createEntry } from "./fixtures.js";
+import { installVirtualClock } from "./virtual-clock.js";
 
 /**
  * @param {number} first
@@ -133,11 +134,11 @@ test("gives a camera that is off no tile of one that is on, but hears its guard"
   assert.deepEqual(selection.selectMicrophones(), [2, 3, 1]);
 });
 
-test("replaces an incident's camera that delivers no picture for 5 s", (context) => {
-  let nowMs = 0;
-  context.mock.method(performance, "now", () => nowMs);
+test("replaces an incident's camera that delivers no picture for 5 s", () => {
+  const clock = installVirtualClock();
   const { selection } = createSelection({ waiting: createRange(1, 13) }, [[1, 2]]);
-  for (nowMs of [0, 4000, 5000]) {
+  for (const stepMs of [0, 4000, 1000]) {
+    clock.advance(stepMs);
     assert.equal(selection.selectSources()[0], 1);
     selection.reportPicture(1, true);
   }

@@ -1,3 +1,4 @@
+import { scheduleInterval } from "../api/clock.js";
 import { ApiError } from "../api/connection.js";
 import { Emitter } from "../api/emitter.js";
 import { StoredValue } from "../api/stored-value.js";
@@ -39,7 +40,7 @@ export class DeliveryTracker extends Emitter {
     super();
     this.#connection = connection;
     this.#log = log;
-    setInterval(() => this.#recentlyQueriedIds.clear(), QUERY_INTERVAL_MS);
+    scheduleInterval(() => this.#recentlyQueriedIds.clear(), QUERY_INTERVAL_MS);
     connection.on("alert_status", (report) => this.#onReport(report));
   }
 

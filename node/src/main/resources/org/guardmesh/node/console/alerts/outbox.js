@@ -1,3 +1,4 @@
+import { getLocalWallTimeMs, scheduleInterval } from "../api/clock.js";
 import { ApiError, isDisconnection } from "../api/connection.js";
 import { Emitter } from "../api/emitter.js";
 import { storeJson } from "../api/stored-value.js";
@@ -81,7 +82,7 @@ export class Outbox extends Emitter {
       this.#completeWithdrawals();
       if (log.isCurrent) this.#markAbsentDrafts();
     });
-    setInterval(() => this.#sendAll(), RETRY_INTERVAL_MS);
+    scheduleInterval(() => this.#sendAll(), RETRY_INTERVAL_MS);
   }
 
   getSubmissions() {
@@ -112,7 +113,7 @@ export class Outbox extends Emitter {
       draft,
       staffId,
       author: this.#findAuthor(draft),
-      createdAtMs: Date.now(),
+      createdAtMs: getLocalWallTimeMs(),
     };
     this.#submissions.set(submission.requestId, submission);
     this.#update(submission, {});
@@ -166,7 +167,7 @@ export class Outbox extends Emitter {
     };
     this.#update(submission, {
       draft: { ...draft, position },
-      createdAtMs: Date.now(),
+      createdAtMs: getLocalWallTimeMs(),
       author: this.#findAuthor(draft),
     });
     this.#send(submission);
@@ -332,5 +333,5 @@ export class Outbox extends Emitter {
 
 /** @param {Submission} submission */
 function getAgeMs({ createdAtMs }) {
-  return Math.max(0, Date.now() - createdAtMs);
+  return Math.max(0, getLocalWallTimeMs() - createdAtMs);
 }

@@ -1,3 +1,4 @@
+import { getMonotonicTimeMs, getLocalWallTimeMs } from "../api/clock.js";
 import { StoredValue } from "../api/stored-value.js";
 /** @import {Connection} from "../api/connection.js" */
 /** @import {Contacts} from "../api/contacts.js" */
@@ -18,7 +19,7 @@ export class SyncState {
   #contacts;
   #log;
   #guardLink;
-  /** When a neighbor last had the node's records, on the clock of `performance.now()`. */
+  /** When a neighbor last had the node's records, on the monotonic clock. */
   #syncedAtMs = -Infinity;
   /** The earlier of that time and the last sign of a guard: the LAN alone delivers nothing. */
   #sharedAtMs = -Infinity;
@@ -41,19 +42,19 @@ export class SyncState {
     this.#guardLink = guardLink;
     // A restarted node has forgotten its last comparison, and its old records would look undelivered.
     const storedTime = new StoredValue(localStorage, `synced-at/${deviceId}`, 0);
-    if (storedTime.value <= Date.now())
-      this.#sharedAtMs = performance.now() - (Date.now() - storedTime.value);
+    if (storedTime.value <= getLocalWallTimeMs())
+      this.#sharedAtMs = getMonotonicTimeMs() - (getLocalWallTimeMs() - storedTime.value);
     let wasDisconnected = !connection.isOpen;
     connection.on("close", () => (wasDisconnected = true));
     connection.on("status", ({ alerts_sync_age_ms }) => {
-      if (this.mayBeCutOff || wasDisconnected) this.#cutOffAtMs = performance.now();
+      if (this.mayBeCutOff || wasDisconnected) this.#cutOffAtMs = getMonotonicTimeMs();
       wasDisconnected = false;
       if (alerts_sync_age_ms === null) return;
-      this.#syncedAtMs = performance.now() - alerts_sync_age_ms;
+      this.#syncedAtMs = getMonotonicTimeMs() - alerts_sync_age_ms;
       const sharedAtMs = Math.min(this.#syncedAtMs, guardLink?.heardAtMs ?? Infinity);
       if (sharedAtMs <= this.#sharedAtMs) return;
       this.#sharedAtMs = sharedAtMs;
-      storedTime.value = Date.now() - (performance.now() - sharedAtMs);
+      storedTime.value = getLocalWallTimeMs() - (getMonotonicTimeMs() - sharedAtMs);
     });
   }
 
@@ -69,7 +70,7 @@ export class SyncState {
 
   /** Whether this device's own outage has ended too recently for every guard to have reported. */
   get mayLackReports() {
-    return !this.mayBeCutOff && performance.now() - this.#cutOffAtMs < ROLL_CALL_RECOVERY_MS;
+    return !this.mayBeCutOff && getMonotonicTimeMs() - this.#cutOffAtMs < ROLL_CALL_RECOVERY_MS;
   }
 
   /** Whether another screen may have answered an alert without this one knowing. */
@@ -96,7 +97,7 @@ export class SyncState {
     return this.staleReason && `Not up to date: ${this.staleReason}`;
   }
 
-  /** @param {number} timeMs on the clock of `performance.now()` */
+  /** @param {number} timeMs on the monotonic clock */
   hasSyncedSince(timeMs) {
     return this.#syncedAtMs > timeMs + MAX_PUBLICATION_DELAY_MS;
   }
@@ -118,14 +119,14 @@ export class SyncState {
   getAgeMs(entry) {
     return Math.max(
       this.#connection.getAgeMs(entry),
-      Math.floor(performance.now() - this.#getReceiptTimeMs(entry)),
+      Math.floor(getMonotonicTimeMs() - this.#getReceiptTimeMs(entry)),
     );
   }
 
   /** @param {Entry} entry */
   #getReceiptTimeMs(entry) {
     const receivedAtMs =
-      this.#receiptTimesMs.get(entry) ?? performance.now() - this.#connection.getAgeMs(entry);
+      this.#receiptTimesMs.get(entry) ?? getMonotonicTimeMs() - this.#connection.getAgeMs(entry);
     this.#receiptTimesMs.set(entry, receivedAtMs);
     return receivedAtMs;
   }

@@ -1,7 +1,12 @@
+import {
+  createTimeoutSignal,
+  getLocalWallTimeMs,
+  scheduleInterval,
+  scheduleTimeout,
+} from "./clock.js";
 import { DeviceClock, readLocalTime } from "./device-clock.js";
 import { Emitter } from "./emitter.js";
 import { decodeFrame } from "./frames.js";
-import { scheduleInterval, scheduleTimeout } from "./timers.js";
 /** @import {Entry, Events, Status} from "./types.d.ts" */
 
 const RECONNECT_DELAY_MS = 300;
@@ -135,7 +140,7 @@ export class Connection extends Emitter {
 
   /** Returns the time on the node's wall clock. */
   getWallTimeMs() {
-    return Date.now() + this.#wallClockOffsetMs;
+    return getLocalWallTimeMs() + this.#wallClockOffsetMs;
   }
 
   /**
@@ -185,7 +190,7 @@ export class Connection extends Emitter {
    * delays each new handshake by up to five seconds after repeated failures.
    */
   async #probeNode() {
-    const timeout = AbortSignal.timeout(MAX_SILENT_HEARTBEATS * HEARTBEAT_INTERVAL_MS);
+    const timeout = createTimeoutSignal(MAX_SILENT_HEARTBEATS * HEARTBEAT_INTERVAL_MS);
     const response = await this.fetchPath("/clock", timeout).catch(() => undefined);
     this.isUnauthorized = response?.status === 401;
     if (response?.ok) this.#connect();
@@ -197,7 +202,7 @@ export class Connection extends Emitter {
     const sent = readLocalTime();
     const sampleClock = this.call("get_clock").then(({ time_us, wall_time_ms }) => {
       this.clock.addSample(time_us, sent, readLocalTime());
-      this.#wallClockOffsetMs = wall_time_ms - Date.now();
+      this.#wallClockOffsetMs = wall_time_ms - getLocalWallTimeMs();
     });
     return Promise.all([this.call("get_status"), sampleClock]).then(([status]) => {
       const wasOpen = this.isOpen;

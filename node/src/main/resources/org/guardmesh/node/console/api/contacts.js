@@ -1,3 +1,4 @@
+import { getLocalWallTimeMs } from "./clock.js";
 import { Emitter } from "./emitter.js";
 import { StoredValue } from "./stored-value.js";
 /** @import {Connection} from "./connection.js" */
@@ -53,7 +54,7 @@ export class Contacts extends Emitter {
         const previousById = this.byId;
         const byId = (this.byId = new Map(result.contacts.map((contact) => [contact.id, contact])));
         this.#isAnyGuardHeard = roster.guards.some(({ id }) => isHeard(byId.get(id)));
-        this.#polledAtMs = Date.now();
+        this.#polledAtMs = getLocalWallTimeMs();
         for (const { id } of roster.screens) {
           if (byId.get(id)?.on_lan) this.#lanLossTimesMs.delete(id);
           else if (previousById?.get(id)?.on_lan) this.#lanLossTimesMs.set(id, this.#polledAtMs);
@@ -71,7 +72,7 @@ export class Contacts extends Emitter {
   findAgedContact(id) {
     const contact = this.byId?.get(id);
     if (!contact?.position) return contact;
-    const age_ms = contact.position.age_ms + Math.max(0, Date.now() - this.#polledAtMs);
+    const age_ms = contact.position.age_ms + Math.max(0, getLocalWallTimeMs() - this.#polledAtMs);
     return { ...contact, position: { ...contact.position, age_ms } };
   }
 
@@ -81,7 +82,7 @@ export class Contacts extends Emitter {
    */
   findSilenceMs(id) {
     const contact = this.byId?.get(id);
-    return contact && contact.silence_ms + Math.max(0, Date.now() - this.#polledAtMs);
+    return contact && contact.silence_ms + Math.max(0, getLocalWallTimeMs() - this.#polledAtMs);
   }
 
   /**
@@ -89,7 +90,7 @@ export class Contacts extends Emitter {
    * @param {number} id
    */
   markChanged(id) {
-    this.#changeTimesMs.value = { ...this.#changeTimesMs.value, [id]: Date.now() };
+    this.#changeTimesMs.value = { ...this.#changeTimesMs.value, [id]: getLocalWallTimeMs() };
     this.emit("change");
   }
 

@@ -1,3 +1,5 @@
+import { getMonotonicTimeMs, getLocalWallTimeMs } from "./clock.js";
+
 const MAX_DRIFT = 200e-6;
 
 /** @typedef {{monotonicMs: number, wallMs: number}} LocalTime */
@@ -5,7 +7,7 @@ const MAX_DRIFT = 200e-6;
 
 /** @returns {LocalTime} */
 export function readLocalTime() {
-  return { monotonicMs: performance.now(), wallMs: Date.now() };
+  return { monotonicMs: getMonotonicTimeMs(), wallMs: getLocalWallTimeMs() };
 }
 
 /** Upper and lower bounds on the node's monotonic clock, from `get_clock` round trips. */
@@ -40,7 +42,7 @@ export class DeviceClock {
   getUpperBoundUs(now = readLocalTime()) {
     if (!this.#upper) return Infinity;
     const { deviceUs, at } = this.#upper;
-    // performance.now() can stop during suspend, which the wall clock counts. A forward step of
+    // getMonotonicTimeMs() can stop during suspend, which the wall clock counts. A forward step of
     // the wall clock only loosens the bound until the next sample.
     const elapsedMs = Math.max(now.monotonicMs - at.monotonicMs, now.wallMs - at.wallMs);
     return deviceUs + elapsedMs * 1000 * (1 + MAX_DRIFT);

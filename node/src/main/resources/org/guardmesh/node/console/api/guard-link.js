@@ -1,3 +1,4 @@
+import { getMonotonicTimeMs } from "./clock.js";
 import { isHeard } from "./contacts.js";
 /** @import {Connection} from "./connection.js" */
 /** @import {Contacts} from "./contacts.js" */
@@ -15,7 +16,7 @@ const PING_TIMEOUT_MS = 3000;
  * and roll call takes 15 s to show that, so it pings a guard whenever the node has heard none.
  */
 export class GuardLink {
-  /** When a guard was last heard, on the clock of `performance.now()`. */
+  /** When a guard was last heard, on the monotonic clock. */
   heardAtMs = -Infinity;
   /** Changes only with a status or a reply, so that a stalled page does not blame the mesh. */
   isSilent = false;
@@ -42,8 +43,8 @@ export class GuardLink {
 
   /** @param {number} nodeSilenceMs */
   #onStatus(nodeSilenceMs) {
-    this.heardAtMs = Math.max(this.heardAtMs, performance.now() - nodeSilenceMs);
-    const silenceMs = performance.now() - this.heardAtMs;
+    this.heardAtMs = Math.max(this.heardAtMs, getMonotonicTimeMs() - nodeSilenceMs);
+    const silenceMs = getMonotonicTimeMs() - this.heardAtMs;
     this.isSilent = silenceMs > MAX_SILENCE_MS;
     if (silenceMs > PING_SILENCE_MS) {
       this.#selectTargets(silenceMs).forEach((id) => this.#pingGuard(id));
@@ -68,7 +69,7 @@ export class GuardLink {
   async #pingGuard(id) {
     if (!(await this.#connection.pingDevice(id, PING_TIMEOUT_MS))) return;
     this.#responderId ??= id;
-    this.heardAtMs = performance.now();
+    this.heardAtMs = getMonotonicTimeMs();
     this.isSilent = false;
   }
 }

@@ -1,4 +1,4 @@
-import { waitForMs } from "./timers.js";
+import { createTimeoutSignal, waitForMs } from "./clock.js";
 /** @import {Connection} from "./connection.js" */
 /** @import {Roster} from "./roster.js" */
 /** @import {Status} from "./types.d.ts" */
@@ -45,7 +45,7 @@ export function followRoster(connection, onRoster) {
   }
 
   async function fetchRoster() {
-    const signal = AbortSignal.any([disconnection.signal, AbortSignal.timeout(FETCH_TIMEOUT_MS)]);
+    const signal = AbortSignal.any([disconnection.signal, createTimeoutSignal(FETCH_TIMEOUT_MS)]);
     const response = await connection.fetchPath("/roster", signal);
     return response.ok ? response.json() : undefined;
   }

@@ -1,3 +1,4 @@
+import { waitForMs } from "../api/clock.js";
 import { getElement, setDisabled, setNotice, setText } from "../ui/dom.js";
 import { decodeBase64 } from "./base64.js";
 /** @import {Connection} from "../api/connection.js" */
@@ -85,7 +86,7 @@ async function runExport(connection, alertId, isWholeIncident) {
     whole_incident: isWholeIncident,
   });
   while (job.state === "running") {
-    await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
+    await waitForMs(POLL_INTERVAL_MS);
     job = await connection.call("get_export", { id: job.id });
   }
   if (!job.summary) throw new Error(String(job.failure));

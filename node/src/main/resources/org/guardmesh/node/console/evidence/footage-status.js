@@ -1,3 +1,4 @@
+import { getMonotonicTimeMs } from "../api/clock.js";
 import { setNotice } from "../ui/dom.js";
 /** @import {EvidenceState} from "./evidence-state.js" */
 /** @import {Evidence} from "./types.d.ts" */
@@ -20,11 +21,14 @@ export function createFootageStatus(evidence) {
   return () => {
     const { value } = evidence;
     if (value) {
-      if (!isFirstReport && value.footage.bytes > bytes) changedMs = performance.now();
+      if (!isFirstReport && value.footage.bytes > bytes) changedMs = getMonotonicTimeMs();
       bytes = value.footage.bytes;
       isFirstReport = false;
     }
-    setNotice("footage-status", value ? describeFootage(value, performance.now() - changedMs) : "");
+    setNotice(
+      "footage-status",
+      value ? describeFootage(value, getMonotonicTimeMs() - changedMs) : "",
+    );
   };
 }
 

@@ -1,3 +1,4 @@
+import { waitForMs } from "../api/clock.js";
 import { fillSlots, getElement, getSlot, setVisible } from "../ui/dom.js";
 import { decodeBase64 } from "./base64.js";
 /** @import {Connection} from "../api/connection.js" */
@@ -45,7 +46,7 @@ export class PhotoView {
       if (request !== this.#request) return;
       if (jpeg) return this.#drawPhoto(bitmap, sender_name);
       fillSlots(this.#root, { "photo-caption": "The photo has not arrived yet. Still trying…" });
-      await new Promise((resolve) => setTimeout(resolve, RETRY_INTERVAL_MS));
+      await waitForMs(RETRY_INTERVAL_MS);
     }
   }
 

@@ -1,6 +1,6 @@
+import { getMonotonicTimeMs, waitForMs } from "../api/clock.js";
 import { getEmergencyChannel, OPEN_MICROPHONE_MS } from "../api/roster.js";
 import { StoredValue } from "../api/stored-value.js";
-import { waitForMs } from "../api/timers.js";
 import { Camera } from "../media/camera.js";
 import { fillSlots, getElement, setState, setText, setVisible } from "../ui/dom.js";
 import { describeRefusal } from "../ui/talk-button.js";
@@ -130,10 +130,10 @@ export class LivePanel {
   async #countDown(request) {
     while (request === this.#microphoneRequest) {
       if (this.#microphoneRemainingMs <= 0) return this.closeMicrophone();
-      const startMs = performance.now();
+      const startMs = getMonotonicTimeMs();
       await waitForMs(COUNTDOWN_INTERVAL_MS);
       if (this.#session.transmitter.isSending)
-        this.#microphoneRemainingMs -= performance.now() - startMs;
+        this.#microphoneRemainingMs -= getMonotonicTimeMs() - startMs;
     }
   }
 

@@ -1,5 +1,5 @@
+import { getMonotonicTimeMs, scheduleInterval } from "../api/clock.js";
 import { StoredValue } from "../api/stored-value.js";
-import { scheduleInterval } from "../api/timers.js";
 import { fillSlots, getElement, setNotice, setVisible } from "../ui/dom.js";
 import { bindHold } from "../ui/hold-button.js";
 import { ManDownDetector } from "./man-down-detector.js";
@@ -33,7 +33,7 @@ export function createManDownPanel(session, raiseEmergency) {
   getBattery?.call(navigator).then((manager) => (battery = manager), console.info);
 
   addEventListener("devicemotion", onMotion);
-  let checkedAtMs = performance.now();
+  let checkedAtMs = getMonotonicTimeMs();
   scheduleInterval(countDown, CHECK_INTERVAL_MS);
   getElement("cancel-man-down").onclick = cancelWarning;
   bindHold(getElement("toggle-man-down"), () => {
@@ -81,26 +81,26 @@ export function createManDownPanel(session, raiseEmergency) {
     if (typeof x !== "number" || typeof y !== "number" || typeof z !== "number") return;
     hasSensor = true;
     if (!isWorn()) detector.disarmStillness();
-    const cause = detector.addSample({ x, y, z }, performance.now());
+    const cause = detector.addSample({ x, y, z }, getMonotonicTimeMs());
     if (!cause || warning.value) return;
     // A guard who hides during their own emergency must not be given away by the warning.
     const hasEmergency = log.getOpenEmergencies().some(({ sender }) => sender === device.id);
     if (!isEnabled() || (cause === "stillness" && hasEmergency)) {
-      return detector.reset(performance.now());
+      return detector.reset(getMonotonicTimeMs());
     }
-    checkedAtMs = performance.now();
+    checkedAtMs = getMonotonicTimeMs();
     warning.value = { id: crypto.randomUUID(), cause, remainingMs: WARNING_MS };
     requestRender();
   }
 
   function cancelWarning() {
     warning.value = null;
-    detector.reset(performance.now());
+    detector.reset(getMonotonicTimeMs());
     requestRender();
   }
 
   function countDown() {
-    const elapsedMs = performance.now() - checkedAtMs;
+    const elapsedMs = getMonotonicTimeMs() - checkedAtMs;
     checkedAtMs += elapsedMs;
     if (!warning.value) return;
     if (!isEnabled()) return cancelWarning();

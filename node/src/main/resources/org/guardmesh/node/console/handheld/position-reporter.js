@@ -1,3 +1,4 @@
+import { getLocalWallTimeMs, scheduleInterval } from "../api/clock.js";
 import { ignoreDisconnection } from "../api/connection.js";
 /** @import {MapDescription} from "../api/types.d.ts" */
 /** @import {Session} from "../ui/session.js" */
@@ -20,13 +21,13 @@ export function getMapBearingDeg() {
  * @param {Session} session
  */
 export function reportPositions({ connection }) {
-  let timer = 0;
-  connection.on("close", () => clearInterval(timer));
+  let stopPolling = () => {};
+  connection.on("close", () => stopPolling());
   connection.on("open", () =>
     connection.call("get_map").then((/** @type {MapDescription} */ { has_origin, bearing_deg }) => {
       mapBearingDeg = bearing_deg ?? null;
       if (!has_origin) return;
-      timer = window.setInterval(requestFix, FIX_INTERVAL_MS);
+      stopPolling = scheduleInterval(requestFix, FIX_INTERVAL_MS);
       requestFix();
     }, ignoreDisconnection),
   );
@@ -39,7 +40,7 @@ export function reportPositions({ connection }) {
   /** @param {GeolocationPosition} fix */
   function sendFix({ coords: { latitude, longitude, accuracy }, timestamp }) {
     if (accuracy > MAX_ERROR_M) return;
-    const age_ms = Math.max(0, Math.round(Date.now() - timestamp));
+    const age_ms = Math.max(0, Math.round(getLocalWallTimeMs() - timestamp));
     const radius_m = Math.max(1, Math.ceil(accuracy));
     connection
       .call("set_position", { latitude, longitude, source: "gps", age_ms, radius_m })

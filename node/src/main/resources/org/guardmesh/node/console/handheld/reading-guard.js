@@ -1,3 +1,4 @@
+import { getMonotonicTimeMs } from "../api/clock.js";
 import { getSlot, setState, setText } from "../ui/dom.js";
 import { getClipRange } from "../ui/overflow-cue.js";
 
@@ -37,7 +38,7 @@ export function installReadingGuard(list) {
       reading.isComplete = reading.seenPx >= text.height - TOLERANCE_PX;
       const isReadable = isInView && reading.isComplete;
       reading.readableAtMs = isReadable
-        ? Math.min(reading.readableAtMs, performance.now() + MIN_READING_MS)
+        ? Math.min(reading.readableAtMs, getMonotonicTimeMs() + MIN_READING_MS)
         : Infinity;
       readings.set(row, reading);
       setText(

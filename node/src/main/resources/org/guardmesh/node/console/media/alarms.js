@@ -1,3 +1,4 @@
+import { getMonotonicTimeMs } from "../api/clock.js";
 /** @import {CueName, Cues} from "./cues.js" */
 
 /**
@@ -36,11 +37,11 @@ export class Alarms {
       if (this.isMuted) alarm.announcedIds.clear();
       const items = this.isMuted ? [] : alarm.getItems();
       const isRepeatDue =
-        performance.now() - alarm.playedAtMs > (alarm.getRepeatIntervalMs?.() ?? Infinity);
+        getMonotonicTimeMs() - alarm.playedAtMs > (alarm.getRepeatIntervalMs?.() ?? Infinity);
       const isDue = items.some(({ id }) => isRepeatDue || !alarm.announcedIds.has(id));
       if (isDue && this.#cues.play(alarm.cueName)) {
         alarm.announcedIds = new Set(items.map(({ id }) => id));
-        alarm.playedAtMs = performance.now();
+        alarm.playedAtMs = getMonotonicTimeMs();
       }
       return items.length > 0 ? [alarm.title] : [];
     });

@@ -1,3 +1,4 @@
+import { getMonotonicTimeMs, scheduleThrottledTimeout } from "../api/clock.js";
 import { isDisconnection, isPhone } from "../api/connection.js";
 import { Emitter } from "../api/emitter.js";
 import { encodePreview, encodeVideoFrame } from "../api/frames.js";
@@ -46,7 +47,7 @@ export class Camera extends Emitter {
   #isEncodingPreview = false;
   #previewCount = 0;
   #retry = new AbortController();
-  #stallTimer = 0;
+  #cancelStallTimeout = () => {};
 
   /**
    * @param {Connection} connection
@@ -113,10 +114,13 @@ export class Camera extends Emitter {
 
   /** @param {boolean} isSending */
   #setSending(isSending) {
-    clearTimeout(this.#stallTimer);
+    this.#cancelStallTimeout();
     if (isSending) {
       this.failure = undefined;
-      this.#stallTimer = window.setTimeout(() => this.#setSending(false), STALL_TIMEOUT_MS);
+      this.#cancelStallTimeout = scheduleThrottledTimeout(
+        () => this.#setSending(false),
+        STALL_TIMEOUT_MS,
+      );
     }
     if (this.isSending === isSending) return;
     this.isSending = isSending;
@@ -167,7 +171,7 @@ export class Camera extends Emitter {
    * @param {number} captureTimeMs
    */
   async #sendPicture(encoder, picture, captureTimeMs) {
-    const ageMs = performance.now() - captureTimeMs + SENSOR_DELAY_MS;
+    const ageMs = getMonotonicTimeMs() - captureTimeMs + SENSOR_DELAY_MS;
     const captureTimeUs = this.#connection.clock.getLowerBoundUs() - ageMs * 1000;
     const uprightPicture = applyOrientation(picture);
     if (this.#isPreviewDue && !this.#isEncodingPreview) {

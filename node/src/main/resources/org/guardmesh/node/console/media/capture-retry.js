@@ -1,4 +1,4 @@
-import { waitForMs } from "../api/timers.js";
+import { waitForMs } from "../api/clock.js";
 
 const RETRY_DELAY_MS = 1000;
 

@@ -1,3 +1,4 @@
+import { scheduleThrottledTimeout } from "../api/clock.js";
 /** @import {DeviceClock} from "../api/device-clock.js" */
 /** @import {Delivery, MediaFrame} from "../api/types.d.ts" */
 
@@ -13,7 +14,7 @@ export class ExpiringCanvas {
   #canvas;
   #getClock;
   #onExpired;
-  #expiryTimer = 0;
+  #cancelCheck = () => {};
 
   /**
    * @param {HTMLCanvasElement} canvas
@@ -49,7 +50,7 @@ export class ExpiringCanvas {
   }
 
   clearPicture() {
-    clearTimeout(this.#expiryTimer);
+    this.#cancelCheck();
     this.shownFrame = undefined;
     this.#canvas.getContext("bitmaprenderer")?.transferFromImageBitmap(null);
   }
@@ -70,9 +71,9 @@ export class ExpiringCanvas {
    * @param {number} displayTimeMs
    */
   #scheduleCheck(frame, displayTimeMs) {
-    clearTimeout(this.#expiryTimer);
+    this.#cancelCheck();
     const delayMs = Math.min(displayTimeMs, EXPIRY_CHECK_INTERVAL_MS);
-    this.#expiryTimer = window.setTimeout(() => this.#checkExpiry(frame), delayMs);
+    this.#cancelCheck = scheduleThrottledTimeout(() => this.#checkExpiry(frame), delayMs);
   }
 
   /** @param {Delivery} frame */

@@ -1,3 +1,4 @@
+import { getMonotonicTimeMs } from "../api/clock.js";
 import { isDisconnection } from "../api/connection.js";
 import { Emitter } from "../api/emitter.js";
 import { NO_REFERENCE } from "../api/frames.js";
@@ -85,7 +86,7 @@ export class FeedPlayer extends Emitter {
   getQuality() {
     const ageMs = this.#canvas.getAgeMs();
     if (ageMs === undefined) return undefined;
-    const windowStartMs = performance.now() - LAYER_WINDOW_MS;
+    const windowStartMs = getMonotonicTimeMs() - LAYER_WINDOW_MS;
     return {
       ageMs,
       layer: Math.max(
@@ -104,7 +105,7 @@ export class FeedPlayer extends Emitter {
   }
 
   #watch() {
-    this.#restartedAtMs = performance.now();
+    this.#restartedAtMs = getMonotonicTimeMs();
     this.#connection.call("watch", { source: this.#source, previews: true }).catch((error) => {
       if (!isDisconnection(error)) this.#setRefusal(error.reason);
     });
@@ -147,7 +148,7 @@ export class FeedPlayer extends Emitter {
       this.#worker.postMessage({ frame, codec: this.#codec, ...this.#bounds });
     } else if (
       frame.layer === 0 &&
-      performance.now() - this.#restartedAtMs > this.#restartIntervalMs
+      getMonotonicTimeMs() - this.#restartedAtMs > this.#restartIntervalMs
     ) {
       this.#restartIntervalMs = Math.min(2 * this.#restartIntervalMs, MAX_RESTART_INTERVAL_MS);
       this.#resetDecoding();
@@ -175,7 +176,7 @@ export class FeedPlayer extends Emitter {
       bitmap.close();
     } else if (this.#canvas.showPicture(bitmap, frame)) {
       this.#restartIntervalMs = MIN_RESTART_INTERVAL_MS;
-      this.#layerShownAtMs[frame.layer] = performance.now();
+      this.#layerShownAtMs[frame.layer] = getMonotonicTimeMs();
       this.#setBlankReason(undefined);
     } else if (!this.#canvas.shownFrame) {
       this.#blankPicture(this.#refusal ?? "stale");

@@ -1,3 +1,4 @@
+import { getMonotonicTimeMs } from "../api/clock.js";
 import { ignoreDisconnection } from "../api/connection.js";
 /** @import {Connection} from "../api/connection.js" */
 
@@ -53,11 +54,11 @@ export class FrameWindow {
 
   /** Counts the frame that was just sent, until the node has read it or the connection closes. */
   async trackFrame() {
-    const sentAtMs = performance.now();
+    const sentAtMs = getMonotonicTimeMs();
     this.#frameCount++;
     await this.#connection.call("get_clock").catch(ignoreDisconnection);
     this.#frameCount--;
-    this.#roundTripMs = performance.now() - sentAtMs;
+    this.#roundTripMs = getMonotonicTimeMs() - sentAtMs;
     this.#updatePathFrameCount();
   }
 

@@ -1,3 +1,4 @@
+import { scheduleThrottledTimeout } from "../api/clock.js";
 import { NO_REFERENCE } from "../api/frames.js";
 import { RateController } from "./rate-controller.js";
 /** @import {VideoFields} from "../api/types.d.ts" */
@@ -62,9 +63,9 @@ export class LayeredEncoder {
     } finally {
       picture.close();
     }
-    const timer = setTimeout(() => output.resolve([]), OUTPUT_TIMEOUT_MS);
+    const cancelTimeout = scheduleThrottledTimeout(() => output.resolve([]), OUTPUT_TIMEOUT_MS);
     const [chunk, layer = 0] = await output.promise;
-    clearTimeout(timer);
+    cancelTimeout();
     if (!chunk) return undefined;
     const isKeyframe = chunk.type === "key";
     this.#rateController.onFrameEncoded(layer, isKeyframe, chunk.byteLength);

@@ -1,3 +1,4 @@
+import { getMonotonicTimeMs } from "../api/clock.js";
 import { BITRATE, FRAME_MS, OPUS } from "./opus.js";
 import { readTrack } from "./track-reader.js";
 
@@ -27,7 +28,7 @@ export async function captureSpeech(signal, onPacket) {
       outputMs += FRAME_MS;
       const payload = new Uint8Array(chunk.byteLength);
       chunk.copyTo(payload);
-      const ageMs = performance.now() - blocks[0].captureTimeMs + INPUT_DELAY_MS;
+      const ageMs = getMonotonicTimeMs() - blocks[0].captureTimeMs + INPUT_DELAY_MS;
       if (!signal.aborted) onPacket(payload, ageMs);
     },
     error: () => track.stop(),

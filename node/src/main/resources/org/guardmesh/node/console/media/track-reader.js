@@ -1,10 +1,10 @@
-import { scheduleTimeout } from "../api/timers.js";
+import { getMonotonicTimeMs, scheduleTimeout } from "../api/clock.js";
 
 /** A device that the system has muted or lost can stay open and deliver nothing. */
 const STALL_TIMEOUT_MS = 5000;
 
 /**
- * Yields a track's pictures or audio blocks with the `performance.now()` of their capture, until
+ * Yields a track's pictures or audio blocks with the monotonic time of their capture, until
  * the track ends or stalls. The consumer closes each one.
  * @template {VideoFrame | AudioData} Data
  * @param {MediaStreamTrack} track
@@ -21,7 +21,7 @@ export async function* readTrack(track, maxBufferSize) {
   for await (const data of items) {
     cancelWatchdog();
     const timestampMs = data.timestamp / 1000;
-    originMs = Math.min(originMs, performance.now() - timestampMs);
+    originMs = Math.min(originMs, getMonotonicTimeMs() - timestampMs);
     yield [data, originMs + timestampMs];
     cancelWatchdog = startWatchdog();
   }

@@ -1,7 +1,7 @@
+import { waitForMs } from "../api/clock.js";
 import { isDisconnection } from "../api/connection.js";
 import { Emitter } from "../api/emitter.js";
 import { encodeVoiceFrame } from "../api/frames.js";
-import { waitForMs } from "../api/timers.js";
 import { waitForRetry } from "./capture-retry.js";
 import { captureSpeech } from "./microphone.js";
 /** @import {Connection} from "../api/connection.js" */

@@ -1,3 +1,4 @@
+import { scheduleThrottledTimeout } from "../api/clock.js";
 import { Emitter } from "../api/emitter.js";
 import { isCallChannel } from "../api/roster.js";
 import { OPUS } from "./opus.js";
@@ -17,7 +18,7 @@ const QUIET_AMPLITUDE = 0.03;
  * @property {Events["voice"][]} pendingFrames the frames that are in the decoder
  * @property {PlayoutSchedule} schedule
  * @property {GainNode} output
- * @property {number} timer
+ * @property {() => void} cancelTimeout
  */
 
 /**
@@ -82,8 +83,8 @@ export class VoicePlayer extends Emitter {
   #onFrame(frame) {
     const key = `${frame.source}/${frame.talkgroup}`;
     const talker = this.#talkers.get(key) ?? this.#add(key, frame);
-    clearTimeout(talker.timer);
-    talker.timer = window.setTimeout(() => this.#remove(key), TALKER_TIMEOUT_MS);
+    talker.cancelTimeout();
+    talker.cancelTimeout = scheduleThrottledTimeout(() => this.#remove(key), TALKER_TIMEOUT_MS);
     const { decoder, pendingFrames } = talker;
     if (pendingFrames.length >= MAX_PENDING_FRAMES) return;
     pendingFrames.push(frame);
@@ -110,7 +111,7 @@ export class VoicePlayer extends Emitter {
       pendingFrames: [],
       schedule: new PlayoutSchedule(),
       output: this.#audio.createGain(),
-      timer: 0,
+      cancelTimeout: () => {},
     };
     talker.decoder.configure(OPUS);
     talker.output.connect(this.#audio.destination);
@@ -124,7 +125,7 @@ export class VoicePlayer extends Emitter {
     const talker = this.#talkers.get(key);
     if (!talker) return;
     this.#talkers.delete(key);
-    clearTimeout(talker.timer);
+    talker.cancelTimeout();
     talker.output.disconnect();
     if (talker.decoder.state !== "closed") talker.decoder.close();
     this.emit("change");

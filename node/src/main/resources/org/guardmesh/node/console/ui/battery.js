@@ -1,3 +1,4 @@
+import { scheduleInterval } from "../api/clock.js";
 /** @import {Connection} from "../api/connection.js" */
 
 const REPORT_INTERVAL_MS = 60_000;
@@ -13,6 +14,6 @@ export async function reportBattery(connection) {
   const sendLevel = () =>
     connection.send("set_battery", { percent: Math.round(100 * battery.level) });
   connection.on("open", sendLevel);
-  setInterval(sendLevel, REPORT_INTERVAL_MS);
+  scheduleInterval(sendLevel, REPORT_INTERVAL_MS);
   sendLevel();
 }

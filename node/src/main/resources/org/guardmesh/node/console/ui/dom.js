@@ -1,5 +1,6 @@
 // The pages write every string with textContent, so alert text is never parsed as markup.
-import { scheduleTimeout } from "../api/timers.js";
+
+import { getMonotonicTimeMs, scheduleTimeout } from "../api/clock.js";
 
 /**
  * @template {HTMLElement} [Type=HTMLElement]
@@ -115,8 +116,8 @@ export function throttleRender(render, intervalMs) {
     isScheduled = true;
     scheduleTimeout(() => {
       isScheduled = false;
-      earliestMs = performance.now() + intervalMs;
+      earliestMs = getMonotonicTimeMs() + intervalMs;
       render();
-    }, earliestMs - performance.now());
+    }, earliestMs - getMonotonicTimeMs());
   };
 }

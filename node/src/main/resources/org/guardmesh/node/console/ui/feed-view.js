@@ -1,3 +1,4 @@
+import { scheduleInterval } from "../api/clock.js";
 import { FeedPlayer } from "../media/feed-player.js";
 import { PreviewPlayer } from "../media/preview-player.js";
 import { fillSlots, getSlot, setState } from "./dom.js";
@@ -29,7 +30,7 @@ export class FeedView {
   #session;
   #source;
   #root;
-  #timer;
+  #stopRendering;
 
   /**
    * @param {Session} session
@@ -47,12 +48,12 @@ export class FeedView {
     this.player.on("change", () => this.#render());
     this.#previewPlayer = new PreviewPlayer(connection, source, this.#stillCanvas);
     this.#previewPlayer.on("change", () => this.#render());
-    this.#timer = setInterval(() => this.#render(), LABEL_INTERVAL_MS);
+    this.#stopRendering = scheduleInterval(() => this.#render(), LABEL_INTERVAL_MS);
     this.#render();
   }
 
   close() {
-    clearInterval(this.#timer);
+    this.#stopRendering();
     this.player.close();
     this.#previewPlayer.close();
   }

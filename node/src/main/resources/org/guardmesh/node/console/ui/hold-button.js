@@ -1,3 +1,5 @@
+import { scheduleThrottledTimeout } from "../api/clock.js";
+
 const KEYS = [" ", "Enter"];
 /** The duration of the `.hold` fill animation in common.css. */
 const HOLD_MS = 700;
@@ -76,14 +78,17 @@ export function bindPress(button, onPress, onRelease, maxMovementPx = Infinity) 
  * @param {() => Target} [getTarget] read at the press, so that nothing newer is acted on
  */
 export function bindHold(button, onHold, getTarget) {
-  let timer = 0;
+  let cancelHold = () => {};
   bindPress(
     button,
     () => {
       const target = /** @type {Target} */ (getTarget?.());
-      timer = window.setTimeout(() => button.checkVisibility() && onHold(target), HOLD_MS);
+      cancelHold = scheduleThrottledTimeout(
+        () => button.checkVisibility() && onHold(target),
+        HOLD_MS,
+      );
     },
-    () => clearTimeout(timer),
+    () => cancelHold(),
     "immediate" in button.dataset ? Infinity : MAX_HOLD_MOVEMENT_PX,
   );
 }

@@ -1,3 +1,5 @@
+import { getMonotonicTimeMs } from "../api/clock.js";
+
 const CONTROL_SELECTOR = "button:not([data-immediate])";
 /** A user needs about this long to see that a control has moved, so earlier input aimed elsewhere. */
 const SETTLING_MS = 500;
@@ -18,7 +20,7 @@ export function installInputGuard() {
   let isPressRefused = false;
 
   measureControls(-Infinity);
-  new MutationObserver(() => measureControls(performance.now())).observe(document.body, {
+  new MutationObserver(() => measureControls(getMonotonicTimeMs())).observe(document.body, {
     subtree: true,
     childList: true,
     attributeFilter: ["hidden", "class", "open", "data-state"],

@@ -1,4 +1,5 @@
 // The wording that both pages share.
+import { getLocalWallTimeMs } from "../api/clock.js";
 import { getLevel } from "../api/positions.js";
 import { EVERYONE, isCallChannel, isEmergencyChannel, parseDeviceList } from "../api/roster.js";
 /** @import {Addressing, Roster} from "../api/roster.js" */
@@ -40,9 +41,11 @@ export const NOT_DURABLE_NOTICE =
 export function formatTime(wallTimeMs) {
   const date = new Date(wallTimeMs);
   if (Number.isNaN(date.getTime())) return "Invalid time";
-  return (date.getFullYear() === new Date().getFullYear() ? TIME_FORMAT : OTHER_YEAR_FORMAT).format(
-    date,
-  );
+  return (
+    date.getFullYear() === new Date(getLocalWallTimeMs()).getFullYear()
+      ? TIME_FORMAT
+      : OTHER_YEAR_FORMAT
+  ).format(date);
 }
 
 /**

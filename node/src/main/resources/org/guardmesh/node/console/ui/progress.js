@@ -1,5 +1,6 @@
 // What has happened to a record, in words that claim no more than the page knows.
 import { FALSE_ALARM, WITHDRAWN } from "../alerts/alert-log.js";
+import { getLocalWallTimeMs } from "../api/clock.js";
 import { formatDuration } from "./labels.js";
 /** @import {Submission} from "../alerts/outbox.js" */
 /** @import {Entry} from "../api/types.d.ts" */
@@ -90,7 +91,7 @@ export function describeQueuedState(
     // An old alert may have been delivered, and have expired since.
     const isUncertain = !connection.isOpen || draft.kind === "alert";
     const outcome = isTransmitted && isUncertain ? "May not have been sent" : "Not sent";
-    return `${outcome}: written ${formatDuration(Date.now() - createdAtMs)} ago${author ? ` by ${author.name}` : ""}`;
+    return `${outcome}: written ${formatDuration(getLocalWallTimeMs() - createdAtMs)} ago${author ? ` by ${author.name}` : ""}`;
   }
   const reason = connection.isOpen
     ? (refusal ?? "the node has not stored it")

@@ -1,3 +1,4 @@
+import { scheduleInterval } from "../api/clock.js";
 import { Connection, isPhone } from "../api/connection.js";
 import { Roster } from "../api/roster.js";
 import { followRoster } from "../api/roster-loader.js";
@@ -58,7 +59,7 @@ export async function connectToNode() {
     roster.update(result);
     identity.resolve(snapshot.value.device);
   });
-  const timer = setInterval(() => {
+  const stopPolling = scheduleInterval(() => {
     if (connection.isOpen) return;
     setText(getElement("startup"), describeDisconnection(connection));
     if (snapshot.value?.token !== token) return;
@@ -67,7 +68,7 @@ export async function connectToNode() {
   }, MESSAGE_INTERVAL_MS);
 
   const device = await identity.promise;
-  clearInterval(timer);
+  stopPolling();
   roster.on("change", () => {
     const { id, role } = connection.status ?? device;
     if (id !== device.id || role !== device.role) location.replace("./" + location.search);

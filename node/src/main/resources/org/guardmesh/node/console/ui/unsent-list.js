@@ -1,3 +1,4 @@
+import { getLocalWallTimeMs } from "../api/clock.js";
 import { parseDeviceList } from "../api/roster.js";
 import { fillSlots } from "./dom.js";
 import { describeAudience, formatCount, formatTitle } from "./labels.js";
@@ -46,7 +47,8 @@ export function createUnsentList(session, isListed = () => true) {
     const overdue = getQueuedSubmissions(session)
       .filter(isListed)
       .filter(
-        ({ createdAtMs }) => !connection.isOpen || Date.now() - createdAtMs > SYNC_TIMEOUT_MS,
+        ({ createdAtMs }) =>
+          !connection.isOpen || getLocalWallTimeMs() - createdAtMs > SYNC_TIMEOUT_MS,
       );
     const groups = Map.groupBy(overdue, (submission) =>
       isResponse(submission)

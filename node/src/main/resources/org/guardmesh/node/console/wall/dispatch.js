@@ -1,5 +1,6 @@
 import { isDispatch, OPENING_TYPE } from "../alerts/alert-log.js";
 import { MAX_REPORTED_AGE_MS } from "../alerts/outbox.js";
+import { getMonotonicTimeMs } from "../api/clock.js";
 import { ApiError } from "../api/connection.js";
 import { isHeard } from "../api/contacts.js";
 import { getLevel } from "../api/positions.js";
@@ -61,7 +62,7 @@ export function createDispatch(session, state, orderForm) {
     setVisible(getElement("dispatch"), isOpen);
     if (!isOpen) return;
     if (result.alert !== alert) result = { alert, guards: [], notice: "", refreshAtMs: 0 };
-    if (performance.now() >= result.refreshAtMs) refreshGuards(alert);
+    if (getMonotonicTimeMs() >= result.refreshAtMs) refreshGuards(alert);
     const guards = getAvailableGuards();
     list.render(guards);
     const engagedIds = findEngagedIds();
@@ -116,7 +117,7 @@ export function createDispatch(session, state, orderForm) {
   /** @param {Entry} alert */
   async function refreshGuards(alert) {
     const target = result;
-    target.refreshAtMs = performance.now() + REFRESH_INTERVAL_MS;
+    target.refreshAtMs = getMonotonicTimeMs() + REFRESH_INTERVAL_MS;
     const { position, deviceId } = state.locateAlert(alert);
     try {
       const { guards } = await connection.call("get_nearest_guards", {

@@ -1,7 +1,7 @@
 import { compareByCreation } from "../alerts/alert-log.js";
+import { scheduleInterval } from "../api/clock.js";
 import { ignoreDisconnection } from "../api/connection.js";
 import { Emitter } from "../api/emitter.js";
-import { scheduleInterval } from "../api/timers.js";
 import { throttleRender } from "../ui/dom.js";
 /** @import {AlertLog} from "../alerts/alert-log.js" */
 /** @import {Connection} from "../api/connection.js" */

@@ -1,4 +1,5 @@
 // The command wall.
+import { getLocalWallTimeMs } from "../api/clock.js";
 import { EvidenceState } from "../evidence/evidence-state.js";
 import { createExportControl } from "../evidence/export-control.js";
 import { PhotoView } from "../evidence/photo-view.js";
@@ -61,6 +62,6 @@ await startPage(RENDER_INTERVAL_MS, (session) => {
     () => guardDialog.render(),
     () => call.render(),
     () => map.render(),
-    () => setText(getElement("clock"), formatTime(Date.now())),
+    () => setText(getElement("clock"), formatTime(getLocalWallTimeMs())),
   ];
 });

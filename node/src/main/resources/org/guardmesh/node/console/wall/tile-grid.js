@@ -1,3 +1,4 @@
+import { getMonotonicTimeMs, getLocalWallTimeMs, scheduleTimeout } from "../api/clock.js";
 import { StoredValue } from "../api/stored-value.js";
 import {
   cloneTemplate,
@@ -40,7 +41,7 @@ export function createTileGrid(session, state, selection) {
   const tiles = new Map();
   /** @type {Set<number>} */
   let emergencySources = new Set();
-  let noticeTimer = 0;
+  let cancelNoticeTimeout = () => {};
   /** Stored on the wall clock, so that a reload does not make the change look delivered. */
   const pinChangeTime = new StoredValue(
     sessionStorage,
@@ -120,7 +121,9 @@ export function createTileGrid(session, state, selection) {
     const changedAtMs = pinChangeTime.value;
     if (changedAtMs === null) return "";
     const pendingNames = contacts.listSilentScreens(changedAtMs);
-    const hasSynced = sync.hasSyncedSince(performance.now() - (Date.now() - changedAtMs));
+    const hasSynced = sync.hasSyncedSince(
+      getMonotonicTimeMs() - (getLocalWallTimeMs() - changedAtMs),
+    );
     if (contacts.byId && hasSynced && pendingNames.length === 0) {
       pinChangeTime.value = null;
       return "";
@@ -164,11 +167,11 @@ export function createTileGrid(session, state, selection) {
     // The tile stays under the pointer after an unpin.
     if (!pinned) selection.open(source);
     connection.call("set_pinned", { source, pinned }).then(
-      () => (pinChangeTime.value = Date.now()),
+      () => (pinChangeTime.value = getLocalWallTimeMs()),
       (error) => {
         setNotice("tile-notice", `Cannot ${pinned ? "pin" : "unpin"} the feed: ${error.message}`);
-        clearTimeout(noticeTimer);
-        noticeTimer = window.setTimeout(() => setNotice("tile-notice", ""), NOTICE_MS);
+        cancelNoticeTimeout();
+        cancelNoticeTimeout = scheduleTimeout(() => setNotice("tile-notice", ""), NOTICE_MS);
       },
     );
   }

@@ -1,4 +1,5 @@
 import { compareByCreation } from "../alerts/alert-log.js";
+import { getMonotonicTimeMs } from "../api/clock.js";
 import { Emitter } from "../api/emitter.js";
 import { OPEN_MICROPHONE_MS } from "../api/roster.js";
 /** @import {Entry} from "../api/types.d.ts" */
@@ -47,7 +48,7 @@ export class TileSelection extends Emitter {
   open(source) {
     this.#openedSources = [...new Set([source, ...this.#openedSources])];
     this.#closedSources.delete(source);
-    this.#activeAtMs.set(source, performance.now());
+    this.#activeAtMs.set(source, getMonotonicTimeMs());
     this.emit("change");
   }
 
@@ -82,7 +83,7 @@ export class TileSelection extends Emitter {
    * @param {boolean} isFaulty whether its tile has no picture, for a reason of that camera alone
    */
   reportPicture(source, isFaulty) {
-    const nowMs = performance.now();
+    const nowMs = getMonotonicTimeMs();
     const sinceMs = this.#blankSinceMs.get(source) ?? nowMs;
     if (isFaulty) this.#blankSinceMs.set(source, sinceMs);
     else this.#blankSinceMs.delete(source);
@@ -160,7 +161,7 @@ export class TileSelection extends Emitter {
 
   /** @param {number} source */
   #isOn(source) {
-    return performance.now() - (this.#activeAtMs.get(source) ?? -Infinity) < CAMERA_GAP_MS;
+    return getMonotonicTimeMs() - (this.#activeAtMs.get(source) ?? -Infinity) < CAMERA_GAP_MS;
   }
 
   /**
@@ -173,7 +174,7 @@ export class TileSelection extends Emitter {
     );
     const working = filming.filter(
       ({ sender }) =>
-        performance.now() - (this.#failedAtMs.get(sender) ?? -Infinity) > FAILURE_PENALTY_MS,
+        getMonotonicTimeMs() - (this.#failedAtMs.get(sender) ?? -Infinity) > FAILURE_PENALTY_MS,
     );
     const preferred = working.length > 0 ? [working[0], findSpeaker(working)] : [];
     return [...new Set(getSenders([...preferred, ...working, ...filming]))];
@@ -181,7 +182,7 @@ export class TileSelection extends Emitter {
 
   /** A camera that is missing during this screen's own outage does not count as off. */
   #expireChoices() {
-    const nowMs = performance.now();
+    const nowMs = getMonotonicTimeMs();
     const { liveSources, streamIds, isStale } = this.#state;
     liveSources.forEach((source) => this.#activeAtMs.set(source, nowMs));
     for (const [source, activeAtMs] of this.#activeAtMs) {
