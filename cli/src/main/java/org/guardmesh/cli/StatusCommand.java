@@ -1,15 +1,19 @@
 package org.guardmesh.cli;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.guardmesh.node.client.ApiClient;
+import org.guardmesh.node.doctor.StatusChecks;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "status", description = "Show a running node's identity, contact and faults.")
+@Command(
+    name = "status",
+    description = "Say whether a running node works, then list its identity, contact and faults.")
 final class StatusCommand implements Callable<Integer> {
   @Mixin private NodeClientOptions node = new NodeClientOptions();
 
@@ -30,7 +34,9 @@ final class StatusCommand implements Callable<Integer> {
           status.entrySet().stream()
               .map(field -> List.of(field.getKey(), JsonOption.formatValue(field.getValue())))
               .toList();
-      node.getOutput().print(status, JsonOption.alignColumns(rows));
+      List<String> lines = new ArrayList<>(List.of(StatusChecks.formatVerdict(status), ""));
+      lines.addAll(JsonOption.alignColumns(rows));
+      node.getOutput().print(status, lines);
     }
     return 0;
   }

@@ -235,6 +235,7 @@ class IncidentCommandTest {
                 .equals("disk_full"));
 
     assertThat(execute("status", "--config", nodes.getConfigFile(SCREEN).toString()).output())
+        .matches("(?s)FAIL: [^\n]*not_recording.*")
         .containsPattern("recorder +disk_full");
     HttpRequest request =
         HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + nodes.getPort(SCREEN) + "/health"))

@@ -59,7 +59,9 @@ class NodeCommandsTest {
 
   @Test
   void tablesAndJsonDescribeTheMesh() throws Exception {
-    assertThat(executeOn(1, "status").output()).containsPattern("command_reachable +yes");
+    assertThat(executeOn(1, "status").output())
+        .matches("(?s)OK: [^\n]* reaches command .*")
+        .containsPattern("command_reachable +yes");
     assertThat(executeOn(1, "neighbors").output()).containsPattern("\n2 +lan +yes");
     assertThat(executeOn(1, "routes", "--json").parseJson().findValuesAsText("destination"))
         .containsExactly("2", "3");

@@ -53,15 +53,6 @@ public final class Doctor {
   /** An alert waits for the sender's sync before its first transmission. */
   private static final long MAX_SYNC_MS = 100;
 
-  /** The status fields that fail /health. */
-  private static final Map<String, String> PROBLEM_DETAILS =
-      Map.of(
-          "revoked", "enroll the device under a new ID",
-          "awaiting_key", "bring it in reach of a current device, or run 'guardmesh venue publish'",
-          "awaiting_assignments", "bring it in reach of a screen",
-          "second_history",
-              "its bundle is from an older authority.key; see docs/operating/security.md#restored-authorities");
-
   /** How a check ended. A node cannot do its job with a {@code FAIL}. */
   public enum Verdict {
     OK,
@@ -363,15 +354,7 @@ public final class Doctor {
           "node",
           "it runs as venue and device " + runningOwner + ", not " + owner + "; restart it");
     }
-    PROBLEM_DETAILS.forEach(
-        (field, detail) -> {
-          if (Objects.equals(status.get(field), true)) {
-            addFinding(Verdict.FAIL, "node", field + ": " + detail);
-          }
-        });
-    if (status.get("recorder") instanceof String state && !state.equals("recording")) {
-      addFinding(Verdict.FAIL, "node", "not_recording: the recorder reports " + state);
-    }
+    findings.addAll(StatusChecks.checkStatus(status));
     if (settings.recorder() != null && !status.containsKey("recorder")) {
       addFinding(
           Verdict.WARN,
@@ -380,32 +363,11 @@ public final class Doctor {
     } else if (settings.recorder() != null && status.get("recorder") == null) {
       addFinding(Verdict.FAIL, "node", "not_recording: it runs without record = true; restart it");
     }
-    for (Object error : (List<?>) status.getOrDefault("rtp_errors", List.of())) {
-      addFinding(Verdict.FAIL, "rtp", String.valueOf(error));
-    }
-    for (Object input : (List<?>) status.getOrDefault("rtp_inputs", List.of())) {
-      RtpChecks.checkInput((Map<?, ?>) input, findings);
-    }
-    for (Object entry : (List<?>) status.getOrDefault("interfaces", List.of())) {
-      if (entry instanceof Map<?, ?> state && Objects.equals(state.get("up"), false)) {
-        addFinding(
-            Verdict.FAIL, "node", "cannot use " + state.get("name") + "; its log has the reason");
-      }
-      if (entry instanceof Map<?, ?> state && state.get("bind_errors") instanceof List<?> errors) {
-        errors.forEach(error -> addFinding(Verdict.FAIL, "node", "address_unbound: " + error));
-      }
-    }
     if (radioChecks != null
         && status.get("radio_signals") instanceof Map<?, ?> signals
         && ApiClient.forNode(settings).get("/counters", Map.of()).get("counters")
             instanceof Map<?, ?> counters) {
       radioChecks.checkMeasurements(signals, counters);
-    }
-    if (!Objects.equals(status.get("command_reachable"), true)) {
-      addFinding(Verdict.WARN, "mesh", "command is not reachable");
-    }
-    if (status.get("disk_error") instanceof String error) {
-      addFinding(Verdict.FAIL, "disk", error);
     }
   }
 }
