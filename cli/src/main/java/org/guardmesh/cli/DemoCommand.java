@@ -24,13 +24,13 @@ final class DemoCommand implements Callable<Integer> {
   @Option(
       names = "--devices",
       paramLabel = "N",
-      description = "The number of processes (default: ${DEFAULT-VALUE}). Each takes about 60 MB.")
+      description = "The number of processes (default: ${DEFAULT-VALUE}). Each takes about 80 MB.")
   private int deviceCount = 20;
 
   @Option(
       names = "--keep-running",
       description =
-          "Keep the feed live and record it, print links to two walls and several handhelds, and take commands that choke the cell, start a surge and kill a forwarder.")
+          "Keep the feed live and record it, print links to two walls and several handhelds, and take commands that start a crisis, cut off or kill a device, and choke the cell.")
   private boolean keepsRunning;
 
   @Option(

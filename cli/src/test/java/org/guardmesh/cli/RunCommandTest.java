@@ -150,7 +150,11 @@ class RunCommandTest {
     int exitCode = execute("demo", "--devices", "8", "--output", directory.toString());
     assertThat(exitCode).as(output.toString()).isZero();
     assertThat(output.toString())
-        .contains("/wall.html#token=", "4 of 4 viewers got the picture", "alert reached 7 devices");
+        .contains(
+            "/wall.html#token=",
+            "4 of 4 viewers got the picture",
+            "alert reached 7 devices",
+            "100% is 30 frames");
     String staffFile = directory.resolve("demo-staff.csv").toString();
     String venue = directory.resolve("demo-venue").toString();
     assertThat(execute("venue", "staff", staffFile, "--venue", venue))

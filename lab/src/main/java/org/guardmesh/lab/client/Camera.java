@@ -88,10 +88,7 @@ final class Camera {
     context.getSession().publishFrame(frame);
     if (isPreviewDue) {
       isPreviewDue = false;
-      context
-          .media
-          .createPreview(context.deviceId, nextPreviewNumber)
-          .ifPresent(this::publishPreview);
+      publishPreview(context.media.createPreview(context.deviceId, nextPreviewNumber));
     }
   }
 

@@ -2,12 +2,11 @@ package org.guardmesh.lab.client;
 
 import java.nio.ByteBuffer;
 import java.util.HashSet;
-import java.util.Optional;
 import java.util.Set;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.lab.clip.DemoClip;
 
-/** The demo's decodable video and speech. It ignores the keyframe scale, and has no previews. */
+/** The demo's decodable video and speech. It ignores the keyframe scale. */
 public final class ClipMedia implements ScriptedMedia {
   private final DemoClip clip = DemoClip.load();
   private final Set<ByteBuffer> payloads = new HashSet<>();
@@ -47,8 +46,8 @@ public final class ClipMedia implements ScriptedMedia {
   }
 
   @Override
-  public Optional<byte[]> createPreview(int source, long number) {
-    return Optional.empty();
+  public byte[] createPreview(int source, long number) {
+    return clip.getPreview();
   }
 
   @Override

@@ -1,6 +1,5 @@
 package org.guardmesh.lab.client;
 
-import java.util.Optional;
 import org.guardmesh.core.service.video.VideoFrame;
 
 /** What the scripted cameras and microphones send, and how a receiver verifies it. */
@@ -21,8 +20,8 @@ public interface ScriptedMedia {
   /** Returns whether {@code frame} is one that {@code source}'s encoder can have produced. */
   boolean isIntact(int source, VideoFrame frame);
 
-  /** Returns the payload of a preview, if this camera makes previews. */
-  Optional<byte[]> createPreview(int source, long number);
+  /** Returns the payload of a preview. */
+  byte[] createPreview(int source, long number);
 
   /** Returns 20 ms of speech. */
   byte[] createSpeech(int source, String talkgroup, long number);

@@ -7,7 +7,6 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import org.guardmesh.core.service.video.Preview;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.lab.scenario.Seeds;
@@ -52,10 +51,9 @@ public final class TraceMedia implements ScriptedMedia {
   }
 
   @Override
-  public Optional<byte[]> createPreview(int source, long number) {
-    return Optional.of(
-        Seeds.createBytes(
-            Preview.TARGET_PAYLOAD_BYTES, seed, Seeds.Stream.PREVIEW_PAYLOAD, source, number));
+  public byte[] createPreview(int source, long number) {
+    return Seeds.createBytes(
+        Preview.TARGET_PAYLOAD_BYTES, seed, Seeds.Stream.PREVIEW_PAYLOAD, source, number);
   }
 
   @Override

@@ -88,7 +88,7 @@ final class Viewer {
     if (isDraining()) {
       return;
     }
-    byte[] expected = context.media.createPreview(source, preview.number()).orElse(null);
+    byte[] expected = context.media.createPreview(source, preview.number());
     if (!Arrays.equals(preview.payload(), expected)) {
       context.reportCorruption("preview " + source + "/" + preview.number());
     } else if (!context.isExpired(preview.getDeadlineUs())

@@ -12,7 +12,8 @@ import java.util.Objects;
 
 /**
  * Synthetic, decodable media for the demo: six seconds of 720p VP8 at 30 frames a second with three
- * temporal layers, and one sentence of Opus speech. Both loop. Instances are immutable.
+ * temporal layers and one sentence of Opus speech, which both loop, and a WebP preview. Instances
+ * are immutable.
  */
 public final class DemoClip {
   /** The codec label to publish the video with. */
@@ -56,15 +57,20 @@ public final class DemoClip {
 
   private final List<Frame> frames;
   private final byte[] speech;
+  private final byte[] preview;
 
-  private DemoClip(List<Frame> frames, byte[] speech) {
+  private DemoClip(List<Frame> frames, byte[] speech, byte[] preview) {
     this.frames = frames;
     this.speech = speech;
+    this.preview = preview;
   }
 
   /** Reads the clip from the class path. */
   public static DemoClip load() {
-    return new DemoClip(parseIvf(readResource("video.ivf")), readResource("speech.bin"));
+    return new DemoClip(
+        parseIvf(readResource("video.ivf")),
+        readResource("speech.bin"),
+        readResource("preview.webp"));
   }
 
   public Camera openCamera() {
@@ -75,6 +81,10 @@ public final class DemoClip {
   public byte[] getSpeechFrame(long number) {
     int offset = (int) (number % (speech.length / SPEECH_FRAME_BYTES)) * SPEECH_FRAME_BYTES;
     return Arrays.copyOfRange(speech, offset, offset + SPEECH_FRAME_BYTES);
+  }
+
+  public byte[] getPreview() {
+    return preview.clone();
   }
 
   private static List<Frame> parseIvf(byte[] file) {

@@ -3,10 +3,15 @@ package org.guardmesh.lab.demo;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import org.guardmesh.core.crypto.VenueAuthority;
+import org.guardmesh.core.platform.Role;
 import org.guardmesh.lab.run.Cluster;
 import org.guardmesh.lab.run.RunOptions;
 import org.guardmesh.lab.run.RunResult;
@@ -14,6 +19,9 @@ import org.guardmesh.lab.scenario.Action;
 import org.guardmesh.lab.scenario.Device;
 import org.guardmesh.lab.scenario.DeviceIds;
 import org.guardmesh.lab.scenario.Scenario;
+import org.guardmesh.node.client.ApiClient;
+import org.guardmesh.node.enrollment.StaffFile;
+import org.guardmesh.node.enrollment.UpdatePublisher;
 import org.guardmesh.node.enrollment.VenueDirectory;
 import org.jspecify.annotations.Nullable;
 
@@ -58,12 +66,15 @@ public final class Demo {
       throws IOException {
     DemoVenue venue = new DemoVenue(deviceCount);
     FightLog log = new FightLog(venue);
+    Crisis crisis = new Crisis(venue, out);
     Scenario scenario = venue.createScenario(commands != null);
     out.printf(
-        "Starting %d processes on an emulated radio: %d guards, 2 screens and a relay.%n",
+        "Starting %d processes on an emulated radio: %d guards, 2 screens and a relay.%n"
+            + "Each first warms up for several seconds of CPU time.%n",
         deviceCount, venue.getGuards().size());
     try (Cluster cluster =
-        Cluster.launch(scenario, directory, RunOptions.DEFAULTS.withDemoClip(), log)) {
+        Cluster.launch(
+            scenario, directory, RunOptions.DEFAULTS.withDemoClip(), log.andThen(crisis))) {
       Demo demo = new Demo(venue, cluster, out);
       cluster.waitForNodes();
       demo.printLinks();
@@ -75,9 +86,10 @@ public final class Demo {
       boolean isSuccess = log.printResults(out);
       demo.printLagWarning();
       if (commands == null) {
-        out.println("To keep it running and use the links: guardmesh demo --keep-running");
+        out.println(
+            "To use the pages, start a crisis or cut a device off: guardmesh demo --keep-running");
       } else {
-        demo.serveCommands(commands, directory);
+        demo.serveCommands(commands, crisis, directory);
       }
       return isSuccess;
     }
@@ -85,18 +97,21 @@ public final class Demo {
 
   private void printLinks() throws IOException {
     for (Device screen : venue.getScreens()) {
-      printLink("Command wall, " + screen.name(), screen, "/wall.html");
+      printLink("Command wall, " + screen.name(), screen);
     }
     for (Device guard : venue.listHandhelds()) {
-      printLink(
-          "Handheld, " + guard.name() + " in " + guard.talkgroups().get(0),
-          guard,
-          "/handheld.html");
+      printLink("Handheld, " + guard.name() + " in " + guard.talkgroups().get(0), guard);
     }
   }
 
-  private void printLink(String label, Device device, String path) throws IOException {
-    out.printf("  %-36s%s%n", label + ":", cluster.getEndpoint(device.id()).getPageUri(path));
+  private void printLink(String label, Device device) throws IOException {
+    out.printf("  %-36s%s%n", label + ":", getPageUri(device));
+  }
+
+  private URI getPageUri(Device device) throws IOException {
+    return cluster
+        .getEndpoint(device.id())
+        .getPageUri(device.role() == Role.SCREEN ? "/wall.html" : "/handheld.html");
   }
 
   private void printLagWarning() throws IOException {
@@ -131,20 +146,17 @@ public final class Demo {
   /**
    * Serves commands until quit. If the input ends first, the demo runs on until it is interrupted.
    */
-  private void serveCommands(BufferedReader commands, Path directory) throws IOException {
-    DemoControls controls = new DemoControls(cluster, venue, out);
+  private void serveCommands(BufferedReader commands, Crisis crisis, Path directory)
+      throws IOException {
+    DemoControls controls = new DemoControls(new ClusterTarget(), venue, crisis, out);
     out.println();
     out.printf(
         "The camera stays live. %s records under %s, about 0.5 GB an hour for each feed.%n",
         venue.getRecorder().name(), directory);
     controls.toggleCell();
     printLinks();
-    out.printf(
-        "To sign in with the code 111111 or 222222, first publish the staff list:%n"
-            + "  guardmesh venue staff %s --venue %s --config %s%n",
-        directory.resolve(STAFF_NAME),
-        directory.resolve(VENUE_NAME),
-        directory.resolve("devices/" + venue.getRecorder().id() + "/node.conf"));
+    publishStaff(directory);
+    out.println("To try staff sign-in, enter the code 111111 or 222222 on a handheld's page.");
     out.println(DemoControls.HELP);
     for (String line = commands.readLine(); line != null; line = commands.readLine()) {
       if (cluster.waitForEnd(Duration.ZERO) || !controls.executeCommand(line)) {
@@ -152,5 +164,44 @@ public final class Demo {
       }
     }
     cluster.waitForEnd(Duration.ofSeconds((long) DemoVenue.DURATION_S));
+  }
+
+  /** Does what {@code guardmesh venue staff} does with the demo's staff list. */
+  private void publishStaff(Path directory) throws IOException {
+    try (VenueDirectory venueDirectory = VenueDirectory.open(directory.resolve(VENUE_NAME))) {
+      VenueAuthority authority = venueDirectory.getAuthority();
+      List<StaffFile.Row> rows = StaffFile.read(directory.resolve(STAFF_NAME), authority);
+      authority.setStaff(
+          StaffFile.deriveKeys(rows, authority.getRoster().getVenueId()),
+          System.currentTimeMillis());
+      venueDirectory.save();
+      new UpdatePublisher(authority, createClient(venue.getRecorder())).publishUpdates();
+    }
+  }
+
+  private ApiClient createClient(Device device) throws IOException {
+    return cluster.getEndpoint(device.id()).createClient();
+  }
+
+  private final class ClusterTarget implements DemoControls.Target {
+    @Override
+    public double getTimeS() {
+      return cluster.getTimeS();
+    }
+
+    @Override
+    public void scheduleAction(Action action) {
+      cluster.scheduleAction(action);
+    }
+
+    @Override
+    public Map<String, Object> callApi(Device device, String path) throws IOException {
+      return createClient(device).get(path, Map.of());
+    }
+
+    @Override
+    public URI getPageUri(Device device) throws IOException {
+      return Demo.this.getPageUri(device);
+    }
   }
 }

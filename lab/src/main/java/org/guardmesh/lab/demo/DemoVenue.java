@@ -12,6 +12,7 @@ import org.guardmesh.emulator.RadioParameters;
 import org.guardmesh.lab.scenario.Device;
 import org.guardmesh.lab.scenario.DeviceIds;
 import org.guardmesh.lab.scenario.Scenario;
+import org.guardmesh.node.input.InputException;
 
 /**
  * A stretch of concourse in three zones: the command post at its west end, and the fight at its
@@ -59,14 +60,12 @@ final class DemoVenue {
 
   /** Returns the venue with a choked cell and no events; the demo adds those as it goes. */
   Scenario createScenario(boolean hasRecorder) {
-    List<Device> devices =
-        Stream.of(guards, screens, List.of(relay)).flatMap(List::stream).toList();
     return new Scenario(
         "demo",
         1,
         0,
         DURATION_S,
-        devices,
+        listDevices(),
         List.of(),
         RadioParameters.DEFAULTS,
         new Patrol(1, 2),
@@ -76,6 +75,30 @@ final class DemoVenue {
         Map.of(),
         Map.of(),
         hasRecorder ? DeviceIds.of(getRecorder().id()) : DeviceIds.NONE);
+  }
+
+  List<Device> listDevices() {
+    return Stream.of(guards, screens, List.of(relay)).flatMap(List::stream).toList();
+  }
+
+  /** Returns the device with a name or an ID, or throws an {@link InputException}. */
+  Device getDevice(String nameOrId) {
+    return listDevices().stream()
+        .filter(each -> each.name().equals(nameOrId) || nameOrId.equals(String.valueOf(each.id())))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new InputException(
+                    "No such device; expected guard-1 to guard-%d, screen-1, screen-2 or relay-1."
+                        .formatted(guards.size())));
+  }
+
+  /** Returns the guards other than the source and the {@link #listHandhelds handhelds}. */
+  List<Device> listScriptedGuards() {
+    List<Device> handhelds = listHandhelds();
+    return guards.stream()
+        .filter(guard -> !guard.equals(getSource()) && !handhelds.contains(guard))
+        .toList();
   }
 
   List<Device> getGuards() {

@@ -15,6 +15,16 @@ import org.guardmesh.lab.scenario.Device;
 final class FightLog implements HistorySink {
   private static final int MAX_ROW_COUNT = 24;
 
+  private static final String LEGEND =
+      """
+      How to read the table (times are wall-clock):
+        alert          from the guard's press until the device shows the alert
+        first picture  from the request for the feed until its first frame
+        video          the share of the camera's frames that were shown: 100% is 30 frames a
+                       second. A busy channel drops frames first, to 50% (15 a second) and then
+                       25% (7.5 a second), and the picture stays live. Less means that it froze.
+        voice          the share of the speech that was played within 400 ms""";
+
   private static final class Viewer {
     double watchMs = Double.NaN;
     double firstFrameMs = Double.NaN;
@@ -104,8 +114,7 @@ final class FightLog implements HistorySink {
         ".%nThe alert reached %d devices within %s.%n",
         alertedDevices.size(),
         formatDelay(alertedDevices.isEmpty() ? Double.NaN : lastAlertShowMs - alertSendMs));
-    out.println(
-        "Times are wall-clock time from the request. Video and voice are the shares of frames played.");
+    out.println(LEGEND);
     return joinsMs.length == devices.size();
   }
 

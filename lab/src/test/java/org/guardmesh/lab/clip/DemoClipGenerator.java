@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.Random;
 
 /**
- * Regenerates the demo's video and speech resources. It needs ffmpeg and espeak-ng:
+ * Regenerates the demo's video, preview and speech. It needs ffmpeg and espeak-ng:
  *
  * <pre>
  * java lab/src/test/java/org/guardmesh/lab/clip/DemoClipGenerator.java \
@@ -41,6 +41,10 @@ public final class DemoClipGenerator {
       -maxrate 1200k -bufsize 1200k -rc_init_occupancy 400k -qmin 2 -qmax 63 -g 60 -keyint_min 60
       -max-intra-rate 300 -ts-parameters ts_number_layers=3:ts_target_bitrate=300,600,1200\
       :ts_rate_decimator=4,2,1:ts_periodicity=4:ts_layer_id=0,2,1,2:ts_layering_mode=3""";
+  private static final String ENCODE_PREVIEW =
+      """
+      ffmpeg -v error -y -f rawvideo -pix_fmt bgr24 -s 1280x720 -i -
+      -vf scale=320:-2 -c:v libwebp -quality 10""";
   private static final String ENCODE_SPEECH =
       """
       ffmpeg -v error -y -i - -map 0:a -ar 48000 -ac 1 -c:a libopus -b:a 32k -vbr off
@@ -50,7 +54,7 @@ public final class DemoClipGenerator {
 
   private DemoClipGenerator() {}
 
-  /** Writes {@code video.ivf} and {@code speech.bin} to the directory {@code arguments[0]}. */
+  /** Writes the resources to the directory {@code arguments[0]}. */
   public static void main(String[] arguments) throws IOException, InterruptedException {
     Path outputDirectory = Files.createDirectories(Path.of(arguments[0]));
     Process videoEncoder = startEncoder(ENCODE_VIDEO, outputDirectory.resolve("video.ivf"));
@@ -59,6 +63,10 @@ public final class DemoClipGenerator {
         input.write(renderFrame(2 * Math.PI * index / FRAME_COUNT));
       }
     }
+    Process previewEncoder = startEncoder(ENCODE_PREVIEW, outputDirectory.resolve("preview.webp"));
+    try (OutputStream input = previewEncoder.getOutputStream()) {
+      input.write(renderFrame(0));
+    }
     Process speechEncoder = startEncoder(ENCODE_SPEECH, outputDirectory.resolve("speech.bin"));
     try (OutputStream input = speechEncoder.getOutputStream()) {
       new ProcessBuilder("espeak-ng", "--stdout", SPEECH_TEXT)
@@ -66,7 +74,9 @@ public final class DemoClipGenerator {
           .getInputStream()
           .transferTo(input);
     }
-    if (videoEncoder.waitFor() != 0 || speechEncoder.waitFor() != 0) {
+    if (videoEncoder.waitFor() != 0
+        || previewEncoder.waitFor() != 0
+        || speechEncoder.waitFor() != 0) {
       throw new IOException("ffmpeg exited with a non-zero status");
     }
   }

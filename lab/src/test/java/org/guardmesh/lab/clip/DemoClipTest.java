@@ -2,8 +2,10 @@ package org.guardmesh.lab.clip;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.Stream;
+import org.guardmesh.core.service.video.Preview;
 import org.junit.jupiter.api.Test;
 
 class DemoClipTest {
@@ -47,6 +49,12 @@ class DemoClipTest {
       assertThat(camera.readFrame().isKeyframe()).isTrue();
       assertThat(camera.readFrame().isKeyframe()).isFalse();
     }
+  }
+
+  @Test
+  void shouldHaveAWebpPreviewWithinTheTargetSize() {
+    assertThat(clip.getPreview()).hasSizeLessThanOrEqualTo(Preview.TARGET_PAYLOAD_BYTES);
+    assertThat(new String(clip.getPreview(), 8, 4, StandardCharsets.US_ASCII)).isEqualTo("WEBP");
   }
 
   private List<DemoClip.Frame> readFrames(int frameCount) {
