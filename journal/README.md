@@ -146,3 +146,4 @@ A file's name starts with the bug's ID, if it has one. The ID's prefix is not it
 - [field-baseline](design/field-baseline.md): The field baseline.
 - [baselines](design/baselines.md): Baselines.
 - [odmrp](design/odmrp.md): ODMRP with hop-by-hop repair.
+- [earlier-figures](design/earlier-figures.md): Figures of earlier builds, which the manual once had.

@@ -2,7 +2,9 @@ package org.guardmesh.lab.history;
 
 import java.util.Locale;
 
-/** The situation of a guard whose position is sampled. docs/operating/location.md defines each. */
+/**
+ * The situation of a guard whose position is sampled. docs/internals/positioning.md defines each.
+ */
 public enum LocationGroup {
   STANDING,
   WALKING,

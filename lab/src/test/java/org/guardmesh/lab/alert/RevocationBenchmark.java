@@ -16,10 +16,9 @@ import org.guardmesh.lab.testing.TestRun;
 import org.junit.jupiter.api.Test;
 
 /**
- * Prints the figures in docs/operating/security.md: how long a revocation takes to reach each
- * sender, and the others' traffic meanwhile, beside a run without it. The system properties are
- * {@code venue} (a scenario file), {@code at_s} and {@code seed}. The first device of the scenario
- * is revoked.
+ * Prints how long a revocation takes to reach each sender, and the others' traffic meanwhile,
+ * beside a run without it. The system properties are {@code venue} (a scenario file), {@code at_s}
+ * and {@code seed}. The first device of the scenario is revoked.
  */
 final class RevocationBenchmark {
   /** The traffic that is created in this time after the revocation is measured. */

@@ -25,9 +25,9 @@ import org.guardmesh.node.enrollment.StaffFile;
 import org.junit.jupiter.api.Test;
 
 /**
- * Prints the simulated figures in docs/operating/staff.md: the airtime of roll call's health fields
- * and of a shift's sign-ins. The system properties are {@code venue} (a scenario file, whose events
- * are ignored), {@code seed}, {@code idle_s} and {@code sign_ins_per_s}.
+ * Prints the simulated figures in docs/internals/assignments.md: the airtime of roll call's health
+ * fields and of a shift's sign-ins. The system properties are {@code venue} (a scenario file, whose
+ * events are ignored), {@code seed}, {@code idle_s} and {@code sign_ins_per_s}.
  */
 final class ShiftStartBenchmark {
   private static final double PHASE_S = Integer.getInteger("idle_s", 60);

@@ -24,8 +24,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Prints the season's figures in docs/operating/staff.md: a bundle's size and a node process's
- * start time, for 2,400 handhelds and 2,400 people, of whom 30% are new in each of 40 matches.
+ * Prints the season's figures in docs/internals/assignments.md: a bundle's size and a node
+ * process's start time, for 2,400 handhelds and 2,400 people, of whom 30% are new in each of 40
+ * matches.
  */
 final class SeasonBenchmark {
   private static final int GUARD_COUNT = 2400;

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * This device's position: the better of a client's fix and the estimate from its radio neighbors.
- * See docs/operating/location.md.
+ * See docs/internals/positioning.md.
  */
 public final class LocationService {
   private static final long UPDATE_INTERVAL_US = 1_000_000;

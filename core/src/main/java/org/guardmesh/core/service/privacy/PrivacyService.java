@@ -9,7 +9,7 @@ import org.guardmesh.core.service.voice.VoiceApi;
 
 /**
  * Membership and end-to-end encryption, as a layer between clients and the media services, which
- * treat payloads as opaque. docs/operating/privacy.md describes it.
+ * treat payloads as opaque. docs/internals/keys.md describes it.
  */
 public final class PrivacyService {
   private final PrivateVideo video;
