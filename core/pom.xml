@@ -110,7 +110,7 @@
         </plugins>
       </build>
     </profile>
-    <!-- Mutation tests of the media policies; see docs/internals/design.md. -->
+    <!-- Mutation tests of the media policies; see docs/internals/testing.md. -->
     <profile>
       <id>mutation</id>
       <build>
