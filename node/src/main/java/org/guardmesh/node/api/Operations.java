@@ -12,6 +12,7 @@ import org.guardmesh.core.api.MeshNode;
 import org.guardmesh.core.api.session.AlertPage;
 import org.guardmesh.core.api.session.Pings;
 import org.guardmesh.core.api.session.Sessions;
+import org.guardmesh.core.api.session.SpeechHistory;
 import org.guardmesh.core.crypto.Directory;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.service.alert.AlertApi;
@@ -71,6 +72,8 @@ final class Operations {
     addReport("feeds", reports::describeFeeds);
     addReport("counters", () -> Json.createObject("counters", reports.getCounters()));
     add("set_pinned", "POST /pin", List.of("source", "pinned"), this::setPinned);
+    new ReplayOperations(new SpeechHistory(sessions, getDirectory()), mesh.getContext())
+        .register(this);
     addDispatchOperations(new DispatchOperations(mesh, map));
     add(
         "set_talkgroups",

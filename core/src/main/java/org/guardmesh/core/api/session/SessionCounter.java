@@ -11,5 +11,7 @@ public enum SessionCounter implements Counter {
   /** Voice frames withheld from a client that was not reading. */
   CLIENT_VOICE_DROPPED_SLOW_READER,
   /** Video and voice frames whose deadline passed between the protocol and the client. */
-  CLIENT_MEDIA_DROPPED_LATE
+  CLIENT_MEDIA_DROPPED_LATE,
+  /** Voice frames that were not kept for replay, because too many talkers spoke at once. */
+  REPLAY_VOICE_DROPPED
 }

@@ -2,6 +2,7 @@ package org.guardmesh.core.api.session;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.guardmesh.core.api.Protocol;
 import org.guardmesh.core.platform.Counters;
@@ -26,6 +27,7 @@ public final class Sessions {
   private final TalkButtons talkButtons;
   private final Pings pings;
   private final List<CaptureListener> captureListeners = new ArrayList<>();
+  private Consumer<Speech> speechListener = speech -> {};
 
   /** {@code events} is the listener that {@code protocol} was created with. */
   public Sessions(Protocol protocol, ProtocolEvents events) {
@@ -50,6 +52,11 @@ public final class Sessions {
   /** Passes every frame that a client of this device publishes or speaks to {@code listener}. */
   public void addCaptureListener(CaptureListener listener) {
     captureListeners.add(listener);
+  }
+
+  /** Passes the speech of the selected talkgroups to {@code listener}, except that of a page. */
+  void setSpeechListener(Consumer<Speech> listener) {
+    speechListener = listener;
   }
 
   List<CaptureListener> getCaptureListeners() {
@@ -130,6 +137,9 @@ public final class Sessions {
     if (getTimeUs() > speech.frame().getDeadlineUs()) {
       counters.increment(SessionCounter.CLIENT_MEDIA_DROPPED_LATE);
       return;
+    }
+    if (talkgroups.isSelected(speech) && (localTalker == null || !localTalker.isInteractive())) {
+      speechListener.accept(speech);
     }
     for (ClientSession session : openSessions) {
       if (!session.isAudible(speech, localTalker)) {

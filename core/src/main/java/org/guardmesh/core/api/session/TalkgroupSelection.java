@@ -27,6 +27,7 @@ public final class TalkgroupSelection {
   private final Map<SessionListener, Set<String>> selections = new LinkedHashMap<>();
   private final Set<SessionListener> listeners = new LinkedHashSet<>();
   private Set<String> defaults;
+  private Set<String> selectedUnion;
   private List<String> membership;
 
   TalkgroupSelection(VoiceApi voice, NodeConfig config) {
@@ -34,6 +35,7 @@ public final class TalkgroupSelection {
     callName = Talkgroups.getCallName(config.deviceId());
     membership = List.copyOf(voice.getTalkgroups());
     defaults = new LinkedHashSet<>(membership);
+    selectedUnion = Set.copyOf(membership);
   }
 
   public List<String> getDefaults() {
@@ -83,6 +85,11 @@ public final class TalkgroupSelection {
         && (selections.getOrDefault(client, defaults).contains(speech.talkgroup())
             || speech.isAllCall()
             || speech.talkgroup().equals(callName));
+  }
+
+  /** Returns whether the node listens to {@code speech} for a client, present or default. */
+  boolean isSelected(Speech speech) {
+    return speech.isAllCall() || selectedUnion.contains(speech.talkgroup());
   }
 
   private List<Set<String>> listSelections() {
@@ -136,6 +143,7 @@ public final class TalkgroupSelection {
     }
     selections.values().forEach(union::addAll);
     union.removeIf(talkgroup -> !isAvailable(talkgroup));
+    selectedUnion = union;
     try {
       voice.setTalkgroups(
           List.copyOf(union).subList(0, Math.min(union.size(), MAX_TALKGROUP_COUNT)));

@@ -1,6 +1,11 @@
 /** @param {string} text */
 export function decodeBase64(text) {
-  return new Blob([Uint8Array.from(atob(text), (character) => character.charCodeAt(0))]);
+  return new Blob([decodeBase64Bytes(text)]);
+}
+
+/** @param {string} text */
+export function decodeBase64Bytes(text) {
+  return Uint8Array.from(atob(text), (character) => character.charCodeAt(0));
 }
 
 /** @param {Blob} blob */

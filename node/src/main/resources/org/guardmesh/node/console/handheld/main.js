@@ -5,6 +5,7 @@ import { createFootageStatus } from "../evidence/footage-status.js";
 import { formatCount } from "../ui/labels.js";
 import { createOverflowCue } from "../ui/overflow-cue.js";
 import { PrivateCall } from "../ui/private-call.js";
+import { createReplayPanel } from "../ui/replay-panel.js";
 import { startPage } from "../ui/session.js";
 import { createUnsentList } from "../ui/unsent-list.js";
 import { createAlertList, createNearbyList } from "./alert-list.js";
@@ -35,6 +36,7 @@ const WATCHED_ITEMS = [
   { selector: "#notices li", describe: (count) => formatCount(count, "notice") },
   { selector: "#unsent li", describe: (count) => `${count} not sent` },
   { selector: "#report", describe: () => "report form" },
+  { selector: "#replay", describe: () => "replay list" },
   { selector: "#feed", describe: () => "video" },
 ];
 
@@ -64,6 +66,7 @@ await startPage(RENDER_INTERVAL_MS, (session) => {
     createAlertList(session, viewer, orderStates),
     createFootageStatus(new EvidenceState(session)),
     createTalkPanel(session, call, emergencyCache),
+    createReplayPanel(session),
     createHolderPanel(session),
     createCallPicker(session, call),
     () => call.render(),

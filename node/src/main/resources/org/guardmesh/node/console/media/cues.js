@@ -9,6 +9,7 @@ const CUES = {
   callEnded: { frequenciesHz: [840, 560], toneMs: 200, gain: 0.3 },
   videoLost: { frequenciesHz: [440, 220], toneMs: 300, gain: 0.3 },
   sent: { frequenciesHz: [880], toneMs: 250, gain: 0.2 },
+  replay: { frequenciesHz: [1320, 990, 1320, 990], toneMs: 70, gain: 0.2 },
   granted: { frequenciesHz: [900, 1200], toneMs: 50, gain: 0.15 },
   busy: { frequenciesHz: [330, 330, 330], toneMs: 130, gain: 0.3 },
   preempted: { frequenciesHz: [900, 600, 300], toneMs: 160, gain: 0.3 },

@@ -9,6 +9,7 @@ import { GuardLink } from "../api/guard-link.js";
 import { Alarms } from "../media/alarms.js";
 import { Cues } from "../media/cues.js";
 import { OPUS } from "../media/opus.js";
+import { ReplayAudio } from "../media/replay-audio.js";
 import { Transmitter } from "../media/transmitter.js";
 import { VoicePlayer } from "../media/voice-player.js";
 import { reportBattery } from "./battery.js";
@@ -92,6 +93,7 @@ async function createSession(requestRender) {
     cues,
     alarms: new Alarms(cues),
     voicePlayer: new VoicePlayer(connection, audio),
+    replayAudio: new ReplayAudio(audio),
     transmitter: new Transmitter(connection, contacts),
   };
 }

@@ -7,6 +7,7 @@ import { createRecorderStatus } from "../evidence/recorder-status.js";
 import { getElement, setText } from "../ui/dom.js";
 import { formatTime } from "../ui/labels.js";
 import { PrivateCall } from "../ui/private-call.js";
+import { createReplayPanel } from "../ui/replay-panel.js";
 import { startPage } from "../ui/session.js";
 import { createUnsentList } from "../ui/unsent-list.js";
 import { createAlertDetail } from "./alert-detail.js";
@@ -57,6 +58,7 @@ await startPage(RENDER_INTERVAL_MS, (session) => {
     () => orderForm.render(),
     createOrderPanel(session),
     createRadioPanel(session, state, tiles, call),
+    createReplayPanel(session),
     createFixedRadioList(session),
     createRollCall(session, state, orderForm, guardDialog),
     () => guardDialog.render(),
