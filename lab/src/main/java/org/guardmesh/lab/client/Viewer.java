@@ -22,12 +22,25 @@ final class Viewer {
     WALL
   }
 
+  /** What the page's tile would show. */
+  enum Picture {
+    SHOWN,
+    /** The radio or the screen can be the cause. */
+    LATE,
+    /** The camera alone is the cause. */
+    FAULTY,
+    /** Another camera would be refused too. */
+    REFUSED
+  }
+
   private final Set<Requester> requesters = EnumSet.noneOf(Requester.class);
   private final ClientContext context;
   private final int source;
   private final BitSet shownFrames = new BitSet();
   private boolean isWatching;
   private long lastPreviewNumber;
+  private long pictureDeadlineUs = Long.MIN_VALUE;
+  private String refusal = "";
 
   /** Until this time, frames of an ended request can still be in transit from the node. */
   private long drainEndUs = Long.MIN_VALUE;
@@ -49,6 +62,7 @@ final class Viewer {
       hasDiverged = context.clock.getTimeUs() <= drainEndUs;
       shownFrames.clear();
       lastPreviewNumber = -1;
+      refusal = "";
       context.getSession().watch(source);
     }
   }
@@ -78,6 +92,8 @@ final class Viewer {
       }
     } else if (!hasDiverged || isDecodable(frame)) {
       shownFrames.set((int) frame.number());
+      pictureDeadlineUs = frame.getDeadlineUs();
+      refusal = "";
       context.history.accept(
           new HistoryEvent.VideoShow(
               context.clock.getTimeMs(), context.deviceId, source, frame.number()));
@@ -94,14 +110,27 @@ final class Viewer {
     } else if (!context.isExpired(preview.getDeadlineUs())
         && (!hasDiverged || preview.number() > lastPreviewNumber)) {
       lastPreviewNumber = preview.number();
+      pictureDeadlineUs = Math.max(pictureDeadlineUs, preview.getDeadlineUs());
       context.history.accept(
           new HistoryEvent.PreviewShow(
               context.clock.getTimeMs(), context.deviceId, source, preview.number()));
     }
   }
 
+  Picture getPicture() {
+    if (!context.isExpired(pictureDeadlineUs)) {
+      return Picture.SHOWN;
+    }
+    return switch (refusal) {
+      case "", "waiting_for_keyframe", "no_key" -> Picture.LATE;
+      case "unreachable", "not_publishing", "frame_too_large" -> Picture.FAULTY;
+      default -> Picture.REFUSED;
+    };
+  }
+
   void onRefused(String reason) {
     if (isWatching) {
+      refusal = reason;
       context.history.accept(
           new HistoryEvent.VideoRefused(
               context.clock.getTimeMs(), context.deviceId, source, reason));

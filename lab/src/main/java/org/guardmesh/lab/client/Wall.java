@@ -1,5 +1,6 @@
 package org.guardmesh.lab.client;
 
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,11 +16,16 @@ final class Wall {
   private static final long CAMERA_GAP_US = 3_000_000;
   private static final long CAMERA_OFF_TIMEOUT_US = 30_000_000;
 
+  private static final long FAILURE_TIMEOUT_US = 5_000_000;
+  private static final long FAILURE_PENALTY_US = 60_000_000;
+
   private final ClientContext context;
   private final Speaker speaker;
   private final IntFunction<Viewer> viewersBySource;
   private final OpenAlerts alerts = new OpenAlerts();
   private final Map<Integer, Long> lastLiveUsBySource = new HashMap<>();
+  private final Map<Integer, Long> blankSinceUsBySource = new HashMap<>();
+  private final Map<Integer, Long> failedUsBySource = new HashMap<>();
   private Map<String, String> incidentIdsByAlertId = Map.of();
   private List<Integer> pinnedSources = List.of();
   private List<Integer> tiles = List.of();
@@ -61,6 +67,7 @@ final class Wall {
     liveSources.forEach(source -> lastLiveUsBySource.put(source, nowUs));
     lastLiveUsBySource.values().removeIf(liveUs -> nowUs - liveUs > CAMERA_OFF_TIMEOUT_US);
     pinnedSources = newPinnedSources;
+    detectFailures(nowUs);
     update();
   }
 
@@ -74,12 +81,45 @@ final class Wall {
     context.getSession().requestFeeds();
   }
 
+  private void detectFailures(long nowUs) {
+    List<Integer> faultySources = tiles.stream().filter(this::isFaulty).toList();
+    blankSinceUsBySource.keySet().retainAll(faultySources);
+    for (int source : faultySources) {
+      if (nowUs - blankSinceUsBySource.computeIfAbsent(source, unused -> nowUs)
+          >= FAILURE_TIMEOUT_US) {
+        failedUsBySource.put(source, nowUs);
+      }
+    }
+    failedUsBySource.values().removeIf(failedUs -> nowUs - failedUs > FAILURE_PENALTY_US);
+  }
+
+  /** As in the page's tile-grid.js, lateness counts only while the incident has no picture. */
+  private boolean isFaulty(int source) {
+    Viewer.Picture picture = viewersBySource.apply(source).getPicture();
+    if (picture != Viewer.Picture.LATE) {
+      return picture == Viewer.Picture.FAULTY;
+    }
+    Set<String> incidentIds = listIncidentIds(source);
+    return tiles.stream()
+        .filter(tile -> viewersBySource.apply(tile).getPicture() == Viewer.Picture.SHOWN)
+        .allMatch(tile -> Collections.disjoint(incidentIds, listIncidentIds(tile)));
+  }
+
+  private Set<String> listIncidentIds(int source) {
+    return alerts.listAlerts().stream()
+        .filter(alert -> alert.sender() == source && alert.isEmergency())
+        .map(alert -> incidentIdsByAlertId.getOrDefault(alert.id(), alert.id()))
+        .collect(Collectors.toSet());
+  }
+
   private void reset() {
     if (poller != null) {
       poller.cancel();
       poller = null;
     }
     lastLiveUsBySource.clear();
+    blankSinceUsBySource.clear();
+    failedUsBySource.clear();
     pinnedSources = List.of();
     tiles = List.of();
   }
@@ -93,7 +133,8 @@ final class Wall {
               .map(Map.Entry::getKey)
               .collect(Collectors.toSet());
       WallSelection.Cameras cameras =
-          new WallSelection.Cameras(camerasOn, lastLiveUsBySource.keySet(), pinnedSources);
+          new WallSelection.Cameras(
+              camerasOn, lastLiveUsBySource.keySet(), failedUsBySource.keySet(), pinnedSources);
       applySelection(WallSelection.select(alerts.listAlerts(), incidentIdsByAlertId, cameras));
     }
   }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,7 +16,8 @@ import java.util.stream.Stream;
 
 /**
  * The sources that a wall shows, and those whose emergency channels it hears. This is the rule of
- * the page's tile-selection.js, for an operator who acknowledges, opens and closes nothing.
+ * the page's tile-selection.js, for an operator who acknowledges, opens and closes nothing. Both
+ * are tested against the page's wall-selection-cases.jsonl.
  */
 record WallSelection(List<Integer> tiles, List<Integer> channels) {
   static final WallSelection EMPTY = new WallSelection(List.of(), List.of());
@@ -34,8 +36,9 @@ record WallSelection(List<Integer> tiles, List<Integer> channels) {
    * What a wall knows of the cameras.
    *
    * @param recent those that are on, or went off so recently that their tiles stay
+   * @param failed those whose tiles have lately been without a picture for seconds
    */
-  record Cameras(Set<Integer> on, Set<Integer> recent, List<Integer> pinned) {}
+  record Cameras(Set<Integer> on, Set<Integer> recent, Set<Integer> failed, List<Integer> pinned) {}
 
   /**
    * Selects among the open {@code alerts}, which are in order of arrival. An emergency that {@code
@@ -65,7 +68,7 @@ record WallSelection(List<Integer> tiles, List<Integer> channels) {
       List<LogEntry> reports,
       Cameras cameras) {
     List<List<Integer>> rankings =
-        incidents.stream().map(incident -> rankCameras(incident, cameras.on())).toList();
+        incidents.stream().map(incident -> rankCameras(incident, cameras)).toList();
     Set<Integer> sources = new LinkedHashSet<>(cameras.pinned());
     for (int rank = 0; rank < TILE_COUNT; rank++) {
       for (List<Integer> ranking : rankings) {
@@ -75,27 +78,32 @@ record WallSelection(List<Integer> tiles, List<Integer> channels) {
       }
     }
     sources.addAll(listSenders(reports, cameras.on()::contains));
+    Set<Integer> urgentSources = new HashSet<>(cameras.pinned());
     for (List<LogEntry> incident : incidents) {
-      if (listSenders(incident, cameras.on()::contains).isEmpty()) {
-        sources.add(incident.get(0).sender());
-      }
+      List<Integer> ranking = rankCameras(incident, cameras);
+      int firstSource = ranking.isEmpty() ? incident.get(0).sender() : ranking.get(0);
+      urgentSources.add(firstSource);
+      sources.add(firstSource);
     }
     sources.addAll(listSenders(emergencies, cameras.recent()::contains));
     sources.addAll(listSenders(reports, cameras.recent()::contains));
-    int urgentCount = cameras.pinned().size() + Math.min(incidents.size(), RESERVED_TILE_COUNT);
+    int urgentCount = Math.min(urgentSources.size(), cameras.pinned().size() + RESERVED_TILE_COUNT);
     return sources.stream().limit(Math.max(TILE_COUNT, urgentCount)).toList();
   }
 
-  /** The oldest camera is first, so that it rarely changes. The speaker's follows. */
-  private static List<Integer> rankCameras(List<LogEntry> incident, Set<Integer> camerasOn) {
+  /** The oldest working camera is first, so that it rarely changes. The speaker's follows. */
+  private static List<Integer> rankCameras(List<LogEntry> incident, Cameras cameras) {
     List<LogEntry> filming =
-        incident.stream().filter(alert -> camerasOn.contains(alert.sender())).toList();
-    return filming.isEmpty()
-        ? List.of()
-        : Stream.concat(Stream.of(filming.get(0), findSpeaker(filming)), filming.stream())
-            .map(LogEntry::sender)
-            .distinct()
-            .toList();
+        incident.stream().filter(alert -> cameras.on().contains(alert.sender())).toList();
+    List<LogEntry> working =
+        filming.stream().filter(alert -> !cameras.failed().contains(alert.sender())).toList();
+    List<LogEntry> preferred =
+        working.isEmpty() ? List.of() : List.of(working.get(0), findSpeaker(working));
+    return Stream.of(preferred, working, filming)
+        .flatMap(List::stream)
+        .map(LogEntry::sender)
+        .distinct()
+        .toList();
   }
 
   /** Returns the guards on the tiles, one of each other incident, and those without a camera. */

@@ -2,6 +2,10 @@ package org.guardmesh.lab.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -11,12 +15,47 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.guardmesh.core.service.alert.AlertApi;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Each hundred of IDs is one incident. Alerts are created in ID order, unless a test says when. */
 class WallSelectionTest {
   private final List<LogEntry> alerts = new ArrayList<>();
   private final Map<String, String> incidentIdsByAlertId = new HashMap<>();
   private final Set<Integer> camerasOn = new HashSet<>();
+  private final Set<Integer> failedCameras = new HashSet<>();
+
+  /** See wall-selection.test.js, which runs the same cases on the page's code. */
+  record PageCase(
+      List<List<Integer>> alerts,
+      List<Integer> off,
+      List<Integer> failed,
+      List<Integer> pins,
+      List<Integer> tiles,
+      List<Integer> channels) {}
+
+  static List<PageCase> readPageCases() throws IOException {
+    return new ObjectMapper()
+        .readerFor(PageCase.class)
+        .<PageCase>readValues(
+            Files.readString(Path.of("../node/src/test/js/wall-selection-cases.jsonl")))
+        .readAll();
+  }
+
+  @ParameterizedTest(name = "line {index}")
+  @MethodSource("readPageCases")
+  void selectsTheSameTilesAndChannelsAsThePage(PageCase situation) {
+    for (List<Integer> alert : situation.alerts()) {
+      String id = String.valueOf(100 + alerts.size());
+      addAlert(id, alert.get(0), 1000L * alert.get(1), alert.get(2) > 0);
+      incidentIdsByAlertId.put(id, "incident-" + alert.get(2));
+    }
+    camerasOn.removeAll(situation.off());
+    failedCameras.addAll(situation.failed());
+
+    assertThat(select(situation.pins()))
+        .isEqualTo(new WallSelection(situation.tiles(), situation.channels()));
+  }
 
   @Test
   void showsAndHearsEachIncidentBeforeFurtherAngles() {
@@ -60,11 +99,14 @@ class WallSelectionTest {
     return WallSelection.select(
         alerts,
         incidentIdsByAlertId,
-        new WallSelection.Cameras(camerasOn, camerasOn, pinnedSources));
+        new WallSelection.Cameras(camerasOn, camerasOn, failedCameras, pinnedSources));
   }
 
   private void addAlert(int sender, long createdAtMs, boolean isEmergency) {
-    String id = "alert-" + sender;
+    addAlert("alert-" + sender, sender, createdAtMs, isEmergency);
+  }
+
+  private void addAlert(String id, int sender, long createdAtMs, boolean isEmergency) {
     alerts.add(new LogEntry(id, sender, createdAtMs, AlertApi.Kind.ALERT, "", isEmergency, "", ""));
     incidentIdsByAlertId.put(id, "incident-" + sender / 100);
     camerasOn.add(sender);
