@@ -16,13 +16,16 @@ const FALL = [
 /**
  * Returns the first cause and its time in seconds, at 50 samples a second.
  * @param {Phase[]} phases one without `getZ` has no samples
+ * @param {number} [tiltDeg] of the device from level
  */
-function findFirstCause(phases) {
+function findFirstCause(phases, tiltDeg = 10) {
   const detector = new ManDownDetector();
   let timeMs = 0;
   for (const [durationMs, getZ] of phases) {
     for (const endMs = timeMs + durationMs; timeMs < endMs; timeMs += 20) {
-      const cause = getZ && detector.addSample({ x: 0, y: 0, z: getZ(timeMs) }, timeMs);
+      const z = getZ?.(timeMs) ?? 0;
+      const x = z * Math.tan((tiltDeg * Math.PI) / 180);
+      const cause = getZ && detector.addSample({ x, y: 0, z }, timeMs);
       if (cause) return `${cause} ${Math.round(timeMs / 1000)}`;
     }
   }
@@ -78,4 +81,32 @@ test("reports no stillness of a device that was never carried", () => {
     [5000, lieStill],
   ];
   assert.equal(findFirstCause([...tap, ...tap, ...tap, [3_600_000, lieStill]]), undefined);
+});
+
+test("reports no stillness of a device that was carried and put on a desk, also face down", () => {
+  for (const sign of [1, -1]) {
+    /** @type {Phase[]} */
+    const phases = [
+      [10_000, walk],
+      [3_600_000, () => sign * 9.8],
+    ];
+    assert.equal(findFirstCause(phases, 3), undefined);
+    assert.equal(findFirstCause(phases, 8), "stillness 310");
+  }
+});
+
+test("does not take a device that is put down hard for a fall", () => {
+  /** @type {Phase[]} */
+  const phases = [
+    [5000, walk],
+    [120, () => 4],
+    [40, () => 35],
+    [600_000, () => 9.8],
+  ];
+  assert.equal(findFirstCause(phases, 0), undefined);
+});
+
+test("warns of a device that lies level after a fall, also after a long struggle", () => {
+  assert.equal(findFirstCause([...FALL, [60_000, lieStill]], 0), "fall 12");
+  assert.equal(findFirstCause([...FALL, [20_000, walk], [400_000, lieStill]], 0), "stillness 322");
 });
