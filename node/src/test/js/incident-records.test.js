@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { IncidentRecords } from "#console/wall/incidents.js";
+import { IncidentRecords } from "#console/alerts/incident-records.js";
 import { installVirtualClock } from "./virtual-clock.js";
 
 test("keeps its incidents while a restarted node has not read its whole log", async () => {

@@ -245,7 +245,8 @@ public final class Roster {
 
   /**
    * Returns the venue's spelling of {@code name}, or null if no such talkgroup exists. {@link
-   * Talkgroups#ALL} and each enrolled device's call and emergency channel always exist.
+   * Talkgroups#ALL}, each incident's talkgroup, and each enrolled device's call and emergency
+   * channel always exist.
    */
   public @Nullable String findTalkgroup(String name) {
     String normalizedName = Talkgroups.normalizeName(name);
@@ -255,6 +256,7 @@ public final class Roster {
     }
     boolean isBuiltIn =
         normalizedName.equals(Talkgroups.ALL)
+            || Talkgroups.isIncidentName(normalizedName)
             || findMember(Talkgroups.parseDeviceId(normalizedName)) != null;
     return isBuiltIn ? normalizedName : null;
   }

@@ -16,12 +16,15 @@ public final class Talkgroups {
 
   private static final String CALL_PREFIX = "call-";
   private static final String EMERGENCY_PREFIX = "emergency-";
+  private static final String INCIDENT_PREFIX = "incident-";
 
   /** A control character, which no name that a client may use starts with. */
   private static final String PRIVATE_LABEL_PREFIX = "\u0001";
 
   private static final Pattern WHITESPACE = Pattern.compile("[\\s\\u00a0]+");
   private static final Pattern DEVICE_ID = Pattern.compile("[1-9][0-9]{0,4}");
+  private static final Pattern INCIDENT_NAME =
+      Pattern.compile(INCIDENT_PREFIX + "[0-9]{1,5}-[0-9a-f]{4}-[0-9]{1,9}");
 
   private Talkgroups() {}
 
@@ -39,6 +42,18 @@ public final class Talkgroups {
   /** Returns the channel between command and {@code senderId} during that device's emergency. */
   public static String getEmergencyName(int senderId) {
     return EMERGENCY_PREFIX + senderId;
+  }
+
+  /**
+   * Returns the responders' talkgroup of the incident whose oldest alert is {@code alertId}. It has
+   * only four digits of the alert's boot ID, because a name is limited to 32 bytes.
+   */
+  public static String getIncidentName(String alertId) {
+    return INCIDENT_PREFIX + alertId.replaceFirst("-[0-9a-f]{12}", "-");
+  }
+
+  public static boolean isIncidentName(String name) {
+    return INCIDENT_NAME.matcher(name).matches();
   }
 
   /** Returns whether {@code name} has the form of a device's call or emergency channel. */

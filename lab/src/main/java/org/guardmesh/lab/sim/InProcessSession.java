@@ -230,7 +230,7 @@ final class InProcessSession implements NodeSession {
     }
   }
 
-  private void reportIncidents(MeshNode mesh) throws RefusedException {
+  private void reportIncidents(MeshNode mesh) {
     if (incidents == null) {
       incidents = new IncidentService(mesh.getContext(), mesh.getAlerts());
     }

@@ -33,6 +33,7 @@ public final class IncidentJson {
     return Json.createObject(
         "id", incident.getId(),
         "open", incident.isOpen(),
+        "talkgroup", incident.getTalkgroup(),
         "alerts", incident.alerts().stream().map(Entry::id).toList(),
         "unacknowledged", List.copyOf(incident.unacknowledgedIds()),
         "owner", formatChange(incident.owner()),

@@ -179,7 +179,7 @@ final class Operations {
     return AlertJson.formatPage(page.entries(), page.cursor(), page.isCurrent(), getDirectory());
   }
 
-  private Map<String, ?> listIncidents(Request request) throws ApiException, RefusedException {
+  private Map<String, ?> listIncidents(Request request) throws ApiException {
     int closedLimit = (int) request.getLong("closed_limit", 0, MAX_ALERTS_PER_READ, 50);
     return IncidentJson.formatList(incidents.listIncidents(), closedLimit, incidents.isCurrent());
   }

@@ -240,6 +240,10 @@ final class Browser implements AutoCloseable {
     findElement(selector).sendKeys(text);
   }
 
+  void selectOption(String selector, String value) {
+    findElement(selector).findElement(By.cssSelector("[value='" + value + "']")).click();
+  }
+
   void replaceText(String selector, String text) {
     type(selector, Keys.chord(Keys.CONTROL, "a") + text);
   }

@@ -43,6 +43,9 @@ class CrushPageTest extends PageTestBase {
       page.waitForText(":is(" + tiles + ")[data-state=live]", "guard-");
     }
     page.waitForCount(".feed", 12);
+    page.waitForCount("#markers .group", 4);
+    // The 17 silent guards are spread over the venue.
+    assertThat(page.getTexts("#incident-notice")).isEmpty();
     Polling.waitUntil(
         () -> {
           List<?> expected =

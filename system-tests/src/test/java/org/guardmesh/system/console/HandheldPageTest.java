@@ -96,7 +96,8 @@ class HandheldPageTest extends PageTestBase {
     assertThat(getToneCount()).isZero();
 
     node.addEntry(NEARBY_GUARD, "emergency", true, "text", "nearby");
-    page.waitForText("#alerts li:first-child", "nearby");
+    page.waitForText("#nearby", "nearby");
+    assertThat(page.getTexts("#alerts li")).hasSize(3);
     long emergencyToneCount = getToneCount();
     assertThat(emergencyToneCount).isPositive();
     String order =
@@ -106,6 +107,23 @@ class HandheldPageTest extends PageTestBase {
     assertThat(waitForRequest("submit_alert", 1)).containsEntry("subject", order);
     page.waitForCount("#orders li", 0);
     assertThat(page.evaluateLong("probe.tracks.length")).isZero();
+  }
+
+  @Test
+  void shouldListAnOrderOnceAndOfferDistantReportsAndOnlyLiveCameras() {
+    node.addEntry(DISTANT_GUARD, "text", "distant");
+    node.addEntry(NEARBY_GUARD, "text", "queue");
+    node.addEntry(StubNode.SCREEN_ID, "kind", "order", "subject", "all", "text", "Go");
+    node.openIn(page);
+    page.waitForText("#orders", "Go");
+    page.waitForTexts("#alerts [data-slot=text]", "queue");
+    page.waitForCount("#alerts [data-slot=watch]", 0);
+
+    node.startCamera(NEARBY_GUARD);
+    page.waitForCount("#alerts [data-slot=watch]", 1);
+    page.click("#toggle-distant");
+
+    page.waitForTexts("#alerts [data-slot=text]", "queue", "distant");
   }
 
   @Test
@@ -162,9 +180,9 @@ class HandheldPageTest extends PageTestBase {
         "zerolatency",
         file.toString());
     byte[] keyframe = Files.readAllBytes(file);
-    node.addEntry(NEARBY_GUARD);
+    node.addEntry(NEARBY_GUARD, "emergency", true);
     node.openIn(page);
-    page.click("#alerts [data-slot=watch]");
+    page.click("#nearby [data-action=watch]");
     page.waitForText("#feed", "the camera is off");
 
     node.sendEvent("video_codec", "source", NEARBY_GUARD, "codec", "h264");

@@ -113,6 +113,42 @@ class IncidentTest extends VenueTestBase {
   }
 
   @Test
+  void shouldJoinRespondersAndCommandInATalkgroupThroughAMergeAndARestart() throws Exception {
+    Browser wall = openConsole(CONTROL);
+    Browser ben = openConsole(BEN);
+    Browser jose = openConsole(JOSE);
+    String olderId = venue.submit(CONTROL, "type", "incident", "text", "Smoke");
+    String alertId = venue.raiseEmergency(ANA, "fight");
+    venue.submit(CONTROL, "kind", "order", "type", alertId, "subject", "@2,3", "text", "Go");
+    ben.waitForHold();
+    ben.click("#orders [data-action=confirm]");
+    ben.waitForText("#talk", "on responders");
+    jose.waitForText("#talk", "on north");
+    assertHeard(ben, "#talk", "Ben", wall, jose);
+
+    venue.submit(CONTROL, "kind", "incident", "type", "merge", "subject", alertId, "text", olderId);
+    stopNode(JOSE, jose);
+    venue.nodes.startNode(JOSE);
+    jose.reloadPage();
+    wall.waitForCount("#emergencies li", 1);
+    wall.click("#emergencies" + SELECT);
+    assertHeard(wall, "#talk-responders", "control", ben, jose);
+
+    venue.resolveAll();
+    ben.waitForText("#talk", "on north");
+    jose.waitForCount("#talkgroup [value^=incident]", 0);
+  }
+
+  private static void assertHeard(Browser talker, String button, String name, Browser... pages) {
+    talker.press(button);
+    talker.waitForText(button, "Speak now");
+    for (Browser page : pages) {
+      page.waitForText("footer", name + " on responders");
+    }
+    talker.release();
+  }
+
+  @Test
   void shouldShowARefusalAndWhoStillHasAnEndedOrder() throws Exception {
     Browser wall = openConsole(CONTROL);
     Browser ben = openConsole(BEN);
@@ -145,6 +181,10 @@ class IncidentTest extends VenueTestBase {
 
     ana.waitForText("#own-emergencies", "Ben on the way");
     ben.waitForText("#responses", "Command does not know yet");
+    ben.waitForText("#talk", "on responders");
+    ben.press("#talk");
+    ana.waitForText("#talk", "Ben on responders");
+    ben.release();
     ben.hold("#responses [data-action=decline]");
     ana.waitForCount("#own-emergencies [data-slot=responders]", 0);
   }
@@ -230,6 +270,9 @@ class IncidentTest extends VenueTestBase {
     assertThat(isWarnedAfterMotion(ana, 400, "9.8")).as("after a charger's power loss").isFalse();
 
     isWarnedAfterMotion(ana, 10, walking);
+    assertThat(isWarnedAfterMotion(ana, 400, "9.8", 0)).as("on a desk").isFalse();
+
+    isWarnedAfterMotion(ana, 10, walking);
     assertThat(isWarnedAfterMotion(ana, 400, "9.8")).isTrue();
     ana.evaluate("probe.advanceClock(20000)");
     ana.waitForText("#own-emergencies", "Delivered");
@@ -239,18 +282,22 @@ class IncidentTest extends VenueTestBase {
     assertThat(isWarnedAfterMotion(ana, 400, "9.8")).as("after a gap in the samples").isFalse();
   }
 
-  /** Delivers one sample a second until a warning. {@code z} is an expression of its index. */
   private static boolean isWarnedAfterMotion(Browser handheld, int durationS, String z) {
+    return isWarnedAfterMotion(handheld, durationS, z, 3);
+  }
+
+  /** Delivers one sample a second until a warning. {@code z} is an expression of its index. */
+  private static boolean isWarnedAfterMotion(Browser handheld, int durationS, String z, int x) {
     return (Boolean)
         handheld.evaluate(
             """
         Array.from({ length: %d }, (_, index) => %s).some(z => {
           probe.advanceClock(1000);
-          const accelerationIncludingGravity = { x: z && 0, y: z && 0, z };
+          const accelerationIncludingGravity = { x: z && %d, y: z && 0, z };
           dispatchEvent(new DeviceMotionEvent('devicemotion', { accelerationIncludingGravity }));
           return sessionStorage.getItem('man-down')?.includes('stillness');
         })"""
-                .formatted(durationS, z));
+                .formatted(durationS, z, x));
   }
 
   /** Delivers a drop, an impact and 12 s at rest, in steps of 0.5 s of the page's clock. */

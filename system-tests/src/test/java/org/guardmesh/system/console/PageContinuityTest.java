@@ -86,7 +86,7 @@ class PageContinuityTest extends StaffVenueTestBase {
     Browser handheld = openConnectedConsole(ANA);
     venue.submit(BEN, "text", "first");
     handheld.waitForCount("#alerts li", 1);
-    venue.raiseEmergency(BEN, "second");
+    venue.raiseEmergency(ZoneVenue.EVE, "second");
     Waits.waitUntil("the log has both", () -> venue.readKinds(ANA).size() == 2);
     venue.submit(BEN, "text", "third");
     handheld.waitForCount("#alerts li", 3);

@@ -203,7 +203,7 @@ class PeopleAndCallsTest extends SharedVenueTestBase {
     signIn(first, "Priya");
     venue.submit(ANA, "text", "spill");
     venue.nodes.connect(JOSE).call("subscribe_alerts");
-    spare.waitForText("#alerts li:first-child", "m by post");
+    spare.waitForText("#alerts li:first-child", "m if at post");
 
     signIn(spare, "Priya");
     wall.waitForText("#roll-call [data-guard='2']", "Priya");

@@ -27,7 +27,7 @@ class WallDispatchTest extends StaffVenueTestBase {
     venue.submit(BEN, "emergency", true, "position", Map.of("x_m", 75, "y_m", 0));
     wall.click("#emergencies [data-action=select]");
     wall.waitForTexts("#nearest [data-slot=name]", "Dev", "Priya", "Ana");
-    wall.waitForText("#nearest", "15 m by post");
+    wall.waitForText("#nearest", "15 m if at post");
 
     signIn(ANA, "Priya");
 
@@ -53,7 +53,10 @@ class WallDispatchTest extends StaffVenueTestBase {
     venue.call(ANA, "set_position", "x_m", 0, "y_m", 0);
 
     wall.waitForTexts(
-        "#nearest [data-slot=distance]", "910 m by post", "953 m by post", "990 m by post");
+        "#nearest [data-slot=distance]",
+        "910 m if at post",
+        "953 m if at post",
+        "990 m if at post");
   }
 
   @Test
@@ -68,7 +71,7 @@ class WallDispatchTest extends StaffVenueTestBase {
         "wall-14",
         () ->
             assertThat(wall.getTexts("#nearest [data-slot=distance]"))
-                .containsExactly("990 m by post"));
+                .containsExactly("990 m if at post"));
   }
 
   @Test

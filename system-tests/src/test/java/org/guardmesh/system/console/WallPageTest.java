@@ -78,7 +78,9 @@ class WallPageTest extends PageTestBase {
     page.waitForCondition(
         "[...document.querySelectorAll('#emergencies [data-slot=acknowledge]')]"
             + ".reduce((sum, button) => sum + Number(button.innerText.split(' ')[1] ?? 1), 0) === 300");
-    page.waitForCount("#markers button", 300);
+    page.waitForCondition(
+        "[...document.querySelectorAll('#markers button')]"
+            + ".reduce((sum, button) => sum + Number(button.innerText || 1), 0) === 300");
     page.waitForCount(".feed.emergency", 12);
   }
 
@@ -175,7 +177,8 @@ class WallPageTest extends PageTestBase {
   @Test
   void shouldListenToChosenTalkgroupsAndToAnEmergencysChannel() {
     node.openIn(page);
-    page.click("#talkgroups li:nth-child(4) button");
+    page.waitForTexts("#talkgroups button", "all", "zone-1");
+    page.selectOption("#add-talkgroup", "zone-3");
     node.addEntry(1310, "emergency", true);
     Polling.waitUntil(
         () ->

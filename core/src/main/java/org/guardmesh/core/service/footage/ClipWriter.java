@@ -47,7 +47,8 @@ final class ClipWriter {
 
     boolean isEmergencySpeech() {
       // Calls, the other reserved talkgroups, are never stored.
-      return frame.kind() == ClipFrame.Kind.VOICE && Talkgroups.isReserved(frame.label());
+      return frame.kind() == ClipFrame.Kind.VOICE
+          && (Talkgroups.isReserved(frame.label()) || Talkgroups.isIncidentName(frame.label()));
     }
 
     boolean isKeyframe() {

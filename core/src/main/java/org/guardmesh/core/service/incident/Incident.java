@@ -3,6 +3,7 @@ package org.guardmesh.core.service.incident;
 import java.util.List;
 import java.util.Set;
 import org.guardmesh.core.crypto.Identity;
+import org.guardmesh.core.crypto.Talkgroups;
 import org.guardmesh.core.service.alert.AlertApi.Entry;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +33,8 @@ public record Incident(
    *
    * @param holder null if nobody was signed in on a device that has not answered
    * @param answer null until the guard answers their latest dispatch
-   * @param isActive whether the dispatch or alert that the guard follows is open
+   * @param isActive whether the dispatch or alert that the guard follows is open, and they have no
+   *     later open emergency of their own
    */
   public record Responder(
       int deviceId, @Nullable Identity holder, @Nullable IncidentAction answer, boolean isActive) {}
@@ -40,6 +42,11 @@ public record Incident(
   /** Returns the ID of the oldest alert, which changes if an older one arrives or is merged. */
   public String getId() {
     return alerts.get(0).id();
+  }
+
+  /** Returns the talkgroup of its responders, its guards and command. It follows {@link #getId}. */
+  public String getTalkgroup() {
+    return Talkgroups.getIncidentName(getId());
   }
 
   public boolean isOpen() {

@@ -18,8 +18,9 @@ import org.guardmesh.core.service.alert.record.ChainId;
 import org.guardmesh.core.service.alert.record.RecordId;
 
 /**
- * Checks the drafts that change incidents. On a screen it also keeps an {@link IncidentTable} of
- * the alert log, and ends the dispatches of closed incidents. It sends no message of its own.
+ * Checks the drafts that change incidents. It keeps an {@link IncidentTable} of the alert log: a
+ * screen always, to end the dispatches of closed incidents, and any other device only when a client
+ * asks. It sends no message of its own.
  */
 public final class IncidentService {
   private static final long POLL_INTERVAL_US = 500_000;
@@ -69,16 +70,10 @@ public final class IncidentService {
     }
   }
 
-  /**
-   * Returns the incidents of the records that this screen has read, oldest first.
-   *
-   * @throws RefusedException with the reason {@code forbidden} on any other device
-   */
-  public List<Incident> listIncidents() throws RefusedException {
-    if (!isScreen) {
-      throw new RefusedException("forbidden", "only a screen lists incidents");
-    }
+  /** Returns the incidents of the records that this device has read, oldest first. */
+  public List<Incident> listIncidents() {
     readPage();
+    scheduleRead();
     return table.listIncidents();
   }
 
@@ -150,9 +145,16 @@ public final class IncidentService {
 
   private void onTimer() {
     readPage();
-    timer.scheduleAt(context.getNowUs() + (hasBacklog ? BACKLOG_INTERVAL_US : POLL_INTERVAL_US));
-    if (isCurrent()) {
+    scheduleRead();
+    if (isScreen && isCurrent()) {
       endDispatches();
+    }
+  }
+
+  private void scheduleRead() {
+    if (isScreen || hasBacklog) {
+      timer.scheduleNoLaterThan(
+          context.getNowUs() + (hasBacklog ? BACKLOG_INTERVAL_US : POLL_INTERVAL_US));
     }
   }
 

@@ -145,12 +145,17 @@ public final class IncidentTable {
         group.changes.add(answer);
       }
     }
+    Map<String, Long> emergencyTimesMsByKey =
+        Responders.indexEmergencyTimesMs(
+            alertsById.values().stream()
+                .filter(alert -> alert.content().isEmergency() && !resolvedIds.contains(alert.id()))
+                .collect(Collectors.toList()));
     List<Incident> incidents = new ArrayList<>();
     for (Group group : new HashSet<>(groupsByAlertId.values())) {
       group.alerts.sort(BY_CREATION);
       group.dispatches.sort(BY_CREATION);
       group.changes.sort(byRevision);
-      incidents.add(createIncident(group));
+      incidents.add(createIncident(group, emergencyTimesMsByKey));
     }
     incidents.sort(Comparator.comparing(incident -> incident.alerts().get(0), BY_CREATION));
     return incidents;
@@ -214,7 +219,7 @@ public final class IncidentTable {
             && subject.content().isEmergency());
   }
 
-  private Incident createIncident(Group group) {
+  private Incident createIncident(Group group, Map<String, Long> emergencyTimesMsByKey) {
     Set<String> openIds = new LinkedHashSet<>();
     Set<String> unacknowledgedIds = new LinkedHashSet<>();
     group.alerts.forEach(alert -> openIds.add(alert.id()));
@@ -252,7 +257,7 @@ public final class IncidentTable {
         outcome,
         notes,
         group.dispatches,
-        Responders.listResponders(group.dispatches, answers, openIds),
+        Responders.listResponders(group.dispatches, answers, openIds, emergencyTimesMsByKey),
         group.changes);
   }
 }

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import org.guardmesh.core.crypto.Identity;
 import org.guardmesh.core.service.alert.AlertApi.Entry;
 import org.guardmesh.core.service.alert.order.OrderSubject;
@@ -19,9 +20,29 @@ import org.jspecify.annotations.Nullable;
 final class Responders {
   private Responders() {}
 
-  /** Returns one responder for each person. Both lists of records are oldest first. */
+  /** Returns when each person raised the latest of {@code openEmergencies}, by holder key. */
+  static Map<String, Long> indexEmergencyTimesMs(List<Entry> openEmergencies) {
+    Map<String, Long> timesMsByKey = new HashMap<>();
+    for (Entry alert : openEmergencies) {
+      timesMsByKey.merge(
+          getHolderKey(alert.sender(), alert.author()), alert.createdAtMs(), Math::max);
+    }
+    return timesMsByKey;
+  }
+
+  /**
+   * Returns one responder for each person. Both lists of records are oldest first.
+   *
+   * @param emergencyTimesMsByKey the result of {@link #indexEmergencyTimesMs} for the whole venue
+   */
   static List<Responder> listResponders(
-      List<Entry> dispatches, List<Entry> answers, Set<String> openIds) {
+      List<Entry> dispatches,
+      List<Entry> answers,
+      Set<String> openIds,
+      Map<String, Long> emergencyTimesMsByKey) {
+    BiPredicate<String, Entry> hasLaterEmergency =
+        (key, record) ->
+            emergencyTimesMsByKey.getOrDefault(key, Long.MIN_VALUE) > record.createdAtMs();
     Map<String, Responder> respondersByKey = new LinkedHashMap<>();
     Set<List<String>> answeredPairs = new HashSet<>();
     for (Entry answer : sortByAuthorship(answers)) {
@@ -31,7 +52,7 @@ final class Responders {
       answeredPairs.add(List.of(key, subject));
       answeredPairs.add(List.of(getHolderKey(answer.sender(), null), subject));
       Responder known = respondersByKey.get(key);
-      boolean isActive = openIds.contains(subject);
+      boolean isActive = openIds.contains(subject) && !hasLaterEmergency.test(key, answer);
       // An answer to a resolved alert must not hide one that the guard still follows.
       if (isActive || known == null || !known.isActive()) {
         IncidentAction action = IncidentTable.findAction(answer);
@@ -39,14 +60,16 @@ final class Responders {
       }
     }
     for (Entry dispatch : dispatches) {
-      boolean isOpen = openIds.contains(dispatch.id());
+
       for (int deviceId : OrderSubject.parseDeviceIds(dispatch.content())) {
         Identity holder = dispatch.confirmers().get(deviceId);
         String key = getHolderKey(deviceId, holder);
+        boolean isActive =
+            openIds.contains(dispatch.id()) && !hasLaterEmergency.test(key, dispatch);
         Responder known = respondersByKey.get(key);
         if (!answeredPairs.contains(List.of(key, dispatch.id()))
-            && (known == null || (isOpen && !isComing(known)))) {
-          respondersByKey.put(key, new Responder(deviceId, holder, null, isOpen));
+            && (known == null || (isActive && !isComing(known)))) {
+          respondersByKey.put(key, new Responder(deviceId, holder, null, isActive));
         }
       }
     }

@@ -99,6 +99,24 @@ final class IncidentServiceTest {
     assertRefused("invalid", () -> submit(SCREEN_ID, Kind.INCIDENT, "note", "gate 4", "text"));
   }
 
+  @Test
+  void givesAGuardTheScreensTalkgroupAlsoAfterAMerge() throws Exception {
+    String older = submit(SCREEN_ID, Kind.ALERT, IncidentTable.OPENING_TYPE, "", "");
+    String newer = submit(1, Kind.ALERT, "medical", "", "");
+    submit(SCREEN_ID, Kind.ORDER, newer, "@2", "Go");
+    IncidentService guardService = createService(2);
+    String talkgroup = guardService.listIncidents().get(1).getTalkgroup();
+    assertThat(getNode(2).getKeyring().getDirectory().resolveTalkgroup(talkgroup))
+        .isEqualTo(service.listIncidents().get(1).getTalkgroup());
+
+    submit(SCREEN_ID, Kind.INCIDENT, "merge", newer, older);
+
+    assertThat(guardService.listIncidents())
+        .extracting(Incident::getTalkgroup)
+        .containsExactly(service.listIncidents().get(0).getTalkgroup())
+        .doesNotContain(talkgroup);
+  }
+
   private String submit(int deviceId, Kind kind, String type, String subject, String text)
       throws RefusedException {
     IncidentService incidents = deviceId == SCREEN_ID ? service : createService(deviceId);

@@ -127,6 +127,29 @@ final class IncidentTableTest {
         .containsExactly(tuple(IncidentAction.ON_WAY, true));
   }
 
+  @Test
+  void suspendsAResponderDuringALaterEmergencyOfTheirOwn() {
+    String alert = raiseEmergency(1, 0);
+    raiseEmergency(4, 300);
+    addRecord(SCREEN, Kind.ORDER, alert, "@3", "Go");
+    addRecord(2, Kind.INCIDENT, "on_way", alert, "");
+    addRecord(4, Kind.INCIDENT, "on_way", alert, "");
+
+    String ownAlert = raiseEmergency(2, 100);
+    raiseEmergency(3, 200);
+    assertThat(listActiveResponderIds()).containsExactly(4);
+
+    addRecord(2, Kind.RESOLVE, "false_alarm", ownAlert, "");
+    assertThat(listActiveResponderIds()).containsExactlyInAnyOrder(2, 4);
+  }
+
+  private List<Integer> listActiveResponderIds() {
+    return listIncidents().get(0).responders().stream()
+        .filter(Responder::isActive)
+        .map(Responder::deviceId)
+        .toList();
+  }
+
   private List<List<Integer>> listSenders() {
     return listIncidents().stream()
         .map(incident -> incident.alerts().stream().map(Entry::sender).toList())

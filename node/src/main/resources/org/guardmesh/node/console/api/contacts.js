@@ -8,6 +8,8 @@ import { StoredValue } from "./stored-value.js";
 const POLL_INTERVAL_MS = 2000;
 /** Two reports in a row are missing. The node counts 30 s of silence as a loss of contact. */
 const MAX_SILENCE_MS = 15_000;
+/** Fewer silent guards in a zone have flat batteries or are on a break, as some always are. */
+const MIN_CUT_OFF_SHARE = 0.2;
 
 /** @param {Contact | undefined} contact */
 export function isHeard(contact) {
@@ -110,11 +112,20 @@ export class Contacts extends Emitter {
     return status.neighbor_count === 0 && !status.command_reachable;
   }
 
-  /** Returns how many guards have no recent report, so that their alerts may be missing. */
-  countSilentGuards() {
-    return this.#roster.guards.filter(
-      ({ id, suspended }) => !suspended && !isHeard(this.byId?.get(id)),
-    ).length;
+  /**
+   * Returns how many of `guards` have no recent report.
+   * @param {Roster["guards"]} guards
+   */
+  countSilentGuards(guards = this.#roster.guards) {
+    return guards.filter(({ id, suspended }) => !suspended && !isHeard(this.byId?.get(id))).length;
+  }
+
+  /** Returns how many guards are silent in the zones that may be cut off, with their alerts. */
+  countCutOffGuards() {
+    return [...Map.groupBy(this.#roster.guards, ({ zone }) => zone).values()]
+      .map((guards) => ({ guards, silentCount: this.countSilentGuards(guards) }))
+      .filter(({ guards, silentCount }) => silentCount >= MIN_CUT_OFF_SHARE * guards.length)
+      .reduce((sum, { silentCount }) => sum + silentCount, 0);
   }
 
   /**

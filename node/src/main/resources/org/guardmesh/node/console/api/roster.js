@@ -44,6 +44,11 @@ export function isEmergencyChannel(talkgroup) {
   );
 }
 
+/** @param {string} talkgroup */
+export function isIncidentTalkgroup(talkgroup) {
+  return /^incident-\d+-[\da-f]{4}-\d+$/.test(talkgroup);
+}
+
 /**
  * Returns the subject of an order to the devices `ids`.
  * @param {number[]} ids

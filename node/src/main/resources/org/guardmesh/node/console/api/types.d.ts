@@ -104,6 +104,7 @@ export interface Responder extends Omit<GuardIdentity, "zone"> {
 /** An item of `get_incidents`. */
 export interface IncidentRecord {
   id: string;
+  talkgroup: string;
   alerts: string[];
   owner: IncidentChange | null;
   outcome: IncidentChange | null;

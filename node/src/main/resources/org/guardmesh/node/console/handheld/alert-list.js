@@ -2,16 +2,20 @@ import { getAuthorKey, isEmergency } from "../alerts/alert-log.js";
 import { PhotoView, hasPhoto } from "../evidence/photo-view.js";
 
 import { fillSlots, getElement, getSlot, setNotice, setState } from "../ui/dom.js";
-import { describeTime, formatTitle } from "../ui/labels.js";
+import { describeTime, formatCount, formatTitle } from "../ui/labels.js";
 import { ListView } from "../ui/list-view.js";
 import { describeProgress } from "../ui/progress.js";
 import { RowLimit } from "../ui/row-limit.js";
-import { describeDistance, getNearbyEmergencies } from "./proximity.js";
-import { listFollowedEmergencies, submitAnswer } from "./responses.js";
-/** @import {Entry} from "../api/types.d.ts" */
+import { describeDistance, getNearbyEmergencies, isNearby } from "./proximity.js";
+import { listFollowedEmergencies, listOwnResponses, submitAnswer } from "./responses.js";
+/** @import {Entry, FeedList} from "../api/types.d.ts" */
 /** @import {Session} from "../ui/session.js" */
 /** @import {OrderStates} from "./order-states.js" */
 /** @import {Viewer} from "./viewer.js" */
+
+const FEED_POLL_INTERVAL_MS = 1000;
+/** The private call is below the list. */
+const FIRST_ROW_COUNT = 10;
 
 /**
  * Shows the open emergencies nearby outside the scrolling area, and sounds once for each.
@@ -64,7 +68,8 @@ export function createNearbyList(session, viewer) {
 }
 
 /**
- * Lists every alert and this guard's orders: the orders in force, then the rest, newest first.
+ * Lists the alerts and this guard's orders: the orders in force, then the rest, newest first. It
+ * leaves out what a list above shows, and distant reports until the guard asks for them.
  * @param {Session} session
  * @param {Viewer} viewer
  * @param {OrderStates} orderStates
@@ -74,9 +79,21 @@ export function createAlertList(session, viewer, orderStates) {
   const { log, device, roster, outbox, sync } = session;
   const photo = new PhotoView(session.connection);
   getElement("close-photo").onclick = () => photo.showPhoto(undefined);
-  /** @type {Entry[]} The emergencies that are answered in a list above. */
+  /** @type {Entry[]} The emergencies and orders that are answered in a list above. */
   let pinned = [];
-  const rowLimit = new RowLimit("more", session.requestRender);
+  /** @type {number[]} */
+  let liveSources = [];
+  session.connection.poll(
+    "get_feeds",
+    FEED_POLL_INTERVAL_MS,
+    (/** @type {FeedList} */ { feeds }) => {
+      liveSources = feeds.map(({ source }) => source);
+      session.requestRender();
+    },
+  );
+  let isDistantShown = false;
+  getElement("toggle-distant").onclick = () => (isDistantShown = !isDistantShown);
+  const rowLimit = new RowLimit("more", session.requestRender, FIRST_ROW_COUNT);
   /** @type {ListView<Entry>} */
   const list = new ListView("alerts", {
     getKey: ({ id }) => id,
@@ -96,12 +113,27 @@ export function createAlertList(session, viewer, orderStates) {
     },
   });
   return () => {
-    pinned = [...listFollowedEmergencies(session), ...getNearbyEmergencies(session)];
+    pinned = [
+      ...listOwnResponses(session).map(({ subject }) => subject),
+      ...listFollowedEmergencies(session),
+      ...getNearbyEmergencies(session),
+      ...orderStates.getUnconfirmedOrders(),
+      ...orderStates.getEndedOrders(),
+    ];
     const history = log.entries.filter(
       (entry) => entry.kind === "alert" || orderStates.isRecipient(entry),
     );
     const entries = new Set([...orderStates.getOpenOrders(), ...history.reverse()]);
-    list.render(rowLimit.apply([...entries]));
+    const unpinned = [...entries].filter(
+      (entry) => !pinned.includes(entry) || (entry.kind === "alert" && hasPhoto(entry)),
+    );
+    const nearby = unpinned.filter((entry) => !isDistantReport(entry));
+    list.render(rowLimit.apply(isDistantShown ? unpinned : nearby));
+    const distantCount = formatCount(unpinned.length - nearby.length, "distant report");
+    setNotice(
+      "toggle-distant",
+      unpinned.length > nearby.length ? `${isDistantShown ? "Hide" : "Show"} ${distantCount}` : "",
+    );
     setNotice("no-alerts", entries.size === 0 && !sync.staleReason ? "No alerts received" : "");
     setNotice("alerts-notice", sync.describeStaleness());
   };
@@ -125,7 +157,11 @@ export function createAlertList(session, viewer, orderStates) {
       origin: `${describeSender(entry)} · ${describeTime(entry)}`,
       progress: label,
       photo: hasPhoto(entry),
-      watch: isOpenAlert && entry.sender !== device.id,
+      // An emergency's camera may be about to start.
+      watch:
+        isOpenAlert &&
+        entry.sender !== device.id &&
+        (entry.emergency || liveSources.includes(entry.sender)),
       respond:
         isOpenAlert &&
         entry.emergency &&
@@ -138,6 +174,21 @@ export function createAlertList(session, viewer, orderStates) {
         roster.findAuthorDeviceId(entry) === device.id &&
         !isEmergency(entry),
     });
+  }
+
+  /**
+   * A screen's alerts concern the whole venue.
+   * @param {Entry} entry
+   */
+  function isDistantReport(entry) {
+    return (
+      entry.kind === "alert" &&
+      !entry.emergency &&
+      entry.sender !== device.id &&
+      roster.findDevice(entry.sender)?.role !== "screen" &&
+      roster.findAuthorDeviceId(entry) !== device.id &&
+      !isNearby(session, entry)
+    );
   }
 
   /** @param {Entry} entry */

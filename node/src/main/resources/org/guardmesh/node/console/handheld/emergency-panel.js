@@ -5,8 +5,7 @@ import { bindHold } from "../ui/hold-button.js";
 import { ListView } from "../ui/list-view.js";
 import { describeProgress, describeQueuedState, getQueuedSubmissions } from "../ui/progress.js";
 import { createManDownPanel } from "./man-down-panel.js";
-import { findOwnPosition, getNearbyEmergencies } from "./proximity.js";
-import { describeResponders } from "./responses.js";
+import { findOwnPosition } from "./proximity.js";
 /** @import {Submission} from "../alerts/outbox.js" */
 /** @import {Entry} from "../api/types.d.ts" */
 /** @import {Session} from "../ui/session.js" */
@@ -14,6 +13,7 @@ import { describeResponders } from "./responses.js";
 /** @import {EmergencyCache, EmergencyProgress} from "./emergency-cache.js" */
 /** @import {LivePanel} from "./live-panel.js" */
 /** @import {NoticeList} from "./notice-list.js" */
+/** @import {OwnIncidents} from "./own-incidents.js" */
 
 /** An older emergency has its own row, so that the False alarm of a new hold does not cancel it. */
 const MAX_REPEAT_AGE_MS = 10 * 60_000;
@@ -38,9 +38,10 @@ const NOTICE_TOPIC = "emergency";
  * @param {PrivateCall} call
  * @param {EmergencyCache} cache
  * @param {NoticeList} notices
+ * @param {OwnIncidents} incidents
  * @returns {() => void} the render function
  */
-export function createEmergencyPanel(session, livePanel, call, cache, notices) {
+export function createEmergencyPanel(session, livePanel, call, cache, notices, incidents) {
   const { log, outbox, roster, device, cues, sync, connection } = session;
   /** @type {Submission | undefined} On a slow link it leaves the outbox before the log has it. */
   let awaitedAlert;
@@ -142,8 +143,7 @@ export function createEmergencyPanel(session, livePanel, call, cache, notices) {
       .filter(
         (alert) => alert.sender === device.id || roster.findAuthorDeviceId(alert) === device.id,
       );
-    const nearby = describeResponders(session, getNearbyEmergencies(session));
-    return describeResponders(session, own) || (nearby && `To another emergency nearby: ${nearby}`);
+    return incidents.describeResponders(own);
   }
 
   function getHolderId() {

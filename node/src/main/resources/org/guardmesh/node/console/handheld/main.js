@@ -18,6 +18,7 @@ import { LivePanel } from "./live-panel.js";
 import { NoticeList } from "./notice-list.js";
 import { createOrderList } from "./order-list.js";
 import { OrderStates } from "./order-states.js";
+import { OwnIncidents } from "./own-incidents.js";
 import { reportPositions } from "./position-reporter.js";
 import { bindReportForm } from "./report-form.js";
 import { createResponseList } from "./response-list.js";
@@ -47,13 +48,14 @@ await startPage(RENDER_INTERVAL_MS, (session) => {
   const livePanel = new LivePanel(session);
   const emergencyCache = new EmergencyCache(session);
   const notices = new NoticeList(session);
+  const incidents = new OwnIncidents(session);
   announceAssignments(session, notices, livePanel);
   const orderStates = new OrderStates(session);
   addEventListener("storage", (event) => orderStates.onStorageChanged(event));
   bindReportForm(session);
   reportPositions(session);
   return [
-    createEmergencyPanel(session, livePanel, call, emergencyCache, notices),
+    createEmergencyPanel(session, livePanel, call, emergencyCache, notices, incidents),
     () => livePanel.render(),
     () => notices.render(),
     createOrderList(session, orderStates),
@@ -65,7 +67,7 @@ await startPage(RENDER_INTERVAL_MS, (session) => {
     ),
     createAlertList(session, viewer, orderStates),
     createFootageStatus(new EvidenceState(session)),
-    createTalkPanel(session, call, emergencyCache),
+    createTalkPanel(session, call, emergencyCache, incidents),
     createReplayPanel(session),
     createHolderPanel(session),
     createCallPicker(session, call),

@@ -78,7 +78,7 @@ export function describeDistance(session, entry) {
   const distance = `about ${Math.round(distanceM)}\u00a0m`;
   const isDirectionKnown = !isByPost && radiusM > 0 && distanceM > radiusM;
   return [
-    distance + (isByPost ? " by post" : formatRadiusSuffix(radiusM)),
+    distance + (isByPost ? " if at post" : formatRadiusSuffix(radiusM)),
     isDirectionKnown ? formatDirectionSuffix(origin, target) : "",
     formatLevelDifference(levelCount),
     entryPosition?.radius_m ? formatLandmarkSuffix(session, target) : "",
@@ -110,7 +110,19 @@ function formatLandmarkSuffix({ roster }, target) {
 }
 
 /**
- * Returns other guards' open emergencies in this zone or within 75 m, newest first.
+ * Returns whether `alert` is in this zone or within 75 m.
+ * @param {Session} session
+ * @param {Entry} alert
+ */
+export function isNearby(session, alert) {
+  return (
+    alert.sender_zone === session.roster.getZone(session.device.id) ||
+    estimateWalkM(session, alert) <= NEARBY_M
+  );
+}
+
+/**
+ * Returns other guards' open emergencies that are nearby, newest first.
  * @param {Session} session
  */
 export function getNearbyEmergencies(session) {
@@ -118,10 +130,6 @@ export function getNearbyEmergencies(session) {
   return log
     .getOpenEmergencies()
     .filter((alert) => alert.sender !== device.id && roster.findAuthorDeviceId(alert) !== device.id)
-    .filter(
-      (alert) =>
-        alert.sender_zone === roster.getZone(device.id) ||
-        estimateWalkM(session, alert) <= NEARBY_M,
-    )
+    .filter((alert) => isNearby(session, alert))
     .reverse();
 }

@@ -1,11 +1,8 @@
 import { getAuthorKey, isDispatch } from "../alerts/alert-log.js";
 import { getHolderKey } from "../api/roster.js";
-import { ANSWER_LABELS, formatNames } from "../ui/labels.js";
 import { getQueuedSubmissions } from "../ui/progress.js";
 /** @import {Answer, Entry} from "../api/types.d.ts" */
 /** @import {Session} from "../ui/session.js" */
-
-const MAX_NAME_COUNT = 3;
 
 /**
  * @typedef {object} Response
@@ -57,29 +54,4 @@ export function listOwnResponses(session) {
 export function listFollowedEmergencies(session) {
   const ids = listOwnResponses(session).flatMap(({ subject }) => [subject.id, subject.type]);
   return session.log.getOpenEmergencies().filter(({ id }) => ids.includes(id));
-}
-
-/**
- * Names the others who have answered `alerts`, or an open dispatch to one of them, and are coming.
- * @param {Pick<Session, "log" | "roster" | "device">} session
- * @param {Entry[]} alerts
- */
-export function describeResponders({ log, roster, device }, alerts) {
-  const ids = alerts.flatMap((alert) => log.getIds(alert));
-  const dispatches = log.getOpenOrders().filter(({ type }) => ids.includes(type));
-  const answers = [...alerts, ...dispatches]
-    .flatMap((subject) => log.listAnswers(subject))
-    .filter((answer) => roster.findAuthorDeviceId(answer) !== device.id)
-    .sort((a, b) => a.received_at_ms - b.received_at_ms);
-  const latest = [...new Map(answers.map((answer) => [getAuthorKey(answer), answer])).values()];
-  return ["on_scene", "on_way"]
-    .flatMap((status) => {
-      const names = latest
-        .filter(({ type }) => type === status)
-        .map(({ sender_name }) => sender_name);
-      return names.length > 0
-        ? [`${formatNames(names, MAX_NAME_COUNT)} ${ANSWER_LABELS[status]}`]
-        : [];
-    })
-    .join(". ");
 }

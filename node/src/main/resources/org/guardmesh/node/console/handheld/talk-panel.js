@@ -6,6 +6,7 @@ import {
   bindTalkButton,
   bindTalkCues,
   describeTalkers,
+  listBusyIncidentTalkgroups,
   renderTalkButton,
 } from "../ui/talk-button.js";
 import { renderTalkgroups, TalkgroupChoice } from "../ui/talkgroup-choice.js";
@@ -16,18 +17,20 @@ import { listFollowedEmergencies } from "./responses.js";
 /** @import {PrivateCall} from "../ui/private-call.js" */
 /** @import {Session} from "../ui/session.js" */
 /** @import {EmergencyCache} from "./emergency-cache.js" */
+/** @import {OwnIncidents} from "./own-incidents.js" */
 
 /**
  * The talkgroup selector and the talk button. The guard hears the enrolled talkgroups, the selected
  * one, and the channels of their own and up to three nearby emergencies. An own emergency selects
  * its channel until it is closed. A private call takes the button, but in an emergency only if the guard
- * has called or replied.
+ * has called or replied. Below both comes the responders' talkgroup of the guard's incident.
  * @param {Session} session
  * @param {PrivateCall} call
  * @param {EmergencyCache} cache
+ * @param {OwnIncidents} incidents
  * @returns {() => void} the render function
  */
-export function createTalkPanel(session, call, cache) {
+export function createTalkPanel(session, call, cache, incidents) {
   const { connection, roster, device, log, outbox, sync, transmitter, voicePlayer } = session;
   const select = getElement("talkgroup", HTMLSelectElement);
   const button = getElement("talk");
@@ -52,7 +55,8 @@ export function createTalkPanel(session, call, cache) {
             ...listChannelEmergencyIds([...listOwnEmergencies(), ...cache.listUnreportedEntries()]),
             ...outbox.getSubmissions().map(({ requestId }) => String(requestId)),
           ];
-    if (talkgroup !== ownChannel) choice.selectTalkgroup(talkgroup);
+    const isIncident = incidents.selectTalkgroup(talkgroup);
+    if (talkgroup !== ownChannel && !isIncident) choice.selectTalkgroup(talkgroup);
     render();
   };
   transmitter.on("change", render);
@@ -63,7 +67,10 @@ export function createTalkPanel(session, call, cache) {
     updateTalkgroups();
     const talkgroup = select.value;
     const emergency = talkgroup === ownChannel;
+    const incident = incidents.findTalkgroup();
+    const isIncident = talkgroup === incident?.name;
     const findRefusal = () => {
+      if (isIncident) return incidents.findTalkgroup() ? undefined : "incident_ended";
       if (!emergency) return choice.findRefusal(talkgroup);
       const isOpen = log.getOpenEmergencies().some(({ sender }) => sender === device.id);
       return isOpen ? undefined : "emergency_ended";
@@ -75,7 +82,7 @@ export function createTalkPanel(session, call, cache) {
     return (
       (talkgroup === call.talkgroup && call.createTalkRequest()) || {
         talkgroup,
-        emergency,
+        emergency: emergency || (isIncident && incident.isEmergency),
         needsCommand: emergency,
         findRefusal,
         findWarning,
@@ -102,18 +109,17 @@ export function createTalkPanel(session, call, cache) {
 
   function updateTalkgroups() {
     const emergencyIds = listChannelEmergencyIds(listOwnEmergencies());
+    const incident = incidents.findTalkgroup();
     const own = [
       ...(emergencyIds.length > 0 ? [ownChannel] : []),
+      ...(incident ? [incident.name] : []),
       ...roster.getTalkgroups(device.id),
     ];
     const names = [...own, ...roster.listAudibleTalkgroups()];
     const isOnChannel =
       emergencyIds.some((id) => !deselectedIds.value.includes(id)) && !call.isChosen;
-    renderTalkgroups(
-      select,
-      names,
-      isOnChannel ? ownChannel : (call.talkgroup ?? choice.talkgroup),
-    );
+    const chosenName = incident?.isSelected ? incident.name : choice.talkgroup;
+    renderTalkgroups(select, names, isOnChannel ? ownChannel : (call.talkgroup ?? chosenName));
     const nearbyEmergencies = selectAudibleEmergencies(getNearbyEmergencies(session).reverse());
     const emergencyChannels = [
       ...listOwnEmergencies(),
@@ -123,6 +129,7 @@ export function createTalkPanel(session, call, cache) {
     voicePlayer.setTalkgroups([
       ...own,
       ...emergencyChannels,
+      ...listBusyIncidentTalkgroups(session),
       ...names.filter((name) => name === select.value),
     ]);
   }

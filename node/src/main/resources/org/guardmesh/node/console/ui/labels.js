@@ -1,7 +1,13 @@
 // The wording that both pages share.
 import { getLocalWallTimeMs } from "../api/clock.js";
 import { getLevel } from "../api/positions.js";
-import { EVERYONE, isCallChannel, isEmergencyChannel, parseDeviceList } from "../api/roster.js";
+import {
+  EVERYONE,
+  isCallChannel,
+  isEmergencyChannel,
+  isIncidentTalkgroup,
+  parseDeviceList,
+} from "../api/roster.js";
 /** @import {Addressing, Roster} from "../api/roster.js" */
 /** @import {Entry, Point, ReportedPosition} from "../api/types.d.ts" */
 
@@ -132,6 +138,7 @@ export function formatLevelDifference(levelCount) {
 /** @param {string} talkgroup */
 export function describeTalkgroup(talkgroup) {
   if (isCallChannel(talkgroup)) return "private call";
+  if (isIncidentTalkgroup(talkgroup)) return "responders";
   return isEmergencyChannel(talkgroup) ? "emergency" : talkgroup;
 }
 

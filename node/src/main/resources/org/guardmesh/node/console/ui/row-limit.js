@@ -5,13 +5,15 @@ const PAGE_ROW_COUNT = 50;
 /** Limits a long list to its first rows, with a button that counts the rest and shows more. */
 export class RowLimit {
   #buttonId;
-  #rowCount = PAGE_ROW_COUNT;
+  #rowCount;
 
   /**
    * @param {string} buttonId
    * @param {() => void} render
+   * @param {number} [rowCount] before the first click
    */
-  constructor(buttonId, render) {
+  constructor(buttonId, render, rowCount = PAGE_ROW_COUNT) {
+    this.#rowCount = rowCount;
     this.#buttonId = buttonId;
     getElement(buttonId).onclick = () => {
       this.#rowCount += PAGE_ROW_COUNT;

@@ -1,3 +1,4 @@
+import { isIncidentTalkgroup } from "../api/roster.js";
 import { fillSlots, setState } from "./dom.js";
 import { bindPress } from "./hold-button.js";
 import { describeTalkgroup } from "./labels.js";
@@ -31,6 +32,7 @@ const REFUSAL_LABELS = {
   call_ringing: "Not sent: reply or decline",
   call_starting: "Not sent: hold again",
   emergency_ended: "Not sent: the emergency has ended",
+  incident_ended: "Not sent: the response has ended",
   talkgroup_lost: "Not sent: choose another talkgroup",
   talkgroup_public: "Not sent: the talkgroup became public",
   call_ended: "Not sent: the call has ended",
@@ -108,4 +110,16 @@ export function describeTalkers({ voicePlayer, roster }) {
   return talkers
     .map(({ source, talkgroup }) => `${roster.getName(source)} on ${describeTalkgroup(talkgroup)}`)
     .join(", ");
+}
+
+/**
+ * Returns the incident talkgroups with a talker. A page keeps hearing them, because a merge renames
+ * an incident's talkgroup in mid-sentence.
+ * @param {Session} session
+ */
+export function listBusyIncidentTalkgroups({ voicePlayer }) {
+  return voicePlayer
+    .getTalkers()
+    .map(({ talkgroup }) => talkgroup)
+    .filter(isIncidentTalkgroup);
 }

@@ -16,6 +16,7 @@ import {
 } from "../ui/labels.js";
 import { ListView } from "../ui/list-view.js";
 import { describeAlertLocation } from "./alert-location.js";
+import { getOperatorName } from "./operator.js";
 /** @import {Entry, NearbyGuard} from "../api/types.d.ts" */
 /** @import {Session} from "../ui/session.js" */
 /** @import {OrderForm} from "./order-form.js" */
@@ -146,10 +147,11 @@ export function createDispatch(session, state, orderForm) {
         ? alert.subject
         : `${alert.sender_name} ${describeAlertLocation(roster, alert, position)}`;
     const summary = `Go to ${destination}${formatLevelSuffix(roster, position)}. ${formatTitle(alert)}.`;
+    const operator = getOperatorName();
     orderForm.addressDevices(
       guards.map(({ id }) => id),
       {
-        text: `${summary} ${alert.text}`.trim(),
+        text: [summary, alert.text, operator && `(${operator})`].filter(Boolean).join(" "),
         alert,
         position: { ...position, level: getLevel(position) },
       },
@@ -160,5 +162,5 @@ export function createDispatch(session, state, orderForm) {
 /** @param {NearbyGuard} guard */
 function describeDistance({ basis, distance_m, hop_count, radius_m }) {
   if (basis === "hops") return formatCount(Number(hop_count), "radio hop");
-  return `${Math.round(distance_m)} m${basis === "post" ? " by post" : formatRadiusSuffix(radius_m)}`;
+  return `${Math.round(distance_m)} m${basis === "post" ? " if at post" : formatRadiusSuffix(radius_m)}`;
 }

@@ -1,3 +1,4 @@
+import { listActiveResponders } from "../alerts/incident-records.js";
 import {
   formatTitle,
   ANSWER_LABELS,
@@ -21,7 +22,9 @@ import {
 import { bindHold } from "../ui/hold-button.js";
 import { ListView } from "../ui/list-view.js";
 import { describeProgress } from "../ui/progress.js";
+import { bindTalkButton, renderTalkButton } from "../ui/talk-button.js";
 import { bindEnlargement } from "./enlargement.js";
+import { isReachable } from "./guard-health.js";
 import { describeOwner, findSilentContact } from "./incident-row.js";
 import { getOperatorName, submitResponses } from "./operator.js";
 import { getRepeatKey } from "./wall-state.js";
@@ -38,7 +41,8 @@ const NO_TARGET = "";
  * @returns {() => void} the render function
  */
 export function createIncidentDetail(session, state) {
-  const { log, outbox, roster, device } = session;
+  const { log, outbox, roster, contacts, device, transmitter, voicePlayer } = session;
+  const talkButton = getElement("talk-responders");
   const input = getElement("incident-text", HTMLInputElement);
   const mergeTarget = getElement("merge-target", HTMLSelectElement);
   /** As last rendered: an action covers nothing that the operator has not been shown. */
@@ -84,8 +88,25 @@ export function createIncidentDetail(session, state) {
     ({ alert, targetId }) => targetId !== NO_TARGET && submitChange("merge", alert, targetId),
     () => ({ alert: shown.alert, targetId: mergeTarget.value }),
   );
+  bindTalkButton(session, talkButton, createTalkRequest);
+  transmitter.on("change", render);
+  voicePlayer.on("change", session.requestRender);
   mergeTarget.onchange = input.oninput = render;
   return render;
+
+  function createTalkRequest() {
+    const { record, alerts } = shown;
+    const hasListener = () =>
+      listActiveResponders(record).some((responder) =>
+        isReachable(contacts.byId?.get(roster.findHeldDevice(responder)?.id ?? 0)),
+      );
+    return {
+      talkgroup: record?.talkgroup ?? "",
+      emergency: alerts.some(({ emergency }) => emergency),
+      findRefusal: () => (state.isInOpenIncident(alerts[0]) ? undefined : "incident_ended"),
+      findWarning: () => (hasListener() ? undefined : "no_guard"),
+    };
+  }
 
   function findTargets() {
     const alert = state.selectedAlert;
@@ -137,6 +158,8 @@ export function createIncidentDetail(session, state) {
     setText(getElement("own-incident"), isOwner ? "Release" : record?.owner ? "Take over" : "Take");
     setNotice("outcome", record?.outcome && !incident ? `Outcome: ${record.outcome.text}` : "");
     responderList.render(record?.responders.filter(({ active }) => active || !incident) ?? []);
+    setVisible(talkButton, alerts.length > 0 && listActiveResponders(record).length > 0);
+    renderTalkButton(talkButton, transmitter, "Hold: talk to responders");
     const members = [...Map.groupBy(alerts, getRepeatKey).values()];
     const isListed =
       members.length > 1 ||

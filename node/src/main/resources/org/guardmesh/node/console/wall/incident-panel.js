@@ -114,7 +114,7 @@ export function createIncidentPanel(session, state) {
 
   /** A screen can be in sync with its neighbors while another part of the venue is cut off. */
   function describeSilentDevices() {
-    const guardCount = session.contacts.countSilentGuards();
+    const guardCount = session.contacts.countCutOffGuards();
     const names = session.contacts.listSilentScreens();
     if (guardCount > 0) names.push(formatCount(guardCount, "guard"));
     return names.length > 0 ? `May be incomplete: ${names.join(", ")} not heard` : "";

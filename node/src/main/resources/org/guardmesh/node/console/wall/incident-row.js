@@ -1,4 +1,5 @@
 import { getAuthorKey } from "../alerts/alert-log.js";
+import { listActiveResponders } from "../alerts/incident-records.js";
 import { isHeard } from "../api/contacts.js";
 import { fillSlots, getSlot } from "../ui/dom.js";
 import { ANSWER_LABELS, formatCount, formatNames, formatTitle } from "../ui/labels.js";
@@ -20,7 +21,7 @@ const MAX_NAME_COUNT = 2;
  * @param {Incident} incident
  */
 export function renderIncident(session, state, row, incident) {
-  const { log, outbox } = session;
+  const { log, outbox, roster, voicePlayer } = session;
   const { alerts, record } = incident;
   const lead = getLeadAlert(incident);
   const waitingCount = alerts.filter(
@@ -38,10 +39,12 @@ export function renderIncident(session, state, row, incident) {
     ({ active, status }) => active && status === "cannot_go",
   );
   getSlot(row, "response").classList.toggle("warning", silentCount > 0 || hasRefusal === true);
+  const talker = voicePlayer.getTalkers().find(({ talkgroup }) => talkgroup === record?.talkgroup);
   const action = isGroup ? `Acknowledge ${waitingCount}` : "Acknowledge";
   fillSlots(row, {
     acknowledge: waitingCount > 0 ? action : "",
     response: [
+      talker ? `${roster.getName(talker.source)} speaks` : "",
       silentCount > 0 ? `${formatCount(silentCount, "guard")} not heard` : "",
       record?.owner ? `Owner: ${describeOwner(record.owner)}` : "",
       ...(record ? countResponders(record) : []),
@@ -94,12 +97,9 @@ function countResponders({ responders }) {
  */
 function countSilentGuards(session, { alerts, record }) {
   const { roster } = session;
-  const responders = record?.responders.filter(
-    ({ active, status }) => active && status !== "cannot_go",
-  );
   const deviceIds = new Set([
     ...alerts.filter(({ emergency }) => emergency).map((alert) => roster.findAuthorDeviceId(alert)),
-    ...(responders ?? []).map((responder) => roster.findHeldDevice(responder)?.id),
+    ...listActiveResponders(record).map((responder) => roster.findHeldDevice(responder)?.id),
   ]);
   return [...deviceIds].filter((id) => findSilentContact(session, id)).length;
 }

@@ -1,11 +1,22 @@
+import { listActiveResponders } from "../alerts/incident-records.js";
 import { EVERYONE, getEmergencyChannel } from "../api/roster.js";
 import { StoredValue } from "../api/stored-value.js";
-import { fillSlots, getElement, getSlot, setNotice, setState, setText } from "../ui/dom.js";
+import {
+  fillSlots,
+  getElement,
+  getSlot,
+  setNotice,
+  setOptions,
+  setState,
+  setText,
+  setVisible,
+} from "../ui/dom.js";
 import { ListView } from "../ui/list-view.js";
 import {
   bindTalkButton,
   bindTalkCues,
   describeTalkers,
+  listBusyIncidentTalkgroups,
   renderTalkButton,
 } from "../ui/talk-button.js";
 import { renderTalkgroups, TalkgroupChoice } from "../ui/talkgroup-choice.js";
@@ -18,10 +29,13 @@ import { getSenders } from "./tile-selection.js";
 
 /** A mix of more open microphones than this is noise, and would take the airtime of their video. */
 const MAX_EMERGENCY_CHANNELS = 16;
+/** Of more talkgroups, only the heard ones have a button, and a menu has the others. */
+const MAX_BUTTON_COUNT = 12;
+const NO_TALKGROUP = "";
 
 /**
  * Selects the talkgroups to hear and the one to talk to. The channels of the selected emergency and
- * of the tiles are always heard.
+ * of the tiles, and each incident's responders, are always heard.
  * @param {Session} session
  * @param {WallState} state
  * @param {TileSelection} tiles
@@ -32,6 +46,7 @@ export function createRadioPanel(session, state, tiles, call) {
   const { roster, device, log, contacts, sync, transmitter, voicePlayer } = session;
   const select = getElement("talkgroup", HTMLSelectElement);
   const [talkButton, callButton] = [getElement("talk"), getElement("emergency-call")];
+  const menu = getElement("add-talkgroup", HTMLSelectElement);
   const talkChoice = new TalkgroupChoice(session);
   const chosen = new StoredValue(
     localStorage,
@@ -45,9 +60,7 @@ export function createRadioPanel(session, state, tiles, call) {
     updateRow: (row, name) => {
       const isSpeaking = voicePlayer.getTalkers().some(({ talkgroup }) => talkgroup === name);
       fillSlots(row, { name });
-      getSlot(row, "name").ariaPressed = String(
-        name === select.value || getChosen().includes(name),
-      );
+      getSlot(row, "name").ariaPressed = String(isHeard(name));
       getSlot(row, "name").title = name === select.value ? "Heard while you talk to it" : "";
       setState(getSlot(row, "name"), isSpeaking ? "speaking" : "idle");
     },
@@ -66,6 +79,7 @@ export function createRadioPanel(session, state, tiles, call) {
     call.endCall();
     render();
   };
+  menu.onchange = () => toggleTalkgroup(menu.value);
   transmitter.on("change", render);
   voicePlayer.on("change", render);
   // An open microphone starts with its alert, and does not wait for a render.
@@ -105,6 +119,19 @@ export function createRadioPanel(session, state, tiles, call) {
     return chosen.value ?? roster.getTalkgroups(device.id);
   }
 
+  /** @param {string} name */
+  function isHeard(name) {
+    return name === select.value || getChosen().includes(name);
+  }
+
+  function renderListening() {
+    const names = getNames();
+    const others = names.length > MAX_BUTTON_COUNT ? names.filter((name) => !isHeard(name)) : [];
+    list.render(names.filter((name) => !others.includes(name)));
+    setOptions(menu, [NO_TALKGROUP, ...others], NO_TALKGROUP, (name) => name || "Also listen to…");
+    setVisible(menu, others.length > 0);
+  }
+
   function getNames() {
     return [...new Set([EVERYONE, ...roster.listAudibleTalkgroups()])];
   }
@@ -128,8 +155,12 @@ export function createRadioPanel(session, state, tiles, call) {
       ...new Set([...getSenders(selection), ...tiles.selectMicrophones(), ...getSenders(arrivals)]),
     ].slice(0, MAX_EMERGENCY_CHANNELS);
     voicePlayer.setTalkgroups([
-      ...getNames().filter((name) => name === select.value || getChosen().includes(name)),
+      ...getNames().filter(isHeard),
       ...heard.map(getEmergencyChannel),
+      ...state.incidents.flatMap(({ record }) =>
+        record && listActiveResponders(record).length > 0 ? record.talkgroup : [],
+      ),
+      ...listBusyIncidentTalkgroups(session),
     ]);
     setNotice(
       "unheard-emergencies",
@@ -143,7 +174,7 @@ export function createRadioPanel(session, state, tiles, call) {
     const names = call.talkgroup ? [call.talkgroup, ...getNames()] : getNames();
     renderTalkgroups(select, names, call.talkgroup ?? talkChoice.talkgroup);
     updateListening();
-    list.render(getNames());
+    renderListening();
     const talkers = describeTalkers(session);
     setText(getElement("talkers"), talkers && `Speaking: ${talkers}`);
     renderTalkButton(talkButton, transmitter, "Hold to talk", call.describeTalking());

@@ -1,6 +1,7 @@
 import { compareByCreation } from "../alerts/alert-log.js";
+import { IncidentRecords } from "../alerts/incident-records.js";
 import { findAlertPosition } from "../api/positions.js";
-import { groupIncidents, IncidentRecords } from "./incidents.js";
+import { groupIncidents } from "./incidents.js";
 /** @import {Device, Entry, FeedList} from "../api/types.d.ts" */
 /** @import {Session} from "../ui/session.js" */
 /** @import {Incident} from "./incidents.js" */

@@ -1,5 +1,5 @@
 import { getDistanceM, isFresh } from "../../api/positions.js";
-import { fillSlots, getElement, getSlot, setState } from "../../ui/dom.js";
+import { fillSlots, getElement, getSlot, setState, setText } from "../../ui/dom.js";
 import { formatDuration, formatLevelSuffix, formatRadiusSuffix } from "../../ui/labels.js";
 import { ListView } from "../../ui/list-view.js";
 /** @import {Entry, Point, ReportedPosition} from "../../api/types.d.ts" */
@@ -11,6 +11,8 @@ const MAX_SEARCHED_GUARDS = 100;
 /** With more markers than this, the names would cover the map, and appear only on hover. */
 const MAX_LABELLED_MARKERS = 8;
 const ARROW_INSET_PX = 12;
+/** Markers of one incident that are closer than this would cover each other. */
+const GROUP_RADIUS_PX = 26;
 
 /**
  * @typedef {object} Marker
@@ -19,11 +21,13 @@ const ARROW_INSET_PX = 12;
  * @property {string} name
  * @property {ReportedPosition | null | undefined} position
  * @property {Point} post
+ * @property {number} count of the emergencies that it stands for
  */
 
 /**
  * Marks each open emergency, the selected alert and the searched guards. One that is outside the
- * view becomes an arrow with its distance.
+ * view becomes an arrow with its distance. Among many emergencies, those of one incident that would overlap share a
+ * marker with their count.
  * @param {Session} session
  * @param {WallState} state
  * @param {Viewport} viewport
@@ -40,14 +44,9 @@ export function createMarkers({ contacts, roster }, state, viewport) {
   });
 
   return () => {
-    const alerts = new Set(state.emergencies.concat(state.selectedAlert ?? []));
-    markers = [...alerts].map((alert) => ({
-      key: alert,
-      kind: state.emergencies.includes(alert) ? "emergency" : "report",
-      name: alert.sender_name,
-      position: state.findPosition(alert),
-      post: alert.post,
-    }));
+    markers = [];
+    // The selected alert comes first, so that it has a marker at its own position.
+    new Set([state.selectedAlert ?? [], state.emergencies].flat()).forEach(addAlert);
     for (const { id, name, post } of state.searchedGuards.slice(0, MAX_SEARCHED_GUARDS)) {
       markers.push({
         key: id,
@@ -55,6 +54,7 @@ export function createMarkers({ contacts, roster }, state, viewport) {
         name,
         position: contacts.byId?.get(id)?.position,
         post,
+        count: 1,
       });
     }
     list.render(markers);
@@ -62,11 +62,37 @@ export function createMarkers({ contacts, roster }, state, viewport) {
     return markers;
   };
 
+  /** @param {Entry} alert */
+  function addAlert(alert) {
+    const position = state.findPosition(alert);
+    const incident = state.findIncident(alert);
+    const kind = state.emergencies.includes(alert) ? "emergency" : "report";
+    const group = markers.find(
+      (marker) =>
+        typeof marker.key === "object" &&
+        marker.kind === kind &&
+        state.findIncident(marker.key) === incident &&
+        getDistanceM(marker.position ?? marker.post, position ?? alert.post) *
+          viewport.pixelsPerMeter <
+          GROUP_RADIUS_PX,
+    );
+    if (group && state.emergencies.length > MAX_LABELLED_MARKERS) group.count++;
+    else
+      markers.push({
+        key: alert,
+        kind,
+        name: alert.sender_name,
+        position,
+        post: alert.post,
+        count: 1,
+      });
+  }
+
   /**
    * @param {HTMLElement} row
    * @param {Marker} marker
    */
-  function updateRow(row, { key, kind, name, position, post }) {
+  function updateRow(row, { key, kind, name, position, post, count }) {
     const point = position ?? post;
     const pixel = viewport.project(point);
     const isOutside = !viewport.contains(pixel);
@@ -81,12 +107,14 @@ export function createMarkers({ contacts, roster }, state, viewport) {
     row.style.translate = `${centerX + dx * ratio}px ${centerY + dy * ratio}px`;
     getSlot(row, "symbol").style.rotate = isOutside ? `${Math.atan2(dy, dx)}rad` : "";
     getSlot(row, "symbol").ariaLabel = name;
+    setText(getSlot(row, "symbol"), count > 1 && !isOutside ? String(count) : "");
     setState(row, kind);
+    row.classList.toggle("group", count > 1);
     row.ariaCurrent = String(key === state.selectedAlert);
     row.classList.toggle("outside", isOutside);
     row.classList.toggle("approximate", !isFresh(position));
     row.classList.toggle("right-half", dx > 0);
-    row.classList.toggle("labelled", markers.length <= MAX_LABELLED_MARKERS);
+    row.classList.toggle("labelled", markers.length <= MAX_LABELLED_MARKERS && count === 1);
     const age = position && !isFresh(position) ? `, ${formatDuration(position.age_ms)} ago` : "";
     const distanceM = Math.round(getDistanceM(viewport.center, point) * (1 - ratio));
     fillSlots(row, {
