@@ -13,8 +13,8 @@ import org.guardmesh.core.platform.Role;
 import org.guardmesh.emulator.Point;
 import org.guardmesh.emulator.Station;
 import org.guardmesh.emulator.Wall;
-import org.guardmesh.lab.report.Markup;
 import org.guardmesh.lab.scenario.Device;
+import org.guardmesh.node.input.Markup;
 
 /**
  * Draws a plan as SVG: a row for each level, with the roster on the left and the plan on the right.

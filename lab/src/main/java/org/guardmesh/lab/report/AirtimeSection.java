@@ -2,6 +2,7 @@ package org.guardmesh.lab.report;
 
 import java.util.List;
 import org.guardmesh.lab.airtime.AirtimeSplit;
+import org.guardmesh.node.input.Markup;
 import org.jspecify.annotations.Nullable;
 
 /** The report's tables of airtime by purpose. */

@@ -29,6 +29,7 @@ import org.guardmesh.node.evidence.export.EventSummary.Outage;
 import org.guardmesh.node.evidence.export.EventSummary.Reply;
 import org.guardmesh.node.evidence.export.EventSummary.VideoWait;
 import org.guardmesh.node.evidence.export.EventSummary.WaitKind;
+import org.guardmesh.node.input.Markup;
 import org.jspecify.annotations.Nullable;
 
 /** Renders a real event in the style of {@link HtmlReport}: no script and no external resource. */
@@ -208,9 +209,10 @@ final class EventPage {
       markup.append("<td class=\"%s\">no", isRequired ? "bad" : "");
     } else {
       markup.append(
-          "<td>%s%s<small><bdi>%s</bdi></small>",
+          "<td>%s%s<small><bdi>%s</bdi></small><small><bdi>%s</bdi></small>",
           reply.uncertaintyMs() > MAX_UNCERTAINTY_MS ? "≤ " : "",
           formatDuration(reply.afterMs()),
+          reply.operator(),
           formatName(reply.device()));
     }
   }
@@ -306,7 +308,7 @@ final class EventPage {
           renderPeriod(
               outage.startMs(), outage.endMs(), outage.isStartKnown() && outage.isEndKnown());
           renderDevice(outage.device(), "");
-          markup.append("<td>%s", outage.position());
+          markup.append("<td><bdi>%s</bdi>", outage.position());
         });
   }
 
@@ -399,7 +401,7 @@ final class EventPage {
 
   private void renderDevice(Device device, String position) {
     markup.append(
-        "<td><bdi>%s</bdi><small>device %d, <bdi>%s</bdi></small><small>%s</small>",
+        "<td><bdi>%s</bdi><small>device %d, <bdi>%s</bdi></small><small><bdi>%s</bdi></small>",
         formatName(device), device.id(), formatZone(device), position);
   }
 

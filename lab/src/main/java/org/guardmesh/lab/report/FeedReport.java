@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.stream.Collectors;
 import org.guardmesh.lab.check.FeedResult;
 import org.guardmesh.lab.scenario.Scenario;
+import org.guardmesh.node.input.Markup;
 
 /** One entry of {@code feeds.json}, and its part of the page. */
 record FeedReport(

@@ -13,6 +13,7 @@ import org.guardmesh.lab.check.CheckResult.AirtimeSample;
 import org.guardmesh.lab.check.Distribution;
 import org.guardmesh.lab.check.Promise;
 import org.guardmesh.lab.scenario.Scenario;
+import org.guardmesh.node.input.Markup;
 
 /** Renders a run as one HTML page with inline SVG, no script and no external resource. */
 final class HtmlReport {

@@ -3,6 +3,7 @@ package org.guardmesh.lab.report;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.guardmesh.node.input.Markup;
 
 /** An SVG chart of up to three lines on linear axes that start at zero. */
 final class LineChart {

@@ -12,6 +12,7 @@ import org.guardmesh.core.platform.Role;
 import org.guardmesh.lab.scenario.Action;
 import org.guardmesh.lab.scenario.Device;
 import org.guardmesh.lab.scenario.Scenario;
+import org.guardmesh.node.input.Markup;
 
 /** Draws the devices at their posts: one map of radio load, and one of each feed's forwarders. */
 final class VenueMap {

@@ -101,8 +101,8 @@ final class ContactLog {
               contact == null ? 0 : recording.getWallTimeMs() - contact.silenceMs(),
               context.getNowUs(),
               directory.getIdentity(device),
-              RecordedAlert.formatPosition(
-                  contact == null ? null : contact.position(), member.post()));
+              RecordedAlert.formatLocation(
+                  directory, contact == null ? null : contact.position(), member.post()));
       outages.put(device, outage);
       recording.addOutage(device, outage.startMs, 0, outage.holder, outage.position);
     }

@@ -1,5 +1,6 @@
 package org.guardmesh.node.evidence;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -8,8 +9,10 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.guardmesh.core.crypto.Directory;
 import org.guardmesh.core.crypto.Identity;
 import org.guardmesh.core.platform.Position;
+import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
@@ -35,8 +38,9 @@ public record RecordedAlert(
     long receivedAtMs,
     @Nullable Identity author,
     String position) {
+  private static final double MAX_LANDMARK_DISTANCE_M = 50;
   private static final Pattern POSITION =
-      Pattern.compile("x (-?[0-9.]+) m, y (-?[0-9.]+) m(?:, level (-?[0-9]+))? ");
+      Pattern.compile("(?:near .+?, )?x (-?[0-9.]+) m, y (-?[0-9.]+) m(?:, level (-?[0-9]+))? ");
 
   /** Orders, cancellations and a responder's answers have the emergency flag too. */
   public boolean isEmergencyAlert() {
@@ -66,10 +70,10 @@ public record RecordedAlert(
   }
 
   static EvidenceRecord encode(
-      AlertApi.Entry entry, Identity author, long wallTimeMs, long clockUs) {
+      AlertApi.Entry entry, Identity author, String position, long wallTimeMs, long clockUs) {
     AlertApi.Draft content = entry.content();
     WireWriter payload = new WireWriter();
-    payload.writeString(formatPosition(entry.content().position(), entry.post()));
+    payload.writeString(position);
     author.encode(payload);
     return new EvidenceRecord(
         EvidenceRecord.RecordType.ALERT,
@@ -115,6 +119,21 @@ public record RecordedAlert(
         .entrySet().stream()
             .map(guard -> guard.getKey() + " " + guard.getValue().name())
             .collect(Collectors.joining(", "));
+  }
+
+  /** Formats a position after the zone of the nearest post on its level, if there is one. */
+  static String formatLocation(
+      Directory directory, AlertApi.@Nullable ReportedPosition reported, Position post) {
+    Position point = reported == null ? post : reported.position();
+    return directory.getRoster().listMembers().stream()
+            .filter(member -> member.role() == Role.GUARD && member.post().level() == point.level())
+            .min(Comparator.comparingDouble(member -> member.post().getDistanceM(point)))
+            .filter(member -> member.post().getDistanceM(point) <= MAX_LANDMARK_DISTANCE_M)
+            .map(member -> directory.getIdentity(member.id()).zone())
+            .filter(zone -> !zone.isEmpty())
+            .map(zone -> "near " + zone + ", ")
+            .orElse("")
+        + formatPosition(reported, post);
   }
 
   static String formatPosition(AlertApi.@Nullable ReportedPosition reported, Position post) {

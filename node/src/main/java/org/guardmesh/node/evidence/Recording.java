@@ -119,7 +119,12 @@ final class Recording implements Archive {
       Member sender = directory.getRoster().findMember(entry.sender());
       author = new Identity(sender == null ? "" : sender.name(), "", "");
     }
-    return RecordedAlert.encode(entry, author, getWallTimeMs(), context.getNowUs());
+    // The search for a zone is linear, and most records are replies from a screen's desk.
+    String position =
+        entry.content().kind() == AlertApi.Kind.ALERT || entry.content().position() != null
+            ? RecordedAlert.formatLocation(directory, entry.content().position(), entry.post())
+            : RecordedAlert.formatPosition(null, entry.post());
+    return RecordedAlert.encode(entry, author, position, getWallTimeMs(), context.getNowUs());
   }
 
   /** {@code endMs} is 0 while the outage lasts. */

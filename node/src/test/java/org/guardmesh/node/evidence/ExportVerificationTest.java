@@ -77,7 +77,7 @@ class ExportVerificationTest extends RecordingTestBase {
         verifyZip(createZip(prefix, Map.of("fight/", new byte[0])));
 
     assertThat(result.problems()).isEmpty();
-    assertThat(result.fileCount()).isEqualTo(2);
+    assertThat(result.fileCount()).isEqualTo(3);
   }
 
   @ParameterizedTest
@@ -147,7 +147,7 @@ class ExportVerificationTest extends RecordingTestBase {
             new ExportManifest.Verification(
                 authority.getRoster().findMember(SCREEN),
                 authority.getRoster().getVenueId(),
-                2,
+                3,
                 List.of(),
                 List.of()));
 
@@ -163,7 +163,7 @@ class ExportVerificationTest extends RecordingTestBase {
     Files.delete(output.resolve("timeline.csv"));
     Files.write(
         output.resolve("SHA256SUMS"),
-        Files.readAllLines(output.resolve("SHA256SUMS")).subList(0, 1));
+        Files.readAllLines(output.resolve("SHA256SUMS")).subList(0, 2));
     assertThat(listProblems()).singleElement().asString().endsWith("SHA256SUMS was changed");
   }
 

@@ -29,6 +29,8 @@ class IncidentEvidenceTest extends ScriptedRecordingTestBase {
     addRecordAt(8, 0, "resolve", "", "incident_closed", dispatchId, "");
     addSpeech(9000, 7, "tunnel");
     addSpeech(9500, 8, "emergency-7");
+    addSpeech(9700, 5, "incident-7-0500-2");
+    addSpeech(9900, 6, "incident-9-0500-3");
     writeSegment(11_000);
   }
 
@@ -37,6 +39,13 @@ class IncidentEvidenceTest extends ScriptedRecordingTestBase {
     assertThat(exportTimeline(ExportSelection.ofAlert(firstId)))
         .contains("Go to Ann", "on_scene", "incident_closed", "outcome | " + secondId)
         .doesNotContain("crush", "tunnel", "elsewhere");
+  }
+
+  @Test
+  void alertHasTheSpeechOfItsRespondersUnderAnEarlierNameOfTheirTalkgroup() throws IOException {
+    assertThat(exportTimeline(ExportSelection.ofAlert(firstId)))
+        .contains("incident-7-0500-2")
+        .doesNotContain("incident-9-0500-3");
   }
 
   @Test

@@ -144,7 +144,7 @@ class EvidencePageTest {
     Waits.waitUntil("the download is complete", () -> zip.toFile().length() > 0);
     ExportManifest.Verification verification = ExportManifest.verifyExport(zip);
     assertThat(verification.problems()).isEmpty();
-    assertThat(verification.fileCount()).isEqualTo(2);
+    assertThat(verification.fileCount()).isEqualTo(3);
     assertThat(wall.getTexts("#export-outcome").get(0)).doesNotContain("may hold");
 
     nodes.stopNode(1);

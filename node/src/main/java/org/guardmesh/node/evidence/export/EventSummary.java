@@ -32,10 +32,11 @@ public record EventSummary(
   /**
    * The first acknowledgement or resolution.
    *
+   * @param operator the name that the wall had, or an empty string
    * @param afterMs the longest time that it may have taken
    * @param uncertaintyMs how much shorter that time may be
    */
-  public record Reply(Device device, long afterMs, long uncertaintyMs) {}
+  public record Reply(Device device, String operator, long afterMs, long uncertaintyMs) {}
 
   /** Whether the sender's live video reached the recorder during an incident, or why not. */
   public enum PictureState {

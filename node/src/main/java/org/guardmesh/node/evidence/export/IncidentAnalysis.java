@@ -294,6 +294,7 @@ final class IncidentAnalysis {
     }
     long longestMs = Math.max(0, reply.latestMs() - dated.earliestMs());
     long shortestMs = Math.max(0, reply.earliestMs() - dated.latestMs());
-    return new Reply(getAuthor(index, reply), longestMs, longestMs - shortestMs);
+    return new Reply(
+        getAuthor(index, reply), reply.alert().text(), longestMs, longestMs - shortestMs);
   }
 }

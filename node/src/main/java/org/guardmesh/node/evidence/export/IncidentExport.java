@@ -171,15 +171,18 @@ public final class IncidentExport {
     }
     DataDirectory.createDirectory(outputDirectory.toAbsolutePath());
     timeline.writeCsv(outputDirectory.resolve(TIMELINE_FILE_NAME));
+    Summary summary =
+        new Summary(
+            videoCount,
+            voiceCount,
+            timeline.listRows(Timeline.PHOTO).size(),
+            timeline.listRows("alert").size(),
+            timeline.listRows(Timeline.GAP).size(),
+            timeline.listRows(Timeline.PENDING).size(),
+            credentials != null);
+    CoverPage.writePage(outputDirectory, timeline, summary);
     ExportManifest.writeManifest(outputDirectory, credentials);
-    return new Summary(
-        videoCount,
-        voiceCount,
-        timeline.listRows(Timeline.PHOTO).size(),
-        timeline.listRows("alert").size(),
-        timeline.listRows(Timeline.GAP).size(),
-        timeline.listRows(Timeline.PENDING).size(),
-        credentials != null);
+    return summary;
   }
 
   /** Marks the parts of the period that lie outside the recording's segments. */

@@ -20,8 +20,8 @@ final class MediaFilter {
   /** The selected alert, or every alert of its incident. */
   final List<RecordedAlert> members;
 
-  /** The channels of the emergencies among {@link #members}. */
-  private final Set<String> emergencyChannels = new HashSet<>();
+  /** The channels of the emergencies among {@link #members}, and their incident's talkgroup. */
+  private final Set<String> incidentTalkgroups = new HashSet<>();
 
   /** The signed-in authors of {@link #members}. */
   private final Set<String> authorIds = new HashSet<>();
@@ -65,6 +65,9 @@ final class MediaFilter {
         alert == null || members.size() > 1 || requested.toMs() != Long.MAX_VALUE
             ? Long.MAX_VALUE
             : alerts.estimateEndMs(alert);
+    if (alert != null) {
+      incidentTalkgroups.addAll(alerts.getIncidents().listTalkgroups(alert.id()));
+    }
     Set<Integer> devices = new TreeSet<>(incident.devices());
     long fromMs = incident.fromMs();
     long toMs = incident.toMs();
@@ -76,7 +79,7 @@ final class MediaFilter {
       toMs = Math.max(toMs, part.toMs());
       devices.add(member.sender());
       if (member.isEmergency()) {
-        emergencyChannels.add(Talkgroups.getEmergencyName(member.sender()));
+        incidentTalkgroups.add(Talkgroups.getEmergencyName(member.sender()));
       }
       String authorId = getStaffId(member.author());
       if (authorId.isEmpty()) {
@@ -96,12 +99,12 @@ final class MediaFilter {
 
   /** Returns whether any device can have selected media, also one that is not named. */
   boolean coversAllDevices() {
-    return selection.devices().isEmpty() || !emergencyChannels.isEmpty();
+    return selection.devices().isEmpty() || !incidentTalkgroups.isEmpty();
   }
 
   /** Returns whether media with this codec or talkgroup is read at all. */
   boolean isCandidate(int device, boolean isVoice, String label) {
-    return selection.includesDevice(device) || (isVoice && emergencyChannels.contains(label));
+    return selection.includesDevice(device) || (isVoice && incidentTalkgroups.contains(label));
   }
 
   /** Returns false for what other people captured on a device that the alert's author also held. */
@@ -113,7 +116,7 @@ final class MediaFilter {
   }
 
   private boolean isRequested(int device, Frame frame) {
-    return requestedDevices.contains(device) || emergencyChannels.contains(frame.label());
+    return requestedDevices.contains(device) || incidentTalkgroups.contains(frame.label());
   }
 
   /** Returns why an incident leaves out {@code frame}, or null if it does not. */

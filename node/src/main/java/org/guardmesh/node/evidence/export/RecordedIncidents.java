@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.guardmesh.core.crypto.Identity;
+import org.guardmesh.core.crypto.Talkgroups;
 import org.guardmesh.core.service.alert.AlertApi.Entry;
 import org.guardmesh.core.service.incident.Incident;
 import org.guardmesh.core.service.incident.IncidentAction;
@@ -41,6 +42,14 @@ final class RecordedIncidents {
         : incident.alerts().stream()
             .map(member -> Objects.requireNonNull(index.alertsById.get(member.id())))
             .toList();
+  }
+
+  /** Returns each name that the talkgroup of the incident of {@code alertId} can have had. */
+  List<String> listTalkgroups(String alertId) {
+    Incident incident = findIncident(alertId);
+    return incident == null
+        ? List.of()
+        : incident.alerts().stream().map(alert -> Talkgroups.getIncidentName(alert.id())).toList();
   }
 
   /** Returns the IDs of the dispatches, changes and answers of the incident of {@code alertId}. */

@@ -63,6 +63,19 @@ final class Timeline {
         String detail) {
       return new Row(startMs, Math.max(startMs, endMs), event, device, holder, "", detail, "", "");
     }
+
+    private Row shiftTimes(long offsetMs) {
+      return new Row(
+          startMs + offsetMs,
+          endMs + offsetMs,
+          event,
+          device,
+          holder,
+          subject,
+          detail,
+          file,
+          position);
+    }
   }
 
   Timeline(RecordingClock clock) {
@@ -105,20 +118,25 @@ final class Timeline {
         extension);
   }
 
-  /** Writes the rows in true order, each on the wall clock of its start. */
+  /** Returns the rows in true order, each on the wall clock of its start. */
+  List<Row> listWallClockRows() {
+    return rows.stream()
+        .sorted(Comparator.comparingLong(Row::startMs))
+        .map(row -> row.shiftTimes(clock.getWallOffsetMs(row.startMs)))
+        .toList();
+  }
+
   void writeCsv(Path file) throws IOException {
-    rows.sort(Comparator.comparingLong(Row::startMs));
     try (Writer writer = Files.newBufferedWriter(file)) {
       // The byte order mark makes spreadsheets read UTF-8.
       writer.write(
           "\uFEFFstart_utc,end_utc,event,device,name,subject,detail,file,staff_id,zone,position\r\n");
-      for (Row row : rows) {
-        long offsetMs = clock.getWallOffsetMs(row.startMs);
+      for (Row row : listWallClockRows()) {
         Identity holder = Objects.requireNonNullElse(row.holder, new Identity("", "", ""));
         writer.write(
             Stream.of(
-                    formatTime(row.startMs + offsetMs),
-                    formatTime(row.endMs + offsetMs),
+                    formatTime(row.startMs),
+                    formatTime(row.endMs),
                     row.event,
                     row.device == 0 ? "" : Integer.toString(row.device),
                     holder.name(),

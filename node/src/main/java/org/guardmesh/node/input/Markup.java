@@ -1,4 +1,4 @@
-package org.guardmesh.lab.report;
+package org.guardmesh.node.input;
 
 import java.util.Arrays;
 import java.util.Locale;
