@@ -1,6 +1,6 @@
 # One owner for airtime
 
-All figures are simulated, on the field profile unless a scenario says otherwise. "±" is a standard error. [media.md](../../docs/internals/media.md#flow-control) has the rules.
+All figures are simulated, on the field profile unless a scenario says otherwise. "±" is a standard error. [media.md](../../docs/internals/overload.md#signals) has the rules.
 
 ## Problem
 
