@@ -87,7 +87,7 @@ Previews now leave right after pinned feeds, and forwarders drop the parts of a 
 
 ## What is left
 
-[docs/nights.md](../../docs/reference/nights.md#results) has the paired scores of all changes together; the controller was not scored alone on unseen nights. Ordinary night 21039 is a regression: restarted devices signal overdue alerts, and all three feeds stop on their way to command. The pause for alerts is still total, and now also reaches the source.
+[docs/nights.md](../../docs/reference/nights.md#results) has the paired scores of all changes together; the controller was not scored alone on unseen nights. The regression of ordinary night 21039 is [fixed](../bugs/alerts/catch-up-suspends-media.md).
 
 - **60 presses.** Speech grows for 10 s after the tiles have been admitted, and shedding starts only at the overload. Every feed in the area then stalls for about 1 s. Feeds should yield as each talker starts, from its claim.
 - **Crowds.** The fourth and fifth emergency have an allowance, so `panic-crush` admits five feeds where three fit. A tolerance share of 0.25 for late voice, in place of 0.6, gained nothing (2 seeds). The expected load of a feed must follow the density.

@@ -10,10 +10,10 @@ import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.platform.TokenBucket;
 import org.guardmesh.core.service.alert.AlertCounter;
 import org.guardmesh.core.service.alert.channel.LagTracker.LinkState;
-import org.guardmesh.core.service.alert.channel.LagTracker.Remedy;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.VoiceFrame;
 import org.guardmesh.core.wire.Message;
@@ -22,8 +22,9 @@ import org.guardmesh.core.wire.Message;
  * Takes this node's share of the radio from media while alerts around it are overdue.
  *
  * <p>Access classes do not protect alerts from hidden terminals, and without interface signals a
- * node can misjudge the load. A lag that persists is direct evidence, so video stops first, and
- * voice if that does not help. The {@link LagTracker} tells such a lag from one with another cause.
+ * node can misjudge the load. A lag that persists is direct evidence, so routine video yields
+ * first, then all video, then voice. The {@link LagTracker} tells such a lag from one with another
+ * cause.
  *
  * <p>A notice extends the suspension to the neighbors, whose frames collide with the repair here
  * although they may not hear the device that lags.
@@ -32,11 +33,11 @@ public final class MediaPreemption {
   /** A record that a neighbor has held for this long should have arrived. */
   public static final long OVERDUE_US = 700_000;
 
-  /**
-   * Fewer records fit in a datagram or two, which gets through a crowd's own media in time. They
-   * suspend it only once they have stayed missing, or on a jammed channel.
-   */
+  /** Fewer records fit in a datagram or two, which gets through a crowd's own media in time. */
   public static final int BURST_RECORD_COUNT = 12;
+
+  /** Records that arrive within this period form a burst. */
+  public static final long BURST_PERIOD_US = 2_000_000;
 
   /** About a quarter of the frames are lost on such a link, even on an idle channel. */
   private static final int POOR_LINK_COST = 3 * Neighbor.UNIT_COST;
@@ -70,6 +71,7 @@ public final class MediaPreemption {
   private long beaconNoticeUntilUs;
   private long expectedCount;
   private long expectedSinceUs;
+  private long catchUpUntilUs = Timer.DISTANT_PAST_US;
 
   public MediaPreemption(NodeContext context, LinkLayer link) {
     this.context = context;
@@ -88,6 +90,9 @@ public final class MediaPreemption {
     if (ownCount >= expectedCount) {
       expectedSinceUs = nowUs;
       expectedCount = neighborCount;
+      if (neighborCount - ownCount >= BURST_RECORD_COUNT) {
+        catchUpUntilUs = nowUs + BURST_PERIOD_US;
+      }
     } else if (nowUs - expectedSinceUs > OVERDUE_US) {
       onOwnLag(neighbor, neighborCount - ownCount, link.getLoadMonitor().isSaturated());
     }
@@ -113,34 +118,49 @@ public final class MediaPreemption {
     onOwnLag(peer, missingCount, link.getLoadMonitor().isJammed());
   }
 
-  /** Notes a burst of records on a crowded channel, of which some are certain to be overdue. */
+  /**
+   * Notes a burst of records on a crowded channel. Some are certain to become overdue, unless the
+   * burst is this node's own catch-up.
+   */
   public void onCrowdBurst() {
-    onOverdue(context.getDeviceId(), BURST_RECORD_COUNT, LinkState.GOOD, true);
+    if (context.getNowUs() < catchUpUntilUs) {
+      onOverdue(context.getDeviceId(), BURST_RECORD_COUNT, LinkState.GOOD, true);
+    } else {
+      suspendAround(FlowClass.VOICE, true);
+    }
   }
 
   /** Notes that {@code deviceId} lacks {@code lagCount} records, some of them overdue. */
   void onOverdue(int deviceId, long lagCount, LinkState linkState, boolean isSaturated) {
-    long nowUs = context.getNowUs();
     LoadMonitor load = link.getLoadMonitor();
     double busyShare = isSaturated || load.isCollapsed() ? 1 : load.getBusyShare();
-    Remedy remedy = lags.addReport(deviceId, lagCount, linkState, busyShare, nowUs);
-    boolean isBurst = lagCount >= BURST_RECORD_COUNT;
     // The collisions of a collapsed channel stop the repair of a burst as a jam does.
-    boolean isJammed = (isBurst && load.isCollapsed()) || (isSaturated && load.isJammed());
-    boolean isShortLag = lagCount <= LagTracker.MAX_LAG_COUNT;
-    // A brief saturation can be the mesh's own traffic, such as a catch-up or a keyframe.
-    boolean isFull =
-        isJammed || (isSaturated && isBurst && isShortLag && linkState == LinkState.GOOD);
-    if (link.isCrowded() && isShortLag) {
+    boolean isJammed =
+        (lagCount >= BURST_RECORD_COUNT && load.isCollapsed()) || (isSaturated && load.isJammed());
+    FlowClass firstClass =
+        lags.addReport(
+            deviceId,
+            lagCount,
+            isJammed ? LinkState.JAMMED : linkState,
+            busyShare,
+            context.getNowUs());
+    if (firstClass != null) {
+      suspendAround(firstClass, isJammed);
+    }
+  }
+
+  /** Suspends {@code firstClass} here and at the neighbors, whose voice yields only in a jam. */
+  private void suspendAround(FlowClass firstClass, boolean isJammed) {
+    long nowUs = context.getNowUs();
+    boolean stopsVoice = firstClass == FlowClass.VOICE;
+    if (stopsVoice && link.isCrowded()) {
       beaconNoticeUntilUs = nowUs + LagTracker.REPORT_GAP_US;
     }
-    if ((isFull || remedy != Remedy.NONE)
-        && trySuspend(isFull || remedy == Remedy.VIDEO_AND_VOICE)
-        && (isJammed || remedy != Remedy.NONE)
-        && isShortLag
-        && nowUs >= nextNoticeUs) {
-      postponeNotice();
-      link.broadcast(Medium.RADIO, TrafficClass.ALERT, new OverdueNotice(isJammed), nextNoticeUs);
+    if (trySuspend(firstClass) && nowUs >= nextNoticeUs) {
+      postponeNotice(firstClass);
+      OverdueNotice notice =
+          new OverdueNotice(stopsVoice && !isJammed ? FlowClass.PINNED_BASE : firstClass);
+      link.broadcast(Medium.RADIO, TrafficClass.ALERT, notice, nextNoticeUs);
     }
   }
 
@@ -157,24 +177,29 @@ public final class MediaPreemption {
 
   /** A notice is not passed on, and replaces this node's own for a while. */
   private void onNotice(Neighbor sender, OverdueNotice notice) {
-    postponeNotice();
-    trySuspend(notice.stopsVoice());
+    postponeNotice(notice.firstClass());
+    trySuspend(notice.firstClass());
   }
 
-  private void postponeNotice() {
-    nextNoticeUs =
-        context.getNowUs() + (link.isCrowded() ? CROWD_NOTICE_INTERVAL_US : NOTICE_INTERVAL_US);
+  /** The long interval of a crowd must not delay the notice of the next step. */
+  private void postponeNotice(FlowClass firstClass) {
+    boolean isLong = firstClass == FlowClass.VOICE && link.isCrowded();
+    nextNoticeUs = context.getNowUs() + (isLong ? CROWD_NOTICE_INTERVAL_US : NOTICE_INTERVAL_US);
   }
 
   private void appendNotice(Medium medium, List<Message> beacon) {
     if (medium == Medium.RADIO && context.getNowUs() < beaconNoticeUntilUs) {
-      beacon.add(new OverdueNotice(true));
+      beacon.add(new OverdueNotice(FlowClass.VOICE));
     }
   }
 
-  private boolean trySuspend(boolean stopsVoice) {
+  /** Video alone yields for one step, which is a pause: it becomes a stop only if it is renewed. */
+  private boolean trySuspend(FlowClass firstClass) {
     long nowUs = context.getNowUs();
-    long untilUs = nowUs + (link.isColliding() ? CROWD_SUSPENSION_US : SUSPENSION_US);
+    boolean stopsVoice = firstClass == FlowClass.VOICE;
+    long durationUs =
+        !stopsVoice ? LagTracker.STEP_US : link.isColliding() ? CROWD_SUSPENSION_US : SUSPENSION_US;
+    long untilUs = nowUs + durationUs;
     if (!budget.tryTake((double) Math.max(0, untilUs - Math.max(nowUs, suspendedUntilUs)), nowUs)) {
       return false;
     }
@@ -182,13 +207,15 @@ public final class MediaPreemption {
     suspendedUntilUs = Math.max(suspendedUntilUs, untilUs);
     if (stopsVoice) {
       // Only a jam leaves so little that alerts cannot pass beside emergency speech.
-      FlowClass firstClass =
-          link.getLoadMonitor().isJammed() ? FlowClass.EMERGENCY_VOICE : FlowClass.VOICE;
-      listener.accept(CongestionSignal.createForAlerts(firstClass, untilUs - nowUs));
+      boolean isJammed = link.getLoadMonitor().isJammed();
+      listener.accept(
+          CongestionSignal.createForAlerts(
+              isJammed ? FlowClass.EMERGENCY_VOICE : firstClass, durationUs));
+      listener.accept(
+          CongestionSignal.createForAlerts(FlowClass.PINNED_BASE, durationUs + VIDEO_EXTENSION_US));
+    } else {
+      listener.accept(CongestionSignal.createForAlerts(firstClass, durationUs));
     }
-    listener.accept(
-        CongestionSignal.createForAlerts(
-            FlowClass.PINNED_BASE, untilUs - nowUs + (stopsVoice ? VIDEO_EXTENSION_US : 0)));
     return true;
   }
 }

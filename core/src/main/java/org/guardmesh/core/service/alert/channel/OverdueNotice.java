@@ -1,13 +1,17 @@
 package org.guardmesh.core.service.alert.channel;
 
+import org.guardmesh.core.airtime.FlowClass;
 import org.guardmesh.core.wire.Message;
 import org.guardmesh.core.wire.MessageType;
 import org.guardmesh.core.wire.WireWriter;
 
-/** Asks the radio neighbors to suspend video, and voice too if {@code stopsVoice}. */
-record OverdueNotice(boolean stopsVoice) implements Message {
+/** Asks the radio neighbors to suspend {@code firstClass} and all later classes. */
+record OverdueNotice(FlowClass firstClass) implements Message {
   static final MessageType<OverdueNotice> TYPE =
-      new MessageType<>(44, reader -> new OverdueNotice(reader.readU8() != 0));
+      new MessageType<>(
+          44,
+          reader ->
+              new OverdueNotice(FlowClass.values()[reader.readVarint(FlowClass.BULK.ordinal())]));
 
   @Override
   public MessageType<?> getType() {
@@ -16,6 +20,6 @@ record OverdueNotice(boolean stopsVoice) implements Message {
 
   @Override
   public void encode(WireWriter writer) {
-    writer.writeU8(stopsVoice ? 1 : 0);
+    writer.writeVarint(firstClass.ordinal());
   }
 }

@@ -58,8 +58,6 @@ public final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.Beaco
 
   private static final int MAX_URGENT_IDS = 8;
 
-  private static final long CROWD_BURST_PERIOD_US = 2_000_000;
-
   private final NodeContext context;
   private final LinkLayer linkLayer;
   private final AlertLink link;
@@ -116,7 +114,7 @@ public final class DigestAnnouncer implements AlertLog.Observer, LinkLayer.Beaco
 
   /** Returns whether more records arrive than floods can carry on a crowded channel. */
   public boolean isCrowdBurst() {
-    return hasAppendedAlerts(MediaPreemption.BURST_RECORD_COUNT, CROWD_BURST_PERIOD_US)
+    return hasAppendedAlerts(MediaPreemption.BURST_RECORD_COUNT, MediaPreemption.BURST_PERIOD_US)
         && (link.isCrowded() || (link.isDense() && link.isCollapsed()));
   }
 

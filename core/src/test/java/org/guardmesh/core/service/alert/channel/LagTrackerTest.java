@@ -2,8 +2,9 @@ package org.guardmesh.core.service.alert.channel;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.guardmesh.core.airtime.FlowClass;
 import org.guardmesh.core.service.alert.channel.LagTracker.LinkState;
-import org.guardmesh.core.service.alert.channel.LagTracker.Remedy;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -13,35 +14,48 @@ final class LagTrackerTest {
 
   @ParameterizedTest
   @CsvSource({
-    "GOOD, 0.5, 400, 500, NONE",
-    "GOOD, 0.5, 400, 600, VIDEO",
-    "GOOD, 0.5, 401, 600, NONE",
-    "GOOD, 0.5, 1, 1200, VIDEO",
-    "GOOD, 0.5, 1, 1300, VIDEO_AND_VOICE",
-    "GOOD, 0.5, 1, 3500, VIDEO_AND_VOICE",
-    "GOOD, 0.5, 1, 3600, NONE",
-    "GOOD, 0.4, 1, 2000, NONE",
-    "GOOD, 0.4, 1, 2100, VIDEO",
-    "GOOD, 0.25, 1, 2100, NONE",
-    "UNSETTLED, 0.5, 1, 2000, NONE",
-    "UNSETTLED, 0.5, 1, 2100, VIDEO",
-    "POOR, 0.6, 1, 2100, NONE",
-    "POOR, 0.7, 1, 2000, NONE",
-    "POOR, 0.7, 1, 2100, VIDEO"
+    "GOOD, 0.5, 400, 500,",
+    "GOOD, 0.5, 400, 600, BASE",
+    "GOOD, 0.5, 401, 600,",
+    "GOOD, 0.5, 1, 800, BASE",
+    "GOOD, 0.5, 1, 900, PINNED_BASE",
+    "GOOD, 0.5, 1, 1200, PINNED_BASE",
+    "GOOD, 0.5, 1, 1300, VOICE",
+    "GOOD, 0.5, 1, 3500, VOICE",
+    "GOOD, 0.5, 1, 3600,",
+    "GOOD, 0.4, 1, 2000,",
+    "GOOD, 0.4, 1, 2100, BASE",
+    "GOOD, 0.25, 1, 2100,",
+    "UNSETTLED, 0.5, 1, 2000,",
+    "UNSETTLED, 0.5, 1, 2100, BASE",
+    "POOR, 0.6, 1, 2100,",
+    "POOR, 0.7, 1, 2000,",
+    "POOR, 0.7, 1, 2100, BASE",
+    "JAMMED, 1, 1, 300,",
+    "JAMMED, 1, 1, 500, BASE",
+    "JAMMED, 1, 1, 700, PINNED_BASE",
+    "JAMMED, 1, 1, 800, VOICE",
+    "JAMMED, 1, 1, 8000, VOICE",
+    "JAMMED, 1, 401, 8000,"
   })
-  void selectsTheRemedyForAConstantLag(
-      LinkState linkState, double busyShare, int lagCount, int lagMs, Remedy expected) {
-    Remedy remedy = null;
+  void selectsTheFirstClassForAConstantLag(
+      LinkState linkState,
+      double busyShare,
+      int lagCount,
+      int lagMs,
+      @Nullable FlowClass expected) {
+    FlowClass firstClass = null;
     for (int timeMs = 0; timeMs <= lagMs; timeMs += 100) {
-      remedy = tracker.addReport(1, lagCount, linkState, busyShare, 7_000_000 + timeMs * 1000L);
+      firstClass = tracker.addReport(1, lagCount, linkState, busyShare, 7_000_000 + timeMs * 1000L);
     }
 
-    assertThat(remedy).isEqualTo(expected);
+    assertThat(firstClass).isEqualTo(expected);
   }
 
   @ParameterizedTest
-  @CsvSource({"59, NONE", "60, VIDEO"})
-  void suspendsNothingForALagThatEndsSoonAtItsRate(int remainingCount, Remedy expected) {
+  @CsvSource({"59,", "60, PINNED_BASE"})
+  void suspendsNothingForALagThatEndsSoonAtItsRate(
+      int remainingCount, @Nullable FlowClass expected) {
     addReport(1, 100, 0);
 
     assertThat(addReport(1, remainingCount, 1000)).isEqualTo(expected);
@@ -51,12 +65,20 @@ final class LagTrackerTest {
   void startsANewEpisodeAfterAGapAndForEachDevice() {
     addReport(1, 5, 0);
 
-    assertThat(addReport(2, 5, 900)).isEqualTo(Remedy.NONE);
-    assertThat(addReport(1, 5, 1001)).isEqualTo(Remedy.NONE);
-    assertThat(addReport(2, 5, 1500)).isEqualTo(Remedy.VIDEO);
+    assertThat(addReport(2, 5, 900)).isNull();
+    assertThat(addReport(1, 5, 1001)).isNull();
+    assertThat(addReport(2, 5, 1500)).isEqualTo(FlowClass.BASE);
   }
 
-  private Remedy addReport(int deviceId, int lagCount, long timeMs) {
+  @ParameterizedTest
+  @CsvSource({"3000, VOICE", "3001,"})
+  void episodeOutlastsALongerGapInAJam(int gapMs, @Nullable FlowClass expected) {
+    tracker.addReport(1, 1, LinkState.JAMMED, 1, 0);
+
+    assertThat(tracker.addReport(1, 1, LinkState.JAMMED, 1, gapMs * 1000L)).isEqualTo(expected);
+  }
+
+  private @Nullable FlowClass addReport(int deviceId, int lagCount, long timeMs) {
     return tracker.addReport(deviceId, lagCount, LinkState.GOOD, 0.5, timeMs * 1000);
   }
 }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.guardmesh.core.airtime.FlowClass;
 import org.guardmesh.core.airtime.FlowRank;
+import org.guardmesh.core.airtime.FlowState;
 import org.guardmesh.core.airtime.RadioAirtime;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
@@ -45,8 +46,39 @@ final class MediaPreemptionTest {
   }
 
   @Test
+  void suspendsNothingForADeviceThatCatchesUp() {
+    Neighbor neighbor = links.get(0).getNeighbors().get(0);
+    for (int lagCount : new int[] {40, 20, 2}) {
+      preemptions.get(0).onNeighborOverdue(neighbor, lagCount);
+      network.runForMs(150);
+      assertThat(airtimes).noneMatch(airtime -> isSuspended(airtime, FlowClass.BASE));
+    }
+  }
+
+  @Test
+  void suspendsNothingForTheBurstOfItsOwnCatchUp() {
+    preemptions.get(0).onNeighborAhead(links.get(0).getNeighbors().get(0), 10, 30);
+    preemptions.get(0).onCrowdBurst();
+
+    assertThat(isSuspended(airtimes.get(0), FlowClass.BASE)).isFalse();
+  }
+
+  @Test
+  void pausesOnlyRoutineVideoFirstAndStopsNothing() {
+    reportTwice(
+        400, () -> preemptions.get(0).onOverdue(LAGGING_ID, 1, LagTracker.LinkState.GOOD, true));
+    network.runForMs(100);
+
+    assertThat(airtimes)
+        .map(airtime -> getState(airtime, FlowClass.BASE).phase())
+        .containsExactly(FlowState.Phase.PAUSED, FlowState.Phase.PAUSED, FlowState.Phase.PENDING);
+    assertThat(airtimes).noneMatch(airtime -> isSuspended(airtime, FlowClass.EMERGENCY_BASE));
+  }
+
+  @Test
   void suspendsMediaForOneHopAndNeverAlerts() {
-    preemptions.get(0).onOverdue(LAGGING_ID, 1, LagTracker.LinkState.GOOD, true);
+    reportTwice(
+        800, () -> preemptions.get(0).onOverdue(LAGGING_ID, 1, LagTracker.LinkState.GOOD, true));
     network.runForMs(100);
 
     assertThat(airtimes)
@@ -73,14 +105,18 @@ final class MediaPreemptionTest {
     assertThat(isVoiceSuspended(airtimes.get(0))).as("two short lags").isFalse();
 
     network.runForMs(200);
-    preemption.onNeighborAhead(holder, 11, 12);
+    reportTwice(800, () -> preemption.onNeighborAhead(holder, 11, 12));
     assertThat(isVoiceSuspended(airtimes.get(0))).isTrue();
   }
 
   @Test
   void suspendsMediaForAnOverdueNeighborAndForAStalledRepair() {
-    preemptions.get(0).onNeighborOverdue(links.get(0).getNeighbors().get(0), 1);
-    preemptions.get(2).onRepairStalled(links.get(2).getNeighbors().get(0), 1);
+    reportTwice(
+        800,
+        () -> {
+          preemptions.get(0).onNeighborOverdue(links.get(0).getNeighbors().get(0), 1);
+          preemptions.get(2).onRepairStalled(links.get(2).getNeighbors().get(0), 1);
+        });
 
     assertThat(airtimes)
         .map(MediaPreemptionTest::isVoiceSuspended)
@@ -89,7 +125,9 @@ final class MediaPreemptionTest {
 
   @Test
   void sendsNoNoticeForALongBacklog() {
-    preemptions.get(0).onOverdue(LAGGING_ID, 10_000, LagTracker.LinkState.GOOD, true);
+    reportTwice(
+        800,
+        () -> preemptions.get(0).onOverdue(LAGGING_ID, 10_000, LagTracker.LinkState.GOOD, true));
     network.runForMs(100);
 
     assertThat(isVoiceSuspended(airtimes.get(1))).isFalse();
@@ -115,8 +153,8 @@ final class MediaPreemptionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"11, 500, false", "11, 800, true", "12, 100, true"})
-  void briefSaturationSuspendsVideoAtOnceOnlyForABurst(
+  @CsvSource({"11, 500, false", "11, 800, true", "12, 500, false", "12, 800, true"})
+  void briefSaturationSuspendsVideoOnlyForALagThatPersists(
       int lagCount, int lagMs, boolean isSuspensionExpected) {
     assertThat(isVideoSuspendedAfterLag(10, lagCount, lagMs, true)).isEqualTo(isSuspensionExpected);
   }
@@ -155,8 +193,17 @@ final class MediaPreemptionTest {
   }
 
   private static boolean isSuspended(RadioAirtime airtime, FlowClass flowClass) {
-    return airtime.getState(airtime.createFlow(FlowRank.getFirst(flowClass), flow -> {})).cause()
-        != null;
+    return getState(airtime, flowClass).cause() != null;
+  }
+
+  private static FlowState getState(RadioAirtime airtime, FlowClass flowClass) {
+    return airtime.getState(airtime.createFlow(FlowRank.getFirst(flowClass), flow -> {}));
+  }
+
+  private void reportTwice(int intervalMs, Runnable report) {
+    report.run();
+    network.runForMs(intervalMs);
+    report.run();
   }
 
   private static MediaPreemption createPreemption(
