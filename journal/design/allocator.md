@@ -3,7 +3,7 @@
 Superseded by [flow-controller](flow-controller.md): "Now" below is the build of this entry, whose allocator has been deleted.
 
 All figures are simulated. Each row compares two builds that differ in that mechanism alone, on 1 to 3 seeds unless it says otherwise. Rows come from
-different builds, so they do not add up. [performance.md](../../docs/reference/performance.md) has the final figures.
+different builds, so they do not add up. [performance.md](earlier-figures.md#fixed-scenarios-of-release-050) has the final figures.
 
 ## Old and new
 

@@ -1,6 +1,6 @@
 # Limits and goals that are still missed
 
-[performance.md](../../docs/reference/performance.md) has the figures. This entry says what limits each one, what was tried, and what to try next.
+[performance.md](earlier-figures.md#fixed-scenarios-of-release-050) has the figures. This entry says what limits each one, what was tried, and what to try next.
 
 | Miss | What limits it | Tried | Next |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # Terminating flows on what happens, not on a prediction
 
-All figures are simulated. [media.md](../../docs/internals/overload.md#signals) has the resulting rules, and [performance.md](../../docs/reference/performance.md) the final figures.
+All figures are simulated. [media.md](../../docs/internals/overload.md#signals) has the resulting rules, and [performance.md](earlier-figures.md#fixed-scenarios-of-release-050) the final figures.
 
 ## The problem
 
