@@ -137,6 +137,7 @@ A file's name starts with the bug's ID, if it has one. The ID's prefix is not it
 - [independent-check](design/independent-check.md): The independent check.
 - [mutation-testing](design/mutation-testing.md): Direct tests of the media policies, checked by mutation.
 - [fast-ci](design/fast-ci.md): A fast CI that survives a redesign.
+- [manual](design/manual.md): A manual for a newcomer.
 
 ### Measurements
 
