@@ -78,6 +78,7 @@ export function createEntry(id, fields) {
     emergency: false,
     text: "",
     subject: "",
+    photo: null,
     ...fields,
   };
 }

@@ -11,6 +11,8 @@ public enum FlowClass {
   UNREQUESTED_BASE,
   /** The stills that stand in for a refused feed. */
   PREVIEW,
+  /** The photo of an order. */
+  URGENT_TRANSFER,
   LAYER_1,
   LAYER_2,
   /** Uploads of footage and photos. */

@@ -148,7 +148,7 @@ public final class UplinkAirtime {
     return switch (flowClass) {
       case EMERGENCY_VOICE, VOICE -> Long.MAX_VALUE;
       case PINNED_BASE, EMERGENCY_BASE -> 2 * BASE_BURST_US;
-      case BASE, UNREQUESTED_BASE, PREVIEW -> BASE_BURST_US;
+      case BASE, UNREQUESTED_BASE, PREVIEW, URGENT_TRANSFER -> BASE_BURST_US;
       case LAYER_1 -> LAYER_1_BURST_US;
       case LAYER_2, BULK -> LAYER_2_BURST_US;
     };

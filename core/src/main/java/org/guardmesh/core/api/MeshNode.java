@@ -23,6 +23,7 @@ import org.guardmesh.core.service.call.CallService;
 import org.guardmesh.core.service.footage.FootageService;
 import org.guardmesh.core.service.footage.FootageStorage;
 import org.guardmesh.core.service.location.LocationService;
+import org.guardmesh.core.service.photo.OrderPhotoService;
 import org.guardmesh.core.service.presence.PresenceService;
 import org.guardmesh.core.service.privacy.PrivacyService;
 import org.guardmesh.core.service.revocation.SecurityService;
@@ -49,6 +50,7 @@ public final class MeshNode implements Protocol {
   private final PrivacyService privacy;
   private final PresenceService presence;
   private final CallService calls;
+  private final OrderPhotoService orderPhotos;
   private final ClientListener listener;
 
   /** When the driver was asked to poll next. */
@@ -108,6 +110,16 @@ public final class MeshNode implements Protocol {
             storage,
             listener);
     alerts.setCongestionListener(airtime::onSignal);
+    orderPhotos =
+        new OrderPhotoService(
+            context,
+            link,
+            airtime,
+            routing::isBackbone,
+            keyring.getDirectory(),
+            alerts.getUrgentAlerts(),
+            storage);
+    alerts.setPhotoCheck(orderPhotos::checkNewOrder);
     privacy = new PrivacyService(context, routing, keyring, listener, listener);
     media =
         new MediaService(
@@ -142,15 +154,18 @@ public final class MeshNode implements Protocol {
    * Opens the footage store, once for each boot. The caller connects it to the device's sessions.
    */
   public FootageService openFootage(FootageStorage storage, long capacityBytes) throws IOException {
-    return new FootageService(
-        context,
-        link,
-        routing,
-        keyring,
-        storage,
-        capacityBytes,
-        alerts::hasOwnOpenEmergency,
-        listener::onKeyframeRequest);
+    FootageService footage =
+        new FootageService(
+            context,
+            link,
+            routing,
+            keyring,
+            storage,
+            capacityBytes,
+            alerts::hasOwnOpenEmergency,
+            listener::onKeyframeRequest);
+    orderPhotos.setFootage(footage);
+    return footage;
   }
 
   @Override
@@ -166,6 +181,7 @@ public final class MeshNode implements Protocol {
       alerts.onResumed();
     }
     context.getTimers().runDueTimers(nowUs);
+    orderPhotos.followOpenOrders();
     link.flush();
     long deadlineUs = context.getTimers().getNextDeadlineUs();
     pollDueUs = Math.max(nowUs, deadlineUs);
@@ -245,6 +261,10 @@ public final class MeshNode implements Protocol {
 
   public StaffService getStaff() {
     return staff;
+  }
+
+  public OrderPhotoService getOrderPhotos() {
+    return orderPhotos;
   }
 
   public CallService getCalls() {

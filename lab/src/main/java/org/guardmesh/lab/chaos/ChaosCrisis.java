@@ -86,7 +86,7 @@ final class ChaosCrisis {
       DeviceIds commander = DeviceIds.of(sampler.drawItem(screens).id());
       double atS = ChaosScenarios.drawTimeS(sampler);
       actions.add(new Action.Talk(atS, commander, Talkgroups.ALL, 6, true));
-      actions.add(new Action.Order(atS, commander, "Evacuate", Talkgroups.ALL, 1, 6));
+      actions.add(new Action.Order(atS, commander, "Evacuate", Talkgroups.ALL, 1, 6, null));
       actions.add(new Action.RollCall(Sampler.roundToThousandths(atS + 10), commander));
     }
     if (screens.size() > 1 && sampler.drawBoolean(0.4)) {

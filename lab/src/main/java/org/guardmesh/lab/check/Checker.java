@@ -31,6 +31,7 @@ public final class Checker implements HistorySink {
   private final LocationCheck location = new LocationCheck();
   private final AlertLog alerts;
   private final OrderCheck orders;
+  private final PhotoCheck photos;
   private final VideoCheck video;
   private final VoiceCheck voice;
   private final WorkloadCheck workload;
@@ -55,6 +56,7 @@ public final class Checker implements HistorySink {
     fullDisks = new FullDisks(scenario.events());
     alerts = new AlertLog(roster, findings);
     orders = new OrderCheck(roster, connectivity, findings);
+    photos = new PhotoCheck(roster, connectivity, findings);
     video = new VideoCheck(roster, connectivity, findings, shedOrder);
     voice = new VoiceCheck(roster, staff, connectivity, findings, shedOrder);
     workload = new WorkloadCheck(roster, connectivity, findings, video, voice);
@@ -74,6 +76,7 @@ public final class Checker implements HistorySink {
       alerts.onShow(show.device(), show.key(), show.id(), show.late(), timeMs);
     } else {
       orders.recordEvent(event);
+      photos.recordEvent(event);
       workload.recordEvent(event);
       acceptVideoEvent(event, timeMs);
       acceptVoiceEvent(event, timeMs);
@@ -170,6 +173,7 @@ public final class Checker implements HistorySink {
     new AssignmentCheck(scenario, staff, connectivity, findings).checkAssignments();
     IsolationCheck.checkDevices(scenario.devices(), roster, connectivity, findings);
     orders.finish();
+    photos.finish();
     video.finish();
     voice.finish();
     shedOrder.finish(findings);

@@ -75,19 +75,13 @@ final class OrderCheck {
     rollCalls.forEach(this::measureRollCall);
   }
 
-  /**
-   * Adds the {@code connected} time until {@code device} listed {@code confirmation}. An unlisted
-   * one is infinite, unless it has had less connected time than the deadline.
-   */
   private static void addDelay(
       Samples delaysMs, Confirmation confirmation, int device, Spans connected) {
-    double shownMs = confirmation.shownMsByDevice().getOrDefault(device, Double.POSITIVE_INFINITY);
-    double delayMs = connected.getTotalMs(confirmation.pressedMs(), shownMs);
-    if (Double.isFinite(shownMs)) {
-      delaysMs.add(delayMs);
-    } else if (delayMs > DEADLINE_MS) {
-      delaysMs.add(Double.POSITIVE_INFINITY);
-    }
+    connected.addDelay(
+        delaysMs,
+        confirmation.pressedMs(),
+        confirmation.shownMsByDevice().get(device),
+        DEADLINE_MS);
   }
 
   private void measureRollCall(HistoryEvent.RollCall rollCall) {

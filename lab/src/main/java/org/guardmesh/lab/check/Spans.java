@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** An immutable set of times, stored as sorted, disjoint intervals in milliseconds. */
 final class Spans {
@@ -138,6 +139,19 @@ final class Spans {
       previousMs = nextMs;
     }
     return totalsMs;
+  }
+
+  /**
+   * Adds the time in these spans from {@code startMs} to {@code shownMs}. What was never shown is
+   * infinite, unless it has had no more than {@code deadlineMs}.
+   */
+  void addDelay(Samples delaysMs, double startMs, @Nullable Double shownMs, double deadlineMs) {
+    double delayMs = getTotalMs(startMs, shownMs == null ? Double.POSITIVE_INFINITY : shownMs);
+    if (shownMs != null) {
+      delaysMs.add(delayMs);
+    } else if (delayMs > deadlineMs) {
+      delaysMs.add(Double.POSITIVE_INFINITY);
+    }
   }
 
   @Override

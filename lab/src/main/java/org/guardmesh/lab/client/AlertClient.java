@@ -48,8 +48,20 @@ final class AlertClient {
     return text;
   }
 
-  void sendOrder(String message, String talkgroup) {
-    context.getSession().submitOrder(recordSend(message, false), talkgroup);
+  void sendOrder(Action.Order order) {
+    String text = recordSend(order.text(), false);
+    byte[] photo = null;
+    if (order.photoBytes() != null) {
+      photo = ScriptedPhotos.createJpeg(order.photoBytes(), context.seed, getKey(text));
+      context.history.accept(
+          new HistoryEvent.PhotoSend(context.clock.getTimeMs(), context.deviceId, getKey(text)));
+    }
+    context.getSession().submitOrder(text, order.talkgroup(), photo);
+  }
+
+  /** Returns the key of a {@code text} that a scripted client has sent. */
+  static String getKey(String text) {
+    return text.substring(text.lastIndexOf(KEY_SEPARATOR) + KEY_SEPARATOR.length());
   }
 
   /** Returns the message of a {@code text} that a scripted client has sent. */
@@ -69,7 +81,7 @@ final class AlertClient {
 
   void onSaved(String text, String id) {
     if (unsavedTexts.remove(text)) {
-      String key = text.substring(text.lastIndexOf(KEY_SEPARATOR) + KEY_SEPARATOR.length());
+      String key = getKey(text);
       context.history.accept(
           new HistoryEvent.AlertSaved(context.clock.getTimeMs(), context.deviceId, key, id));
     }
@@ -83,11 +95,10 @@ final class AlertClient {
     if (!isDurable) {
       volatileIds.add(id);
     }
-    int separatorIndex = text.lastIndexOf(KEY_SEPARATOR);
     if (!scenarioMessages.contains(removeKey(text))) {
       context.reportCorruption("alert " + id + " has a text that was never sent");
     } else {
-      String key = text.substring(separatorIndex + KEY_SEPARATOR.length());
+      String key = getKey(text);
       context.history.accept(
           new HistoryEvent.AlertShow(context.clock.getTimeMs(), context.deviceId, key, id, isLate));
     }

@@ -1,6 +1,8 @@
 package org.guardmesh.lab.client;
 
 import org.guardmesh.core.service.alert.AlertApi;
+import org.guardmesh.core.service.footage.PhotoId;
+import org.jspecify.annotations.Nullable;
 
 /** The fields of an alert log entry that a scripted client acts on. */
 public record LogEntry(
@@ -11,7 +13,8 @@ public record LogEntry(
     String type,
     boolean isEmergency,
     String text,
-    String subject) {
+    String subject,
+    @Nullable PhotoId photo) {
   /** The {@code type} of the alerts that the emergency button sends. */
   public static final String BUTTON_TYPE = "emergency";
 

@@ -2,8 +2,10 @@ package org.guardmesh.lab.client;
 
 import java.util.List;
 import java.util.Map;
+import org.guardmesh.core.service.footage.PhotoId;
 import org.guardmesh.core.service.video.VideoApi;
 import org.guardmesh.core.service.voice.VoiceApi;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a node reports to its client. A refused {@link NodeSession#pressTalk} is reported through
@@ -18,6 +20,9 @@ public interface NodeEvents extends VideoApi.Listener, VoiceApi.Listener {
 
   /** Delivers a {@code confirmed} entry, whose {@code guardIds} are separated by spaces. */
   void onConfirmed(String orderId, String guardIds);
+
+  /** Answers {@link NodeSession#requestOrderPhoto}, with null after its timeout. */
+  void onOrderPhoto(PhotoId id, byte @Nullable [] photo);
 
   void onContacts(List<Integer> inContactIds);
 

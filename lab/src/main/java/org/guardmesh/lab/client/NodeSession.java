@@ -1,9 +1,11 @@
 package org.guardmesh.lab.client;
 
 import java.util.List;
+import org.guardmesh.core.service.footage.PhotoId;
 import org.guardmesh.core.service.video.Preview;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.VoiceFrame;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A client's connection to one boot of its node. No method blocks or calls back: results arrive
@@ -20,7 +22,10 @@ public interface NodeSession {
   void submitAlert(String text, boolean isEmergency);
 
   /** Submits an order, whose {@code text} is reported as that of an alert is. */
-  void submitOrder(String text, String talkgroup);
+  void submitOrder(String text, String talkgroup, byte @Nullable [] photo);
+
+  /** Requests one {@link NodeEvents#onOrderPhoto}, unless no open order has the photo. */
+  void requestOrderPhoto(PhotoId id, long timeoutMs);
 
   void confirmOrder(String orderId);
 

@@ -53,8 +53,10 @@ final class OrderClient {
     }
   }
 
-  void onOrder(String orderId, String text, String talkgroup) {
-    Long reactionUs = reactionUsByContent.get(new Content(AlertClient.removeKey(text), talkgroup));
+  void onOrder(LogEntry order) {
+    String orderId = order.id();
+    Long reactionUs =
+        reactionUsByContent.get(new Content(AlertClient.removeKey(order.text()), order.subject()));
     if (reactionUs != null && statesByOrderId.putIfAbsent(orderId, State.SHOWN) == null) {
       reactionUsByOrderId.put(orderId, reactionUs);
       scheduleConfirmation(orderId);

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.guardmesh.core.service.alert.AlertApi;
+import org.guardmesh.core.service.footage.PhotoId;
 import org.guardmesh.core.service.video.Preview;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.VoiceFrame;
@@ -17,6 +18,7 @@ import org.guardmesh.lab.history.HistoryEvent;
 import org.guardmesh.lab.scenario.Action;
 import org.guardmesh.lab.scenario.Disk;
 import org.guardmesh.lab.scenario.Seeds;
+import org.jspecify.annotations.Nullable;
 
 /** The application on one guard's or screen's device. It uses only the node's public API. */
 final class ScriptedClient {
@@ -30,6 +32,7 @@ final class ScriptedClient {
   private final ClientContext context;
   private final AlertClient alerts;
   private final OrderClient orders;
+  private final PhotoClient photos;
   private final Camera camera;
   private final Microphone microphone;
   private final Speaker speaker;
@@ -48,6 +51,7 @@ final class ScriptedClient {
     this.context = context;
     alerts = new AlertClient(context, alertMessages);
     orders = new OrderClient(context);
+    photos = new PhotoClient(context, orders::onOrder);
     camera = new Camera(context);
     microphone = new Microphone(context);
     speaker = new Speaker(context);
@@ -60,6 +64,7 @@ final class ScriptedClient {
     context.setSession(session);
     alerts.subscribe();
     orders.resumeConfirmations();
+    photos.resumeRequests();
     updateHandheld();
     return new SessionEvents(session);
   }
@@ -100,7 +105,7 @@ final class ScriptedClient {
 
   void sendOrder(Action.Order order) {
     if (context.isRunning()) {
-      alerts.sendOrder(order.text(), order.talkgroup());
+      alerts.sendOrder(order);
     }
   }
 
@@ -124,8 +129,10 @@ final class ScriptedClient {
   }
 
   private void handleEntry(LogEntry entry) {
-    if (entry.kind() == AlertApi.Kind.ORDER) {
-      orders.onOrder(entry.id(), entry.text(), entry.subject());
+    if (entry.photo() != null) {
+      photos.onOrder(entry.photo(), entry);
+    } else if (entry.kind() == AlertApi.Kind.ORDER) {
+      orders.onOrder(entry);
     } else if (context.isScreen) {
       wall.onEntry(entry);
     } else {
@@ -249,6 +256,11 @@ final class ScriptedClient {
     @Override
     public void onConfirmed(String orderId, String guardIds) {
       dispatch(() -> orders.onConfirmed(orderId, guardIds));
+    }
+
+    @Override
+    public void onOrderPhoto(PhotoId id, byte @Nullable [] photo) {
+      dispatch(() -> photos.onPhoto(id, photo));
     }
 
     @Override

@@ -34,6 +34,14 @@ public sealed interface HistoryEvent {
   record AlertShow(double timeMs, int device, String key, String id, boolean late)
       implements HistoryEvent {}
 
+  /** A screen's client starts to submit the order {@code key} with a photo. */
+  @JsonTypeName("photo_send")
+  record PhotoSend(double timeMs, int device, String key) implements HistoryEvent {}
+
+  /** A client is given the photo of the order {@code key}. */
+  @JsonTypeName("photo_show")
+  record PhotoShow(double timeMs, int device, String key) implements HistoryEvent {}
+
   /** A guard confirms the order {@code id}. */
   @JsonTypeName("order_confirm")
   record OrderConfirm(double timeMs, int device, String id) implements HistoryEvent {}

@@ -26,7 +26,9 @@ import org.guardmesh.node.evidence.export.EventSummary.IncidentEvent;
 import org.guardmesh.node.evidence.export.EventSummary.IncidentGroup;
 import org.guardmesh.node.evidence.export.EventSummary.MissingFootage;
 import org.guardmesh.node.evidence.export.EventSummary.Outage;
+import org.guardmesh.node.evidence.export.EventSummary.PhotoOrder;
 import org.guardmesh.node.evidence.export.EventSummary.Reply;
+import org.guardmesh.node.evidence.export.EventSummary.Sighting;
 import org.guardmesh.node.evidence.export.EventSummary.VideoWait;
 import org.guardmesh.node.evidence.export.EventSummary.WaitKind;
 import org.guardmesh.node.input.Markup;
@@ -70,6 +72,7 @@ final class EventPage {
     EventPage page = new EventPage(summary, zone);
     page.renderHeading();
     page.renderIncidentGroups();
+    page.renderPhotoOrders();
     page.renderIncidents();
     page.renderDistributions();
     page.renderVideoWaits();
@@ -112,6 +115,37 @@ final class EventPage {
         summary.incidentGroups(),
         group -> group.alertIds().size() + (long) group.events().size(),
         this::renderIncidentGroup);
+  }
+
+  private void renderPhotoOrders() {
+    if (!summary.photoOrders().isEmpty()) {
+      markup.append("<h2>Photos</h2>%n");
+      renderTable(
+          "Orders with a photo",
+          List.of("Sent", "Order", "Seen by", "Ended", "Seen here"),
+          summary.photoOrders(),
+          order -> order.sightings().size(),
+          this::renderPhotoOrder);
+    }
+  }
+
+  private void renderPhotoOrder(PhotoOrder order) {
+    markup.append(
+        "<td class=\"time\">%s<td class=\"text\"><bdi>%s</bdi><small><bdi>%s</bdi> to <bdi>%s</bdi></small>"
+            + "<small><code>%s</code></small><td>%,d<td class=\"time %s\">%s<td class=\"text\">",
+        formatTime(order.sentMs()),
+        order.text(),
+        formatName(order.device()),
+        order.subject(),
+        order.id(),
+        order.seenCount(),
+        order.endedMs() == null ? "warning" : "",
+        order.endedMs() == null ? "still open" : formatTime(order.endedMs()));
+    for (Sighting sighting : order.sightings()) {
+      markup.append(
+          "<div>%s <bdi>%s</bdi><small>%s</small></div>",
+          formatTime(sighting.timeMs()), formatName(sighting.device()), sighting.position());
+    }
   }
 
   private void renderIncidentGroup(IncidentGroup group) {

@@ -21,6 +21,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -30,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.guardmesh.core.service.alert.AlertApi;
+import org.guardmesh.core.service.footage.PhotoId;
 import org.guardmesh.core.service.video.Preview;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.VoiceFrame;
@@ -130,8 +132,28 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
   }
 
   @Override
-  public void submitOrder(String text, String talkgroup) {
-    submitText(text, createRequest("submit_alert").put("kind", "order").put("subject", talkgroup));
+  public void submitOrder(String text, String talkgroup, byte @Nullable [] photo) {
+    ObjectNode order = createRequest("submit_alert").put("kind", "order").put("subject", talkgroup);
+    if (photo == null) {
+      submitText(text, order);
+    } else {
+      call(
+          createRequest("add_order_photo").put("jpeg", photo),
+          reply -> submitText(text, order.put("photo", reply.at("/result/photo").asText())));
+    }
+  }
+
+  @Override
+  public void requestOrderPhoto(PhotoId id, long timeoutMs) {
+    call(
+        createRequest("get_order_photo").put("photo", id.hex()).put("timeout_ms", timeoutMs),
+        reply -> {
+          JsonNode jpeg = reply.at("/result/jpeg");
+          if (client != null && !jpeg.isMissingNode()) {
+            client.onOrderPhoto(
+                id, jpeg.isNull() ? null : Base64.getDecoder().decode(jpeg.asText()));
+          }
+        });
   }
 
   @Override
@@ -371,7 +393,8 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
             alert.path("type").asText(),
             alert.path("emergency").asBoolean(),
             alert.path("text").asText(),
-            alert.path("subject").asText()));
+            alert.path("subject").asText(),
+            PhotoId.parse(alert.path("photo").asText())));
   }
 
   private void onAlertStatus(JsonNode status) {

@@ -49,6 +49,8 @@ public sealed interface Action {
   /**
    * Each device, a screen, gives an order to {@code talkgroup}. Each guard in it confirms {@code
    * confirmAfterS} plus a random time of up to {@code confirmSpreadS} after showing the order.
+   *
+   * @param photoBytes the size of the photo that the order carries, if it has one
    */
   @JsonTypeName("order")
   record Order(
@@ -57,7 +59,8 @@ public sealed interface Action {
       String text,
       String talkgroup,
       double confirmAfterS,
-      double confirmSpreadS)
+      double confirmSpreadS,
+      @Nullable Integer photoBytes)
       implements Action {}
 
   /** Each device, a screen, reads which devices are in contact. */

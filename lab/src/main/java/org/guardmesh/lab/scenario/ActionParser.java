@@ -9,6 +9,7 @@ import org.guardmesh.core.crypto.Member;
 import org.guardmesh.core.crypto.Person;
 import org.guardmesh.core.crypto.Talkgroups;
 import org.guardmesh.core.platform.Role;
+import org.guardmesh.core.service.footage.FootageService;
 import org.guardmesh.emulator.Cell;
 import org.guardmesh.node.input.YamlMapping;
 
@@ -20,6 +21,7 @@ final class ActionParser {
   private static final Set<Role> CLIENTS = EnumSet.of(Role.GUARD, Role.SCREEN);
   private static final int MAX_ALERT_COUNT = 1_000_000;
   private static final int MAX_TEXT_BYTES = 480;
+  private static final int MIN_PHOTO_BYTES = 1000;
 
   /** Keeps the trace's largest keyframe under the node's frame size limit. */
   private static final double MAX_KEYFRAME_SCALE = 9;
@@ -83,7 +85,10 @@ final class ActionParser {
               getText(event, "text", MAX_TEXT_BYTES),
               event.has("talkgroup") ? getOrderTalkgroup(event) : Talkgroups.ALL,
               event.getDouble("confirm_after_s", 0, MAX_TIME_S, 1),
-              event.getDouble("confirm_spread_s", 0, MAX_TIME_S, 8));
+              event.getDouble("confirm_spread_s", 0, MAX_TIME_S, 8),
+              event.has("photo_bytes")
+                  ? event.getInt("photo_bytes", MIN_PHOTO_BYTES, FootageService.MAX_PHOTO_BYTES)
+                  : null);
       case ROLL_CALL -> new Action.RollCall(atS, getDevices(event, EnumSet.of(Role.SCREEN)));
       case PUBLISH ->
           new Action.Publish(

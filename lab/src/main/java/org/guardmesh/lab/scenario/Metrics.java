@@ -22,6 +22,7 @@ public final class Metrics {
           "alert_reach",
           "order_confirm",
           "order_receipt",
+          "photo_reach",
           "route_outage");
 
   private static final List<String> SINGLE_METRICS =
@@ -47,6 +48,7 @@ public final class Metrics {
           "talk_floor_share",
           "talk_overlap_max_ms",
           "order_confirm_share",
+          "photo_reach_share",
           "roll_call_share",
           "shed_inversion_s",
           "shed_inversion_total_s",

@@ -19,7 +19,8 @@ public final class Seeds {
     CHAOS,
     PREVIEW_PAYLOAD,
     CHAOS_RECORDS,
-    BIT_FLIP
+    BIT_FLIP,
+    PHOTO
   }
 
   private Seeds() {}

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.guardmesh.core.api.ClientListener;
 import org.guardmesh.core.api.MeshNode;
@@ -18,6 +19,7 @@ import org.guardmesh.core.api.session.Sessions;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.core.service.footage.FootageService;
+import org.guardmesh.core.service.footage.PhotoId;
 import org.guardmesh.core.service.incident.Incident;
 import org.guardmesh.core.service.incident.IncidentService;
 import org.guardmesh.core.service.presence.PresenceService;
@@ -136,8 +138,23 @@ final class InProcessSession implements NodeSession {
   }
 
   @Override
-  public void submitOrder(String text, String talkgroup) {
-    submitDraft(new AlertApi.Draft(AlertApi.Kind.ORDER, "", false, text, talkgroup, null, 0));
+  public void submitOrder(String text, String talkgroup, byte @Nullable [] photo) {
+    PhotoId id = null;
+    if (photo != null && node instanceof MeshNode mesh) {
+      id = PhotoId.compute(photo);
+      addRequest(session -> mesh.getOrderPhotos().addPhoto(photo));
+    }
+    submitDraft(new AlertApi.Draft(AlertApi.Kind.ORDER, "", false, text, talkgroup, null, 0, id));
+  }
+
+  @Override
+  public void requestOrderPhoto(PhotoId id, long timeoutMs) {
+    if (node instanceof MeshNode mesh) {
+      Consumer<byte @Nullable []> reply =
+          photo ->
+              addRequest(session -> Objects.requireNonNull(clientEvents).onOrderPhoto(id, photo));
+      addRequest(session -> mesh.getOrderPhotos().readPhoto(id, timeoutMs * 1000, reply));
+    }
   }
 
   @Override
@@ -312,7 +329,8 @@ final class InProcessSession implements NodeSession {
               content.type(),
               content.isEmergency(),
               content.text(),
-              content.subject()));
+              content.subject(),
+              content.photo()));
     }
 
     @Override

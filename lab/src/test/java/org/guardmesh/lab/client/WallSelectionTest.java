@@ -107,7 +107,8 @@ class WallSelectionTest {
   }
 
   private void addAlert(String id, int sender, long createdAtMs, boolean isEmergency) {
-    alerts.add(new LogEntry(id, sender, createdAtMs, AlertApi.Kind.ALERT, "", isEmergency, "", ""));
+    alerts.add(
+        new LogEntry(id, sender, createdAtMs, AlertApi.Kind.ALERT, "", isEmergency, "", "", null));
     incidentIdsByAlertId.put(id, "incident-" + sender / 100);
     camerasOn.add(sender);
   }

@@ -20,6 +20,7 @@ final class AlertJson {
           "emergency",
           "text",
           "subject",
+          "photo",
           "position",
           "request_id",
           "author_staff_id",
@@ -53,7 +54,8 @@ final class AlertJson {
         request.getString("text", ""),
         request.getString("subject", ""),
         request.has("position") ? readPosition(request.getObject("position"), defaultLevel) : null,
-        request.getLong("request_id", 1, Request.MAX_SAFE_INTEGER, 0));
+        request.getLong("request_id", 1, Request.MAX_SAFE_INTEGER, 0),
+        request.has("photo") ? OrderPhotoOperations.readPhotoId(request) : null);
   }
 
   private static AlertApi.ReportedPosition readPosition(Request request, int defaultLevel)
@@ -156,6 +158,8 @@ final class AlertJson {
         content.text(),
         "subject",
         content.subject(),
+        "photo",
+        content.photo() == null ? null : content.photo().hex(),
         "position",
         formatPosition(content.position()),
         "request_id",

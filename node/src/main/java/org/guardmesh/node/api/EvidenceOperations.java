@@ -150,7 +150,7 @@ public final class EvidenceOperations {
                     summary.isSigned()));
   }
 
-  private static Map<String, ?> formatBytes(String name, byte @Nullable [] bytes) {
+  static Map<String, ?> formatBytes(String name, byte @Nullable [] bytes) {
     return Json.createObject(
         name, bytes == null ? null : Base64.getEncoder().encodeToString(bytes));
   }

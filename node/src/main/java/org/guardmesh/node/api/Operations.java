@@ -74,6 +74,7 @@ final class Operations {
     add("set_pinned", "POST /pin", List.of("source", "pinned"), this::setPinned);
     new ReplayOperations(new SpeechHistory(sessions, getDirectory()), mesh.getContext())
         .register(this);
+    new OrderPhotoOperations(mesh.getOrderPhotos(), loop).addTo(this);
     addDispatchOperations(new DispatchOperations(mesh, map));
     add(
         "set_talkgroups",

@@ -1,5 +1,6 @@
 package org.guardmesh.node.evidence;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -14,6 +15,7 @@ import org.guardmesh.core.crypto.Identity;
 import org.guardmesh.core.platform.Position;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.service.alert.AlertApi;
+import org.guardmesh.core.service.footage.PhotoId;
 import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * @param receivedAtMs on the recorder's wall clock
  * @param author null in format version 1
  * @param position the reported position, or else the sender's post; empty in format version 1
+ * @param orderPhoto the photo that an order carries
+ * @param confirmerKeys in a {@code confirmed} entry, each guard's staff ID, or else {@code #} and
+ *     the device ID
  */
 public record RecordedAlert(
     String id,
@@ -37,7 +42,9 @@ public record RecordedAlert(
     long createdAtMs,
     long receivedAtMs,
     @Nullable Identity author,
-    String position) {
+    String position,
+    @Nullable PhotoId orderPhoto,
+    List<String> confirmerKeys) {
   private static final double MAX_LANDMARK_DISTANCE_M = 50;
   private static final Pattern POSITION =
       Pattern.compile("(?:near .+?, )?x (-?[0-9.]+) m, y (-?[0-9.]+) m(?:, level (-?[0-9]+))? ");
@@ -45,6 +52,11 @@ public record RecordedAlert(
   /** Orders, cancellations and a responder's answers have the emergency flag too. */
   public boolean isEmergencyAlert() {
     return isEmergency && kind.equals("alert");
+  }
+
+  /** Returns the photo of an order or of a report, if it has one. */
+  public @Nullable PhotoId findPhoto() {
+    return orderPhoto != null ? orderPhoto : PhotoId.parseSubject(subject);
   }
 
   /** Returns the entry as far as the recording holds it, or null if it has no position. */
@@ -75,6 +87,15 @@ public record RecordedAlert(
     WireWriter payload = new WireWriter();
     payload.writeString(position);
     author.encode(payload);
+    if (content.photo() != null) {
+      content.photo().encode(payload);
+    } else if (content.kind() == AlertApi.Kind.CONFIRMED) {
+      entry
+          .confirmers()
+          .forEach(
+              (id, guard) ->
+                  payload.writeString(guard.staffId().isEmpty() ? "#" + id : guard.staffId()));
+    }
     return new EvidenceRecord(
         EvidenceRecord.RecordType.ALERT,
         wallTimeMs,
@@ -97,6 +118,13 @@ public record RecordedAlert(
     WireReader payload = new WireReader(record.payload());
     boolean isVersion1 = payload.getRemaining() == 0;
     String position = isVersion1 ? "" : payload.readString(EvidenceRecord.MAX_BYTES);
+    Identity author = isVersion1 ? null : Identity.decode(payload);
+    boolean hasPhoto = texts.get(1).equals("order") && payload.getRemaining() > 0;
+    PhotoId photo = hasPhoto ? PhotoId.decode(payload) : null;
+    List<String> confirmerKeys = new ArrayList<>(0);
+    while (texts.get(1).equals("confirmed") && payload.getRemaining() > 0) {
+      confirmerKeys.add(payload.readString(EvidenceRecord.MAX_BYTES));
+    }
     return new RecordedAlert(
         texts.get(0),
         texts.get(1),
@@ -107,8 +135,10 @@ public record RecordedAlert(
         record.device(),
         record.number(),
         isVersion1 ? record.wallTimeMs() : record.reference(),
-        isVersion1 ? null : Identity.decode(payload),
-        position);
+        author,
+        position,
+        photo,
+        confirmerKeys);
   }
 
   private static String formatText(AlertApi.Entry entry) {

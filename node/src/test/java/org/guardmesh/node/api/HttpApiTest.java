@@ -6,6 +6,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.networknt.schema.SchemaRegistry;
 import com.networknt.schema.SpecificationVersion;
+import java.awt.image.BufferedImage;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -21,6 +23,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import javax.imageio.ImageIO;
 import org.guardmesh.core.crypto.Person;
 import org.guardmesh.core.crypto.SignInKey;
 import org.guardmesh.core.crypto.VenueAuthority;
@@ -171,6 +174,20 @@ class HttpApiTest {
     bodies.put("start_call", "{\"peer\": 2}");
     bodies.put("end_call", "{}");
     bodies.put("add_photo", "{\"jpeg\": \"/9j/\"}");
+    ByteArrayOutputStream jpeg = new ByteArrayOutputStream();
+    ImageIO.write(new BufferedImage(8, 8, BufferedImage.TYPE_INT_RGB), "jpeg", jpeg);
+    bodies.put(
+        "add_order_photo",
+        "{\"jpeg\": \"" + Base64.getEncoder().encodeToString(jpeg.toByteArray()) + "\"}");
+    String photo =
+        callAndValidate(screenId, "POST /api/v1/order-photos", bodies.get("add_order_photo"))
+            .parseJson()
+            .get("photo")
+            .asText();
+    callAndValidate(
+        screenId,
+        "POST /api/v1/alerts",
+        "{\"kind\": \"order\", \"subject\": \"all\", \"photo\": \"" + photo + "\"}");
     bodies.put("start_export", "{\"alert_id\": \"" + alertId + "\"}");
     Waits.waitUntil(
         "the alert is in the log",
@@ -195,6 +212,8 @@ class HttpApiTest {
             "?id=" + alertId,
             "get_photo",
             "?sender=1&subject=photo:" + "0".repeat(32),
+            "get_order_photo",
+            "?photo=" + photo,
             "get_export",
             exportQuery,
             "read_export",

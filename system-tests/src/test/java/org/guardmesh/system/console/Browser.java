@@ -244,6 +244,11 @@ final class Browser implements AutoCloseable {
     findElement(selector).findElement(By.cssSelector("[value='" + value + "']")).click();
   }
 
+  /** Chooses {@code file} in a file input, which may be hidden. */
+  void chooseFile(String selector, Path file) {
+    driver.findElement(By.cssSelector(selector)).sendKeys(file.toString());
+  }
+
   void replaceText(String selector, String text) {
     type(selector, Keys.chord(Keys.CONTROL, "a") + text);
   }

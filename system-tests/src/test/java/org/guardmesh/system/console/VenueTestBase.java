@@ -36,11 +36,12 @@ abstract class VenueTestBase {
     return "";
   }
 
-  Browser openConsole(int deviceId) throws IOException {
+  Browser openConsole(int deviceId, String... startupScripts) throws IOException {
     Browser browser =
         new Browser(
             deviceId >= ZoneVenue.CONTROL ? Browser.LAPTOP : Browser.PHONE, DEVICE_ARGUMENTS);
     cleanups.add(0, browser::close);
+    List.of(startupScripts).forEach(browser::addStartupScript);
     venue.openConsole(browser, deviceId);
     return browser;
   }

@@ -5,6 +5,7 @@ import java.util.Map;
 import org.guardmesh.core.crypto.Identity;
 import org.guardmesh.core.platform.Position;
 import org.guardmesh.core.platform.RefusedException;
+import org.guardmesh.core.service.footage.PhotoId;
 import org.jspecify.annotations.Nullable;
 
 /** Durable, ordered alerts, and the records that acknowledge and resolve them. */
@@ -64,6 +65,7 @@ public interface AlertApi {
    * @param position the position that the client reports, if any
    * @param requestId a client-chosen key, or 0; resubmitting it with the same content returns the
    *     first ID
+   * @param photo the photo that an order carries, if any
    */
   record Draft(
       Kind kind,
@@ -72,14 +74,31 @@ public interface AlertApi {
       String text,
       String subject,
       @Nullable ReportedPosition position,
-      long requestId) {
+      long requestId,
+      @Nullable PhotoId photo) {
+    /** Creates a draft without a photo. */
+    public Draft(
+        Kind kind,
+        String type,
+        boolean isEmergency,
+        String text,
+        String subject,
+        @Nullable ReportedPosition position,
+        long requestId) {
+      this(kind, type, isEmergency, text, subject, position, requestId, null);
+    }
+
     /** Returns a plain alert with {@code text}. */
     public static Draft ofText(String text, boolean isEmergency) {
       return new Draft(Kind.ALERT, "", isEmergency, text, "", null, 0);
     }
 
     public Draft withPosition(@Nullable ReportedPosition newPosition) {
-      return new Draft(kind, type, isEmergency, text, subject, newPosition, requestId);
+      return new Draft(kind, type, isEmergency, text, subject, newPosition, requestId, photo);
+    }
+
+    public Draft withPhoto(@Nullable PhotoId newPhoto) {
+      return new Draft(kind, type, isEmergency, text, subject, position, requestId, newPhoto);
     }
   }
 

@@ -146,13 +146,7 @@ public final class FootageService implements CaptureListener {
    * @throws RefusedException with the reason {@code invalid} or {@code too_large}
    */
   public void addPhoto(byte[] photo, Storage.Completion completion) throws RefusedException {
-    if (photo.length > MAX_PHOTO_BYTES) {
-      throw new RefusedException(
-          "too_large", "the photo has " + photo.length + " bytes; the limit is " + MAX_PHOTO_BYTES);
-    }
-    if (photo.length < 3 || new WireReader(photo).readUnsigned(3) != 0xffd8ff) {
-      throw new RefusedException("invalid", "the photo is not a JPEG file");
-    }
+    checkPhoto(photo);
     addFrame(
         ClipFrame.Kind.PHOTO,
         0,
@@ -167,6 +161,17 @@ public final class FootageService implements CaptureListener {
             completion.onComplete(failure);
           }
         });
+  }
+
+  /** Checks the size and the first bytes of {@code photo}. */
+  public static void checkPhoto(byte[] photo) throws RefusedException {
+    if (photo.length > MAX_PHOTO_BYTES) {
+      throw new RefusedException(
+          "too_large", "the photo has " + photo.length + " bytes; the limit is " + MAX_PHOTO_BYTES);
+    }
+    if (photo.length < 3 || new WireReader(photo).readUnsigned(3) != 0xffd8ff) {
+      throw new RefusedException("invalid", "the photo is not a JPEG file");
+    }
   }
 
   /**

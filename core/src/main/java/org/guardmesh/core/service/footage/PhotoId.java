@@ -35,11 +35,11 @@ public record PhotoId(String hex) {
     return SUBJECT_PREFIX + hex;
   }
 
-  void encode(WireWriter writer) {
+  public void encode(WireWriter writer) {
     writer.writeBytes(Hex.decode(hex));
   }
 
-  static PhotoId decode(WireReader reader) {
+  public static PhotoId decode(WireReader reader) {
     return new PhotoId(Hex.toHexString(reader.readBytes(BYTES)));
   }
 }

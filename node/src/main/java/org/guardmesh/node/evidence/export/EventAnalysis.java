@@ -131,6 +131,7 @@ public final class EventAnalysis {
             .map(scope -> analysis.createIncident(scope, wallOffsetMs))
             .toList(),
         recordedIncidents.summarizeIncidents(alerts, period, wallOffsetMs),
+        new PhotoOrderAnalysis(index, wallOffsetMs).listOrders(alerts, period),
         listVideoWaits(),
         listOutages(recordingStartMs, recordingEndMs),
         listMissingFootage(incidents).stream()
@@ -236,7 +237,7 @@ public final class EventAnalysis {
     cameras.addAll(index.uploadsBySource.keySet());
     cameras.forEach(source -> addMissingClips(source, missing));
     for (DatedAlert dated : alerts) {
-      PhotoId photo = PhotoId.parseSubject(dated.alert().subject());
+      PhotoId photo = dated.alert().findPhoto();
       if (photo != null && !index.photoAddresses.containsKey(photo)) {
         missing.add(
             new MissingFootage(

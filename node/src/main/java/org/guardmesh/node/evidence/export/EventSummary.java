@@ -21,6 +21,7 @@ public record EventSummary(
     long liveVideoMs,
     List<Incident> incidents,
     List<IncidentGroup> incidentGroups,
+    List<PhotoOrder> photoOrders,
     List<VideoWait> videoWaits,
     List<Outage> outages,
     List<MissingFootage> missingFootage,
@@ -100,6 +101,26 @@ public record EventSummary(
    * @param timeMs the latest time at which it may have been written
    */
   public record IncidentEvent(long timeMs, String type, Device device, String text) {}
+
+  /**
+   * An order that carried a photo.
+   *
+   * @param endedMs null while the order is open
+   * @param seenCount the guards who confirmed it
+   */
+  public record PhotoOrder(
+      String id,
+      String photo,
+      Device device,
+      String subject,
+      String text,
+      long sentMs,
+      @Nullable Long endedMs,
+      long seenCount,
+      List<Sighting> sightings) {}
+
+  /** A guard's "Seen here". */
+  public record Sighting(long timeMs, Device device, String position) {}
 
   public enum WaitKind {
     /** From the recorder's request to the first picture. */

@@ -285,7 +285,7 @@ public final class IncidentExport {
               row.holder(),
               "the export has no video or voice of this emergency; the device may still hold some"));
     }
-    PhotoId photo = PhotoId.parseSubject(dated.alert().subject());
+    PhotoId photo = dated.alert().findPhoto();
     Long address = index.photoAddresses.get(photo);
     if (address != null) {
       writer.writePhoto(row, address);

@@ -65,6 +65,8 @@ export interface Draft {
   emergency?: boolean;
   text?: string;
   subject?: string;
+  /** The ID of an order's photo. */
+  photo?: string | null;
   position?: ReportedPosition;
   /** Replaces the time that the draft has waited in the outbox. */
   age_ms?: number;

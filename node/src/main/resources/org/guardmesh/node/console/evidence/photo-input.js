@@ -1,12 +1,6 @@
+import { encodePhoto } from "../photo/jpeg-encoder.js";
 import { getElement, setDisabled, setNotice, setText } from "../ui/dom.js";
-import { encodeBase64 } from "./base64.js";
 /** @import {Connection} from "../api/connection.js" */
-
-/** The node's limit. */
-const MAX_PHOTO_BYTES = 48_000;
-const MAX_EDGE_PX = 1024;
-const JPEG_QUALITY = 0.6;
-const SHRINK_FACTOR = 0.85;
 
 /** The report form's photo. The node stores it when it is chosen, so the report never waits for it. */
 export class PhotoInput {
@@ -53,26 +47,6 @@ export class PhotoInput {
     setText(getElement("toggle-photo"), this.#file ? "Remove photo" : "Add photo");
     for (const button of this.#form.querySelectorAll("button")) {
       setDisabled(button, button.type === "submit" && this.#file !== undefined && !this.subject);
-    }
-  }
-}
-
-/**
- * Returns an upright JPEG without metadata in base64, scaled down until the node accepts it.
- * @param {File} file
- */
-async function encodePhoto(file) {
-  const bitmap = await createImageBitmap(file);
-  const { width, height } = bitmap;
-  for (let scale = Math.min(1, MAX_EDGE_PX / Math.max(width, height)); ; scale *= SHRINK_FACTOR) {
-    const canvas = new OffscreenCanvas(Math.ceil(width * scale), Math.ceil(height * scale));
-    const context = /** @type {OffscreenCanvasRenderingContext2D} */ (canvas.getContext("2d"));
-    context.imageSmoothingQuality = "high";
-    context.drawImage(bitmap, 0, 0, canvas.width, canvas.height);
-    const jpeg = await canvas.convertToBlob({ type: "image/jpeg", quality: JPEG_QUALITY });
-    if (jpeg.size <= MAX_PHOTO_BYTES) {
-      bitmap.close();
-      return encodeBase64(jpeg);
     }
   }
 }

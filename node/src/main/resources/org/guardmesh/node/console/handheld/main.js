@@ -2,6 +2,7 @@
 import { FIXED_RADIO_LABELS } from "../api/roster.js";
 import { EvidenceState } from "../evidence/evidence-state.js";
 import { createFootageStatus } from "../evidence/footage-status.js";
+import { createPhotoOrderList } from "../photo/photo-order-list.js";
 import { formatCount } from "../ui/labels.js";
 import { createOverflowCue } from "../ui/overflow-cue.js";
 import { PrivateCall } from "../ui/private-call.js";
@@ -34,6 +35,7 @@ const WATCHED_ITEMS = [
   { selector: "#orders li", describe: (count) => formatCount(count, "order") },
   { selector: "#responses li", describe: () => "your response" },
   { selector: "#nearby li", describe: (count) => formatCount(count, "emergency", "emergencies") },
+  { selector: "#photo-orders li", describe: (count) => formatCount(count, "photo") },
   { selector: "#notices li", describe: (count) => formatCount(count, "notice") },
   { selector: "#unsent li", describe: (count) => `${count} not sent` },
   { selector: "#report", describe: () => "report form" },
@@ -59,6 +61,7 @@ await startPage(RENDER_INTERVAL_MS, (session) => {
     () => livePanel.render(),
     () => notices.render(),
     createOrderList(session, orderStates),
+    createPhotoOrderList(session, orderStates),
     createResponseList(session, viewer, notices),
     createNearbyList(session, viewer),
     createUnsentList(

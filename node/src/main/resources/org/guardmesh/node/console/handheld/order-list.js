@@ -1,7 +1,8 @@
 import { isDispatch } from "../alerts/alert-log.js";
 import { parseDeviceList } from "../api/roster.js";
 
-import { fillSlots, getElement, setState } from "../ui/dom.js";
+import { drawPhoto } from "../photo/order-photos.js";
+import { fillSlots, getElement, getSlot, setState } from "../ui/dom.js";
 import { describeAudience, describeTime } from "../ui/labels.js";
 import { ListView } from "../ui/list-view.js";
 import { describeProgress } from "../ui/progress.js";
@@ -22,6 +23,7 @@ const REMINDER_INTERVAL_MS = 15_000;
  */
 export function createOrderList(session, orderStates) {
   const { log, roster, alarms } = session;
+  const { photos } = orderStates;
   alarms.addAlarm({
     cueName: "order",
     title: "ORDER",
@@ -29,7 +31,7 @@ export function createOrderList(session, orderStates) {
       // An order that sounds can end before the next render, which must then show its end.
       const unconfirmed = orderStates.getUnconfirmedOrders();
       orderStates.markShown(unconfirmed);
-      return unconfirmed;
+      return unconfirmed.map((order) => ({ id: `${order.id}/${orderStates.isRead(order)}` }));
     },
     getRepeatIntervalMs: () => REMINDER_INTERVAL_MS,
   });
@@ -44,7 +46,8 @@ export function createOrderList(session, orderStates) {
 
   /** @type {ListView<Entry>} */
   const list = new ListView("orders", {
-    getKey: ({ id }) => id,
+    // A photo starts a new row, and so a new reading.
+    getKey: (order) => `${order.id}/${findPhoto(order) !== undefined}`,
     updateRow,
     actions: {
       confirm: (order) => confirmOrder(order, "on_way"),
@@ -57,6 +60,7 @@ export function createOrderList(session, orderStates) {
     revealsFirstRow: true,
   });
   return () => {
+    photos.retainPhotos(orderStates.getOpenOrders());
     orderStates.markShown(orderStates.getOpenOrders());
     const [unconfirmed, ended] = [orderStates.getUnconfirmedOrders(), orderStates.getEndedOrders()];
     orders = [...unconfirmed, ...ended];
@@ -69,8 +73,22 @@ export function createOrderList(session, orderStates) {
    * @param {Answer} answer applies if `order` is a dispatch
    */
   function confirmOrder(order, answer) {
+    const isAnswerDue = needsAnswer(order);
     orderStates.confirmOrder(order);
-    if (isDispatch(order)) submitAnswer(session, order, answer);
+    if (isAnswerDue) submitAnswer(session, order, answer);
+  }
+
+  /** @param {Entry} order */
+  function needsAnswer(order) {
+    return isDispatch(order) && !orderStates.isRead(order);
+  }
+
+  /**
+   * Another open order can have the photo of one that has ended.
+   * @param {Entry} order
+   */
+  function findPhoto(order) {
+    return log.findResolution(order) ? undefined : photos.findBitmap(order);
   }
 
   /**
@@ -82,14 +100,17 @@ export function createOrderList(session, orderStates) {
     const audience = parseDeviceList(order.subject) ? "you" : describeAudience(roster, order);
     const count = orders.length > 1 ? ` (${orders.indexOf(order) + 1} of ${orders.length})` : "";
     const distance = order.position ? `${describeDistance(session, order)} · ` : "";
-    row.dataset.confirmLabel = isDispatch(order) ? "On my way" : "Confirm";
+    row.dataset.confirmLabel = needsAnswer(order) ? "On my way" : "Confirm";
+    drawPhoto(getSlot(row, "photo"), findPhoto(order));
     setState(row, isEnded ? "ended" : "open");
     fillSlots(row, {
       title: (isEnded ? "ORDER ENDED" : `ORDER to ${audience}`) + count,
       text: order.text,
-      origin: isEnded ? describeProgress(session, order).label : distance + describeTime(order),
+      origin: isEnded
+        ? describeProgress(session, order).label
+        : distance + (photos.describeAbsence(order) || describeTime(order)),
       confirm: !isEnded,
-      decline: !isEnded && isDispatch(order),
+      decline: !isEnded && needsAnswer(order),
       dismiss: isEnded,
     });
   }

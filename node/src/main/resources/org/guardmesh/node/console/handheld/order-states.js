@@ -1,5 +1,6 @@
 import { getHolderKey } from "../api/roster.js";
 import { StoredValue } from "../api/stored-value.js";
+import { OrderPhotos } from "../photo/order-photos.js";
 /** @import {Entry} from "../api/types.d.ts" */
 /** @import {Session} from "../ui/session.js" */
 
@@ -9,10 +10,14 @@ const KEY_PREFIX = "order-states/";
 /** A spare cannot know which ends its holder has seen, so it announces those that are this recent. */
 const RECENT_END_MS = 15 * 60_000;
 
-/** @typedef {"shown" | "confirmed" | "dismissed"} OrderState `dismissed`: its end has been seen */
+/**
+ * @typedef {"shown" | "read" | "confirmed" | "dismissed"} OrderState `read`: the guard has answered,
+ *   but its photo had not arrived; `dismissed`: its end has been seen
+ */
 
 /** What the device's present holder has seen and done of each order, across reloads. */
 export class OrderStates {
+  photos;
   #session;
   /** @type {Map<string, StoredValue<Record<string, OrderState>>>} By holder key, and then by order ID. */
   #statesByHolder = new Map();
@@ -20,6 +25,7 @@ export class OrderStates {
   /** @param {Session} session */
   constructor(session) {
     this.#session = session;
+    this.photos = new OrderPhotos(session);
   }
 
   /**
@@ -66,10 +72,18 @@ export class OrderStates {
       .reverse();
   }
 
+  /** Returns the orders that await the guard. One that is read does again once its photo arrives. */
   getUnconfirmedOrders() {
     return this.getOpenOrders().filter(
-      (order) => this.describeConfirmation(order).state === "open",
+      (order) =>
+        this.describeConfirmation(order).state === "open" &&
+        !(this.isRead(order) && this.photos.describeAbsence(order)),
     );
+  }
+
+  /** @param {Entry} order */
+  isRead({ id }) {
+    return this.#states.value[id] === "read";
   }
 
   /** Returns the orders that this guard knows, and whose end they have not seen. */
@@ -109,9 +123,13 @@ export class OrderStates {
     return this.#session.log.getConfirmations(order).has(getHolderKey(this.#holder));
   }
 
-  /** @param {Entry} order */
+  /**
+   * Command counts a confirmation as having seen the photo, so none is sent without it.
+   * @param {Entry} order
+   */
   confirmOrder(order) {
     if (this.describeConfirmation(order).state !== "open") return;
+    if (this.photos.describeAbsence(order)) return this.setState(order, "read");
     this.#session.outbox.submit({ kind: "acknowledge", subject: order.id }, this.#holder.staff_id);
     this.setState(order, "confirmed");
   }

@@ -56,7 +56,7 @@ await startPage(RENDER_INTERVAL_MS, (session) => {
     createRecorderStatus(session, evidence),
 
     () => orderForm.render(),
-    createOrderPanel(session),
+    createOrderPanel(session, state),
     createRadioPanel(session, state, tiles, call),
     createReplayPanel(session),
     createFixedRadioList(session),

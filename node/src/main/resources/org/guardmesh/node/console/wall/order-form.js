@@ -1,5 +1,6 @@
 import { EVERYONE, formatDeviceList, parseDeviceList } from "../api/roster.js";
-import { getElement, setNotice, setOptions, setText } from "../ui/dom.js";
+import { PhotoComposer } from "../photo/photo-composer.js";
+import { getElement, setDisabled, setNotice, setOptions, setText } from "../ui/dom.js";
 import { bindHold } from "../ui/hold-button.js";
 import { describeAudience, formatCount } from "../ui/labels.js";
 /** @import {Device, Entry, ReportedPosition} from "../api/types.d.ts" */
@@ -13,6 +14,7 @@ const NO_SUBJECT = "";
 export class OrderForm {
   #session;
   #state;
+  #photo;
   #text = getElement("order-text", HTMLInputElement);
   #subject = getElement("order-target", HTMLSelectElement);
   /** @type {{guards: Device[], subject: string, position?: ReportedPosition, alert?: Entry} | undefined} */
@@ -26,6 +28,7 @@ export class OrderForm {
     this.#state = state;
     this.#text.oninput = () => setNotice("order-notice", "");
     this.#session = session;
+    this.#photo = new PhotoComposer(session);
     this.#subject.onchange = () => this.render();
     bindHold(getElement("send-order"), () => this.#sendOrder());
   }
@@ -58,6 +61,7 @@ export class OrderForm {
       this.#session.roster.getRecipients({ subject: value }).length,
       "guard",
     );
+    setDisabled(getElement("send-order"), this.#photo.isBusy);
     setText(
       getElement("send-order"),
       value === NO_SUBJECT ? "Hold to send" : `Hold to send to ${audience}`,
@@ -98,6 +102,7 @@ export class OrderForm {
   #sendOrder() {
     this.#updateOptions();
     const [text, subject] = [this.#text.value.trim(), this.#subject.value];
+    if (this.#photo.isBusy) return;
     if (!text) return this.#text.focus();
     if (subject === NO_SUBJECT) return this.#subject.focus();
     const { position, alert } = subject === this.#deviceChoice?.subject ? this.#deviceChoice : {};
@@ -112,7 +117,9 @@ export class OrderForm {
       staff_ids,
       text,
       position,
+      photo: this.#photo.photoId,
     });
+    this.#photo.removePhoto();
     this.#text.value = "";
     this.#subject.value = NO_SUBJECT;
     this.#deviceChoice = undefined;

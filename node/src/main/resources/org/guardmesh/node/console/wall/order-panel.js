@@ -1,4 +1,6 @@
 import { compareNames, getHolderKey, parseDeviceList } from "../api/roster.js";
+import { drawPhoto } from "../photo/order-photos.js";
+import { OrderRowPhotos } from "../photo/order-row-photos.js";
 import { fillSlots, getElement, getSlot, setState, setText, setVisible } from "../ui/dom.js";
 import { describeAudience, describeTime, formatCount, formatNames } from "../ui/labels.js";
 import { ListView } from "../ui/list-view.js";
@@ -10,6 +12,7 @@ import { PendingEnds } from "./pending-ends.js";
 import { createMatcher, createSearchText } from "../ui/search.js";
 /** @import {Entry, GuardIdentity} from "../api/types.d.ts" */
 /** @import {Session} from "../ui/session.js" */
+/** @import {WallState} from "./wall-state.js" */
 
 /** With this few names in all, every zone is expanded. */
 const MAX_EXPANDED_NAMES = 60;
@@ -20,9 +23,10 @@ const MAX_PENDING_NAME_COUNT = 5;
 /**
  * Lists the open orders, and the recipients of a chosen one by zone. Ending an order takes a hold.
  * @param {Session} session
+ * @param {WallState} state
  * @returns {() => void} the render function
  */
-export function createOrderPanel(session) {
+export function createOrderPanel(session, state) {
   const { log, roster, contacts, sync } = session;
   const [panel, sizeButton] = [getElement("order-panel"), getElement("enlarge-orders")];
   const search = getElement("recipient-search", HTMLInputElement);
@@ -32,6 +36,7 @@ export function createOrderPanel(session) {
   const expandedZones = new Set();
   let isAllExpanded = false;
   const pendingEnds = new PendingEnds(session, localStorage);
+  const rowPhotos = new OrderRowPhotos(session, state);
 
   /** @type {ListView<Entry>} */
   const orderList = new ListView("orders", {
@@ -43,6 +48,7 @@ export function createOrderPanel(session) {
         enlargeElement(panel, sizeButton);
         render();
       },
+      sighting: (order) => state.selectAlert(rowPhotos.listSightings(order).at(0)),
       end: (order) => submitResponses(session, "resolve", [order]),
       dismiss: (order) => pendingEnds.dismissOrder(order),
     },
@@ -75,6 +81,11 @@ export function createOrderPanel(session) {
     const suffix = endCount > 0 ? `, ${endCount} ending` : "";
     setText(getElement("order-summary"), sync.staleReason ? "not up to date" : summary + suffix);
     selectedOrder = orders.find((order) => order === selectedOrder) ?? orders.at(0);
+    rowPhotos.photos.retainPhotos(log.getOpenOrders());
+    drawPhoto(
+      getElement("recipient-photo"),
+      selectedOrder && rowPhotos.photos.findBitmap(selectedOrder),
+    );
     orderList.render(orders);
     renderCue();
     setVisible(getElement("recipients"), selectedOrder !== undefined && panel.matches(".enlarged"));
@@ -143,7 +154,8 @@ export function createOrderPanel(session) {
    * @param {Entry} order
    */
   function updateOrderRow(row, order) {
-    showSummary(row, "", getRecipients(order));
+    showSummary(row, "", getRecipients(order), Boolean(order.photo));
+    rowPhotos.updateRow(row, order);
     fillSlots(row, {
       text: order.text,
       delivery: describePendingEnd(order) || describeNonDelivery(session, order),
@@ -165,7 +177,7 @@ export function createOrderPanel(session) {
         .map(({ name }) => name);
       return isExpanded && names.length > 0 ? `${label}: ${names.join(", ")}` : "";
     };
-    showSummary(row, `${zone}: `, recipients);
+    showSummary(row, `${zone}: `, recipients, Boolean(selectedOrder?.photo));
     getSlot(row, "summary").ariaExpanded = String(isExpanded);
     fillSlots(row, {
       unconfirmed: listNames("Not confirmed", false),
@@ -178,8 +190,9 @@ export function createOrderPanel(session) {
  * @param {HTMLElement} row has the slot `summary`
  * @param {string} prefix
  * @param {Recipient[]} recipients
+ * @param {boolean} hasPhoto whether a confirmation means that the guard has seen a photo
  */
-function showSummary(row, prefix, recipients) {
+function showSummary(row, prefix, recipients, hasPhoto) {
   const waitingCount = recipients.filter(({ isConfirmed }) => !isConfirmed).length;
   const isComplete = recipients.length > 0 && waitingCount === 0;
   const incompleteLabel =
@@ -187,7 +200,7 @@ function showSummary(row, prefix, recipients) {
       ? `${waitingCount} of ${recipients.length} not confirmed`
       : "Addresses no guard";
   setState(row, isComplete ? "confirmed" : "open");
-  fillSlots(row, {
-    summary: prefix + (isComplete ? `All ${recipients.length} confirmed` : incompleteLabel),
-  });
+  const label = isComplete ? `All ${recipients.length} confirmed` : incompleteLabel;
+  const photoLabel = `Photo seen by ${recipients.length - waitingCount} of ${recipients.length}`;
+  fillSlots(row, { summary: prefix + (hasPhoto && recipients.length > 0 ? photoLabel : label) });
 }

@@ -45,12 +45,18 @@ import org.guardmesh.core.service.alert.submit.CloneDetector;
 import org.guardmesh.core.service.alert.submit.EarlierBootMerger;
 import org.guardmesh.core.service.alert.submit.Outbox;
 import org.guardmesh.core.service.alert.submit.Retention;
+import org.guardmesh.core.service.footage.PhotoId;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The alert logs of one node. docs/internals/alerts.md describes how the parts keep the promises.
  */
 public final class AlertService implements AlertApi {
+  /** Decides whether a new order may carry a photo. */
+  public interface PhotoCheck {
+    void checkPhoto(PhotoId photo) throws RefusedException;
+  }
+
   private final NodeContext context;
   private final Directory directory;
   private final AlertLog log;
@@ -62,6 +68,7 @@ public final class AlertService implements AlertApi {
   private final ConfirmationSender confirmations;
   private final Retention retention;
   private UnaryOperator<Draft> draftLocator = UnaryOperator.identity();
+  private PhotoCheck photoCheck = photo -> {};
 
   /** Loads the log from {@code storage} and registers the service's messages. */
   public AlertService(
@@ -164,6 +171,14 @@ public final class AlertService implements AlertApi {
     draftLocator = locator;
   }
 
+  public void setPhotoCheck(PhotoCheck check) {
+    photoCheck = check;
+  }
+
+  public UrgentAlerts getUrgentAlerts() {
+    return urgentAlerts;
+  }
+
   /** Notes that the event loop runs again after a pause. */
   public void onResumed() {
     urgentAlerts.onResumed();
@@ -196,6 +211,9 @@ public final class AlertService implements AlertApi {
     Draft draft = OrderSubject.resolveSubject(draftLocator.apply(submitted), directory);
     if (isConfirmation(draft)) {
       return confirmations.confirm(draft.subject());
+    }
+    if (draft.photo() != null) {
+      photoCheck.checkPhoto(draft.photo());
     }
     Map<Integer, Identity> holders = OrderSubject.findHolders(draft, staffIds, directory);
     admission.takeToken(draft.isEmergency());

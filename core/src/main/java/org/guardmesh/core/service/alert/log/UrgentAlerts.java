@@ -17,6 +17,7 @@ import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.core.service.alert.record.AlertRecord;
 import org.guardmesh.core.service.alert.record.RecordBody;
 import org.guardmesh.core.service.alert.record.RecordId;
+import org.guardmesh.core.service.footage.PhotoId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -167,6 +168,23 @@ public final class UrgentAlerts implements AlertLog.Observer {
   public boolean isOpenOrder(RecordId id) {
     OpenRecord open = openRecords.get(id);
     return open != null && open.record().getKind() == AlertApi.Kind.ORDER;
+  }
+
+  /** Returns a number that grows whenever a record opens, is listed or closes. */
+  public long getRevision() {
+    return 2 * lastSerial - openRecords.size();
+  }
+
+  /** Returns the photos of the listed open orders, by order in order of arrival. */
+  public Map<RecordId, PhotoId> listOrderPhotos() {
+    Map<RecordId, PhotoId> photos = new LinkedHashMap<>();
+    openRecords.forEach(
+        (id, open) -> {
+          if (open.record().getPhoto() != null && open.serial() != UNLISTED_SERIAL) {
+            photos.put(id, open.record().getPhoto());
+          }
+        });
+    return photos;
   }
 
   /** Returns whether a resolution of {@code id}, which is not in the log, has arrived. */

@@ -107,6 +107,7 @@ public final class OrderSubject {
         draft.text(),
         talkgroup,
         draft.position(),
-        draft.requestId());
+        draft.requestId(),
+        draft.photo());
   }
 }

@@ -6,6 +6,7 @@ import org.bouncycastle.crypto.digests.SHA256Digest;
 import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.crypto.Signed;
 import org.guardmesh.core.service.alert.AlertApi;
+import org.guardmesh.core.service.footage.PhotoId;
 import org.guardmesh.core.wire.MalformedException;
 import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
@@ -31,6 +32,7 @@ public final class AlertRecord {
   private final AlertApi.@Nullable Kind kind;
   private final boolean isExpiry;
   private final boolean isUrgent;
+  private final @Nullable PhotoId photo;
 
   private AlertRecord(Signed signed) {
     byte[] payload = signed.getPayload();
@@ -50,6 +52,10 @@ public final class AlertRecord {
     this.bodyOffset = payload.length - reader.getRemaining();
     RecordBody body = RecordBody.decode(reader);
     this.kind = body instanceof RecordBody.Content content ? content.draft().kind() : null;
+    this.photo =
+        body instanceof RecordBody.Content content && kind == AlertApi.Kind.ORDER
+            ? content.draft().photo()
+            : null;
     this.isExpiry = body instanceof RecordBody.Expiry;
     this.isUrgent =
         body instanceof RecordBody.Content content
@@ -139,6 +145,11 @@ public final class AlertRecord {
   /** Returns whether this is an emergency alert or an order. */
   public boolean isUrgent() {
     return isUrgent;
+  }
+
+  /** Returns the photo that this record carries if it is an order. */
+  public @Nullable PhotoId getPhoto() {
+    return photo;
   }
 
   /** Returns what clients see of a record whose {@link #getKind} is not null. */

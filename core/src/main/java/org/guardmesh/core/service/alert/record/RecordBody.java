@@ -9,6 +9,7 @@ import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.core.service.alert.AlertApi.Draft;
 import org.guardmesh.core.service.alert.AlertApi.Kind;
 import org.guardmesh.core.service.alert.AlertApi.ReportedPosition;
+import org.guardmesh.core.service.footage.PhotoId;
 import org.guardmesh.core.wire.IdList;
 import org.guardmesh.core.wire.MalformedException;
 import org.guardmesh.core.wire.WireReader;
@@ -81,6 +82,7 @@ public sealed interface RecordBody {
     private static final int CONFIRMERS_FLAG = 16;
     private static final int LEVELS_FLAG = 32;
     private static final int ACCURACY_FLAG = 64;
+    private static final int PHOTO_FLAG = 128;
     private static final double CENTIMETRES_PER_METRE = 100;
 
     @Override
@@ -97,6 +99,7 @@ public sealed interface RecordBody {
               | (draft.requestId() != 0 ? REQUEST_ID_FLAG : 0)
               | (author != null ? AUTHOR_FLAG : 0)
               | (hasAccuracy ? ACCURACY_FLAG : 0)
+              | (draft.photo() != null ? PHOTO_FLAG : 0)
               | (hasLevels ? LEVELS_FLAG : 0)
               | (confirmers.isEmpty() ? 0 : CONFIRMERS_FLAG));
       writer.writeVarint(Math.max(0, createdAtMs));
@@ -115,6 +118,9 @@ public sealed interface RecordBody {
       }
       if (draft.requestId() != 0) {
         writer.writeLong(draft.requestId());
+      }
+      if (draft.photo() != null) {
+        draft.photo().encode(writer);
       }
       if (author != null) {
         author.encode(writer);
@@ -152,7 +158,9 @@ public sealed interface RecordBody {
                       : List.of());
       long requestId = (flags & REQUEST_ID_FLAG) == 0 ? 0 : reader.readLong();
       boolean isEmergency = (flags & EMERGENCY_FLAG) != 0;
-      Draft draft = new Draft(kinds[code], type, isEmergency, text, subject, position, requestId);
+      PhotoId photo = (flags & PHOTO_FLAG) == 0 ? null : PhotoId.decode(reader);
+      Draft draft =
+          new Draft(kinds[code], type, isEmergency, text, subject, position, requestId, photo);
       Identity author = (flags & AUTHOR_FLAG) == 0 ? null : Identity.decode(reader);
       Map<Integer, Identity> confirmers = new LinkedHashMap<>();
       while ((flags & CONFIRMERS_FLAG) != 0 && reader.getRemaining() > 0) {

@@ -45,6 +45,10 @@ public final class RecordPolicy {
     if (isReference && RecordId.parse(draft.subject()) == null) {
       throw new RefusedException("invalid", "subject is not the ID of an alert or order");
     }
+    if (draft.photo() != null && draft.kind() != Kind.ORDER) {
+      throw new RefusedException(
+          "invalid", "photo is a field of orders; an alert names its photo in subject");
+    }
     if (draft.kind() == Kind.CONFIRMED) {
       throw new RefusedException(
           "invalid", "kind confirmed is written by the node, not by clients");

@@ -109,6 +109,9 @@ public final class Admission implements AlertLog.Observer {
       RecordBody.Content.encodePosition(position.position(), true, writer);
       writer.writeString(position.source());
     }
+    if (draft.photo() != null) {
+      draft.photo().encode(writer);
+    }
     SHA256Digest digest = new SHA256Digest();
     digest.update(writer.getBuffer(), 0, writer.getSize());
     byte[] hash = new byte[digest.getDigestSize()];
