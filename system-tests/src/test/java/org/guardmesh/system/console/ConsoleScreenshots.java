@@ -15,6 +15,7 @@ class ConsoleScreenshots {
     Files.createDirectories(OUTPUT_DIRECTORY);
     try (StubNode node = new StubNode(StubNode.SCREEN_ID);
         Browser wall = new Browser(Browser.WALL, List.of())) {
+      node.shedEnhancementLayers();
       new MatchNight(node).addHistory();
       node.openIn(wall);
       wall.waitForCount(".feed[data-state=live]", MatchNight.CAMERAS.size());
@@ -24,6 +25,7 @@ class ConsoleScreenshots {
       wall.waitForCount("#nearest li", 10);
       wall.waitForCount(".feed.pinned", 1);
       wall.waitForText("#escalation", "not acknowledged");
+      wall.waitForCount(".feed[data-state=live]", MatchNight.CAMERAS.size());
       wall.saveScreenshot(OUTPUT_DIRECTORY.resolve("wall.png"));
       wall.setViewport(Browser.LAPTOP);
       wall.saveScreenshot(OUTPUT_DIRECTORY.resolve("wall-laptop.png"));
@@ -44,16 +46,16 @@ class ConsoleScreenshots {
     Files.createDirectories(OUTPUT_DIRECTORY);
     try (StubNode node = new StubNode(StubNode.SCREEN_ID);
         Browser wall = new Browser(Browser.LAPTOP, List.of())) {
-      List<List<Integer>> gates = new MatchNight(node).addCrush();
+      new MatchNight(node).addCrush();
       node.openIn(wall);
       wall.waitForCount("#emergencies li", 4);
-      wall.waitForText(".feed[data-state=live]", "guard-");
+      wall.waitForCount(".feed[data-state=live]", 12);
       wall.evaluate(
           """
           void (window.clickTimesMs = [], addEventListener('click', event =>
             requestAnimationFrame(() => setTimeout(() =>
               clickTimesMs.push(Math.round(performance.now() - event.timeStamp))))))""");
-      printClickTimes(wall, "12 feeds");
+      printClickTimes(wall);
       wall.type("#operator", "Okafor");
       wall.click("#own-incident");
       wall.click("#dispatch-nearest");
@@ -67,20 +69,18 @@ class ConsoleScreenshots {
       wall.click("#enlarge-detail");
       wall.saveScreenshot(OUTPUT_DIRECTORY.resolve("wall-incident-enlarged.png"));
       wall.click("#enlarge-detail");
-      wall.setViewport(Browser.LAPTOP);
-      gates.forEach(guards -> guards.forEach(guard -> node.stopCamera(guard, "no_airtime")));
-      printClickTimes(wall, "no video");
+      wall.click("#roll-call [data-action=manage]");
+      wall.saveScreenshot(OUTPUT_DIRECTORY.resolve("wall-guard.png"));
     }
   }
 
-  private static void printClickTimes(Browser wall, String label) {
-    wall.evaluate("clickTimesMs.length = 0");
+  private static void printClickTimes(Browser wall) {
     for (int index = 0; index < 20; index++) {
-      wall.click("#emergencies li:nth-child(%d) [data-action=select]".formatted(index % 4 + 1));
-      wall.waitForHold();
+      wall.tap("#emergencies li:nth-child(%d) [data-action=select]".formatted(index % 4 + 1));
     }
     Object timesMs = wall.evaluate("clickTimesMs.sort((a, b) => a - b)");
-    System.out.println("Click to frame with " + label + ", ms: " + timesMs);
+    int liveCount = wall.getTexts(".feed[data-state=live]").size();
+    System.out.println("Click to frame with " + liveCount + " live feeds, ms: " + timesMs);
   }
 
   @Test
@@ -111,7 +111,7 @@ class ConsoleScreenshots {
     TestMedia media = TestMedia.create(directory, "null");
     try (StubNode node = new StubNode(1309);
         Browser handheld = new Browser(Browser.PHONE, media.getBrowserArguments())) {
-      node.addEntry(640, "type", "crowd", "text", "Queue is backing up at the turnstiles");
+      node.addEntry(1312, "type", "crowd", "text", "Queue is backing up at the turnstiles");
       node.startCamera(1310);
       node.addEntry(1310, "type", "fight", "emergency", true, "text", "Two men fighting at gate B");
       node.openIn(handheld);

@@ -1,10 +1,19 @@
 // Decodes one feed and scales its pictures, which would stall the page's thread on a full wall.
+import { getMonotonicTimeMs } from "../api/clock.js";
 import { NO_REFERENCE } from "../api/frames.js";
 import { findNalHeader, getCodecString } from "./codec-string.js";
+import { PictureBudget } from "./picture-budget.js";
 /** @import {VideoFields} from "../api/types.d.ts" */
 
-/** @typedef {{frame: VideoFields, codec: string, width: number, height: number}} DecodeRequest */
-/** @typedef {{number: number, bitmap: ImageBitmap} | null} DecodeResult null after an error */
+/**
+ * @typedef {object} DecodeRequest
+ * @property {VideoFields} frame
+ * @property {string} codec
+ * @property {number} width
+ * @property {number} height
+ * @property {number} coreShare the most of one core that scaling this feed's pictures may take
+ */
+/** @typedef {{number: number, bitmap?: ImageBitmap} | null} DecodeResult null after an error */
 
 const NAL_TYPE_NON_IDR_SLICE = 1;
 /** An H.264 recovery point message (section D.1.8) with a `recovery_frame_cnt` of 0. */
@@ -14,12 +23,14 @@ const IMMEDIATE_RECOVERY_POINT = [0, 0, 1, 6, 6, 1, 0xc4, 0x80];
 let decoder;
 let configuredCodec = "";
 let bounds = { width: 1, height: 1 };
+const budget = new PictureBudget();
 
 /** @param {MessageEvent<DecodeRequest>} event */
-self.onmessage = ({ data: { frame, codec, width, height } }) => {
+self.onmessage = ({ data: { frame, codec, width, height, coreShare } }) => {
   const { number, payload } = frame;
   const isKeyframe = frame.reference === NO_REFERENCE;
   bounds = { width, height };
+  budget.coreShare = coreShare;
   try {
     if (isKeyframe) configureDecoder(getCodecString(codec, payload));
     const type = isKeyframe ? "key" : "delta";
@@ -57,11 +68,14 @@ function configureDecoder(codec) {
 async function postPicture(picture) {
   const { displayWidth, displayHeight, timestamp } = picture;
   const scale = Math.min(1, bounds.width / displayWidth, bounds.height / displayHeight);
+  const startMs = getMonotonicTimeMs();
   try {
+    if (!budget.isDue(startMs)) return self.postMessage({ number: timestamp });
     const bitmap = await createImageBitmap(picture, {
       resizeWidth: Math.ceil(displayWidth * scale),
       resizeHeight: Math.ceil(displayHeight * scale),
     });
+    budget.addPicture(startMs, getMonotonicTimeMs());
     self.postMessage({ number: timestamp, bitmap }, { transfer: [bitmap] });
   } finally {
     picture.close();

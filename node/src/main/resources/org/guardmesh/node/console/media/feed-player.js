@@ -15,6 +15,10 @@ const MAX_PENDING_BASE = 24;
 const MIN_RESTART_INTERVAL_MS = 1000;
 const MAX_RESTART_INTERVAL_MS = 16_000;
 const LAYER_WINDOW_MS = 1000;
+/** The share of the cores that all feeds together may spend on scaling pictures. */
+const SCALING_SHARE = 0.25;
+/** A late picture that spent this long in the decoder is this page's fault. */
+const SLOW_DECODING_MS = 500;
 
 /** @typedef {Events["video"]} ReceivedFrame */
 
@@ -24,6 +28,8 @@ const LAYER_WINDOW_MS = 1000;
  * @extends {Emitter<{change: undefined}>}
  */
 export class FeedPlayer extends Emitter {
+  static #openCount = 0;
+
   /** @type {string | undefined} Why there is no picture, or undefined if there is one. */
   blankReason = "connecting";
 
@@ -37,7 +43,7 @@ export class FeedPlayer extends Emitter {
   #codec = "";
   /** @type {string | undefined} The standing refusal, which applies once the picture expires. */
   #refusal;
-  /** @type {Map<number, ReceivedFrame>} */
+  /** @type {Map<number, ReceivedFrame & {queuedAtMs: number}>} */
   #pendingFrames = new Map();
   /** The last frame of each layer that the decoder was given. VP8 and VP9 do not detect a gap. */
   #decodedNumbers = [NO_REFERENCE, NO_REFERENCE, NO_REFERENCE];
@@ -54,6 +60,7 @@ export class FeedPlayer extends Emitter {
     super();
     this.#connection = connection;
     this.#source = source;
+    FeedPlayer.#openCount++;
     this.#canvas = new ExpiringCanvas(
       canvas,
       () => connection.clock,
@@ -97,6 +104,7 @@ export class FeedPlayer extends Emitter {
   }
 
   close() {
+    FeedPlayer.#openCount--;
     this.#removeListeners.forEach((removeListener) => removeListener());
     this.#worker.terminate();
     this.#resizeObserver.disconnect();
@@ -144,8 +152,13 @@ export class FeedPlayer extends Emitter {
     if (isDecodable && this.#pendingFrames.size < maxPending) {
       if (isKeyframe) this.#decodedNumbers.fill(NO_REFERENCE);
       this.#decodedNumbers[frame.layer] = frame.number;
-      this.#pendingFrames.set(frame.number, frame);
-      this.#worker.postMessage({ frame, codec: this.#codec, ...this.#bounds });
+      this.#pendingFrames.set(frame.number, { ...frame, queuedAtMs: getMonotonicTimeMs() });
+      // A single feed is not limited.
+      const coreShare =
+        FeedPlayer.#openCount > 1
+          ? (SCALING_SHARE * navigator.hardwareConcurrency) / FeedPlayer.#openCount
+          : 1;
+      this.#worker.postMessage({ frame, codec: this.#codec, coreShare, ...this.#bounds });
     } else if (
       frame.layer === 0 &&
       getMonotonicTimeMs() - this.#restartedAtMs > this.#restartIntervalMs
@@ -172,14 +185,15 @@ export class FeedPlayer extends Emitter {
         if (pendingNumber === number) break;
       }
     }
-    if (!frame) {
-      bitmap.close();
+    if (!frame || !bitmap) {
+      bitmap?.close();
     } else if (this.#canvas.showPicture(bitmap, frame)) {
       this.#restartIntervalMs = MIN_RESTART_INTERVAL_MS;
       this.#layerShownAtMs[frame.layer] = getMonotonicTimeMs();
       this.#setBlankReason(undefined);
     } else if (!this.#canvas.shownFrame) {
-      this.#blankPicture(this.#refusal ?? "stale");
+      const isSlow = getMonotonicTimeMs() - frame.queuedAtMs > SLOW_DECODING_MS;
+      this.#blankPicture(this.#refusal ?? (isSlow ? "slow_client" : "stale"));
     }
   }
 

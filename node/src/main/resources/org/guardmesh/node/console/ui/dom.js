@@ -121,3 +121,21 @@ export function throttleRender(render, intervalMs) {
     }, earliestMs - getMonotonicTimeMs());
   };
 }
+
+/**
+ * Returns a function that calls `compute` only if an input has changed, and has its last result.
+ * @template Result
+ * @param {() => Result} compute
+ * @param {() => unknown[]} listInputs compared by identity
+ */
+export function skipUnchanged(compute, listInputs) {
+  /** @type {{inputs: unknown[], result: Result} | undefined} */
+  let last;
+  return () => {
+    const inputs = listInputs();
+    if (!last?.inputs.every((input, index) => input === inputs[index])) {
+      last = { inputs, result: compute() };
+    }
+    return last.result;
+  };
+}

@@ -1,4 +1,4 @@
-import { getMonotonicTimeMs } from "../api/clock.js";
+import { getMonotonicTimeMs, scheduleThrottledTimeout } from "../api/clock.js";
 
 const CONTROL_SELECTOR = "button:not([data-immediate])";
 /** A user needs about this long to see that a control has moved, so earlier input aimed elsewhere. */
@@ -7,6 +7,8 @@ const SETTLING_MS = 500;
 const MAX_BURST_MS = 1500;
 /** A control that shifts by less than this share of its size is still under the finger. */
 const MOVE_TOLERANCE = 0.25;
+/** Changes of the page share one measurement, which follows the frame that shows them. */
+const MEASUREMENT_DELAY_MS = 150;
 
 /** @typedef {{bounds: DOMRect, movedAtMs: number, settledAtMs: number}} Placement */
 
@@ -18,14 +20,20 @@ export function installInputGuard() {
   /** @type {WeakMap<Element, Placement>} */
   const placements = new WeakMap();
   let isPressRefused = false;
+  /** @type {number | undefined} When the page last changed, if that is not measured yet. */
+  let changedAtMs;
 
   measureControls(-Infinity);
-  new MutationObserver(() => measureControls(getMonotonicTimeMs())).observe(document.body, {
+  new MutationObserver(onPageChanged).observe(document.body, {
     subtree: true,
     childList: true,
     attributeFilter: ["hidden", "class", "open", "data-state"],
   });
-  document.addEventListener("scroll", () => measureControls(-Infinity), true);
+  document.addEventListener(
+    "scroll",
+    ({ target }) => measureControls(-Infinity, /** @type {Element} */ (target)),
+    true,
+  );
   document.addEventListener("pointerdown", onPointerDown, true);
   // A click from the keyboard or an assistive device has a `detail` of 0.
   document.addEventListener(
@@ -34,9 +42,22 @@ export function installInputGuard() {
     true,
   );
 
-  /** @param {number} movedAtMs the time to record for the controls that have moved */
-  function measureControls(movedAtMs) {
-    for (const control of document.querySelectorAll(CONTROL_SELECTOR)) {
+  function onPageChanged() {
+    if (changedAtMs === undefined) scheduleThrottledTimeout(measureChanges, MEASUREMENT_DELAY_MS);
+    changedAtMs = getMonotonicTimeMs();
+  }
+
+  function measureChanges() {
+    if (changedAtMs !== undefined) measureControls(changedAtMs);
+    changedAtMs = undefined;
+  }
+
+  /**
+   * @param {number} movedAtMs the time to record for the controls that have moved
+   * @param {ParentNode} root
+   */
+  function measureControls(movedAtMs, root = document) {
+    for (const control of root.querySelectorAll(CONTROL_SELECTOR)) {
       const bounds = control.getBoundingClientRect();
       const previous = placements.get(control);
       if (previous && movedAtMs === -Infinity) {
@@ -49,6 +70,7 @@ export function installInputGuard() {
 
   /** @param {PointerEvent} event */
   function onPointerDown(event) {
+    measureChanges();
     const control = /** @type {Element} */ (event.target).closest(CONTROL_SELECTOR);
     const placement = control && placements.get(control);
     isPressRefused = event.timeStamp < (placement?.settledAtMs ?? -Infinity);

@@ -22,6 +22,7 @@ const TIME_OPTIONS = {
 };
 const TIME_FORMAT = new Intl.DateTimeFormat(undefined, TIME_OPTIONS);
 const OTHER_YEAR_FORMAT = new Intl.DateTimeFormat(undefined, { ...TIME_OPTIONS, year: "numeric" });
+const COUNT_FORMAT = new Intl.NumberFormat("en");
 /** A sender's time that is further than this from the time of receipt is shown beside it. */
 const MAX_TIME_DIFFERENCE_MS = 60_000;
 /** A longer delivery delay makes the time since receipt understate an emergency's wait. */
@@ -155,7 +156,7 @@ export function formatDuration(durationMs) {
  * @param {string} [plural]
  */
 export function formatCount(count, noun, plural = `${noun}s`) {
-  return `${count.toLocaleString("en")} ${count === 1 ? noun : plural}`;
+  return `${COUNT_FORMAT.format(count)} ${count === 1 ? noun : plural}`;
 }
 
 /**
@@ -165,7 +166,7 @@ export function formatCount(count, noun, plural = `${noun}s`) {
  */
 export function formatNames(names, maxCount) {
   const restCount = names.length - maxCount;
-  const suffix = restCount > 0 ? ` and ${restCount.toLocaleString("en")} more` : "";
+  const suffix = restCount > 0 ? ` and ${COUNT_FORMAT.format(restCount)} more` : "";
   return names.slice(0, maxCount).join(", ") + suffix;
 }
 

@@ -5,6 +5,7 @@ const UNFETCHED_FILES = [
   "api/timer-worker.js",
   "media/decoder-worker.js",
   "media/codec-string.js",
+  "media/picture-budget.js",
 ];
 
 /** Caches the page's files, so that a reload while the node is down still shows the page. */

@@ -5,7 +5,7 @@ const PAGE_ROW_COUNT = 50;
 /** Limits a long list to its first rows, with a button that counts the rest and shows more. */
 export class RowLimit {
   #buttonId;
-  #rowCount;
+  rowCount;
 
   /**
    * @param {string} buttonId
@@ -13,10 +13,10 @@ export class RowLimit {
    * @param {number} [rowCount] before the first click
    */
   constructor(buttonId, render, rowCount = PAGE_ROW_COUNT) {
-    this.#rowCount = rowCount;
+    this.rowCount = rowCount;
     this.#buttonId = buttonId;
     getElement(buttonId).onclick = () => {
-      this.#rowCount += PAGE_ROW_COUNT;
+      this.rowCount += PAGE_ROW_COUNT;
       render();
     };
   }
@@ -26,11 +26,11 @@ export class RowLimit {
    * @param {Item[]} items
    */
   apply(items) {
-    const hiddenCount = items.length - this.#rowCount;
+    const hiddenCount = items.length - this.rowCount;
     setNotice(
       this.#buttonId,
       hiddenCount > 0 ? `Show more (${hiddenCount.toLocaleString("en")})` : "",
     );
-    return items.slice(0, this.#rowCount);
+    return items.slice(0, this.rowCount);
   }
 }

@@ -22,12 +22,14 @@ export function enlargeElement(element, button) {
   shrinkEnlarged();
   enlarged = { element, button };
   element.classList.add("enlarged");
+  element.parentElement?.classList.add("has-enlarged");
   setText(button, "Shrink");
 }
 
 export function shrinkEnlarged() {
   if (!enlarged) return;
   enlarged.element.classList.remove("enlarged");
+  enlarged.element.parentElement?.classList.remove("has-enlarged");
   setText(enlarged.button, "Enlarge");
   enlarged = undefined;
 }

@@ -1,4 +1,4 @@
-import { fillSlots, getElement, setNotice, setText } from "../ui/dom.js";
+import { fillSlots, getElement, setNotice, setText, skipUnchanged } from "../ui/dom.js";
 import { formatCount } from "../ui/labels.js";
 import { ListView } from "../ui/list-view.js";
 import { createOverflowCue } from "../ui/overflow-cue.js";
@@ -52,6 +52,10 @@ export function createIncidentPanel(session, state) {
   /** @type {WeakMap<Entry, string>} */
   const searchTexts = new WeakMap();
   let matchingReportCount = 0;
+  const countCutOffGuards = skipUnchanged(
+    () => session.contacts.countCutOffGuards(),
+    () => [session.contacts.byId, session.roster.guards],
+  );
   const renderCue = createOverflowCue("incident-cue", [
     { selector: "#unsent li", describe: (count) => `${count} not sent` },
     {
@@ -81,6 +85,9 @@ export function createIncidentPanel(session, state) {
     otherList.render(rowLimit.apply(matches));
 
     matchingReportCount = otherReports.filter(isMatch).length;
+    const isCrowded = state.selectedAlert !== undefined && state.incidents.length > 1;
+    getElement("incident-panel").classList.toggle("crowded", isCrowded);
+    getElement("other-alerts").classList.toggle("resolved", matchingReportCount === 0);
     const openCount = emergencies.length + openReports.length;
     const waitingCount =
       unacknowledgedEmergencies.length +
@@ -114,7 +121,7 @@ export function createIncidentPanel(session, state) {
 
   /** A screen can be in sync with its neighbors while another part of the venue is cut off. */
   function describeSilentDevices() {
-    const guardCount = session.contacts.countCutOffGuards();
+    const guardCount = countCutOffGuards();
     const names = session.contacts.listSilentScreens();
     if (guardCount > 0) names.push(formatCount(guardCount, "guard"));
     return names.length > 0 ? `May be incomplete: ${names.join(", ")} not heard` : "";

@@ -33,6 +33,7 @@ export function renderIncident(session, state, row, incident) {
     state.selectedAlert && state.findIncident(state.selectedAlert) === incident,
   );
   row.classList.toggle("group", isGroup);
+  row.classList.toggle("waiting", waitingCount > 0);
   row.classList.toggle("routine", !alerts.some(({ emergency }) => emergency));
   const silentCount = countSilentGuards(session, incident);
   const hasRefusal = record?.responders.some(

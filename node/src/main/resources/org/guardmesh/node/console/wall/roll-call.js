@@ -1,4 +1,12 @@
-import { fillSlots, getElement, getSlot, setNotice, setState, setText } from "../ui/dom.js";
+import {
+  fillSlots,
+  getElement,
+  getSlot,
+  setNotice,
+  setState,
+  setText,
+  skipUnchanged,
+} from "../ui/dom.js";
 import { formatLevelSuffix, formatNames, PENDING_CHANGE_NOTICE } from "../ui/labels.js";
 import { ListView } from "../ui/list-view.js";
 import { RowLimit } from "../ui/row-limit.js";
@@ -56,8 +64,20 @@ export function createRollCall(
   });
   bindEnlargement(getElement("roll-panel"), getElement("enlarge-roll-call"));
   search.oninput = requestRender;
+  let changeCount = 0;
+  for (const source of [contacts, roster]) source.on("change", () => changeCount++);
+  // Sorting 2,400 guards would delay the answer to every click.
+  return skipUnchanged(render, () => [
+    contacts.byId,
+    search.value,
+    rowLimit.rowCount,
+    sync.staleReason,
+    sync.mayLackReports,
+    sync.mayBeCutOff,
+    changeCount,
+  ]);
 
-  return () => {
+  function render() {
     const matcher = createMatcher(search.value);
     const guards = roster.guards.filter(
       ({ id, name, device_name }) =>
@@ -79,7 +99,7 @@ export function createRollCall(
     list.render(rowLimit.apply(contacts.byId ? sortWorstFirst(guards) : []));
     setNotice("no-guards", guards.length > 0 ? "" : "No guard matches");
     setNotice("lost-guards", sync.staleReason || sync.mayLackReports ? "" : describeLostGuards());
-  };
+  }
 
   /** Names the most recently lost guards, wherever the list is scrolled. */
   function describeLostGuards() {

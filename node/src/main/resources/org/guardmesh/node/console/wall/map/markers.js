@@ -58,7 +58,9 @@ export function createMarkers({ contacts, roster }, state, viewport) {
       });
     }
     list.render(markers);
-    if (markers.length <= MAX_LABELLED_MARKERS) separateLabels(viewport);
+    // It forces a layout, so it is skipped if every marker is a group.
+    if (markers.length <= MAX_LABELLED_MARKERS && markers.some(({ count }) => count === 1))
+      separateLabels(viewport);
     return markers;
   };
 

@@ -1,5 +1,5 @@
 import { getLevel } from "../../api/positions.js";
-import { getElement, setOptions, setText, setVisible } from "../../ui/dom.js";
+import { getElement, setOptions, setText, setVisible, skipUnchanged } from "../../ui/dom.js";
 import { describeHeardBy, formatCount, formatLevelSuffix } from "../../ui/labels.js";
 import { bindEnlargement } from "../enlargement.js";
 import { describeRadioFault } from "../fixed-radios.js";
@@ -41,12 +41,23 @@ export class VenueMap {
   #canvas = getElement("map", HTMLCanvasElement);
   /** Everything but the alerts, which change more often. */
   #background = new OffscreenCanvas(1, 1);
-  /** @type {{contacts: unknown, revision: number} | undefined} What the background shows. */
-  #drawn;
+
   /** @type {GuardMark[]} */
   #guardMarks = [];
   #levelSelect = getElement("map-level", HTMLSelectElement);
   #renderMarkers;
+  #renderGuards = skipUnchanged(
+    () => {
+      this.#drawBackground();
+      this.#renderSummary();
+    },
+    () => [
+      this.#session.contacts.byId,
+      this.#session.sync.staleReason,
+      this.#viewport.revision,
+      this.#levelSelect.value,
+    ],
+  );
   /** @type {{x: number, y: number} | undefined} Where the pointer is on the canvas. */
   #pointer;
 
@@ -80,11 +91,7 @@ export class VenueMap {
     const state = this.#state;
     if (viewport.width === 0 || viewport.height === 0) return;
     const contacts = this.#session.contacts.byId;
-    if (this.#drawn?.contacts !== contacts || this.#drawn?.revision !== viewport.revision) {
-      this.#drawn = { contacts, revision: viewport.revision };
-      this.#drawBackground();
-    }
-    this.#renderSummary();
+    this.#renderGuards();
     const context = /** @type {CanvasRenderingContext2D} */ (this.#canvas.getContext("2d"));
     context.reset();
     context.drawImage(this.#background, 0, 0);
@@ -145,10 +152,7 @@ export class VenueMap {
   }
 
   #bindControls() {
-    this.#levelSelect.onchange = () => {
-      this.#drawn = undefined;
-      this.render();
-    };
+    this.#levelSelect.onchange = () => this.render();
     const viewport = this.#viewport;
     const canvas = this.#canvas;
     bindEnlargement(getElement("map-panel"), getElement("enlarge-map"));
