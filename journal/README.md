@@ -100,6 +100,7 @@ A file's name starts with the bug's ID, if it has one. The ID's prefix is not it
 - [truthful-pages](design/truthful-pages.md): Pages that claim only what is known.
 - [browser-video](design/browser-video.md): A 300 kbps base layer from a browser.
 - [browser-voice](design/browser-voice.md): Mouth-to-ear delay in the browser.
+- [console-clock](design/console-clock.md): One clock for the console.
 - [replay](design/replay.md): Replay of the last transmissions.
 - [phone-kit](design/phone-kit.md): A phone as a node's display.
 - [rtp-and-evidence](design/rtp-and-evidence.md): RTP and evidence.
