@@ -16,4 +16,4 @@ The amendment also counted as a second lost change. A disk without a free inode 
 
 **Left as it is.** Without a free inode, a copy that has no snapshot at all still signs out. It may have been erased, so it cannot show that no earlier holder exists.
 
-**Test.** `InterruptedSignInTest` runs the seed. `WriteAheadTest.keepsASignInOnAFullDiskIfACrashInterruptsItsNextVersion`, `MarkerNamesTest` and `AssignmentDurabilityTest.recoversARepeatedSignInThatNotEvenAnEmptyFileRecorded` fail without the fix.
+**Test.** `InterruptedSignInTest` runs the seed. `WriteAheadTest.keepsASignInOnAFullDiskIfACrashInterruptsItsNextVersion`, `MarkerSetTest` and `AssignmentDurabilityTest.recoversARepeatedSignInThatNotEvenAnEmptyFileRecorded` fail without the fix.

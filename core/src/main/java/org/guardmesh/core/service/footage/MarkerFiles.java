@@ -1,5 +1,6 @@
 package org.guardmesh.core.service.footage;
 
+import org.guardmesh.core.platform.MarkerSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,24 +10,29 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
-/** Keeps a set of names across a restart, as empty files, which fit a full disk. */
+/** The {@link MarkerSet} of the names in a {@link FootageStorage} that match one pattern. */
 final class MarkerFiles {
-  private final FootageStorage storage;
   private final Pattern namePattern;
-  private final Set<String> syncedNames = new TreeSet<>();
-  private final Set<String> writingNames = new TreeSet<>();
-  private List<String> expectedNames = List.of();
+  private final MarkerSet markers;
 
   MarkerFiles(FootageStorage storage, Pattern namePattern) throws IOException {
-    this.storage = storage;
     this.namePattern = namePattern;
-    syncedNames.addAll(storage.listFileSizes().keySet());
-    syncedNames.removeIf(name -> !namePattern.matcher(name).matches());
+    List<String> names = new ArrayList<>(storage.listFileSizes().keySet());
+    names.removeIf(name -> !namePattern.matcher(name).matches());
+    markers =
+        new MarkerSet(
+            (name, completion) -> storage.append(name, new byte[0], completion),
+            (name, completion) -> {
+              storage.delete(name);
+              completion.onComplete(null);
+            },
+            "",
+            names);
   }
 
   /** Returns the match of {@code namePattern} in each stored name. */
   List<Matcher> listMatches() {
-    return syncedNames.stream()
+    return markers.listValues().stream()
         .map(namePattern::matcher)
         .filter(Matcher::matches)
         .collect(Collectors.toList());
@@ -34,32 +40,6 @@ final class MarkerFiles {
 
   /** Replaces the stored names. Another call retries a failed write. */
   void storeNames(List<String> names) {
-    expectedNames = names;
-    for (String name : names) {
-      if (!syncedNames.contains(name) && writingNames.add(name)) {
-        storage.append(
-            name,
-            new byte[0],
-            failure -> {
-              writingNames.remove(name);
-              if (failure == null) {
-                syncedNames.add(name);
-                deleteReplacedFiles();
-              }
-            });
-      }
-    }
-    deleteReplacedFiles();
-  }
-
-  private void deleteReplacedFiles() {
-    if (syncedNames.containsAll(expectedNames)) {
-      for (String name : new ArrayList<>(syncedNames)) {
-        if (!expectedNames.contains(name)) {
-          syncedNames.remove(name);
-          storage.delete(name);
-        }
-      }
-    }
+    markers.setValuesOnceCreated(names);
   }
 }

@@ -1,5 +1,6 @@
 package org.guardmesh.core.service.revocation;
 
+import org.guardmesh.core.platform.MarkerSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -18,42 +19,25 @@ import org.guardmesh.core.platform.Storage;
  * value exists. That proves a loss only if no stored update is later than {@code reached}.
  */
 final class EpochMarkers {
-  private static final String REACHED = "reached-";
-  private static final String LATEST = "latest-";
-
-  /** Release 0.3.0 wrote {@code retired}, which has no {@code latest} beside it. */
-  private static final Pattern SUFFIX =
-      Pattern.compile("(" + REACHED + "|" + LATEST + "|retired-)([0-9]{1,9})");
-
+  private static final int MAX_DIGIT_COUNT = 9;
   private static final int NONE = -1;
 
-  private final Storage storage;
-  private final String prefix;
   private final Storage.Completion failureCounter;
-  private final NavigableSet<Integer> latestValues = new TreeSet<>();
-  private final NavigableSet<Integer> reachedValues = new TreeSet<>();
-  private int minimumValue;
+  private final MarkerSet latest;
+  private final MarkerSet reached;
+  private final int minimumValue;
+  private int reachedValue;
 
   EpochMarkers(
       Storage storage, String prefix, List<String> namesAtBoot, Storage.Completion failureCounter) {
-    this.storage = storage;
-    this.prefix = prefix;
     this.failureCounter = failureCounter;
-    for (String name : namesAtBoot) {
-      Matcher matcher = SUFFIX.matcher(name);
-      if (name.startsWith(prefix) && matcher.region(prefix.length(), name.length()).matches()) {
-        int value = Integer.parseInt(matcher.group(2));
-        minimumValue = Math.max(minimumValue, value);
-        if (REACHED.equals(matcher.group(1))) {
-          reachedValues.add(value);
-        } else if (LATEST.equals(matcher.group(1))) {
-          latestValues.add(value);
-        }
-      }
-    }
-    if (!latestValues.contains(getReachedValue())) {
-      minimumValue = Math.max(minimumValue, getReachedValue() + 1);
-    }
+    latest = new MarkerSet(storage, prefix + "latest-", namesAtBoot);
+    reached = new MarkerSet(storage, prefix + "reached-", namesAtBoot);
+    // Release 0.3.0 wrote "retired", which has no "latest" beside it.
+    int retiredValue = findMaxValue(new MarkerSet(storage, prefix + "retired-", namesAtBoot));
+    reachedValue = findMaxValue(reached);
+    int provenValue = reachedValue + (latest.contains(Integer.toString(reachedValue)) ? 0 : 1);
+    minimumValue = Math.max(provenValue, Math.max(retiredValue, findMaxValue(latest)));
   }
 
   /** Returns a value that an earlier boot is known to have reached. */
@@ -66,35 +50,37 @@ final class EpochMarkers {
    * completion} runs at once if the markers exist.
    */
   void markValue(int value, Storage.Completion completion) {
-    if (value <= getReachedValue()) {
+    if (value <= reachedValue) {
       completion.onComplete(null);
       return;
     }
-    deleteMarkers(LATEST, latestValues.headSet(value));
-    latestValues.add(value);
+    deleteLowerValues(latest, value);
     // Each step waits for the last: a "reached" without its "latest" would claim a later value.
     createMarker(
-        LATEST + value,
+        latest,
+        value,
         completion,
         () ->
             createMarker(
-                REACHED + value,
+                reached,
+                value,
                 completion,
                 () -> {
-                  reachedValues.add(value);
-                  deleteMarkers(REACHED, reachedValues.headSet(value));
+                  reachedValue = Math.max(reachedValue, value);
+                  deleteLowerValues(reached, value);
                   completion.onComplete(null);
                 }));
   }
 
-  private int getReachedValue() {
-    return reachedValues.isEmpty() ? NONE : reachedValues.last();
+  private static int findMaxValue(MarkerSet markers) {
+    return markers.listNumbers(MAX_DIGIT_COUNT).stream().mapToInt(Long::intValue).max().orElse(NONE);
   }
 
-  private void createMarker(String suffix, Storage.Completion onFailure, Runnable onCreated) {
-    storage.append(
-        prefix + suffix,
-        new byte[0],
+  private static void createMarker(
+      MarkerSet markers, int value, Storage.Completion onFailure, Runnable onCreated) {
+    markers.writeMarker(
+        Integer.toString(value),
+        true,
         failure -> {
           if (failure == null) {
             onCreated.run();
@@ -104,8 +90,10 @@ final class EpochMarkers {
         });
   }
 
-  private void deleteMarkers(String kind, Set<Integer> values) {
-    values.forEach(value -> storage.delete(prefix + kind + value, failureCounter));
-    values.clear();
+  private void deleteLowerValues(MarkerSet markers, int limit) {
+    markers.listNumbers(MAX_DIGIT_COUNT).stream()
+        .filter(value -> value < limit)
+        .sorted()
+        .forEachOrdered(value -> markers.writeMarker(value.toString(), false, failureCounter));
   }
 }

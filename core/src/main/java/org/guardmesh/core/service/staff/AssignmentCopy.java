@@ -1,5 +1,6 @@
 package org.guardmesh.core.service.staff;
 
+import org.guardmesh.core.platform.MarkerSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -28,7 +29,7 @@ import org.guardmesh.core.wire.WireWriter;
 /**
  * The assignments in one storage: a snapshot, and {@link MarkerFlags} that tell whether it can be
  * trusted. The suspensions in force and the {@link HolderMarker} are also stored as {@link
- * MarkerNames}, so that neither a full disk nor a corrupt snapshot loses them.
+ * MarkerSet}, so that neither a full disk nor a corrupt snapshot loses them.
  */
 final class AssignmentCopy {
   private static final String SNAPSHOT_PREFIX = "assignments-v1-";
@@ -48,8 +49,8 @@ final class AssignmentCopy {
   /** The critical assignments that the snapshot lacks, in order of arrival. */
   private final List<Assignment> unstored = new ArrayList<>();
 
-  private final MarkerNames suspensionNames;
-  private final MarkerNames holderNames;
+  private final MarkerSet suspensionNames;
+  private final MarkerSet holderNames;
   private final HolderMarker bootHolderMarker;
   private boolean hasSnapshotFailed;
 
@@ -71,8 +72,8 @@ final class AssignmentCopy {
       throw new UncheckedIOException("cannot list the data directory", failure);
     }
     flags = new MarkerFlags(storage, names);
-    suspensionNames = new MarkerNames(storage, SUSPENSION_PREFIX, names);
-    holderNames = new MarkerNames(storage, HOLDER_PREFIX, names);
+    suspensionNames = new MarkerSet(storage, SUSPENSION_PREFIX, names);
+    holderNames = new MarkerSet(storage, HOLDER_PREFIX, names);
     bootHolderMarker =
         holderNames.listValues().stream()
             .map(HolderMarker::parseValue)

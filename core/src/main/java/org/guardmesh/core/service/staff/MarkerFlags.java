@@ -1,5 +1,6 @@
 package org.guardmesh.core.service.staff;
 
+import org.guardmesh.core.platform.MarkerSet;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -31,28 +32,20 @@ final class MarkerFlags {
   private static final String PREFIX = "staff-v1-";
 
   /** Follows the first markers. Without it, a missing marker means nothing. */
-  private static final String INITIALIZED_FILE = PREFIX + "initialized";
+  private static final String INITIALIZED = "initialized";
 
-  private final Storage storage;
+  private final MarkerSet markers;
   private final Set<Flag> setAtBoot = EnumSet.noneOf(Flag.class);
   private final Set<Flag> clearAtBoot = EnumSet.noneOf(Flag.class);
-
-  /** The state after the queued operations. A flag whose last operation failed has no entry. */
-  private final Map<Flag, Boolean> queuedStates = new EnumMap<>(Flag.class);
-
-  private final List<Runnable> callbacks = new ArrayList<>();
-  private boolean isInitialized;
-  private int pendingCount;
+  private final MarkerSet initialization;
 
   MarkerFlags(Storage storage, List<String> namesAtBoot) {
-    this.storage = storage;
-    isInitialized = namesAtBoot.contains(INITIALIZED_FILE);
+    markers = new MarkerSet(storage, PREFIX + "not-", namesAtBoot);
+    initialization = new MarkerSet(storage, PREFIX, namesAtBoot);
     for (Flag flag : Flag.values()) {
-      boolean isAbsent = !namesAtBoot.contains(getFileName(flag));
-      queuedStates.put(flag, isAbsent);
-      if (!isAbsent) {
+      if (markers.contains(getValue(flag))) {
         clearAtBoot.add(flag);
-      } else if (isInitialized) {
+      } else if (initialization.contains(INITIALIZED)) {
         setAtBoot.add(flag);
       }
     }
@@ -72,46 +65,18 @@ final class MarkerFlags {
    */
   void update(Set<Flag> flags, Runnable onFinished) {
     for (Flag flag : Flag.values()) {
-      boolean isSet = flags.contains(flag);
-      if (!Boolean.valueOf(isSet).equals(queuedStates.put(flag, isSet))) {
-        writeMarker(flag, isSet);
-      }
+      markers.setPresent(getValue(flag), !flags.contains(flag));
     }
-    callbacks.add(onFinished);
-    finishIfIdle();
-  }
-
-  private void writeMarker(Flag flag, boolean isSet) {
-    pendingCount++;
-    Storage.Completion completion =
-        failure -> {
-          pendingCount--;
-          if (failure != null) {
-            queuedStates.remove(flag);
+    markers.runWhenIdle(
+        () -> {
+          if (!markers.hasFailure()) {
+            initialization.setPresent(INITIALIZED, true);
           }
-          finishIfIdle();
-        };
-    if (isSet) {
-      storage.delete(getFileName(flag), completion);
-    } else {
-      storage.append(getFileName(flag), new byte[0], completion);
-    }
+          onFinished.run();
+        });
   }
 
-  private void finishIfIdle() {
-    if (pendingCount > 0) {
-      return;
-    }
-    if (!isInitialized && queuedStates.size() == Flag.values().length) {
-      isInitialized = true;
-      storage.append(INITIALIZED_FILE, new byte[0], failure -> isInitialized = failure == null);
-    }
-    List<Runnable> finished = List.copyOf(callbacks);
-    callbacks.clear();
-    finished.forEach(Runnable::run);
-  }
-
-  private static String getFileName(Flag flag) {
-    return PREFIX + "not-" + flag.name().toLowerCase(Locale.ROOT);
+  private static String getValue(Flag flag) {
+    return flag.name().toLowerCase(Locale.ROOT);
   }
 }

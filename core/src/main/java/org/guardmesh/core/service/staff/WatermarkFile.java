@@ -1,5 +1,6 @@
 package org.guardmesh.core.service.staff;
 
+import org.guardmesh.core.platform.MarkerSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -11,41 +12,35 @@ import org.guardmesh.core.platform.Storage;
  * alerts that were stored during the wait. A failed operation only loses that protection.
  */
 final class WatermarkFile {
-  private final String prefix;
-  private final Storage storage;
-  private final List<Long> versionSums = new ArrayList<>();
+  private static final int MAX_DIGIT_COUNT = 18;
+
+  private final MarkerSet markers;
+  private long versionSum;
 
   WatermarkFile(Storage storage, String prefix) {
-    this.prefix = prefix;
-    this.storage = storage;
     try {
-      for (String name : storage.listFiles()) {
-        if (name.matches(prefix + "[0-9]{1,18}")) {
-          versionSums.add(Long.parseLong(name.substring(prefix.length())));
-        }
-      }
+      markers = new MarkerSet(storage, prefix, storage.listFiles());
     } catch (IOException failure) {
       throw new UncheckedIOException("cannot list the data directory", failure);
     }
+    versionSum = markers.listNumbers(MAX_DIGIT_COUNT).stream().max(Long::compare).orElse(0L);
   }
 
   /** Returns the stored watermark, or 0. */
   long getVersionSum() {
-    return versionSums.stream().max(Long::compare).orElse(0L);
+    return versionSum;
   }
 
-  /** Replaces the stored watermark with {@code versionSum}; 0 stores none. */
-  void setVersionSum(long versionSum) {
-    if (versionSum == getVersionSum()) {
-      return;
+  /** Replaces the stored watermark with {@code newVersionSum}; 0 stores none. */
+  void setVersionSum(long newVersionSum) {
+    if (newVersionSum != versionSum) {
+      versionSum = newVersionSum;
+      if (versionSum != 0) {
+        markers.setPresent(Long.toString(versionSum), true);
+      }
+      markers.listNumbers(MAX_DIGIT_COUNT).stream()
+          .filter(stored -> stored != versionSum)
+          .forEachOrdered(stored -> markers.setPresent(stored.toString(), false));
     }
-    List<Long> obsoleteSums = new ArrayList<>(versionSums);
-    obsoleteSums.removeIf(stored -> stored == versionSum);
-    versionSums.clear();
-    if (versionSum != 0) {
-      versionSums.add(versionSum);
-      storage.append(prefix + versionSum, new byte[0], failure -> {});
-    }
-    obsoleteSums.forEach(stored -> storage.delete(prefix + stored, failure -> {}));
   }
 }

@@ -1,5 +1,7 @@
 package org.guardmesh.core.service.alert.log;
 
+import org.guardmesh.core.platform.MarkerSet;
+import java.util.List;
 import org.guardmesh.core.platform.Storage;
 
 /**
@@ -10,12 +12,11 @@ import org.guardmesh.core.platform.Storage;
 final class UnsyncedAlertMarker {
   static final String FILE_NAME = "unsynced-alerts-v1";
 
-  private final Storage storage;
+  private final MarkerSet markers;
   private boolean wasSetAtBoot;
-  private boolean isSet;
 
   UnsyncedAlertMarker(Storage storage) {
-    this.storage = storage;
+    markers = new MarkerSet(storage, "", List.of());
   }
 
   /** Keeps an earlier boot's marker for good, since the record that it stands for may be lost. */
@@ -29,14 +30,8 @@ final class UnsyncedAlertMarker {
 
   /** Creates or deletes the file. A failed operation only omits or adds a late mark. */
   void update(boolean hasUnsyncedRecord) {
-    if (wasSetAtBoot || isSet == hasUnsyncedRecord) {
-      return;
-    }
-    isSet = hasUnsyncedRecord;
-    if (isSet) {
-      storage.append(FILE_NAME, new byte[0], failure -> {});
-    } else {
-      storage.delete(FILE_NAME, failure -> {});
+    if (!wasSetAtBoot && markers.contains(FILE_NAME) != hasUnsyncedRecord) {
+      markers.setPresent(FILE_NAME, hasUnsyncedRecord);
     }
   }
 }

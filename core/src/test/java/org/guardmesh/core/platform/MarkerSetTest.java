@@ -1,4 +1,4 @@
-package org.guardmesh.core.service.staff;
+package org.guardmesh.core.platform;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,13 +9,12 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
-import org.guardmesh.core.platform.Storage;
 import org.junit.jupiter.api.Test;
 
 /** The files that a crash can leave while one value replaces another. */
-final class MarkerNamesTest {
+final class MarkerSetTest {
   private final InodeLimitedStorage storage = new InodeLimitedStorage();
-  private final MarkerNames names = new MarkerNames(storage, "marker-", storage.listFiles());
+  private final MarkerSet names = new MarkerSet(storage, "marker-", storage.listFiles());
 
   @Test
   void hasTheOldOrTheNewValueAfterEachOperation() {
@@ -56,6 +55,34 @@ final class MarkerNamesTest {
     storage.runOperations();
 
     assertThat(storage.listFiles()).isEmpty();
+  }
+
+  @Test
+  void keepsTheOldValueUntilARetryCreatesTheNewOne() {
+    names.setValuesOnceCreated(List.of("new"));
+    storage.runOperations();
+    assertThat(storage.listFiles()).containsExactly("marker-old");
+
+    storage.inodeCount = 2;
+    names.setValuesOnceCreated(List.of("new"));
+    storage.runOperations();
+    assertThat(storage.listFiles()).containsExactly("marker-new");
+  }
+
+  @Test
+  void repeatsOnlyAnOperationThatFailed() {
+    names.setPresent("new", true);
+    storage.runOperations();
+    assertThat(names.hasFailure()).isTrue();
+
+    storage.inodeCount = 2;
+    names.setPresent("new", true);
+    names.setPresent("new", true);
+    names.setPresent("old", true);
+    names.setPresent("absent", false);
+
+    assertThat(storage.runOperations()).containsExactly(List.of("marker-new", "marker-old"));
+    assertThat(names.hasFailure()).isFalse();
   }
 
   private static final class InodeLimitedStorage implements Storage {
