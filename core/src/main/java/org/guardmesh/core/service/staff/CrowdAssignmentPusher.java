@@ -34,14 +34,12 @@ final class CrowdAssignmentPusher {
   private final LinkLayer link;
   private final AssignmentTable table;
   private final Timer timer;
+  private final PushSchedule schedule = new PushSchedule(MAX_PUSH_COUNT);
 
   /** The share of recent radio digests that were behind the table. */
   private double behindShare;
 
-  private int hashSum;
-  private long changedUs;
   private long nextDrawUs;
-  private int pushCount;
 
   CrowdAssignmentPusher(NodeContext context, LinkLayer link, AssignmentTable table) {
     this.context = context;
@@ -55,18 +53,13 @@ final class CrowdAssignmentPusher {
       return;
     }
     long nowUs = context.getNowUs();
-    if (hashSum != table.getHashSum()) {
-      hashSum = table.getHashSum();
-      changedUs = nowUs;
-      pushCount = 0;
-    }
+    schedule.setState(table.getHashSum(), nowUs + MIN_CHANGE_AGE_US);
     boolean isBehind = digest.versionSum() < table.getVersionSum();
     behindShare += GAIN * ((isBehind ? 1 : 0) - behindShare);
     int neighborCount = link.getNeighbors(Medium.RADIO).size();
     if (isBehind
         && neighborCount > AssignmentReplicator.MAX_FORWARDING_NEIGHBOR_COUNT
-        && nowUs - changedUs >= MIN_CHANGE_AGE_US
-        && pushCount < MAX_PUSH_COUNT
+        && schedule.isDue(nowUs)
         && nowUs >= nextDrawUs) {
       nextDrawUs = nowUs + EVIDENCE_US;
       double holderCount = 1 + (1 - behindShare) * neighborCount;
@@ -84,7 +77,7 @@ final class CrowdAssignmentPusher {
     if (link.isSuspended(TrafficClass.BULK, AssignmentBatch.TYPE.code())) {
       return;
     }
-    pushCount++;
+    schedule.countPush();
     link.broadcast(
         Medium.RADIO,
         TrafficClass.ALERT,

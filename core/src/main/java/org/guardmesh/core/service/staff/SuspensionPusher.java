@@ -22,12 +22,10 @@ final class SuspensionPusher {
   /** A neighbor that has been silent for longer may be out of range, and uses up no push. */
   private static final long MAX_SILENCE_US = 1_000_000;
 
-  private record Progress(long version, int pushCount) {}
-
   private final NodeContext context;
   private final LinkLayer link;
   private final Directory directory;
-  private final Map<Neighbor, Progress> progressByNeighbor = new HashMap<>();
+  private final Map<Neighbor, PushSchedule> schedules = new HashMap<>();
 
   SuspensionPusher(NodeContext context, LinkLayer link, Directory directory) {
     this.context = context;
@@ -37,7 +35,7 @@ final class SuspensionPusher {
 
   void start() {
     link.addBeaconSource(this::appendSuspension);
-    link.addRemovalListener(progressByNeighbor::remove);
+    link.addRemovalListener(schedules::remove);
   }
 
   private void appendSuspension(Medium medium, List<Message> beacon) {
@@ -51,11 +49,9 @@ final class SuspensionPusher {
           || context.getNowUs() - neighbor.getLastHeardUs() > MAX_SILENCE_US) {
         continue;
       }
-      Progress progress = progressByNeighbor.get(neighbor);
-      int pushCount =
-          progress != null && progress.version() == suspension.version() ? progress.pushCount() : 0;
-      if (pushCount < PUSH_COUNT) {
-        progressByNeighbor.put(neighbor, new Progress(suspension.version(), pushCount + 1));
+      PushSchedule schedule = schedules.computeIfAbsent(neighbor, peer -> new PushSchedule(PUSH_COUNT));
+      schedule.setState(suspension.version(), context.getNowUs());
+      if (schedule.tryPush(context.getNowUs(), 0)) {
         beacon.add(new AssignmentBatch(List.of(suspension)));
         return;
       }

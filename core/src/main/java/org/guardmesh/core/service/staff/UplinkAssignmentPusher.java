@@ -20,19 +20,16 @@ final class UplinkAssignmentPusher {
 
   private static final int MAX_PUSH_COUNT = 6;
 
-  /** The pushes to one peer since this node's table got {@code hashSum}. */
-  private record Progress(int hashSum, int pushCount, long dueUs) {}
-
   private final NodeContext context;
   private final LinkLayer link;
   private final AssignmentTable table;
-  private final Map<Neighbor, Progress> progressByPeer = new HashMap<>();
+  private final Map<Neighbor, PushSchedule> schedules = new HashMap<>();
 
   UplinkAssignmentPusher(NodeContext context, LinkLayer link, AssignmentTable table) {
     this.context = context;
     this.link = link;
     this.table = table;
-    link.addRemovalListener(progressByPeer::remove);
+    link.addRemovalListener(schedules::remove);
   }
 
   void onDigest(Neighbor sender, AssignmentDigest digest) {
@@ -42,14 +39,13 @@ final class UplinkAssignmentPusher {
     }
     long nowUs = context.getNowUs();
     long nextDueUs = nowUs + INTERVAL_US;
-    Progress progress = progressByPeer.get(sender);
     if (digest.versionSum() >= table.getVersionSum()) {
-      progressByPeer.remove(sender);
-    } else if (progress == null || progress.hashSum() != table.getHashSum()) {
-      progressByPeer.put(sender, new Progress(table.getHashSum(), 0, nextDueUs));
-    } else if (nowUs >= progress.dueUs() && progress.pushCount() < MAX_PUSH_COUNT) {
-      progressByPeer.put(
-          sender, new Progress(progress.hashSum(), progress.pushCount() + 1, nextDueUs));
+      schedules.remove(sender);
+      return;
+    }
+    PushSchedule schedule = schedules.computeIfAbsent(sender, peer -> new PushSchedule(MAX_PUSH_COUNT));
+    schedule.setState(table.getHashSum(), nextDueUs);
+    if (schedule.tryPush(nowUs, INTERVAL_US)) {
       BatchReplies.sendBatches(
           link,
           sender,

@@ -28,7 +28,7 @@ final class UplinkSuspensionPusher {
   private final LinkLayer link;
   private final AssignmentTable table;
   private final Timer timer;
-  private final Map<Neighbor, Integer> pushCounts = new HashMap<>();
+  private final Map<Neighbor, PushSchedule> schedules = new HashMap<>();
   private long versionSum;
   private long endUs = Timer.DISTANT_PAST_US;
   private long nextPushUs;
@@ -45,7 +45,7 @@ final class UplinkSuspensionPusher {
     if (versionSum != table.getSuspensionVersionSum() && context.getConfig().role() == Role.RELAY) {
       versionSum = table.getSuspensionVersionSum();
       endUs = context.getNowUs() + MAX_AGE_US;
-      pushCounts.clear();
+      schedules.clear();
     }
   }
 
@@ -64,7 +64,9 @@ final class UplinkSuspensionPusher {
     nextPushUs = nowUs + MIN_INTERVAL_US;
     AssignmentBatch batch = new AssignmentBatch(List.of(latest));
     for (Neighbor bridge : link.getUplinkPort().getBridges()) {
-      if (pushCounts.merge(bridge, 1, Integer::sum) <= MAX_PUSH_COUNT) {
+      PushSchedule schedule = schedules.computeIfAbsent(bridge, peer -> new PushSchedule(MAX_PUSH_COUNT));
+      schedule.setState(versionSum, nowUs);
+      if (schedule.tryPush(nowUs, 0)) {
         link.unicast(bridge, TrafficClass.ALERT, batch, nowUs + QUEUE_LIFETIME_US);
       }
     }
