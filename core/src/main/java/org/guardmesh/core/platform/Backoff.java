@@ -32,9 +32,21 @@ public final class Backoff {
     attemptCount = 0;
   }
 
+  /** Returns the interval that follows the next attempt, without jitter. */
+  public long getIntervalUs() {
+    return Math.min(maxUs, initialUs << Math.min(attemptCount, Short.SIZE));
+  }
+
+  /** Doubles the interval if {@code isRepetition}, and otherwise restores the initial one. */
+  public void updateInterval(boolean isRepetition) {
+    attemptCount = isRepetition ? attemptCount + 1 : 0;
+  }
+
   /** Counts an attempt, and returns the interval until the next one, without jitter. */
   public long takeIntervalUs() {
-    return Math.min(maxUs, initialUs << Math.min(attemptCount++, Short.SIZE));
+    long intervalUs = getIntervalUs();
+    attemptCount++;
+    return intervalUs;
   }
 
   /** Counts an attempt and schedules the next. */

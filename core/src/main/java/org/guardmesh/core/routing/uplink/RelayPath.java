@@ -1,5 +1,6 @@
 package org.guardmesh.core.routing.uplink;
 
+import org.guardmesh.core.platform.Backoff;
 import java.util.List;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.RoundTripStep;
@@ -82,6 +83,7 @@ final class RelayPath {
   private PathGrade grade = PathGrade.DOWN;
   private boolean isSuspect;
   private boolean isHealthy;
+  private final Backoff holdDown = new Backoff(MIN_HOLD_DOWN_US, MAX_HOLD_DOWN_US);
   private long holdDownUs;
   private long holdDownEndUs = -STABLE_PERIOD_US;
 
@@ -293,7 +295,8 @@ final class RelayPath {
     if (isFailing && isHealthy) {
       counters.increment(UplinkCounter.UPLINK_PATH_FAILURES);
       boolean wasStable = nowUs - holdDownEndUs >= STABLE_PERIOD_US;
-      holdDownUs = wasStable ? MIN_HOLD_DOWN_US : Math.min(MAX_HOLD_DOWN_US, 2 * holdDownUs);
+      holdDown.updateInterval(!wasStable);
+      holdDownUs = holdDown.getIntervalUs();
     }
     if (isFailing && holdDownUs > 0) {
       holdDownEndUs = nowUs + holdDownUs;

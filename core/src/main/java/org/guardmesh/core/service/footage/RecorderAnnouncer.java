@@ -1,5 +1,6 @@
 package org.guardmesh.core.service.footage;
 
+import org.guardmesh.core.platform.Backoff;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Medium;
@@ -22,7 +23,7 @@ final class RecorderAnnouncer {
   private final Archive archive;
   private final Timer timer;
   private RecorderStatus.State announcedState = RecorderStatus.State.OFFLINE;
-  private long floodIntervalUs;
+  private final Backoff floodBackoff = new Backoff(LAN_INTERVAL_US, MAX_FLOOD_INTERVAL_US);
   private long nextFloodUs;
 
   RecorderAnnouncer(
@@ -48,13 +49,12 @@ final class RecorderAnnouncer {
     link.broadcast(Medium.LAN, TrafficClass.CONTROL, announcement, nowUs + LAN_INTERVAL_US);
     if (status.state() != announcedState) {
       announcedState = status.state();
-      floodIntervalUs = LAN_INTERVAL_US;
+      floodBackoff.resetAttempts();
       nextFloodUs = nowUs;
     }
     if (nowUs >= nextFloodUs) {
       flooder.flood(TrafficClass.CONTROL, announcement, Flooder.UNLIMITED_HOPS);
-      nextFloodUs = nowUs + floodIntervalUs;
-      floodIntervalUs = Math.min(2 * floodIntervalUs, MAX_FLOOD_INTERVAL_US);
+      nextFloodUs = nowUs + floodBackoff.takeIntervalUs();
     }
   }
 }

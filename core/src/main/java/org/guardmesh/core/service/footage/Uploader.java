@@ -1,5 +1,6 @@
 package org.guardmesh.core.service.footage;
 
+import org.guardmesh.core.platform.Backoff;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -44,7 +45,7 @@ final class Uploader {
   /** When the next offer to one recorder is due. */
   private static final class Schedule {
     long dueUs;
-    long retryIntervalUs = MIN_RETRY_INTERVAL_US;
+    final Backoff retry = new Backoff(MIN_RETRY_INTERVAL_US, MAX_RETRY_INTERVAL_US);
 
     /** Whether the last offer had priority. */
     boolean hasPriority;
@@ -111,7 +112,7 @@ final class Uploader {
     if (schedule.hasPriority && !request.hasPriority()) {
       return false;
     }
-    schedule.retryIntervalUs = MIN_RETRY_INTERVAL_US;
+    schedule.retry.resetAttempts();
     schedule.dueUs = context.getNowUs() + MIN_RETRY_INTERVAL_US;
     return true;
   }
@@ -197,17 +198,14 @@ final class Uploader {
     Schedule schedule = schedules.computeIfAbsent(recorder, unused -> new Schedule());
     if (next.hasUploadPriority() && !schedule.hasPriority) {
       schedule.dueUs = nowUs;
-      schedule.retryIntervalUs = MIN_RETRY_INTERVAL_US;
+      schedule.retry.resetAttempts();
     }
     schedule.hasPriority = next.hasUploadPriority();
     if (nowUs >= schedule.dueUs) {
       sendBacklog(recorder, next, schedule.hasPriority);
-      schedule.dueUs = nowUs + schedule.retryIntervalUs;
+      schedule.dueUs = nowUs + schedule.retry.getIntervalUs();
       // An offer without a route is no sign of congestion, and is dropped within a few hops.
-      schedule.retryIntervalUs =
-          channel.isReachable(recorder)
-              ? Math.min(2 * schedule.retryIntervalUs, MAX_RETRY_INTERVAL_US)
-              : MIN_RETRY_INTERVAL_US;
+      schedule.retry.updateInterval(channel.isReachable(recorder));
     }
   }
 

@@ -1,5 +1,6 @@
 package org.guardmesh.core.service.revocation;
 
+import org.guardmesh.core.platform.Backoff;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -38,8 +39,8 @@ final class KeyRecovery {
   private final NavigableMap<Integer, VenueUpdate> earlyUpdates = new TreeMap<>();
 
   private long nextPromptUs;
-  private long promptIntervalUs = MIN_INTERVAL_US;
-  private long announcementIntervalUs;
+  private final Backoff promptBackoff = new Backoff(MIN_INTERVAL_US, MAX_INTERVAL_US);
+  private final Backoff announcementBackoff = new Backoff(2 * MIN_INTERVAL_US, MAX_INTERVAL_US);
 
   KeyRecovery(NodeContext context, LinkLayer link, Keyring keyring) {
     this.context = context;
@@ -71,9 +72,9 @@ final class KeyRecovery {
   }
 
   void onRosterChanged() {
-    promptIntervalUs = MIN_INTERVAL_US;
+    promptBackoff.resetAttempts();
     if (isRevoked()) {
-      announcementIntervalUs = MIN_INTERVAL_US;
+      announcementBackoff.resetAttempts();
       announcementTimer.scheduleNoLaterThan(context.getNowUs() + MIN_INTERVAL_US);
     }
   }
@@ -87,8 +88,7 @@ final class KeyRecovery {
         requestUpdates(medium, address);
       }
     } else if (nowUs >= nextPromptUs) {
-      nextPromptUs = nowUs + promptIntervalUs;
-      promptIntervalUs = Math.min(2 * promptIntervalUs, MAX_INTERVAL_US);
+      nextPromptUs = nowUs + promptBackoff.takeIntervalUs();
       requestUpdates(medium, address);
     }
   }
@@ -117,8 +117,7 @@ final class KeyRecovery {
     if (context.getConfig().role() == Role.GUARD && context.getHost().isUplinkAttached()) {
       context.getConfig().relayAddresses().forEach(relay -> requestUpdates(Medium.UPLINK, relay));
     }
-    announcementIntervalUs = Math.min(2 * announcementIntervalUs, MAX_INTERVAL_US);
-    announcementTimer.scheduleAt(context.getNowUs() + announcementIntervalUs);
+    announcementTimer.scheduleAt(context.getNowUs() + announcementBackoff.takeIntervalUs());
   }
 
   private void onRequest(Medium medium, long address, RecoveryRequest request) {

@@ -1,5 +1,6 @@
 package org.guardmesh.core.service.staff;
 
+import org.guardmesh.core.platform.Backoff;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -71,7 +72,7 @@ final class AssignmentRepair {
   /** The last digest of each neighbor that was ahead of this node's table. */
   private final Map<Neighbor, AssignmentDigest> digestsAhead = new HashMap<>();
 
-  private long roundIntervalUs = MIN_ROUND_INTERVAL_US;
+  private final Backoff roundBackoff = new Backoff(MIN_ROUND_INTERVAL_US, MAX_ROUND_INTERVAL_US);
   private int hashSumAtLastRound;
   private int beaconsSinceChange;
   private int advertisedHashSum;
@@ -166,7 +167,7 @@ final class AssignmentRepair {
     digestsAhead.values().removeIf(digest -> !digest.isAheadOf(table));
     selector.getPeers().retainAll(digestsAhead.keySet());
     if (digestsAhead.isEmpty()) {
-      roundIntervalUs = MIN_ROUND_INTERVAL_US;
+      roundBackoff.resetAttempts();
       return;
     }
     boolean hasProgress = table.getHashSum() != hashSumAtLastRound;
@@ -179,10 +180,8 @@ final class AssignmentRepair {
     boolean hasSpareCapacity =
         link.getLoadMonitor().getUtilization() <= MAX_UTILIZATION
             && peer.getMedium() != Medium.UPLINK;
-    roundIntervalUs =
-        hasProgress && hasSpareCapacity
-            ? MIN_ROUND_INTERVAL_US
-            : Math.min(MAX_ROUND_INTERVAL_US, 2 * roundIntervalUs);
+    roundBackoff.updateInterval(!hasProgress || !hasSpareCapacity);
+    long roundIntervalUs = roundBackoff.getIntervalUs();
     hashSumAtLastRound = table.getHashSum();
     boolean retriesEarly =
         roundIntervalUs > SUMMARY_TIMEOUT_US
@@ -201,7 +200,7 @@ final class AssignmentRepair {
   private void onSummary(Neighbor sender, BucketSummary summary) {
     int firstBucket = context.getRandom().nextInt(BucketSummary.BUCKET_COUNT);
     send(sender, BucketFetch.create(table, summary, firstBucket));
-    scheduleRound(roundIntervalUs);
+    scheduleRound(roundBackoff.getIntervalUs());
   }
 
   private void onFetch(Neighbor sender, BucketFetch fetch) {

@@ -1,5 +1,6 @@
 package org.guardmesh.core.service.video;
 
+import org.guardmesh.core.platform.Backoff;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,7 +17,7 @@ final class DemandSender {
   private static final class Entry {
     private Demand sent = Demand.NONE;
     private long sentUs = Timer.DISTANT_PAST_US;
-    private long retryUs = MIN_RETRY_US;
+    private final Backoff retry = new Backoff(MIN_RETRY_US, Demand.RENEWAL_INTERVAL_US);
   }
 
   private final Router router;
@@ -60,11 +61,8 @@ final class DemandSender {
             && demand.isPinned() == (stream.getFlowClass() == FlowClass.PINNED_BASE);
     boolean isChanged = !demand.equals(entry.sent);
     if (isChanged
-        || nowUs - entry.sentUs >= (isAcknowledged ? Demand.RENEWAL_INTERVAL_US : entry.retryUs)) {
-      entry.retryUs =
-          isChanged || isAcknowledged
-              ? MIN_RETRY_US
-              : Math.min(Demand.RENEWAL_INTERVAL_US, 2 * entry.retryUs);
+        || nowUs - entry.sentUs >= (isAcknowledged ? Demand.RENEWAL_INTERVAL_US : entry.retry.getIntervalUs())) {
+      entry.retry.updateInterval(!isChanged && !isAcknowledged);
       entry.sent = demand;
       entry.sentUs = nowUs;
       // A pin must pass while video yields, because it decides which video does.

@@ -1,5 +1,6 @@
 package org.guardmesh.core.service.voice;
 
+import org.guardmesh.core.platform.Backoff;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.guardmesh.core.airtime.FlowClass;
@@ -53,7 +54,7 @@ final class Talker {
   private @Nullable Transmission transmission;
   private long limitUs = Timer.NEVER;
   private long remainingUs = TIME_LIMIT_US;
-  private long airtimeWaitUs = MIN_AIRTIME_WAIT_US;
+  private final Backoff airtimeBackoff = new Backoff(MIN_AIRTIME_WAIT_US, MAX_AIRTIME_WAIT_US);
   private long claimAllowedUs;
   private String reportedReason = "";
 
@@ -141,8 +142,8 @@ final class Talker {
       release();
       listener.onTalkRefused(talkgroup, "time_limit");
     } else if (writer != null && writer.isRefused()) {
+      long airtimeWaitUs = airtimeBackoff.takeIntervalUs();
       claimAllowedUs = nowUs + airtimeWaitUs + context.getRandom().nextLong(airtimeWaitUs);
-      airtimeWaitUs = Math.min(MAX_AIRTIME_WAIT_US, 2 * airtimeWaitUs);
       refuse(NO_AIRTIME);
     } else if (!yieldIfOutranked()) {
       if (writer == null) {

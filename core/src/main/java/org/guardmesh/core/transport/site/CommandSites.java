@@ -1,5 +1,6 @@
 package org.guardmesh.core.transport.site;
 
+import org.guardmesh.core.platform.Backoff;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -63,7 +64,7 @@ public final class CommandSites {
   private boolean isSplit;
   private long announcedUs = Timer.DISTANT_PAST_US;
   private long changedUs = Timer.DISTANT_PAST_US;
-  private long intervalUs = CHECK_INTERVAL_US;
+  private final Backoff announcementBackoff = new Backoff(CHECK_INTERVAL_US, MAX_ANNOUNCEMENT_INTERVAL_US);
   private long nextAnnouncementUs;
 
   public CommandSites(
@@ -149,7 +150,7 @@ public final class CommandSites {
   }
 
   private void resetInterval() {
-    intervalUs = CHECK_INTERVAL_US;
+    announcementBackoff.resetAttempts();
     nextAnnouncementUs = context.getNowUs();
   }
 
@@ -168,8 +169,7 @@ public final class CommandSites {
     if (isCorrection || (context.getNowUs() >= nextAnnouncementUs && isAnnouncer(nowUs))) {
       flooder.flood(TrafficClass.SIGNAL, current, Flooder.UNLIMITED_HOPS);
       announcedUs = nowUs;
-      nextAnnouncementUs = nowUs + intervalUs;
-      intervalUs = Math.min(2 * intervalUs, MAX_ANNOUNCEMENT_INTERVAL_US);
+      nextAnnouncementUs = nowUs + announcementBackoff.takeIntervalUs();
     }
   }
 
