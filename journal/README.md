@@ -139,6 +139,7 @@ A file's name starts with the bug's ID, if it has one. The ID's prefix is not it
 - [mutation-testing](design/mutation-testing.md): Direct tests of the media policies, checked by mutation.
 - [fast-ci](design/fast-ci.md): A fast CI that survives a redesign.
 - [manual](design/manual.md): A manual for a newcomer.
+- [repeated-jobs](design/repeated-jobs.md): One implementation for each repeated job.
 
 ### Measurements
 
