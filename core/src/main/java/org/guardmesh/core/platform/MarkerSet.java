@@ -84,7 +84,8 @@ public final class MarkerSet {
     writeMarker(value, isPresent, false, completion);
   }
 
-  private void writeMarker(String value, boolean isPresent, boolean mayRetry, Storage.Completion completion) {
+  private void writeMarker(
+      String value, boolean isPresent, boolean mayRetry, Storage.Completion completion) {
     failedValues.remove(value);
     if (isPresent) {
       values.add(value);

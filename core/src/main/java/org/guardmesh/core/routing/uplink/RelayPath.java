@@ -1,10 +1,10 @@
 package org.guardmesh.core.routing.uplink;
 
-import org.guardmesh.core.platform.Backoff;
 import java.util.List;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.RoundTripStep;
 import org.guardmesh.core.link.UplinkPacer;
+import org.guardmesh.core.platform.Backoff;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.Timer;
 import org.jspecify.annotations.Nullable;

@@ -1,14 +1,12 @@
 package org.guardmesh.core.service.footage;
 
-import org.guardmesh.core.platform.MarkerSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.guardmesh.core.platform.MarkerSet;
 
 /** The {@link MarkerSet} of the names in a {@link FootageStorage} that match one pattern. */
 final class MarkerFiles {

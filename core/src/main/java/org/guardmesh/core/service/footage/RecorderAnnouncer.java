@@ -1,8 +1,8 @@
 package org.guardmesh.core.service.footage;
 
-import org.guardmesh.core.platform.Backoff;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.TrafficClass;
+import org.guardmesh.core.platform.Backoff;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;

@@ -1,6 +1,5 @@
 package org.guardmesh.core.service.footage;
 
-import org.guardmesh.core.platform.Backoff;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.guardmesh.core.crypto.Keyring;
+import org.guardmesh.core.platform.Backoff;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;

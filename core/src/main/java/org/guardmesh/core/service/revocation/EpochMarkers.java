@@ -1,12 +1,7 @@
 package org.guardmesh.core.service.revocation;
 
-import org.guardmesh.core.platform.MarkerSet;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import org.guardmesh.core.platform.MarkerSet;
 import org.guardmesh.core.platform.Storage;
 
 /**
@@ -73,7 +68,10 @@ final class EpochMarkers {
   }
 
   private static int findMaxValue(MarkerSet markers) {
-    return markers.listNumbers(MAX_DIGIT_COUNT).stream().mapToInt(Long::intValue).max().orElse(NONE);
+    return markers.listNumbers(MAX_DIGIT_COUNT).stream()
+        .mapToInt(Long::intValue)
+        .max()
+        .orElse(NONE);
   }
 
   private static void createMarker(

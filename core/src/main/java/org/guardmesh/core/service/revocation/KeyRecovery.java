@@ -1,6 +1,5 @@
 package org.guardmesh.core.service.revocation;
 
-import org.guardmesh.core.platform.Backoff;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -9,6 +8,7 @@ import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.crypto.Roster;
 import org.guardmesh.core.crypto.VenueUpdate;
 import org.guardmesh.core.link.LinkLayer;
+import org.guardmesh.core.platform.Backoff;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.Host;
 import org.guardmesh.core.platform.Medium;

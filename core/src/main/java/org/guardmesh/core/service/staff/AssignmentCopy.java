@@ -1,6 +1,5 @@
 package org.guardmesh.core.service.staff;
 
-import org.guardmesh.core.platform.MarkerSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ import org.guardmesh.core.crypto.AssignmentBody;
 import org.guardmesh.core.crypto.AssignmentBody.Slot;
 import org.guardmesh.core.crypto.Directory;
 import org.guardmesh.core.platform.Counters;
+import org.guardmesh.core.platform.MarkerSet;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.SnapshotFile;
 import org.guardmesh.core.platform.Storage;

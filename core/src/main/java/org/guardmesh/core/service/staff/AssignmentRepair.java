@@ -1,6 +1,5 @@
 package org.guardmesh.core.service.staff;
 
-import org.guardmesh.core.platform.Backoff;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -12,6 +11,7 @@ import org.guardmesh.core.crypto.AssignmentTable;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
+import org.guardmesh.core.platform.Backoff;
 import org.guardmesh.core.platform.CommandClock;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.Medium;

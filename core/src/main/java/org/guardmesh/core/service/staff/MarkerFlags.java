@@ -1,13 +1,10 @@
 package org.guardmesh.core.service.staff;
 
-import org.guardmesh.core.platform.MarkerSet;
-import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Set;
+import org.guardmesh.core.platform.MarkerSet;
 import org.guardmesh.core.platform.Storage;
 
 /**

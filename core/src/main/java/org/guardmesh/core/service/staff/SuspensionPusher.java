@@ -49,7 +49,8 @@ final class SuspensionPusher {
           || context.getNowUs() - neighbor.getLastHeardUs() > MAX_SILENCE_US) {
         continue;
       }
-      PushSchedule schedule = schedules.computeIfAbsent(neighbor, peer -> new PushSchedule(PUSH_COUNT));
+      PushSchedule schedule =
+          schedules.computeIfAbsent(neighbor, peer -> new PushSchedule(PUSH_COUNT));
       schedule.setState(suspension.version(), context.getNowUs());
       if (schedule.tryPush(context.getNowUs(), 0)) {
         beacon.add(new AssignmentBatch(List.of(suspension)));

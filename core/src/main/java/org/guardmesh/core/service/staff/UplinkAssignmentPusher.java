@@ -43,7 +43,8 @@ final class UplinkAssignmentPusher {
       schedules.remove(sender);
       return;
     }
-    PushSchedule schedule = schedules.computeIfAbsent(sender, peer -> new PushSchedule(MAX_PUSH_COUNT));
+    PushSchedule schedule =
+        schedules.computeIfAbsent(sender, peer -> new PushSchedule(MAX_PUSH_COUNT));
     schedule.setState(table.getHashSum(), nextDueUs);
     if (schedule.tryPush(nowUs, INTERVAL_US)) {
       BatchReplies.sendBatches(

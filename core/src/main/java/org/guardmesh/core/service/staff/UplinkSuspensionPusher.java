@@ -64,7 +64,8 @@ final class UplinkSuspensionPusher {
     nextPushUs = nowUs + MIN_INTERVAL_US;
     AssignmentBatch batch = new AssignmentBatch(List.of(latest));
     for (Neighbor bridge : link.getUplinkPort().getBridges()) {
-      PushSchedule schedule = schedules.computeIfAbsent(bridge, peer -> new PushSchedule(MAX_PUSH_COUNT));
+      PushSchedule schedule =
+          schedules.computeIfAbsent(bridge, peer -> new PushSchedule(MAX_PUSH_COUNT));
       schedule.setState(versionSum, nowUs);
       if (schedule.tryPush(nowUs, 0)) {
         link.unicast(bridge, TrafficClass.ALERT, batch, nowUs + QUEUE_LIFETIME_US);

@@ -1,10 +1,8 @@
 package org.guardmesh.core.service.staff;
 
-import org.guardmesh.core.platform.MarkerSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
-import java.util.List;
+import org.guardmesh.core.platform.MarkerSet;
 import org.guardmesh.core.platform.Storage;
 
 /**

@@ -1,11 +1,11 @@
 package org.guardmesh.core.service.video;
 
-import org.guardmesh.core.platform.Backoff;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.TreeMap;
 import org.guardmesh.core.airtime.FlowClass;
 import org.guardmesh.core.link.TrafficClass;
+import org.guardmesh.core.platform.Backoff;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.routing.Router;
 import org.guardmesh.core.transport.Stream;
@@ -61,7 +61,8 @@ final class DemandSender {
             && demand.isPinned() == (stream.getFlowClass() == FlowClass.PINNED_BASE);
     boolean isChanged = !demand.equals(entry.sent);
     if (isChanged
-        || nowUs - entry.sentUs >= (isAcknowledged ? Demand.RENEWAL_INTERVAL_US : entry.retry.getIntervalUs())) {
+        || nowUs - entry.sentUs
+            >= (isAcknowledged ? Demand.RENEWAL_INTERVAL_US : entry.retry.getIntervalUs())) {
       entry.retry.updateInterval(!isChanged && !isAcknowledged);
       entry.sent = demand;
       entry.sentUs = nowUs;

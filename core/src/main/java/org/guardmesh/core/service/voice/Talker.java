@@ -1,9 +1,9 @@
 package org.guardmesh.core.service.voice;
 
-import org.guardmesh.core.platform.Backoff;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.guardmesh.core.airtime.FlowClass;
+import org.guardmesh.core.platform.Backoff;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.routing.Flooder;

@@ -1,6 +1,5 @@
 package org.guardmesh.core.transport.site;
 
-import org.guardmesh.core.platform.Backoff;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.link.TrafficClass;
+import org.guardmesh.core.platform.Backoff;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.platform.Timer;
@@ -64,7 +64,8 @@ public final class CommandSites {
   private boolean isSplit;
   private long announcedUs = Timer.DISTANT_PAST_US;
   private long changedUs = Timer.DISTANT_PAST_US;
-  private final Backoff announcementBackoff = new Backoff(CHECK_INTERVAL_US, MAX_ANNOUNCEMENT_INTERVAL_US);
+  private final Backoff announcementBackoff =
+      new Backoff(CHECK_INTERVAL_US, MAX_ANNOUNCEMENT_INTERVAL_US);
   private long nextAnnouncementUs;
 
   public CommandSites(

@@ -1,7 +1,7 @@
 package org.guardmesh.core.service.alert.log;
 
-import org.guardmesh.core.platform.MarkerSet;
 import java.util.List;
+import org.guardmesh.core.platform.MarkerSet;
 import org.guardmesh.core.platform.Storage;
 
 /**
