@@ -88,6 +88,7 @@ public final class MeshNode implements Protocol {
     routing = new RoutingService(context, link, listener);
     airtime = new RadioAirtime(context, link);
     commandGradient = new CommandGradient(context, link, airtime);
+    routing.getRouter().setScreenGradient(commandGradient::rankNextHops);
     uplink = new UplinkService(context, link, commandGradient);
     security = new SecurityService(context, link, keyring, updateStorages, updateArchives);
     staff =

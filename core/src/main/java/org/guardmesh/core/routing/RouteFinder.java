@@ -74,6 +74,16 @@ final class RouteFinder {
     suspicions.add(new Suspicion(neighbor, context.getNowUs() + SUSPICION_US));
   }
 
+  /** Returns whether {@code neighbor} has just failed as a next hop. */
+  boolean isSuspect(Neighbor neighbor) {
+    for (Suspicion suspicion : suspicions) {
+      if (suspicion.neighbor() == neighbor && context.getNowUs() < suspicion.endUs()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns the best route, which may lead back to a node that a packet has visited. */
   @Nullable Route findRoute(int destination) {
     Route route = findShortestRoute(destination);
@@ -178,10 +188,8 @@ final class RouteFinder {
   }
 
   private int getCost(Neighbor neighbor) {
-    for (Suspicion suspicion : suspicions) {
-      if (suspicion.neighbor() == neighbor && context.getNowUs() < suspicion.endUs()) {
-        return neighbor.getCost() + SUSPICION_COST;
-      }
+    if (isSuspect(neighbor)) {
+      return neighbor.getCost() + SUSPICION_COST;
     }
     // One failure suggests that others have left too, which is least likely of those just heard.
     long silenceUs =

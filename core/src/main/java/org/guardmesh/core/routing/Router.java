@@ -1,5 +1,6 @@
 package org.guardmesh.core.routing;
 
+import java.util.List;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
@@ -48,7 +49,10 @@ public final class Router {
   // A hard limit, because retries cause collisions and collisions call for retries.
   private static final int RETRIES_PER_SECOND = 3;
   private static final double RETRIES_PER_PACKET = 0.05;
-  private static final int RETRY_BURST = 12;
+  private static final int RETRY_BURST = 16;
+
+  /** Bulk packets leave this part of the burst to pins, limit reports and other signals. */
+  private static final int RESERVED_RETRY_COUNT = 4;
 
   /** Receives one type of routed message, once each. */
   public interface Handler<M> {
@@ -68,6 +72,14 @@ public final class Router {
     }
   }
 
+  /** Supplies next hops that follow a moving crowd sooner than link state does. */
+  public interface ScreenGradient {
+    /**
+     * Returns the neighbors that are closer to {@code destination}, best first, if it is a screen.
+     */
+    List<Neighbor> rankNextHops(int destination);
+  }
+
   private final NodeContext context;
   private final LinkLayer link;
   private final RouteFinder routes;
@@ -80,6 +92,7 @@ public final class Router {
   private final MessageType<Packet> unacknowledgedType = new Packet.Codec(25, payloads).type;
   private final DuplicateFilter duplicates = new DuplicateFilter();
   private final TokenBucket retryBudget = new TokenBucket(RETRIES_PER_SECOND, RETRY_BURST);
+  private ScreenGradient screenGradient = destination -> List.of();
   private int nextSequence;
 
   Router(NodeContext context, LinkLayer link, Flooder flooder, RouteFinder routes) {
@@ -114,6 +127,10 @@ public final class Router {
       MessageType<M> payloadType, Handler<M> handler) {
     register(payloadType, handler);
     redirector.addType(payloadType);
+  }
+
+  public void setScreenGradient(ScreenGradient gradient) {
+    screenGradient = gradient;
   }
 
   /** Sends {@code message} to {@code destination}, best effort. */
@@ -187,13 +204,20 @@ public final class Router {
   private void onHopFailure(Packet packet, Neighbor nextHop) {
     routes.reportFailure(nextHop);
     if ((packet.trafficClass() == TrafficClass.ALERT && !link.isColliding())
-        || retryBudget.tryTake(1, context.getNowUs())) {
+        || tryTakeRetry(packet)) {
       forward(packet, nextHop);
     } else if (routes.isLastSeenNearby(packet.destination()) && isFloodable(packet)) {
       packetFlooder.floodNearby(packet);
     } else {
       counters.increment(RoutingCounter.PACKET_DROPPED_RETRY_BUDGET);
     }
+  }
+
+  private boolean tryTakeRetry(Packet packet) {
+    long nowUs = context.getNowUs();
+    return (packet.trafficClass() != TrafficClass.BULK
+            || retryBudget.getTokens(nowUs) > RESERVED_RETRY_COUNT)
+        && retryBudget.tryTake(1, nowUs);
   }
 
   /** Enters {@code packet} in the duplicate filter, and returns whether it is new. */
@@ -243,7 +267,7 @@ public final class Router {
 
   private void forward(Packet received, @Nullable Neighbor failedHop) {
     int destination = received.destination();
-    Route route = routes.findRoute(destination);
+    Route route = findNextRoute(received);
     boolean isBacktracking = route != null && received.hasVisited(route.nextHop().getId());
     if (isBacktracking) {
       route = routes.findDetour(destination, received.recentIds());
@@ -275,6 +299,21 @@ public final class Router {
     } else {
       packetFlooder.floodGlobally(packet);
     }
+  }
+
+  /**
+   * Prefers the gradient, except for an upload, whose volume needs the links that suit the load.
+   */
+  private @Nullable Route findNextRoute(Packet packet) {
+    int destination = packet.destination();
+    if (!packet.isUpload()) {
+      for (Neighbor neighbor : screenGradient.rankNextHops(destination)) {
+        if (!packet.hasVisited(neighbor.getId()) && !routes.isSuspect(neighbor)) {
+          return new Route(destination, neighbor, neighbor.getCost(), Packet.MAX_HOPS);
+        }
+      }
+    }
+    return routes.findRoute(destination);
   }
 
   private boolean isFloodable(Packet packet) {

@@ -182,6 +182,15 @@ public final class CommandGradient {
     };
   }
 
+  /** Returns the next hops to {@code destination} if it is a screen where the mesh path ends. */
+  public List<Neighbor> rankNextHops(int destination) {
+    boolean isOnPath =
+        getPathSiteId() == 0
+            ? lanMembers.listEnrolledIds(Role.SCREEN).contains(destination)
+            : getPathSiteId() == destination;
+    return isOnPath ? rankNeighbors(CommandPath.MESH, 1) : List.of();
+  }
+
   /** Returns the best next hop to command on any medium, or null at command or without a path. */
   public @Nullable Neighbor getNextHop() {
     List<Neighbor> ranked = rankNeighbors(getBestPath(), 1);

@@ -150,12 +150,17 @@ public final class CreditTree implements Tree, Requester.Member {
     return credit.get() > 0 || !leaseEndsUs.isEmpty();
   }
 
-  /** The delays of a long branch add up, so its hops are always urgent. */
+  /**
+   * The delays of a long branch add up, so its hops are always urgent. The viewers at its end are
+   * not, as a crowd of them would ask for each chunk before it has arrived.
+   */
   @Override
   public boolean isUrgent(long nowUs) {
     return nowUs < urgentUntilUs
         || (consumer != null && consumer.isStarting())
-        || (SourceDepth.isOnBranch(depth.get(nowUs), timing) && getOverload() == 0);
+        || (SourceDepth.isOnBranch(depth.get(nowUs), timing)
+            && getOverload() == 0
+            && (timing.isSparse() || credit.get() >= RELAY_CREDIT));
   }
 
   @Override
