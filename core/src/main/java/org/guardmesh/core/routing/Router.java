@@ -2,6 +2,7 @@ package org.guardmesh.core.routing;
 
 import java.util.List;
 import org.guardmesh.core.link.LinkLayer;
+import org.guardmesh.core.link.LoadMonitor;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Counters;
@@ -46,6 +47,12 @@ public final class Router {
   /** The weight of a retry over the only hop, which a flood could not bypass. */
   private static final int SAME_HOP_RETRY_WEIGHT = 2;
 
+  /** A packet with less weight may be retried in a busy crowd, which adds as much. */
+  private static final int CONTENDED_RETRY_WEIGHT = 6;
+
+  private static final int MIN_CROWD_COUNT = 80;
+  private static final double CONTENDED_UTILIZATION = 0.4;
+
   // A hard limit, because retries cause collisions and collisions call for retries.
   private static final int RETRIES_PER_SECOND = 3;
   private static final double RETRIES_PER_PACKET = 0.05;
@@ -86,6 +93,7 @@ public final class Router {
   private final ScreenRedirector redirector;
   private final HopSender hopSender;
   private final PacketFlooder packetFlooder;
+  
   private final Counters<RoutingCounter> counters;
   private final PayloadRegistry<Handler<Message>> payloads = new PayloadRegistry<>();
   private final MessageType<Packet> type = new Packet.Codec(19, payloads).type;
@@ -104,6 +112,7 @@ public final class Router {
     this.hopSender = new HopSender(context, link, unacknowledgedType, this::onHopFailure);
     this.packetFlooder =
         new PacketFlooder(context, link.getLoadMonitor(), flooder, payloads, this::onFloodedPacket);
+    
     this.nextSequence = context.getRandom().nextInt();
     link.register(
         type,
@@ -203,13 +212,43 @@ public final class Router {
 
   private void onHopFailure(Packet packet, Neighbor nextHop) {
     routes.reportFailure(nextHop);
-    if ((packet.trafficClass() == TrafficClass.ALERT && !link.isColliding())
+    if (isContended() && packet.trafficClass() != TrafficClass.ALERT) {
+      onContendedHopFailure(packet, nextHop);
+    } else if ((packet.trafficClass() == TrafficClass.ALERT && !link.isColliding())
         || tryTakeRetry(packet)) {
       forward(packet, nextHop);
     } else if (routes.isLastSeenNearby(packet.destination()) && isFloodable(packet)) {
       packetFlooder.floodNearby(packet);
     } else {
       counters.increment(RoutingCounter.PACKET_DROPPED_RETRY_BUDGET);
+    }
+  }
+
+  private boolean isContended() {
+    LoadMonitor load = link.getLoadMonitor();
+    return load.getContenderCount() > MIN_CROWD_COUNT
+        && load.getUtilization() > CONTENDED_UTILIZATION;
+  }
+
+  /**
+   * In a busy crowd, it is often the acknowledgement that is lost or late, and each retry starts a
+   * copy at a node with a budget of its own. A flood there is both faster and cheaper.
+   */
+  private void onContendedHopFailure(Packet packet, Neighbor nextHop) {
+    if (packet.trafficClass() != TrafficClass.BULK && isFloodable(packet)) {
+      flood(packet, routes.isLastSeenNearby(packet.destination()));
+    } else if (packet.detourWeight() < CONTENDED_RETRY_WEIGHT) {
+      forward(packet.addDetour(CONTENDED_RETRY_WEIGHT), nextHop);
+    } else {
+      counters.increment(RoutingCounter.PACKET_DROPPED_RETRY_BUDGET);
+    }
+  }
+
+  private void flood(Packet packet, boolean isNearby) {
+    if (isNearby) {
+      packetFlooder.floodNearby(packet);
+    } else {
+      packetFlooder.floodGlobally(packet);
     }
   }
 
@@ -249,6 +288,7 @@ public final class Router {
           || message == null
           || packet.hopCount() == 0
           || handler.onTransit(packet.origin(), message)) {
+        
         forward(packet, null);
       }
     }
@@ -294,10 +334,8 @@ public final class Router {
       hopSender.send(packet, nextHop);
     } else if (!isFloodable(packet)) {
       counters.increment(RoutingCounter.PACKET_DROPPED_NO_ROUTE);
-    } else if (isNearby) {
-      packetFlooder.floodNearby(packet);
     } else {
-      packetFlooder.floodGlobally(packet);
+      flood(packet, isNearby);
     }
   }
 
