@@ -88,7 +88,8 @@ final class CreditSender implements NextHopPolicy {
    */
   void send(Chunk chunk, double credit, boolean isRelay, boolean isUrgent, long nowUs) {
     ChunkHeader header = chunk.getHeader();
-    boolean isExpedited = isExpediting(nowUs) && header.isKeyframe();
+    boolean isExpedited =
+        isExpediting(nowUs) && header.isKeyframe() && (state.isSource() || !timing.isCrowded());
     // The viewers beside a source may need no requests while its base layer goes to command.
     boolean isPushed = nowUs - pushedUs < PUSH_TIMEOUT_US;
     pushedUs = chunk.isAnypathOrigin() ? nowUs : pushedUs;
@@ -112,7 +113,9 @@ final class CreditSender implements NextHopPolicy {
     count += state.isSource() && chunk.getLayer() > 0 ? 1 : 0;
     if (count > 0) {
       neededUntilUs =
-          credit >= SOLE_SUPPLIER_CREDIT ? Math.max(neededUntilUs, nowUs + 1) : neededUntilUs;
+          credit >= SOLE_SUPPLIER_CREDIT && !timing.isCrowded()
+              ? Math.max(neededUntilUs, nowUs + 1)
+              : neededUntilUs;
       expeditedSequence = isExpedited ? chunk.getSequence() : expeditedSequence;
       queue.submit(
           this,

@@ -160,7 +160,7 @@ public final class CreditTree implements Tree, Requester.Member {
         || (consumer != null && consumer.isStarting())
         || (SourceDepth.isOnBranch(depth.get(nowUs), timing)
             && getOverload() == 0
-            && (timing.isSparse() || credit.get() >= RELAY_CREDIT));
+            && (timing.isSparse() || (credit.get() >= RELAY_CREDIT && !timing.isCrowded())));
   }
 
   @Override
@@ -328,7 +328,7 @@ public final class CreditTree implements Tree, Requester.Member {
   }
 
   private boolean isRelay() {
-    return !isViewer() && !state.isSource() && credit.get() >= RELAY_CREDIT;
+    return !isViewer() && !state.isSource() && credit.get() >= RELAY_CREDIT && !timing.isCrowded();
   }
 
   private double getOverload() {

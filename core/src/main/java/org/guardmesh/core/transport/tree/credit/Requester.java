@@ -46,6 +46,9 @@ final class Requester {
   /** The answer to a request that was heard over a worse link is unlikely to be overheard. */
   private static final double MIN_DEFERRAL_DELIVERY = 0.3;
 
+  /** In a crowd, a node defers for a random further time of up to this many answers. */
+  private static final int CROWD_DEFERRAL_COUNT = 5;
+
   private static final long MAX_RETRY_US = 900_000;
   private static final long DISTANT_RETRY_US = 110_000;
   private static final long REPAIR_RETRY_US = 50_000;
@@ -234,7 +237,7 @@ final class Requester {
   void onRequestOverheard(Neighbor sender, SymbolRequest request, long nowUs) {
     if (!isStarted()
         || isBranchDue
-        || route.isUnanswered()
+        || (route.isUnanswered() && !(timing.isCrowded() && request.isRouted()))
         || sender.getInboundDelivery() < MIN_DEFERRAL_DELIVERY
         || (isRepairing(nowUs)
             && !request.contains(Objects.requireNonNull(requested).getSequence()))) {
@@ -249,7 +252,11 @@ final class Requester {
       answerUs =
           Math.min(Math.max(answerUs, getMaxRetryUs(nowUs)), answerUs << Math.min(attemptCount, 5));
     }
-    deferralLimitUs = Math.min(deferralLimitUs, nowUs + (isStarved ? 4 : 3) * answerUs);
+    if (deferralLimitUs == Timer.NEVER) {
+      // A crowd hears one request together, and would reach a common limit together.
+      long spreadUs = timing.isCrowded() ? timing.drawUs(CROWD_DEFERRAL_COUNT * answerUs) : 0;
+      deferralLimitUs = nowUs + (isStarved ? 4 : 3) * answerUs + spreadUs;
+    }
     allowedUs =
         Math.max(
             allowedUs, Math.min(deferralLimitUs, nowUs + answerUs + timing.drawUs(answerUs / 2)));
