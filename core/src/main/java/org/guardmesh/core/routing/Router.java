@@ -93,7 +93,7 @@ public final class Router {
   private final ScreenRedirector redirector;
   private final HopSender hopSender;
   private final PacketFlooder packetFlooder;
-  
+
   private final Counters<RoutingCounter> counters;
   private final PayloadRegistry<Handler<Message>> payloads = new PayloadRegistry<>();
   private final MessageType<Packet> type = new Packet.Codec(19, payloads).type;
@@ -112,7 +112,7 @@ public final class Router {
     this.hopSender = new HopSender(context, link, unacknowledgedType, this::onHopFailure);
     this.packetFlooder =
         new PacketFlooder(context, link.getLoadMonitor(), flooder, payloads, this::onFloodedPacket);
-    
+
     this.nextSequence = context.getRandom().nextInt();
     link.register(
         type,
@@ -288,7 +288,7 @@ public final class Router {
           || message == null
           || packet.hopCount() == 0
           || handler.onTransit(packet.origin(), message)) {
-        
+
         forward(packet, null);
       }
     }

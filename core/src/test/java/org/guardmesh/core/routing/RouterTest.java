@@ -2,7 +2,9 @@ package org.guardmesh.core.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.testing.TestDevice;
@@ -220,6 +222,86 @@ class RouterTest {
     }
     network.runForMs(500);
     assertThat(network.getNode(1).getCounter(RoutingCounter.PACKET_FORWARDED)).isBetween(55L, 70L);
+  }
+
+  @Test
+  void shouldKeepRetriesForSignalsAfterBulkPacketsHaveFailed() {
+    network.addChain(8);
+    network.bootAndSettle();
+    network.setLink(1, 2, null);
+    for (int count = 0; count < 50; count++) {
+      network.getNode(1).send(8, count);
+    }
+
+    sendSignal(8, 99);
+    network.runForMs(10);
+    network.setLink(1, 2, TestNetwork.Link.CLEAN);
+    network.runForMs(300);
+
+    assertThat(network.getNode(8).routedValues).contains(99);
+  }
+
+  @Test
+  void shouldFollowTheScreenGradientAndThenLinkState() {
+    network.addGrid(5, 2, TestNetwork.Link.CLEAN);
+    network.bootAndSettle();
+    Router router = network.getNode(2).routing.getRouter();
+    Neighbor rearNeighbor = router.findRoute(6).nextHop();
+    router.setScreenGradient(destination -> List.of(rearNeighbor));
+
+    network.getNode(2).send(5, 7);
+    network.runForMs(100);
+    network.getNode(6).device.crash();
+    network.getNode(2).send(5, 8);
+    network.runForMs(200);
+
+    assertThat(network.getNode(6).getCounter(RoutingCounter.PACKET_FORWARDED)).isOne();
+    assertThat(network.getNode(5).routedValues).containsExactly(7, 8);
+  }
+
+  @Test
+  void shouldFloodASignalAtItsFirstFailureInABusyCrowd() {
+    bootBusyCrowdWithoutAcknowledgements();
+
+    sendSignal(6, 7);
+    network.runForMs(1_000);
+
+    assertThat(network.getNode(1).getCounter(RoutingCounter.PACKET_FORWARDED)).isOne();
+    assertThat(network.getNode(1).getCounter(RoutingCounter.FLOOD_ORIGINATED)).isOne();
+    assertThat(network.getNode(6).routedValues).containsExactly(7);
+  }
+
+  @Test
+  void shouldRetryABulkPacketOnceInABusyCrowd() {
+    bootBusyCrowdWithoutAcknowledgements();
+
+    network.getNode(1).send(6, 7);
+    network.runForMs(1_000);
+
+    assertThat(network.getNode(1).getCounter(RoutingCounter.PACKET_FORWARDED)).isEqualTo(2);
+    assertThat(network.sumCounter(RoutingCounter.FLOOD_ORIGINATED)).isZero();
+    assertThat(network.getNode(6).routedValues).containsExactly(7);
+  }
+
+  /** Node 1 has 100 neighbors, and stops hearing node 2, its only next hop along a chain. */
+  private void bootBusyCrowdWithoutAcknowledgements() {
+    network.addChain(6);
+    for (int count = 0; count < 100; count++) {
+      network.setLink(1, network.addNode(Role.GUARD, Medium.RADIO).getId(), TestNetwork.Link.CLEAN);
+    }
+    network.bootAndSettle();
+    TestDevice center = network.getNode(1).device;
+    center.reportBusyPercent(98);
+    network.runForMs(3_000);
+    network.links.setLink(Medium.RADIO, network.getNode(2).device, center, null);
+  }
+
+  private void sendSignal(int destination, int value) {
+    network
+        .getNode(1)
+        .routing
+        .getRouter()
+        .send(destination, TrafficClass.SIGNAL, new RoutingNetwork.Note(value));
   }
 
   @Test

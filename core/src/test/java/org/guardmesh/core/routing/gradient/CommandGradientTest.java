@@ -56,6 +56,21 @@ class CommandGradientTest {
     assertThat(gradient.getAdvertisedCost(CommandPath.MESH, screen)).isZero();
   }
 
+  @Test
+  void shouldRankNextHopsOnlyForAScreenAtTheEndOfThePath() {
+    List<TestDevice> devices = new ArrayList<>(network.addGuards(2));
+    devices.add(network.addDevice(3, Role.SCREEN, Medium.RADIO));
+    network.addDevice(4, Role.SCREEN, Medium.RADIO);
+    network.connect(devices.get(0), devices.get(1));
+    network.connect(devices.get(1), devices.get(2));
+    devices.forEach(this::bootGradient);
+    network.runForMs(10_000);
+
+    assertThat(gradients.get(0).rankNextHops(3)).extracting(Neighbor::getId).containsExactly(2);
+    assertThat(gradients.get(0).rankNextHops(4)).isEmpty();
+    assertThat(gradients.get(0).rankNextHops(2)).isEmpty();
+  }
+
   private void bootGradient(TestDevice device) {
     TestDevice.LinkStack stack = device.bootLinkStack();
     gradients.add(
