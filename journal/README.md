@@ -28,6 +28,7 @@ A file's name starts with the bug's ID, if it has one. The ID's prefix is not it
 ### Airtime and overload
 
 - [flow-controller](design/flow-controller.md): One owner for airtime.
+- [speech-margin](design/speech-margin.md): Speech in a panic: cheaper forwarding, and feeds that yield in time.
 - [allocator](design/allocator.md): One allocator for airtime. Its deciding classes are superseded by [flow-controller](design/flow-controller.md).
 - [reservation](design/reservation.md): Admission by reservation. Its deciding classes are superseded by [flow-controller](design/flow-controller.md).
 - [termination](design/termination.md): Terminating flows on what happens, not on a prediction. Its deciding classes are superseded by [flow-controller](design/flow-controller.md).

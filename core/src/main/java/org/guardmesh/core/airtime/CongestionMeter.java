@@ -47,6 +47,8 @@ public final class CongestionMeter {
   /** The allowance halves at this many better feeds, and then falls with the fourth power. */
   private static final double HALF_ALLOWANCE_COUNT = 3.3;
 
+  private static final double SCARCE_HALF_ALLOWANCE_COUNT = 1.9;
+
   /** Any closer neighbor can forward to command, so that traffic tolerates this much more load. */
   private static final double TRANSIT_DISCOUNT = 0.2;
 
@@ -62,6 +64,7 @@ public final class CongestionMeter {
   private double observedShare;
   private double utilization;
   private double voiceFraction = 1;
+  private double speechMargin;
 
   /** The foreign traffic's share of time, which rises only while there is at most one talker. */
   private double foreignShare;
@@ -79,17 +82,29 @@ public final class CongestionMeter {
    * routine feeds leave all of it.
    */
   public double getAllowance(long rank) {
-    double position = feeds.countBefore(rank) / HALF_ALLOWANCE_COUNT;
+    return getAllowance(rank, feeds.hasPin() ? 1 : speechMargin / Thresholds.MAX_SPEECH_MARGIN);
+  }
+
+  /** {@code scarcity}, from 0 to 1, is how much of the reserve speech or a pin has claimed. */
+  private double getAllowance(long rank, double scarcity) {
+    double position =
+        feeds.countBefore(rank)
+            / (HALF_ALLOWANCE_COUNT
+                - scarcity * (HALF_ALLOWANCE_COUNT - SCARCE_HALF_ALLOWANCE_COUNT));
     return FlowRank.isVoice(rank) || (rank >= FlowRank.FIRST_ROUTINE_VIDEO && feeds.hasPin())
         ? 0
         : Thresholds.MAX_ALLOWANCE / (1 + position * position * position * position);
   }
 
-  /** Returns the same for a start. On a jammed channel, only the first routine feed has one. */
-  double getStartAllowance(long rank) {
-    return rank >= FlowRank.FIRST_ROUTINE_VIDEO && isJammed() && feeds.countBefore(rank) > 0
-        ? 0
-        : getAllowance(rank);
+  /**
+   * Returns the same for a start. On a jammed channel, only the first routine feed has one. A feed
+   * that {@code wasShed} has shown that the reserve is scarce somewhere on its way.
+   */
+  double getStartAllowance(long rank, boolean wasShed) {
+    if (rank >= FlowRank.FIRST_ROUTINE_VIDEO && isJammed() && feeds.countBefore(rank) > 0) {
+      return 0;
+    }
+    return wasShed ? getAllowance(rank, 1) : getAllowance(rank);
   }
 
   /**
@@ -147,7 +162,10 @@ public final class CongestionMeter {
             getLoadBefore(rank) + toLoad(peerShare) / Math.max(1, peerCount),
             unmeasuredShare,
             peerCount)
-        : Thresholds.VIDEO_LIMIT - getLoadBefore(rank) - getFeedLoad() / (peerCount == 0 ? 3 : 1);
+        : Thresholds.VIDEO_LIMIT
+            - getLoadBefore(rank)
+            - speechMargin
+            - getFeedLoad() / (peerCount == 0 ? 3 : 1);
   }
 
   /** Returns whether the radio is below the nominal rate, which looks like foreign traffic. */
@@ -183,6 +201,11 @@ public final class CongestionMeter {
     boolean isImpaired = isJammed() || lateCount > 1;
     return getBaseLoad()
         - (isImpaired ? 0 : EXCESS_TRANSIT_DISCOUNT * toLoad(Math.max(0, excessShare)));
+  }
+
+  /** Returns the load that feeds must leave free because of the talkers here. */
+  double getSpeechMargin() {
+    return speechMargin;
   }
 
   /** Returns the best rank of the talkers, or of the feeds, that take airtime here. */
@@ -227,11 +250,23 @@ public final class CongestionMeter {
       flow.setLoad(load > minShare * utilization ? load : 0);
     }
     voiceFraction = computeVoiceFraction();
+    speechMargin = computeSpeechMargin();
     double foreignChange = weight * (1 - monitor.getAvailableShare() - foreignShare);
     if (foreignChange < 0
         || flows.stream().filter(flow -> FlowRank.isVoice(flow.getRank())).count() <= 1) {
       foreignShare += foreignChange;
     }
+  }
+
+  /** A talker that has just started counts with its whole load, which the averages show later. */
+  private double computeSpeechMargin() {
+    double share = 0;
+    for (FlowMeter flow : flows) {
+      share +=
+          FlowRank.isVoice(flow.getRank()) ? flow.getBaseShare() + flow.getUnmeasuredShare() : 0;
+    }
+    double excessLoad = Math.max(0, toLoad(share) - Thresholds.LIGHT_SPEECH_LOAD);
+    return Math.min(Thresholds.MAX_SPEECH_MARGIN, Thresholds.SPEECH_MARGIN_FACTOR * excessLoad);
   }
 
   private double computeVoiceFraction() {
@@ -289,6 +324,10 @@ public final class CongestionMeter {
   /** See {@link LoadMonitor#getSlowdown}. */
   double getSlowdown() {
     return Math.min(MAX_SLOWDOWN, monitor.getSlowdown());
+  }
+
+  boolean hasPin() {
+    return feeds.hasPin();
   }
 
   /** Returns whether a pinned feed passes here on a jammed channel. */

@@ -70,9 +70,7 @@ final class FlowController {
       return;
     }
     boolean isFirstRetry =
-        flow.state.cause() != Cause.NO_HEADROOM
-            && flow.holdUs == timing.minHoldUs()
-            && waitingCount < MAX_RETRY_COUNT;
+        flow.state.isShed() && flow.holdUs == timing.minHoldUs() && waitingCount < MAX_RETRY_COUNT;
     double retryTolerance = bottleneck.allowsEarlyRetry() ? Thresholds.RETRY_TOLERANCE : 0;
     boolean fits = headroom >= (isFirstRetry ? -retryTolerance : Thresholds.RESUME_MARGIN);
     flow.headroomSinceUs = fits ? Math.min(flow.headroomSinceUs, nowUs) : Timer.NEVER;
@@ -102,7 +100,7 @@ final class FlowController {
       pause(signal, signal.firstRank(), FlowRank.NO_CUTOFF, nowUs);
       return true;
     }
-    if (signal.pauseUs() == 0 && !isTotal && isSettling(nowUs)) {
+    if (signal.pauseUs() == 0 && !isTotal && isSettling(nowUs) && !isFeedOverload(signal)) {
       return true;
     }
     List<Flow> victims = selectVictims(signal);
@@ -134,7 +132,7 @@ final class FlowController {
         signal.pauseUs() == 0
             && (signal.cause() == Cause.LATE_VIDEO || signal.cause() == Cause.LATE_VOICE);
     List<Flow> victims = new ArrayList<>();
-    double shedLoad = 0;
+    double shedLoad = isFeedOverload(signal) ? sumDrainingLoad() : 0;
     for (Flow flow : candidates) {
       if (signal.excessLoad() - shedLoad <= signal.toleranceShare() * bottleneck.getTolerance(flow)
           || (isStepwise && shedLoad >= LATE_STEP_LOAD)) {
@@ -144,6 +142,20 @@ final class FlowController {
       shedLoad += flow.getLoad();
     }
     return victims;
+  }
+
+  /** Such a signal need not wait for the last stop to show, since talkers can start faster. */
+  private static boolean isFeedOverload(CongestionSignal signal) {
+    return signal.cause() == Cause.OVERLOAD && !FlowRank.isVoice(signal.firstRank());
+  }
+
+  /** Returns the load of the flows that have been stopped, and that the averages still include. */
+  private double sumDrainingLoad() {
+    double load = 0;
+    for (Flow flow : bottleneck.getFlows()) {
+      load += flow.state.isStopped() ? flow.getLoad() : 0;
+    }
+    return load;
   }
 
   private void stop(Flow flow, Cause cause, long nowUs) {

@@ -33,6 +33,11 @@ public record FlowState(Phase phase, @Nullable Cause cause, long retryUs) {
     return phase == Phase.STOPPED;
   }
 
+  /** Returns whether the flow has been stopped after it had started. */
+  boolean isShed() {
+    return isStopped() && cause != Cause.NO_HEADROOM;
+  }
+
   /** Returns until when the flow's data waits, which is in the past unless it is paused. */
   public long getPauseEndUs() {
     return phase == Phase.PAUSED ? retryUs : Timer.DISTANT_PAST_US;

@@ -17,6 +17,8 @@ final class OverloadDetector {
   /** A keyframe overloads for less than this. */
   private static final long PERSISTENCE_US = 400_000;
 
+  private static final long SPEECH_PERSISTENCE_US = 150_000;
+
   /** The repairs and the next chunk of voice pass in this time, at the nominal radio rate. */
   private static final long VOICE_PAUSE_US = 60_000;
 
@@ -36,15 +38,22 @@ final class OverloadDetector {
   /** Returns the current signals, in the order in which they apply. */
   List<CongestionSignal> detect(long nowUs) {
     double load = meter.getTerminationLoad();
+    double feedLoad = load + meter.getSpeechMargin();
     boolean isVoiceLate = load > Thresholds.LATE_LOAD && getLateCount(true) >= LATE_VOICE_COUNT;
     isLate = isVoiceLate || (load > Thresholds.LATE_LOAD && getLateCount(false) >= LATE_COUNT);
     // Above the admission limit, a jammed channel has no capacity for a pinned feed's keyframe.
     boolean isPinAtRisk = load > Thresholds.VIDEO_LIMIT && meter.isPinJammed();
     overloadStartUs =
-        isLate || isPinAtRisk || load > Thresholds.OVERLOAD
+        isLate || isPinAtRisk || feedLoad > Thresholds.OVERLOAD
             ? Math.min(overloadStartUs, nowUs)
             : Timer.NEVER;
-    if (overloadStartUs > nowUs - (isVoiceLate || meter.isJammed() ? 0 : PERSISTENCE_US)) {
+    if (overloadStartUs
+        > nowUs
+            - (isVoiceLate || meter.isJammed()
+                ? 0
+                : meter.getSpeechMargin() > 0 || meter.hasPin()
+                    ? SPEECH_PERSISTENCE_US
+                    : PERSISTENCE_US)) {
       return List.of();
     }
     // Stopping the best feed helps only voice, and stopping the best talker helps nobody.
@@ -70,7 +79,7 @@ final class OverloadDetector {
     }
     signals.add(
         new CongestionSignal(
-            Cause.OVERLOAD, bestFeed + 1, load - Thresholds.OVERLOAD, toleranceShare, 0));
+            Cause.OVERLOAD, bestFeed + 1, feedLoad - Thresholds.OVERLOAD, toleranceShare, 0));
     if (isPinAtRisk) {
       signals.add(
           new CongestionSignal(

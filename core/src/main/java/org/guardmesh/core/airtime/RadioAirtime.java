@@ -61,7 +61,7 @@ public final class RadioAirtime {
     public double getHeadroom(long rank) {
       return FlowRank.getFlowClass(rank) == FlowClass.PREVIEW && !overloadDetector.isAnyFlowAtRisk()
           ? 0
-          : RadioAirtime.this.getHeadroom(rank);
+          : RadioAirtime.this.getHeadroom(rank, false);
     }
 
     @Override
@@ -85,7 +85,7 @@ public final class RadioAirtime {
         return 0;
       }
       return FlowRank.getFlowClass(rank) == FlowClass.PREVIEW
-          ? Thresholds.MAX_TOLERANCE
+          ? Thresholds.MAX_TOLERANCE + meter.getSpeechMargin()
           : Math.min(Thresholds.MAX_TOLERANCE, meter.getAllowance(rank));
     }
   }
@@ -171,7 +171,7 @@ public final class RadioAirtime {
   /** Returns whether a talker of {@code rank} may start here. Emergency voice always may. */
   public boolean admitsTalker(long rank) {
     updateIfDue();
-    return rank < FlowRank.getFirst(FlowClass.VOICE) || getHeadroom(rank) >= 0;
+    return rank < FlowRank.getFirst(FlowClass.VOICE) || getHeadroom(rank, false) >= 0;
   }
 
   /** Reports a signal from outside this package. */
@@ -205,10 +205,10 @@ public final class RadioAirtime {
   }
 
   /** Returns the headroom for {@code rank}, with its allowance. A pause frees no capacity. */
-  double getHeadroom(long rank) {
+  double getHeadroom(long rank, boolean wasShed) {
     return controller.isStopped(rank, context.getNowUs())
         ? -1
-        : meter.getHeadroom(rank) + meter.getStartAllowance(rank);
+        : meter.getHeadroom(rank) + meter.getStartAllowance(rank, wasShed);
   }
 
   /**
@@ -296,7 +296,10 @@ public final class RadioAirtime {
     share = Math.min(share, 2 * (1 - queueingDelayUs / NO_ENHANCEMENT_DELAY_US));
     int sliceCount = FlowRank.MAX_LEVEL - FlowRank.BASE_LEVEL;
     return FlowRank.BASE_LEVEL
-        + (controller.isSettling(nowUs) || meter.hasRefusedFeed() || meter.isJammed()
+        + (controller.isSettling(nowUs)
+                || meter.hasRefusedFeed()
+                || meter.isJammed()
+                || meter.getSpeechMargin() > 0
             ? 0
             : (int) Math.round(sliceCount * Math.max(0, Math.min(1, share))));
   }

@@ -110,13 +110,13 @@ public final class SourceAdmission {
   private double getTreeHeadroom(long rank) {
     return tree.state.isStopped() && FlowRank.getFlowClass(rank) == FlowClass.UNREQUESTED_BASE
         ? -1
-        : airtime.getHeadroom(rank) - getReservedLoad(rank, false);
+        : airtime.getHeadroom(rank, tree.state.isShed()) - getReservedLoad(rank, false);
   }
 
   /** The path advertises its headroom for the last rank, to which the yielding feeds add. */
   private double getPathHeadroom(long rank) {
     return pathHeadroom.getAsDouble()
-        + airtime.getMeter().getStartAllowance(rank)
+        + airtime.getMeter().getStartAllowance(rank, path.state.isShed())
         + feeds.countYieldingTo(rank) * CongestionMeter.FEED_LOAD
         - getReservedLoad(rank, true);
   }

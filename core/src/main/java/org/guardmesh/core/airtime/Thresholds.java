@@ -32,6 +32,16 @@ final class Thresholds {
   /** They keep this share of that tolerance while voice suffers. */
   static final double LATE_VOICE_TOLERANCE_SHARE = 0.6;
 
+  /** Speech up to this load needs no margin. */
+  static final double LIGHT_SPEECH_LOAD = 0.08;
+
+  /**
+   * Speech expires at a lower load than video, so feeds leave this much more for each unit of it.
+   */
+  static final double SPEECH_MARGIN_FACTOR = 1.2;
+
+  static final double MAX_SPEECH_MARGIN = 0.13;
+
   /** A waiting flow needs this much headroom, so that it does not start in a dip of the load. */
   static final double RESUME_MARGIN = 0.08;
 

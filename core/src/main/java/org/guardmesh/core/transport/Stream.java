@@ -37,9 +37,14 @@ public final class Stream {
     load = services.link().getLoadMonitor();
     store = new ChunkStore(context, StreamId.getProfile(id));
     state = new StreamState(id, isSource, store, context.getNowUs());
-    grant = new Grant(context, id, services.airtime(), services.router());
+    grant = new Grant(context, id, services.airtime(), services.routing());
     dispatcher = new StreamDispatcher(services, state, store, grant);
     tree = dispatcher.getTree();
+  }
+
+  /** Records another node's flooded report, which stands for this node's own. */
+  void onLimitReported(int level) {
+    grant.onLimitReported(level, context.getNowUs());
   }
 
   public long getId() {

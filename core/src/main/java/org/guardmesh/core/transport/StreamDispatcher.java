@@ -96,7 +96,7 @@ final class StreamDispatcher {
     lanRepairer = new LanRepairer(parts);
     lanRepeater = new LanRepeater(services.link(), queue);
     responder = new Responder(parts, demand, this::createAdvert);
-    Router router = services.router();
+    Router router = services.routing().getRouter();
     int source = StreamId.getSource(state.getId());
     JoinRoute.Finder finder = excludedIds -> router.findSubscriptionRoute(source, excludedIds);
     tree =

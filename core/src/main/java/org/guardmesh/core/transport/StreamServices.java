@@ -3,7 +3,7 @@ package org.guardmesh.core.transport;
 import org.guardmesh.core.airtime.RadioAirtime;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.platform.NodeContext;
-import org.guardmesh.core.routing.Router;
+import org.guardmesh.core.routing.RoutingService;
 import org.guardmesh.core.routing.gradient.CommandGradient;
 import org.guardmesh.core.transport.anypath.AnypathForwarder;
 import org.guardmesh.core.transport.custody.CandidateSelector;
@@ -15,7 +15,7 @@ import org.guardmesh.core.transport.site.CommandSites;
 record StreamServices(
     NodeContext context,
     LinkLayer link,
-    Router router,
+    RoutingService routing,
     RadioAirtime airtime,
     ChannelTiming timing,
     ChannelTiming voiceTiming,

@@ -121,7 +121,7 @@ public final class Transport {
         new StreamServices(
             context,
             link,
-            router,
+            routing,
             airtime,
             timing,
             voiceTiming,
@@ -157,6 +157,13 @@ public final class Transport {
         (origin, copy, sender, senderCost, isFirstCopy) ->
             onFloodCopy(origin, copy, sender, senderCost));
     router.register(LimitReport.TYPE, (origin, report, hopCount) -> onLimitReport(origin, report));
+    flooder.register(
+        LimitReport.TYPE,
+        (origin, report, sender, senderCost, isFirstCopy) -> {
+          if (isFirstCopy) {
+            onLimitReport(origin, report);
+          }
+        });
   }
 
   public void setListener(MediaProfile profile, Listener listener) {
@@ -405,7 +412,10 @@ public final class Transport {
 
   private void onLimitReport(int origin, LimitReport report) {
     StreamWriter writer = writers.get(report.stream());
-    if (writer != null) {
+    Stream stream = streams.find(report.stream());
+    if (writer == null && stream != null) {
+      stream.onLimitReported(report.level());
+    } else if (writer != null) {
       context.getCounters(MediaCounter.class).increment(MediaCounter.MEDIA_LIMITS_RECEIVED);
       writer.onLimit(report, gradient.getLanMembers().listEnrolledIds(Role.RELAY).contains(origin));
     }

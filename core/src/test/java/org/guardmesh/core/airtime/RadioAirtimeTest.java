@@ -41,6 +41,14 @@ class RadioAirtimeTest {
   }
 
   @Test
+  void heavySpeechEndsEnhancement() {
+    node.addFlows(FlowClass.EMERGENCY_VOICE, 6, 2);
+    node.settle();
+
+    assertThat(node.airtime.getLevel(feed)).isEqualTo(FlowRank.BASE_LEVEL);
+  }
+
+  @Test
   void enhancementLimitsItself() {
     node.addTraffic(feed, FlowMeter.Usage.ENHANCEMENT, 90);
     node.settle();

@@ -333,7 +333,7 @@ class RadioSheddingTest {
 
   @Test
   void overdueVoiceAmongManyTalkersPausesAFeedOnlyIfHalfOfThemSuffer() {
-    List<FlowMeter> talkers = node.addFlows(FlowClass.EMERGENCY_VOICE, 10, 3);
+    List<FlowMeter> talkers = node.addFlows(FlowClass.EMERGENCY_VOICE, 10, 2);
     List<FlowMeter> feeds = node.addFlows(FlowClass.BASE, 2, FEED_PERCENT);
     node.settle();
 
@@ -342,6 +342,44 @@ class RadioSheddingTest {
 
     node.airtime.onVoiceOverdue(talkers.get(4));
     assertThat(isPaused(feeds.get(1))).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"EMERGENCY_VOICE", "EMERGENCY_BASE"})
+  void feedsYieldAtALowerLoadToSpeechThanToVideo(FlowClass flowClass) {
+    node.addFlows(flowClass, 10, 2);
+    FlowMeter last = node.addFlows(FlowClass.BASE, 3, FEED_PERCENT).get(2);
+
+    node.settle();
+
+    assertThat(node.victims)
+        .isEqualTo(flowClass == FlowClass.EMERGENCY_VOICE ? List.of(last) : List.of());
+  }
+
+  @Test
+  void feedsYieldAsFastAsTalkersStart() {
+    List<FlowMeter> feeds = node.addFlows(FlowClass.EMERGENCY_BASE, 10, 5);
+    node.settle();
+
+    for (int count = 0; count < 16; count++) {
+      node.addFlow(FlowClass.EMERGENCY_VOICE, 2);
+      node.runForMs(150);
+      assertThat(node.meter.getRecentUtilization()).isLessThan(Thresholds.VOICE_OVERLOAD - 0.05);
+    }
+
+    assertThat(node.victims).startsWith(feeds.get(9), feeds.get(8)).doesNotContain(feeds.get(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void heavySpeechLeavesAToleranceOnlyToTheOldestFeeds(int olderFeedCount) {
+    node.setOlderFeedCount(olderFeedCount);
+    node.addFlows(FlowClass.EMERGENCY_VOICE, 10, 3);
+    FlowMeter last = node.addFlows(FlowClass.BASE, 2, 15).get(1);
+
+    node.settle();
+
+    assertThat(node.victims).isEqualTo(olderFeedCount == 1 ? List.of() : List.of(last));
   }
 
   private boolean isPaused(Flow flow) {

@@ -73,6 +73,9 @@ public final class TransportFixture {
   /** The reports that have reached the source. */
   public final List<LimitReport> limitReports = new ArrayList<>();
 
+  /** The same for the floods. */
+  public final List<LimitReport> floodedLimitReports = new ArrayList<>();
+
   /** The depth in the adverts of scripted symbols; at first, one hop from the source. */
   public int senderDepth = 16;
 
@@ -127,6 +130,16 @@ public final class TransportFixture {
             gradients.put(id, createGradient(stack));
           }
         });
+    routings
+        .get(SOURCE_ID)
+        .getFlooder()
+        .register(
+            LimitReport.TYPE,
+            (origin, report, sender, cost, isFirstCopy) -> {
+              if (isFirstCopy) {
+                floodedLimitReports.add(report);
+              }
+            });
     context = stacks.get(OWN_ID).context();
     link = stacks.get(OWN_ID).link();
     airtime = new RadioAirtime(context, link);

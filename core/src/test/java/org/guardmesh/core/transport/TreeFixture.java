@@ -8,7 +8,6 @@ import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Role;
-import org.guardmesh.core.routing.Router;
 import org.guardmesh.core.routing.RoutingService;
 import org.guardmesh.core.routing.gradient.CommandGradient;
 import org.guardmesh.core.routing.uplink.UplinkService;
@@ -101,10 +100,9 @@ public final class TreeFixture {
     long id = StreamId.create(99, 0, 0, profile);
     ChannelTiming timing = new ChannelTiming(context, link);
     StreamState state = new StreamState(id, false, store, getNowUs());
-    Router router =
-        new RoutingService(context, link, TestNetwork.createSilentListener()).getRouter();
+    RoutingService routing = new RoutingService(context, link, TestNetwork.createSilentListener());
     RadioAirtime airtime = new RadioAirtime(context, link);
-    Grant grant = new Grant(context, id, airtime, router);
+    Grant grant = new Grant(context, id, airtime, routing);
     gradient = new CommandGradient(context, link, airtime);
     ForwardingEngine engine =
         new ForwardingEngine(context, link, timing, new UplinkGrants(link, gradient));

@@ -6,6 +6,7 @@ import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.routing.Router;
+import org.guardmesh.core.routing.RoutingService;
 import org.guardmesh.core.transport.Stream;
 import org.guardmesh.core.transport.Transport;
 import org.guardmesh.core.transport.message.Announcement;
@@ -26,14 +27,14 @@ final class Camera {
       NodeContext context,
       Transport transport,
       FeedDirectory directory,
-      Router router,
+      RoutingService routing,
       Keyring keyring,
       BooleanSupplier hasEmergency,
       VideoApi.Listener listener) {
     this.context = context;
     this.transport = transport;
     this.directory = directory;
-    this.router = router;
+    router = routing.getRouter();
     this.keyring = keyring;
     this.hasEmergency = hasEmergency;
     this.listener = listener;
@@ -47,6 +48,15 @@ final class Camera {
           }
         });
     router.register(Demand.TYPE, (origin, demand, hopCount) -> onDemand(origin, demand));
+    routing
+        .getFlooder()
+        .register(
+            PinRequest.TYPE,
+            (origin, request, sender, senderCost, isFirstCopy) -> {
+              if (isFirstCopy && request.source() == context.getDeviceId()) {
+                onDemand(origin, new Demand(request.isPushed(), true));
+              }
+            });
   }
 
   /** Turns the camera on, and returns its new stream. */

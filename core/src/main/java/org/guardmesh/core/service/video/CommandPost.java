@@ -73,7 +73,7 @@ final class CommandPost {
     this.watchedSources = watchedSources;
     this.gradient = gradient;
     router = routing.getRouter();
-    demandSender = new DemandSender(routing.getRouter(), directory);
+    demandSender = new DemandSender(routing, directory);
     interestTimer = context.createTimer(this::sendInterest);
     checkTimer = context.createTimer(this::check);
     pins =

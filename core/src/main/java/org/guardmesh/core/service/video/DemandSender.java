@@ -7,7 +7,9 @@ import org.guardmesh.core.airtime.FlowClass;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Backoff;
 import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.routing.Flooder;
 import org.guardmesh.core.routing.Router;
+import org.guardmesh.core.routing.RoutingService;
 import org.guardmesh.core.transport.Stream;
 
 /** Keeps every source that command watches or pins informed of that, over the link-state routes. */
@@ -21,11 +23,13 @@ final class DemandSender {
   }
 
   private final Router router;
+  private final Flooder flooder;
   private final FeedDirectory directory;
   private final Map<Integer, Entry> entries = new TreeMap<>();
 
-  DemandSender(Router router, FeedDirectory directory) {
-    this.router = router;
+  DemandSender(RoutingService routing, FeedDirectory directory) {
+    router = routing.getRouter();
+    flooder = routing.getFlooder();
     this.directory = directory;
   }
 
@@ -69,6 +73,13 @@ final class DemandSender {
       // A pin must pass while video yields, because it decides which video does.
       router.send(
           source, demand.isPinned() ? TrafficClass.SIGNAL : TrafficClass.VIDEO_SIGNAL, demand);
+      if (demand.isPinned()
+          && stream != null
+          && !stream.getState().isEnded()
+          && stream.getFlowClass() != FlowClass.PINNED_BASE) {
+        flooder.flood(
+            TrafficClass.SIGNAL, new PinRequest(source, demand.isPushed()), Flooder.UNLIMITED_HOPS);
+      }
     }
   }
 }

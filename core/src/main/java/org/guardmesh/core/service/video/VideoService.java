@@ -69,7 +69,7 @@ public final class VideoService implements VideoApi, Transport.Listener {
     this.keyring = keyring;
     this.listener = listener;
     router = routing.getRouter();
-    camera = new Camera(context, transport, directory, router, keyring, hasEmergency, listener);
+    camera = new Camera(context, transport, directory, routing, keyring, hasEmergency, listener);
     requests = new FeedRequestHandler(context, routing, directory, keyring, camera::onRequest);
     commandPost =
         context.getConfig().role() == Role.SCREEN

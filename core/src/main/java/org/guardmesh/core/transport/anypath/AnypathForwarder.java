@@ -170,7 +170,9 @@ public final class AnypathForwarder {
                 + (long) (share * limitUs)
                 + timing.drawUs((long) (CROWD_JITTER_US * (timing.getCrowdFactor() - 1))),
             share);
-      } else if ((progress > 0 || knownCost < frame.cost()) && frame.retryCount() > 0) {
+      } else if (frame.retryCount() == 0) {
+        restartHoldOff(table, chunk, part.getIndex(), frame, endUs);
+      } else if (progress > 0 || knownCost < frame.cost()) {
         acknowledger.schedule(
             table, part, frame.cost(), endUs + BATCH_US + timing.drawUs(limitUs / 2));
       } else if (isStuck
@@ -188,6 +190,18 @@ public final class AnypathForwarder {
                 1);
         rescued.cost = table.getCost(header.sequence(), part.getIndex());
         rescued.isRescue = true;
+      }
+    }
+
+    /** The receivers of another candidate's copy compete anew, and this node is one of them. */
+    private void restartHoldOff(
+        PartTable table, Chunk chunk, int index, AnypathFrame frame, long endUs) {
+      for (PendingPart part : pending) {
+        if (part.matches(table, chunk, index) && part.sendCount == 0 && !part.isOrigin) {
+          part.waitShare = Math.max(part.waitShare, HoldOff.getShare(frame.cost() - part.cost));
+          part.dueUs =
+              Math.max(part.dueUs, endUs + (long) (part.waitShare * frame.holdOffMs() * 1_000));
+        }
       }
     }
 
@@ -252,6 +266,10 @@ public final class AnypathForwarder {
       this.payload = payload;
     }
 
+    boolean matches(PartTable otherTable, Chunk otherChunk, int otherIndex) {
+      return table.equals(otherTable) && chunk.equals(otherChunk) && index == otherIndex;
+    }
+
     boolean hasPassed() {
       return table.getCost(chunk.getSequence(), index) < cost;
     }
@@ -306,8 +324,7 @@ public final class AnypathForwarder {
       byte[] payload,
       long dueUs,
       double waitShare) {
-    pending.removeIf(
-        other -> other.table.equals(table) && other.chunk.equals(chunk) && other.index == index);
+    pending.removeIf(other -> other.matches(table, chunk, index));
     PendingPart part = new PendingPart(flow, table, chunk, index, payload);
     part.cost = gradient.getCost();
     part.dueUs = dueUs;

@@ -17,7 +17,7 @@ final class HoldOff {
   static final Limits ROUTINE = new Limits(40_000, MAX_US, 550_000, 50_000);
 
   /** For voice, and for a keyframe that a screen waits for. */
-  static final Limits URGENT = new Limits(20_000, 40_000, 250_000, 20_000);
+  static final Limits URGENT = new Limits(25_000, 48_000, 280_000, 25_000);
 
   private static final double FULL_LOAD = 0.3;
   private static final double MEAN_WAIT_SHARE = 0.45;
@@ -30,7 +30,10 @@ final class HoldOff {
   private static final long MIN_US = 8_000;
 
   /** A receiver with this much progress does not wait. */
-  private static final double MAX_PROGRESS = 3 * AnypathCost.UNIT;
+  private static final double MAX_PROGRESS = 2.6 * AnypathCost.UNIT;
+
+  /** The best receiver should wait little, and the others long enough to learn of its copy. */
+  private static final double SHORTFALL_EXPONENT = 2.2;
 
   private HoldOff() {}
 
@@ -53,7 +56,6 @@ final class HoldOff {
    */
   static double getShare(int progress) {
     double shortfall = Math.max(0, 1 - progress / MAX_PROGRESS);
-    // Receivers with much progress are rare, so they need less time to be told apart.
-    return shortfall * Math.sqrt(shortfall);
+    return StrictMath.pow(shortfall, SHORTFALL_EXPONENT);
   }
 }

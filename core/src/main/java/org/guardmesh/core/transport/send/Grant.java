@@ -14,7 +14,8 @@ import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
-import org.guardmesh.core.routing.Router;
+import org.guardmesh.core.routing.Flooder;
+import org.guardmesh.core.routing.RoutingService;
 import org.guardmesh.core.transport.cache.Chunk;
 import org.guardmesh.core.transport.message.Announcement;
 import org.guardmesh.core.transport.message.ChunkHeader;
@@ -49,7 +50,7 @@ public final class Grant {
   private final NodeContext context;
   private final long stream;
   private final RadioAirtime airtime;
-  private final Router router;
+  private final RoutingService routing;
   private final FlowMeter meter;
   private BooleanSupplier isNearSource = () -> true;
   private Announcement.Refusal announcedRefusal = Announcement.Refusal.NONE;
@@ -62,11 +63,11 @@ public final class Grant {
   private int lateSequence = -1;
   private long lateUs = Timer.DISTANT_PAST_US;
 
-  public Grant(NodeContext context, long stream, RadioAirtime airtime, Router router) {
+  public Grant(NodeContext context, long stream, RadioAirtime airtime, RoutingService routing) {
     this.context = context;
     this.stream = stream;
     this.airtime = airtime;
-    this.router = router;
+    this.routing = routing;
     FlowClass flowClass = StreamId.getProfile(stream).defaultClass();
     meter =
         airtime.createFlow(
@@ -270,12 +271,41 @@ public final class Grant {
         && StreamId.getSource(stream) != context.getDeviceId()) {
       return;
     }
-    if (level < reportedLevel || nowUs - reportedUs > REPORT_INTERVAL_US) {
-      reportedLevel = level;
-      reportedUs = nowUs;
-      router.send(
-          StreamId.getSource(stream), TrafficClass.SIGNAL, new LimitReport(stream, level, isTree));
+    if (isReportDue(level, nowUs)) {
+      onLimitReported(level, nowUs);
+      routing
+          .getRouter()
+          .send(
+              StreamId.getSource(stream),
+              TrafficClass.SIGNAL,
+              new LimitReport(stream, level, isTree));
     }
+  }
+
+  /** Records that this node or another has told the source of a limit. */
+  public void onLimitReported(int level, long nowUs) {
+    reportedLevel = level;
+    reportedUs = nowUs;
+  }
+
+  /** A routed report often takes a second to leave an overloaded area, and a flood 100 ms. */
+  private void reportStop(boolean isTree, long nowUs) {
+    if (!StreamId.getProfile(stream).equals(MediaProfile.VIDEO)
+        || StreamId.getSource(stream) == context.getDeviceId()) {
+      reportLimit(FlowRank.REFUSED_LEVEL, isTree, nowUs);
+    } else if (isReportDue(FlowRank.REFUSED_LEVEL, nowUs)) {
+      onLimitReported(FlowRank.REFUSED_LEVEL, nowUs);
+      routing
+          .getFlooder()
+          .flood(
+              TrafficClass.SIGNAL,
+              new LimitReport(stream, FlowRank.REFUSED_LEVEL, isTree),
+              Flooder.UNLIMITED_HOPS);
+    }
+  }
+
+  private boolean isReportDue(int level, long nowUs) {
+    return level < reportedLevel || nowUs - reportedUs > REPORT_INTERVAL_US;
   }
 
   /**
@@ -290,9 +320,9 @@ public final class Grant {
         || StreamId.getProfile(stream).isAllOrNothing()
         || (isNearSource.getAsBoolean()
             && (!airtime.getMeter().isJammed() || airtime.getMeter().isMeshBusy()))) {
-      reportLimit(FlowRank.REFUSED_LEVEL, true, nowUs);
+      reportStop(true, nowUs);
     } else if (meter.getShare(FlowMeter.Usage.TRANSIT) > MIN_TRANSIT_SHARE * meter.getBaseShare()) {
-      reportLimit(FlowRank.REFUSED_LEVEL, false, nowUs);
+      reportStop(false, nowUs);
     }
   }
 

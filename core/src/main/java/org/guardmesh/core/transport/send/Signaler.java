@@ -15,6 +15,12 @@ public final class Signaler {
   private static final long LIFETIME_US = 100_000;
   private static final long REQUEST_GAP_US = 4_000;
 
+  /** Above this share of the time, most requests are for what other requests have collided with. */
+  private static final double FULL_MESH_SHARE = 0.6;
+
+  /** The gap grows by this much for each unit of the share above that. */
+  private static final long OVERLOAD_GAP_US = 600_000;
+
   private final NodeContext context;
   private final LinkLayer link;
   private final ChannelTiming timing;
@@ -39,7 +45,11 @@ public final class Signaler {
 
   /** Returns when this node may send its next join, solicit or repair request. */
   public long getNextRequestUs() {
-    return requestUs + timing.scaleByLoad(REQUEST_GAP_US) - 3 * REQUEST_GAP_US / 2;
+    double excessShare = Math.max(0, link.getLoadMonitor().getMeshShare() - FULL_MESH_SHARE);
+    return requestUs
+        + (long) (excessShare * OVERLOAD_GAP_US)
+        + timing.scaleByLoad(REQUEST_GAP_US)
+        - 3 * REQUEST_GAP_US / 2;
   }
 
   public void sendRequest(Egress egress, MediaCounter counter, Message message) {

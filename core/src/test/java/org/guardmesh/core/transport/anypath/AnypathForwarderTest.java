@@ -94,6 +94,20 @@ class AnypathForwarderTest {
   }
 
   @Test
+  void anotherCandidatesCopyRestartsTheHoldOff() {
+    TestChunk chunk = node.createChunk(0, 1);
+    sendPart(chunk, 0, UNIT, 0);
+    node.runForMs(5);
+
+    sendPart(chunk, 0, UNIT / 8, 0);
+    node.runForMs(HOLD_OFF_MS * 3 / 4);
+    assertThat(takeParts()).isEmpty();
+    node.runForMs(HOLD_OFF_MS / 2);
+
+    assertThat(takeParts()).hasSize(1);
+  }
+
+  @Test
   void partOfACloserSenderIsIgnored() {
     sendPart(node.createChunk(0, 1), 0, -UNIT / 4, 0);
     node.runForMs(500);
@@ -366,6 +380,25 @@ class AnypathForwarderTest {
     assertThat(takeParts()).isEmpty();
     assertThat(node.limitReports)
         .containsOnly(new LimitReport(FEED, FlowRank.REFUSED_LEVEL, false));
+  }
+
+  @Test
+  void ownStopIsFloodedToTheSource() {
+    node.setLoadPercent(30);
+    for (int sequence = 0; sequence < 50; sequence++) {
+      sendPart(node.createChunk(sequence, 1), 0, -UNIT, 0);
+      node.runForMs(10);
+    }
+
+    node.airtime.onSignal(
+        new CongestionSignal(
+            CongestionSignal.Cause.OVERLOAD, FlowRank.FIRST_VIDEO, CongestionSignal.ALL, 0, 0));
+    node.runForMs(200);
+
+    assertThat(node.floodedLimitReports)
+        .singleElement()
+        .matches(report -> report.stream() == FEED && report.level() == FlowRank.REFUSED_LEVEL);
+    assertThat(node.limitReports).isEmpty();
   }
 
   @Test

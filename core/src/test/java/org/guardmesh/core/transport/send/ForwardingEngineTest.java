@@ -14,7 +14,6 @@ import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
-import org.guardmesh.core.routing.Router;
 import org.guardmesh.core.routing.RoutingService;
 import org.guardmesh.core.routing.gradient.CommandGradient;
 import org.guardmesh.core.testing.TestNetwork;
@@ -41,7 +40,7 @@ class ForwardingEngineTest {
     final TreeFixture fixture;
     final RadioAirtime airtime;
     final ForwardingEngine engine;
-    final Router router;
+    final RoutingService routing;
     final SplittableRandom random;
     final List<Long> submittedRanks = new ArrayList<>();
     final List<Long> receivedRanks = new ArrayList<>();
@@ -56,7 +55,7 @@ class ForwardingEngineTest {
       NodeContext context = fixture.context;
       LinkLayer link = fixture.link;
       airtime = new RadioAirtime(context, link);
-      router = new RoutingService(context, link, TestNetwork.createSilentListener()).getRouter();
+      routing = new RoutingService(context, link, TestNetwork.createSilentListener());
       engine =
           new ForwardingEngine(
               context,
@@ -87,7 +86,7 @@ class ForwardingEngineTest {
                 random.nextInt(100),
                 source);
         ChunkStore store = new ChunkStore(fixture.context, MediaProfile.VIDEO);
-        Grant grant = new Grant(fixture.context, id, airtime, router);
+        Grant grant = new Grant(fixture.context, id, airtime, routing);
         grant.setBaseRank(baseRank);
         BurstEncoder encoder =
             new BurstEncoder(

@@ -42,6 +42,9 @@ public final class MediaPreemption {
   /** About a quarter of the frames are lost on such a link, even on an idle channel. */
   private static final int POOR_LINK_COST = 3 * Neighbor.UNIT_COST;
 
+  /** Below this, a burst has room beside the media, or a single node has mistaken it for a jam. */
+  private static final double BURST_UTILIZATION = 0.5;
+
   private static final long SUSPENSION_US = 700_000;
 
   /** Outlasts the gaps between the few digests that a crowded channel delivers. */
@@ -125,7 +128,8 @@ public final class MediaPreemption {
   public void onCrowdBurst() {
     if (context.getNowUs() < catchUpUntilUs) {
       onOverdue(context.getDeviceId(), BURST_RECORD_COUNT, LinkState.GOOD, true);
-    } else {
+    } else if (link.getLoadMonitor().isCollapsed()
+        || link.getLoadMonitor().getSharedUtilization() > BURST_UTILIZATION) {
       suspendAround(FlowClass.VOICE, true);
     }
   }

@@ -10,6 +10,7 @@ import org.guardmesh.core.airtime.FlowState;
 import org.guardmesh.core.airtime.RadioAirtime;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.link.TestLoad;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.service.alert.record.Bundle;
 import org.guardmesh.core.testing.TestDevice;
@@ -160,10 +161,24 @@ final class MediaPreemptionTest {
   }
 
   @Test
+  void suspendsNothingForABurstThatHasRoom() {
+    preemptions.get(0).onCrowdBurst();
+
+    assertThat(isSuspended(airtimes.get(0), FlowClass.BASE)).isFalse();
+  }
+
+  @Test
   void suspendsNoEmergencyVoiceWithoutAJam() {
     TestNetwork ownNetwork = new TestNetwork(1);
-    TestDevice.LinkStack stack = ownNetwork.addGuards(1).get(0).bootLinkStack();
+    TestDevice device = ownNetwork.addGuards(1).get(0);
+    device.reportBusyPercent(80);
+    TestDevice.LinkStack stack = device.bootLinkStack();
     RadioAirtime airtime = new RadioAirtime(stack.context(), stack.link());
+    for (int count = 0; count < 20; count++) {
+      TestLoad.addAirtime(stack.link(), 40_000, device.getTimeUs());
+      ownNetwork.runForMs(50);
+      airtime.updateIfDue();
+    }
 
     createPreemption(stack, airtime).onCrowdBurst();
 

@@ -414,7 +414,7 @@ class CreditTreeTest {
     TestFlows.terminateAll(node.airtime);
     node.runForMs(100);
 
-    assertThat(node.limitReports)
+    assertThat(node.floodedLimitReports)
         .isEqualTo(
             isNear ? List.of(new LimitReport(FEED, FlowRank.REFUSED_LEVEL, true)) : List.of());
   }
