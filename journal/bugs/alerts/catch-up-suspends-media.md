@@ -18,6 +18,9 @@ Under a jam an episode outlasts 3 s without a report, because few digests arrive
 | One ladder for everything, with voice after 1.2 s (rejected) | not run | 2.8, 3.2, 3.9 | 3.3, 4.0, 4.4 |
 | **Voice after 0.7 s in a jam, and a crowd's burst at once** | 0 | 2.2, 2.1, 2.3 | 2.9, 4.5, 4.4 |
 
-The wait costs a few alerts under a real jam about 0.5 s. The false jam is not fixed: collided frames still read as foreign traffic.
+**That wait was too long for a real jam.** A node rarely hears two digests of one neighbor there, so media yielded about 1 s later. With the [driver's window](outage-1-late-alerts-after-a-power-loss.md) too, the five alerts took 4.7, 4.7 and 5.05 s.
+The first report therefore counts again once the slow average of the available share is under 0.25; device 207 had 0.30 at that instant. With the window they then take 2.7, 2.6 and 3.3 s.
+
+The false jam is not fixed: collided frames still read as foreign traffic.
 
 **Tests:** `MediaPreemptionTest.suspendsNothingForADeviceThatCatchesUp`, `suspendsNothingForTheBurstOfItsOwnCatchUp` and `pausesOnlyRoutineVideoFirstAndStopsNothing`.

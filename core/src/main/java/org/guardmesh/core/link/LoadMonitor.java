@@ -24,6 +24,9 @@ public final class LoadMonitor {
   /** The slow average falls below this about a second after heavy foreign traffic starts. */
   private static final double JAMMED_SLOW_SHARE = 0.5;
 
+  /** The collisions of the mesh's own traffic do not keep the slow average below this. */
+  private static final double SEVERE_SLOW_SHARE = 0.25;
+
   private static final double SLOW_TIME_CONSTANT_US = 1_000_000;
 
   /** From about this many contenders on, most frames collide in the gaps of foreign traffic. */
@@ -125,6 +128,11 @@ public final class LoadMonitor {
    */
   public boolean isJammed() {
     return isSaturated() && slowAvailableShare < JAMMED_SLOW_SHARE;
+  }
+
+  /** Returns whether a heavy jam has lasted for about two seconds. */
+  public boolean isSeverelyJammed() {
+    return isSaturated() && slowAvailableShare < SEVERE_SLOW_SHARE;
   }
 
   /**

@@ -148,6 +148,10 @@ public final class MediaPreemption {
             isJammed ? LinkState.JAMMED : linkState,
             busyShare,
             context.getNowUs());
+    // Here even a catch-up cannot pass beside media, and a second report may take seconds.
+    if (load.isSeverelyJammed() && lagCount <= LagTracker.MAX_LAG_COUNT) {
+      firstClass = FlowClass.VOICE;
+    }
     if (firstClass != null) {
       suspendAround(firstClass, isJammed);
     }

@@ -26,17 +26,17 @@ final class MediaPreemptionTest {
   private static final int LAGGING_ID = 99;
 
   private final TestNetwork network = new TestNetwork(1);
+  private final List<TestDevice> devices = network.addGuards(3);
   private final List<LinkLayer> links = new ArrayList<>();
   private final List<RadioAirtime> airtimes = new ArrayList<>();
   private final List<MediaPreemption> preemptions = new ArrayList<>();
 
   @BeforeEach
   void bootChain() {
-    List<TestDevice> devices = network.addGuards(3);
     network.connect(devices.get(0), devices.get(1));
     network.connect(devices.get(1), devices.get(2));
     for (TestDevice device : devices) {
-      device.reportJamming();
+      device.reportBusyPercent(73);
       TestDevice.LinkStack stack = device.bootLinkStack();
       links.add(stack.link());
       RadioAirtime airtime = new RadioAirtime(stack.context(), stack.link());
@@ -54,6 +54,15 @@ final class MediaPreemptionTest {
       network.runForMs(150);
       assertThat(airtimes).noneMatch(airtime -> isSuspended(airtime, FlowClass.BASE));
     }
+  }
+
+  @Test
+  void suspendsMediaAtTheFirstReportInASevereJam() {
+    devices.get(0).reportJamming();
+    network.runForMs(3000);
+    preemptions.get(0).onNeighborOverdue(links.get(0).getNeighbors().get(0), 1);
+
+    assertThat(isVoiceSuspended(airtimes.get(0))).isTrue();
   }
 
   @Test
