@@ -52,4 +52,10 @@ public interface Host {
 
   /** Reports that the protocol made or verified a signature. A simulator charges time for it. */
   default void onSignatureOperation() {}
+
+  /**
+   * Reports that the protocol multiplied and added {@code byteCount} bytes in GF(256) to recode or
+   * decode a keyframe. A simulator charges time for it.
+   */
+  default void onCodingOperation(long byteCount) {}
 }

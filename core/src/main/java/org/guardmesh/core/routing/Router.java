@@ -73,6 +73,11 @@ public final class Router {
       return true;
     }
 
+    /**
+     * Sees a message that {@code previousHop} has passed to this node, before the methods above.
+     */
+    default void onHop(int origin, M message, Neighbor previousHop) {}
+
     /** Returns whether {@code message} is worth a flood when its route fails. */
     default boolean isFloodable(int origin, M message) {
       return true;
@@ -194,6 +199,11 @@ public final class Router {
 
   private void onPacket(Neighbor sender, Packet packet) {
     if (admitPacket(packet)) {
+      Handler<Message> handler = payloads.findHandler(packet.payload());
+      Message message = payloads.findMessage(packet.payload());
+      if (handler != null && message != null) {
+        handler.onHop(packet.origin(), message, sender);
+      }
       Packet advanced = packet.advance(sender.getId());
       Integer screenId = redirector.findNewDestination(advanced);
       // That screen may have forwarded the packet, and would drop the same key as a duplicate.

@@ -8,6 +8,7 @@ import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.transport.cache.Chunk;
 import org.guardmesh.core.transport.cache.ChunkStore;
 import org.guardmesh.core.transport.cache.StreamState;
+import org.guardmesh.core.transport.keyframe.KeyframeForwarder;
 import org.guardmesh.core.transport.message.Announcement;
 import org.guardmesh.core.transport.message.ChunkHeader;
 import org.guardmesh.core.transport.message.StreamId;
@@ -162,8 +163,13 @@ public final class Stream {
     tree.refresh();
   }
 
-  /** Records that viewers wait for a keyframe from this source, or through this node. */
-  public void onKeyframeRequest() {
-    tree.onKeyframeRequest(context.getNowUs());
+  /** See {@link KeyframeForwarder#expectViewers}. */
+  public void expectViewers(boolean isFlooded) {
+    dispatcher.getKeyframes().expectViewers(isFlooded, context.getNowUs());
+  }
+
+  /** See {@link KeyframeForwarder#onRequest}. */
+  public void onKeyframeRequest(Neighbor previousHop, int keySequence) {
+    dispatcher.getKeyframes().onRequest(previousHop, keySequence, context.getNowUs());
   }
 }

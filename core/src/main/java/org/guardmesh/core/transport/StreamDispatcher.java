@@ -1,10 +1,12 @@
 package org.guardmesh.core.transport;
 
+import java.util.Objects;
 import org.guardmesh.core.airtime.FlowRank;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.routing.Router;
+import org.guardmesh.core.routing.gradient.CommandGradient;
 import org.guardmesh.core.transport.anypath.AnypathForwarder;
 import org.guardmesh.core.transport.cache.Chunk;
 import org.guardmesh.core.transport.cache.ChunkStore;
@@ -12,6 +14,7 @@ import org.guardmesh.core.transport.cache.SourceClock;
 import org.guardmesh.core.transport.cache.StreamState;
 import org.guardmesh.core.transport.custody.CommandPolicy;
 import org.guardmesh.core.transport.egress.Egress;
+import org.guardmesh.core.transport.keyframe.KeyframeForwarder;
 import org.guardmesh.core.transport.message.Advert;
 import org.guardmesh.core.transport.message.AnypathFrame;
 import org.guardmesh.core.transport.message.BurstHeader;
@@ -20,6 +23,8 @@ import org.guardmesh.core.transport.message.Handoff;
 import org.guardmesh.core.transport.message.Join;
 import org.guardmesh.core.transport.message.MediaProfile;
 import org.guardmesh.core.transport.message.Prune;
+import org.guardmesh.core.transport.message.RankReport;
+import org.guardmesh.core.transport.message.Recoding;
 import org.guardmesh.core.transport.message.RepairRequest;
 import org.guardmesh.core.transport.message.Solicit;
 import org.guardmesh.core.transport.message.Status;
@@ -56,6 +61,7 @@ final class StreamDispatcher {
   private final NodeContext context;
   private final ChannelTiming timing;
   private final CommandSites sites;
+  private final CommandGradient gradient;
   private final StreamState state;
   private final ChunkStore store;
   private final Grant grant;
@@ -70,12 +76,14 @@ final class StreamDispatcher {
   private final Responder responder;
   private final VoiceLossDetector voiceLoss;
   private final Tree tree;
+  private final @Nullable KeyframeForwarder keyframes;
 
   StreamDispatcher(StreamServices services, StreamState state, ChunkStore store, Grant grant) {
     context = services.context();
     timing =
         state.getProfile().equals(MediaProfile.VOICE) ? services.voiceTiming() : services.timing();
     sites = services.sites();
+    gradient = services.gradient();
     this.state = state;
     this.store = store;
     this.grant = grant;
@@ -99,10 +107,32 @@ final class StreamDispatcher {
     Router router = services.routing().getRouter();
     int source = StreamId.getSource(state.getId());
     JoinRoute.Finder finder = excludedIds -> router.findSubscriptionRoute(source, excludedIds);
-    tree =
-        subscribers == null
-            ? new CreditTree(parts, sites, finder)
-            : new LeaseTree(parts, upstreams, subscribers, repairer, responder, finder);
+    if (subscribers == null) {
+      CreditTree creditTree =
+          new CreditTree(
+              parts,
+              sites,
+              finder,
+              (requester, chunk, missingCount) ->
+                  getKeyframes().supply(requester, chunk, missingCount, context.getNowUs()));
+      tree = creditTree;
+      keyframes =
+          new KeyframeForwarder(
+              parts,
+              services.link(),
+              services.gradient(),
+              encoder,
+              creditTree,
+              this::pushByCustody);
+    } else {
+      tree = new LeaseTree(parts, upstreams, subscribers, repairer, responder, finder);
+      keyframes = null;
+    }
+  }
+
+  /** Returns the forwarder of a stream that is not voice. */
+  KeyframeForwarder getKeyframes() {
+    return Objects.requireNonNull(keyframes);
   }
 
   Tree getTree() {
@@ -111,17 +141,21 @@ final class StreamDispatcher {
 
   /** Returns when this node last transmitted data of the stream. */
   long getSentUs() {
-    return Math.max(queue.getSentUs(), anypath.getSentUs());
+    long sentUs = Math.max(queue.getSentUs(), anypath.getSentUs());
+    return keyframes == null ? sentUs : Math.max(sentUs, keyframes.getSentUs());
   }
 
   /** Sends a new chunk at its source, but not on the radio for {@code delayUs}. */
   void onAppended(Chunk chunk, boolean isCommandBound, long delayUs) {
     long nowUs = context.getNowUs();
     queue.holdUntil(nowUs + delayUs);
-    if (isCommandBound) {
+    if (isCommandBound && !chunk.getHeader().isKeyframe()) {
       command.start(chunk, nowUs);
     }
     onComplete(chunk, nowUs);
+    if (chunk.getHeader().isKeyframe()) {
+      getKeyframes().start(chunk, isCommandBound, nowUs);
+    }
   }
 
   /** Pushes base chunks from the source to command again, starting at {@code sequence}. */
@@ -137,8 +171,11 @@ final class StreamDispatcher {
         sequence++) {
       Chunk chunk = store.findComplete(0, sequence);
       if (chunk != null && chunk.getCaptureUs() >= captureUs && chunk.findCustody() == null) {
-        command.start(chunk, nowUs);
-        command.onComplete(chunk, nowUs);
+        if (chunk.getHeader().isKeyframe()) {
+          getKeyframes().pushToCommand(chunk, nowUs);
+        } else {
+          pushByCustody(chunk);
+        }
       }
     }
   }
@@ -153,8 +190,13 @@ final class StreamDispatcher {
     long nowUs = context.getNowUs();
     BurstHeader burst = symbol.getBurst();
     long maxAgeUs = state.getProfile().maxAgeUs();
+    Recoding recoding = symbol.getRecoding();
     if (sender.getMedium() == Medium.RADIO) {
-      grant.chargeSymbol(symbol, frame != null || burst.custody() != null);
+      grant.chargeSymbol(
+          symbol,
+          frame != null
+              || burst.custody() != null
+              || (recoding != null && recoding.isCommandBound()));
     }
     long captureUs = clock.boundCaptureUs(sender, burst, nowUs);
     if (captureUs < nowUs - maxAgeUs || captureUs > nowUs) {
@@ -173,7 +215,9 @@ final class StreamDispatcher {
     if (state.getLabel().isEmpty()) {
       state.setLabel(burst.label());
     }
-    if (sender.getMedium() == Medium.LAN || frame != null) {
+    if (sender.getMedium() == Medium.LAN
+        || frame != null
+        || (recoding != null && gradient.isCommand())) {
       chunk.markOnLan();
     } else if (!chunk.isComplete()) {
       // Anypath shares each part by itself, so the LAN lacks the parts that this node lacks.
@@ -196,13 +240,15 @@ final class StreamDispatcher {
         command.onCustody(sender, chunk, burst.custody(), burstEndUs, nowUs);
       }
     }
+    boolean hasRaisedRank = false;
     if (wasMissing) {
       voiceLoss.onNewSymbol(sender, chunk.getSequence(), nowUs);
-      chunk.addSymbol(
-          frame == null || sender.getId() == StreamId.getSource(state.getId()) ? sender : null,
-          symbol,
-          captureUs,
-          maxAgeUs);
+      hasRaisedRank =
+          chunk.addSymbol(
+              frame == null || sender.getId() == StreamId.getSource(state.getId()) ? sender : null,
+              symbol,
+              captureUs,
+              maxAgeUs);
       if (chunk.isComplete()) {
         onComplete(chunk, nowUs);
       } else {
@@ -210,6 +256,9 @@ final class StreamDispatcher {
       }
     }
     tree.onSymbol(sender, symbol, chunk, wasMissing, nowUs);
+    if (burst.chunk().isKeyframe() && chunk.getHeader().isKeyframe()) {
+      getKeyframes().onSymbol(sender, symbol, chunk, hasRaisedRank, nowUs);
+    }
     lanRepeater.onSymbol(sender, chunk, nowUs);
     if (sender.getMedium() == Medium.LAN
         && sender.isVerified()
@@ -294,6 +343,13 @@ final class StreamDispatcher {
     tree.onSymbolRequest(sender, request, context.getNowUs());
   }
 
+  void onRankReport(Neighbor sender, RankReport report) {
+    grant.chargeSignal(sender, 0);
+    if (keyframes != null) {
+      keyframes.onReport(sender, report, context.getNowUs());
+    }
+  }
+
   void onPrune(Neighbor sender, Prune prune) {
     tree.onPrune(sender, prune, context.getNowUs());
   }
@@ -314,6 +370,11 @@ final class StreamDispatcher {
     repairer.onComplete(chunk);
     command.onComplete(chunk, nowUs);
     tree.onComplete(chunk, isNewest, nowUs);
+  }
+
+  private void pushByCustody(Chunk chunk) {
+    command.start(chunk, context.getNowUs());
+    command.onComplete(chunk, context.getNowUs());
   }
 
   private Advert createAdvert(Egress egress, long nowUs) {

@@ -14,6 +14,7 @@ import org.guardmesh.core.routing.Flooder;
 import org.guardmesh.core.routing.gradient.CommandGradient;
 import org.guardmesh.core.routing.gradient.CommandPath;
 import org.guardmesh.core.transport.cache.ChunkStore;
+import org.guardmesh.core.transport.keyframe.KeyframeForwarder;
 import org.guardmesh.core.transport.message.Advert;
 import org.guardmesh.core.transport.message.Announcement;
 import org.guardmesh.core.transport.message.ChunkHeader;
@@ -222,6 +223,14 @@ public final class StreamWriter {
 
   private long getRank() {
     return FlowRank.create(flowClass, start, context.getDeviceId());
+  }
+
+  /** Returns the size of a keyframe's chunks. Only short ones can take the anypath to command. */
+  public int getKeyframeChunkBytes() {
+    return ChunkHeader.MAX_KEYFRAME_SYMBOL_BYTES
+        * (KeyframeForwarder.isPathLoaded(gradient)
+            ? ChunkHeader.MAX_SYMBOL_COUNT
+            : ChunkHeader.MAX_KEYFRAME_SYMBOL_COUNT);
   }
 
   /** Returns whether the channel around the source has no room for frequent keyframes. */

@@ -36,6 +36,7 @@ import org.guardmesh.core.transport.message.Join;
 import org.guardmesh.core.transport.message.LimitReport;
 import org.guardmesh.core.transport.message.MediaProfile;
 import org.guardmesh.core.transport.message.Prune;
+import org.guardmesh.core.transport.message.RankReport;
 import org.guardmesh.core.transport.message.RepairRequest;
 import org.guardmesh.core.transport.message.Solicit;
 import org.guardmesh.core.transport.message.Status;
@@ -139,6 +140,10 @@ public final class Transport {
     link.registerReplaySafe(AnypathFrame.TYPE, this::onAnypathFrame);
     link.bufferWhilePassive(AnypathFrame.TYPE);
     link.bufferWhilePassive(Symbol.TYPE);
+    link.registerReplaySafe(
+        RankReport.TYPE,
+        (sender, report) ->
+            dispatch(report.stream(), dispatcher -> dispatcher.onRankReport(sender, report)));
     link.register(Status.TYPE, this::onStatus);
     link.register(
         Solicit.TYPE,

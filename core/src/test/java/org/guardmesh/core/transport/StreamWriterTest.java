@@ -251,7 +251,7 @@ class StreamWriterTest {
     node.runForMs(50);
     assertThat(node.takeMessages(Symbol.class)).isEmpty();
 
-    writer.getStream().onKeyframeRequest();
+    writer.getStream().expectViewers(false);
     writer.append(0, node.context.getNowUs(), List.of(new byte[100]), true, false, false, 0);
     node.runForMs(50);
 

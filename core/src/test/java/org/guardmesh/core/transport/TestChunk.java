@@ -6,7 +6,7 @@ import org.guardmesh.core.transport.message.ChunkHeader;
 
 /** A chunk of random content, whose symbols a test sends. */
 public record TestChunk(long stream, ChunkHeader header) {
-  public static final int SYMBOL_BYTES = 1_300;
+  public static final int SYMBOL_BYTES = 1_290;
 
   public int getSequence() {
     return header.sequence();

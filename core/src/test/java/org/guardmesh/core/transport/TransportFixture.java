@@ -30,6 +30,7 @@ import org.guardmesh.core.transport.message.Handoff;
 import org.guardmesh.core.transport.message.LimitReport;
 import org.guardmesh.core.transport.message.MediaProfile;
 import org.guardmesh.core.transport.message.Prune;
+import org.guardmesh.core.transport.message.RankReport;
 import org.guardmesh.core.transport.message.Status;
 import org.guardmesh.core.transport.message.StreamId;
 import org.guardmesh.core.transport.message.Symbol;
@@ -175,6 +176,7 @@ public final class TransportFixture {
             SymbolRequest.TYPE,
             Status.TYPE,
             Prune.TYPE,
+            RankReport.TYPE,
             Handoff.TYPE)) {
       for (int id : List.of(DOWNSTREAM_ID, LAN_ID)) {
         stacks

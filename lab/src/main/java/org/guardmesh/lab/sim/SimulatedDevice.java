@@ -38,6 +38,9 @@ final class SimulatedDevice implements Host, MessageObserver {
   private static final long UNKNOWN_DEADLINE = Long.MIN_VALUE;
   private static final long FIELD_SIGNATURE_US = 1000;
 
+  /** Measured without the optimizing compiler. See journal/design/keyframe-path.md. */
+  private static final double FIELD_CODING_US_PER_BYTE = 0.0015;
+
   /** The true wall clock at time 0. It is a constant so that a seed determines the history. */
   private static final long EPOCH_MS = Instant.parse("2026-05-02T19:00:00Z").toEpochMilli();
 
@@ -65,7 +68,7 @@ final class SimulatedDevice implements Host, MessageObserver {
   private final int[] windowSendCounts = new int[CATEGORIES.length];
   private final Map<String, Long> countersOfPastBoots = new TreeMap<>();
 
-  /** The radio frames of each class that wait for the end of a signature operation. */
+  /** The radio frames of each class that wait for the end of a signature or coding operation. */
   private final int[] postponedSendCounts = new int[CATEGORIES.length];
 
   /** The completions that arrived while the node was paused or busy. */
@@ -416,8 +419,17 @@ final class SimulatedDevice implements Host, MessageObserver {
 
   @Override
   public void onSignatureOperation() {
+    chargeCpuTime(FIELD_SIGNATURE_US);
+  }
+
+  @Override
+  public void onCodingOperation(long byteCount) {
+    chargeCpuTime(Math.round(FIELD_CODING_US_PER_BYTE * byteCount));
+  }
+
+  private void chargeCpuTime(long durationUs) {
     if (profile == Profile.FIELD) {
-      busyUntilUs = Math.max(busyUntilUs, clock.getTimeUs()) + FIELD_SIGNATURE_US;
+      busyUntilUs = Math.max(busyUntilUs, clock.getTimeUs()) + durationUs;
     }
   }
 

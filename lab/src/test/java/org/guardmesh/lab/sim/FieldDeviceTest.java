@@ -64,6 +64,18 @@ class FieldDeviceTest {
   }
 
   @Test
+  void eachCodedMegabyteDelaysLaterInputsByOneAndAHalfMilliseconds() {
+    TestRun run = startRun("");
+    receptionListener = deviceId -> hosts.get(deviceId).onCodingOperation(100_000_000);
+    sendBroadcast(1, Medium.LAN);
+    sendBroadcast(1, Medium.LAN);
+    run.runUntil(1);
+
+    assertThat(receptions.get(1).timeUs() - receptions.get(0).timeUs())
+        .isCloseTo(150_000, within(30L));
+  }
+
+  @Test
   void eachSignatureDelaysLaterInputsAndOutputsByOneMillisecond() {
     TestRun run = startRun("");
     receptionListener =

@@ -4,7 +4,9 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import org.guardmesh.core.crypto.Keyring;
+import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
+import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.routing.Flooder;
 import org.guardmesh.core.routing.Router;
@@ -111,6 +113,19 @@ final class FeedRequestHandler implements Router.Handler<FeedRequest> {
     camera.accept(origin, request);
   }
 
+  /** The keyframe returns along the request's path. Command gets it along the gradient instead. */
+  @Override
+  public void onHop(int origin, FeedRequest request, Neighbor previousHop) {
+    Stream stream = directory.find(request.source());
+    if (stream != null
+        && request.needsKeyframe()
+        && !request.hasLostPicture()
+        && !keyring.isCommand(origin)
+        && previousHop.getMedium() == Medium.RADIO) {
+      stream.onKeyframeRequest(previousHop, request.keySequence());
+    }
+  }
+
   @Override
   public boolean isFloodable(int origin, FeedRequest request) {
     return request.needsAnnouncement()
@@ -126,10 +141,7 @@ final class FeedRequestHandler implements Router.Handler<FeedRequest> {
     long nowUs = context.getNowUs();
     forwardedUsBySource.values().removeIf(forwardedUs -> nowUs - forwardedUs > AGGREGATION_US);
     boolean isFirst = forwardedUsBySource.putIfAbsent(request.source(), nowUs) == null;
-    if (!request.hasLostPicture()) { // The feed is pushed to command, which needs no branch.
-      if (!keyring.isCommand(origin)) {
-        stream.onKeyframeRequest();
-      }
+    if (!request.hasLostPicture()) {
       return true;
     }
     ChunkStore chunks = stream.getChunks();

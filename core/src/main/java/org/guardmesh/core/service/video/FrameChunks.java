@@ -20,14 +20,11 @@ final class FrameChunks {
   private static final int MAX_HEADER_BYTES = 9 + 9 + 2 + 1 + Announcement.MAX_LABEL_BYTES;
 
   private static final int MAX_PART_BYTES = ChunkHeader.MAX_BYTES - MAX_HEADER_BYTES;
-  private static final int MAX_PART_COUNT = MAX_FRAME_BYTES / MAX_PART_BYTES + 1;
-
-  /**
-   * A small keyframe has shorter parts, because each hop stores a whole part before it forwards it.
-   */
-  private static final int SHORT_PART_BYTES = ChunkHeader.MAX_BYTES * 3 / 5 - MAX_HEADER_BYTES;
-
-  private static final int MAX_SHORT_PART_COUNT = 5;
+  private static final int MAX_PART_COUNT =
+      MAX_FRAME_BYTES
+              / (ChunkHeader.MAX_SYMBOL_COUNT * ChunkHeader.MAX_KEYFRAME_SYMBOL_BYTES
+                  - MAX_HEADER_BYTES)
+          + 1;
 
   /** A whole frame. {@code codec} is empty except in a keyframe. */
   record Assembled(VideoFrame frame, String codec, int endSequence) {}
@@ -35,14 +32,11 @@ final class FrameChunks {
   private FrameChunks() {}
 
   /** Returns the chunks of {@code frame}, which have equal sizes so that they pipeline evenly. */
-  static List<byte[]> split(VideoFrame frame, String codec) {
+  static List<byte[]> split(VideoFrame frame, String codec, int keyframeChunkBytes) {
     byte[] payload = frame.payload();
-    int partCount = countParts(payload, MAX_PART_BYTES);
-    if (frame.isKeyframe()) {
-      partCount =
-          Math.max(
-              partCount, Math.min(MAX_SHORT_PART_COUNT, countParts(payload, SHORT_PART_BYTES)));
-    }
+    int partCount =
+        countParts(
+            payload, frame.isKeyframe() ? keyframeChunkBytes - MAX_HEADER_BYTES : MAX_PART_BYTES);
     List<byte[]> chunks = new ArrayList<>(partCount);
     for (int part = 0; part < partCount; part++) {
       WireWriter writer = new WireWriter();

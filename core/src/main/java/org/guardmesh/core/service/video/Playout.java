@@ -1,6 +1,7 @@
 package org.guardmesh.core.service.video;
 
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.guardmesh.core.platform.Counters;
@@ -9,6 +10,7 @@ import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.transport.cache.Chunk;
 import org.guardmesh.core.transport.cache.ChunkStore;
 import org.guardmesh.core.transport.cache.StreamState;
+import org.guardmesh.core.transport.message.ChunkHeader;
 import org.guardmesh.core.transport.metrics.MediaCounter;
 import org.guardmesh.core.wire.MalformedException;
 import org.jspecify.annotations.Nullable;
@@ -128,12 +130,21 @@ final class Playout {
       }
       if (assembled.frame().isKeyframe()) {
         state.setLabel(assembled.codec());
+        reportDecoding(assembled);
       }
       nextSequence = assembled.endSequence();
       newestBaseNumber = assembled.frame().number();
       newestBaseDeadlineUs = assembled.frame().getDeadlineUs();
       add(assembled.frame());
     }
+  }
+
+  private void reportDecoding(FrameChunks.Assembled keyframe) {
+    ChunkHeader last =
+        Objects.requireNonNull(chunks.find(0, keyframe.endSequence() - 1)).getHeader();
+    context
+        .getHost()
+        .onCodingOperation((long) last.getSymbolCount() * keyframe.frame().payload().length);
   }
 
   private void add(VideoFrame frame) {

@@ -42,6 +42,9 @@ final class Publisher {
   /** A path of many hops carries about 250 kB/s. */
   private static final long KEYFRAME_PAUSE_US_PER_BYTE = 4;
 
+  /** A keyframe up to this age reaches command sooner than a new one, and is still live there. */
+  private static final long MAX_WITHHELD_AGE_US = 250_000;
+
   private static final long START_PAUSE_US = 250_000;
 
   /** Under one frame interval, so that frames stay in order. */
@@ -69,17 +72,26 @@ final class Publisher {
   private final KeyframeScheduler keyframes;
   private final PreviewPublisher previews;
   private Announcement.Refusal announcedRefusal = Announcement.Refusal.NONE;
+
   private boolean isCommandWaiting = true;
   private final Counters<MediaCounter> counters;
   private final Timer announcementTimer;
   private final Timer refreshTimer;
   private final Timer contentionTimer;
   private final List<VideoFrame> firstFrames = new ArrayList<>();
+
+  /** The base frames since a recent keyframe, while the feed is suspended. */
+  private final List<VideoFrame> suspendedFrames = new ArrayList<>();
+
   private final long startUs;
   private Demand demand = Demand.NONE;
   private long demandUs = Timer.DISTANT_PAST_US;
   private long watchedUs = Timer.DISTANT_PAST_US;
   private long floodedUs = Timer.DISTANT_PAST_US;
+
+  /** The capture time of the newest keyframe, if it has not gone to command. */
+  private long withheldKeyframeUs = Timer.DISTANT_PAST_US;
+
   private long frameUs;
   private long pausedUntilUs;
   private long lastNumber = -1;
@@ -209,6 +221,7 @@ final class Publisher {
 
   void onRequest(FeedRequest request, boolean isFromCommand) {
     isCommandWaiting |= isFromCommand && request.needsKeyframe();
+
     long nowUs = context.getNowUs();
     markWatched(nowUs);
     if (writer.isSuspended()) {
@@ -260,6 +273,7 @@ final class Publisher {
       needsKeyframe |= frame.layer() == 0;
     } else if (writer.isSuspended()) {
       needsKeyframe = true;
+      holdSuspended(frame, nowUs);
     } else if (frame.isKeyframe()) {
       counters.increment(MediaCounter.MEDIA_KEYFRAMES_PUBLISHED);
 
@@ -270,6 +284,9 @@ final class Publisher {
       needsKeyframe = false;
       hasOversizedFrame = false;
       isCommandDecodable = true;
+      if (isFloodWorthwhile(nowUs)) {
+        stream.expectViewers(true);
+      }
       append(frame, nowUs);
     } else if (needsKeyframe
         || (frame.layer() > 0 && (nowUs < pausedUntilUs || frame.reference() == withheldNumber))) {
@@ -284,9 +301,20 @@ final class Publisher {
     if ((hasResumed || needsKeyframe) && !writer.isSuspended()) {
       if (!writer.isJammed()) {
         // Sent unasked, it also ends the refusal at viewers that have missed the announcement.
-        stream.onKeyframeRequest();
+        stream.expectViewers(false);
       }
       keyframes.request(nowUs, false);
+    }
+  }
+
+  private void holdSuspended(VideoFrame frame, long nowUs) {
+    if (frame.isKeyframe()
+        || (!suspendedFrames.isEmpty()
+            && nowUs - suspendedFrames.get(0).captureTimeUs() >= MAX_WITHHELD_AGE_US)) {
+      suspendedFrames.clear();
+    }
+    if (frame.isKeyframe() || (frame.layer() == 0 && !suspendedFrames.isEmpty())) {
+      suspendedFrames.add(frame);
     }
   }
 
@@ -306,9 +334,42 @@ final class Publisher {
         && isWatched(nowUs)) {
       announceSoon(nowUs);
     }
+    if (!suspendedFrames.isEmpty() && !writer.isSuspended()) {
+      resumeFeed(nowUs);
+    }
     if (demand.isPushed() && !writer.isRefused() && !isCommandDecodable && !needsKeyframe) {
+      resumePush(nowUs);
+    }
+  }
+
+  /** Sends the frames that a suspension has held back, if they can still start a viewer. */
+  private void resumeFeed(long nowUs) {
+    List<VideoFrame> frames = List.copyOf(suspendedFrames);
+    suspendedFrames.clear();
+    if (nowUs - frames.get(0).captureTimeUs() < MAX_WITHHELD_AGE_US) {
+      announceAdmission();
+      stream.expectViewers(false);
+      frames.forEach(this::send);
+    }
+  }
+
+  /** Starts command from the keyframe that it has not been sent, or else from a new one. */
+  private void resumePush(long nowUs) {
+    if (nowUs - withheldKeyframeUs < MAX_WITHHELD_AGE_US) {
+      announceAdmission();
+      writer.pushWithheld(withheldKeyframeUs);
+      withheldKeyframeUs = Timer.DISTANT_PAST_US;
+      isCommandDecodable = true;
+    } else {
       isCommandWaiting = true;
       keyframes.request(nowUs, false);
+    }
+  }
+
+  /** Forwarders drop the frames from before an announced refusal, until they hear of its end. */
+  private void announceAdmission() {
+    if (writer.getRefusal() != announcedRefusal) {
+      announce();
     }
   }
 
@@ -325,6 +386,9 @@ final class Publisher {
                 || demand.isPushed()
                 || context.getConfig().role() == Role.SCREEN);
     isCommandDecodable &= isPushed || frame.layer() > 0;
+    if (frame.isKeyframe()) {
+      withheldKeyframeUs = isPushed ? Timer.DISTANT_PAST_US : frame.captureTimeUs();
+    }
     // Cameras that start together stay in phase.
     long delayUs =
         directory.overhearsOther(stream, nowUs)
@@ -333,12 +397,20 @@ final class Publisher {
     writer.append(
         frame.layer(),
         frame.captureTimeUs(),
-        FrameChunks.split(frame, stream.getState().getLabel()),
+        FrameChunks.split(frame, stream.getState().getLabel(), writer.getKeyframeChunkBytes()),
         frame.isKeyframe(),
         isPushed && isCommandDecodable,
         frame.isKeyframe() && isCommandWaiting,
         frame.isKeyframe() ? 0 : delayUs);
     isCommandWaiting &= !frame.isKeyframe();
+  }
+
+  /** The first keyframe goes to the guards nearby before they ask, if the channel has room. */
+  private boolean isFloodWorthwhile(long nowUs) {
+    return stream.getChunks().getKeySequence() < 0
+        && isSpeculating(nowUs)
+        && !writer.isCrowded()
+        && !writer.isJammed();
   }
 
   private boolean isSpeculating(long nowUs) {

@@ -75,6 +75,7 @@ final class Viewer implements ChunkConsumer {
   private final long startUs;
   private final Timer timer;
   private final Timer prefetchTimer;
+  ;
   private @Nullable Stream stream;
   private @Nullable Playout playout;
   private long frameUs;
@@ -354,19 +355,20 @@ final class Viewer implements ChunkConsumer {
         Math.max(
             getContactUs(),
             refusal == Refusal.NO_AIRTIME ? previews.getLastSymbolUs() : Timer.DISTANT_PAST_US));
-    if (nowUs >= refusalProbe.getDueUs()
-        || (refusal == Refusal.NO_AIRTIME && isAnnouncedUnwatched())) {
+    if (refusal == Refusal.NO_AIRTIME && nowUs - startUs < START_GRACE_US) {
+      // Viewers that start together wait for each other, so that one probe stands for all.
+      return true;
+    }
+    if (nowUs >= refusalProbe.getDueUs() || (refusal == Refusal.NO_AIRTIME && isAnnouncedUnwatched())) {
       sendProbe(nowUs);
     }
     timer.scheduleNoLaterThan(refusalProbe.getDueUs());
     return !refusalProbe.hasTimedOut();
   }
 
-  /** Returns whether the source has announced, since the last probe, that nobody watches it. */
+/** Returns whether the source has announced, since the last probe, that nobody watches it. */
   private boolean isAnnouncedUnwatched() {
-    return stream != null
-        && stream.getFlowClass() == FlowClass.UNREQUESTED_BASE
-        && stream.getState().getAnnouncedUs() > probeUs;
+    return stream != null && stream.getFlowClass() == FlowClass.UNREQUESTED_BASE && stream.getState().getAnnouncedUs() > probeUs;
   }
 
   /** A jam loses probes, and makes no_airtime true whatever has become of the source. */

@@ -53,7 +53,10 @@ public final class ArrivalClock {
   /** Records a complete chunk whose sequence is {@code distance} above the newest before it. */
   void onChunk(Chunk chunk, int distance, long nowUs) {
     long delayUs = nowUs - chunk.getCaptureUs();
-    minDelayUs = Math.min(minDelayUs + BASELINE_DRIFT_US, delayUs);
+    // A keyframe's chunk is long, so only its first symbol shows the delay of the path.
+    long pathDelayUs =
+        chunk.getHeader().isKeyframe() ? chunk.getDiscoveredUs() - chunk.getCaptureUs() : delayUs;
+    minDelayUs = Math.min(minDelayUs + BASELINE_DRIFT_US, pathDelayUs);
     queueingDelayUs += (delayUs - minDelayUs - queueingDelayUs) / 4;
     if (chunk.getHeader().isKeyframe() && distance > 0) {
       playoutDelay.onKeyframeChunk(delayUs - minDelayUs, nowUs);

@@ -1,12 +1,15 @@
 package org.guardmesh.core.transport.cache;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import org.guardmesh.core.airtime.FlowRank;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.transport.coding.ErasureCode;
+import org.guardmesh.core.transport.coding.RandomCode;
 import org.guardmesh.core.transport.message.ChunkHeader;
 import org.guardmesh.core.transport.message.Symbol;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +26,8 @@ public final class Chunk {
   private long captureUs;
   private Symbol[] symbols = new Symbol[0];
   private int symbolCount;
+  private @Nullable RandomCode randomCode;
+  private long progressUs;
   private byte @Nullable [] data;
   private boolean isComplete;
   private boolean isOnLan;
@@ -39,6 +44,7 @@ public final class Chunk {
     this.sequence = sequence;
     this.discoveredUs = discoveredUs;
     lastBurstEndUs = discoveredUs;
+    progressUs = discoveredUs;
     this.expiryUs = expiryUs;
   }
 
@@ -65,7 +71,10 @@ public final class Chunk {
    */
   public byte[] getData() {
     if (data == null) {
-      data = symbols.length == 1 && symbols[0].getIndex() == 0 ? symbols[0].getPayload() : decode();
+      data =
+          symbols.length == 1 && symbols[0].getCoefficients()[0] == 1
+              ? symbols[0].getPayload()
+              : decode();
       symbols = new Symbol[0];
     }
     return data;
@@ -107,6 +116,28 @@ public final class Chunk {
 
   public int getMissingCount() {
     return header == null ? ChunkHeader.MAX_SYMBOL_COUNT : header.getSymbolCount() - symbolCount;
+  }
+
+  /** Returns how many independent symbols this node holds. */
+  public int getRank() {
+    return isComplete ? getHeader().getSymbolCount() : symbolCount;
+  }
+
+  /** Returns when a keyframe's rank last rose, and otherwise the chunk's discovery. */
+  public long getProgressUs() {
+    return progressUs;
+  }
+
+  public void onKeyframeProgress(long nowUs) {
+    progressUs = nowUs;
+  }
+
+  /** Returns a random combination of the symbols that this node holds of a keyframe's chunk. */
+  public RandomCode.Combination recode(SplittableRandom random) {
+    if (randomCode == null) {
+      randomCode = RandomCode.createComplete(getData(), getHeader().getSymbolCount());
+    }
+    return randomCode.recode(random);
   }
 
   /** Returns the neighbors whose symbols arrived while the chunk was incomplete. */
@@ -204,8 +235,12 @@ public final class Chunk {
     isComplete = true;
   }
 
-  /** Stores a symbol of an incomplete chunk, unless it is a duplicate or of another length. */
-  public void addSymbol(@Nullable Neighbor sender, Symbol symbol, long captureUs, long maxAgeUs) {
+  /**
+   * Stores a symbol of an incomplete chunk, and returns false if it is redundant or of another
+   * chunk.
+   */
+  public boolean addSymbol(
+      @Nullable Neighbor sender, Symbol symbol, long captureUs, long maxAgeUs) {
     if (sender != null && !senders.contains(sender)) {
       senders.add(sender);
     }
@@ -213,31 +248,47 @@ public final class Chunk {
       header = symbol.getBurst().chunk();
       this.captureUs = captureUs;
       symbols = new Symbol[header.getSymbolCount()];
-    } else if (symbol.getBurst().chunk().length() != header.length()) {
-      return;
+      randomCode = header.isKeyframe() ? new RandomCode(symbols.length) : null;
+    } else if (symbol.getBurst().chunk().length() != header.length()
+        || symbol.getBurst().chunk().isKeyframe() != header.isKeyframe()) {
+      return false;
     }
     this.captureUs = Math.max(this.captureUs, captureUs);
     expiryUs = this.captureUs + maxAgeUs;
+    boolean isIndependent =
+        randomCode == null
+            ? !hasIndex(symbol.getIndex())
+            : randomCode.add(
+                new RandomCode.Combination(symbol.getCoefficients(), symbol.getPayload()));
+    if (isIndependent) {
+      symbols[symbolCount++] = symbol;
+      isComplete = symbolCount == symbols.length;
+    }
+    return isIndependent;
+  }
+
+  private boolean hasIndex(int symbolIndex) {
     for (int index = 0; index < symbolCount; index++) {
-      if (symbols[index].getIndex() == symbol.getIndex()) {
-        return;
+      if (symbols[index].getIndex() == symbolIndex) {
+        return true;
       }
     }
-    symbols[symbolCount++] = symbol;
-    isComplete = symbolCount == symbols.length;
+    return false;
   }
 
   private byte[] decode() {
     byte[] decoded = null;
     byte[][] payloads = new byte[symbolCount][];
-    int[] indexes = new int[symbolCount];
+
     for (int index = 0; index < symbolCount; index++) {
       payloads[index] = symbols[index].getPayload();
-      indexes[index] = symbols[index].getIndex();
+
       decoded = decoded == null ? symbols[index].getDecodedChunk() : decoded;
     }
     if (decoded == null) {
-      decoded = ErasureCode.decode(payloads, indexes, getHeader().length());
+      byte[][] coefficients = new byte[symbolCount][];
+      Arrays.setAll(coefficients, index -> symbols[index].getCoefficients());
+      decoded = ErasureCode.decode(payloads, coefficients, getHeader().length());
     }
     for (Symbol symbol : symbols) {
       symbol.setDecodedChunk(decoded);

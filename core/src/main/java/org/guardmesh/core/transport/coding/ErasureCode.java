@@ -1,8 +1,5 @@
 package org.guardmesh.core.transport.coding;
 
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.nio.LongBuffer;
 import java.util.Arrays;
 
 /**
@@ -21,13 +18,11 @@ public final class ErasureCode {
   public ErasureCode(byte[] data, int count) {
     symbolBytes = getSymbolBytes(data.length, count);
     rows = new long[count][];
-    byte[] buffer = createBuffer(symbolBytes);
-    for (int row = 0; row < count; row++) {
-      int length = Math.min(symbolBytes, data.length - row * symbolBytes);
-      System.arraycopy(data, row * symbolBytes, buffer, 0, length);
-      Arrays.fill(buffer, length, buffer.length, (byte) 0);
-      rows[row] = toRow(buffer);
-    }
+    Arrays.setAll(
+        rows,
+        row ->
+            GaloisField.toRow(
+                Arrays.copyOfRange(data, row * symbolBytes, (row + 1) * symbolBytes)));
   }
 
   /** Returns the size of each symbol when {@code length} bytes are split into {@code count}. */
@@ -37,59 +32,49 @@ public final class ErasureCode {
 
   /** Returns coded symbol {@code index}. */
   public byte[] encode(int index) {
-    byte[] buffer = createBuffer(symbolBytes);
-    viewAsRow(buffer).put(GaloisField.combine(rows, getGeneratorRow(rows.length, index)));
-    return Arrays.copyOf(buffer, symbolBytes);
+    int[] factors = GaloisField.toElements(getCoefficients(rows.length, index));
+    return GaloisField.toBytes(GaloisField.combine(rows, factors), symbolBytes);
   }
 
   /**
    * Recovers {@code length} bytes from all k {@code symbols}, whose {@code indexes} are distinct.
    */
   public static byte[] decode(byte[][] symbols, int[] indexes, int length) {
+    byte[][] coefficients = new byte[indexes.length][];
+    Arrays.setAll(coefficients, row -> getCoefficients(indexes.length, indexes[row]));
+    return decode(symbols, coefficients, length);
+  }
+
+  /** Recovers {@code length} bytes from k {@code symbols} with independent {@code coefficients}. */
+  public static byte[] decode(byte[][] symbols, byte[][] coefficients, int length) {
     int size = symbols[0].length;
-    byte[] buffer = createBuffer(size);
     long[][] rows = new long[symbols.length][];
-    for (int row = 0; row < rows.length; row++) {
-      System.arraycopy(symbols[row], 0, buffer, 0, size);
-      rows[row] = toRow(buffer);
-    }
-    int[][] inverse = invertGeneratorRows(indexes);
+    Arrays.setAll(rows, row -> GaloisField.toRow(symbols[row]));
+    int[][] inverse = invert(coefficients);
     byte[] data = new byte[length];
     for (int row = 0; row < rows.length; row++) {
-      viewAsRow(buffer).put(GaloisField.combine(rows, inverse[row]));
-      System.arraycopy(buffer, 0, data, row * size, Math.min(size, length - row * size));
+      byte[] part = GaloisField.toBytes(GaloisField.combine(rows, inverse[row]), size);
+      System.arraycopy(part, 0, data, row * size, Math.min(size, length - row * size));
     }
     return data;
   }
 
-  private static byte[] createBuffer(int size) {
-    return new byte[(size + Long.BYTES - 1) / Long.BYTES * Long.BYTES];
-  }
-
-  private static LongBuffer viewAsRow(byte[] buffer) {
-    return ByteBuffer.wrap(buffer).order(ByteOrder.nativeOrder()).asLongBuffer();
-  }
-
-  private static long[] toRow(byte[] buffer) {
-    long[] row = new long[buffer.length / Long.BYTES];
-    viewAsRow(buffer).get(row);
-    return row;
-  }
-
-  private static int[] getGeneratorRow(int count, int index) {
-    int[] row = new int[count];
+  /** Returns the factor of each of the {@code count} parts in coded symbol {@code index}. */
+  public static byte[] getCoefficients(int count, int index) {
+    byte[] row = new byte[count];
     for (int column = 0; column < count; column++) {
-      row[column] = index >= count ? GaloisField.invert(index ^ column) : index == column ? 1 : 0;
+      row[column] =
+          (byte) (index >= count ? GaloisField.invert(index ^ column) : index == column ? 1 : 0);
     }
     return row;
   }
 
-  /** Inverts the matrix of the generator rows {@code indexes} by Gauss-Jordan elimination. */
-  private static int[][] invertGeneratorRows(int[] indexes) {
-    int count = indexes.length;
+  /** Inverts the matrix {@code coefficients} by Gauss-Jordan elimination. */
+  private static int[][] invert(byte[][] coefficients) {
+    int count = coefficients.length;
     int[][] rows = new int[count][];
     for (int row = 0; row < count; row++) {
-      rows[row] = Arrays.copyOf(getGeneratorRow(count, indexes[row]), 2 * count);
+      rows[row] = Arrays.copyOf(GaloisField.toElements(coefficients[row]), 2 * count);
       rows[row][count + row] = 1;
     }
     for (int column = 0; column < count; column++) {

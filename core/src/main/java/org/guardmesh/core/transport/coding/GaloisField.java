@@ -1,5 +1,9 @@
 package org.guardmesh.core.transport.coding;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
 /**
  * Arithmetic in GF(256) with the polynomial 0x11d, on rows that hold eight elements in each long.
  * Addition is XOR. The row loops have no table look-ups, so the JIT compiler vectorizes them.
@@ -39,7 +43,7 @@ final class GaloisField {
       usedBits |= factor;
     }
     for (int bit = Integer.highestOneBit(usedBits); bit > 0; bit >>= 1) {
-      for (int row = 0; row < rows.length; row++) {
+      for (int row = 0; row < factors.length; row++) {
         if ((factors[row] & bit) != 0) {
           add(sum, rows[row]);
         }
@@ -49,6 +53,28 @@ final class GaloisField {
       }
     }
     return sum;
+  }
+
+  /** Returns {@code bytes} as a row, padded with zeros. */
+  static long[] toRow(byte[] bytes) {
+    long[] row = new long[(bytes.length + Long.BYTES - 1) / Long.BYTES];
+    byte[] padded =
+        bytes.length % Long.BYTES == 0 ? bytes : Arrays.copyOf(bytes, row.length * Long.BYTES);
+    ByteBuffer.wrap(padded).order(ByteOrder.nativeOrder()).asLongBuffer().get(row);
+    return row;
+  }
+
+  /** Returns the first {@code length} bytes of {@code row}. */
+  static byte[] toBytes(long[] row, int length) {
+    byte[] padded = new byte[row.length * Long.BYTES];
+    ByteBuffer.wrap(padded).order(ByteOrder.nativeOrder()).asLongBuffer().put(row);
+    return length == padded.length ? padded : Arrays.copyOf(padded, length);
+  }
+
+  static int[] toElements(byte[] bytes) {
+    int[] elements = new int[bytes.length];
+    Arrays.setAll(elements, index -> bytes[index] & 0xff);
+    return elements;
   }
 
   private static void add(long[] target, long[] source) {

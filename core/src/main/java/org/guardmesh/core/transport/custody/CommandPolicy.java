@@ -327,6 +327,7 @@ public final class CommandPolicy implements NextHopPolicy {
     }
     if (record.getPath() == CommandPath.MESH
         && isOrigin
+        && !chunk.getHeader().isLong()
         && prefersAnypath()
         && (candidates.isEmpty() || candidates.get(0).getMedium() == Medium.RADIO)) {
       record.abandon();

@@ -40,6 +40,12 @@ public record AnypathFrame(
     if (part != null && part.getIndex() >= part.getBurst().chunk().getSymbolCount()) {
       throw new MalformedException("anypath part has the coded index " + part.getIndex());
     }
+    if (part != null && (part.getRecoding() != null || part.getBurst().chunk().isLong())) {
+      throw new MalformedException(
+          "anypath part is recoded, or of a chunk of over "
+              + ChunkHeader.MAX_SYMBOL_COUNT
+              + " parts");
+    }
     List<PartAcknowledgement> acknowledgements = new ArrayList<>();
     while (reader.getRemaining() > 0) {
       acknowledgements.add(PartAcknowledgement.decode(reader));

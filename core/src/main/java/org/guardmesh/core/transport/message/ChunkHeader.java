@@ -37,17 +37,28 @@ public record ChunkHeader(
   public static final int MAX_BURST_COUNT = 2 * MAX_SYMBOL_COUNT;
   public static final int MAX_BYTES = MAX_SYMBOL_COUNT * MAX_SYMBOL_BYTES;
 
+  /** A keyframe is forwarded symbol by symbol, so only its coefficients limit a chunk's size. */
+  public static final int MAX_KEYFRAME_SYMBOL_COUNT = 48;
+
+  public static final int MAX_KEYFRAME_SYMBOL_BYTES = MAX_SYMBOL_BYTES - MAX_KEYFRAME_SYMBOL_COUNT;
+  public static final int MAX_KEYFRAME_BYTES =
+      MAX_KEYFRAME_SYMBOL_COUNT * MAX_KEYFRAME_SYMBOL_BYTES;
+
   /** The datagram's and the symbol's usual headers. */
   private static final int OVERHEAD_BYTES = 100;
 
   static ChunkHeader decode(WireReader reader, MediaProfile profile) {
     int bits = reader.readVarint(8 * FlowRank.MAX_LEVEL + 7);
+    boolean isKeyframe = (bits & 2) != 0;
+    if (isKeyframe && (bits >> 3 != FlowRank.BASE_LEVEL || !profile.equals(MediaProfile.VIDEO))) {
+      throw new MalformedException("keyframe of level " + (bits >> 3) + " is not base video");
+    }
     ChunkHeader header =
         new ChunkHeader(
             bits >> 3,
             reader.readVarint(Advert.MAX_SEQUENCE - 1),
-            reader.readVarint(profile.maxChunkBytes()),
-            (bits & 2) != 0,
+            reader.readVarint(isKeyframe ? MAX_KEYFRAME_BYTES : profile.maxChunkBytes()),
+            isKeyframe,
             (bits & 1) != 0,
             (bits & 4) != 0,
             reader.readVarint(),
@@ -72,7 +83,13 @@ public record ChunkHeader(
   }
 
   public int getSymbolCount() {
-    return (length + MAX_SYMBOL_BYTES - 1) / MAX_SYMBOL_BYTES;
+    int maxBytes = isKeyframe ? MAX_KEYFRAME_SYMBOL_BYTES : MAX_SYMBOL_BYTES;
+    return (length + maxBytes - 1) / maxBytes;
+  }
+
+  /** Returns whether the chunk has more parts than one burst, or the anypath, can carry. */
+  public boolean isLong() {
+    return getSymbolCount() > MAX_SYMBOL_COUNT;
   }
 
   public int getSymbolBytes() {

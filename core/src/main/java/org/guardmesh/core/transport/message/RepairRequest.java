@@ -17,7 +17,7 @@ public record RepairRequest(long stream, int holder, int layer, int sequence, in
                   reader.readU16(),
                   reader.readVarint(FlowRank.MAX_LAYER),
                   reader.readVarint(Advert.MAX_SEQUENCE - 1),
-                  reader.readVarint(ChunkHeader.MAX_SYMBOL_COUNT)));
+                  reader.readVarint(ChunkHeader.MAX_KEYFRAME_SYMBOL_COUNT)));
 
   @Override
   public MessageType<?> getType() {

@@ -1,5 +1,7 @@
 package org.guardmesh.core.transport.message;
 
+import org.guardmesh.core.transport.coding.ErasureCode;
+import org.guardmesh.core.wire.MalformedException;
 import org.guardmesh.core.wire.Message;
 import org.guardmesh.core.wire.MessageType;
 import org.guardmesh.core.wire.WireReader;
@@ -10,14 +12,33 @@ import org.jspecify.annotations.Nullable;
 public final class Symbol implements Message {
   public static final MessageType<Symbol> TYPE = new MessageType<>(49, Symbol::decode);
 
+  private static final int MAX_REMAINING_COUNT = ChunkHeader.MAX_KEYFRAME_SYMBOL_COUNT;
+
   private final BurstHeader burst;
   private final int index;
   private final int remaining;
   private final int serial;
+  private final @Nullable Recoding recoding;
   private final byte[] payload;
   private byte @Nullable [] decodedChunk;
 
   public Symbol(BurstHeader burst, int index, int remaining, int serial, byte[] payload) {
+    this(burst, index, remaining, serial, null, payload);
+  }
+
+  /** Creates a recoded symbol of a keyframe. */
+  public Symbol(BurstHeader burst, Recoding recoding, byte[] payload) {
+    this(burst, 0, 0, 0, recoding, payload);
+  }
+
+  private Symbol(
+      BurstHeader burst,
+      int index,
+      int remaining,
+      int serial,
+      @Nullable Recoding recoding,
+      byte[] payload) {
+    this.recoding = recoding;
     this.burst = burst;
     this.index = index;
     this.remaining = remaining;
@@ -26,14 +47,25 @@ public final class Symbol implements Message {
   }
 
   private static Symbol decode(WireReader reader) {
-    int bits = reader.readVarint(2 * ChunkHeader.MAX_BURST_COUNT - 1);
+    int bits = reader.readVarint(4 * MAX_REMAINING_COUNT + 3);
     BurstHeader burst = BurstHeader.decode(reader, (bits & 1) != 0);
+    ChunkHeader chunk = burst.chunk();
+    if ((bits & 2) == 0) {
+      return new Symbol(
+          burst,
+          reader.readU8(),
+          bits >> 2,
+          reader.readU8(),
+          reader.readBytes(chunk.getSymbolBytes()));
+    }
+    if (!chunk.isKeyframe()) {
+      throw new MalformedException(
+          "recoded symbol of chunk " + chunk.sequence() + " is of no keyframe");
+    }
     return new Symbol(
         burst,
-        reader.readU8(),
-        bits >> 1,
-        reader.readU8(),
-        reader.readBytes(burst.chunk().getSymbolBytes()));
+        Recoding.decode(reader, chunk.getSymbolCount()),
+        reader.readBytes(chunk.getSymbolBytes()));
   }
 
   public BurstHeader getBurst() {
@@ -52,6 +84,17 @@ public final class Symbol implements Message {
   /** Returns how many symbols of the stream the sender has put on the radio, modulo 256. */
   public int getSerial() {
     return serial;
+  }
+
+  public @Nullable Recoding getRecoding() {
+    return recoding;
+  }
+
+  /** Returns the factor of each of the chunk's parts in the payload. */
+  public byte[] getCoefficients() {
+    return recoding != null
+        ? recoding.coefficients()
+        : ErasureCode.getCoefficients(burst.chunk().getSymbolCount(), index);
   }
 
   public byte[] getPayload() {
@@ -74,10 +117,15 @@ public final class Symbol implements Message {
 
   @Override
   public void encode(WireWriter writer) {
-    writer.writeVarint(remaining << 1 | (burst.custody() == null ? 0 : 1));
+    writer.writeVarint(
+        remaining << 2 | (recoding == null ? 0 : 2) | (burst.custody() == null ? 0 : 1));
     burst.encode(writer);
-    writer.writeU8(index);
-    writer.writeU8(serial);
+    if (recoding == null) {
+      writer.writeU8(index);
+      writer.writeU8(serial);
+    } else {
+      recoding.encode(writer);
+    }
     writer.writeBytes(payload);
   }
 }

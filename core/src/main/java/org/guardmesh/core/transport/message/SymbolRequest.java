@@ -51,7 +51,7 @@ public record SymbolRequest(
           new Deficit(
               reader.readVarint(FlowRank.MAX_LAYER),
               reader.readVarint(Advert.MAX_SEQUENCE - 1),
-              reader.readVarint(ChunkHeader.MAX_SYMBOL_COUNT)));
+              reader.readVarint(ChunkHeader.MAX_KEYFRAME_SYMBOL_COUNT)));
     }
     return new SymbolRequest(
         stream,

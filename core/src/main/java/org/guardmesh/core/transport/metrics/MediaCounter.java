@@ -8,6 +8,12 @@ public enum MediaCounter implements Counter {
   MEDIA_SYMBOLS_FORWARDED,
   /** Coded symbols sent in answer to a repair request. */
   MEDIA_SYMBOLS_REPAIRED,
+  /** Symbols of keyframes that this device has combined and sent on the radio. */
+  MEDIA_SYMBOLS_RECODED,
+  /** Answers to such symbols that only state this device's rank. */
+  MEDIA_RANK_REPORTS_SENT,
+  /** Chunks of keyframes that went on to command by custody transfer, for lack of a next hop. */
+  MEDIA_CORRIDORS_FAILED,
   /** Parts of chunks sent towards command for the first time at this device. */
   MEDIA_PARTS_FORWARDED,
   /** Parts sent again, because no device closer to command was heard to have them. */

@@ -330,7 +330,8 @@ public final class Repairer {
     Neighbor neighbor = holder.getNeighbor();
     boolean needsSpare = fetch.requestCount >= SPARE_SYMBOL_REQUEST_COUNT;
     int count =
-        Math.min(ChunkHeader.MAX_SYMBOL_COUNT, chunk.getMissingCount() + (needsSpare ? 1 : 0));
+        Math.min(
+            ChunkHeader.MAX_KEYFRAME_SYMBOL_COUNT, chunk.getMissingCount() + (needsSpare ? 1 : 0));
     signaler.sendRequest(
         Egress.toward(neighbor),
         MediaCounter.MEDIA_REPAIR_REQUESTS_SENT,

@@ -10,6 +10,7 @@ import org.guardmesh.core.transport.coding.ErasureCode;
 import org.guardmesh.core.transport.egress.Egress;
 import org.guardmesh.core.transport.message.BurstHeader;
 import org.guardmesh.core.transport.message.Custody;
+import org.guardmesh.core.transport.message.Recoding;
 import org.guardmesh.core.transport.message.Symbol;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,11 @@ public final class BurstEncoder {
     radioSerial += egress.medium() == Medium.RADIO ? 1 : 0;
     return new Symbol(
         createHeader(chunk, egress, null, nowUs), index, remaining, radioSerial & 0xff, payload);
+  }
+
+  public Symbol encodeRecoded(
+      Chunk chunk, Egress egress, Recoding recoding, byte[] payload, long nowUs) {
+    return new Symbol(createHeader(chunk, egress, null, nowUs), recoding, payload);
   }
 
   private BurstHeader createHeader(

@@ -38,12 +38,6 @@ public final class ForwardingEngine {
 
   private static final double HIDDEN_HOP_COUNT = 2;
 
-  /** A large keyframe fills every hop for a long time, so repairs and siblings need room too. */
-  private static final double LARGE_KEYFRAME_HOP_COUNT = 4;
-
-  /** The chunks of a small keyframe are shorter than this. */
-  private static final int LARGE_KEYFRAME_SYMBOL_COUNT = 4;
-
   /** A burst is built only when the radio is about to send it, so that its advert is current. */
   private static final long MAX_BACKLOG_US = 3_000;
 
@@ -362,9 +356,7 @@ public final class ForwardingEngine {
     queue.sentUs = nowUs;
     if (isRadio) {
       chunk.markSentOnRadio(endUs);
-      queue.holdUntil(
-          endUs
-              + Math.min(MAX_PACING_US, (long) (getPacingFactor(chunk.getHeader()) * durationUs)));
+      queue.holdUntil(endUs + Math.min(MAX_PACING_US, (long) (HIDDEN_HOP_COUNT * durationUs)));
     } else if (burst.egress.medium() == Medium.LAN) {
       chunk.markOnLan();
     }
@@ -383,11 +375,5 @@ public final class ForwardingEngine {
             ? MediaCounter.MEDIA_SYMBOLS_REPAIRED
             : MediaCounter.MEDIA_SYMBOLS_FORWARDED,
         count);
-  }
-
-  private static double getPacingFactor(ChunkHeader header) {
-    return header.isKeyframe() && header.getSymbolCount() >= LARGE_KEYFRAME_SYMBOL_COUNT
-        ? LARGE_KEYFRAME_HOP_COUNT
-        : HIDDEN_HOP_COUNT;
   }
 }

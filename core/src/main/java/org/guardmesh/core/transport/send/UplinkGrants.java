@@ -22,7 +22,10 @@ public final class UplinkGrants {
 
   private static final long MAX_REPAIR_BACKLOG_US = 30_000;
 
-  private final UplinkPort port;
+  /** A keyframe is charged as this many symbols, so that neither it nor its successors are cut. */
+ private static final int KEYFRAME_CHARGE_COUNT = 3;
+
+ private final UplinkPort port;
   private final CommandGradient gradient;
   private final Map<Neighbor, UplinkAirtime> airtimeByPeer = new HashMap<>();
   private final Map<Neighbor, QueueBottleneck> queuesByPeer = new HashMap<>();
@@ -51,9 +54,11 @@ public final class UplinkGrants {
   public boolean tryGrant(
       Neighbor peer, ChunkHeader header, int symbolCount, long rank, long nowUs) {
     followPathChange(peer, nowUs);
-    // A keyframe is charged as one chunk, so that it is not cut in the middle.
+    
     int byteCount =
-        header.isKeyframe() && header.hasMore() ? 0 : symbolCount * header.getSymbolBytes();
+        header.isKeyframe() && header.hasMore()
+            ? 0
+            : Math.min(symbolCount, header.isKeyframe() ? KEYFRAME_CHARGE_COUNT : symbolCount) * header.getSymbolBytes();
     boolean isOnlyPath = gradient.isCommand() || !gradient.hasMeshPath();
     // A guard's own estimate includes the hold-down, which moves feeds to the mesh.
     long roundTripUs =

@@ -55,7 +55,4 @@ public interface Tree {
   default void onSymbolRequest(Neighbor sender, SymbolRequest request, long nowUs) {}
 
   default void onPrune(Neighbor sender, Prune prune, long nowUs) {}
-
-  /** Records that a new viewer's request for a keyframe passes through this node. */
-  default void onKeyframeRequest(long nowUs) {}
 }

@@ -13,6 +13,7 @@ import net.jqwik.api.Property;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.testing.TestNetwork;
 import org.guardmesh.core.transport.TestStream;
+import org.guardmesh.core.transport.message.ChunkHeader;
 import org.junit.jupiter.api.Test;
 
 class PlayoutTest {
@@ -31,7 +32,7 @@ class PlayoutTest {
     private final TreeMap<Long, Long> shownTimesMs = new TreeMap<>();
     private final Map<Long, byte[]> payloads = new HashMap<>();
 
-    /** Adds a frame whose first chunk takes {@code delayMs}, and each further one 30 ms more. */
+    /** Adds a frame that takes {@code delayMs}, and 30 ms more for each further 6,720 bytes. */
     void addFrame(int number, boolean isKeyframe, int byteCount, long delayMs) {
       int layer = number % 4 == 0 ? 0 : 1 + number % 2;
       byte[] payload = new byte[byteCount];
@@ -45,9 +46,16 @@ class PlayoutTest {
               startUs + 1000L * FRAME_MS * number,
               payload);
       int firstSequence = nextSequences[layer];
-      for (byte[] data : FrameChunks.split(frame, "vp8")) {
+      int sentByteCount = 0;
+      for (byte[] data : FrameChunks.split(frame, "vp8", ChunkHeader.MAX_KEYFRAME_BYTES)) {
         int sequence = nextSequences[layer]++;
-        long arrivalMs = (long) FRAME_MS * number + delayMs + 30L * (sequence - firstSequence);
+        long sentMs = (long) FRAME_MS * number + delayMs;
+        arrivals
+            .computeIfAbsent(
+                sentMs + 30L * (sentByteCount / ChunkHeader.MAX_BYTES), key -> new ArrayList<>())
+            .add(() -> stream.getStore().findOrAdd(layer, sequence, context.getNowUs()));
+        sentByteCount += data.length;
+        long arrivalMs = sentMs + 30L * ((sentByteCount - 1) / ChunkHeader.MAX_BYTES);
         arrivals
             .computeIfAbsent(arrivalMs, key -> new ArrayList<>())
             .add(

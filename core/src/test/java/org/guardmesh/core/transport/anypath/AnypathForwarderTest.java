@@ -628,11 +628,11 @@ class AnypathForwarderTest {
     return takeParts().get(0).timeUs() - startUs;
   }
 
-  /** Publishes a keyframe for command at device 1, and returns its stream. */
+  /** Publishes a base frame for command at device 1, and returns its stream. */
   private long publish(List<byte[]> chunks) {
     node.announceOtherFeeds(false);
     StreamWriter writer = node.transport.open(MediaProfile.VIDEO, FlowClass.BASE, "vp8");
-    writer.append(0, node.context.getNowUs(), chunks, true, true, false, 0);
+    writer.append(0, node.context.getNowUs(), chunks, false, true, false, 0);
     return writer.getStream().getId();
   }
 

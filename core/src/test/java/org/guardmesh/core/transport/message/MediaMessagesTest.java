@@ -50,6 +50,8 @@ class MediaMessagesTest {
             Advert.MAX_SEQUENCE,
             List.of(3, 4)),
         new SymbolRequest(FEED, 0, false, true, 0, 0, List.of(), -1, List.of()),
+        createKeyframeSymbol(FEED, true),
+        new RankReport(FEED, LAST_SEQUENCE, 48, RankReport.NO_CORRIDOR, 0xffff),
         new Prune(FEED, true),
         new Status(new Advert(FEED, 1, 2, true, false, false, -1, 0, -1, 0), 1_200_000),
         new Status(new Advert(FEED, 1, 2, false, true, false, 5, 3, 4, 800_000), 0),
@@ -123,6 +125,34 @@ class MediaMessagesTest {
   }
 
   @Test
+  void largestRecodedSymbolFitsADatagram() {
+    assertThat(MessageAssertions.encode(createKeyframeSymbol(FEED, true)))
+        .hasSizeLessThanOrEqualTo(Message.MAX_BODY_BYTES);
+  }
+
+  @Test
+  void recodedSymbolOfAnythingButAVideoKeyframeIsRejected() {
+    for (Symbol symbol :
+        List.of(
+            createKeyframeSymbol(StreamId.toPreviews(FEED), true),
+            createKeyframeSymbol(FEED, false))) {
+      WireReader reader = new WireReader(MessageAssertions.encode(symbol));
+      assertThatThrownBy(() -> Symbol.TYPE.decoder().decode(reader))
+          .isInstanceOf(MalformedException.class)
+          .hasMessageContaining("keyframe");
+    }
+  }
+
+  @Test
+  void anypathFrameWithARecodedSymbolIsRejected() {
+    byte[] bytes =
+        MessageAssertions.encode(
+            new AnypathFrame(1, 1, 0, 0, createKeyframeSymbol(FEED, true), List.of()));
+
+    assertThatThrownBy(() -> decodeFrame(bytes)).hasMessageStartingWith("anypath part is recoded");
+  }
+
+  @Test
   void acknowledgementNamesWholeAndPartialChunksWithinItsRange() {
     assertThat(IntStream.of(101, 100, 99, 98, 97, 53, 52, 51, 36).map(ACKNOWLEDGEMENT::getParts))
         .containsExactly(0, 31, 0b10010, 31, 0, 1, 31, 0, 0);
@@ -148,13 +178,27 @@ class MediaMessagesTest {
   private static Symbol createSymbol(
       long stream, int length, int index, Custody custody, String label) {
     ChunkHeader header =
-        new ChunkHeader(FlowRank.BASE_LEVEL, 1_000, length, true, false, true, 1L << 40, RANK);
+        new ChunkHeader(FlowRank.BASE_LEVEL, 1_000, length, false, true, false, 1L << 40, RANK);
     Advert advert = new Advert(stream, 48, 0, false, false, true, 1_000, -1, 990, 8_000);
     return new Symbol(
         new BurstHeader(advert, header, -5, 3, custody, label),
         index,
         4,
         255,
+        new byte[header.getSymbolBytes()]);
+  }
+
+  private static Symbol createKeyframeSymbol(long stream, boolean isKeyframe) {
+    int length = isKeyframe ? ChunkHeader.MAX_KEYFRAME_BYTES : ChunkHeader.MAX_BYTES;
+    ChunkHeader header =
+        new ChunkHeader(
+            FlowRank.BASE_LEVEL, LAST_SEQUENCE, length, isKeyframe, true, true, 1L << 60, RANK);
+    Advert advert =
+        new Advert(stream, 48, 0, false, false, true, LAST_SEQUENCE, -1, LAST_SEQUENCE, 8_000);
+    int count = header.getSymbolCount();
+    return new Symbol(
+        new BurstHeader(advert, header, -5, 3, null, ""),
+        new Recoding(count, true, 300, 0xffff, count, new int[] {2, 3, 4}, new byte[count]),
         new byte[header.getSymbolBytes()]);
   }
 }

@@ -4,7 +4,6 @@ import org.guardmesh.core.airtime.FlowRank;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.transport.cache.Chunk;
-import org.guardmesh.core.transport.cache.ChunkStore;
 import org.guardmesh.core.transport.cache.StreamState;
 import org.guardmesh.core.transport.egress.Egress;
 import org.guardmesh.core.transport.message.ChunkHeader;
@@ -34,14 +33,8 @@ final class CreditSender implements NextHopPolicy {
 
   private static final long LOADED_STAGGER_US = 45_000;
   private static final long RELAY_STAGGER_US = 1_000;
-  private static final double FIRST_KEYFRAME_STAGGER_SHARE = 0.5;
+
   private static final double URGENT_STAGGER_SHARE = 0.6;
-
-  /** Every viewer waits for the first keyframe, and no credit has settled yet. */
-  private static final double FIRST_KEYFRAME_EXTRA_SHARE = 0.15;
-
-  /** The share of a keyframe that each hop towards a new viewer sends. */
-  private static final double EXPEDITED_SHARE = 1.3;
 
   /** Enhancement is rarely repaired, so a forwarder sends all of it, or with less credit none. */
   private static final double MIN_ENHANCEMENT_CREDIT = 0.5;
@@ -49,29 +42,23 @@ final class CreditSender implements NextHopPolicy {
   private static final long PUSH_TIMEOUT_US = 400_000;
 
   private final StreamState state;
-  private final ChunkStore store;
+
   private final SourceDepth depth;
   private final Grant grant;
   private final ChannelTiming timing;
   private final ForwardingEngine.StreamQueue queue;
   private double symbolRemainder = 0.5;
   private long pushedUs = Timer.DISTANT_PAST_US;
-  private long expeditedUntilUs = Timer.DISTANT_PAST_US;
-  private int expeditedSequence = -1;
+
   private long neededUntilUs = Timer.DISTANT_PAST_US;
 
   CreditSender(StreamParts parts, SourceDepth depth) {
     this.depth = depth;
     state = parts.state();
-    store = parts.store();
+
     grant = parts.grant();
     timing = parts.timing();
     queue = parts.queue();
-  }
-
-  /** Sends keyframes whole and at once until {@code untilUs}, whatever the credit. */
-  void expediteKeyframes(long untilUs) {
-    expeditedUntilUs = untilUs;
   }
 
   /** Records that a neighbor has needed this node, whatever else it overhears. */
@@ -79,21 +66,15 @@ final class CreditSender implements NextHopPolicy {
     neededUntilUs = nowUs + NEEDED_US;
   }
 
-  boolean isExpediting(long nowUs) {
-    return nowUs < expeditedUntilUs;
-  }
-
   /**
    * Queues the radio burst of a complete chunk; {@code isRelay} tells whether no sibling sends it.
    */
   void send(Chunk chunk, double credit, boolean isRelay, boolean isUrgent, long nowUs) {
     ChunkHeader header = chunk.getHeader();
-    boolean isExpedited =
-        isExpediting(nowUs) && header.isKeyframe() && (state.isSource() || !timing.isCrowded());
     // The viewers beside a source may need no requests while its base layer goes to command.
     boolean isPushed = nowUs - pushedUs < PUSH_TIMEOUT_US;
     pushedUs = chunk.isAnypathOrigin() ? nowUs : pushedUs;
-    double share = Math.max(credit, isExpedited ? EXPEDITED_SHARE : isPushed ? 1 : 0);
+    double share = Math.max(credit, isPushed ? 1 : 0);
     if (chunk.getLayer() > 0 && share > 0) {
       boolean isAffordable =
           chunk.getLevel() <= grant.getTransitLevel() || !SourceDepth.isDistant(depth.get(nowUs));
@@ -103,9 +84,7 @@ final class CreditSender implements NextHopPolicy {
       return;
     }
 
-    symbolRemainder +=
-        header.getSymbolCount()
-            * (share + (isFirstKeyframe(chunk) ? FIRST_KEYFRAME_EXTRA_SHARE : 0));
+    symbolRemainder += header.getSymbolCount() * share;
     int count = (int) symbolRemainder;
     symbolRemainder -= count;
     count -= chunk.isAnypathOrigin() ? header.getSymbolCount() : 0;
@@ -116,13 +95,12 @@ final class CreditSender implements NextHopPolicy {
           credit >= SOLE_SUPPLIER_CREDIT && !timing.isCrowded()
               ? Math.max(neededUntilUs, nowUs + 1)
               : neededUntilUs;
-      expeditedSequence = isExpedited ? chunk.getSequence() : expeditedSequence;
       queue.submit(
           this,
           chunk,
           Egress.RADIO,
           Math.min(ChunkHeader.MAX_BURST_COUNT, count),
-          nowUs + drawStaggerUs(chunk, isRelay || isExpedited, isUrgent));
+          nowUs + drawStaggerUs(chunk, isRelay, isUrgent));
     }
   }
 
@@ -133,11 +111,10 @@ final class CreditSender implements NextHopPolicy {
     }
     double overload = TreeLoad.getOverload(grant);
     double maxCopyCount =
-        chunk.getDiscoveredUs() < neededUntilUs || isFirstKeyframe(chunk)
+        chunk.getDiscoveredUs() < neededUntilUs
             ? TreeLoad.interpolate(REDUNDANT_COPY_COUNT, OVERLOAD_COPY_COUNT, overload)
             : QUIET_COPY_COUNT;
-    return chunk.getHeardCopyCount() < maxCopyCount
-        || (chunk.getHeader().isKeyframe() && chunk.getSequence() <= expeditedSequence);
+    return chunk.getHeardCopyCount() < maxCopyCount;
   }
 
   @Override
@@ -145,11 +122,6 @@ final class CreditSender implements NextHopPolicy {
     if (state.isSource() && chunk.getLayer() == 0) {
       grant.reportLimit(FlowRank.REFUSED_LEVEL, true, nowUs);
     }
-  }
-
-  /** A later keyframe is the largest burst of a running tree, so redundancy would overload it. */
-  private boolean isFirstKeyframe(Chunk chunk) {
-    return chunk.getHeader().isKeyframe() && store.getKeySequence() <= 0;
   }
 
   private long drawStaggerUs(Chunk chunk, boolean isAlone, boolean isUrgent) {
@@ -160,7 +132,6 @@ final class CreditSender implements NextHopPolicy {
     double windowUs =
         TreeLoad.interpolate(
                 IDLE_STAGGER_US, LOADED_STAGGER_US, TreeLoad.getPressure(grant.getBaseLoad()))
-            * (isFirstKeyframe(chunk) ? FIRST_KEYFRAME_STAGGER_SHARE : 1)
             * (isUrgent ? URGENT_STAGGER_SHARE : 1);
     return timing.drawUs(isAlone ? RELAY_STAGGER_US : (long) windowUs);
   }

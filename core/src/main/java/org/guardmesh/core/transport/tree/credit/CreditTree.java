@@ -10,6 +10,8 @@ import org.guardmesh.core.transport.cache.Chunk;
 import org.guardmesh.core.transport.cache.ChunkStore;
 import org.guardmesh.core.transport.cache.StreamState;
 import org.guardmesh.core.transport.egress.Egress;
+import org.guardmesh.core.transport.keyframe.KeyframeSupplier;
+import org.guardmesh.core.transport.keyframe.TreeRole;
 import org.guardmesh.core.transport.message.Advert;
 import org.guardmesh.core.transport.message.ChunkHeader;
 import org.guardmesh.core.transport.message.MediaProfile;
@@ -34,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * that answers a request gains {@link Credit}, and sends that much of each later chunk unasked. See
  * journal/design/credit-tree.md.
  */
-public final class CreditTree implements Tree, Requester.Member {
+public final class CreditTree implements Tree, TreeRole, Requester.Member {
   /** Most of a tree depends on the nodes within this depth. */
   private static final int CORE_DEPTH = 6 * SourceDepth.UNIT;
 
@@ -99,7 +101,8 @@ public final class CreditTree implements Tree, Requester.Member {
   private long urgentUntilUs = Timer.DISTANT_PAST_US;
   private long statusUs = Timer.DISTANT_PAST_US;
 
-  public CreditTree(StreamParts parts, CommandSites sites, JoinRoute.Finder finder) {
+  public CreditTree(
+      StreamParts parts, CommandSites sites, JoinRoute.Finder finder, KeyframeSupplier keyframes) {
     context = parts.context();
     state = parts.state();
     store = parts.store();
@@ -113,7 +116,8 @@ public final class CreditTree implements Tree, Requester.Member {
     creditSender = new CreditSender(parts, depth);
     pruneTimer = context.createTimer(this::sendPrune);
     requester = new Requester(context, state, store, grant, signaler, timing, depth, route, this);
-    responder = new RequestResponder(context, store, grant, timing, queue, this::onAnswered);
+    responder =
+        new RequestResponder(context, store, grant, timing, queue, keyframes, this::onAnswered);
     grant.setNearSourceTest(() -> depth.get(context.getNowUs()) < CORE_DEPTH);
   }
 
@@ -141,8 +145,7 @@ public final class CreditTree implements Tree, Requester.Member {
 
   @Override
   public boolean isMember(long nowUs) {
-    return !state.isSource()
-        && (isViewer() || hasChildren(nowUs) || creditSender.isExpediting(nowUs));
+    return !state.isSource() && (isViewer() || hasChildren(nowUs));
   }
 
   @Override
@@ -270,7 +273,9 @@ public final class CreditTree implements Tree, Requester.Member {
   @Override
   public void onComplete(Chunk chunk, boolean isNewest, long nowUs) {
     ChunkHeader header = chunk.getHeader();
-    creditSender.send(chunk, credit.getShare(), isRelay(), isUrgent(nowUs), nowUs);
+    if (!header.isKeyframe()) {
+      creditSender.send(chunk, credit.getShare(), isRelay(), isUrgent(nowUs), nowUs);
+    }
     if (!isViewer()) {
       responder.onComplete(chunk, nowUs);
     }
@@ -294,16 +299,14 @@ public final class CreditTree implements Tree, Requester.Member {
     }
   }
 
-  /** Makes this node a hop of the fastest path for the keyframe that a new viewer has requested. */
   @Override
-  public void onKeyframeRequest(long nowUs) {
-    if (state.isSource()) {
-      creditSender.expediteKeyframes(nowUs + URGENCY_US);
-    } else if (grant.getRefusalUs(nowUs) == 0 && nowUs - store.getLastSymbolUs() < URGENCY_US) {
-      urgentUntilUs = nowUs + URGENCY_US;
-      creditSender.expediteKeyframes(urgentUntilUs);
-      requester.require(store.getKnownSequence() + 1);
-    }
+  public double getHopCount(long nowUs) {
+    return (double) depth.get(nowUs) / SourceDepth.UNIT;
+  }
+
+  @Override
+  public double getForwardedShare(long nowUs) {
+    return getCredit(nowUs) > 0 ? credit.getShare() : 0;
   }
 
   @Override
@@ -319,7 +322,8 @@ public final class CreditTree implements Tree, Requester.Member {
     }
   }
 
-  private boolean isViewer() {
+  @Override
+  public boolean isViewer() {
     return consumer != null && !sites.isServedByPush(state) && !grant.isRefusedByReceiver();
   }
 

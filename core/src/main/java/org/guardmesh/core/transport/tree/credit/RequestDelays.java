@@ -81,6 +81,6 @@ final class RequestDelays {
                 * jitterFactor
                 * (1.2 - 0.5 * missingShare)
                 * (isKeyframe && !isUrgent ? KEYFRAME_SHARE : 1));
-    return Math.min(chunk.getLastBurstEndUs() + silenceUs, chunk.getDiscoveredUs() + 3 * silenceUs);
+    return Math.min(chunk.getLastBurstEndUs() + silenceUs, chunk.getProgressUs() + 3 * silenceUs);
   }
 }

@@ -10,6 +10,7 @@ import org.guardmesh.core.platform.TokenBucket;
 import org.guardmesh.core.transport.cache.Chunk;
 import org.guardmesh.core.transport.cache.ChunkStore;
 import org.guardmesh.core.transport.egress.Egress;
+import org.guardmesh.core.transport.keyframe.KeyframeSupplier;
 import org.guardmesh.core.transport.message.ChunkHeader;
 import org.guardmesh.core.transport.message.SymbolRequest;
 import org.guardmesh.core.transport.send.ChannelTiming;
@@ -61,6 +62,7 @@ final class RequestResponder {
   private final Grant grant;
   private final ChannelTiming timing;
   private final ForwardingEngine.StreamQueue queue;
+  private final KeyframeSupplier keyframes;
   private final Listener listener;
   private final Timer timer;
   private final Timer unmetTimer;
@@ -74,7 +76,9 @@ final class RequestResponder {
       Grant grant,
       ChannelTiming timing,
       ForwardingEngine.StreamQueue queue,
+      KeyframeSupplier keyframes,
       Listener listener) {
+    this.keyframes = keyframes;
     this.context = context;
     this.store = store;
     this.grant = grant;
@@ -145,7 +149,7 @@ final class RequestResponder {
   private List<Part> findParts(SymbolRequest request) {
     List<Part> parts = new ArrayList<>();
     for (SymbolRequest.Deficit deficit : request.deficits()) {
-      addPart(parts, store.findComplete(deficit.layer(), deficit.sequence()), deficit.count());
+      addPart(parts, findUsefulChunk(deficit), deficit.count());
     }
     if (request.nextSequence() >= 0 && parts.size() < 2) {
       // The first chunk shows the requester what else there is.
@@ -156,9 +160,21 @@ final class RequestResponder {
               : request.nextSequence() > 0 && store.findComplete(0, request.nextSequence()) != null
                   ? request.nextSequence()
                   : Math.max(request.nextSequence(), store.getNewestSequence());
-      addPart(parts, store.findComplete(0, sequence), ChunkHeader.MAX_SYMBOL_COUNT);
+      addPart(parts, store.findComplete(0, sequence), ChunkHeader.MAX_KEYFRAME_SYMBOL_COUNT);
     }
     return parts;
+  }
+
+  /** A part of a keyframe is of use too, if it covers over half of the deficit. */
+  private @Nullable Chunk findUsefulChunk(SymbolRequest.Deficit deficit) {
+    Chunk chunk = store.find(deficit.layer(), deficit.sequence());
+    return chunk != null
+            && !chunk.isComplete()
+            && !chunk.isEmpty()
+            && chunk.getHeader().isLong()
+            && 2 * chunk.getMissingCount() < deficit.count()
+        ? chunk
+        : store.findComplete(deficit.layer(), deficit.sequence());
   }
 
   private static void addPart(List<Part> parts, @Nullable Chunk chunk, int count) {
@@ -208,7 +224,11 @@ final class RequestResponder {
       if (isRadio && !budget.tryTake(count, nowUs)) {
         break;
       }
-      queue.repair(chunk, egress, count, nowUs);
+      if (isRadio && chunk.getHeader().isLong()) {
+        keyframes.supply(answer.requester(), chunk, part.count());
+      } else if (chunk.isComplete()) {
+        queue.repair(chunk, egress, count, nowUs);
+      }
       if (!isImminent && chunk.getLayer() == 0) {
         deficit = Math.max(deficit, (double) part.count() / chunk.getHeader().getSymbolCount());
       }

@@ -13,6 +13,7 @@ import org.guardmesh.core.transport.cache.ChunkStore;
 import org.guardmesh.core.transport.cache.ChunkWindow;
 import org.guardmesh.core.transport.cache.StreamState;
 import org.guardmesh.core.transport.egress.Egress;
+import org.guardmesh.core.transport.message.ChunkHeader;
 import org.guardmesh.core.transport.message.SymbolRequest;
 import org.guardmesh.core.transport.metrics.MediaCounter;
 import org.guardmesh.core.transport.send.ChannelTiming;
@@ -196,6 +197,10 @@ final class Requester {
       attemptCount = 0;
     }
     symbolUs = nowUs;
+    if (chunk.getHeader().isKeyframe() && member.isUrgent(nowUs)) {
+      // Its symbols delay the next request themselves, for as long as they keep coming.
+      allowedUs = Math.min(allowedUs, nowUs + URGENT_US);
+    }
     if (chunk.getLayer() > 0) {
       if (!chunk.isComplete()
           && member.getPressure() < 1
@@ -289,8 +294,11 @@ final class Requester {
         + 2 * grant.getQueueingDelayUs();
   }
 
+  /** The first symbols of a keyframe's answer show that the rest is coming. */
   private static int countSymbols(List<SymbolRequest.Deficit> deficits) {
-    return deficits.stream().mapToInt(SymbolRequest.Deficit::count).sum();
+    return deficits.stream()
+        .mapToInt(deficit -> Math.min(ChunkHeader.MAX_SYMBOL_COUNT, deficit.count()))
+        .sum();
   }
 
   private void requestIfDue() {
@@ -312,6 +320,7 @@ final class Requester {
       allowedUs = nowUs + 2 * OVERDUE_US;
     }
     checkedUs = nowUs;
+
     if (nowUs < allowedUs) {
       timer.scheduleAt(allowedUs);
       return;

@@ -75,7 +75,7 @@ class CreditTreeTest {
   }
 
   @Test
-  void laterKeyframeGetsNoMoreThanTheCredit() {
+  void smallCreditSendsNothingOfALaterKeyframe() {
     request(Requests.createNamed(OWN_ID, new Deficit(0, 2, 1)));
 
     node.sendChunk(node.createChunk(FEED, 0, 3, 4, true));
@@ -278,21 +278,6 @@ class CreditTreeTest {
 
     node.sendSymbols(UPSTREAM_ID, chunk, 0, 1, 2, 3, 4, 5, 6, 7);
     node.runForMs(100);
-
-    assertThat(node.takeMessages(Symbol.class)).isEmpty();
-  }
-
-  @Test
-  void passingKeyframeRequestMakesTheNodeForwardThatKeyframeAlone() {
-    stream.onKeyframeRequest();
-    assertThat(countForwardedSymbols(1)).containsExactly(0);
-
-    node.sendSymbols(UPSTREAM_ID, node.createChunk(FEED, 0, 4, 2, true), 0, 1, 2, 3, 4, 5, 6, 7);
-    node.runForMs(50);
-    assertThat(node.takeMessages(Symbol.class)).hasSizeBetween(2, 4);
-    node.runForMs(1_000);
-    node.sendChunk(node.createChunk(FEED, 0, 5, 2, true));
-    node.runForMs(50);
 
     assertThat(node.takeMessages(Symbol.class)).isEmpty();
   }
