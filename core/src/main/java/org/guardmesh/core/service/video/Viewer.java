@@ -359,16 +359,19 @@ final class Viewer implements ChunkConsumer {
       // Viewers that start together wait for each other, so that one probe stands for all.
       return true;
     }
-    if (nowUs >= refusalProbe.getDueUs() || (refusal == Refusal.NO_AIRTIME && isAnnouncedUnwatched())) {
+    if (nowUs >= refusalProbe.getDueUs()
+        || (refusal == Refusal.NO_AIRTIME && isAnnouncedUnwatched())) {
       sendProbe(nowUs);
     }
     timer.scheduleNoLaterThan(refusalProbe.getDueUs());
     return !refusalProbe.hasTimedOut();
   }
 
-/** Returns whether the source has announced, since the last probe, that nobody watches it. */
+  /** Returns whether the source has announced, since the last probe, that nobody watches it. */
   private boolean isAnnouncedUnwatched() {
-    return stream != null && stream.getFlowClass() == FlowClass.UNREQUESTED_BASE && stream.getState().getAnnouncedUs() > probeUs;
+    return stream != null
+        && stream.getFlowClass() == FlowClass.UNREQUESTED_BASE
+        && stream.getState().getAnnouncedUs() > probeUs;
   }
 
   /** A jam loses probes, and makes no_airtime true whatever has become of the source. */

@@ -21,7 +21,8 @@ final class Broadcast {
   /** A node that has overheard this many copies is of no use, whatever it estimates. */
   private static final double MAX_FLOOD_COPY_COUNT = 4;
 
-  private static final double MAX_TREE_COPY_COUNT = 2.5; private static final double MAX_CROWD_COPY_COUNT = 1.6;
+  private static final double MAX_TREE_COPY_COUNT = 2.5;
+  private static final double MAX_CROWD_COPY_COUNT = 1.6;
 
   /** The mean time between the symbols of a forwarder with a credit of 1, in frames. */
   private static final double TREE_GAP_FRAME_COUNT = 3;
@@ -120,6 +121,8 @@ final class Broadcast {
   /** More symbols than the rank would be dependent, so a share above 1 waits for the full rank. */
   private boolean isShareUnsent() {
     double targetCount = (chunk.isComplete() ? share : Math.min(1, share)) * chunk.getRank();
-    return sentCount + 1 <= targetCount && chunk.getHeardCopyCount() < (parts.timing().isCrowded() ? MAX_CROWD_COPY_COUNT : MAX_TREE_COPY_COUNT);
+    return sentCount + 1 <= targetCount
+        && chunk.getHeardCopyCount()
+            < (parts.timing().isCrowded() ? MAX_CROWD_COPY_COUNT : MAX_TREE_COPY_COUNT);
   }
 }

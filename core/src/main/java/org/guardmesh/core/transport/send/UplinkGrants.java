@@ -23,9 +23,9 @@ public final class UplinkGrants {
   private static final long MAX_REPAIR_BACKLOG_US = 30_000;
 
   /** A keyframe is charged as this many symbols, so that neither it nor its successors are cut. */
- private static final int KEYFRAME_CHARGE_COUNT = 3;
+  private static final int KEYFRAME_CHARGE_COUNT = 3;
 
- private final UplinkPort port;
+  private final UplinkPort port;
   private final CommandGradient gradient;
   private final Map<Neighbor, UplinkAirtime> airtimeByPeer = new HashMap<>();
   private final Map<Neighbor, QueueBottleneck> queuesByPeer = new HashMap<>();
@@ -54,11 +54,12 @@ public final class UplinkGrants {
   public boolean tryGrant(
       Neighbor peer, ChunkHeader header, int symbolCount, long rank, long nowUs) {
     followPathChange(peer, nowUs);
-    
+
     int byteCount =
         header.isKeyframe() && header.hasMore()
             ? 0
-            : Math.min(symbolCount, header.isKeyframe() ? KEYFRAME_CHARGE_COUNT : symbolCount) * header.getSymbolBytes();
+            : Math.min(symbolCount, header.isKeyframe() ? KEYFRAME_CHARGE_COUNT : symbolCount)
+                * header.getSymbolBytes();
     boolean isOnlyPath = gradient.isCommand() || !gradient.hasMeshPath();
     // A guard's own estimate includes the hold-down, which moves feeds to the mesh.
     long roundTripUs =
