@@ -53,6 +53,13 @@ public final class AnypathForwarder {
   private static final int WINDOW_COUNT = 8;
 
   private static final long RETRY_STEP_US = 15_000;
+  
+  /** A lossy hop needs several attempts anyway, so a backoff would only use up the part's lifetime. */
+  private static final int PROMPT_RETRY_COUNT = 3;
+
+  /** Only the venue's first feeds retry promptly, so later ones yield to them on a shared hop. */
+  private static final double MIN_PROMPT_ALLOWANCE = 0.3;
+
   private static final long MAX_RETRY_DELAY_US = 80_000;
   private static final long FAILING_RETRY_DELAY_US = 250_000;
   private static final int MAX_BASE_RETRY_COUNT = 20;
@@ -459,8 +466,11 @@ public final class AnypathForwarder {
                 : HoldOff.ROUTINE,
             link.getLoadMonitor().getUtilization(),
             part.cost,
-            gradient.getCandidateCount(),
-            nowUs - chunk.getCaptureUs());
+            gradient.getCandidateCount(), nowUs - chunk.getCaptureUs());
+ // In a crowd, a loss is a collision and not a weak link, so a prompt retry would add to it.
+    boolean isPrompt = !timing.isCrowded() && flow.grant.getAllowance() >= MIN_PROMPT_ALLOWANCE;
+    limitUs = isPrompt && part.sendCount > 0 ? HoldOff.getRetryLimitUs(limitUs) : limitUs;
+    int backoffCount = Math.max(0, part.sendCount - (isPrompt ? PROMPT_RETRY_COUNT : 0));
     Symbol symbol =
         flow.encoder.encodePart(chunk, Egress.RADIO, part.index, remaining, part.payload, nowUs);
     link.broadcast(
@@ -487,7 +497,7 @@ public final class AnypathForwarder {
     long backoffUs =
         gradient.isFailing()
             ? FAILING_RETRY_DELAY_US
-            : Math.min(MAX_RETRY_DELAY_US, Math.min(RETRY_STEP_US, limitUs / 4) << part.sendCount);
+            : Math.min(MAX_RETRY_DELAY_US, Math.min(RETRY_STEP_US, limitUs / 4) << backoffCount);
     part.sendCount++;
     part.waitShare = 1;
     part.dueUs = endUs + limitUs + backoffUs + 2 * timing.getLatencyUs() + timing.drawUs(JITTER_US);

@@ -35,7 +35,15 @@ final class HoldOff {
   /** The best receiver should wait little, and the others long enough to learn of its copy. */
   private static final double SHORTFALL_EXPONENT = 2.2;
 
+  private static final double RETRY_SHARE = 0.45;
+  private static final long MIN_RETRY_US = 20_000;
+
   private HoldOff() {}
+
+  /** Shortens the limit for a retry. The loss of the first attempt shows that receivers are few. */
+  static long getRetryLimitUs(long limitUs) {
+    return Math.min(limitUs, Math.max(MIN_RETRY_US, (long) (RETRY_SHARE * limitUs)));
+  }
 
   /** Returns the longest hold-off for a part of {@code ageUs} that a node of {@code cost} sends. */
   static long getLimitUs(Limits limits, double load, int cost, double candidateCount, long ageUs) {
