@@ -69,6 +69,7 @@ public final class LoadMonitor {
   private double slowAvailableShare = 1;
 
   private double meanReport;
+  private int minCrowdCount;
   private int contenderCount;
 
   public LoadMonitor(Host host) {
@@ -154,6 +155,15 @@ public final class LoadMonitor {
   /** Estimates how many devices share the channel with this node. */
   public int getContenderCount() {
     return contenderCount;
+  }
+
+  /** Returns the contenders, including those of a new crowd whose links are not yet measured. */
+  public int getCrowdCount() {
+    return Math.max(contenderCount, minCrowdCount);
+  }
+
+  void setMinCrowdCount(int count) {
+    minCrowdCount = count;
   }
 
   /** Returns how many contenders would leave this node as small a share of a nominal channel. */

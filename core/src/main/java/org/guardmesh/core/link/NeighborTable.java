@@ -30,6 +30,9 @@ public final class NeighborTable {
   /** Enough to put a report in the next beacon. */
   private static final int ESSENTIAL_CHANGE_WEIGHT = 4;
 
+  /** Discounts the distant devices, so that open ground does not count as a crowd. */
+  private static final double CONTENDERS_PER_AUDIBLE_DEVICE = 0.6;
+
   static final int HASH_MULTIPLIER = 0x9e3779b9;
 
   /** One medium's entries, and those of them that are listed. */
@@ -156,8 +159,21 @@ public final class NeighborTable {
       int listedCount = getNeighbors(medium).size();
       // Just after a crowd boots or moves, few of its links are usable yet.
       load.setNeighborCounts(environment.isUnsettled() ? listedCount : usableCount, listedCount);
+      load.setMinCrowdCount((int) (CONTENDERS_PER_AUDIBLE_DEVICE * countAudibleDevices()));
     }
     return changeWeight;
+  }
+
+  /**
+   * Counts the devices that are heard now and have no signal strength. Their estimates take tens of
+   * seconds to tell a new crowd from distant devices, so most of such a crowd is not listed.
+   */
+  private int countAudibleDevices() {
+    int count = 0;
+    for (Neighbor neighbor : getEntries(Medium.RADIO)) {
+      count += neighbor.hasSignalStrength() || neighbor.isSilent() ? 0 : 1;
+    }
+    return count;
   }
 
   /** Returns this node's link report for {@code medium}. */

@@ -236,8 +236,7 @@ public final class Router {
 
   private boolean isContended() {
     LoadMonitor load = link.getLoadMonitor();
-    return load.getContenderCount() > MIN_CROWD_COUNT
-        && load.getUtilization() > CONTENDED_UTILIZATION;
+    return load.getCrowdCount() > MIN_CROWD_COUNT && load.getUtilization() > CONTENDED_UTILIZATION;
   }
 
   /**

@@ -45,6 +45,25 @@ class CrowdTest {
   }
 
   @Test
+  void shouldCountACrowdWhoseLossyLinksHaveNoSignalStrength() {
+    List<TestDevice> devices = network.addGuards(201);
+    for (int index = 1; index < devices.size(); index += GROUP_SIZE) {
+      List<TestDevice> group = devices.subList(index, index + GROUP_SIZE);
+      network.connectAll(group, Link.CLEAN);
+      for (TestDevice device : group) {
+        Link link = device.equals(group.get(0)) ? Link.CLEAN : new Link(0.7, 300, 0);
+        network.connect(Medium.RADIO, devices.get(0), device, link);
+      }
+    }
+    LoadMonitor load = bootAll(devices).get(0).getLoadMonitor();
+
+    network.runForMs(30_000);
+
+    assertThat(load.getContenderCount()).isLessThan(100);
+    assertThat(load.getCrowdCount()).isBetween(101, 200);
+  }
+
+  @Test
   void shouldServeMoreOnlyLinksThanTheTableHoldsInTurn() {
     List<TestDevice> devices = createStar(NeighborTable.MAX_NEIGHBORS + 10);
     List<LinkLayer> links = bootAll(devices);

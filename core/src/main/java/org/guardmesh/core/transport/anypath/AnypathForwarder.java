@@ -53,8 +53,10 @@ public final class AnypathForwarder {
   private static final int WINDOW_COUNT = 8;
 
   private static final long RETRY_STEP_US = 15_000;
-  
-  /** A lossy hop needs several attempts anyway, so a backoff would only use up the part's lifetime. */
+
+  /**
+   * A lossy hop needs several attempts anyway, so a backoff would only use up the part's lifetime.
+   */
   private static final int PROMPT_RETRY_COUNT = 3;
 
   /** Only the venue's first feeds retry promptly, so later ones yield to them on a shared hop. */
@@ -466,8 +468,9 @@ public final class AnypathForwarder {
                 : HoldOff.ROUTINE,
             link.getLoadMonitor().getUtilization(),
             part.cost,
-            gradient.getCandidateCount(), nowUs - chunk.getCaptureUs());
- // In a crowd, a loss is a collision and not a weak link, so a prompt retry would add to it.
+            gradient.getCandidateCount(),
+            nowUs - chunk.getCaptureUs());
+    // In a crowd, a loss is a collision and not a weak link, so a prompt retry would add to it.
     boolean isPrompt = !timing.isCrowded() && flow.grant.getAllowance() >= MIN_PROMPT_ALLOWANCE;
     limitUs = isPrompt && part.sendCount > 0 ? HoldOff.getRetryLimitUs(limitUs) : limitUs;
     int backoffCount = Math.max(0, part.sendCount - (isPrompt ? PROMPT_RETRY_COUNT : 0));

@@ -33,8 +33,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Takes one stream's chunks towards command, by anycast custody transfer down the command gradient.
  * A chunk that enters the radio mesh goes to the {@link AnypathForwarder} instead if the venue has
- * {@link #MIN_ANYPATH_FEED_COUNT} or more watched feeds, or if it is routine voice on a congested
- * path. A chunk that has already taken the anypath is resent by custody transfer.
+ * {@link #MIN_ANYPATH_FEED_COUNT} or more watched feeds, or if it is voice in a crowd, or routine
+ * voice on a congested path. A chunk that has already taken the anypath is resent by custody
+ * transfer.
  *
  * <p>No path is set up. A custodian's burst names a few candidates, closest to command first. Each
  * has a time slot, and the first that has the whole chunk claims it, which silences the others and
@@ -477,6 +478,7 @@ public final class CommandPolicy implements NextHopPolicy {
       return false;
     }
     return grant.countFeeds() >= MIN_ANYPATH_FEED_COUNT
+        || (FlowRank.isVoice(grant.getBaseRank()) && timing.isCrowded())
         || (FlowRank.getFlowClass(grant.getBaseRank()) == FlowClass.VOICE
             && gradient.isCongested());
   }

@@ -68,12 +68,12 @@ public final class ChannelTiming {
    * window collide, so that none hears another in time to stay silent.
    */
   public double getCrowdFactor() {
-    return isCrowded() ? load.getContenderCount() / CONTENDERS_PER_WINDOW : 1;
+    return isCrowded() ? load.getCrowdCount() / CONTENDERS_PER_WINDOW : 1;
   }
 
   /** Returns whether so many devices contend here that each has many substitutes. */
   public boolean isCrowded() {
-    return load.getContenderCount() > MIN_CROWD_CONTENDER_COUNT;
+    return load.getCrowdCount() > MIN_CROWD_CONTENDER_COUNT;
   }
 
   /** Stretches a timeout by the queueing delay that the channel's speed and load imply. */

@@ -155,8 +155,10 @@ class AnypathForwarderTest {
   }
 
   @Test
-  void partIsRetriedAtGrowingIntervalsUntilItExpires() {
-    TestChunk chunk = node.createChunk(0, 1);
+  void partOfALaterFeedIsRetriedAtGrowingIntervalsUntilItExpires() {
+    long laterFeed = StreamId.create(200, 0, 0, MediaProfile.VIDEO);
+    node.announceOtherFeeds(false);
+    TestChunk chunk = node.createChunk(laterFeed, 0, 0, 1, false);
 
     sendPart(chunk, 0, UNIT, 0);
     node.runForMs(3_000);
@@ -172,6 +174,19 @@ class AnypathForwarderTest {
     assertThat(parts)
         .allMatch(
             sent -> sent.timeUs() <= chunk.header().sourceTimeUs() + MediaProfile.VIDEO.maxAgeUs());
+  }
+
+  @Test
+  void partOfTheFirstFeedIsRetriedPromptlyBeforeItBacksOff() {
+
+    sendPart(node.createChunk(0, 1), 0, UNIT, 0);
+    node.runForMs(1_000);
+
+    List<Sent<AnypathFrame>> parts = takeParts();
+    long secondGapUs = parts.get(2).timeUs() - parts.get(1).timeUs();
+    long fourthGapUs = parts.get(4).timeUs() - parts.get(3).timeUs();
+    assertThat(fourthGapUs).isLessThan(secondGapUs + 8_000);
+    assertThat(parts.get(8).timeUs() - parts.get(7).timeUs()).isGreaterThan(secondGapUs + 8_000);
   }
 
   @Test

@@ -6,18 +6,23 @@ import static org.guardmesh.core.transport.TransportFixture.SIBLING_ID;
 import static org.guardmesh.core.transport.TransportFixture.UPSTREAM_ID;
 
 import java.util.List;
+import org.guardmesh.core.airtime.FlowClass;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.routing.gradient.AnypathCost;
 import org.guardmesh.core.routing.gradient.CommandPath;
+import org.guardmesh.core.transport.StreamWriter;
 import org.guardmesh.core.transport.TestChunk;
 import org.guardmesh.core.transport.TransportFixture;
 import org.guardmesh.core.transport.TransportFixture.Sent;
 import org.guardmesh.core.transport.message.AnypathFrame;
 import org.guardmesh.core.transport.message.Custody;
 import org.guardmesh.core.transport.message.Handoff;
+import org.guardmesh.core.transport.message.MediaProfile;
 import org.guardmesh.core.transport.message.Symbol;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CommandPolicyTest {
   private final TransportFixture node = new TransportFixture(1, Role.SCREEN);
@@ -38,6 +43,22 @@ class CommandPolicyTest {
     assertThat(node.takeSent(Symbol.class))
         .extracting(Sent::medium)
         .containsExactly(Medium.LAN, Medium.LAN);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, false", "130, true"})
+  void emergencySpeechLeavesACrowdByAnypath(int bystanderCount, boolean isAnypath) {
+    TransportFixture talker = new TransportFixture(1, Role.GUARD, bystanderCount);
+    talker.openDetour();
+    talker.cutGateway();
+    talker.runForMs(8_000);
+    StreamWriter writer = talker.transport.open(MediaProfile.VOICE, FlowClass.EMERGENCY_VOICE, "a");
+
+    writer.append(0, talker.context.getNowUs(), List.of(new byte[100]), false, true, false, 0);
+    talker.runForMs(20);
+
+    assertThat(talker.takeMessages(AnypathFrame.class).isEmpty()).isNotEqualTo(isAnypath);
+    assertThat(talker.takeMessages(Symbol.class).isEmpty()).isEqualTo(isAnypath);
   }
 
   @Test
