@@ -47,6 +47,9 @@ public final class CongestionMeter {
   /** The allowance halves at this many better feeds, and then falls with the fourth power. */
   private static final double HALF_ALLOWANCE_COUNT = 3.3;
 
+  /** Among more contenders, a feed takes about twice the airtime. */
+  private static final int CROWD_CONTENDER_COUNT = 100;
+
   private static final double SCARCE_HALF_ALLOWANCE_COUNT = 1.9;
 
   /** Any closer neighbor can forward to command, so that traffic tolerates this much more load. */
@@ -82,10 +85,11 @@ public final class CongestionMeter {
    * routine feeds leave all of it.
    */
   public double getAllowance(long rank) {
-    return getAllowance(rank, feeds.hasPin() ? 1 : speechMargin / Thresholds.MAX_SPEECH_MARGIN);
+    boolean isScarce = feeds.hasPin() || monitor.getContenderCount() > CROWD_CONTENDER_COUNT;
+    return getAllowance(rank, isScarce ? 1 : speechMargin / Thresholds.MAX_SPEECH_MARGIN);
   }
 
-  /** {@code scarcity}, from 0 to 1, is how much of the reserve speech or a pin has claimed. */
+  /** {@code scarcity}, from 0 to 1, is how much of the reserve other needs have claimed. */
   private double getAllowance(long rank, double scarcity) {
     double position =
         feeds.countBefore(rank)

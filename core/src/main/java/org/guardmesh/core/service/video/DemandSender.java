@@ -74,9 +74,9 @@ final class DemandSender {
       router.send(
           source, demand.isPinned() ? TrafficClass.SIGNAL : TrafficClass.VIDEO_SIGNAL, demand);
       if (demand.isPinned()
-          && stream != null
-          && !stream.getState().isEnded()
-          && stream.getFlowClass() != FlowClass.PINNED_BASE) {
+          && (stream == null
+              ? isChanged
+              : !stream.getState().isEnded() && stream.getFlowClass() != FlowClass.PINNED_BASE)) {
         flooder.flood(
             TrafficClass.SIGNAL, new PinRequest(source, demand.isPushed()), Flooder.UNLIMITED_HOPS);
       }

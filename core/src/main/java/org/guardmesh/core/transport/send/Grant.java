@@ -55,6 +55,7 @@ public final class Grant {
   private BooleanSupplier isNearSource = () -> true;
   private Announcement.Refusal announcedRefusal = Announcement.Refusal.NONE;
   private long announcedUs;
+  private long withdrawnUs = Timer.DISTANT_PAST_US;
   private long rankSourceTimeUs = -1;
   private long upstreamRefusalEndUs = Timer.DISTANT_PAST_US;
   private long reportedUs = Timer.DISTANT_PAST_US;
@@ -114,7 +115,7 @@ public final class Grant {
 
   /** Returns whether the source has stopped its push to command since it sent {@code chunk}. */
   public boolean isWithdrawn(Chunk chunk) {
-    return announcedRefusal != Announcement.Refusal.NONE && chunk.getCaptureUs() < announcedUs;
+    return announcedRefusal != Announcement.Refusal.NONE && chunk.getCaptureUs() < withdrawnUs;
   }
 
   public void setBaseRank(long rank) {
@@ -174,6 +175,9 @@ public final class Grant {
     meter.setRank(announcement.baseRank());
     announcedRefusal = announcement.refusal();
     announcedUs = nowUs;
+    // A camera that is refused at its start sends its first frames once it is admitted.
+    withdrawnUs = announcement.isStarting() ? withdrawnUs : nowUs;
+
     if (announcement.phase() == Announcement.Phase.ENDED) {
       airtime.getFeeds().remove(stream);
     } else if (StreamId.getProfile(stream).equals(MediaProfile.VIDEO)

@@ -29,6 +29,7 @@ import org.guardmesh.core.transport.StreamWriter;
 import org.guardmesh.core.transport.TestChunk;
 import org.guardmesh.core.transport.TransportFixture;
 import org.guardmesh.core.transport.TransportFixture.Sent;
+import org.guardmesh.core.transport.message.Announcement;
 import org.guardmesh.core.transport.message.AnypathFrame;
 import org.guardmesh.core.transport.message.LimitReport;
 import org.guardmesh.core.transport.message.MediaProfile;
@@ -395,6 +396,31 @@ class AnypathForwarderTest {
     assertThat(takeParts()).isEmpty();
     assertThat(node.limitReports)
         .containsOnly(new LimitReport(FEED, FlowRank.REFUSED_LEVEL, false));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusalWithdrawsOlderPartsUnlessTheCameraHasJustStarted(boolean isStarting) {
+    TestChunk chunk = node.createChunk(0, 1);
+    node.runForMs(50);
+    node.transport.addAnnouncement(
+        new Announcement(
+            FEED,
+            100,
+            Announcement.Phase.LIVE,
+            "vp8",
+            0,
+            isStarting,
+            chunk.header().baseRank(),
+            0,
+            Announcement.Refusal.COMMAND,
+            false,
+            false));
+
+    sendPart(chunk, 0, FULL_PROGRESS, 0);
+    node.runForMs(HOLD_OFF_MS);
+
+    assertThat(takeParts().isEmpty()).isEqualTo(!isStarting);
   }
 
   @Test

@@ -43,7 +43,7 @@ public final class MediaPreemption {
   private static final int POOR_LINK_COST = 3 * Neighbor.UNIT_COST;
 
   /** Below this, a burst has room beside the media, or a single node has mistaken it for a jam. */
-  private static final double BURST_UTILIZATION = 0.5;
+  private static final double BURST_UTILIZATION = 0.7;
 
   private static final long SUSPENSION_US = 700_000;
 
