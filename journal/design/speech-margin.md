@@ -58,3 +58,11 @@ Admitting more still serves no more: a limit of 0.42 without margins served 36 t
 On nights 108 and 117, a node at the edge of the traffic measured a dispersion of 3.5 with a mesh share of 0.03 to 0.12. The spacing was its busy neighbors', but it read as a jam.
 A panic's alerts then counted as a burst on a jammed channel, and the node's notice suspended all media around it for 2.6 s. A burst now suspends media at once only if the neighbors' mean utilization is over 0.7, or most frames collide.
 At 0.5 it still happened on night 108. The false estimate itself remains: `DispersionMeter` cannot tell a sender's hidden mesh neighbors from foreign traffic.
+
+## The pinned late fight
+
+Its first 3 s add a load of 0.3 to 0.6 around it, and cause most of the remaining failed viewers.
+Reserving 0.2 at the nodes within three hops, as soon as the pin's admission is announced, gained nothing on nights 107, 109, 112 and 118: 155 failed guards against 140, and 6 served tiles against 8.
+With the narrow allowance, detection already takes about as long as the announcement. [speech-margin-pin-reservation.patch](speech-margin-pin-reservation.patch) applies to the commit that adds it.
+
+Forwarders dropped that feed's first frames as withdrawn, because they were captured before its refusal was announced. A refusal at a camera's start now withdraws nothing.
