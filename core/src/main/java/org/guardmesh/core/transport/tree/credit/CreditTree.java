@@ -370,8 +370,9 @@ public final class CreditTree implements Tree, TreeRole, Requester.Member {
     boolean isRadio = sender.getMedium() == Medium.RADIO;
     if (isRadio) {
       credit.onBranch(sender);
-    } else {
-      leaseEndsUs.put(Egress.toward(sender), nowUs + LEASE_US);
+    } else if (leaseEndsUs.put(Egress.toward(sender), nowUs + LEASE_US) == null
+        && request.nextSequence() == 0) {
+      sendCachedStart(Egress.toward(sender), nowUs);
     }
     join(request, nowUs);
     if (request.isRouted()) {
@@ -379,6 +380,19 @@ public final class CreditTree implements Tree, TreeRole, Requester.Member {
       boolean isExtending = !state.isSource() && requester.extendBranch(request.recentIds(), nowUs);
       if (!isAnswering && !(isExtending && isRadio)) {
         sendStatus(sender, nowUs);
+      }
+    }
+  }
+
+  /** On an uplink, repairs of the chunks after a keyframe would be dropped while it is queued. */
+  private void sendCachedStart(Egress egress, long nowUs) {
+    int startSequence = store.getStartSequence(nowUs);
+    for (int sequence = startSequence;
+        startSequence >= 0 && sequence <= store.getNewestSequence();
+        sequence++) {
+      Chunk chunk = store.findComplete(0, sequence);
+      if (chunk != null) {
+        queue.submit(creditSender, chunk, egress, chunk.getHeader().getSymbolCount(), nowUs);
       }
     }
   }

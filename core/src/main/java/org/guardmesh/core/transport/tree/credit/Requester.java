@@ -197,7 +197,9 @@ final class Requester {
       attemptCount = 0;
     }
     symbolUs = nowUs;
-    if (chunk.getHeader().isKeyframe() && member.isUrgent(nowUs)) {
+    if (chunk.getHeader().isKeyframe()
+        && sender.getMedium() == Medium.RADIO
+        && member.isUrgent(nowUs)) {
       // Its symbols delay the next request themselves, for as long as they keep coming.
       allowedUs = Math.min(allowedUs, nowUs + URGENT_US);
     }
