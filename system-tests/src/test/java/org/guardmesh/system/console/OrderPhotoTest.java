@@ -208,6 +208,34 @@ class OrderPhotoTest extends VenueTestBase {
   }
 
   @Test
+  void smallPhoneShowsTheWholePhotoBesideAnEmergencyAndAForm() throws Exception {
+    String isWhole =
+        """
+        (() => {
+          const canvas = document.querySelector("SELECTOR canvas");
+          const { x, top, bottom, width, height } = canvas.getBoundingClientRect();
+          const hits = [top + 2, bottom - 2].map((y) => document.elementFromPoint(x + width / 2, y));
+          return height > MIN_HEIGHT && hits.every((hit) => hit === canvas);
+        })()""";
+    Browser handheld = openConsole(ANA);
+    handheld.setViewport(new Browser.Viewport(360, 640));
+    handheld.evaluate("document.getElementById('content').prepend(document.createElement('form'))");
+    venue.raiseEmergency(ZoneVenue.BEN, "Fight");
+    handheld.waitForCount("#nearby li", 1);
+    String photo =
+        venue.call(CONTROL, "add_order_photo", "jpeg", encodeSmallPhoto()).get("photo").asText();
+    venue.submit(CONTROL, "kind", "order", "subject", "north", "text", "Find her", "photo", photo);
+    waitForUprightPhoto(handheld, "#orders");
+    handheld.waitForCondition(isWhole.replace("SELECTOR", "#orders").replace("MIN_HEIGHT", "150"));
+
+    handheld.click("#orders [data-action=confirm]");
+    handheld.click("#photo-orders [data-action=enlarge]");
+
+    handheld.waitForCondition(
+        isWhole.replace("SELECTOR", "#photo-orders").replace("MIN_HEIGHT", "240"));
+  }
+
+  @Test
   void guardWhoAnswersBeforeThePhotoArrivesIsNotCountedUntilTheySeeIt() throws Exception {
     Browser handheld =
         openConsole(

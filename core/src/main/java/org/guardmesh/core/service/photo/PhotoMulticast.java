@@ -16,9 +16,9 @@ import org.guardmesh.core.wire.Message;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Spreads photos from hop to hop. A backbone member that has verified a photo offers it, one
- * neighbor requests it, and all of them collect the coded symbols. A node that knows no holder asks
- * in its beacons. See journal/design/order-photos.md.
+ * Spreads photos from hop to hop. A node that has verified a photo offers it, one neighbor requests
+ * it, and all of them collect the coded symbols. A node that knows no holder asks in its beacons.
+ * See journal/design/order-photos.md.
  */
 final class PhotoMulticast implements LinkLayer.BeaconSource {
   private static final int MAX_REQUESTS_PER_BEACON = 4;
@@ -57,7 +57,7 @@ final class PhotoMulticast implements LinkLayer.BeaconSource {
     if (photo == null) {
       receivers.put(id, new PhotoReceiver(context, channels, id));
     } else {
-      startSender(id, photo, true);
+      startSender(id, photo);
     }
   }
 
@@ -72,12 +72,12 @@ final class PhotoMulticast implements LinkLayer.BeaconSource {
     }
   }
 
-  private void startSender(PhotoId id, byte[] photo, boolean sendsOffers) {
+  private void startSender(PhotoId id, byte[] photo) {
     stopPhoto(id);
     PhotoSender sender = new PhotoSender(context, id, photo);
     senders.put(id, sender);
     for (Medium medium : List.of(Medium.LAN, Medium.RADIO)) {
-      if (sendsOffers && context.getConfig().media().contains(medium)) {
+      if (context.getConfig().media().contains(medium)) {
         PhotoChannel channel = channels.createChannel(medium);
         sender.scheduleOffer(channel, channel.drawBackoffUs());
       }
@@ -109,6 +109,7 @@ final class PhotoMulticast implements LinkLayer.BeaconSource {
       receiver.onOffer(holder);
     }
     PhotoSender sender = senders.get(offer.photo());
+    // The backbone reaches every device, so a member's offer on the radio is never suppressed.
     if (sender != null && (holder.getMedium() == Medium.LAN || !isBackbone.getAsBoolean())) {
       sender.cancelOffer(channels.createChannel(holder));
     }
@@ -139,7 +140,7 @@ final class PhotoMulticast implements LinkLayer.BeaconSource {
     PhotoReceiver receiver = receivers.get(id);
     byte[] photo = receiver == null ? null : receiver.onSymbol(holder, symbol);
     if (photo != null) {
-      startSender(id, photo, isBackbone.getAsBoolean());
+      startSender(id, photo);
       arrivalListener.accept(id, photo);
     }
   }
