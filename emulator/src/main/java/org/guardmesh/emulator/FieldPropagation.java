@@ -105,8 +105,29 @@ final class FieldPropagation extends Topology {
     walls.updateMasks();
   }
 
-  /** This is the emulator's innermost loop. */
   private int findOpenPathPowers(Transmission frame, int[] stations, float minDbm) {
+    int meanCount = findMeanPowers(frame, stations, minDbm);
+    long senderKey = keys[frame.sender()];
+    int count = 0;
+    for (int i = 0; i < meanCount; i++) {
+      int index = powers.indexes[i];
+      long key = keys[stations[index]];
+      float powerDbm =
+          powers.powersDbm[i]
+              + shadowing.getGainDb(senderKey * key, frame.shadowStep())
+              + fading.getGainDb(frame.fadingKey() * key);
+      powers.indexes[count] = index;
+      powers.powersDbm[count] = powerDbm;
+      count += countIfAtLeast(powerDbm, minDbm);
+    }
+    return count;
+  }
+
+  /**
+   * Lists the mean power at each station where the gains' upper bounds raise it to {@code minDbm}.
+   * This is the emulator's innermost loop.
+   */
+  private int findMeanPowers(Transmission frame, int[] stations, float minDbm) {
     double[] xM = mobility.xM;
     double[] yM = mobility.yM;
     double[] zM = mobility.zM;
@@ -120,13 +141,14 @@ final class FieldPropagation extends Topology {
       double dx = xM[station] - senderXM;
       double dy = yM[station] - senderYM;
       double dz = zM[station] - senderZM;
-      float powerDbm =
-          computeMeanPowerDbm(dx * dx + dy * dy + dz * dz)
-              + shadowing.getGainDb(senderKey * keys[station], frame.shadowStep())
-              + fading.getGainDb(frame.fadingKey() * keys[station]);
+      float meanDbm = computeMeanPowerDbm(dx * dx + dy * dy + dz * dz);
+      float boundDbm =
+          meanDbm
+              + shadowing.boundGainDb(senderKey * keys[station], frame.shadowStep())
+              + fading.boundGainDb(frame.fadingKey() * keys[station]);
       powers.indexes[count] = index;
-      powers.powersDbm[count] = powerDbm;
-      count += countIfAtLeast(powerDbm, minDbm);
+      powers.powersDbm[count] = meanDbm;
+      count += countIfAtLeast(boundDbm, minDbm);
     }
     return count;
   }

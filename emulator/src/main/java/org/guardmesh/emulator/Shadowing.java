@@ -1,6 +1,8 @@
 package org.guardmesh.emulator;
 
 import java.util.SplittableRandom;
+import java.util.function.IntBinaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * Each pair's Gauss-Markov shadowing, as a pure function of the pair and the time.
@@ -19,6 +21,12 @@ final class Shadowing {
 
   private static final short[] TRACE = createTrace();
 
+  private static final int BLOCK_BITS = 5;
+
+  // The extremes of each block of TRACE. They stay in the processor's cache, and TRACE does not.
+  private static final short[] BLOCK_MAXIMA = reduceBlocks(Math::max);
+  private static final short[] BLOCK_MINIMA = reduceBlocks(Math::min);
+
   private final float scaleDb;
   private final double stepsPerUs;
 
@@ -36,6 +44,26 @@ final class Shadowing {
     // The difference cancels the sample mean and skewness of the trace.
     return scaleDb
         * (TRACE[(char) ((pairHash >>> 48) + step)] - TRACE[(char) ((pairHash >>> 32) + step)]);
+  }
+
+  /** Returns an upper bound on {@link #getGainDb} for the same arguments. */
+  float boundGainDb(long pairHash, int step) {
+    return scaleDb
+        * (BLOCK_MAXIMA[(char) ((pairHash >>> 48) + step) >> BLOCK_BITS]
+            - BLOCK_MINIMA[(char) ((pairHash >>> 32) + step) >> BLOCK_BITS]);
+  }
+
+  private static short[] reduceBlocks(IntBinaryOperator operator) {
+    short[] results = new short[TRACE_LENGTH >> BLOCK_BITS];
+    for (int block = 0; block < results.length; block++) {
+      results[block] =
+          (short)
+              IntStream.range(block << BLOCK_BITS, (block + 1) << BLOCK_BITS)
+                  .map(index -> TRACE[index])
+                  .reduce(operator)
+                  .orElseThrow();
+    }
+    return results;
   }
 
   /**
