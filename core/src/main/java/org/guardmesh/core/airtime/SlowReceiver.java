@@ -37,10 +37,11 @@ public final class SlowReceiver {
     long delayUs = sender.getQueueingDelayUs();
     // On a loaded channel the queues are the senders', which the radio's controller drains. Without
     // a busy time, a slow receiver takes its own queue for a jam, so the sender's view counts too.
-    boolean hasRoom =
-        (!meter.isJammed() && meter.getBaseLoad() < Thresholds.OVERLOAD)
-            || sender.getUtilization() < Thresholds.VIDEO_LIMIT;
-    boolean hasQueue = delayUs > MIN_DELAY_US && hasRoom;
+    boolean isJammed = meter.isJammed(); // This also samples the load, so it is unconditional.
+    boolean hasQueue =
+        delayUs > MIN_DELAY_US
+            && ((!isJammed && meter.getBaseLoad() < Thresholds.OVERLOAD)
+                || sender.getUtilization() < Thresholds.VIDEO_LIMIT);
     backlogEndUs = hasQueue ? nowUs + delayUs : nowUs;
     boolean isQueued = hasQueue && delayUs > MAX_DELAY_US;
     queueStartUs =

@@ -218,10 +218,10 @@ final class Backbone implements LinkLayer.BeaconSource {
   }
 
   private boolean isNegligible(Neighbor neighbor, int cost) {
-    int linkCount = Math.min(link.getNeighbors().size(), neighbor.getNeighborIds().length);
     return neighbor.isBypassed()
         ? cost > MAX_BYPASSED_COST
-        : cost > MAX_OPTIONAL_COST && linkCount > FEW_LINKS;
+        : cost > MAX_OPTIONAL_COST
+            && Math.min(link.getNeighbors().size(), neighbor.getNeighborIds().length) > FEW_LINKS;
   }
 
   /** Returns the status to adopt, given that the election's result is {@code isNeeded}. */

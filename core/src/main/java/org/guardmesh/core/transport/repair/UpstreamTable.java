@@ -1,8 +1,6 @@
 package org.guardmesh.core.transport.repair;
 
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.Medium;
@@ -21,6 +19,10 @@ public final class UpstreamTable {
   private static final int MAX_TREE_DETOUR_COST = 32;
 
   private final List<Upstream> entries = new ArrayList<>(4);
+
+  /** The device ID of each of {@link #entries}, so that a search reads only those that match. */
+  private final char[] deviceIds = new char[CAPACITY];
+
   private @Nullable Upstream parent;
   private int floodVersion = -1;
 
@@ -38,10 +40,12 @@ public final class UpstreamTable {
   }
 
   public @Nullable Upstream find(Medium medium, int deviceId) {
-    for (Upstream entry : entries) {
-      Neighbor neighbor = entry.getNeighbor();
-      if (neighbor.getId() == deviceId && neighbor.getMedium() == medium && !neighbor.isRemoved()) {
-        return entry;
+    for (int index = 0; index < entries.size(); index++) {
+      if (deviceIds[index] == deviceId) {
+        Neighbor neighbor = entries.get(index).getNeighbor();
+        if (neighbor.getMedium() == medium && !neighbor.isRemoved()) {
+          return entries.get(index);
+        }
       }
     }
     return null;
@@ -50,15 +54,18 @@ public final class UpstreamTable {
   /** Returns the neighbor's entry. A full table evicts its least useful one. */
   public Upstream findOrAdd(Neighbor neighbor, long nowUs) {
     for (int index = 0; index < entries.size(); index++) {
-      if (entries.get(index).getNeighbor().equals(neighbor)) {
+      if (deviceIds[index] == neighbor.getId()
+          && entries.get(index).getNeighbor().equals(neighbor)) {
         return entries.get(index);
       }
     }
     if (entries.size() == CAPACITY) {
-      entries.remove(
-          Collections.min(entries, Comparator.comparingDouble(entry -> getUtility(entry, nowUs))));
+      int index = findLeastUsefulIndex(nowUs);
+      entries.remove(index);
+      System.arraycopy(deviceIds, index + 1, deviceIds, index, entries.size() - index);
     }
     Upstream entry = new Upstream(neighbor);
+    deviceIds[entries.size()] = (char) neighbor.getId();
     entries.add(entry);
     return entry;
   }
@@ -115,6 +122,19 @@ public final class UpstreamTable {
 
   private void clearGradient(long nowUs) {
     entries.forEach(entry -> entry.setGradientCost(Upstream.NO_PATH, nowUs));
+  }
+
+  private int findLeastUsefulIndex(long nowUs) {
+    int leastIndex = 0;
+    double leastUtility = Double.POSITIVE_INFINITY;
+    for (int index = 0; index < entries.size() && leastUtility > 0; index++) {
+      double utility = getUtility(entries.get(index), nowUs);
+      if (utility < leastUtility) {
+        leastIndex = index;
+        leastUtility = utility;
+      }
+    }
+    return leastIndex;
   }
 
   private double getUtility(Upstream entry, long nowUs) {
