@@ -52,6 +52,67 @@ Together they would give 0.69. **The remaining lever is the protocol:** a night 
 - JFR put 3.3% in `SimulatedDisk.startSync`. `perf` shows nothing there: JFR seems to attribute samples in dispatch stubs to an unrelated frame.
 - Not writing the history looked like a gain. The writer and the checker are 0.5%.
 
+## Second round: cache misses
+
+**The target of 0.65 is still missed, and no gain showed above the noise.** The base is 440f09df. Figures are wall-clock CPU time on one core of the same machine, at a load average near 40.
+Night 9001 was cut to 10 s and crisis 9 to 13 s. Their histories are byte-identical with all changes below. Neither 4f563c45 nor a whole night was run.
+
+A C program measured the machine: a dependent load takes 22 ns within 512 KB, 146 ns within 2 MB and 170 to 260 ns within 32 MB. Independent loads take 36 ns each, so only about five overlap.
+A node's wake-up costs 22 µs, the radio included. Similar runs took 86 and 163 s a few minutes apart, so each pair below ran at the same time on one core, once.
+
+| Build | Workload | Base, user s | New, user s |
+|---|---|---|---|
+| All changes | Night 9001 | 139 | 139 |
+| All changes | Crisis 9 | 167 | 172 |
+| The kept changes | Night 9001, 6 s of warm-up and 10 s | 156 | 152 |
+
+Each change's own share is from one JFR profile of night 9001 for each build, in percent of the base's main thread, scaled by code that did not change.
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| Upper bounds on shadowing and fading, from 9 KB of tables, exclude a frame's distant candidates before the 160 KB of exact tables are read | 7.6 | 3.9 | Yes. `perf` agrees: 5.6 to 2.4. |
+| `UpstreamTable` searches flat IDs, and rates each entry once in an eviction | 2.2 | 0.9 | Yes |
+| `SlowReceiver` sums the base load only behind a queue | 0.8 | 0.2 | Yes |
+| `Backbone` reads a neighbor's report only where it needs it | Not profiled | | Yes: it only moves an expression. |
+| A linked list for a device's arrivals | 4.4 | 2.9 | No |
+| `NeighborTable` holds the radio's list directly | 1.2 | 0.6 | No |
+| Flat keys in `Acknowledger` | 1.2 | 0.9 | No |
+| Range estimators by neighbor slot | 1.8 | 1.5 | No |
+| A stream cache of 128 slots, by hash | 1.5 | 1.3 | No |
+| `CommandTicks` keeps the last site's counter | 0.9 | 0.7 | No |
+| `TimerQueue` compares flat deadlines | 0.7 | 0.6 | No |
+
+These add up to 9 points, but the whole profile fell by only 6, and the pairs by nothing. A removed miss probably moves to the next reader of the object, or had overlapped another.
+The rejected rows add state for a gain that no pair confirms: [cheap-nights-flat-keys.patch](cheap-nights-flat-keys.patch), on 8e8c5036.
+
+### Prefetching
+
+[cheap-nights-prefetch.patch](cheap-nights-prefetch.patch), on 440f09df, finds the devices that wake within 50 µs and loads their objects level by level, by reflection, so that the misses overlap.
+One run drew a mode for each 1.5 ms of simulated time, which removes the machine's variation. Each row has about 250,000 wake-ups.
+
+| Objects loaded ahead | µs for each wake-up | Of that, prefetching |
+|---|---|---|
+| None | 22.0 | |
+| The link layer's and the sender's | 22.5 | 2.1 |
+| Also each message's handler and its fields | 22.4 | 2.9 |
+| Also the stream's | 23.3 | 4.1 |
+| The same, 120 µs ahead | 24.5 | 4.1 |
+| One more level of fields | 26.3 | 7.5 |
+
+It saves about what it costs. The guess was 25%, from ten overlapping loads.
+
+### The compiler
+
+The two compilers take 20% to 28% of a shortened night, and on one core its first 2 simulated seconds take 23 s. Night 9001 with 6 s of warm-up, run side by side:
+
+| Options | Without, user s | With, user s |
+|---|---|---|
+| `-Xbatch` | 96 | 112 |
+| `-Xbatch -XX:-TieredCompilation` | 96 | 132 |
+| No loop unrolling, peeling, unswitching, predication or range check elimination | 110 | 109 |
+
+What is left is `batch`, JDK 25 with compact headers (10% above), and fewer receptions.
+
 ## The limit of a join
 
 `tools/nights/join_limit.py` needs only the standard library, because a night's Nakagami shape is an integer. Against a version with NumPy and SciPy, on 6,700 routes of three venues, the median ratio is 1.00 and 98% are within 3%. Routes of nearly equal cost differ by up to 22%.
