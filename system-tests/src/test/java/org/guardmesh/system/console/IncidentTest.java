@@ -139,6 +139,25 @@ class IncidentTest extends VenueTestBase {
     jose.waitForCount("#talkgroup [value^=incident]", 0);
   }
 
+  @Test
+  void shouldLetAResponderInTroubleHearTheirOwnResponders() throws Exception {
+    Browser ben = openConsole(BEN);
+    Browser jose = openConsole(JOSE);
+    String firstId = venue.raiseEmergency(ANA, "fight");
+    venue.submit(CONTROL, "kind", "order", "type", firstId, "subject", "@2,4", "text", "Go");
+    ben.waitForHold();
+    ben.click("#orders [data-action=confirm]");
+    ben.waitForText("#talk", "on responders");
+
+    String secondId = venue.submit(BEN, "emergency", true, "position", Map.of("x_m", 60, "y_m", 0));
+    venue.submit(JOSE, "kind", "incident", "type", "on_way", "subject", secondId);
+
+    ben.waitForText("#own-emergencies", "José on the way");
+    jose.waitForText("#talk", "on responders");
+    jose.press("#talk");
+    ben.waitForText("#talk", "José on responders");
+  }
+
   private static void assertHeard(Browser talker, String button, String name, Browser... pages) {
     talker.press(button);
     talker.waitForText(button, "Speak now");

@@ -88,7 +88,7 @@ export class OwnIncidents {
       .reverse();
   }
 
-  /** Returns the IDs of the open alerts that the guard has answered, is sent to or has raised. */
+  /** Returns the IDs of the open alerts that the guard has raised, answered or is sent to, by rank. */
   #listAlertIds() {
     const { log, roster, device } = this.#session;
     const dispatches = log.getOpenOrders().filter(isDispatch);
@@ -100,16 +100,16 @@ export class OwnIncidents {
             answer.type === "cannot_go" && roster.findAuthorDeviceId(answer) === device.id,
         );
     return [
-      ...this.#listAnsweredIds(),
-      ...dispatches
-        .filter((dispatch) => roster.isAddressed(dispatch, device.id) && !hasDeclined(dispatch))
-        .map(({ type }) => type),
       ...log
         .getOpenEmergencies()
         .filter(
           (alert) => alert.sender === device.id || roster.findAuthorDeviceId(alert) === device.id,
         )
         .map(({ id }) => id),
+      ...this.#listAnsweredIds(),
+      ...dispatches
+        .filter((dispatch) => roster.isAddressed(dispatch, device.id) && !hasDeclined(dispatch))
+        .map(({ type }) => type),
       // The author of a routine report joins once somebody is sent.
       ...dispatches.map(({ type }) => type).filter((id) => id.startsWith(`${device.id}-`)),
     ];
