@@ -14,6 +14,16 @@ import org.junit.jupiter.api.Test;
  * Speech goes where the user chose, or nowhere, and a page says "Speak now" only if it is heard.
  */
 class SpeechDestinationTest extends StaffVenueTestBase {
+  private static final String LIST_OVERFLOWING_WARNINGS =
+      """
+      import("/ui/talk-button.js").then(({ REFUSAL_LABELS }) =>
+        [...document.querySelectorAll(".talk")].flatMap((button) =>
+          Object.values(REFUSAL_LABELS).filter((label) => {
+            button.dataset.state = "refused";
+            button.firstElementChild.textContent = label;
+            return button.scrollHeight > button.clientHeight || button.scrollWidth > button.clientWidth;
+          }).map((label) => `${button.id}: ${label}`)))""";
+
   private static final String MICROPHONE = "#live [data-slot=microphone]";
 
   @Test
@@ -157,6 +167,21 @@ class SpeechDestinationTest extends StaffVenueTestBase {
 
     wall.waitForText("#talkers", "Ana on emergency");
     handheld.waitForText("#talk", "Speak now");
+  }
+
+  @Test
+  void shouldFitEveryWarningIntoItsTalkButton() throws Exception {
+    Browser handheld = openConnectedConsole(ANA);
+    Browser wall = openConnectedConsole(CONTROL);
+    handheld.setViewport(new Browser.Viewport(360, 640));
+    wall.setViewport(Browser.LAPTOP);
+    venue.raiseEmergency(ANA, "help");
+    wall.click("#emergencies [data-action=select]");
+    wall.waitForCount("#talk-back", 1);
+
+    for (Browser page : List.of(handheld, wall)) {
+      assertThat((List<?>) page.evaluate(LIST_OVERFLOWING_WARNINGS)).isEmpty();
+    }
   }
 
   @Test

@@ -3,6 +3,7 @@ package org.guardmesh.system.console;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.guardmesh.system.console.ZoneVenue.ANA;
 import static org.guardmesh.system.console.ZoneVenue.CONTROL;
+import static org.guardmesh.system.console.ZoneVenue.DEV;
 import static org.guardmesh.system.console.ZoneVenue.EVE;
 
 import java.util.List;
@@ -33,6 +34,21 @@ final class StaffPagesTest extends VenueTestBase {
           SignInKey key = new SignInKey(CODE, authority.getRoster().getVenueId());
           authority.setStaff(List.of(new VenueAuthority.StaffMember(person, key, true)));
         });
+  }
+
+  @Test
+  void signInControlsTakeNoRoomFromAnOrder() throws Exception {
+    handheld.setViewport(new Browser.Viewport(360, 640));
+    venue.raiseEmergency(DEV, "fight");
+    venue.giveOrder("all", "Evacuate the east stand now. Use the nearest exit.");
+    handheld.waitForText("#nearby", "fight");
+    handheld.waitForCount("#sign-in", 1);
+    handheld.waitUntilUncovered("#orders [data-slot=origin]");
+
+    venue.call(EVE, "sign_in", "code", CODE);
+
+    handheld.waitForCount("#holder", 1);
+    handheld.waitUntilUncovered("#orders [data-slot=origin]");
   }
 
   @Test

@@ -6,7 +6,7 @@ import { describeTalkgroup } from "./labels.js";
 /** @import {Session} from "./session.js" */
 
 /** @type {Record<string, string>} */
-const REFUSAL_LABELS = {
+export const REFUSAL_LABELS = {
   busy: "Busy: wait",
   preempted: "Preempted by an emergency",
   time_limit: "Time limit: release and hold again",
