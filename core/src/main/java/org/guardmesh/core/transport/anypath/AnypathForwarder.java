@@ -463,9 +463,7 @@ public final class AnypathForwarder {
     Flow flow = part.flow;
     long limitUs =
         HoldOff.getLimitUs(
-            FlowRank.isVoice(chunk.getHeader().baseRank()) || chunk.getHeader().isUrgent()
-                ? HoldOff.URGENT
-                : HoldOff.ROUTINE,
+            HoldOff.selectLimits(chunk.getHeader()),
             link.getLoadMonitor().getUtilization(),
             part.cost,
             gradient.getCandidateCount(),

@@ -1,6 +1,9 @@
 package org.guardmesh.core.transport.anypath;
 
+import org.guardmesh.core.airtime.FlowClass;
+import org.guardmesh.core.airtime.FlowRank;
 import org.guardmesh.core.routing.gradient.AnypathCost;
+import org.guardmesh.core.transport.message.ChunkHeader;
 
 /** How long the receivers of a part wait, so that the one closest to command forwards it first. */
 final class HoldOff {
@@ -15,6 +18,9 @@ final class HoldOff {
 
   static final long MAX_US = 120_000;
   static final Limits ROUTINE = new Limits(40_000, MAX_US, 550_000, 50_000);
+
+  /** A pinned feed must be live at command, which a frame of over 500 ms is not. */
+  static final Limits PINNED = new Limits(40_000, 80_000, 380_000, 35_000);
 
   /** For voice, and for a keyframe that a screen waits for. */
   static final Limits URGENT = new Limits(25_000, 48_000, 280_000, 25_000);
@@ -43,6 +49,16 @@ final class HoldOff {
   /** Shortens the limit for a retry. The loss of the first attempt shows that receivers are few. */
   static long getRetryLimitUs(long limitUs) {
     return Math.min(limitUs, Math.max(MIN_RETRY_US, (long) (RETRY_SHARE * limitUs)));
+  }
+
+  static Limits selectLimits(ChunkHeader header) {
+    if (FlowRank.isVoice(header.baseRank()) || header.isUrgent()) {
+      return URGENT;
+    }
+    return FlowRank.getFlowClass(header.baseRank()) == FlowClass.PINNED_BASE
+            && header.getLayer() == 0
+        ? PINNED
+        : ROUTINE;
   }
 
   /** Returns the longest hold-off for a part of {@code ageUs} that a node of {@code cost} sends. */

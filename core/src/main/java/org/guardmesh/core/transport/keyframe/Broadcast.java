@@ -30,12 +30,17 @@ final class Broadcast {
   /** A repair of a keyframe delays all frames after it. */
   private static final double TREE_SHARE_FACTOR = 1.2;
 
+  /** A source sends at most this many times the chunk while no neighbor is complete. */
+  private static final double MAX_SOURCE_SHARE = 3;
+
   private final StreamParts parts;
   private final TreeRole tree;
   private final Chunk chunk;
   private final @Nullable NeighborRanks neighborRanks;
   private double share;
   private int sentCount;
+  private boolean hasCompleteNeighbor;
+  private boolean isTopUpDue;
   private boolean isFlooded;
   private long floodDueUs = Timer.NEVER;
   private long treeDueUs = Timer.NEVER;
@@ -80,7 +85,13 @@ final class Broadcast {
     }
   }
 
+  /** Neighbors that recode cannot complete each other until one has all of the source's symbols. */
   void onReport(Neighbor sender, int rank) {
+    hasCompleteNeighbor |= rank == chunk.getHeader().getSymbolCount();
+    isTopUpDue =
+        parts.state().isSource()
+            && !hasCompleteNeighbor
+            && sentCount < MAX_SOURCE_SHARE * chunk.getRank();
     if (neighborRanks != null) {
       neighborRanks.onReport(sender, rank);
     }
@@ -88,6 +99,7 @@ final class Broadcast {
 
   void onSent() {
     sentCount++;
+    isTopUpDue = false;
     treeDueUs = Timer.NEVER;
     if (neighborRanks != null) {
       neighborRanks.onSent(chunk.getRank());
@@ -121,8 +133,10 @@ final class Broadcast {
   /** More symbols than the rank would be dependent, so a share above 1 waits for the full rank. */
   private boolean isShareUnsent() {
     double targetCount = (chunk.isComplete() ? share : Math.min(1, share)) * chunk.getRank();
-    return sentCount + 1 <= targetCount
-        && chunk.getHeardCopyCount()
-            < (parts.timing().isCrowded() ? MAX_CROWD_COPY_COUNT : MAX_TREE_COPY_COUNT);
+    double maxCopyCount = parts.timing().isCrowded() ? MAX_CROWD_COPY_COUNT : MAX_TREE_COPY_COUNT;
+    // What a source overhears are its own symbols, recoded.
+    return isTopUpDue
+        || (sentCount + 1 <= targetCount
+            && (parts.state().isSource() || chunk.getHeardCopyCount() < maxCopyCount));
   }
 }

@@ -45,8 +45,14 @@ public final class KeyframeForwarder {
    */
   private static final int MAX_SHORT_PATH_COST = 8 * Neighbor.UNIT_COST;
 
+  /** Admission fills a path to a headroom of 0, where long chunks are still faster for guards. */
+  private static final double MIN_PATH_HEADROOM = -0.12;
+
   /** A symbol is made only when the radio is about to send it, so that its rank is current. */
   private static final long MAX_BACKLOG_US = 1_000;
+
+  /** The rank of a source is always current, and all others wait for it. */
+  private static final long MAX_SOURCE_BACKLOG_US = 3_000;
 
   /** A keyframe can overtake the announcement that ends its refusal by this much. */
   private static final long ANNOUNCEMENT_LAG_US = 100_000;
@@ -109,7 +115,7 @@ public final class KeyframeForwarder {
 
   /** Returns whether a corridor would take too much of the airtime that is left on its path. */
   public static boolean isPathLoaded(CommandGradient gradient) {
-    return gradient.getPathHeadroom().getHeadroom() < 0
+    return gradient.getPathHeadroom().getHeadroom() < MIN_PATH_HEADROOM
         && gradient.getCost(CommandPath.MESH) > MAX_SHORT_PATH_COST;
   }
 
@@ -233,6 +239,17 @@ public final class KeyframeForwarder {
             timing,
             new Corridor(chunk, gradient, timing),
             new Broadcast(parts, link, tree, chunk));
+    // A keyframe's chunks arrive in any order, so a request ends only with the keyframe after it.
+    for (ChunkTransfer other : transfers) {
+      if (other.getChunk().getHeader().sourceTimeUs() < chunk.getHeader().sourceTimeUs()) {
+        requestsByNeighbor
+            .values()
+            .removeIf(
+                request ->
+                    other.getChunk().getSequence() > request.keySequence()
+                        && other.getChunk().getCaptureUs() > request.timeUs() - FRESH_US);
+      }
+    }
     requestsByNeighbor.forEach(
         (neighbor, request) -> {
           if (nowUs - request.timeUs() < REQUEST_LIFETIME_US
@@ -240,9 +257,6 @@ public final class KeyframeForwarder {
             transfer.addPathHop(neighbor);
           }
         });
-    if (!chunk.getHeader().hasMore()) {
-      requestsByNeighbor.values().removeIf(request -> chunk.getSequence() > request.keySequence());
-    }
     transfers.add(transfer);
     transfers.sort(Comparator.comparingInt(other -> other.getChunk().getSequence()));
     timer.scheduleNoLaterThan(chunk.getExpiryUs());
@@ -310,8 +324,9 @@ public final class KeyframeForwarder {
 
   private void sendSymbol(ChunkTransfer transfer, long nowUs) {
     long backlogUs = link.getBacklogUs(TrafficClass.BASE_VIDEO);
-    if (backlogUs > MAX_BACKLOG_US) {
-      allowedUs = nowUs + backlogUs - MAX_BACKLOG_US * 3 / 4;
+    long maxBacklogUs = parts.state().isSource() ? MAX_SOURCE_BACKLOG_US : MAX_BACKLOG_US;
+    if (backlogUs > maxBacklogUs) {
+      allowedUs = nowUs + backlogUs - maxBacklogUs * 3 / 4;
       return;
     }
     Chunk chunk = transfer.getChunk();
@@ -324,11 +339,13 @@ public final class KeyframeForwarder {
     grant.chargeSymbol(symbol, recoding.isCommandBound());
     increment(MediaCounter.MEDIA_SYMBOLS_RECODED);
     sentUs = nowUs;
-    double gapCount =
-        parts.state().isSource()
-            ? SOURCE_GAP_FRAME_COUNT
-            : transfer.hasReceivers() ? RELAY_GAP_FRAME_COUNT : 0;
-    long gapUs = (long) (gapCount * Pacing.getFrameUs(timing, grant));
+    double relayGapUs =
+        transfer.hasReceivers() ? RELAY_GAP_FRAME_COUNT * Pacing.getFrameUs(timing, grant) : 0;
+    long gapUs =
+        (long)
+            (parts.state().isSource()
+                ? SOURCE_GAP_FRAME_COUNT * timing.getFullBurstUs(1)
+                : relayGapUs);
     allowedUs = nowUs + 1 + gapUs * 3 / 4 + context.getRandom().nextLong(gapUs / 2 + 1);
     update(transfer, nowUs);
   }

@@ -127,7 +127,7 @@ final class Receiver {
   }
 
   boolean hasFailed(long nowUs) {
-    return lag >= FAILED_LAG
+    return lag >= Math.min(FAILED_LAG, MAX_LAG + partCount)
         && nowUs - stalledSinceUs > STALL_ANSWER_COUNT * timing.getAnswerTimeoutUs(ANSWER_US);
   }
 

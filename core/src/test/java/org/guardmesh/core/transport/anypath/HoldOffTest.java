@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import org.guardmesh.core.airtime.FlowClass;
+import org.guardmesh.core.airtime.FlowRank;
 import org.guardmesh.core.routing.gradient.AnypathCost;
+import org.guardmesh.core.transport.message.ChunkHeader;
 import org.junit.jupiter.api.Test;
 
 class HoldOffTest {
@@ -69,5 +72,25 @@ class HoldOffTest {
 
   private static long getLimitUs(double load, int cost, long ageUs) {
     return HoldOff.getLimitUs(HoldOff.ROUTINE, load, cost, CROWD_COUNT, ageUs);
+  }
+
+  @Test
+  void onlyTheBaseLayerOfAPinnedFeedAimsAtALiveAge() {
+    assertThat(selectLimits(FlowClass.PINNED_BASE, 0).ageBudgetUs()).isLessThan(500_000);
+    assertThat(selectLimits(FlowClass.PINNED_BASE, 1)).isEqualTo(HoldOff.ROUTINE);
+    assertThat(selectLimits(FlowClass.EMERGENCY_BASE, 0)).isEqualTo(HoldOff.ROUTINE);
+  }
+
+  private static HoldOff.Limits selectLimits(FlowClass flowClass, int layer) {
+    return HoldOff.selectLimits(
+        new ChunkHeader(
+            FlowRank.getFrameLevel(layer, 0),
+            0,
+            1,
+            false,
+            false,
+            false,
+            0,
+            FlowRank.create(flowClass, 1, 1)));
   }
 }

@@ -8,11 +8,14 @@ import static org.guardmesh.core.transport.TransportFixture.SIBLING_ID;
 import static org.guardmesh.core.transport.TransportFixture.UPSTREAM_ID;
 
 import java.util.List;
+import org.guardmesh.core.airtime.FlowClass;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.transport.Stream;
+import org.guardmesh.core.transport.StreamWriter;
 import org.guardmesh.core.transport.TestChunk;
 import org.guardmesh.core.transport.TransportFixture;
 import org.guardmesh.core.transport.coding.ErasureCode;
+import org.guardmesh.core.transport.message.MediaProfile;
 import org.guardmesh.core.transport.message.RankReport;
 import org.guardmesh.core.transport.message.Recoding;
 import org.guardmesh.core.transport.message.Symbol;
@@ -60,6 +63,35 @@ class KeyframeForwarderTest {
     node.runForMs(100);
 
     assertThat(node.takeMessages(Symbol.class)).isEmpty();
+  }
+
+  @Test
+  void hopOfARequestForwardsAChunkThatTheKeyframesLastOneHasOvertaken() {
+    stream.onKeyframeRequest(node.link.findNeighbor(Medium.RADIO, DOWNSTREAM_ID), 0);
+    TestChunk last = node.createChunk(FEED, 0, SEQUENCE + 1, 2, true);
+    node.sendSymbols(UPSTREAM_ID, last, 0);
+    node.sendChunk(keyframe);
+    node.runForMs(50);
+
+    assertThat(node.takeMessages(Symbol.class))
+        .anyMatch(symbol -> symbol.getBurst().chunk().sequence() == SEQUENCE);
+  }
+
+  @Test
+  void sourceContinuesUntilOneNeighborIsComplete() {
+    StreamWriter writer = node.transport.open(MediaProfile.VIDEO, FlowClass.BASE, "vp8");
+    long id = writer.getStream().getId();
+    writer.getStream().expectViewers(false);
+    writer.append(0, node.context.getNowUs(), List.of(keyframe.getData()), true, false, false, 0);
+    node.runForMs(50);
+    assertThat(node.takeMessages(Symbol.class)).hasSize(PART_COUNT + 1);
+
+    for (int rank : new int[] {5, 6, PART_COUNT, 6}) {
+      node.send(DOWNSTREAM_ID, new RankReport(id, 0, rank, RankReport.NO_CORRIDOR, 0));
+      node.runForMs(10);
+    }
+
+    assertThat(node.takeMessages(Symbol.class)).hasSize(2);
   }
 
   @Test
