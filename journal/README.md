@@ -64,6 +64,7 @@ A file's name starts with the bug's ID, if it has one. The ID's prefix is not it
 - [pins](design/pins.md): Merging pins.
 - [preview-api](design/preview-api.md): Previews between the node and its clients.
 - [crowd-forwarding](design/crowd-forwarding.md): Forwarding to command in a crowd.
+- [evacuation](design/evacuation.md): Where an evacuation's airtime goes, and routing and trees in a moving crowd.
 
 ### Links and routing
 
