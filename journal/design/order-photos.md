@@ -39,6 +39,7 @@ which keeps a floor of 3% and waits for every pause. Its frames are metered as e
 | `match-night-photo` without confirmations, seed 1 | The backbone | 1.04 s | 1.82 s | 2.06 s | 15,333 | not run, 3 of 3 |
 | `match-night-photo`, seed 2 | The backbone | 1.03 s | 2.13 s | 3.67 s | 16,082 | not run, 3 of 3 |
 | The same | **Every holder** | 0.83 s | 1.54 s | 1.72 s | 17,192 | not run, 3 of 3 |
+| `match-night-photo`, seed 3, not tuned on | **Every holder** | 0.87 s | 1.65 s | 1.79 s | 17,762 | not run, 3 of 3 |
 | `panic-wall`, photo at 9 s of 19 | The backbone | 0.97 s | 2.04 s | 2.06 s | 1,810 | 9, 9 |
 | The same | **Every holder** | 0.72 s | 1.52 s | 1.90 s | 1,991 | 9, 9 |
 | `panic-crush`, photo at 20 s of 30 | The backbone | 1.92 s | 5.02 s | 9.95 s | 2,356 | 1, 1 |
