@@ -81,6 +81,43 @@ Roll call takes 5 to 10 s. With a change sent in two periodic reports, the map's
 and a wider radius in areas that many guards leave: 41 m and 69%, on six other nights and with a later estimator. **I did not measure these three separately.** The musters' guards run at up to 5 m/s, so 8 s are 40 m.
 Sending every move at once would fix it, and would spend airtime in the crisis. Only open emergencies get that.
 
+## Moves do not wait for beacons
+
+The map's error was nearly all delay: the devices had 5 m where it had 20. A joint solver on the screens would get the same late reports, so I again did not build it. Every changed position is now an urgent report, which replaced the early report.
+
+| Map's p90 and coverage | Muster of 290 guards | Walking, 204 guards | Roll call's share of the muster's time on air |
+|---|---|---|---|
+| Before | 20.5 m, 82% | 10.2 m, 91% | 1.07% |
+| Urgent, with a timeout of 0.9 s | 13.4 m, 94% | 6.8 m, 94% | 2.49% |
+| With the usual timeout of 1.65 s, and a change from 12 m at most (chosen) | 12.6 m, 96% | | 2.18% |
+
+The short timeout expired before an acknowledgement's repetition, and made duplicates. A test over 12 hops then found two more delays: any batch postponed the next urgent one, and a periodic report that first saw a change sent it slowly.
+On unseen nights the map then had 6.5 m walking and 13.2 m in a muster.
+
+`idle-field` was 2.08% busy, against 1.93% before. I nearly added a higher threshold for urgent reports, but roll call's airtime had only gone from 1.11 to 1.20 s of 36. The rest was gradient adverts and link state, from other changes.
+
+## A muster without signal strength
+
+A replay showed two causes. When the channel saturated, every beacon seemed to come from far away, and a crowd drifted 45 m in 12 s. Before that, the estimates of a crowd scattered twice as widely as the crowd.
+
+| Device's p90, replayed | 900 guards | 290 guards |
+|---|---|---|
+| Before | 43.0 | 17.3 |
+| Keep the estimate above 75% utilization | 19.0 | |
+| Move halfway to the mean of the displaced neighbors | 25.2 | |
+| Both (chosen) | 13.9 | 14.0 |
+| Both, with a weight of 0.3 and smoothing over time | 15.6 | |
+
+An unseen night gave 11.4 m, and 20.2 m on the map. The cost is that an emergency on a saturated channel can carry an older position.
+
+## Open venues without signal strength are not solved
+
+With an exponent of 3.0, standing guards had 18.5 m. Only 72% of the guards were anchors before anybody moved, because the scale had not converged. The crowd's mean adds about 1.6 m there for guards at their posts.
+**A faster calibration is the obvious fix, and I rejected it.** A gain of 4/(n+4) gave 97% anchors and took guards at their posts from 12.0 to 6.5 m, but the two musters above went from 14 to 24 and 32 m. A scale that is too small had been
+hiding a bias in crowds. A venue converges within minutes even at the slow gain, so **real musters may be worse than these nights, whose warm-up is seconds.** That bias is the next thing to find.
+
+Walking in a corridor 20 m wide stayed at 11.4 to 13.4 m under seven changes of the windows, the lag and the overlap's weight. Its estimates collapse to the center line.
+
 ## What still fails
 
 - **A group that moves as a block** keeps its neighbors, and believes for about 8 s that it is at its posts. Coverage is then near 0. No local measurement tells it from the rest of the venue moving.

@@ -141,8 +141,7 @@ public final class LocationService {
     if (locator == null || !locator.getPost().equals(self.post())) {
       locator = new Locator(self.post());
     }
-    locator.update(neighbors, utilization);
-    Position point = locator.findPosition();
+    Position point = locator.update(neighbors, utilization) ? locator.findPosition() : null;
     velocity = point == null ? Velocity.ZERO : velocityEstimator.addSample(nowUs / 1e6, point);
     if (point != null && self.role() == Role.GUARD) {
       estimate = createEstimate(point, locator.getRadiusM());

@@ -66,6 +66,9 @@ final class Locator {
   private static final double ANCHOR_VARIANCE_SHARE = 0.25;
   private static final double RADIUS_PER_UTILIZATION = 0.2;
 
+  /** Above this, lost beacons are collisions, and say nothing about distance. */
+  private static final double MAX_LOSS_UTILIZATION = 0.75;
+
   private static final int MIN_CALIBRATION_COUNT = 4;
 
   /** At a venue's edge, an estimate and a scale that is learned from it would drift together. */
@@ -134,9 +137,16 @@ final class Locator {
     return position == null ? null : new LocationAdvert(depth, position, (int) Math.round(radiusM));
   }
 
-  /** Updates the estimate from {@code neighbors}, which are in ascending order of range. */
-  void update(List<RangeEstimator> neighbors, double utilization) {
+  /**
+   * Updates the estimate from {@code neighbors}, which are in ascending order of range.
+   *
+   * @return false if the channel is too busy to measure, and nothing has changed
+   */
+  boolean update(List<RangeEstimator> neighbors, double utilization) {
     Mode mode = !neighbors.isEmpty() && neighbors.get(0).hasSignal() ? WITH_SIGNAL : WITHOUT_SIGNAL;
+    if (mode.equals(WITHOUT_SIGNAL) && utilization > MAX_LOSS_UTILIZATION) {
+      return false;
+    }
     List<RangeEstimator> voters = selectVoters(neighbors);
     boolean isPostConfirmed = isPostConfirmedBy(voters);
     List<Reference> anchors = new ArrayList<>();
@@ -144,7 +154,7 @@ final class Locator {
     if (references.isEmpty() || neighbors.size() < mode.minNeighborCount()) {
       clearPosition();
       depth = isPostConfirmed ? 0 : LocationAdvert.NO_ANCHOR;
-      return;
+      return true;
     }
     Solution solution = solveBestLevel(references, anchors.size());
     position = solution.position();
@@ -167,7 +177,10 @@ final class Locator {
     }
     if (radiusM > MAX_RADIUS_M) {
       clearPosition();
+    } else if (mode.equals(WITHOUT_SIGNAL) && depth == LocationAdvert.NO_ANCHOR) {
+      position = CrowdPrior.applyPrior(position, neighbors);
     }
+    return true;
   }
 
   private void clearPosition() {

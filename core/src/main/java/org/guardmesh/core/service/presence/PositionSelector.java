@@ -1,5 +1,6 @@
 package org.guardmesh.core.service.presence;
 
+import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.service.alert.AlertApi.ReportedPosition;
 import org.guardmesh.core.service.location.LocationService;
 import org.guardmesh.core.service.location.Velocity;
@@ -19,17 +20,20 @@ final class PositionSelector {
   /** Two estimates of a standing guard rarely differ by more than this many radii. */
   private static final double MAX_DEVIATION_RADII = 1.2;
 
+  /** A crowd's radius is wide, but its guards' estimates move little. */
+  private static final double MAX_DEVIATION_M = 12;
+
   private static final double MAX_RADIUS_FACTOR = 2;
 
   /** A change is in this many reports, because a moving crowd loses many. */
   private static final int CHANGE_REPORT_COUNT = 4;
 
-  private static final long MIN_EARLY_INTERVAL_US = 3_000_000;
   private static final long MIN_URGENT_INTERVAL_US = 2_000_000;
 
   private final LocationService location;
   private @Nullable PositionUpdate lastSent;
   private long lastSentUs;
+  private long nextUrgentUs = Timer.DISTANT_PAST_US;
   private int reportsUntilPosition;
   private int remainingChangeCount;
 
@@ -43,31 +47,22 @@ final class PositionSelector {
     if (position == null) {
       return null;
     }
-    if (hasChanged(position, nowUs)) {
-      remainingChangeCount = CHANGE_REPORT_COUNT;
-    }
-    if (--reportsUntilPosition > 0 && remainingChangeCount == 0 && !hasOpenEmergency) {
+    boolean isChanged = hasChanged(position, nowUs);
+    if (--reportsUntilPosition > 0
+        && remainingChangeCount == 0
+        && !isChanged
+        && !hasOpenEmergency) {
       return null;
     }
     remainingChangeCount = Math.max(0, remainingChangeCount - 1);
     reportsUntilPosition = position.isFromMesh() ? ESTIMATE_PERIOD : FIX_PERIOD;
-    return recordUpdate(position, false, nowUs);
+    return recordUpdate(position, isChanged, nowUs);
   }
 
-  /** Returns whether the next periodic report is to be sent now, because the device has moved. */
-  boolean isEarlyReportDue(long nowUs) {
-    ReportedPosition position = location.findPosition();
-    return position != null
-        && nowUs - lastSentUs >= MIN_EARLY_INTERVAL_US
-        && hasChanged(position, nowUs);
-  }
-
-  /** Returns the position for an additional report during an emergency, if it needs one. */
+  /** Returns the position for an additional report, if a screen would otherwise misplace it. */
   @Nullable PositionUpdate selectUrgent(long nowUs) {
     ReportedPosition position = location.findPosition();
-    return position != null
-            && nowUs - lastSentUs >= MIN_URGENT_INTERVAL_US
-            && hasChanged(position, nowUs)
+    return position != null && nowUs >= nextUrgentUs && hasChanged(position, nowUs)
         ? recordUpdate(position, true, nowUs)
         : null;
   }
@@ -76,6 +71,7 @@ final class PositionSelector {
     Velocity velocity = position.isFromMesh() ? location.getVelocity() : Velocity.ZERO;
     lastSent = new PositionUpdate(position, velocity, isUrgent);
     lastSentUs = nowUs;
+    nextUrgentUs = isUrgent ? nowUs + MIN_URGENT_INTERVAL_US : nextUrgentUs;
     if (isUrgent || !velocity.equals(Velocity.ZERO)) {
       remainingChangeCount = CHANGE_REPORT_COUNT;
     }
@@ -90,7 +86,8 @@ final class PositionSelector {
     ReportedPosition predicted = lastSent.velocity().predictPosition(sent, 0, 0);
     int minRadiusM = Math.min(position.radiusM(), sent.radiusM());
     return position.position().level() != sent.position().level()
-        || position.position().getDistanceM(predicted.position()) > MAX_DEVIATION_RADII * minRadiusM
+        || position.position().getDistanceM(predicted.position())
+            > Math.min(MAX_DEVIATION_M, MAX_DEVIATION_RADII * minRadiusM)
         || Math.max(position.radiusM(), sent.radiusM()) > MAX_RADIUS_FACTOR * minRadiusM;
   }
 }

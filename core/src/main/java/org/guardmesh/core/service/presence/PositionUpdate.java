@@ -13,7 +13,8 @@ import org.guardmesh.core.wire.WireWriter;
  * The position in a {@link Report}. One with a radius is rounded to a compact form, and one without
  * has the exact form, which the stored roll call of every release uses.
  *
- * @param isUrgent whether it follows a moving emergency, so that its report waits for no beacon
+ * @param isUrgent whether a screen misplaces the device without it, so that its report waits for no
+ *     beacon
  */
 record PositionUpdate(ReportedPosition position, Velocity velocity, boolean isUrgent) {
   static final int MAX_SOURCE_BYTES = 16;

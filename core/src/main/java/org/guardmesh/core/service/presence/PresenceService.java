@@ -160,12 +160,9 @@ public final class PresenceService {
   }
 
   private void onLocationUpdated() {
-    PositionUpdate position =
-        hasOpenEmergency.getAsBoolean() ? positionSelector.selectUrgent(context.getNowUs()) : null;
+    PositionUpdate position = positionSelector.selectUrgent(context.getNowUs());
     if (position != null) {
       forwarder.submit(createReport(position, null));
-    } else if (positionSelector.isEarlyReportDue(context.getNowUs())) {
-      submitOwnReport();
     }
   }
 

@@ -68,6 +68,10 @@ record Report(
     return timeUs - createdUs >= MAX_AGE_US;
   }
 
+  boolean isUrgent() {
+    return position != null && position.isUrgent();
+  }
+
   @Nullable PositionUpdate getPositionAt(long timeUs) {
     return position == null ? null : position.addAge((timeUs - createdUs) / 1000);
   }

@@ -9,6 +9,7 @@ import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.routing.Router;
 import org.guardmesh.core.routing.aggregation.Batch;
 import org.guardmesh.core.routing.aggregation.BatchForwarder;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * Moves reports towards command.
  *
  * <p>A small batch and its retransmissions are part of radio beacons, which costs no frames. A
- * large batch, and one that waits too long for a beacon or an acknowledgement, goes by unicast.
+ * large batch, an urgent one, and one that waits too long for a beacon or an acknowledgement, goes
+ * by unicast.
  */
 final class ReportForwarder extends BatchForwarder<Report> implements LinkLayer.BeaconSource {
   private static final long MAX_HOLD_US = BatchAcknowledger.MAX_DELAY_US;
@@ -29,6 +31,9 @@ final class ReportForwarder extends BatchForwarder<Report> implements LinkLayer.
   private static final long MAX_OWN_HOLD_US = 4_000_000;
 
   private static final long LAN_HOLD_US = 320_000;
+
+  /** Urgent reports that follow one within this time share a batch. */
+  private static final long URGENT_INTERVAL_US = 250_000;
 
   /** Allows for two retransmissions in beacons. */
   private static final long RADIO_TIMEOUT_US = 3 * MAX_HOLD_US;
@@ -41,6 +46,9 @@ final class ReportForwarder extends BatchForwarder<Report> implements LinkLayer.
 
   private final Counters<PresenceCounter> counters;
   private final BatchAcknowledger acknowledger;
+
+  /** The last or the next flush for urgent reports. */
+  private long urgentFlushUs = Timer.DISTANT_PAST_US;
 
   /** Creates a forwarder that passes every report that reaches command to {@code collector}. */
   ReportForwarder(
@@ -76,13 +84,19 @@ final class ReportForwarder extends BatchForwarder<Report> implements LinkLayer.
 
   @Override
   protected long getRadioTimeoutUs(Neighbor nextHop, List<Report> items) {
-    return isOwnOnly(items) ? MAX_OWN_HOLD_US : RADIO_TIMEOUT_US;
+    return isOwnOnly(items) && items.stream().noneMatch(Report::isUrgent)
+        ? MAX_OWN_HOLD_US
+        : RADIO_TIMEOUT_US;
   }
 
   @Override
   protected long getHoldUs(Report report) {
-    if (report.position() != null && report.position().isUrgent()) {
-      return 0;
+    if (report.isUrgent()) {
+      long nowUs = context.getNowUs();
+      if (nowUs > urgentFlushUs) {
+        urgentFlushUs = Math.max(nowUs, urgentFlushUs + URGENT_INTERVAL_US);
+      }
+      return urgentFlushUs - nowUs;
     }
     Neighbor nextHop = gradient.getNextHop();
     if (nextHop == null || nextHop.getMedium() != Medium.RADIO) {

@@ -158,6 +158,27 @@ class LocationServiceTest {
   }
 
   @Test
+  void shouldReportAMoveOverTwelveHopsWithoutWaitingForBeacons() {
+    addDevice(WALKER, Role.GUARD, new Position(0, 0), new Position(0, 0));
+    for (int index = 1; index <= 12; index++) {
+      Position post = new Position(12 * index, 0);
+      addDevice(index < 12 ? index : SCREEN, index < 12 ? Role.GUARD : Role.SCREEN, post, post);
+    }
+    bootAll();
+    setFix(WALKER, new Position(0, 0), 1);
+    network.runForMs(20_000);
+
+    for (int moveIndex = 1; moveIndex <= 5; moveIndex++) {
+      Position fix = new Position(0, 40 * moveIndex);
+      setFix(WALKER, fix, 1);
+      // The device compares its position once a second.
+      network.runForMs(1300);
+      assertThat(findContactPosition().position()).isEqualTo(fix);
+      network.runForMs(2000);
+    }
+  }
+
+  @Test
   void shouldWidenThePositionsOfAnAreaThatManyGuardsLeave() {
     CrowdMotion motion = new CrowdMotion();
     ReportedPosition before = new ReportedPosition(TARGET, "mesh", 0, 4, List.of());
