@@ -97,6 +97,7 @@ A file's name starts with the bug's ID, if it has one. The ID's prefix is not it
 - [durable-assignments](design/durable-assignments.md): Assignments across crashes, disk faults and absences.
 - [revocation](design/revocation.md): Revoking a device.
 - [incidents](design/incidents.md): Incidents.
+- [responders-talkgroup](design/responders-talkgroup.md): The responders' talkgroup.
 - [location](design/location.md): Locating guards from the mesh.
 - [console](design/console.md): The console. Continued in [console-redesign](design/console-redesign.md).
 - [console-redesign](design/console-redesign.md): Rebuilding the console around items and open state.

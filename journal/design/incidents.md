@@ -85,5 +85,20 @@ emergencies on the scripted node, on two cores that other work shared, at a load
 | Script and layout of one click, without video | 45 ms | |
 | The same after the change below | 36 ms | |
 
-Two thirds was layout, twice: the overflow cue measured the panel, the dispatch list then changed it, and the input guard measured again. The cue now comes last. The first two rows
-predate that. The goal of 100 ms is therefore not shown for a full wall, and needs a run on idle cores.
+Two thirds was layout, twice: the overflow cue measured the panel, the dispatch list then changed it, and the input guard measured again. The cue now comes last.
+
+**I blamed the busy host, and was wrong.** On two cores without other work, the median was still 150 to 200 ms, and all 12 tiles were blank. A profile found five causes. Each row has
+the median and worst of 16 clicks, and includes the rows above it.
+
+| Change | 12 feeds | Live tiles | No video |
+|---|---|---|---|
+| None | 217, 509 ms | 0 | 151, 275 ms |
+| A budget for converting pictures; the input guard measures after the frame; the roll call and the map's summary skip unchanged data; the banner animates opacity | 191, 471 ms | 12 | about 76 ms, in a script |
+| No `:has()` on the body or a panel | 53, 102 ms | 12 | 41, 85 ms |
+
+I did not measure the second row's changes one by one. Together they cut the idle page's thread from 23% to 10% of a core. The largest cause was invisible in the script profile: `body:has(> #suspended...) > *`, a rule
+for handhelds in a shared style sheet, and the incident panel's `:has()` rules made each change of `hidden` recalculate styles. That time fell from 1.4 to 0.28 s for the 16 clicks. With four live feeds, clicks took 56 and 85 ms.
+Those clicks were bare input events. `captureCrush`, whose driver also runs scripts in the page and which starts clicking sooner, gave 66 and 128 ms, 84 and 173 ms, and 86 and 199 ms beside two simulations. Twelve feeds saturate the two cores, and no larger machine was measured.
+
+The blank tiles were a collapse. Every frame was converted to RGB, the queue grew past the deadline, the tiles said "delayed or lost", and the failover started other cameras and workers. A tile now skips
+pictures beyond its share, and a picture that is late because of the decoder says "this page is too slow", which causes no failover. Dropping further angles on a slow screen was the alternative. I rejected it on paper, because screens would then differ in what they show and hear.

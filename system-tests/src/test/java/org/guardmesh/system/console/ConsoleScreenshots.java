@@ -64,6 +64,7 @@ class ConsoleScreenshots {
       wall.type("#incident-text", "Barrier is down, medics called\n");
       wall.waitForCount("#notes li", 1);
       wall.evaluate("document.querySelector('#detail-body').scrollTop = 0");
+      wall.waitForCount(".feed[data-state=live]", 12);
       wall.saveScreenshot(OUTPUT_DIRECTORY.resolve("wall-incident.png"));
       wall.setViewport(new Browser.Viewport(1280, 720));
       wall.click("#enlarge-detail");

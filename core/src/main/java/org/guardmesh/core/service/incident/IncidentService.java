@@ -18,12 +18,14 @@ import org.guardmesh.core.service.alert.record.ChainId;
 import org.guardmesh.core.service.alert.record.RecordId;
 
 /**
- * Checks the drafts that change incidents. It keeps an {@link IncidentTable} of the alert log: a
- * screen always, to end the dispatches of closed incidents, and any other device only when a client
- * asks. It sends no message of its own.
+ * Checks the drafts that change incidents. It keeps an {@link IncidentTable} of the alert log, and
+ * on a screen ends the dispatches of closed incidents. It sends no message of its own.
  */
 public final class IncidentService {
   private static final long POLL_INTERVAL_US = 500_000;
+
+  /** Other devices poll only so that their own emergency finds no backlog. */
+  private static final long IDLE_POLL_INTERVAL_US = 10_000_000;
 
   /** A backlog is read in pages with pauses, so that it does not delay the node's media. */
   private static final long BACKLOG_INTERVAL_US = 5000;
@@ -65,9 +67,7 @@ public final class IncidentService {
     this.alerts = alerts;
     isScreen = context.getConfig().role() == Role.SCREEN;
     timer = context.createTimer(this::onTimer);
-    if (isScreen) {
-      timer.scheduleAt(context.getNowUs() + POLL_INTERVAL_US);
-    }
+    timer.scheduleAt(context.getNowUs() + POLL_INTERVAL_US);
   }
 
   /** Returns the incidents of the records that this device has read, oldest first. */
@@ -152,10 +152,8 @@ public final class IncidentService {
   }
 
   private void scheduleRead() {
-    if (isScreen || hasBacklog) {
-      timer.scheduleNoLaterThan(
-          context.getNowUs() + (hasBacklog ? BACKLOG_INTERVAL_US : POLL_INTERVAL_US));
-    }
+    long intervalUs = isScreen ? POLL_INTERVAL_US : IDLE_POLL_INTERVAL_US;
+    timer.scheduleNoLaterThan(context.getNowUs() + (hasBacklog ? BACKLOG_INTERVAL_US : intervalUs));
   }
 
   private void readPage() {

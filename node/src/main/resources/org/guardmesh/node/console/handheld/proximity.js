@@ -78,7 +78,7 @@ export function describeDistance(session, entry) {
   const distance = `about ${Math.round(distanceM)}\u00a0m`;
   const isDirectionKnown = !isByPost && radiusM > 0 && distanceM > radiusM;
   return [
-    distance + (isByPost ? " if at post" : formatRadiusSuffix(radiusM)),
+    distance + formatRadiusSuffix(radiusM) + (isByPost ? " if at post" : ""),
     isDirectionKnown ? formatDirectionSuffix(origin, target) : "",
     formatLevelDifference(levelCount),
     entryPosition?.radius_m ? formatLandmarkSuffix(session, target) : "",

@@ -162,5 +162,5 @@ export function createDispatch(session, state, orderForm) {
 /** @param {NearbyGuard} guard */
 function describeDistance({ basis, distance_m, hop_count, radius_m }) {
   if (basis === "hops") return formatCount(Number(hop_count), "radio hop");
-  return `${Math.round(distance_m)} m${basis === "post" ? " if at post" : formatRadiusSuffix(radius_m)}`;
+  return `${Math.round(distance_m)} m${formatRadiusSuffix(radius_m)}${basis === "post" ? " if at post" : ""}`;
 }
