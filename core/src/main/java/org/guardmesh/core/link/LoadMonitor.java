@@ -48,6 +48,7 @@ public final class LoadMonitor {
   private final Host host;
   private final CollisionMeter collisions = new CollisionMeter();
   private final DispersionMeter dispersion = new DispersionMeter();
+  private final DriverWindow driverWindow = new DriverWindow();
 
   /** Null while the radio reports its busy time. */
   private @Nullable ForeignLoadEstimator estimator;
@@ -150,6 +151,10 @@ public final class LoadMonitor {
     return collisions.isCollapsed(host.getTimeUs())
         && contenderCount >= CROWD_NEIGHBOR_COUNT
         && contenderCount / slowAvailableShare > MIN_COLLAPSE_CONTENTION;
+  }
+
+  DriverWindow getDriverWindow() {
+    return driverWindow;
   }
 
   /** Estimates how many devices share the channel with this node. */

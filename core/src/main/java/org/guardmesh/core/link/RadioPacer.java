@@ -7,7 +7,7 @@ import org.guardmesh.core.wire.Message;
 /**
  * Keeps about {@link #TARGET_US} of airtime in the radio's queues. It reads the queue lengths where
  * the driver reports them, and otherwise assumes that the queues drain in the time that other
- * senders leave.
+ * senders leave, within a {@link DriverWindow}.
  */
 public final class RadioPacer implements Pacer {
   /** Enough for back-to-back frames between two wake-ups. */
@@ -54,9 +54,8 @@ public final class RadioPacer implements Pacer {
   @Override
   public long getWaitUs(TrafficClass trafficClass, long nowUs) {
     long aheadUs = getQueuedAheadUs(trafficClass, nowUs);
-    return aheadUs < TARGET_US
-        ? 0
-        : Math.min(MAX_WAIT_US, (long) ((aheadUs - REFILL_US) / getDrainShare()));
+    long drainUs = aheadUs < TARGET_US ? 0 : (long) ((aheadUs - REFILL_US) / getDrainShare());
+    return Math.min(MAX_WAIT_US, Math.max(drainUs, getWindowWaitUs(trafficClass, nowUs)));
   }
 
   @Override
@@ -66,6 +65,7 @@ public final class RadioPacer implements Pacer {
     historyUs[getHistoryIndex(index, sentCounts[index]++)] = (short) (frameUs + Airtime.ACCESS_US);
     queuedUs[index] += frameUs + Airtime.ACCESS_US;
     load.onSent(frameUs, nowUs);
+    load.getDriverWindow().onSent(trafficClass, nowUs);
   }
 
   @Override
@@ -73,7 +73,14 @@ public final class RadioPacer implements Pacer {
     long fullFrameUs = (long) Airtime.getFrameUs(Host.MAX_DATAGRAM_BYTES) + Airtime.ACCESS_US;
     long channelUs =
         getQueuedAheadUs(trafficClass, nowUs) + queuedBytes * fullFrameUs / Message.MAX_BODY_BYTES;
-    return (long) (channelUs / getDrainShare());
+    return Math.max((long) (channelUs / getDrainShare()), getWindowWaitUs(trafficClass, nowUs));
+  }
+
+  private long getWindowWaitUs(TrafficClass trafficClass, long nowUs) {
+    long waitUs = load.getDriverWindow().getWaitUs(trafficClass, nowUs);
+    return waitUs > 0 && host.getRadioQueueLength(trafficClass.getAccessClass()) == Host.UNAVAILABLE
+        ? waitUs
+        : 0;
   }
 
   /** Frames of lower classes do not count, because the radio lets a higher class overtake them. */

@@ -140,6 +140,9 @@ final class Receiver {
             && echoes.applyTo(sender, deviceId, bootIdHigh, datagram.getTimestampUs(), nowUs);
     Beacon beacon = datagram.findMessage(Beacon.TYPE);
     boolean isFresh = sender.onDatagram(datagram, beacon, address, airtimeUs, signalDbm, nowUs);
+    if (medium == Medium.RADIO) {
+      load.getDriverWindow().onHeard(sender.clock.getAccessDelayUs(), nowUs);
+    }
     if (hasEcho && isFresh && medium == Medium.RADIO) {
       latency.onRoundTrip(sender.clock.getBestRoundTripUs(datagram.getTimestampUs(), nowUs));
     }
