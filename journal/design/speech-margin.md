@@ -56,8 +56,10 @@ Admitting more still serves no more: a limit of 0.42 without margins served 36 t
 ## A false jam without interface signals
 
 On nights 108 and 117, a node at the edge of the traffic measured a dispersion of 3.5 with a mesh share of 0.03 to 0.12. The spacing was its busy neighbors', but it read as a jam.
-A panic's alerts then counted as a burst on a jammed channel, and the node's notice suspended all media around it for 2.6 s. A burst now suspends media at once only if the neighbors' mean utilization is over 0.7, or most frames collide.
-At 0.5 it still happened on night 108. The false estimate itself remains: `DispersionMeter` cannot tell a sender's hidden mesh neighbors from foreign traffic.
+A panic's alerts then counted as a burst on a jammed channel, and the node's notice suspended all media around it for 2.6 s. A burst now suspends media at once only if the neighbors' mean utilization is over 0.5, or most frames collide.
+It still happens at times on night 108, but with 0.7, and with an exemption for a node that catches up, `chaos-920579` and `chaos-7002090` missed alerts.
+The same confirmation lets a jam act at the first overdue report: 7 of 7 runs of those scenarios pass with both rules, against 6 without.
+The false estimate itself remains: `DispersionMeter` cannot tell a sender's hidden mesh neighbors from foreign traffic.
 
 ## The pinned late fight
 

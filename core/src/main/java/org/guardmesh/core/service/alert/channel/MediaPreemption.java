@@ -10,7 +10,6 @@ import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
-import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.platform.TokenBucket;
 import org.guardmesh.core.service.alert.AlertCounter;
 import org.guardmesh.core.service.alert.channel.LagTracker.LinkState;
@@ -42,8 +41,8 @@ public final class MediaPreemption {
   /** About a quarter of the frames are lost on such a link, even on an idle channel. */
   private static final int POOR_LINK_COST = 3 * Neighbor.UNIT_COST;
 
-  /** Below this, a burst has room beside the media, or a single node has mistaken it for a jam. */
-  private static final double BURST_UTILIZATION = 0.7;
+  /** Below this, alerts have room beside the media, or a single node has mistaken it for a jam. */
+  private static final double FULL_UTILIZATION = 0.5;
 
   private static final long SUSPENSION_US = 700_000;
 
@@ -74,7 +73,6 @@ public final class MediaPreemption {
   private long beaconNoticeUntilUs;
   private long expectedCount;
   private long expectedSinceUs;
-  private long catchUpUntilUs = Timer.DISTANT_PAST_US;
 
   public MediaPreemption(NodeContext context, LinkLayer link) {
     this.context = context;
@@ -93,9 +91,7 @@ public final class MediaPreemption {
     if (ownCount >= expectedCount) {
       expectedSinceUs = nowUs;
       expectedCount = neighborCount;
-      if (neighborCount - ownCount >= BURST_RECORD_COUNT) {
-        catchUpUntilUs = nowUs + BURST_PERIOD_US;
-      }
+
     } else if (nowUs - expectedSinceUs > OVERDUE_US) {
       onOwnLag(neighbor, neighborCount - ownCount, link.getLoadMonitor().isSaturated());
     }
@@ -121,17 +117,17 @@ public final class MediaPreemption {
     onOwnLag(peer, missingCount, link.getLoadMonitor().isJammed());
   }
 
-  /**
-   * Notes a burst of records on a crowded channel. Some are certain to become overdue, unless the
-   * burst is this node's own catch-up.
-   */
+  /** Notes a burst of records on a crowded channel, of which some are certain to be overdue. */
   public void onCrowdBurst() {
-    if (context.getNowUs() < catchUpUntilUs) {
-      onOverdue(context.getDeviceId(), BURST_RECORD_COUNT, LinkState.GOOD, true);
-    } else if (link.getLoadMonitor().isCollapsed()
-        || link.getLoadMonitor().getSharedUtilization() > BURST_UTILIZATION) {
+    if (isChannelFull()) {
       suspendAround(FlowClass.VOICE, true);
     }
+  }
+
+  /** Without interface signals, one node's estimate of a jam needs this confirmation. */
+  private boolean isChannelFull() {
+    LoadMonitor load = link.getLoadMonitor();
+    return load.isCollapsed() || load.getSharedUtilization() > FULL_UTILIZATION;
   }
 
   /** Notes that {@code deviceId} lacks {@code lagCount} records, some of them overdue. */
@@ -149,7 +145,8 @@ public final class MediaPreemption {
             busyShare,
             context.getNowUs());
     // Here even a catch-up cannot pass beside media, and a second report may take seconds.
-    if (load.isSeverelyJammed() && lagCount <= LagTracker.MAX_LAG_COUNT) {
+    if ((load.isSeverelyJammed() || (isJammed && isChannelFull()))
+        && lagCount <= LagTracker.MAX_LAG_COUNT) {
       firstClass = FlowClass.VOICE;
     }
     if (firstClass != null) {
