@@ -48,6 +48,9 @@ public final class KeyframeForwarder {
   /** Admission fills a path to a headroom of 0, where long chunks are still faster for guards. */
   private static final double MIN_PATH_HEADROOM = -0.12;
 
+  /** Symbols that queue at slow receivers only displace their other datagrams. */
+  private static final int QUEUE_DELAY_DIVISOR = 16;
+
   /** A symbol is made only when the radio is about to send it, so that its rank is current. */
   private static final long MAX_BACKLOG_US = 1_000;
 
@@ -346,6 +349,7 @@ public final class KeyframeForwarder {
             (parts.state().isSource()
                 ? SOURCE_GAP_FRAME_COUNT * timing.getFullBurstUs(1)
                 : relayGapUs);
+    gapUs = Math.max(gapUs, grant.getQueueingDelayUs() / QUEUE_DELAY_DIVISOR);
     allowedUs = nowUs + 1 + gapUs * 3 / 4 + context.getRandom().nextLong(gapUs / 2 + 1);
     update(transfer, nowUs);
   }

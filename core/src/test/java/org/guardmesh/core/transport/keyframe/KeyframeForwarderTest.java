@@ -95,6 +95,19 @@ class KeyframeForwarderTest {
   }
 
   @Test
+  void queueAtTheReceiversSpacesTheSymbols() {
+    node.sendChunk(keyframe);
+    for (int index = 0; index < 100; index++) {
+      node.airtime.onSymbolDelay(200_000);
+    }
+
+    requestSymbols(PART_COUNT);
+    node.runForMs(20);
+
+    assertThat(node.takeMessages(Symbol.class)).hasSizeBetween(1, 3);
+  }
+
+  @Test
   void silentRequesterIsNotPolled() {
     node.sendChunk(keyframe);
     requestSymbols(1);
