@@ -73,6 +73,8 @@ The worst talker's loss comes from four or five nights, and was not traced. The 
 
 ## What is left
 
+At 8cac266b, on seeds 1 to 5, `muster-anypath` passes on all, and `muster-keyframe` and `panic-crush` on two each. In `muster-keyframe`, the longest freeze is 2.1 to 3.6 s; those misses were not traced.
+
 - **A crowd carries three feeds and three talkers.** The first fight's viewers fail in the 2 to 3 s in which a fourth or fifth feed runs. Halving the allowance from the second feed on took the cuts from 604 to 318 failed guards, and from 6 to 25 of 30 visible tiles, together with a new hold-off.
 - **The gradient is noisy under load.** A sixth of the nodes' rounds raise their cost, by up to 10 transmissions at the far end, because adverts are lost at a thin cut. Parts then start new generations, or take a side corridor.
   A node could wait for a missing advert when the adverts that it has heard show no rise. That would delay the repair of a real break, and was not tried.
