@@ -62,6 +62,7 @@ A file's name starts with the bug's ID, if it has one. The ID's prefix is not it
 - [speech-on-demand](design/speech-on-demand.md): Speech goes to command only on demand.
 - [private-media](design/private-media.md): Keys for private media.
 - [pins](design/pins.md): Merging pins.
+- [pins-as-assignments](design/pins-as-assignments.md): Pins in the assignment table. Built, and not merged.
 - [preview-api](design/preview-api.md): Previews between the node and its clients.
 - [crowd-forwarding](design/crowd-forwarding.md): Forwarding to command in a crowd.
 - [evacuation](design/evacuation.md): Where an evacuation's airtime goes, and routing and trees in a moving crowd.

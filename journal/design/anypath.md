@@ -46,7 +46,7 @@ below three watched feeds in the venue, on uplinks, and for resent chunks. `Comm
 
 ## The roofline, and the miss
 
-The goal is 11 of 14 feeds, and the mandatory figure 7. [nights.md](../../docs/reference/nights.md#results) has the result.
+The goal is 11 of 14 feeds, and the minimum 7. [nights.md](../../docs/reference/nights.md#results) has the result.
 
 On overload nights a feed costs 7.5 path frames and 7.9 tree frames for each datagram, averaged over all offered feeds. At the bottleneck, trees take 49% of the mesh's
 airtime and the path 33%; beside command, 29% and 46%. Guards are live for 0.88 of the time and screens for 0.60, so the path is what runs out. The prototype's 8.7 of 10 had an

@@ -21,6 +21,8 @@ Under a jam an episode outlasts 3 s without a report, because few digests arrive
 **That wait was too long for a real jam.** A node rarely hears two digests of one neighbor there, so media yielded about 1 s later. With the [driver's window](outage-1-late-alerts-after-a-power-loss.md) too, the five alerts took 4.7, 4.7 and 5.05 s.
 The first report therefore counts again once the slow average of the available share is under 0.25; device 207 had 0.30 at that instant. With the window they then take 2.7, 2.6 and 3.3 s.
 
+The exemption for a node's own catch-up was [removed again](../../design/speech-margin.md#a-false-jam-without-interface-signals), and a jam on a channel that is over half utilized also acts at the first report.
+
 The false jam is not fixed: collided frames still read as foreign traffic.
 
 **Tests:** `MediaPreemptionTest.suspendsNothingForADeviceThatCatchesUp`, `suspendsNothingForTheBurstOfItsOwnCatchUp` and `pausesOnlyRoutineVideoFirstAndStopsNothing`.
