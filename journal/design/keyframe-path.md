@@ -42,6 +42,7 @@ The prototype flooded later keyframes among the tree's members, which was suspec
 | Takeover: failed viewers, % | 7.3 | 5.7 | 4.2 | 7.8* |
 
 No night broke a promise. The percentiles are pooled over all nights, and have no interval. None of these builds has the later changes to admission and to trees in a crowd.
+With those, 8cac266b had a join p99 of 290, a screens' p99 of 357 and a ratio of 3.9. The [last changes](#after-the-paired-nights) followed it.
 
 ## What each change gains
 
@@ -60,6 +61,20 @@ Whole nights cost too much for this, so these are cuts of the same venues. *Star
 | Pacing by the load | Crisis nights: emergency speech | 0.832 | 0.881 |
 
 The last two rows each include other changes of their builds. Before this work, the loaded sample took 37.8 s of airtime, and its screens' mean freeze was 378. So the keyframe path is faster, but frees no airtime.
+
+## After the paired nights
+
+Traces of whole nights found these. Each was measured only on the nights named, once.
+
+| Fault | Change | Before | After |
+|---|---|---|---|
+| Admission fills a path to a headroom of 0, so ordinary nights got short chunks. Guards' joins then need a pipeline for each chunk. A request also ended with a keyframe's last chunk, which can overtake the others. | Short chunks only below -0.12; a request ends with the next keyframe | Slowest mid-stream join of night 130: 479 | Join p99 of its first 18 s: 206 |
+| A source counted its neighbors' recoded symbols as copies, and stopped after 23 of 28. Under a jam, they then exchanged that rank for 1 s. | A source ignores copies, is not slowed by the load, and continues until one neighbor is complete | Crisis night 107, first 29 s: 100 failed guards, join p99 2,251 | 4; 1,366 |
+| A relay drops repairs while it has a backlog, so the chunks after a queued keyframe never arrived. | A new subscriber gets all chunks since the keyframe | `long-round-trip-joins`: 3 of 30 seeds fail (2 before this work) | 0 of 20 |
+| A pinned feed's hold-offs aimed at an age of 550, which is not live. | 380 for its base layer | Not measured alone | |
+| Symbols filled the queues of slow receivers, which lost probes. | The gap between symbols follows that queue | `CorridorRefusalTest`: `unreachable` for 5.6 s | Under 5 s on its 4 seeds, which may be chance |
+
+The base share of `overload-no-signals` is 0.506 on 8 seeds, against 0.511 before this work and a limit of 0.5. Three seeds miss it, which is as many as its test allows.
 
 ## What failed
 
@@ -85,6 +100,15 @@ Thread CPU time on one core of an AMD EPYC machine. A node with a phone runs wit
 | 48 | 20 | 1,495 | 69 and 4,364 |
 
 Checking a symbol's independence takes 1 to 8 us. The simulator charges the slower rate, 1.5 ns for each multiplied byte.
+
+Eight real node processes in a chain carried 27 keyframes of about 10 parts. In wall-clock time, from a cold start:
+
+| Operation | Count | p50, us | p90 | p99 | Longest | p50 for each byte, ns |
+|---|--:|--:|--:|--:|--:|--:|
+| Recoding a symbol | 6,125 | 14 | 26 | 222 | 4,572 | 1.4 |
+| Decoding a keyframe | 217 | 129 | 353 | 1,498 | 3,854 | 0.9 |
+
+Each node took 3.2% of a core. One of the 60 joins failed. Such a chain has no way around a shadowed link: in 8 simulated runs of it, 16 of 480 viewers failed, against 25 before this work.
 
 ## What stands in the way
 

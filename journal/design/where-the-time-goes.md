@@ -41,6 +41,21 @@ A guard raises an alert and starts the camera. The 150 nearest guards and the sc
 The four slowest viewers of each fight are screens, as before: they wait for the first keyframe to cross the venue. Neither change touched that path on an idle channel, and the figures are within the spread of the earlier ones.
 The threads' shares were not measured again, because no real processes ran at this size.
 
+## After the keyframe path
+
+The first 19 s of `match-night-field` at c6b04ec4, seed 1, simulated. See [keyframe-path.md](keyframe-path.md).
+
+| From a request to its first frame, ms | First fight | Second | Third |
+|---|---:|---:|---:|
+| Half of the viewers | 0 (cached) | 0 | 0 |
+| 90% | 25 | 63 | 48 |
+| 99% | 144 | 204 | 136 |
+| **The last** | **150** | **257** | **148** |
+| Long tail | 125 | 194 | 100 |
+| The last over the limit | 2.7 | 3.5 | 2.2 |
+
+The five slowest viewers of each fight are still screens, and the second fight is 312 m from them. The corridor's hops collide with each other, and pass a part every 4 to 6 ms. The threads' shares were not measured again.
+
 ## Method
 
 - Times are from each run's `history.jsonl`, of `./guardmesh sim` and `./guardmesh run`. Every promise held, and the emulator's lag p99 was at most 1.4 ms.
@@ -58,4 +73,4 @@ The threads' shares were not measured again, because no real processes ran at th
 
 ## What stands in the way
 
-Nothing was changed for speed. Twice the limit needs a faster first keyframe on the long path to command. Measuring that on processes needs enough machines that no node waits for a core.
+Twice the limit needs fewer collisions between the hops of the first keyframe's long path to command. Measuring that on processes needs enough machines that no node waits for a core.
