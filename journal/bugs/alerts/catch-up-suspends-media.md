@@ -25,4 +25,4 @@ The exemption for a node's own catch-up was [removed again](../../design/speech-
 
 The false jam is not fixed: collided frames still read as foreign traffic.
 
-**Tests:** `MediaPreemptionTest.suspendsNothingForADeviceThatCatchesUp`, `suspendsNothingForTheBurstOfItsOwnCatchUp` and `pausesOnlyRoutineVideoFirstAndStopsNothing`.
+**Tests:** `MediaPreemptionTest.suspendsNothingForADeviceThatCatchesUp` and `pausesOnlyRoutineVideoFirstAndStopsNothing`.

@@ -60,13 +60,13 @@ class VoiceAdmissionTest {
     assertThat(refusals).extracting(HistoryEvent.TalkRefused::reason).containsOnly("no_airtime");
     List<Integer> refusedIds = listRefusedIds(run);
     assertThat(refusedIds).allMatch(id -> id > COLUMN_SIZE && id <= 32);
-    assertThat(refusedIds).contains(27, 28, 29, 30, 31);
-    if (!refusedIds.containsAll(NEWEST_IDS)) {
+    assertThat(refusedIds).contains(27, 28, 29, 30, 31, 32);
+    if (refusedIds.size() < COLUMN_SIZE || !refusedIds.contains(26)) {
       assertThat(result.metrics().get("voice_share"))
           .as("voice_share, which must show that the spared talkers fit")
           .isGreaterThan(0.95);
     }
-    // Rank applies at each bottleneck, so a mild overload can spare a talker at a corner.
+    // Rank applies at each bottleneck, so a mild overload can spare talker 25 at the corner.
     if (refusedIds.stream().anyMatch(id -> id <= 22)) {
       assertThat(refusedIds).contains(25);
     }

@@ -15,6 +15,8 @@ import org.guardmesh.core.testing.TestNetwork;
 import org.guardmesh.core.transport.TestStream;
 import org.guardmesh.core.transport.message.ChunkHeader;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PlayoutTest {
   private static final int FRAME_MS = 33;
@@ -31,6 +33,7 @@ class PlayoutTest {
     private final TreeMap<Long, List<Runnable>> arrivals = new TreeMap<>();
     private final TreeMap<Long, Long> shownTimesMs = new TreeMap<>();
     private final Map<Long, byte[]> payloads = new HashMap<>();
+    private int keyframeChunkBytes = ChunkHeader.MAX_KEYFRAME_BYTES;
 
     /** Adds a frame that takes {@code delayMs}, and 30 ms more for each further 6,720 bytes. */
     void addFrame(int number, boolean isKeyframe, int byteCount, long delayMs) {
@@ -47,7 +50,7 @@ class PlayoutTest {
               payload);
       int firstSequence = nextSequences[layer];
       int sentByteCount = 0;
-      for (byte[] data : FrameChunks.split(frame, "vp8", ChunkHeader.MAX_KEYFRAME_BYTES)) {
+      for (byte[] data : FrameChunks.split(frame, "vp8", keyframeChunkBytes)) {
         int sequence = nextSequences[layer]++;
         long sentMs = (long) FRAME_MS * number + delayMs;
         arrivals
@@ -127,9 +130,11 @@ class PlayoutTest {
     assertThat(player.shownTimesMs.keySet()).containsExactly(0L, 4L, 20L, 24L);
   }
 
-  @Test
-  void heldFramesBridgeARepeatedLargeKeyframeAndTheDelayThenEnds() {
+  @ParameterizedTest
+  @ValueSource(ints = {ChunkHeader.MAX_BYTES, ChunkHeader.MAX_KEYFRAME_BYTES})
+  void heldFramesBridgeARepeatedLargeKeyframeAndTheDelayThenEnds(int keyframeChunkBytes) {
     Player player = new Player();
+    player.keyframeChunkBytes = keyframeChunkBytes;
     for (int number = 0; number <= 280; number += 4) {
       boolean isKeyframe = number == 0 || number == 60;
       // The frames after a keyframe queue behind it.
@@ -146,10 +151,14 @@ class PlayoutTest {
     assertThat(player.getShownAgeMs(280)).isEqualTo(10);
   }
 
-  @Property(tries = 100, seed = "1")
-  void everyBaseFrameThatArrivesInTimeIsShownWhateverTheOrder(@ForAll long seed) {
+  @Property(tries = 200, seed = "1")
+  void everyBaseFrameThatArrivesInTimeIsShownWhateverTheOrder(
+      @ForAll long seed, @ForAll boolean hasShortChunks) {
     SplittableRandom random = new SplittableRandom(seed);
     Player player = new Player();
+    if (hasShortChunks) {
+      player.keyframeChunkBytes = ChunkHeader.MAX_BYTES;
+    }
     int maxDelayMs = random.nextInt(2, 1_200);
     for (int number = 0; number < 120; number++) {
       boolean isLost = number % 4 != 0 && random.nextInt(5) == 0;

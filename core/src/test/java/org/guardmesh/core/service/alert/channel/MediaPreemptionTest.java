@@ -66,14 +66,6 @@ final class MediaPreemptionTest {
   }
 
   @Test
-  void suspendsNothingForTheBurstOfItsOwnCatchUp() {
-    preemptions.get(0).onNeighborAhead(links.get(0).getNeighbors().get(0), 10, 30);
-    preemptions.get(0).onCrowdBurst();
-
-    assertThat(isSuspended(airtimes.get(0), FlowClass.BASE)).isFalse();
-  }
-
-  @Test
   void pausesOnlyRoutineVideoFirstAndStopsNothing() {
     reportTwice(
         400, () -> preemptions.get(0).onOverdue(LAGGING_ID, 1, LagTracker.LinkState.GOOD, true));
