@@ -68,3 +68,6 @@ Reserving 0.2 at the nodes within three hops, as soon as the pin's admission is 
 With the narrow allowance, detection already takes about as long as the announcement. [speech-margin-pin-reservation.patch](speech-margin-pin-reservation.patch) applies to the commit that adds it.
 
 Forwarders dropped that feed's first frames as withdrawn, because they were captured before its refusal was announced. A refusal at a camera's start now withdraws nothing.
+
+A pin anywhere in the venue also narrowed the allowance at first, and shortened the detector's wait. On 11 takeover nights the served tiles then fell from 96 to 82% (-24 to -5), because the pinned keyframe alone stopped the third to fifth feed.
+That rule is deleted: panics and evacuations narrow the allowance through their speech and their crowd.

@@ -85,8 +85,8 @@ public final class CongestionMeter {
    * routine feeds leave all of it.
    */
   public double getAllowance(long rank) {
-    boolean isScarce = feeds.hasPin() || monitor.getContenderCount() > CROWD_CONTENDER_COUNT;
-    return getAllowance(rank, isScarce ? 1 : speechMargin / Thresholds.MAX_SPEECH_MARGIN);
+    boolean isCrowded = monitor.getContenderCount() > CROWD_CONTENDER_COUNT;
+    return getAllowance(rank, isCrowded ? 1 : speechMargin / Thresholds.MAX_SPEECH_MARGIN);
   }
 
   /** {@code scarcity}, from 0 to 1, is how much of the reserve other needs have claimed. */
@@ -328,10 +328,6 @@ public final class CongestionMeter {
   /** See {@link LoadMonitor#getSlowdown}. */
   double getSlowdown() {
     return Math.min(MAX_SLOWDOWN, monitor.getSlowdown());
-  }
-
-  boolean hasPin() {
-    return feeds.hasPin();
   }
 
   /** Returns whether a pinned feed passes here on a jammed channel. */

@@ -51,9 +51,7 @@ final class OverloadDetector {
         > nowUs
             - (isVoiceLate || meter.isJammed()
                 ? 0
-                : meter.getSpeechMargin() > 0 || meter.hasPin()
-                    ? SPEECH_PERSISTENCE_US
-                    : PERSISTENCE_US)) {
+                : meter.getSpeechMargin() > 0 ? SPEECH_PERSISTENCE_US : PERSISTENCE_US)) {
       return List.of();
     }
     // Stopping the best feed helps only voice, and stopping the best talker helps nobody.
