@@ -109,6 +109,8 @@ class ConsoleAcceptanceTest extends ChainTestBase {
 
     wall.hold("#orders [data-action=end]");
     wall.waitForCount("#orders li", 0);
+    handheld.waitForText("#orders", "Ended by control");
+    handheld.click("#orders button");
     handheld.waitForText("#alerts", "Ended by control");
   }
 
