@@ -29,6 +29,7 @@ A file's name starts with the bug's ID, if it has one. The ID's prefix is not it
 
 - [flow-controller](design/flow-controller.md): One owner for airtime.
 - [speech-margin](design/speech-margin.md): Speech in a panic: cheaper forwarding, and feeds that yield in time.
+- [first-camera-rank](design/first-camera-rank.md): An incident's first camera before further angles. Not merged.
 - [allocator](design/allocator.md): One allocator for airtime. Its deciding classes are superseded by [flow-controller](design/flow-controller.md).
 - [reservation](design/reservation.md): Admission by reservation. Its deciding classes are superseded by [flow-controller](design/flow-controller.md).
 - [termination](design/termination.md): Terminating flows on what happens, not on a prediction. Its deciding classes are superseded by [flow-controller](design/flow-controller.md).
