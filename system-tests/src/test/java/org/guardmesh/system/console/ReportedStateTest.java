@@ -184,7 +184,7 @@ class ReportedStateTest extends VenueTestBase {
 
     wall.type("#guard-search", "dev");
     wall.waitForText("#markers .approximate[data-state=guard] span", "Dev, 3 h ago");
-    wall.waitForText("#map-scale", "50 m");
+    wall.waitForText("#map-scale", "20 m");
     wall.click("#zoom-in");
     wall.click("#zoom-in");
     wall.waitForText("#map-scale", "10 m");
