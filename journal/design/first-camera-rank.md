@@ -37,3 +37,5 @@ the copy added tiles for incidents that a pin already covered. It also lacked th
 
 [first-camera-rank.patch](first-camera-rank.patch) applies to the commit that adds it. It runs `IncidentService` in every `MeshNode`, whose reads warm the alert log's cache, so `DiskFaultTest.keepsTheTimeOfArrivalOfARecordThatANeighborSupplies` needs another way to start cold.
 With it, `chaos-920579` and `chaos-7002090` also miss an alert's deadline, which [any perturbation can cause](../bugs/alerts/deadline-margin-in-a-jam.md).
+
+On crisis nights 21000 to 21053, each run once, it gained nothing that these scores show. With and without it, 16.5 and 14.5% of the screens failed, and panics had 97 and 98% of their tiles visible, and 0.94 and 0.97 of the worst talker's speech.

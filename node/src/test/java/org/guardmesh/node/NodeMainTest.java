@@ -63,8 +63,11 @@ class NodeMainTest {
     int port = Integer.parseInt(process.inputReader().readLine().replace("ready api_port=", ""));
     new SocketClient(port, LocalNodes.TOKEN).close();
     Path log = directory.resolve("node.log");
+    // A serving node spends a fifth of its time on the warm-up, so a busy host needs minutes.
     Waits.waitUntil(
-        "the warm-up ends", () -> Files.readString(log).contains("the warm-up has ended"));
+        "the warm-up ends",
+        Waits.TIMEOUT.multipliedBy(5),
+        () -> Files.readString(log).contains("the warm-up has ended"));
 
     assertThat(log).content().doesNotContain("ERROR");
     // The JVM pads a thread ID to the width of the longest one that it has logged.

@@ -12,7 +12,12 @@ public final class Waits {
   private Waits() {}
 
   public static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
-    long deadlineNs = System.nanoTime() + TIMEOUT.toNanos();
+    waitUntil(description, TIMEOUT, condition);
+  }
+
+  public static void waitUntil(String description, Duration timeout, Callable<Boolean> condition)
+      throws Exception {
+    long deadlineNs = System.nanoTime() + timeout.toNanos();
     while (!condition.call()) {
       if (System.nanoTime() > deadlineNs) {
         fail("timed out waiting until " + description);
