@@ -10,6 +10,7 @@
     <module>core</module>
     <module>emulator</module>
     <module>node</module>
+    <module>gateway</module>
     <module>lab</module>
     <module>cli</module>
     <module>ns3</module>
@@ -68,6 +69,11 @@
       <dependency>
         <groupId>org.guardmesh</groupId>
         <artifactId>guardmesh-node</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.guardmesh</groupId>
+        <artifactId>guardmesh-gateway</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -16,6 +16,10 @@
   <dependencies>
     <dependency>
       <groupId>org.guardmesh</groupId>
+      <artifactId>guardmesh-gateway</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.guardmesh</groupId>
       <artifactId>guardmesh-lab</artifactId>
     </dependency>
     <dependency>

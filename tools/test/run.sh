@@ -45,7 +45,7 @@ run_build() {
 
 run_simulated() {
   local module
-  for module in emulator node cli core lab; do
+  for module in emulator node gateway cli core lab; do
     start_tests simulated "$module" '!real-time'
   done
   start_job simulated-fuzz-corpus run_maven -Dquick -pl core surefire:test@fuzz
@@ -68,7 +68,7 @@ run_nights() {
 
 run_gate() {
   local module
-  for module in node lab cli system-tests; do
+  for module in node gateway lab cli system-tests; do
     start_real_time_tests gate "$module" gate
   done
   start_real_time_tests gate dist '!real-time'
@@ -76,7 +76,7 @@ run_gate() {
 
 run_release() {
   local module
-  for module in node lab cli; do
+  for module in node gateway lab cli; do
     start_real_time_tests release "$module" 'real-time & !gate'
   done
   wait_for_jobs # These start dozens of node processes, which would starve the browsers.

@@ -22,6 +22,9 @@
       <source>guardmesh.service</source>
     </file>
     <file>
+      <source>guardmesh-gateway.service</source>
+    </file>
+    <file>
       <source>guardmesh-radio@.service</source>
     </file>
     <file>

@@ -27,6 +27,7 @@ import picocli.CommandLine.Command;
       NodeCommand.class,
       RadioCommand.class,
       PhoneCommand.class,
+      GatewayCommand.class,
       DoctorCommand.class,
       PlanCommand.class,
       VenueCommand.class,

@@ -43,6 +43,8 @@ class ArchitectureTest {
         .definedBy(EMULATOR)
         .layer("node")
         .definedBy("org.guardmesh.node..")
+        .layer("gateway")
+        .definedBy("org.guardmesh.gateway..")
         .layer("lab")
         .definedBy("org.guardmesh.lab..")
         .layer("cli")
@@ -53,8 +55,21 @@ class ArchitectureTest {
         .mayNotAccessAnyLayer()
         .whereLayer("node")
         .mayOnlyAccessLayers("core")
+        .whereLayer("gateway")
+        .mayOnlyAccessLayers("core", "node")
         .whereLayer("lab")
         .mayOnlyAccessLayers("core", "emulator", "node")
+        .check(CLASSES);
+  }
+
+  @Test
+  void gatewayReachesANodeOnlyThroughItsApi() {
+    noClasses()
+        .that()
+        .resideInAPackage("org.guardmesh.gateway..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("org.guardmesh.node", "org.guardmesh.core.api..")
         .check(CLASSES);
   }
 

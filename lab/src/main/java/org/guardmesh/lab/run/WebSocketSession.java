@@ -3,20 +3,14 @@ package org.guardmesh.lab.run;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.codec.http.HttpClientCodec;
-import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
-import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.io.IOException;
@@ -39,6 +33,7 @@ import org.guardmesh.lab.client.LogEntry;
 import org.guardmesh.lab.client.NodeEvents;
 import org.guardmesh.lab.client.NodeSession;
 import org.guardmesh.node.api.MediaFrames;
+import org.guardmesh.node.client.ApiSocket;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +42,6 @@ import org.jspecify.annotations.Nullable;
 final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
     implements NodeSession {
   private static final ObjectMapper MAPPER = new ObjectMapper();
-  private static final int MAX_MESSAGE_BYTES = 8 << 20;
   private static final long HANDSHAKE_TIMEOUT_MS = 60_000;
 
   private final LongSupplier deviceClockUs;
@@ -68,33 +62,8 @@ final class WebSocketSession extends SimpleChannelInboundHandler<WebSocketFrame>
   }
 
   void connect(EventLoop loop, Endpoint endpoint) {
-    WebSocketClientProtocolConfig config =
-        WebSocketClientProtocolConfig.newBuilder()
-            .webSocketUri(endpoint.getSocketUri())
-            .generateOriginHeader(false)
-            .maxFramePayloadLength(MAX_MESSAGE_BYTES)
-            .handshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MS)
-            .sendCloseFrame(null)
-            .build();
     channel =
-        new Bootstrap()
-            .group(loop)
-            .channel(NioSocketChannel.class)
-            .handler(
-                new ChannelInitializer<>() {
-                  @Override
-                  protected void initChannel(Channel created) {
-                    created
-                        .pipeline()
-                        .addLast(
-                            new HttpClientCodec(),
-                            new HttpObjectAggregator(1 << 13),
-                            new WebSocketClientProtocolHandler(config),
-                            WebSocketSession.this);
-                  }
-                })
-            .connect(Endpoint.HOST, endpoint.port())
-            .channel();
+        ApiSocket.connect(loop, endpoint.getSocketUri(), HANDSHAKE_TIMEOUT_MS, this).channel();
   }
 
   /** Starts to pass the node's alerts, voice, probes and other events to {@code client}. */

@@ -48,6 +48,11 @@ public final class ApiClient {
     return origin + "/#token=" + token;
   }
 
+  /** Returns the URI of the node's WebSocket, with the token. */
+  public URI getSocketUri() {
+    return URI.create(origin.replaceFirst("^http", "ws") + "/api/v1/socket?token=" + token);
+  }
+
   /** Sends a GET to {@code path} under /api/v1, with {@code parameters} as its query. */
   public Map<String, Object> get(String path, Map<String, String> parameters) throws IOException {
     StringJoiner query = new StringJoiner("&", "?", "").setEmptyValue("");
