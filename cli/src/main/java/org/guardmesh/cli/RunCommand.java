@@ -59,7 +59,7 @@ final class RunCommand implements Callable<Integer> {
     Scenario scenario = scenarioOptions.readScenario();
     if (scenario.events().stream().anyMatch(Action.Simulated.class::isInstance)) {
       throw new InputException(
-          "the staff actions, flip_bit and fill_disk work only in guardmesh sim");
+          "the staff actions, flip_bit, fill_disk and trace_routes work only in guardmesh sim");
     }
     RunOptions options = new RunOptions(parseHosts(), keepsDisks, Map.of(), false);
     boolean isPassed =

@@ -85,7 +85,9 @@ final class ComponentSearch {
     }
     if (venue.stations().get(station).isWired()) {
       for (int other : wiredStations) {
-        join(station, other);
+        if (!reachability.isLanCut(station, other)) {
+          join(station, other);
+        }
       }
     } else if (uplinks.hasUsableCell(station)) {
       for (int relay : usableRelays) {

@@ -44,7 +44,10 @@ final class Lan<P> {
     receptions.clear();
     for (int member : members) {
       boolean isAddressed = destination == Network.BROADCAST || destination == member;
-      if (isAddressed && member != sender && reachability.canDeliver(sender, member)) {
+      if (isAddressed
+          && member != sender
+          && reachability.canDeliver(sender, member)
+          && !reachability.isLanCut(sender, member)) {
         receptions.add(member, Receptions.NO_SIGNAL);
       }
     }

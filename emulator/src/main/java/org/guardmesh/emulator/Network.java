@@ -275,6 +275,13 @@ public final class Network<P> {
     return partition;
   }
 
+  /** Makes the wired {@code stations} a LAN of their own. Their radios and uplinks still work. */
+  public Partition addLanPartition(int[] stations) {
+    Partition partition = new Partition(stations, false);
+    reachability.addLanPartition(partition);
+    return partition;
+  }
+
   public void removePartition(Partition partition) {
     reachability.removePartition(partition);
   }

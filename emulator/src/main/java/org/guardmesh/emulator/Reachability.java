@@ -8,6 +8,7 @@ import java.util.List;
 final class Reachability {
   private final PowerState[] states;
   private final List<Partition> partitions = new ArrayList<>();
+  private final List<Partition> lanPartitions = new ArrayList<>();
   private int version;
 
   Reachability(int stationCount) {
@@ -38,12 +39,26 @@ final class Reachability {
     version++;
   }
 
+  void addLanPartition(Partition partition) {
+    lanPartitions.add(partition);
+  }
+
   void removePartition(Partition partition) {
     partitions.remove(partition);
+    lanPartitions.remove(partition);
     version++;
   }
 
   boolean isCut(int sender, int receiver) {
+    return isBlocked(partitions, sender, receiver);
+  }
+
+  /** Returns whether two wired stations are on LANs that have no link between them. */
+  boolean isLanCut(int sender, int receiver) {
+    return isBlocked(lanPartitions, sender, receiver);
+  }
+
+  private static boolean isBlocked(List<Partition> partitions, int sender, int receiver) {
     for (int i = 0; i < partitions.size(); i++) {
       if (partitions.get(i).isBlocking(sender, receiver)) {
         return true;

@@ -109,6 +109,25 @@ class InfrastructureTest {
   }
 
   @Test
+  void lanPartitionCutsOnlyTheLanUntilItIsRemoved() {
+    Partition partition = network.addLanPartition(new int[] {RELAY});
+    harness.send(SCREEN, LinkType.LAN, RELAY, 10);
+    harness.send(RELAY, LinkType.LAN, Network.BROADCAST, 10);
+    harness.send(GUARD, LinkType.UPLINK, RELAY, 10);
+    harness.advanceBy(100_000);
+    assertThat(harness.deliveries)
+        .extracting(Harness.Delivery::linkType)
+        .containsExactly(LinkType.UPLINK);
+    assertThat(network.findMinorComponents()).contains(List.of(SCREEN));
+
+    network.removePartition(partition);
+    harness.send(RELAY, LinkType.LAN, Network.BROADCAST, 10);
+    harness.advanceBy(1000);
+    assertThat(harness.countDeliveries(SCREEN)).isEqualTo(1);
+    assertThat(network.findMinorComponents()).doesNotContain(List.of(SCREEN));
+  }
+
+  @Test
   void oneWayPartitionLetsItsMembersReceive() {
     network.addPartition(new int[] {SCREEN}, true);
     harness.send(RELAY, LinkType.LAN, SCREEN, 10);

@@ -159,6 +159,8 @@ public final class Checker implements HistorySink {
       connectivity.setComponents(components.groups(), timeMs);
     } else if (event instanceof HistoryEvent.Airtime airtime) {
       network.onAirtime(airtime.busyMean(), airtime.busyMax(), airtime.transmitMs(), timeMs);
+    } else if (event instanceof HistoryEvent.RouteTrace trace) {
+      network.onRouteTrace(trace);
     } else if (event instanceof HistoryEvent.Location sample) {
       location.onSample(sample);
     } else if (event instanceof HistoryEvent.End) {

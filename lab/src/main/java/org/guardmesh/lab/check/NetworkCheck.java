@@ -5,12 +5,15 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import org.guardmesh.lab.history.HistoryEvent.RouteTrace;
 
 /** The route, airtime and connectivity metrics. */
 final class NetworkCheck {
   final List<CheckResult.AirtimeSample> airtime = new ArrayList<>();
 
   private final Map<Pair, Probes> probesByPair = new HashMap<>();
+  private final List<RouteTrace> routeTraces = new ArrayList<>();
   private double transmitMs;
 
   private static final class Probes {
@@ -30,6 +33,10 @@ final class NetworkCheck {
     if (probes != null) {
       probes.arrivalsMs.add(timeMs);
     }
+  }
+
+  void onRouteTrace(RouteTrace trace) {
+    routeTraces.add(trace);
   }
 
   void onAirtime(double busyMean, double busyMax, double addedTransmitMs, double timeMs) {
@@ -56,6 +63,8 @@ final class NetworkCheck {
           }
         });
     findings.addDistribution("route_outage", outagesMs);
+    routeTraces.forEach(
+        trace -> findings.addWorstShare("route_share", measureTrace(trace, connectivity)));
 
     Share busyMean = new Share();
     Share busyMax = new Share();
@@ -76,5 +85,19 @@ final class NetworkCheck {
           connectivity.getEndMs());
     }
     findings.addShare("connected_share", connected);
+  }
+
+  private static Share measureTrace(RouteTrace trace, Connectivity connectivity) {
+    Predicate<Integer> isConnected =
+        target ->
+            connectivity
+                .getConnected(trace.device(), target)
+                .covers(trace.timeMs(), trace.timeMs());
+    long reachedCount = trace.reached().stream().filter(isConnected).count();
+    Share share = new Share();
+    share.add(
+        (double) reachedCount,
+        (double) (reachedCount + trace.missed().stream().filter(isConnected).count()));
+    return share;
   }
 }

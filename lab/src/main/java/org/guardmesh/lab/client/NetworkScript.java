@@ -13,6 +13,7 @@ import org.guardmesh.lab.history.HistorySink;
 import org.guardmesh.lab.scenario.Action;
 import org.guardmesh.lab.scenario.CellParameters;
 import org.guardmesh.lab.scenario.DeviceIds;
+import org.guardmesh.lab.scenario.Lan;
 import org.guardmesh.lab.scenario.Scenario;
 
 /**
@@ -49,6 +50,11 @@ public final class NetworkScript {
 
   /** Schedules the scenario's changes, and records nothing. */
   public void scheduleChanges() {
+    for (Lan lan : scenario.lans()) {
+      if (!lan.linked()) {
+        network.addLanPartition(getStations(lan.devices()));
+      }
+    }
     for (Action action : scenario.events()) {
       if (action instanceof Action.NetworkChange change) {
         scheduleAction(change);
@@ -96,10 +102,17 @@ public final class NetworkScript {
     if (change instanceof Action.Move move) {
       applyMove(move);
     } else if (change instanceof Action.Partition cut) {
-      Partition partition = network.addPartition(getStations(cut.devices()), cut.oneWay());
-      scheduleChange(
-          Scenario.toMicroseconds(cut.atS() + cut.durationS()),
-          () -> network.removePartition(partition));
+      scheduleRemoval(
+          network.addPartition(getStations(cut.devices()), cut.oneWay()),
+          cut.atS() + cut.durationS());
+    } else if (change instanceof Action.CutLan cut) {
+      Lan lan =
+          scenario.lans().stream()
+              .filter(each -> each.name().equals(cut.name()))
+              .findFirst()
+              .orElseThrow();
+      scheduleRemoval(
+          network.addLanPartition(getStations(lan.devices())), cut.atS() + cut.durationS());
     } else if (change instanceof Action.Jam jam) {
       network.jam(
           new Point(jam.xM(), jam.yM()),
@@ -113,6 +126,10 @@ public final class NetworkScript {
         network.setRelayKbps(station, relay.kbps());
       }
     }
+  }
+
+  private void scheduleRemoval(Partition partition, double timeS) {
+    scheduleChange(Scenario.toMicroseconds(timeS), () -> network.removePartition(partition));
   }
 
   private void applyMove(Action.Move move) {

@@ -206,7 +206,8 @@ public final class Experiment {
         events,
         require,
         Map.of(),
-        DeviceIds.NONE);
+        DeviceIds.NONE,
+        venue.lans());
   }
 
   private Outcome simulate(Scenario scenario) {

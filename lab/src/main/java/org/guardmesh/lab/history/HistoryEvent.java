@@ -55,6 +55,11 @@ public sealed interface HistoryEvent {
   @JsonTypeName("roll_call")
   record RollCall(double timeMs, int device, List<Integer> inContact) implements HistoryEvent {}
 
+  /** The simulator follows the routes from a device to the {@code reached} and {@code missed}. */
+  @JsonTypeName("route_trace")
+  record RouteTrace(double timeMs, int device, List<Integer> reached, List<Integer> missed)
+      implements HistoryEvent {}
+
   /** The camera starts. */
   @JsonTypeName("publish")
   record Publish(double timeMs, int device) implements HistoryEvent {}

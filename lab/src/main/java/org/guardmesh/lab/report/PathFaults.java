@@ -60,6 +60,10 @@ final class PathFaults {
           && isWithinRange(new Point(jam.xM(), jam.yM()), jam.radiusM())) {
         addLine(atS, "%.0f%% jam at (%.0f, %.0f)", 100 * jam.share(), jam.xM(), jam.yM());
       }
+    } else if (action instanceof Action.CutLan cut) {
+      if (isAtScreens && isConcurrent(atS, cut.durationS())) {
+        addLine(atS, "cut of the link to LAN %s", cut.name());
+      }
     } else if (isAtScreens && isConcurrent(atS, 0)) {
       if (action instanceof Action.Cell cell) {
         addLine(atS, "change of cell %s", cell.name());

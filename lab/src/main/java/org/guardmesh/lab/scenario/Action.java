@@ -67,6 +67,10 @@ public sealed interface Action {
   @JsonTypeName("roll_call")
   record RollCall(double atS, DeviceIds devices) implements Action {}
 
+  /** The routes from each device to {@code count} random others are followed, hop by hop. */
+  @JsonTypeName("trace_routes")
+  record TraceRoutes(double atS, DeviceIds devices, int count) implements Simulated {}
+
   /**
    * Each device, a guard, presses the emergency button, and cancels the emergency at {@code atS +
    * durationS}.
@@ -174,6 +178,10 @@ public sealed interface Action {
   @JsonTypeName("partition")
   record Partition(double atS, DeviceIds devices, double durationS, boolean oneWay)
       implements NetworkChange {}
+
+  /** Cuts the link between the LAN {@code name} and the others. */
+  @JsonTypeName("cut_lan")
+  record CutLan(double atS, String name, double durationS) implements NetworkChange {}
 
   /** Foreign traffic takes {@code share} of the airtime in a disc. */
   @JsonTypeName("jam")

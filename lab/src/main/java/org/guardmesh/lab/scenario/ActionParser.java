@@ -26,6 +26,8 @@ final class ActionParser {
   /** Keeps the trace's largest keyframe under the node's frame size limit. */
   private static final double MAX_KEYFRAME_SCALE = 9;
 
+  private static final int DEFAULT_TRACE_COUNT = 200;
+
   private enum Name {
     ALERT,
     PUBLISH,
@@ -38,6 +40,7 @@ final class ActionParser {
     WALL,
     ORDER,
     ROLL_CALL,
+    TRACE_ROUTES,
     MOVE,
     CRASH,
     PAUSE,
@@ -48,6 +51,7 @@ final class ActionParser {
     MOVE_GUARDS,
     SET_SUSPENDED,
     PARTITION,
+    CUT_LAN,
     JAM,
     CELL,
     RELAY,
@@ -57,12 +61,14 @@ final class ActionParser {
   private final List<Device> devices;
   private final DeviceSelector selector;
   private final List<String> cellNames;
+  private final List<String> lanNames;
   private final double scenarioDurationS;
 
-  ActionParser(List<Device> devices, List<Cell> cells, double scenarioDurationS) {
+  ActionParser(List<Device> devices, List<Cell> cells, List<Lan> lans, double scenarioDurationS) {
     this.devices = devices;
     this.selector = new DeviceSelector(devices);
     this.cellNames = cells.stream().map(Cell::name).toList();
+    this.lanNames = lans.stream().map(Lan::name).toList();
     this.scenarioDurationS = scenarioDurationS;
   }
 
@@ -90,6 +96,11 @@ final class ActionParser {
                   ? event.getInt("photo_bytes", MIN_PHOTO_BYTES, FootageService.MAX_PHOTO_BYTES)
                   : null);
       case ROLL_CALL -> new Action.RollCall(atS, getDevices(event, EnumSet.of(Role.SCREEN)));
+      case TRACE_ROUTES ->
+          new Action.TraceRoutes(
+              atS,
+              getDevices(event, ANY_ROLE),
+              event.getInt("count", 1, DeviceIds.MAX_ID, DEFAULT_TRACE_COUNT));
       case PUBLISH ->
           new Action.Publish(
               atS, getDevices(event, CLIENTS), getDurationS(event), getKeyframeScale(event));
@@ -166,6 +177,7 @@ final class ActionParser {
               getDevices(event, ANY_ROLE),
               getDurationS(event),
               event.getBoolean("one_way", false));
+      case CUT_LAN -> parseLanCut(atS, event);
       case JAM ->
           new Action.Jam(
               atS,
@@ -250,6 +262,14 @@ final class ActionParser {
         isRelative ? null : getPair(event, "toward_m"),
         isRelative ? null : event.getDouble("fraction", -10, 10),
         event.getDouble("scatter_m", 0, VenueFiles.MAX_COORDINATE_M, 0));
+  }
+
+  private Action parseLanCut(double atS, YamlMapping event) {
+    String name = event.getString("name");
+    if (!lanNames.contains(name)) {
+      throw event.createValueError("name", "one of the scenario's LANs " + lanNames);
+    }
+    return new Action.CutLan(atS, name, getDurationS(event));
   }
 
   private Action parseCellChange(double atS, YamlMapping event) {

@@ -50,6 +50,7 @@ public final class Metrics {
           "order_confirm_share",
           "photo_reach_share",
           "roll_call_share",
+          "route_share",
           "shed_inversion_s",
           "shed_inversion_total_s",
           "location_emergency_p90_m",

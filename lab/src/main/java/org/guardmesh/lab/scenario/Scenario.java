@@ -40,7 +40,29 @@ public record Scenario(
     List<Action> events,
     Map<String, Limit> require,
     Map<String, Limit> goal,
-    DeviceIds recorders) {
+    DeviceIds recorders,
+    List<Lan> lans) {
+
+  /** Creates a scenario with one LAN. */
+  public Scenario(
+      String name,
+      long seed,
+      double warmupS,
+      double durationS,
+      List<Device> devices,
+      List<Wall> walls,
+      RadioProfile radio,
+      Patrol patrol,
+      List<Cell> cells,
+      List<DeadZone> deadZones,
+      List<Action> events,
+      Map<String, Limit> require,
+      Map<String, Limit> goal,
+      DeviceIds recorders) {
+    this(
+        name, seed, warmupS, durationS, devices, walls, radio, patrol, cells, deadZones, events,
+        require, goal, recorders, List.of());
+  }
 
   public static long toMicroseconds(double seconds) {
     return Math.round(seconds * 1e6);
@@ -62,13 +84,13 @@ public record Scenario(
   public Scenario withRadio(RadioProfile newRadio) {
     return new Scenario(
         name, seed, warmupS, durationS, devices, walls, newRadio, patrol, cells, deadZones, events,
-        require, goal, recorders);
+        require, goal, recorders, lans);
   }
 
   public Scenario withSeed(long newSeed) {
     return new Scenario(
         name, newSeed, warmupS, durationS, devices, walls, radio, patrol, cells, deadZones, events,
-        require, goal, recorders);
+        require, goal, recorders, lans);
   }
 
   public Scenario withRecorders(DeviceIds newRecorders) {
@@ -86,13 +108,14 @@ public record Scenario(
         events,
         require,
         goal,
-        newRecorders);
+        newRecorders,
+        lans);
   }
 
   public Scenario withEvents(List<Action> newEvents) {
     return new Scenario(
         name, seed, warmupS, durationS, devices, walls, radio, patrol, cells, deadZones, newEvents,
-        require, goal, recorders);
+        require, goal, recorders, lans);
   }
 
   /** Returns each device's index in {@link #devices}, by ID. */

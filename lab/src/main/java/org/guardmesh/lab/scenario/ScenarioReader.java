@@ -1,11 +1,14 @@
 package org.guardmesh.lab.scenario;
 
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.emulator.Cell;
 import org.guardmesh.emulator.DeadZone;
@@ -45,6 +48,7 @@ public final class ScenarioReader {
   private static Scenario parseRoot(YamlMapping root, List<Device> devices, List<Wall> walls) {
     double durationS = root.getDouble("duration_s", 0.001, ActionParser.MAX_TIME_S);
     List<Cell> cells = parseCells(root);
+    List<Lan> lans = parseLans(root, devices);
     return new Scenario(
         root.getString("name"),
         root.has("seed") ? root.getLong("seed", Long.MIN_VALUE, Long.MAX_VALUE) : 1,
@@ -56,12 +60,40 @@ public final class ScenarioReader {
         root.getMapping("patrol", ScenarioReader::parsePatrol, Patrol.NONE),
         cells,
         root.getMappings("dead_zones", ScenarioReader::parseDeadZone),
-        root.getMappings("events", new ActionParser(devices, cells, durationS)::parseAction),
+        root.getMappings("events", new ActionParser(devices, cells, lans, durationS)::parseAction),
         root.getMapping("require", ScenarioReader::parseLimits, Map.of()),
         root.getMapping("goal", ScenarioReader::parseLimits, Map.of()),
         root.has("recorders")
             ? new DeviceSelector(devices).selectDevices(root, "recorders", Set.of(Role.SCREEN))
-            : DeviceIds.NONE);
+            : DeviceIds.NONE,
+        lans);
+  }
+
+  private static List<Lan> parseLans(YamlMapping root, List<Device> devices) {
+    Set<String> names = new HashSet<>();
+    Set<Integer> listedIds = new HashSet<>();
+    Set<Role> wiredRoles =
+        Arrays.stream(Role.values())
+            .filter(Role::isWired)
+            .collect(Collectors.toCollection(() -> EnumSet.noneOf(Role.class)));
+    return root.getMappings(
+        "lans",
+        fields -> {
+          Lan lan =
+              new Lan(
+                  fields.getString("name"),
+                  new DeviceSelector(devices).selectDevices(fields, "devices", wiredRoles),
+                  fields.getBoolean("linked", true));
+          if (!names.add(lan.name())) {
+            throw fields.createError("name", "the LAN " + lan.name() + " is already defined");
+          }
+          for (int id : lan.devices()) {
+            if (!listedIds.add(id)) {
+              throw fields.createError("devices", "device " + id + " is already on a LAN");
+            }
+          }
+          return lan;
+        });
   }
 
   private static List<Cell> parseCells(YamlMapping root) {

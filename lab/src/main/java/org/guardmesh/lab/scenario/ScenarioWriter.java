@@ -59,6 +59,9 @@ public final class ScenarioWriter {
     if (!scenario.recorders().ids().isEmpty()) {
       root.put("recorders", scenario.recorders());
     }
+    if (!scenario.lans().isEmpty()) {
+      root.put("lans", scenario.lans());
+    }
     root.put("events", scenario.events());
     root.put("require", scenario.require());
     root.put("goal", scenario.goal());

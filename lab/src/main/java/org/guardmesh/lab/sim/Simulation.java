@@ -107,6 +107,7 @@ public final class Simulation {
                         .toArray())
             .map(stations -> new Shard(scenario, stations, factory, network, script, history))
             .toList();
+    new RouteTracer(scenario, this, history).scheduleTraces();
   }
 
   /** Runs to the end of the scenario, and records the end event. */
