@@ -24,16 +24,17 @@ start_job() {
   job_pids+=($!)
 }
 
-# Waits for the running jobs, and prints their logs. report_failures sets the exit code.
+# Usage: wait_for_jobs [SKIPPED_NAME...]
+# Waits for the other running jobs, and prints their logs. report_failures sets the exit code.
+# shellcheck disable=SC2120 # Most callers skip no job.
 wait_for_jobs() {
   local index
   for index in "${!job_pids[@]}"; do
+    [[ " $* " != *" ${job_names[index]} "* ]] || continue
     wait "${job_pids[index]}" || failed_job_names+=("${job_names[index]}")
-    unset 'job_pids[index]'
     cat "$LOG_DIRECTORY/${job_names[index]}.log"
+    unset 'job_pids[index]' 'job_names[index]'
   done
-  job_names=()
-  job_pids=()
 }
 
 # Repeats the end of each failed job's log, and fails if there is one.
