@@ -48,7 +48,7 @@ public record EmulatorSettings(
         media,
         relayIds,
         file.getPath("emulator_signals", "signals"),
-        file.has("clock_origin_us") ? file.getLong("clock_origin_us", 0, 1L << 47) : 0,
+        file.has("clock_origin_us") ? file.getLong("clock_origin_us", -(1L << 47), 1L << 47) : 0,
         file.getDouble("clock_drift_ppm", -1_000, 1_000, 0),
         Math.round(file.getDouble("wall_clock_offset_ms", -1e12, 1e12, 0)));
   }
