@@ -108,16 +108,17 @@ class ReleaseArchiveIT {
   }
 
   @Test
-  void runsOnlyANodeWithAPhoneWithoutTheOptimizingCompiler() throws Exception {
+  void runsANodeWithoutTheOptimizingCompilerUnlessAnOptionSelectsIt() throws Exception {
     String script =
         """
         echo "$0" >compiler.conf
-        export GUARDMESH_JAVA_OPTS='-XX:+PrintFlagsFinal -version'
+        export GUARDMESH_JAVA_OPTS="$1 -XX:+PrintFlagsFinal -version"
         ./guardmesh node --config compiler.conf | grep TieredStopAtLevel
         """;
 
-    assertThat(runCommand("bash", "-ec", script, "phone_interface = usb0")).contains("= 1 ");
-    assertThat(runCommand("bash", "-ec", script, "# phone_interface = usb0")).contains("= 4 ");
+    assertThat(runCommand("bash", "-ec", script, "phone_interface = usb0", "")).contains("= 1 ");
+    assertThat(runCommand("bash", "-ec", script, "", "")).contains("= 1 ");
+    assertThat(runCommand("bash", "-ec", script, "", "-XX:TieredStopAtLevel=4")).contains("= 4 ");
   }
 
   private static void assertLaterStartUsesClassArchive(String config) throws Exception {

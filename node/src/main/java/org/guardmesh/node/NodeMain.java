@@ -88,8 +88,7 @@ public final class NodeMain {
     }
     Credentials credentials = CredentialsFile.read(settings.credentialsFile());
     settings.checkRole(credentials.getMember().role());
-    WarmUp warmUp = new WarmUp();
-    boolean needsWarmUp = emulator == null || warmUpUntilPowerOn(warmUp, powerOn);
+    boolean needsWarmUp = emulator == null || warmUpUntilPowerOn(powerOn);
     Network network =
         emulator == null
             ? new SystemNetwork(settings.interfaces())
@@ -107,7 +106,8 @@ public final class NodeMain {
               + "/");
       System.out.println("ready api_port=" + node.getApiPort());
       if (needsWarmUp) {
-        node.runAfter(WARM_UP_DELAY_MS, () -> scheduleWarmUpStep(node, warmUp));
+        node.runAfter(
+            WARM_UP_DELAY_MS, () -> scheduleWarmUpStep(node, new WarmUp(WarmUp.Length.SHORT)));
       }
       Thread watchdog =
           Watchdog.start(node::getIterationCount, Watchdog.DEFAULT_TIMEOUT_MS, EXIT_DEFECT);
@@ -168,11 +168,14 @@ public final class NodeMain {
   }
 
   /**
-   * Blocks until {@code powerOn} completes, and returns whether warm-up steps remain. The launcher
-   * starts a first boot's JVM ahead of time, and powers a restarted one on at once.
+   * Blocks until {@code powerOn} completes, and returns whether that interrupted the warm-up. The
+   * launcher starts a first boot's JVM ahead of time, and powers a restarted one on at once. The
+   * warm-up is long, because hundreds of nodes on shared cores cannot all compile during an
+   * incident.
    */
-  private static boolean warmUpUntilPowerOn(WarmUp warmUp, CompletableFuture<Boolean> powerOn) {
+  private static boolean warmUpUntilPowerOn(CompletableFuture<Boolean> powerOn) {
     initializeDrivers();
+    WarmUp warmUp = new WarmUp(WarmUp.Length.LONG);
     while (!powerOn.isDone()) {
       if (!runWarmUpStep(warmUp)) {
         System.out.println("standby");
@@ -180,6 +183,7 @@ public final class NodeMain {
         return false;
       }
     }
+    warmUp.close();
     return true;
   }
 

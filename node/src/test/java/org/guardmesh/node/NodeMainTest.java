@@ -57,6 +57,8 @@ class NodeMainTest {
     Path classLog = directory.resolve("classes.log");
 
     startJava(
+        "-XX:TieredStopAtLevel=1", // As under the launcher.
+        "-XX:+UseSerialGC",
         "-Xlog:class+init:file=" + classLog + ":tid",
         NodeMain.class.getName(),
         configFile.toString());

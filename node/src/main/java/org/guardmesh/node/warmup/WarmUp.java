@@ -27,12 +27,22 @@ public final class WarmUp implements AutoCloseable {
   private static final int DISCOVERY_MS = 3_000;
   private static final int TICK_MS = 20;
 
-  /** The screen's comes last. The third feed moves all three from custody transfer to anypath. */
-  private static final List<WarmUpClient.Script> SCRIPTS =
-      List.of(
-          new WarmUpClient.Script(1, List.of(DEVICE_COUNT), 0, true),
-          new WarmUpClient.Script(2, List.of(1), WarmUpClient.MEDIA_TICK_COUNT / 2, false),
-          new WarmUpClient.Script(DEVICE_COUNT, List.of(1, 2), 0, false));
+  /** The clients together get more alerts and frames than the JVM's compile threshold. */
+  public enum Length {
+    /** For the threshold of about 50 calls that the {@code guardmesh} launcher sets. */
+    SHORT(6, 50),
+
+    /** For the default of about 256 calls. */
+    LONG(30, 150);
+
+    private final int alertTickCount;
+    private final int mediaTickCount;
+
+    Length(int alertCount, int videoFrameCount) {
+      alertTickCount = alertCount * WarmUpClient.TICKS_PER_ALERT;
+      mediaTickCount = videoFrameCount * WarmUpClient.TICKS_PER_VIDEO_FRAME;
+    }
+  }
 
   /** What the clients received, which shows that the incident exercised each path. */
   record Result(int videoFrameCount, int voiceFrameCount, Set<String> eventNames) {}
@@ -41,10 +51,24 @@ public final class WarmUp implements AutoCloseable {
   private final VirtualRadio radio = new VirtualRadio();
   private final List<VirtualDevice> devices = new ArrayList<>();
   private final List<WarmUpClient> clients = new ArrayList<>();
+  private final Length length;
+
+  /** The screen's comes last. The third feed moves all three from custody transfer to anypath. */
+  private final List<WarmUpClient.Script> scripts;
+
   private int tick = -DISCOVERY_MS / TICK_MS;
 
+  public WarmUp(Length length) {
+    this.length = length;
+    scripts =
+        List.of(
+            new WarmUpClient.Script(1, List.of(DEVICE_COUNT), 0, true),
+            new WarmUpClient.Script(2, List.of(1), length.mediaTickCount / 2, false),
+            new WarmUpClient.Script(DEVICE_COUNT, List.of(1, 2), 0, false));
+  }
+
   Result getResult() {
-    return clients.get(SCRIPTS.size() - 1).getResult();
+    return clients.get(scripts.size() - 1).getResult();
   }
 
   long sumCounter(MediaCounter counter) {
@@ -52,19 +76,19 @@ public final class WarmUp implements AutoCloseable {
   }
 
   public boolean isFinished() {
-    return tick == WarmUpClient.TICK_COUNT;
+    return tick == length.alertTickCount + length.mediaTickCount;
   }
 
   /** Does a little of the work. It touches no file, and no socket but its own on loopback. */
   public void runStep() throws IOException {
     if (devices.isEmpty()) {
       bootDevices();
-    } else if (tick == 0 && clients.size() < SCRIPTS.size()) {
-      WarmUpClient.Script script = SCRIPTS.get(clients.size());
+    } else if (tick == 0 && clients.size() < scripts.size()) {
+      WarmUpClient.Script script = scripts.get(clients.size());
       clients.add(new WarmUpClient(devices.get(script.deviceId() - 1), loop, script, TALKGROUP));
     } else {
       if (tick >= 0) {
-        clients.forEach(client -> client.sendTick(tick));
+        clients.forEach(client -> client.sendTick(tick, length.alertTickCount));
         loop.runOnce(0);
         devices.forEach(VirtualDevice::requestPoll);
       }

@@ -40,15 +40,12 @@ final class WarmUpClient extends SimpleChannelInboundHandler<WebSocketFrame> {
   private static final int KEYFRAME_BYTES = 12_000;
   private static final int DELTA_FRAME_BYTES = 3_000;
   private static final int VOICE_FRAME_BYTES = 80;
-  private static final int TICKS_PER_VIDEO_FRAME = 2;
-  private static final int TICKS_PER_ALERT = 28;
-  private static final int TICKS_PER_JOIN = 30;
+  static final int TICKS_PER_VIDEO_FRAME = 2;
 
-  // The JVM compiles a method after about 256 calls, so the clients together get more alerts and
-  // frames than that. Alerts come singly, because a storm of them takes other paths.
-  private static final int ALERT_TICK_COUNT = 30 * TICKS_PER_ALERT;
-  static final int MEDIA_TICK_COUNT = 150 * TICKS_PER_VIDEO_FRAME;
-  static final int TICK_COUNT = ALERT_TICK_COUNT + MEDIA_TICK_COUNT;
+  /** Alerts come singly, because a storm of them takes other paths. */
+  static final int TICKS_PER_ALERT = 28;
+
+  private static final int TICKS_PER_JOIN = 30;
 
   /** A client watches {@code sourceIds}, and publishes from media tick {@code publishTick} on. */
   record Script(int deviceId, List<Integer> sourceIds, int publishTick, boolean isTalker) {}
@@ -102,12 +99,12 @@ final class WarmUpClient extends SimpleChannelInboundHandler<WebSocketFrame> {
     }
   }
 
-  /** Sends the requests and frames of one 20 ms tick. */
-  void sendTick(int tick) {
-    if (tick < ALERT_TICK_COUNT) {
+  /** Sends the requests and frames of one 20 ms tick. Media starts at {@code alertTickCount}. */
+  void sendTick(int tick, int alertTickCount) {
+    if (tick < alertTickCount) {
       sendAlertTick(tick);
     } else {
-      sendMediaTick(tick - ALERT_TICK_COUNT);
+      sendMediaTick(tick - alertTickCount);
     }
     channel.flush();
   }

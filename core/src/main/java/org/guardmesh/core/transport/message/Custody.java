@@ -1,6 +1,5 @@
 package org.guardmesh.core.transport.message;
 
-import java.util.Arrays;
 import org.guardmesh.core.routing.gradient.CommandPath;
 import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
@@ -16,14 +15,17 @@ import org.guardmesh.core.wire.WireWriter;
 public record Custody(
     CommandPath path, int[] candidates, int cost, int gradientCost, boolean isRetry) {
   static final int MAX_CANDIDATE_COUNT = 6;
+  private static final CommandPath[] PATHS = CommandPath.values();
 
   static Custody decode(WireReader reader) {
     int bits = reader.readVarint(2 * CommandPath.RESEND.ordinal() + 1);
-    CommandPath path = CommandPath.values()[bits >> 1];
+    CommandPath path = PATHS[bits >> 1];
     int cost = reader.readU16();
     int gradientCost = reader.readU16();
     int[] candidates = new int[reader.readVarint(MAX_CANDIDATE_COUNT)];
-    Arrays.setAll(candidates, index -> reader.readU16());
+    for (int index = 0; index < candidates.length; index++) {
+      candidates[index] = reader.readU16();
+    }
     return new Custody(path, candidates, cost, gradientCost, (bits & 1) != 0);
   }
 
