@@ -121,6 +121,7 @@ A file's name starts with the bug's ID, if it has one. The ID's prefix is not it
 - [node-process](design/node-process.md): The node process.
 - [node-cost](design/node-cost.md): A node's CPU and memory. Continued in [node-latency](design/node-latency.md).
 - [node-latency](design/node-latency.md): Why processes are slower than the simulator, and idle CPU.
+- [node-on-a-battery](design/node-on-a-battery.md): A node without the optimizing compiler, a shorter warm-up, and why fewer wake-ups gain little.
 - [node-inputs](design/node-inputs.md): Clients and cameras that misbehave.
 - [restarts-and-cold-code](design/restarts-and-cold-code.md): Restarts, and the regression from 0.3.0.
 - [fleet](design/fleet.md): The fleet at a glance.

@@ -82,3 +82,19 @@ A wrong guess: `closerNodeForwards…` seemed to draw a hold-off of 0 ms. Counti
 CI simulates six ordinary and six crisis nights. The limits in `check_regression.py` lie beyond the 99th percentile of 500 samples of six, drawn from
 26 ordinary and 21 crisis nights of 4f563c45. Six nights catch only a collapse: the share of failed screens, 11% at the median, ranges from 0 to 33% in those samples.
 A regression like the one above therefore still needs the [paired comparison](../../docs/reference/nights.md).
+
+## The gate beside the nights
+
+One run took 1,023 s. Another, of fb53f2fd on a 32-core AMD EPYC virtual machine that other jobs shared, took 472 s:
+
+| Job | Starts, s | Ends, s |
+|---|--:|--:|
+| Build | 0 | 42 |
+| Static checks of Java | 0 | 266 |
+| Fuzzers, and the simulated tests outside `lab` | 42 | 144 |
+| `lab`'s simulated tests; the longest takes 165 s | 42 | 239 |
+| Nights; the slowest crisis takes 321 s | 42 | 367 |
+| Gate; `ConsoleAcceptanceTest` takes 74 s | 367 | 472 |
+
+For 128 s, at most seven single-threaded jobs held back the gate. With 32 cores it now starts when the simulated tests end. By these times CI would take 367 s, or about 800 s on the slower machine; neither was measured.
+The critical path is then one crisis night on one core, whose cost [two rounds of work](cheap-nights.md) have not lowered further.

@@ -9,8 +9,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.parallel.Isolated;
 
 /**
- * Marks a test that depends on the wall clock, and so never runs beside a simulation. It runs only
- * before a release, unless it is also a {@link Gate} test. See docs/internals/testing.md.
+ * Marks a test that depends on the wall clock, and so never runs beside a simulated test. It runs
+ * only before a release, unless it is also a {@link Gate} test. See docs/internals/testing.md.
  */
 @Target(ElementType.TYPE)
 @Retention(RetentionPolicy.RUNTIME)
