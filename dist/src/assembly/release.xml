@@ -25,6 +25,9 @@
       <source>guardmesh-gateway.service</source>
     </file>
     <file>
+      <source>guardmesh-headset.service</source>
+    </file>
+    <file>
       <source>guardmesh-radio@.service</source>
     </file>
     <file>

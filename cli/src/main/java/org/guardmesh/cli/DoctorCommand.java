@@ -31,18 +31,31 @@ final class DoctorCommand implements Callable<Integer> {
           "Instead of --config, a gateway's configuration: checks its node and connectors.")
   private @Nullable Path gatewayFile;
 
+  @Option(
+      names = "--headset",
+      paramLabel = "FILE",
+      description =
+          "Instead of --config, a headset's configuration: checks its node, keys and audio.")
+  private @Nullable Path headsetFile;
+
   @Mixin private JsonOption output = new JsonOption();
 
   @Override
   public Integer call() {
     List<Doctor.Finding> findings = new ArrayList<>();
-    if (gatewayFile == null) {
-      findings.addAll(Doctor.examine(NodeSettings.read(configFile)));
-    } else {
-      Gateway gateway = Gateway.read(gatewayFile);
-      findings.addAll(Doctor.examine(gateway.getNodeSettings()));
-      findings.addAll(gateway.examine());
+    List<Gateway> gateways = new ArrayList<>();
+    if (gatewayFile != null) {
+      gateways.add(Gateway.read(gatewayFile));
     }
+    if (headsetFile != null) {
+      gateways.add(Gateway.readHeadset(headsetFile));
+    }
+    findings.addAll(
+        Doctor.examine(
+            gateways.isEmpty()
+                ? NodeSettings.read(configFile)
+                : gateways.get(0).getNodeSettings()));
+    gateways.forEach(gateway -> findings.addAll(gateway.examine()));
     List<?> checks =
         findings.stream()
             .map(

@@ -27,6 +27,7 @@ import picocli.CommandLine.Command;
       NodeCommand.class,
       RadioCommand.class,
       PhoneCommand.class,
+      HeadsetCommand.class,
       GatewayCommand.class,
       DoctorCommand.class,
       PlanCommand.class,

@@ -15,6 +15,8 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.guardmesh.gateway.connector.Connector;
+import org.guardmesh.gateway.headset.HeadsetConnector;
+import org.guardmesh.gateway.headset.HeadsetSettings;
 import org.guardmesh.node.config.NodeSettings;
 import org.guardmesh.node.doctor.Doctor;
 import org.guardmesh.node.input.InputException;
@@ -54,7 +56,6 @@ public final class Gateway implements AutoCloseable {
   }
 
   private static Gateway parse(Path file, YamlMapping root) {
-    Path nodeFile = root.has("node") ? root.getPath("node") : file.resolveSibling("node.conf");
     Map<String, Connector> connectors = new LinkedHashMap<>();
     createParsers()
         .forEach(
@@ -63,7 +64,22 @@ public final class Gateway implements AutoCloseable {
                 connectors.put(key, root.getMapping(key, parser));
               }
             });
-    return new Gateway(NodeSettings.read(nodeFile), connectors);
+    return new Gateway(readNodeSettings(file, root), connectors);
+  }
+
+  /** Reads the configuration that docs/operating/headset.md describes. */
+  public static Gateway readHeadset(Path file) {
+    return YamlMapping.readFile(
+        file,
+        root -> {
+          Connector headset = new HeadsetConnector(HeadsetSettings.read(file, root));
+          return new Gateway(readNodeSettings(file, root), Map.of("headset", headset));
+        });
+  }
+
+  private static NodeSettings readNodeSettings(Path file, YamlMapping root) {
+    return NodeSettings.read(
+        root.has("node") ? root.getPath("node") : file.resolveSibling("node.conf"));
   }
 
   public NodeSettings getNodeSettings() {

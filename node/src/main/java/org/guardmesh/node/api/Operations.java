@@ -45,6 +45,7 @@ final class Operations {
   private final Sessions sessions;
   private final EventLoop loop;
   private final IncidentService incidents;
+  private final HeadsetLink headset;
   private final Map<String, Operation> operationsByName = new HashMap<>();
   private final Map<String, Operation> operationsByRoute = new TreeMap<>();
 
@@ -63,7 +64,8 @@ final class Operations {
         request -> describeAlertStatus(request.getString("id")));
     addImmediate("get_incidents", "GET /incidents", List.of("closed_limit"), this::listIncidents);
     addReport("clock", reports::getClock);
-    addReport("status", reports::getStatus);
+    headset = new HeadsetLink(loop, mesh.getContext().getConfig().role());
+    addReport("status", () -> describeStatus(reports));
     addReport("roster", reports::describeRoster);
     addReport("contacts", reports::describeContacts);
     addStaffOperations(mesh.getStaff(), reports.getRollCallStatus());
@@ -106,6 +108,16 @@ final class Operations {
       action.perform(request);
       reply.accept(Map.of());
     };
+  }
+
+  HeadsetLink getHeadset() {
+    return headset;
+  }
+
+  private Map<String, ?> describeStatus(NodeReports reports) {
+    Map<String, @Nullable Object> status = reports.getStatus();
+    status.put("headset", headset.getState());
+    return status;
   }
 
   Directory getDirectory() {

@@ -37,6 +37,7 @@ final class SocketEvents implements SessionListener {
   private final LinkDelay linkDelay = new LinkDelay();
   private final boolean isRemote;
   private boolean isMakingPreviews;
+  private boolean isAttended = true;
   private long writabilityChangeUs;
   private boolean hasUnflushedWrites;
 
@@ -233,6 +234,15 @@ final class SocketEvents implements SessionListener {
   @Override
   public boolean isInteractive() {
     return true;
+  }
+
+  @Override
+  public boolean isAttended() {
+    return isAttended;
+  }
+
+  void setAttended(boolean isAttended) {
+    this.isAttended = isAttended;
   }
 
   @Override

@@ -29,6 +29,7 @@ final class SocketHandler extends ConnectionHandler<WebSocketFrame> {
   private final SocketEvents events;
   private final RateLimitedLog log = new RateLimitedLog();
   private final ClientSession session;
+  private final HeadsetLink headset;
   private final Map<String, Operation> sessionOperations = new HashMap<>();
 
   SocketHandler(Connection connection, ApiServer.Services services) {
@@ -63,6 +64,16 @@ final class SocketHandler extends ConnectionHandler<WebSocketFrame> {
         request -> session.releaseTalk(request.getString("talkgroup")));
     add("subscribe_probes", List.of(), request -> session.subscribeProbes());
     add("send_probe", List.of("target", "sequence", "payload"), this::sendProbe);
+    headset = services.operations().getHeadset();
+    headset.addClient(events);
+    add(
+        "attach_headset",
+        List.of("playing"),
+        request -> headset.attachHeadset(events, request.getBoolean("playing", true)));
+    add(
+        "update_headset",
+        List.of("talkgroup", "private", "answered_orders"),
+        headset::forwardUpdate);
   }
 
   private void add(String name, List<String> fieldNames, Operations.Action action) {
@@ -105,6 +116,7 @@ final class SocketHandler extends ConnectionHandler<WebSocketFrame> {
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     session.close();
+    headset.removeClient(events);
   }
 
   private void handleText(ByteBuf content) {

@@ -4,10 +4,10 @@ import java.util.Arrays;
 import java.util.Locale;
 
 /** Prints the distributions that the benchmarks measure. */
-final class Percentiles {
+public final class Percentiles {
   private Percentiles() {}
 
-  static void printDistribution(String name, double[] valuesMs) {
+  public static void printDistribution(String name, double[] valuesMs) {
     double[] sorted = Arrays.stream(valuesMs).sorted().toArray();
     System.out.printf(
         Locale.ROOT,

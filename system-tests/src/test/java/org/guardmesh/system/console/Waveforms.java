@@ -1,9 +1,9 @@
 package org.guardmesh.system.console;
 
 /** Finds where pieces of one recording occur in another, by normalized cross-correlation. */
-final class Waveforms {
-  static final int SAMPLE_RATE_HZ = 4000;
-  static final int WINDOW_SAMPLES = SAMPLE_RATE_HZ / 4;
+public final class Waveforms {
+  public static final int SAMPLE_RATE_HZ = 4000;
+  public static final int WINDOW_SAMPLES = SAMPLE_RATE_HZ / 4;
 
   private static final double MIN_CORRELATION = 0.7;
   private static final double MIN_RMS = 0.01;
@@ -25,7 +25,7 @@ final class Waveforms {
    * Returns the index from {@code from} to {@code to} at which {@code spoken} best matches the
    * window of {@code heard} at {@code start}, or -1.
    */
-  static int findWindow(double[] spoken, int from, int to, double[] heard, int start) {
+  public static int findWindow(double[] spoken, int from, int to, double[] heard, int start) {
     double minEnergy = MIN_RMS * MIN_RMS * WINDOW_SAMPLES;
     double heardEnergy = multiplyWindows(heard, start, heard, start);
     int bestIndex = -1;

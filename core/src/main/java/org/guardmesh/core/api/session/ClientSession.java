@@ -182,7 +182,7 @@ public final class ClientSession {
   }
 
   boolean isDisplayingAlerts() {
-    return alertCursor != null && listener.isInteractive();
+    return alertCursor != null && listener.isAttended();
   }
 
   void onProbe(int source, long sequence, byte[] payload) {

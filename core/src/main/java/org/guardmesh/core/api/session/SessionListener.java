@@ -96,6 +96,11 @@ public interface SessionListener {
     return false;
   }
 
+  /** Returns whether a person would notice an alert that this client gets. */
+  default boolean isAttended() {
+    return isInteractive();
+  }
+
   default void onProbe(int source, long sequence, byte[] payload) {}
 
   /** Ends a batch of events, so that the listener can write them in one system call. */

@@ -43,6 +43,7 @@ export interface Status extends Device {
   alerts_sync_age_ms: number | null;
   guard_silence_ms: number | null;
   private_call: CallStatus | null;
+  headset: "playing" | "silent" | null;
   disk_error: string | null;
   revoked: boolean;
   awaiting_key: boolean;
@@ -194,6 +195,7 @@ export interface Events {
   preview_request: object;
   video_codec: { source: number; codec: string };
   video_refused: { source: number; reason: string };
+  headset: { state: Status["headset"] };
   talk_granted: { talkgroup: string };
   talk_audience: {
     talkgroup: string;

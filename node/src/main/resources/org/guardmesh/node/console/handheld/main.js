@@ -14,6 +14,7 @@ import { announceAssignments } from "./assignment-notices.js";
 import { createCallPicker } from "./call-picker.js";
 import { EmergencyCache } from "./emergency-cache.js";
 import { createEmergencyPanel } from "./emergency-panel.js";
+import { HeadsetLink } from "./headset-link.js";
 import { createHolderPanel } from "./holder-panel.js";
 import { LivePanel } from "./live-panel.js";
 import { NoticeList } from "./notice-list.js";
@@ -70,7 +71,13 @@ await startPage(RENDER_INTERVAL_MS, (session) => {
     ),
     createAlertList(session, viewer, orderStates),
     createFootageStatus(new EvidenceState(session)),
-    createTalkPanel(session, call, emergencyCache, incidents),
+    createTalkPanel(
+      session,
+      call,
+      emergencyCache,
+      incidents,
+      new HeadsetLink(session, orderStates),
+    ),
     createReplayPanel(session),
     createHolderPanel(session),
     createCallPicker(session, call),

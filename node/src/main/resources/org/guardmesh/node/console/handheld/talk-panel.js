@@ -17,6 +17,7 @@ import { listFollowedEmergencies } from "./responses.js";
 /** @import {PrivateCall} from "../ui/private-call.js" */
 /** @import {Session} from "../ui/session.js" */
 /** @import {EmergencyCache} from "./emergency-cache.js" */
+/** @import {HeadsetLink} from "./headset-link.js" */
 /** @import {OwnIncidents} from "./own-incidents.js" */
 
 /**
@@ -28,9 +29,10 @@ import { listFollowedEmergencies } from "./responses.js";
  * @param {PrivateCall} call
  * @param {EmergencyCache} cache
  * @param {OwnIncidents} incidents
+ * @param {HeadsetLink} headset
  * @returns {() => void} the render function
  */
-export function createTalkPanel(session, call, cache, incidents) {
+export function createTalkPanel(session, call, cache, incidents, headset) {
   const { connection, roster, device, log, outbox, sync, transmitter, voicePlayer } = session;
   const select = getElement("talkgroup", HTMLSelectElement);
   const button = getElement("talk");
@@ -120,6 +122,7 @@ export function createTalkPanel(session, call, cache, incidents) {
       emergencyIds.some((id) => !deselectedIds.value.includes(id)) && !call.isChosen;
     const chosenName = incident?.isSelected ? incident.name : choice.talkgroup;
     renderTalkgroups(select, names, isOnChannel ? ownChannel : (call.talkgroup ?? chosenName));
+    headset.updateHeadset(isOnChannel ? ownChannel : chosenName, choice.isPrivate);
     const nearbyEmergencies = selectAudibleEmergencies(getNearbyEmergencies(session).reverse());
     const emergencyChannels = [
       ...listOwnEmergencies(),

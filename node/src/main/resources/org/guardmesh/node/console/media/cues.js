@@ -20,6 +20,9 @@ const TONE_DUTY_CYCLE = 0.85;
 
 /** Sounds and vibrations. */
 export class Cues {
+  /** @type {CueName[]} The cues that only vibrate, because a headset plays them. */
+  mutedNames = [];
+
   #audio;
   /** @type {Map<CueName, number>} */
   #endTimesS = new Map();
@@ -42,7 +45,7 @@ export class Cues {
     if (startS < (this.#endTimesS.get(name) ?? 0)) return true;
     const output = new GainNode(audio, { gain });
     output.connect(audio.destination);
-    for (const frequency of frequenciesHz) {
+    for (const frequency of this.mutedNames.includes(name) ? [] : frequenciesHz) {
       const tone = new OscillatorNode(audio, { type: "triangle", frequency });
       tone.connect(output);
       tone.start(startS);

@@ -31,6 +31,7 @@ export class VoicePlayer extends Emitter {
   #talkers = new Map();
   /** @type {string[] | undefined} */
   #talkgroups;
+  #isMuted = false;
   #connection;
   #audio;
 
@@ -56,6 +57,11 @@ export class VoicePlayer extends Emitter {
   /** @returns {{source: number, talkgroup: string}[]} */
   getTalkers() {
     return [...this.#talkers.values()];
+  }
+
+  /** @param {boolean} isMuted whether to play nothing. The talkers are still listed. */
+  setMuted(isMuted) {
+    this.#isMuted = isMuted;
   }
 
   /**
@@ -86,7 +92,7 @@ export class VoicePlayer extends Emitter {
     talker.cancelTimeout();
     talker.cancelTimeout = scheduleThrottledTimeout(() => this.#remove(key), TALKER_TIMEOUT_MS);
     const { decoder, pendingFrames } = talker;
-    if (pendingFrames.length >= MAX_PENDING_FRAMES) return;
+    if (this.#isMuted || pendingFrames.length >= MAX_PENDING_FRAMES) return;
     pendingFrames.push(frame);
     decoder.decode(new EncodedAudioChunk({ type: "key", timestamp: 0, data: frame.payload }));
   }

@@ -30,6 +30,11 @@ export class TalkgroupChoice {
     return this.#stored.value?.name ?? this.#zone;
   }
 
+  /** Whether the chosen talkgroup has been private, so that it must not be used while it is public. */
+  get isPrivate() {
+    return this.#stored.value?.isPrivate === true;
+  }
+
   get #zone() {
     return this.#session.roster.getZone(this.#session.device.id);
   }
