@@ -2,6 +2,7 @@ package org.guardmesh.system.cost;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
@@ -39,7 +40,7 @@ final class ReplayedNode implements AutoCloseable {
   private final DeviceTrace trace;
   private final long bootNs = System.nanoTime();
   private final DatagramChannel channel =
-      DatagramChannel.open().bind(new InetSocketAddress("127.0.0.1", 0));
+      DatagramChannel.open().bind(new InetSocketAddress(NetUtil.LOCALHOST4, 0));
   private final ByteBuffer buffer = ByteBuffer.allocateDirect(EmulatorRecords.MAX_BATCH_BYTES);
   private final EmulatorSignals signals;
   private @Nullable SocketAddress nodeAddress;
