@@ -1,11 +1,15 @@
 package org.guardmesh.lab.chaos;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import org.guardmesh.core.platform.Role;
 import org.guardmesh.lab.scenario.Action;
 import org.guardmesh.lab.scenario.Device;
+import org.guardmesh.lab.scenario.DeviceIds;
+import org.guardmesh.lab.scenario.Lan;
 import org.guardmesh.lab.scenario.Profile;
 import org.guardmesh.lab.scenario.Scenario;
 import org.guardmesh.lab.scenario.Seeds;
@@ -57,8 +61,37 @@ public final class ChaosScenarios {
     List<Device> clients = sampler.drawItems(venue.getClients(), Integer.MAX_VALUE);
     List<Action> faults = new ChaosFaults(sampler, venue, clients, requests).generateActions();
     List<Action> actions = Stream.concat(crisis.stream(), faults.stream()).toList();
-    return venue.createScenario(
-        "chaos-" + seed + "-crisis", seed, sampler.drawInt(3, 8), DURATION_S, actions, Map.of());
+    return addLanCut(
+        venue.createScenario(
+            "chaos-" + seed + "-crisis",
+            seed,
+            sampler.drawInt(3, 8),
+            DURATION_S,
+            actions,
+            Map.of()));
+  }
+
+  /** Sometimes puts a screen with a radio on a LAN of its own, cuts that off, and traces routes. */
+  private static Scenario addLanCut(Scenario scenario) {
+    Sampler sampler = new Sampler(Seeds.createRandom(scenario.seed(), Seeds.Stream.CHAOS_LANS));
+    List<Device> screens =
+        scenario.devices().stream()
+            .filter(device -> device.role() == Role.SCREEN && device.hasRadio())
+            .toList();
+    if (screens.size() < 2 || !sampler.drawBoolean(0.25)) {
+      return scenario;
+    }
+    Lan lan = new Lan("second-post", DeviceIds.of(sampler.drawItem(screens).id()), true);
+    Stream<Action> actions =
+        Stream.of(
+            new Action.CutLan(drawTimeS(sampler), lan.name(), sampler.drawUniform(1, 8)),
+            new Action.TraceRoutes(LAST_ACTION_S, lan.devices(), 20));
+    return scenario
+        .withLans(List.of(lan))
+        .withEvents(
+            Stream.concat(scenario.events().stream(), actions)
+                .sorted(Comparator.comparingDouble(Action::atS))
+                .toList());
   }
 
   /** Returns the profile of {@code seed} in a campaign that has both. */

@@ -112,6 +112,12 @@ public record Scenario(
         lans);
   }
 
+  public Scenario withLans(List<Lan> newLans) {
+    return new Scenario(
+        name, seed, warmupS, durationS, devices, walls, radio, patrol, cells, deadZones, events,
+        require, goal, recorders, newLans);
+  }
+
   public Scenario withEvents(List<Action> newEvents) {
     return new Scenario(
         name, seed, warmupS, durationS, devices, walls, radio, patrol, cells, deadZones, newEvents,

@@ -20,7 +20,8 @@ public final class Seeds {
     PREVIEW_PAYLOAD,
     CHAOS_RECORDS,
     BIT_FLIP,
-    PHOTO
+    PHOTO,
+    CHAOS_LANS
   }
 
   private Seeds() {}
